@@ -85,6 +85,14 @@ const (
 	DeadlineSlack = 100 * time.Millisecond
 )
 
+// Asking for the notes behind an event's references.
+const (
+	// AskBeforeCommit is how long the event waits at its host, before it is stored to wait in its monitor.
+	AskBeforeCommit = 50 * time.Millisecond
+	// AskAtHome is how long it waits there before the home asks too, in case the host has died.
+	AskAtHome = 2 * time.Second
+)
+
 // Noticing a failure, and waiting for the node to return.
 const (
 	// Heartbeat is the time between pings to a voter, and to every node of a small cluster.

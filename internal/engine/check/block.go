@@ -105,7 +105,7 @@ const nextEventBytes = 128
 func appendEvent(b []byte, key name, e *event.Event) []byte {
 	b = codec.Bytes(codec.Uint(codec.Fixed64(b, key.hash), key.rules.Index), key.key)
 	b = codec.Fixed64(codec.Uint(codec.Bytes(b, e.Source), e.Seq), e.Digest)
-	b = codec.Uint(codec.Bool(codec.Bool(b, e.Dropped), e.Resumes), len(e.After))
+	b = codec.Uint(codec.Bool(codec.Bool(codec.Bool(b, e.Dropped), e.Resumes), e.Unsure), len(e.After))
 	for _, id := range e.After {
 		b = codec.Uint(codec.Bytes(b, id.Source), id.Seq)
 	}
@@ -137,7 +137,7 @@ func (b *batch) unpack(r *codec.Reader, set *rules.Set) []name {
 	for ; n < prefetchBatch && r.Len() > 0; n++ {
 		key, e := &b.names[n], &b.events[n]
 		key.hash, key.rules, key.key = r.Fixed64(), set.Entities()[r.Uint()], r.View()
-		e.Source, e.Seq, e.Digest, e.Dropped, e.Resumes = r.View(), r.Uint(), r.Fixed64(), r.Bool(), r.Bool()
+		e.Source, e.Seq, e.Digest, e.Dropped, e.Resumes, e.Unsure = r.View(), r.Uint(), r.Fixed64(), r.Bool(), r.Bool(), r.Bool()
 		first := len(b.after)
 		for range r.Uint() {
 			b.after = append(b.after, event.ID{Source: r.View(), Seq: r.Uint()})

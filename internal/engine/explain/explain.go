@@ -57,7 +57,7 @@ func route(arrivals []Arrival) []schema.Stop {
 	stops := []schema.Stop{}
 	for i := range arrivals {
 		switch node, last := arrivals[i].Node, len(stops)-1; {
-		case node == "":
+		case node == "" || arrivals[i].Type == event.AnswerType:
 		case last >= 0 && stops[last].Node == node:
 			stops[last].Arrivals++
 		default:

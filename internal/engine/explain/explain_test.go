@@ -238,3 +238,13 @@ func TestATriggerThatMayFollowLostEventsIsNotCalledLate(t *testing.T) {
 		t.Errorf("the explanation is %s", got)
 	}
 }
+
+func TestAnUnsureTriggerNamesWhereTheDoubtBegan(t *testing.T) {
+	for _, doubt := range []string{"unsure", "<lost-context:1", "<?w?1:1"} {
+		x := Explain(input(t, "when: t; require: a", "a s:1; b u:1 "+doubt+"; t v:1 <u:1"))
+		wantParts(t, summary(x), "inconclusive [undetermined] b (u:1) may follow events that it does not name")
+		if len(x.Events) != 3 || len(x.Gaps) > 0 {
+			t.Errorf("%s stands for an event: %+v", doubt, x)
+		}
+	}
+}

@@ -112,11 +112,15 @@ func (q *inquiry) investigate() {
 	case q.trigger == nil || f.Outcome == verdict.Satisfied.String():
 	case q.spent():
 		q.blame(schema.Undetermined, "Looking into this finding as well would take too long.")
+	case is(verdict.MissingEvent) && strings.Contains(f.Message, monitor.MayHaveMorePast):
+		q.showDoubt()
 	case is(verdict.MissingEvent) || is(verdict.Dropped) || f.Outcome == schema.Pending && q.trigger.stuck:
 		q.showWait()
 	case is(verdict.Limit) || is(verdict.StateLost) || is(verdict.Conflict):
 	case f.Outcome == schema.Pending && q.rule.Kind != rules.Expect:
 		q.blame(schema.Awaiting, "%v has reached a node, but the monitor has not decided it yet.", q.trigger)
+	case q.trigger.hazy && q.firstUnsure() != nil:
+		q.showDoubt()
 	case q.trigger.hazy:
 		q.blame(schema.Undetermined, "%v or part of its past has expired or is unreachable, so only the monitor's message is known.", q.trigger)
 	case is(verdict.RuleError):
@@ -220,6 +224,31 @@ func (q *inquiry) showWait() {
 	case !q.trigger.hazy:
 		q.blame(schema.Late, "The past of %v has all arrived by now, but the verdict was given before that, and stands.", q.trigger)
 	}
+}
+
+// firstUnsure returns the event that makes the trigger unsure, if the graph shows one.
+func (q *inquiry) firstUnsure() *vertex {
+	q.evaluator.Work += int64(q.trigger.index)
+	for _, v := range q.order[:q.trigger.index+1] {
+		if v.Unsure && (v == q.trigger || v.before(q.trigger)) {
+			return v
+		}
+	}
+	return nil
+}
+
+// showDoubt names the event at which some of the trigger's past may have been lost.
+func (q *inquiry) showDoubt() {
+	v := q.firstUnsure()
+	if v == nil {
+		q.blame(schema.Undetermined, "%v or an event in its past may have more past than is recorded.", q.trigger)
+		return
+	}
+	if v != q.trigger {
+		q.mark(v, schema.AsAwaited)
+	}
+	q.blame(schema.Undetermined, "%v may follow events that it does not name. Look at the call or the token that reached %s before it: "+
+		"its sender may have emitted after its last write, or ended with no farewell, or the token was damaged or cut short.", v, process(v.source()))
 }
 
 // showUnknown points at a guard or a where that could not be evaluated.

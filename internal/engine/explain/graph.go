@@ -26,6 +26,7 @@ const (
 type vertex struct {
 	schema.GraphEvent
 	event  *event.Event // nil for a stand-in
+	after  []event.ID   // the events that it names, and those that notes told of
 	direct []*vertex
 	index  int      // in graph.order
 	past   *big.Int // a bit for each index. It is nil until the vertex is placed
@@ -60,6 +61,7 @@ type graph struct {
 func newGraph(in *Input) *graph {
 	g := &graph{byID: map[event.ID]*vertex{}}
 	all := g.addArrivals(in.Arrivals)
+	g.addAnswers(all, in)
 	all = append(all, g.addStandIns(all, &in.Monitor)...)
 	bySource := map[string][]*vertex{}
 	for _, v := range all {
@@ -86,6 +88,9 @@ func (g *graph) add(id event.ID) *vertex {
 func (g *graph) addArrivals(arrivals []Arrival) (added []*vertex) {
 	for i := range arrivals {
 		a := &arrivals[i]
+		if a.Type == event.AnswerType {
+			continue
+		}
 		v := g.byID[a.ID]
 		if v == nil && len(added) == maxEvents {
 			g.cut = true
@@ -110,6 +115,21 @@ func (g *graph) addArrivals(arrivals []Arrival) (added []*vertex) {
 	return added
 }
 
+// addAnswers works out what each event names. A node logs an answer to its references only if that says something, and a file has none.
+func (g *graph) addAnswers(all []*vertex, in *Input) {
+	for _, v := range all {
+		if e := v.event; e != nil {
+			v.after = slices.DeleteFunc(slices.Clone(e.After), func(id event.ID) bool { return !id.NamesEvent() })
+			v.Unsure = e.Unsure || event.Covers(e.After, event.Lost) || in.Monitor.Host == "" && e.HasReferences()
+		}
+	}
+	for i := range in.Arrivals {
+		if a, v := &in.Arrivals[i], g.byID[in.Arrivals[i].ID]; a.Type == event.AnswerType && v != nil {
+			v.after, v.Unsure = event.JoinIDs(v.after, a.After), v.Unsure || a.Unsure
+		}
+	}
+}
+
 // addStandIns adds a vertex for each absent event that the monitor or another event names.
 func (g *graph) addStandIns(known []*vertex, m *schema.Monitor) (added []*vertex) {
 	need := func(id event.ID) {
@@ -123,10 +143,8 @@ func (g *graph) addStandIns(known []*vertex, m *schema.Monitor) (added []*vertex
 	}
 	for _, v := range known {
 		need(event.ID{Source: v.Source, Seq: v.Seq - 1})
-		if v.event != nil {
-			for _, id := range v.event.After {
-				need(id)
-			}
+		for _, id := range v.after {
+			need(id)
 		}
 	}
 	for i, id := range m.WaitingFor {
@@ -197,12 +215,12 @@ func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
 		if v.event == nil {
 			continue
 		}
-		for _, id := range v.event.After {
+		for _, id := range v.after {
 			if before := g.byID[id]; before != nil {
 				v.direct = append(v.direct, before)
 			}
 		}
-		v.hazy = len(g.byID) >= maxVertices
+		v.hazy = v.Unsure || len(g.byID) >= maxVertices
 		if !v.event.Resumes {
 			continue
 		}

@@ -33,6 +33,8 @@ func (m *Monitor) compact() {
 			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline, w.time), old[w.body.start:w.body.end]...)
 		}
 	}
+	m.compactQuestions(old)
+	m.compactUnsure()
 	for _, at := range m.waiting.drops {
 		if m.waiting.isDropped(at) {
 			m.log = appendPlace(m.begin(tagDrop), at)

@@ -253,6 +253,15 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodePaid(r)
 	case tagTime:
 		m.nextTime = time.Unix(int64(r.Uint()), int64(r.Below(int(time.Second))))
+	case tagUnsure:
+		m.decodeUnsure(r)
+	case tagAsk:
+		m.decodeAsk(r)
+	case tagAskAt:
+		m.questions.askAt = max(decodeDeadline(r), 1)
+		m.garbage += 6
+	case tagRelink:
+		m.decodeRelink(r)
 	case tagRun:
 		m.decodeRun(r)
 	case tagAgain:

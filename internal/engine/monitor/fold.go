@@ -30,6 +30,7 @@ type arrival struct {
 	piece  int           // that has raw already, or none
 
 	// Once it is ready:
+	unsure bool
 	steps  []int32 // the steps that give its past, with its source's previous one
 	links  links
 	values []rules.Value
@@ -57,7 +58,8 @@ func (m *Monitor) take(e *event.Event, at place) {
 		newSources, newBytes = 1, len(e.Source)+recordOverhead
 	}
 	c.edges = c.edges[:0]
-	for _, id := range e.After {
+	after, unsure := pastOfEvent(e)
+	for _, id := range after {
 		edge := place{h.find(id.Source), id.Seq}
 		if edge.source == none {
 			newSources, newBytes = newSources+1, newBytes+len(id.Source)+recordOverhead
@@ -71,11 +73,18 @@ func (m *Monitor) take(e *event.Event, at place) {
 		ready = ready && h.isReady(edge)
 	}
 	stuck := e.Resumes && m.flags&forgetful != 0
+	asks := e.Told != nil && e.Told.Pending && !stuck
+	if asks && !m.fits(c.size()+newBytes+2*event.SizeOfIDs(e.After)) {
+		asks, unsure = false, true
+	}
 
 	switch {
 	case newSources > 0 && (len(h.sources)+newSources > maxSources || !m.fits(newBytes)):
 		m.forget()
-	case ready && !stuck:
+	case ready && !stuck && !asks:
+		if unsure {
+			m.noteUnsure()
+		}
 		m.watch()
 		m.admit()
 		if m.waiting.count > 0 {
@@ -84,7 +93,13 @@ func (m *Monitor) take(e *event.Event, at place) {
 	case m.waiting.size() >= maxWaiting || !m.fits(c.size()+newBytes+len(c.edges)*4):
 		m.forget()
 	default:
-		m.wait(e, stuck)
+		if unsure {
+			m.noteUnsure()
+		}
+		m.wait(after, stuck || asks)
+		if asks {
+			m.ask(e)
+		}
 	}
 }
 
@@ -169,6 +184,7 @@ func (c *arrival) roles() []*rules.Role {
 // admit checks and records the current event, which is ready.
 func (m *Monitor) admit() {
 	c, h := &m.current, &m.history
+	m.weighDoubt()
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})
 	blind := !m.gatherPast(own)
 	m.search.edges += int64(len(c.edges)) + h.filled/fillsPerEdge

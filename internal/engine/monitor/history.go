@@ -34,6 +34,7 @@ type history struct {
 	filed   uint64        // how many events had arrived when the last one did whose digest is in a piece
 	strands []strandPlace // for each step, as far as they have been asked for
 	blind   bool          // some step is
+	unsure  bool          // some event is
 
 	// stepsOf has each source's steps, of those before listed.
 	stepsOf [][]int32
@@ -68,6 +69,8 @@ type source struct {
 	top   uint64 // the highest seq that arrived or was dropped
 	first uint64 // the digest of seq 1
 	last  int32  // the latest step
+	// unsureFrom is the first seq that is known to be unsure, or 0.
+	unsureFrom uint64
 }
 
 type step struct {
@@ -105,7 +108,7 @@ func (h *history) reset() {
 	h.sources, h.facts, h.words, h.recent = h.sources[:0], h.facts[:0], h.words[:0], h.recent[:0]
 	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
 	h.apartNames, h.named, h.filed = h.apartNames[:0], 0, 0
-	h.stepsOf, h.listed, h.blind = h.stepsOf[:0], 1, false
+	h.stepsOf, h.listed, h.blind, h.unsure = h.stepsOf[:0], 1, false, false
 	h.reach.empty()
 	h.rows.reset()
 	h.walk.reset()

@@ -64,6 +64,10 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
 // judgePattern gives the verdict of a require or forbid rule on the current event, a sure trigger.
 func (m *Monitor) judgePattern(role *rules.Role) {
 	rule, id := role.Rule, m.current.id
+	if m.current.unsure && rule.Pattern.EndsWithNot() {
+		m.giveUnsure(rule)
+		return
+	}
 	found, plan := m.matchBefore(role)
 	onMatch, onNoMatch := verdict.Satisfied, verdict.Violated
 	if rule.Kind == rules.Forbid {
@@ -76,6 +80,8 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 	case found == rules.True:
 		m.sayMatch(rule, plan)
 		m.give(rule, id, onMatch, verdict.Match)
+	case m.current.unsure:
+		m.giveUnsure(rule)
 	case found == rules.Unknown:
 		m.out.say("no match is sure: a guard or where", unknownCause)
 		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)

@@ -31,11 +31,12 @@ type outbox struct {
 	text     []byte
 	// start is where the message being written starts in text.
 	start int
-	bytes int // about what the verdicts take when they are stored
+	bytes int  // about what the verdicts take when they are stored
+	asks  bool // the open questions are due
 }
 
 func (o *outbox) discard() {
-	o.verdicts, o.text, o.start, o.bytes = o.verdicts[:0], o.text[:0], 0, 0
+	o.verdicts, o.text, o.start, o.bytes, o.asks = o.verdicts[:0], o.text[:0], 0, 0, false
 }
 
 // say adds to the message being written.

@@ -74,6 +74,7 @@ type Monitor struct {
 	pieces    pieces
 	history   history
 	waiting   waitingRoom
+	questions questions
 	instances instances
 	owed      []owed
 	timers    heap[timer] // a timer stays after its owner is done, until it comes to the top
@@ -121,12 +122,13 @@ func (m *Monitor) reset() {
 	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
 	m.history.reset()
 	m.waiting.reset()
+	m.questions.open = m.questions.open[:0]
 	m.instances.reset()
 	m.search.reset()
 	m.owed, m.timers = nil, m.timers[:0]
 }
 
-// Fold takes in one event, or a notice that one was dropped. If the event is not ready,
+// Fold takes in one event, a notice that one was dropped, or an answer. If the event is not ready,
 // it has until now+pendingTimeout to become so. The monitor keeps nothing that aliases e.
 func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result {
 	if m.search.stopped() || !m.findNames() {
@@ -138,12 +140,18 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	m.search.evaluator.Mixed = m.format == untrackedFormat && m.mixed
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
 	switch {
+	case e.IsAnswer():
+		if !m.answer(at, e.Told) {
+			result = Repeat
+		}
 	case m.arrived(at):
 		if m.conflicts(e, at) {
 			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
 			return Conflict
 		}
-		result = Repeat
+		if !m.answer(at, e.Told) {
+			result = Repeat
+		}
 	case e.Dropped && m.waiting.isDropped(at):
 		result = Repeat
 	case e.Dropped:
@@ -205,7 +213,7 @@ func (m *Monitor) State() (state []byte, keep int) {
 func (m *Monitor) Summary() Summary {
 	deadline := atOnce
 	if len(m.owed) == 0 && m.instances.nextAnswer() == nil {
-		deadline = m.nextTimer().at
+		deadline = m.nextDeadline()
 	}
 	return Summary{
 		Events:    m.events,

@@ -9,6 +9,10 @@ func (m *Monitor) Rewind(by time.Duration) {
 			w.deadline = later(w.deadline, -by)
 		}
 	}
+	for i := range m.questions.open {
+		m.questions.open[i].since = later(m.questions.open[i].since, -by)
+	}
+	m.questions.askAt = later(m.questions.askAt, -by)
 	for i := range m.instances.groups {
 		g := &m.instances.groups[i]
 		g.start = later(g.start, -by)

@@ -9,5 +9,6 @@ import (
 // HasPast reports whether the events that e names as its direct predecessors are ready. With pieces it may wrongly say no.
 func (m *Monitor) HasPast(e *event.Event) bool {
 	lacks := func(id event.ID) bool { return !m.history.isReady(place{m.history.find(id.Source), id.Seq}) }
-	return !m.HasPieces() && !lacks(event.ID{Source: e.Source, Seq: e.Seq - 1}) && !slices.ContainsFunc(e.After, lacks)
+	after, _ := pastOfEvent(e)
+	return !m.HasPieces() && !e.IsAnswer() && !lacks(event.ID{Source: e.Source, Seq: e.Seq - 1}) && !slices.ContainsFunc(after, lacks)
 }

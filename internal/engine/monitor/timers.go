@@ -53,11 +53,24 @@ func (m *Monitor) nextTimer() timer {
 	return timer{}
 }
 
+// nextDeadline returns when Expire has work next, or 0.
+func (m *Monitor) nextDeadline() time.Duration {
+	at, q := m.nextTimer().at, &m.questions
+	if len(q.open) > 0 && (at == 0 || at >= min(q.askAt, q.holdFrom())) {
+		return q.askAt
+	}
+	return at
+}
+
 // Expire fires the deadlines up to and including now, or a Portion of them. Its verdicts mean nothing if m then Lacks a piece.
 func (m *Monitor) Expire(now time.Duration) {
 	if now >= atOnce {
 		m.pay()
 		m.giveAnswers()
+	}
+	m.expireQuestions(now)
+	if len(m.questions.open) > 0 && now != Forever {
+		now = min(now, m.questions.holdFrom()-1)
 	}
 	gaps := gaps{began: m.search.visits}
 	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {

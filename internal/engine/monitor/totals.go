@@ -34,6 +34,8 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 	case s.exhausted():
 		m.out.say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
+	case m.current.unsure && !rule.Assertion.Stands(truth):
+		m.giveUnsure(rule)
 	case truth == rules.True:
 		m.sayAssertion(rule, " is true")
 		m.give(rule, id, verdict.Satisfied, verdict.Match)

@@ -1,8 +1,6 @@
 package monitor
 
 import (
-	"slices"
-
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -94,7 +92,7 @@ func (m *Monitor) trackStep(role *rules.Role) {
 		if m.endsTracking(rule, found) {
 			return
 		}
-		if !plan.ReadsTrigger && !slices.ContainsFunc(rule.Pattern.Chains, endsWithNot) {
+		if !plan.ReadsTrigger && !rule.Pattern.EndsWithNot() {
 			// Whatever follows this trigger also follows those in its past, so they fail too.
 			m.skipPastOf(&s.triggers, t)
 		}
@@ -107,8 +105,6 @@ func (m *Monitor) trackStep(role *rules.Role) {
 		m.mark(verdict.Limit, "the key has too many triggers of rule "+clip(rule.Name)+" to tell whether all are linked to event "+name(m.current.id))
 	}
 }
-
-func endsWithNot(c rules.Chain) bool { return c[len(c)-1].Not != nil }
 
 // skipPastOf makes the cursor of triggers leave out the facts that happened before one.
 func (m *Monitor) skipPastOf(c *cursor, f int) {

@@ -20,6 +20,7 @@ type waiter struct {
 	start    uint32
 	body     span // its record from the type on
 	edges    edgeReader
+	relinked span // the edges of a later record, which replace those of its own
 }
 
 // watcher is a source's next event, parked on the first of its edges that is not ready.
@@ -116,16 +117,16 @@ func (w *waitingRoom) close(x *waiter) {
 	x.deadline = 0
 }
 
-// wait stores the current event, which is e. A stuck event gets an edge to itself.
-func (m *Monitor) wait(e *event.Event, stuck bool) {
+// wait stores the current event, whose edges begin with after. A blocked event gets an edge to itself.
+func (m *Monitor) wait(after []event.ID, blocked bool) {
 	c := &m.current
-	c.at.source = m.intern(e.Source)
-	for i, id := range e.After {
+	c.at.source = m.intern(c.id.Source)
+	for i, id := range after {
 		if c.edges[i].source == none {
 			c.edges[i].source = m.intern(id.Source)
 		}
 	}
-	if stuck {
+	if blocked {
 		c.edges = append(c.edges, c.at)
 	}
 	// A timeout could tell nothing new if the monitor is marked and the event is no trigger.

@@ -69,6 +69,9 @@ func compileCEL(text string, s scope) ([]*Condition, []mistake) {
 		return nil, []mistake{{byteOffset(text, first.Location), "bad CEL: " + first.Message, `write a condition such as attrs.route == "import" or p.amount >= c.duty`}}
 	}
 	c := &celCompiler{env: env, text: text, info: parsed.NativeRep().SourceInfo(), scope: s}
+	if s.assertion != nil {
+		s.assertion.drift = driftOf(parsed.NativeRep().Expr())
+	}
 	c.split(parsed.NativeRep().Expr())
 	return c.conditions, c.mistakes
 }

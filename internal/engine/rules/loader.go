@@ -74,6 +74,7 @@ func (l *Loader) document(r *reader, s span) *sharedDocument {
 type sharedExpression struct {
 	conditions []*Condition
 	totals     []*Total
+	drift      drift
 }
 
 // compile is compileCEL for an expression of d, which may be nil.
@@ -90,14 +91,14 @@ func (d *sharedDocument) compile(text string, s scope) ([]*Condition, []mistake)
 		}
 		x = &sharedExpression{conditions: conditions}
 		if s.assertion != nil {
-			x.totals = s.assertion.Totals
+			x.totals, x.drift = s.assertion.Totals, s.assertion.drift
 		}
 		d.loader.expressions.put(key, x)
 	}
 	d.expressions = append(d.expressions, x)
 	conditions, totals := x.instance()
 	if s.assertion != nil {
-		s.assertion.Totals = totals
+		s.assertion.Totals, s.assertion.drift = totals, x.drift
 	}
 	return conditions, nil
 }

@@ -69,9 +69,9 @@ type Entity struct {
 	Terms int
 
 	// unnamed is the last of Types if some term is "*". It stands for all types that the document does not name.
-	unnamed     *Type
-	typeByName  map[string]*Type
-	termByLabel map[string]int
+	unnamed    *Type
+	typeByName map[string]*Type
+	termByKind map[termKind]int
 	// withdrawn is by Rule.Index, or nil if no rule is.
 	withdrawn []bool
 	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.
@@ -237,6 +237,8 @@ type Term struct {
 	Index int
 	// Alike is the Index of the entity's first term that is known to match the same events.
 	Alike int
+	// NeedsSure says that more past of the term's event could undo a match, and UsesPast that it could undo or make one.
+	NeedsSure, UsesPast bool
 	// Label is the term without its name, for messages.
 	Label string
 	// Paths lists the attributes of the term's event that are read after it has arrived: by "where", a tie or an assertion.

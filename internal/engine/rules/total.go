@@ -21,6 +21,7 @@ type Assertion struct {
 	Totalled *Term
 
 	conditions []*Condition
+	drift      drift
 }
 
 // The functions of totals.
@@ -126,13 +127,16 @@ func (t *Total) Result(s *Subtotal) Value {
 
 const totalHint = `write count("attempt"), count("attempt", attrs.card == a.card) or sum("refunded", attrs.amount)`
 
+func isTotal(e ast.Expr) bool {
+	return !e.AsCall().IsMemberFunction() && slices.Contains([]string{countOf, sumOf, minOf, maxOf}, e.AsCall().FunctionName())
+}
+
 // asTotal replaces e with an input if it is a total, and reports whether it is one.
 func (c *celCompiler) asTotal(e ast.Expr) bool {
-	call := e.AsCall()
-	function, args := call.FunctionName(), call.Args()
-	if call.IsMemberFunction() || !slices.Contains([]string{countOf, sumOf, minOf, maxOf}, function) {
+	if !isTotal(e) {
 		return false
 	}
+	function, args := e.AsCall().FunctionName(), e.AsCall().Args()
 	var typ types.String
 	if len(args) > 0 {
 		typ, _ = args[0].AsLiteral().(types.String)

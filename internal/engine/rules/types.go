@@ -87,11 +87,12 @@ func (r *Role) keptUntracked() bool {
 
 // link derives the plans and the tables by event type from the parsed rules.
 func (e *Entity) link() {
-	e.typeByName, e.termByLabel = map[string]*Type{}, map[string]int{}
+	e.typeByName, e.termByKind = map[string]*Type{}, map[termKind]int{}
 	projections := 0
 	var roles []Role
 	for i, rule := range e.Rules {
 		rule.Index, projections = i, rule.numberProjections(projections)
+		rule.Pattern.noteOrder()
 		rule.plan()
 		roles = append(roles, rule.roles()...)
 	}
@@ -190,6 +191,12 @@ func (e *Entity) addType(name string) *Type {
 	return t
 }
 
+// termKind is the same for terms that match the same events.
+type termKind struct {
+	label     string
+	needsSure bool
+}
+
 // addTerm gives each of a term's types a copy of role.
 func (e *Entity) addTerm(role Role) {
 	term := role.Term
@@ -198,10 +205,11 @@ func (e *Entity) addTerm(role Role) {
 	term.Alike = term.Index
 	// A total's label has its numbers rounded, and what a tied guard means depends on its rule's names.
 	if role.Use != AsTotal && !term.Tied() {
-		if _, ok := e.termByLabel[term.Label]; !ok {
-			e.termByLabel[term.Label] = term.Index
+		kind := termKind{term.Label, term.NeedsSure}
+		if _, ok := e.termByKind[kind]; !ok {
+			e.termByKind[kind] = term.Index
 		}
-		term.Alike = e.termByLabel[term.Label]
+		term.Alike = e.termByKind[kind]
 	}
 	names := term.Types
 	if term.Any {

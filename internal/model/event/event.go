@@ -46,6 +46,8 @@ type Event struct {
 	Hint uint32
 	// Digest hashes the values of Type, After and Attrs, whatever their spelling.
 	Digest uint64
+	// Told is set by the node that takes the event in, if After has references. Without it they make the event unsure.
+	Told *Told
 	// Trimmed, if set, says that Attrs has only what rules read. It never changes.
 	Trimmed *Trimmed
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"rove.example/rove/internal/base/codec"
 )
 
 // Lost stands in After for edges that were forgotten. It names no event, and makes the event unsure.
@@ -64,4 +66,51 @@ func JoinIDs(a, b []ID) []ID { return latestOfEach(slices.Concat(a, b)) }
 func Covers(ids []ID, id ID) bool {
 	i, found := slices.BinarySearchFunc(ids, id.Source, func(x ID, source string) int { return strings.Compare(x.Source, source) })
 	return found && ids[i].Seq >= id.Seq
+}
+
+// Told is what the notes behind an event's references say of its key. It never changes.
+type Told struct {
+	After  []ID // more events that it surely follows, sorted by source
+	Unsure bool
+	// Pending says that the notes are not known yet. The event waits in its monitor for an answer.
+	Pending bool
+	// Answer says that the Event has only a key and an ID, and brings the rest to one that is waiting.
+	Answer bool
+}
+
+// AnswerType is the type of an answer. A trace log has it with After and Unsure in place of Told.
+const AnswerType = "rove.answer"
+
+// IsAnswer reports whether e is no event, but what notes told of one that waits.
+func (e *Event) IsAnswer() bool { return e.Told != nil && e.Told.Answer }
+
+// HasReferences reports whether After has any.
+func (e *Event) HasReferences() bool {
+	return slices.ContainsFunc(e.After, func(id ID) bool { return IsReference(id.Source) })
+}
+
+// AppendIDs appends a count, and then each source and seq.
+func AppendIDs(b []byte, ids []ID) []byte {
+	b = codec.Uint(b, len(ids))
+	for _, id := range ids {
+		b = codec.Uint(codec.Bytes(b, id.Source), id.Seq)
+	}
+	return b
+}
+
+// ReadIDs reads what AppendIDs wrote. The sources alias the input.
+func ReadIDs(r *codec.Reader) (ids []ID) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		ids = append(ids, ID{Source: r.View(), Seq: r.Uint()})
+	}
+	return ids
+}
+
+// SizeOfIDs is at least the length of what AppendIDs writes for each of ids.
+func SizeOfIDs(ids []ID) (size int) {
+	const numbers = 13
+	for _, id := range ids {
+		size += len(id.Source) + numbers
+	}
+	return size
 }

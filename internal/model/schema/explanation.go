@@ -56,6 +56,8 @@ type GraphEvent struct {
 	Run   uint64     `json:"run,omitempty"`
 	State EventState `json:"state"`
 	Type  string     `json:"type,omitempty"`
+	// Unsure says that the event may have more past than is recorded. So may all that follow it.
+	Unsure bool `json:"unsure,omitempty"`
 	// Follows holds places in Explanation.Events. It leaves out what others imply.
 	Follows []int `json:"follows"`
 	// Attrs is JSON text, cut short if it is long.

@@ -26,9 +26,10 @@ type Receipt struct {
 
 // Add appends an event, without its entity, key and hint. Only a replayed event takes its time along.
 func (m *Delegation) Add(e *event.Event) {
-	b := codec.Uint(appendID(codec.Bytes(m.Events, e.Type), e.ID), len(e.After))
-	for _, id := range e.After {
-		b = appendID(b, id)
+	b := event.AppendIDs(appendID(codec.Bytes(m.Events, e.Type), e.ID), e.After)
+	b = codec.Bool(codec.Bool(b, e.Unsure), e.Told != nil)
+	if t := e.Told; t != nil {
+		b = codec.Bool(codec.Bool(codec.Bool(event.AppendIDs(b, t.After), t.Unsure), t.Pending), t.Answer)
 	}
 	b = codec.Bool(codec.Bool(codec.Bytes(b, e.Attrs), e.Dropped), e.Resumes)
 	b = codec.Bool(b, e.Replayed)
@@ -48,9 +49,9 @@ func (m *Delegation) Add(e *event.Event) {
 // Unpack returns the events of a key's delegation. They alias its memory.
 func (m *Delegation) Unpack(entity, key string) (events []event.Event, err error) {
 	for r := codec.NewReader(m.Events); r.Len() > 0; {
-		e := event.Event{Entity: entity, Key: key, Type: r.View(), ID: readID(&r)}
-		for range r.Count() {
-			e.After = append(e.After, readID(&r))
+		e := event.Event{Entity: entity, Key: key, Type: r.View(), ID: readID(&r), After: event.ReadIDs(&r), Unsure: r.Bool()}
+		if r.Bool() {
+			e.Told = &event.Told{After: event.ReadIDs(&r), Unsure: r.Bool(), Pending: r.Bool(), Answer: r.Bool()}
 		}
 		e.Attrs, e.Dropped, e.Resumes = r.Bytes(), r.Bool(), r.Bool()
 		e.Replayed = r.Bool()

@@ -18,6 +18,8 @@ import (
 type expression struct {
 	program cel.Program
 	totals  []*total
+	// mayRise and mayFall say how its truth can change when its totals take in more events.
+	mayRise, mayFall bool
 }
 
 // byValue prefixes the names of the functions that stand in for CEL's own.
@@ -73,10 +75,11 @@ func compileExpression(text string, isAssertion bool) (*expression, error) {
 		return nil, err
 	}
 	r := rewriter{ExprFactory: ast.NewExprFactory(), env: env, info: parsed.NativeRep().SourceInfo(), isAssertion: isAssertion}
+	mayRise, mayFall := moves(parsed.NativeRep().Expr())
 	ast.PreOrderVisit(parsed.NativeRep().Expr(), ast.NewExprVisitor(r.typeOfLiteral))
 	ast.PostOrderVisit(parsed.NativeRep().Expr(), ast.NewExprVisitor(r.rewrite))
 	program, err := env.Program(parsed)
-	return &expression{program, r.totals}, cmp.Or(r.err, err)
+	return &expression{program, r.totals, mayRise, mayFall}, cmp.Or(r.err, err)
 }
 
 type rewriter struct {

@@ -19,6 +19,8 @@ type node struct {
 	visited bool
 	ready   bool
 	past    big.Int // bit i: nodes[i] happened before this one; valid if ready
+	// unsure says that it or some event in its past may follow more than is recorded; valid if ready
+	unsure bool
 	// neededDrop says that at some moment its past held a dropped event that had not arrived.
 	neededDrop bool
 
@@ -85,9 +87,11 @@ func sameValue(a, b *node) bool {
 	return a.Type == b.Type && reflect.DeepEqual(clock(a), clock(b)) && reflect.DeepEqual(a.attrs(), b.attrs())
 }
 
+func standsForUnknown(id event.ID) bool { return !id.NamesEvent() }
+
 // predecessors lists the events that n directly follows, arrived or not.
 func (h *history) predecessors(n *node) []event.ID {
-	ids := slices.Clone(n.After)
+	ids := slices.DeleteFunc(slices.Clone(n.After), standsForUnknown)
 	if n.Seq > 1 {
 		ids = append(ids, event.ID{Source: n.Source, Seq: n.Seq - 1})
 	}
@@ -133,7 +137,7 @@ func (h *history) order(n *node) {
 	if n.visited {
 		return
 	}
-	n.visited = true
+	n.visited, n.unsure = true, n.Unsure || slices.ContainsFunc(n.After, standsForUnknown)
 	for _, id := range h.predecessors(n) {
 		p := h.byID[id]
 		if p == nil {
@@ -143,6 +147,7 @@ func (h *history) order(n *node) {
 		if !p.ready {
 			return
 		}
+		n.unsure = n.unsure || p.unsure
 		n.past.Or(&n.past, &p.past)
 		n.past.SetBit(&n.past, p.index, 1)
 	}

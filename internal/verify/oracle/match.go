@@ -112,6 +112,9 @@ func (r *rule) holds(inScope, given []*node, trigger *node) truth {
 		return no
 	}
 	result, names := yes, sync.OnceValue(func() map[string]any { return r.bind(given, trigger) })
+	if r.pattern.concurrent && (given[0].unsure || given[1].unsure) {
+		result = unknown
+	}
 	for _, a := range r.pattern.arrows {
 		from, to := given[a.from], trigger
 		if a.to != toTrigger {
@@ -122,6 +125,9 @@ func (r *rule) holds(inScope, given []*node, trigger *node) truth {
 		}
 		if a.not == nil {
 			continue
+		}
+		if a.to != toTrigger && to.unsure {
+			result = min(result, unknown)
 		}
 		for _, x := range inScope {
 			if before(from, x) && before(x, to) {

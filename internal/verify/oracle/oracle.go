@@ -51,13 +51,16 @@ func (r *Rules) Evaluate(events []event.Event) ([]verdict.Verdict, error) {
 }
 
 // judge gives one key's verdicts. Of several causes for the "*" verdict, a drop
-// or a conflict goes first, then an unknown in a never rule, then a gap.
+// or a conflict goes first, then a match that doubt may hide, then an unknown in a never rule, then a gap.
 func judge(rules []*rule, h *history) []verdict.Verdict {
 	var out []verdict.Verdict
 	give := func(rule string, trigger event.ID, o verdict.Outcome, why verdict.Reason) {
 		out = append(out, verdict.Verdict{Instance: verdict.Instance{Rule: rule, Trigger: trigger}, Outcome: o, Reason: why})
 	}
 	causes := h.causes
+	if slices.ContainsFunc(rules, func(r *rule) bool { return r.mayMissMatch(h) }) {
+		causes = append(causes, verdict.MissingEvent)
+	}
 	for _, r := range rules {
 		if r.kind != never {
 			for _, n := range h.nodes {
@@ -117,6 +120,8 @@ func (r *rule) decide(h *history, trigger *node, guard truth) (verdict.Outcome, 
 	}
 	found := search(h, trigger)
 	switch {
+	case trigger.unsure && !r.stands(found):
+		return verdict.Inconclusive, verdict.MissingEvent
 	case found == yes && r.kind == forbid:
 		return verdict.Violated, verdict.Match
 	case found == yes:

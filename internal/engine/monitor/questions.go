@@ -1,0 +1,153 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
+)
+
+// An event whose references are still unanswered waits with an edge to itself, and has an open question. The first answer
+// replaces that edge. The node that took the event may die, so the monitor has a deadline at which its home asks too.
+
+// Question is an event that waits for what its references' notes say.
+type Question struct {
+	event.ID
+	After []event.ID // as it was sent
+	Since time.Duration
+}
+
+type question struct {
+	waiter int
+	since  time.Duration
+	after  []byte // aliases the log
+}
+
+type questions struct {
+	open  []question // by waiter
+	askAt time.Duration
+}
+
+// longestPause is the most time between two occasions on which the home asks.
+const longestPause = time.Minute
+
+func (q *questions) find(waiter int) (int, bool) {
+	return slices.BinarySearchFunc(q.open, waiter, func(x question, waiter int) int { return x.waiter - waiter })
+}
+
+// oldest returns when the oldest open question arose.
+func (q *questions) oldest() time.Duration {
+	since := Forever
+	for i := range q.open {
+		since = min(since, q.open[i].since)
+	}
+	return since
+}
+
+// holdFrom returns the time from which deadlines wait. An event that came before one may yet turn out to meet it.
+func (q *questions) holdFrom() time.Duration { return max(q.oldest()-limits.DeadlineSlack, 1) }
+
+// ask opens a question for e, the current event, which has just begun to wait.
+func (m *Monitor) ask(e *event.Event) {
+	c := &m.current
+	m.commit(m.appendQuestion(c.at, c.now, event.AppendIDs(nil, e.After)))
+}
+
+func (m *Monitor) appendQuestion(at place, since time.Duration, after []byte) []byte {
+	return codec.Bytes(codec.Uint(appendPlace(m.begin(tagAsk), at), since), after)
+}
+
+// decodeWaiter reads the place of a waiter, and returns its index or none.
+func (m *Monitor) decodeWaiter(r *codec.Reader) int {
+	i := m.waiting.find(place{index(r, len(m.history.sources)), r.Uint()})
+	if i == none {
+		r.Fail()
+	}
+	return i
+}
+
+func (m *Monitor) decodeAsk(r *codec.Reader) {
+	q, x := &m.questions, question{m.decodeWaiter(r), decodeDeadline(r), r.Bytes()}
+	i, found := q.find(x.waiter)
+	if r.Err() != nil || found {
+		r.Fail()
+		return
+	}
+	if at := later(x.since, limits.AskAtHome); len(q.open) == 0 || at < q.askAt {
+		q.askAt = at
+	}
+	q.open = slices.Insert(q.open, i, x)
+}
+
+// answer gives the waiter at a place the past that was told, and reports whether it had been asking.
+func (m *Monitor) answer(at place, told *event.Told) bool {
+	c, h, i := &m.current, &m.history, m.waiting.find(at)
+	if _, asking := m.questions.find(i); !asking || told == nil || told.Pending {
+		return false
+	}
+	m.recallWhole(i)
+	c.edges = slices.DeleteFunc(c.edges, func(edge place) bool { return edge == at })
+	room := len(h.sources)+len(told.After) <= maxSources && m.fits(event.SizeOfIDs(told.After)+len(told.After)*recordOverhead+len(c.edges)*4)
+	if told.Unsure || !room {
+		m.noteUnsure()
+	}
+	for k := 0; room && k < len(told.After); k++ {
+		c.edges = append(c.edges, place{m.intern(told.After[k].Source), told.After[k].Seq})
+	}
+	m.commit(appendEdges(codec.Uint(appendPlace(m.begin(tagRelink), at), len(c.edges)), c.edges))
+	m.resume()
+	return true
+}
+
+func (m *Monitor) decodeRelink(r *codec.Reader) {
+	i := m.decodeWaiter(r)
+	start, edges := m.offset(r), m.decodeEdges(r, tagWait)
+	if r.Err() != nil {
+		return
+	}
+	if k, found := m.questions.find(i); found {
+		m.garbage += len(m.questions.open[k].after) + int(m.offset(r)-start)
+		m.questions.open = slices.Delete(m.questions.open, k, k+1)
+	}
+	w := &m.waiting
+	w.waiters[i].edges, w.waiters[i].relinked = edges, span{start, m.offset(r)}
+	w.watching, w.doom.valid = false, false
+}
+
+// compactQuestions follows the records of the waiters.
+func (m *Monitor) compactQuestions(old []byte) {
+	for _, w := range m.waiting.waiters {
+		if !w.left && w.relinked.end != 0 {
+			m.log = append(appendPlace(m.begin(tagRelink), w.at), old[w.relinked.start:w.relinked.end]...)
+		}
+	}
+	for _, q := range m.questions.open {
+		m.log = m.appendQuestion(m.waiting.waiters[q.waiter].at, q.since, q.after)
+	}
+	if len(m.questions.open) > 0 {
+		m.log = codec.Uint(m.begin(tagAskAt), m.questions.askAt)
+	}
+}
+
+// expireQuestions makes the open questions due if it is time, and sets a time for the next occasion, after as long again as they have waited.
+func (m *Monitor) expireQuestions(now time.Duration) {
+	if q := &m.questions; len(q.open) > 0 && q.askAt <= now {
+		m.out.asks = true
+		m.commit(codec.Uint(m.begin(tagAskAt), later(now, min(max(now-q.oldest(), limits.AskAtHome), longestPause))))
+	}
+}
+
+// DueQuestions returns the open questions if Expire has just found it time to ask them. It is due before Verdicts. The result is the caller's to keep.
+func (m *Monitor) DueQuestions() (due []Question) {
+	if !m.out.asks {
+		return nil
+	}
+	for _, q := range m.questions.open {
+		id := m.history.id(m.waiting.waiters[q.waiter].at)
+		id.Source = string(codec.Unview(id.Source))
+		due = append(due, Question{id, event.ReadIDs(new(codec.NewReader(slices.Clone(q.after)))), q.since})
+	}
+	return due
+}

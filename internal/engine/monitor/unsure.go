@@ -1,0 +1,90 @@
+package monitor
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// An unsure event may have more past than is recorded, and so may all that follow it. Any other event has exactly
+// its true past. A verdict counts only if no further edge into an unsure event could change it. See journal/unsure-events.md.
+//
+// A source's later events follow its earlier ones, so the state needs only each source's first unsure seq.
+
+// MayHaveMorePast is in the message of every verdict that doubt has made inconclusive.
+const MayHaveMorePast = " may have more past than is recorded"
+
+func (h *history) isUnsure(at place) bool {
+	return at.source != none && h.sources[at.source].unsureFrom-1 < at.seq
+}
+
+// noteUnsure records that the current event is unsure.
+func (m *Monitor) noteUnsure() {
+	if c := &m.current; !m.history.isUnsure(c.at) {
+		c.at.source = m.intern(c.id.Source)
+		m.commit(appendPlace(m.begin(tagUnsure), c.at))
+	}
+}
+
+func (m *Monitor) decodeUnsure(r *codec.Reader) {
+	h := &m.history
+	if source, seq := index(r, len(h.sources)), r.Uint(); source != none {
+		h.sources[source].unsureFrom, h.unsure = seq, true
+	}
+}
+
+func (m *Monitor) compactUnsure() {
+	for i, s := range m.history.sources {
+		if s.unsureFrom != 0 {
+			m.log = appendPlace(m.begin(tagUnsure), place{i, s.unsureFrom})
+		}
+	}
+}
+
+// weighDoubt works out whether the current event, which is ready, is unsure. If so, it is no sure match for a term that its past could spoil.
+func (m *Monitor) weighDoubt() {
+	c, h := &m.current, &m.history
+	if c.unsure = h.unsure && (h.isUnsure(c.at) || slices.ContainsFunc(c.edges, h.isUnsure)); !c.unsure {
+		return
+	}
+	m.noteUnsure()
+	for i, role := range c.roles() {
+		if c.guards[i] == rules.False || m.isWithdrawn(role.Rule) {
+			continue
+		}
+		// These rules look for matches among all of the key's events, and no trigger would show that one was missed.
+		if role.Term.UsesPast && (role.Rule.Kind == rules.Never || role.Rule.Unordered) {
+			m.mark(verdict.MissingEvent, "event "+name(c.id)+MayHaveMorePast+", so a match of rule "+clip(role.Rule.Name)+" may go unseen")
+		}
+		if role.Term.NeedsSure {
+			c.guards[i] = rules.Unknown
+		}
+	}
+}
+
+// giveUnsure gives the verdict of a rule that the recorded past of the current event does not decide.
+func (m *Monitor) giveUnsure(rule *rules.Rule) {
+	m.out.say("it", MayHaveMorePast, ", and what is recorded does not decide")
+	m.give(rule, m.current.id, verdict.Inconclusive, verdict.MissingEvent)
+}
+
+// pastOfEvent returns the events that e directly follows, and whether it may follow others.
+func pastOfEvent(e *event.Event) (after []event.ID, unsure bool) {
+	after, unsure = e.After, e.Unsure
+	if slices.ContainsFunc(after, namesNoEvent) {
+		unsure = unsure || e.Told == nil || slices.ContainsFunc(after, func(id event.ID) bool { return id.Source == event.Lost.Source })
+		after = slices.DeleteFunc(slices.Clone(after), namesNoEvent)
+	}
+	if e.Told != nil {
+		unsure = unsure || e.Told.Unsure
+		if len(e.Told.After) > 0 {
+			after = event.JoinIDs(after, e.Told.After)
+		}
+	}
+	return after, unsure
+}
+
+func namesNoEvent(id event.ID) bool { return !id.NamesEvent() }

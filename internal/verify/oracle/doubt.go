@@ -1,0 +1,89 @@
+package oracle
+
+import (
+	"fmt"
+	"slices"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+
+	"rove.example/rove/internal/model/verdict"
+)
+
+// stands reports whether what was found in the recorded past of an unsure trigger holds whatever else is in its true past.
+func (r *rule) stands(found truth) bool {
+	switch a := r.assertion; r.kind {
+	case expect:
+		return true
+	case assert:
+		return (found == no || !a.mayFall) && (found == yes || !a.mayRise)
+	}
+	return found == yes && !slices.ContainsFunc(r.pattern.arrows, func(a arrow) bool { return a.to == toTrigger })
+}
+
+// mayMissMatch reports whether a rule looks at all of a key's events, and at the past of one that is unsure.
+func (r *rule) mayMissMatch(h *history) bool {
+	if r.kind != never && (r.kind != forbid || !r.unordered) {
+		return false
+	}
+	for i, t := range r.pattern.terms {
+		usesPast := r.pattern.concurrent || slices.ContainsFunc(r.pattern.arrows, func(a arrow) bool { return a.to == i })
+		if usesPast && len(h.readyWhere(func(n *node) bool { return n.unsure && t.matches(n, nil) != no })) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// moves says whether a value can rise or fall when totals take in more events.
+func moves(e ast.Expr) (rise, fall bool) {
+	name, args := e.AsCall().FunctionName(), e.AsCall().Args()
+	// For each operand, whether the result goes with it or against it.
+	with := map[string][]bool{
+		operators.LogicalAnd: {true, true}, operators.LogicalOr: {true, true}, operators.LogicalNot: {false},
+		operators.Less: {false, true}, operators.LessEquals: {false, true}, operators.Greater: {true, false}, operators.GreaterEquals: {true, false},
+	}[name]
+	for i := range with {
+		up, down := moves(args[i])
+		if !with[i] {
+			up, down = down, up
+		}
+		rise, fall = rise || up, fall || down
+	}
+	switch {
+	case with != nil:
+		return rise, fall
+	case name == "count" || name == "max" || name == "min":
+		return name != "min", name == "min"
+	}
+	ast.PostOrderVisit(e, ast.NewExprVisitor(func(part ast.Expr) {
+		rise = rise || slices.Contains([]string{"count", "sum", "min", "max"}, part.AsCall().FunctionName())
+	}))
+	return rise, rise
+}
+
+// Misleads says how one key's verdicts on its recorded order would mislead, given those on its true order, or returns nil.
+func Misleads(recorded, truth []verdict.Verdict) error {
+	find := func(all []verdict.Verdict, in verdict.Instance) *verdict.Verdict {
+		if i := slices.IndexFunc(all, func(v verdict.Verdict) bool { return v.Instance == in }); i >= 0 {
+			return &all[i]
+		}
+		return nil
+	}
+	for _, v := range recorded {
+		// An event that cannot be evaluated makes a total unknown, though it could not take back a bound that the others have passed.
+		if t := find(truth, v.Instance); v.Outcome != verdict.Inconclusive && (t == nil || t.Outcome != v.Outcome && t.Reason != verdict.RuleError) {
+			return fmt.Errorf("%v is %v, but not in the true order", v.Instance, v.Outcome)
+		}
+	}
+	marked := find(recorded, verdict.Instance{Rule: verdict.Monitor}) != nil
+	for _, t := range truth {
+		warns := func(v verdict.Verdict) bool {
+			return t.Reason == verdict.Unordered && v.Rule == t.Rule && v.Trigger.Seq > 0 && v.Outcome != verdict.Satisfied
+		}
+		if find(recorded, t.Instance) == nil && (t.Trigger.Seq > 0 || !marked && !slices.ContainsFunc(recorded, warns)) {
+			return fmt.Errorf("%v is %v in the true order, and nothing says so", t.Instance, t.Outcome)
+		}
+	}
+	return nil
+}
