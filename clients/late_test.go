@@ -61,7 +61,7 @@ func TestAFlushWhoseCommitGetsNoAnswer(t *testing.T) {
 			s.caller.Emit(ctx, "order", c.key, "shipped")
 		}
 		s.want(append(paidAndShipped("committed"), "rolled back paid-first violated",
-			"unknown placed-first satisfied", "unknown paid-first inconclusive", "unknown * inconclusive")...)
+			"unknown placed-first satisfied", "unknown paid-first inconclusive")...)
 	})
 }
 

@@ -251,7 +251,7 @@ func TestACommitWithNoAnswer(t *testing.T) {
 			s.caller.Emit(ctx, o.Entity, o.Key, "shipped")
 		}
 		s.want(append(paidAndShipped("committed"), "rolled back paid-first violated",
-			"unknown placed-first satisfied", "unknown paid-first inconclusive", "unknown * inconclusive")...)
+			"unknown placed-first satisfied", "unknown paid-first inconclusive")...)
 	})
 }
 

@@ -144,6 +144,8 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		if !m.answer(at, e.Told) {
 			result = Repeat
 		}
+	case e.Type == event.ForgottenType && (m.arrived(at) || m.flags&marked != 0): // a marked monitor may have lost the real one
+		result = Repeat
 	case m.arrived(at):
 		if m.conflicts(e, at) {
 			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")

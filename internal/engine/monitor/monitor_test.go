@@ -266,3 +266,16 @@ func TestWaitingCountsTheEventsThatAreNotReady(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandInCountsOnlyForAForgottenEvent(t *testing.T) {
+	r := compile(t, "when: released; require: paid")
+	const later = "db:1 rove.forgotten; db:2 rove.forgotten; db:3 released"
+	forgotten, kept, damaged := load(t, r, nil), load(t, r, nil), load(t, r, nil)
+	foldAll(forgotten, script(later))
+	wantVerdicts(t, forgotten, "r0 db:3 violated")
+	foldAll(kept, script("db:1 placed; db:2 paid; "+later))
+	wantVerdicts(t, kept, "r0 db:3 satisfied")
+	damaged.Mark(verdict.StateLost, "")
+	foldAll(damaged, script(later))
+	wantVerdicts(t, damaged, "* state_lost")
+}

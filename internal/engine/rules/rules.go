@@ -85,7 +85,7 @@ func (e *Entity) Type(name string) *Type {
 	const few = 12 // are quicker to compare than to hash
 	if len(e.Types) > few || e.unnamed != nil {
 		t := e.typeByName[name]
-		if t == nil && name != "" && name != event.JoinType {
+		if t == nil && name != "" && !event.IsSilent(name) {
 			return e.unnamed
 		}
 		return t
@@ -263,7 +263,7 @@ func (t *Term) String() string {
 
 // HasType reports whether the term matches a type, whatever its guard says.
 func (t *Term) HasType(name string) bool {
-	return t.Any && name != event.JoinType || slices.Contains(t.Types, name)
+	return t.Any && !event.IsSilent(name) || slices.Contains(t.Types, name)
 }
 
 // Tied reports whether the term's guard reads other events. t may be nil.

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +27,7 @@ const (
 	Protocol = "rove-stream/1"
 
 	secretHeader = "Rove-Context-Secret"
+	idleHeader   = "Rove-Retain-Idle"
 )
 
 // Greeting is what a node says in its Hello, and in the answer before that.
@@ -38,6 +40,8 @@ type Greeting struct {
 	// Brief is optional. It has the entities with a short retention of their own, and all others then have the Usual one.
 	Brief map[string]time.Duration
 	Usual time.Duration
+	// RetainIdle is how long a key must at least be idle to be forgotten, in whole milliseconds. 0 means that the node does not say.
+	RetainIdle time.Duration
 	// Notes says that the client has asked for the frames from Writer on, and that the node knows them.
 	Notes bool
 }
@@ -124,6 +128,7 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 		return nil, fmt.Errorf("take over the connection: %w", err)
 	}
 	head := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
+	head += idleHeader + ": " + strconv.FormatInt(g.RetainIdle.Milliseconds(), 10) + "\r\n"
 	if g.Notes {
 		head += notesHeader + ": 1\r\n"
 	}
@@ -222,6 +227,7 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 		return &StatusError{Status: response.StatusCode, Body: strings.TrimSpace(string(cause))}
 	}
 	c.Greeting, err = readHello(c.Reader)
+	c.RetainIdle, _ = time.ParseDuration(response.Header.Get(idleHeader) + "ms") // an earlier release gives none
 	c.Secret, c.Notes = response.Header.Get(secretHeader), response.Header.Get(notesHeader) != ""
 	return err
 }

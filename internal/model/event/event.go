@@ -12,6 +12,13 @@ const (
 // JoinType is the type of the silent events with which client libraries stand for a wide clock.
 const JoinType = "rove.join"
 
+// ForgottenType is the type of the silent events that stand in for those with their IDs, which were acknowledged
+// so long ago that the key may have been forgotten. They change nothing in a monitor that has the real ones.
+const ForgottenType = "rove.forgotten"
+
+// IsSilent reports whether `*` in a rule passes over a type.
+func IsSilent(eventType string) bool { return eventType == JoinType || eventType == ForgottenType }
+
 // ID names an event within one key.
 type ID struct {
 	Source string `json:"source"`

@@ -40,6 +40,7 @@ func (d *decidingFrame) of(set *rules.Set) []byte {
 func (s *Server) hello(standing *Standing) clientproto.Greeting {
 	g := clientproto.Greeting{Node: uint32(standing.Self), Retain: s.retention(standing.View)}
 	if view := standing.View; view != nil {
+		g.RetainIdle = view.ShortestRetainIdle()
 		g.Usual, g.Brief = min(s.options.Retain, view.UsualRetention()), map[string]time.Duration{}
 		for _, entity := range view.BriefEntities() {
 			g.Brief[entity] = min(g.Usual, view.TimeoutsOf(entity).Retain)

@@ -145,7 +145,7 @@ func TestOrderCrossesAChangeOfSource(t *testing.T) {
 	}
 	db.Restart()
 	var inside string
-	if err := db.DB.QueryRow(`SELECT rove.emit('parcel', 'P1', 'second')::text || `+wanted+`, (`+linkLast+`)`).Scan(&inside, new(string)); err != nil || inside != latest {
+	if err := db.DB.QueryRow(`SELECT left(rove.emit('parcel', 'P1', 'second'), 0) || `+wanted+`, (`+linkLast+`)`).Scan(&inside, new(string)); err != nil || inside != latest {
 		t.Errorf("the latest committed event was %s, and in the next transaction it is %s (%v)", latest, inside, err)
 	}
 	db.Restart()

@@ -2,45 +2,63 @@ package outbox_test
 
 import (
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"rove.example/rove/internal/tools/outbox"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
-// firstSchema is that of the first release with an outbox.
-func firstSchema(t *testing.T) string {
+// releases are those that had an outbox.
+var releases = []string{"160ee38", "bb9736ec"}
+
+func schemaOf(t *testing.T, release string) string {
 	t.Helper()
-	schema, err := os.ReadFile("testdata/schema-160ee38.sql")
+	schema, err := os.ReadFile("testdata/schema-" + release + ".sql")
 	if err != nil {
 		t.Fatal(err)
 	}
 	return string(schema)
 }
 
-func TestAnEarlierSchemaIsMigratedWithItsRows(t *testing.T) {
+func firstSchema(t *testing.T) string { return schemaOf(t, releases[0]) }
+
+// fromEachRelease runs a test on a database with each earlier schema, and on one that has had both.
+func fromEachRelease(t *testing.T, test func(t *testing.T, db *pgtest.Server)) {
 	t.Parallel()
-	db, node := pgtest.StartBare(t), streamtest.Start(t, 1)
-	keys := []string{"P1", strings.Repeat("é", 400), strings.Repeat("x", 5000)}
-	for i, schema := range []string{firstSchema(t), outbox.Schema, outbox.Schema} {
-		db.Exec(schema)
-		db.Exec(`SELECT rove.emit('parcel', key, $2) FROM unnest($1::text[]) key`, keys, fmt.Sprint("step ", i))
+	for _, history := range [][]string{releases[:1], releases[1:], releases} {
+		t.Run(strings.Join(history, " and "), func(t *testing.T) {
+			t.Parallel()
+			db := pgtest.StartBare(t)
+			for _, release := range history {
+				db.Exec(schemaOf(t, release))
+			}
+			test(t, db)
+		})
 	}
-	startRelay(t, db.URL, node.URL)
-	db.Await("rove.outbox", 0)
-	for _, key := range keys {
-		if past := fmt.Sprint(node.Past(key, "step 2")); past != "[step 0 step 1]" {
-			t.Errorf("for a key of %d bytes, the past is %s", len(key), past)
+}
+
+func TestAnEarlierSchemaIsMigratedWithItsRows(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, db *pgtest.Server) {
+		node := streamtest.Start(t, 1)
+		keys := []string{"P1", strings.Repeat("é", 400), strings.Repeat("x", 5000)}
+		for i, schema := range []string{"SELECT", outbox.Schema, outbox.Schema} {
+			db.Exec(schema)
+			db.Exec(`SELECT rove.emit('parcel', key, $2) FROM unnest($1::text[]) key`, keys, fmt.Sprint("step ", i))
 		}
-	}
+		startRelay(t, db.URL, node.URL)
+		db.Await("rove.outbox", 0)
+		for _, key := range keys {
+			if past := fmt.Sprint(node.Past(key, "step 2")); past != "[step 0 step 1]" {
+				t.Errorf("for a key of %d bytes, the past is %s", len(key), past)
+			}
+		}
+	})
 }
 
 func TestEarlierRowsThatAreNotUTF8MarkTheirMonitors(t *testing.T) {
@@ -70,6 +88,7 @@ func TestTheEarlierPrivilegesSufficeAfterTheMigration(t *testing.T) {
 	db.Exec(outbox.Schema)
 	db.Exec(`SET LOCAL ROLE "a service"; SELECT rove.emit('parcel', 'P1', 'paid');` + linkLast)
 	db.Exec(`SET LOCAL ROLE "a service";` + writeLate + "; SELECT count(*) FROM rove.late")
+	db.Exec(`SET LOCAL ROLE "a service";` + writeEntered)
 	db.Await("rove.outbox WHERE event::json -> 'after' ->> 'bank' = '1'", 1)
 }
 
@@ -138,11 +157,6 @@ func TestALongKeysEventFromDuringTheMigrationCanBeFollowed(t *testing.T) {
 	}
 }
 
-// statements cuts the schema into what psql commits one by one.
-func statements() []string {
-	return strings.Split(regexp.MustCompile(`(?m)^(CREATE|DO) `).ReplaceAllString(outbox.Schema, "\x00$0"), "\x00")[1:]
-}
-
 // ask returns the one text that a query gives.
 func ask(t *testing.T, db interface{ QueryRow(string, ...any) *sql.Row }, query string, args ...any) (text string) {
 	t.Helper()
@@ -160,13 +174,13 @@ const (
 		FROM (SELECT rove.latest(json_build_array(json_build_object('entity', 'parcel', 'key', $1::text))::text)::json -> 0 AS e) latest`
 )
 
-func TestAProgramWorksAfterEachStatementOfTheMigration(t *testing.T) {
-	t.Parallel()
-	db := pgtest.StartBare(t)
-	db.Exec(firstSchema(t) + `CREATE ROLE service; GRANT USAGE ON SCHEMA rove TO service;
-		GRANT SELECT, INSERT, UPDATE ON rove.keys TO service; GRANT INSERT ON rove.outbox TO service`)
+func TestAReleasedClientWorksAcrossTheMigration(t *testing.T) { fromEachRelease(t, workAcross) }
+
+func workAcross(t *testing.T, db *pgtest.Server) {
+	db.Exec(`CREATE ROLE service; GRANT USAGE ON SCHEMA rove TO service;
+		GRANT SELECT, INSERT, UPDATE ON rove.keys, rove.outbox TO service`)
 	latest, pending := map[string]string{}, map[string]string{}
-	for i, statement := range statements() {
+	for i, statement := range []string{"SELECT", outbox.Schema, outbox.Schema} {
 		db.Exec(statement)
 		for _, key := range []string{"P1", strings.Repeat("x", 1200), strings.Repeat("y", 1200+i)} {
 			check := func(what, got, want string) {
@@ -198,62 +212,93 @@ func TestAProgramWorksAfterEachStatementOfTheMigration(t *testing.T) {
 	}
 }
 
-// followAcross migrates by the given steps and writes an event of a long key, while a transaction is open that has no lock.
-// That reads the key once the event is written or the migration waits. The error says that it has missed the event.
-func followAcross(t *testing.T, steps ...string) error {
-	t.Helper()
-	db, key := pgtest.StartBare(t), strings.Repeat("x", 1200)
-	db.Exec(firstSchema(t))
-	db.Exec(emitPaid, key)
-	conn, err := db.DB.Conn(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	read := func(meanwhile func()) string {
-		tx, err := conn.BeginTx(t.Context(), nil)
+// A transaction that has no lock yet goes on with the functions that its connection has cached.
+func TestATransactionThatSpansTheMigrationFollowsEveryKey(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, db *pgtest.Server) {
+		old, fresh := strings.Repeat("x", 1200), strings.Repeat("y", 1200)
+		db.Exec(`SELECT rove.emit('parcel', key, 'paid') FROM unnest($1::text[]) key`, []string{"P1", old})
+		open := map[string]*sql.Tx{}
+		for _, key := range []string{"P1", old, fresh} {
+			conn, err := db.DB.Conn(t.Context())
+			for i := 0; i < 3 && err == nil; i++ {
+				if open[key], err = conn.BeginTx(t.Context(), nil); err == nil && i < 2 {
+					ask(t, open[key], latestOfKey, key)
+					err = open[key].Commit()
+				}
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		db.Exec(outbox.Schema)
+		for key, tx := range open {
+			db.Exec(emitPaid, key)
+			if got, want := ask(t, tx, latestOfKey, key), ask(t, db.DB, latestOfKey, key); got != want {
+				t.Errorf("the latest event of %.9s is %s, not %s", key, got, want)
+			}
+		}
+	})
+}
+
+func TestAPreparedStatementOutlivesTheMigration(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, db *pgtest.Server) {
+		db.DB.SetMaxOpenConns(1)
+		db.Exec(`PREPARE pay AS SELECT rove.emit('parcel', 'P1', 'paid'); EXECUTE pay`)
+		db.Exec(outbox.Schema)
+		db.Exec(`EXECUTE pay`)
+
+		// The documented step by which rove.emit comes to return a token.
+		db.Exec(`DROP FUNCTION rove.emit;` + outbox.Schema)
+		if token := ask(t, db.DB, emitPaid, "P1"); !strings.HasPrefix(token, "r1.") {
+			t.Errorf("got %q", token)
+		}
+	})
+}
+
+// fingerprint changes with any table, column or function of the outbox.
+const fingerprint = `SELECT md5(concat(
+	(SELECT string_agg(prosrc, '' ORDER BY proname) FROM pg_proc WHERE pronamespace = 'rove'::regnamespace),
+	(SELECT string_agg(relname || relnatts, '' ORDER BY relname) FROM pg_class WHERE relnamespace = 'rove'::regnamespace)))`
+
+// A transaction with an event is open, so the migration can't have its lock.
+func TestAMigrationThatWaitsHoldsUpNoWriterAndMayTimeOut(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, db *pgtest.Server) {
+		open, err := db.DB.Begin()
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer func() { _ = tx.Rollback() }()
-		meanwhile()
-		return ask(t, tx, latestOfKey, key)
-	}
-	before := read(func() {})
-	read(func() {}) // the connection has now cached all that the call needs
+		ask(t, open, emitPaid, "open")
+		before := ask(t, db.DB, fingerprint)
+		if _, err := db.DB.Exec("SET LOCAL statement_timeout = '300ms';" + outbox.Schema); err == nil || ask(t, db.DB, fingerprint) != before {
+			t.Errorf("a migration that gave %v has changed the outbox", err)
+		}
 
-	var written atomic.Bool
-	var migration sync.WaitGroup
-	defer migration.Wait()
-	var due bool
-	got := read(func() {
-		migration.Go(func() {
-			defer written.Store(true)
-			for _, step := range append(steps, "SELECT rove.emit('parcel', '"+key+"', 'paid')") {
-				if _, err := db.DB.Exec(step); err != nil {
-					t.Error(err)
-				}
-			}
-		})
-		await(t, "the event, or a wait", func() bool {
-			due = written.Load()
-			return due || db.Count("pg_stat_activity WHERE wait_event = 'PgSleep'") > 0
-		})
+		migrated := make(chan error)
+		go func() {
+			_, err := db.DB.Exec(outbox.Schema)
+			migrated <- err
+		}()
+		await(t, "a wait for the lock", func() bool { return db.Count("pg_locks WHERE NOT granted") > 0 })
+		db.Exec("SET LOCAL statement_timeout = '30s'; SELECT rove.emit('parcel', 'other', 'paid')")
+		if err := errors.Join(open.Commit(), <-migrated); err != nil || db.Count("rove.outbox") != 2 {
+			t.Errorf("got %v, and %d events", err, db.Count("rove.outbox"))
+		}
 	})
-	if due && got == before {
-		return fmt.Errorf("the latest event is still %s", got)
-	}
-	return nil
 }
 
-func TestATransactionThatSpansTheMigrationFollowsALongKey(t *testing.T) {
-	t.Parallel()
-	if err := followAcross(t, statements()...); err != nil {
-		t.Error(err)
+func TestMigrationsMayRunAtOnce(t *testing.T) {
+	run := func(t *testing.T, db *pgtest.Server) {
+		var all sync.WaitGroup
+		for _, level := range []string{"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE", "READ COMMITTED"} {
+			all.Go(func() {
+				if _, err := db.DB.Exec("SET TRANSACTION ISOLATION LEVEL " + level + "; SELECT to_regproc('rove.id'), pg_sleep(0.1);" + outbox.Schema); err != nil {
+					t.Error(level, err)
+				}
+			})
+		}
+		all.Wait()
+		db.Exec(writeEntered)
 	}
-}
-
-func TestATransactionThatSpansAnAtomicMigrationFollowsALongKey(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, followAcross(t, outbox.Schema))
+	fromEachRelease(t, run)
+	run(t, pgtest.StartBare(t))
 }

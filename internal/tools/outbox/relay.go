@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/url"
+	"sync"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -31,13 +32,54 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-type relay struct {
+// worker is what each of a relay's two loops has for itself.
+type worker struct {
 	Config
 	table  *table
 	nodes  []*url.URL
 	secure *tls.Config
 	dials  int
-	steps  int
+	warned map[string]time.Time
+}
+
+func newWorker(config Config) (worker, error) {
+	w := worker{Config: config, warned: map[string]time.Time{}}
+	var errs [3]error
+	w.table, errs[0] = openTable(config.Database)
+	w.nodes, errs[1] = config.Cluster.ParseURLs()
+	w.secure, errs[2] = config.Cluster.TLS()
+	return w, errors.Join(errs[:]...)
+}
+
+// dial connects to the next node.
+func (w *worker) dial(ctx context.Context) (*clientproto.Conn, string, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	node := w.nodes[w.dials%len(w.nodes)]
+	w.dials++
+	conn, err := clientproto.DialNotes(ctx, node, w.Cluster.Token, w.secure)
+	return conn, node.Host, err
+}
+
+func (w *worker) warn(message string, args ...any) {
+	if time.Since(w.warned[message]) > warnInterval {
+		w.warned[message] = time.Now()
+		w.Log.Warn(message, args...)
+	}
+}
+
+// rest waits after a failure.
+func rest(ctx context.Context) {
+	select {
+	case <-time.After(retryInterval):
+	case <-ctx.Done():
+	}
+}
+
+// relay is the loop that sends events.
+type relay struct {
+	worker
+	steps int
 	// refusals counts the latest failures in a row that waiting won't mend.
 	refusals int
 	link     *link // nil between two nodes
@@ -48,24 +90,37 @@ type relay struct {
 
 	stalled  stalls
 	ruleless stalls // the entities that a node has refused
-	warned   map[string]time.Time
 }
 
 // Relay sends the outbox's events to the cluster, oldest first, and deletes each once it is acknowledged.
+// It also tells the cluster which events each transaction had.
 // It returns when ctx ends, or at an error that needs an operator.
 //
 // Relays share nothing and claim no rows. A repeated event changes nothing, so any number may
 // run, and one that dies or freezes holds back no event that later ones would wait for.
 func Relay(ctx context.Context, config Config) error {
-	r, err := newRelay(config)
+	events, err := newWorker(config)
 	if err != nil {
 		return err
 	}
+	notes, err := newWorker(config)
+	if err != nil {
+		return err
+	}
+	r := &relay{worker: events, stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
+	var answering sync.WaitGroup
+	defer answering.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	startNotary := sync.OnceFunc(func() { answering.Go(func() { (&notary{worker: notes}).serve(ctx) }) })
 	defer r.table.close(ctx)
 	defer r.leaveNode()
 	r.Log.Info("relaying the outbox", "host", r.table.config.Host, "database", r.table.config.Database)
 	for ctx.Err() == nil {
 		err := r.step(ctx)
+		if r.link != nil && r.link.conn.Notes { // a node of an earlier release asks nothing
+			startNotary()
+		}
 		if err == nil || ctx.Err() != nil {
 			r.refusals = 0
 			r.forgetLate(ctx)
@@ -75,21 +130,9 @@ func Relay(ctx context.Context, config Config) error {
 			return err
 		}
 		r.warn("events wait in the outbox", "cause", err)
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-		}
+		rest(ctx)
 	}
 	return ctx.Err()
-}
-
-func newRelay(config Config) (*relay, error) {
-	r := &relay{Config: config, stalled: newStalls(bySource), ruleless: newStalls(byEntity), warned: map[string]time.Time{}}
-	var errs [3]error
-	r.table, errs[0] = openTable(config.Database)
-	r.nodes, errs[1] = config.Cluster.ParseURLs()
-	r.secure, errs[2] = config.Cluster.TLS()
-	return r, errors.Join(errs[:]...)
 }
 
 // step sends a batch, and acts on the answers that have come.
@@ -123,7 +166,7 @@ func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
 	if r.link == nil || r.link.hasRoom() {
 		var ids []int64
 		if r.link != nil {
-			for _, open := range r.link.open {
+			for open := range r.link.unanswered {
 				ids = append(ids, open.ID)
 			}
 		}
@@ -138,13 +181,15 @@ func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
 	return append(rows, probes...), err
 }
 
-func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (answers []answer, err error) {
+func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (answers []answer[row], err error) {
 	if r.link == nil {
-		node := r.nodes[r.dials%len(r.nodes)]
-		r.dials++
-		r.link, err = dial(ctx, node, r.Cluster.Token, r.secure)
+		conn, host, err := r.dial(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.link = &link{stream: newStream[row](conn, host)}
 	}
-	if err != nil {
+	if err := findForgotten(ctx, r.table, rows, r.link.conn.RetainIdle); err != nil {
 		return nil, err
 	}
 	if len(rows) == 0 {
@@ -171,7 +216,7 @@ func (r *relay) checkAge(rows []row, readAt time.Time) error {
 
 func (r *relay) leaveNode() {
 	if r.link != nil {
-		for _, unanswered := range r.link.open {
+		for unanswered := range r.link.unanswered {
 			r.stalled.add(unanswered)
 			if r.ruleless.has(unanswered) {
 				r.ruleless.add(unanswered)
@@ -183,17 +228,17 @@ func (r *relay) leaveNode() {
 }
 
 // settle deletes the acknowledged rows. If it fails, they are sent again.
-func (r *relay) settle(ctx context.Context, answers []answer) error {
+func (r *relay) settle(ctx context.Context, answers []answer[row]) error {
 	for _, a := range answers {
 		if a.result == clientproto.Retry {
-			r.stalled.add(a.row)
+			r.stalled.add(a.item)
 		} else {
-			r.stalled.remove(a.row)
+			r.stalled.remove(a.item)
 		}
 		if a.result == clientproto.Refused {
-			r.ruleless.add(a.row)
-		} else if a.Probe {
-			r.ruleless.remove(a.row)
+			r.ruleless.add(a.item)
+		} else if a.item.Probe {
+			r.ruleless.remove(a.item)
 		}
 	}
 	var acknowledged []row
@@ -202,13 +247,13 @@ func (r *relay) settle(ctx context.Context, answers []answer) error {
 		switch {
 		case a.result == clientproto.Retry:
 		case a.result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
-			r.warn("an entity's events wait in the outbox", "entity", a.Entity, "cause", a.cause)
+			r.warn("an entity's events wait in the outbox", "entity", a.item.Entity, "cause", a.cause)
 		case a.result == clientproto.Conflict:
-			err = r.setAside(ctx, a.row, "its identity was used with other content")
-		case a.Flaw != "":
-			err = r.setAside(ctx, a.row, a.Flaw)
+			err = r.setAside(ctx, a.item, "its identity was used with other content")
+		case a.item.Flaw != "":
+			err = r.setAside(ctx, a.item, a.item.Flaw)
 		case a.result == clientproto.Acked:
-			acknowledged = append(acknowledged, a.row)
+			acknowledged = append(acknowledged, a.item)
 		}
 		if err != nil {
 			return err
@@ -223,13 +268,6 @@ func (r *relay) settle(ctx context.Context, answers []answer) error {
 func (r *relay) setAside(ctx context.Context, bad row, cause string) error {
 	r.Log.Error("an event can't be checked, and its monitor is inconclusive", "row", bad.ID, "entity", bad.Entity, "key", bad.Key, "cause", cause)
 	return r.table.setAside(ctx, bad, cause)
-}
-
-func (r *relay) warn(message string, args ...any) {
-	if time.Since(r.warned[message]) > warnInterval {
-		r.warned[message] = time.Now()
-		r.Log.Warn(message, args...)
-	}
 }
 
 // isFinal counts a failure, and reports whether it needs an operator.

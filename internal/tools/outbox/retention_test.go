@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,7 +11,6 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -106,23 +104,36 @@ func delayed(t *testing.T, node string, wait func()) string {
 	return proxy.URL
 }
 
-// The deleted row stands for one that was relayed so long ago that the cluster has no trace of it.
+// The deleted rows stand for ones that were relayed so long ago that the cluster has no trace of them.
 func TestAnOutboxKeyPastTheLastHorizonCountsAsNew(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'opened'); DELETE FROM rove.outbox")
-	node := localtest.Start(t, rules, "--pending-timeout", "2s", "--shards", "4").Nodes[0].Client()
-	db.Exec("SELECT rove.emit('parcel', 'P1', 'released')")
-	startRelay(t, db.URL, node.URL())
-	var broken error
-	await(t, "a verdict", func() bool {
-		m, err := node.Monitor(t.Context(), "parcel", "P1")
-		if err != nil || len(m.Verdicts) == 0 {
-			return false
+	db := pgtest.Start(t, `SELECT rove.emit('parcel', key, 'paid') FROM unnest('{forgotten, restarted}'::text[]) key, generate_series(1, 300);
+		DELETE FROM rove.outbox; SELECT rove.emit('parcel', 'kept', 'paid')`)
+	node := localtest.Start(t, rules, "--pending-timeout", "10m", "--shards", "4").Nodes[0]
+	relay := db.Relay(node.URL)
+	db.Await("rove.outbox", 0)
+	_ = relay.Kill()
+
+	// The first of this key's events has waited in the outbox all that time.
+	db.Exec(`SELECT rove.emit('parcel', 'unsent', 'paid'); UPDATE rove.outbox SET written = written - interval '1 year'`)
+	const age = `UPDATE rove.keys SET written = written - interval '1 year', writer = pg_current_xact_id()::xid WHERE key = ANY($1::text[])`
+	db.Exec(age, []string{"unsent"})
+	db.Exec(`SELECT rove.emit('parcel', 'unsent', 'released')`)
+	db.Exec(`WITH first AS (DELETE FROM rove.outbox WHERE seq = 1 RETURNING *)
+		INSERT INTO rove.outbox (written, entity, key, source, seq, event) SELECT written, entity, key, source, seq, event FROM first`) // as if it were stalled
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 0)
+
+	db.Exec(age, []string{"forgotten", "restarted", "kept"})
+	db.Exec(`SELECT rove.emit('parcel', key, 'released') FROM unnest('{forgotten, kept}'::text[]) key`)
+	db.Restart()
+	db.Exec(`SELECT rove.emit('parcel', 'restarted', 'released')`)
+	for key, outcome := range map[string]verdict.Outcome{
+		"forgotten": verdict.Violated, "restarted": verdict.Violated, "kept": verdict.Satisfied, "unsent": verdict.Satisfied,
+	} {
+		localtest.Want(t, node, key, "paid-first", outcome)
+		if m, err := node.Client().Monitor(t.Context(), "parcel", key); err != nil || len(m.Verdicts) != 1 {
+			t.Errorf("%s has %+v, %v", key, m, err)
 		}
-		if v := m.Verdicts[0]; v.Outcome != verdict.Violated {
-			broken = fmt.Errorf("an unpaid release gave %v, %v", v.Outcome, v.Reason)
-		}
-		return true
-	})
-	known.Bug(t, broken)
+	}
 }

@@ -2,14 +2,15 @@ package outbox_test
 
 import (
 	"database/sql"
-	"errors"
+	"fmt"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/tools/outbox"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -17,8 +18,11 @@ import (
 // linkLast gives a past to the transaction's last event.
 const linkLast = `SELECT rove.link(json_build_array(json_build_object('place', rove.uncommitted() -> -1 -> 'unlinked', 'after', '{"bank": 1}'::json))::text)`
 
-// writeLate writes an event as a trigger does during a client library's commit.
+// writeLate writes an event as a trigger does during a released client library's commit.
 const writeLate = `SELECT rove.expect('{"clocks": {}, "marks": ""}'); SELECT rove.emit('parcel', 'late', 'paid')`
+
+// writeEntered writes an event in a transaction that a client library has joined.
+const writeEntered = `SELECT rove.enter('{"process": "till", "call": 1, "token": ""}'); SELECT rove.emit('parcel', 'entered', 'paid')`
 
 func TestLinkingFailsNoSerializableTransaction(t *testing.T) {
 	t.Parallel()
@@ -28,7 +32,8 @@ func TestLinkingFailsNoSerializableTransaction(t *testing.T) {
 	for _, key := range []string{"P1", "P2"} {
 		tx, err := db.DB.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelSerializable})
 		if err == nil {
-			_, err = tx.Exec("SELECT rove.emit('parcel', '" + key + "', 'paid');" + linkLast)
+			_, err = tx.Exec("SELECT rove.emit('parcel', '" + key + "', 'paid');" +
+				fmt.Sprintf(`SELECT rove.enter('{"process": "%s", "call": 1, "token": "bank"}'), rove.emit('parcel', '%[1]s', 'released')`, key))
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -40,8 +45,8 @@ func TestLinkingFailsNoSerializableTransaction(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if linked := db.Count("rove.outbox WHERE event::json -> 'after' ->> 'bank' = '1'"); linked != 2 {
-		t.Errorf("%d of 2 events are linked", linked)
+	if linked := db.Count("rove.outbox WHERE event::json -> 'after' ->> 'token bank' = '1'"); linked != 4 {
+		t.Errorf("%d of 4 events are linked", linked)
 	}
 }
 
@@ -148,22 +153,24 @@ func TestARelayDeletesOnlyOldNotesOfLateEvents(t *testing.T) {
 	}
 }
 
-// A crash that the postmaster survives changes no key's source, and can give a lost transaction's id out again.
-func TestTheOutcomeOfALostTransactionWhoseIDAndNumberAreUsedAgain(t *testing.T) {
+func TestAnEventFromSQLGivesATokenAndTakesOne(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'cleared')")
-	var lost string
-	tx, err := db.DB.Begin()
-	if err == nil {
-		err = errors.Join(tx.QueryRow(`SELECT rove.pending(rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "reserved"}]'))`).Scan(&lost), tx.Rollback())
+	db, node := pgtest.Start(t, "SELECT rove.emit('parcel', 'long', 'scanned') FROM generate_series(1, 200)"), streamtest.Start(t, 1)
+	for _, key := range []string{"P1", "Zürich\n", "long", strings.Repeat("é", 10_000)} {
+		token, err := causal.Parse(ask(t, db.DB, emitPaid, key))
+		if err != nil || len(token.Clocks) != 1 {
+			t.Fatalf("got %v, %v", token, err)
+		}
+		if id := token.Clock("parcel", key).Latest[0]; fmt.Sprint(id.Source, "#", id.Seq) != ask(t, db.DB, latestOfKey, key) {
+			t.Errorf("the token of %.9q follows %v", key, id)
+		}
 	}
-	if err != nil {
-		t.Fatal(err)
+	bank := causal.Token{}.With("parcel", "P2", event.ID{Source: "bank", Seq: 3}, 0).With("parcel", "P3", event.ID{Source: "depot", Seq: 1}, 0)
+	db.Exec(`TRUNCATE rove.outbox`)
+	db.Exec(`SELECT rove.emit('parcel', 'P2', 'paid', after => to_json($1::text)), rove.emit('parcel', 'P3', 'paid', after => to_json($1 || ',cut'))`, bank.String())
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 0)
+	if e := node.Events(); fmt.Sprint(e[0].After, e[1].After) != "[{bank 3}] [{depot 1} {lost-context 1}]" {
+		t.Errorf("they follow %v and %v", e[0].After, e[1].After)
 	}
-	db.Exec("SELECT rove.emit('parcel', 'P1', 'paid')")
-	var broken error
-	if ask(t, db.DB, "SELECT rove.outcome(($1::jsonb || jsonb_build_object('transaction', xmin::text))::text) FROM rove.keys", lost) != "[]" {
-		broken = errors.New("another transaction's payment is taken for the lost event")
-	}
-	known.Bug(t, broken)
 }

@@ -1,11 +1,8 @@
-// Package outbox holds the tables and functions with which services write events
-// inside PostgreSQL transactions, and the relay that takes those events to a cluster.
 package outbox
 
 import (
 	"context"
 	"crypto/sha256"
-	_ "embed"
 	"errors"
 	"fmt"
 	"strings"
@@ -14,12 +11,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-)
 
-// Schema is the SQL that makes the outbox.
-//
-//go:embed schema.sql
-var Schema string
+	"rove.example/rove/internal/model/event"
+)
 
 const (
 	// A batch ends at batchRows, or with the event that takes it past batchBytes.
@@ -37,8 +31,9 @@ type row struct {
 	Entity, Key, Source string
 	Seq                 uint64
 	Line                []byte
-	Flaw                string `db:"-"` // why Line is no event; a drop notice is sent in its place
-	Probe               bool   `db:"-"` // its key is stalled, or its entity has no rules
+	Flaw                string   `db:"-"` // why Line is no event; a drop notice is sent in its place
+	Probe               bool     `db:"-"` // its key is stalled, or its entity has no rules
+	Forgotten           event.ID `db:"-"` // its key's previous event, if the cluster may have forgotten that
 
 	// These stand for Line, which is not kept once it is sent. After a failover or a restore, ID alone may name another event.
 	size   int
@@ -103,7 +98,7 @@ func (t *table) remove(ctx context.Context, rows []row) error {
 	return err
 }
 
-// forgetLate deletes the notes of late events for which no client library can still ask.
+// forgetLate deletes the notes of late events for which no released client library can still ask.
 func (t *table) forgetLate(ctx context.Context) error {
 	_, err := t.query(ctx, `
 		DELETE FROM rove.late WHERE ctid = ANY(ARRAY(
@@ -126,34 +121,65 @@ func (t *table) setAside(ctx context.Context, r row, cause string) error {
 	return err
 }
 
-func (t *table) query(ctx context.Context, sql string, args ...any) ([]row, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	if t.conn == nil {
-		conn, err := pgx.ConnectConfig(ctx, t.config)
-		if err != nil {
-			return nil, t.failure(sql, err)
-		}
-		t.conn = conn
+// earliest returns when the oldest row that waits was written.
+func (t *table) earliest(ctx context.Context) (time.Time, error) {
+	var found []struct{ Written time.Time }
+	err := t.run(ctx, into(&found, `SELECT coalesce(min(written), now()) FROM rove.outbox WHERE refused IS NULL`))
+	if err != nil {
+		return time.Time{}, err
 	}
-	// Where serializable is the default, a read of the whole outbox would abort the services' transactions.
-	var rows []row
-	var batch pgx.Batch
-	batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
-	batch.Queue(sql, args...).Query(func(result pgx.Rows) (err error) {
-		rows, err = pgx.CollectRows(result, pgx.RowToStructByPos[row])
-		return err
-	})
-	batch.Queue("COMMIT")
-	if err := t.conn.SendBatch(ctx, &batch).Close(); err != nil {
-		defer t.close(ctx) // after a failover, the name may lead to another server
-		return nil, t.failure(sql, err)
+	return found[0].Written, nil
+}
+
+func (t *table) query(ctx context.Context, sql string, args ...any) (rows []row, err error) {
+	if err := t.run(ctx, into(&rows, sql, args...)); err != nil {
+		return nil, err
 	}
-	t.worked[sql] = true
 	for i := range rows {
 		rows[i].size, rows[i].digest = len(rows[i].Line), sha256.Sum256(rows[i].Line)
 	}
 	return rows, nil
+}
+
+type statement struct {
+	sql  string
+	args []any
+	read func(pgx.Rows) error
+}
+
+// into returns the statement that sets rows to its result.
+func into[T any](rows *[]T, sql string, args ...any) statement {
+	return statement{sql, args, func(result pgx.Rows) (err error) {
+		*rows, err = pgx.CollectRows(result, pgx.RowToStructByPos[T])
+		return err
+	}}
+}
+
+// run sends one transaction. Each of its statements sees what was committed before that statement.
+func (t *table) run(ctx context.Context, statements ...statement) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	name := statements[0].sql
+	if t.conn == nil {
+		conn, err := pgx.ConnectConfig(ctx, t.config)
+		if err != nil {
+			return t.failure(name, err)
+		}
+		t.conn = conn
+	}
+	// Where serializable is the default, a read of the whole outbox would abort the services' transactions.
+	var batch pgx.Batch
+	batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
+	for _, s := range statements {
+		batch.Queue(s.sql, s.args...).Query(s.read)
+	}
+	batch.Queue("COMMIT")
+	if err := t.conn.SendBatch(ctx, &batch).Close(); err != nil {
+		defer t.close(ctx) // after a failover, the name may lead to another server
+		return t.failure(name, err)
+	}
+	t.worked[name] = true
+	return nil
 }
 
 func (t *table) close(ctx context.Context) {
@@ -172,18 +198,22 @@ type databaseError struct {
 func (e databaseError) Unwrap() error { return e.error }
 
 func (e databaseError) Error() string {
-	if e.state() == undefinedTable {
+	switch e.state() {
+	case undefinedTable:
 		return "the database has no outbox: run the SQL that `rove outbox schema` prints"
+	case undefinedFunction:
+		return "the outbox is an earlier release's: run the SQL that `rove outbox schema` prints"
 	}
 	return fmt.Sprintf("the database: %v", e.error)
 }
 
 const (
-	wrongPassword    = "28P01"
-	missingPrivilege = "42501"
-	undefinedTable   = "42P01"
-	unknownDatabase  = "3D000"
-	unknownRole      = "28000"
+	wrongPassword     = "28P01"
+	missingPrivilege  = "42501"
+	undefinedTable    = "42P01"
+	undefinedFunction = "42883"
+	unknownDatabase   = "3D000"
+	unknownRole       = "28000"
 	// poolerRefusal is what PgBouncer gives for all of its own refusals, also those that pass.
 	poolerRefusal = "08P01"
 )

@@ -27,7 +27,7 @@ func sure(b bool) truth {
 }
 
 func (t *term) hasType(n *node) bool {
-	return slices.Contains(t.types, n.Type) || t.any && n.Type != event.JoinType
+	return slices.Contains(t.types, n.Type) || t.any && !event.IsSilent(n.Type)
 }
 
 // matches says whether an event has one of the term's types and passes its guard, which may read the bound names.

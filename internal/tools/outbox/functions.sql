@@ -1,0 +1,341 @@
+-- The functions that write events, and those that the client libraries call.
+
+-- The events of this transaction that no savepoint has taken back.
+CREATE OR REPLACE FUNCTION rove.uncommitted() RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+    written int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
+    list    text := '';
+BEGIN
+    FOR page IN 0 .. (written + 99) / 100 - 1 LOOP
+        list := list || current_setting('rove.written_' || page);
+    END LOOP;
+    RETURN '[' || substr(list, 2) || ']';
+END $$;
+
+-- Passes text from or to a client library, which speaks UTF-8 whatever its connection says.
+CREATE OR REPLACE FUNCTION rove.utf8(message text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_client_encoding() NOT IN ('UTF8', 'SQL_ASCII') AND getdatabaseencoding() <> 'SQL_ASCII' AND message ~ '[^[:ascii:]]' THEN
+        RAISE character_not_in_repertoire USING
+            MESSAGE = format('rove: text that is not ASCII needs a connection with client_encoding=UTF8, and this one has %s', pg_client_encoding());
+    END IF;
+    RETURN message;
+END $$;
+
+-- Takes a key's next number, and its lock.
+--
+-- A row that has come through a restart, a failover or a restore may be behind numbers that were given out. Its
+-- server or its xmin then differs from what it recorded, and the key goes on under a new source.
+CREATE OR REPLACE FUNCTION rove.next_number(entity text, key text) RETURNS rove.keys LANGUAGE plpgsql AS $$
+DECLARE
+    here   text := concat(extract(epoch FROM pg_postmaster_start_time()), '/', (SELECT oid FROM pg_database WHERE datname = current_database()));
+    taken  record;
+BEGIN
+    INSERT INTO rove.keys AS k (entity, key, server, writer)
+    VALUES (rove.indexed(next_number.entity), rove.indexed(next_number.key), here, pg_current_xact_id()::xid)
+    ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET server = here, writer = excluded.writer, written = now(), written_before = k.written,
+        source = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.source ELSE excluded.source END,
+        seq    = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.seq + 1 ELSE 1 END,
+        ended  = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.ended ELSE k.ended || jsonb_build_object('source', k.source, 'seq', k.seq) END
+    RETURNING k AS latest, k.writer = k.xmin AS stamped INTO taken;
+    IF NOT taken.stamped THEN -- a savepoint has an id of its own, which shows only in a row that it wrote
+        INSERT INTO rove.keys AS k SELECT (taken.latest).* ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET writer = k.xmin;
+        PERFORM set_config('rove.nested', 'true', true); -- for rove.hand_over
+    END IF;
+    -- The first release's rove.latest finds a long name only in a spare row, which an index may have no room for. That release took no such name.
+    IF ((taken.latest).entity, (taken.latest).key) <> (entity, key) AND now() < rove.spares_until() THEN
+        BEGIN
+            INSERT INTO rove.keys (entity, key, source, seq, writer)
+            VALUES (next_number.entity, next_number.key, (taken.latest).source, (taken.latest).seq, '0')
+            ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET seq = excluded.seq;
+        EXCEPTION WHEN program_limit_exceeded THEN
+        END;
+    END IF;
+    RETURN taken.latest;
+END $$;
+
+-- The `after` that names the events of both. One that is no object is left for the relay to refuse.
+CREATE OR REPLACE FUNCTION rove.joined(after json, other jsonb) RETURNS json LANGUAGE plpgsql AS $$
+BEGIN
+    IF json_typeof(after) NOT IN ('object', 'null') THEN
+        RETURN after;
+    END IF;
+    RETURN (
+        SELECT json_object_agg(key, value) FROM (
+            SELECT DISTINCT ON (key) key, value
+            FROM (SELECT * FROM jsonb_each(nullif(after::jsonb, 'null')) UNION ALL SELECT * FROM jsonb_each(other)) named
+            ORDER BY key, value DESC
+        ) latest);
+END $$;
+
+-- The name under which this database's relays answer for its tickets. It changes when the database is copied or fails over,
+-- since a relay could then take a transaction that happened elsewhere for one with no events.
+CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN 'db.' || left(encode(sha256(convert_to(concat_ws(' ',
+        rove.id(), (SELECT oid FROM pg_database WHERE datname = current_database()),
+        (pg_control_system()).system_identifier,
+        greatest((pg_control_checkpoint()).timeline_id, (pg_control_recovery()).min_recovery_end_timeline)), 'UTF8')), 'hex'), 12);
+END $$;
+
+-- A ticket names a client library's transaction, and is the source of a reference. The local setting rove.flow has words: the tokens
+-- that SQL's events follow, and then the tickets. One from a savepoint has its id after a colon, and is dropped once that is released.
+CREATE OR REPLACE FUNCTION rove.flow() RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+    setting text := nullif(current_setting('rove.flow', true), '');
+    held    text[];
+BEGIN
+    IF strpos(setting, ':') > 0 THEN
+        held := ARRAY(SELECT transactionid::text FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid') || ''::text;
+        SELECT set_config('rove.flow', string_agg(word, ' ' ORDER BY place), true) INTO setting
+        FROM unnest(string_to_array(setting, ' ')) WITH ORDINALITY AS words(word, place) WHERE split_part(word, ':', 2) = ANY (held);
+    END IF;
+    RETURN string_to_array(setting, ' ');
+END $$;
+
+-- The advisory lock that shows a relay that a ticket's transaction is open. A transaction's later tickets name one that they share.
+CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
+    SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
+$$;
+
+-- Writes one event, which follows the key's earlier ones here and those in `after`, or with no `after` the transaction's flow.
+-- A bad event fails the transaction, so that none commits without its event. It returns the key's row.
+CREATE OR REPLACE FUNCTION rove.append(entity text, key text, type text, attrs json, after json) RETURNS rove.keys LANGUAGE plpgsql AS $$
+DECLARE
+    latest   rove.keys;
+    line     text;
+    place    tid;
+    entry    jsonb;
+    previous jsonb;
+    ticket   text;
+    given    boolean := after IS NOT NULL;
+    flow     text[] := rove.flow();
+    earlier  int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
+    page     text := 'rove.written_' || earlier / 100;
+BEGIN
+    IF (entity <> '' AND key <> '' AND type <> '') IS NOT TRUE THEN
+        RAISE invalid_parameter_value USING MESSAGE = 'rove: an event needs an entity, a key and a type';
+    END IF;
+    IF json_typeof(attrs) NOT IN ('object', 'null') THEN
+        RAISE invalid_parameter_value USING MESSAGE = 'rove: the attributes are not a JSON object';
+    END IF;
+    -- The relay replaces a source of this form with what the tokens say of the key.
+    IF json_typeof(after) = 'string' OR NOT given AND flow IS NOT NULL THEN
+        after := json_build_object('token ' || coalesce(after #>> '{}', flow[1]), 1);
+    END IF;
+
+    latest := rove.next_number(entity, key);
+    entry := jsonb_build_object('entity', entity, 'key', key, 'source', latest.source, 'seq', latest.seq);
+    IF concat(current_setting('rove.closed', true), current_setting('rove.ticket', true)) <> '' THEN
+        after := rove.during_commit(entry, earlier, after);
+    END IF;
+    IF latest.seq > 1 THEN
+        previous := jsonb_build_object('source', latest.source, 'seq', latest.seq - 1);
+    ELSIF latest.ended <> '[]' THEN
+        previous := latest.ended -> -1;
+        entry := entry || jsonb_build_object('previous', previous); -- for rove.latest
+        after := rove.joined(after, jsonb_build_object(previous ->> 'source', previous -> 'seq'));
+    END IF;
+
+    line := json_build_object('entity', entity, 'key', key, 'type', type, 'source', latest.source, 'seq', latest.seq,
+        'after', after, 'attrs', attrs, 'time', clock_timestamp());
+    IF latest.written_before < now() - interval '1 second' THEN -- the cluster may have forgotten the key
+        line := concat('{"idle": ', previous || jsonb_build_object('since', latest.written_before, 'until', now()), ', ', substr(line, 2));
+    END IF;
+    -- The conversion also refuses text that the relay could not read as UTF-8.
+    IF octet_length(convert_to(line, 'UTF8')) > 262144 THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'rove: an event passes the limit of 262144 bytes';
+    END IF;
+    INSERT INTO rove.outbox (entity, key, source, seq, event)
+    VALUES (append.entity, append.key, latest.source, latest.seq, translate(line, E'\r\n', '  '))
+    RETURNING ctid INTO place;
+
+    FOREACH ticket IN ARRAY coalesce(flow[2:], '{}') LOOP
+        INSERT INTO rove.notes
+        SELECT split_part(ticket, ':', 1), append.entity, append.key, latest.source, latest.seq,
+            CASE WHEN ticket LIKE '%+?%' THEN 0 WHEN given AND pg_trigger_depth() = 0 THEN 2 ELSE 3 END
+        FROM pg_advisory_xact_lock_shared(rove.lock_of(ticket));
+    END LOOP;
+    IF NOT given AND flow IS NULL THEN
+        entry := entry || jsonb_build_object('unlinked', place); -- for rove.link
+    END IF;
+
+    -- A local setting rolls back with a savepoint, and reading it takes no predicate lock.
+    -- The list is cut into pages, since each addition copies one.
+    PERFORM set_config(page, concat(current_setting(page, true), ',', entry), true),
+        set_config('rove.written', (earlier + 1)::text, true);
+
+    -- Else the relay could send an event that a crash then takes back.
+    IF current_setting('synchronous_commit') = 'off' THEN
+        PERFORM set_config('synchronous_commit', 'local', true);
+    END IF;
+    RETURN latest;
+END $$;
+
+CREATE OR REPLACE FUNCTION rove.varint(n bigint) RETURNS bytea LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    IF n < 128 THEN
+        RETURN set_byte(decode('00', 'hex'), 0, n::int);
+    END IF;
+    RETURN set_byte(decode('00', 'hex'), 0, (n & 127)::int + 128) || rove.varint(n >> 7);
+END $$;
+
+-- The four bytes of a CRC-32, lowest first.
+CREATE OR REPLACE FUNCTION rove.crc32(data bytea) RETURNS bytea LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    nibbles constant bigint[] := '[0:15]={0, 498536548, 997073096, 651767980, 1994146192, 1802195444, 1303535960, 1342533948,
+        3988292384, 4027552580, 3604390888, 3412177804, 2607071920, 2262029012, 2685067896, 3183342108}';
+    crc bigint := 4294967295;
+BEGIN
+    FOR n IN 0 .. length(data) - 1 LOOP
+        crc := (crc >> 4) # nibbles[(crc # get_byte(data, n)) & 15];
+        crc := (crc >> 4) # nibbles[(crc # (get_byte(data, n) >> 4)) & 15];
+    END LOOP;
+    data := int8send(crc # 4294967295);
+    RETURN substr(data, 8, 1) || substr(data, 7, 1) || substr(data, 6, 1) || substr(data, 5, 1);
+END $$;
+
+-- Writes one event as rove.append does, and returns the token that follows it.
+CREATE OR REPLACE FUNCTION rove.write(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
+RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    latest rove.keys := rove.append(entity, key, type, attrs, after);
+    e      bytea := convert_to(entity, 'UTF8');
+    k      bytea := convert_to(key, 'UTF8');
+    s      bytea := convert_to(latest.source, 'UTF8');
+    token  bytea := decode('00', 'hex') || rove.varint(2 * length(e)) || e || rove.varint(length(k)) || k
+        || decode('0001', 'hex') || rove.varint(2 * length(s)) || s || rove.varint(latest.seq);
+BEGIN
+    RETURN 'r1.' || translate(encode(token || rove.crc32(token), 'base64'), E'+/=\n', '-_');
+END $$;
+
+-- rove.emit is rove.write. Where an earlier release made it, it still returns nothing, since a new type would fail the prepared statements of running programs.
+IF pg_get_function_result(to_regprocedure('rove.emit(text, text, text, json, json)')) = 'void' THEN
+    CREATE OR REPLACE FUNCTION rove.emit(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
+    RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM rove.append(entity, key, type, attrs, after); END';
+ELSE
+    CREATE OR REPLACE FUNCTION rove.emit(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
+    RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN rove.write(entity, key, type, attrs, after); END';
+END IF;
+
+-- The client libraries call the functions below. Each takes and returns JSON as text, which every driver can pass.
+
+-- Writes events, locking their keys in a fixed order. It returns the transaction's id. An event that says `entered` needs a ticket.
+CREATE OR REPLACE FUNCTION rove.emit_all(events text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    e record;
+BEGIN
+    PERFORM set_config('rove.closed', '', true); -- see rove.is_closed
+    FOR e IN
+        SELECT * FROM json_to_recordset(rove.utf8(events)::json) AS list(entity text, key text, type text, attrs text, after json, entered boolean)
+        ORDER BY list.entity COLLATE "C", list.key COLLATE "C"
+    LOOP
+        IF e.entered AND coalesce(current_setting('rove.flow', true), '') = '' THEN
+            RAISE invalid_transaction_state USING MESSAGE = 'rove: an event is written in another transaction than the one that was begun for it, or in none';
+        END IF;
+        PERFORM rove.append(e.entity, e.key, e.type, nullif(e.attrs, '')::json, e.after);
+    END LOOP;
+    RETURN to_json(pg_current_xact_id()::text);
+END $$;
+
+-- Gives an `after` to events of this transaction that SQL wrote with none, and returns how many.
+-- It finds them by their place, since any scan would take predicate locks on other transactions' rows.
+CREATE OR REPLACE FUNCTION rove.link(links text) RETURNS text LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+    l record;
+BEGIN
+    FOR l IN SELECT * FROM json_to_recordset(rove.utf8(links)::json) AS list(place tid, after jsonb) LOOP
+        -- No name can hold these quotes, and such an `after` names at most the key's earlier source.
+        UPDATE rove.outbox SET event = (
+            SELECT overlay(event PLACING '"after" : ' || rove.joined(own[1]::json, l.after)::text FROM strpos(event, '"after" : ' || own[1]) FOR length('"after" : ' || own[1]))
+            FROM regexp_match(event, '"after" : (null|[{][^}]*[}])') own)
+        WHERE ctid = l.place;
+        IF NOT FOUND THEN
+            RAISE invalid_transaction_state USING MESSAGE = 'rove: a row of rove.outbox was changed before its commit';
+        END IF;
+    END LOOP;
+    RETURN json_array_length(links::json);
+END $$;
+
+-- The id of the open savepoint, or null outside any. It shows only in a row that the savepoint wrote.
+CREATE OR REPLACE FUNCTION rove.savepoint() RETURNS text LANGUAGE plpgsql SET enable_seqscan = off AS $$
+DECLARE
+    probe record;
+BEGIN
+    INSERT INTO rove.probe DEFAULT VALUES RETURNING ctid AS place, xmin::text AS id INTO probe;
+    DELETE FROM rove.probe WHERE ctid = probe.place;
+    RETURN nullif(probe.id, pg_current_xact_id()::xid::text);
+END $$;
+
+-- Joins a flow to a transaction that a client library has not begun itself, and returns the tickets that the flow holds after its commit.
+--
+-- That commit may only release a savepoint, and deferred triggers then run later. So such a ticket has only the events of its
+-- savepoint. The flow also holds one for the whole transaction, which has a + and whose events it only may follow.
+CREATE OR REPLACE FUNCTION rove.enter(given text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    token  text := given::json ->> 'token';
+    call   text := '?' || (given::json ->> 'call');
+    writer text := concat('?', rove.database(), '/', given::json ->> 'process');
+    flow   text[] := rove.flow();
+    whole  text := substring(array_to_string(flow, ' ') FROM '[^ ]+[+][^ ]+');
+    own    text := writer || call;
+    fresh  text[] := '{}'; -- the tickets that have the events so far
+    savepoint text;
+BEGIN
+    IF current_setting('transaction_read_only')::boolean THEN
+        RETURN '[]';
+    END IF;
+    savepoint := rove.savepoint();
+    IF whole IS NULL AND (flow IS NOT NULL OR savepoint IS NOT NULL) THEN
+        whole := concat(writer, '@', hashtext(own) & 2147483647, '+', call);
+        fresh := ARRAY[whole];
+    END IF;
+    IF cardinality(flow) > 8 THEN -- each event writes a row for each ticket
+        own := NULL;
+    ELSIF whole IS NOT NULL THEN
+        own := writer || substring(whole FROM '@[0-9]+') || call;
+    END IF;
+    PERFORM pg_advisory_xact_lock_shared(rove.lock_of(coalesce(whole, own))), set_config('rove.flow', concat_ws(' ',
+        concat_ws(',', CASE WHEN length(flow[1]) > 16384 THEN 'lost' ELSE flow[1] END, token), nullif(array_to_string(flow[2:], ' '), ''),
+        fresh[1], own || coalesce(':' || savepoint, '')), true);
+
+    IF savepoint IS NULL AND own IS NOT NULL THEN
+        fresh := fresh || own;
+    END IF;
+    IF fresh <> '{}' AND current_setting('rove.written', true) <> '' THEN
+        INSERT INTO rove.notes SELECT ticket, entity, key, source, seq, CASE ticket WHEN whole THEN 0 ELSE 3 END
+        FROM unnest(fresh) ticket, json_to_recordset(rove.uncommitted()) AS e(entity text, key text, source text, seq bigint);
+        PERFORM rove.link(json_agg(json_build_object('place', unlinked, 'after', json_build_object('token ' || token, 1)))::text)
+        FROM json_to_recordset(rove.uncommitted()) AS e(unlinked tid) WHERE unlinked IS NOT NULL AND flow IS NULL HAVING count(*) > 0;
+    END IF;
+    RETURN to_json(array_remove(ARRAY[own, whole], NULL));
+END $$;
+
+-- The latest committed event of each of some keys.
+CREATE OR REPLACE FUNCTION rove.latest(wanted text) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(json_agg(committed), '[]') FROM (
+            SELECT w.entity, w.key, coalesce(own.previous ->> 'source', own.source, k.source) AS source,
+                coalesce((own.previous ->> 'seq')::bigint, own.seq - 1, k.seq) AS seq
+            FROM json_to_recordset(rove.utf8(wanted)::json) AS w(entity text, key text)
+            CROSS JOIN LATERAL (SELECT * FROM rove.keys WHERE entity = rove.indexed(w.entity) AND key = rove.indexed(w.key) LIMIT 1) k
+            LEFT JOIN (
+                SELECT DISTINCT ON (entity, key) *
+                FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint, previous json)) WITH ORDINALITY
+                ORDER BY entity, key, ordinality
+            ) own ON own.entity = w.entity AND own.key = w.key
+        ) committed WHERE seq > 0);
+END $$;
+
+-- The transaction's id, and the events that a commit would publish. Given an id, it fails in any other transaction.
+CREATE OR REPLACE FUNCTION rove.pending(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    id text := pg_current_xact_id_if_assigned();
+BEGIN
+    IF transaction_id::json #>> '{}' NOT IN ('', coalesce(id, '')) THEN
+        RAISE invalid_transaction_state USING MESSAGE = 'rove: the events were written in another transaction, or in none';
+    END IF;
+    RETURN rove.utf8(json_build_object('transaction', id, 'events', rove.uncommitted(),
+        'deleted', current_setting('rove.deleted', true) IS NOT DISTINCT FROM 'true')::text);
+END $$;

@@ -1,0 +1,71 @@
+package outbox
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
+)
+
+const (
+	// tokenSource begins an entry of a row's after that stands for what some tokens say of its key.
+	tokenSource = "token "
+	// idleMember begins a row whose key had been idle.
+	idleMember = `{"idle": `
+	// maxStandIns is the most events that are sent in place of a key's forgotten ones.
+	maxStandIns = 10_000
+)
+
+// parseRow reads a row's event. The result depends on the row alone, since any relay may repeat it.
+func parseRow(parser *event.Parser, line []byte, e *event.Event) error {
+	if err := parser.Parse(line, e); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(e.After, func(id event.ID) bool { return strings.HasPrefix(id.Source, tokenSource) })
+	if i < 0 {
+		return nil
+	}
+	texts, after := e.After[i].Source[len(tokenSource):], slices.Delete(e.After, i, i+1)
+	for text := range strings.SplitSeq(texts, ",") {
+		token, _ := causal.Parse(text) // a damaged or sealed one is lossy, which makes the event unsure
+		after = event.JoinIDs(after, token.Clock(e.Entity, e.Key).Latest)
+	}
+	e.After = slices.DeleteFunc(after, func(id event.ID) bool { return id.Source == e.Source })
+	return nil
+}
+
+// findForgotten sets Forgotten in the rows whose keys have been idle for over retain. Their numbers go on, so a monitor that has
+// started afresh would wait for the earlier ones. Nobody knows whether it has, so silent events stand in for them.
+func findForgotten(ctx context.Context, t *table, rows []row, retain time.Duration) (err error) {
+	var earliest time.Time
+	for i, r := range rows {
+		var line struct {
+			Idle struct {
+				event.ID
+				Since, Until time.Time
+			}
+		}
+		idle := &line.Idle
+		if retain == 0 || !bytes.HasPrefix(r.Line, []byte(idleMember)) || json.Unmarshal(r.Line, &line) != nil ||
+			idle.Until.Sub(idle.Since) < retain || idle.Seq > maxStandIns {
+			continue
+		}
+		if earliest.IsZero() {
+			if earliest, err = t.earliest(ctx); err != nil {
+				return err
+			}
+		}
+		if idle.Since.Add(retain / 2).Before(earliest) { // none of the earlier events still waits here
+			rows[i].Forgotten = idle.ID
+		}
+	}
+	return nil
+}
+
+// items counts the events that are sent for a row.
+func (r *row) items() int { return 1 + int(r.Forgotten.Seq) }

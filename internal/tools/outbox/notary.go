@@ -1,0 +1,158 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+	"unicode"
+
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+)
+
+const (
+	// storeInterval is how often notes are stored. The name is claimed as often, so that a relay that has frozen loses it.
+	storeInterval = time.Second
+	// askedTickets bounds one query, which holds a lock for each.
+	askedTickets = 256
+)
+
+// notary is the loop that tells the cluster which events each transaction had. It has its own connections, so no backlog delays it.
+type notary struct {
+	worker
+	stream *stream[[]string] // of tickets
+	// after is the ticket at which a backlog of notes goes on.
+	after string
+}
+
+// serve runs until ctx ends. Its failures stop no event, so it waits them all out.
+func (n *notary) serve(ctx context.Context) {
+	defer n.table.close(ctx)
+	for ctx.Err() == nil {
+		if err := n.serveNode(ctx); ctx.Err() == nil {
+			n.warn("events that follow a transaction wait, and may end as inconclusive", "cause", err)
+			rest(ctx)
+		}
+	}
+}
+
+func (n *notary) serveNode(ctx context.Context) error {
+	conn, host, err := n.dial(ctx)
+	if err != nil {
+		return err
+	}
+	n.stream = newStream[[]string](conn, host)
+	defer n.stream.close()
+	if !conn.Notes {
+		return errors.New(host + " is of an earlier release")
+	}
+	tick := time.NewTicker(storeInterval)
+	defer tick.Stop()
+	for err = n.store(ctx); err == nil; {
+		select {
+		case questions := <-n.stream.questions:
+			err = n.answer(ctx, questions)
+		case answers, ok := <-n.stream.answers:
+			if !ok {
+				return n.stream.failure()
+			}
+			err = n.settle(ctx, n.stream.match(answers))
+		case <-tick.C:
+			err = errors.Join(n.stream.checkProgress(), n.store(ctx))
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// answer replies to these questions, and to others that wait.
+func (n *notary) answer(ctx context.Context, questions []clientproto.Question) error {
+	for len(n.stream.questions) > 0 && len(questions) < window {
+		questions = append(questions, <-n.stream.questions...)
+	}
+	var tickets []event.Reference
+	asked := map[event.Reference][]clientproto.Question{}
+	for _, q := range questions {
+		ticket := event.Reference{Writer: q.Writer, Call: q.Call}
+		if asked[ticket] == nil && isPrintable(q.Writer) { // any other could fail the query for all
+			tickets = append(tickets, ticket)
+		}
+		asked[ticket] = append(asked[ticket], q)
+	}
+	for some := range slices.Chunk(tickets, askedTickets) {
+		standings, err := n.table.standings(ctx, some)
+		if err != nil {
+			return err
+		}
+		var frames []byte
+		for i := range standings {
+			for _, q := range asked[some[i]] {
+				if reply, ok := standings[i].reply(q.Mark); ok {
+					reply.ID = q.ID
+					frames = clientproto.AppendFrame(frames, clientproto.Replies, clientproto.AppendReply(nil, &reply))
+				}
+			}
+		}
+		if err := n.stream.write(frames); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isPrintable(name string) bool {
+	return !slices.ContainsFunc([]byte(name), func(c byte) bool { return c < ' ' || c > unicode.MaxASCII })
+}
+
+// store claims the database's name, and sends the notes that are not under way.
+func (n *notary) store(ctx context.Context) error {
+	name, rows, err := n.table.unstored(ctx, n.after)
+	if err != nil {
+		return err
+	}
+	n.after = ""
+	cut := isFull(rows)
+	if cut {
+		last := rows[len(rows)-1].Ticket
+		if whole := slices.IndexFunc(rows, func(r noted) bool { return r.Ticket == last }); whole > 0 {
+			rows, cut = rows[:whole], false
+		}
+		n.after = rows[len(rows)-1].Ticket
+	}
+	underWay := map[string]bool{}
+	for tickets := range n.stream.unanswered {
+		for _, ticket := range tickets {
+			underWay[ticket] = true
+		}
+	}
+	frames := clientproto.AppendFrame(nil, clientproto.Writer, []byte(name))
+	var empty []answer[[]string]
+	for _, s := range ship(slices.DeleteFunc(rows, func(r noted) bool { return underWay[r.Ticket] }), cut) {
+		if s.items == 0 {
+			empty = append(empty, answer[[]string]{item: s.tickets})
+		}
+		frames = append(frames, s.frames...)
+		n.stream.add(s.tickets, s.items)
+	}
+	return errors.Join(n.stream.write(frames), n.settle(ctx, empty))
+}
+
+// settle deletes the notes that the cluster has stored. Others are sent again.
+func (n *notary) settle(ctx context.Context, answers []answer[[]string]) error {
+	var stored []string
+	for _, a := range answers {
+		switch a.result {
+		case clientproto.Acked:
+			stored = append(stored, a.item...)
+		case clientproto.Refused:
+			n.warn("notes wait in rove.notes", "cause", a.cause)
+		default:
+		}
+	}
+	if len(stored) == 0 {
+		return nil
+	}
+	return n.table.markStored(ctx, stored)
+}

@@ -1,0 +1,22 @@
+// Package outbox holds the tables and functions with which services write events
+// inside PostgreSQL transactions, and the relay that takes those events to a cluster.
+package outbox
+
+import _ "embed"
+
+var (
+	//go:embed tables.sql
+	tables string
+	//go:embed functions.sql
+	functions string
+	//go:embed released.sql
+	released string
+)
+
+// Schema is the SQL that makes the outbox. It is one statement, so no program sees a part of it, and a failure changes nothing.
+var Schema = `-- rove's outbox, for PostgreSQL 13 or later. Running this again changes nothing, and running it over an earlier release's keeps the rows.
+DO $outbox$ BEGIN
+
+PERFORM pg_advisory_xact_lock(x'726f7665ffffffff'::bigint); -- one run at a time
+
+` + tables + "\n" + functions + "\n" + released + "\nEND $outbox$;\n"
