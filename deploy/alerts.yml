@@ -19,6 +19,22 @@ groups:
           summary: "{{ $value }} shards are not serving"
           description: Events for their keys are not acknowledged. `rove status` names the nodes that are down.
 
+      - alert: RoveShardsFull
+        expr: max by (job) (rove_shards_full) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} shards take no events, since disks are full"
+          description: Shorten the retention, add a node, or free or enlarge the disks. `rove status` names them.
+
+      - alert: RoveDiskFilling
+        expr: rove_store_fill_ratio > 0.65 or predict_linear(rove_store_fill_ratio[1h], 6 * 3600) > 0.9 and rove_store_fill_ratio > 0.3
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is running out of room"
+          description: Its shards will take no events once it is full. Shorten the retention, add a node, or free or enlarge the disk.
+
       - alert: RoveNoLeader
         expr: max by (job) (rove_has_leader) == 0
         for: 1m

@@ -23,6 +23,8 @@ tests:
       - {series: 'rove_has_leader{job="rove",instance="a"}', values: 0x1500}
       - {series: 'rove_cluster_nodes{job="rove",instance="a",state="down"}', values: 1x1500}
       - {series: 'rove_node_slow{job="rove",instance="a",node="a",cause="disk"}', values: 1x1500}
+      - {series: 'rove_shards_full{job="rove",instance="a"}', values: 3x1500}
+      - {series: 'rove_store_fill_ratio{job="rove",instance="a"}', values: 0.7x1500}
       - {series: 'rove_shards_lost{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_unavailable{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
@@ -40,7 +42,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 18}]
+        exp_samples: [{labels: "{}", value: 20}]
 
   - name: counts that have risen before the first scrape after a long outage raise their alerts
     interval: 1m

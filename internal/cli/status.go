@@ -86,6 +86,11 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 		if n.Slow != "" && n.State == "up" {
 			out.Printf("The %s of %s is far slower than the others', so the cluster works around it.\n", n.Slow, n.ID)
 		}
+		if n.Cramped && n.State == "up" {
+			out.Printf("The disk of %s has too little room for its share, so larger disks take its seats.\n", n.ID)
+		} else if n.Room == "low" && n.State == "up" {
+			out.Printf("The disk of %s is low on room. %s\n", n.ID, schema.RoomAdvice)
+		}
 	}
 	if state.RulesVersion == 0 {
 		out.Printf("There are no rules yet: `rove rules put FILE` stores some.\n")
@@ -97,6 +102,8 @@ func describeState(n schema.Node) string {
 	switch {
 	case n.Restarting:
 		return "restarting"
+	case n.Room != "" && n.State == "up":
+		return "disk " + n.Room
 	case n.Slow != "" && n.State == "up":
 		return "slow"
 	}

@@ -47,6 +47,9 @@ type Node struct {
 	DownAfter NodeID `proto:"40"`
 	// GoneAt is the cluster time since which the node has been Down, or Left. It is 0 for one that works.
 	GoneAt time.Duration `proto:"41"`
+	Room   Room          `proto:"50"`
+	// Cramped means that its disk is short of room, and too small for an equal share. It gets only the seats that no other node can take.
+	Cramped bool `proto:"51"`
 }
 
 // HasReplaced reports whether a working node has joined since this one went down, and one more for each that was there then and went down no earlier.

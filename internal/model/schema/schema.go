@@ -185,6 +185,8 @@ type Cluster struct {
 	Unavailable     int `json:"shards_unavailable"`
 	Lost            int `json:"shards_lost"`
 	VotersBehind    int `json:"voters_behind"`
+	// Full is the number of shards that take no events, since a disk is full.
+	Full int `json:"shards_full,omitempty"`
 	// Marking is the number of shards that mark each new key, since it may be one that they lost.
 	Marking int `json:"shards_marking,omitempty"`
 	// Epochs is the sum of the shards' epochs. It grows with every failover or move.
@@ -212,7 +214,13 @@ type Node struct {
 	Zone        string `json:"zone,omitempty"`
 	Slow        string `json:"slow,omitempty"` // disk, process or network
 	Restarting  bool   `json:"restarting,omitempty"`
+	Room        string `json:"room,omitempty"` // on its disk: low or full
+	// Cramped means that its seats move to nodes with larger disks.
+	Cramped bool `json:"cramped,omitempty"`
 }
+
+// RoomAdvice says what to do about a disk that is short of room.
+const RoomAdvice = "Shorten the retention, add a node, or free or enlarge the disks."
 
 // ClusterStats answers GET /v1/cluster/stats.
 type ClusterStats struct {

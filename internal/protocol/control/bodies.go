@@ -39,6 +39,7 @@ type status struct {
 	Lineage []uint64 `proto:"9"`
 	// Patience is how much longer than others it asks to be waited for: see strain.
 	Patience time.Duration `proto:"30"`
+	Usage    cluster.Usage `proto:"50"`
 }
 
 type referral struct {

@@ -75,6 +75,7 @@ type Control struct {
 	// admitted means that the state names this very process.
 	admitted                         bool
 	leaving, restarting, diskStalled bool
+	usage                            cluster.Usage
 	copyTime, diskWorkedAt           time.Duration
 	stopwatch                        stopwatch
 
@@ -226,6 +227,9 @@ func (c *Control) SetDiskStalled(stalled bool) {
 
 // SetStored says how many bytes this node's shards take on its disk.
 func (c *Control) SetStored(bytes uint64) { c.copyTime = placement.CopyTime(bytes) }
+
+// SetUsage says how full this node's disk is.
+func (c *Control) SetUsage(u cluster.Usage) { c.usage = u }
 
 // View returns the newest view, or nil until this process is admitted and any restore of its disk is declared. From
 // then on, each of its seats is in an epoch that began after its start was known.

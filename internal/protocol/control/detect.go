@@ -32,6 +32,7 @@ type peer struct {
 	record
 
 	copyTime            time.Duration
+	usage               cluster.Usage
 	leaving, restarting bool
 	drainedAt           time.Duration // since when it has had no seat that can move, while it is leaving, or may restart; or 0
 }
@@ -191,7 +192,8 @@ func (l *leader) onStatus(s status) {
 	}
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
 	p.third.noteAnswer(sent)
-	l.changed = l.changed || p.restarting != s.Restarting
+	l.changed = l.changed || p.restarting != s.Restarting || n.Holds && s.Usage.Room(n.Room) != n.Room
+	p.usage = s.Usage
 	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)
 	p.pingAt = sent + beat
 	if !n.Voter && n.Prompt() && len(l.state.Nodes) > smallCluster {

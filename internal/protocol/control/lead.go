@@ -194,6 +194,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	l.updateNodes(next)
 	l.updateRestarts(next)
 	l.updateSlow(next)
+	placement.HeedRoom(&next.View, func(n *cluster.Node) cluster.Usage { return l.peer(n).usage })
 	updateSettings(&old.View, &next.View)
 	next.ContextSecret = cmp.Or(next.ContextSecret, l.secret)
 	l.withins.expireDrops(&next.View, now, l.allHaveCleared)

@@ -38,6 +38,8 @@ type Config struct {
 	Disk disk.Disk
 	// StoredBytes, if set, returns the size of the disk's tables.
 	StoredBytes func() uint64
+	// Usage, if set, says how full the disk is.
+	Usage func() cluster.Usage
 	// Replay passes the disk's WAL to apply.
 	Replay func(apply func(record []byte) error) error
 	// Send copies a frame and sends it. Frames may be lost, repeated or reordered.
@@ -79,6 +81,7 @@ type Core struct {
 	gathering   gathering
 	halt        halt
 	storedBytes func() uint64
+	usage       func() cluster.Usage
 
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
@@ -90,7 +93,7 @@ type Core struct {
 
 // New recovers a node from its disk. now is the process's monotonic time.
 func New(cfg Config, now time.Duration) (*Core, error) {
-	c := &Core{storedBytes: cfg.StoredBytes, send: cfg.Send, asked: cfg.Asked, now: now}
+	c := &Core{storedBytes: cfg.StoredBytes, usage: cfg.Usage, send: cfg.Send, asked: cfg.Asked, now: now}
 	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
 	if cfg.Compile == nil {
 		c.env.Compile = new(rules.Loader).Load
@@ -146,6 +149,9 @@ func (c *Core) Tick() {
 	c.control.SetDiskStalled(c.disk.stalled())
 	if c.storedBytes != nil {
 		c.control.SetStored(c.storedBytes())
+	}
+	if c.usage != nil {
+		c.control.SetUsage(c.usage())
 	}
 	c.control.Tick(c.now)
 	for peer := range c.shards.Logs().Peers() {

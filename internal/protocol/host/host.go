@@ -46,6 +46,7 @@ type Host struct {
 	deferredAt time.Duration // of the last deferrable commit
 	reminders  reminders
 	stalls     stalls
+	full       []bool // by shard: it lacks room, and takes no events
 	unsettled  unsettled
 	unfinished unfinished
 	remainder  remainder
@@ -177,6 +178,8 @@ func (h *Host) Tick() {
 		h.watchStall(s)
 		switch {
 		case s.operation == nil:
+		case s.phase == parked && h.full[s.shard]:
+			h.giveUp(s)
 		case now-s.events[0].since >= giveUpAfter && h.mayOutlast(s):
 			h.outlast(s)
 		case now-s.events[0].since >= giveUpAfter:
@@ -214,6 +217,10 @@ func (h *Host) resendTimeout(p phase) time.Duration {
 func (h *Host) ViewChanged() {
 	h.limiter.fit(h.env.View, h.env.Now)
 	maps.DeleteFunc(h.env.Stats.HopsFrom, func(id cluster.NodeID, _ uint64) bool { return h.env.View.Node(id) == nil })
+	h.full = h.full[:0]
+	for i := range h.env.View.Shards {
+		h.full = append(h.full, h.env.View.LacksRoom(&h.env.View.Shards[i]))
+	}
 	h.forgetLostProgress()
 	h.unsettled.viewChanged(h.env.Leaders(), h.env.Now)
 	h.LeadersChanged()

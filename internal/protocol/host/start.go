@@ -141,7 +141,7 @@ func (h *Host) overloaded() bool { return h.limiter.crowded(h.env.Now) || h.queu
 // waiting is about how many operations wait for a place.
 func (h *Host) waiting() int { return h.ready.len() + h.queue.events }
 
-func (h *Host) serving(shard int) bool { return h.env.Leaders()[shard].Normal }
+func (h *Host) serving(shard int) bool { return h.env.Leaders()[shard].Normal && !h.full[shard] }
 
 // freePlace gives an operation's place back to the limiter, if it has one.
 func (v *operation) freePlace() {

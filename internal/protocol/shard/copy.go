@@ -71,7 +71,7 @@ func (h *home) hasCopyOf(node cluster.NodeID, key string) bool {
 
 func (h *home) sendChunks() {
 	for m := range h.log.Members() {
-		if m.Current && m.Level < m.Role {
+		if m.Current && m.Level < m.Role && h.env.View.Node(m.Node).TakesCopies() {
 			h.sendChunk(m)
 		}
 	}

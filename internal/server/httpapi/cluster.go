@@ -88,11 +88,14 @@ func describeCluster(standing *Standing) schema.Cluster {
 		if !view.Serves(shard) {
 			state.Unavailable++
 		}
+		if view.LacksRoom(shard) {
+			state.Full++
+		}
 	}
 	for _, n := range view.Nodes {
 		state.Nodes = append(state.Nodes, schema.Node{
 			ID: n.Name, State: stateNames[n.State], Addr: n.Addr, Voter: n.Voter, HoldsShards: n.Holds, Homes: homes[n.ID], Seats: seats[n.ID],
-			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting,
+			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped,
 		})
 		if n.Voter {
 			state.Voters = append(state.Voters, n.Name)
@@ -103,6 +106,15 @@ func describeCluster(standing *Standing) schema.Cluster {
 		state.UnderReplicated = state.Shards + state.VotersBehind
 	}
 	return state
+}
+
+// someNames lists the first few of many nodes.
+func someNames(names []string) string {
+	const most = 10
+	if len(names) > most {
+		names = append(names[:most:most], fmt.Sprintf("and %d more", len(names)-most))
+	}
+	return strings.Join(names, ", ")
 }
 
 // problem says what is wrong, the worst first.
@@ -124,9 +136,6 @@ func problem(standing *Standing, state *schema.Cluster) string {
 			down = append(down, n.ID)
 		}
 	}
-	if len(down) > 10 {
-		down = append(down[:10], fmt.Sprintf("and %d more", len(down)-10))
-	}
 	add(state.Lost > 0, "%d of %d shards have no complete copy on any running node. "+
 		"Bring the missing machines back, or run `rove recover` to go on without their data.", state.Lost, state.Shards)
 	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change. "+
@@ -134,9 +143,11 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
 	add(holders == 1 && state.Leader != "" && state.Unavailable > 0, "Only one running node holds shards, and a commit needs two. "+
 		"Bring another back, or start a new node without --no-shards.")
+	full := standing.View.NodesWith(cluster.Full, cluster.Packed)
+	add(len(full) > 0, "Full disks: %s. %d of %d shards take no events. %s", someNames(full), state.Full, state.Shards, schema.RoomAdvice)
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
 	add(standing.troubled(), "This node works, but %s.", standing.Why)
-	add(len(down) > 0, "Down: %s.", strings.Join(down, ", "))
+	add(len(down) > 0, "Down: %s.", someNames(down))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
 	add(standing.View.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))
 	add(standing.View.HangsOnAZone, "The cluster would not outlive every zone: it needs nodes with shards in three zones, and from five nodes on, two nodes in two of them.")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
@@ -140,10 +141,19 @@ func (s *Server) submitAndWait(standing *Standing, p *ingest.Body, deadline time
 	}
 }
 
+// notStored names the full disks, if there are any.
+func notStored(view *cluster.View) error {
+	if view == nil || !slices.ContainsFunc(view.Shards, func(s cluster.Shard) bool { return view.LacksRoom(&s) }) {
+		return errNotStored
+	}
+	return refusal(schema.Unavailable, "some events were not stored, since these nodes' disks are full: %s. Send the same body again later",
+		someNames(view.NodesWith(cluster.Full, cluster.Packed)))
+}
+
 // acknowledge answers 200 or 409, unless an event has to be sent again.
 func (s *Server) acknowledge(w http.ResponseWriter, p *ingest.Body) error {
 	if slices.Contains(p.Results, request.Retry) {
-		return errNotStored
+		return notStored(s.backend.Standing().View)
 	}
 	var conflicts []schema.Conflict
 	for i, result := range p.Results {

@@ -54,6 +54,11 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	if s.options.Store != nil {
 		page.gauge("rove_store_bytes", "Size of the store's files, as of its last checkpoint.", float64(s.options.Store.Stats().DiskBytes))
 	}
+	var usage cluster.Usage
+	if s.options.Usage != nil {
+		usage = s.options.Usage()
+	}
+	page.gauge("rove_store_fill_ratio", "How much of what this node's disk can hold its tables take. Room is low from 0.65, and full from 0.9.", float64(usage.Used)/float64(max(usage.Capacity, 1)))
 	if s.options.Trace != nil {
 		trace := s.options.Trace.Stats()
 		page.gauge("rove_trace_bytes", "Size of the trace log.", float64(trace.Bytes))
@@ -127,6 +132,7 @@ func (p page) cluster(standing *Standing) {
 	p.gauge("rove_shards_under_replicated", "The cluster's shards that are not fully copied.", float64(state.ShardsBehind()))
 	p.gauge("rove_voters_behind", "The control group's voters that are down, catching up or in the wrong zone.", float64(state.VotersBehind))
 	p.gauge("rove_shards_unavailable", "The cluster's shards that are not serving.", float64(state.Unavailable))
+	p.gauge("rove_shards_full", "The cluster's shards that take no events, since a disk is full.", float64(state.Full))
 	p.gauge("rove_shards_lost", "The cluster's shards that wait for a missing machine or for rove recover.", float64(state.Lost))
 	p.gauge("rove_rules_version", "The newest version of the rules that this node has.", float64(state.RulesVersion))
 	for _, rule := range describeRules(standing) {

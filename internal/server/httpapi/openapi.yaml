@@ -656,10 +656,13 @@ components:
               zone: {type: string}
               slow: {type: string, enum: [disk, process, network], description: Why the node has stayed far slower than the others.}
               restarting: {type: boolean, description: It has announced a restart and keeps its seats.}
+              room: {type: string, enum: [low, full], description: Set if its disk is short of room.}
+              cramped: {type: boolean, description: Its seats move to nodes with larger disks.}
         shards: {$ref: "#/components/schemas/Count"}
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}
         shards_lost: {$ref: "#/components/schemas/Count"}
+        shards_full: {type: integer, description: "Shards that take no events, since a disk is full."}
         shards_marking: {type: integer, description: "Shards that mark each new key, since it may be one that they lost."}
         voters_behind: {$ref: "#/components/schemas/Count"}
         epochs: {$ref: "#/components/schemas/Count"}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
@@ -44,6 +45,8 @@ type Options struct {
 	Secrets *access.Secrets
 	Trace   *tracelog.Split
 	Store   *store.Store // only for its metrics
+	// Usage, if set, says how full the disk is.
+	Usage   func() cluster.Usage
 	Log     *slog.Logger
 	Version string
 	// Lasting bounds the connections that may stay open. Any other gets one call that is no stream.

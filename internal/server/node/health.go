@@ -44,6 +44,7 @@ type symptoms struct {
 	self     cluster.NodeID
 	syncWait time.Duration // since the WAL last made progress, while records wait for it
 	acked    uint64        // events so far
+	noRoom   bool          // a write waits for room on the disk
 }
 
 // answered notes a peer's answer to a ping.
@@ -86,6 +87,8 @@ func (h *health) round(s symptoms) []cluster.NodeID {
 		h.trouble = fmt.Sprintf("it gets no answer from %d of the %d nodes that it asks", silent, len(peers))
 	case distant > 0 && 2*(silent+distant) >= holders && h.idle >= distantPings:
 		h.trouble = fmt.Sprintf("the answers of %d of the %d nodes that it asks take over %v", distant, len(peers), distantAfter)
+	case s.noRoom:
+		h.trouble = "its disk is full, and its writes wait for room"
 	case s.syncWait >= hungAfter:
 		h.trouble = "its disk is not finishing its writes"
 	case h.barren > silentRounds || h.barren > 0 && silent > 0:

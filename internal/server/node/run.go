@@ -25,6 +25,7 @@ import (
 	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/httpapi"
 	"rove.example/rove/internal/server/transport"
+	"rove.example/rove/internal/storage/room"
 	"rove.example/rove/internal/storage/store"
 	"rove.example/rove/internal/storage/tracelog"
 	"rove.example/rove/internal/sys/fdlimit"
@@ -47,6 +48,7 @@ type node struct {
 	sync    func() // of the WAL, as a task for the poller
 
 	standing atomic.Pointer[httpapi.Standing]
+	usage    atomic.Pointer[cluster.Usage]
 	closing  atomic.Bool
 	stuck    atomic.Bool // the loop does not iterate
 	detours  atomic.Bool // some peer has one
@@ -130,8 +132,10 @@ func run(ctx context.Context, cfg Config) error {
 	n.asks.answering = make(chan struct{}, maxAnswering)
 	n.standing.Store(&httpapi.Standing{Why: "this node is starting"})
 	failed := make(chan error, 3)
+	reserve := room.NewReserve(cfg.Dir)
+	defer reserve.Close()
 	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
-		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, Log: cfg.Log, Filtering: replica.Filtering, Erasable: replica.Erasable,
+		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, MakeRoom: reserve.Release, Log: cfg.Log, Filtering: replica.Filtering, Erasable: replica.Erasable,
 		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
 	})
 	if err != nil {
@@ -155,14 +159,19 @@ func run(ctx context.Context, cfg Config) error {
 	defer stopLoop()
 	go func() { failed <- n.loop(loopCtx) }()
 	go n.watchHealth(loopCtx)
-	go n.followRetention(loopCtx, trace)
+	stopWatching := n.watchDisk(reserve, trace)
+	defer stopWatching()
+	closeStore := func() error {
+		stopWatching()
+		return n.store.Close()
+	}
 	go secrets.Watch(loopCtx, cfg.Reload, cfg.Log, func() {
 		if err := n.peers.SetKeys(secrets.ClusterKeys()); err != nil {
 			cfg.Log.Error("kept the last cluster keys", "error", err)
 		}
 	})
 	handler := httpapi.New(n, httpapi.Options{
-		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Usage: n.diskUsage, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting,
 	})
 	server := &http.Server{
@@ -172,7 +181,7 @@ func run(ctx context.Context, cfg Config) error {
 	defer server.Close()
 	if err := handler.Attach(server); err != nil {
 		stopLoop()
-		return errors.Join(err, <-failed, n.store.Close())
+		return errors.Join(err, <-failed, closeStore())
 	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -186,7 +195,7 @@ func run(ctx context.Context, cfg Config) error {
 	case err := <-failed:
 		if startsAgain(err) {
 			handler.Close() // the process goes on, and so would the connections that the handler has taken over
-			return errors.Join(err, n.store.Close())
+			return errors.Join(err, closeStore())
 		}
 		return err
 	case <-cfg.Restart:
@@ -207,7 +216,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	n.stopServing(server, handler)
 	stopLoop()
-	return errors.Join(err, <-failed, n.store.Close())
+	return errors.Join(err, <-failed, closeStore())
 }
 
 func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (net.Listener, error) {
@@ -255,7 +264,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 	n.core, err = core.NewTimed(core.Config{
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cfg.Shards,
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
-		Disk:     n.store, StoredBytes: n.store.TableBytes, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
+		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {

@@ -60,7 +60,7 @@ func (s *Store) WantsCheckpoint() bool {
 		return false
 	}
 	return s.cache.load() >= s.opts.CacheBytes || s.eraseDue() ||
-		s.changed && (s.aged.Load() || s.wal.head.Load()-s.last.replayFrom.address >= s.opts.WALBytes)
+		s.changed && (s.aged.Load() || s.wal.head.Load()-s.last.replayFrom.address >= s.walLimit.Load())
 }
 
 // Checkpoint begins saving the tables as they are now, in the background. They

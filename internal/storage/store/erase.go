@@ -80,7 +80,7 @@ func (s *Store) erase(replayFrom point) {
 	if err == nil {
 		err = errors.Join(s.noteErased(began), s.measure())
 	}
-	if err != nil && s.closed.Err() == nil {
+	if err != nil && s.closed.Err() == nil && !errors.Is(err, errMergePutOff) {
 		s.health.fail(fmt.Errorf("erase deleted entries: %w", err))
 	}
 	rested := time.Duration(s.pacer.mergesRested.Load() - restedBefore)

@@ -32,7 +32,7 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 		Logger:                pebbleLogger{log, h},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errMergePutOff) {
 					h.fail(fmt.Errorf("%s: %w", dir.file(tablesName), err))
 				}
 			},

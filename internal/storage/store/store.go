@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,7 +42,9 @@ type Options struct {
 	Failed func(error)
 	// Fetched is called, from other goroutines, when Store.Fetched has something to report.
 	Fetched func()
-	Log     *slog.Logger
+	// MakeRoom is called, from any goroutine, when the disk is full. If it reports that it has freed nothing, the write waits.
+	MakeRoom func() bool
+	Log      *slog.Logger
 	// Filtering gives each table its kind of filter: disk.GrowingFilter unless set.
 	Filtering func(disk.Space) disk.Filtering
 	// Erasable reports whether a table holds anything worth erasing. Unless it is set, all do.
@@ -71,6 +72,9 @@ func (o Options) withDefaults() Options {
 	if o.Fetched == nil {
 		o.Fetched = func() {}
 	}
+	if o.MakeRoom == nil {
+		o.MakeRoom = func() bool { return false }
+	}
 	if o.Erasable == nil {
 		o.Erasable = func(disk.Space) bool { return true }
 	}
@@ -81,7 +85,7 @@ func (o Options) withDefaults() Options {
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.WALBytes = cmp.Or(o.WALBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
-	o.fs = retryingFS{cmp.Or(o.fs, vfs.Default), o.Log}
+	o.fs = cmp.Or(o.fs, vfs.Default)
 	o.segmentBytes = cmp.Or(o.segmentBytes, 4<<20)
 	o.filterWords = cmp.Or(o.filterWords, leastFilterWords)
 	return o
@@ -113,7 +117,7 @@ type Store struct {
 	fetches     fetches
 	checkpoints
 	erasures
-	walBytes, tableBytes atomic.Uint64
+	sizes
 }
 
 var _ disk.Disk = (*Store)(nil)
@@ -121,7 +125,9 @@ var _ disk.Disk = (*Store)(nil)
 // Open opens the store in dir, or makes one there. Call Replay next.
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
-	s := &Store{opts: o, dir: directory{o.fs, dir}, health: newHealth(o.Failed), cache: &cache{}}
+	s := &Store{opts: o, health: newHealth(o.Failed), cache: &cache{}}
+	s.dir = directory{&retryingFS{o.fs, o.Log, o.MakeRoom, &s.starved}, dir}
+	s.LimitWAL(o.WALBytes)
 	s.closed, s.stopErase = context.WithCancel(context.Background())
 	s.fetches.begun = map[uint64]struct{}{}
 	if err := s.open(); err != nil {
@@ -229,30 +235,6 @@ func (s *Store) Stats() Stats {
 		ColdWrites:  s.cold.writes.Load(),
 		DiskBytes:   s.walBytes.Load() + s.TableBytes(),
 	}
-}
-
-// TableBytes is Stats.DiskBytes without the write-ahead log.
-func (s *Store) TableBytes() uint64 { return s.tableBytes.Load() }
-
-// measure brings Stats.DiskBytes up to date, and tells the pacer whether the merges keep up.
-func (s *Store) measure() error {
-	segments, err := s.dir.fs.List(s.dir.file(walName))
-	if err != nil {
-		return err
-	}
-	s.walBytes.Store(uint64(int64(len(segments)) * s.opts.segmentBytes))
-	var size int64
-	for number := range uint64(2) {
-		if info, err := s.dir.fs.Stat(s.dir.file(hotName(number))); err == nil {
-			size += info.Size()
-		}
-	}
-	return s.health.guard(func() error {
-		metrics := s.cold.db.Metrics()
-		s.tableBytes.Store(uint64(size) + metrics.DiskSpaceUsage())
-		s.pacer.lagging.Store(metrics.Levels[0].Sublevels >= laggingSublevels)
-		return nil
-	})
 }
 
 // Close waits for a running checkpoint, syncs the WAL and releases the

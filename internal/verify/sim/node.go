@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 )
@@ -31,6 +32,8 @@ type Node struct {
 	// Disk is what the next process starts from. Crash sets it, and a test may replace it.
 	Disk Image
 	Sick Sickness
+	// Usage is how full its disk says that it is.
+	Usage cluster.Usage
 	Counts
 	// Exited, if set, is told why a process has ended by itself. That otherwise fails the run.
 	Exited func(cause error)
@@ -78,7 +81,7 @@ func (n *Node) Start() {
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
 		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
 		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,
-		Aside: n.aside, Restored: n.restored,
+		Aside: n.aside, Restored: n.restored, Usage: func() cluster.Usage { return n.Usage },
 	}, w.Now-n.boot)
 	if err != nil {
 		w.Failf("%s cannot start: %v", n.Name, err)

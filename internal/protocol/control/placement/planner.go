@@ -50,7 +50,7 @@ func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 	copying := map[cluster.NodeID]int{}
 	for i := range v.Shards {
 		edit(v, i, p.repair)
-		countCopying(copying, &v.Shards[i])
+		countCopying(copying, v, &v.Shards[i])
 	}
 	if changed {
 		p.homes = r.spread(v)
@@ -63,6 +63,7 @@ func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 	var seats []cluster.Member
 	for i, home := range p.homes {
 		seats = appendSeats(seats[:0], v, home)
+		p.borrowRoom(v, &v.Shards[i], seats)
 		if len(seats) > 0 && !sameSeats(v.Shards[i].Members, seats) {
 			edit(v, i, func(s shard) { p.move(s, seats, copying, rebalance || exposure.Has(s.Shard)) })
 		}
@@ -92,9 +93,9 @@ func appendSeats(seats []cluster.Member, v *cluster.View, home cluster.NodeID) [
 // yields reports whether a node should let the other holder be the home.
 func yields(n *cluster.Node) bool { return !n.Prompt() || n.Restarting }
 
-func countCopying(copying map[cluster.NodeID]int, s *cluster.Shard) {
+func countCopying(copying map[cluster.NodeID]int, v *cluster.View, s *cluster.Shard) {
 	for _, m := range s.Members {
-		if m.Has < m.Wants && !m.Away {
+		if isFilling(m) && !m.Away && !waitsForRoom(v, m) {
 			copying[s.Home()]++
 			copying[m.Node]++
 		}
@@ -107,7 +108,7 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 		s.Members = slices.Clone(want)
 		return
 	}
-	if s.Mode != cluster.Normal || len(s.Past) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return !complete(m) }) {
+	if s.Mode != cluster.Normal || len(s.Past) > 0 || s.awaitsRepair() {
 		return
 	}
 	if len(s.Former) > 0 && s.view.FullyCopied(s.Shard) {
@@ -119,7 +120,7 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 	})
 	draining := slices.ContainsFunc(s.Members, func(m cluster.Member) bool {
 		n := s.view.Node(m.Node)
-		return n.State == cluster.Leaving || !n.Holds
+		return n.State == cluster.Leaving || !n.Holds || n.Cramped && isKeeper(m)
 	})
 	if !rebalance && !draining && (len(missing) > 0 || s.count(isKeeper) <= Keepers) {
 		p.shedSpares(s)
@@ -130,8 +131,9 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 		p.addSpares(s)
 		return
 	}
+	missing = slices.DeleteFunc(missing, func(w cluster.Member) bool { return !s.view.Node(w.Node).TakesCopies() })
 	busy := func(m cluster.Member) bool { return copying[m.Node] >= maxCopying }
-	if busy(s.Members[0]) || slices.ContainsFunc(missing, busy) {
+	if len(missing) == 0 || busy(s.Members[0]) || slices.ContainsFunc(missing, busy) {
 		return
 	}
 	p.shedKeepers(s, want)
@@ -144,7 +146,7 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 	}
 	p.shedSpares(s)
 	p.addSpares(s)
-	countCopying(copying, s.Shard)
+	countCopying(copying, s.view, s.Shard)
 }
 
 // shedKeepers removes those that joined for a move whose goal has changed since.

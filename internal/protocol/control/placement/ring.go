@@ -29,7 +29,7 @@ func (p *Planner) ringOf(v *cluster.View) (r ring) {
 	for i := range v.Nodes {
 		n := &v.Nodes[i]
 		if n.Holds && (n.State == cluster.Up || p.absences.awaited[n.ID] && n.Team != cluster.Team{} && !founding) {
-			r = append(r, site{n.ID, p.zones.of(n.ID), n.Avoided})
+			r = append(r, site{n.ID, p.zones.of(n.ID), n.Avoided || n.Cramped})
 		}
 	}
 	slices.SortFunc(r, func(a, b site) int { return byPosition(a.id, b.id) })

@@ -1,0 +1,66 @@
+package cluster
+
+import "slices"
+
+// Room says how near a node's tables are to what its disk can hold. Each level has the effects of those before it.
+type Room uint8
+
+// The levels of room.
+const (
+	Ample  Room = iota
+	Low         // operators are warned
+	Full        // its shards take no events, so that what is left serves for reads, expiry and repair
+	Packed      // it is sent no copies
+)
+
+// String is the word that users see, or "".
+func (r Room) String() string { return [...]string{"", "low", "full", "full"}[r] }
+
+// Usage is how many bytes a node's tables count for, and how many its disk has room for. The zero value is unknown.
+type Usage struct {
+	Used     uint64 `proto:"1"`
+	Capacity uint64 `proto:"2"`
+}
+
+// Room returns the level of a node that had another until now. A level begins at a percentage of the capacity, and ends a little below that.
+func (u Usage) Room(was Room) Room {
+	const hysteresis = 3
+	room := Ample
+	for _, percent := range [...]uint64{65, 90, 100} {
+		if room < was {
+			percent -= hysteresis
+		}
+		if 100*u.Used > percent*u.Capacity {
+			room++
+		}
+	}
+	return room
+}
+
+// LacksRoom reports whether a shard takes no events, since a keeper's disk is full. It overlooks one keeper whose seats are
+// moving to larger disks. If that runs out first, it counts as one failed machine.
+func (v *View) LacksRoom(s *Shard) bool {
+	overlooked := false
+	for _, m := range s.Members {
+		if n := v.Node(m.Node); m.Wants != Nothing && n.Working() && n.Room >= Full {
+			if overlooked || !n.Cramped {
+				return true
+			}
+			overlooked = true
+		}
+	}
+	return false
+}
+
+// NodesWith returns the names of the working nodes that hold shards, and whose room is at one of these levels.
+func (v *View) NodesWith(levels ...Room) (names []string) {
+	for i := range v.Nodes {
+		if n := &v.Nodes[i]; n.Holds && n.Working() && slices.Contains(levels, n.Room) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// TakesCopies reports whether the node may be sent a shard's tables.
+func (n *Node) TakesCopies() bool { return n == nil || n.Room < Packed }

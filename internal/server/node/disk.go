@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/storage/room"
+	"rove.example/rove/internal/storage/tracelog"
+)
+
+const (
+	gaugeEvery = 250 * time.Millisecond
+	// On a full disk the WAL is kept to tightWAL, and what is deleted leaves the files within about tightErasures.
+	tightWAL, tightErasures = 8 << 20, 5 * time.Second
+)
+
+// watchDisk measures the disk for the control group, and keeps the node's files to its room and to the retention. It goes on until stop is called.
+func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		tick := time.NewTicker(gaugeEvery)
+		defer tick.Stop()
+		for level := cluster.Ample; ctx.Err() == nil; {
+			level = n.gauge(reserve, level)
+			n.followRetention(trace, level)
+			select {
+			case <-ctx.Done():
+			case <-tick.C:
+			}
+		}
+	}()
+	return func() {
+		cancel()
+		<-stopped
+	}
+}
+
+func (n *node) gauge(reserve *room.Reserve, was cluster.Room) cluster.Room {
+	disk, err := vfs.Default.GetDiskUsage(n.cfg.Dir)
+	if err != nil || disk.TotalBytes == 0 { // some file systems don't tell
+		return was
+	}
+	_ = reserve.Refill(disk) // without it, a write waits for room a little sooner
+	tables, merging := n.store.Size()
+	usage := room.Usage(disk, tables, merging)
+	n.usage.Store(&usage)
+	level, wal := usage.Room(was), room.WALBytes(disk)
+	if level >= cluster.Full {
+		wal = min(wal, tightWAL)
+	}
+	n.store.LimitWAL(wal)
+	if level.String() != was.String() && level == cluster.Ample {
+		n.cfg.Log.Info("the disk has room again")
+	} else if level.String() != was.String() {
+		n.cfg.Log.Warn("the disk is short of room", "room", level.String(), "tables", tables, "free", disk.AvailBytes)
+	}
+	return level
+}
+
+func (n *node) diskUsage() cluster.Usage {
+	if usage := n.usage.Load(); usage != nil {
+		return *usage
+	}
+	return cluster.Usage{}
+}
+
+// followRetention passes the retention on, which may change while the node runs.
+func (n *node) followRetention(trace *tracelog.Split, level cluster.Room) {
+	view := n.Standing().View
+	if view == nil {
+		return
+	}
+	retain := view.ShortestRetention()
+	trace.SetRetention(tracelog.Retention{Usual: view.UsualRetention(), Brief: retain, BriefEntities: view.BriefEntities()})
+	erase := max(time.Second, retain/2)
+	if level >= cluster.Full {
+		erase = min(erase, tightErasures)
+	}
+	n.store.EraseEvery(erase)
+}

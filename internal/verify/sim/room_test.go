@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+)
+
+// fillDisks gives each machine room for so many seats as a keeper, and has it report the seats that it has filled.
+func (s *stage) fillDisks(capacity func(*Node) uint64) {
+	var measure func()
+	measure = func() {
+		for _, n := range s.Nodes {
+			n.Usage = cluster.Usage{Used: 1, Capacity: 100*capacity(n) + 1}
+		}
+		for _, shard := range s.View().Shards {
+			for _, m := range shard.Members {
+				if m.Has != cluster.Nothing {
+					s.Node(m.Node).Usage.Used += 100
+				}
+			}
+		}
+		s.After(50*ms, measure)
+	}
+	measure()
+}
+
+func (s *stage) shardsLackingRoom() (n int) {
+	for _, shard := range s.View().Shards {
+		if s.View().LacksRoom(&shard) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestFullDisksRefuseEventsAndStillServeReadsAndExpiry(t *testing.T) {
+	s := newStage(t, 5, 10)
+	s.ackAll("k", 20, "a", 1)
+	capacity := uint64(6)
+	s.fillDisks(func(*Node) uint64 { return capacity })
+	s.await(time.Second, "all shards are full", func() bool { return s.shardsLackingRoom() == 10 })
+	s.Run(time.Second)
+
+	began := s.Now
+	if s.expect(s.submit(s.home, ev("k0", "a", "s", 2)), request.Retry); s.Now-began > 200*ms {
+		t.Errorf("the refusal took %v", s.Now-began)
+	}
+	s.wantMonitor(s.backup, "k0", request.Live, 1)
+	s.await(2*s.RetainIdle, "a monitor expires", func() bool {
+		s.submit(s.home, ev("new", "a", "s", 1))
+		s.Run(s.RetainIdle / 100)
+		_, err := s.lookup(s.backup, "k1")
+		return err != nil
+	})
+
+	capacity = 12
+	s.await(time.Second, "no shard is full", func() bool { return s.shardsLackingRoom() == 0 })
+	s.Run(time.Second)
+	s.ackAll("later", 20, "a", 1)
+}
+
+func TestOneFullDiskGivesItsSeatsUpAndStopsNoEvent(t *testing.T) {
+	s := newStage(t, 5, 10)
+	s.ackAll("k", 20, "a", 1)
+	var small *Node
+	s.fillDisks(func(n *Node) uint64 { return map[bool]uint64{true: 1, false: 40}[n == small] })
+	s.Run(time.Second)
+	small = s.backup
+	for seq := uint64(2); seq < 40; seq++ {
+		s.ackAll("k", 20, "a", seq)
+		s.Run(100 * ms)
+	}
+	s.awaitReplacement(small)
+	if s.RunUntil(2*time.Minute, func() bool { return s.keeps(small) || s.View().UnderReplicated() > 0 }) {
+		t.Errorf("the small disk has seats again, or a shard lacks a copy%s", s.describe())
+	}
+}
+
+func TestNoCopyOverfillsADiskAndANewNodeBringsTheClusterBack(t *testing.T) {
+	for seed := range uint64(6) {
+		lose := seed%2 == 1
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			const shards, capacity = 100, 59
+			s := stageOn(t, New(Options{Seed: seed, Nodes: 5, Shards: shards, Timeouts: Timeouts}))
+			s.await(time.Minute, "the seats are even", func() bool {
+				return !slices.ContainsFunc(s.View().Nodes, func(n cluster.Node) bool { _, seats := s.heldBy(n.ID); return seats != 60 })
+			})
+			s.fillDisks(func(*Node) uint64 { return capacity })
+			s.await(time.Second, "all shards are full", func() bool { return s.shardsLackingRoom() == shards })
+			if lose {
+				destroy(s.Nodes[seed%5])
+				s.Run(time.Minute)
+				if s.View().UnderReplicated() == 0 {
+					t.Fatalf("disks with no room have taken copies%s", s.describe())
+				}
+				s.AddNode(true)
+			}
+			s.AddNode(true)
+			s.await(5*time.Minute, "all shards are whole and have room", func() bool { return s.shardsLackingRoom()+s.View().UnderReplicated() == 0 })
+			s.Run(time.Second)
+			s.ackAll("later", 50, "a", 1)
+		})
+	}
+}
