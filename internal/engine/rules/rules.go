@@ -157,7 +157,7 @@ type Rule struct {
 
 // TooLate reports whether an answer's own time is more than Within after its trigger's. A zero time is not known.
 func (r *Rule) TooLate(triggered, answered time.Time) bool {
-	return !triggered.IsZero() && !answered.IsZero() && answered.After(triggered.Add(r.Within))
+	return !triggered.IsZero() && !answered.IsZero() && answered.After(event.Earliest(triggered).Add(r.Within))
 }
 
 // Terms lists all of the rule's terms, with the trigger first.

@@ -15,36 +15,56 @@ var timeLayouts = []string{
 	"2006-01-02T15:04Z07:00", "2006-01-02T15:04", time.DateOnly,
 }
 
+// WholeDay follows a time that stands for the 24 hours from then on, as in ISO 8601.
+const WholeDay = "/P1D"
+
+// lastNanosecond ends the instant of a whole day, and no other.
+const lastNanosecond = int(time.Second - 1)
+
+// Earliest returns the first moment that an instant may stand for.
+func Earliest(instant time.Time) time.Time {
+	if instant.Nanosecond() == lastNanosecond {
+		return instant.Add(1 - 24*time.Hour)
+	}
+	return instant
+}
+
 // Instant returns what the event's Time stands for, or the zero time if it has none that can be read.
-// A text with no offset is in UTC.
+// A text with no offset is in UTC. For a whole day it is the last moment, and Earliest gives the first.
 func (e *Event) Instant() time.Time {
-	t, _ := e.readTime()
+	t, day, _ := e.readTime()
+	switch {
+	case day:
+		return t.Truncate(time.Second).Add(24*time.Hour - 1)
+	case t.Nanosecond() == lastNanosecond:
+		return t.Add(-1)
+	}
 	return t
 }
 
 // checkTime refuses a replayed event whose time would silently count as none.
 func (e *Event) checkTime() error {
 	text := strings.TrimSpace(codec.View(e.Time))
-	if _, ok := e.readTime(); ok || text == "" || text == "null" {
+	if _, _, ok := e.readTime(); ok || text == "" || text == "null" {
 		return nil
 	}
 	return fmt.Errorf(`a replayed event's "time" must be like "2026-02-02T09:00:00Z" or a number of seconds since 1970, not %.40q`, strings.Trim(text, `"`))
 }
 
-func (e *Event) readTime() (_ time.Time, ok bool) {
+func (e *Event) readTime() (_ time.Time, day, ok bool) {
 	text := strings.TrimSpace(codec.View(e.Time))
 	if !strings.HasPrefix(text, `"`) {
 		t := sinceEpoch(text)
-		return t, !t.IsZero()
+		return t, false, !t.IsZero()
 	}
 	text, _ = Unquote(codec.Unview(text))
-	text = strings.ToUpper(strings.Replace(text, " ", "T", 1))
+	text, day = strings.CutSuffix(strings.ToUpper(strings.Replace(text, " ", "T", 1)), WholeDay)
 	for _, layout := range timeLayouts {
 		if t, err := time.Parse(layout, text); err == nil {
-			return t.UTC(), true
+			return t.UTC(), day, true
 		}
 	}
-	return time.Time{}, false
+	return time.Time{}, false, false
 }
 
 // sinceEpoch reads a number of seconds since 1970. From 10^11 on, which would be after the year 5000,

@@ -32,7 +32,9 @@ type cases struct {
 	times    *timeReader
 	timeName string // the attribute that gets the time
 	byName   map[string]*caseState
-	// held has the steps that wait for the times' format to be settled, or to be sorted.
+	days     days
+	steps    int
+	// held has the steps that wait for the times' format or precision to be settled, or to be sorted.
 	held []step
 	// shuffled says that sorting moved an event within its case, so the file's order means nothing.
 	shuffled        bool
@@ -66,7 +68,7 @@ type step struct {
 
 func newCases(to *Sink, order Order, times Times, timeName string) (*cases, error) {
 	reader, err := times.reader()
-	return &cases{to: to, order: order, times: reader, timeName: timeName, byName: map[string]*caseState{}}, err
+	return &cases{to: to, order: order, times: reader, timeName: timeName, byName: map[string]*caseState{}, days: days{anyZone: columnKey(timeName) == "date"}}, err
 }
 
 // add takes the file's next step. Its attributes may be overwritten after the call.
@@ -78,7 +80,8 @@ func (c *cases) add(s step) (err error) {
 	if err := c.times.checkZone(s.line, s.zoneColumn, cmp.Or(c.zoneAdvice, writeOffsets)); err != nil {
 		return err
 	}
-	if c.times.doubt != nil || c.order.Sort {
+	c.days.see(s.at)
+	if c.steps++; c.times.doubt != nil || c.order.Sort || !c.days.timed && !c.days.last.IsZero() && c.steps <= timeSample {
 		s.attrs = slices.Clone(s.attrs)
 		c.held = append(c.held, s)
 		return nil
@@ -143,6 +146,9 @@ func (c *cases) emit(s step) error {
 		}
 	}
 	e := event.Event{Key: s.key, Type: s.activity, ID: event.ID{Source: caseSource, Seq: state.events}, Attrs: s.attrs.close()}
+	if c.days.isDay(s) {
+		e.Time = event.AppendString(nil, timeText(s.at)+event.WholeDay)
+	}
 	return c.to.emit(s.line, &e, s.at)
 }
 
@@ -175,6 +181,7 @@ func (c *cases) finish() error {
 		return errors.New("the log has no events")
 	}
 	c.times.finish(c.to)
+	c.days.finish(c.to)
 	if c.backwards.count > 0 {
 		c.to.Note("time goes backwards within a case at %d events, first on line %d; the order of the file was used", c.backwards.count, c.backwards.line)
 	}

@@ -35,25 +35,14 @@ var (
 	// timeName matches names such as start_time, createdAt and ts, and dateShape most dates that can't be read.
 	timeName  = regexp.MustCompile(`(?i:time|(^|[^a-z])(date|ts|at|when|start|end|epoch)$)|[a-z]At$`)
 	dateShape = regexp.MustCompile(`\d:\d\d(:\d\d|$| )|\d{4}\D{1,2}\d\d?\D{1,2}\d\d?(\D|$).*\d:\d\d|^\d\d?\.? \pL+\.? \d{4}$|^\d{4}年`)
-	// bareClock matches a time of day with no colons, and meridiemName the names of columns that say AM or PM.
-	bareClock    = regexp.MustCompile(`^(([01]\d|2[0-3])[0-5]\d|([01]?\d|2[0-3])[0-5]\d[0-5]\d)$`)
+	// meridiemName matches the names of columns that say AM or PM.
 	meridiemName = regexp.MustCompile(`ampm|amorpm|meridi[ae][mn]|^(day)?period$`)
-	// clockName matches the names of columns that can only be a time of day, as columnKey spells them, and looseClock what those may hold.
-	clockName  = regexp.MustCompile(`^((event|start|local)?(hour|hr)(ofday)?|hh(mm(ss)?)?|timeofday|(start|local|clock)time)$`)
-	looseClock = regexp.MustCompile(`^([01]?\d|2[0-4])([0-5]\d){0,2}(\D|$)`)
 	// hasClock finds a time of day, and isoClock one whose T shows that it counts to 24.
 	hasClock = regexp.MustCompile(`(^|[^+-]\b|T|\dt)\d\d?:\d`)
 	isoClock = regexp.MustCompile(`\dT\d`)
-	// placeholderDate matches a time of day behind the date that a tool gives one which has none, and dateName the names of columns of dates.
-	placeholderDate = regexp.MustCompile(`(?i)^(1899\D12\D3[01]|((12|dec)\D3[01]|3[01]\D(12|dec))\D+1899|` +
-		newYears + `\D0?1\D0?1|(0?1|jan)\W+(0?1|jan)\D+` + newYears + `)[T ]+\d\d?:\d\d`)
-	dateName = regexp.MustCompile(`date|day$`)
 	// roundedID is what a spreadsheet makes of a long number.
 	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
 )
-
-// newYears are the years on whose first day tools put such a time.
-const newYears = `(0001|1900|1904|1970|2000)`
 
 func checkNotRounded(line int, id string) error {
 	if strings.Contains(id, "E+") && roundedID.MatchString(id) {
@@ -103,10 +92,7 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		return err
 	}
 	log.zoneAdvice = joinColumns
-	parts := new(unnamedParts)
-	if len(c.Time) == 0 {
-		parts = newUnnamedParts(columns)
-	}
+	rivals := clock.rivalsAmong(columns)
 	var buffer attrs
 	err = t.each([]int{key, activity}, func(r row) (err error) {
 		s := step{line: r.line, key: r.cell(key), activity: r.cell(activity)}
@@ -114,11 +100,13 @@ func (c CSV) readCases(t *table, to *Sink) error {
 			return err
 		}
 		s.zoneColumn = clock.zones.beside(r)
-		s.time, err = clock.read(r, columns)
+		s.time, err = clock.read(r)
+		if err == nil && len(c.Time) == 0 && !c.Times.None {
+			err = rivals.add(r, s)
+		}
 		if err != nil {
 			return err
 		}
-		parts.add(r, s)
 		buffer, err = columns.add(buffer[:0], r)
 		if err != nil {
 			return err
@@ -126,7 +114,7 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		s.attrs = buffer
 		return log.add(s)
 	})
-	if err := cmp.Or(err, clock.rival, parts.check(), log.times.checkOffsets(clock.zones)); err != nil {
+	if err := cmp.Or(err, rivals.finish(log.days.timed), log.times.checkOffsets(clock.zones)); err != nil {
 		return err
 	}
 	return cmp.Or(log.finish(), columns.finish(to))
@@ -145,16 +133,9 @@ type timeColumns struct {
 	zones zoneColumns
 	// meridiems are the columns that may say AM or PM, but were not named.
 	meridiems []int
-	// otherDates are the columns that may have the date, if the time's own is only a placeholder.
-	otherDates []int
-	// unsure counts down the rows in which to look for a time that has no usual name.
-	unsure int
-	// timed says that some time has a true time of day. Until then, rival is the error for the first finer time beside one.
-	timed bool
-	rival error
 }
 
-// timeSample is how many rows are searched for such a time.
+// timeSample is how many rows are searched for a time that has no usual name, or for a time of day.
 const timeSample = 1000
 
 func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
@@ -183,7 +164,6 @@ func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
 		t.date, _ = h.find(dateRole, "") // with two, a time of day is refused
 	}
 	if t.column < 0 {
-		t.unsure = timeSample
 		return t, err
 	}
 	t.name = h.names[t.column]
@@ -192,26 +172,10 @@ func (c CSV) timeColumns(h header) (t *timeColumns, err error) {
 			t.meridiems = append(t.meridiems, i)
 		}
 	}
-	if len(c.Time) == 0 {
-		t.unsure = timeSample
-		for i, name := range h.names {
-			if i != t.column && dateName.MatchString(columnKey(name)) {
-				t.otherDates = append(t.otherDates, i)
-			}
-		}
-	}
 	return t, nil
 }
 
-func (t *timeColumns) read(r row, others columns) (string, error) {
-	own := r.cell(t.column)
-	if len(t.otherDates) > 0 && placeholderDate.MatchString(own) && slices.ContainsFunc(t.otherDates, func(i int) bool { return isOtherDay(r.cell(i), own) }) {
-		return "", fmt.Errorf("line %d has the time %.40q, whose date may only stand in for that of another column: "+
-			"export the time of day with no date, or name this column with --time if its date is right", r.line, own)
-	}
-	if err := t.checkRivals(r, own, others); err != nil {
-		return "", err
-	}
+func (t *timeColumns) read(r row) (string, error) {
 	if t.column >= r.width {
 		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
 	}
@@ -222,13 +186,6 @@ func (t *timeColumns) read(r row, others columns) (string, error) {
 		}
 	}
 	return text, nil
-}
-
-// isOtherDay reports whether a cell has a date that is not written as a time's own is.
-func isOtherDay(cell, own string) bool {
-	other, isDate := splitTime(cell)
-	f, _ := splitTime(own)
-	return isDate && other.date != f.date
 }
 
 // join puts the time together from its columns. If a part after the first is missing, and no other has the time of day, there is no time.

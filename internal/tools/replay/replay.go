@@ -33,9 +33,12 @@ func (s *Sink) emit(line int, e *event.Event, at time.Time) error {
 	// A no-break space looks like the space in a rule, but would never match it.
 	e.Type = strings.ReplaceAll(e.Type, "\u00a0", " ")
 	if !at.IsZero() {
-		e.Time = event.AppendString(nil, timeText(at))
+		text := event.AppendString(nil, timeText(at))
+		if e.Time == nil {
+			e.Time = text
+		}
 		if !hasAttr(e.Attrs, "time") {
-			e.Attrs = attrs(bytes.TrimSuffix(e.Attrs, []byte("}"))).raw("time", string(e.Time)).close()
+			e.Attrs = attrs(bytes.TrimSuffix(e.Attrs, []byte("}"))).raw("time", string(text)).close()
 		}
 	}
 	if err := e.Seal(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -78,6 +79,11 @@ func (s *spanEvents) add(p *point) {
 	for _, earlier := range p.before {
 		if s.matters(p.span.id, earlier.span.id) {
 			p.flaw, p.unsure = cmp.Or(p.flaw, earlier.flaw), p.unsure || earlier.unsure
+			for _, q := range earlier.mayFollow {
+				if !p.follows(q) && !slices.Contains(p.mayFollow, q) {
+					p.mayFollow = append(p.mayFollow, q)
+				}
+			}
 		}
 	}
 	name := s.keyOf(p)
@@ -86,6 +92,7 @@ func (s *spanEvents) add(p *point) {
 		return
 	}
 	s.placed.add(name, &p.stamped)
+	p.doubted = len(p.mayFollow) > 0 && s.mayFollowKey(p, name)
 	key := s.keys[name]
 	if key == nil {
 		key = &spanKey{trace: p.span.id.trace}
@@ -94,8 +101,24 @@ func (s *spanEvents) add(p *point) {
 	if key.trace != p.span.id.trace {
 		s.spread.add(p.line)
 	}
-	key.flaw, key.unsure = cmp.Or(key.flaw, p.flaw), key.unsure || p.unsure
+	key.flaw, key.unsure = cmp.Or(key.flaw, p.flaw), key.unsure || p.unsure || p.doubted
 }
+
+// mayFollowKey reports whether a point may or may not follow some event of a key.
+func (s *spanEvents) mayFollowKey(p *point, key string) bool {
+	seen := map[*point]bool{}
+	for work := slices.Clone(p.mayFollow); len(work) > 0; work = work[1:] {
+		if q := work[0]; !seen[q] && !p.follows(q) {
+			if seen[q] = true; s.keyOf(q) == key {
+				return true
+			}
+			work = append(append(work, q.before...), q.mayFollow...)
+		}
+	}
+	return false
+}
+
+func (p *point) follows(q *point) bool { return p.clock[q.host] >= q.count }
 
 func (s *spanEvents) send(p *point) error {
 	e := event.Event{Key: s.keyOf(p), Type: p.name}
@@ -111,7 +134,7 @@ func (s *spanEvents) send(p *point) error {
 	}
 	e.Attrs = p.attrsJSON()
 	e.ID, e.After = s.placed[e.Key].place(&p.stamped)
-	if key.flaw != nil && e.Seq == 1 || p.unsure {
+	if key.flaw != nil && e.Seq == 1 || p.unsure || p.doubted {
 		e.After = append(e.After, standIn)
 	}
 	const timeBytes = 256 // what the sink adds, beside the entity
@@ -158,7 +181,7 @@ func (s *spanEvents) note(points int) {
 		if s.doubtedCalls {
 			advice += ". It may also be a span with a child in another process: pass --calls sync if it waited for that, or else --calls async"
 		}
-		s.to.Note("%d keys are inconclusive from where two spans are too close for their clock to order them, or a server outlasts its call or may not have answered it, first on line %d%s", s.unsure.count, s.unsure.line, advice)
+		s.to.Note("%d keys are inconclusive from where two spans are too close for their clock to order them or link to each other, or a server outlasts its call or may not have answered it, first on line %d%s", s.unsure.count, s.unsure.line, advice)
 	}
 	if s.oversized.count > 0 {
 		s.to.Note("%d events have too many attributes or causes for the limit of %d bytes, first on line %d; their keys are inconclusive", s.oversized.count, event.MaxBytes, s.oversized.line)

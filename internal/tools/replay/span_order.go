@@ -22,6 +22,9 @@ type point struct {
 	// unsure says that the clock leaves open whether the point, or one in its past, follows some other.
 	unsure bool
 	flaw   *flaw // of its trace, or of one in its past
+	// mayFollow has the starts of the spans that its own links to, and that link back. Points inherit those.
+	mayFollow []*point
+	doubted   bool // an event of its key is behind one of them
 }
 
 func (p *point) follow(earlier *point) { p.before = append(p.before, earlier) }
@@ -165,7 +168,7 @@ func (g *spanGraph) attach(n *spanNode) {
 	shared := g.byID[n.id]
 	caller := slices.IndexFunc(shared, func(other *spanNode) bool { return other.kind != kindServer })
 	hasParent := n.parent.span != "" && n.parent != n.id
-	if n.shared && n.kind == kindServer && caller < 0 && hasParent {
+	if n.shared && n.kind == kindServer && caller < 0 {
 		g.lacks(n, "its client's half")
 	}
 	switch {
@@ -195,11 +198,27 @@ func (g *spanGraph) followLinks(n *spanNode) {
 		case linked == nil && g.matters(id, n.id) && id.span != "":
 			g.lacks(n, "the span "+id.span+" that it links to")
 		case linked == nil, linked.isUnder(n, len(g.nodes)):
+		case slices.Contains(linked.links, n.id) && !n.isUnder(linked, len(g.nodes)):
+			n.followMutual(linked)
 		case !n.sharesClock(linked) || !linked.sharesClock(n) || n.start.IsZero() || linked.first.mayPrecede(n.first):
 			n.first.follow(linked.first)
 		case n.last != nil:
 			n.last.follow(linked.first)
 		}
+	}
+}
+
+// followMutual is for two spans that link to each other. One of the links was added on the way, and only a common clock can say which.
+func (n *spanNode) followMutual(linked *spanNode) {
+	if n.last != nil {
+		n.last.follow(linked.first)
+	}
+	timed := n.process != "" && n.inProcessOf(linked.span) && !n.start.IsZero() && !linked.start.IsZero()
+	switch {
+	case timed && !n.first.mayPrecede(linked.first):
+		n.first.follow(linked.first)
+	case !timed || linked.first.mayPrecede(n.first):
+		n.first.mayFollow = append(n.first.mayFollow, linked.first)
 	}
 }
 
