@@ -58,6 +58,9 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 		BadTime: func(line int) {
 			out.Notef(`line %d: "time" is not like 2026-02-02T09:00:00Z or a count since 1970, so "within" is not measured for such events`, line)
 		},
+		Lookalike: func(l check.Lookalike) {
+			out.Notef("line %d: the type %.80q is not %q, which the rules of %s name; types are compared exactly", l.Line, l.Type, l.InRule, l.Entity)
+		},
 		Progress: func(events int) error {
 			defer out.Progress("checked %d events (%s)", events, in.Done())
 			return buffer.Flush()

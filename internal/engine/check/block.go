@@ -25,10 +25,11 @@ type block struct {
 
 	lines int
 	// badTime is the first line whose time could count for "within" and cannot be read, or 0.
-	badTime int
-	folders []uint16 // for each event
-	shares  []share  // by folder
-	parsed  chan struct{}
+	badTime    int
+	lookalikes lookalikes
+	folders    []uint16 // for each event
+	shares     []share  // by folder
+	parsed     chan struct{}
 
 	folding atomic.Int32 // folders that are not done
 	folded  chan struct{}
@@ -50,6 +51,7 @@ func (b *block) reset() {
 // empty makes the block ready for parse.
 func (b *block) empty() {
 	b.folders, b.lines, b.badTime = b.folders[:0], 0, 0
+	b.lookalikes.found = nil
 	for i := range b.shares {
 		b.shares[i].events = b.shares[i].events[:0]
 	}
@@ -76,6 +78,7 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 		if b.badTime == 0 && hasBadTime(entity, &e) {
 			b.badTime = b.lines + n
 		}
+		b.lookalikes.notice(b.lines+n, entity, e.Type)
 		key := newName(entity, e.Key)
 		folder := key.hash >> 32 * uint64(len(b.shares)) >> 32
 		events := appendEvent(b.shares[folder].events, key, &e)

@@ -31,6 +31,8 @@ type Options struct {
 	Progress func(events int) error
 	// BadTime, if set, gets the first line whose time could count for "within" and cannot be read.
 	BadTime func(line int)
+	// Lookalike, if set, hears once of each type that nearly equals one of the rules'.
+	Lookalike func(Lookalike)
 	// Workers is the number of cores to use. The default is all.
 	Workers int
 }
@@ -64,7 +66,7 @@ func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events i
 	for i := range p.folders {
 		workers.Go(func() { (&worker{pipeline: p, index: i}).run(ctx) })
 	}
-	lines := 0
+	lines, told := 0, map[Lookalike]bool{}
 	for {
 		b, ok := receive(ctx, p.toReport)
 		if ok {
@@ -80,6 +82,12 @@ func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events i
 		if b.badTime != 0 && o.BadTime != nil {
 			o.BadTime(lines + b.badTime)
 			o.BadTime = nil
+		}
+		for _, l := range b.lookalikes.found {
+			if name := (Lookalike{Entity: l.Entity, Type: l.Type}); !told[name] && o.Lookalike != nil {
+				told[name], l.Line = true, lines+l.Line
+				o.Lookalike(l)
+			}
 		}
 		if b.err != nil {
 			if bad := (*LineError)(nil); errors.As(b.err, &bad) {
