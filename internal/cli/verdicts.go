@@ -17,8 +17,6 @@ import (
 	"rove.example/rove/internal/tools/apiclient"
 )
 
-const defaultNewest = 100
-
 // VerdictsCmd is `rove verdicts`.
 type VerdictsCmd struct {
 	Follow  bool         `short:"f" help:"Go on with new verdicts, also when a node fails."`
@@ -26,9 +24,9 @@ type VerdictsCmd struct {
 	Part    cluster.Part `default:"1/1" placeholder:"I/N" help:"Show only the keys in part I of N, so that N readers can share the work."`
 	After   string       `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
 	Cursors bool         `help:"Print cursor lines too, for --after."`
-	Newest  int          `short:"n" placeholder:"N" help:"Show only the N newest, the newest first. With --rule or --entity, the default is 100."`
-	Rule    string       `help:"Show only this rule's newest verdicts."`
-	Entity  string       `help:"Show only this entity's newest verdicts."`
+	Newest  int          `short:"n" placeholder:"N" help:"Show only the N newest, the newest first."`
+	Rule    string       `help:"Show only this rule's verdicts."`
+	Entity  string       `help:"Show only this entity's verdicts."`
 	Connection
 }
 
@@ -38,15 +36,22 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	if c.Newest != 0 || c.Rule != "" || c.Entity != "" {
-		return c.printNewest(ctx, out, request.Filter{Entity: c.Entity, Rule: c.Rule, Outcomes: outcomes})
+	if c.Newest != 0 && (c.Follow || c.After != "" || c.Cursors || c.Part.Count() > 1) {
+		return errors.New("--newest can't be used with --follow, --after, --cursors or --part")
 	}
 	client, err := c.Reach(ctx)
 	if err != nil {
 		return err
 	}
+	filter := request.Filter{Entity: c.Entity, Rule: c.Rule, Outcomes: outcomes}
+	if err := checkNames(ctx, client, filter); err != nil {
+		return err
+	}
+	if c.Newest != 0 {
+		return printNewest(ctx, out, client, filter, c.Newest)
+	}
 	buffered := bufio.NewWriterSize(out.Stdout, 64<<10)
-	query := apiclient.Query{After: c.After, Outcomes: outcomes, Part: c.Part, Follow: c.Follow}
+	query := apiclient.Query{After: c.After, Outcomes: outcomes, Entity: c.Entity, Rule: c.Rule, Part: c.Part, Follow: c.Follow}
 	query.OnWait = func() { _ = buffered.Flush() } // the next write returns any error
 	broken := false
 	query.OnBreak = func(cause error) {
@@ -88,15 +93,8 @@ func withWayOn(err error) error {
 	return err
 }
 
-func (c *VerdictsCmd) printNewest(ctx context.Context, out *Output, filter request.Filter) error {
-	if c.Follow || c.After != "" || c.Cursors || c.Part.Count() > 1 {
-		return errors.New("--newest, --rule and --entity can't be used with --follow, --after, --cursors or --part")
-	}
-	client, err := c.Reach(ctx)
-	if err != nil {
-		return err
-	}
-	newest, err := client.Newest(ctx, filter, cmp.Or(c.Newest, defaultNewest))
+func printNewest(ctx context.Context, out *Output, client *apiclient.Client, filter request.Filter, limit int) error {
+	newest, err := client.Newest(ctx, filter, limit)
 	if err != nil {
 		return err
 	}
@@ -109,14 +107,17 @@ func (c *VerdictsCmd) printNewest(ctx context.Context, out *Output, filter reque
 	if newest.ShardsMissing > 0 {
 		return fmt.Errorf("the list is partial: %d shards did not answer", newest.ShardsMissing)
 	}
-	if len(newest.Verdicts) == 0 && (filter.Entity != "" || filter.Rule != "") {
-		return checkNames(ctx, client, filter)
+	if len(newest.Verdicts) == limit {
+		out.Notef("These are the newest %d. Without --newest, all are listed.", limit)
 	}
 	return nil
 }
 
 // checkNames keeps a misspelt rule or entity from passing for one with nothing to report.
 func checkNames(ctx context.Context, client *apiclient.Client, filter request.Filter) error {
+	if filter.Entity == "" && filter.Rule == "" {
+		return nil
+	}
 	status, err := client.RulesStatus(ctx)
 	if err != nil {
 		return err

@@ -13,6 +13,10 @@ func TestAMisspeltNameIsNotARuleWithNoVerdicts(t *testing.T) {
 		if r.URL.Path == "/v1/rules/status" {
 			answer = `{"rules":[{"entity":"parcel","rule":"order"}],"others":[{"entity":"truck","rule":"old"}]}`
 		}
+		if r.URL.Path == "/v1/verdicts" {
+			w.Header().Set("Content-Type", "application/x-ndjson")
+			answer = `{"cursor":"c","complete":true}` + "\n"
+		}
 		_, _ = io.WriteString(w, answer)
 	}))
 	defer node.Close()

@@ -75,8 +75,10 @@ paths:
           in: query
           explode: false
           schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+        - {name: entity, in: query, schema: {type: string}}
+        - {name: rule, in: query, description: "A rule's name, or `*` for the verdicts on whole monitors.", schema: {type: string}}
         - {name: part, in: query, description: "`I/N`: only the keys in the I-th of N shares, counting from 1.", schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}}
-        - {name: after, in: query, description: "A cursor from any node, for the same outcomes and part, or `now` to skip all verdicts so far.", schema: {type: string}}
+        - {name: after, in: query, description: "A cursor from any node, for the same filters, or `now` to skip all verdicts so far.", schema: {type: string}}
       responses:
         "200":
           description: JSON lines.
@@ -97,7 +99,7 @@ paths:
           application/x-www-form-urlencoded:
             schema:
               type: object
-              properties: {follow: {type: boolean}, outcome: {type: string}, part: {type: string}, after: {type: string}}
+              properties: {follow: {type: boolean}, outcome: {type: string}, entity: {type: string}, rule: {type: string}, part: {type: string}, after: {type: string}}
       responses:
         "200":
           description: JSON lines.
@@ -204,6 +206,7 @@ paths:
           headers:
             Rove-Rules-Version: {required: true, schema: {type: integer}}
           content: {application/yaml: {}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -235,6 +238,7 @@ paths:
         "200":
           description: The rules.
           content: {application/json: {schema: {$ref: "#/components/schemas/RulesStatus"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -246,6 +250,7 @@ paths:
         "200":
           description: The versions in use, newest first.
           content: {application/json: {schema: {$ref: "#/components/schemas/RulesVersions"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -275,6 +280,7 @@ paths:
         "200":
           description: The cluster.
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -286,6 +292,7 @@ paths:
         "200":
           description: The counters.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStats"}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -299,6 +306,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -312,6 +320,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -325,6 +334,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -334,6 +344,7 @@ paths:
       summary: Read this description
       responses:
         "200": {description: The description., content: {application/yaml: {}}}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
   /metrics:

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/pprof"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -32,6 +31,8 @@ const (
 	eventsPath   = "/v1/events"
 	verdictsPath = "/v1/verdicts"
 	holdPath     = "/v1/verdicts/hold"
+	newestPath   = "/v1/verdicts/newest"
+	withdrawPath = "/v1/rules/withdraw"
 	clusterPath  = "/v1/cluster"
 )
 
@@ -134,12 +135,12 @@ func (s *Server) routes() map[string]methods {
 		clientproto.Path:           {get: s.getStream},
 		verdictsPath:               {get: s.whileAuthorized(s.getVerdicts), post: s.whileAuthorized(s.getVerdicts)},
 		holdPath:                   {post: s.postHold},
-		"/v1/verdicts/newest":      {get: s.asJSON(s.getNewest)},
+		newestPath:                 {get: s.asJSON(s.getNewest)},
 		monitorsPath:               {get: s.asJSON(s.getMonitor)},
 		"/v1/rules":                {get: s.getRules, put: s.asChange(s.putRules)},
 		"/v1/rules/status":         {get: s.asJSON(s.getRulesStatus)},
 		"/v1/rules/versions":       {get: s.asJSON(s.getRulesVersions)},
-		"/v1/rules/withdraw":       {post: s.asChange(s.postWithdraw)},
+		withdrawPath:               {post: s.asChange(s.postWithdraw)},
 		clusterPath:                {get: s.asJSON(s.getCluster)},
 		"/v1/cluster/stats":        {get: s.asJSON(s.getClusterStats)},
 		"/v1/cluster/recover":      {post: s.asChange(s.postRecover)},
@@ -182,8 +183,8 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, err)
 		return
 	}
-	if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
-		s.refuse(w, r, refusal(schema.BadRequest, "the query can't be read: %v; write a semicolon as %%3B, and a percent sign as %%25", err))
+	if err := checkCall(r); err != nil {
+		s.refuse(w, r, err)
 		return
 	}
 	// net/http ends the context when the caller stops writing, but one that only shuts its sending side still waits for its answer.

@@ -40,6 +40,7 @@ type verdictWriter struct {
 	w           http.ResponseWriter
 	sub         Subscription
 	follow      bool
+	filter      request.Filter
 	lines       []byte
 	cursorAt    time.Time
 	sinceCursor int  // bytes of verdicts
@@ -71,7 +72,7 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
-	out := verdictWriter{server: s, w: w, follow: wanted.Follow}
+	out := verdictWriter{server: s, w: w, follow: wanted.Follow, filter: request.Filter{Entity: r.Form.Get("entity"), Rule: r.Form.Get("rule"), Outcomes: verdict.AllOutcomes}}
 	// If verdicts expire under a listing that has sent nothing, it begins again. It then either owes them no more,
 	// or is refused with a cursor that resumes past them.
 	for range listingAttempts {
@@ -123,7 +124,7 @@ func readForm(w http.ResponseWriter, r *http.Request) error {
 		return refusal(schema.BadRequest, "reading the form: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{}) // or the stream would end with it
-	return nil
+	return checkParameters(r.URL.Path, r.Form)
 }
 
 func outcomesIn(query url.Values) (outcomes verdict.Outcomes, err error) {
@@ -200,6 +201,9 @@ func (o *verdictWriter) run(ctx context.Context) error {
 
 func (o *verdictWriter) add(verdicts []verdict.Verdict) error {
 	for i := range verdicts {
+		if !o.filter.Matches(&verdicts[i]) {
+			continue
+		}
 		if len(o.lines) >= heldBytes {
 			o.server.awaitReader(o.w)
 			if err := o.send(); err != nil {

@@ -28,6 +28,7 @@ func TestListingEndsWithACompleteLine(t *testing.T) {
 	h.publish("C", verdict.Inconclusive, "")
 	for query, want := range map[string]int{
 		"": 3, "?follow=false&outcome=&after=": 3, "?outcome=violated,inconclusive": 2, "?outcome=violated&outcome=satisfied": 2, "?after=2": 1,
+		"?entity=parcel": 3, "?entity=truck": 0, "?entity=parcel&rule=other": 0,
 	} {
 		body := h.get("/v1/verdicts"+query, 200)
 		if strings.Count(body, `"id"`) != want || !strings.HasSuffix(body, `{"cursor":"3","complete":true}`+"\n") {

@@ -36,10 +36,11 @@ const (
 
 // Query selects verdicts.
 type Query struct {
-	After    string           // a cursor; empty means from the start
-	Outcomes verdict.Outcomes // zero means all
-	Part     cluster.Part
-	Follow   bool
+	After        string           // a cursor; empty means from the start
+	Outcomes     verdict.Outcomes // zero means all
+	Entity, Rule string           // empty means any
+	Part         cluster.Part
+	Follow       bool
 	// OnCursor is called from Next with each cursor, once all verdicts before it were returned.
 	OnCursor func(cursor string)
 	// OnBreak is called from Next each time that the stream has to be resumed.
@@ -189,6 +190,12 @@ func (q *Query) parameters() url.Values {
 	}
 	if q.Outcomes != 0 {
 		query.Set("outcome", q.Outcomes.String())
+	}
+	if q.Entity != "" {
+		query.Set("entity", q.Entity)
+	}
+	if q.Rule != "" {
+		query.Set("rule", q.Rule)
 	}
 	if q.Part.Count() > 1 {
 		query.Set("part", q.Part.String())

@@ -1,0 +1,56 @@
+package httpapi
+
+import (
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/model/schema"
+)
+
+// parameters lists what each call under /v1/ takes in its query or form. Any other takes none.
+var parameters = map[string][]string{
+	verdictsPath: {"after", "entity", "follow", "outcome", "part", "rule"},
+	holdPath:     {"after", "entity", "outcome", "part", "rule"},
+	newestPath:   {"entity", "limit", "outcome", "rule"},
+	withdrawPath: {"entity", "rule"},
+}
+
+// conditions are the headers that make a change depend on the present state. No call supports them.
+var conditions = []string{"If-Match", "If-None-Match", "If-Unmodified-Since"}
+
+// checkCall refuses a call whose query or conditions would be ignored.
+func checkCall(r *http.Request) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return refusal(schema.BadRequest, "the query can't be read: %v; write a semicolon as %%3B, and a percent sign as %%25", err)
+	}
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		for _, name := range conditions {
+			if len(r.Header[name]) > 0 {
+				return refusal(schema.BadRequest, "this call does not support the header %s, so nothing was changed", name)
+			}
+		}
+	}
+	return checkParameters(r.URL.Path, query)
+}
+
+func checkParameters(path string, given url.Values) error {
+	if len(given) == 0 || !strings.HasPrefix(path, "/v1/") {
+		return nil
+	}
+	known := parameters[path]
+	for _, name := range slices.Sorted(maps.Keys(given)) {
+		switch {
+		case len(known) == 0:
+			return refusal(schema.BadRequest, "this call takes no parameters, and got %.40q", name)
+		case !slices.Contains(known, name):
+			return refusal(schema.BadRequest, "this call takes no parameter %.40q, only %s", name, strings.Join(known, ", "))
+		case len(given[name]) > 1 && name != "outcome":
+			return refusal(schema.BadRequest, "the parameter %s may be given only once", name)
+		}
+	}
+	return nil
+}
