@@ -4,6 +4,7 @@
 #   kubectl create secret generic rove \
 #     --from-literal=admin-tokens=$(openssl rand -hex 24) --from-literal=emit-tokens=$(openssl rand -hex 24) \
 #     --from-literal=read-tokens=$(openssl rand -hex 24) --from-literal=cluster-keys=$(openssl rand -hex 24)
+#   kubectl create secret tls rove-tls --cert=FILE --key=FILE
 #   kubectl apply -f kubernetes.yml
 # The nodes take up a changed secret by themselves: see docs/operating/access.md.
 apiVersion: v1
@@ -65,6 +66,8 @@ spec:
             - --emit-token-file=/secrets/emit-tokens
             - --read-token-file=/secrets/read-tokens
             - --cluster-key-file=/secrets/cluster-keys
+            - --tls-cert=/tls/tls.crt
+            - --tls-key=/tls/tls.key
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           ports:
@@ -72,11 +75,13 @@ spec:
             - {name: http, containerPort: 7701}
           # A rollout copies nothing. A pod that is not back in five minutes is replaced, so keep its volume until `under_replicated` is 0.
           lifecycle: {preStop: {exec: {command: [/rove, restart, "1"]}}}
-          readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 2}
+          readinessProbe: {httpGet: {path: /readyz, port: http, scheme: HTTPS}, periodSeconds: 2}
           resources: {requests: {cpu: 250m, memory: 256Mi}}
           securityContext: {readOnlyRootFilesystem: true, allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-          volumeMounts: [{name: data, mountPath: /data}, {name: secrets, mountPath: /secrets, readOnly: true}]
-      volumes: [{name: secrets, secret: {secretName: rove, defaultMode: 0440}}]
+          volumeMounts: [{name: data, mountPath: /data}, {name: secrets, mountPath: /secrets, readOnly: true}, {name: tls, mountPath: /tls, readOnly: true}]
+      volumes:
+        - {name: secrets, secret: {secretName: rove, defaultMode: 0440}}
+        - {name: tls, secret: {secretName: rove-tls, defaultMode: 0440}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

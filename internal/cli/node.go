@@ -35,8 +35,9 @@ type NodeCmd struct {
 	ReadTokenFile  string `env:"ROVE_READ_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read, beside ROVE_READ_TOKEN."`
 	ClusterKeyFile string `env:"ROVE_CLUSTER_KEY_FILE" placeholder:"FILE" help:"Keys for the traffic between nodes, beside ROVE_CLUSTER_KEY."`
 
-	TLSCert string `name:"tls-cert" type:"path" placeholder:"FILE" help:"A PEM certificate chain, which turns on HTTPS."`
-	TLSKey  string `name:"tls-key" type:"path" placeholder:"FILE" help:"Its PEM private key."`
+	TLSCert   string `name:"tls-cert" type:"path" placeholder:"FILE" help:"A PEM certificate chain, which turns on HTTPS."`
+	TLSKey    string `name:"tls-key" type:"path" placeholder:"FILE" help:"Its PEM private key."`
+	PlainHTTP bool   `name:"plain-http" env:"ROVE_PLAIN_HTTP" help:"Serve HTTP beyond loopback with no certificate, as behind a service mesh."`
 	Logging
 
 	Tethered bool `hidden:"" help:"Exit at once when standard input closes."`
@@ -48,7 +49,7 @@ func (*NodeCmd) Help() string {
 		"SIGTERM hands the node's work over first, and the exit code is 1 if that could not be finished. " +
 		"SIGUSR1 stops it for a restart, and nothing is copied.\n\n" +
 		"ROVE_TOKEN guards the HTTP interface, and ROVE_CLUSTER_KEY (16 or more characters) the traffic between nodes. " +
-		"A node listens beyond loopback only with both. The files of tokens, keys and certificates are read again when they change, and at SIGHUP."
+		"A node listens beyond loopback only with both, and serves HTTP there only with --tls-cert or ROVE_PLAIN_HTTP=1. The files of tokens, keys and certificates are read again when they change, and at SIGHUP."
 }
 
 // Run runs the node until ctx ends.
@@ -87,6 +88,6 @@ func (c *NodeCmd) access() access.Config {
 		EmitToken:  access.Source{Value: os.Getenv("ROVE_EMIT_TOKEN"), File: c.EmitTokenFile},
 		ReadToken:  access.Source{Value: os.Getenv("ROVE_READ_TOKEN"), File: c.ReadTokenFile},
 		ClusterKey: access.Source{Value: os.Getenv("ROVE_CLUSTER_KEY"), File: c.ClusterKeyFile},
-		TLSCert:    c.TLSCert, TLSKey: c.TLSKey,
+		TLSCert:    c.TLSCert, TLSKey: c.TLSKey, PlainHTTP: c.PlainHTTP,
 	}
 }

@@ -22,6 +22,8 @@ func (s Source) given() bool { return s != Source{} }
 type Config struct {
 	Token, EmitToken, ReadToken, ClusterKey Source
 	TLSCert, TLSKey                         string // PEM files
+	// PlainHTTP lets tokens come from other machines with no TLS, as behind a service mesh.
+	PlainHTTP bool
 }
 
 // Guarded reports whether both callers and peers must prove who they are.

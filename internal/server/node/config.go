@@ -122,6 +122,16 @@ func (c *Config) listenAddress(flag, addr string) (*net.TCPAddr, error) {
 	return resolved, nil
 }
 
+// httpAddress is listenAddress for the HTTP interface. The cluster key encrypts only the traffic between nodes.
+func (c *Config) httpAddress() (*net.TCPAddr, error) {
+	resolved, err := c.listenAddress("--http", c.HTTP)
+	if err == nil && !resolved.IP.IsLoopback() && c.Access.TLSCert == "" && !c.Access.PlainHTTP {
+		return nil, fmt.Errorf("--http %s is beyond loopback, where tokens would travel in the clear: "+
+			"give --tls-cert and --tls-key, or set ROVE_PLAIN_HTTP=1 if something else encrypts the traffic, as a service mesh does", c.HTTP)
+	}
+	return resolved, err
+}
+
 // checkReachable refuses a host name in --listen that means loopback here while seeds are on other machines.
 // Debian maps a machine's own name to 127.0.1.1.
 func (c *Config) checkReachable(listen *net.TCPAddr, lookup func(host string) ([]net.IP, error)) error {

@@ -220,7 +220,7 @@ func run(ctx context.Context, cfg Config) error {
 }
 
 func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (net.Listener, error) {
-	addr, err := cfg.listenAddress("--http", cfg.HTTP)
+	addr, err := cfg.httpAddress()
 	if err != nil {
 		return nil, err
 	}

@@ -2,12 +2,16 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
+
+	"rove.example/rove/internal/server/access"
 )
 
 func TestANodeThatIsOpeningItsDiskLeavesNoCallerWaiting(t *testing.T) {
@@ -38,6 +42,28 @@ func TestANodeThatIsOpeningItsDiskLeavesNoCallerWaiting(t *testing.T) {
 		}
 		if err := pipe.Close(); err != nil || <-ended == nil {
 			t.Errorf("the node took an empty format (%v)", err)
+		}
+	}
+}
+
+func TestTokensTravelInTheClearOnlyIfTheOperatorSaysSo(t *testing.T) {
+	guarded := access.Config{Token: access.Source{Value: "token"}, ClusterKey: access.Source{Value: "a key of sixteen characters"}}
+	withTLS, plain := guarded, guarded
+	withTLS.TLSCert, plain.PlainHTTP = "cert.pem", true
+	for _, c := range []struct {
+		addr    string
+		access  access.Config
+		refusal string
+	}{
+		{"0.0.0.0:7701", guarded, "ROVE_PLAIN_HTTP"},
+		{":7701", guarded, "ROVE_PLAIN_HTTP"},
+		{"0.0.0.0:7701", access.Config{PlainHTTP: true}, "ROVE_TOKEN"},
+		{"0.0.0.0:7701", withTLS, "<nil>"},
+		{"0.0.0.0:7701", plain, "<nil>"},
+		{"127.0.0.1:7701", guarded, "<nil>"},
+	} {
+		if _, err := (&Config{HTTP: c.addr, Access: c.access}).httpAddress(); !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("%s with %+v: got %v, want %s", c.addr, c.access, err, c.refusal)
 		}
 	}
 }
