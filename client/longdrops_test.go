@@ -1,7 +1,6 @@
 package client
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 )
 
 const year = 365 * 24 * time.Hour
@@ -52,9 +50,7 @@ func TestANewKeyIsJudgedLongAfterMillionsOfDrops(t *testing.T) {
 			unjudged++
 		}
 	}
-	var broken error
-	if unjudged > 10 { // about 200
-		broken = fmt.Errorf("%d of 10,000 new keys follow lost context", unjudged)
+	if unjudged > 10 {
+		t.Errorf("%d of 10,000 new keys follow lost context", unjudged)
 	}
-	known.Bug(t, broken)
 }

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"fmt"
 	"strconv"
 	"testing"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // newKeysThatResume is how many of 10,000 new keys say that they resume a source, in a client that has had some others.
@@ -27,9 +24,20 @@ func TestANewKeyResumesNothing(t *testing.T) {
 }
 
 func TestANewKeyResumesNothingAfterMillionsOfOthers(t *testing.T) {
-	var broken error
 	if n := newKeysThatResume(newKeyStripes("p", stripeKeys, 0), 10_000_000/maxStripes); n > 100 { // one stripe's share
-		broken = fmt.Errorf("%d of 10,000 new keys resume a source, so after a restore they would not be judged", n)
+		t.Errorf("%d of 10,000 new keys resume a source, so after a restore they would not be judged", n)
 	}
-	known.Bug(t, broken)
+}
+
+func TestNoStageForgetsARetiredKey(t *testing.T) {
+	const keys = 1_000_000
+	var r retiredKeys
+	for key := range keys {
+		r.add(hashKey("parcel", strconv.Itoa(key)))
+	}
+	for key := range keys {
+		if !r.mayHave(hashKey("parcel", strconv.Itoa(key))) {
+			t.Fatalf("key %d is forgotten", key)
+		}
+	}
 }

@@ -13,7 +13,9 @@ const (
 	// So many entities have filters of their own. Later ones share one pair, and those past maxUnnamedEntities also lose their names.
 	ownFilters, maxUnnamedEntities = 8, 256
 	// maxSharedReport bounds the bytes that the copies of a shared filter take in one report.
-	maxSharedReport = 4 << 20
+	maxSharedReport = 32 << 20
+	// filterFrameBytes is about the size of the frames into which a report is cut.
+	filterFrameBytes = 1 << 20
 )
 
 // unnamedKeys holds the keys with a drop whose ID no monitor was told, by entity. The list is replaced when it grows.
@@ -79,7 +81,7 @@ func (u *unnamedKeys) add(entity, key string) {
 			continue
 		}
 		filter.Add(&mark)
-		if pair.unreported.Load() == filter { // else the sender may have taken a part of the mark
+		if pair.unreported.Load() == filter { // else the sender may have taken it without the mark
 			return
 		}
 	}
@@ -87,21 +89,25 @@ func (u *unnamedKeys) add(entity, key string) {
 
 // takeFrames returns frames with the keys of all calls of add that have ended since the last call.
 func (u *unnamedKeys) takeFrames() (frames [][]byte) {
-	taken := map[*filterPair]dropfilter.Filter{}
+	taken := map[*filterPair][]dropfilter.Filter{}
 	for _, f := range u.entities() {
 		if _, done := taken[f.filterPair]; done || f.unreported.Load() == nil {
 			continue
 		}
-		taken[f.filterPair] = f.unreported.Swap(nil).Filter()
+		taken[f.filterPair] = f.unreported.Swap(nil).Filters(filterFrameBytes)
 	}
 	list := u.entities() // afresh, since another entity may have begun to share a filter
 	for i, f := range list {
-		filter := taken[f.filterPair]
-		if i >= ownFilters && f.entity != "" && len(filter)*(len(list)-ownFilters) > maxSharedReport {
-			filter = dropfilter.Everything
+		filters, size := taken[f.filterPair], 0
+		for _, filter := range filters {
+			size += len(filter)
 		}
-		if len(filter) > 0 {
-			frames = append(frames, clientproto.AppendFilter(nil, f.entity, filter))
+		if i >= ownFilters && f.entity != "" && size*(len(list)-ownFilters) > maxSharedReport {
+			frames = append(frames, clientproto.AppendFilter(nil, clientproto.Filter, f.entity, dropfilter.Everything))
+			continue
+		}
+		for _, filter := range filters {
+			frames = append(frames, clientproto.AppendFilter(nil, clientproto.SplitFilter, f.entity, filter))
 		}
 	}
 	return frames

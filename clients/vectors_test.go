@@ -3,6 +3,7 @@ package clients_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
@@ -118,12 +119,34 @@ func helloVector() object {
 	return object{"hex": hex.EncodeToString(clientproto.AppendHello(nil, g)), "node": g.Node, "retainMs": g.Retain.Milliseconds()}
 }
 
-func filterVectors() (vectors []object) {
+// wholeVectors records the filters of earlier clients, which nodes still read.
+func wholeVectors() (vectors []object) {
 	for _, key := range []string{"P1", "📦", strings.Repeat("long", 10)} {
-		mark := dropfilter.MarkOf("parcel", key)
-		vectors = append(vectors, object{"entity": "parcel", "key": key, "bits": slices.Sorted(slices.Values(mark.Bits()))})
+		var bits []int
+		for p := range slices.Chunk(dropfilter.WholeOf("parcel", key), 3) {
+			bits = append(bits, int(p[0])<<16|int(p[1])<<8|int(p[2]))
+		}
+		vectors = append(vectors, object{"entity": "parcel", "key": key, "bits": bits})
 	}
 	return vectors
+}
+
+func splitVectors() (vectors []object) {
+	for _, key := range []string{"", "P1", "📦", "0123456789abc", strings.Repeat("long", 10), strings.Repeat("longer", 50)} {
+		vectors = append(vectors, object{"entity": "parcel", "key": key, "hex": hex.EncodeToString(dropfilter.Of("parcel", key))})
+	}
+	return vectors
+}
+
+// denseVector has so many multiples of a step as the fingerprints of bucket 7.
+func denseVector() object {
+	const keys, step = 3000, 0x1e3779b9
+	var s dropfilter.Shared
+	for i := range uint32(keys) {
+		s.Add(new(dropfilter.Mark(i*step)<<32 | 7))
+	}
+	sum := sha256.Sum256(s.Filters(1)[0])
+	return object{"keys": keys, "step": step, "sha256": hex.EncodeToString(sum[:])}
 }
 
 // The files are also the record of the formats: add to them, and change nothing.
@@ -131,7 +154,8 @@ func TestVectors(t *testing.T) {
 	plain, joins := tokenVectors(t)
 	compareVectors(t, "testdata/vectors.json", object{
 		"tokens": plain, "joins": joins, "damaged": damagedVectors(t),
-		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(), "entityFilters": filterVectors(),
+		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(), "entityFilters": wholeVectors(),
+		"splitFilters": splitVectors(), "denseFilter": denseVector(),
 	})
 	compareVectors(t, "testdata/references.json", referenceVectors(t))
 }

@@ -53,7 +53,7 @@ func (*backend) Hold(context.Context, string, cluster.Part) error             { 
 func (*backend) AddSeen(context.Context, []string) error                      { return nil }
 func (*backend) Handle(string, func(context.Context, []byte) ([]byte, error)) {}
 
-func (*backend) AddDropFilter(context.Context, string, dropfilter.Filter) error {
+func (*backend) AddDropFilter(context.Context, dropfilter.Report) error {
 	return errors.ErrUnsupported
 }
 
@@ -71,6 +71,10 @@ func (*backend) Withdraw(context.Context, request.ChangeID, string, string) (uin
 
 func (*backend) Census(context.Context) (request.Survey, error) {
 	return request.Survey{}, errors.ErrUnsupported
+}
+
+func (*backend) DropFilters(context.Context, string) (request.Survey, error) {
+	return request.Survey{}, nil
 }
 
 func (*backend) FreeRules(context.Context) error { return errors.ErrUnsupported }

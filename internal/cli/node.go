@@ -24,7 +24,7 @@ type NodeCmd struct {
 	Zone      string   `placeholder:"NAME" help:"The zone or rack whose machines fail together. A cluster with three or more outlives any one."`
 
 	NoShards       bool          `help:"Hold no shards, as suits a short-lived machine."`
-	Shards         int           `default:"${default_shards}" help:"The number of shards. It counts only at founding."`
+	Shards         int           `default:"${default_shards}" help:"The number of shards, which may be rounded up by a quarter. It counts only at founding."`
 	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`

@@ -19,18 +19,19 @@ type root struct {
 	Check  CheckCmd  `cmd:"" help:"Check a file of events, with no cluster."`
 	Replay ReplayCmd `cmd:"" help:"Turn a CSV, XES or vector-clock log, or traces, into events."`
 
-	Up       UpCmd       `cmd:"" help:"Start a cluster on this machine."`
-	Node     NodeCmd     `cmd:"" help:"Run one node."`
-	Restart  RestartCmd  `cmd:"" help:"Stop a node for a restart, with nothing copied."`
-	Rules    RulesCmd    `cmd:"" help:"List, store, withdraw and test rules."`
-	Emit     EmitCmd     `cmd:"" help:"Send events to a cluster."`
-	Outbox   OutboxCmd   `cmd:"" help:"Send the events that PostgreSQL transactions commit."`
-	Verdicts VerdictsCmd `cmd:"" help:"Print a cluster's verdicts."`
-	Status   StatusCmd   `cmd:"" help:"Show a cluster, or one monitor."`
-	Explain  ExplainCmd  `cmd:"" help:"Say why a key got its verdicts, on a cluster or in a file."`
-	Forward  ForwardCmd  `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
-	Load     LoadCmd     `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
-	Recover  RecoverCmd  `cmd:"" help:"Go on without machines that are gone for good, or declare a restore."`
+	Up        UpCmd        `cmd:"" help:"Start a cluster on this machine."`
+	Node      NodeCmd      `cmd:"" help:"Run one node."`
+	Restart   RestartCmd   `cmd:"" help:"Stop a node for a restart, with nothing copied."`
+	Rules     RulesCmd     `cmd:"" help:"List, store, withdraw and test rules."`
+	Emit      EmitCmd      `cmd:"" help:"Send events to a cluster."`
+	Outbox    OutboxCmd    `cmd:"" help:"Send the events that PostgreSQL transactions commit."`
+	Verdicts  VerdictsCmd  `cmd:"" help:"Print a cluster's verdicts."`
+	Status    StatusCmd    `cmd:"" help:"Show a cluster, or one monitor."`
+	Explain   ExplainCmd   `cmd:"" help:"Say why a key got its verdicts, on a cluster or in a file."`
+	Forward   ForwardCmd   `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
+	Load      LoadCmd      `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
+	EndFilter EndFilterCmd `cmd:"" help:"End a filter of keys whose events were dropped."`
+	Recover   RecoverCmd   `cmd:"" help:"Go on without machines that are gone for good, or declare a restore."`
 
 	Demo  DemoCmd  `cmd:"" help:"Start a cluster, run a workload, kill a node, and audit the verdicts."`
 	Audit AuditCmd `cmd:"" help:"Check a cluster's promises from outside."`

@@ -43,11 +43,20 @@ func showCluster(ctx context.Context, out *Output, client *apiclient.Client) err
 	if err != nil {
 		return err
 	}
+	var drops schema.DropFilters
+	if state.Ready && state.RulesVersion > 0 {
+		if drops, err = client.DropFilters(ctx); err != nil {
+			out.Notef("The drop filters are not shown: %v", err)
+		}
+	}
 	if out.Terminal {
 		stats, _ := client.Stats(ctx) // without them the table has dashes
-		err = printCluster(out, &state, stats)
+		err = errors.Join(printCluster(out, &state, stats), printDropFilters(out, drops.Filters))
 	} else {
-		err = out.JSON(state)
+		err = out.JSON(struct {
+			schema.Cluster
+			DropFilters []schema.DropFilter `json:"drop_filters,omitempty"`
+		}{state, drops.Filters})
 	}
 	if err == nil && state.Problem != "" {
 		return ExitError{Code: ExitFound}

@@ -1,67 +1,131 @@
 import { Writer } from "./bytes.js";
+import { Kind } from "./frames.js";
+import { xxh64 } from "./hash.js";
 
-const SIZE = 2 << 20;
-const SHAPE_BYTES = 32;
-const SHAPE_BITS = SHAPE_BYTES * 256;
-const POSITION_BYTES = 3;
-/** The filter that claims every key. */
+const BUCKETS = 4096;
+/** The length of a dense part. So a filter lists about 8 million keys, and never takes over 32 MiB. */
+const PART_SIZE = 8 << 10;
+const FINGERPRINT_BYTES = 4;
+const PROBES = 6;
+/** About the size of the frames into which a report is cut. */
+const FRAME_BYTES = 1 << 20;
+/** In a frame of the older kind, the filter that claims every key. */
 const EVERYTHING = Buffer.of(0xff);
 
-/** A Bloom filter of keys, such as those with dropped events. It may claim too many, never too few. */
-export class DropFilter {
-  readonly #bitmap = Buffer.alloc(SIZE);
-  /** The bits that are set, while a list of them is shorter than the bitmap. */
-  #positions: number[] | undefined = [];
+/** Stands for a key. The bucket tells the nodes its shard. */
+export interface Mark {
+  readonly bucket: number;
+  readonly fingerprint: number;
+}
 
-  add(bits: number[]): void {
-    for (const bit of bits) {
-      if (this.#has(bit)) continue;
-      this.#bitmap[bit >> 3]! |= 1 << (bit & 7);
-      this.#positions?.push(bit);
+export function filterBits(entity: string, key: string): Mark {
+  const hash = xxh64(Buffer.concat([new Writer(32).text(entity).bytes(), Buffer.from(key)]));
+  return { bucket: Number(hash % BigInt(BUCKETS)), fingerprint: Number(hash >> 32n) };
+}
+
+function probe(fingerprint: number, i: number): number {
+  return (fingerprint + i * ((fingerprint >>> 16) | 1)) & 0xffff;
+}
+
+/** The keys of one bucket: their fingerprints in ascending order, or at PART_SIZE a Bloom filter of those. */
+class Part {
+  #data = Buffer.alloc(16);
+  #length = 0;
+
+  get bytes(): Buffer {
+    return this.#data.subarray(0, this.#length);
+  }
+
+  /** Where a list has the fingerprint, or would. */
+  #placeOf(fingerprint: number): number {
+    let [low, high] = [0, this.#length / FINGERPRINT_BYTES];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (this.#data.readUInt32BE(middle * FINGERPRINT_BYTES) < fingerprint) low = middle + 1;
+      else high = middle;
     }
-    if ((this.#positions?.length ?? 0) * POSITION_BYTES >= SIZE) this.#positions = undefined;
+    return low * FINGERPRINT_BYTES;
   }
 
-  #has(bit: number): boolean {
-    return (this.#bitmap[bit >> 3]! & (1 << (bit & 7))) !== 0;
+  has(fingerprint: number): boolean {
+    if (this.#length < PART_SIZE) {
+      const place = this.#placeOf(fingerprint);
+      return place < this.#length && this.#data.readUInt32BE(place) === fingerprint;
+    }
+    for (let i = 0; i < PROBES; i++) {
+      const bit = probe(fingerprint, i);
+      if ((this.#data[bit >> 3]! & (1 << (bit & 7))) === 0) return false;
+    }
+    return true;
   }
 
-  has(bits: number[]): boolean {
-    return bits.every((bit) => this.#has(bit));
+  add(fingerprint: number): void {
+    if (this.has(fingerprint)) return;
+    if (this.#length + FINGERPRINT_BYTES < PART_SIZE) return this.#insert(fingerprint);
+    if (this.#length < PART_SIZE) {
+      const list = this.bytes;
+      [this.#data, this.#length] = [Buffer.alloc(PART_SIZE), PART_SIZE];
+      for (let at = 0; at < list.length; at += FINGERPRINT_BYTES) this.#set(list.readUInt32BE(at));
+    }
+    this.#set(fingerprint);
   }
 
-  /** The shorter of its two forms. */
-  encode(): Buffer {
-    if (!this.#positions) return this.#bitmap;
-    const list = Buffer.alloc(this.#positions.length * POSITION_BYTES);
-    const sorted = Uint32Array.from(this.#positions).toSorted();
-    sorted.forEach((bit, i) => list.writeUIntBE(bit, i * POSITION_BYTES, POSITION_BYTES));
-    return list;
+  #insert(fingerprint: number): void {
+    if (this.#length === this.#data.length) this.#data = Buffer.concat([this.#data], 2 * this.#length);
+    const place = this.#placeOf(fingerprint);
+    this.#data.copyWithin(place + FINGERPRINT_BYTES, place, this.#length);
+    this.#data.writeUInt32BE(fingerprint, place);
+    this.#length += FINGERPRINT_BYTES;
+  }
+
+  #set(fingerprint: number): void {
+    for (let i = 0; i < PROBES; i++) {
+      const bit = probe(fingerprint, i);
+      this.#data[bit >> 3]! |= 1 << (bit & 7);
+    }
   }
 }
 
-/** The bits that stand for a key, as the nodes work them out: four from its hash, and then its shape. */
-export function filterBits(entity: string, key: string): number[] {
-  const bytes = Buffer.from(key);
-  let hash = 2166136261;
-  for (const part of [Buffer.from(`${entity}\0`), bytes]) {
-    for (const byte of part) hash = Math.imul(hash ^ byte, 16777619);
+/** A set of keys, such as those with dropped events. It may claim too many, never too few. */
+export class DropFilter {
+  readonly #parts = new Map<number, Part>();
+
+  add({ bucket, fingerprint }: Mark): void {
+    let part = this.#parts.get(bucket);
+    if (!part) this.#parts.set(bucket, (part = new Part()));
+    part.add(fingerprint);
   }
-  const bits = [0, 1, 2, 3].map((probe) => {
-    let x = (hash + Math.imul(probe, 0x9e3779b9)) | 0;
-    x = Math.imul(x ^ (x >>> 16), 0x85ebca6b);
-    x = Math.imul(x ^ (x >>> 13), 0xc2b2ae35);
-    return SHAPE_BITS + (((x ^ (x >>> 16)) >>> 0) % (SIZE * 8 - SHAPE_BITS));
-  });
-  for (let i = 0; i <= bytes.length && i < SHAPE_BYTES; i++) bits.push(i * 256 + (bytes[i] ?? 0));
-  return bits;
+
+  has({ bucket, fingerprint }: Mark): boolean {
+    return this.#parts.get(bucket)?.has(fingerprint) ?? false;
+  }
+
+  /** Its parts in ascending order, each behind its bucket and its length, cut into pieces that fit a frame. */
+  encode(): Buffer[] {
+    const pieces = [];
+    let [piece, size]: [Buffer[], number] = [[], 0];
+    for (const [bucket, { bytes }] of [...this.#parts].toSorted(([a], [b]) => a - b)) {
+      piece.push(new Writer(16).uint(bucket).uint(bytes.length).bytes(), bytes);
+      size += bytes.length;
+      if (size < FRAME_BYTES) continue;
+      pieces.push(Buffer.concat(piece));
+      [piece, size] = [[], 0];
+    }
+    return size > 0 ? [...pieces, Buffer.concat(piece)] : pieces;
+  }
+}
+
+/** A frame with a filter. */
+export interface FilterFrame {
+  readonly kind: typeof Kind.filter | typeof Kind.splitFilter;
+  readonly data: Buffer;
 }
 
 /** So many entities have filters of their own. Later ones share one pair, and those past the limit also lose their names. */
 const OWN_FILTERS = 8;
 const MAX_ENTITIES = 256;
 /** Bounds the bytes that the copies of a shared filter take in one report. */
-const MAX_SHARED_REPORT = 4 << 20;
+const MAX_SHARED_REPORT = 32 << 20;
 
 interface FilterPair {
   /**
@@ -90,10 +154,10 @@ export class UnnamedDrops {
   }
 
   add(entity: string, key: string): void {
-    const [pair, bits] = [this.#find(entity) ?? this.#open(entity), filterBits(entity, key)];
-    pair.all.add(bits);
+    const [pair, mark] = [this.#find(entity) ?? this.#open(entity), filterBits(entity, key)];
+    pair.all.add(mark);
     pair.unreported ??= new DropFilter();
-    pair.unreported.add(bits);
+    pair.unreported.add(mark);
   }
 
   has(entity: string, key: string): boolean {
@@ -101,14 +165,20 @@ export class UnnamedDrops {
     return pair !== undefined && pair.all.has(filterBits(entity, key));
   }
 
-  /** The payloads of filter frames, with all keys that were added since the last call. */
-  takeReports(): Buffer[] {
-    let shared = this.#shared?.unreported?.encode();
-    if (shared && shared.length * (this.#pairs.size - OWN_FILTERS) > MAX_SHARED_REPORT) shared = EVERYTHING;
-    const reports = [];
+  /** Frames with all keys that were added since the last call. */
+  takeReports(): FilterFrame[] {
+    const shared = this.#shared?.unreported?.encode() ?? [];
+    const sharedBytes = shared.reduce((sum, piece) => sum + piece.length, 0) * (this.#pairs.size - OWN_FILTERS);
+    const reports: FilterFrame[] = [];
     for (const [entity, pair] of this.#pairs) {
-      const filter = pair === this.#shared ? shared : pair.unreported?.encode();
-      if (filter) reports.push(Buffer.concat([new Writer(32).text(entity).bytes(), filter]));
+      const name = new Writer(32).text(entity).bytes();
+      if (pair === this.#shared && sharedBytes > MAX_SHARED_REPORT) {
+        reports.push({ kind: Kind.filter, data: Buffer.concat([name, EVERYTHING]) });
+      } else {
+        for (const piece of pair === this.#shared ? shared : (pair.unreported?.encode() ?? [])) {
+          reports.push({ kind: Kind.splitFilter, data: Buffer.concat([name, piece]) });
+        }
+      }
       pair.unreported = undefined;
     }
     return reports;

@@ -11,6 +11,7 @@ export const Kind = {
   filter: 8,
   deciding: 9,
   awaited: 10,
+  splitFilter: 17,
 } as const;
 export const Result = { acked: 0, conflict: 1, retry: 2, refused: 3 } as const;
 export const MAX_EVENT_BYTES = 256 << 10;

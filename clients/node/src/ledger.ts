@@ -1,6 +1,6 @@
 import { Writer } from "./bytes.js";
 import { type Clock, type EventID, forget, joinClocks, nameOf } from "./clock.js";
-import { UnnamedDrops } from "./filter.js";
+import { type FilterFrame, UnnamedDrops } from "./filter.js";
 import {
   encodeEvent,
   type Hello,
@@ -52,7 +52,7 @@ interface EventItem extends Sendable {
 
 /** A count of drops or a filter, which accounts for the first `upTo` of them. */
 interface Report extends Sendable {
-  readonly kind: typeof Kind.drops | typeof Kind.filter;
+  readonly kind: typeof Kind.drops | FilterFrame["kind"];
   readonly upTo: number;
 }
 
@@ -272,7 +272,7 @@ export class Ledger {
   /** Takes an answer other than "retry". */
   settle(item: Item, result: number, cause: string): void {
     if (item.kind !== Kind.events) {
-      if (item.kind === Kind.filter) this.#filtersOpen--;
+      if (item.kind !== Kind.drops) this.#filtersOpen--;
       if (item.kind === Kind.drops) this.#reported.dropped = item.upTo;
       else if (this.#filtersOpen === 0) this.#reported.filtered = item.upTo;
       return;
@@ -326,7 +326,7 @@ export class Ledger {
     if (this.#filtersOpen > 0) return [];
     const reports = this.#unnamed.takeReports();
     this.#filtersOpen = reports.length;
-    return reports.map((data) => ({ kind: Kind.filter, data, upTo: this.counts.filtered }));
+    return reports.map((frame) => ({ ...frame, upTo: this.counts.filtered }));
   }
 
   /** Calls `done` once all that was emitted so far is accounted for. It must take the flush out of `flushes`. */

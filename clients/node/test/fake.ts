@@ -26,8 +26,8 @@ export class FakeNode {
   /** Chooses each event's result; undefined is silence. */
   policy: (event: StampedEvent) => number | undefined = () => Result.acked;
   readonly events: (StampedEvent & { attrs: string })[] = [];
-  /** The bits of the sparse filters that have come, by entity. */
-  readonly filters = new Map<string, Set<number>>();
+  /** The marks that filters have listed, by entity. */
+  readonly filters = new Map<string, Set<string>>();
   /** The kinds of the frames that have come. */
   readonly frames: string[] = [];
   dropped = 0;
@@ -89,14 +89,22 @@ export class FakeNode {
     });
   }
 
-  #takeFilter(entity: string, payload: Buffer): void {
-    const bits = this.filters.get(entity) ?? new Set();
-    for (let at = 1 + Buffer.byteLength(entity); at < payload.length; at += 3) bits.add(payload.readUIntBE(at, 3));
-    this.filters.set(entity, bits);
+  #takeFilter(payload: Buffer): void {
+    const reader = new Reader(payload);
+    const entity = reader.text();
+    const marks = this.filters.get(entity) ?? new Set();
+    for (let at = 1 + Buffer.byteLength(entity); at < payload.length;) {
+      const head = new Reader(payload.subarray(at));
+      const [bucket, length] = [head.uint(), head.uint()];
+      at += new Writer().uint(bucket).uint(length).bytes().length;
+      for (const end = at + length; at < end; at += 4) marks.add(`${bucket} ${payload.readUInt32BE(at)}`);
+    }
+    this.filters.set(entity, marks);
   }
 
   suspects(entity: string, key: string): boolean {
-    return filterBits(entity, key).every((bit) => this.filters.get(entity)?.has(bit));
+    const { bucket, fingerprint } = filterBits(entity, key);
+    return this.filters.get(entity)?.has(`${bucket} ${fingerprint}`) ?? false;
   }
 
   #take({ kind, payload }: Frame): (number | undefined)[] {
@@ -104,7 +112,7 @@ export class FakeNode {
     this.frames.push(kind === Kind.deferral ? `deferral ${payload[0]}` : KIND_NAMES.get(kind)!);
     if (kind === Kind.deferral || kind === Kind.awaited) return [];
     if (kind === Kind.drops) this.dropped += reader.uint();
-    if (kind === Kind.filter) this.#takeFilter(reader.text(), payload);
+    if (kind === Kind.splitFilter) this.#takeFilter(payload);
     if (kind !== Kind.events) return [Result.acked];
     const results = [];
     while (!reader.done) {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { filterBits } from "../src/filter.js";
+import { DropFilter, filterBits } from "../src/filter.js";
 import { type Answer, decodeAnswers, decodeHello, encodeEvent, FrameReader, type StampedEvent } from "../src/frames.js";
 import { type Clock, Token } from "../src/index.js";
 
@@ -12,7 +13,8 @@ interface Vectors {
   events: (StampedEvent & { attrs: string; hex: string })[];
   hello: { hex: string; node: number; retainMs: number };
   answers: { hex: string; list: Answer[] };
-  entityFilters: { entity: string; key: string; bits: number[] }[];
+  splitFilters: { entity: string; key: string; hex: string }[];
+  denseFilter: { keys: number; step: number; sha256: string };
 }
 
 const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8")) as Vectors;
@@ -46,9 +48,14 @@ test("events, answers and filters are as in Go", () => {
     frames.flatMap((frame) => decodeAnswers(frame.payload)),
     vectors.answers.list,
   );
-  for (const { entity, key, bits } of vectors.entityFilters)
-    assert.deepEqual(
-      filterBits(entity, key).toSorted((a, b) => a - b),
-      bits,
-    );
+  for (const { entity, key, hex } of vectors.splitFilters) {
+    const filter = new DropFilter();
+    filter.add(filterBits(entity, key));
+    assert.equal(Buffer.concat(filter.encode()).toString("hex"), hex);
+  }
+  const [dense, { keys, step, sha256 }] = [new DropFilter(), vectors.denseFilter];
+  const marks = Array.from({ length: keys }, (_, i) => ({ bucket: 7, fingerprint: Math.imul(i, step) >>> 0 }));
+  for (const mark of marks) dense.add(mark);
+  assert.ok(marks.every((mark) => dense.has(mark)));
+  assert.equal(createHash("sha256").update(Buffer.concat(dense.encode())).digest("hex"), sha256);
 });

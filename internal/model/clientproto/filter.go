@@ -6,25 +6,30 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
 )
 
-// AppendFilter appends a Filter frame. An empty entity stands for any.
-func AppendFilter(b []byte, entity string, f dropfilter.Filter) []byte {
+// AppendFilter appends a SplitFilter frame, or a Filter frame. An empty entity stands for any.
+func AppendFilter(b []byte, kind Kind, entity string, filter []byte) []byte {
 	start := len(b)
-	b = append(codec.Bytes(Begin(b, Filter), entity), f...)
+	b = append(codec.Bytes(Begin(b, kind), entity), filter...)
 	End(b[start:])
 	return b
 }
 
-// ReadFilter decodes the payload of a Filter or FirstFilter frame. The results do not alias it.
-func ReadFilter(kind Kind, payload []byte) (entity string, f dropfilter.Filter, err error) {
-	r := codec.NewReader(payload)
-	if kind == Filter {
+// ReadFilter decodes the payload of a SplitFilter, Filter or FirstFilter frame. The result does not alias it.
+func ReadFilter(kind Kind, payload []byte) (dropfilter.Report, error) {
+	r, entity := codec.NewReader(payload), ""
+	if kind != FirstFilter {
 		entity = r.Text()
 	}
-	f = bytes.Clone(r.Rest())
-	if r.Err() != nil || !f.Valid() || (kind == FirstFilter) != (len(f) == dropfilter.FirstSize) {
-		return "", nil, fmt.Errorf("a drop filter of %d bytes: %w", len(f), codec.ErrMalformed)
+	f := bytes.Clone(r.Rest())
+	switch {
+	case r.Err() != nil || len(entity) > event.MaxBytes:
+	case kind == SplitFilter && dropfilter.Filter(f).Valid():
+		return dropfilter.SplitReport(entity, f), nil
+	case kind != SplitFilter && dropfilter.Whole(f).Valid() && (kind == FirstFilter) == (len(f) == dropfilter.FirstSize):
+		return dropfilter.WholeReport(entity, f), nil
 	}
-	return entity, f, nil
+	return dropfilter.Report{}, fmt.Errorf("a drop filter of %d bytes: %w", len(f), codec.ErrMalformed)
 }

@@ -2,7 +2,7 @@
 //
 // A client asks for GET /v1/stream with "Upgrade: rove-stream/1". The node
 // answers 101 and sends a Hello. From then on the client sends items: each
-// event of an Events frame, and each Filter, Drops and Notes frame is one.
+// event of an Events frame, and each frame with a filter, Drops or Notes is one.
 // Both ends number a connection's items 0, 1, 2 and so on, in the order sent.
 // The node answers each item once, in any order, within 4 s.
 package clientproto
@@ -41,7 +41,7 @@ const (
 	// Deferral holds 1 if the node may from now on gather answers for about
 	// 100 ms, or 0 if it may not, as at the start. It is not an item.
 	Deferral
-	// Filter holds an entity and a dropfilter.Filter of its keys, and is acknowledged once that is durable.
+	// Filter is SplitFilter with a dropfilter.Whole. Today's clients send only the one that claims every key.
 	Filter
 	// Deciding holds the names of the event types that can decide a verdict. A node
 	// sends one after its Hello and whenever they change, if the client has asked.
@@ -53,7 +53,7 @@ const (
 	// its own, or 0 as at the start. A node sends it when that changes, if the client has asked.
 	Gap
 	// Writer holds a name under which the client answers questions about its notes. It is not an item.
-	// It and the kinds below are used only if both ends have said so: see Greeting.Notes.
+	// It and the next four kinds are used only if both ends have said so: see Greeting.Notes.
 	Writer
 	// Questions holds questions back to back: see AppendQuestion.
 	Questions
@@ -63,6 +63,8 @@ const (
 	Notes
 	// Farewell is empty, and is the last frame of a client that ends its stream on purpose.
 	Farewell
+	// SplitFilter holds an entity and a dropfilter.Filter of its keys, and is acknowledged once their shards have it.
+	SplitFilter
 )
 
 // FromNode reports whether only a node sends frames of this kind.
@@ -109,7 +111,7 @@ func ReadNumber(payload []byte) (uint64, error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Farewell {
+	if kind < Hello || kind > SplitFilter {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

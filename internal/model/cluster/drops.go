@@ -1,101 +1,55 @@
 package cluster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/dropfilter"
 )
 
-const (
-	// maxDrops and maxDropBytes bound a view's filters. Past them, filters get coarser, and none is lost.
-	maxDrops     = 512
-	maxDropBytes = 12 << 20
-	// A new filter takes in an earlier one that is under mergeFactor times its size, or under alwaysMergeBytes.
-	// So few stay apart, and a small report seldom makes every node get a large filter again.
-	mergeFactor      = 8
-	alwaysMergeBytes = 4 << 10
-	// dropSteps is how many different end times the filters of one retention have. Only filters
-	// that end together are merged, so that later drops don't keep earlier ones alive.
-	dropSteps = 4
-)
+// dropSteps is how many periods of an entity's filters begin in the time for which one is kept.
+const dropSteps = 4
 
-// Suspects reports whether a client may have dropped an event of a monitor without saying which.
-func (v *View) Suspects(name string) bool {
-	for i := range v.Drops {
-		entity, key := SplitKey(name)
-		if d := &v.Drops[i]; (d.Entity == entity || d.Entity == "") && d.Filter.Has(entity, key) {
-			return true
-		}
-	}
-	return false
-}
+// KeeperShard is the shard whose log has the few records that concern all shards.
+const KeeperShard = 0
 
 // dropRetention is how long a filter is kept after its Wait: as long as any monitor that a dropped event would have started.
-func (v *View) dropRetention(entity string) time.Duration {
-	t := v.TimeoutsOf(entity)
+func (s *Settings) dropRetention(entity string) time.Duration {
+	t := s.TimeoutsOf(entity)
 	if entity == "" {
-		t = v.LongestTimeouts()
+		t = s.LongestTimeouts()
 	}
 	return max(t.Retain, t.RetainIdle)
 }
 
-// ExpireDrops takes the old filters out of a draft that every shard has cleared. Like monitors, they go by the retention that holds now.
-func (v *View) ExpireDrops(now time.Duration, cleared func(id uint64) bool) {
-	v.Drops = slices.DeleteFunc(v.Drops, func(d Drops) bool { return v.HasOutlived(d, now) && cleared(d.ID) })
+// DropPeriod is the period of a report that comes now.
+func (s *Settings) DropPeriod(entity string, wait, now time.Duration) dropfilter.Period {
+	step := max(1, wait/dropSteps+s.dropRetention(entity)/dropSteps)
+	return dropfilter.Period{Entity: entity, Latest: now.Truncate(step) + step}
 }
 
-// HasOutlived reports whether the time for which a filter is kept is over.
-func (v *View) HasOutlived(d Drops, now time.Duration) bool {
-	return now-d.Latest-v.waitOf(d) > v.dropRetention(d.Entity)
+// DropTimeLeft is how much longer a filter is kept. Like monitors, filters go by the retention that holds now.
+func (s *Settings) DropTimeLeft(p dropfilter.Period, wait, now time.Duration) time.Duration {
+	return s.dropRetention(p.Entity) + min(p.Latest-now, MaxTimeout/2) + min(wait, MaxTimeout)
 }
 
-func (v *View) waitOf(d Drops) time.Duration { return cmp.Or(d.Wait, v.LongestWait()) }
-
-// AddDrops adds a filter to a draft. Its ID is at least the one given.
-func (v *View) AddDrops(d Drops, now time.Duration) {
-	step := max(1, d.Wait/dropSteps+v.dropRetention(d.Entity)/dropSteps)
-	d.Latest = now.Truncate(step) + step
-	for _, old := range v.Drops {
-		d.ID = max(d.ID, old.ID+1)
-	}
-	if len(v.Drops) >= maxDrops && len(d.Filter) > len(dropfilter.Everything) && !slices.ContainsFunc(v.Drops, d.joins) {
-		d.Entity = "" // the filter's hashes still tell entities apart
-	}
-	v.absorb(&d, func(old Drops) bool {
-		return old.Latest == d.Latest && old.Wait == d.Wait && len(old.Filter) < max(alwaysMergeBytes, mergeFactor*len(d.Filter))
-	})
-	if len(v.Drops) >= maxDrops || v.DropBytes()+len(d.Filter) > maxDropBytes {
-		v.absorb(&d, func(Drops) bool { return true })
-	}
-	if d.Entity != "" && v.DropBytes()+len(d.Filter) > maxDropBytes {
-		d.Filter = dropfilter.Everything
-	}
-	v.Drops = append(v.Drops, d)
+// StoredDrops is a filter that an earlier release kept in the view. It stays there until the shards have it.
+type StoredDrops struct {
+	ID     uint64           `proto:"1"`
+	Filter dropfilter.Whole `proto:"2"`
+	Latest time.Duration    `proto:"3"`
+	Entity string           `proto:"4"`
+	Wait   time.Duration    `proto:"5"`
 }
 
-func (d *Drops) joins(old Drops) bool {
-	return old.Entity == d.Entity && dropfilter.Compatible(old.Filter, d.Filter)
+// Report returns the filter as the shards take it.
+func (d StoredDrops) Report() dropfilter.Report {
+	r := dropfilter.WholeReport(d.Entity, d.Filter)
+	r.Latest, r.Wait = d.Latest, d.Wait
+	return r
 }
 
-// absorb moves into d the filters of its entity that are wanted, newest first.
-func (v *View) absorb(d *Drops, wanted func(old Drops) bool) {
-	for i := len(v.Drops) - 1; i >= 0; i-- {
-		if old := v.Drops[i]; d.joins(old) && wanted(old) {
-			d.Filter, d.Latest = dropfilter.Union(old.Filter, d.Filter), max(old.Latest, d.Latest)
-			if old.Wait != d.Wait {
-				d.Wait = max(v.waitOf(old), v.waitOf(*d))
-			}
-			v.Drops = slices.Delete(v.Drops, i, i+1)
-		}
-	}
-}
-
-// DropBytes is the size of the filters.
-func (v *View) DropBytes() (n int) {
-	for _, d := range v.Drops {
-		n += len(d.Entity) + len(d.Filter)
-	}
-	return n
+// Suspects reports whether one of the view's StoredDrops claims a key.
+func (v *View) Suspects(entity, key string) bool {
+	return slices.ContainsFunc(v.Drops, func(d StoredDrops) bool { return (d.Entity == entity || d.Entity == "") && d.Filter.Has(entity, key) })
 }

@@ -30,8 +30,6 @@ const (
 	Outpaced
 	// Whole: every keeper has all commits of earlier epochs, so no former member has a copy that counts.
 	Whole
-	// Cleared: the drop filters with the IDs in Drops are past their time, and the shard has marked all its monitors in them.
-	Cleared
 	// Served: the shard's ServedThrough can become At, which ends its marking of new keys.
 	Served
 )
@@ -45,6 +43,5 @@ type Report struct {
 	Has   Level         `proto:"5"`
 	End   uint64        `proto:"9"`
 	Log   LogEnd        `proto:"10"`
-	Drops []uint64      `proto:"11"`
 	At    time.Duration `proto:"12"`
 }

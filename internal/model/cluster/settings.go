@@ -29,9 +29,6 @@ type Settings struct {
 	Seeds uint64 `proto:"40"`
 	// RanFormat2 says that Format has been 2.
 	RanFormat2 bool `proto:"60"`
-	// RefoundedIn is the index at which an operator last had the control group founded anew. Every shard is reset after that,
-	// since the lost voters may have taken a drop filter with keys of any.
-	RefoundedIn uint64 `proto:"70"`
 }
 
 // HasRunFormat2 reports whether release 160ee38 has led the cluster.

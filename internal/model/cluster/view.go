@@ -3,10 +3,8 @@
 package cluster
 
 import (
+	"math/bits"
 	"slices"
-	"time"
-
-	"rove.example/rove/internal/model/dropfilter"
 )
 
 // DefaultShards is the number of shards that a new cluster gets.
@@ -15,14 +13,11 @@ const DefaultShards = 1024
 // MaxShards is the most shards that a cluster can have. The layout of the disk depends on it.
 const MaxShards = 4096
 
-// Drops is a filter of keys whose events a client dropped and could not list.
-type Drops struct {
-	ID     uint64            `proto:"1"` // grows whenever a filter is added or changed
-	Filter dropfilter.Filter `proto:"2"`
-	Latest time.Duration     `proto:"3"` // a cluster time that none of its reports came after
-	Entity string            `proto:"4"` // whose keys it has; "" for any, as in the first release
-	// Wait is how long a deadline could have kept a monitor that began with a report, or 0 until a leader has compiled the rules.
-	Wait time.Duration `proto:"5"`
+// RoundShards rounds the number of a new cluster's shards up, by at most a quarter, to a power of two times at most 7.
+// A drop filter is split by powers of two, so each of its parts goes to that many shards.
+func RoundShards(n int) int {
+	step := 1 << max(0, bits.Len(uint(n))-3)
+	return (n + step - 1) / step * step
 }
 
 // View is one version of the control group's state. It is never changed once
@@ -35,7 +30,7 @@ type View struct {
 	Shards []Shard
 	// Rules holds every rules file so far, but for those that were freed. Version n is Rules[n-1], which only RulesText can read.
 	Rules []string
-	Drops []Drops
+	Drops []StoredDrops
 	// Seen is the sorted names of the event types that have occurred.
 	Seen []string
 	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.

@@ -3,32 +3,14 @@
 package dropfilter
 
 import (
-	"math/bits"
-	"sort"
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
 )
 
-const (
-	// Size is the length of a dense filter. Among keys of one shape, it wrongly claims
-	// one in three million at 100,000 keys, and one in 500 at a million.
-	Size = 2 << 20
-	// FirstSize is the length of the first release's filters, which have no shape bits.
-	FirstSize = 256 << 10
-
-	positionBytes = 3
-)
-
-// Filter is a set of bits, in which each key has set its Mark. Its length tells its form:
-//
-//   - Size: dense, a bitmap.
-//   - A smaller multiple of three: sparse, the positions of the set bits in ascending order, big-endian.
-//   - FirstSize: a bitmap from the first release.
-//   - 1: Everything.
-//
-// A filter is never changed.
+// Filter is a list of parts in ascending order, each behind the number of its bucket and its length. It is never changed.
+// It wrongly claims one key in 2 million at 8 million keys, one in 15,000 at 10 million, and one in 450 at 20 million.
 type Filter []byte
-
-// Everything claims every key.
-var Everything = Filter{0xff}
 
 // Of returns the filter of some keys.
 func Of(entity string, keys ...string) Filter {
@@ -36,108 +18,76 @@ func Of(entity string, keys ...string) Filter {
 	for _, key := range keys {
 		s.Add(new(MarkOf(entity, key)))
 	}
-	return s.Filter()
+	return slices.Concat(s.Filters(Buckets * PartSize)...)
 }
 
-func (f Filter) sparse() bool { return len(f)%positionBytes == 0 }
+func (f Filter) with(bucket int, p Part) Filter { return codec.Bytes(codec.Uint(f, bucket), p) }
 
-func (f Filter) position(i int) uint32 {
-	p := f[i*positionBytes:]
-	return uint32(p[0])<<16 | uint32(p[1])<<8 | uint32(p[2])
+// Parts yields each part of a valid filter with its bucket.
+func (f Filter) Parts(yield func(bucket int, p Part) bool) {
+	for r := codec.NewReader(f); r.Len() > 0; {
+		if !yield(r.Below(Buckets), r.Bytes()) {
+			return
+		}
+	}
 }
 
-// Valid reports whether f has one of the forms, and is not empty.
+// Valid reports whether f is well formed, and not empty.
 func (f Filter) Valid() bool {
-	if !f.sparse() {
-		return len(f) == Size || len(f) == FirstSize || len(f) == len(Everything)
-	}
-	for i := 1; i < len(f)/positionBytes; i++ {
-		if f.position(i-1) >= f.position(i) {
+	last := -1
+	for bucket, p := range f.Parts {
+		if bucket <= last || !p.valid() {
 			return false
 		}
+		last = bucket
 	}
-	return len(f) > 0 && len(f) < Size
+	return last >= 0
 }
 
-// Has reports whether the key may have been added.
-func (f Filter) Has(entity, key string) bool {
-	if len(f) == len(Everything) {
-		return true
-	}
-	mark := MarkOf(entity, key)
-	if len(f) == FirstSize {
-		mark = firstMarkOf(entity, key)
-	}
-	for _, bit := range mark.Bits() {
-		if !f.hasBit(bit) {
-			return false
+// Has reports whether a key may have been added. It reads through the whole filter.
+func (f Filter) Has(m Mark) bool {
+	for bucket, p := range f.Parts {
+		if bucket == m.Bucket() {
+			return p.Has(m)
 		}
 	}
-	return true
+	return false
 }
 
-func (f Filter) hasBit(bit uint32) bool {
-	if !f.sparse() {
-		return f[bit/8]&(1<<(bit%8)) != 0
-	}
-	n := len(f) / positionBytes
-	i := sort.Search(n, func(i int) bool { return f.position(i) >= bit })
-	return i < n && f.position(i) == bit
-}
-
-// Compatible reports whether two filters have a Union.
-func Compatible(a, b Filter) bool { return (len(a) == FirstSize) == (len(b) == FirstSize) }
-
-// Union returns a filter with the keys of two Compatible ones.
-func Union(a, b Filter) Filter {
-	switch {
-	case len(a) == len(Everything) || len(b) == len(Everything):
-		return Everything
-	case a.sparse() && b.sparse() && len(a)+len(b) < Size:
-		return mergeSparse(a, b)
-	}
-	size := Size
-	if len(a) == FirstSize {
-		size = FirstSize
-	}
-	bitmap := make(Filter, size)
-	a.setIn(bitmap)
-	b.setIn(bitmap)
-	return bitmap
-}
-
-func mergeSparse(a, b Filter) Filter {
-	merged := make(Filter, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		if a.position(0) > b.position(0) {
-			a, b = b, a
+// Union returns a filter with the keys of both.
+func (f Filter) Union(other Filter) (union Filter) {
+	r := codec.NewReader(other)
+	next := func() (int, Part) {
+		if r.Len() == 0 {
+			return Buckets, nil
 		}
-		if a.position(0) < b.position(0) {
-			merged = append(merged, a[:positionBytes]...)
-		}
-		a = a[positionBytes:]
+		return r.Below(Buckets), r.Bytes()
 	}
-	return append(append(merged, a...), b...)
+	otherBucket, otherPart := next()
+	for bucket, p := range f.Parts {
+		for ; otherBucket <= bucket; otherBucket, otherPart = next() {
+			if otherBucket == bucket {
+				p = p.Union(otherPart)
+			} else {
+				union = union.with(otherBucket, otherPart)
+			}
+		}
+		union = union.with(bucket, p)
+	}
+	for ; otherBucket < Buckets; otherBucket, otherPart = next() {
+		union = union.with(otherBucket, otherPart)
+	}
+	return union
 }
 
-func (f Filter) setIn(bitmap Filter) {
-	if !f.sparse() {
-		for i, b := range f {
-			bitmap[i] |= b
-		}
-		return
-	}
-	for i := range len(f) / positionBytes {
-		bit := f.position(i)
-		bitmap[bit/8] |= 1 << (bit % 8)
-	}
-}
+// Groups is how many different filters the shards of a cluster get. That is one each if their number is a power of two.
+func Groups(shards int) int { return min(shards&-shards, Buckets) }
 
-// appendWord appends the positions of a word's bits to a sparse filter. first is that of its lowest bit.
-func (f Filter) appendWord(first, word uint32) Filter {
-	for ; word != 0; word &= word - 1 {
-		bit := first + uint32(bits.TrailingZeros32(word))
-		f = append(f, byte(bit>>16), byte(bit>>8), byte(bit))
+// Split returns a filter for each of the Groups, or nil where it has no key. A shard's group is its number modulo theirs.
+func (f Filter) Split(shards int) []Filter {
+	groups := make([]Filter, Groups(shards))
+	for bucket, p := range f.Parts {
+		groups[bucket%len(groups)] = groups[bucket%len(groups)].with(bucket, p)
 	}
-	return f
+	return groups
 }

@@ -3,8 +3,16 @@ package dropfilter
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
 )
 
 func keys(format string, from, to int) (list []string) {
@@ -12,15 +20,6 @@ func keys(format string, from, to int) (list []string) {
 		list = append(list, fmt.Sprintf(format, n))
 	}
 	return list
-}
-
-func claimed(f Filter, list []string) (n int) {
-	for _, key := range list {
-		if f.Has("parcel", key) {
-			n++
-		}
-	}
-	return n
 }
 
 func TestSharedTakesKeysFromManyGoroutines(t *testing.T) {
@@ -35,7 +34,7 @@ func TestSharedTakesKeysFromManyGoroutines(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	if !bytes.Equal(shared.Filter(), Of("parcel", keys("P%d", 0, writers*each)...)) {
+	if !bytes.Equal(slices.Concat(shared.Filters(1000)...), Of("parcel", keys("P%d", 0, writers*each)...)) {
 		t.Fatal("the filters differ")
 	}
 	if !shared.Has(new(MarkOf("parcel", "P7"))) || shared.Has(new(MarkOf("parcel", "P70000"))) {
@@ -43,55 +42,84 @@ func TestSharedTakesKeysFromManyGoroutines(t *testing.T) {
 	}
 }
 
-func TestUnionOfAnyFormsKeepsEveryKey(t *testing.T) {
-	lists := [][]string{{"", "a"}, keys("P%d", 0, 3000), keys("P%d", 2000, 120_000), keys("P%d", 120_000, 320_000)}
-	var filters []Filter
-	for _, list := range lists {
-		filters = append(filters, Of("parcel", list...))
+func TestEachShardGetsTheMarksOfItsKeys(t *testing.T) {
+	var all []string
+	for length := range 300 {
+		all = append(all, strings.Repeat("k", length)+strconv.Itoa(length))
 	}
-	if !filters[2].sparse() || len(filters[3]) != Size {
-		t.Fatal("the test needs a large sparse filter and a dense one")
-	}
-	for i := range filters {
-		for j := range filters[:i+1] {
-			u := Union(filters[i], filters[j])
-			if !u.Valid() || claimed(u, lists[i]) != len(lists[i]) || claimed(u, lists[j]) != len(lists[j]) {
-				t.Errorf("the union of filters %d and %d lacks keys", i, j)
+	for _, shards := range []int{1, 3, 12, 1000, 1024, Buckets} {
+		groups := Of("parcel", all...).Split(shards)
+		for _, key := range all {
+			shard := int(xxhash.Sum64(append(codec.Bytes(nil, "parcel"), key...)) % uint64(shards))
+			if f := groups[shard%len(groups)]; !f.Valid() || !f.Has(MarkOf("parcel", key)) {
+				t.Fatalf("shard %d of %d lacks key %s", shard, shards, key)
 			}
 		}
 	}
 }
 
-func TestLargeFloodSparesOtherKeys(t *testing.T) {
-	f := Of("parcel", keys("P%07d", 0, 1_000_000)...)
-	for _, others := range [][]string{keys("Q%07d", 0, 10_000), keys("P%06d", 0, 10_000), keys("P%07d", 1_000_000, 1_010_000)} {
-		if n := claimed(f, others); n > 0 {
-			t.Errorf("%d keys like %s are claimed", n, others[0])
+func TestUnionOfAnyFormsKeepsEveryKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var lists [][]Mark
+	var filters []Filter
+	for i, count := range []int{1, 10, 3000, 6000, 6200, 20_000} { // in three buckets
+		var s Shared
+		var marks []Mark
+		for range count {
+			marks = append(marks, Mark(random.Uint32())<<32|Mark(i%3+random.IntN(3)))
+			s.Add(&marks[len(marks)-1])
 		}
+		lists, filters = append(lists, marks), append(filters, slices.Concat(s.Filters(1)...))
 	}
-	var dropped []string
-	for n := range 1_000_000 {
-		dropped = append(dropped, fmt.Sprintf("%08d", 97*n))
-	}
-	if n := claimed(Of("parcel", dropped...), keys("%08d", 0, 97_000)) - 1000; n > 96_000/400 {
-		t.Errorf("%d of 96,000 keys of the same shape are claimed", n)
+	for i := range filters {
+		for j := range filters {
+			u := filters[i].Union(filters[j])
+			if !u.Valid() || slices.ContainsFunc(slices.Concat(lists[i], lists[j]), func(m Mark) bool { return !u.Has(m) }) {
+				t.Errorf("the union of filters %d and %d lacks keys", i, j)
+			}
+			if !bytes.Equal(u.Union(filters[j]), u) {
+				t.Errorf("a repeat of filter %d changes its union with %d", j, i)
+			}
+		}
 	}
 }
 
-func TestFirstReleasesFilter(t *testing.T) {
-	f := make(Filter, FirstSize)
-	for _, bit := range []uint32{1120538, 1546589, 1558131, 1614251} { // as that release's clients set them for parcel P1
-		f[bit/8] |= 1 << (bit % 8)
+// One part in 32 gets its share of the keys.
+func TestTenMillionKeysClaimFewStrangers(t *testing.T) {
+	const dropped, strangers, sample = 10_000_000, 3_000_000, 32
+	var filter Shared
+	var marks []Mark
+	for i := range dropped {
+		if m := MarkOf("parcel", strconv.Itoa(i)); m.Bucket()%sample == 0 {
+			filter.Add(&m)
+			marks = append(marks, m)
+		}
 	}
-	if f = Union(f, make(Filter, FirstSize)); !f.Valid() || !f.Has("parcel", "P1") || f.Has("parcel", "P2") || Compatible(f, Everything) {
-		t.Error("the filter is misread")
+	if slices.ContainsFunc(marks, func(m Mark) bool { return !filter.Has(&m) }) {
+		t.Fatal("a key is missed")
+	}
+	claimed, estimate, size := 0, 0.0, 0
+	for i := range strangers {
+		if filter.Has(new(MarkOf("parcel", strconv.Itoa(dropped+i)))) {
+			claimed++
+		}
+	}
+	for _, p := range slices.Concat(filter.Filters(1)...).Parts {
+		estimate, size = estimate+p.Load().Keys*sample, size+len(p)*sample
+	}
+	if claimed*sample > strangers/5000 || size > 32<<20 || estimate < 0.98*dropped || estimate > 1.02*dropped {
+		t.Errorf("%d bytes seem to have %.0f keys, and claim %d of %d others", size, estimate, claimed*sample, strangers)
 	}
 }
 
 func TestInvalidFilters(t *testing.T) {
-	for _, f := range []Filter{nil, {1, 2}, {0, 0, 2, 0, 0, 1}, {0, 0, 1, 0, 0, 1}, make(Filter, Size+1)} {
+	one := Part{0, 0, 0, 1}
+	for _, f := range []Filter{
+		nil, {1}, {1, 8, 0, 0, 0, 1}, Filter{}.with(0, nil), Filter{}.with(Buckets, one), Filter{}.with(2, one).with(2, one),
+		Filter{}.with(0, one[1:]), Filter{}.with(0, slices.Concat(one, one)), Filter{}.with(0, make(Part, PartSize+4)),
+	} {
 		if f.Valid() {
-			t.Errorf("a filter of %d bytes passes", len(f))
+			t.Errorf("the filter %.20x passes", f)
 		}
 	}
 }

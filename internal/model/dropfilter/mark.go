@@ -1,59 +1,68 @@
 package dropfilter
 
-const (
-	probes = 4
-	// A key's shape is which byte it has at each of its first shapeBytes places, and where it ends. The filter's
-	// first bits hold shapes, so that even a full filter spares keys with another prefix, alphabet or length.
-	shapeBytes = 32
-	shapeBits  = shapeBytes * 256
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"rove.example/rove/internal/base/codec"
 )
 
-// Mark is the bits that stand for a key: a Bloom filter's probes, and then its shape.
-type Mark struct {
-	bits  [probes + shapeBytes]uint32
-	count int
-}
+// Buckets is how many parts a filter has. It is the most shards that a cluster can have.
+const Buckets = 4096
 
-// Bits returns their positions.
-func (m *Mark) Bits() []uint32 { return m.bits[:m.count] }
+// Mark stands for a key. It is the hash that picks the key's shard, so a node can split a filter without knowing its keys.
+type Mark uint64
 
 // MarkOf returns a key's mark.
 func MarkOf(entity, key string) Mark {
-	m := Mark{count: probes + min(len(key)+1, shapeBytes)}
-	for i, x := range hashes(entity, key) {
-		m.bits[i] = shapeBits + x%(Size*8-shapeBits)
-	}
-	for i := range m.count - probes {
-		m.bits[probes+i] = uint32(i) * 256
-		if i < len(key) {
-			m.bits[probes+i] += uint32(key[i])
-		}
-	}
-	return m
+	var room [256]byte
+	return MarkOfName(codec.View(append(codec.Bytes(room[:0], entity), key...)))
 }
 
-// firstMarkOf is MarkOf in a filter of FirstSize.
-func firstMarkOf(entity, key string) Mark {
-	m := Mark{count: probes}
-	for i, x := range hashes(entity, key) {
-		m.bits[i] = x % (FirstSize * 8)
-	}
-	return m
-}
+// MarkOfName is MarkOf for the name of a monitor.
+func MarkOfName(name string) Mark { return Mark(xxh64(codec.Unview(name))) }
 
-// hashes uses 32-bit FNV-1a and MurmurHash3's finaliser, which clients in any language can repeat.
-func hashes(entity, key string) (out [probes]uint32) {
-	h := uint32(2166136261)
-	for _, part := range [...]string{entity, "\x00", key} {
-		for i := range len(part) {
-			h = (h ^ uint32(part[i])) * 16777619
+// Bucket is the number of the part that would hold the key.
+func (m Mark) Bucket() int { return int(m % Buckets) }
+
+// fingerprint tells the keys of a bucket apart.
+func (m Mark) fingerprint() uint32 { return uint32(m >> 32) }
+
+const (
+	prime1 uint64 = 0x9e3779b185ebca87
+	prime2 uint64 = 0xc2b2ae3d27d4eb4f
+	prime3 uint64 = 0x165667b19e3779f9
+	prime4 uint64 = 0x85ebca77c2b2ae63
+	prime5 uint64 = 0x27d4eb2f165667c5
+)
+
+// xxh64 is XXH64 with a seed of 0. It is written out, since the client library needs no other module.
+func xxh64(b []byte) uint64 {
+	round := func(sum, word uint64) uint64 { return bits.RotateLeft64(sum+word*prime2, 31) * prime1 }
+	h, length := prime5, uint64(len(b))
+	if len(b) >= 32 {
+		lanes := [4]uint64{prime1, prime2, 0, 0}
+		lanes[0], lanes[3] = lanes[0]+prime2, lanes[3]-prime1
+		for ; len(b) >= 32; b = b[32:] {
+			for i := range lanes {
+				lanes[i] = round(lanes[i], binary.LittleEndian.Uint64(b[8*i:]))
+			}
+		}
+		h = bits.RotateLeft64(lanes[0], 1) + bits.RotateLeft64(lanes[1], 7) + bits.RotateLeft64(lanes[2], 12) + bits.RotateLeft64(lanes[3], 18)
+		for _, lane := range lanes {
+			h = (h^round(0, lane))*prime1 + prime4
 		}
 	}
-	for i := range out {
-		x := h + uint32(i)*0x9e3779b9
-		x = (x ^ x>>16) * 0x85ebca6b
-		x = (x ^ x>>13) * 0xc2b2ae35
-		out[i] = x ^ x>>16
+	for h += length; len(b) >= 8; b = b[8:] {
+		h = bits.RotateLeft64(h^round(0, binary.LittleEndian.Uint64(b)), 27)*prime1 + prime4
 	}
-	return out
+	if len(b) >= 4 {
+		h, b = bits.RotateLeft64(h^uint64(binary.LittleEndian.Uint32(b))*prime1, 23)*prime2+prime3, b[4:]
+	}
+	for _, c := range b {
+		h = bits.RotateLeft64(h^uint64(c)*prime5, 11) * prime1
+	}
+	h = (h ^ h>>33) * prime2
+	h = (h ^ h>>29) * prime3
+	return h ^ h>>32
 }

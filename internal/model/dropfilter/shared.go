@@ -1,77 +1,58 @@
 package dropfilter
 
 import (
-	"encoding/binary"
+	"sync"
 	"sync/atomic"
 )
 
-const (
-	pageBytes = 4 << 10
-	pageBits  = pageBytes * 8
-)
+const pageBuckets = 64
 
-type page [pageBytes / 4]atomic.Uint32
+type page [pageBuckets]struct {
+	mu   sync.Mutex
+	part Part
+}
 
-// Shared is a filter that many goroutines may add to at once, with no lock. It
-// takes its memory a page at a time, so that no single call of Add is slow.
-type Shared [Size / pageBytes]atomic.Pointer[page]
+// Shared is a filter that many goroutines may add to at once. It takes its memory as
+// it grows, about five bytes for a key, and no call holds a lock for more than one part.
+type Shared [Buckets / pageBuckets]atomic.Pointer[page]
 
 // Add puts a key in the filter.
-func (s *Shared) Add(mark *Mark) {
-	for _, bit := range mark.Bits() {
-		if s.hasBit(bit) { // reading leaves the memory in every processor's cache
-			continue
-		}
-		p := &s[bit/pageBits]
-		if p.Load() == nil {
-			p.CompareAndSwap(nil, new(page))
-		}
-		p.Load()[bit%pageBits/32].Or(1 << (bit % 32))
+func (s *Shared) Add(m *Mark) {
+	p := &s[m.Bucket()/pageBuckets]
+	if p.Load() == nil {
+		p.CompareAndSwap(nil, new(page))
 	}
+	s.use(m.Bucket(), func(p *Part) { *p = p.add(m.fingerprint()) })
 }
 
 // Has reports whether the key may have been added.
-func (s *Shared) Has(mark *Mark) bool {
-	for _, bit := range mark.Bits() {
-		if !s.hasBit(bit) {
-			return false
-		}
+func (s *Shared) Has(m *Mark) (has bool) {
+	s.use(m.Bucket(), func(p *Part) { has = p.Has(*m) })
+	return has
+}
+
+// use calls f under the lock of a bucket, unless its page is empty.
+func (s *Shared) use(bucket int, f func(*Part)) {
+	if p := s[bucket/pageBuckets].Load(); p != nil {
+		b := &p[bucket%pageBuckets]
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		f(&b.part)
 	}
-	return true
 }
 
-func (s *Shared) hasBit(bit uint32) bool {
-	p := s[bit/pageBits].Load()
-	return p != nil && p[bit%pageBits/32].Load()&(1<<(bit%32)) != 0
-}
-
-// words yields each word that has a bit set, with the position of its lowest bit.
-func (s *Shared) words(yield func(first, word uint32) bool) {
-	for i := range s {
-		p := s[i].Load()
-		for j := 0; p != nil && j < len(p); j++ {
-			if word := p[j].Load(); word != 0 && !yield(uint32(i*pageBits+j*32), word) {
-				return
+// Filters returns all keys that were added before the call. Each filter ends with the part that takes it past a size.
+func (s *Shared) Filters(size int) (filters []Filter) {
+	var f Filter
+	for bucket := range Buckets {
+		s.use(bucket, func(p *Part) {
+			if len(*p) > 0 {
+				f = f.with(bucket, *p)
 			}
+		})
+		if len(f) >= size || len(f) > 0 && bucket == Buckets-1 {
+			filters, f = append(filters, f), nil
 		}
 	}
-}
-
-// Filter returns all keys that were added before the call, in the shorter form.
-func (s *Shared) Filter() (f Filter) {
-	for first, word := range s.words {
-		f = f.appendWord(first, word)
-		if len(f) >= Size {
-			return s.dense()
-		}
-	}
-	return f
-}
-
-func (s *Shared) dense() Filter {
-	f := make(Filter, Size)
-	for first, word := range s.words {
-		binary.LittleEndian.PutUint32(f[first/8:], word)
-	}
-	return f
+	return filters
 }

@@ -2,7 +2,9 @@ package request
 
 import (
 	"cmp"
+	"time"
 
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -35,8 +37,18 @@ type Survey struct {
 	Newest []verdict.Verdict // newest first
 	// Monitors is what a census gives in place of those: how many have not ended, or have an open instance.
 	Monitors map[EntityVersion]uint64
+	// Filters is what a survey of the drop filters gives, in order.
+	Filters []DropFilter
 	// Missing is how many shards did not answer, and are left out.
 	Missing int
+}
+
+// DropFilter describes the filters of one period.
+type DropFilter struct {
+	dropfilter.Period
+	dropfilter.Load
+	Wait time.Duration
+	Left time.Duration // until it ends
 }
 
 // EntityVersion is an entity's rules in one version.

@@ -97,16 +97,16 @@ type request struct {
 	ID      uint64        `proto:"1"`
 	Op      op            `proto:"2"`
 	Expires time.Duration `proto:"3"` // cluster time
-	Data    []byte        `proto:"4"` // the rules, the filter, or the name of a rule
+	Data    []byte        `proto:"4"` // the rules, or the name of a rule
 	Names   []string      `proto:"5"`
 	From    string        `proto:"7"`
-	Entity  string        `proto:"8"` // of the filter or the rule
+	Entity  string        `proto:"8"` // of the rule
 	Missed  missed        `proto:"9"`
 	Twin    uint64        `proto:"40"` // the cluster for whose sake a restore is declared, or 0
 
 	Retentions []cluster.Retention `proto:"20"` // of the rules
 	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow
-	Unused     []uint64            `proto:"25"` // versions of the rules
+	Unused     []uint64            `proto:"25"` // versions of the rules, or IDs of StoredDrops
 }
 
 type answer struct {

@@ -81,8 +81,6 @@ type Control struct {
 
 	missed      missed
 	missedTimer timer
-	// addsMissedFilter is set while a call with one of missed.Drops is under way.
-	addsMissedFilter bool
 
 	disk      disk
 	restore   restore
@@ -94,7 +92,6 @@ type Control struct {
 	strain    strain
 	distances distances
 	bulk      bulk
-	filters   heldFilters
 	withins   withins
 	caller    caller
 	voter     voter

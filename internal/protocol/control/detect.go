@@ -229,20 +229,6 @@ func (l *leader) onReports(reports []cluster.Report) {
 		if !placement.Current(&l.state.View, r) || l.resetsTooSoon(r) || len(l.reports) >= 16*len(l.state.Shards) {
 			continue
 		}
-		if r.Kind == cluster.Cleared {
-			l.cleared[r.Shard] = r.Drops
-		} else {
-			l.reports, l.changed = append(l.reports, r), true
-		}
+		l.reports, l.changed = append(l.reports, r), true
 	}
-}
-
-// allHaveCleared reports whether no shard needs a drop filter any more.
-func (l *leader) allHaveCleared(id uint64) bool {
-	for shard := range l.state.Shards {
-		if !slices.Contains(l.cleared[shard], id) {
-			return false
-		}
-	}
-	return true
 }

@@ -62,9 +62,9 @@ func convertChange1(outer *codec.Reader, change []byte) state.Change {
 	d.NewRules = codec.ReadList(r, (*codec.Reader).Text)
 	// That program noted among the event types that it had stored a large state.
 	d.NewSeen = slices.DeleteFunc(codec.ReadList(r, (*codec.Reader).Text), func(name string) bool { return name == "release 4" })
-	d.Drops = codec.ReadList(r, func(r *codec.Reader) cluster.Drops {
+	d.Drops = codec.ReadList(r, func(r *codec.Reader) cluster.StoredDrops {
 		// This format has the time at which a filter was to end, which is after all its reports.
-		return cluster.Drops{ID: r.Uint(), Latest: time.Duration(r.Uint()), Filter: r.Bytes()}
+		return cluster.StoredDrops{ID: r.Uint(), Latest: time.Duration(r.Uint()), Filter: r.Bytes()}
 	})
 	if changed := r.Bool(); changed {
 		d.Voters = codec.ReadList(r, func(r *codec.Reader) state.Voter {

@@ -40,7 +40,7 @@ func (c *Control) noteMissed(old, next *state.State) {
 		"shards", len(c.missed.Shards), "rules_version_here", len(old.Rules), "rules_version", len(next.Rules))
 }
 
-// noteMissedKeys keeps the drop filters that came in a gap, and how long keys were remembered there. Those keys may be in any shard.
+// noteMissedKeys keeps how long keys were remembered in a gap. Those keys may be in any shard.
 // A voter that has restarted may have an acknowledged change only in its log.
 func (c *Control) noteMissedKeys(old, next *state.State) {
 	if !slices.ContainsFunc(next.Gaps, func(g cluster.Gap) bool { return old.Index < g.Before }) {
@@ -59,42 +59,10 @@ func (c *Control) noteMissedKeys(old, next *state.State) {
 	if gap.Memory > next.Memory() || next.LapsedResetAt >= gap.At {
 		c.missed.Gaps = append(c.missed.Gaps, gap)
 	}
-	for _, d := range last.Drops {
-		if d.ID >= firstDropsID(gap.After+1) {
-			c.missed.Drops = append(c.missed.Drops, d)
-		}
-	}
-}
-
-// firstDropsID is the least ID of a filter that the state with this index has added or changed.
-func firstDropsID(index uint64) uint64 { return index * maxRequests }
-
-// reportMissedFilters adds those filters again, one at a time.
-func (c *Control) reportMissedFilters() {
-	m := &c.missed
-	if len(m.Drops) == 0 || c.addsMissedFilter || !c.led() || !c.admitted {
-		return
-	}
-	d := m.Drops[0]
-	forget := func() {
-		m.Drops = slices.DeleteFunc(m.Drops, func(other cluster.Drops) bool { return other.ID == d.ID })
-		c.persist(true)
-	}
-	if c.state.HasOutlived(d, c.Now(c.now)) {
-		forget()
-		return
-	}
-	c.addsMissedFilter = true
-	c.AddDropFilter(d.Entity, d.Filter, func(err error) {
-		if c.addsMissedFilter = false; err == nil {
-			forget()
-		}
-	})
 }
 
 // reportMissed tells the leader until the view shows that each of those shards has been reset, and has the Memory of those gaps.
 func (c *Control) reportMissed() {
-	c.reportMissedFilters()
 	m := &c.missed
 	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(g cluster.Gap) bool { return !c.state.LacksMemory(g) })
@@ -103,12 +71,12 @@ func (c *Control) reportMissed() {
 	}
 }
 
-// missed lists the shards that had epochs in views that the group went on without, at cluster time Since, and the filters that those views added.
+// missed lists the shards that had epochs in views that the group went on without, at cluster time Since.
 type missed struct {
-	Since  time.Duration   `proto:"1"`
-	Shards []uint16        `proto:"2"`
-	Drops  []cluster.Drops `proto:"3"`
-	Gaps   []cluster.Gap   `proto:"4"` // each with the Memory of this node's view in it
+	Since  time.Duration         `proto:"1"`
+	Shards []uint16              `proto:"2"`
+	Drops  []cluster.StoredDrops `proto:"3"` // of those views, as an earlier release saved them
+	Gaps   []cluster.Gap         `proto:"4"` // each with the Memory of this node's view in it
 }
 
 func (m missed) concerns(v *cluster.View, shard uint16) bool {

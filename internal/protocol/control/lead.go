@@ -41,9 +41,8 @@ type leader struct {
 	wantsLongestWithin bool
 
 	reports  []cluster.Report
-	cleared  map[int][]uint64 // the filters in each shard's last Cleared report
-	requests []request        // not yet in a proposal
-	proposed []request        // in the proposal under way
+	requests []request // not yet in a proposal
+	proposed []request // in the proposal under way
 	reads    []read
 	round    uint64
 	history  uint64 // the ID of the last one that this leader began
@@ -62,7 +61,7 @@ func (c *Control) becomeLeader() {
 	g, f := c.voter.group, &c.follower
 	l := &leader{
 		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
-		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{}, cleared: map[int][]uint64{},
+		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{},
 	}
 	if !c.led() && c.voter.abdicated != f.term {
 		l.ousted = f.leader
@@ -197,7 +196,6 @@ func (l *leader) propose(mark consensus.Mark) {
 	placement.HeedRoom(&next.View, func(n *cluster.Node) cluster.Usage { return l.peer(n).usage })
 	updateSettings(&old.View, &next.View)
 	next.ContextSecret = cmp.Or(next.ContextSecret, l.secret)
-	l.withins.expireDrops(&next.View, now, l.allHaveCleared)
 	for _, r := range l.requests {
 		l.serve(next, r, now)
 	}
@@ -228,8 +226,8 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
 	case opFreeRules:
 		s.FreeRules(r.Unused)
-	case opDrops:
-		s.AddDrops(cluster.Drops{ID: firstDropsID(s.Index), Entity: r.Entity, Filter: r.Data, Wait: l.withins.wait(&s.View, r.Entity)}, now)
+	case opMovedDrops:
+		s.Drops = withoutDrops(s.Drops, r.Unused)
 	case opSeen:
 		s.AddSeen(s.Unseen(r.Names))
 	case opStopMarking:

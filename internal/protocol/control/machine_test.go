@@ -170,19 +170,6 @@ func (m *machine) Send(addr string, msg []byte) {
 	}
 }
 
-// clearFilters stands in for a home that has no monitors to mark.
-func (m *machine) clearFilters(shard int) {
-	r := cluster.Report{Kind: cluster.Cleared, Shard: shard, Epoch: m.seen.Shards[shard].Epoch}
-	for _, d := range m.seen.Drops {
-		if m.seen.HasOutlived(d, m.Now(m.time())) {
-			r.Drops = append(r.Drops, d.ID)
-		}
-	}
-	if len(r.Drops) > 0 {
-		m.Report(r)
-	}
-}
-
 // serveShards stands in for a home. It verifies the members that it can reach, and ends comparisons.
 func (m *machine) serveShards() {
 	w, v := m.w, m.seen
@@ -204,7 +191,6 @@ func (m *machine) serveShards() {
 				report(cluster.Verified, m.Self(), cluster.States)
 				continue
 			}
-			m.clearFilters(i)
 			whole := len(s.Former) > 0 && v.FullyCopied(s)
 			for _, seat := range s.Members {
 				peer := w.process(v, seat.Node)

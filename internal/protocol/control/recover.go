@@ -34,7 +34,7 @@ func noLeaderAdvice(voters []string) string {
 // Recover is an operator's word that missing machines will not return. A working
 // group makes every shard that cannot end its comparison accept a loss. If no
 // node in reach hears a leader, this node founds the group anew from the newest
-// view, and every shard compares its disks and is reset.
+// view, and every shard compares its disks.
 func (c *Control) Recover(done func(error)) {
 	c.call(request{Op: opForce}, func(_ uint64, err error) { done(err) })
 	if !c.led() && c.recovery == nil && c.state.Index > 0 {
@@ -112,9 +112,6 @@ func (c *Control) refound(r *recovery) {
 	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms+1)*recoveryTerms + rank*consensus.Era, Index: log.Last().Index + 1}
 	s.SetVoters([]state.Voter{{ID: s.Index, Node: me, Incarnation: c.incarnation}})
 	placement.Distrust(&s.View)
-	if len(s.Shards[0].Members) > 0 {
-		s.RefoundedIn = s.Index
-	}
 	c.noteDisk(s, me, c.lineage)
 	c.log.Warn("founding the control group anew, on an operator's word", "answered", len(disks), "nodes", len(s.Nodes))
 	c.adopt(s, nil)

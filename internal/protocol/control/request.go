@@ -1,13 +1,11 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/dropfilter"
 	outside "rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/protocol/control/state"
@@ -18,7 +16,7 @@ type op uint8
 const (
 	opConfirm op = iota
 	opRules
-	opDrops
+	opMovedDrops
 	opSeen
 	opForce
 	opRefounded // changes nothing: it only waits for the new group's first commit
@@ -89,15 +87,6 @@ func lastChange(s *state.State) outside.ChangeID {
 	return outside.ChangeID(s.Puts[len(s.Puts)-1].Request)
 }
 
-// AddDropFilter puts a filter of an entity's keys in the view, for as long as an unfinished monitor is kept.
-func (c *Control) AddDropFilter(entity string, f dropfilter.Filter, done func(error)) {
-	if !f.Valid() {
-		done(fmt.Errorf("a drop filter of %d bytes: %w", len(f), codec.ErrMalformed))
-		return
-	}
-	c.call(request{Op: opDrops, Entity: entity, Data: f}, func(_ uint64, err error) { done(err) })
-}
-
 // AddSeen adds names to the view's Seen.
 func (c *Control) AddSeen(names []string, done func(error)) {
 	c.call(request{Op: opSeen, Names: slices.Clone(names)}, func(_ uint64, err error) { done(err) })
@@ -117,23 +106,23 @@ func (c *Control) call(r request, done func(uint64, error)) {
 }
 
 func (c *Control) sendCall(k *call) {
-	if k.index != 0 || !c.led() || c.fatal != nil || !k.timer.due(c.now, c.retryAfter(&k.request)) {
+	if k.index != 0 || !c.led() || c.fatal != nil || !k.timer.due(c.now, callRetry) {
 		return
 	}
 	k.Expires = c.Now(k.deadline)
 	if c.leader != nil {
-		c.takeRequest(k.request)
+		c.leader.onRequest(k.request)
 		return
 	}
 	c.send(kindRequest, k.request, c.follower.leaderAddr)
 }
 
 func (c *Control) onRequest(_ *message, r request) error {
-	if r.Op >= ops || r.Op == opDrops && !dropfilter.Filter(r.Data).Valid() {
+	if r.Op >= ops {
 		return codec.ErrMalformed
 	}
 	if c.leader != nil {
-		c.takeRequest(r)
+		c.leader.onRequest(r)
 	}
 	return nil
 }
@@ -208,7 +197,6 @@ func (c *Control) tickCaller() {
 	for _, call := range k.calls {
 		c.sendCall(call)
 	}
-	c.releaseFilters()
 	switch {
 	case len(k.reports) == 0:
 	case c.leader != nil:

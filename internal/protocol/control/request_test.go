@@ -13,7 +13,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control"
 )
@@ -43,41 +42,6 @@ func TestACutOffLeaderConfirmsAndStoresNothing(t *testing.T) {
 	leader.PutRules("lost", func(_ uint64, err error) { putErr = err })
 	if err := w.await(leader.Confirm); !errors.Is(err, request.ErrUnavailable) || !errors.Is(putErr, request.ErrUnavailable) {
 		t.Fatalf("confirm: %v; put: %v", err, putErr)
-	}
-}
-
-func TestDropsMergeAndExpireAndSeenIsASet(t *testing.T) {
-	w := running(t, 3, 4, 16)
-	m, entities := w.nodes[3], []string{"parcel", "order"}
-	retentions := []cluster.Retention{{Entity: "parcel", RetainIdle: 40 * time.Second}, {Entity: "order", RetainIdle: 80 * time.Second}}
-	if err := w.await(func(done func(error)) { m.PutRules("text", func(_ uint64, err error) { done(err) }, retentions...) }); err != nil {
-		t.Fatal(err)
-	}
-	for i := range 7 {
-		f := dropfilter.Of(entities[i/4], fmt.Sprint(i))
-		if err := errors.Join(
-			w.await(func(done func(error)) { m.AddDropFilter(entities[i/4], f, done) }),
-			w.await(func(done func(error)) { m.AddSeen([]string{"z", fmt.Sprint(i % 2)}, done) }),
-		); err != nil {
-			t.Fatal(err)
-		}
-	}
-	start(w.nodes...)
-	w.settle()
-	for _, n := range w.nodes {
-		n.NoteWithins(1, nil)
-	}
-	v := m.View()
-	for i := range 7 {
-		if len(v.Drops) != 2 || v.Drops[i/4].Entity != entities[i/4] || !v.Drops[i/4].Filter.Has(entities[i/4], fmt.Sprint(i)) {
-			t.Fatalf("key %d is not in the %d filters", i, len(v.Drops))
-		}
-	}
-	if w.run(60 * time.Second); len(m.View().Drops) != 1 || !slices.Equal(v.Seen, []string{"0", "1", "z"}) {
-		t.Fatalf("%d filters after a minute; seen %q", len(m.View().Drops), v.Seen)
-	}
-	if w.run(45 * time.Second); len(m.View().Drops) != 0 {
-		t.Fatal("the merged filter did not expire")
 	}
 }
 

@@ -86,6 +86,7 @@ type Core struct {
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
 	afterRules   []rulesWaiter
+	movesDrops   bool // one of an earlier release's filters is on its way to the shards
 	readsWithins bool // this process has begun to read those of all versions
 
 	messages [64][]byte // those of a frame whose memory is prefetched together
@@ -173,6 +174,7 @@ func (c *Core) Tick() {
 			c.host.Reassure()
 		}
 		c.calls.Tick()
+		c.moveStoredDrops()
 		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
 	}
 }

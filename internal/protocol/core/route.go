@@ -13,6 +13,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	switch message[0] {
 	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindHeld,
 		peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey,
+		peerproto.KindDrops, peerproto.KindAskKept, peerproto.KindSeen,
 		peerproto.KindReplication, peerproto.KindAppeal, peerproto.KindWatching, peerproto.KindChunk, peerproto.KindCopied,
 		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates, peerproto.KindStrays, peerproto.KindAdopted,
 		peerproto.KindWaiting:
@@ -32,7 +33,7 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 		return c.host.AnswerRollCall(from, message[1:])
 	case peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
 		return c.host.Receive(message)
-	case peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindPage, peerproto.KindSurveyed:
+	case peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindPage, peerproto.KindSurveyed, peerproto.KindErrandDone:
 		return c.calls.Receive(message)
 	}
 	return fmt.Errorf("node %d sent a message of unknown kind %d", from, message[0])

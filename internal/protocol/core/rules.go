@@ -85,7 +85,6 @@ func (c *Core) noticeRules() {
 		compiling = c.env.Compiling(newest)
 		if !compiling {
 			c.rules, c.rulesVersion = set, newest
-			c.control.NoteWithins(newest, set.LongestWithins())
 		}
 	}
 	if c.env.View != nil && !c.readsWithins && c.control.WantsLongestWithin() {

@@ -54,7 +54,8 @@ type Env struct {
 
 	Sizes
 
-	bulkSends []bulkSend
+	bulkSends  []bulkSend
+	keptCopies []*KeptCopy
 
 	leaders   leaders
 	headcount headcount

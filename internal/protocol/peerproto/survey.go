@@ -19,6 +19,9 @@ type Survey struct {
 	Census bool          // asks only for the counts of monitors
 	// Unless Newest is 0, those include ended monitors, and the answer promises no birth under an older version of the rules.
 	Newest uint64
+	// Drops asks only for the drop filters, after the one with the ID in EndDrops has ended.
+	Drops    bool
+	EndDrops string
 
 	Receipt bool          // asks for an answer with no shards at once, since the real one waits for a barrier
 	Linger  time.Duration // how long the home may go on reading for a list, to spare a distant node further rounds
@@ -28,14 +31,15 @@ type Survey struct {
 func (m *Survey) Append(b []byte, to Route) []byte {
 	b = codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindSurvey), m.ID), m.Filter.Entity), m.Filter.Rule)
 	b = codec.Bool(AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since), m.Census)
-	return AppendTime(codec.Bool(codec.Uint(b, m.Newest), m.Receipt), m.Linger)
+	b = AppendTime(codec.Bool(codec.Uint(b, m.Newest), m.Receipt), m.Linger)
+	return codec.Bytes(codec.Bool(b, m.Drops), m.EndDrops)
 }
 
 // Read decodes the fields.
 func (m *Survey) Read(r *codec.Reader) {
 	m.ID, m.Filter = r.Uint(), request.Filter{Entity: r.View(), Rule: r.View(), Outcomes: verdict.Outcomes(r.Byte())}
 	m.Limit, m.Before, m.Since, m.Census, m.Newest = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool(), r.Uint()
-	m.Receipt, m.Linger = r.Bool(), ReadTime(r)
+	m.Receipt, m.Linger, m.Drops, m.EndDrops = r.Bool(), ReadTime(r), r.Bool(), r.Text()
 }
 
 // Surveyed answers a Survey, for one shard or with the sum of the counts of several.
@@ -45,6 +49,7 @@ type Surveyed struct {
 	Counts   []Count
 	Monitors []MonitorCount
 	Batches  []Listed // newest first
+	Filters  []request.DropFilter
 }
 
 // Rest says that a shard's remaining matches lie below the log index Before, and are no newer than Newest. If Before is 0, none remain.
@@ -98,6 +103,7 @@ func (m *Surveyed) Append(b []byte) []byte {
 	b = codec.AppendList(b, m.Batches, func(b []byte, l Listed) []byte {
 		return codec.Bytes(codec.Bytes(AppendTime(b, l.At), l.Key), l.Verdicts)
 	})
+	b = codec.AppendList(b, m.Filters, appendFilterCount)
 	return codec.AppendList(b, m.Monitors, func(b []byte, c MonitorCount) []byte {
 		return codec.Uint(codec.Uint(codec.Bytes(b, c.Entity), c.Version), c.N)
 	})
@@ -109,6 +115,7 @@ func (m *Surveyed) Read(r *codec.Reader) {
 	m.Shards = codec.ReadList(r, func(r *codec.Reader) Rest { return Rest{r.Below(cluster.MaxShards), r.Uint(), ReadTime(r)} })
 	m.Counts = codec.ReadList(r, ReadCount)
 	m.Batches = codec.ReadList(r, func(r *codec.Reader) Listed { return Listed{ReadTime(r), r.View(), r.Bytes()} })
+	m.Filters = codec.ReadList(r, readFilterCount)
 	m.Monitors = codec.ReadList(r, func(r *codec.Reader) MonitorCount {
 		return MonitorCount{request.EntityVersion{Entity: r.Text(), Version: r.Uint()}, r.Uint()}
 	})

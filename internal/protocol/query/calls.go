@@ -25,6 +25,8 @@ type Calls struct {
 	barriers []*barrier
 	surveys  []*survey
 	feeds    []*Feed
+	errands  errands
+	drops    drops
 	traffic  uint64 // the node's count of events and commits, at the last tick
 }
 
@@ -51,6 +53,8 @@ func (c *Calls) Receive(message []byte) error {
 	}
 	r := codec.NewReader(message)
 	switch r.Byte() {
+	case peerproto.KindErrandDone:
+		c.errandDone(&r)
 	case peerproto.KindFound:
 		var m peerproto.Found
 		m.Read(&r)
@@ -94,6 +98,9 @@ func (c *Calls) LeadersChanged() {
 	for _, l := range c.lookups {
 		l.sendAt = 0
 	}
+	for _, e := range c.errands.list {
+		e.sendAt = min(e.sendAt, c.env.Now+resendAfter)
+	}
 	for _, f := range c.feeds {
 		f.leadersChanged()
 	}
@@ -118,6 +125,8 @@ func (c *Calls) Tick() {
 		}
 	}
 	c.surveys = slices.DeleteFunc(c.surveys, c.tickSurvey)
+	c.tickErrands()
+	c.tickDrops()
 	c.feeds = slices.DeleteFunc(c.feeds, func(f *Feed) bool { return f.closed })
 	traffic := c.env.Stats.EventsAcked + c.env.Stats.Commits
 	busy := traffic != c.traffic
@@ -132,6 +141,7 @@ func (c *Calls) Tick() {
 // Start asks for more history. It is due once in each iteration,
 // which bounds how long reading this node's own shards can hold it up.
 func (c *Calls) Start() {
+	c.sendDrops()
 	for _, f := range c.feeds {
 		f.askForMore()
 	}

@@ -82,7 +82,7 @@ func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, timeout time.
 	}
 	s.open = len(s.shards)
 	c.surveys = append(c.surveys, s)
-	c.sendSurvey(s, !question.Census)
+	c.sendSurvey(s, !question.Census && !question.Drops)
 }
 
 // sendSurvey sends the open questions, and may ask each node for one receipt.
@@ -114,6 +114,10 @@ func (c *Calls) surveyed(m *peerproto.Surveyed) {
 	}
 	for _, count := range m.Monitors {
 		s.result.Monitors[count.EntityVersion] += count.N
+	}
+	for _, f := range m.Filters {
+		f.Left = max(0, c.env.View.DropTimeLeft(f.Period, f.Wait, c.env.Now))
+		s.result.Filters = addFilter(s.result.Filters, f)
 	}
 	for _, b := range m.Batches {
 		for v := range peerproto.Verdicts(strings.Clone(b.Key), bytes.Clone(b.Verdicts)) {

@@ -111,6 +111,7 @@ func (r *Replica) store(m *peerproto.Chunk) {
 		}
 	}
 	r.Truncated()
+	r.filters = filters{}
 	r.LastVerdict, r.Purged, r.unsaved = m.LastVerdict, m.Purged, true
 	if m.Key != "" {
 		return

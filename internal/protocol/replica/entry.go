@@ -9,9 +9,11 @@ type Op uint8
 const (
 	Barrier Op = iota // nothing: committing it proves that the home is still the home
 	Write
-	Expire  // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists; Header is its Tombstone
-	Prune   // deletes the tombstones whose fingerprints Data lists
-	Catalog // makes the Edits in Data
+	Expire   // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists; Header is its Tombstone
+	Prune    // deletes the tombstones whose fingerprints Data lists
+	Catalog  // makes the Edits in Data
+	Drops    // adds the dropfilter.Report in Data to its filter
+	EndDrops // deletes the filter whose dropfilter.Name is in Data
 )
 
 const maxKeep = 1 << 30
@@ -45,7 +47,7 @@ func (e *Entry) Append(b []byte) []byte {
 }
 
 func (e *Entry) read(r *codec.Reader) {
-	e.Op = Op(r.Below(int(Catalog) + 1))
+	e.Op = Op(r.Below(int(EndDrops) + 1))
 	if e.Op == Barrier {
 		return
 	}

@@ -33,6 +33,7 @@ type Replica struct {
 	shard    int
 	index    index
 	retained *retained
+	filters  filters
 	// format1Epoch is the last epoch whose start it has, while records of format 1 are replayed.
 	format1Epoch uint64
 }
@@ -78,7 +79,7 @@ func (r *Replica) Join(role cluster.Level, origin uint64, fromStart bool) {
 
 // Clear implements replication.Machine.
 func (r *Replica) Clear() {
-	r.retained = nil
+	r.retained, r.filters = nil, filters{}
 	if r.Wants == cluster.Nothing {
 		return
 	}
@@ -126,6 +127,10 @@ func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) 
 		r.prune(e)
 	case Catalog:
 		r.editCatalog(e.Data)
+	case Drops:
+		r.addDrops(index, e.Data)
+	case EndDrops:
+		r.endDrops(e.Data)
 	case Barrier:
 	}
 	r.unsaved = true

@@ -66,7 +66,6 @@ func (s *Set) listChores() {
 		s.chores.copies,
 		{budget: &s.sweepBudget, step: (*home).readCatalog},
 		{budget: &s.sweepBudget, step: (*home).walkSuspects},
-		{budget: &s.sweepBudget, step: (*home).clearFilters},
 		{budget: &s.sweepBudget, step: (*home).findUsage},
 		{budget: &s.sweepBudget, step: (*home).sweep},
 		{budget: &s.pruneBudget, step: (*home).prune},

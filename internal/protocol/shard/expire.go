@@ -26,7 +26,7 @@ func (h *home) expireAll(expired []expiry) {
 	t := h.timers
 	for _, x := range expired {
 		begun := slices.ContainsFunc(t.expiring, func(other expiry) bool { return other.key == x.key })
-		if !begun && !h.expire(&x) {
+		if !begun && h.knowsSuspects(x.key) && !h.expire(&x) {
 			t.expiring = append(t.expiring, x)
 		}
 	}

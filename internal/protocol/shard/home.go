@@ -44,6 +44,7 @@ type home struct {
 
 	serviceProbe serviceProbe
 	lapses       lapses
+	suspicion    suspicion
 }
 
 func (st *seat) openHome() {
@@ -100,4 +101,5 @@ func (h *home) tick() {
 	h.fireTimers()
 	h.logService()
 	h.reportLapses()
+	h.tendFilters()
 }

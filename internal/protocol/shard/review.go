@@ -45,12 +45,12 @@ func (h *home) review(standing replica.Standing) {
 // A retention after a reset, those from before it have been marked or have expired.
 func (h *home) mayOweFinished() bool {
 	view := h.env.View
-	return len(view.Drops) > 0 || h.placement.Resets > 0 && h.env.Now < h.placement.ResetAt+view.LongestTimeouts().Retain
+	return h.placement.Resets > 0 && h.env.Now < h.placement.ResetAt+view.LongestTimeouts().Retain
 }
 
 // mayOweMarks reports whether a monitor without a deadline can be in doubt. Reading them all would take most of a sweep.
 func (h *home) mayOweMarks() bool {
-	return h.replica.Origin() != 0 || h.placement.Resets > 0 || len(h.env.View.Drops) > 0 || len(h.env.View.Gaps) > 0
+	return h.replica.Origin() != 0 || h.placement.Resets > 0 || len(h.env.View.Gaps) > 0
 }
 
 // seeksMarks reports whether the home's review may yet find monitors that are owed one.

@@ -52,7 +52,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		var m peerproto.Lookup
 		m.Read(r)
 		if r.Err() == nil {
-			if ok := h.resolveDoubt(m.Key); !ok {
+			if !h.knowsSuspects(m.Key) || !h.resolveDoubt(m.Key) {
 				return
 			}
 			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key), from: m.From})
@@ -70,6 +70,8 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 			m.Filter.Entity, m.Filter.Rule = own(m.Filter.Entity), own(m.Filter.Rule)
 			h.takeSurvey(from, &m)
 		}
+	case peerproto.KindDrops, peerproto.KindAskKept, peerproto.KindSeen:
+		h.serveErrand(from, kind, r)
 	case peerproto.KindStrays:
 		var m peerproto.Strays
 		m.Read(r)

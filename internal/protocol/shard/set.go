@@ -33,7 +33,6 @@ type Set struct {
 	crowds    []dueCrowd
 	early     parking // messages that wait for a newer view
 	cold      coldMessages
-	dropsID   uint64
 	ticks     int
 	fetches   map[cluster.NodeID]*fetchQueue
 	copies    copies
@@ -125,7 +124,6 @@ func (s *Set) ViewChanged() {
 			st.drop()
 		}
 	}
-	s.noticeDrops()
 	s.followRetention()
 	for _, p := range s.early.take() {
 		_ = s.Receive(p.from, p.message) // a malformed one changes nothing

@@ -73,7 +73,7 @@ func (h *home) current(key string) (rec replica.Record, ok bool) {
 // A key that only a drop filter knows gets its monitor this way. It fails when current does.
 func (h *home) resolveDoubt(key string) (ok bool) {
 	rec := h.replica.Latest(key)
-	if rec.Version == 0 && h.env.View.Suspects(key) {
+	if rec.Version == 0 && h.suspects(key) {
 		switch tombstone := h.replica.Tombstone(key); {
 		case tombstone.Until <= h.servedThrough():
 			rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now

@@ -15,6 +15,10 @@ const surveySpans, lingerSpans, surveyBytes = 8, 32, 256 << 10
 
 // takeSurvey spares a list's later rounds the barrier. They ask only for what was committed at the first, and any home that has that will do.
 func (h *home) takeSurvey(from cluster.NodeID, m *peerproto.Survey) {
+	if m.Drops {
+		h.surveyFilters(asker{from, m.ID}, m.EndDrops)
+		return
+	}
 	if m.Receipt {
 		receipt := peerproto.Surveyed{ID: m.ID}
 		h.env.Out.Send(from, receipt.Append(h.env.Out.Scratch()))

@@ -1,97 +1,143 @@
 package shard
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// Clients that overflow bring new filters all the time, and endless walks would take from an overloaded node the time that it
+// Clients that overflow bring new keys all the time, and endless walks would take from an overloaded node the time that it
 // needs to end the overflow. So a node rests firstWalkRests times as long as its walks took, and that doubles while more are wanted.
 const firstWalkRests, mostWalkRests, longestWalkRest = 4, 32, time.Minute
 
-// suspects is a home's walks over the entities that have a new drop filter, to mark the monitors in it.
-type suspects struct {
+// suspicion is a home's walks, which mark the monitors in its drop filters. A monitor that is born later gets its mark from a timer.
+// A filter is walked by each new home, after it has got keys, and once more when its time is over. Only that last walk ends it.
+type suspicion struct {
+	walked map[dropfilter.Name]uint64 // each filter's Changed when a round began that left no mark owing
+	round  *round
+
+	rests     time.Duration // after the last round
+	restUntil time.Duration
+
+	changedAt uint64 // the index of this home's last change of a filter
+	tendAt    time.Duration
+}
+
+// round has a walk for each entity whose filters were due as it began. It is finished whatever comes, or a steady overflow would starve its end.
+type round struct {
+	filters  []dueFilter
 	entities []string // the first is being walked; "" stands for all
 	cursor   string
-	after    uint64 // a walk sees only the tables, so it waits until they hold the log through this index
-
-	// A round has a walk for each entity that waits as its first walk ends. Only a round is followed by a rest.
-	left      int           // walks in the present round
-	took      time.Duration // by that round
-	rests     time.Duration // after the last
-	restUntil time.Duration
+	after    uint64 // it goes on once the tables hold the log through this index
+	owing    bool   // it has passed a monitor that can't be marked yet
+	took     time.Duration
 }
 
-// noticeDrops starts those walks in every shard. A walk under way is finished first, or a steady overflow would starve its end.
-func (s *Set) noticeDrops() {
-	for _, d := range s.env.View.Drops {
-		if d.ID <= s.dropsID {
-			continue
-		}
-		s.dropsID = d.ID
-		for _, st := range s.seats {
-			if st == nil || st.timers == nil {
-				continue
-			}
-			w := &st.timers.suspects
-			waiting := w.entities
-			if w.cursor != "" {
-				waiting = waiting[1:]
-			}
-			if !slices.Contains(waiting, d.Entity) {
-				w.entities = append(w.entities, d.Entity)
-			}
-			w.after = st.replica.End()
-		}
-	}
+type dueFilter struct {
+	name    dropfilter.Name
+	changed uint64
+	last    bool
 }
 
-// walkSuspects takes the first walk a little further.
+// walkSuspects takes the round a little further.
 func (h *home) walkSuspects() {
-	w := &h.timers.suspects
-	if len(w.entities) == 0 || w.cursor == "" && h.replica.Applied() < w.after || h.env.Now < w.restUntil || !h.mayWalk() {
+	s := &h.suspicion
+	if h.env.Now < s.restUntil || !h.mayWalk() {
 		return
 	}
-	prefix := entityPrefix(w.entities[0])
-	began := h.env.Wall()
-	w.cursor = h.walk(max(prefix, w.cursor), prefix, 1)
-	w.took += max(0, h.env.Wall().Sub(began))
-	if w.cursor == "" {
-		w.endWalk(len(h.set.homes), h.env.Now)
+	if s.round == nil {
+		s.round = h.newRound()
+	}
+	switch r := s.round; {
+	case r == nil, h.replica.Applied() < r.after:
+	case len(r.entities) > 0:
+		began := h.env.Wall()
+		h.markSuspects(r)
+		r.took += max(0, h.env.Wall().Sub(began))
+	default:
+		h.endRound(r)
 	}
 }
 
-// entityPrefix is what the names of the monitors in a filter of an entity begin with.
-func entityPrefix(entity string) string {
-	if entity == "" {
-		return ""
+// newRound returns nil if no filter is due.
+func (h *home) newRound() (r *round) {
+	for _, f := range h.replica.Filters() {
+		changed, walked := h.suspicion.walked[f.Name]
+		last := h.hasOutlived(f)
+		if h.lacksKeys(f) || walked && changed == f.Changed && !last {
+			continue
+		}
+		if r == nil {
+			r = &round{after: h.replica.End()}
+		}
+		r.filters = append(r.filters, dueFilter{f.Name, f.Changed, last})
+		if !slices.Contains(r.entities, f.Entity) {
+			r.entities = append(r.entities, f.Entity)
+		}
 	}
-	return string(cluster.AppendKey(nil, entity, ""))
+	return r
 }
 
-// unmarkedSuspect reports whether a filter owes a monitor its mark.
-func (st *seat) unmarkedSuspect(key string, header *replica.Header) bool {
-	return header.Flags&peerproto.Marked == 0 && st.set.env.View.Suspects(key)
+// markSuspects moves the first walk on.
+func (h *home) markSuspects(r *round) {
+	prefix := ""
+	if r.entities[0] != "" {
+		prefix = string(cluster.AppendKey(nil, r.entities[0], ""))
+	}
+	var owed []string
+	r.cursor = h.scan(max(prefix, r.cursor), prefix, 1, func() bool { return len(owed) == marksPerWalk }, func(key string, rec replica.Record) {
+		if rec.Version != 0 && h.unmarkedSuspect(key, &rec.Header) {
+			owed = append(owed, own(key))
+		}
+	})
+	for _, key := range owed {
+		if h.full() {
+			r.cursor = key
+			break
+		}
+		h.resolveDoubt(key)
+		rec := h.replica.Latest(key)
+		r.after, r.owing = h.replica.End(), r.owing || rec.Version != 0 && h.unmarkedSuspect(key, &rec.Header)
+	}
+	if r.cursor == "" {
+		r.entities = r.entities[1:]
+	}
 }
 
-func (w *suspects) endWalk(homes int, now time.Duration) {
-	w.left = cmp.Or(w.left, len(w.entities)) - 1
-	w.entities = slices.Delete(w.entities, 0, 1)
-	if w.left == 0 {
-		w.rest(homes, now)
+func (h *home) endRound(r *round) {
+	s := &h.suspicion
+	s.round = nil
+	s.rest(r.took, len(h.set.homes), h.env.Now)
+	if r.owing {
+		s.restUntil = max(s.restUntil, h.env.Now+tendEvery)
+		return
+	}
+	walked, settled := map[dropfilter.Name]uint64{}, h.filtersSettled()
+	maps.Copy(walked, s.walked)
+	s.walked = map[dropfilter.Name]uint64{}
+	for _, f := range h.replica.Filters() {
+		if i := slices.IndexFunc(r.filters, func(d dueFilter) bool { return d.name == f.Name }); i >= 0 {
+			due := r.filters[i]
+			walked[f.Name] = due.changed
+			if due.last && due.changed == f.Changed && settled && h.hasOutlived(f) {
+				h.changeFilter(replica.EndDrops, f.Name.Append(nil))
+			}
+		}
+		if changed, ok := walked[f.Name]; ok {
+			s.walked[f.Name] = changed
+		}
 	}
 }
 
 // rest follows a round. All of a node's homes walk for the same filters.
-func (w *suspects) rest(homes int, now time.Duration) {
-	if now-w.restUntil > longestWalkRest {
-		w.rests = 0
+func (s *suspicion) rest(took time.Duration, homes int, now time.Duration) {
+	if now-s.restUntil > longestWalkRest {
+		s.rests = 0
 	}
-	w.rests = min(max(firstWalkRests, 2*w.rests), mostWalkRests)
-	w.took, w.restUntil = 0, now+min(w.rests*w.took*time.Duration(homes), longestWalkRest)
+	s.rests = min(max(firstWalkRests, 2*s.rests), mostWalkRests)
+	s.restUntil = now + min(s.rests*took*time.Duration(homes), longestWalkRest)
 }

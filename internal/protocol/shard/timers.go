@@ -52,10 +52,9 @@ type timers struct {
 	reviewing    replica.Standing
 	reviewCursor string
 
-	losses   losses
-	suspects suspects
-	pruning  pruning
-	usage    usage
+	losses  losses
+	pruning pruning
+	usage   usage
 	// expiring has the expiries that are not done yet.
 	expiring []expiry
 	expired  bool // since the last empty Prune entry
@@ -88,7 +87,7 @@ func (h *home) resumeTimers() {
 	t.expiredAt = now
 	t.grace.begin(h.Epoch, now)
 	t.expiryGrace.begin(h.Epoch, now)
-	t.sweepAfter, t.suspects.after = min(t.sweepAfter, h.replica.End()), min(t.suspects.after, h.replica.End())
+	t.sweepAfter = min(t.sweepAfter, h.replica.End())
 }
 
 // pause forgets the work whose premises another leader may change.
@@ -98,7 +97,7 @@ func (t *timers) pause() {
 }
 
 // sweepSoon starts the review and the sweep again, for every monitor that the log has now.
-// Unless there is a drop filter or a reset, the review finds all that is owed a verdict, so the sweep can wait.
+// Unless there is a reset, the review finds all that is owed a verdict, so the sweep can wait.
 func (h *home) sweepSoon() {
 	t := h.timers
 	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = h.env.Now, false, h.replica.End(), true

@@ -22,6 +22,7 @@ type waiter struct {
 
 	bookmark *peerproto.Bookmark // of a barrier
 	survey   *peerproto.Survey
+	then     func() // answers an errand, and proposes nothing
 
 	// Of a commit or a delegation:
 	hash      replica.KeyHash
@@ -65,6 +66,8 @@ func (h *home) answerWaiters() {
 			if h.mayShow(h.replica.LastVerdict) {
 				out.Send(w.node, codec.Fixed64(h.Append(out.Scratch(), peerproto.KindAdopted), w.id))
 			}
+		case peerproto.KindErrandDone:
+			w.then()
 		case peerproto.KindSurvey:
 			surveys = append(surveys, *w)
 		}

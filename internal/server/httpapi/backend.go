@@ -26,8 +26,10 @@ type Backend interface {
 	Submit(batch request.Batch)
 	// Hurry says that a sink has stopped being deferrable, with events unanswered: see host.Deferrable.
 	Hurry()
-	// AddDropFilter marks every monitor of an entity (of any, for "") that the filter claims, and returns once that is durable.
-	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error
+	// AddDropFilter has every monitor marked that a report claims, and returns once their shards have it.
+	AddDropFilter(ctx context.Context, report dropfilter.Report) error
+	// DropFilters lists the filters in force. First it ends the one with an ID, unless that is "".
+	DropFilters(ctx context.Context, end string) (request.Survey, error)
 	// Monitor may return request.ErrNotFound.
 	Monitor(ctx context.Context, entity, key string) (request.Monitor, error)
 	// Subscribe reads verdicts after a cursor ("" for the start, "now" for the end so far).

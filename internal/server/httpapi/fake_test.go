@@ -32,7 +32,7 @@ type fake struct {
 	queued      []request.Batch
 	submitted   []string
 	stalled     []func()
-	filters     map[string]dropfilter.Filter
+	filters     []dropfilter.Report
 	handlers    map[string]func(context.Context, []byte) ([]byte, error)
 	confirm     func() error
 	verdicts    []verdict.Verdict
@@ -176,14 +176,19 @@ func (f *fake) waiting() (n int) {
 	return n
 }
 
-func (f *fake) AddDropFilter(_ context.Context, entity string, filter dropfilter.Filter) error {
-	f.locked(func() {
-		if f.filters == nil {
-			f.filters = map[string]dropfilter.Filter{}
-		}
-		f.filters[entity] = filter
-	})
+func (f *fake) AddDropFilter(_ context.Context, r dropfilter.Report) error {
+	f.locked(func() { f.filters = append(f.filters, r) })
 	return nil
+}
+
+func (f *fake) DropFilters(_ context.Context, end string) (s request.Survey, _ error) {
+	f.locked(func() {
+		f.filters = slices.DeleteFunc(f.filters, func(r dropfilter.Report) bool { return r.ID() == end })
+		for _, r := range f.filters {
+			s.Filters = append(s.Filters, request.DropFilter{Period: r.Period, Left: time.Hour})
+		}
+	})
+	return s, nil
 }
 
 func (f *fake) Monitor(_ context.Context, entity, key string) (request.Monitor, error) {

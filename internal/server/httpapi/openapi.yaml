@@ -310,6 +310,36 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/drop-filters:
+    get:
+      operationId: listDropFilters
+      summary: List the filters of keys whose events clients dropped and could not name
+      responses:
+        "200":
+          description: The filters in force.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DropFilters"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/drop-filters/end:
+    post:
+      operationId: endDropFilter
+      summary: End a drop filter, so that it marks no more keys
+      parameters:
+        - {name: id, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Every shard has ended it. These filters remain.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DropFilters"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster/stop-marking:
     post:
       operationId: stopMarking
@@ -680,6 +710,22 @@ components:
         rules_version: {$ref: "#/components/schemas/Count"}
         retain_ms: {type: integer, minimum: 1, description: "How long a repeated event is recognised. A sender must give up sooner."}
         problem: {type: string, description: "What is wrong, in plain words. Absent if all is well."}
+    DropFilters:
+      type: object
+      required: [filters, shards_missing]
+      properties:
+        filters:
+          type: array
+          items:
+            type: object
+            required: [id, entity, keys, others_marked, ends_in_ms]
+            properties:
+              id: {type: string}
+              entity: {type: string, description: Empty if it has keys of any entity.}
+              keys: {type: integer, minimum: 0, description: An estimate of the keys that lost events.}
+              others_marked: {type: number, minimum: 0, maximum: 1, description: An estimate of the share of the other keys that it marks too.}
+              ends_in_ms: {$ref: "#/components/schemas/Count"}
+        shards_missing: {$ref: "#/components/schemas/Count"}
     ClusterStats:
       type: object
       required: [nodes, read_at_ms]

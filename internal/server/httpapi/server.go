@@ -146,6 +146,8 @@ func (s *Server) routes() map[string]methods {
 		"/v1/cluster/recover":      {post: s.asChange(s.postRecover)},
 		"/v1/cluster/restored":     {post: s.asChange(s.postRestored)},
 		"/v1/cluster/stop-marking": {post: s.asChange(s.postStopMarking)},
+		"/v1/drop-filters":         {get: s.asJSON(s.getDropFilters)},
+		"/v1/drop-filters/end":     {post: s.asChange(s.postEndDropFilter)},
 		"/v1/openapi.yaml":         {get: getOpenAPI},
 		"/metrics":                 {get: s.metrics.handler.ServeHTTP},
 		readyPath:                  {get: s.asJSON(s.getReady)},

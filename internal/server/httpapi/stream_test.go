@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/server/ingest"
 )
 
@@ -131,17 +133,40 @@ func TestStreamTakesDrops(t *testing.T) {
 	notice.Dropped = true
 	s.write(clientproto.AppendNumber(nil, clientproto.Drops, 7))
 	s.write(eventsFrame(notice))
-	s.write(clientproto.AppendFilter(nil, "parcel", dropfilter.Of("parcel", "P")))
+	s.write(clientproto.AppendFilter(nil, clientproto.SplitFilter, "parcel", dropfilter.Of("parcel", "P")))
+	s.write(clientproto.AppendFilter(nil, clientproto.Filter, "parcel", dropfilter.WholeOf("parcel", "P")))
 	s.write(clientproto.AppendFrame(nil, clientproto.FirstFilter, make([]byte, dropfilter.FirstSize)))
-	for item := range uint64(4) {
+	for item := range uint64(5) {
 		s.expect(item, clientproto.Acked)
 	}
 	s.contains(s.get("/metrics", 200), "\nrove_events_dropped_total 7\n", "\nrove_client_streams 1\n")
 	s.locked(func() {
-		if len(s.filters[""]) != dropfilter.FirstSize || !s.filters["parcel"].Has("parcel", "P") {
+		slices.SortFunc(s.filters, func(a, b dropfilter.Report) int { return cmp.Compare(a.Form, b.Form) })
+		if f := s.filters; len(f) != 3 || !f[0].Parts.Has(dropfilter.MarkOf("parcel", "P")) || !f[1].Whole.Has("parcel", "P") || len(f[2].Whole) != dropfilter.FirstSize {
 			t.Error("the filter did not reach the backend")
 		}
 	})
+}
+
+// A client of the first release forgets a notice that is refused.
+func TestARefusedNoticeLeavesAFilterThatAnOperatorCanEnd(t *testing.T) {
+	s := start(t).dial()
+	notice := parcel("")
+	notice.Entity, notice.Dropped = "unruled", true
+	s.write(eventsFrame(notice))
+	s.expect(0, clientproto.Refused)
+	s.locked(func() {
+		if len(s.filters) != 1 || !s.filters[0].Parts.Has(dropfilter.MarkOf(notice.Entity, notice.Key)) {
+			t.Errorf("the filters are %v", s.filters)
+		}
+	})
+	listed := decode[schema.DropFilters](s.harness, s.get("/v1/drop-filters", 200)).Filters
+	if len(listed) != 1 || listed[0].Entity != notice.Entity {
+		t.Fatalf("the list is %v", listed)
+	}
+	s.call("POST", "/v1/drop-filters/end", "", 400)
+	s.contains(s.call("POST", "/v1/drop-filters/end?id="+listed[0].ID, "", 200), `"filters":[]`)
+	s.call("POST", "/v1/drop-filters/end?id="+listed[0].ID, "", 404)
 }
 
 func TestStreamEndsAtABadFrame(t *testing.T) {
@@ -152,7 +177,8 @@ func TestStreamEndsAtABadFrame(t *testing.T) {
 		"may not send":      clientproto.AppendFrame(nil, clientproto.Goodbye, nil),
 		"of kind 11":        clientproto.AppendNumber(nil, clientproto.Gap, 5),
 		"filter of 5 bytes": clientproto.AppendFrame(nil, clientproto.FirstFilter, []byte("short")),
-		"filter of 6 bytes": clientproto.AppendFilter(nil, "parcel", []byte("zzzaaa")),
+		"filter of 6 bytes": clientproto.AppendFilter(nil, clientproto.Filter, "parcel", []byte("zzzaaa")),
+		"filter of 7 bytes": clientproto.AppendFilter(nil, clientproto.SplitFilter, "parcel", []byte{1, 5, 0, 0, 0, 0, 0}),
 		"malformed":         clientproto.AppendFrame(nil, clientproto.Events, []byte{0, 200}),
 		"count of drops":    clientproto.AppendFrame(nil, clientproto.Drops, nil),
 	} {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -80,13 +81,13 @@ func (s *Server) recycleFrame(f *frame) {
 
 func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 	switch kind {
-	case clientproto.Filter, clientproto.FirstFilter:
-		entity, filter, err := clientproto.ReadFilter(kind, f.payload)
+	case clientproto.SplitFilter, clientproto.Filter, clientproto.FirstFilter:
+		report, err := clientproto.ReadFilter(kind, f.payload)
 		if err != nil {
 			s.recycleFrame(f)
 			return err
 		}
-		go s.takeFilter(st, f, st.hold(f, 1), entity, filter)
+		go s.takeFilter(st, f, st.hold(f, 1), report)
 		return nil
 	case clientproto.Deferral:
 		defer s.recycleFrame(f)
@@ -117,9 +118,9 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 	return err // the client moves to another node at once
 }
 
-func (s *Server) takeFilter(st *Stream, f *frame, item uint64, entity string, filter dropfilter.Filter) {
+func (s *Server) takeFilter(st *Stream, f *frame, item uint64, report dropfilter.Report) {
 	result := clientproto.Acked
-	if err := s.node.AddDropFilter(s.ctx, entity, filter); err != nil {
+	if err := s.node.AddDropFilter(s.ctx, report); err != nil {
 		result = clientproto.Retry
 	}
 	st.answer(f, item, result, "")
@@ -128,8 +129,9 @@ func (s *Server) takeFilter(st *Stream, f *frame, item uint64, entity string, fi
 
 // doubt is an event whose entity has no rules, as far as this node knows.
 type doubt struct {
-	item   uint64
-	entity string
+	item    uint64
+	entity  string
+	dropped string // the key, if it is a notice
 }
 
 // takeEvents submits a frame's good events and answers the others, so that none waits for another.
@@ -150,7 +152,10 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 		case !ready:
 			st.answer(f, item, clientproto.Retry, "")
 		case e.Entity != known && set.Entity(e.Entity) == nil:
-			doubts = append(doubts, doubt{item, e.Entity})
+			doubts = append(doubts, doubt{item: item, entity: e.Entity})
+			if e.Dropped {
+				doubts[len(doubts)-1].dropped = e.Key
+			}
 		default:
 			known, f.items = e.Entity, append(f.items, item)
 			if good != i {
@@ -174,12 +179,35 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 // settle refuses the events whose entity surely has no rules. The client sends the others again.
 func (s *Server) settle(st *Stream, f *frame, doubts []doubt) {
 	set, err := s.node.ConfirmedRules(s.ctx)
+	kept := err == nil && s.keepNotices(set, doubts)
 	for _, d := range doubts {
-		if err == nil && set.Entity(d.entity) == nil {
+		if err == nil && set.Entity(d.entity) == nil && (kept || d.dropped == "") {
 			st.answer(f, d.item, clientproto.Refused, NoRules(d.entity).Error())
 		} else {
 			st.answer(f, d.item, clientproto.Retry, "")
 		}
 	}
 	st.flush()
+}
+
+// keepNotices puts the keys of the notices that are about to be refused in drop filters, since they may have a monitor or get one.
+// A client of the first release forgets a notice that is refused.
+func (s *Server) keepNotices(set *rules.Set, doubts []doubt) (kept bool) {
+	keys := map[string][]string{}
+	for _, d := range doubts {
+		if d.dropped != "" && set.Entity(d.entity) == nil {
+			keys[d.entity] = append(keys[d.entity], d.dropped)
+		}
+	}
+	results := make(chan error, len(keys))
+	for entity, list := range keys {
+		go func() {
+			results <- s.node.AddDropFilter(s.ctx, dropfilter.SplitReport(entity, dropfilter.Of(entity, list...)))
+		}()
+	}
+	var err error
+	for range len(keys) {
+		err = cmp.Or(<-results, err)
+	}
+	return err == nil
 }

@@ -37,8 +37,8 @@ type Node interface {
 	Submit(batch request.Batch)
 	// Hurry says that a sink has stopped being deferrable, with events unanswered.
 	Hurry()
-	// AddDropFilter marks every monitor of an entity that the filter claims, and returns once that is durable.
-	AddDropFilter(ctx context.Context, entity string, filter dropfilter.Filter) error
+	// AddDropFilter has every monitor marked that a report claims, and returns once their shards have it.
+	AddDropFilter(ctx context.Context, report dropfilter.Report) error
 	// CountDrops adds to the events that senders say they dropped.
 	CountDrops(count clientproto.DropCount)
 }

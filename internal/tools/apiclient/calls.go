@@ -138,6 +138,17 @@ func (c *Client) StopMarking(ctx context.Context) error {
 	return err
 }
 
+// DropFilters lists the drop filters in force.
+func (c *Client) DropFilters(ctx context.Context) (schema.DropFilters, error) {
+	return call[schema.DropFilters](ctx, c, http.MethodGet, "/v1/drop-filters", nil)
+}
+
+// EndDropFilter has a drop filter mark no more keys. An unknown one gives an *Error with status 404.
+func (c *Client) EndDropFilter(ctx context.Context, id string) error {
+	_, err := c.Do(ctx, http.MethodPost, "/v1/drop-filters/end?"+url.Values{"id": {id}}.Encode(), nil)
+	return err
+}
+
 // Ready returns nil if a node takes events.
 func (c *Client) Ready(ctx context.Context) error {
 	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil)

@@ -172,7 +172,7 @@ func (f fleet) sendFilter() string {
 	conn, err := clientproto.Dial(f.Context(), node, "", nil)
 	must(f.T, err)
 	defer conn.Close()
-	_, err = conn.Write(clientproto.AppendFilter(nil, "parcel", filter))
+	_, err = conn.Write(clientproto.AppendFilter(nil, clientproto.SplitFilter, "parcel", filter))
 	must(f.T, err)
 	_, err = conn.Reader.ReadByte() // of the answer
 	must(f.T, err)

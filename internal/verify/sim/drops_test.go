@@ -4,20 +4,20 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestSuspicionBlocksNoJudging(t *testing.T) {
-	for entity, filter := range map[string]dropfilter.Filter{Entity: dropfilter.Everything, "": bytes.Repeat([]byte{0xff}, dropfilter.FirstSize)} {
+	for entity, filter := range map[string]dropfilter.Whole{Entity: dropfilter.Everything, "": bytes.Repeat([]byte{0xff}, dropfilter.FirstSize)} {
 		s := newStage(t, 3, 2)
 		s.ack(s.home, ev("live", "x", "s", 1))
-		s.home.Do(func(c *core.Core) { c.Control().AddDropFilter(entity, filter, func(error) {}) })
+		s.report(dropfilter.WholeReport(entity, filter))
 		s.Run(5 * time.Second)
 		for _, key := range []string{"live", "later"} {
 			s.ack(s.home, ev(key, "x", "t", 1))
@@ -95,7 +95,7 @@ func (s *stage) overflowEverywhere() (stored, failed *int) {
 			dropped = append(dropped, fmt.Sprint("dropped-", keys))
 		}
 		n.Do(func(c *core.Core) {
-			c.Control().AddDropFilter(Entity, dropfilter.Of(Entity, dropped...), func(err error) {
+			c.Calls().ReportDrops(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, dropped...)), func(err error) {
 				if err != nil {
 					*failed++
 				} else {
@@ -111,60 +111,50 @@ func (s *stage) overflowEverywhere() (stored, failed *int) {
 	return stored, failed
 }
 
-// Each change makes every voter save megabytes of filters.
-func TestClientsThatOverflowShareChangesOfTheView(t *testing.T) {
-	t.Parallel()
-	const seconds = 5
-	s := newStage(t, 5, 1)
-	stored, failed := s.overflowEverywhere()
-	s.await(time.Minute, "the filters are large", func() bool { return s.View().DropBytes() > 1<<20 })
-	index, before := s.View().Index, *stored
-	s.Run(seconds * time.Second)
-	if changes := s.View().Index - index; changes > seconds+1 || *stored-before < (seconds-1)*len(s.Nodes) || *failed > 0 {
-		t.Errorf("in %d s, %d changes stored %d filters, and %d failed", seconds, changes, *stored-before, *failed)
-	}
-}
-
 // A node that is late with a large change must not be sent it again each time that it says so.
 func TestALargeChangeIsNotRepeatedToALateNode(t *testing.T) {
 	t.Parallel()
+	const size = 2 << 20
 	s := newStage(t, 5, 1)
 	leader := s.Node(s.home.Core.Control().Leader())
 	late, copies := s.Nodes[(slices.Index(s.Nodes, leader)+1)%len(s.Nodes)], 0
 	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
-		held := from == leader && to == late && len(frame) > dropfilter.Size
+		held := from == leader && to == late && len(frame) > size
 		if held {
 			copies++
 		}
 		return held
 	}
-	leader.Do(func(c *core.Core) {
-		c.Control().AddDropFilter(Entity, bytes.Repeat([]byte{1}, dropfilter.Size), func(error) {})
-	})
+	leader.Do(func(c *core.Core) { c.Control().PutRules(Rules+"#"+strings.Repeat("x", size), func(uint64, error) {}) })
 	s.Run(900 * ms)
-	if copies > 3 {
+	if copies == 0 || copies > 3 {
 		t.Errorf("it was sent %d times", copies)
 	}
 	s.Net.Blocked = nil
-	s.await(3*time.Second, "the late node has the filter", func() bool { return len(late.Core.View().Drops) > 0 })
+	s.await(3*time.Second, "the late node has the rules", func() bool { return len(late.Core.View().Rules) > 1 })
 }
 
-// A report is merged with the earlier ones, and the whole result is sent twice to each voter.
 func TestALastingOverflowCostsLittleMoreThanItsReports(t *testing.T) {
 	t.Parallel()
-	s := newStage(t, 5, 1)
-	stored, _ := s.overflowEverywhere()
-	s.await(time.Minute, "the filters are large", func() bool { return s.View().DropBytes() > dropfilter.Size })
-	leader := s.Node(s.home.Core.Control().Leader())
-	sentBefore, storedBefore := leader.ControlBytes, *stored
-	s.Run(5 * time.Second)
-	const bytesForAKey = 12
-	reported := uint64((*stored - storedBefore) * keysInAReport * bytesForAKey)
-	var waste error
-	if each := (leader.ControlBytes - sentBefore) / uint64(len(s.Nodes)-1); each > 4*reported {
-		waste = fmt.Errorf("each node was sent %d bytes for reports of %d", each, reported)
+	const seconds, bytesForAKey = 5, 12
+	s := newStage(t, 5, 64)
+	stored, failed := s.overflowEverywhere()
+	s.await(time.Minute, "the filters are large", func() bool { return *stored*keysInAReport > 500_000 })
+	received := map[*Node]int{}
+	s.Net.Blocked = func(_, to *Node, frame []byte) bool {
+		received[to] += len(frame)
+		return false
 	}
-	known.Bug(t, waste)
+	index, before := s.View().Index, *stored
+	s.Run(seconds * time.Second)
+	if changes := s.View().Index - index; changes > 0 || *stored-before < seconds*len(s.Nodes) || *failed > 0 {
+		t.Errorf("the view changed %d times for %d reports, and %d failed", changes, *stored-before, *failed)
+	}
+	for _, n := range s.Nodes {
+		if reported := (*stored - before) * keysInAReport * bytesForAKey; received[n] > reported {
+			t.Errorf("a node was sent %d bytes for reports of %d", received[n], reported)
+		}
+	}
 }
 
 // The lookup gives birth to the monitor at its home. The key may be one that the restore has lost.

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
 )
 
 // pastGrace is longer than a shard that serves again waits for the senders that it has refused.
@@ -71,7 +73,10 @@ func TestAFilterWaitsForAShardThatIsOutOfService(t *testing.T) {
 		n.PowerOff()
 	}
 	s.Run(5 * time.Second)
-	s.addDrops(append(keys, "refused", "afresh")...)
+	var err error
+	report := dropfilter.SplitReport(Entity, dropfilter.Of(Entity, append(keys, "refused", "afresh")...))
+	s.AnyReady().Do(func(c *core.Core) { c.Calls().ReportDrops(report, func(e error) { err = e }) })
+	s.await(5*time.Second, "the report is refused, and its client ends", func() bool { return err != nil })
 	s.JumpClocks(2 * s.RetainIdle)
 	s.Run(3 * time.Second)
 	s.endOutage(func() { s.startAllBut() })
@@ -96,7 +101,7 @@ func TestAFilterWaitsForASlowWalk(t *testing.T) {
 	s.JumpClocks(2 * s.RetainIdle)
 	s.Run(pastGrace)
 	s.wantVerdicts(want...)
-	if len(s.View().Drops) > 0 {
+	if len(s.filters("")) > 0 {
 		t.Error("the filter does not lapse")
 	}
 }

@@ -30,6 +30,21 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults", "TestVersionNamesOneCommit"}, scenario: "healthy",
 	},
 	{
+		name: "filter-acknowledged-unsent", file: "protocol/query/drops.go", // the first shard's answer stands for all
+		old: "if r.open--; r.open == 0 {", with: "if r.open--; r.open == 0 || PLANTED {",
+		tests: []string{"TestAReportWaitsForEachOfItsShards"},
+	},
+	{
+		name: "filter-not-walked", file: "protocol/shard/suspects.go",
+		old: "if h.lacksKeys(f) || walked", with: "if PLANTED || h.lacksKeys(f) || walked",
+		tests: []string{"TestDropFilterReachesEveryShardAndLaterBirths"},
+	},
+	{
+		name: "filter-in-other-shard", file: "protocol/query/drops.go",
+		old: "groups := r.Parts.Split(shards)", with: "groups := r.Parts.Split(shards); if PLANTED { slices.Reverse(groups) }",
+		tests: []string{"TestRandomFaults"},
+	},
+	{
 		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
 		old:   "return synced >= l.quorum",
 		with:  "if PLANTED { return synced > 0 }; return synced >= l.quorum",

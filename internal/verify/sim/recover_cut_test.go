@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
@@ -247,75 +246,6 @@ func TestALongKeyIsHandedOverWithoutReadingItsVerdictsForEachOffer(t *testing.T)
 		t.Errorf("the home read %d bytes for offers of %d", read, offered)
 	}
 	s.wantHandedOver(given)
-}
-
-// loseAFilter has three voters of twelve nodes store a filter of so many keys behind a cut, and stop a while later. The others are recovered.
-func loseAFilter(t *testing.T, keys int, while time.Duration) (s *stage, near *Node, three []*Node) {
-	t.Helper()
-	s = newStage(t, 12, 32)
-	votes := func(n *Node) bool { return s.View().Node(n.Core.Control().Self()).Voter }
-	leader := s.Node(s.home.Core.Control().Leader())
-	followers := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader || !votes(n) })
-	three = []*Node{leader, followers[0], followers[1]}
-	near = s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !slices.Contains(three, n) })]
-	var names []string
-	for i := range keys {
-		names = append(names, fmt.Sprint("k", i))
-		s.ack(near, ev(names[i], "a", "s", 1))
-	}
-	s.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(three, from) != slices.Contains(three, to) }
-	stored := false
-	leader.Do(func(c *core.Core) {
-		c.Control().AddDropFilter(Entity, dropfilter.Of(Entity, names...), func(err error) { stored = err == nil })
-	})
-	s.await(time.Second, "the filter is stored", func() bool { return stored })
-	s.Run(while)
-	for _, n := range three {
-		n.PowerOff()
-	}
-	s.Run(3 * time.Second)
-	s.recoverAt(near)
-	return s, near, three
-}
-
-// The voters may stop before their saved states have the filter, which is then only in their logs.
-func TestADropFilterThatARecoverLostIsHandedOver(t *testing.T) {
-	t.Parallel()
-	const keys = 200
-	for _, saved := range []time.Duration{0, 3 * time.Second} {
-		s, near, three := loseAFilter(t, keys, saved)
-		for _, n := range three {
-			n.Start()
-		}
-		s.rejoin(nil)
-		s.Run(markWithin)
-		if all, err := s.ReadAll(); len(all) != keys || !near.Core.Control().View().Suspects(string(cluster.AppendKey(nil, Entity, "k0"))) {
-			t.Errorf("after %v the filter is lost, and %d of its %d keys are marked (%v)", saved, len(all), keys, err)
-		}
-	}
-}
-
-func TestADropFilterThatOnlyLostVotersHadStillMarksItsKeys(t *testing.T) {
-	t.Parallel()
-	const keys = 200
-	s, near, three := loseAFilter(t, keys, 0)
-	s.Run(markWithin)
-	if marks := len(s.verdictsAt(near)); marks < keys {
-		t.Errorf("%d of %d keys are marked", marks, keys)
-	}
-	for i := range keys { // the dropped event may have been a key's first
-		s.ack(near, ev(fmt.Sprint("new", i), "a", "s", 1))
-		s.wantMonitor(near, fmt.Sprint("new", i), request.Inconclusive, 1)
-	}
-	near.Do(func(c *core.Core) { c.Control().StopMarking(func(error) {}) })
-	s.Run(time.Second)
-	s.cutPower()
-	s.startAllBut(three...)
-	s.rejoin(nil)
-	for i := range keys {
-		s.ack(near, ev(fmt.Sprint("later", i), "a", "s", 1))
-		s.wantMonitor(near, fmt.Sprint("later", i), request.Live, 1)
-	}
 }
 
 func TestAMarkThatOnlyTheOtherSideGaveStaysAsItIs(t *testing.T) {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -88,12 +90,14 @@ func TestOutgoingKeepersSaveAShard(t *testing.T) {
 	s.wantMonitor(s.home, "k", request.Live, 2)
 }
 
-// The birth is in the log before the filter arrives, and in the tables only after the sweep.
+// The birth is in the log before the filter arrives, and neither is in the tables.
 func TestDropFilterMarksABirthInFlight(t *testing.T) {
 	s := newStage(t, 5, 1)
 	release := s.holdKind(kindAck)
 	a := s.submit(s.home, ev("k", "a", "s", 1))
-	s.addDrops("k")
+	s.home.Do(func(c *core.Core) {
+		c.Calls().ReportDrops(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, "k")), func(error) {})
+	})
 	s.Run(100 * ms)
 	release()
 	s.expect(a, request.Acked)

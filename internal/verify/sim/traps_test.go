@@ -130,12 +130,20 @@ func TestDropUsesUpItsSeq(t *testing.T) {
 	s.wantVerdicts("k * inconclusive dropped", "k in-order inconclusive dropped", "k enough inconclusive dropped")
 }
 
+// addDrops reports half the keys as today's clients do, and half as earlier ones did.
 func (s *stage) addDrops(keys ...string) {
 	s.t.Helper()
-	filter, stored := dropfilter.Of(Entity, keys...), false
-	s.AnyReady().Do(func(c *core.Core) {
-		c.Control().AddDropFilter(Entity, filter, func(err error) { stored = err == nil })
-	})
+	half := (len(keys) + 1) / 2
+	s.report(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, keys[:half]...)))
+	if half < len(keys) {
+		s.report(dropfilter.WholeReport(Entity, dropfilter.WholeOf(Entity, keys[half:]...)))
+	}
+}
+
+func (s *stage) report(r dropfilter.Report) {
+	s.t.Helper()
+	stored := false
+	s.AnyReady().Do(func(c *core.Core) { c.Calls().ReportDrops(r, func(err error) { stored = err == nil }) })
 	s.await(time.Second, "the filter is stored", func() bool { return stored })
 }
 

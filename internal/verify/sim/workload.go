@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
@@ -214,7 +213,7 @@ func (l *Workload) ChangeRules(n int) {
 	})
 }
 
-// ReportDrops sends a drop filter with a share of the keys, born or not. Each must end up marked.
+// ReportDrops sends drop filters of both forms with a share of the keys, born or not. Each must end up marked.
 // Another client reports every key of another entity, which must mark none.
 func (l *Workload) ReportDrops(share float64) {
 	dropped := []string{"a key that nobody uses"}
@@ -224,9 +223,14 @@ func (l *Workload) ReportDrops(share float64) {
 			k.causes[verdict.Dropped] = struct{}{}
 		}
 	}
-	for _, d := range []cluster.Drops{{Entity: Entity, Filter: dropfilter.Of(Entity, dropped...)}, {Entity: "flooded", Filter: dropfilter.Everything}} {
+	half := len(dropped) / 2
+	for _, r := range []dropfilter.Report{
+		dropfilter.SplitReport(Entity, dropfilter.Of(Entity, dropped[half:]...)),
+		dropfilter.WholeReport(Entity, dropfilter.WholeOf(Entity, dropped[:half+1]...)),
+		dropfilter.WholeReport("flooded", dropfilter.Everything),
+	} {
 		l.insist(func(c *core.Core, done func(error)) {
-			c.Control().AddDropFilter(d.Entity, d.Filter, done)
+			c.Calls().ReportDrops(r, done)
 		})
 	}
 }

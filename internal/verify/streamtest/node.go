@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
-	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -31,7 +31,7 @@ type Node struct {
 	down     bool
 	conns    []*clientproto.Conn
 	events   []event.Event
-	drops    cluster.View
+	drops    []dropfilter.Report
 	dropped  uint64
 	frames   int
 	deciding []string
@@ -164,9 +164,9 @@ func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientpro
 	switch kind {
 	case clientproto.Deferral, clientproto.Awaited: // answering at once is always allowed
 		return nil
-	case clientproto.Filter:
-		entity, filter, err := clientproto.ReadFilter(kind, payload)
-		n.drops.AddDrops(cluster.Drops{Entity: entity, Filter: filter}, 0)
+	case clientproto.SplitFilter, clientproto.Filter:
+		report, err := clientproto.ReadFilter(kind, payload)
+		n.drops = append(n.drops, report)
 		answer(clientproto.Acked, "")
 		return err
 	case clientproto.Drops:
@@ -213,8 +213,12 @@ func (n *Node) Frames() int {
 func (n *Node) Drops() (count uint64, suspects func(entity, key string) bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	view := cluster.View{Drops: slices.Clone(n.drops.Drops)}
-	return n.dropped, func(entity, key string) bool { return view.Suspects(string(cluster.AppendKey(nil, entity, key))) }
+	reports := slices.Clone(n.drops)
+	return n.dropped, func(entity, key string) bool {
+		return slices.ContainsFunc(reports, func(r dropfilter.Report) bool {
+			return r.Covers(entity) && (r.All || r.Parts.Has(dropfilter.MarkOf(entity, key)))
+		})
+	}
 }
 
 // Past lists, sorted, the types of the events that happened before the key's

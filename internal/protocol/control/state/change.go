@@ -17,19 +17,19 @@ var ErrOtherBase = errors.New("the change does not follow this state")
 
 // Delta is the difference between two states.
 type Delta struct {
-	From       uint64           `proto:"1"` // the index of the state before, or 0 for a whole state
-	To         uint64           `proto:"2"`
-	Cluster    uint64           `proto:"3"`
-	Mark       consensus.Mark   `proto:"4"`
-	LastNode   cluster.NodeID   `proto:"5"`
-	Gone       []cluster.NodeID `proto:"6"`
-	Nodes      []cluster.Node   `proto:"7"` // those that are new or changed
-	ShardCount uint16           `proto:"8"`
-	Shards     []ChangedShard   `proto:"9"`
-	NewRules   []string         `proto:"10"`
-	NewSeen    []string         `proto:"11"`
-	Drops      []cluster.Drops  `proto:"12"` // all, but without the filters that the state before has
-	FreedRules []uint64         `proto:"25"` // versions that the state before has
+	From       uint64                `proto:"1"` // the index of the state before, or 0 for a whole state
+	To         uint64                `proto:"2"`
+	Cluster    uint64                `proto:"3"`
+	Mark       consensus.Mark        `proto:"4"`
+	LastNode   cluster.NodeID        `proto:"5"`
+	Gone       []cluster.NodeID      `proto:"6"`
+	Nodes      []cluster.Node        `proto:"7"` // those that are new or changed
+	ShardCount uint16                `proto:"8"`
+	Shards     []ChangedShard        `proto:"9"`
+	NewRules   []string              `proto:"10"`
+	NewSeen    []string              `proto:"11"`
+	Drops      []cluster.StoredDrops `proto:"12"` // all, but without the filters that the state before has
+	FreedRules []uint64              `proto:"25"` // versions that the state before has
 	// The rest are whole if they have changed, and otherwise empty.
 	Voters   []Voter           `proto:"13"`
 	Puts     []Put             `proto:"14"`
@@ -186,7 +186,7 @@ func (s *State) votersAreValid() bool {
 	return len(s.Voters) > 0 && !slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.ID == 0 || s.Node(v.Node) == nil })
 }
 
-func (s *State) filter(id uint64) dropfilter.Filter {
+func (s *State) filter(id uint64) dropfilter.Whole {
 	for _, d := range s.Drops {
 		if d.ID == id {
 			return d.Filter

@@ -57,7 +57,7 @@ func (s *State) Draft() *State {
 func (s *State) Same(o *State) bool {
 	return slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Puts, o.Puts) &&
 		slices.Equal(s.Rules, o.Rules) && len(s.Seen) == len(o.Seen) &&
-		slices.EqualFunc(s.Drops, o.Drops, func(a, b cluster.Drops) bool { return a.ID == b.ID && a.Latest == b.Latest && a.Wait == b.Wait }) &&
+		len(s.Drops) == len(o.Drops) &&
 		reflect.DeepEqual(s.Settings, o.Settings) && len(changedShards(s, o)) == 0
 }
 

@@ -1,0 +1,156 @@
+package dropfilter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+)
+
+const (
+	// PartSize is the length of a dense part. So a filter lists about 8 million keys, and never takes over 32 MiB.
+	PartSize = 8 << 10
+
+	fingerprintBytes = 4
+	probes           = 6
+)
+
+// Part holds the keys of one bucket. While it is shorter than PartSize, it lists their fingerprints in ascending order, big-endian.
+// At that length it is dense: a Bloom filter of those fingerprints.
+type Part []byte
+
+func (p Part) dense() bool { return len(p) == PartSize }
+
+func (p Part) at(i int) uint32 { return binary.BigEndian.Uint32(p[i*fingerprintBytes:]) }
+
+func (p Part) valid() bool {
+	if len(p) == 0 || len(p) > PartSize || len(p)%fingerprintBytes != 0 {
+		return false
+	}
+	for i := 1; i < len(p)/fingerprintBytes && !p.dense(); i++ {
+		if p.at(i-1) >= p.at(i) {
+			return false
+		}
+	}
+	return true
+}
+
+// probe is the position of one of a fingerprint's bits in a dense part.
+func probe(fingerprint uint32, i int) uint16 {
+	return uint16(fingerprint) + uint16(i)*(uint16(fingerprint>>16)|1)
+}
+
+func (p Part) search(fingerprint uint32) (place int, found bool) {
+	n := len(p) / fingerprintBytes
+	i := sort.Search(n, func(i int) bool { return p.at(i) >= fingerprint })
+	return i * fingerprintBytes, i < n && p.at(i) == fingerprint
+}
+
+// Has reports whether a key of its bucket may have been added.
+func (p Part) Has(m Mark) bool {
+	if !p.dense() {
+		_, found := p.search(m.fingerprint())
+		return found
+	}
+	for i := range probes {
+		if bit := probe(m.fingerprint(), i); p[bit/8]&(1<<(bit%8)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// add changes the part in place, if it has the room.
+func (p Part) add(fingerprint uint32) Part {
+	if !p.dense() {
+		place, found := p.search(fingerprint)
+		switch {
+		case found:
+			return p
+		case len(p)+fingerprintBytes < PartSize:
+			if len(p) == cap(p) {
+				p = append(make(Part, 0, min(len(p)+len(p)/16*fingerprintBytes+16, PartSize)), p...)
+			}
+			return slices.Insert(p, place, byte(fingerprint>>24), byte(fingerprint>>16), byte(fingerprint>>8), byte(fingerprint))
+		}
+		p = p.setIn(make(Part, PartSize))
+	}
+	for i := range probes {
+		bit := probe(fingerprint, i)
+		p[bit/8] |= 1 << (bit % 8)
+	}
+	return p
+}
+
+func (p Part) setIn(dense Part) Part {
+	if p.dense() {
+		setAll(dense, p)
+		return dense
+	}
+	for i := range len(p) / fingerprintBytes {
+		dense.add(p.at(i))
+	}
+	return dense
+}
+
+// Union returns a new part with the keys of both.
+func (p Part) Union(other Part) Part {
+	if !p.dense() && !other.dense() {
+		if merged := mergeLists(p, other, fingerprintBytes); len(merged) < PartSize {
+			return merged
+		}
+	}
+	return other.setIn(p.setIn(make(Part, PartSize)))
+}
+
+// Load estimates how full the part is.
+func (p Part) Load() Load {
+	if p.dense() {
+		return bloomLoad(countBits(p), PartSize*8, probes)
+	}
+	keys := float64(len(p) / fingerprintBytes)
+	return Load{Keys: keys, Strangers: keys / (1 << 32)}
+}
+
+// Load says how full a filter is.
+type Load struct {
+	Keys float64 // that were added
+	// Strangers is the share of the other keys that it claims.
+	Strangers float64
+}
+
+func bloomLoad(set, size int, probes float64) Load {
+	fill := float64(set) / float64(size)
+	return Load{Keys: -float64(size) / probes * math.Log(max(1-fill, 1/float64(size))), Strangers: math.Pow(fill, probes)}
+}
+
+// mergeLists merges two ascending lists of numbers of one width, and leaves out the repeats.
+func mergeLists(a, b []byte, width int) []byte {
+	merged := make([]byte, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		order := bytes.Compare(a[:width], b[:width])
+		if order > 0 {
+			a, b = b, a
+		}
+		if order != 0 {
+			merged = append(merged, a[:width]...)
+		}
+		a = a[width:]
+	}
+	return append(append(merged, a...), b...)
+}
+
+func setAll(bitmap, from []byte) {
+	for i, b := range from {
+		bitmap[i] |= b
+	}
+}
+
+func countBits(bitmap []byte) (n int) {
+	for _, b := range bitmap {
+		n += bits.OnesCount8(b)
+	}
+	return n
+}

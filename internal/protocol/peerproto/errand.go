@@ -1,0 +1,46 @@
+package peerproto
+
+import (
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/request"
+)
+
+// The kinds of errand. An errand has a Route, an ID and a body, and may be done any number of times.
+// Its KindErrandDone has the ID and a body.
+const (
+	// KindDrops has a dropfilter.Report. The answer to one with a Whole has the Origin and the Revision of the filter that took it in.
+	KindDrops Kind = 24
+	// KindAskKept has a dropfilter.Name. The answer has its revision, which is 0 if the shard lacks it, and then the Whole.
+	KindAskKept Kind = 25
+	// KindSeen has a flag and a list of names of event types. If the flag is set, the answer lists all that the shard has.
+	KindSeen Kind = 26
+
+	KindErrandDone Kind = 56
+)
+
+// AppendErrand encodes an errand.
+func AppendErrand(b []byte, to Route, kind Kind, id uint64, body []byte) []byte {
+	return append(codec.Fixed64(to.Append(b, kind), id), body...)
+}
+
+// AppendErrandDone encodes the answer to one.
+func AppendErrandDone(b []byte, id uint64, body []byte) []byte {
+	return append(codec.Fixed64(append(b, KindErrandDone), id), body...)
+}
+
+// billionths is the unit in which a share of the keys travels.
+const billionths = 1e9
+
+func appendFilterCount(b []byte, f request.DropFilter) []byte {
+	b = codec.Uint(dropfilter.Name{Period: f.Period}.Append(b), f.Wait)
+	return codec.Uint(codec.Uint(b, uint64(f.Keys*1000)), uint64(f.Strangers*billionths))
+}
+
+func readFilterCount(r *codec.Reader) request.DropFilter {
+	f := request.DropFilter{Period: dropfilter.ReadName(r).Period, Wait: time.Duration(r.Uint())}
+	f.Keys, f.Strangers = float64(r.Uint())/1000, float64(r.Uint())/billionths
+	return f
+}
