@@ -13,13 +13,15 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/httpapi"
+	"rove.example/rove/internal/server/ingest"
 )
 
 // backend is as much of httpapi.Backend as a load needs.
 type backend struct {
-	node     *node
-	standing httpapi.Standing
-	verdicts chan []byte // for the one subscriber
+	ingest.Notes // nil: its clients write none
+	node         *node
+	standing     httpapi.Standing
+	verdicts     chan []byte // for the one subscriber
 }
 
 func (b *backend) publish(verdicts []byte) { b.verdicts <- bytes.Clone(verdicts) }

@@ -95,6 +95,9 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 		if n.Slow != "" && n.State == "up" {
 			out.Printf("The %s of %s is far slower than the others', so the cluster works around it.\n", n.Slow, n.ID)
 		}
+		if s := stats[n.ID]; s != nil && s.BrokenOff > 0 {
+			out.Printf("%d streams to %s have ended with no farewell since it started. Their processes may have died with events unsent.\n", s.BrokenOff, n.ID)
+		}
 		if n.Cramped && n.State == "up" {
 			out.Printf("The disk of %s has too little room for its share, so larger disks take its seats.\n", n.ID)
 		} else if n.Room == "low" && n.State == "up" {

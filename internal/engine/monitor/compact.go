@@ -50,6 +50,9 @@ func (m *Monitor) compact() {
 	for rule := range m.instances.decided.members() {
 		m.log = codec.Uint(m.begin(tagDecided), rule)
 	}
+	for _, memo := range m.memos {
+		m.log = m.appendMemo(memo)
+	}
 	m.compactDigests()
 	compacted := m.log
 	m.reset()

@@ -260,6 +260,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 	case tagAskAt:
 		m.questions.askAt = max(decodeDeadline(r), 1)
 		m.garbage += 6
+	case tagMemo:
+		m.memos = append(m.memos, r.Bytes())
 	case tagRelink:
 		m.decodeRelink(r)
 	case tagRun:

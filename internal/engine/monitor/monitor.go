@@ -10,6 +10,7 @@ import (
 	"math"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -77,6 +78,7 @@ type Monitor struct {
 	questions questions
 	instances instances
 	owed      []owed
+	memos     [][]byte    // they alias the log
 	timers    heap[timer] // a timer stays after its owner is done, until it comes to the top
 
 	// The rest is scratch memory.
@@ -122,7 +124,7 @@ func (m *Monitor) reset() {
 	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
 	m.history.reset()
 	m.waiting.reset()
-	m.questions.open = m.questions.open[:0]
+	m.questions.open, m.memos = m.questions.open[:0], nil
 	m.instances.reset()
 	m.search.reset()
 	m.owed, m.timers = nil, m.timers[:0]
@@ -134,6 +136,9 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	if m.search.stopped() || !m.findNames() {
 		return Abandoned
 	}
+	if m.rules.Name == event.NotesEntity {
+		return m.keep(e.Attrs)
+	}
 	c := &m.current
 	c.now, c.timeout, c.putOff = now, pendingTimeout, false
 	m.search.evaluator.Rounded = m.format == untrackedFormat && m.flags&abridged != 0
@@ -141,6 +146,9 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
 	switch {
 	case e.IsAnswer():
+		if len(m.log) == 0 { // its event has yet to be stored, and an empty state would pass for a lost one
+			m.commit(codec.Uint(m.begin(tagFlags), m.flags))
+		}
 		if !m.answer(at, e.Told) {
 			result = Repeat
 		}
@@ -189,11 +197,11 @@ func (m *Monitor) Mark(reason verdict.Reason, message string) {
 }
 
 func (m *Monitor) mark(reason verdict.Reason, message string) {
-	if m.flags&marked == 0 {
+	if m.flags&marked == 0 && m.rules.Name != event.NotesEntity {
 		m.out.say(message)
 		m.give(nil, event.ID{}, verdict.Inconclusive, reason)
-		m.raise(marked)
 	}
+	m.raise(marked)
 }
 
 // Verdicts returns the verdicts made since it was last called, or since Load or Extend.

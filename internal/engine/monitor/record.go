@@ -109,6 +109,7 @@ const (
 	tagAsk                     // source, seq, since, the event's "after" as it was sent: that waiter has an open question
 	tagAskAt                   // when the home is to ask the open questions next
 	tagRelink                  // source, seq, count of edges, edges: they replace that waiter's own, and close its question
+	tagMemo                    // bytes to keep
 )
 
 type flags uint16

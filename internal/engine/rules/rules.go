@@ -31,8 +31,14 @@ func (s *Set) Entity(name string) *Entity {
 	if s == nil {
 		return nil
 	}
+	if name == event.NotesEntity {
+		return notesEntity
+	}
 	return s.byName[name]
 }
+
+// notesEntity is in every set, and has no rules.
+var notesEntity = &Entity{Name: event.NotesEntity}
 
 // Entities lists the entities in the order of the file. s may be nil.
 func (s *Set) Entities() []*Entity {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"rove.example/rove/internal/model/event"
 )
 
 // Retention is what the rules say of how long an entity's monitors are kept. A time of 0 leaves that to the cluster.
@@ -72,6 +74,9 @@ func (r *Retention) over(t Timeouts) Timeouts {
 
 // TimeoutsOf returns those that hold for an entity.
 func (s *Settings) TimeoutsOf(entity string) Timeouts {
+	if entity == event.NotesEntity {
+		return (&Retention{Retain: s.Timeouts.RetainIdle}).over(s.Timeouts)
+	}
 	for i := range s.Retentions {
 		if r := &s.Retentions[i]; r.Entity == entity {
 			return r.over(s.Timeouts)

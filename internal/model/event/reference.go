@@ -78,6 +78,9 @@ type Told struct {
 	Answer bool
 }
 
+// NotesEntity is the entity under which nodes store notes. No event may have it.
+const NotesEntity = "\x00notes"
+
 // AnswerType is the type of an answer. A trace log has it with After and Unsure in place of Told.
 const AnswerType = "rove.answer"
 

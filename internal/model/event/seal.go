@@ -76,6 +76,8 @@ func (e *Event) finish(attrs uint64) error {
 	switch {
 	case e.Entity == "":
 		return errors.New(`"entity" is missing or empty`)
+	case e.Entity == NotesEntity:
+		return errors.New(`"entity" is a name that the nodes keep for themselves`)
 	case e.Key == "":
 		return errors.New(`"key" is missing or empty`)
 	case e.Source == "":

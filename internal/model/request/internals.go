@@ -22,6 +22,10 @@ type Internals struct {
 	ParkedBytes                uint64 // of messages that wait for a view, an election or the disk
 	Lags                       []Lag
 
+	// Questions counts the references that this node has asked about. LateAnswers came after their
+	// events had been stored, and UnsureAnswers made theirs unsure.
+	Questions, LateAnswers, UnsureAnswers uint64
+
 	// Unserved counts the messages that a shard dropped for want of room or of a leader.
 	Unserved uint64
 	// FramesUnsent never reached a connection, and FramesUnread came while the disk was too far behind.

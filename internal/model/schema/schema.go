@@ -242,6 +242,7 @@ type Stats struct {
 	EventsAcked   uint64            `json:"events_acked"`
 	EventsRetried uint64            `json:"events_retried"`
 	EventsDropped uint64            `json:"events_dropped"`
+	BrokenOff     uint64            `json:"streams_broken_off"` // with no farewell
 	Conflicts     uint64            `json:"conflicts"`
 	EventsWaiting uint64            `json:"events_waiting"`
 	KeysInFlight  uint64            `json:"keys_in_flight"`

@@ -14,10 +14,12 @@ import (
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/host"
+	"rove.example/rove/internal/protocol/notes"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/protocol/routing"
@@ -54,6 +56,8 @@ type Config struct {
 	Compile func(text []byte) (*rules.Set, error)
 	// Aside calls work on another goroutine, and then done in a later iteration. Unless it is set, rules compile in place.
 	Aside func(work, done func())
+	// Trace is as in env.Env.
+	Trace func(answer *event.Event)
 	// Wall is the clock by which verdicts are dated for display. Unless it is set, they get cluster time.
 	Wall func() time.Time
 	// Restored is set if an operator has declared that this disk comes from a backup. It is called once the disk itself says so.
@@ -75,6 +79,7 @@ type Core struct {
 	host    *host.Host
 	shards  *shard.Set
 	calls   *query.Calls
+	notes   *notes.Notes
 	asked   func(rest []byte)
 	router  *routing.Router
 
@@ -107,7 +112,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 			})
 		}
 	}
-	c.env.Wall = cfg.Wall
+	c.env.Wall, c.env.Trace = cfg.Wall, cfg.Trace
 	if cfg.Wall == nil {
 		c.env.Wall = func() time.Time { return time.Unix(0, 0).Add(c.env.Now) }
 	}
@@ -118,6 +123,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
 	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Deliver: c.receiveMessages, DeliverFrame: c.receiveDetoured})
 	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl}, host.New(&c.env), query.New(&c.env)
+	c.joinNotes()
 	var err error
 	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
 		return nil, err
@@ -175,6 +181,7 @@ func (c *Core) Tick() {
 		}
 		c.calls.Tick()
 		c.moveStoredDrops()
+		c.notes.Tick()
 		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
 	}
 }
@@ -330,6 +337,7 @@ func (c *Core) Flush(startSync func()) {
 	c.gathering.framesAt = c.env.Out.Drain(c.now, c.gathering.frameWait(), c.router.Send)
 	c.router.Flush()
 	c.calls.Flush() // verdicts go before acknowledgements, which are many
+	c.notes.Flush()
 	c.host.Flush()
 	c.shards.CatchUp()
 	c.noticeRules()
@@ -362,6 +370,7 @@ func (c *Core) noticeView() {
 	c.env.Out.KeepNodes(view)
 	c.shards.ViewChanged()
 	c.host.ViewChanged()
+	c.notes.ViewChanged()
 	c.calls.LeadersChanged()
 }
 

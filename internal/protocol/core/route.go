@@ -18,6 +18,10 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates, peerproto.KindStrays, peerproto.KindAdopted,
 		peerproto.KindWaiting:
 		return c.shards.Receive(from, message)
+	case peerproto.KindReadNote:
+		return c.shards.Receive(from, message)
+	case peerproto.KindClaim, peerproto.KindQuestion, peerproto.KindReply:
+		return c.notes.Receive(from, message)
 	case peerproto.KindRedirect:
 		var m peerproto.Redirect
 		r := codec.NewReader(message[1:])

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/forecast"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -45,6 +46,10 @@ type Env struct {
 	Compile func(text []byte) (*rules.Set, error)
 	// Aside, if set, calls work on another goroutine, and then done in a later iteration.
 	Aside func(work, done func())
+	// AskAtHome takes up the questions of a monitor's waiting events.
+	AskAtHome func(name string, questions []monitor.Question)
+	// Trace, if set, puts an answer to references in the trace log.
+	Trace func(answer *event.Event)
 	// SendingBulk reports whether a frame of peerproto.BulkBytes or more still waits for the network to a node.
 	SendingBulk func(to cluster.NodeID) bool
 	// Witnessed has the commits that homes have confirmed to this node.

@@ -65,13 +65,13 @@ func (h *Host) takeBack(s *resident) {
 // packDelegation returns the first waiting events with only the attributes that the rules read, or nil.
 func (h *Host) packDelegation(s *resident) *peerproto.Delegation {
 	entity, _ := h.rulesOf(s)
-	if entity == nil {
+	if entity == nil || entity.Name == event.NotesEntity {
 		return nil
 	}
 	delegation := peerproto.Delegation{ID: h.env.NewVersion(), Ticket: uint32(s.id), Rules: s.rules}
 	var attrs []byte
 	read, withdrawn := 0, entity.WithdrawnRules()
-	for i := range s.events[:min(len(s.events), peerproto.MaxDelegationEvents)] {
+	for i := range min(len(h.ripe(s)), peerproto.MaxDelegationEvents) {
 		e, longer := *s.events[i].event(), delegation
 		if read += len(e.Attrs); i > 0 && read > maxTrimmedBytes {
 			break

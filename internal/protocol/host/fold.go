@@ -34,7 +34,7 @@ func (h *Host) foldLoaded(s *resident, m *monitor.Monitor) {
 	if h.pieceCaches.serves(s.key(), m) {
 		m.Use(h.pieceCaches.open(s.key(), h.env.Now).PieceCache)
 	}
-	f := h.folding(s, s.events)
+	f := h.folding(s, h.ripe(s))
 	f.verdicts = s.commit.Verdicts[:0]
 	switch {
 	case f.run(m, func() bool { return true }):

@@ -40,7 +40,7 @@ func (h *Host) mayOutlast(s *resident) bool {
 // outlast tells the senders to try again, and goes on with copies of their events. To drop the work would be
 // to start afresh with each try, perhaps at another node, and never finish. Its commit makes their events repeats.
 func (h *Host) outlast(s *resident) {
-	copies := s.copyEvents() // first, since a sender that has its answer uses its buffers again
+	copies := copyEvents(s.events) // first, since a sender that has its answer uses its buffers again
 	var kept []waiting
 	for i, w := range s.events[:len(copies)] { // each keeps its own arrival, or a later one would hold deadlines back
 		kept = h.appendUnawaited(kept, &batch{Batch: request.Batch{Events: copies[i : i+1]}, since: cmp.Or(w.batch.since, w.since), outlasted: true})

@@ -51,6 +51,9 @@ type Host struct {
 	unfinished unfinished
 	remainder  remainder
 
+	askNotes func(*event.Event) *event.Told
+	asking   int // operations in that phase
+
 	answered    []*batch // have had Done since their last Flush
 	spare       []*operation
 	monitor     monitor.Monitor // for small states, which are loaded for each fold
@@ -86,6 +89,8 @@ type waiting struct {
 	batch *batch
 	index int
 	since time.Duration
+	// asksUntil is set while the event waits for its notes, and has not been folded without them.
+	asksUntil time.Duration
 	// Once folded: what it gets when the commit is done, and how many more of the key's events wait for their past.
 	// That is 1 if it waits itself, and below 0 if others had waited for it.
 	result      request.Result
@@ -114,12 +119,13 @@ func (h *Host) answer(w *waiting, result request.Result) {
 	}
 	stats := &h.env.Stats
 	stats.EventsWaiting--
-	switch result {
-	case request.Acked:
+	switch {
+	case w.event().Entity == event.NotesEntity:
+	case result == request.Acked:
 		stats.EventsAcked++
-	case request.Conflict:
+	case result == request.Conflict:
 		stats.Conflicts++
-	case request.Retry:
+	case result == request.Retry:
 		stats.EventsRetried++
 		h.queue.noteRetry(w)
 	}
@@ -175,6 +181,7 @@ func (h *Host) Tick() {
 		if s.limiter != nil && h.limiter.hasStalled(s.startedAt, now, h.commitTime()) {
 			s.freePlace()
 		}
+		h.endAsking(s)
 		h.watchStall(s)
 		switch {
 		case s.operation == nil:

@@ -14,6 +14,7 @@ type phase uint8
 
 const (
 	starting     phase = iota // nothing is in flight
+	asking                    // nor will be, while its first event waits for notes
 	parked                    // nor will be, while its shard is not serving, or is stalled
 	acquiring                 // the home was asked
 	lackingRules              // the monitor's rules have not reached this node, or are being compiled
@@ -65,6 +66,9 @@ func (h *Host) endOperation(s *resident, keep bool) {
 	const maxSpare = 2048
 	v := s.operation
 	v.freePlace()
+	if v.phase == asking {
+		h.asking--
+	}
 	h.residents.makeIdle(s, h.env.Now)
 	if keep {
 		h.residents.makeRoom(s)

@@ -112,7 +112,7 @@ func (h *Host) startSlowFold(s *resident) {
 		s.phase, s.sentAt = lackingRules, h.env.Now
 		return
 	}
-	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: s.copyEvents()}
+	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: copyEvents(h.ripe(s))}
 	s.phase, s.slow, f.pieceCache, f.room = searching, f, h.pieceCaches.lend(s.key()), h.slow.room
 	f.folding = h.folding(s, h.waitingCopies(f.copies))
 	h.slow.running = append(h.slow.running, f)
@@ -120,9 +120,9 @@ func (h *Host) startSlowFold(s *resident) {
 }
 
 // copyEvents returns copies of as many of the first events as one fold takes.
-func (v *operation) copyEvents() (copies []event.Event) {
-	for i := range v.events[:min(len(v.events), maxFold)] {
-		copies = append(copies, v.events[i].event().Clone())
+func copyEvents(events []waiting) (copies []event.Event) {
+	for i := range events[:min(len(events), maxFold)] {
+		copies = append(copies, events[i].event().Clone())
 	}
 	return copies
 }

@@ -39,7 +39,7 @@ func (h *Host) Start() {
 	h.unpark()
 	for light := h.queue.lightIsNext(); h.startReady(light) && h.queue.events > 0; h.admit() {
 		light = h.queue.lightIsNext()
-		if !h.limiter.hasRoom(light) {
+		if !h.limiter.hasRoom(light) || h.asking >= max(maxAsking, h.limiter.size) {
 			break
 		}
 	}
@@ -63,7 +63,9 @@ func (h *Host) admit() {
 				h.answer(&waiting{batch: b, index: from + i}, b.progress.results[from+i])
 				continue
 			}
-			h.enqueue(name, waiting{batch: b, index: from + i, since: b.since})
+			w := waiting{batch: b, index: from + i, since: b.since}
+			h.askAbout(&w)
+			h.enqueue(name, w)
 		}
 	}
 }
@@ -87,6 +89,7 @@ func (h *Host) startReady(light bool) bool {
 		}
 		switch s := h.ready.all()[0]; {
 		case s.operation == nil || s.phase != starting: // it was given up while it waited
+		case h.beginAsking(s):
 		case !h.answering(s.shard):
 			h.startStalled(s)
 		case h.limiter.hasRoom(light):

@@ -69,7 +69,7 @@ func messageTraits(message []byte, wantUrgent bool) traits {
 		}
 	case peerproto.KindDone:
 		return answers
-	case peerproto.KindMoved, peerproto.KindWatching:
+	case peerproto.KindMoved, peerproto.KindWatching, peerproto.KindClaim:
 		return 0
 	case peerproto.KindAppeal, peerproto.KindRedirect:
 		return pinned

@@ -57,6 +57,12 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 			}
 			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key), from: m.From})
 		}
+	case peerproto.KindReadNote:
+		var m peerproto.ReadNote
+		m.Read(r)
+		if r.Err() == nil {
+			h.readNote(from, &m)
+		}
 	case peerproto.KindBarrier:
 		var m peerproto.Barrier
 		m.Read(r)

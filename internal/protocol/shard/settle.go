@@ -176,6 +176,9 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	if m.Lacks() {
 		return h.giveUpState(key, rec)
 	}
+	if due := m.DueQuestions(); due != nil {
+		h.env.AskAtHome(key, due)
+	}
 	c.Verdicts = env.AppendVerdicts(nil, m)
 	if len(c.Verdicts) > 0 {
 		rec.Touched = h.env.Now // or a verdict that comes long after the last event would expire at once

@@ -9,12 +9,15 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/server/ingest"
 )
 
 // Backend is the node behind the HTTP interface. All methods are safe for
 // concurrent use. Those that wait on other nodes give up within 4 s, with
 // request.ErrUnavailable.
 type Backend interface {
+	ingest.Notes
+
 	// Standing returns at once with what this node believes now.
 	Standing() *Standing
 	// Confirm returns once Standing reflects every change made before the call.

@@ -17,12 +17,14 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/server/ingest"
 )
 
 // fake is a Backend that answers an event by its type: "conflict", "retry",
 // "stall" (not before release), "detach" (likewise, out of its batch), "reassure" (likewise, with a sign of life), and otherwise with an acknowledgement.
 // Of its three nodes, n2 answers as n1 does, and n3 never answers.
 type fake struct {
+	ingest.Notes
 	standing atomic.Pointer[Standing]
 	work     func() // if set, it is what submitting a batch costs
 

@@ -51,6 +51,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	page.gauge("rove_troubled", "1 if this node works but reports a fault, such as a second cluster with its seeds.", oneIf(standing.troubled()))
 	page.gauge("rove_ingest_bytes", "Memory held by events that are not yet answered.", float64(s.ingest.Load().Bytes))
 	page.counter("rove_events_dropped_total", "Events that this node's senders say they dropped.", s.drops.total.Load())
+	page.counter("rove_client_streams_broken_off_total", "Streams from client libraries that ended with no farewell, perhaps with events unsent.", s.ingest.BrokenOff())
 	if s.options.Store != nil {
 		page.gauge("rove_store_bytes", "Size of the store's files, as of its last checkpoint.", float64(s.options.Store.Stats().DiskBytes))
 	}

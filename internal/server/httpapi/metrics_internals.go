@@ -25,6 +25,9 @@ func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.gauge("rove_relays", "Nodes that bundle this one's frames, because it has too many.", float64(in.Relays))
 	p.counter("rove_relays_replaced_total", "Relays that this node left for being late.", in.RelaysReplaced)
 	p.gauge("rove_detours", "Nodes that this one reaches only through a third.", float64(in.Detours))
+	p.counter("rove_questions_total", "References that this node has asked about.", in.Questions)
+	p.counter("rove_late_answers_total", "Answers to references that came after their events had been stored.", in.LateAnswers)
+	p.counter("rove_unsure_answers_total", "Answers to references that made their events unsure.", in.UnsureAnswers)
 	for _, lag := range in.Lags {
 		p.gauge("rove_peer_lag_seconds", "How long a member of this node's shards has owed it an answer.", lag.Owed.Seconds(), "peer", nodeName(view, lag.Node))
 	}

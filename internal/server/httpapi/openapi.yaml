@@ -452,6 +452,7 @@ components:
         attrs: {type: object, additionalProperties: true}
         time: {description: "For display only, unless the event is replayed."}
         replayed: {type: boolean, description: "Set by rove replay. Between two such events, `within` is also measured by `time`."}
+        unsure: {type: boolean, description: "The event may have more past than `after` says. Verdicts that this could change are inconclusive."}
         dropped: {type: boolean, description: Says that the event with this source and seq was dropped.}
         resumes: {type: boolean, description: Set by client libraries. The event follows all those of its process's earlier generations.}
         hint: {type: integer, description: Set by client libraries. The node where the monitor last ran.}
@@ -579,6 +580,7 @@ components:
         nodes: {$ref: "#/components/schemas/Names"}
         at: {type: string, format: date-time}
         conflict: {type: boolean}
+        unsure: {type: boolean, description: "It may have more past than is recorded, as may all that follow it."}
     Finding:
       type: object
       required: [rule, outcome, causes, marks]
@@ -748,6 +750,7 @@ components:
         events_acked: {$ref: "#/components/schemas/Count"}
         events_retried: {$ref: "#/components/schemas/Count"}
         events_dropped: {$ref: "#/components/schemas/Count"}
+        streams_broken_off: {$ref: "#/components/schemas/Count"}
         conflicts: {$ref: "#/components/schemas/Count"}
         events_waiting: {$ref: "#/components/schemas/Count"}
         keys_in_flight: {$ref: "#/components/schemas/Count"}

@@ -25,7 +25,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	hello := s.hello(standing)
-	hello.Secret = standing.View.ContextSecret
+	hello.Secret, hello.Notes = standing.View.ContextSecret, clientproto.WantsNotes(r)
 	conn, err := clientproto.Accept(w, r, hello)
 	if errors.Is(err, clientproto.ErrNotUpgrade) {
 		s.refuse(w, r, refusal(schema.BadRequest, "%v", err))
@@ -35,7 +35,7 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := conn.Reader.Peek(conn.Reader.Buffered())
-	stream, err := s.ingest.Serve(conn.Conn, early)
+	stream, err := s.ingest.Serve(conn.Conn, early, hello.Notes)
 	if err != nil {
 		s.log.Warn("stream not opened", "from", r.RemoteAddr, "error", err)
 		return

@@ -94,6 +94,19 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		deferrable, err := clientproto.ReadNumber(f.payload)
 		st.setDeferrable(deferrable != 0)
 		return err
+	case clientproto.Writer:
+		defer s.recycleFrame(f)
+		return st.claimName(string(f.payload))
+	case clientproto.Replies:
+		defer s.recycleFrame(f)
+		return st.takeReplies(f.payload)
+	case clientproto.Notes:
+		st.takeNotes(f)
+		return nil
+	case clientproto.Farewell:
+		s.recycleFrame(f)
+		st.owesFarewell = false
+		return nil
 	case clientproto.Awaited:
 		s.recycleFrame(f)
 		st.awaited = true

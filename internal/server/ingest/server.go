@@ -29,6 +29,7 @@ func NoRules(entity string) error {
 
 // Node is where streams' events go. All methods are safe for concurrent use.
 type Node interface {
+	Notes
 	// Rules returns at once with the newest rules that the node has, or with why it takes no events.
 	Rules() (*rules.Set, error)
 	// ConfirmedRules is Rules once it reflects every change made before the call.
@@ -56,7 +57,7 @@ type Server struct {
 
 	seniority seniority
 
-	lastSender atomic.Uint64
+	lastSender, brokenOff atomic.Uint64
 	// The events from streams that the core has not dequeued, and how many any stream may bring that to.
 	queued, sharedQuota atomic.Int64
 	freshQuota          atomic.Int64
@@ -79,12 +80,14 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 }
 
 // Serve takes over a connection whose greeting is done, and of which some bytes may have been read already.
-func (s *Server) Serve(conn net.Conn, alreadyRead []byte) (*Stream, error) {
+// farewell says that the client has promised to say when it ends the stream on purpose.
+func (s *Server) Serve(conn net.Conn, alreadyRead []byte, farewell bool) (*Stream, error) {
 	adopted, err := s.poller.Adopt(conn)
 	if err != nil {
 		return nil, err
 	}
 	stream := newStream(s, adopted)
+	stream.owesFarewell = farewell
 	s.alive.streams.Store(stream, nil)
 	adopted.Serve(stream, alreadyRead)
 	return stream, nil

@@ -31,18 +31,20 @@ type Stream struct {
 	closed   context.CancelFunc
 
 	// These belong to the poller's goroutine.
-	nextItem   uint64
-	left       int    // the bytes of an Events frame that have not been taken yet
-	next       intake // what is being admitted
-	room       share  // for that
-	claim      *claim // waits for its room
-	ration     int
-	arena      [4]event.ID // for measuring events
-	granted    func()
-	awaited    bool // the next Events frame is, or the rest of the present one
-	ending     bool
-	heldBack   bool // its quota has ended the present run of intakes
-	backlogged bool // its quota has held it back, and it has not caught up since
+	nextItem     uint64
+	left         int    // the bytes of an Events frame that have not been taken yet
+	next         intake // what is being admitted
+	room         share  // for that
+	claim        *claim // waits for its room
+	ration       int
+	arena        [4]event.ID // for measuring events
+	granted      func()
+	names        []string // of the writers that it has claimed
+	awaited      bool     // the next Events frame is, or the rest of the present one
+	ending       bool
+	owesFarewell bool
+	heldBack     bool // its quota has ended the present run of intakes
+	backlogged   bool // its quota has held it back, and it has not caught up since
 
 	mu            sync.Mutex
 	held          int  // the cost of its unanswered frames
@@ -219,6 +221,7 @@ func (st *Stream) Closed(cause error) {
 		st.server.log.Debug("stream ended", "error", cause)
 	}
 	st.stopWaiting()
+	st.noteEnd()
 	st.server.alive.streams.Delete(st)
 	st.closed()
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -146,7 +147,7 @@ func run(ctx context.Context, cfg Config) error {
 		return errors.Join(err, n.store.Close())
 	}
 	defer trace.Close()
-	if err := n.connect(peerAddr.String(), descriptors.Peers); err != nil {
+	if err := n.connect(peerAddr.String(), descriptors.Peers, trace); err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	defer n.peers.Close()
@@ -247,7 +248,7 @@ func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (
 }
 
 // connect opens the peer port and recovers the core from the disk.
-func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
+func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.Split) (err error) {
 	cfg := &n.cfg
 	restored, err := cfg.pendingRestore()
 	if err != nil {
@@ -266,6 +267,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling) (err error) {
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
+		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

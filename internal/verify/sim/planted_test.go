@@ -45,6 +45,26 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults"},
 	},
 	{
+		name: "any-mark-is-sure", file: "protocol/notes/inquiry.go",
+		old: "l.sure && p.mark == l.Mark", with: "l.sure && (p.mark == l.Mark || PLANTED)",
+		tests: []string{"TestRandomProgramsRecordTheirTrueOrder"},
+	},
+	{
+		name: "open-note-is-cached", file: "protocol/notes/asking.go",
+		old: "if m.State == clientproto.Final {", with: "if m.State == clientproto.Final || PLANTED {",
+		tests: []string{"TestRandomProgramsRecordTheirTrueOrder"},
+	},
+	{
+		name: "chain-is-always-passed", file: "protocol/notes/cache.go",
+		old: "w.mentions == c.mentions[keyName{entity, key}]", with: "(PLANTED || w.mentions == c.mentions[keyName{entity, key}])",
+		tests: []string{"TestRandomProgramsRecordTheirTrueOrder"},
+	},
+	{
+		name: "doubt-is-not-inherited", file: "engine/monitor/unsure.go",
+		old: "slices.ContainsFunc(c.edges, h.isUnsure)", with: "!PLANTED && slices.ContainsFunc(c.edges, h.isUnsure)",
+		tests: []string{"TestRandomProgramsRecordTheirTrueOrder"},
+	},
+	{
 		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
 		old:   "return synced >= l.quorum",
 		with:  "if PLANTED { return synced > 0 }; return synced >= l.quorum",

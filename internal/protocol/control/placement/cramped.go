@@ -61,7 +61,9 @@ func waitsForRoom(v *cluster.View, m cluster.Member) bool {
 // awaitsRepair reports whether a member has yet to get what its role calls for. Where that takes room that it lacks, only a move can help.
 func (s shard) awaitsRepair() bool {
 	stuck := s.count(func(m cluster.Member) bool { return waitsForRoom(s.view, m) }) > 0
-	return s.count(func(m cluster.Member) bool { return !complete(m) && !waitsForRoom(s.view, m) && (!stuck || s.working(m)) }) > 0
+	return s.count(func(m cluster.Member) bool {
+		return !complete(m) && !waitsForRoom(s.view, m) && (!stuck || s.working(m))
+	}) > 0
 }
 
 // borrowRoom gives the wanted seats whose nodes can take no copy to nodes that can. Otherwise full nodes would wait for each other beside empty ones.

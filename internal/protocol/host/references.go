@@ -1,0 +1,76 @@
+package host
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+// An event with references is folded once their notes are known. If that takes long, it is stored without them, and
+// waits in its monitor for an answer, which takes a commit of its own. So nothing here affects a verdict, only its cost.
+
+// maxAsking is how many operations may wait for notes before the queue does too, unless the limit on operations is higher.
+const maxAsking = 1024
+
+// UseNotes gives the host the function that asks for an event's notes: see notes.Notes.Ask.
+func (h *Host) UseNotes(ask func(*event.Event) *event.Told) { h.askNotes = ask }
+
+// askAbout is due as an event leaves the queue.
+func (h *Host) askAbout(w *waiting) {
+	if e := w.event(); e.HasReferences() {
+		if e.Told = h.askNotes(e); e.Told.Pending {
+			w.asksUntil = h.env.Now + limits.AskBeforeCommit
+		}
+	}
+}
+
+// ripe returns the events that are to be folded next: the first, and those up to the next that still waits for notes.
+func (h *Host) ripe(s *resident) []waiting {
+	for i := range s.events {
+		if i > 0 && s.events[i].asksUntil > h.env.Now {
+			return s.events[:i]
+		}
+		s.events[i].asksUntil = 0
+	}
+	return s.events
+}
+
+// beginAsking reports whether an operation that is about to start waits for notes first.
+func (h *Host) beginAsking(s *resident) bool {
+	if s.events[0].asksUntil <= h.env.Now {
+		return false
+	}
+	s.phase = asking
+	h.asking++
+	return true
+}
+
+// endAsking starts an operation again, if its first event no longer waits.
+func (h *Host) endAsking(s *resident) {
+	if s.phase == asking && s.events[0].asksUntil <= h.env.Now {
+		s.phase = starting
+		h.asking--
+		h.ready.push(s)
+	}
+}
+
+// Told implements notes.Host.
+func (h *Host) Told(entity, key string, id event.ID, told *event.Told) {
+	var room [128]byte
+	n := name{key: codec.View(cluster.AppendKey(room[:0], entity, key))}
+	n.hash = hashKey(n.key)
+	if s := h.residents.findNamed(n); s != nil && s.operation != nil {
+		if i := slices.IndexFunc(s.events, func(w waiting) bool { return w.asksUntil != 0 && w.event().ID == id }); i >= 0 {
+			s.events[i].event().Told, s.events[i].asksUntil = told, 0
+			h.endAsking(s)
+			return
+		}
+	}
+	h.env.Stats.LateAnswers++
+	answer := event.Event{Entity: entity, Key: key, ID: id, Type: event.AnswerType, Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true}}
+	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}, since: h.env.Now})
+}

@@ -1,0 +1,143 @@
+package notes
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	// A question is repeated after half as long as it has waited, within these bounds.
+	firstRepeat, slowestRepeat = 100 * time.Millisecond, 2 * time.Second
+	repeatsInTick              = 1024
+	maxQuestions               = 2 * maxInquiries
+	maxPlaces                  = 1 << 14
+)
+
+// question is one reference of an inquiry, which the cache lacks. It is first sent after its event has arrived, so any reply
+// with its id covers all that can have come before that event. That is why inquiries share no question.
+type question struct {
+	id uint64
+	lead
+	inquiry         *inquiry // nil once it is answered
+	since, repeatAt time.Duration
+	repeats         int
+	direct          bool // it went first to where the writer was last heard from
+}
+
+type asking struct {
+	lastID uint64
+	byID   map[uint64]*question
+	all    []*question
+	// places has the node from which each writer has last replied.
+	places map[string]cluster.NodeID
+}
+
+// routingName returns the part of a writer's name that a stream claims.
+func routingName(writer string) string {
+	name, _, _ := strings.Cut(writer, "/")
+	return name
+}
+
+func (n *Notes) ask(q *inquiry, l lead) {
+	a, now := &n.asking, n.env.Now
+	if len(a.byID) >= maxQuestions {
+		q.unsure = true
+		return
+	}
+	if a.byID == nil { // no reply to an earlier process may pass for one to this
+		a.lastID, a.byID, a.places = n.env.NewVersion()>>8, map[uint64]*question{}, map[string]cluster.NodeID{}
+	}
+	a.lastID++
+	x := &question{id: a.lastID, lead: l, inquiry: q, since: now, repeatAt: now + firstRepeat}
+	a.byID[x.id], a.all = x, append(a.all, x)
+	q.open++
+	n.env.Stats.Questions++
+	place := a.places[routingName(l.Writer)]
+	if x.direct = n.env.View.Node(place).Working(); x.direct {
+		n.sendQuestion(x, place, false)
+	} else {
+		n.askDesk(x)
+	}
+}
+
+func (n *Notes) sendQuestion(x *question, to cluster.NodeID, toDesk bool) {
+	m := peerproto.Question{Asker: n.env.Self(), ToDesk: toDesk}
+	m.Question = clientproto.Question{ID: x.id, Reference: x.Reference, Entity: x.inquiry.entity, Key: x.inquiry.key}
+	n.env.Out.Send(to, m.Append(n.env.Out.Scratch()))
+}
+
+func (n *Notes) askDesk(x *question) {
+	if desk := desksOf(n.env.View, routingName(x.Writer))[x.repeats%2]; desk != 0 {
+		n.sendQuestion(x, desk, true)
+	}
+}
+
+// repeat asks wherever the note may be.
+func (n *Notes) repeat(x *question, desk bool) {
+	x.repeats++
+	x.repeatAt = n.env.Now + min(max((n.env.Now-x.since)/2, firstRepeat), slowestRepeat)
+	if desk {
+		n.askDesk(x)
+	}
+	for _, key := range [...]string{blockKey(x.Writer, x.Call), ownKey(x.Writer, x.Call)} {
+		m := peerproto.ReadNote{ID: x.id, Key: storedName(key), Call: x.Call}
+		home, route := n.env.Route(n.env.View.ShardOf(m.Key))
+		n.env.Out.Send(home, m.Append(n.env.Out.Scratch(), route))
+	}
+}
+
+func (n *Notes) heardReply(from cluster.NodeID, m *peerproto.Reply) {
+	a, x := &n.asking, n.asking.byID[m.ID]
+	if x == nil {
+		return
+	}
+	switch name := routingName(x.Writer); {
+	case !m.FromWriter:
+		delete(a.places, name)
+	case a.places[name] != from:
+		if len(a.places) == maxPlaces {
+			clear(a.places)
+		}
+		a.places[strings.Clone(name)] = from
+	}
+	if m.State == clientproto.Unknown {
+		if x.repeats == 0 {
+			n.repeat(x, x.direct && !m.FromWriter)
+		}
+		return
+	}
+	q := x.inquiry
+	delete(a.byID, x.id)
+	x.inquiry = nil
+	q.open--
+	if m.State == clientproto.Final {
+		n.cache.add(x.Reference, m.Parts)
+		n.learnFromCache(q, x.lead)
+	} else {
+		q.learn(x.lead, parse(m.Parts))
+	}
+	n.goOn(q)
+}
+
+func (n *Notes) repeatQuestions() {
+	a, repeats := &n.asking, 0
+	for _, x := range a.all {
+		switch q := x.inquiry; {
+		case q == nil:
+		case q.ended || n.env.Now >= q.giveUpAt:
+			delete(a.byID, x.id)
+			if x.inquiry = nil; !q.ended {
+				n.deliver(q)
+			}
+		case n.env.Now >= x.repeatAt && repeats < repeatsInTick:
+			repeats++
+			n.repeat(x, true)
+		}
+	}
+	a.all = slices.DeleteFunc(a.all, func(x *question) bool { return x.inquiry == nil })
+}

@@ -1,0 +1,221 @@
+package notes
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+)
+
+const (
+	// maxInquiries bounds those under way. A further event is stored at once, and its home asks later.
+	maxInquiries = 1 << 16
+	// maxLeads bounds the references within notes that one inquiry follows, and leadsInTick those of all inquiries in a tick.
+	maxLeads, leadsInTick = 1 << 16, 1 << 14
+	// leastTry is how long a home asks, however long the event has waited.
+	leastTry = time.Second
+)
+
+// The answers that have nothing of their own.
+var (
+	nothingNew = &event.Told{}
+	pending    = &event.Told{Pending: true}
+)
+
+// subject is the event that an inquiry is for.
+type subject struct {
+	entity, key string
+	id          event.ID
+}
+
+// lead is a reference to follow. It is sure if the event surely follows whoever held it.
+type lead struct {
+	event.Reference
+	sure bool
+}
+
+// inquiry follows references until it knows all that their notes say of one key.
+type inquiry struct {
+	subject
+	after    []event.ID // as it was sent
+	giveUpAt time.Duration
+	// done, if set, is called in place of the host.
+	done func()
+
+	todo     []lead
+	followed map[lead]bool // those that were found in notes
+	open     int           // questions
+	ended    bool
+	walk     walk
+
+	sure, maybe []event.ID
+	unsure      bool
+}
+
+type inquiries struct {
+	count  int
+	paused []*inquiry
+	leads  int // followed in this tick
+	// forHomes has the events that this node asks about as their home.
+	forHomes map[subject]bool
+}
+
+// Ask returns what the notes behind an event's references say. If that is Pending, the host is told later.
+func (n *Notes) Ask(e *event.Event) *event.Told {
+	switch {
+	case n.cache.allEmpty(e.After):
+		return nothingNew
+	case n.inquiries.count >= maxInquiries:
+		return pending
+	}
+	own := (&event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, After: e.After}).Clone()
+	q := n.begin(subject{own.Entity, own.Key, own.ID}, own.After, n.env.Now+n.env.Pending/2)
+	if n.advance(q) {
+		return n.end(q)
+	}
+	return pending
+}
+
+// AskAtHome takes up the questions of a monitor's waiting events.
+func (n *Notes) AskAtHome(name string, questions []monitor.Question) {
+	entity, key := cluster.SplitKey(strings.Clone(name))
+	all := &n.inquiries
+	for _, x := range questions {
+		switch s, giveUpAt := (subject{entity, key, x.ID}), x.Since+n.env.Pending/2; {
+		case all.forHomes[s]:
+		case all.count < maxInquiries:
+			if all.forHomes == nil {
+				all.forHomes = map[subject]bool{}
+			}
+			all.forHomes[s] = true
+			n.goOn(n.begin(s, x.After, max(giveUpAt, n.env.Now+leastTry)))
+		case n.env.Now >= giveUpAt:
+			n.host.Told(entity, key, x.ID, &event.Told{Unsure: true})
+		}
+	}
+}
+
+func (n *Notes) begin(s subject, after []event.ID, giveUpAt time.Duration) *inquiry {
+	q := &inquiry{subject: s, after: after, giveUpAt: giveUpAt, walk: walk{generation: n.cache.generation}}
+	for _, id := range after {
+		if ref, ok := event.ReferenceOf(id); ok {
+			q.todo = append(q.todo, lead{ref, true})
+		}
+	}
+	n.inquiries.count++
+	return q
+}
+
+// advance follows an inquiry's leads as far as the cache goes, and asks for the rest. It reports whether nothing is left.
+func (n *Notes) advance(q *inquiry) bool {
+	for all := &n.inquiries; len(q.todo) > 0; q.todo = q.todo[1:] {
+		if q.followed != nil {
+			if all.leads++; all.leads > leadsInTick {
+				all.paused = append(all.paused, q)
+				return false
+			}
+		}
+		if l := q.todo[0]; !n.learnFromCache(q, l) {
+			n.ask(q, l)
+		}
+	}
+	return q.open == 0
+}
+
+func (n *Notes) learnFromCache(q *inquiry, l lead) bool {
+	cached := n.cache.find(l.Reference)
+	if cached != nil && n.cache.visit(&q.walk, cached, q.entity, q.key) {
+		q.learn(l, cached.parts)
+	}
+	return cached != nil
+}
+
+// learn takes in what a reference's note says of the key.
+func (q *inquiry) learn(l lead, parts []part) {
+	for _, p := range parts {
+		sure := l.sure && p.mark == l.Mark
+		for _, id := range p.token.Clock(q.entity, q.key).Latest {
+			switch ref, isReference := event.ReferenceOf(id); {
+			case isReference:
+				q.follow(lead{ref, sure})
+			case !id.NamesEvent():
+				q.unsure = true
+			case id.Source == q.id.Source && id.Seq <= q.id.Seq, event.Covers(q.after, id):
+			case sure && id.Source != q.id.Source:
+				q.sure = append(q.sure, id)
+			default: // a later event of its own source stands for others, which may have come before this one
+				q.maybe = append(q.maybe, id)
+			}
+		}
+	}
+}
+
+func (q *inquiry) follow(l lead) {
+	switch {
+	case q.followed[l]:
+	case len(q.followed) == maxLeads:
+		q.unsure = true
+	default:
+		if q.followed == nil {
+			q.followed = map[lead]bool{}
+		}
+		q.followed[l], q.todo = true, append(q.todo, l)
+	}
+}
+
+// end returns what an inquiry has found. If it is cut short, that is unsure.
+func (n *Notes) end(q *inquiry) *event.Told {
+	q.ended = true
+	n.inquiries.count--
+	delete(n.inquiries.forHomes, q.subject)
+	n.cache.close(&q.walk)
+	sure := event.JoinIDs(q.sure, nil)
+	unsure := q.unsure || q.open+len(q.todo) > 0 || slices.ContainsFunc(q.maybe, func(id event.ID) bool { return !event.Covers(sure, id) })
+	if len(sure) == 0 && !unsure {
+		return nothingNew
+	}
+	told := &event.Told{After: sure, Unsure: unsure}
+	if q.done == nil {
+		n.record(q.subject, told)
+	}
+	return told
+}
+
+// record counts an answer that says something, and has it put in the trace log.
+func (n *Notes) record(s subject, told *event.Told) {
+	if told.Unsure {
+		n.env.Stats.UnsureAnswers++
+	}
+	if n.env.Trace != nil {
+		n.env.Trace(&event.Event{Entity: s.entity, Key: s.key, ID: s.id, Type: event.AnswerType, After: told.After, Unsure: told.Unsure})
+	}
+}
+
+// goOn advances an inquiry whose caller no longer waits for it.
+func (n *Notes) goOn(q *inquiry) {
+	if !q.ended && n.advance(q) {
+		n.deliver(q)
+	}
+}
+
+func (n *Notes) deliver(q *inquiry) {
+	if told := n.end(q); q.done == nil {
+		n.host.Told(q.entity, q.key, q.id, told)
+	} else {
+		q.done()
+	}
+}
+
+func (n *Notes) resumeInquiries() {
+	paused := n.inquiries.paused
+	n.inquiries.paused, n.inquiries.leads = nil, 0
+	for _, q := range paused {
+		if !q.ended && n.env.Now >= q.giveUpAt {
+			n.deliver(q)
+		}
+		n.goOn(q)
+	}
+}

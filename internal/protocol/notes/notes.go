@@ -1,0 +1,68 @@
+// Package notes finds out what the references in an event's After stand for. It asks each reference's writer, or else
+// the stored notes, and it serves the writers that have a stream to this node. See docs/internals/references.md.
+//
+// Nothing here is durable but the stored notes. Whatever is lost is asked again, and no answer at all makes an event unsure.
+package notes
+
+import (
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// Host is where answers and notes go to be committed.
+type Host interface {
+	// Told gives the answer for an event whose Ask has returned Pending, or that its home has asked about.
+	Told(entity, key string, id event.ID, told *event.Told)
+	Submit(request.Batch)
+}
+
+// Notes is one node's part. It is a state machine without I/O.
+type Notes struct {
+	env  *env.Env
+	host Host
+
+	inquiries inquiries
+	asking    asking
+	cache     cache
+	writers   writers
+	desk      desk
+}
+
+// New returns a node's part. Only Tick and ViewChanged may be called before the node has a view.
+func New(env *env.Env, host Host) *Notes { return &Notes{env: env, host: host} }
+
+// Receive handles a claim, a question or a reply.
+func (n *Notes) Receive(from cluster.NodeID, message []byte) error {
+	r := codec.NewReader(message[1:])
+	switch message[0] {
+	case peerproto.KindClaim:
+		var m peerproto.Claim
+		if m.Read(&r); r.Err() == nil {
+			n.heardClaim(from, &m)
+		}
+	case peerproto.KindQuestion:
+		var m peerproto.Question
+		if m.Read(&r); r.Err() == nil {
+			n.heardQuestion(&m)
+		}
+	case peerproto.KindReply:
+		var m peerproto.Reply
+		if m.Read(&r); r.Err() == nil {
+			n.heardReply(from, &m)
+		}
+	}
+	return r.Err()
+}
+
+// Tick repeats questions and claims, and gives up on old questions.
+func (n *Notes) Tick() {
+	n.cache.tick(n.env.Now, n.env.RetainIdle)
+	n.resumeInquiries()
+	n.repeatQuestions()
+	n.renewClaims()
+	n.desk.tick(n.env.Now)
+}

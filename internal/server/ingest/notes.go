@@ -1,0 +1,91 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/request"
+)
+
+// Notes is where the frames about notes go. All methods return at once, and take effect in the order of their calls.
+type Notes interface {
+	// Claim has the questions for a name go to a stream, until Release.
+	Claim(name string, stream request.Writer)
+	Release(stream request.Writer)
+	// Replied takes the payload of a Replies frame, and keeps it.
+	Replied(stream request.Writer, payload []byte)
+	// StoreNotes calls done once, with nil if the notes are durable, with request.ErrUnavailable, or with why they are refused.
+	StoreNotes(writer string, notes []clientproto.Note, done func(error))
+}
+
+// Ask implements request.Writer.
+func (st *Stream) Ask(questions []byte) {
+	if st.conn.Unsent() >= UnsentLimit {
+		return
+	}
+	frame := clientproto.AppendFrame(nil, clientproto.Questions, questions)
+	if poller := st.server.poller; !poller.Apart() || !poller.Post(func() { st.Tell(frame) }) {
+		st.Tell(frame)
+	}
+}
+
+func (st *Stream) claimName(name string) error {
+	if err := clientproto.CheckWriter(name); err != nil {
+		return err
+	}
+	if !slices.Contains(st.names, name) {
+		if len(st.names) == clientproto.MaxWriters {
+			return fmt.Errorf("a stream may claim at most %d names of writers", clientproto.MaxWriters)
+		}
+		st.names = append(st.names, name)
+	}
+	st.server.node.Claim(name, st)
+	return nil
+}
+
+func (st *Stream) takeReplies(payload []byte) error {
+	for r := codec.NewReader(payload); r.Len() > 0; {
+		if clientproto.ReadReply(&r); r.Err() != nil {
+			return fmt.Errorf("a reply is malformed, or passes %d parts or %d bytes", clientproto.MaxParts, clientproto.MaxNoteBytes)
+		}
+	}
+	st.server.node.Replied(st, bytes.Clone(payload))
+	return nil
+}
+
+func (st *Stream) takeNotes(f *frame) {
+	item := st.hold(f, 1)
+	done := func(err error) {
+		switch {
+		case err == nil:
+			st.answer(f, item, clientproto.Acked, "")
+		case errors.Is(err, request.ErrUnavailable):
+			st.answer(f, item, clientproto.Retry, "")
+		default:
+			st.answer(f, item, clientproto.Refused, err.Error())
+		}
+		st.flushAside()
+	}
+	if writer, notes, err := clientproto.ReadNotes(f.payload); err != nil || len(notes) == 0 {
+		done(err)
+	} else {
+		st.server.node.StoreNotes(writer, notes, done)
+	}
+}
+
+// noteEnd is due once the stream is closed. If the node has ended it, the client owed no farewell.
+func (st *Stream) noteEnd() {
+	if len(st.names) > 0 {
+		st.server.node.Release(st)
+	}
+	if st.owesFarewell && !st.ending {
+		st.server.brokenOff.Add(1)
+	}
+}
+
+// BrokenOff counts the streams that have ended with no farewell. Their processes may have died with events unsent.
+func (s *Server) BrokenOff() uint64 { return s.brokenOff.Load() }

@@ -1,0 +1,272 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// Random programs call each other, stream responses and use a queue, as docs/reference/formats.md tells a client to.
+// Each event has a bit of its own, and the bits of its true past. So the monitors themselves show what order they recorded.
+
+// OrderRules has a violation for an edge that was invented, and for one that was lost from an event that is not unsure.
+const OrderRules = `entity: job
+rules:
+  - {name: invented, when: e as t, forbid: e as x, where: 'int(t.past / x.bit) % 2 == 0', unordered: ignore}
+  - {name: exact, when: e as t, assert: 'sum("e", attrs.bit) == t.past + t.bit', unordered: ignore}
+`
+
+const programKeys, eventsOfKey = 6, 30
+
+// knowledge has, for each key, the bits of the events that have truly come before.
+type knowledge [programKeys]uint64
+
+func (k *knowledge) add(other knowledge) {
+	for i := range k {
+		k[i] |= other[i]
+	}
+}
+
+type process struct {
+	*Writer
+	seqs [programKeys]uint64
+	last knowledge // of its latest event on each key
+	open int       // flows
+}
+
+type flow struct {
+	process *process
+	token   causal.Token
+	knows   knowledge
+	out     *body // its response, or nil
+	in      []*body
+}
+
+// message is a header, a byte, the end of a body, or what waits in the queue.
+type message struct {
+	token *causal.Token
+	knows knowledge
+	end   bool
+}
+
+type body struct {
+	call            *Call // once the header has left
+	header, written causal.Token
+	sent, got       uint64
+	wire            []message
+	live            bool // its reader has had the header
+}
+
+// Programs is the processes of one run.
+type Programs struct {
+	world *World
+	// unruly programs also emit mid-stream and after their last write, close bodies early, and are killed.
+	unruly    bool
+	processes int
+	flows     []*flow
+	queue     []message
+	emitted   [programKeys]int
+	unacked   int
+}
+
+// RunPrograms runs random programs through a storm, and checks the order that was recorded.
+func RunPrograms(seed uint64, log io.Writer) error {
+	r := rand.New(rand.NewPCG(seed, 2))
+	w := New(Options{Seed: seed, Nodes: pick(r, 3, 4, 5), Shards: pick(r, 1, 4, 12), Log: log, Timeouts: Timeouts})
+	w.Deferrable, w.LateIterations = pick(r, 0, 0.9), pick(r, 0, 0.5)
+	if err := w.Found(OrderRules); err != nil {
+		return err
+	}
+	w.WatchDisks()
+	p := &Programs{world: w, unruly: seed%2 == 0}
+	p.start(nil)
+	for range 900 {
+		w.After(w.Between(0, faultSpan), p.step)
+	}
+	(&storm{world: w}).blow()
+	if !w.RunUntil(2*time.Minute, func() bool { return p.unacked == 0 && w.Healthy() }) {
+		w.Failf("%d events are unanswered: %s", p.unacked, w.describe())
+	}
+	w.Run(w.Pending)
+	p.check()
+	return w.Err()
+}
+
+func (p *Programs) check() {
+	w := p.world
+	all, err := w.ReadAll()
+	if err != nil {
+		w.Failf("reading the verdicts: %v", err)
+	}
+	want := 0
+	for _, n := range p.emitted {
+		want += 2 * n
+	}
+	for _, v := range all {
+		if v.Outcome == verdict.Violated || v.Outcome == verdict.Inconclusive && (!p.unruly || isMark(v)) {
+			w.Failf("wrong verdict, or doubt without a cause: %+v", v)
+		}
+	}
+	if len(all) != want {
+		w.Failf("there are %d verdicts, and not %d", len(all), want)
+	}
+}
+
+// start adds a flow, in a new process or beside another.
+func (p *Programs) start(beside *flow) *flow {
+	w, f := p.world, &flow{}
+	if beside != nil {
+		f.process = beside.process
+	} else {
+		p.processes++
+		f.process = &process{Writer: w.NewWriter(fmt.Sprint("p", p.processes), w.AnyReady())}
+		f.process.Forgets = pick(w.Rand, 0, 0.5, 1)
+	}
+	f.process.open++
+	p.flows = append(p.flows, f)
+	return f
+}
+
+func (p *Programs) step() {
+	w, f := p.world, pick(p.world.Rand, p.flows...)
+	action := pick(w.Rand, "emit", "emit", "call", "write", "end", "read", "read", "read", "publish", "consume", "spill", "move", "misbehave")
+	if !p.unruly && len(f.in) > 0 && action != "move" {
+		action = "read"
+	}
+	switch {
+	case action == "emit":
+		p.emit(f, w.Rand.IntN(programKeys))
+	case action == "call" && len(p.flows) < 6:
+		callee := p.start(pick(w.Rand, nil, pick(w.Rand, p.flows...)))
+		callee.token, callee.knows, callee.out = f.view(), f.knows, &body{}
+		f.in = append(f.in, callee.out)
+	case action == "write" && f.out != nil:
+		f.write()
+	case action == "end" && f.out != nil:
+		p.end(f)
+	case action == "read" && len(f.in) > 0:
+		f.read(pick(w.Rand, f.in...))
+	case action == "publish":
+		p.queue = append(p.queue, message{token: new(f.view()), knows: f.knows})
+	case action == "consume" && len(p.queue) > 0:
+		f.hear(pick(w.Rand, p.queue...))
+	case action == "spill" && w.chance(0.5):
+		f.token = f.process.Spill(f.token)
+	case action == "spill":
+		f.token = causal.Join(f.token.WithoutRefs(), f.process.Spill(causal.Refer(f.token.Refs...)))
+	case action == "move" && w.chance(0.2):
+		f.process.MoveTo(w.AnyReady())
+	case action == "misbehave" && p.unruly && w.chance(0.03) && f.process != p.flows[0].process:
+		f.process.Kill()
+		p.flows = slices.DeleteFunc(p.flows, func(other *flow) bool { return other.process == f.process })
+	case action == "misbehave" && p.unruly && w.chance(0.2) && len(f.in) > 0:
+		f.leave(f.in[0], event.Unread)
+	}
+}
+
+// view returns the flow's token, with the references of the bodies that it can still read.
+func (f *flow) view() causal.Token {
+	for _, b := range f.in {
+		if b.live {
+			f.token = causal.Join(f.token, b.call.Token(event.Unread))
+		}
+	}
+	return f.token
+}
+
+func (p *Programs) emit(f *flow, k int) {
+	if p.emitted[k] == eventsOfKey {
+		return
+	}
+	key, bit, past := fmt.Sprint("k", k), uint64(1)<<p.emitted[k], f.knows[k]|f.process.last[k]
+	f.process.seqs[k]++
+	e := event.Event{
+		Entity: Entity, Key: key, Type: "e", ID: event.ID{Source: f.process.Name, Seq: f.process.seqs[k]},
+		After: slices.Clone(f.view().Clock(Entity, key).Latest), Attrs: fmt.Appendf(nil, `{"bit":%d,"past":%d}`, bit, past),
+	}
+	f.token, f.knows[k], f.process.last[k] = f.token.With(Entity, key, e.ID, 0), past|bit, past|bit
+	p.emitted[k]++
+	p.unacked++
+	p.world.Send(p.world.AnyReady(), e, func(r request.Result) {
+		if p.unacked--; r != request.Acked {
+			p.world.Failf("%s %v was refused", key, e.ID)
+		}
+	})
+	if p.world.chance(0.1) { // a repeat may get another answer
+		p.world.After(p.world.Between(0, time.Second), func() { p.world.Send(p.world.AnyReady(), e, func(request.Result) {}) })
+	}
+}
+
+func (f *flow) write() {
+	b := f.out
+	if b.call == nil {
+		b.header, b.call = f.view(), f.process.Open(f.note)
+		b.wire = append(b.wire, message{token: new(causal.Join(b.header, b.call.Token(event.Unread))), knows: f.knows})
+	}
+	b.sent++
+	b.written, b.wire = f.view(), append(b.wire, message{knows: f.knows})
+}
+
+func (f *flow) note() (parts []clientproto.Part) {
+	b := f.out
+	for _, p := range []clientproto.Part{{Mark: event.Counted(b.sent), Token: b.written.Since(b.header).String()}, {Token: f.view().Since(b.written).String()}} {
+		if p.Token != "" {
+			parts = append(parts, p)
+		}
+	}
+	return parts
+}
+
+func (p *Programs) end(f *flow) {
+	if b := f.out; b.call == nil { // a small response, whose header has it all
+		b.wire = append(b.wire, message{token: new(f.view()), knows: f.knows, end: true})
+	} else {
+		if !p.unruly {
+			f.write()
+		}
+		b.wire = append(b.wire, message{knows: f.knows, end: true})
+		f.process.End(b.call)
+	}
+	p.flows = slices.DeleteFunc(p.flows, func(other *flow) bool { return other == f })
+	if f.process.open--; f.process.open == 0 {
+		f.process.Exit()
+	}
+}
+
+func (f *flow) hear(m message) {
+	f.knows.add(m.knows)
+	if m.token != nil {
+		f.token = causal.Join(f.token, *m.token)
+	}
+}
+
+func (f *flow) read(b *body) {
+	if len(b.wire) == 0 {
+		return
+	}
+	m := b.wire[0]
+	b.wire = b.wire[1:]
+	switch f.hear(m); {
+	case m.end:
+		f.leave(b, event.Counted(b.got))
+	case m.token != nil:
+		b.live = true
+	default:
+		b.got++
+	}
+}
+
+func (f *flow) leave(b *body, mark uint64) {
+	if b.live {
+		f.token = causal.Join(f.token, b.call.Token(mark))
+	}
+	f.in = slices.DeleteFunc(f.in, func(other *body) bool { return other == b })
+}

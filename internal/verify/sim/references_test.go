@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+func TestRandomProgramsRecordTheirTrueOrder(t *testing.T) {
+	var log io.Writer
+	if *seeds == 1 {
+		log = os.Stdout
+	}
+	eachSeed(t, (*seeds+4)/5, func(seed uint64) error { return RunPrograms(seed, log) })
+}
+
+// lateNews opens a call whose note has events of the key "k" for a holder that read it to the end, which the result is.
+func lateNews(p *Writer, ids ...event.ID) (*Call, event.ID) {
+	token := causal.Token{Clocks: []causal.Clock{{Entity: Entity, Key: "k", Latest: ids}}}
+	c := p.Open(func() []clientproto.Part { return []clientproto.Part{{Mark: event.Counted(9), Token: token.String()}} })
+	return c, c.Token(event.Counted(9)).Refs[0]
+}
+
+// orderedPair acknowledges a -> b on the key "k", and returns b.
+func (s *stage) orderedPair() event.ID {
+	b := ev("k", "b", "s", 2)
+	s.ack(s.home, ev("k", "a", "s", 1), b)
+	return b.ID
+}
+
+func (s *stage) wantJudged() {
+	s.t.Helper()
+	s.wantVerdicts("k in-order satisfied", "k enough satisfied")
+}
+
+func TestAWriterWhoseNodeDiesAnswersThroughAnother(t *testing.T) {
+	s := newStage(t, 5, 1)
+	p := s.NewWriter("p", s.home)
+	_, ref := lateNews(p, s.orderedPair())
+	s.home.PowerOff()
+	s.ack(s.witness, ev("k", "c", "t", 1, ref))
+	s.Run(4 * time.Second)
+	s.wantJudged()
+}
+
+func TestTheHomeAsksForAnEventWhoseHostHasDied(t *testing.T) {
+	s := newStage(t, 5, 1)
+	p := s.NewWriter("p", nil)
+	_, ref := lateNews(p, s.orderedPair())
+	host := s.others[0]
+	s.ack(host, ev("k", "c", "t", 1, ref))
+	s.wantMonitor(s.home, "k", request.Pending, 3)
+	host.PowerOff()
+	s.Run(5 * time.Second)
+	s.wantJudged()
+}
+
+func TestAKilledWriterDelaysOnlyItsEventsAndMakesThemUnsure(t *testing.T) {
+	s := newStage(t, 3, 1)
+	p := s.NewWriter("p", s.home)
+	_, ref := lateNews(p, s.orderedPair())
+	p.Kill()
+	began := s.Now
+	s.ack(s.backup, ev("k", "c", "t", 1, ref, event.ID{Source: "s", Seq: 1}), ev("other", "c", "t", 1))
+	if took := s.Now - began; took > 200*ms {
+		t.Errorf("the events took %v", took)
+	}
+	s.wantVerdicts("other in-order violated", "other enough violated")
+	s.Run(s.Pending/2 + time.Second)
+	s.wantVerdicts("other in-order violated", "other enough violated", "k in-order inconclusive missing_event", "k enough satisfied", "k * inconclusive missing_event")
+}
+
+func TestAnAnswerThatWaitsForANoteHasMetItsDeadline(t *testing.T) {
+	s := newStage(t, 3, 1)
+	trigger := ev("k", "d", "s", 1)
+	trigger.Attrs = []byte(`{"n":3}`)
+	s.ack(s.home, trigger)
+	s.Run(within - time.Second)
+	p := s.NewWriter("p", nil)
+	_, ref := lateNews(p, trigger.ID)
+	p.Kill()
+	s.ack(s.backup, ev("k", "end", "t", 1, ref))
+	s.Run(10 * time.Second)
+	lateNews(s.NewWriter("p", s.witness), trigger.ID)
+	s.Run(5 * time.Second)
+	s.wantVerdicts("k not-open satisfied", "k answered satisfied")
+}
+
+func TestStoredNotesLastWhileTheyAreRead(t *testing.T) {
+	s := newStage(t, 3, 1)
+	p := s.NewWriter("p", s.home)
+	call := p.Open(func() []clientproto.Part { return nil })
+	p.End(call)
+	p.Exit()
+	s.Run(3 * time.Second)
+	use := func(key string) request.Status {
+		s.ack(s.backup, ev(key, "x", "t", 1, call.Token(event.Unread).Refs...))
+		s.Run(time.Second)
+		m, _ := s.lookup(s.home, key)
+		return m.Status
+	}
+	for i := range 3 {
+		s.JumpClocks(s.RetainIdle * 3 / 4)
+		s.Run(time.Minute)
+		if status := use(fmt.Sprint("k", i)); status != request.Live {
+			t.Fatalf("use %d is %s", i, status)
+		}
+	}
+	s.expire()
+	if status := use("late"); status != request.Pending {
+		t.Errorf("a use after the retention is %s", status)
+	}
+	s.wantVerdicts()
+}
+
+// A flow that lives long has a chain of notes that is as long. It must not cost each of its events that many questions.
+func TestALongChainOfNotesIsCheapAndOutlivesItsStart(t *testing.T) {
+	s := newStage(t, 3, 1)
+	p := s.NewWriter("p", s.home)
+	p.Forgets = 1
+	_, news := lateNews(p, s.orderedPair())
+	p.End(p.calls[0])
+	flow := causal.Refer(news)
+	for range 300 {
+		empty := p.Open(func() []clientproto.Part { return nil })
+		p.End(empty)
+		flow = p.Spill(causal.Join(flow, empty.Token(event.Counted(0))))
+		s.Run(100 * ms)
+	}
+	p.Exit()
+	s.Run(3 * time.Second)
+	s.ack(s.witness, ev("k", "c", "t", 1, flow.Refs...))
+	s.Run(time.Second)
+	s.wantJudged()
+	if asked := s.witness.Core.Stats().Questions; asked > 30 {
+		t.Errorf("a node that knew no note asked %d questions", asked)
+	}
+}
