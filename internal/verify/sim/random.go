@@ -112,6 +112,9 @@ func (l *Workload) weather(mix Mix) {
 	for range pick(w.Rand, 0, 0, 0, 0, 0, 0, 1, 2) {
 		w.After(w.Between(0, faultSpan), func() { l.ReportDrops(0.3) })
 	}
+	if w.Seed%7 == 6 {
+		w.crowdDisks()
+	}
 	(&storm{world: w}).blow()
 }
 
