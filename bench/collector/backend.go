@@ -83,8 +83,9 @@ func (*backend) FreeRules(context.Context) error { return errors.ErrUnsupported 
 
 func (*backend) Recover(context.Context) error { return errors.ErrUnsupported }
 
-func (*backend) DeclareRestore(context.Context) error { return errors.ErrUnsupported }
-func (*backend) StopMarking(context.Context) error    { return errors.ErrUnsupported }
+func (*backend) DeclareRestore(context.Context) error  { return errors.ErrUnsupported }
+func (*backend) FinalizeUpgrade(context.Context) error { return errors.ErrUnsupported }
+func (*backend) StopMarking(context.Context) error     { return errors.ErrUnsupported }
 
 func (*backend) Survey(context.Context, request.Filter, int) (request.Survey, error) {
 	return request.Survey{}, errors.ErrUnsupported

@@ -22,6 +22,7 @@ type root struct {
 	Up        UpCmd        `cmd:"" help:"Start a cluster on this machine."`
 	Node      NodeCmd      `cmd:"" help:"Run one node."`
 	Restart   RestartCmd   `cmd:"" help:"Stop a node for a restart, with nothing copied."`
+	Upgrade   UpgradeCmd   `cmd:"" help:"End an upgrade."`
 	Rules     RulesCmd     `cmd:"" help:"List, store, withdraw and test rules."`
 	Emit      EmitCmd      `cmd:"" help:"Send events to a cluster."`
 	Outbox    OutboxCmd    `cmd:"" help:"Send the events that PostgreSQL transactions commit."`

@@ -104,6 +104,9 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 			out.Printf("The disk of %s is low on room. %s\n", n.ID, schema.RoomAdvice)
 		}
 	}
+	if advice := upgradeAdvice(state); advice != "" {
+		out.Printf("%s\n", advice)
+	}
 	if state.RulesVersion == 0 {
 		out.Printf("There are no rules yet: `rove rules put FILE` stores some.\n")
 	}

@@ -50,6 +50,8 @@ type Node struct {
 	Room   Room          `proto:"50"`
 	// Cramped means that its disk is short of room, and too small for an equal share. It gets only the seats that no other node can take.
 	Cramped bool `proto:"51"`
+	// Format is the newest that the process can work in.
+	Format uint64 `proto:"52"`
 }
 
 // HasReplaced reports whether a working node has joined since this one went down, and one more for each that was there then and went down no earlier.

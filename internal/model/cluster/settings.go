@@ -2,13 +2,9 @@ package cluster
 
 import "time"
 
-// Format numbers all that nodes store and send to each other. It is in the view, in each
-// store's FORMAT file and in the peers' handshake. It only rises, and at most once in a release.
-const Format = 4
-
 // Settings is the part of a view that is small and seldom changes. A change carries it whole.
 type Settings struct {
-	// Format is that of the newest program that has led the cluster.
+	// Format is the active one.
 	Format      uint64       `proto:"1"`
 	Timeouts    Timeouts     `proto:"2"`
 	Histories   []History    `proto:"8"`

@@ -179,7 +179,9 @@ type Cluster struct {
 	Voters  []string `json:"voters"`
 	Nodes   []Node   `json:"nodes"`
 
-	Shards int `json:"shards"`
+	// Format is the active one.
+	Format uint64 `json:"format,omitempty"`
+	Shards int    `json:"shards"`
 	// UnderReplicated is the number of shards that are not fully copied, plus VotersBehind.
 	UnderReplicated int `json:"under_replicated"`
 	Unavailable     int `json:"shards_unavailable"`
@@ -215,6 +217,8 @@ type Node struct {
 	Slow        string `json:"slow,omitempty"` // disk, process or network
 	Restarting  bool   `json:"restarting,omitempty"`
 	Room        string `json:"room,omitempty"` // on its disk: low or full
+	// Format is the newest that its release can work in.
+	Format uint64 `json:"format,omitempty"`
 	// Cramped means that its seats move to nodes with larger disks.
 	Cramped bool `json:"cramped,omitempty"`
 }

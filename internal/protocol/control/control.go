@@ -75,6 +75,7 @@ type Control struct {
 	// admitted means that the state names this very process.
 	admitted                         bool
 	leaving, restarting, diskStalled bool
+	newer                            newerFormatError // of a peer's message
 	usage                            cluster.Usage
 	copyTime, diskWorkedAt           time.Duration
 	stopwatch                        stopwatch
@@ -181,6 +182,9 @@ func (c *Control) settle() {
 // Receive takes a peer's message, and keeps nothing that aliases it.
 func (c *Control) Receive(now time.Duration, msg []byte) error {
 	m, err := openMessage(msg)
+	if newer, is := errors.AsType[newerFormatError](err); is {
+		c.newer = newer
+	}
 	if err != nil || c.fatal != nil {
 		return err
 	}
@@ -200,6 +204,16 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	}
 	c.settle()
 	return nil
+}
+
+// KnownAddrs lists the peer addresses of the nodes that were working when this one last heard.
+func (c *Control) KnownAddrs() (addrs []string) {
+	for i := range c.state.Nodes {
+		if n := &c.state.Nodes[i]; n.Working() {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
 }
 
 // Unreachable hints that a connection to addr was refused or reset.
@@ -262,6 +276,8 @@ func (c *Control) Why() string {
 	switch {
 	case c.fatal != nil:
 		return c.fatal.Error()
+	case c.newer != 0 && !c.led():
+		return c.newer.Error()
 	case c.state.Index == 0:
 		return c.whyNoCluster()
 	case c.diskStalled:

@@ -57,7 +57,7 @@ func (c *Control) flushDisk() {
 	}
 	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
 	d.clockTerm = term
-	c.env.Save(seal(savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore, term + 1}))
+	c.env.Save(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore, term + 1}))
 }
 
 // savedState is all that a node keeps of the control group.

@@ -59,7 +59,7 @@ func (c *Control) sendByCourier(to string, msg []byte) {
 // sendThrough sends a message only by way of a third node.
 func (c *Control) sendThrough(third string, k kind, body any, to string) {
 	m := c.newMessage(k, body)
-	c.send(kindErrand, errand{To: to, Message: seal(&m), Once: true}, third)
+	c.send(kindErrand, errand{To: to, Message: seal(c.format(), &m), Once: true}, third)
 }
 
 func (c *Control) onErrand(m *message, e errand) error {

@@ -230,6 +230,8 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 		s.Drops = withoutDrops(s.Drops, r.Unused)
 	case opSeen:
 		s.AddSeen(s.Unseen(r.Names))
+	case opFinalize:
+		s.Format = s.CommonFormat()
 	case opStopMarking:
 		s.MarkingStoppedAt = now
 	case opForce:

@@ -25,6 +25,7 @@ const (
 	opStopMarking
 	opWithdraw
 	opFreeRules
+	opFinalize
 	ops
 )
 

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 // with the same new value, so one node's flags never change it. While a working node's flags are unknown,
 // as at founding and after an upgrade, the longest value holds, since that forgets nothing.
 func updateSettings(old, next *cluster.View) {
-	next.Format, next.RanFormat2 = cluster.Format, next.HasRunFormat2()
+	updateFormat(next)
 	unsettled := len(old.Nodes) == 0 || slices.ContainsFunc(old.Nodes, func(n cluster.Node) bool {
 		return n.Working() && n.Timeouts == cluster.Timeouts{}
 	})
@@ -62,12 +61,4 @@ func (c *Control) noteTimeouts(t cluster.Timeouts) {
 	} else {
 		c.log.Warn("this node's flags differ from the cluster's timeouts, which hold until every node has the same flags", values...)
 	}
-}
-
-// checkFormat refuses the state of a cluster that a newer program has led.
-func checkFormat(v *cluster.View) error {
-	if v.Format > cluster.Format {
-		return fmt.Errorf("the cluster has format %d, but this version of rove reads formats up to %d: upgrade it", v.Format, cluster.Format)
-	}
-	return nil
 }

@@ -90,8 +90,8 @@ func openMessage(msg []byte) (message, error) {
 	if err != nil {
 		return message{}, fmt.Errorf("control message: %w", err)
 	}
-	if format != cluster.Format {
-		return message{}, fmt.Errorf("a control message has format %d, and this node format %d", format, cluster.Format)
+	if format < cluster.OldestFormat {
+		return message{}, fmt.Errorf("a control message has format %d, and this node needs %d or more", format, cluster.OldestFormat)
 	}
 	m, err := protostruct.Read[message](content)
 	if err == nil && m.Kind >= kinds {
@@ -118,7 +118,7 @@ func (c *Control) send(k kind, body any, addrs ...string) {
 	if addrs = c.bulk.admit(m.Body, addrs, c.now); len(addrs) == 0 {
 		return
 	}
-	msg := seal(&m)
+	msg := seal(c.format(), &m)
 	for _, addr := range addrs {
 		if addr != c.cfg.Addr && addr != "" {
 			c.env.Send(addr, msg)
@@ -132,8 +132,8 @@ func (c *Control) send(k kind, body any, addrs ...string) {
 const checksumSize = 4
 
 // seal encodes a message or the saved state, between the format's number and a checksum.
-func seal(content any) []byte {
-	b := protostruct.Append(append(make([]byte, 0, 128), cluster.Format), content)
+func seal(format byte, content any) []byte {
+	b := protostruct.Append(append(make([]byte, 0, 128), format), content)
 	return codec.Fixed32(b, uint32(xxhash.Sum64(b)))
 }
 
@@ -142,10 +142,10 @@ func unseal(b []byte) (format byte, content []byte, err error) {
 	switch {
 	case end < 1:
 		return 0, nil, codec.ErrMalformed
-	case b[0] > cluster.Format:
-		return 0, nil, fmt.Errorf("it has format %d, but this version of rove reads formats up to %d", b[0], cluster.Format)
 	case binary.LittleEndian.Uint32(b[end:]) != uint32(xxhash.Sum64(b[:end])):
 		return 0, nil, errors.New("damaged: the checksum does not match")
+	case b[0] > cluster.Format:
+		return 0, nil, newerFormatError(b[0])
 	}
 	return b[0], b[1:end], nil
 }

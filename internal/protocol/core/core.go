@@ -40,6 +40,8 @@ type Config struct {
 	Disk disk.Disk
 	// StoredBytes, if set, returns the size of the disk's tables.
 	StoredBytes func() uint64
+	// UseFormat, if set, is told the active format before anything is stored in it.
+	UseFormat func(uint64)
 	// Usage, if set, says how full the disk is.
 	Usage func() cluster.Usage
 	// Replay passes the disk's WAL to apply.
@@ -86,6 +88,7 @@ type Core struct {
 	gathering   gathering
 	halt        halt
 	storedBytes func() uint64
+	useFormat   func(uint64)
 	usage       func() cluster.Usage
 
 	rules        *rules.Set // the newest that are compiled
@@ -99,7 +102,7 @@ type Core struct {
 
 // New recovers a node from its disk. now is the process's monotonic time.
 func New(cfg Config, now time.Duration) (*Core, error) {
-	c := &Core{storedBytes: cfg.StoredBytes, usage: cfg.Usage, send: cfg.Send, asked: cfg.Asked, now: now}
+	c := &Core{storedBytes: cfg.StoredBytes, usage: cfg.Usage, useFormat: cfg.UseFormat, send: cfg.Send, asked: cfg.Asked, now: now}
 	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
 	if cfg.Compile == nil {
 		c.env.Compile = new(rules.Loader).Load
@@ -363,6 +366,9 @@ func (c *Core) noticeView() {
 	view := c.control.View()
 	if view == nil || view == c.env.View {
 		return
+	}
+	if c.useFormat != nil {
+		c.useFormat(view.Format)
 	}
 	c.Advance(c.now)
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()

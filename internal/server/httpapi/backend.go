@@ -63,6 +63,8 @@ type Backend interface {
 	DeclareRestore(ctx context.Context) error
 	// StopMarking is the operator's word that no key which was lost in those ways will get another event.
 	StopMarking(ctx context.Context) error
+	// FinalizeUpgrade makes the newest format that every working node has the active one.
+	FinalizeUpgrade(ctx context.Context) error
 
 	Stats(ctx context.Context) (request.Stats, error)
 	// Ask runs, on a node (this one too), the handler that Handle gave for the topic.

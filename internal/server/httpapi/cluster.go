@@ -60,13 +60,17 @@ func (s *Server) postStopMarking(c *change) (any, error) {
 	return c.command("an operator stopped the marking of new keys", s.backend.StopMarking)
 }
 
+func (s *Server) postFinalize(c *change) (any, error) {
+	return c.command("an operator finalized an upgrade", s.backend.FinalizeUpgrade)
+}
+
 // describeCluster says that no shard is under-replicated only if it can know, which takes a leader to keep the view fresh.
 func describeCluster(standing *Standing) schema.Cluster {
 	view := standing.View
 	state := schema.Cluster{
 		ID: fmt.Sprintf("%016x", view.Cluster), Self: nodeName(view, standing.Self), Ready: standing.unfit() == "",
 		Leader: nodeName(view, standing.Leader), Voters: []string{}, Nodes: []schema.Node{},
-		Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
+		Format: view.Format, Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
 		RulesVersion: uint64(len(view.Rules)), Marking: standing.Marking,
 	}
 	if view.HangsOnAZone && view.VotersBehind == 0 {
@@ -95,7 +99,7 @@ func describeCluster(standing *Standing) schema.Cluster {
 	for _, n := range view.Nodes {
 		state.Nodes = append(state.Nodes, schema.Node{
 			ID: n.Name, State: stateNames[n.State], Addr: n.Addr, Voter: n.Voter, HoldsShards: n.Holds, Homes: homes[n.ID], Seats: seats[n.ID],
-			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped,
+			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped, Format: n.Format,
 		})
 		if n.Voter {
 			state.Voters = append(state.Voters, n.Name)

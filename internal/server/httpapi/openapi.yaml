@@ -354,6 +354,20 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/cluster/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Make the newest format that every running node has the active one
+      responses:
+        "200":
+          description: The active format is now that one.
+          content:
+            application/json:
+              schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster/restored:
     post:
       operationId: declareRestore
@@ -700,11 +714,13 @@ components:
               slow: {type: string, enum: [disk, process, network], description: Why the node has stayed far slower than the others.}
               restarting: {type: boolean, description: It has announced a restart and keeps its seats.}
               room: {type: string, enum: [low, full], description: Set if its disk is short of room.}
+              format: {type: integer, description: The newest that its release can work in.}
               cramped: {type: boolean, description: Its seats move to nodes with larger disks.}
         shards: {$ref: "#/components/schemas/Count"}
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}
         shards_lost: {$ref: "#/components/schemas/Count"}
+        format: {type: integer, description: The active format.}
         shards_full: {type: integer, description: "Shards that take no events, since a disk is full."}
         shards_marking: {type: integer, description: "Shards that mark each new key, since it may be one that they lost."}
         voters_behind: {$ref: "#/components/schemas/Count"}

@@ -148,6 +148,7 @@ func (s *Server) routes() map[string]methods {
 		"/v1/cluster/stop-marking": {post: s.asChange(s.postStopMarking)},
 		"/v1/drop-filters":         {get: s.asJSON(s.getDropFilters)},
 		"/v1/drop-filters/end":     {post: s.asChange(s.postEndDropFilter)},
+		"/v1/cluster/finalize":     {post: s.asChange(s.postFinalize)},
 		"/v1/openapi.yaml":         {get: getOpenAPI},
 		"/metrics":                 {get: s.metrics.handler.ServeHTTP},
 		readyPath:                  {get: s.asJSON(s.getReady)},

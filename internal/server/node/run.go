@@ -158,8 +158,6 @@ func run(ctx context.Context, cfg Config) error {
 
 	loopCtx, stopLoop := context.WithCancel(context.Background())
 	defer stopLoop()
-	go func() { failed <- n.loop(loopCtx) }()
-	go n.watchHealth(loopCtx)
 	stopWatching := n.watchDisk(reserve, trace)
 	defer stopWatching()
 	closeStore := func() error {
@@ -181,14 +179,18 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	defer server.Close()
 	if err := handler.Attach(server); err != nil {
-		stopLoop()
-		return errors.Join(err, <-failed, closeStore())
+		return err
 	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			failed <- err
 		}
 	}()
+	if err := n.awaitUpgrade(ctx); err != nil { // the store is left open, since closing it would write
+		return fmt.Errorf("the node had not joined, and its disk is as it was: %w", err)
+	}
+	go func() { failed <- n.loop(loopCtx) }()
+	go n.watchHealth(loopCtx)
 	cfg.Log.Info("node started", "id", cfg.Name, "peer", cfg.Advertise, "http", listener.Addr().String())
 
 	begin := (*control.Control).Restart
@@ -265,7 +267,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 	n.core, err = core.NewTimed(core.Config{
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Shards: cluster.RoundShards(cfg.Shards),
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
-		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
+		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
 		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })

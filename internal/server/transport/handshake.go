@@ -15,7 +15,8 @@ import (
 )
 
 // Both ends begin with a preamble in the clear: the magic, the version, and
-// whether they have a key. TLS follows if they do, and in it the proof of a key. Then each sends a hello.
+// whether they have a key. The version is a program's newest format, and the handshake is the same in all that mix.
+// TLS follows if they do, and in it the proof of a key. Then each sends a hello.
 const (
 	magic            = "rove-peer"
 	version          = cluster.Format
@@ -85,6 +86,23 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 	return l, err
 }
 
+// Probe reports whether a node answers at addr, and if this one can't work with it, why.
+func (t *Transport) Probe(ctx context.Context, addr string) (answered bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return false, nil //nolint:nilerr // nobody is there
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	err = exchangePreambles(conn, t.keys.Load() != nil)
+	if errors.As(err, new(mismatchError)) && !errors.Is(err, errNotRove) {
+		return true, err
+	}
+	return err == nil && conn.LocalAddr().String() != conn.RemoteAddr().String(), nil
+}
+
 func exchangePreambles(conn io.ReadWriter, keyed bool) error {
 	ours := codec.Bool(append([]byte(magic), version), keyed)
 	if _, err := conn.Write(ours); err != nil {
@@ -98,7 +116,7 @@ func exchangePreambles(conn io.ReadWriter, keyed bool) error {
 	if string(r.Take(len(magic))) != magic {
 		return fmt.Errorf("%w: it began with %q", errNotRove, theirs)
 	}
-	if v := r.Byte(); v != version {
+	if v := r.Byte(); !cluster.Mixes(uint64(v)) {
 		return mismatchError(fmt.Sprintf("it speaks version %d of the peer protocol, and this node version %d: stop every node, and start them all with one release", v, version))
 	}
 	switch theyAreKeyed := r.Bool(); {

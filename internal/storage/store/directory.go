@@ -95,15 +95,15 @@ func (d directory) checkFormat() (format int, err error) {
 			return 0, err
 		}
 	}
-	return 0, d.writeFormat(newFormatName)
+	return 0, d.writeFormat(newFormatName, cluster.OldestFormat)
 }
 
-func (d directory) writeFormat(name string) error {
+func (d directory) writeFormat(name string, format int) error {
 	f, err := d.fs.OpenReadWrite(d.file(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt([]byte(formatText(cluster.Format)), 0)
+	_, err = f.WriteAt([]byte(formatText(format)), 0)
 	return errors.Join(err, f.Sync(), f.Close(), d.sync())
 }
 
@@ -117,7 +117,7 @@ func (d directory) readFormat() (format int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if len(text) == 0 { // a power cut does this to a fresh copy. The other files have checks of their own, and Open writes the mark anew
+	if len(text) == 0 { // a power cut does this to a fresh copy. The other files have checks of their own, and RaiseFormat writes the mark anew
 		return oldestFormat, nil
 	}
 	for format := oldestFormat; format <= cluster.Format; format++ {
@@ -128,12 +128,22 @@ func (d directory) readFormat() (format int, err error) {
 	return 0, fmt.Errorf("%s says %q, but this version of rove reads only formats %d to %d", d.file(formatName), text, oldestFormat, cluster.Format)
 }
 
-// raiseFormat marks an older store as this program's, so that the older program refuses it.
-func (d directory) raiseFormat() error {
-	if err := d.writeFormat(nextFormatName); err != nil {
-		return err
+// Format is the newest in which anything may have been stored.
+func (s *Store) Format() int { return s.format }
+
+// RaiseFormat makes programs that lack a format refuse the store from now on. An error fails the disk.
+func (s *Store) RaiseFormat(format int) error {
+	if format <= s.format {
+		return nil
 	}
-	return d.rename(nextFormatName, formatName)
+	err := s.dir.writeFormat(nextFormatName, format)
+	if err == nil {
+		err = s.dir.rename(nextFormatName, formatName)
+	}
+	if s.format = format; err != nil {
+		s.health.fail(fmt.Errorf("raise the format: %w", err))
+	}
+	return err
 }
 
 func (d directory) commitFormat() error {

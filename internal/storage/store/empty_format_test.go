@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,7 +24,7 @@ func TestAnEmptyFormatFileIsWrittenAnew(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.open(dir, o)
-	if err := w.store.Close(); err != nil {
+	if err := errors.Join(w.store.RaiseFormat(cluster.Format), w.store.Close()); err != nil {
 		t.Fatal(err)
 	}
 	if text := string(must(os.ReadFile(format))); text != formatText(cluster.Format) {

@@ -107,6 +107,7 @@ type Stats struct {
 type Store struct {
 	opts        Options
 	dir         directory
+	format      int
 	lock        io.Closer
 	health      *health
 	wal         *wal
@@ -145,6 +146,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	fresh := format == 0
+	s.format = cmp.Or(format, cluster.OldestFormat)
 	if s.cold, err = openColdTables(s.dir, fresh, s.health, &s.pacer, s.opts); err != nil {
 		return err
 	}
@@ -161,11 +163,6 @@ func (s *Store) open() (err error) {
 	}
 	if err := readHot(s.dir, s.last, s.restore); err != nil {
 		return err
-	}
-	if !fresh && format < cluster.Format {
-		if err := s.dir.raiseFormat(); err != nil {
-			return err
-		}
 	}
 	s.wal, err = openWAL(s.dir.sub(walName), s.last, s.opts, s.health)
 	if err != nil {

@@ -171,3 +171,9 @@ func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {
 	}
 	return metrics, nil
 }
+
+// FinalizeUpgrade makes the newest format that every running node has the active one.
+func (c *Client) FinalizeUpgrade(ctx context.Context) error {
+	_, err := c.Do(ctx, http.MethodPost, "/v1/cluster/finalize", nil)
+	return err
+}

@@ -34,10 +34,21 @@ func newUpgrade(t *testing.T) *upgrade {
 	}
 	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
 	u.next, u.binary = u.binary, *releasedBinary
-	u.install(u.binary)
-	u.Cluster = local.StartTest(t, local.Options{Binary: u.link})
-	u.env = append(u.env, "ROVE_URL="+strings.Join(u.URLs(), ","))
+	u.start(u.binary)
 	return u
+}
+
+func (u *upgrade) start(binary string) {
+	u.install(binary)
+	u.Cluster = local.StartTest(u.T, local.Options{Binary: u.link})
+	u.env = append(u.env, "ROVE_URL="+strings.Join(u.URLs(), ","))
+}
+
+func (*upgrade) logs(n *local.Node, text string) func() bool {
+	return func() bool {
+		log, _ := os.ReadFile(n.LogFile)
+		return strings.Contains(string(log), text)
+	}
 }
 
 func (u *upgrade) install(binary string) {
@@ -108,23 +119,28 @@ func TestUpgradeUnderLoad(t *testing.T) {
 func TestReleasesDoNotMix(t *testing.T) {
 	u := newUpgrade(t)
 	old, upgraded := u.Nodes[0], u.Nodes[4]
-	logs := func(n *local.Node, text string) func() bool {
-		return func() bool {
-			log, _ := os.ReadFile(n.LogFile)
-			return strings.Contains(string(log), text)
-		}
-	}
 	upgraded.Kill()
 	u.install(u.next)
 	u.must(upgraded.Start())
-	u.eventually("the new node names the cause", logs(upgraded, "stop every node, and start them all with one release"))
-	u.eventually("an old node names the cause", logs(old, fmt.Sprintf("it speaks version %d of the peer protocol", cluster.Format)))
+	u.eventually("the new node names the cause", u.logs(upgraded, "stop every node, and start them all with one release"))
+	u.eventually("an old node names the cause", u.logs(old, fmt.Sprintf("it speaks version %d of the peer protocol", cluster.Format)))
 	u.eventually("the new node tells its callers", func() bool {
 		_, err := upgraded.Client().Cluster(u.Context())
 		return err != nil && strings.Contains(err.Error(), "it speaks version ")
 	})
-	upgraded.Kill()
 
+	// It has left its disk as it was, so the rollout can be undone.
+	u.roll(u.binary, upgraded)
+
+	for _, n := range u.Nodes {
+		n.Kill()
+	}
+	u.install(u.next)
+	for _, n := range u.Nodes {
+		u.must(n.Start())
+	}
+	u.must(u.WaitHealthy(u.Context()))
+	upgraded.Kill()
 	seeds := strings.Join([]string{old.PeerAddr, u.Nodes[1].PeerAddr, upgraded.PeerAddr}, ",")
 	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds),
 		fmt.Sprintf(`says "rove store %d\n", but this version of rove reads only`, cluster.Format))

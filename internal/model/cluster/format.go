@@ -1,0 +1,27 @@
+package cluster
+
+// A format numbers all that nodes store, send to each other and judge by. It rises at most once in a release.
+// The view holds the active one, and no node uses anything newer: whatever a later format adds is written only
+// if View.Format has reached it, and is read always. So nodes of two releases work together, and can go back.
+const (
+	// Format is the newest that this program can work in.
+	Format = 4
+	// OldestFormat is the oldest. Disks of earlier ones are migrated when the whole cluster has stopped.
+	OldestFormat = max(Format-1, FirstMixingFormat)
+	// FirstMixingFormat is that of the first release whose nodes work beside those of the next.
+	FirstMixingFormat = 4
+)
+
+// Mixes reports whether a program whose newest format is theirs has one in common with this program.
+func Mixes(theirs uint64) bool { return theirs >= OldestFormat && theirs <= Format+1 }
+
+// CommonFormat is the newest format that every working node can work in. It is never below the active one.
+func (v *View) CommonFormat() uint64 {
+	common, active := uint64(Format), max(v.Format, OldestFormat)
+	for i := range v.Nodes {
+		if n := &v.Nodes[i]; n.Working() {
+			common = min(common, n.Format)
+		}
+	}
+	return max(common, active)
+}

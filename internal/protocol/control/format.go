@@ -1,0 +1,38 @@
+package control
+
+import (
+	"fmt"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// FinalizeUpgrade makes the newest format that every working node supports the active one. When done is called, View has it.
+func (c *Control) FinalizeUpgrade(done func(error)) {
+	c.call(request{Op: opFinalize}, func(_ uint64, err error) { done(err) })
+}
+
+// updateFormat gives a new cluster the newest format that its founders share. Any other keeps its own, unless that is too old to work in.
+func updateFormat(next *cluster.View) {
+	next.RanFormat2 = next.HasRunFormat2()
+	if next.Format == 0 {
+		next.Format = next.CommonFormat()
+	}
+	next.Format = max(next.Format, cluster.OldestFormat)
+}
+
+// format is the one in which this node sends and saves.
+func (c *Control) format() byte { return byte(max(c.state.Format, cluster.OldestFormat)) }
+
+// newerFormatError says that a cluster's format is beyond this program.
+type newerFormatError uint64
+
+func (e newerFormatError) Error() string {
+	return fmt.Sprintf("the cluster has format %d, but this version of rove reads formats up to %d: upgrade it", uint64(e), cluster.Format)
+}
+
+func checkFormat(v *cluster.View) error {
+	if v.Format > cluster.Format {
+		return newerFormatError(v.Format)
+	}
+	return nil
+}
