@@ -22,10 +22,7 @@ func (c *FinalizeCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	if err := client.FinalizeUpgrade(ctx); err != nil {
-		return err
-	}
-	state, err := client.Cluster(ctx)
+	state, err := client.FinalizeUpgrade(ctx)
 	if err != nil {
 		return err
 	}

@@ -61,7 +61,13 @@ func (s *Server) postStopMarking(c *change) (any, error) {
 }
 
 func (s *Server) postFinalize(c *change) (any, error) {
-	return c.command("an operator finalized an upgrade", s.backend.FinalizeUpgrade)
+	if _, err := c.command("an operator finalized an upgrade", s.backend.FinalizeUpgrade); err != nil {
+		return nil, err
+	}
+	if err := s.backend.Confirm(c.r.Context()); err != nil {
+		return nil, err
+	}
+	return s.getCluster(c.r)
 }
 
 // describeCluster says that no shard is under-replicated only if it can know, which takes a leader to keep the view fresh.

@@ -320,6 +320,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/DropFilters"}
+        "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
@@ -360,10 +361,8 @@ paths:
       summary: Make the newest format that every running node has the active one
       responses:
         "200":
-          description: The active format is now that one.
-          content:
-            application/json:
-              schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+          description: The cluster after that.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}

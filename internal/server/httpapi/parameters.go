@@ -12,10 +12,11 @@ import (
 
 // parameters lists what each call under /v1/ takes in its query or form. Any other takes none.
 var parameters = map[string][]string{
-	verdictsPath: {"after", "entity", "follow", "outcome", "part", "rule"},
-	holdPath:     {"after", "entity", "outcome", "part", "rule"},
-	newestPath:   {"entity", "limit", "outcome", "rule"},
-	withdrawPath: {"entity", "rule"},
+	verdictsPath:           {"after", "entity", "follow", "outcome", "part", "rule"},
+	holdPath:               {"after", "entity", "outcome", "part", "rule"},
+	newestPath:             {"entity", "limit", "outcome", "rule"},
+	"/v1/drop-filters/end": {"id"},
+	withdrawPath:           {"entity", "rule"},
 }
 
 // conditions are the headers that make a change depend on the present state. No call supports them.

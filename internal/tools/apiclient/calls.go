@@ -173,7 +173,6 @@ func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {
 }
 
 // FinalizeUpgrade makes the newest format that every running node has the active one.
-func (c *Client) FinalizeUpgrade(ctx context.Context) error {
-	_, err := c.Do(ctx, http.MethodPost, "/v1/cluster/finalize", nil)
-	return err
+func (c *Client) FinalizeUpgrade(ctx context.Context) (schema.Cluster, error) {
+	return call[schema.Cluster](ctx, c, http.MethodPost, "/v1/cluster/finalize", nil)
 }

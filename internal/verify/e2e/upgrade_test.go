@@ -79,6 +79,10 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			loader, output := u.background("load", "--rate=2000", "--live=2000", "--processes=20", "--warmup=0s", "--duration=12s", "--settle=40s", "--one-rule")
 			var before map[string]int
 			var cursor string
+			u.eventually("the load has stored its rules", func() bool {
+				_, err := u.Nodes[0].Client().Rules(u.Context())
+				return err == nil
+			})
 			u.eventually("the load has verdicts", func() bool {
 				before, cursor = u.verdictsAfter("")
 				return len(before) > 1800 // of about 3,200
