@@ -1,0 +1,86 @@
+# The stages of .ci/run. None depends on another.
+# shellcheck shell=bash
+
+tools=${XDG_CACHE_HOME:-$HOME/.cache}/rove-ci
+lint_version=v2.15.0
+lint=$tools/$lint_version/golangci-lint
+modules=$(git ls-files '*go.mod' | xargs -n1 dirname)
+packages=$(git ls-files '*package.json' | xargs -n1 dirname)
+releases="fd5eef8 160ee38 bb9736ec"
+# The oldest release line that the Node.js client supports, and the newest, whose fetch speaks HTTP/2.
+node_versions="20 26"
+
+install_tools() {
+	[ -x "$lint" ] || GOBIN=$(dirname "$lint") go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$lint_version"
+
+	# The tests of `rove forward`, the alert rules, the outbox and the web page skip without these.
+	local missing=()
+	command -v prometheus-alertmanager >/dev/null || missing+=(prometheus-alertmanager)
+	command -v promtool >/dev/null || missing+=(prometheus)
+	command -v chromium >/dev/null || missing+=(chromium)
+	command -v npm >/dev/null || missing+=(npm)
+	ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null || missing+=(postgresql)
+	if [ ${#missing[@]} -gt 0 ]; then
+		apt-get update -qq
+		DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}" >/dev/null
+	fi
+	for package in $packages; do
+		(cd "$package" && npm ci --no-audit --no-fund)
+	done
+}
+
+stage_lint() {
+	for package in $packages; do
+		(cd "$package" && npm run check)
+	done
+	for module in $modules; do
+		(cd "$module" && "$lint" run --allow-parallel-runners ./...)
+	done
+}
+
+# With -count=1, since the cache does not see changes to a binary that a test builds.
+stage_gate() { go test -count=1 -short ./...; }
+
+stage_tests() {
+	for module in $modules; do
+		go test -C "$module" -count=1 -timeout 1h ./...
+	done
+}
+
+stage_nodejs() {
+	for version in $node_versions; do
+		local node=$tools/node-$version
+		[ -x "$node/bin/node" ] || micromamba create -q -y -p "$node" -c conda-forge "nodejs=$version"
+		(export PATH=$node/bin:$PATH && cd clients/node && npm test && go test -count=1 .. -run 'GoToNode|BetweenLanguages|OverTLS')
+	done
+}
+
+# The race detector, on the packages that start goroutines. The protocol and the engine's other packages have none.
+stage_races() {
+	for module in contrib/*/; do
+		go test -C "$module" -race ./...
+	done
+	go test -race -short -timeout 30m ./client ./internal/server/... ./internal/sys/... ./internal/storage/... \
+		./internal/engine/check ./internal/tools/... ./internal/cli
+	# Package node has its goroutines only in a running cluster, where a node that meets a race exits and fails the test.
+	go build -race -o "$tools/rove-race" ./cmd/rove
+	ROVE_BINARY=$tools/rove-race GORACE=halt_on_error=1 go test -count=1 ./internal/verify/e2e -run 'SecretsChange|HearsNoPeer|Handover|Crowd|TokenTLS'
+}
+
+# Upgrades under load, from each release as this repository's history has it.
+stage_upgrades() {
+	for release in $releases; do
+		local old=$tools/rove-$release source
+		if [ ! -x "$old" ]; then
+			source=$(mktemp -d)
+			git archive "$release" | tar -x -C "$source"
+			go build -C "$source" -o "$old" ./cmd/rove
+			rm -r "$source"
+		fi
+		go test -count=1 ./internal/verify/e2e -run 'Upgrade|DoNotMix' -released-binary "$old"
+	done
+}
+
+# The checkers must find bugs that are planted: the models in their mutants, and the audit in real nodes.
+stage_mutants() { nice go test -count=1 -timeout 30m ./internal/verify/logmodel -run Mutants -mutate; }
+stage_audit() { go test -count=1 -timeout 30m ./internal/verify/sim -run AuditFinds -audit; }
