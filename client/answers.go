@@ -46,6 +46,11 @@ func (l *link) readAnswers() error {
 				return err
 			}
 			continue
+		case clientproto.Questions:
+			if err := l.takeQuestions(payload); err != nil {
+				return err
+			}
+			continue
 		case clientproto.Goodbye:
 			return fmt.Errorf("it ended the stream: %q", payload)
 		default:
@@ -179,6 +184,9 @@ func (c *Client) settle(done []answered) {
 		case a.item == nil:
 		case a.kind == itemCount:
 			c.reported.dropped = a.order
+		case a.kind == itemNotes:
+			c.stored = a.order
+			c.notes.stored()
 		case a.kind == itemFilter:
 			c.filters--
 			if c.filters == 0 {

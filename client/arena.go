@@ -19,13 +19,17 @@ const (
 )
 
 // slabShapes divide a slab between items and their data, so that items of up to the given size fill most of it.
-var slabShapes = [...]struct {
-	size, items, bytes int
-	spare              spares[slab] // for all clients
-}{
-	{size: 128, items: 200, bytes: 16 << 10, spare: make(spares[slab], maxSpareSlabs)},
-	{size: 384, items: 100, bytes: 24 << 10, spare: make(spares[slab], maxSpareSlabs)},
-	{size: 3 << 10, items: 56, bytes: 26 << 10, spare: make(spares[slab], maxSpareSlabs)},
+var slabShapes = [...]slabShape{newSlabShape(0, 128, 200, 16<<10), newSlabShape(1, 384, 100, 24<<10), newSlabShape(2, 3<<10, 56, 26<<10)}
+
+type slabShape struct {
+	size  int
+	spare *spares[slab] // for all clients
+}
+
+func newSlabShape(shape, size, items, bytes int) slabShape {
+	spare := newSpares[slab](maxSpareSlabs)
+	spare.fresh = func() *slab { return &slab{shape: shape, items: make([]item, items), bytes: make([]byte, bytes)} }
+	return slabShape{size, spare}
 }
 
 // slab is memory for a run of items. It is used again once they are all finished.
@@ -133,10 +137,7 @@ func (a *arena) startSlab(size int) bool {
 	for size > slabShapes[shape].size {
 		shape++
 	}
-	s := slabShapes[shape].spare.take()
-	if s == nil {
-		s = &slab{shape: shape, items: make([]item, slabShapes[shape].items), bytes: make([]byte, slabShapes[shape].bytes)}
-	}
+	s := slabShapes[shape].spare.get()
 	s.users.Store(int32(len(s.items) + 1))
 	a.slabs.Add(1)
 	a.current = s

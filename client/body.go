@@ -1,166 +1,115 @@
 package client
 
 import (
-	"context"
-	"crypto/rand"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
-	"sync"
-	"time"
 )
 
-// trailerWait bounds how long the last bytes of a stated length wait for the trailer. After a moved length
-// the origin sends that within heldTime, but over HTTP/2 it comes only with the handler's end.
-const trailerWait = heldTime * 3 / 2
+const (
+	// HeaderName is the HTTP header that carries a token, in requests and in responses.
+	HeaderName = "Rove-Context"
+	// noteHeader says which of the token's references stands for this very body. It has a checksum, since the token may be sealed.
+	noteHeader = "Rove-Note"
+	// libraryHeader is "keeps" in a client library's request, whose response need not repeat its token, and "whole" in that response.
+	// A released client says "open" in a response whose trailer has a later token.
+	libraryHeader = "Rove-Stream"
+	// messagesHeader has the reference of a gRPC upload, whose messages have their own tokens.
+	messagesHeader = "Rove-Stream-Id"
+)
 
-// responseBody takes the token in a response's trailer.
-type responseBody struct {
+func checksum(reference ID) string {
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(reference.Source)))
+}
+
+// nameCall says in which call a body is written, if in any. A nil client, which has no calls, passes a copied name on.
+func (c *Client) nameCall(header http.Header, k *call) {
+	if k != nil {
+		header.Set(noteHeader, checksum(k.reference()))
+	} else if c != nil {
+		delete(header, noteHeader)
+	}
+}
+
+// countedBody tells a flow how much of a body it has read. Only one that has read as much as was written surely follows the writer's note.
+type countedBody struct {
 	io.ReadCloser
-	response *http.Response
-	client   *Client
-	ctx      context.Context
-
-	stream *openResponse // nil unless the response is open
-	left   int64         // of an open response's stated length
-	plain  bool          // it has no encoding; the program may change the header while it reads
-	ahead  chan peeked   // the read past that length, if the trailer was late
-	extra  []byte        // what that has found
-	whole  bool          // it has found the end
-	last   []byte        // a stream's last line, which a line reader has yet to ask for
-	ending sync.Once     // Close may run beside Read
+	client  *Client
+	flow    *flow
+	reading *reading
+	counts  bool  // the reading has just the body's own reference
+	length  int64 // as stated, or -1
+	atEnd   bool
 }
 
-// openStream ties an open response to the caller's flow, and gives it back its Content-Length.
-func (b *responseBody) openStream() {
-	r := b.response
-	if length := takeLength(r.Header); length > 0 && r.ContentLength < 0 && !r.Uncompressed {
-		r.ContentLength, r.TransferEncoding = length, nil
-		r.Header.Set("Content-Length", strconv.FormatInt(length, 10))
+// countBody returns nil unless the header, with its token, left before the body was written.
+func (c *Client) countBody(f *flow, header http.Header, t Token, body io.ReadCloser, length int64) *countedBody {
+	note, references := header.Get(noteHeader), t.references()
+	if note == "" || len(references) == 0 || body == nil || body == http.NoBody {
+		return nil
 	}
-	if r.Body != http.NoBody {
-		b.left = max(0, r.ContentLength)
+	own := slices.IndexFunc(references, func(id ID) bool { return checksum(id) == note })
+	if own >= 0 { // or else a note has it
+		references = references[own : own+1]
 	}
-	b.stream, b.plain = &openResponse{}, r.Header.Get("Content-Encoding") == ""
-	b.stream.told.Store(r.Header.Get(doubtHeader) != "")
-	if f := flowOf(b.ctx); f != nil {
-		r.Header.Set(takenHeader, rand.Text())
-		f.hold([]heldStream{{openResponse: b.stream, sure: true}}, r.Header.Values(takenHeader))
-	} else if b.stream.told.Load() {
-		b.client.readWithNoFlow(b.stream)
+	b := &countedBody{ReadCloser: body, client: c, flow: f, reading: &reading{unread: references}, counts: own >= 0, length: length}
+	if f != nil {
+		f.hold(heldReading{b.reading, true})
 	}
+	return b
 }
 
-func (b *responseBody) Read(p []byte) (int, error) {
-	if b.last != nil {
-		return b.readLast(p)
+// Read gives the last bytes and the end apart. A buffer that reads ahead of its program then sees the end only once those are taken.
+func (b *countedBody) Read(p []byte) (n int, err error) {
+	if err = io.EOF; !b.atEnd {
+		n, err = b.ReadCloser.Read(p)
 	}
-	n, err := b.read(p)
-	if b.stream != nil && (n > 0 || errors.Is(err, io.EOF)) { // a stream's end is news too
-		if !b.stream.told.Swap(true) && flowOf(b.ctx) == nil {
-			b.client.readWithNoFlow(b.stream)
-		}
+	count := b.reading.count.Add(uint64(n))
+	if b.atEnd = err == io.EOF; b.counts && (b.atEnd || int64(count) == b.length) { //nolint:errorlint // as io.Reader defines it
+		b.reading.whole.Store(true)
 	}
-	if b.left > 0 {
-		b.left -= int64(n)
-		if b.left == 0 && err == nil {
-			err = b.readAhead()
-		} else if b.left > 0 && errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
-		}
-	}
-	if errors.Is(err, io.EOF) && b.plain {
-		if earlier, last := splitLastLine(p[:n]); last != nil {
-			b.last = last
-			return len(earlier), nil
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		b.end(b.response.Trailer)
-	} else if err != nil {
-		b.end(nil)
+	switch {
+	case b.atEnd && n > 0:
+		return n, nil
+	case b.atEnd && b.counts:
+		b.end(b.reading.counted(count))
+	case b.atEnd:
+		b.end(b.reading.unread)
 	}
 	return n, err
 }
 
-func (b *responseBody) readLast(p []byte) (int, error) {
-	n := copy(p, b.last)
-	if b.last = b.last[n:]; len(b.last) > 0 {
-		return n, nil
-	}
-	b.end(b.response.Trailer)
-	return n, io.EOF
-}
-
-// peeked is the result of a read past a stated length.
-type peeked struct {
-	data []byte
-	err  error
-}
-
-// readAhead fetches the trailer after a stated length, since a decoder asks for no more. If that is late, the read goes on
-// beside the program, since to close the body would cancel the handler. An error is none to one who has all the bytes.
-func (b *responseBody) readAhead() error {
-	ahead := make(chan peeked, 1)
-	go func() {
-		data := make([]byte, 1)
-		n, err := io.ReadFull(b.ReadCloser, data)
-		ahead <- peeked{data[:n], err}
-	}()
-	b.ahead = ahead
-	select {
-	case result := <-ahead:
-		if b.takeAhead(result); len(result.data) == 0 {
-			return io.EOF
-		}
-	case <-time.After(trailerWait):
-	}
-	return nil
-}
-
-func (b *responseBody) takeAhead(result peeked) {
-	b.ahead, b.extra, b.whole = nil, result.data, result.err != nil
-	if b.whole && !errors.Is(result.err, io.EOF) {
-		b.end(nil)
-	}
-}
-
-// read gives what was read ahead first.
-func (b *responseBody) read(p []byte) (int, error) {
-	if b.ahead != nil {
-		b.takeAhead(<-b.ahead)
-	}
-	if b.whole {
-		return 0, io.EOF
-	}
-	if len(b.extra) > 0 {
-		n := copy(p, b.extra)
-		b.extra = b.extra[n:]
-		return n, nil
-	}
-	return b.ReadCloser.Read(p)
-}
-
-func (b *responseBody) Close() error {
-	b.end(nil)
+func (b *countedBody) Close() error {
+	b.end(b.reading.unread)
 	return b.ReadCloser.Close()
 }
 
-var errNoTrailer = errors.New("a streamed response ended without its trailer: it was not read to its end, or a proxy dropped the trailer")
+func (b *countedBody) end(references []ID) {
+	if b.reading.final.Load() != nil {
+		return
+	}
+	if b.reading.end(references); b.flow == nil {
+		b.client.absorb(nil, refer(references...), nil)
+	} else {
+		b.flow.settle()
+	}
+}
 
-func (b *responseBody) end(trailer http.Header) {
-	b.ending.Do(func() {
-		token := b.client.parse(strings.Join(trailer.Values(HeaderName), ","))
-		if b.stream != nil && b.stream.told.Load() && !slices.Contains(trailer.Values(streamHeader), "end") {
-			b.client.forgot(errNoTrailer)
-			token = token.Join(lostToken)
-		}
-		b.client.absorb(b.ctx, token)
-		if b.stream != nil {
-			b.stream.trailer.Store(&token)
-		}
-	})
+// countedSource counts the bytes that a copy takes for a call's body.
+type countedSource struct {
+	io.Reader
+	call *call
+	// endTells says that the other side sees the end only after this reader's.
+	endTells bool
+}
+
+func (s *countedSource) Read(p []byte) (int, error) {
+	n, err := s.Reader.Read(p)
+	if n > 0 || s.endTells && errors.Is(err, io.EOF) {
+		s.call.wrote(n)
+	}
+	return n, err
 }

@@ -15,7 +15,7 @@ const (
 // and a goroutine that loses its processor while it works on one key holds up hardly any other.
 type keyIndex struct {
 	buckets []bucket
-	spare   spares[keyState]
+	spare   *spares[keyState]
 }
 
 // bucket is a list of states. Its lock covers their numbering too.
@@ -25,7 +25,7 @@ type bucket struct {
 }
 
 func newKeyIndex(buckets int) *keyIndex {
-	return &keyIndex{make([]bucket, buckets), make(spares[keyState], maxSpareStates)}
+	return &keyIndex{make([]bucket, buckets), newSpares[keyState](maxSpareStates)}
 }
 
 // bucketOf mixes a key's bits, since some of them have chosen its table.

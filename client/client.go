@@ -40,7 +40,7 @@ var ErrClosed = errors.New("the client is closed")
 
 // Stats counts what a client has done. Emitted is always Acked + Conflicts + Dropped + Buffered.
 type Stats struct {
-	Emitted       uint64 // events, with silent join events
+	Emitted       uint64 // events
 	Acked         uint64 // on the disks of two machines
 	Conflicts     uint64 // refused because their identity was taken
 	Dropped       uint64 // for any cause: overflow, size, refusal, age or Close
@@ -49,7 +49,7 @@ type Stats struct {
 
 	Refused   uint64 // of Dropped, those that a node refused
 	Filtered  uint64 // of Dropped, those remembered only in the drop filter
-	Joins     uint64 // of Emitted, the silent join events
+	Joins     uint64 // always 0, since notes have taken the place of silent join events
 	Forgotten uint64 // times that causal context was lost
 	Evicted   uint64 // keys that left the key table
 	Resent    uint64 // sendings beyond the first
@@ -73,13 +73,14 @@ type Client struct {
 	problems problemLog
 	strays   strays
 	seals    *causal.Sealer
-	// awaitsSecret says that the client has a bearer token, and that no node has answered yet.
-	awaitsSecret atomic.Bool
+	unopened unopened
+	notes    noteTable
 
 	mu       sync.Mutex // Emit never takes it
 	stats    Stats      // but for what the intake and the keys count
 	finished uint64     // queued events for which the client has nothing left to send
 	reported dropCounts // what nodes have acknowledged
+	stored   uint64     // the ended calls whose notes they have acknowledged
 	filters  int        // frames of the report on its way that are not acknowledged
 	flushes  []*flush
 }
@@ -105,9 +106,11 @@ func New(options Options) (*Client, error) {
 		stop:    stop,
 		stopped: make(chan struct{}),
 	}
-	c.awaitsSecret.Store(options.Token != "")
+	c.unopened.waits.Store(options.Token != "")
+	c.notes.wake = c.wake
 	c.keys = newKeyStripes(c.process, options.Keys, options.BufferBytes/minItemCost+options.DropBytes/minItemCost)
 	c.intake.events.limit, c.intake.notices.limit = int64(options.BufferBytes), int64(options.DropBytes)
+	go supply(ctx)
 	go newSender(c, nodes).run(ctx)
 	return c, nil
 }
@@ -120,7 +123,7 @@ func (c *Client) Stats() Stats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	stats, in, drops := c.stats, &c.intake, c.dropCounts() // before Emitted, which they must not pass
-	stats.Dropped, stats.Filtered, stats.Joins, stats.Forgotten = drops.dropped, drops.filtered, in.joins.Load(), in.forgotten.Load()
+	stats.Dropped, stats.Filtered, stats.Forgotten = drops.dropped, drops.filtered, in.forgotten.Load()
 	stats.Emitted, stats.BufferedBytes, stats.Evicted = in.queued.Load()+in.unqueued.Load(), uint64(in.events.used.Load()), c.keys.evicted()
 	stats.Buffered = stats.Emitted - stats.Acked - stats.Conflicts - stats.Dropped
 	if c.intake.closed.Load() {
@@ -136,6 +139,11 @@ func (c *Client) Stats() Stats {
 func (c *Client) Close(ctx context.Context) error {
 	if c == nil {
 		return nil
+	}
+	c.strays.end()
+	for _, k := range c.notes.openCalls() {
+		k.later.gather(lostToken) // its work may go on
+		k.end()
 	}
 	err := c.Flush(ctx)
 	c.stop()

@@ -10,7 +10,7 @@ import (
 func (s *sender) dial(ctx context.Context, index int, timeout time.Duration) (*clientproto.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return clientproto.DialDeciding(ctx, s.nodes[index], s.options.Token, s.options.TLS)
+	return clientproto.DialNotes(ctx, s.nodes[index], s.options.Token, s.options.TLS)
 }
 
 // dialFrom gives a node the sender's timeout to take a stream. After an outage that is long, so the next nodes
@@ -31,7 +31,7 @@ func (s *sender) dialFrom(ctx context.Context, index int) (stream, error) {
 			case attempts <- a:
 			case <-ctx.Done():
 				if a.err == nil {
-					a.conn.Close()
+					hangUp(a.conn)
 				}
 			}
 		})

@@ -2,16 +2,14 @@ package client
 
 import (
 	"context"
-	"slices"
-	"strconv"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 )
 
-// JoinType is the type of the silent events that stand for a wide clock.
-const JoinType = "rove.join"
+// JoinType is the type of the silent events with which earlier releases stood for a wide clock.
+const JoinType = event.JoinType
 
 // Receipt says what Emit made of an event.
 type Receipt struct {
@@ -33,24 +31,17 @@ func (c *Client) Emit(ctx context.Context, entity, key, eventType string, attrs 
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var room [1]ID
-	receipt := c.emit(c.pastIn(f, entity, key, room[:0]), entity, key, eventType, attrs)
-	for _, importer := range f.importers {
-		importer.gatherClock(causal.Clock{Entity: entity, Key: key, Latest: []ID{receipt.ID}, Hint: c.node.Load()})
-	}
-	if !f.advance(entity, key, receipt.ID, c.node.Load()) {
+	var room [usualIDs]ID
+	after, hint := f.addPast(room[:0], entity, key)
+	after = c.strays.addPast(after, entity, key, f.origin)
+	latest := [...]ID{c.emit(after, hint, entity, key, eventType, attrs).ID}
+	if hint = c.node.Load(); !f.record(entity, key, latest[:], hint) {
 		c.noteLoss(tooWide)
 	}
-	return ctx
-}
-
-// pastIn returns what a key's next event in a flow follows. It may append to room. The caller holds the flow's mu.
-func (c *Client) pastIn(f *flow, entity, key string, room []ID) causal.Clock {
-	past := c.strays.addToClock(f.clock(entity, key, room), entity, key, f.origin)
-	if anyUnopened.Load() {
-		return c.followUnopened(past, f.clock("", unopenedKey, nil))
+	for follower := range f.eachFollower {
+		follower.gain(entity, key, latest[:], hint, after)
 	}
-	return past
+	return ctx
 }
 
 // EmitAfter is Emit for code that keeps tokens rather than contexts. It copies
@@ -59,20 +50,17 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 	if c == nil {
 		return after, Receipt{}
 	}
-	var room [1]ID
-	past := after.clock(entity, key, room[:0])
-	if after.has("", unopenedKey) {
-		past = c.followUnopened(past, after.clock("", unopenedKey, nil))
-	}
-	receipt := c.emit(past, entity, key, eventType, attrs)
+	var room [usualIDs]ID
+	past, hint := after.addPast(room[:0], entity, key)
+	receipt := c.emit(past, hint, entity, key, eventType, attrs)
 	return after.with(entity, key, receipt.ID, c.node.Load()), receipt
 }
 
-func (c *Client) emit(past causal.Clock, entity, name, eventType string, attrs []Attr) Receipt {
-	e, key := event.Event{Entity: entity, Key: name, Type: eventType}, hashKey(entity, name)
-	var room [4]ID
-	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past.Latest))
-	place := c.keys.next(entity, key, past.Latest, c.now())
+func (c *Client) emit(past []ID, hint uint32, entity, name, eventType string, attrs []Attr) Receipt {
+	e, key := event.Event{Entity: entity, Key: name, Type: eventType, Hint: hint}, hashKey(entity, name)
+	var room [usualIDs]ID
+	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past))
+	place := c.keys.next(entity, key, past, c.now())
 	e.After = c.stamp(&e, place, past, room[:0])
 	return Receipt{ID: place.ID, Dropped: c.submit(&e, place.state, it, why)}
 }
@@ -90,17 +78,16 @@ func idsSize(ids []ID) (size int) {
 }
 
 // stamp gives e its place in the key's order, and appends its After list to after.
-func (c *Client) stamp(e *event.Event, place place, past causal.Clock, after []ID) []ID {
+func (c *Client) stamp(e *event.Event, place place, past, after []ID) []ID {
 	e.ID, e.Resumes = place.ID, place.resumes
-	if e.Resumes && c.hasUnnamedDrop(e.Entity, e.Key) {
-		past = past.Forget() // the monitor cannot know all of the earlier generations
-	}
-	for _, id := range past.Latest {
+	for _, id := range past {
 		if id.Source != e.Source {
 			after = append(after, id)
 		}
 	}
-	e.Hint = past.Hint
+	if e.Resumes && c.hasUnnamedDrop(e.Entity, e.Key) {
+		after = addIDs(after, causal.Lost) // the monitor cannot know all of the earlier generations
+	}
 	if place.stale {
 		e.Hint = c.node.Load() // this client's own event is the latest
 	}
@@ -156,34 +143,4 @@ func (c *Client) finish(it *item) {
 		}
 	}
 	c.intake.arenaOf(it).free(it)
-}
-
-// Narrow returns a token with the same past, in which no key takes more than
-// 128 bytes of text, given at most 40 for its entity and key. For each key that
-// has grown too wide through joins, it emits a silent event to stand for the rest.
-func (c *Client) Narrow(t Token) Token {
-	if c == nil {
-		return t
-	}
-	wide := func(clock causal.Clock) bool { return clock.Key != unopenedKey && clock.Wide() }
-	if t = c.open(t); t.many == nil || !slices.ContainsFunc(t.many.Clocks, wide) {
-		return t
-	}
-	narrow := t.many.Clone()
-	for i, clock := range narrow.Clocks {
-		if wide(clock) {
-			narrow.Clocks[i] = c.emitJoin(clock)
-		}
-	}
-	return tokenOf(narrow)
-}
-
-// emitJoin uses a source of its own, so that it adds no order to the client's other events.
-func (c *Client) emitJoin(clock causal.Clock) causal.Clock {
-	e := event.Event{Entity: clock.Entity, Key: clock.Key, Type: JoinType, After: clock.Latest, Hint: clock.Hint}
-	e.ID = ID{Source: c.process + "+" + strconv.FormatUint(c.intake.joins.Add(1), 36), Seq: 1}
-	it, why := c.intake.events.itemWith(nil, c.headSize(&e, e.After))
-	c.submit(&e, nil, it, why)
-	clock.Latest, clock.Hint = []ID{e.ID}, c.node.Load()
-	return clock
 }

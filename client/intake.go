@@ -27,7 +27,6 @@ type intake struct {
 	unqueued  atomic.Uint64        // all other events
 	dropped   atomic.Uint64
 	filtered  atomic.Uint64 // of those, the ones whose keys went into a filter
-	joins     atomic.Uint64
 	forgotten atomic.Uint64
 	_         cacheLine
 

@@ -14,7 +14,7 @@ type item struct {
 	next    *item
 	slab    *slab         // where it lies, or nil if it is from the pools
 	data    []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
-	key     *keyState     // held in the table until the item is finished; nil for joins and reports
+	key     *keyState     // held in the table until the item is finished; nil for reports
 	order   uint64        // the count of events queued, up to this one
 	expiry  time.Duration // when an event is given up; 0 until the sender first looks at it
 	sentAt  time.Duration // when it was first sent on the current link, or 0
@@ -31,6 +31,7 @@ const (
 	itemNotice          // names a dropped event
 	itemCount           // reports how many events were dropped
 	itemFilter          // reports the keys of drops that have no notice
+	itemNotes           // stores the notes of ended calls
 )
 
 const (
@@ -41,12 +42,15 @@ const (
 
 // itemPools holds spare items by size, for all clients, so that an idle client keeps none.
 // Each has room for twice what a client takes before it turns to slabs.
-var itemPools = func() (pools [64]spares[item]) {
+var itemPools = func() (pools [64]*spares[item]) {
 	for class := range pools {
-		pools[class] = make(spares[item], 2*busyBytes/(itemOverhead+class*sizeStep))
+		pools[class] = newSpares[item](2 * busyBytes / (itemOverhead + class*sizeStep))
+		pools[class].fresh = func() *item { return newItem(class) }
 	}
 	return pools
 }()
+
+func newItem(class int) *item { return &item{data: make([]byte, 0, class*sizeStep)} }
 
 func stepsFor(size int) int { return (size + sizeStep - 1) / sizeStep }
 
@@ -54,11 +58,9 @@ func stepsFor(size int) int { return (size + sizeStep - 1) / sizeStep }
 func pooledItem(size int) *item {
 	class := stepsFor(size)
 	if class < len(itemPools) {
-		if it := itemPools[class].take(); it != nil {
-			return it
-		}
+		return itemPools[class].get()
 	}
-	return &item{data: make([]byte, 0, class*sizeStep)}
+	return newItem(class)
 }
 
 // recycle gives an item back to the pools.

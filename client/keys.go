@@ -129,10 +129,7 @@ func (t *keyTable) next(entity string, key keyHash, past []ID, now time.Duration
 }
 
 func (t *keyTable) newState(key keyHash) *keyState {
-	k := t.index.Load().spare.take()
-	if k == nil {
-		k = new(keyState)
-	}
+	k := t.index.Load().spare.get()
 	*k = keyState{key: key, source: t.source.Load()}
 	return k
 }
@@ -153,7 +150,6 @@ func (t *keyTable) list(k *keyState) {
 	t.listings++
 	if len(t.ring) < t.limit {
 		t.ring = append(t.ring, k)
-		t.index.Load().spare.give(new(keyState)) // as an eviction would
 		return
 	}
 	for spared := 0; ; spared++ {

@@ -30,13 +30,11 @@ type ticket struct {
 func (t *TxEvents) expect() (ticket, error) {
 	var all Token
 	for _, f := range t.flows {
-		known := lostIf(t.client.knownPast(f))
-		own, unopened := known.split()
-		all = all.Join(own, t.client.parse(unopened))
+		all = all.Join(t.client.Past(f))
 	}
 	past := all.expand()
 	marks := past.Summarized()
-	if past.Lossy {
+	if past.Lossy || len(past.Refs) > 0 {
 		marks = "*"
 	}
 	clocks := map[string][]byte{}
@@ -47,7 +45,7 @@ func (t *TxEvents) expect() (ticket, error) {
 		}
 		clocks[fmt.Sprintf("%x", sha256.Sum256([]byte(clock.Entity+"\x00"+clock.Key)))] = after
 	}
-	return call[ticket](t.ctx, t.inside, "expect", map[string]any{"clocks": clocks, "marks": marks})
+	return callSQL[ticket](t.ctx, t.inside, "expect", map[string]any{"clocks": clocks, "marks": marks})
 }
 
 // events asks which late events were committed. It gives nil while the transaction is open.
@@ -55,7 +53,7 @@ func (k ticket) events(ctx context.Context, query Query) ([]storedEvent, error) 
 	if k.Role != "" {
 		return callBy[[]storedEvent](ctx, query, lateEventsInRole, "late_events", k)
 	}
-	return call[[]storedEvent](ctx, query, "late_events", k)
+	return callSQL[[]storedEvent](ctx, query, "late_events", k)
 }
 
 // lateEvents asks for a commit's late events until the database answers.
@@ -78,6 +76,6 @@ func (t *TxEvents) lateEvents(expected ticket, failed bool) ([]storedEvent, erro
 
 // isStillIn reports whether no COMMIT was sent, as when an ORM has refused its own changes.
 func (t *TxEvents) isStillIn(ctx context.Context, transaction string) bool {
-	pending, err := call[pendingEvents](ctx, t.inside, "pending", "")
+	pending, err := callSQL[pendingEvents](ctx, t.inside, "pending", "")
 	return err == nil && pending.Transaction == transaction
 }

@@ -35,6 +35,10 @@ type link struct {
 	ctx       context.Context
 	end       context.CancelCauseFunc
 	tasks     sync.WaitGroup
+	questions chan []clientproto.Question // nil until the first
+
+	writing sync.Mutex
+	torn    bool // a write has failed within a frame
 
 	mu            sync.Mutex
 	sent          []*item // by number, from base; nil once answered
@@ -122,7 +126,10 @@ func (l *link) open(ctx context.Context) {
 	l.alarm = time.AfterFunc(answerLimit, s.wake)
 	l.alarm.Stop()
 	l.ctx, l.end = context.WithCancelCause(ctx)
-	context.AfterFunc(l.ctx, func() { _ = l.conn.SetDeadline(time.Unix(1, 0)) })
+	l.tasks.Go(func() {
+		<-l.ctx.Done()
+		_ = l.conn.SetDeadline(time.Unix(1, 0))
+	})
 	l.tasks.Go(func() { l.end(l.readAnswers()) })
 }
 
@@ -135,7 +142,11 @@ func (l *link) close() {
 	l.mu.Unlock()
 	l.tasks.Wait()
 	l.alarm.Stop()
-	l.conn.Close()
+	if l.torn {
+		l.conn.Close()
+	} else {
+		hangUp(l.conn)
+	}
 	l.requeue()
 }
 
@@ -176,11 +187,11 @@ func (l *link) write() error {
 	buffer := buffers.Get().(*[]byte)
 	defer recycleBuffer(buffer)
 	for {
-		*buffer = l.batch((*buffer)[:0], unreported)
+		*buffer = l.batch(l.appendClaim((*buffer)[:0]), unreported)
 		if len(*buffer) == 0 {
 			return nil
 		}
-		_, err := l.conn.Write(*buffer)
+		err := l.send(*buffer)
 		if err != nil || len(*buffer) < batchBytes {
 			return err
 		}
@@ -212,7 +223,10 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if s.expire(it, now) {
 			continue
 		}
-		s.openItem(it)
+		if it.kind == itemNotes && !l.conn.Notes { // an earlier release has no place for them
+			s.settle([]answered{{item: it}})
+			continue
+		}
 		if from == &s.stalled {
 			l.stalledItems[l.base+uint64(len(l.sent))] = true
 		}
@@ -291,6 +305,9 @@ func (l *link) queueReportsAndRetries(unreported bool) {
 			front.push(it)
 			s.counting.Store(true)
 		}
+	}
+	if it := s.notes.take(s.process); it != nil {
+		front.push(it)
 	}
 	if l.due {
 		front.append(s.takeFilters())
@@ -384,7 +401,7 @@ func (l *link) yield(to stream, cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.successor.conn != nil {
-		to.conn.Close()
+		hangUp(to.conn)
 		return
 	}
 	l.successor = to

@@ -3,35 +3,32 @@ package client
 import (
 	"context"
 	"net/http"
-	"slices"
 	"strings"
+	"sync/atomic"
+
+	"rove.example/rove/internal/model/causal"
 )
 
-// servedKey is in the context of a request that has passed a Middleware.
-type servedKey struct{}
-
-// Middleware gives each request's context a flow that follows the caller's events, and the
-// response carries that flow back. A response that is streamed also carries it in a trailer.
-// Put it outside any layer that answers in the handler's place, other than [http.TimeoutHandler].
+// Middleware gives each request's context a flow that follows the caller's events, and the response's header carries that
+// flow back. It changes nothing else. Put it outermost: it then sees every answer, and a small one needs no reference.
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		received := c.receive(r.Header.Values(HeaderName)...)
-		answer := &reply{client: c, request: r, received: received, copiedBlindly: takeCallHost(r)}
-		stamped := newResponseWriter(w, answer)
-		ctx := importToken(context.WithValue(r.Context(), servedKey{}, true), received)
-		answer.flow = flowOf(ctx)
-		inner, endUpload := r.WithContext(ctx), func() {}
-		if !answer.nested() { // or else the outer middleware's flow follows this one
-			stamped.timeout = guardTimeout(w, stamped.reply)
-			endUpload = c.watchUpload(inner, stamped)
+		x := &exchange{client: c, request: r, received: c.receive(r.Header[HeaderName]...)}
+		x.flow = importToken(context.WithValue(r.Context(), exchangeKey{}, x), x.received)
+		inner := r.WithContext(x.flow)
+		if body := c.countBody(x.flow, r.Header, x.received, r.Body, r.ContentLength); body != nil {
+			inner.Body = body
 		}
+		if texts := r.Header[messagesHeader]; texts != nil {
+			x.holdMessages(texts[len(texts)-1])
+		}
+		writer := newResponseWriter(w, x)
 		defer func() { // also after a panic, which an outer layer may answer
-			endUpload()
 			copyBack(r, inner)
-			stamped.timeout.end()
-			stamped.finish()
+			writer.release(false)
+			x.call.end()
 		}()
-		next.ServeHTTP(stamped.forHandler(), inner)
+		next.ServeHTTP(writer.forHandler(), inner)
 	})
 }
 
@@ -48,125 +45,65 @@ func copyBack(outer, inner *http.Request) {
 	}
 }
 
-// withTokens joins the tokens that a proxy or another layer has put in a header, so that one bounded text stands for all.
-func (c *Client) withTokens(t Token, texts []string) Token {
-	if len(texts) == 0 {
-		return t
-	}
-	return c.receive(texts...).Join(t)
-}
-
-// reply writes a response's fields. Whatever a gateway has copied of the origin's is joined and replaced.
-type reply struct {
+// exchange is a request that is being served.
+type exchange struct {
 	client   *Client
-	flow     *flow
 	request  *http.Request
 	received Token
+	flow     *flow
+	call     *call // nil unless the header has left before the handler's end
 
-	copiedBlindly bool // the request came through a gateway that may copy any field
-
-	open bool  // the header told the caller to wait for the trailer
-	sent Token // what it carried
-	// bypassed says that the handler relays a stream whose trailer does not come to the flow, so it has to copy that too.
-	bypassed bool
+	messages  *reading    // of a gRPC upload, whose tokens the middleware does not read
+	takenOver atomic.Bool // by an adapter that does
 }
 
-func (r *reply) caller() Audience {
-	return AudienceBehind(r.request.RemoteAddr, r.request.Header.Values)
+type exchangeKey struct{}
+
+func (x *exchange) holdMessages(reference string) {
+	t := x.client.receive(reference)
+	if x.messages = (&reading{unread: t.references()}); t.lossy() { // a released client has only a name there
+		x.messages.unread = []ID{causal.Lost}
+	}
+	x.flow.hold(heldReading{x.messages, true})
 }
 
-// nested reports whether the request has passed another Middleware.
-func (r *reply) nested() bool { return r.request.Context().Value(servedKey{}) != nil }
-
-// takesLength reports whether the next hop can give a moved length back, or at least pass the trailer on.
-func (r *reply) takesLength() bool {
-	q := r.request
-	return q.Proto == "HTTP/1.1" && strings.HasPrefix(q.Header.Get(streamHeader), "call") &&
-		strings.Contains(q.Header.Get("Te"), "trailers") && !r.nested() && !r.copiedBlindly
+// TakeOver tells a Middleware, if ctx has passed one, that an adapter carries order in this request's messages. Call it before Import.
+func TakeOver(ctx context.Context) {
+	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok && x.request.ProtoMajor == 2 && !x.takenOver.Swap(true) && x.messages != nil {
+		x.messages.end(nil)
+	}
 }
 
-// needsWholeHeader reports whether the caller has a client library, and can get no trailer over HTTP/1.
-func (r *reply) needsWholeHeader() bool {
-	return r.request.ProtoMajor == 1 && r.request.Header.Get(streamHeader) != "" && !r.takesLength() && !r.nested()
-}
-
-// begin notes what the handler relays, once its header is fixed.
-func (r *reply) begin(header http.Header) {
-	r.bypassed = header.Get(streamHeader) == "open" && !slices.Contains(r.flow.takenNames(), header.Get(takenHeader))
-}
-
-// stampHeader adds the flow and what else is known.
-func (r *reply) stampHeader(header http.Header, open bool, more Token) {
-	past, doubt := r.client.pastForCaller(r.flow)
-	doubt = doubt || open && r.bypassed && header.Get(doubtHeader) != ""
-	r.open, r.sent = open, lostIf(past, doubt && !open)
-	token := r.client.withTokens(r.sent.Join(more), header.Values(HeaderName))
+// stamp puts the flow in the response's header, with a reference if the handler may tell more. It joins what a gateway has copied there.
+func (x *exchange) stamp(header http.Header, open bool) {
+	c, r := x.client, x.request
+	copied := c.receive(header[HeaderName]...)
+	if open && !x.takenOver.Load() {
+		x.call = c.openCall(x.flow)
+		if x.call != nil && header[noteHeader] != nil { // the flow may not be the one that asked for the body that it relays
+			x.call.later.gather(refer(copied.references()...))
+		}
+	}
+	token := lostIf(copied, header.Get(libraryHeader) == "open").Join(c.Past(x.flow))
 	// A cache would give what the caller has sent to others. A lossy token may stand for more.
-	if putsBack(r.request) && !r.received.lossy() {
-		token = token.Since(r.received)
+	if library := strings.Join(r.Header[libraryHeader], ","); (strings.HasPrefix(library, "keeps") || strings.Contains(library, "@")) && !x.received.lossy() {
+		token = token.Since(x.received)
 	}
-	for _, name := range [...]string{HeaderName, streamHeader, doubtHeader, takenHeader, "Rove-Length", "Rove-Written"} { // two are of older clients
-		header.Del(name)
+	c.nameCall(header, x.call)
+	delete(header, HeaderName)
+	if delete(header, libraryHeader); r.Header[libraryHeader] != nil {
+		header.Set(libraryHeader, "whole")
 	}
-	takeLength(header)
-	if open {
-		header.Set(streamHeader, "open")
-		// Without this, net/http may state the length of a compressed body. Over HTTP/2 that does no harm, and a trailer that stays empty would never end.
-		if r.request.ProtoMajor == 1 {
-			header[http.TrailerPrefix+streamHeader] = nil
-		}
-		if doubt {
-			header.Set(doubtHeader, "1")
-		}
-	} else if r.request.Header.Get(streamHeader) != "" {
-		header.Set(streamHeader, "whole")
-	}
-	if text := r.client.ReplyHeader(token, r.caller(), headerSize(header)); text != "" {
+	if text := c.textWith(token, x.call, AudienceBehind(r.RemoteAddr, r.Header.Values), c.replyBytes(headerSize(header))); text != "" {
 		header.Set(HeaderName, text)
 	}
 }
 
-// takeTrailer removes the fields that the handler has copied since it fixed its header, and returns their token.
-func (r *reply) takeTrailer(changes http.Header) Token {
-	take := func(name string) []string {
-		values := slices.Concat(changes[name], changes[http.TrailerPrefix+name])
-		delete(changes, name)
-		delete(changes, http.TrailerPrefix+name)
-		return values
+func headerSize(header http.Header) (size int) {
+	for name, values := range header {
+		for _, value := range values {
+			size += len(name) + len(": \r\n") + len(value)
+		}
 	}
-	ended := slices.Contains(take(streamHeader), "end")
-	if r.bypassed && !ended {
-		r.client.forgot(errNoTrailer)
-	}
-	return lostIf(r.client.withTokens(Token{}, take(HeaderName)), r.bypassed && !ended)
-}
-
-// awaitsTrailer reports whether the handler may yet get the trailer of a stream that it has read or relayed.
-func (r *reply) awaitsTrailer() bool {
-	_, doubt := r.client.pastForCaller(r.flow)
-	return doubt || r.bypassed
-}
-
-// refusesTrailer reports whether the caller closes the connection and has asked for no trailer.
-// node-fetch 3 would then take one for a body that was cut short.
-func (r *reply) refusesTrailer() bool {
-	q := r.request
-	return q.Close && q.ProtoMajor == 1 && q.Header.Get("Te")+q.Header.Get(streamHeader) == "" && !r.nested()
-}
-
-// stampTrailer adds what the header lacked, and returns that.
-func (r *reply) stampTrailer(trailer http.Header, more Token) (late Token) {
-	late = lostIf(r.client.pastForCaller(r.flow)).Since(r.sent).Join(more)
-	if r.refusesTrailer() {
-		return late
-	}
-	if r.open {
-		trailer[http.TrailerPrefix+streamHeader] = []string{"end"}
-	}
-	// net/http reads a whole trailer within 4 KiB, whatever HeaderBytes says.
-	room := max(replyHeaderBytes-headerSize(trailer), minReplyTokenBytes)
-	if text := r.client.text(late, r.caller(), min(room, r.client.headerBytes(room))); text != "" {
-		trailer[http.TrailerPrefix+HeaderName] = []string{text}
-	}
-	return late
+	return size
 }

@@ -21,12 +21,12 @@ func QueryOf[Row interface{ Scan(...any) error }](queryRow func(context.Context,
 	}
 }
 
-// call runs one of the outbox's functions, which take and return JSON.
-func call[T any](ctx context.Context, query Query, function string, argument any) (T, error) {
+// callSQL runs one of the outbox's functions, which take and return JSON.
+func callSQL[T any](ctx context.Context, query Query, function string, argument any) (T, error) {
 	return callBy[T](ctx, query, "SELECT rove."+function+"($1)", function, argument)
 }
 
-// callBy is call with the statement that runs the function.
+// callBy is callSQL with the statement that runs the function.
 func callBy[T any](ctx context.Context, query Query, statement, function string, argument any) (result T, err error) {
 	parameter, err := json.Marshal(argument)
 	if err != nil {
@@ -82,7 +82,7 @@ func (c *Client) Follow(ctx context.Context, db Query, keys ...Key) (context.Con
 	if err := checkText(keys); err != nil {
 		return ctx, err
 	}
-	latest, err := call[[]storedEvent](ctx, db, "latest", keys)
+	latest, err := callSQL[[]storedEvent](ctx, db, "latest", keys)
 	f.join(tokenAfter(latest))
 	return ctx, err
 }

@@ -118,7 +118,7 @@ func (r *relief) tend(now time.Duration) {
 func (r *relief) close() {
 	if r.dialled != nil {
 		if conn := <-r.dialled; conn != nil {
-			conn.Close()
+			hangUp(conn)
 		}
 	}
 	if r.second != nil {

@@ -19,15 +19,15 @@ const (
 	tooLarge
 	tooOld
 	tooWide
-	unopenable
+	noteTooLarge
 )
 
 var problemErrors = [...]error{
-	overflow:   fmt.Errorf("%w: the buffer is full", ErrDropped),
-	tooLarge:   fmt.Errorf("%w: an event passes the limit of %d bytes", ErrDropped, event.MaxBytes),
-	tooOld:     fmt.Errorf("%w: no node acknowledged them in time", ErrDropped),
-	tooWide:    fmt.Errorf("%w: one context holds %d keys; give each unit of work its own, with Fork", ErrForgotten, maxFlowKeys),
-	unopenable: fmt.Errorf("%w: a sealed token that came before any node had answered could not be read", ErrForgotten),
+	overflow:     fmt.Errorf("%w: the buffer is full", ErrDropped),
+	tooLarge:     fmt.Errorf("%w: an event passes the limit of %d bytes", ErrDropped, event.MaxBytes),
+	tooOld:       fmt.Errorf("%w: no node acknowledged them in time", ErrDropped),
+	tooWide:      fmt.Errorf("%w: one context holds %d keys; give each unit of work its own, with Fork", ErrForgotten, maxFlowKeys),
+	noteTooLarge: fmt.Errorf("%w: a header or a streamed body stands for more keys than a note holds; send the token in the body", ErrForgotten),
 }
 
 // note leaves a problem for the sender to report.

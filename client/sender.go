@@ -43,6 +43,7 @@ type sender struct {
 
 	counting    atomic.Bool // a count of drops is in flight
 	answerTimes answerTimes
+	claimed     *link // where questions come
 
 	timeout     time.Duration
 	returnAfter time.Duration
@@ -65,6 +66,7 @@ func (s *sender) run(ctx context.Context) {
 			tried = next.index
 		}
 		if err == nil {
+			s.hasSecret = s.hasSecret || next.conn.Secret != ""
 			s.takeSecret(next.conn.Secret)
 			l := newLink(s, next.conn, tried)
 			next, err = l.run(ctx)
@@ -93,16 +95,8 @@ func (s *sender) run(ctx context.Context) {
 		}
 	}
 	if next.conn != nil {
-		next.conn.Close()
+		hangUp(next.conn)
 	}
-}
-
-func (s *sender) takeSecret(secret string) {
-	s.hasSecret = s.hasSecret || secret != ""
-	if err := s.seals.Add(secret, s.options.Secret == "" && s.options.Token != ""); err != nil {
-		s.report(err)
-	}
-	s.awaitsSecret.Store(false)
 }
 
 // rest follows the given number of failed rounds of all the nodes.
@@ -131,9 +125,9 @@ func (s *sender) keepUnsent(keep func(*item) bool) {
 	}
 }
 
-// awaitWork returns once there is something to send, and reports whether it had to wait.
+// awaitWork returns once there is something to send or to answer, and reports whether it had to wait.
 func (s *sender) awaitWork(ctx context.Context) (waited bool) {
-	for ; !s.collect(minGap) && !s.hasUnsent() && ctx.Err() == nil; waited = true {
+	for ; !s.collect(minGap) && !s.hasUnsent() && !s.notes.inUse() && ctx.Err() == nil; waited = true {
 		s.sleep(ctx)
 	}
 	return waited

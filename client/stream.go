@@ -3,153 +3,189 @@ package client
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
+
+	"rove.example/rove/internal/model/event"
 )
 
-// Stream ties a stream of messages that carry tokens to the flows that may use it. It is for adapters to other transports.
+// Stream carries order through a stream whose messages have tokens, in both directions. It is for adapters to other transports.
 //
-// The flow that opened it, and any that joins that one, send and receive its messages. A branch follows them
-// on the goroutine that reads them. Elsewhere it is marked for their keys, except those of a message for which
-// the reader has begun a worker of its own. So call Receive and Absorb on the reader's goroutine.
+// The flow that opened it, and any that joins that one, send and receive its messages. A branch that begins meanwhile may do
+// so too, which nothing shows. So the branch is unsure for the keys that later messages bring, and the other side for the branch's.
 type Stream struct {
-	client *Client
-	ctx    context.Context
-	state  *openResponse
+	client   *Client
+	ctx      context.Context
+	sending  *call
+	branches flow // what they have gained since the last message
+
+	mu       sync.Mutex
+	flows    []*flow
+	heard    *call    // what has come since the first branch began
+	shared   *reading // which the branches hold
+	expected *call    // what the other side's header left out
+	closed   bool
 }
 
-// messageNews is what a stream of messages has brought, for the flows other than its opener's.
-type messageNews struct {
-	opener *flow
-	begun  atomic.Bool // a message has come
-	shared atomic.Bool // another flow holds the stream
-	heard  atomic.Pointer[Token]
-
-	readAhead bool // nobody knows which of them a flow has got
-
-	unclaimed atomic.Pointer[unclaimed] // written under mu
-
-	reader  atomic.Uint64 // the goroutine that got the first message, or the latest token
-	readers atomic.Uint64 // how often that has changed
-
-	mu    sync.Mutex
-	heirs []*flow // have joined the opener; never changed in place
-}
-
-// OpenStream returns a stream of ctx's flow. Call Close when no more messages can come.
+// OpenStream returns a stream of ctx's flow. Take the token for its header afterwards, and call Close when no more messages can come.
 func (c *Client) OpenStream(ctx context.Context) *Stream {
-	s := &Stream{c, ctx, &openResponse{messages: &messageNews{opener: flowOf(ctx)}}}
-	if f := flowOf(ctx); f != nil {
-		f.hold([]heldStream{{openResponse: s.state, sure: true}}, nil)
-	}
+	f := flowOf(ctx)
+	s := &Stream{client: c, ctx: ctx, sending: c.openCall(f), flows: []*flow{f}}
+	f.setStream(s, true)
 	return s
 }
 
-// Past returns the token that the next message follows.
-func (s *Stream) Past() Token {
-	m := s.state.messages
-	m.mu.Lock()
-	heirs := m.heirs
-	m.mu.Unlock()
-	past := s.client.Past(s.ctx)
-	for _, heir := range heirs {
-		past = past.Join(s.client.Past(heir))
+// Reference stands for all that this side sends after its header. The other
+// side needs it for a message that can't have a token, and for the end of the messages.
+func (s *Stream) Reference() Token { return s.sending.token() }
+
+// News returns what the flow has gained since the last call. Call it before each message, with 1, or before a header, with 0.
+func (s *Stream) News(messages int) Token {
+	if s.sending == nil {
+		return s.client.Past(s.ctx)
 	}
-	return past
-}
-
-// Receive is Absorb for the tokens of a message. It must hear of every message, also one with no token.
-func (s *Stream) Receive(texts ...string) Token {
-	m := s.state.messages
-	first := !m.begun.Load()
-	if first {
-		m.noteReader()
-		m.begun.Store(true)
+	if branched := s.branches.drain(); !branched.empty() {
+		s.sending.later.gather(TokenOf(s.ctx).Doubts(branched))
 	}
-	t := s.client.parse(strings.Join(texts, ","))
-	m.noteMessage(t, first)
-	return s.take(t)
+	return s.client.Narrow(s.sending.wrote(messages).Join(referencesOf(s.sending.later.settle())))
 }
 
-// Absorb is [Client.Absorb] for the tokens of the stream's header or trailer. It returns what the other side is sure to know.
-func (s *Stream) Absorb(texts ...string) Token {
-	return s.take(s.client.parse(strings.Join(texts, ",")))
+// CloseSend says that this side has sent its last message. It returns what the flow has gained since.
+func (s *Stream) CloseSend() Token {
+	defer s.sending.end()
+	return s.News(0)
 }
 
-func (s *Stream) take(t Token) Token {
+// Absorb is [Client.Absorb] for the tokens of a message, a header or a trailer.
+func (s *Stream) Absorb(texts ...string) { s.absorb(s.client.receive(texts...)) }
+
+// Unread takes the other side's header or Reference, for a message that came with no token.
+func (s *Stream) Unread(texts ...string) {
+	t := s.client.receive(texts...)
+	s.absorb(lostIf(refer(t.references()...), t.lossy()))
+}
+
+// Ended takes the other side's Reference, once that has ended cleanly after so many messages.
+func (s *Stream) Ended(messages int, text string) {
+	t := s.client.parse(text)
+	if references := t.references(); len(references) == 1 {
+		t = refer(ID{Source: references[0].Source, Seq: event.Counted(uint64(messages))})
+	}
 	s.absorb(t)
-	if t.lossy() { // it may have been cut or damaged on the way
-		return Token{}
-	}
-	return t
 }
 
-// Lose is [Client.Lose] for the stream's readers.
+// Lose is [Client.Lose] for the stream's flows.
 func (s *Stream) Lose(cause error) {
 	s.client.forgot(cause)
 	s.absorb(lostToken)
+}
+
+// Expect says that a header has come which may have left a token out. Until Expected, the flow's events are unsure.
+func (s *Stream) Expect() {
+	if s.client == nil {
+		return
+	}
+	k := s.client.newCall()
+	k.later.gather(lostToken)
+	s.absorb(k.token())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.expected = k; s.closed {
+		k.end()
+	}
+}
+
+// Expected takes the tokens of the first message or the trailer, which have all that the header left out.
+func (s *Stream) Expected(texts ...string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if k := s.expected; k != nil {
+		t := s.client.receive(texts...)
+		k.later.update(func(Token) Token { return t })
+		k.end()
+		s.expected = nil
+	}
 }
 
 func (s *Stream) absorb(t Token) {
 	if t.empty() {
 		return
 	}
-	m := s.state.messages
-	m.noteReader()
-	s.client.absorb(s.ctx, t)
-	if m.shared.Load() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.addHeard(t)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var sender *flow // needs no echo
+	if s.sending != nil {
+		sender = &s.sending.later
 	}
-}
-
-// addHeard needs mu.
-func (m *messageNews) addHeard(t Token) {
-	if earlier := m.heard.Load(); earlier != nil {
-		t = earlier.Join(t)
+	for _, f := range s.flows {
+		s.client.absorb(f, t, sender)
 	}
-	m.heard.Store(&t)
-}
-
-func (m *messageNews) noteReader() {
-	if g := uint64(thisGoroutine()); m.reader.Swap(g) != g {
-		m.readers.Add(1)
+	if s.heard != nil {
+		s.heard.later.gather(t)
 	}
 }
 
 // Close lets the flows forget the stream.
 func (s *Stream) Close() {
-	if s.state.told.Load() {
-		s.Lose(errNoTrailer)
-		s.EndDoubt()
+	s.sending.end()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	for _, f := range s.flows {
+		f.setStream(s, false)
 	}
-	s.state.trailer.Store(&Token{})
-}
-
-// Doubt takes the place of Receive for a sender that keeps its token for the trailer, as [Client.Middleware] does.
-// The stream's flows are marked until EndDoubt, and for good if Close comes first.
-func (s *Stream) Doubt() {
-	if !s.state.told.Swap(true) && flowOf(s.ctx) == nil {
-		s.client.readWithNoFlow(s.state)
-	}
-	if s.state.trailer.Load() != nil { // it was cancelled meanwhile
-		s.Close()
+	s.expected.end()
+	if s.heard.end(); s.shared != nil {
+		s.shared.end(s.shared.unread)
 	}
 }
 
-// EndDoubt says that Absorb has had that trailer.
-func (s *Stream) EndDoubt() { s.state.told.Store(false) }
+// passTo adds a flow that has joined one of the stream's.
+func (s *Stream) passTo(f *flow) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || slices.Contains(s.flows, f) {
+		return
+	}
+	s.flows = append(s.flows, f)
+	f.setStream(s, true)
+	if s.sending != nil {
+		s.sending.follow(f)
+		s.sending.later.gather(f.past(unchanged))
+	}
+}
 
-// passTo notes that a flow has joined one that holds the stream.
-func (s heldStream) passTo(f *flow) {
-	if m := s.messages; m != nil {
-		m.shared.Store(true)
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if s.sure && !slices.Contains(m.heirs, f) {
-			m.heirs = append(slices.Clip(m.heirs), f)
+// shareStreams returns the readings by which a new branch holds the flow's streams.
+func (f *flow) shareStreams() (readings []heldReading) {
+	for _, s := range f.openStreams() {
+		s.mu.Lock()
+		if s.shared == nil && s.client != nil && !s.closed {
+			s.heard = s.client.newCall()
+			s.shared = &reading{unread: []ID{s.heard.reference()}, stream: s}
 		}
+		if s.shared != nil {
+			readings = append(readings, heldReading{reading: s.shared})
+		}
+		s.mu.Unlock()
+	}
+	return readings
+}
+
+func (f *flow) openStreams() []*Stream {
+	if f == nil {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.streams
+}
+
+func (f *flow) setStream(s *Stream, open bool) {
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.streams = without(f.streams, s); open {
+		f.streams = append(f.streams, s)
 	}
 }

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"math"
 	"slices"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
 )
 
 // Token is a causal past: for each of some keys, the events that the next one
@@ -18,7 +18,7 @@ type Token struct {
 	many *causal.Token // any other token
 }
 
-// lostToken makes whatever follows it inconclusive.
+// lostToken makes whatever follows it unsure.
 var lostToken = tokenOf(causal.Token{Lossy: true})
 
 // tokenOf may share t's memory.
@@ -26,7 +26,7 @@ func tokenOf(t causal.Token) Token {
 	switch {
 	case t.Empty():
 		return Token{}
-	case len(t.Clocks) == 1 && len(t.Clocks[0].Latest) == 1 && !t.Lossy && !t.HasSummary():
+	case len(t.Clocks) == 1 && len(t.Clocks[0].Latest) == 1 && !t.Lossy && len(t.Refs) == 0 && !t.HasSummary():
 		c := &t.Clocks[0]
 		return Token{entity: c.Entity, key: c.Key, latest: c.Latest[0], hint: c.Hint}
 	}
@@ -66,33 +66,53 @@ func (t *Token) has(entity, key string) bool {
 	return !t.empty() && t.key == key && t.entity == entity
 }
 
-// clock returns what the token knows of a key. It may append to room.
-func (t *Token) clock(entity, key string, room []ID) causal.Clock {
+// hasOnly reports whether the token says nothing of any other key.
+func (t *Token) hasOnly(entity, key string) bool {
+	if m := t.many; m != nil {
+		return !m.Lossy && len(m.Refs) == 0 && len(m.Clocks) == 1 && m.Has(entity, key)
+	}
+	return t.empty() || t.has(entity, key)
+}
+
+// references returns those that are for all keys.
+func (t *Token) references() []ID {
+	if t.many == nil {
+		return nil
+	}
+	return t.many.Refs
+}
+
+// addPast joins into ids what the token knows of a key, and also returns its hint.
+func (t *Token) addPast(ids []ID, entity, key string) (_ []ID, hint uint32) {
 	switch {
 	case t.many != nil:
-		return t.many.Clock(entity, key)
-	case t.empty() || t.key != key || t.entity != entity:
-		return causal.Clock{Entity: entity, Key: key}
+		clock := t.many.Clock(entity, key)
+		return addIDs(ids, clock.Latest...), clock.Hint
+	case t.has(entity, key):
+		return addIDs(ids, t.latest), t.hint
 	}
-	return causal.Clock{Entity: entity, Key: key, Latest: append(room, t.latest), Hint: t.hint}
+	return ids, 0
 }
 
 // with returns a token in which one event stands for a key's past.
 func (t *Token) with(entity, key string, latest ID, hint uint32) Token {
-	alone := t.empty() || t.key == key && t.entity == entity
-	if t.many != nil {
-		alone = !t.many.Lossy && len(t.many.Clocks) == 1 && t.many.Has(entity, key)
-	}
-	if alone {
+	if t.hasOnly(entity, key) {
 		return Token{entity: entity, key: key, latest: latest, hint: hint}
 	}
 	return Token{many: new(t.expand().With(entity, key, latest, hint))}
 }
 
+func lostIf(t Token, lost bool) Token {
+	if lost {
+		return t.Join(lostToken)
+	}
+	return t
+}
+
 // ParseToken reads a token's text, or several with commas between, which it joins.
 //
 // For damaged text it returns ErrDamaged, and a token that makes whatever
-// follows it inconclusive. Use that token: an empty one could cause a false violation.
+// follows it unsure. Use that token: an empty one could cause a false violation.
 func ParseToken(text string) (Token, error) {
 	t, err := causal.Parse(text)
 	return tokenOf(t), err
@@ -100,10 +120,7 @@ func ParseToken(text string) (Token, error) {
 
 // String returns the token as text of letters, digits, '.', '_' and '-', or several such with commas
 // between. To keep a joined token short, pass it through [Client.Narrow] first.
-func (t Token) String() string {
-	text, _ := t.fit(causal.Token.Fit, math.MaxInt)
-	return text
-}
+func (t Token) String() string { return t.expand().String() }
 
 // MarshalText implements [encoding.TextMarshaler].
 func (t Token) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
@@ -131,12 +148,9 @@ func (t Token) Join(others ...Token) Token {
 func (t Token) Only(entity string, keys ...string) Token {
 	var only causal.Token
 	for _, key := range slices.Sorted(slices.Values(keys)) {
-		if clock := t.clock(entity, key, nil); len(clock.Latest) > 0 {
+		if clock := t.expand().Clock(entity, key); len(clock.Latest) > 0 {
 			only.Set(clock)
 		}
-	}
-	if t.has("", unopenedKey) {
-		only.Set(t.clock("", unopenedKey, nil))
 	}
 	return tokenOf(only)
 }
@@ -145,11 +159,38 @@ func (t Token) Only(entity string, keys ...string) Token {
 // It keeps the tokens of a long stream of messages short.
 func (t Token) Since(earlier Token) Token { return tokenOf(t.expand().Since(earlier.expand())) }
 
-// Latest lists the events of a key that the next one directly follows.
+// Latest lists the events and references of a key that the next one directly follows.
 func (t Token) Latest(entity, key string) []ID {
-	clock := t.clock(entity, key, nil)
-	if t.has("", unopenedKey) {
-		clock = clock.Forget()
+	ids, _ := t.addPast(nil, entity, key)
+	return ids
+}
+
+// Doubts returns what to join with t if its work may or may not have heard of another token. To follow that token might
+// invent an edge, and to ignore it might lose one. So the result makes those keys unsure for which the token has news.
+func (t Token) Doubts(heard Token) Token {
+	own, other := t.expand(), heard.expand()
+	doubts := causal.Token{Lossy: other.Lossy || other.HasSummary(), Refs: doubtsOf(own.Refs, other.Refs)}
+	for _, clock := range other.Clocks {
+		if clock.Latest = doubtsOf(own.Clock(clock.Entity, clock.Key).Latest, clock.Latest); len(clock.Latest) > 0 {
+			doubts.Clocks = append(doubts.Clocks, clock)
+		}
 	}
-	return slices.Clone(clock.Latest)
+	return tokenOf(doubts)
+}
+
+func doubtsOf(known, heard []ID) (doubts []ID) {
+	for _, id := range heard {
+		if doubt, ok := doubtOf(known, id); ok {
+			doubts = addIDs(doubts, doubt)
+		}
+	}
+	return doubts
+}
+
+// doubtOf returns what stands for an entry that may have been heard of, unless it is known anyway.
+func doubtOf(known []ID, heard ID) (_ ID, ok bool) {
+	if event.IsReference(heard.Source) {
+		return ID{Source: heard.Source, Seq: event.Unread}, heard.Seq == event.Unread || !event.Covers(known, heard)
+	}
+	return causal.Lost, !event.Covers(known, heard)
 }

@@ -76,14 +76,14 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 	own := t.include(ctx)
 	object := string(appendAttrs(nil, attrs))
 	if err := checkText(keys, eventType, object); err != nil {
-		_, _ = call[string](ctx, t.inside, "emit_all", []unnumberedEvent{{}}) // which fails the transaction, as any bad event does
+		_, _ = callSQL[string](ctx, t.inside, "emit_all", []unnumberedEvent{{}}) // which fails the transaction, as any bad event does
 		return err
 	}
 	events := make([]unnumberedEvent, len(keys))
 	for i, k := range keys {
 		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: t.after(k, t.flows[0], own)}
 	}
-	transaction, err := call[string](ctx, t.inside, "emit_all", events)
+	transaction, err := callSQL[string](ctx, t.inside, "emit_all", events)
 	if t.transaction == "" {
 		t.transaction = transaction
 	}
@@ -141,7 +141,7 @@ func (t *TxEvents) link(events []storedEvent) error {
 	if len(links) == 0 {
 		return nil
 	}
-	_, err := call[int](t.ctx, t.inside, "link", links)
+	_, err := callSQL[int](t.ctx, t.inside, "link", links)
 	return err
 }
 
@@ -149,7 +149,8 @@ func (t *TxEvents) link(events []storedEvent) error {
 func (c *Client) clockIn(f *flow, k Key) causal.Clock {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return c.openClock(c.pastIn(f, k.Entity, k.Key, nil))
+	ids, _ := f.addPast(nil, k.Entity, k.Key)
+	return causal.Clock{Latest: c.strays.addPast(ids, k.Entity, k.Key, f.origin)}
 }
 
 // pendingEvents are those that a transaction would commit.
@@ -168,7 +169,7 @@ func (t *TxEvents) pending(ctx context.Context, function string) (pendingEvents,
 	case t.client == nil:
 		return pendingEvents{}, nil
 	}
-	return call[pendingEvents](ctx, t.inside, function, t.transaction)
+	return callSQL[pendingEvents](ctx, t.inside, function, t.transaction)
 }
 
 // Export is [Client.Export] with this transaction's events so far. Store the text
@@ -241,7 +242,7 @@ func (t *TxEvents) outcome(pending pendingEvents) []storedEvent {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.ctx), outcomeTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		committed, err := call[[]storedEvent](ctx, t.outside, "outcome", pending)
+		committed, err := callSQL[[]storedEvent](ctx, t.outside, "outcome", pending)
 		if err == nil && committed != nil {
 			return committed
 		}

@@ -3,9 +3,11 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"rove.example/rove/internal/model/causal"
@@ -33,15 +35,8 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Header = r.Header.Clone(); r.Header == nil { // the trailer stays shared, since the caller may fill it later
 		r.Header = http.Header{}
 	}
-	r.Header[streamHeader] = callFields(r)
-	if r.Header.Get("Te") == "" {
-		r.Header.Set("Te", "trailers")
-	}
-	given := c.withTokens(Token{}, r.Header.Values(HeaderName))
-	sent := given.Join(c.Past(ctx))
-	if text := c.RequestHeader(sent, receiverOf(r)); text != "" {
-		r.Header.Set(HeaderName, text)
-	}
+	given := c.receive(r.Header[HeaderName]...)
+	sent := c.stampRequest(r, given)
 	response, err := t.base.RoundTrip(r)
 	if err != nil {
 		if answers.Load() > 0 && ctx.Err() == nil {
@@ -49,24 +44,79 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return nil, err
 	}
-	c.Absorb(ctx, response.Header.Values(HeaderName)...)
-	if response.Header.Get(streamHeader) != "" {
-		c.absorb(ctx, given)
+	f, library := flowOf(ctx), response.Header.Get(libraryHeader)
+	reply := c.receive(response.Header[HeaderName]...)
+	if c.absorb(f, reply, nil); library != "" {
+		c.absorb(f, given, nil)
 		c.putBack(response.Header, sent, r)
 	}
+	if library == "open" {
+		c.Lose(ctx, errTrailer)
+	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
-	if answers.Load() > 1 && (response.Header.Get(streamHeader) != "" || response.StatusCode >= http.StatusInternalServerError) {
+	if answers.Load() > 1 && (library != "" || response.StatusCode >= http.StatusInternalServerError) {
 		c.Lose(ctx, errHiddenAnswers)
 	}
-	open := response.Header.Get(streamHeader) == "open"
-	if (open || response.ContentLength != 0) && response.StatusCode != http.StatusSwitchingProtocols && response.Body != nil {
-		body := &responseBody{ReadCloser: response.Body, response: response, client: c, ctx: ctx}
-		if open {
-			body.openStream()
-		}
+	if response.StatusCode == http.StatusSwitchingProtocols { // its body is the connection
+		return response, nil
+	}
+	if body := c.countBody(f, response.Header, reply, response.Body, response.ContentLength); body != nil {
 		response.Body = body
 	}
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/grpc") {
+		response.Body = &grpcBody{response.Body, sync.OnceFunc(func() { c.Absorb(ctx, response.Trailer[HeaderName]...) })}
+	}
 	return response, nil
+}
+
+// stampRequest adds the flow to the token that a request has been given, and returns the two together.
+func (c *Client) stampRequest(r *http.Request, given Token) Token {
+	var k *call
+	if c != nil && isStreamed(r) {
+		k = c.openCall(flowOf(r.Context()))
+		r.Body = &upload{countedSource{r.Body, k, r.ContentLength <= 0}, r.Body}
+	}
+	c.nameCall(r.Header, k)
+	r.Header.Set(libraryHeader, "keeps")
+	sent := given.Join(c.ShortPast(r.Context()))
+	if text := c.textWith(sent, k, receiverOf(r), c.headerBytes(requestHeaderBytes)); text != "" {
+		r.Header.Set(HeaderName, text)
+	}
+	return sent
+}
+
+// isStreamed reports whether a request's body may still be in the making when its header leaves.
+func isStreamed(r *http.Request) bool {
+	if r.Body == nil || r.Body == http.NoBody || r.GetBody != nil {
+		return false
+	}
+	_, piped := r.Body.(*io.PipeReader)
+	return piped || r.ContentLength <= 0 || r.Header[noteHeader] != nil
+}
+
+// upload is a request's body, whose call ends when the transport closes it.
+type upload struct {
+	countedSource
+	body io.Closer
+}
+
+func (u *upload) Close() error {
+	u.call.end()
+	return u.body.Close()
+}
+
+// grpcBody takes the token that a gRPC server has beside its status, which comes after the body.
+type grpcBody struct {
+	io.ReadCloser
+	atEnd func()
+}
+
+func (b *grpcBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		b.atEnd()
+	}
+	return n, err
 }
 
 // putBack returns to a response's token what the middleware left out because the request had it, since a gateway
@@ -77,7 +127,7 @@ func (c *Client) putBack(header http.Header, sent Token, r *http.Request) {
 	if err != nil || added.Lossy || sent.lossy() || sent.empty() {
 		return
 	}
-	whole := sent.expand().Clone()
+	whole := causal.Join(sent.expand(), causal.Refer(added.Refs...)).Clone()
 	for _, clock := range added.Clocks {
 		whole.Set(clock)
 	}
@@ -86,9 +136,11 @@ func (c *Client) putBack(header http.Header, sent Token, r *http.Request) {
 		to = AudienceBehind("localhost", r.Header.Values)
 	}
 	header.Del(HeaderName)
-	text, _ = c.fit(tokenOf(whole), to, c.replyBytes(headerSize(header))) // the caller's own flow loses nothing
+	text, _ = c.fit(tokenOf(whole), to, c.replyBytes(headerSize(header))) // the caller's own flow loses nothing, so no note is made
 	header.Set(HeaderName, text)
 }
+
+var errTrailer = errors.New("a service with an earlier release of the client has streamed its response, and only a trailer has its later events")
 
 var errHiddenAnswers = errors.New("the transport below rove's has retried a request or followed a redirect, and kept an answer to itself; " +
 	"put rove's Transport below that one")

@@ -48,7 +48,7 @@ func (c Clock) Join(later Clock) Clock {
 	if len(later.Latest) == 0 || slices.Equal(c.Latest, later.Latest) {
 		return c
 	}
-	if all := event.JoinIDs(c.Latest, later.Latest); !slices.Equal(all, c.Latest) {
+	if all := joinSorted(c.Latest, later.Latest); !slices.Equal(all, c.Latest) {
 		c.Latest, c.Hint = all, cmp.Or(later.Hint, c.Hint)
 	}
 	return c

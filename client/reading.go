@@ -1,0 +1,102 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
+)
+
+// reading is a body or a stream of which a flow can still hear more. An event settles a reference
+// for its key, so the flows that hold a reading add its references to each event and token anew.
+type reading struct {
+	unread []ID // or just Lost
+	// stream is set if the holders are branches of a flow that has that stream.
+	stream *Stream
+
+	count atomic.Uint64        // the bytes that have been read
+	whole atomic.Bool          // those are all, though the reader may have yet to see the end
+	final atomic.Pointer[[]ID] // the references once it has ended
+}
+
+// counted returns the references of a reader that has seen a clean end after so many bytes.
+func (r *reading) counted(bytes uint64) []ID {
+	return []ID{{Source: r.unread[0].Source, Seq: event.Counted(bytes)}}
+}
+
+// end does nothing the second time.
+func (r *reading) end(references []ID) { r.final.CompareAndSwap(nil, &references) }
+
+// heldReading is sure for the flow that made the call, and for any that joins that one.
+// A branch that began meanwhile may or may not be the reader, since a read has no context.
+type heldReading struct {
+	*reading
+	sure bool
+}
+
+func (h heldReading) references() []ID {
+	if final := h.final.Load(); final != nil && h.sure {
+		return *final
+	}
+	return h.unread
+}
+
+func referencesOf(readings []heldReading) Token {
+	var all causal.Token
+	for _, h := range readings {
+		if slices.Contains(h.references(), causal.Lost) {
+			all.Lossy = true
+		} else {
+			all.Refs = addIDs(all.Refs, h.references()...)
+		}
+	}
+	return tokenOf(all)
+}
+
+// withReadings returns the union of two lists, and changes neither.
+func withReadings(all, more []heldReading) []heldReading {
+	if len(more) == 0 {
+		return all
+	}
+	all = slices.Clone(all)
+	for _, h := range more {
+		if i := slices.IndexFunc(all, func(held heldReading) bool { return held.reading == h.reading }); i >= 0 {
+			all[i].sure = all[i].sure || h.sure
+		} else {
+			all = append(all, h)
+		}
+	}
+	return all
+}
+
+// hold adds readings to the flow and its followers.
+func (f *flow) hold(readings ...heldReading) {
+	if len(readings) == 0 {
+		return
+	}
+	f.settle()
+	f.mu.Lock()
+	f.readings = withReadings(f.readings, readings)
+	f.mu.Unlock()
+	for follower := range f.eachFollower {
+		follower.hold(readings...)
+	}
+}
+
+// settle moves the references of the readings that have ended into the flow's token. It returns the others.
+func (f *flow) settle() []heldReading {
+	f.mu.Lock()
+	readings := f.readings
+	f.mu.Unlock()
+	live := func(h heldReading) bool { return h.final.Load() == nil }
+	if !slices.ContainsFunc(readings, func(h heldReading) bool { return !live(h) }) {
+		return readings
+	}
+	ended := slices.DeleteFunc(slices.Clone(readings), live)
+	f.update(func(t Token) Token { return t.Join(referencesOf(ended)) })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.readings = slices.DeleteFunc(slices.Clone(f.readings), func(h heldReading) bool { return slices.Contains(ended, h) })
+	return f.readings
+}

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
+)
+
+// maxUnopenedBytes bounds the sealed tokens that wait for the cluster's secret.
+const maxUnopenedBytes = 4 << 20
+
+// unopened has the sealed tokens that came before any node had told the cluster's secret. A flow must not wait for that,
+// so it gets a reference in place of each. The note is written once a node has answered, which is before one can ask for it.
+type unopened struct {
+	waits atomic.Bool // the client has a bearer token, and no node has answered yet
+
+	mu    sync.Mutex
+	texts map[*call]string
+	bytes int
+}
+
+// receive reads the tokens that came with a message. It reports damage.
+func (c *Client) receive(texts ...string) Token {
+	text := strings.Join(texts, ",")
+	if c != nil && c.unopened.waits.Load() {
+		if _, err := c.seals.Parse(text); errors.Is(err, causal.ErrOtherSecret) {
+			if k := c.keepUnopened(text); k != nil {
+				return refer(c.reference(k.number, event.Counted(0)))
+			}
+		}
+	}
+	return c.parse(text)
+}
+
+// keepUnopened returns nil if there is no room, or no more need.
+func (c *Client) keepUnopened(text string) *call {
+	u := &c.unopened
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.bytes += noteOverhead + len(text); u.bytes > maxUnopenedBytes || !u.waits.Load() {
+		return nil
+	}
+	if u.texts == nil {
+		u.texts = map[*call]string{}
+	}
+	k := c.newCall()
+	u.texts[k] = text
+	return k
+}
+
+// takeSecret follows a node's greeting.
+func (c *Client) takeSecret(secret string) {
+	if err := c.seals.Add(secret, c.options.Secret == "" && c.options.Token != ""); err != nil {
+		c.report(err)
+	}
+	u := &c.unopened
+	u.mu.Lock()
+	texts := u.texts
+	u.texts = nil
+	u.waits.Store(false)
+	u.mu.Unlock()
+	for k, text := range texts {
+		k.written.gather(c.parse(text))
+		k.end()
+	}
+}
+
+func (c *Client) parse(text string) Token {
+	if text == "" {
+		return Token{}
+	}
+	t, err := c.sealer().Parse(text)
+	if err != nil {
+		c.forgot(err)
+	}
+	return tokenOf(t)
+}
+
+func (c *Client) sealer() *causal.Sealer {
+	if c == nil {
+		return nil
+	}
+	return c.seals
+}
+
+// newSealer never seals with the bearer token, which an outsider could then guess offline. Earlier releases did, so it reads such tokens.
+func newSealer(o *Options) (*causal.Sealer, error) {
+	seals, err := causal.NewSealer(cmp.Or(o.Secret, machineSecret()))
+	return seals, errors.Join(err, seals.Add(o.Token, false), seals.Add(o.ExtraSecret, false))
+}
+
+// machineSecret serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients
+// share one machine and keep to this. Linux draws it at boot.
+// Elsewhere no other process can read this one's sealed tokens.
+func machineSecret() string {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return rand.Text()
+	}
+	return string(bytes.TrimSpace(id))
+}

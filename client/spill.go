@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+)
+
+const (
+	// maxReferences is how many references a token has for all its keys.
+	maxReferences = 8
+	// fewKeys fit any header of the usual size.
+	fewKeys = 16
+)
+
+// spill is a token that has gone into a note, and the reference that stands for it.
+type spill struct {
+	token     Token
+	reference ID
+}
+
+// spill returns a reference whose holders surely follow the token.
+func (c *Client) spill(t Token) ID {
+	k, mark := c.newCall(), event.Counted(0)
+	c.notes.end(k.number, c.appendPart(nil, mark, t, clientproto.MaxNoteBytes))
+	c.notes.hurry()
+	c.arm()
+	return c.reference(k.number, mark)
+}
+
+// Narrow returns a token with the same past, in which no key takes more than 128 bytes of text, given at most 40
+// for its entity and key. The events of a key that has grown too wide through joins go into a note, to which the token refers.
+func (c *Client) Narrow(t Token) Token {
+	if t = c.withFewReferences(t); c == nil || t.many == nil {
+		return t
+	}
+	var wide causal.Token
+	for _, clock := range t.many.Clocks {
+		if len(clock.Latest) > 1 && ownPart(clock, t.many.Refs).Wide() {
+			wide.Clocks = append(wide.Clocks, ownPart(clock, t.many.Refs))
+		}
+	}
+	if wide.Empty() {
+		return t
+	}
+	narrow := t.many.Clone()
+	for some := range slices.Chunk(wide.Clocks, 100) { // which fit one note
+		reference := c.spill(tokenOf(causal.Token{Clocks: some}))
+		for _, clock := range some {
+			shared := slices.DeleteFunc(slices.Clone(narrow.Clock(clock.Entity, clock.Key).Latest), func(id ID) bool { return event.Covers(clock.Latest, id) })
+			clock.Latest = addIDs(shared, reference)
+			narrow.Set(clock)
+		}
+	}
+	return tokenOf(narrow)
+}
+
+// ownPart returns a clock without the references that all keys have.
+func ownPart(clock causal.Clock, shared []ID) causal.Clock {
+	if len(shared) > 0 {
+		clock.Latest = slices.DeleteFunc(slices.Clone(clock.Latest), func(id ID) bool { return event.Covers(shared, id) })
+	}
+	return clock
+}
+
+// withFewReferences puts a token's references into a note once they are too many.
+func (c *Client) withFewReferences(t Token) Token {
+	if c == nil || len(t.references()) <= maxReferences {
+		return t
+	}
+	return tokenOf(t.many.WithoutRefs()).Join(refer(c.spill(refer(t.many.Refs...))))
+}
+
+// ShortPast is Past for a request's header. If the flow has outgrown that, a note takes
+// the keys that it has so far, and later calls give only a reference and what is new.
+func (c *Client) ShortPast(ctx context.Context) Token {
+	f, past := flowOf(ctx), c.Past(ctx)
+	fits := func(t Token) bool {
+		if t.keys() <= fewKeys {
+			return true
+		}
+		_, omitted := t.expand().Fit(c.headerBytes(requestHeaderBytes))
+		return omitted == 0
+	}
+	if c == nil || fits(past) {
+		return past
+	}
+	if f == nil {
+		f = &c.strays.work
+	}
+	short := past
+	if last := f.spilled.Load(); last != nil {
+		if short = past.Since(last.token).Join(refer(last.reference)); fits(short) {
+			return short
+		}
+	}
+	next := &spill{past, c.spill(short)}
+	f.spilled.Store(next)
+	return refer(next.reference)
+}
