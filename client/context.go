@@ -1,9 +1,6 @@
 package client
 
-import (
-	"context"
-	"slices"
-)
+import "context"
 
 // TokenOf returns the causal past that ctx holds now.
 func TokenOf(ctx context.Context) Token { return flowOf(ctx).past(unchanged) }
@@ -47,8 +44,11 @@ func Join(ctx context.Context, branches ...context.Context) context.Context {
 		}
 		var readings []heldReading
 		tokens[i], readings = flowOf(branch).known(unchanged)
-		own := f.openStreams()
-		f.hold(slices.DeleteFunc(slices.Clone(readings), func(h heldReading) bool { return slices.Contains(own, h.stream) })...)
+		for _, h := range readings {
+			if h.stream == nil || !h.stream.reaches(f) {
+				f.hold(h)
+			}
+		}
 	}
 	f.join(Token{}.Join(tokens...))
 	return ctx

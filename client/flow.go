@@ -87,7 +87,7 @@ func (f *flow) addPast(ids []ID, entity, key string) (_ []ID, hint uint32) {
 		g.mu.Unlock()
 	}
 	for _, r := range f.readings {
-		ids = addIDs(ids, r.references()...)
+		ids = r.addPast(ids, entity, key)
 	}
 	ids, own := f.addOwn(ids, entity, key)
 	return ids, cmp.Or(hint, own)
@@ -169,7 +169,7 @@ func (f *flow) known(change func(Token) Token) (Token, []heldReading) {
 // past is known as one token.
 func (f *flow) past(change func(Token) Token) Token {
 	token, readings := f.known(change)
-	return token.Join(referencesOf(readings))
+	return token.Join(tokenOfReadings(readings))
 }
 
 // pastOf is past for one key.

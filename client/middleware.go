@@ -60,9 +60,9 @@ type exchange struct {
 type exchangeKey struct{}
 
 func (x *exchange) holdMessages(reference string) {
-	t := x.client.receive(reference)
-	if x.messages = (&reading{unread: t.references()}); t.lossy() { // a released client has only a name there
-		x.messages.unread = []ID{causal.Lost}
+	x.messages = &reading{unread: []ID{causal.Lost}} // a released client has only a name there
+	if t, err := x.client.sealer().Parse(reference); err == nil && len(t.Refs) > 0 {
+		x.messages.unread = t.Refs
 	}
 	x.flow.hold(heldReading{x.messages, true})
 }

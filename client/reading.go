@@ -8,16 +8,18 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// reading is a body or a stream of which a flow can still hear more. An event settles a reference
-// for its key, so the flows that hold a reading add its references to each event and token anew.
+// reading is a body of which a flow can still hear more. An event settles a reference for
+// its key, so the flows that hold a reading add its references to each event and token anew.
 type reading struct {
 	unread []ID // or just Lost
-	// stream is set if the holders are branches of a flow that has that stream.
-	stream *Stream
 
 	count atomic.Uint64        // the bytes that have been read
 	whole atomic.Bool          // those are all, though the reader may have yet to see the end
 	final atomic.Pointer[[]ID] // the references once it has ended
+
+	// A branch of a flow that has a stream holds one with only these. It may be handed any later message.
+	stream *Stream
+	known  Token // what that had brought when the branch began
 }
 
 // counted returns the references of a reader that has seen a clean end after so many bytes.
@@ -42,16 +44,30 @@ func (h heldReading) references() []ID {
 	return h.unread
 }
 
-func referencesOf(readings []heldReading) Token {
-	var all causal.Token
+// addPast joins into ids what the reading means for a key.
+func (h heldReading) addPast(ids []ID, entity, key string) []ID {
+	if h.stream == nil {
+		return addIDs(ids, h.references()...)
+	}
+	var knownRoom, heardRoom [usualIDs]ID
+	known, _ := h.known.addPast(knownRoom[:0], entity, key)
+	heard, _ := h.stream.heard.Load().addPast(heardRoom[:0], entity, key)
+	return addDoubts(ids, known, heard)
+}
+
+// tokenOfReadings is addPast for all keys.
+func tokenOfReadings(readings []heldReading) (all Token) {
 	for _, h := range readings {
-		if slices.Contains(h.references(), causal.Lost) {
-			all.Lossy = true
-		} else {
-			all.Refs = addIDs(all.Refs, h.references()...)
+		switch {
+		case h.stream != nil:
+			all = all.Join(h.known.Doubts(*h.stream.heard.Load()))
+		case slices.Contains(h.references(), causal.Lost):
+			all = all.Join(lostToken)
+		default:
+			all = all.Join(refer(h.references()...))
 		}
 	}
-	return tokenOf(all)
+	return all
 }
 
 // withReadings returns the union of two lists, and changes neither.
@@ -94,7 +110,7 @@ func (f *flow) settle() []heldReading {
 		return readings
 	}
 	ended := slices.DeleteFunc(slices.Clone(readings), live)
-	f.update(func(t Token) Token { return t.Join(referencesOf(ended)) })
+	f.update(func(t Token) Token { return t.Join(tokenOfReadings(ended)) })
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.readings = slices.DeleteFunc(slices.Clone(f.readings), func(h heldReading) bool { return slices.Contains(ended, h) })

@@ -97,17 +97,19 @@ func (s *strays) heardBy(from origin) (listed []stray, all ID) {
 // addPast joins into ids what the strays mean for a key in some work.
 func (s *strays) addPast(ids []ID, entity, key string, from origin) []ID {
 	listed, all := s.heardBy(from)
-	for i := range listed {
-		var room [usualIDs]ID
-		heard, _ := listed[i].token.addPast(room[:0], entity, key)
-		for _, id := range heard {
-			if !from.started {
-				ids = addIDs(ids, id)
-			} else if doubt, ok := doubtOf(ids, id); ok {
-				ids = addIDs(ids, doubt)
-			}
-		}
+	if len(listed) == 0 && all == (ID{}) {
+		return ids
 	}
+	var room [usualIDs]ID
+	heard := room[:0]
+	for i := range listed {
+		heard, _ = listed[i].token.addPast(heard, entity, key)
+	}
+	if from.started {
+		var doubts [usualIDs]ID
+		heard = addDoubts(doubts[:0], ids, heard)
+	}
+	ids = addIDs(ids, heard...)
 	if all != (ID{}) {
 		ids = addIDs(ids, all)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -16,13 +17,12 @@ type Stream struct {
 	client   *Client
 	ctx      context.Context
 	sending  *call
-	branches flow // what they have gained since the last message
+	branches flow                  // what they have gained since the last message
+	heard    atomic.Pointer[Token] // what has come since the first of them began, or nil
 
 	mu       sync.Mutex
 	flows    []*flow
-	heard    *call    // what has come since the first branch began
-	shared   *reading // which the branches hold
-	expected *call    // what the other side's header left out
+	expected *call // what the other side's header left out
 	closed   bool
 }
 
@@ -46,13 +46,13 @@ func (s *Stream) News(messages int) Token {
 	if branched := s.branches.drain(); !branched.empty() {
 		s.sending.later.gather(TokenOf(s.ctx).Doubts(branched))
 	}
-	return s.client.Narrow(s.sending.wrote(messages).Join(referencesOf(s.sending.later.settle())))
+	return s.client.Narrow(s.sending.wrote(messages).Join(tokenOfReadings(s.sending.later.settle())))
 }
 
-// CloseSend says that this side has sent its last message. It returns what the flow has gained since.
-func (s *Stream) CloseSend() Token {
-	defer s.sending.end()
-	return s.News(0)
+// CloseSend says that this side has sent its last message. The note then has what the flow has gained since.
+func (s *Stream) CloseSend() {
+	s.News(0)
+	s.sending.end()
 }
 
 // Absorb is [Client.Absorb] for the tokens of a message, a header or a trailer.
@@ -89,20 +89,24 @@ func (s *Stream) Expect() {
 	s.absorb(k.token())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.expected = k; s.closed {
+	if s.closed {
 		k.end()
+	} else {
+		s.expected = k
 	}
 }
 
 // Expected takes the tokens of the first message or the trailer, which have all that the header left out.
 func (s *Stream) Expected(texts ...string) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if k := s.expected; k != nil {
-		t := s.client.receive(texts...)
-		k.later.update(func(Token) Token { return t })
+	k := s.expected
+	s.expected = nil
+	s.mu.Unlock()
+	if k != nil {
+		k.written.gather(s.client.receive(texts...))
+		k.later.drain()
 		k.end()
-		s.expected = nil
+		s.absorb(refer(s.client.reference(k.number, event.Counted(0))))
 	}
 }
 
@@ -119,8 +123,8 @@ func (s *Stream) absorb(t Token) {
 	for _, f := range s.flows {
 		s.client.absorb(f, t, sender)
 	}
-	if s.heard != nil {
-		s.heard.later.gather(t)
+	if heard := s.heard.Load(); heard != nil {
+		s.heard.Store(new(heard.Join(t)))
 	}
 }
 
@@ -134,9 +138,14 @@ func (s *Stream) Close() {
 		f.setStream(s, false)
 	}
 	s.expected.end()
-	if s.heard.end(); s.shared != nil {
-		s.shared.end(s.shared.unread)
-	}
+	s.expected = nil
+}
+
+// reaches reports whether the flow surely follows the stream's messages.
+func (s *Stream) reaches(f *flow) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.flows, f)
 }
 
 // passTo adds a flow that has joined one of the stream's.
@@ -158,13 +167,8 @@ func (s *Stream) passTo(f *flow) {
 func (f *flow) shareStreams() (readings []heldReading) {
 	for _, s := range f.openStreams() {
 		s.mu.Lock()
-		if s.shared == nil && s.client != nil && !s.closed {
-			s.heard = s.client.newCall()
-			s.shared = &reading{unread: []ID{s.heard.reference()}, stream: s}
-		}
-		if s.shared != nil {
-			readings = append(readings, heldReading{reading: s.shared})
-		}
+		s.heard.CompareAndSwap(nil, &Token{})
+		readings = append(readings, heldReading{reading: &reading{stream: s, known: *s.heard.Load()}})
 		s.mu.Unlock()
 	}
 	return readings

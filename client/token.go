@@ -169,28 +169,25 @@ func (t Token) Latest(entity, key string) []ID {
 // invent an edge, and to ignore it might lose one. So the result makes those keys unsure for which the token has news.
 func (t Token) Doubts(heard Token) Token {
 	own, other := t.expand(), heard.expand()
-	doubts := causal.Token{Lossy: other.Lossy || other.HasSummary(), Refs: doubtsOf(own.Refs, other.Refs)}
+	doubts := causal.Token{Lossy: other.Lossy || other.HasSummary(), Refs: addDoubts(nil, own.Refs, other.Refs)}
 	for _, clock := range other.Clocks {
-		if clock.Latest = doubtsOf(own.Clock(clock.Entity, clock.Key).Latest, clock.Latest); len(clock.Latest) > 0 {
+		if clock.Latest = addDoubts(nil, own.Clock(clock.Entity, clock.Key).Latest, clock.Latest); len(clock.Latest) > 0 {
 			doubts.Clocks = append(doubts.Clocks, clock)
 		}
 	}
 	return tokenOf(doubts)
 }
 
-func doubtsOf(known, heard []ID) (doubts []ID) {
+// addDoubts joins into ids what stands for the entries that may have been heard of, unless they are known anyway.
+func addDoubts(ids, known, heard []ID) []ID {
 	for _, id := range heard {
-		if doubt, ok := doubtOf(known, id); ok {
-			doubts = addIDs(doubts, doubt)
+		switch reference := event.IsReference(id.Source); {
+		case event.Covers(known, id) && (!reference || id.Seq != event.Unread):
+		case reference:
+			ids = addIDs(ids, ID{Source: id.Source, Seq: event.Unread})
+		default:
+			ids = addIDs(ids, causal.Lost)
 		}
 	}
-	return doubts
-}
-
-// doubtOf returns what stands for an entry that may have been heard of, unless it is known anyway.
-func doubtOf(known []ID, heard ID) (_ ID, ok bool) {
-	if event.IsReference(heard.Source) {
-		return ID{Source: heard.Source, Seq: event.Unread}, heard.Seq == event.Unread || !event.Covers(known, heard)
-	}
-	return causal.Lost, !event.Covers(known, heard)
+	return ids
 }

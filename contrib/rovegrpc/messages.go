@@ -1,9 +1,8 @@
 package rovegrpc
 
 import (
-	"context"
 	"errors"
-	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc/metadata"
@@ -11,78 +10,70 @@ import (
 	"rove.example/rove/client"
 )
 
-// anyStream is either end of a stream.
-type anyStream interface {
-	Context() context.Context
-	SendMsg(message any) error
-	RecvMsg(message any) error
-}
+var (
+	errNoField     = errors.New("a stream's messages are not protobuf or keep no unknown fields, and the other side has an earlier release of the client")
+	errNoReference = errors.New("a stream's caller has an earlier release of the client, whose half-close brings no token")
+)
 
 // messages carries tokens in the messages of one stream, since gRPC has no metadata for a single message.
+// Each has the field, even an empty one. So one that comes without it could not carry any, and its reader takes the sender's reference.
 type messages struct {
-	rove  *client.Client
-	flows *client.Stream
-	to    client.Audience
+	rove     *client.Client
+	flows    *client.Stream
+	to       client.Audience
+	protobuf bool
 
-	mu   sync.Mutex
-	sent client.Token // what the other side knows
-	lost bool
+	mu     sync.Mutex
+	untold client.Token // what no message has carried yet
+
+	// Only the goroutine that receives uses these.
+	received int
+	referred bool // a message has come with no field
 }
 
-// news returns what the other side has not been told.
-func (m *messages) news() client.Token {
+// news returns all that no message has carried, before a header or so many messages.
+func (m *messages) news(messages int) client.Token {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.flows.Past().Since(m.sent)
+	m.untold = m.untold.Join(m.flows.News(messages))
+	return m.untold
 }
 
-// heard notes a token that came from the other side.
-func (m *messages) heard(t client.Token) {
+// stamp returns a copy of the message with the field, or else the message itself.
+func (m *messages) stamp(message any) any {
+	news := m.news(1)
+	if !m.protobuf || !canCarry(message) {
+		return message
+	}
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.sent = m.sent.Join(t)
-}
-
-// send passes on the message, or a copy with a token if the flow has grown. The stream's codec must be protobuf.
-func (m *messages) send(stream anyStream, message any) error {
-	past := m.flows.Past()
-	m.mu.Lock()
-	text := m.rove.Text(past.Since(m.sent), m.to)
+	m.untold = client.Token{}
 	m.mu.Unlock()
-	if text == "" {
-		return stream.SendMsg(message)
-	}
-	stamped, err := withToken(stream, message, text)
-	if err != nil {
-		return stream.SendMsg(message) // fails in gRPC's own way, unless the message is of no known kind
-	}
-	if err := stream.SendMsg(stamped); err != nil {
-		return err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.sent = past
-	return nil
+	return withToken(message, m.rove.Text(news, m.to))
 }
 
-var errNotProtobuf = errors.New("a stream's messages are not protobuf or keep no unknown fields, and so cannot carry tokens")
-
-// take moves the tokens of a received message into the flow. The sender is known to put them in, or else may.
-func (m *messages) take(message any, protobuf, known bool) client.Token {
+// take moves the tokens of a received message into the flow. It is given the sender's header.
+func (m *messages) take(message any, header metadata.MD) {
+	m.received++
 	texts, kept := takeTokens(message)
-	if protobuf && kept {
-		return m.flows.Receive(texts...)
+	m.flows.Expected(texts...)
+	switch reference := referenceIn(header); {
+	case texts != nil:
+		m.flows.Absorb(texts...)
+	case reference != "":
+		m.referred = true
+		m.flows.Unread(reference)
+	case len(header[noteKey]) > 0:
+		m.flows.Unread(header[MetadataKey]...)
+	case len(header[messagesKey]) > 0 && (!m.protobuf || !kept) && !m.referred:
+		m.referred = true
+		m.flows.Lose(errNoField)
 	}
-	if known && !m.lost {
-		m.lost = true
-		m.flows.Lose(errNotProtobuf)
-	}
-	return m.flows.Receive()
 }
 
-// isProtobuf reports whether a stream's codec keeps unknown fields.
-func isProtobuf(header metadata.MD) bool {
-	return !slices.ContainsFunc(header["content-type"], func(kind string) bool {
-		return kind != "application/grpc" && kind != "application/grpc+proto"
-	})
+// referenceIn picks the last value, since a gateway may have copied its caller's. A released client has only a name there.
+func referenceIn(header metadata.MD) string {
+	if values := header[referenceKey]; len(values) > 0 && strings.Contains(values[len(values)-1], ".") {
+		return values[len(values)-1]
+	}
+	return ""
 }

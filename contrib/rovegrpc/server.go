@@ -6,14 +6,12 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/model/halfclose"
 )
 
 // otherMetadataBytes is a guess at the metadata that a reply has beside the token, since an interceptor cannot read it.
@@ -59,110 +57,99 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 		if info.FullMethod == closingMethod { // a handler of unknown services must not see it
 			return nil
 		}
-		halfclose.TakeOver(stream.Context())
+		client.TakeOver(stream.Context())
 		s := &serverStream{ServerStream: stream, served: serve(stream.Context(), rove), info: info}
-		request, _ := metadata.FromIncomingContext(s.ctx)
-		s.messages = messages{rove: rove, flows: rove.OpenStream(s.ctx), to: s.caller}
-		defer s.messages.flows.Close()
-		if info.IsClientStream {
-			var release func()
-			s.closing, release = claimClosing(s.ctx)
-			defer release()
-			s.retried = retriedNews(s.ctx)
-			if s.closing != nil {
-				s.room = roomFor(s.ctx)
-			}
-			s.promised = slices.Contains(metadata.ValueFromIncomingContext(s.ctx, promiseKey), streamName(s.ctx))
+		s.request, _ = metadata.FromIncomingContext(s.ctx)
+		s.messages = messages{rove: rove, flows: rove.OpenStream(s.ctx), to: s.caller, protobuf: isProtobuf(s.request)}
+		if len(s.request[libraryKey]) > 0 && !s.takesFields() {
+			s.ctx = headerWatch{s.ctx, s}
 		}
-		s.inMessages, s.protobuf = len(request[messagesKey]) > 0, isProtobuf(request)
-		s.watched = &headerWatch{s.ctx, s.stamp}
-		s.received = client.TokenOf(s.ctx)
-		defer func() { stream.SetTrailer(s.trailer()) }()
+		defer s.messages.flows.Close()
+		defer func() { stream.SetTrailer(s.reply(s.messages.news(0))) }()
 		return handler(service, s)
 	}
+}
+
+// isProtobuf reports whether a stream's codec keeps unknown fields.
+func isProtobuf(header metadata.MD) bool {
+	return !slices.ContainsFunc(header["content-type"], func(kind string) bool {
+		return kind != "application/grpc" && kind != "application/grpc+proto"
+	})
 }
 
 type serverStream struct {
 	grpc.ServerStream
 	served
-	info       *grpc.StreamServerInfo
-	messages   messages
-	inMessages bool // the caller knows of tokens in messages
-	protobuf   bool
-	received   client.Token // what the caller knew
-	stamping   sync.Once
-	watched    context.Context
-	closing    *halfclose.News // nil unless the caller may send news with its half-close
-	retried    *string         // that news, if it came with the request
-	promised   bool            // the caller is sure to, and the half-close has not come
-	room       *room           // nil unless news may come
+	info     *grpc.StreamServerInfo
+	request  metadata.MD
+	messages messages
+	stamping sync.Once
 }
 
-// lastNews returns nil unless a token has come ahead of the half-close.
-func (s *serverStream) lastNews() *string {
-	if s.retried != nil || s.closing == nil {
-		return s.retried
-	}
-	return s.closing.Text.Load()
+// takesFields reports whether the caller finds tokens in messages.
+func (s *serverStream) takesFields() bool {
+	return s.messages.protobuf && len(s.request[messagesKey]) > 0
 }
 
-// waitsForTrailer reports whether the caller is a rove client that takes no tokens from messages, as one over HTTP is.
-func (s *serverStream) waitsForTrailer() bool {
-	return !s.inMessages && len(metadata.ValueFromIncomingContext(s.ctx, callKey)) > 0
-}
-
-func (s *serverStream) trailer() metadata.MD {
-	trailer := s.reply(s.messages.news())
-	if s.waitsForTrailer() {
-		trailer = metadata.Join(trailer, metadata.Pairs(callKey, "end"))
-	}
-	if s.lastNews() != nil {
-		return metadata.Join(trailer, metadata.Pairs(closedKey, "1"))
-	}
-	return trailer
-}
-
-func (s *serverStream) Context() context.Context { return s.watched }
+func (s *serverStream) Context() context.Context { return s.ctx }
 
 // stamp puts the flow in the header as that is about to leave. A header that is
 // set any earlier would also go with an error, and gRPC would then not retry the call.
-func (s *serverStream) stamp() {
+func (s *serverStream) stamp(inMessages bool) {
 	s.stamping.Do(func() {
-		header := s.reply(s.messages.flows.Past().Since(s.received))
-		if s.inMessages {
-			header = metadata.Join(header, metadata.Pairs(messagesKey, "1"))
-		} else if s.waitsForTrailer() {
-			header = metadata.Join(header, metadata.Pairs(callKey, "open"))
+		token, reference, header := s.messages.news(0), s.messages.flows.Reference(), metadata.MD{}
+		switch {
+		case len(s.request[libraryKey]) == 0:
+		case inMessages:
+			header.Set(messagesKey, "1")
+			header.Set(referenceKey, s.rove.Text(reference, s.caller))
+		default:
+			token = token.Join(reference)
+			header.Set(noteKey, "1")
 		}
-		_ = s.SetHeader(header) // if the header has left, the messages and the trailer have it all
+		_ = s.SetHeader(metadata.Join(header, s.reply(token))) // if the header has left, the messages and the trailer have it all
 	})
 }
 
 func (s *serverStream) SendHeader(header metadata.MD) error {
-	s.stamp()
+	s.stamp(s.takesFields())
 	return s.ServerStream.SendHeader(header)
 }
 
 func (s *serverStream) SendMsg(message any) error {
-	s.stamp()
-	if s.inMessages && s.protobuf && s.info.IsServerStream {
-		return s.messages.send(s.ServerStream, message)
+	s.stamp(s.takesFields() && (!s.info.IsServerStream || canCarry(message)))
+	if s.takesFields() && s.info.IsServerStream {
+		message = s.messages.stamp(message)
 	}
 	return s.ServerStream.SendMsg(message)
 }
 
 func (s *serverStream) RecvMsg(message any) error {
-	start := time.Now()
 	err := s.ServerStream.RecvMsg(message)
-	if err == nil && s.inMessages && s.info.IsClientStream {
-		s.messages.take(message, s.protobuf, true)
-	} else if text := s.lastNews(); text != nil && errors.Is(err, io.EOF) {
-		s.messages.flows.Absorb(*text)
-	} else if s.promised && errors.Is(err, io.EOF) {
-		s.promised = false
-		s.messages.flows.Lose(errNoClosing)
-	} else if errors.Is(err, io.EOF) && s.protobuf && s.room.mayHaveShutOut(s.ctx, start) {
-		s.messages.flows.Lose(errNoRoom)
+	switch reference := referenceIn(s.request); {
+	case !s.info.IsClientStream:
+	case err == nil:
+		s.messages.take(message, s.request)
+	case !errors.Is(err, io.EOF):
+	case reference != "":
+		s.messages.flows.Ended(s.messages.received, reference)
+	case len(s.request[referenceKey]) > 0:
+		s.messages.flows.Lose(errNoReference)
 	}
 	return err
+}
+
+// headerWatch stamps the header when [grpc.SendHeader] or its like looks the stream up, which goes round all interceptors.
+// It is only for callers that have no other way to the reference, since an early header prevents retries.
+type headerWatch struct {
+	context.Context
+	stream *serverStream
+}
+
+func (w headerWatch) Value(key any) any {
+	value := w.Context.Value(key)
+	if _, ok := value.(grpc.ServerTransportStream); ok {
+		w.stream.stamp(false)
+	}
+	return value
 }

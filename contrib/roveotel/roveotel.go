@@ -10,13 +10,11 @@ package roveotel
 
 import (
 	"context"
-	"slices"
 	"strings"
 
 	"go.opentelemetry.io/otel/propagation"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/model/causal"
 )
 
 const field = "rove-context"
@@ -48,73 +46,16 @@ func textOf(carrier propagation.TextMapCarrier) string {
 	return carrier.Get(field)
 }
 
+// Inject writes ctx's past in place of any token that the carrier has. That one may be a stored
+// message's, or be left over from an earlier message. So the keys for which it has news become unsure.
 func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
-	past := p.rove.Past(ctx)
-	if past == (client.Token{}) {
-		p.markLeftOver(carrier)
-		return
+	past := p.rove.ShortPast(ctx)
+	if text := textOf(carrier); text != "" && ctx.Value(extractedKey{}) != text {
+		past = past.Join(past.Doubts(client.TokenOf(p.rove.Import(context.Background(), text))))
 	}
-	past, what := p.withStored(ctx, past, carrier)
-	p.write(past, what, carrier)
-}
-
-func (p propagator) write(past client.Token, what writing, carrier propagation.TextMapCarrier) {
-	text := p.rove.RequestHeader(past, p.to)
-	written.add(text, what)
-	carrier.Set(field, text)
-}
-
-// markLeftOver is Inject for work with no past. What Inject last wrote in this very carrier may be an earlier message's.
-func (p propagator) markLeftOver(carrier propagation.TextMapCarrier) {
-	text := textOf(carrier)
-	if text == "" {
-		return
+	if text := p.rove.RequestHeader(past, p.to); text != "" {
+		carrier.Set(field, text)
 	}
-	identity := identityOf(carrier)
-	if earlier, own := written.find(text, identity); own && identity.Value() != nil && identity == earlier.carrier {
-		stored := p.read(earlier.foreign)
-		p.write(stored.Join(p.read(marksFor(p.read(text), stored, false))), writing{carrier: identity, foreign: earlier.foreign}, carrier)
-	}
-}
-
-// withStored adds the token that a carrier has already. One that Inject wrote in this process may be a stored message's,
-// or be left over from a carrier that is used again. In the same carrier it counts as left over. In another its keys are marked.
-func (p propagator) withStored(ctx context.Context, past client.Token, carrier propagation.TextMapCarrier) (client.Token, writing) {
-	text, now := textOf(carrier), writing{carrier: identityOf(carrier)}
-	if text == "" || ctx.Value(extractedKey{}) == text {
-		return past, now
-	}
-	earlier, own := written.find(text, now.carrier)
-	if now.foreign = text; own {
-		now.foreign = earlier.foreign
-	}
-	past = p.read(now.foreign).Join(past)
-	switch {
-	case !own:
-	case now.carrier.Value() != nil && now.carrier == earlier.carrier:
-		now.marks = marksFor(p.read(earlier.marks), past, false)
-	default:
-		now.marks = marksFor(p.read(text), past, earlier.marks != "")
-	}
-	return p.rove.Narrow(past.Join(p.read(now.marks))), now
-}
-
-func (p propagator) read(text string) client.Token {
-	return client.TokenOf(p.rove.Import(context.Background(), text))
-}
-
-// marksFor returns a text that marks the keys that only the stored token lists. If that has such marks
-// itself, they are dropped, or else they would pile up in a carrier that is used again and again.
-func marksFor(stored, past client.Token, hasMarks bool) string {
-	all, _ := causal.Parse(stored.String()) // with an error it is lossy
-	listed, _ := causal.Parse(past.String())
-	marks, onlyMark := causal.Token{Lossy: all.Lossy && !hasMarks}, causal.Clock{}.Forget().Latest
-	for _, clock := range all.Clocks {
-		if !listed.Has(clock.Entity, clock.Key) && (!hasMarks || !slices.Equal(clock.Latest, onlyMark)) {
-			marks.Clocks = append(marks.Clocks, causal.Clock{Entity: clock.Entity, Key: clock.Key, Latest: onlyMark})
-		}
-	}
-	return marks.String()
 }
 
 func (p propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {

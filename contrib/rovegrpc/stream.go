@@ -1,0 +1,131 @@
+package rovegrpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"rove.example/rove/client"
+)
+
+// StreamClient is UnaryClient for streams. The caller's flow grows with each message received, and at the stream's end.
+func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
+	return func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		flows, to := rove.OpenStream(ctx), serverOf(conn)
+		s := &clientStream{ctx: ctx, desc: desc, replies: replies{take: flows.Absorb, lose: flows.Lose}}
+		s.messages = messages{rove: rove, flows: flows, to: to, protobuf: sendsProtobuf(options)}
+		request := outgoing(ctx, rove, to)
+		if request.Set(messagesKey, "1"); desc.ClientStreams {
+			request.Set(referenceKey, rove.Text(flows.Reference(), to))
+			request[promiseKey] = request[referenceKey]
+		} else {
+			flows.CloseSend()
+		}
+		var err error
+		if s.ClientStream, err = open(s.replies.sending(ctx, request), desc, conn, method, options...); err != nil {
+			flows.Close()
+			return nil, err
+		}
+		s.stopWatching = context.AfterFunc(ctx, flows.Close)
+		return s, nil
+	}
+}
+
+// sendsProtobuf reports whether a call's options leave it with a protobuf codec.
+func sendsProtobuf(options []grpc.CallOption) bool {
+	subtype, forced := "", ""
+	for _, option := range options {
+		switch o := option.(type) {
+		case grpc.ContentSubtypeCallOption:
+			subtype = o.ContentSubtype
+		case grpc.ForceCodecCallOption:
+			forced = o.Codec.Name()
+		case grpc.ForceCodecV2CallOption:
+			forced = o.CodecV2.Name()
+		}
+	}
+	return strings.EqualFold(cmp.Or(subtype, forced, "proto"), "proto")
+}
+
+type clientStream struct {
+	grpc.ClientStream
+	ctx          context.Context
+	desc         *grpc.StreamDesc
+	replies      replies
+	messages     messages
+	stopWatching func() bool
+
+	taking sync.Once
+	header metadata.MD
+}
+
+func (s *clientStream) SendMsg(message any) error {
+	if s.desc.ClientStreams {
+		message = s.messages.stamp(message)
+	}
+	err := s.ClientStream.SendMsg(message)
+	if err != nil && !errors.Is(err, io.EOF) { // gRPC has ended the stream
+		s.close()
+	}
+	return err
+}
+
+// CloseSend ends the note, which the handler follows once it has read as many messages as were sent.
+func (s *clientStream) CloseSend() error {
+	s.messages.flows.CloseSend()
+	return s.ClientStream.CloseSend()
+}
+
+func (s *clientStream) close() {
+	s.stopWatching()
+	s.messages.flows.Close()
+}
+
+func (s *clientStream) Header() (metadata.MD, error) {
+	header, err := s.ClientStream.Header()
+	s.takeHeader(header != nil)
+	return header, err
+}
+
+// takeHeader is told whether the program has got the header alone. One that [grpc.SendHeader] has sent has passed the server's interceptor by.
+func (s *clientStream) takeHeader(alone bool) {
+	s.taking.Do(func() {
+		s.header, _ = s.ClientStream.Header() // with an error there is none, and the caller gets that error
+		s.replies.absorb(s.header)
+		stamped := slices.ContainsFunc([]string{messagesKey, noteKey, libraryKey}, func(key string) bool { return len(s.header[key]) > 0 })
+		if isOpen(s.header) {
+			s.messages.flows.Lose(errOpen)
+		} else if alone && !stamped {
+			s.messages.flows.Expect()
+		}
+	})
+}
+
+func (s *clientStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if abandoned(s.ctx, err) {
+		s.close()
+		return err
+	}
+	s.takeHeader(false)
+	if err == nil && s.desc.ServerStreams {
+		s.messages.take(message, s.header)
+		return nil
+	}
+	trailer := s.Trailer()
+	s.messages.flows.Expected(trailer[MetadataKey]...)
+	if !s.desc.ServerStreams {
+		s.replies.end(s.header, trailer, err)
+	} else if s.replies.absorb(trailer); s.messages.referred && errors.Is(err, io.EOF) {
+		s.messages.flows.Ended(s.messages.received, referenceIn(s.header))
+	}
+	s.close()
+	return err
+}
