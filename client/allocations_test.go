@@ -2,20 +2,17 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // withoutSender returns a client whose events wait for answerAll.
 func withoutSender(keys int) *Client {
 	c := &Client{timer: time.NewTimer(time.Hour), keys: newKeyStripes("p", keys, 0)}
-	c.intake.events.limit = 32 << 20
+	c.process, c.notes.wake, c.intake.events.limit = "p", c.wake, 32<<20
 	return c
 }
 
@@ -26,21 +23,29 @@ func answerAll(c *Client) {
 	}
 }
 
-// usualAllocations emits rounds of events on new keys, each in a flow of its own, with collections between the rounds.
+// restock does the work of supply.
+func restock() {
+	for len(lowSpares) > 0 {
+		(<-lowSpares).fill()
+	}
+}
+
+// usualAllocations runs rounds of work on new keys, with collections between the rounds.
 // It returns the median of the rounds' allocations, since other goroutines' are counted too.
-func usualAllocations(c *Client, events int, between func(*Client)) uint64 {
+func usualAllocations(c *Client, calls int, begin func() context.Context, work func(ctx context.Context, key string), between func(*Client)) uint64 {
 	var counts []uint64
 	for round := range 15 {
-		flows, keys := make([]context.Context, events), make([]string, events)
+		flows, keys := make([]context.Context, calls), make([]string, calls)
 		for i := range flows {
-			flows[i], keys[i] = newFlow(context.Background(), Token{}), strconv.Itoa(round*events+i)
+			flows[i], keys[i] = begin(), strconv.Itoa(round*calls+i)
 		}
+		restock()
 		runtime.GC()
 		runtime.GC()
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		for i, ctx := range flows {
-			c.Emit(ctx, "parcel", keys[i], "scanned", Int("grams", 1200))
+			work(ctx, keys[i])
 		}
 		runtime.ReadMemStats(&after)
 		counts = append(counts, after.Mallocs-before.Mallocs)
@@ -50,26 +55,33 @@ func usualAllocations(c *Client, events int, between func(*Client)) uint64 {
 }
 
 // An allocation can make Emit assist the garbage collector, for milliseconds.
-func TestSteadyEmitsAllocateNothingBetweenCollections(t *testing.T) {
-	for _, keys := range []int{16, 2*stripeKeys - 1} { // a full table, and one that is still filling
-		for _, events := range []int{10, maxSpareStates - 6} { // too few for a slab, and enough
-			if n := usualAllocations(withoutSender(keys), events, answerAll); n > 0 {
-				t.Errorf("%d events allocate %d times in a table for %d keys", events, n, keys)
+func TestEmitNeverAllocates(t *testing.T) {
+	for name, begin := range map[string]func(c *Client, shared context.Context) context.Context{
+		"no flow":          func(*Client, context.Context) context.Context { return t.Context() },
+		"a new flow":       func(*Client, context.Context) context.Context { return Fork(t.Context()) },
+		"a growing flow":   func(_ *Client, shared context.Context) context.Context { return shared },
+		"an imported flow": func(c *Client, _ context.Context) context.Context { return c.Import(c.Import(t.Context())) },
+		"a flow with references": func(c *Client, _ context.Context) context.Context {
+			return WithToken(t.Context(), refer(c.reference(1, 1), c.reference(2, 2)))
+		},
+		"a streamed response": func(c *Client, _ context.Context) context.Context {
+			ctx := Fork(t.Context())
+			flowOf(ctx).hold(heldReading{&reading{unread: []ID{c.reference(1, 1)}}, true})
+			c.openCall(flowOf(ctx))
+			return ctx
+		},
+	} {
+		for state, between := range map[string]func(*Client){"answered": answerAll, "in a backlog": func(*Client) {}} {
+			for _, keys := range []int{16, 2*stripeKeys - 1} { // a full table, and one that is still filling
+				c, shared := withoutSender(keys), Fork(t.Context())
+				if n := usualAllocations(c, 50, func() context.Context { return begin(c, shared) }, func(ctx context.Context, key string) {
+					c.Emit(c.Emit(ctx, "parcel", key, "scanned", Int("grams", 1200)), "order", key, "placed")
+				}, between); n > 0 {
+					t.Errorf("100 events with %s, %s, allocate %d times in a table for %d keys", name, state, n, keys)
+				}
 			}
 		}
 	}
-}
-
-func TestEmitNeverAllocates(t *testing.T) {
-	c, ctx := withoutSender(stripeKeys), Fork(t.Context())
-	backlog := usualAllocations(c, 100, func(*Client) {})
-	noFlow := testing.AllocsPerRun(100, func() { c.Emit(t.Context(), "parcel", "P1", "scanned") })
-	twoKeys := testing.AllocsPerRun(100, func() { c.Emit(c.Emit(ctx, "parcel", "P1", "scanned"), "parcel", "P2", "scanned") })
-	var broken error
-	if backlog > 0 || noFlow > 0 || twoKeys > 0 {
-		broken = fmt.Errorf("100 events in a backlog allocate %d times, one with no flow %v times, and two keys in a flow %v times", backlog, noFlow, twoKeys)
-	}
-	known.Bug(t, broken)
 }
 
 // The goroutine that reads answers can lose its processor while it releases a key.

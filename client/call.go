@@ -2,9 +2,11 @@ package client
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -15,8 +17,9 @@ type call struct {
 	client *Client
 	number uint64
 
-	written flow // what was gained before the last write, which a reader of the whole body follows
-	later   flow // what has been gained since
+	written flow                              // what was gained before the last write, which a reader of the whole body follows
+	later   flow                              // what has been gained since
+	excess  atomic.Pointer[dropfilter.Shared] // keys that later has no room for, or nil
 
 	mu      sync.Mutex
 	flows   []*flow // which later follows
@@ -141,6 +144,9 @@ func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
 func (k *call) soFar(entity, key string) []clientproto.Part {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if excess := k.excess.Load(); excess != nil && excess.Has(new(dropfilter.MarkOf(entity, key))) {
+		return k.client.appendPart(nil, 0, lostToken, clientproto.MaxNoteBytes)
+	}
 	return k.parts(func(f *flow) Token { return f.pastOf(entity, key) })
 }
 

@@ -113,8 +113,8 @@ func TestMessageAboutManyParcels(t *testing.T) {
 	flush(depot, hub, other)
 	wantPast(t, node, "P1999", "unloaded", "loaded")
 	wantPast(t, node, "P0000", "billed", "loaded")
-	wantPast(t, node, "P1999", "billed", "missing")
-	if one := client.TokenOf(ctx).Only("parcel", "P0007"); len(header) > 7000 || !depot.heard(client.ErrForgotten) || len(one.String()) > 128 || len(one.Latest("parcel", "P0007")) != 1 {
+	wantPast(t, node, "P1999", "billed", "loaded")
+	if one := client.TokenOf(ctx).Only("parcel", "P0007"); len(header) > 7000 || depot.heard(client.ErrForgotten) || len(one.String()) > 128 || len(one.Latest("parcel", "P0007")) != 1 {
 		t.Fatalf("a header of %d bytes, and %q for one key", len(header), one)
 	}
 }

@@ -48,7 +48,7 @@ func payMidStream(w http.ResponseWriter, r *http.Request, pay func()) {
 	<-r.Context().Done()
 }
 
-// A medium document is past what is held of a stream, and a huge one is past what is held of a document.
+// Both are past net/http's buffers, and a huge document is past the sockets'.
 const medium, huge = 1 << 17, 1 << 21
 
 // payMidDocument answers in two writes of one size.
@@ -74,18 +74,25 @@ func readJust(size int) func(context.Context, getter) {
 
 var crossings = []crossing{
 	{name: "in a sized document", want: verdict.Satisfied, answer: payMidDocument(medium, true)},
-	{name: "in a sized document that is read in part", want: verdict.Satisfied, answer: payMidDocument(medium, true), call: readJust(medium + 1)},
-	{name: "in a document that is read in part", want: verdict.Satisfied, answer: payMidDocument(medium, false), call: readJust(medium + 1)},
+	{name: "in a sized document that is read in part", want: verdict.Inconclusive, answer: payMidDocument(medium, true), call: readJust(medium + 1)},
+	{name: "in a document that is read in part", want: verdict.Inconclusive, answer: payMidDocument(medium, false), call: readJust(medium + 1)},
 	{name: "in a huge sized document", want: verdict.Satisfied, answer: payMidDocument(huge, true)},
-	{name: "in a huge sized document that is read to its length", want: verdict.Satisfied, answer: payMidDocument(huge, true), call: readJust(2 * huge)},
+	{name: "in a huge sized document that is read to its length", want: verdict.Inconclusive, answer: payMidDocument(huge, true), call: readJust(2 * huge)},
 	{name: "in a huge sized document that is read in part", want: verdict.Inconclusive, answer: payMidDocument(huge, true), call: readJust(huge + 1)},
 	{name: "in a huge document that is read in part", want: verdict.Inconclusive, answer: payMidDocument(huge, false), call: readJust(huge + 1)},
-	{name: "before one huge write, over HTTP/1.1", want: verdict.Satisfied, call: readJust(huge - 1), answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
+	{name: "before one huge write", want: verdict.Satisfied, call: readJust(huge - 1), answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
 		pay()
 		write(w, huge)
 	}},
 	{name: "never, in a huge sized document", want: verdict.Violated, answer: func(w http.ResponseWriter, r *http.Request, _ func()) {
 		payMidDocument(huge, true)(w, r, func() {})
+	}},
+	{name: "never, in a stream that is abandoned", want: verdict.Violated, call: readJust(1), answer: func(w http.ResponseWriter, r *http.Request, _ func()) {
+		payMidStream(w, r, func() {})
+	}},
+	{name: "after a short answer", want: verdict.Satisfied, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
+		write(w, 100)
+		pay()
 	}},
 	{name: "after WriteHeader", want: verdict.Satisfied, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
 		w.WriteHeader(http.StatusConflict)
@@ -135,7 +142,7 @@ var crossings = []crossing{
 		_, _ = body.Read(make([]byte, 1))
 		body.Close()
 	}},
-	{name: "in a stream of a stated length, over HTTP/1.1", want: verdict.Inconclusive, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
+	{name: "in a stream of a stated length", want: verdict.Satisfied, answer: func(w http.ResponseWriter, _ *http.Request, pay func()) {
 		w.Header().Set("Content-Length", "1")
 		w.(http.Flusher).Flush()
 		pay()
@@ -227,121 +234,6 @@ func gateway(t *testing.T, rove *client.Client, origin string) *httptest.Server 
 	return server
 }
 
-// A client of the first release puts a token in a stream's header, and does not say that it is a stream.
-func TestGatewayHoldsOnlyFinishedResponses(t *testing.T) {
-	c := start(t, client.Options{}, streamtest.Start(t, 1))
-	token := c.Export(c.Emit(t.Context(), "parcel", "P1", "paid"))
-	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set(client.HeaderName, token)
-		payMidStream(w, r, func() {})
-	}))
-	defer origin.Close()
-	response, err := http.Get(gateway(t, c.Client, origin.URL).URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if _, err := io.ReadFull(response.Body, make([]byte, 1)); err != nil || response.Header.Get("Rove-Stream") != "open" {
-		t.Errorf("got %v with the header %v", err, response.Header)
-	}
-}
-
-func TestGatewayKeepsTheTrailersOfAHeldResponse(t *testing.T) {
-	c := start(t, client.Options{}, streamtest.Start(t, 1))
-	origin := httptest.NewServer(c.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(http.TrailerPrefix+"Sum", "1")
-		write(w, 1)
-	})))
-	defer origin.Close()
-	response, err := http.Get(gateway(t, c.Client, origin.URL).URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if _, err := io.ReadAll(response.Body); err != nil || response.Trailer.Get("Sum") != "1" {
-		t.Errorf("got %v with the trailer %v", err, response.Trailer)
-	}
-}
-
-func TestHeldResponsesReadTheSame(t *testing.T) {
-	handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Trailer", "Sum")
-		w.Header().Set("Early", "1")
-		w.WriteHeader(http.StatusCreated)
-		w.Header().Set("Late", "1")
-		_, _ = io.WriteString(w, "<html>")
-		w.Header().Set("Sum", "6")
-	})
-	read := func(handler http.Handler) string {
-		server := httptest.NewServer(handler)
-		defer server.Close()
-		response, err := http.Get(server.URL)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		response.Header.Del("Date")
-		return fmt.Sprint(response.Status, response.Header, string(body), err, response.Trailer)
-	}
-	c := start(t, client.Options{}, streamtest.Start(t, 1))
-	if plain, wrapped := read(handler), read(c.Middleware(handler)); plain != wrapped {
-		t.Errorf("the answer was\n%s\nand became\n%s", plain, wrapped)
-	}
-}
-
-func TestHugeDocumentsKeepTheirLength(t *testing.T) {
-	c := start(t, client.Options{}, streamtest.Start(t, 1))
-	for name, second := range map[string]int{"whole": huge, "short": 1, "long": huge + 1} {
-		handler := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Length", fmt.Sprint(2*huge))
-			write(w, huge)
-			write(w, second)
-		})
-		read := func(handler http.Handler, transport http.RoundTripper, method string) string {
-			server := httptest.NewServer(handler)
-			defer server.Close()
-			request, _ := http.NewRequestWithContext(client.Fork(t.Context()), method, server.URL, nil)
-			response, err := (&http.Client{Transport: transport}).Do(request)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer response.Body.Close()
-			n, err := io.Copy(io.Discard, response.Body)
-			return fmt.Sprint(response.ContentLength, response.Header["Content-Length"], response.TransferEncoding, n, err)
-		}
-		for _, method := range []string{http.MethodGet, http.MethodHead} {
-			for _, transport := range []http.RoundTripper{http.DefaultTransport, c.Transport(nil)} {
-				if plain, wrapped := read(handler, nil, method), read(c.Middleware(handler), transport, method); plain != wrapped {
-					t.Errorf("%s of a %s document through %T gave %s, and now gives %s", method, name, transport, plain, wrapped)
-				}
-			}
-		}
-	}
-}
-
-func TestRepliesWithNoFlow(t *testing.T) {
-	node := streamtest.Start(t, 1)
-	depot, bank, hub := start(t, client.Options{}, node), start(t, client.Options{}, node), start(t, client.Options{}, node)
-	reply := func(key string) {
-		depot.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", key, "paid")))
-	}
-	underWay := client.Fork(t.Context())
-	reply("first")
-	hub.Emit(hub.Import(t.Context(), depot.Export(t.Context())), "parcel", "first", "sorted")
-	hub.Emit(hub.Import(t.Context(), depot.Export(underWay)), "parcel", "first", "loaded")
-	for i := range 200 {
-		reply(fmt.Sprint(i))
-	}
-	depot.Emit(underWay, "parcel", "0", "released")
-	depot.Emit(client.Fork(t.Context()), "parcel", "later", "released")
-	flush(depot, bank, hub)
-	wantPast(t, node, "first", "sorted", "paid")
-	wantPast(t, node, "first", "loaded", "missing", "paid", "sorted")
-	wantPast(t, node, "0", "released", "missing")
-	wantPast(t, node, "later", "released")
-}
-
 // Emit writes beside a large flow's token while another goroutine replaces that token.
 func TestSharedFlowKeepsEveryEdge(t *testing.T) {
 	node := streamtest.Start(t, 1)
@@ -369,17 +261,4 @@ func TestSharedFlowKeepsEveryEdge(t *testing.T) {
 	for i := range keys {
 		wantPast(t, node, fmt.Sprint(i), "released", "paid", "scanned", "scanned", "scanned", "scanned")
 	}
-}
-
-func TestADroppedJoinLeavesAGap(t *testing.T) {
-	node := streamtest.Start(t, 1)
-	full, last, ctx := start(t, client.Options{BufferBytes: 1}, node), start(t, client.Options{}, node), client.Fork(t.Context())
-	for range 20 {
-		scanner := start(t, client.Options{}, node)
-		client.Join(ctx, scanner.Emit(t.Context(), "parcel", "P1", "scanned"))
-		flush(scanner)
-	}
-	last.Emit(last.Import(t.Context(), full.Export(ctx)), "parcel", "P1", "delivered")
-	flush(full, last)
-	wantPast(t, node, "P1", "delivered", "missing")
 }

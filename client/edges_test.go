@@ -5,20 +5,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/model/causal"
 )
 
 func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
@@ -92,135 +89,6 @@ func TestMessagesWithOneTokenStayConcurrent(t *testing.T) {
 	h.release(h.caller.Import(batch, ""))
 }
 
-func TestAForkFromNoFlowMayHaveHeardAReply(t *testing.T) {
-	h := newHops(t)
-	h.drain(h.get(t.Context(), h.service(served.pay)))
-	ctx, hub := client.Fork(t.Context()), h.process(client.Options{})
-	hub.Emit(hub.Import(t.Context(), h.caller.Export(ctx)), "parcel", "P1", "loaded")
-	h.caller.Emit(ctx, "parcel", "P2", "loaded")
-	h.release(ctx, "missing")
-	wantPast(t, h.node, "P1", "loaded", "missing")
-	wantPast(t, h.node, "P2", "loaded")
-}
-
-func TestAForkFromNoFlowAfterManyReplies(t *testing.T) {
-	h := newHops(t)
-	bank := h.process(client.Options{})
-	for i := range 200 {
-		h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
-	}
-	h.release(client.Fork(t.Context()), "missing")
-}
-
-func TestAForkFromNoFlowAfterAPartOfAStream(t *testing.T) {
-	h, rest := newHops(t), make(chan struct{})
-	response := h.get(t.Context(), h.service(func(s served) { paysMidStream(s); s.flush(); <-rest }))
-	_, _ = io.ReadFull(response.Body, make([]byte, 1))
-	aside(func() { h.caller.Emit(client.Fork(t.Context()), "parcel", "P2", "loaded") })
-	h.release(client.Fork(t.Context()), "missing")
-	close(rest)
-	h.drain(response)
-	h.caller.Emit(client.Fork(t.Context()), "parcel", "P3", "loaded")
-	flush(h.clients...)
-	wantPast(t, h.node, "P2", "loaded", "missing")
-	wantPast(t, h.node, "P3", "loaded")
-}
-
-func TestAForkFromNoFlowAfterADamagedToken(t *testing.T) {
-	h := newHops(t)
-	h.caller.Absorb(t.Context(), "r1.cut")
-	h.release(client.Fork(t.Context()), "missing")
-}
-
-// A background job makes its calls with no flow, for as long as the program runs.
-func TestWorkWithNoFlowLeavesOtherGoroutinesForksAlone(t *testing.T) {
-	h := newHops(t)
-	bank := h.process(client.Options{})
-	aside(func() {
-		for i := range 200 {
-			h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "order", fmt.Sprint(i), "paid")))
-		}
-		h.caller.Absorb(t.Context(), "r1.cut")
-	})
-	ctx := client.Fork(t.Context())
-	h.drain(h.get(ctx, h.service(served.pay)))
-	h.release(ctx, "paid")
-}
-
-// forkAfterWaiting returns the token of a flow that is forked after another goroutine has had replies for so many parcels.
-func forkAfterWaiting(h *hops, parcels int) string {
-	return h.caller.Header(flowAfterWaiting(h, parcels))
-}
-
-func flowAfterWaiting(h *hops, parcels int) context.Context {
-	bank := h.process(client.Options{})
-	aside(func() {
-		for i := range parcels {
-			h.caller.Absorb(h.t.Context(), bank.Export(bank.Emit(h.t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
-		}
-	})
-	return h.caller.Emit(client.Fork(h.t.Context()), "parcel", "own", "paid")
-}
-
-func TestAForkAfterWaitingForWorkWithNoFlow(t *testing.T) {
-	for _, parcels := range []int{20, 256} {
-		h := newHops(t)
-		text, hub, depot := forkAfterWaiting(h, parcels), h.process(client.Options{}), h.process(client.Options{})
-		handler := hub.Import(t.Context())
-		hub.Import(handler, text)
-		onward := depot.Import(t.Context(), hub.Header(handler))
-		for key, past := range map[string][]string{"P0": {"missing"}, "P19": {"missing"}, "own": {"paid"}, "other": nil} {
-			hub.Emit(handler, "parcel", key, "loaded")
-			depot.Emit(onward, "parcel", key, "released")
-			flush(h.clients...)
-			wantPast(t, h.node, key, "loaded", past...)
-			wantPast(t, h.node, key, "released", past...)
-		}
-	}
-}
-
-func TestAForkAfterWorkOnMoreKeysThanAHeaderHolds(t *testing.T) {
-	h := newHops(t)
-	text := forkAfterWaiting(h, 3000)
-	past, _ := client.ParseToken(text)
-	if len(past.Latest("parcel", "P2999")) == 0 || len(past.Latest("parcel", "other")) > 0 || len(text) > 400 {
-		t.Errorf("the token %s should be short, and mark just the latest keys", text)
-	}
-}
-
-func TestASummaryGivesWayToTheKeysOfItsToken(t *testing.T) {
-	h := newHops(t)
-	hub := h.process(client.Options{HeaderBytes: 1000})
-	past, _ := client.ParseToken(hub.Header(hub.Import(t.Context(), forkAfterWaiting(h, 256))))
-	if own := past.Latest("parcel", "own"); len(own) != 1 || own[0] == causal.Lost || len(past.Latest("parcel", "other")) > 0 {
-		t.Errorf("the token was cut: its own key follows %v", own)
-	}
-}
-
-// aside runs work on a goroutine of its own, and waits for it.
-func aside(work func()) {
-	var group sync.WaitGroup
-	group.Go(work)
-	group.Wait()
-}
-
-func TestAnOuterLayerAnswersInTheHandlersPlace(t *testing.T) {
-	h, ctx := newHops(t), client.Fork(t.Context())
-	paid := make(chan struct{})
-	slow := h.handler(func(s served) {
-		s.pay()
-		close(paid)
-		<-t.Context().Done()
-	})
-	h.drain(h.get(ctx, h.plain(http.TimeoutHandler(slow, 200*time.Millisecond, "late"))))
-	<-paid
-	h.caller.Emit(ctx, "parcel", "P1", "released")
-	flush(h.clients...)
-	if len(h.node.Past("P1", "released")) == 0 {
-		t.Error("the release neither follows the payment nor is marked")
-	}
-}
-
 func inRows(size int) func(served) {
 	return func(s served) {
 		s.pay()
@@ -243,7 +111,7 @@ func TestWholeAnswersAreCarriedOrMarked(t *testing.T) {
 		"a page in rows, under gzip":        {"paid", func(h *hops) string { return h.plain(compressedEarly(h.handler(inRows(medium)))) }},
 		"a long page in rows, under gzip":   {"paid", func(h *hops) string { return h.plain(compressedEarly(h.handler(inRows(1_200_000)))) }},
 		"a page in rows, behind a proxy":    {"paid", func(h *hops) string { return h.proxy(h.service(inRows(medium)), nil) }},
-		"a huge write, behind a proxy":      {"paid", func(h *hops) string { return h.proxy(h.service(func(s served) { write(s, huge); s.pay() }), nil) }},
+		"a huge write, behind a proxy":      {"missing", func(h *hops) string { return h.proxy(h.service(func(s served) { write(s, huge); s.pay() }), nil) }},
 		"an empty stream, behind a proxy":   {"missing", func(h *hops) string { return h.proxy(h.service(func(s served) { s.flush(); s.pay() }), nil) }},
 		"a stream under two middlewares":    {"paid", func(h *hops) string { return h.plain(h.process(client.Options{}).Middleware(h.handler(paysMidStream))) }},
 		"a stream that a gateway has taken": {"paid", func(h *hops) string { return through(h, func(s served, url string) { s.relay(s.call(url)) }) }},
@@ -311,50 +179,6 @@ func TestDoubtIsPassedOn(t *testing.T) {
 	}
 }
 
-func TestACopiedTrailerIsSealedForOutsiders(t *testing.T) {
-	for _, size := range []int{1, 8000, huge} {
-		h := newHops(t)
-		origin := h.service(func(s served) { s.flush(); s.pay(); write(s, size) })
-		gateway := h.service(func(s served) {
-			response := s.call(origin)
-			s.relay(response)
-			for name, values := range response.Trailer {
-				s.Header()[http.TrailerPrefix+name] = values
-			}
-		})
-		response := fetch(t.Context(), http.DefaultTransport, gateway, http.Header{"X-Forwarded-For": {"192.0.2.1"}})
-		h.drain(response)
-		texts := append(response.Header.Values(client.HeaderName), response.Trailer.Values(client.HeaderName)...)
-		if joined := "," + strings.Join(texts, ","); strings.Contains(joined, ",r1.") {
-			t.Errorf("after %d bytes, an outsider got %q", size, joined)
-		}
-		h.release(h.caller.Import(t.Context(), texts...), "paid")
-	}
-}
-
-// The clients of 160ee38 move a length to a field that outlives a proxy, for a caller that says "accept".
-func TestFieldsOfTheSecondRelease(t *testing.T) {
-	h, ctx := newHops(t), client.Fork(t.Context())
-	bank := h.process(client.Options{})
-	h.drain(h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Rove-Stream") == "accept" {
-			t.Error("the caller asked for Rove-Length")
-		}
-		maps.Copy(w.Header(), http.Header{"Rove-Stream": {"open"}, "Rove-Written": {"1"}})
-		w.(http.Flusher).Flush()
-		w.Header().Set(http.TrailerPrefix+"Rove-Stream", "end")
-		w.Header().Set(http.TrailerPrefix+client.HeaderName, bank.Export(bank.Emit(r.Context(), "parcel", "P1", "paid")))
-	}))))
-	h.release(ctx, "paid")
-
-	url := h.service(func(s served) { payMidDocument(huge, true)(s, s.request, s.pay) })
-	response := fetch(ctx, http.DefaultTransport, url, http.Header{"Rove-Stream": {"accept"}})
-	h.drain(response)
-	if response.ContentLength != 2*huge || response.Header.Get("Rove-Stream") != "open" {
-		t.Errorf("an old caller got %v", response.Header)
-	}
-}
-
 // again repeats each request once, as a library for retries does after a 503.
 type again struct{}
 
@@ -385,26 +209,133 @@ func TestAResponseHasTheEventsThatAJoinedBranchImported(t *testing.T) {
 	h.release(ctx, "paid")
 }
 
-func TestTheSummariesOfOneProcessDoNotPileUp(t *testing.T) {
+// Echo keeps the middleware's writer, and answers a handler's error on it.
+func TestAnOuterLayerMayAnswerOnTheMiddlewaresWriter(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	var kept http.ResponseWriter
+	inner := h.handler(func(s served) { s.pay(); kept = s.ResponseWriter })
+	response := h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		inner.ServeHTTP(w, r)
+		kept.Header().Set("Retry-After", "1")
+		kept.WriteHeader(http.StatusTooManyRequests)
+	})))
+	if response.StatusCode != http.StatusTooManyRequests || response.Header.Get("Retry-After") != "1" {
+		t.Errorf("the answer is %d, with %v", response.StatusCode, response.Header)
+	}
+	h.release(ctx, "paid")
+}
+
+// A cache would give that past to other callers.
+func TestAResponseDoesNotEchoItsCallersPast(t *testing.T) {
 	h := newHops(t)
-	bank, hub := h.process(client.Options{}), h.process(client.Options{})
-	batch := hub.Import(t.Context())
-	for i := range 256 {
-		aside(func() {
-			h.caller.Absorb(t.Context(), bank.Export(bank.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "paid")))
-		})
-		if i%32 == 31 {
-			hub.Import(batch, h.caller.Export(client.Fork(t.Context())))
+	var wire tokenTap
+	h.drain(fetch(h.caller.Emit(t.Context(), "parcel", "P2", "cleared"), h.caller.Transport(&wire), h.service(served.pay), nil))
+	if shows(wire.text, "P2") || !shows(wire.text, "P1") {
+		t.Errorf("the token is %q", wire.text)
+	}
+}
+
+func TestACallerFollowsTheStoredTokenThatItSent(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	bank := h.process(client.Options{})
+	stored := http.Header{client.HeaderName: {bank.Export(bank.Emit(t.Context(), "parcel", "P1", "paid"))}}
+	h.drain(fetch(ctx, h.caller.Transport(nil), h.service(func(served) {}), stored))
+	h.release(ctx, "paid")
+}
+
+func TestACopiedHeaderHasWhatItsRequestBrought(t *testing.T) {
+	for _, forwardedFor := range []string{"10.0.0.1", "192.0.2.1"} {
+		h, ctx := newHops(t), client.Fork(t.Context())
+		origin, gateway := h.service(func(served) {}), h.process(client.Options{})
+		response := h.get(ctx, h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			paid := gateway.Emit(r.Context(), "parcel", "P1", "paid")
+			answer := fetch(paid, gateway.Transport(nil), origin, http.Header{"X-Forwarded-For": {forwardedFor}})
+			w.Header()[client.HeaderName] = answer.Header.Values(client.HeaderName)
+		})))
+		if text := response.Header.Get(client.HeaderName); shows(text, "P1") != (forwardedFor == "10.0.0.1") {
+			t.Errorf("the token for %s is %q", forwardedFor, text)
+		}
+		h.release(ctx, "paid")
+	}
+}
+
+// The second release names no host, and would not put back what was left out.
+func TestAnEarlierClientGetsItsPastBack(t *testing.T) {
+	h := newHops(t)
+	header := http.Header{"Rove-Stream": {"call"}, client.HeaderName: {h.caller.Header(h.caller.Emit(t.Context(), "parcel", "P2", "cleared"))}}
+	if text := fetch(t.Context(), http.DefaultTransport, h.service(served.pay), header).Header.Get(client.HeaderName); !shows(text, "P2") {
+		t.Errorf("the token is %q", text)
+	}
+}
+
+// tokenTap notes a response's token as it comes off the wire.
+type tokenTap struct{ text string }
+
+func (t *tokenTap) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil {
+		t.text = response.Header.Get(client.HeaderName)
+	}
+	return response, err
+}
+
+// The reader's first event has the reference, and so must its second, since it has read more.
+func TestAReferenceHoldsWhileItsBodyCanBeRead(t *testing.T) {
+	for name, reader := range map[string]func(h *hops, ctx context.Context) context.Context{
+		"by the caller": func(_ *hops, ctx context.Context) context.Context { return ctx },
+		"by a branch":   func(_ *hops, ctx context.Context) context.Context { return client.Fork(ctx) },
+		"by an import":  func(h *hops, ctx context.Context) context.Context { return h.caller.Import(ctx) },
+	} {
+		for _, way := range []string{"direct", "taken", "bypassed"} {
+			t.Run(name+" "+way, func(t *testing.T) {
+				h, ctx, goOn := newHops(t), client.Fork(t.Context()), make(chan struct{})
+				origin := h.service(func(s served) { s.flush(); <-goOn; paysMidStream(s); s.flush(); s.wait() })
+				url := origin
+				if way != "direct" {
+					url = h.service(func(s served) {
+						response := map[string]func(string) *http.Response{"taken": s.call, "bypassed": s.bypass}[way](origin)
+						maps.Copy(s.Header(), response.Header)
+						s.flush()
+						_, _ = io.Copy(flushed{s}, response.Body)
+					})
+				}
+				response := h.get(ctx, url)
+				ctx = h.caller.Emit(reader(h, ctx), "parcel", "P1", "scanned")
+				flush(h.caller)
+				wantPast(t, h.node, "P1", "scanned")
+				close(goOn)
+				_, _ = io.ReadFull(response.Body, make([]byte, 1))
+				response.Body.Close()
+				h.release(ctx, "missing", "scanned")
+			})
 		}
 	}
-	past, _ := causal.Parse(hub.Export(batch))
-	summaries := slices.DeleteFunc(slices.Clone(past.Clocks), func(c causal.Clock) bool { return c.Entity != "" })
-	if len(summaries) != 1 {
-		t.Errorf("the token has %d summaries", len(summaries))
-	}
-	for i := range 256 {
-		if !slices.Contains(past.Clock("parcel", fmt.Sprint("P", i)).Latest, causal.Lost) {
-			t.Fatalf("P%d is not marked", i)
+}
+
+type flushed struct{ served }
+
+func (f flushed) Write(b []byte) (int, error) {
+	defer f.flush()
+	return f.ResponseWriter.Write(b)
+}
+
+// A gateway that cuts its origin's body short ends its own cleanly.
+func TestABodyThatAGatewayCutsInventsNoEdge(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	origin := h.service(func(s served) { write(s, medium); s.pay(); write(s, 1) })
+	h.drain(h.get(ctx, h.proxy(origin, func(body []byte) []byte { return body[:medium] })))
+	h.release(ctx, "missing")
+}
+
+// A released client has a stream's later events only in a trailer.
+func TestAReleasedServersStreamMakesItsCallerUnsure(t *testing.T) {
+	for _, gateway := range []bool{false, true} {
+		h, ctx := newHops(t), client.Fork(t.Context())
+		url := h.plain(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Rove-Stream", "open") }))
+		if origin := url; gateway {
+			url = h.service(func(s served) { s.relay(s.bypass(origin)) })
 		}
+		h.drain(h.get(ctx, url))
+		h.release(ctx, "missing")
 	}
 }

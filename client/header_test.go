@@ -1,3 +1,4 @@
+//nolint:bodyclose // the servers close every connection at the end of a test
 package client_test
 
 import (
@@ -6,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -88,7 +90,8 @@ func TestOutsidersGetSealedReplies(t *testing.T) {
 }
 
 func TestReplyFitsAProxysBuffer(t *testing.T) {
-	c := start(t, client.Options{}, streamtest.Start(t, 1))
+	node := streamtest.Start(t, 1)
+	c := start(t, client.Options{}, node)
 	origin := httptest.NewServer(c.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for i := range 1000 {
 			c.Emit(r.Context(), "parcel", fmt.Sprint("KP", 1_000_000_000+i), "loaded")
@@ -102,10 +105,13 @@ func TestReplyFitsAProxysBuffer(t *testing.T) {
 	}
 	defer response.Body.Close()
 	head, _ := httputil.DumpResponse(response, false)
-	token, err := client.ParseToken(c.Export(c.Import(t.Context(), response.Header.Get(client.HeaderName))))
-	if left := token.Latest("parcel", "KP1000000999"); len(head) > 4096 || err != nil || c.heard(client.ErrDamaged) || len(left) != 1 || left[0].Source != "lost-context" {
-		t.Errorf("a head of %d bytes, %v; the last key follows %v", len(head), err, left)
+	if len(head) > 4096 {
+		t.Errorf("a head of %d bytes", len(head))
 	}
+	caller := start(t, client.Options{}, node)
+	caller.Emit(caller.Import(t.Context(), response.Header.Get(client.HeaderName)), "parcel", "KP1000000999", "released")
+	flush(c, caller)
+	wantPast(t, node, "KP1000000999", "released", "loaded")
 }
 
 // The manual gives these figures.
@@ -113,19 +119,48 @@ func TestKeysInAHeader(t *testing.T) {
 	c := start(t, client.Options{Name: "depot"}, streamtest.Start(t, 1))
 	for _, want := range []struct{ keyBytes, request, reply int }{{12, 290, 144}, {36, 124, 61}} {
 		ctx, key := client.Fork(t.Context()), func(i int) string { return fmt.Sprintf("%0*d", want.keyBytes, i) }
+		var request, reply int
 		for i := range 400 {
 			c.Emit(ctx, "parcel", key(i), "loaded")
-		}
-		count := func(text string) (keys int) {
-			token, _ := client.ParseToken(text)
-			for token.Latest("parcel", key(keys))[0].Source != "lost-context" {
-				keys++
+			if strings.HasPrefix(c.Header(ctx), "r1.") {
+				request++
 			}
-			return keys
+			if strings.HasPrefix(c.ReplyHeader(c.Past(ctx), client.Insiders, 0), "r1.") {
+				reply++
+			}
 		}
-		request, reply := count(c.Header(ctx)), count(c.ReplyHeader(c.Past(ctx), client.Insiders, 0))
 		if request != want.request || reply != want.reply {
 			t.Errorf("%d keys of %d bytes fit a request, and %d a reply", request, want.keyBytes, reply)
 		}
+	}
+}
+
+func TestAnUpgradesTokenIsSealedForOutsiders(t *testing.T) {
+	for _, wrapped := range []bool{true, false} {
+		h := newHops(t)
+		origin, _ := url.Parse(h.service(func(s served) {
+			s.pay()
+			s.Header().Set("Connection", "Upgrade")
+			s.Header().Set("Upgrade", "websocket")
+			s.WriteHeader(http.StatusSwitchingProtocols)
+			if conn, _, err := http.NewResponseController(s.ResponseWriter).Hijack(); err == nil {
+				conn.Close()
+			}
+		}))
+		gateway := h.service(func(s served) {
+			proxy := httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(origin) }}
+			if wrapped {
+				proxy.Transport = s.rove.Transport(nil)
+			}
+			proxy.ServeHTTP(s.ResponseWriter, s.request)
+		})
+		response := fetch(t.Context(), http.DefaultTransport, gateway, http.Header{
+			"X-Forwarded-For": {"192.0.2.1"}, "Connection": {"Upgrade"}, "Upgrade": {"websocket"},
+		})
+		texts := response.Header.Values(client.HeaderName)
+		if len(texts) != 1 || strings.HasPrefix(texts[0], "r1.") || response.StatusCode != http.StatusSwitchingProtocols {
+			t.Errorf("an outsider got %s with %q", response.Status, texts)
+		}
+		h.release(h.caller.Import(t.Context(), texts...), "paid")
 	}
 }

@@ -74,3 +74,10 @@ func wantPast(t *testing.T, node *streamtest.Node, key, eventType string, want .
 		t.Errorf("the past of %s on %s is %q, want %q", eventType, key, got, want)
 	}
 }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

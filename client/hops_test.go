@@ -52,7 +52,7 @@ type served struct {
 }
 
 func (s served) pay()   { s.rove.Emit(s.request.Context(), "parcel", "P1", "paid") }
-func (s served) flush() { s.ResponseWriter.(http.Flusher).Flush() }
+func (s served) flush() { _ = http.NewResponseController(s.ResponseWriter).Flush() }
 func (s served) wait()  { <-s.request.Context().Done() }
 
 // call goes through the service's Transport.
@@ -65,7 +65,7 @@ func (s served) bypass(url string) *http.Response {
 	return fetch(s.request.Context(), http.DefaultTransport, url, s.request.Header.Clone())
 }
 
-// relay copies a response's header and body, but not its trailer.
+// relay copies a response's header and body.
 func (s served) relay(response *http.Response) {
 	maps.Copy(s.Header(), response.Header)
 	_, _ = io.Copy(s.ResponseWriter, response.Body)
@@ -78,16 +78,11 @@ func (h *hops) handler(handle func(served)) http.Handler {
 
 func (h *hops) service(handle func(served)) string { return h.plain(h.handler(handle)) }
 
-// proxy drops trailers and the fields that are for one hop, as nginx does. It passes the body through rewrite, if that is set.
+// proxy reads a whole response before it answers. It passes the body through rewrite, if that is set.
 func (h *hops) proxy(url string, rewrite func([]byte) []byte) string {
 	return h.plain(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		header := r.Header.Clone()
-		if rewrite == nil { // the others pass this on, as Go's own proxy does
-			header.Del("Te")
-		}
-		response := fetch(r.Context(), http.DefaultTransport, url, header)
+		response := fetch(r.Context(), http.DefaultTransport, url, r.Header)
 		maps.Copy(w.Header(), response.Header)
-		w.Header().Del("Keep-Alive")
 		body, err := io.ReadAll(response.Body)
 		if err != nil {
 			panic(http.ErrAbortHandler)

@@ -26,7 +26,7 @@ func (atOnce) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-func TestALineReaderFollowsATrailerOnlyAtTheLastLine(t *testing.T) {
+func TestALineReaderFollowsANoteOnlyPastTheLastLine(t *testing.T) {
 	lines := []string{`"accepted"`, `"checked"`, `"paid"`}
 	for name, open := range map[string]func(io.Reader) (next func() string){
 		"Scanner": func(body io.Reader) func() string {
@@ -43,15 +43,15 @@ func TestALineReaderFollowsATrailerOnlyAtTheLastLine(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			for last, past := range []string{"missing", "missing", "paid"} {
+			for last, past := range []string{"missing", "missing", "missing", "paid"} {
 				h, ctx := newHops(t), client.Fork(t.Context())
 				response := fetch(ctx, h.caller.Transport(atOnce{}), h.service(func(s served) {
 					s.flush()
 					s.pay()
-					_, _ = io.WriteString(s, strings.Join(lines, "\n")+"\n\n")
+					_, _ = io.WriteString(s, strings.Join(lines, "\n")+"\n")
 				}), nil)
 				next := open(response.Body)
-				for _, want := range lines[:last+1] {
+				for _, want := range append(lines, "")[:last+1] {
 					if got := next(); got != want {
 						t.Fatalf("read %q, want %q", got, want)
 					}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 )
@@ -17,7 +16,7 @@ func followsLostContext(c *Client, key string) bool {
 	e := event.Event{Entity: "parcel", Key: key}
 	p := c.keys.next(e.Entity, hashKey(e.Entity, key), nil, c.now())
 	defer c.keys.release(p.state)
-	return len(c.stamp(&e, p, causal.Clock{}, nil)) > 0
+	return len(c.stamp(&e, p, nil, nil)) > 0
 }
 
 // A monitor lives for as long as anybody sends it events.

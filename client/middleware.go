@@ -16,7 +16,7 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		x := &exchange{client: c, request: r, received: c.receive(r.Header[HeaderName]...)}
 		x.flow = importToken(context.WithValue(r.Context(), exchangeKey{}, x), x.received)
 		inner := r.WithContext(x.flow)
-		if body := c.countBody(x.flow, r.Header, x.received, r.Body, r.ContentLength); body != nil {
+		if body := c.countBody(x.flow, r.Header, x.received, r.Body, r.ContentLength); body != nil && !isForm(r) {
 			inner.Body = body
 		}
 		if texts := r.Header[messagesHeader]; texts != nil {
@@ -30,6 +30,11 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		}()
 		next.ServeHTTP(writer.forHandler(), inner)
 	})
+}
+
+// isForm reports whether the body is for ParseForm, which limits it to 10 MiB unless it finds a MaxBytesReader there. It goes uncounted.
+func isForm(r *http.Request) bool {
+	return strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-www-form-urlencoded")
 }
 
 // copyBack shows outer layers what the handler has put in its copy of a request. net/http deletes an upload's files by that.

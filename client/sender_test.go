@@ -262,3 +262,17 @@ func TestNothingIsLostThroughBreaksAndRetries(t *testing.T) {
 		t.Fatalf("the nodes know of %d events; %+v", len(distinct), stats)
 	}
 }
+
+func TestEveryCloseTellsOfDrops(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	node.SetPolicy(always(streamtest.Silence))
+	c := start(t, client.Options{}, node)
+	c.Emit(t.Context(), "parcel", "P1", "paid")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for i := range 2 {
+		if err := c.Close(ctx); !errors.Is(err, client.ErrDropped) {
+			t.Errorf("call %d of Close returned %v", i+1, err)
+		}
+	}
+}

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/dropfilter"
 )
 
 const (
@@ -42,6 +45,7 @@ type strays struct {
 
 	adding sync.Mutex
 	all    *call
+	keys   int // that its note was given
 }
 
 // strayList is an immutable value.
@@ -64,7 +68,7 @@ func (c *Client) addStray(t Token) {
 		s.all = c.newCall()
 		s.latest.Store(&strayList{all: s.all.reference()})
 	}
-	if s.all.later.gather(t); len(t.references()) > 0 {
+	if s.all.later.gather(s.filterExcess(t)); len(t.references()) > 0 {
 		s.all.later.update(c.withFewReferences)
 	}
 	list := *s.latest.Load()
@@ -73,6 +77,21 @@ func (c *Client) addStray(t Token) {
 		list.strays, list.pushedOut = list.strays[1:], list.strays[0].number
 	}
 	s.latest.Store(&list)
+}
+
+// filterExcess returns what the note has room for. Further keys go into a filter, so that a long job does not make all keys unsure.
+func (s *strays) filterExcess(t Token) Token {
+	if s.keys = min(s.keys+t.keys(), maxFlowKeys); s.keys < maxFlowKeys {
+		return t
+	}
+	if s.all.excess.Load() == nil {
+		s.all.excess.Store(new(dropfilter.Shared))
+	}
+	all := t.expand()
+	for _, clock := range all.Clocks {
+		s.all.excess.Load().Add(new(dropfilter.MarkOf(clock.Entity, clock.Key)))
+	}
+	return tokenOf(causal.Token{Lossy: all.Lossy || all.HasSummary(), Refs: all.Refs})
 }
 
 // heardBy returns the strays that some work may have heard. If there are more than it lists, it also returns a reference to all.
@@ -139,5 +158,8 @@ func (s *strays) addToToken(t Token, from origin) Token {
 func (s *strays) end() {
 	s.adding.Lock()
 	defer s.adding.Unlock()
+	if s.all != nil && s.all.excess.Load() != nil {
+		s.all.later.gather(lostToken)
+	}
 	s.all.end()
 }

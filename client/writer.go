@@ -60,7 +60,7 @@ func (w *responseWriter) release(open bool) {
 	clear(header)
 	maps.Copy(header, later)
 	if len(w.body) > 0 {
-		w.exchange.call.passed(int64(len(w.body)))
+		w.exchange.call.wrote(len(w.body))
 		_, _ = w.next.Write(w.body) // it fits net/http's buffer
 	}
 }

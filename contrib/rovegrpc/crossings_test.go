@@ -57,6 +57,16 @@ func (p payments) EmptyCall(ctx context.Context, _ *pb.Empty) (*pb.Empty, error)
 	return &pb.Empty{}, nil
 }
 
+// StreamingInputCall pays once the upload has ended.
+func (p payments) StreamingInputCall(stream pb.TestService_StreamingInputCallServer) error {
+	first, err := stream.Recv()
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	p.rove.Emit(stream.Context(), "parcel", string(first.GetPayload().GetBody()), "paid")
+	return stream.SendAndClose(&pb.StreamingInputCallResponse{})
+}
+
 func (p payments) FullDuplexCall(stream pb.TestService_FullDuplexCallServer) error {
 	err := stream.SendHeader(nil)
 	for err == nil {
@@ -158,7 +168,7 @@ func TestCrossings(t *testing.T) {
 
 	for key, c := range map[string]struct {
 		request, reply any
-		back           verdict.Outcome
+		want           verdict.Outcome
 	}{
 		"old":  {&oldMessage{Request: &pb.Payload{Body: []byte("old")}}, &oldMessage{}, verdict.Satisfied},
 		"bare": {&bareMessage{Request: &pb.Payload{Body: []byte("bare")}}, &bareMessage{}, verdict.Inconclusive},
@@ -171,14 +181,27 @@ func TestCrossings(t *testing.T) {
 				t.Fatal(err)
 			}
 			caller.Emit(ctx, "parcel", key, "released")
-			fleet.Want(key, verdict.Satisfied, "there")
-			fleet.Want(key, c.back, "back")
+			fleet.Want(key, c.want, "there", "back")
 		})
 	}
 
 	t.Run("a codec that cannot carry tokens", func(t *testing.T) {
 		converse(t, stub, []string{"json"}, grpc.CallContentSubtype("json"))
 		fleet.Want("json", verdict.Inconclusive, "there", "back")
+	})
+
+	t.Run("a half-close", func(t *testing.T) {
+		for key, want := range map[string]verdict.Outcome{"closed": verdict.Satisfied, "uncleared": verdict.Violated} {
+			ctx := client.Fork(t.Context())
+			stream := must(stub.StreamingInputCall(ctx))
+			must(0, stream.Send(&pb.StreamingInputCallRequest{Payload: &pb.Payload{Body: []byte(key)}}))
+			if want == verdict.Satisfied {
+				caller.Emit(ctx, "parcel", key, "cleared")
+			}
+			must(stream.CloseAndRecv())
+			caller.Emit(ctx, "parcel", key, "released")
+			fleet.Want(key, want, "there", "back")
+		}
 	})
 
 	for key, want := range map[string]codes.Code{"retry": codes.OK, "panic": codes.Internal} {

@@ -42,12 +42,12 @@ func TestAStreamReachesTheFlowThatReadsIt(t *testing.T) {
 			read(stream)
 			return parent
 		}},
-		"in a branch": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+		"in a branch": {"missing", func(c *conversation, read func(grpc.ClientStream)) context.Context {
 			stream, branch := c.open(), client.Fork(c.ctx)
 			read(stream)
 			return branch
 		}},
-		"in a branch that hands the message on": {"paid", func(c *conversation, read func(grpc.ClientStream)) context.Context {
+		"in a branch that hands the message on": {"missing", func(c *conversation, read func(grpc.ClientStream)) context.Context {
 			stream, branch := c.open(), client.Fork(c.ctx)
 			read(stream)
 			return c.caller.Import(branch)
@@ -100,7 +100,7 @@ func TestAHandlersBranchMayReadItsStream(t *testing.T) {
 	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
 	must(0, stream.SendMsg(wrapperspb.String("paid")))
 	c.receive(stream, 1)
-	c.wantReleaseAfter("paid")
+	c.wantReleaseAfter("missing")
 }
 
 func TestAHandlersOwnErrorMarksNobody(t *testing.T) {
@@ -123,40 +123,6 @@ func aside(work func()) {
 	var group sync.WaitGroup
 	group.Go(work)
 	group.Wait()
-}
-
-func TestAStreamCarriesOrderToALateBranch(t *testing.T) {
-	here := func(work func()) { work() }
-	for name, test := range map[string]struct {
-		past string
-		work func(read, fork, release func())
-	}{
-		"that reads on":                           {"paid", func(read, _, release func()) { here(read); here(release) }},
-		"that reads on in a goroutine":            {"paid", func(read, _, release func()) { aside(func() { read(); release() }) }},
-		"whose reader is another goroutine":       {"missing", func(read, _, release func()) { aside(read); aside(release) }},
-		"unless the reader begins another worker": {"", func(read, fork, release func()) { here(read); fork(); aside(release) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			for _, messages := range []int{1, 2} {
-				for _, onward := range []bool{false, true} {
-					c := converse(t, paysInSecondMessage)
-					stream := c.open()
-					c.receive(stream, 1)
-					branch := client.Fork(c.ctx)
-					test.work(func() { c.receive(stream, messages) }, func() { client.Fork(c.ctx) }, func() {
-						if onward {
-							c.caller.Emit(c.caller.Import(t.Context(), c.caller.Export(client.Fork(branch))), "parcel", "P1", "released")
-						} else {
-							c.caller.Emit(branch, "parcel", "P1", "released")
-						}
-					})
-					if past := c.pastOfRelease(); past != test.past {
-						t.Errorf("after %d reads, the release follows %q (in another service: %v)", messages, past, onward)
-					}
-				}
-			}
-		})
-	}
 }
 
 func TestAnOlderWorkerFollowsAMessageThatItIsHanded(t *testing.T) {
@@ -208,43 +174,6 @@ func TestAPoolThatBeganAfterAGreetingMarksItsCallees(t *testing.T) {
 	})
 }
 
-// The first worker calls a service, whose reply repeats its token, while the later workers have yet to begin.
-func TestWorkersThatBeginLateLeaveTheirParentUnmarked(t *testing.T) {
-	c := converse(t, paysFor("P0", "P1", "P2"))
-	stream := c.open()
-	c.receive(stream, 1)
-	workers := []context.Context{client.Fork(c.ctx)}
-	c.receive(stream, 3)
-	aside(func() {
-		c.caller.Absorb(workers[0], c.caller.Export(workers[0]))
-		workers = append(workers, client.Fork(c.ctx), client.Fork(c.ctx))
-		past := c.caller.Past(workers[0])
-		if got := past.Latest("parcel", "P1"); len(got) > 0 {
-			t.Errorf("the first worker follows %v", got)
-		}
-		c.caller.Emit(client.Join(c.ctx, workers...), "parcel", "P1", "released")
-	})
-	c.wantReleaseAfter("paid")
-}
-
-func TestAWorkersTokenIsNotMarkedWhileTheNextWaitsToBegin(t *testing.T) {
-	c := converse(t, paysFor("P0", "P1", "P2"))
-	stream := c.open()
-	var workers []context.Context
-	for range 2 {
-		c.receive(stream, 1)
-		workers = append(workers, client.Fork(c.ctx))
-	}
-	c.receive(stream, 1)
-	aside(func() {
-		for i, worker := range workers {
-			if got := c.caller.Past(worker).Latest("parcel", "P2"); len(got) > 0 {
-				t.Errorf("worker %d follows %v", i, got)
-			}
-		}
-	})
-}
-
 func TestAWorkerThatIsHandedOneMessageMarksItsCallees(t *testing.T) {
 	for _, earlierBranch := range []bool{false, true} {
 		c := converse(t, paysFor("hello", "P1"))
@@ -289,7 +218,7 @@ func TestABranchThatMayHaveBeenHandedAMessageIsMarked(t *testing.T) {
 	c.wantReleaseAfter("missing")
 }
 
-func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
+func TestAHeaderThatIsSentByItsContextMakesItsReaderUnsureForNow(t *testing.T) {
 	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
 		ctx, cancel := context.WithCancel(stream.Context())
 		defer cancel()
@@ -299,7 +228,56 @@ func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
 		c.callee.Emit(ctx, "parcel", "P1", "paid")
 		return errors.Join(grpc.SendHeader(ctx, nil), stream.RecvMsg(&wrapperspb.StringValue{}))
 	})
-	must(c.open().Header())
+	stream := c.open()
+	must(stream.Header())
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	c.wantReleaseAfter("missing")
+	must(0, stream.CloseSend())
+	c.receive(stream, 1)
+	c.caller.Emit(c.ctx, "parcel", "P2", "released")
+	must(0, c.caller.Flush(c.ctx))
+	if past := c.node.Past("P2", "released"); past != nil {
+		t.Errorf("after the stream's end, another key's release follows %q", past)
+	}
+}
+
+// A worker for each message emits when later messages about its key have come, and their parent joins them.
+func TestAWorkerThatImportsFollowsJustItsMessage(t *testing.T) {
+	c := converse(t, paysFor("P0", "P1", "P1", "P2"))
+	stream := c.open()
+	var workers []context.Context
+	for range 4 {
+		c.receive(stream, 1)
+		workers = append(workers, c.caller.Import(c.ctx))
+	}
+	c.caller.Emit(workers[1], "parcel", "P1", "released")
 	c.wantReleaseAfter("paid")
+}
+
+func TestForkedWorkersLeaveTheirParentSure(t *testing.T) {
+	c := converse(t, paysFor("P0", "P1", "P2"))
+	stream := c.open()
+	c.receive(stream, 1)
+	worker := client.Fork(c.ctx)
+	c.receive(stream, 3)
+	c.caller.Emit(client.Join(c.ctx, c.caller.Emit(worker, "parcel", "P0", "loaded")), "parcel", "P1", "released")
+	c.wantReleaseAfter("paid")
+}
+
+// Nothing shows whether the branch or its parent sends the message.
+func TestAMessageIsUnsureForTheEventsOfABranchUntilThatIsJoined(t *testing.T) {
+	for joins, want := range map[bool]string{false: "missing", true: "paid"} {
+		c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+			err := stream.RecvMsg(&wrapperspb.StringValue{})
+			c.callee.Emit(stream.Context(), "parcel", "P1", "released")
+			return err
+		})
+		stream := c.open()
+		if branch := c.caller.Emit(client.Fork(c.ctx), "parcel", "P1", "paid"); joins {
+			client.Join(c.ctx, branch)
+		}
+		must(0, stream.SendMsg(wrapperspb.String("paid")))
+		c.receive(stream, 1)
+		c.wantReleaseAfter(want)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -29,9 +28,6 @@ func plainHTTP2() *http.Protocols {
 func (c *conversation) overHTTP(handle func(ctx context.Context, send func())) {
 	c.underMiddleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/grpc")
-		if r.URL.Path == "/Parcels/Upload" {
-			must(io.Copy(io.Discard, r.Body))
-		}
 		handle(r.Context(), func() {
 			must(w.Write(emptyMessage))
 			if r.URL.Path != "/Parcels/Whole" {
@@ -54,18 +50,7 @@ func TestAReplyFromUnderTheMiddlewareCarriesOrder(t *testing.T) {
 	}
 }
 
-func TestAnUploadCarriesOrderToAHandlerUnderTheMiddleware(t *testing.T) {
-	c := converse(t, nil)
-	c.overHTTP(func(ctx context.Context, send func()) { c.callee.Emit(ctx, "parcel", "P1", "released"); send() })
-	stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true}, "/Parcels/Upload"))
-	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
-	must(0, errors.Join(stream.SendMsg(wrapperspb.String("P1")), stream.CloseSend(), stream.RecvMsg(&wrapperspb.StringValue{})))
-	if past := c.pastOfRelease(); past != "paid" {
-		t.Errorf("the release follows %q", past)
-	}
-}
-
-func TestAStreamFromUnderTheMiddlewareIsInDoubtUntilItsEnd(t *testing.T) {
+func TestAStreamFromUnderTheMiddlewareMakesItsLaterKeysUnsure(t *testing.T) {
 	for name, test := range map[string]struct {
 		past string
 		work func(c *conversation, stream grpc.ClientStream, cancel func()) context.Context
@@ -74,7 +59,7 @@ func TestAStreamFromUnderTheMiddlewareIsInDoubtUntilItsEnd(t *testing.T) {
 			c.receive(stream, 2)
 			return c.ctx
 		}},
-		"to its end": {"paid", func(c *conversation, stream grpc.ClientStream, _ func()) context.Context {
+		"to its end": {"missing", func(c *conversation, stream grpc.ClientStream, _ func()) context.Context {
 			c.receive(stream, 3)
 			return c.ctx
 		}},

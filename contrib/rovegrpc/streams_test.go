@@ -117,7 +117,7 @@ func prepared(stream interface {
 	return must(&message, message.Encode(stream, wrapperspb.String("news")))
 }
 
-func TestPreparedMessagesCarryOrder(t *testing.T) {
+func TestPreparedMessagesMakeTheirKeysUnsure(t *testing.T) {
 	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
 		err := stream.RecvMsg(&wrapperspb.StringValue{})
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
@@ -130,7 +130,7 @@ func TestPreparedMessagesCarryOrder(t *testing.T) {
 		t.Fatal(&reply, err)
 	}
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	if past, there := c.pastOfRelease(), c.node.Past("P1", "paid"); past != "cleared paid" || len(there) != 1 {
+	if past, there := c.pastOfRelease(), c.node.Past("P1", "paid"); past != "cleared missing paid" || strings.Join(there, " ") != "missing" {
 		t.Errorf("the release follows %q, and the payment %q", past, there)
 	}
 }

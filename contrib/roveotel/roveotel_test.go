@@ -3,8 +3,6 @@ package roveotel_test
 import (
 	"context"
 	"encoding/base64"
-	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +16,6 @@ import (
 	"rove.example/rove/contrib/roveotel"
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -107,14 +104,6 @@ func injected(ctx context.Context, rove *client.Client, carrier propagation.MapC
 	return rove.Past(p.Extract(context.Background(), carrier))
 }
 
-func TestACarrierThatIsUsedAgainOrdersNothing(t *testing.T) {
-	rove, carrier := newClient(t), propagation.MapCarrier{}
-	injected(rove.Emit(t.Context(), "parcel", "P1", "cleared"), rove, carrier)
-	if latest := injected(rove.Emit(t.Context(), "parcel", "P2", "cleared"), rove, carrier).Latest("parcel", "P1"); len(latest) > 0 {
-		t.Errorf("the second message follows %v", latest)
-	}
-}
-
 func TestARelayThatExtractsIsNotMarked(t *testing.T) {
 	producer, relay, carrier := newClient(t), newClient(t), propagation.MapCarrier{}
 	injected(producer.Emit(t.Context(), "parcel", "P1", "cleared"), producer, carrier)
@@ -125,97 +114,33 @@ func TestARelayThatExtractsIsNotMarked(t *testing.T) {
 	}
 }
 
-func TestInjectKeepsAStoredToken(t *testing.T) {
-	producer, relay := newClient(t), newClient(t)
-	stored := producer.Past(producer.Emit(t.Context(), "parcel", "P1", "cleared"))
-	carrier := propagation.MapCarrier{"rove-context": stored.String()}
-	ctx := relay.Emit(t.Context(), "parcel", "P2", "relayed")
-	for attempt := range 4 {
-		if attempt > 1 {
-			carrier = maps.Clone(carrier)
-		}
-		past := injected(ctx, relay, carrier)
-		if len(past.Latest("parcel", "P2")) != 1 {
-			t.Fatal("the relay's own event was not carried")
-		}
-		if got, want := past.Latest("parcel", "P1"), stored.Latest("parcel", "P1"); !slices.Equal(got, want) {
-			t.Errorf("attempt %d follows %v, want %v", attempt, got, want)
-		}
-	}
-}
-
-// An outbox's poller publishes the fields that a handler of the same process has stored.
-func TestInjectMarksTheKeysOfItsOwnStoredToken(t *testing.T) {
-	rove, row := newClient(t), propagation.MapCarrier{}
-	injected(rove.Emit(t.Context(), "parcel", "P1", "cleared"), rove, row)
-	ctx, message := rove.Emit(t.Context(), "parcel", "P2", "relayed"), maps.Clone(row)
-	injected(ctx, rove, message)
-	past := injected(ctx, rove, message) // a retry
-	for key, want := range map[string]bool{"P1": true, "P2": false, "P3": false} {
-		if got := past.Latest("parcel", key); slices.Contains(got, causal.Lost) != want {
-			t.Errorf("%s follows %v", key, got)
+// The old token may be a stored message's, which the new one must follow, or be left over, which it must not.
+func TestInjectMakesTheKeysOfAnOldTokenUnsure(t *testing.T) {
+	rove := newClient(t)
+	for writer, by := range map[string]*client.Client{"this process": rove, "another": newClient(t)} {
+		for work, ctx := range map[string]context.Context{"no past": t.Context(), "a past": rove.Emit(t.Context(), "parcel", "P2", "relayed")} {
+			for _, copies := range []bool{false, true} {
+				carrier := propagation.MapCarrier{}
+				if injected(by.Emit(t.Context(), "parcel", "P1", "cleared"), by, carrier); copies {
+					carrier = maps.Clone(carrier)
+				}
+				for range 2 { // the second is a retry
+					past := injected(ctx, rove, carrier)
+					if !slices.Equal(past.Latest("parcel", "P1"), []client.ID{causal.Lost}) || len(past.Latest("parcel", "P3")) > 0 ||
+						!slices.Equal(past.Latest("parcel", "P2"), client.TokenOf(ctx).Latest("parcel", "P2")) {
+						t.Errorf("over a token of %s, work with %s gives %v", writer, work, past)
+					}
+				}
+			}
 		}
 	}
 }
 
-func TestMarksDoNotPileUpInFieldsThatAreUsedAgain(t *testing.T) {
-	rove, fields := newClient(t), propagation.MapCarrier{}
-	var past client.Token
-	for i := range 10 {
-		fields = maps.Clone(fields)
-		past = injected(rove.Emit(t.Context(), "parcel", fmt.Sprint("P", i), "cleared"), rove, fields)
-	}
-	for i := range 8 {
-		if got := past.Latest("parcel", fmt.Sprint("P", i)); len(got) > 0 {
-			t.Errorf("P%d follows %v", i, got)
-		}
-	}
-	if got := past.Latest("parcel", "P9"); len(got) != 1 || got[0] == causal.Lost {
-		t.Errorf("the message's own key follows %v", got)
-	}
-}
-
-func TestACarrierThatHasLongBeenIdleOrdersNothing(t *testing.T) {
+func TestInjectingAFlowAgainMarksNothing(t *testing.T) {
 	rove, carrier := newClient(t), propagation.MapCarrier{}
-	injected(rove.Emit(t.Context(), "parcel", "P1", "cleared"), rove, carrier)
-	ctx := rove.Emit(t.Context(), "parcel", "P2", "cleared")
-	for range 40_000 {
-		roveotel.PlainPropagator(rove).Inject(ctx, propagation.MapCarrier{})
+	ctx := rove.Emit(t.Context(), "parcel", "P1", "cleared")
+	injected(ctx, rove, carrier)
+	if got := injected(rove.Emit(ctx, "parcel", "P1", "paid"), rove, carrier); got != client.TokenOf(ctx) {
+		t.Errorf("the second message follows %v", got.Latest("parcel", "P1"))
 	}
-	if latest := injected(ctx, rove, carrier).Latest("parcel", "P1"); len(latest) > 0 {
-		t.Errorf("the second message follows %v", latest)
-	}
-}
-
-func TestAFlowWithNoPastMarksWhatItsCarrierHadLast(t *testing.T) {
-	rove, carrier := newClient(t), propagation.MapCarrier{}
-	paid := injected(rove.Emit(t.Context(), "parcel", "P1", "paid"), rove, carrier).Latest("parcel", "P1")
-	if got := injected(t.Context(), rove, maps.Clone(carrier)).Latest("parcel", "P1"); !slices.Equal(got, paid) {
-		t.Errorf("a stored copy follows %v, want %v", got, paid)
-	}
-	for range 2 {
-		if got := injected(t.Context(), rove, carrier).Latest("parcel", "P1"); !slices.Equal(got, []client.ID{causal.Lost}) {
-			t.Errorf("the second message follows %v, want a mark", got)
-		}
-	}
-	if got := injected(rove.Emit(t.Context(), "parcel", "P2", "paid"), rove, carrier).Latest("parcel", "P1"); len(got) > 0 {
-		t.Errorf("the third message follows %v", got)
-	}
-}
-
-func TestCopiedFieldsOfAnEarlierMessageOrderNothing(t *testing.T) {
-	rove, fields := newClient(t), propagation.MapCarrier{}
-	paid := injected(rove.Emit(t.Context(), "parcel", "P1", "paid"), rove, fields).Latest("parcel", "P1")
-	sendCopy := func(ctx context.Context) error {
-		if slices.Equal(injected(ctx, rove, maps.Clone(fields)).Latest("parcel", "P1"), paid) {
-			return errors.New("the second message follows the first one's payment")
-		}
-		return nil
-	}
-	known.Bug(t, sendCopy(t.Context()))
-	ctx := rove.Emit(t.Context(), "parcel", "P2", "cleared")
-	for range 40_000 {
-		roveotel.PlainPropagator(rove).Inject(ctx, propagation.MapCarrier{})
-	}
-	known.Bug(t, sendCopy(ctx))
 }

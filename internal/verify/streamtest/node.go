@@ -35,10 +35,11 @@ type Node struct {
 	dropped  uint64
 	frames   int
 	deciding []string
+	notes
 }
 
 // New returns a node that acknowledges every valid event, for the caller to serve.
-func New(id uint32) *Node { return &Node{greeting: clientproto.Greeting{Node: id}} }
+func New(id uint32) *Node { return &Node{greeting: clientproto.Greeting{Node: id}, notes: newNotes()} }
 
 // Start serves a new node on loopback until the test ends.
 func Start(tb testing.TB, id uint32) *Node {
@@ -130,7 +131,7 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if kind, payload, err = clientproto.ReadFrame(conn.Reader, nil); err != nil {
 			return
 		}
-		err = n.take(kind, payload, func(result clientproto.Result, cause string) {
+		err = n.take(conn, kind, payload, func(result clientproto.Result, cause string) {
 			if result != Silence {
 				answers.Add(number, result, cause)
 			}
@@ -148,7 +149,9 @@ func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*clientproto.Conn
 	if n.down {
 		return nil, errors.New("the node is down")
 	}
-	conn, err := clientproto.Accept(w, r, n.greeting)
+	greeting := n.greeting
+	greeting.Notes = clientproto.WantsNotes(r)
+	conn, err := clientproto.Accept(w, r, greeting)
 	if err == nil {
 		n.conns = append(n.conns, conn)
 	}
@@ -158,12 +161,14 @@ func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*clientproto.Conn
 	return conn, err
 }
 
-func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientproto.Result, string)) error {
+func (n *Node) take(conn *clientproto.Conn, kind clientproto.Kind, payload []byte, answer func(clientproto.Result, string)) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch kind {
 	case clientproto.Deferral, clientproto.Awaited: // answering at once is always allowed
 		return nil
+	case clientproto.Writer, clientproto.Replies, clientproto.Notes, clientproto.Farewell:
+		return n.takeNotes(conn, kind, payload, answer)
 	case clientproto.SplitFilter, clientproto.Filter:
 		report, err := clientproto.ReadFilter(kind, payload)
 		n.drops = append(n.drops, report)
@@ -189,6 +194,7 @@ func (n *Node) take(kind clientproto.Kind, payload []byte, answer func(clientpro
 		}
 		if result == clientproto.Acked {
 			n.events = append(n.events, e)
+			n.startResolving(e)
 		}
 		answer(result, cause)
 	}
@@ -222,7 +228,7 @@ func (n *Node) Drops() (count uint64, suspects func(entity, key string) bool) {
 }
 
 // Past lists, sorted, the types of the events that happened before the key's
-// first event of a type. An event that has not arrived shows as "missing".
+// first event of a type. An event that has not arrived shows as "missing", and so does the mark of an unsure one.
 // It does not join generations.
 func (n *Node) Past(key, eventType string) []string {
 	byID, start := map[event.ID]event.Event{}, event.ID{}
@@ -245,7 +251,7 @@ func (n *Node) Past(key, eventType string) []string {
 		if e.ID != start {
 			past = append(past, e.Type)
 		}
-		for _, id := range append(slices.Clone(e.After), event.ID{Source: e.Source, Seq: e.Seq - 1}) {
+		for _, id := range append(n.predecessors(&e), event.ID{Source: e.Source, Seq: e.Seq - 1}) {
 			if id.Seq > 0 && !seen[id] {
 				seen[id], todo = true, append(todo, id)
 			}
