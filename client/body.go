@@ -68,7 +68,7 @@ func (b *countedBody) Read(p []byte) (n int, err error) {
 		n, err = b.ReadCloser.Read(p)
 	}
 	count := b.reading.count.Add(uint64(n))
-	if b.atEnd = err == io.EOF; b.counts && (b.atEnd || int64(count) == b.length) { //nolint:errorlint // as io.Reader defines it
+	if b.atEnd = err == io.EOF; b.counts && (b.atEnd || int64(count) == b.length) {
 		b.reading.whole.Store(true)
 	}
 	switch {

@@ -86,6 +86,9 @@ func TestWideTokensAreNarrowed(t *testing.T) {
 			t.Fatalf("a token of %d bytes", len(text))
 		}
 	}
+	if stats := gateway.Stats(); stats.Emitted > 0 { // an event would mark a key that has expired
+		t.Errorf("passing tokens on has emitted: %+v", stats)
+	}
 	gateway.Emit(t.Context(), "parcel", key, "unrelated")
 	last := start(t, options, node)
 	last.Emit(last.Import(t.Context(), gateway.Export(ctx)), "parcel", key, "delivered")

@@ -153,12 +153,13 @@ func (t *noteTable) take(writer string) *item {
 	var notes []clientproto.Note
 	for bytes, last := 0, min(t.next, t.unseen+frameCalls); len(notes) < frameNotes && bytes < frameBytes; {
 		number, overdue := t.unseen, len(t.overdue) > 0
+		if !overdue && number == last {
+			break
+		}
 		if overdue {
 			number, t.overdue = t.overdue[0], t.overdue[1:]
-		} else if t.unseen < last {
-			t.unseen++
 		} else {
-			break
+			t.unseen++
 		}
 		parts, known := t.final(number)
 		if n := len(notes) - 1; known && !overdue && parts == nil && n >= 0 && notes[n].Parts == nil && notes[n].First+notes[n].Count == number {

@@ -1,3 +1,4 @@
+//nolint:bodyclose // drain closes each body
 package client_test
 
 import (
