@@ -1,16 +1,13 @@
 package client_test
 
 import (
-	"fmt"
 	"net"
-	"slices"
 	"sync/atomic"
 	"testing"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -73,33 +70,4 @@ func TestStalledKeyLeavesRoomInTheWindow(t *testing.T) {
 	eventually(t, "the other key is acknowledged", func() bool { return c.Stats().Acked == 1 })
 	node.SetPolicy(nil)
 	flush(c)
-}
-
-// One stalled event is in flight at a time, and the outage ends in the middle of their third round.
-func TestTheOldestRefusedEventsGoFirstAfterAnOutage(t *testing.T) {
-	t.Parallel()
-	node, tries := streamtest.Start(t, 1), 0
-	node.SetPolicy(func(e *event.Event) clientproto.Result {
-		if e.Seq == 5 && tries == 0 || e.Seq == 3 && tries > 0 {
-			tries++
-		}
-		if tries < 3 {
-			return clientproto.Retry
-		}
-		return clientproto.Acked
-	})
-	c := start(t, client.Options{Window: 1}, node)
-	for range 5 {
-		c.Emit(t.Context(), "parcel", "P1", "scanned")
-	}
-	flush(c)
-	var order []uint64
-	for _, e := range node.Events() {
-		order = append(order, e.Seq)
-	}
-	var broken error
-	if !slices.Equal(order, []uint64{3, 1, 2, 4, 5}) {
-		broken = fmt.Errorf("the events came in the order %v", order)
-	}
-	known.Bug(t, broken)
 }

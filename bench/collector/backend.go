@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/httpapi"
@@ -36,6 +37,9 @@ func (b *backend) Submit(batch request.Batch) {
 
 // Hurry has nothing to do, since the collector keeps no commit back.
 func (*backend) Hurry() {}
+
+// NoteWaiting implements httpapi.Backend.
+func (*backend) NoteWaiting([]event.Event, time.Duration) {}
 
 func (b *backend) Stats(context.Context) (request.Stats, error) {
 	disk := b.node.store.Stats()

@@ -54,9 +54,8 @@ func TestLeasesOutlastTheirRenewals(t *testing.T) {
 		{HostResend + Tick, ParkedRequest, "a request is dropped before its host repeats it"},
 		{2 * (HostResend + Tick), RenewedLease, "one lost message ends the lease of a host that is still folding"},
 		{2 * (HostResend + MaxResendDelay + Tick), QueuePlace, "one lost message costs a host its place in a key's queue"},
-		{HostResend + MaxResendDelay + Tick, HeldLease, "a deadline fires between two repeats of the commit that meets it"},
-		{3 * (HeldRenewal + Tick), HeldLease, "two lost reports let a deadline fire whose event waits at a host"},
 		{DeadlineGrace + HostGiveUp + Tick, RefusedLease, "a deadline fires between two tries of the event that meets it"},
+		{DeadlineSlack, AnswerSlack, "an answer is too late although its deadline may not fire yet"},
 	})
 }
 
@@ -68,7 +67,6 @@ func TestGracesOutlastFailureDetection(t *testing.T) {
 		{4 * Heartbeat, ControlElection, "a few lost pings depose the control group's leader"},
 		{detection + Wariness, HostGiveUp, "senders have to retry after an ordinary failover"},
 		{detection + Wariness, MinGrace, "the first of several nodes that fail together loses its seats before the last is noticed"},
-		{HostResend + MaxResendDelay + Tick, DeadlineGrace, "a deadline fires before a host has repeated the commit that meets it"},
 		{MinGrace, MaxGrace, "a grace has no valid length"},
 		{MaxGrace, RestartGrace, "a node that announces its restart gets less time than one that crashes"},
 	})

@@ -75,14 +75,12 @@ const (
 	RenewedLease = time.Second
 	// QueuePlace is how long a silent host keeps its place in a key's queue.
 	QueuePlace = 4 * time.Second
-	// HeldRenewal is how often a host tells the homes of the events that have waited there for long.
-	HeldRenewal = 400 * time.Millisecond
-	// HeldLease is how long such a report holds back the deadlines that the event may meet.
-	HeldLease = 2 * time.Second
-	// RefusedLease does the same for an event whose sender was told to try again. By then it is committed, or refused once more.
+	// RefusedLease is how long deadlines wait for an event whose sender was told to try again, and for a node that has fallen silent.
 	RefusedLease = 6 * time.Second
-	// DeadlineSlack is how long after its time a deadline fires, so that the home hears of the events that came just before.
+	// DeadlineSlack is the least time after which a deadline fires.
 	DeadlineSlack = 100 * time.Millisecond
+	// AnswerSlack is how long after its deadline an answer may arrive and still count, unless the deadline has fired.
+	AnswerSlack = 250 * time.Millisecond
 )
 
 // Asking for the notes behind an event's references.
@@ -103,7 +101,7 @@ const (
 	ControlElection = 440 * time.Millisecond
 	// Wariness is added to NodeSilence when many nodes are silent at once.
 	Wariness = 1500 * time.Millisecond
-	// DeadlineGrace is how long a new leader fires no deadline, so that events which waited out a failover arrive first.
+	// DeadlineGrace is how long deadlines wait for the senders of a node that takes events again.
 	DeadlineGrace = 2 * time.Second
 	// MinGrace is the least time for which a node that is down keeps its seats. The usual one is as long as copying the node would take.
 	MinGrace = 3 * time.Second

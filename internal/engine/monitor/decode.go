@@ -264,6 +264,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.memos = append(m.memos, r.Bytes())
 	case tagRelink:
 		m.decodeRelink(r)
+	case tagLate:
+		m.nextLate = decodeDeadline(r)
 	case tagRun:
 		m.decodeRun(r)
 	case tagAgain:
@@ -302,7 +304,8 @@ func (m *Monitor) takeTime() time.Time {
 }
 
 func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
-	w := waiter{start: m.offset(r) - 1, time: m.takeTime()}
+	w := waiter{start: m.offset(r) - 1, time: m.takeTime(), late: m.nextLate}
+	m.nextLate = 0
 	var ok bool
 	if w.at, ok = m.decodeAbsent(r); !ok {
 		return

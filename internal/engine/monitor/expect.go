@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -59,7 +60,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
 	triggers := m.triggersOf(rule)
 	oldest, complete := max(int(m.instances.groupOf(m.instances.first).fact), 0), true
-	if rule.Where == nil && m.current.time.IsZero() && len(m.history.words) == 0 && m.current.links.spelled == nil {
+	if rule.Where == nil && m.current.time.IsZero() && m.current.late == 0 && len(m.history.words) == 0 && m.current.links.spelled == nil {
 		m.answerAll(triggers, oldest)
 	} else {
 		complete = m.answerPassing(triggers, rule, oldest)
@@ -121,7 +122,7 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 			return false
 		}
 		s.evaluator.Work += candidateWork
-		if rule.TooLate(m.instances.groupOf(i).triggered, m.current.time) {
+		if m.tooLateFor(rule, i) {
 			continue
 		}
 		m.pickFact(&s.trigger, rule.When, f)
@@ -135,6 +136,28 @@ func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) b
 		}
 	}
 	return true
+}
+
+// isLate reports whether an event that arrived at a time has missed a deadline.
+func isLate(arrived, deadline time.Duration) bool { return arrived-limits.AnswerSlack > deadline }
+
+// mayBeLate reports whether an event that arrived at a time can be too late for an instance. Those that open later have later deadlines.
+func (m *Monitor) mayBeLate(arrived time.Duration) bool {
+	if m.instances.count == 0 {
+		return false
+	}
+	next := m.nextTimer().at
+	return next != 0 && isLate(arrived, next)
+}
+
+// tooLateFor reports whether the current event came after an instance's time. The instance then stays open,
+// since an answer that came in time may still be on its way.
+func (m *Monitor) tooLateFor(rule *rules.Rule, i int) bool {
+	g := m.instances.groupOf(i)
+	if !g.triggered.IsZero() {
+		return rule.TooLate(g.triggered, m.current.time)
+	}
+	return isLate(m.current.late, m.instanceIn(g, i).deadline)
 }
 
 // opensInstances reports whether the current event triggers an expect rule.

@@ -18,7 +18,9 @@ type arrival struct {
 	at     place // the source is none if it is new
 	digest uint64
 	// time is zero unless the event is replayed, and "within" may be measured by it.
-	time  time.Time
+	time time.Time
+	// late is when the event first reached a node, if that is too late for some deadline, and otherwise 0.
+	late  time.Duration
 	edges []place
 	// waited says that the event was not ready when it arrived, and closed that its instances
 	// got their verdicts while it waited.
@@ -112,13 +114,16 @@ func (m *Monitor) forget() {
 // classify evaluates the event's guards and picks out the attributes that "where" may read.
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
-	c.guards, c.raw, c.piece, c.time = c.guards[:0], c.raw[:0], none, time.Time{}
+	c.guards, c.raw, c.piece, c.time, c.late = c.guards[:0], c.raw[:0], none, time.Time{}, 0
 	c.typ = m.rules.Type(e.Type)
 	if c.typ == nil {
 		return
 	}
 	if e.Replayed && c.typ.Timed && len(e.Time) > 0 {
 		c.time = e.Instant()
+	}
+	if c.typ.Timed && m.mayBeLate(e.Arrived) {
+		c.late = e.Arrived
 	}
 	m.learnWithdrawals(e)
 	for _, role := range c.typ.Roles {

@@ -69,8 +69,9 @@ type Monitor struct {
 	format  format
 	flags   flags
 	events  uint64
-	// nextTime is for the next record.
+	// These are for the next record.
 	nextTime time.Time
+	nextLate time.Duration
 
 	pieces    pieces
 	history   history
@@ -120,7 +121,7 @@ func (m *Monitor) Extend(suffix []byte) error {
 // reset makes m newborn, but leaves its undrained verdicts.
 func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
-	m.format, m.nextTime = newestFormat, time.Time{}
+	m.format, m.nextTime, m.nextLate = newestFormat, time.Time{}, 0
 	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
 	m.history.reset()
 	m.waiting.reset()

@@ -5,9 +5,11 @@ import "time"
 // Rewind moves every deadline back by so much, for a clock that has gone back. It rewrites the whole state.
 func (m *Monitor) Rewind(by time.Duration) {
 	for i := range m.waiting.waiters {
-		if w := &m.waiting.waiters[i]; w.deadline != 0 {
+		w := &m.waiting.waiters[i]
+		if w.deadline != 0 {
 			w.deadline = later(w.deadline, -by)
 		}
+		w.late = max(w.late-by, 0)
 	}
 	for i := range m.questions.open {
 		m.questions.open[i].since = later(m.questions.open[i].since, -by)

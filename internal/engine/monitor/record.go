@@ -110,6 +110,7 @@ const (
 	tagAskAt                   // when the home is to ask the open questions next
 	tagRelink                  // source, seq, count of edges, edges: they replace that waiter's own, and close its question
 	tagMemo                    // bytes to keep
+	tagLate                    // when the waiter that comes next first reached a node
 )
 
 type flags uint16
@@ -261,7 +262,10 @@ func (m *Monitor) noteTime(t time.Time) {
 }
 
 // beginWait starts the record of an unready event, up to its deadline.
-func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline time.Duration, happened time.Time) []byte {
+func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline, late time.Duration, happened time.Time) []byte {
+	if late != 0 {
+		m.log = codec.Uint(m.begin(tagLate), late)
+	}
 	m.noteTime(happened)
 	return codec.Uint(m.format.appendDigest(appendPlace(m.begin(tag), at), digest), deadline)
 }
@@ -276,7 +280,7 @@ func (m *Monitor) writeWait(deadline time.Duration) {
 		number := m.setApart(bytes.Clone(c.encoded))
 		tag, c.encoded = tagWaitApart, codec.Uint(c.encoded[:0], number)
 	}
-	b := m.beginWait(tag, c.at, c.digest, deadline, c.time)
+	b := m.beginWait(tag, c.at, c.digest, deadline, c.late, c.time)
 	if c.typ == nil {
 		b = append(b, 0)
 	} else {

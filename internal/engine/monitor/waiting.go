@@ -12,7 +12,8 @@ import (
 type waiter struct {
 	at     place
 	digest uint64
-	time   time.Time // see arrival
+	time   time.Time     // see arrival
+	late   time.Duration // likewise
 	// deadline is 0 once the waiter is closed: it has timed out, or needs a dropped event.
 	deadline time.Duration
 	trigger  bool // it has instances
@@ -212,7 +213,7 @@ func (m *Monitor) wake(source int) {
 func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
-	c.time = w.time
+	c.time, c.late = w.time, w.late
 	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:w.body.end])
 	if typ := r.Uint(); typ > 0 {

@@ -10,6 +10,4 @@ type Clock struct {
 	Lead time.Duration
 	// Led says that the node hears a leader, so that the voters' disks keep up with its time.
 	Led bool
-	// Farthest is the round trip from the leader to the most distant node.
-	Farthest time.Duration
 }

@@ -1,7 +1,11 @@
 // Package event defines an event and reads and writes it as JSON.
 package event
 
-import "rove.example/rove/internal/base/limits"
+import (
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+)
 
 // Size limits on input.
 const (
@@ -55,6 +59,8 @@ type Event struct {
 	Digest uint64
 	// Told is set by the node that takes the event in, if After has references. Without it they make the event unsure.
 	Told *Told
+	// Arrived is the cluster time by which the event first reached a node. Its host sets it, and without a cluster it is 0.
+	Arrived time.Duration
 	// Trimmed, if set, says that Attrs has only what rules read. It never changes.
 	Trimmed *Trimmed
 }

@@ -3,6 +3,7 @@ package request
 
 import (
 	"errors"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -59,6 +60,8 @@ type Sender uint64
 type Batch struct {
 	Events []event.Event
 	Sink   Sink
+	// Age is how long ago the events reached this node, at least.
+	Age time.Duration
 }
 
 // Quota is how many events may be submitted and not yet dequeued. An event needs room under only one of them.

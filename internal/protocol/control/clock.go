@@ -67,7 +67,7 @@ func (c *Control) Now(now time.Duration) time.Duration {
 
 // Clock says what Now is worth.
 func (c *Control) Clock(now time.Duration) cluster.Clock {
-	return cluster.Clock{ViewTerm: c.state.Mark.Term, CheckedTerm: c.clock.term, Lead: c.Now(now) - c.agreedTime(now), Led: c.led(), Farthest: c.distances.Farthest}
+	return cluster.Clock{ViewTerm: c.state.Mark.Term, CheckedTerm: c.clock.term, Lead: c.Now(now) - c.agreedTime(now), Led: c.led()}
 }
 
 // agreedTime is the time that nodes tell each other. It is less than Now while the clock gives up a lead.

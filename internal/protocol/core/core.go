@@ -87,6 +87,7 @@ type Core struct {
 
 	gathering   gathering
 	halt        halt
+	unready     unready
 	storedBytes func() uint64
 	useFormat   func(uint64)
 	usage       func() cluster.Usage
@@ -134,6 +135,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	if err := cfg.Replay(c.replay); err != nil {
 		return nil, fmt.Errorf("replaying the WAL: %w", err)
 	}
+	c.joinWatermarks()
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget,
@@ -178,7 +180,7 @@ func (c *Core) Tick() {
 		c.router.Tick()
 		c.shards.Tick()
 		c.host.Tick()
-		c.host.ReportHeld()
+		c.env.Watermarks.Tick(c.moment())
 		if c.control.InRing() {
 			c.host.Reassure()
 		}
@@ -214,9 +216,6 @@ func (c *Core) Submit(b request.Batch) {
 
 // Refuse tells the sender of some events to try again. It needs a view.
 func (c *Core) Refuse(b request.Batch) { c.host.Refuse(b) }
-
-// NoteUnready is due while this node refuses events unread. It needs a view.
-func (c *Core) NoteUnready() { c.host.NoteUnready() }
 
 // RefuseOld does that for the events that have waited too long, before the next tick would. It needs a view.
 func (c *Core) RefuseOld() { c.host.Tick() }

@@ -11,12 +11,11 @@ import (
 // receiveMessage hands a message to the part of the node that reads its kind.
 func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	switch message[0] {
-	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindHeld,
+	case peerproto.KindAcquire, peerproto.KindCommit, peerproto.KindAskPieces,
 		peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey,
 		peerproto.KindDrops, peerproto.KindAskKept, peerproto.KindSeen,
 		peerproto.KindReplication, peerproto.KindAppeal, peerproto.KindWatching, peerproto.KindChunk, peerproto.KindCopied,
-		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates, peerproto.KindStrays, peerproto.KindAdopted,
-		peerproto.KindWaiting:
+		peerproto.KindProbe, peerproto.KindPosition, peerproto.KindFetch, peerproto.KindStates, peerproto.KindStrays, peerproto.KindAdopted:
 		return c.shards.Receive(from, message)
 	case peerproto.KindReadNote:
 		return c.shards.Receive(from, message)
@@ -33,8 +32,8 @@ func (c *Core) receiveMessage(from cluster.NodeID, message []byte) error {
 	case peerproto.KindHurry:
 		c.shards.Hurry()
 		return nil
-	case peerproto.KindRollCall:
-		return c.host.AnswerRollCall(from, message[1:])
+	case peerproto.KindWatermark:
+		return c.env.Watermarks.Receive(c.moment(), from, message[1:])
 	case peerproto.KindGrant, peerproto.KindMoved, peerproto.KindDone, peerproto.KindPieces:
 		return c.host.Receive(message)
 	case peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindPage, peerproto.KindSurveyed, peerproto.KindErrandDone:

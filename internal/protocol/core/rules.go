@@ -96,8 +96,8 @@ func (c *Core) noticeRules() {
 	for _, w := range waiters {
 		if compiling && c.now < w.until {
 			c.afterRules = append(c.afterRules, w)
-			if w.eventsSince != 0 && !c.halted() {
-				c.host.ReportUncompiled(w.eventsSince)
+			if w.eventsSince != 0 {
+				c.env.Watermarks.AwaitSenders(w.eventsSince, c.env.Now)
 			}
 		} else {
 			w.done()

@@ -109,19 +109,20 @@ func TestADeadlineWaitsForEventsWhoseEntityANodeStillCompiles(t *testing.T) {
 	slow.Peek().env.Aside = func(work, done func()) { compilations = append(compilations, work, done) }
 	fast.Enter().PutRules("entity: order\nrules: [{name: r, when: held, expect: freed, within: 1s}]\n", func(_ uint64, err error) { c.must(err) })
 	c.run(time.Second, c.nodes)
-	submit := func(node *member, keys, eventType string, seq uint64) {
+	submit := func(node *member, keys, eventType string, seq uint64, age time.Duration) {
 		for _, key := range keys {
 			e := event.Event{Entity: "order", Key: string(key), Type: eventType, ID: event.ID{Source: "s", Seq: seq}}
-			node.Enter().Submit(request.Batch{Sink: &outcome{}, Events: []event.Event{e}})
+			node.Enter().Submit(request.Batch{Sink: &outcome{}, Events: []event.Event{e}, Age: age})
 		}
 	}
 	const answered, unanswered = "abcdefghijkl", "z"
-	submit(fast, answered+unanswered, "held", 1)
+	submit(fast, answered+unanswered, "held", 1, 0)
 	c.run(500*time.Millisecond, c.nodes)
 
+	arrived := slow.Enter().Now()
 	slow.Enter().ConfirmForEvents(func(err error) {
 		c.must(err)
-		submit(slow, answered, "freed", 2)
+		submit(slow, answered, "freed", 2, slow.Enter().Now()-arrived)
 	})
 	c.run(15*time.Second, c.nodes)
 	for _, step := range compilations {

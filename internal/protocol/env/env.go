@@ -16,6 +16,7 @@ import (
 	"rove.example/rove/internal/protocol/forecast"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replication"
+	"rove.example/rove/internal/protocol/watermark"
 )
 
 // TickEvery is how often the state machines are ticked.
@@ -54,6 +55,8 @@ type Env struct {
 	SendingBulk func(to cluster.NodeID) bool
 	// Witnessed has the commits that homes have confirmed to this node.
 	Witnessed replication.Witnessed
+	// Watermarks says up to what time deadlines may fire, and when waiting events first arrived.
+	Watermarks watermark.Node
 	// Leeways is how much longer than usual the answers of some nodes may take, because they pass a relay.
 	Leeways map[cluster.NodeID]time.Duration
 

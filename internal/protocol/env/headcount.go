@@ -13,8 +13,7 @@ const presentFor = 30 * time.Second
 type headcount struct {
 	view    *cluster.View
 	at      time.Duration
-	working int
-	present int // those, and the ones that went down within presentFor
+	present int // the nodes that work, and the ones that went down within presentFor
 }
 
 // countNodes counts anew for each view, and once a second.
@@ -27,7 +26,6 @@ func (e *Env) countNodes() *headcount {
 	for i := range e.View.Nodes {
 		switch n := &e.View.Nodes[i]; {
 		case n.Working():
-			c.working++
 			c.present++
 		case n.State == cluster.Down && e.Now-n.GoneAt < presentFor:
 			c.present++

@@ -16,6 +16,3 @@ const (
 func (e *Env) ReminderGap() time.Duration {
 	return min(reminderCost*time.Duration(max(0, e.countNodes().present-fewPeers)), longestReminderGap)
 }
-
-// FewPeers reports whether any machine bears a message from every working node several times a second.
-func (e *Env) FewPeers() bool { return e.countNodes().working <= fewPeers }

@@ -69,6 +69,7 @@ func (h *Host) packDelegation(s *resident) *peerproto.Delegation {
 		return nil
 	}
 	delegation := peerproto.Delegation{ID: h.env.NewVersion(), Ticket: uint32(s.id), Rules: s.rules}
+	h.recallArrivals(s, s.events)
 	var attrs []byte
 	read, withdrawn := 0, entity.WithdrawnRules()
 	for i := range min(len(h.ripe(s)), peerproto.MaxDelegationEvents) {

@@ -69,6 +69,7 @@ func (h *Host) encoding(s *resident) monitor.Encoding {
 }
 
 func (h *Host) folding(s *resident, events []waiting) folding {
+	h.recallArrivals(s, events)
 	return folding{
 		events: events[:min(len(events), maxFold)], now: h.env.Now, pending: h.env.Pending, forgotten: h.mayHaveForgotten(s),
 		encoding: h.encoding(s), portion: cmp.Or(h.env.Portion, env.PortionBytes), ranFormat2: h.env.View.HasRunFormat2(),

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"cmp"
-
 	"rove.example/rove/internal/model/request"
 )
 
@@ -17,10 +15,15 @@ func (h *Host) giveUp(s *resident) {
 }
 
 func (h *Host) answerRetry(s *resident) {
-	h.reportRetry(s, s.events)
 	for i := range s.events {
-		h.answer(&s.events[i], request.Retry)
+		h.retry(s, &s.events[i])
 	}
+}
+
+// retry tells an event's sender to try again, and has its key's deadlines wait for that.
+func (h *Host) retry(s *resident, w *waiting) {
+	h.env.Watermarks.Waits(s.key(), w.event(), h.env.Now)
+	h.answer(w, request.Retry)
 }
 
 // mayOutlast reports whether an operation is long work that gets on, and has room to go on without its senders.
@@ -41,12 +44,8 @@ func (h *Host) mayOutlast(s *resident) bool {
 // to start afresh with each try, perhaps at another node, and never finish. Its commit makes their events repeats.
 func (h *Host) outlast(s *resident) {
 	copies := copyEvents(s.events) // first, since a sender that has its answer uses its buffers again
-	var kept []waiting
-	for i, w := range s.events[:len(copies)] { // each keeps its own arrival, or a later one would hold deadlines back
-		kept = h.appendUnawaited(kept, &batch{Batch: request.Batch{Events: copies[i : i+1]}, since: cmp.Or(w.batch.since, w.since), outlasted: true})
-	}
 	h.answerRetry(s)
-	s.events, s.lasting = kept, s.lasting || s.phase == fetching
+	s.events, s.lasting = h.waitingCopies(copies), s.lasting || s.phase == fetching
 	// If another host has committed them meanwhile, its state ends this work.
 	h.acquireFromHome(s, h.acquisition(s))
 }

@@ -78,7 +78,6 @@ type batch struct {
 	taken      int     // this many have left the queue
 	left       bool    // none is in the queue any more
 	answered   bool
-	outlasted  bool      // it is the copy of an event whose sender was told to try again
 	progress   *progress // of a large body, or nil
 	firstLine  int       // where its first event is in that
 	delegation uint64    // its id, if the events are another host's

@@ -31,7 +31,6 @@ type operation struct {
 	sentTo      cluster.NodeID
 	serial      uint32 // of the shard's leader, when the last message was sent
 	sentAt      time.Duration
-	reportedAt  time.Duration // when the holders were last told of its long work
 	events      []waiting
 	folded      int                   // this many of them are in the commit
 	commit      peerproto.Commit      // its Data is part of the resident's state
@@ -86,7 +85,7 @@ func (h *Host) endOperation(s *resident, keep bool) {
 func (h *Host) acknowledge(s *resident) {
 	h.reminders.served(s.shard, h.env.Now)
 	h.stalls.served(s.shard, s.waited(h.env.Now), h.env.Now)
-	h.reportCommitted(s)
+	h.noteCommitted(s)
 	for i := range s.events[:s.folded] {
 		h.answer(&s.events[i], s.events[i].result)
 	}

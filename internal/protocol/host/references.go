@@ -71,6 +71,6 @@ func (h *Host) Told(entity, key string, id event.ID, told *event.Told) {
 		}
 	}
 	h.env.Stats.LateAnswers++
-	answer := event.Event{Entity: entity, Key: key, ID: id, Type: event.AnswerType, Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true}}
+	answer := event.Event{Entity: entity, Key: key, ID: id, Type: event.AnswerType, Arrived: h.env.Now, Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true}}
 	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}, since: h.env.Now})
 }

@@ -7,8 +7,6 @@ import "time"
 type reminders struct {
 	servedAt []time.Duration // by shard
 	sentAt   time.Duration
-
-	reports reports
 }
 
 // trustedFor is how long after its last answer a shard is sent repeats as often as in a small cluster.

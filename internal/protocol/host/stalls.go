@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 )
 
@@ -135,10 +134,9 @@ func (h *Host) returnUnsent(s *resident) {
 	if !slices.ContainsFunc(s.events[sent:], func(w waiting) bool { return w.batch.sender != nil }) {
 		return
 	}
-	h.reportRetry(s, s.events[sent:])
 	kept := slices.DeleteFunc(s.events[sent:], func(w waiting) bool {
 		if w.batch.sender != nil {
-			h.answer(&w, request.Retry)
+			h.retry(s, &w)
 		}
 		return w.batch.sender != nil
 	})

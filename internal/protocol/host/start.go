@@ -24,12 +24,13 @@ func (h *Host) Submit(r request.Batch) {
 // Refuse tells the sender of some events to try again, and their homes to wait for that. It needs a view.
 func (h *Host) Refuse(r request.Batch) {
 	b := h.newBatch(r)
-	h.reportRefused(b)
+	h.noteWaiting(b.Events)
 	h.refuse(b)
 }
 
 func (h *Host) newBatch(r request.Batch) *batch {
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))
+	h.stamp(r)
 	return &batch{Batch: r, since: h.env.Now}
 }
 
@@ -124,7 +125,7 @@ func (h *Host) expireQueued() {
 		if b == nil {
 			return
 		}
-		h.reportRefused(b)
+		h.noteWaiting(b.Events[b.taken:])
 		h.refuse(b)
 	}
 }

@@ -42,7 +42,6 @@ const (
 	KindPosition
 	KindFetch
 	KindStates
-	KindHeld
 	KindStrays
 	KindAdopted // has the ID of the Strays
 )
@@ -60,9 +59,8 @@ const (
 	KindSurveyed
 	KindRedirect
 	KindWatching
-	KindHurry // has no fields: a leader's deferrable commits are awaited after all
-	KindRollCall
-	KindWaiting
+	KindHurry     // has no fields: a leader's deferrable commits are awaited after all
+	KindWatermark // see package watermark
 )
 
 // KindReplication begins the messages of package replication, and its records too, so the number is stored.

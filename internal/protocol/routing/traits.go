@@ -69,13 +69,13 @@ func messageTraits(message []byte, wantUrgent bool) traits {
 		}
 	case peerproto.KindDone:
 		return answers
-	case peerproto.KindMoved, peerproto.KindWatching, peerproto.KindClaim:
+	case peerproto.KindMoved, peerproto.KindWatching, peerproto.KindClaim, peerproto.KindWatermark:
 		return 0
 	case peerproto.KindAppeal, peerproto.KindRedirect:
 		return pinned
-	case peerproto.KindChunk, peerproto.KindProbe, peerproto.KindFetch, peerproto.KindRollCall:
+	case peerproto.KindChunk, peerproto.KindProbe, peerproto.KindFetch:
 		return pinned | asks
-	case peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates, peerproto.KindWaiting:
+	case peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates:
 		return pinned | answers
 	case peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey:
 		return asks | urgent

@@ -7,21 +7,15 @@ import (
 )
 
 const (
-	// graceAfterStart lets events that waited out a failover arrive before a deadline fires.
-	graceAfterStart = limits.DeadlineGrace
 	// expiryGrace lets the senders that were refused during an outage try again before a monitor expires.
 	expiryGrace = 2 * limits.RefusedLease
 	// graceEvery bounds how often takeovers within one epoch bring that back.
 	graceEvery = 10 * time.Second
-	// standstill is how long a home must have been unable to take commits to begin a grace again.
-	standstill = 500 * time.Millisecond
 )
 
-// grace holds deadlines or expiries back while a home is new, or has just stood still. Every epoch begins one, and epochs can follow each other without end.
-// So a deadline also fires once this node has served the shard for a whole grace since, in however many parts.
+// grace holds expiries back while a home is new, or has just stood still. Every epoch begins one, and epochs can follow each other without end.
+// So a monitor also expires once this node has served the shard for a whole grace since, in however many parts.
 type grace struct {
-	length time.Duration
-
 	until time.Duration
 	epoch uint64 // in which until was set
 
@@ -33,28 +27,19 @@ type grace struct {
 // begin is for a new home.
 func (g *grace) begin(epoch uint64, now time.Duration) {
 	if g.epoch != epoch || now >= g.until+graceEvery {
-		g.epoch, g.until = epoch, now+g.length
+		g.epoch, g.until = epoch, now+expiryGrace
 	}
 	g.countedAt = now
 }
 
 // renew begins the grace again.
-func (g *grace) renew(now time.Duration) { g.until = now + g.length }
+func (g *grace) renew(now time.Duration) { g.until = now + expiryGrace }
 
-// serve notes a tick in which hosts can commit, and returns the time up to which deadlines may fire.
-func (g *grace) serve(now time.Duration) (through time.Duration) {
-	if now-g.countedAt >= standstill {
-		g.renew(now)
-	}
-	g.count(now)
-	return g.through(now)
-}
-
-// count is serve for a grace that a gap between ticks does not renew.
+// count notes a tick in which hosts can commit.
 func (g *grace) count(now time.Duration) {
 	g.served += min(now-g.countedAt, 2*limits.Tick) // a longer gap was no service
 	g.countedAt = now
-	if g.served >= g.length || g.next == 0 {
+	if g.served >= expiryGrace || g.next == 0 {
 		g.cleared, g.next, g.served = g.next, now, 0
 	}
 }
@@ -67,4 +52,4 @@ func (g *grace) through(now time.Duration) time.Duration {
 }
 
 // unbrokenSince reports whether the shard has been served here without a break since a time.
-func (g *grace) unbrokenSince(t time.Duration) bool { return t >= g.until-g.length }
+func (g *grace) unbrokenSince(t time.Duration) bool { return t >= g.until-expiryGrace }

@@ -60,10 +60,6 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 	switch kind {
 	case peerproto.KindReplication:
 		return s.receiveReplication(from, message)
-	case peerproto.KindHeld:
-		return s.heardHeld(&r)
-	case peerproto.KindWaiting:
-		return s.heardWaiting(from, &r)
 	case peerproto.KindWatching:
 		var m peerproto.Watching
 		m.Read(&r)

@@ -26,7 +26,6 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		if r.Err() == nil && m.Hold {
 			h.renewLease(m.Key, from)
 		} else if r.Err() == nil && !h.mayHaveOutwaited(m.Key, m.Since) {
-			h.awaitHop(m.Key, m.Since, 0)
 			h.acquire(from, &m)
 		}
 	case peerproto.KindCommit:
@@ -39,7 +38,6 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		case m.Rules > h.env.NewestRules(): // its record needs the digest of that version
 			h.set.keepForView(from, message)
 		default:
-			h.awaitHop(m.Key, m.Since, m.Deadline)
 			h.commit(from, &m)
 		}
 	case peerproto.KindAskPieces:

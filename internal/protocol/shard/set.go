@@ -39,7 +39,6 @@ type Set struct {
 	handovers []*handover
 	watching  watching
 	surveys   surveys
-	rollCall  rollCall
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
@@ -156,7 +155,6 @@ func (s *Set) Tick() {
 			st.tick()
 		}
 	}
-	s.callTheRoll()
 	s.offerStrays()
 	if slices.ContainsFunc(s.homes, (*home).seeksMarks) {
 		s.indexBudget += s.arrears(sweepPerTick)

@@ -164,7 +164,7 @@ func (h *home) awaitsEvents(key string, rec *replica.Record) bool {
 	if !t.expiryGrace.unbrokenSince(rec.Touched) {
 		through = t.expiryGrace.through(now)
 	}
-	return t.held.bound(key, through, now)-rec.Touched <= h.retention(key, rec)
+	return min(through, h.env.Watermarks.HeldSince(key))-rec.Touched <= h.retention(key, rec)
 }
 
 func (h *home) retention(key string, rec *replica.Record) time.Duration {

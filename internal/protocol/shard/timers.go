@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -14,8 +15,8 @@ const (
 	firstSweepAfter = time.Minute
 	// timerSpacing is the least time between two looks through a shard's timers.
 	timerSpacing = 100 * time.Millisecond
-	// maxDistantSlack is the longest that deadlines wait for word from a distant node.
-	maxDistantSlack = time.Second
+	// queueGoesFirst is how long a timer that may fire gives way to the hosts in its key's queue.
+	queueGoesFirst = 2 * time.Second
 	// settlesPerLook bounds the work of one look, and settlesPerTick that of all a node's looks.
 	settlesPerLook, settlesPerTick = 256, 1024
 )
@@ -26,12 +27,11 @@ type timers struct {
 	due      map[string]timer
 	earliest time.Duration // nothing is due before this
 	next     time.Duration // of the next look
+	// watermark is the shard's, as of the last look.
+	watermark time.Duration
 
-	grace, expiryGrace grace
-	// refused holds all deadlines back for the events that were refused while the shard stood still.
-	refused heldKey
-	held    held
-	lead    shardLead
+	expiryGrace grace
+	lead        shardLead
 
 	sweepAt     time.Duration // when the next sweep begins, or the present one was due
 	sweepCursor string
@@ -71,7 +71,7 @@ type timer struct {
 func (h *home) resumeTimers() {
 	now := h.env.Now
 	if h.timers == nil {
-		h.timers = &timers{grace: grace{length: graceAfterStart}, expiryGrace: grace{length: expiryGrace}}
+		h.timers = &timers{}
 		h.sweepSoon()
 	}
 	t := h.timers
@@ -85,7 +85,6 @@ func (h *home) resumeTimers() {
 		h.sweepSoon()
 	}
 	t.expiredAt = now
-	t.grace.begin(h.Epoch, now)
 	t.expiryGrace.begin(h.Epoch, now)
 	t.sweepAfter = min(t.sweepAfter, h.replica.End())
 }
@@ -139,31 +138,38 @@ func (st *seat) scheduleAt(key string, at time.Duration) {
 	}
 }
 
+// NextDeadline is a time before which none of this node's homes has a deadline.
+func (s *Set) NextDeadline() time.Duration {
+	next := monitor.Forever
+	for _, h := range s.homes {
+		if len(h.timers.due) > 0 {
+			next = min(next, h.timers.earliest)
+		}
+	}
+	return next
+}
+
+// fireTimers settles the monitors whose time has come. A deadline fires only below the watermarks of its shard and its key.
 func (h *home) fireTimers() {
-	t, now := h.timers, h.env.Now
-	t.held.prune(now)
+	t, now, marks := h.timers, h.env.Now, &h.env.Watermarks
 	if !h.keepingUp() {
 		t.expiryGrace.renew(now)
 		return
 	}
 	t.expiryGrace.count(now)
-	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
-	// Word from afar may wait a round trip for TCP's window before it sets out.
-	slack = max(slack, min(3*h.env.Clock.Farthest/2+limits.Tick, maxDistantSlack))
-	through := min(t.grace.serve(now), now-h.env.Clock.Lead-slack)
-	if len(t.due) > 0 && now >= t.earliest {
-		h.set.rollCall.wanted = true
+	if len(t.due) == 0 || h.set.settleBudget <= 0 {
+		return
 	}
-	if len(t.due) == 0 || now < t.next || h.set.settleBudget <= 0 || through <= 0 {
+	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
+	passed, watermark := now-h.env.Clock.Lead-slack, marks.OfShard(h.Shard)
+	deadlines := max(0, min(passed, watermark))
+	if now < t.next && (watermark == t.watermark || deadlines < t.earliest) {
 		return
 	}
 	var keys []string
-	through = h.set.answeredThrough(through)
-	bound := func(key string) time.Duration { return h.set.unawaitedThrough(key, t.held.bound(key, through, now)) }
-	t.earliest = now + time.Hour
-	deadlines := t.refused.bound(through, now)
+	t.earliest, t.watermark = now+time.Hour, watermark
 	for key, due := range maps.All(t.due) {
-		if (due.at <= deadlines || due.atOnce && due.at <= through) && due.at <= bound(key) {
+		if due.atOnce && due.at <= passed || due.at <= deadlines && due.at <= marks.OfKey(key) {
 			keys = append(keys, key)
 		}
 		t.earliest = min(t.earliest, due.at)
@@ -178,8 +184,8 @@ func (h *home) fireTimers() {
 		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec): // the index may overstate
 			delete(t.due, key)
 		case h.full():
-		case !h.waitQueue(key).active() || now > t.due[key].at+graceAfterStart: // hosts in the queue go first
-			h.settleInTurn(key, &rec, min(bound(key), deadlines))
+		case !h.waitQueue(key).active() || now > t.due[key].at+queueGoesFirst:
+			h.settleInTurn(key, &rec, min(deadlines, marks.OfKey(key)))
 		}
 	}
 }

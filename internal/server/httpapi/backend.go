@@ -3,10 +3,12 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/ingest"
@@ -27,6 +29,8 @@ type Backend interface {
 
 	// Submit hands events to the core, and returns at once. The caller bounds how many are unanswered.
 	Submit(batch request.Batch)
+	// NoteWaiting says that events which came so long ago are going back to their sender unsubmitted. It returns at once, and keeps nothing of them.
+	NoteWaiting(events []event.Event, age time.Duration)
 	// Hurry says that a sink has stopped being deferrable, with events unanswered: see host.Deferrable.
 	Hurry()
 	// AddDropFilter has every monitor marked that a report claims, and returns once their shards have it.

@@ -37,8 +37,8 @@ var (
 
 func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
 	p := s.ingest.NewBody()
-	standing, deadline, err := s.prepare(w, r, p)
-	if err == nil && len(p.Events) > 0 && !s.submitAndWait(standing, p, deadline) {
+	standing, arrived, deadline, err := s.prepare(w, r, p)
+	if err == nil && len(p.Events) > 0 && !s.submitAndWait(standing, p, arrived, deadline) {
 		go func() { // the core still has the buffers
 			<-p.Answered()
 			p.Recycle()
@@ -55,22 +55,29 @@ func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// prepare reads and checks the whole body, and says by when it must be answered.
-func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body) (standing *Standing, deadline time.Time, err error) {
+// prepare reads and checks the whole body, and says when it arrived and by when it must be answered.
+func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body) (standing *Standing, arrived, deadline time.Time, err error) {
 	if r.ContentLength > event.MaxBodyBytes {
-		return nil, deadline, errBodyTooLarge
+		return nil, arrived, deadline, errBodyTooLarge
 	}
 	if err := checkLength(r); err != nil {
-		return nil, deadline, err
+		return nil, arrived, deadline, err
 	}
 	standing = s.backend.Standing()
-	if !standing.Ready {
-		return nil, deadline, notReady(standing)
+	if !standing.Ready && standing.View == nil {
+		return nil, arrived, deadline, notReady(standing)
 	}
 	var place ingest.Place
 	if err = s.readBody(w, r, p, &place); err == nil {
-		deadline = time.Now().Add(timeLeft(connectionOf(r).quiet()))
+		now, waited := time.Now(), connectionOf(r).quiet()
+		arrived, deadline = now.Add(-waited), now.Add(timeLeft(waited))
 		err = takeIn(r.Context(), p, min(quotaTimeout, time.Until(deadline)))
+	}
+	if !standing.Ready { // the body was read only so that its next try counts from this one
+		if err == nil {
+			s.backend.NoteWaiting(p.Events, time.Since(arrived))
+		}
+		return nil, arrived, deadline, notReady(standing)
 	}
 	if errors.Is(err, errBusy) {
 		s.ingest.Keep(place)
@@ -79,13 +86,13 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		p.Pass()
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
 		defer cancel()
-		if standing, err = s.confirmed(ctx, s.backend.ConfirmForEvents); err == nil {
-			if i := firstUnknown(standing, p.Events); i >= 0 {
-				err = lineRefusal(schema.UnknownEntity, p.Lines[i], ingest.NoRules(p.Events[i].Entity))
-			}
+		if standing, err = s.confirmed(ctx, s.backend.ConfirmForEvents); err != nil {
+			s.backend.NoteWaiting(p.Events, time.Since(arrived))
+		} else if i := firstUnknown(standing, p.Events); i >= 0 {
+			err = lineRefusal(schema.UnknownEntity, p.Lines[i], ingest.NoRules(p.Events[i].Entity))
 		}
 	}
-	return standing, deadline, err
+	return standing, arrived, deadline, err
 }
 
 // timeLeft is how long a body may wait for its answer, if it arrived so long ago. It may have waited
@@ -129,8 +136,8 @@ func firstUnknown(standing *Standing, events []event.Event) int {
 }
 
 // submitAndWait reports whether every event was answered before the deadline.
-func (s *Server) submitAndWait(standing *Standing, p *ingest.Body, deadline time.Time) bool {
-	s.submit(standing, p.Events, p)
+func (s *Server) submitAndWait(standing *Standing, p *ingest.Body, arrived, deadline time.Time) bool {
+	s.submit(standing, request.Batch{Events: p.Events, Sink: p, Age: time.Since(arrived)})
 	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
 	select {

@@ -140,6 +140,8 @@ func (f *fake) Submit(batch request.Batch) {
 }
 
 // Hurry answers the events that stall.
+func (f *fake) NoteWaiting([]event.Event, time.Duration) {}
+
 func (f *fake) Hurry() { f.release() }
 
 // stall records the event only at release, which shows whether its buffer was left alone.

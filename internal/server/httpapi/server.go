@@ -15,7 +15,6 @@ import (
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/server/access"
@@ -224,12 +223,12 @@ func (w headWriter) Write(p []byte) (int, error) {
 func (w headWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // submit is the one way in for valid events.
-func (s *Server) submit(standing *Standing, events []event.Event, sink request.Sink) {
-	s.seen.notice(standing, events)
+func (s *Server) submit(standing *Standing, b request.Batch) {
+	s.seen.notice(standing, b.Events)
 	if s.options.Trace != nil {
-		s.options.Trace.Append(events)
+		s.options.Trace.Append(b.Events)
 	}
-	s.backend.Submit(request.Batch{Events: events, Sink: sink})
+	s.backend.Submit(b)
 }
 
 // spawn runs f in a goroutine that Close waits for. After Close it only returns false.

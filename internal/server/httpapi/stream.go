@@ -95,7 +95,7 @@ func (n streamNode) ConfirmedRules(ctx context.Context) (*rules.Set, error) {
 }
 
 // Submit implements ingest.Node.
-func (n streamNode) Submit(b request.Batch) { n.server.submit(n.Standing(), b.Events, b.Sink) }
+func (n streamNode) Submit(b request.Batch) { n.server.submit(n.Standing(), b) }
 
 // CountDrops implements ingest.Node.
 func (n streamNode) CountDrops(count clientproto.DropCount) { n.server.drops.count(count) }

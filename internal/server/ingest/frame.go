@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -140,11 +141,10 @@ func (s *Server) takeFilter(st *Stream, f *frame, item uint64, report dropfilter
 	st.flush()
 }
 
-// doubt is an event whose entity has no rules, as far as this node knows.
-type doubt struct {
-	item    uint64
-	entity  string
-	dropped string // the key, if it is a notice
+// unsubmitted is the events of a frame that the node is not ready for, or whose entity has no rules as far as it knows.
+type unsubmitted struct {
+	items  []uint64
+	events []event.Event // each points into the frame
 }
 
 // takeEvents submits a frame's good events and answers the others, so that none waits for another.
@@ -154,7 +154,7 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 	s.budget.charge(&f.share, len(events)*eventOverhead)
 	first := st.hold(f, len(events))
 
-	var doubts []doubt
+	var rest unsubmitted
 	var known string // an entity that has rules
 	good := 0
 	for i := range events {
@@ -162,13 +162,8 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 		switch err := e.Seal(); {
 		case err != nil:
 			st.answer(f, item, clientproto.Refused, err.Error())
-		case !ready:
-			st.answer(f, item, clientproto.Retry, "")
-		case e.Entity != known && set.Entity(e.Entity) == nil:
-			doubts = append(doubts, doubt{item: item, entity: e.Entity})
-			if e.Dropped {
-				doubts[len(doubts)-1].dropped = e.Key
-			}
+		case !ready || e.Entity != known && set.Entity(e.Entity) == nil:
+			rest.items, rest.events = append(rest.items, item), append(rest.events, *e)
 		default:
 			known, f.items = e.Entity, append(f.items, item)
 			if good != i {
@@ -181,35 +176,45 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 		f.backlogged = st.backlogged
 		st.submit(events[:good], frameSink{st, f})
 	}
-	if len(doubts) > 0 {
-		go s.settle(st, f, doubts)
+	if !ready {
+		s.turnAway(st, f, rest, func(event.Event) bool { return false }, 0)
+	} else if len(rest.items) > 0 {
+		go s.settle(st, f, rest)
 	}
 	if good < len(events) {
 		st.flush()
 	}
 }
 
-// settle refuses the events whose entity surely has no rules. The client sends the others again.
-func (s *Server) settle(st *Stream, f *frame, doubts []doubt) {
+// settle answers events once the node knows whether their entities have rules.
+func (s *Server) settle(st *Stream, f *frame, u unsubmitted) {
+	arrived := time.Now()
 	set, err := s.node.ConfirmedRules(s.ctx)
-	kept := err == nil && s.keepNotices(set, doubts)
-	for _, d := range doubts {
-		if err == nil && set.Entity(d.entity) == nil && (kept || d.dropped == "") {
-			st.answer(f, d.item, clientproto.Refused, NoRules(d.entity).Error())
+	kept := err == nil && s.keepNotices(set, u.events)
+	refused := func(e event.Event) bool { return err == nil && set.Entity(e.Entity) == nil && (kept || !e.Dropped) }
+	s.turnAway(st, f, u, refused, time.Since(arrived))
+	st.flush()
+}
+
+// turnAway refuses some events for having no rules. The client sends the others again.
+func (s *Server) turnAway(st *Stream, f *frame, u unsubmitted, refused func(event.Event) bool, age time.Duration) {
+	s.node.NoteWaiting(slices.DeleteFunc(slices.Clone(u.events), refused), age)
+	for i, e := range u.events {
+		if refused(e) {
+			st.answer(f, u.items[i], clientproto.Refused, NoRules(e.Entity).Error())
 		} else {
-			st.answer(f, d.item, clientproto.Retry, "")
+			st.answer(f, u.items[i], clientproto.Retry, "")
 		}
 	}
-	st.flush()
 }
 
 // keepNotices puts the keys of the notices that are about to be refused in drop filters, since they may have a monitor or get one.
 // A client of the first release forgets a notice that is refused.
-func (s *Server) keepNotices(set *rules.Set, doubts []doubt) (kept bool) {
+func (s *Server) keepNotices(set *rules.Set, events []event.Event) (kept bool) {
 	keys := map[string][]string{}
-	for _, d := range doubts {
-		if d.dropped != "" && set.Entity(d.entity) == nil {
-			keys[d.entity] = append(keys[d.entity], d.dropped)
+	for _, e := range events {
+		if e.Dropped && set.Entity(e.Entity) == nil {
+			keys[e.Entity] = append(keys[e.Entity], e.Key)
 		}
 	}
 	results := make(chan error, len(keys))

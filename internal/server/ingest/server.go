@@ -15,6 +15,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/sys/poll"
 )
@@ -36,6 +37,8 @@ type Node interface {
 	ConfirmedRules(ctx context.Context) (*rules.Set, error)
 	// Submit takes valid events, and returns at once.
 	Submit(batch request.Batch)
+	// NoteWaiting says that events which came so long ago are going back to their sender unsubmitted.
+	NoteWaiting(events []event.Event, age time.Duration)
 	// Hurry says that a sink has stopped being deferrable, with events unanswered.
 	Hurry()
 	// AddDropFilter has every monitor marked that a report claims, and returns once their shards have it.

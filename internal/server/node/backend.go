@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -57,6 +59,28 @@ func (n *node) ConfirmForEvents(ctx context.Context) error {
 
 // Hurry implements httpapi.Backend.
 func (n *node) Hurry() { n.poller.Post(func() { n.core.Enter().Hurry() }) }
+
+// maxUnnoted bounds the events of NoteWaiting that wait for a loop which is stuck.
+const maxUnnoted = 1 << 16
+
+// NoteWaiting implements httpapi.Backend.
+func (n *node) NoteWaiting(events []event.Event, age time.Duration) {
+	if len(events) == 0 || n.unnoted.Load() > maxUnnoted {
+		return
+	}
+	names := make([]event.Event, len(events))
+	for i, e := range events {
+		name := event.Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID}
+		names[i] = name.Clone()
+	}
+	n.unnoted.Add(int64(len(names)))
+	n.poller.Post(func() {
+		n.unnoted.Add(int64(-len(names)))
+		if core := n.core.Enter(); core.View() != nil {
+			core.NoteWaiting(names, age)
+		}
+	})
+}
 
 // Submit implements httpapi.Backend.
 func (n *node) Submit(b request.Batch) {

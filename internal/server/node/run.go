@@ -51,8 +51,9 @@ type node struct {
 	standing atomic.Pointer[httpapi.Standing]
 	usage    atomic.Pointer[cluster.Usage]
 	closing  atomic.Bool
-	stuck    atomic.Bool // the loop does not iterate
-	detours  atomic.Bool // some peer has one
+	stuck    atomic.Bool  // the loop does not iterate
+	unnoted  atomic.Int64 // the events of NoteWaiting that it has yet to take
+	detours  atomic.Bool  // some peer has one
 	admitted time.Time
 	settled  bool // the shards were in order once, or settleTime has passed
 	health   health

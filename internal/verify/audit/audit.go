@@ -26,7 +26,9 @@ const DefaultEntity = "rove-audit"
 type Config struct {
 	Cluster apiclient.Config
 	Entity  string // DefaultEntity if empty
-	Seed    uint64
+	// MoreRules are further items for the list in Rules.
+	MoreRules string
+	Seed      uint64
 	// Rate is in events a second. Live is how many parcels are under way once the load has built up.
 	Rate  float64
 	Live  int
@@ -71,7 +73,7 @@ func Start(ctx context.Context, c Config) (*Audit, error) {
 		return nil, fmt.Errorf("the library's share must be from 0 to 1, not %v", c.LibraryShare)
 	}
 	c.Entity = cmp.Or(c.Entity, DefaultEntity)
-	text := Rules(c.Entity)
+	text := append(Rules(c.Entity), c.MoreRules...)
 	book, err := newRuleBook(text)
 	if err != nil {
 		return nil, err

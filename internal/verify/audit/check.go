@@ -7,8 +7,12 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// lateness is how long after its deadline a timeout may fire.
-const lateness = 15 * time.Second
+const (
+	// lateness is how long after its deadline a timeout may fire.
+	lateness = 15 * time.Second
+	// answerSlack is how long after its deadline an answer may count.
+	answerSlack = time.Second
+)
 
 // ending says how the audit stopped reading.
 type ending struct {
@@ -83,6 +87,9 @@ func (h *History) checkVerdicts(end ending, waits *Waits) {
 			if e.Trigger.Seq > 0 && record.rules.within[r.Rule] == 0 {
 				waits.Add(r.firstAt - e.pastSentAt)
 			}
+		}
+		if e != nil && e.late {
+			record.Assert(Timely, r.outcome != verdict.Satisfied, "%s, and its answer was sent after its deadline", h.describe(r))
 		}
 		record.Assert(Once, true, "")
 	}

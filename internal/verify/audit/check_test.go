@@ -76,6 +76,14 @@ func (s *story) timeOut() {
 	s.publish(decided(verdict.Inconclusive, verdict.MissingEvent), mark(verdict.MissingEvent))
 }
 
+// hold has the release answer a hold that was sent so long before it.
+func (s *story) hold(before time.Duration) {
+	held := event.Event{Entity: DefaultEntity, Key: "P", Type: "held", ID: event.ID{Source: "border", Seq: 1}}
+	s.events[0].event.After = []event.ID{held.ID, paid}
+	s.events, s.lookup.Events = append(s.events, send{held, -before, time.Second - before}), 4
+	s.publish(satisfied, verdict.Verdict{Key: "P", Instance: verdict.Instance{Rule: kestrel.HoldResolved, Trigger: held.ID}, Outcome: verdict.Satisfied, Reason: verdict.Match})
+}
+
 func (s *story) play(t *testing.T) *Report {
 	book, err := newRuleBook(Rules(DefaultEntity))
 	if err != nil {
@@ -158,6 +166,8 @@ func TestDoctoredRecords(t *testing.T) {
 			s.tolerance.StateLost, s.history = true, (*History).Spare
 			s.publish(satisfied, mark(verdict.StateLost))
 		}, Caused},
+		"timely answer passed": {func(s *story) { s.hold(24 * time.Hour) }, holds},
+		"late answer passed":   {func(s *story) { s.hold(24*time.Hour + 3*time.Second) }, Timely},
 		"gap not marked": {func(s *story) {
 			s.events[2].ackAt = 20 * time.Second
 			s.publish(decided(verdict.Inconclusive, verdict.MissingEvent))

@@ -28,6 +28,9 @@ const (
 	Counted   Promise = "The client library counts its drops exactly"
 )
 
+// Timely has cases only where an answer is sent after its deadline.
+const Timely Promise = "A late answer never passes"
+
 var standard = []Promise{Order, Once, Checked, Kept, Published, Caused, Marked, Resumes, Complete, Answers, Recovers, Counted}
 
 const maxExamples = 5

@@ -18,6 +18,7 @@ type ruleBook struct {
 	entity string
 	oracle *oracle.Rules
 	within map[string]time.Duration // for the expect rules
+	answer map[string]string        // and the type that each awaits
 }
 
 func newRuleBook(text []byte) (*ruleBook, error) {
@@ -25,15 +26,16 @@ func newRuleBook(text []byte) (*ruleBook, error) {
 		Entity string
 		Rules  []struct {
 			Name   string
+			Expect string
 			Within time.Duration
 		}
 	}
 	if err := yaml.Unmarshal(text, &file); err != nil {
 		return nil, fmt.Errorf("reading the audit's rules: %w", err)
 	}
-	book := &ruleBook{entity: file.Entity, within: map[string]time.Duration{}}
+	book := &ruleBook{entity: file.Entity, within: map[string]time.Duration{}, answer: map[string]string{}}
 	for _, rule := range file.Rules {
-		book.within[rule.Name] = rule.Within
+		book.within[rule.Name], book.answer[rule.Name] = rule.Within, rule.Expect
 	}
 	var err error
 	book.oracle, err = oracle.Compile(text)
@@ -55,6 +57,8 @@ type expectation struct {
 	reason  verdict.Reason
 	// owed means that the acknowledged events alone call for some verdict.
 	owed bool
+	// late means that it has answers, and that all were first sent after its deadline.
+	late bool
 	span
 }
 
@@ -91,9 +95,18 @@ func (h *History) settle() {
 		i := slices.IndexFunc(sure, func(s verdict.Verdict) bool { return s.Instance == v.Instance })
 		// An expect rule may stay open, unless it is decided or its trigger can never be ready.
 		owed := i >= 0 && (h.record.rules.within[v.Rule] == 0 || sure[i].Outcome != verdict.Inconclusive || v.Reason == verdict.MissingEvent)
-		t.instances = append(t.instances, expectation{cloneInstance(v.Instance), v.Outcome, v.Reason, owed, spans[v.Trigger]})
+		late := v.Outcome == verdict.Satisfied && h.answeredLate(v.Rule, spans[v.Trigger].readyBy)
+		t.instances = append(t.instances, expectation{cloneInstance(v.Instance), v.Outcome, v.Reason, owed, late, spans[v.Trigger]})
 	}
 	h.truth, h.sends = t, nil
+}
+
+// answeredLate reports whether no answer to a trigger that was ready by a time can have reached a node in time.
+func (h *History) answeredLate(rule string, readyBy time.Duration) bool {
+	book := h.record.rules
+	return book.answer[rule] != "" && !slices.ContainsFunc(h.sends, func(s send) bool {
+		return s.event.Type == book.answer[rule] && s.sentAt-readyBy <= book.within[rule]+answerSlack
+	})
 }
 
 func (h *History) evaluate(events []event.Event) []verdict.Verdict {

@@ -11,7 +11,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // The pending timeout runs from the acknowledgement, which between distant nodes comes well after the fold.
@@ -35,7 +34,7 @@ func TestAPendingTimeoutBetweenDistantNodesIsNotEarly(t *testing.T) {
 	}
 }
 
-// A timeout that is late lets a late answer pass, so the slack must not outlast its cause.
+// The slack for slow commits must not outlast its cause.
 func TestATimeoutIsPromptLongAfterAHiccup(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 1)
@@ -111,6 +110,7 @@ func answerFromAfar(t *testing.T, delay, early time.Duration, busy, onlyToHome b
 
 func (s *stage) noneOverdue(t *testing.T) error {
 	t.Helper()
+	s.Run(promisedLateness) // an answer that was taken for late leaves its instance open until then
 	all, err := s.ReadAll()
 	if err != nil || len(all) == 0 {
 		t.Fatalf("there is no verdict: %v", err)
@@ -237,7 +237,7 @@ func TestADeadlineWaitsForTheFirstWordOverOneSlowLink(t *testing.T) {
 	}
 }
 
-// The homes of a large cluster call no roll.
+// The words of a large cluster pass through carriers.
 func TestADeadlineWaitsForTheFirstWordInALargeCluster(t *testing.T) {
 	s := heldStage(t, 0)
 	far := s.followingSpare()
@@ -245,18 +245,20 @@ func TestADeadlineWaitsForTheFirstWordInALargeCluster(t *testing.T) {
 		s.AddNode(false)
 	}
 	s.Run(10 * time.Second)
-	known.Bug(t, s.answerBesideACut(t, far, 10*ms, [2]bool{true, true}))
+	if err := s.answerBesideACut(t, far, 10*ms, [2]bool{true, true}); err != nil {
+		t.Error(err)
+	}
 }
 
-// A node that is up and answers no roll call would otherwise stop every timeout.
-func TestADeadlineFiresAlthoughANodeAnswersNoRollCall(t *testing.T) {
+// A node that is up and gives no watermark would otherwise stop every timeout.
+func TestADeadlineFiresAlthoughANodeGivesNoWatermark(t *testing.T) {
 	s := heldStage(t, 0)
 	reader := s.follow(s.home)
 	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
-		return from == s.others[0] && kind == peerproto.KindWaiting
+		return from == s.others[0] && kind == peerproto.KindWatermark
 	})
 	s.ack(s.home, askEvent)
-	s.await(3*time.Second+limits.HostGiveUp+200*ms, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+	s.await(limits.RefusedLease+2*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 }
 
 func TestAnotherKeysWaitingEventHoldsNoDeadlineBack(t *testing.T) {

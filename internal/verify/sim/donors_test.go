@@ -140,6 +140,8 @@ func TestLeaderThatKeepsCrashingCountsAsGone(t *testing.T) {
 				}
 				return reads
 			})
+			// By a detour its states would get past the damage.
+			s.Net.Blocked = func(from, _ *Node, frame []byte) bool { return from == s.home && frame[0] == peerproto.Routed }
 			s.After(5*time.Second, s.home.Start)
 			r := s.follow(s.witness)
 			s.await(due+markWithin-s.Now, "the monitors are marked", func() bool { return len(r.Verdicts) == 100 })

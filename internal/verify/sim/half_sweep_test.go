@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -32,10 +33,10 @@ func TestASweepThatWasLeftHalfDoneDelaysNoTimeout(t *testing.T) {
 			s.Run(c.firstSweep + time.Second)
 			lead(100 * ms)
 			s.Run(2 * time.Second)
-			s.JumpClocks(due - 4*time.Second - s.home.clusterTime())
+			s.JumpClocks(due - limits.RefusedLease - time.Second - s.home.clusterTime())
 			s.Run(time.Second)
-			s.home.Kill()
-			s.Run(4 * time.Second)
+			s.home.Kill() // its last watermark lapses as the timeout falls due
+			s.Run(limits.RefusedLease + time.Second)
 			s.wantVerdicts("k * inconclusive missing_event")
 		})
 	}

@@ -41,18 +41,22 @@ func (s *stage) inconclusiveFor(reason verdict.Reason, acked func() bool) error 
 	return nil
 }
 
-// The home can't tell that node from a dead one, for which no deadline may wait.
-func TestAnEventThatACutOffNodeHoldsComesTooLateButIsTaken(t *testing.T) {
-	s := heldStage(t, 0)
-	s.ack(s.home, askEvent)
-	s.Run(2 * time.Second)
-	n := s.others[0]
-	n.Cut(true, true)
-	acked := s.insist([]*Node{n, s.home}, answerEvent)
-	s.After(4*time.Second, func() { n.Cut(false, false) })
-	s.await(2*time.Minute, "the answer is acknowledged", acked)
-	s.Run(15 * time.Second)
-	s.wantVerdicts("k answered inconclusive overdue")
+// The home can't tell that node from a dead one, for which no deadline may wait for long.
+func TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut(t *testing.T) {
+	for cut, want := range map[time.Duration]string{4 * time.Second: "satisfied", 8 * time.Second: "inconclusive overdue"} {
+		t.Run(cut.String(), func(t *testing.T) {
+			s := heldStage(t, 0)
+			s.ack(s.home, askEvent)
+			s.Run(2 * time.Second)
+			n := s.others[0]
+			n.Cut(true, true)
+			acked := s.insist([]*Node{n, s.home}, answerEvent)
+			s.After(cut, func() { n.Cut(false, false) })
+			s.await(2*time.Minute, "the answer is acknowledged", acked)
+			s.Run(15 * time.Second)
+			s.wantVerdicts("k answered " + want)
+		})
+	}
 }
 
 func TestNoDeadlineFiresWhileAFloodedNodeHoldsItsEvent(t *testing.T) {

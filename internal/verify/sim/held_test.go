@@ -153,9 +153,10 @@ func TestNoDeadlineFiresWhileANodeHoldsItsEvent(t *testing.T) {
 
 func TestADeadlineCountsFromTheEndOfALongSearch(t *testing.T) {
 	s := heldStage(t, 20*time.Second)
-	s.await(time.Minute, "the search ends", s.insist(s.others[:1], askEvent, effectEvent, searchEvent))
+	first := ev("k", "idle", "first", 1) // the others gather behind its commit, and so share a fold
+	s.await(time.Minute, "the search ends", s.insist(s.others[:1], first, askEvent, effectEvent, searchEvent))
 	s.Run(ms)
-	s.wantMonitor(s.home, "k", request.Pending, 103)
+	s.wantMonitor(s.home, "k", request.Pending, 104)
 	s.Run(1500 * ms)
 	s.wantAllInTime(s.insist(s.others[:1], answerEvent, causeEvent), "k dear violated")
 }

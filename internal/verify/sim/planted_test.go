@@ -198,10 +198,28 @@ var bugs = []bug{
 		tests: []string{"TestBackupWithAnOldViewAllowsNoBirthUnderOldRules"},
 	},
 	{
-		name: "grace-at-each-takeover", file: "protocol/shard/grace.go",
-		old:   "if g.epoch != epoch ||",
-		with:  "if PLANTED || g.epoch != epoch ||",
-		tests: []string{"TestRoutineTakeoversStarveNoDeadlineAndNoFollower"},
+		name: "late-answer-passes", file: "engine/monitor/expect.go",
+		old:   "{ return arrived-limits.AnswerSlack > deadline }",
+		with:  "{ return arrived-limits.AnswerSlack > deadline && !PLANTED }",
+		tests: []string{"TestRandomFaultsPassNoLateAnswer"}, scenario: "late-answers",
+	},
+	{
+		name: "unready-answer-is-never-late", file: "engine/monitor/waiting.go",
+		old:   "c.time, c.late = w.time, w.late",
+		with:  "if c.time, c.late = w.time, w.late; PLANTED { c.late = 0 }",
+		tests: []string{"TestRandomFaultsPassNoLateAnswer"},
+	},
+	{
+		name: "silent-node-is-not-awaited", file: "protocol/watermark/standing.go",
+		old:   "if !v.lapsed() {",
+		with:  "if !v.lapsed() && (!PLANTED || w.has(n.ID)) {",
+		tests: []string{"TestRandomFaultsPassNoLateAnswer"},
+	},
+	{
+		name: "retry-counts-as-new", file: "protocol/watermark/arrivals.go",
+		old:   "e.Arrived = min(e.Arrived, a.first)",
+		with:  "if !PLANTED { e.Arrived = min(e.Arrived, a.first) }",
+		tests: []string{"TestADeadlineWaitsForEachOfManyRefusedKeys"},
 	},
 	{
 		name: "delegation-not-run", file: "protocol/shard/leases.go", // a commit answers delegations that came after its grant

@@ -21,11 +21,15 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
-	var log io.Writer
+	eachSeed(t, *seeds, func(seed uint64) error { return RunSeed(seed, seedLog()) })
+}
+
+// seedLog is where a single seed's run is logged.
+func seedLog() io.Writer {
 	if *seeds == 1 {
-		log = os.Stdout
+		return os.Stdout
 	}
-	eachSeed(t, *seeds, func(seed uint64) error { return RunSeed(seed, log) })
+	return nil
 }
 
 // eachSeed runs so many seeds, on all processors.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // askAndAnswer opens a deadline on many keys. The function that it returns sends their answers, and again a pause after each refusal.
@@ -78,10 +78,12 @@ func TestADeadlineWaitsForEachOfManyRefusedKeys(t *testing.T) {
 }
 
 func TestADeadlineWaitsForEachOfThousandsOfRefusedKeys(t *testing.T) {
-	known.Bug(t, refuseOnce(t, 3000))
+	if err := refuseOnce(t, 3000); err != nil {
+		t.Error(err)
+	}
 }
 
-// The roll call has named the key, and the wait for that ends as the event is refused.
+// The node is unheard until it has refused the event.
 func TestADeadlineWaitsForADistantNodesReportOfARefusal(t *testing.T) {
 	s := heldStage(t, 0)
 	far := s.followingSpare()
@@ -91,7 +93,7 @@ func TestADeadlineWaitsForADistantNodesReportOfARefusal(t *testing.T) {
 	s.Run(2550 * ms)
 	lossEnds := s.Now + limits.HostGiveUp - 50*ms
 	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
-		return from == far && (kind == peerproto.KindHeld && s.Now < lossEnds || kind == peerproto.KindCommit && s.Now < lossEnds+time.Second)
+		return from == far && (kind == peerproto.KindWatermark && s.Now < lossEnds || kind == peerproto.KindCommit && s.Now < lossEnds+time.Second)
 	})
 	answer()
 	if err := s.noneOverdue(t); err != nil {
@@ -108,7 +110,9 @@ func TestADeadlineWaitsForANodeThatIsUpAndUnheardForSeconds(t *testing.T) {
 	lossEnds := s.Now + limits.HostGiveUp + time.Second
 	s.drop(func(from, _ *Node, _ peerproto.Kind) bool { return from == far && s.Now < lossEnds })
 	answer()
-	known.Bug(t, s.noneOverdue(t))
+	if err := s.noneOverdue(t); err != nil {
+		t.Error(err)
+	}
 }
 
 // The node restarts between its last refusal and the sender's next try, just before the shard returns.
@@ -135,16 +139,14 @@ func TestADeadlineWaitsForARefusalAtANodeThatHasRestarted(t *testing.T) {
 			}
 			s.Run(retry - s.Now)
 			s.ack(host, answerEvent)
-			if err := s.noneOverdue(t); restarts {
-				known.Bug(t, err)
-			} else if err != nil {
+			if err := s.noneOverdue(t); err != nil {
 				t.Error(err)
 			}
 		})
 	}
 }
 
-func TestADeadlineWaitsForEventsThatWereRefusedUnread(t *testing.T) {
+func TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted(t *testing.T) {
 	s := heldStage(t, 0)
 	host := s.spares[0]
 	s.ack(host, askEvent)
@@ -153,11 +155,66 @@ func TestADeadlineWaitsForEventsThatWereRefusedUnread(t *testing.T) {
 		n.PowerOff()
 		s.After(outage, n.Start)
 	}
-	s.Run(outage)
-	host.Do((*core.Core).NoteUnready)
+	for range outage / time.Second { // the node is not ready, and its sender tries every second
+		s.Run(time.Second)
+		host.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+	}
 	s.Run(limits.RefusedLease - 500*ms)
 	s.ack(host, answerEvent)
 	if err := s.noneOverdue(t); err != nil {
 		t.Error(err)
 	}
+}
+
+// A client keeps a window of its refused events in flight, and they take turns. So in an outage each is tried seldom,
+// and a starved cluster then takes far longer than limits.RefusedLease for the backlog.
+func TestADeadlineWaitsForABacklogThatTakesTurns(t *testing.T) {
+	const keys, window, pace = 400, 100, 4 * time.Second
+	for name, nodes := range map[string]int{"at one node": 1, "at two in turn": 2} {
+		t.Run(name, func(t *testing.T) {
+			s := heldStage(t, 0)
+			s.askAndAnswer(keys, s.spares[0], time.Second)
+			for _, n := range []*Node{s.home, s.backup, s.witness} {
+				n.PowerOff()
+				s.After(40*time.Second, n.Start)
+			}
+			var backlog []event.Event
+			open := keys
+			send := func(n *Node, e event.Event) {
+				n.Submit(e, func(r request.Result) {
+					if r == request.Acked {
+						open--
+					} else {
+						backlog = append(backlog, e)
+					}
+				})
+			}
+			for key := range keys {
+				send(s.spares[0], ev(fmt.Sprint("k", key), "answer", "asker", 2))
+			}
+			for turn := 0; open > 0 && turn < 100; turn++ {
+				s.Run(pace)
+				for i := 0; i < window && len(backlog) > 0; i++ {
+					send(s.spares[turn/3%nodes], backlog[0])
+					backlog = backlog[1:]
+				}
+			}
+			if err := s.noneOverdue(t); err != nil || open > 0 {
+				t.Errorf("%d answers are unacknowledged: %v", open, err)
+			}
+		})
+	}
+}
+
+// Other refused events keep coming back, but none that was refused before it.
+func TestAnEventThatNeverComesBackHoldsItsDeadlineBriefly(t *testing.T) {
+	s := heldStage(t, 0)
+	reader, host := s.follow(s.home), s.spares[0]
+	s.ack(s.home, askEvent)
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return from == host && (kind == peerproto.KindAcquire || kind == peerproto.KindCommit)
+	})
+	s.insist([]*Node{host}, ev("stalled", "x", "s", 1))
+	s.expect(s.submit(host, answerEvent), request.Retry)
+	s.await(limits.RefusedLease+2*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 }

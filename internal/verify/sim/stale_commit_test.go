@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // The sender gives one node up, and is acknowledged by another. The first one's request waits in a connection until the key has expired.
@@ -98,7 +99,9 @@ func TestACommitThatOutwaitsAShortRetentionMarksNothing(t *testing.T) {
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: timeouts}))
 	s.Run(expiryDelay)
 	first, end := s.outsider(), ev(key, "end", "s", 1)
-	release := s.hold(func(from, _ *Node, frame []byte) bool { return from == first && bytes.Contains(frame, []byte(key)) })
+	release := s.hold(func(from, _ *Node, frame []byte) bool {
+		return from == first && (bytes.Contains(frame, []byte(key)) || carries(frame, peerproto.KindWatermark))
+	})
 	s.submit(first, end)
 	s.ack(s.home, end)
 	s.Run(2500 * ms)

@@ -1,0 +1,70 @@
+package monitor_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+)
+
+func TestAnAnswerIsJudgedByItsFirstArrival(t *testing.T) {
+	set, err := rules.Parse([]byte(`entity: f
+rules:
+  - {name: short, when: ask, expect: answer, within: 2s}
+  - {name: long, when: ask, expect: answer, within: 4s}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const s, asked = time.Second, 100 * time.Second
+	ask, past := event.ID{Source: "asker", Seq: 1}, event.ID{Source: "past", Seq: 1}
+	answer := func(source string, after time.Duration, needs ...event.ID) event.Event {
+		return event.Event{Type: "answer", ID: event.ID{Source: source, Seq: 1}, After: append([]event.ID{ask}, needs...), Arrived: asked + after}
+	}
+	for name, c := range map[string]struct {
+		events    []event.Event
+		rewind    time.Duration // before the last of them
+		satisfied []string
+	}{
+		"in time":                     {events: []event.Event{answer("a", s)}, satisfied: []string{"long", "short"}},
+		"within the slack":            {events: []event.Event{answer("a", 2*s+limits.AnswerSlack)}, satisfied: []string{"long", "short"}},
+		"late for one rule":           {events: []event.Event{answer("a", 2*s+limits.AnswerSlack+1)}, satisfied: []string{"long"}},
+		"late for both":               {events: []event.Event{answer("a", 5*s)}},
+		"late, and then one in time":  {events: []event.Event{answer("a", 5*s), answer("b", s)}, satisfied: []string{"long", "short"}},
+		"late, with an early past":    {events: []event.Event{answer("a", 3*s, past), {Type: "x", ID: past, Arrived: asked}}, satisfied: []string{"long"}},
+		"in time, with a late past":   {events: []event.Event{answer("a", s, past), {Type: "x", ID: past, Arrived: asked + 9*s}}, satisfied: []string{"long", "short"}},
+		"released by a timely answer": {events: []event.Event{answer("a", 5*s, past), {Type: "answer", ID: past, Arrived: asked}}},
+		"waiting while time goes back": {
+			events: []event.Event{answer("a", 3*s, past), {Type: "x", ID: past, Arrived: s}}, rewind: 50 * s, satisfied: []string{"long"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, satisfied := new(monitor.Monitor), []string(nil)
+			if err := m.Load(set.Entity("f"), "k", nil); err != nil {
+				t.Fatal(err)
+			}
+			m.Fold(&event.Event{Type: "ask", ID: ask, Arrived: asked}, asked, time.Minute)
+			for i, e := range c.events {
+				if i == len(c.events)-1 {
+					m.Rewind(c.rewind) // which also rewrites the state
+				}
+				state, _ := m.State()
+				if m = new(monitor.Monitor); m.Load(set.Entity("f"), "k", state) != nil {
+					t.Fatal("the state is unreadable")
+				}
+				m.Fold(&e, asked+10*s, time.Minute)
+				for _, v := range m.Verdicts() {
+					satisfied = append(satisfied, v.Rule)
+				}
+			}
+			m.Expire(monitor.Forever)
+			if slices.Sort(satisfied); !slices.Equal(satisfied, c.satisfied) || len(m.Verdicts()) != 2-len(satisfied) {
+				t.Errorf("%v are satisfied, and not %v", satisfied, c.satisfied)
+			}
+		})
+	}
+}

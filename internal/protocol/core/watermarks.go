@@ -1,0 +1,43 @@
+package core
+
+import (
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/protocol/watermark"
+)
+
+// joinWatermarks is due once the disk has been read.
+func (c *Core) joinWatermarks() {
+	marks, lastAlive := &c.env.Watermarks, c.disk.resumedClock(false)
+	marks.Send = c.env.Out.Send
+	marks.Speak = func(w *watermark.Word) {
+		if lastAlive != 0 { // the senders of the disk's last process may have waited for this one
+			marks.AwaitSenders(lastAlive, c.env.Now)
+			lastAlive = 0
+		}
+		c.host.Speak(w)
+		w.Due(c.shards.NextDeadline())
+	}
+}
+
+func (c *Core) moment() watermark.Moment {
+	return watermark.Moment{Now: c.env.Now, View: c.env.View, Self: c.env.Self()}
+}
+
+// NoteWaiting says that events have reached this node, and will be submitted later: see host.Host.NoteWaiting. It needs a view.
+func (c *Core) NoteWaiting(events []event.Event, age time.Duration) { c.host.NoteWaiting(events, age) }
+
+// NoteUnready is due every so often while this node turns senders away. It needs a view.
+func (c *Core) NoteUnready() {
+	u, now := &c.unready, c.env.Now
+	if u.since == 0 || now-u.notedAt > limits.DeadlineGrace {
+		u.since = now
+	}
+	u.notedAt = now
+	c.env.Watermarks.AwaitSenders(u.since, now)
+}
+
+// unready is the latest time for which a node has turned senders away.
+type unready struct{ since, notedAt time.Duration }

@@ -1,0 +1,149 @@
+package watermark
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	// A round begins every slowRound. While a deadline is due, a cluster of one row has one every quickRound.
+	slowRound, quickRound = 500 * time.Millisecond, 100 * time.Millisecond
+	// carrierWait is how long after a round's start a carrier goes on without some of its row. The root of several rows waits for rootWait.
+	carrierWait, rootWait = 1600 * time.Millisecond, 2400 * time.Millisecond
+	// mostSkew is how far a round may lie ahead. A node whose clock is further off counts as silent.
+	mostSkew = time.Second
+)
+
+// rounds is a node's part in the rounds that are under way.
+type rounds struct {
+	tree         tree
+	latest       time.Duration // the last round that its clock has begun
+	due          time.Duration // of the last result
+	crowdedUntil time.Duration
+	open         []*gathering
+	buffer       []byte
+}
+
+// gathering is the words that a node has had in one round.
+type gathering struct {
+	round    time.Duration
+	word     *Word // nil once it has been passed on
+	parent   cluster.NodeID
+	children []cluster.NodeID
+	awaited  []cluster.NodeID
+	until    time.Duration
+}
+
+// turnOf numbers the rounds, so that both the slow ones and all of them visit every node.
+func turnOf(round time.Duration) int {
+	return int(round/slowRound + round%slowRound/quickRound)
+}
+
+// Tick begins a round if its time has come, and ends those that have waited for long enough.
+func (n *Node) Tick(m Moment) {
+	r := &n.rounds
+	r.tree.study(m.View)
+	round := m.Now.Truncate(slowRound)
+	if quick := m.Now.Truncate(quickRound); round <= r.latest && r.tree.rows == 1 && r.due < quick {
+		round = quick
+	}
+	if round > r.latest {
+		r.latest = round
+		n.join(m, round)
+	}
+	for _, g := range r.open {
+		n.passOn(m, g)
+	}
+	r.open = slices.DeleteFunc(r.open, func(g *gathering) bool { return m.Now-g.round > limits.RefusedLease })
+}
+
+// Receive takes the fields of a peerproto.KindWatermark.
+func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
+	w, on, err := readWord(fields, m.View)
+	if err != nil || w.round > m.Now+mostSkew || m.Now-w.round > limits.RefusedLease {
+		return err
+	}
+	n.rounds.tree.study(m.View)
+	g := n.join(m, w.round)
+	switch {
+	case on == fromRoot:
+		n.send(w, fromCarrier, g.children...)
+		fallthrough
+	case on == fromCarrier:
+		n.conclude(m, w)
+	case g.word != nil:
+		g.word.merge(w)
+		g.awaited = slices.DeleteFunc(g.awaited, func(id cluster.NodeID) bool { return id == from })
+	}
+	n.passOn(m, g)
+	return nil
+}
+
+// join returns a round's gathering, which begins with this node's own word.
+func (n *Node) join(m Moment, round time.Duration) *gathering {
+	r := &n.rounds
+	if i := slices.IndexFunc(r.open, func(g *gathering) bool { return g.round == round }); i >= 0 {
+		return r.open[i]
+	}
+	g := &gathering{round: round, word: newWord(round, m.View), until: round + carrierWait}
+	g.parent, g.children = r.tree.links(m.Self, turnOf(round))
+	g.awaited = slices.DeleteFunc(slices.Clone(g.children), n.standing.hasLapsed)
+	if g.parent == m.Self && r.tree.rows > 1 {
+		g.until = round + rootWait
+	}
+	g.word.nodes, g.word.through = []cluster.NodeID{m.Self}, m.Now
+	n.Speak(g.word)
+	n.speak(g.word, m.Now, round%slowRound == 0)
+	r.open = append(r.open, g)
+	return g
+}
+
+// passOn sends a gathering's word once it is whole, or has waited for long enough. At the root, it is the round's result.
+func (n *Node) passOn(m Moment, g *gathering) {
+	w := g.word
+	if w == nil || len(g.awaited) > 0 && m.Now < g.until {
+		return
+	}
+	g.word = nil
+	switch {
+	case w.crowded || m.Now < n.rounds.crowdedUntil:
+		w.shorten(crowdedRoom)
+	case n.rounds.tree.rows > 1:
+		w.shorten(roomInRows)
+	default:
+		w.shorten(roomInOneRow)
+	}
+	if g.parent != m.Self {
+		n.send(w, up, g.parent)
+		return
+	}
+	n.send(w, fromRoot, g.children...)
+	n.conclude(m, w)
+}
+
+func (n *Node) send(w *Word, on leg, to ...cluster.NodeID) {
+	if len(to) > 0 {
+		n.rounds.buffer = w.append(n.rounds.buffer[:0], on)
+	}
+	for _, id := range to {
+		n.Send(id, n.rounds.buffer)
+	}
+}
+
+// conclude takes in a round's result. One with no other node's word may only show that this node is cut off.
+func (n *Node) conclude(m Moment, w *Word) {
+	if !slices.ContainsFunc(w.nodes, func(id cluster.NodeID) bool { return id != m.Self }) {
+		return
+	}
+	if w.round > n.standing.newest {
+		n.rounds.due, n.returning = w.due, w.returning
+	}
+	if w.crowded {
+		n.rounds.crowdedUntil = m.Now + limits.RefusedLease
+	}
+	n.learn(w, m.Now)
+	n.standing.take(w, m.View)
+}

@@ -1,0 +1,63 @@
+// Package watermark tells each home up to what time its deadlines may fire, and each host when a retried event first arrived.
+//
+// A node's watermark is a time before which all events that reached it are committed, but for some shards and keys that it names.
+// A deadline fires only below every node's watermark. In rounds, the nodes merge theirs along a tree and
+// hand the result back down, which costs two frames for each node at any size. See journal/watermarks.md.
+package watermark
+
+import (
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
+)
+
+const (
+	never time.Duration = math.MaxInt64
+	// clockDrift is how far the clocks of two nodes may differ.
+	clockDrift = limits.DeadlineSlack / 2
+)
+
+// Moment is what a Node must know of the world at each step.
+type Moment struct {
+	Now  time.Duration // cluster time
+	View *cluster.View
+	Self cluster.NodeID
+}
+
+// Node is one node's part. It is a state machine without I/O. Only Tick and Receive need its functions.
+type Node struct {
+	// Send copies a message for another node.
+	Send func(to cluster.NodeID, message []byte)
+	// Speak adds to this node's word the events that are in its host, and when its homes' next deadline is.
+	Speak func(*Word)
+
+	arrivals
+	rounds   rounds
+	standing standing
+}
+
+// OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.
+func (n *Node) OfShard(shard int) time.Duration {
+	return min(n.standing.through, n.standing.ofShard(shard)) - clockDrift
+}
+
+// OfKey is the time up to which a key's waiting events let its deadlines fire.
+func (n *Node) OfKey(key string) time.Duration {
+	if len(n.standing.keys) == 0 {
+		return never
+	}
+	return n.standing.ofKey(keyDigest(key)) - clockDrift
+}
+
+// HeldSince is when the oldest event arrived that is known to wait for a key or its shard, or a time that never comes.
+func (n *Node) HeldSince(key string) time.Duration {
+	digest := keyDigest(key)
+	return min(n.standing.ofKey(digest), n.standing.ofShard(n.standing.shardOf(digest)))
+}
+
+// keyDigest stands for a monitor's name. It gives the same shard.
+func keyDigest(key string) uint64 { return xxhash.Sum64String(key) }

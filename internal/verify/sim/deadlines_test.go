@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+const (
+	raceWithin = 2 * time.Second
+	raceRules  = "entity: " + Entity + "\nrules:\n  - {name: answered, when: ask, expect: answer, within: 2s}\n"
+	// These are what the promise allows: for an answer, and for a timeout after a failure.
+	promisedSlack, promisedLateness = time.Second, 10 * time.Second
+)
+
+// race is one key's answer against its deadline.
+type race struct {
+	key               string
+	ask, answer, past *errand // the answer follows past, if there is one
+}
+
+// errand is an event on its way to its acknowledgement. Its times are cluster time, which leaves out outages.
+type errand struct {
+	// arrived is when some node first had it, and acked when one had committed it.
+	arrived, acked time.Duration
+	// cared says that the first try got it committed, at a node that was not taken for down when it came.
+	cared bool
+}
+
+// run sends an event to one node after another.
+func (r *errand) run(w *World, e event.Event, done func()) {
+	again := func() { w.After(w.Between(0, time.Second), func() { r.run(w, e, done) }) }
+	n := w.AnyReady()
+	if n == nil {
+		again()
+		return
+	}
+	first, process, sentAt := r.arrived == never, n.Core, w.Now
+	up := w.View().Node(process.Control().Self()).Working()
+	r.arrived = min(r.arrived, n.clusterTime())
+	n.Submit(e, func(result request.Result) {
+		if result != request.Acked || n.Core != process {
+			again()
+			return
+		}
+		r.acked, r.cared = n.clusterTime(), first && up && w.Now-sentAt <= limits.HostGiveUp
+		done()
+	})
+}
+
+func newErrand() *errand { return &errand{arrived: never, acked: never} }
+
+// startRace sends an ask, and then its answer up to some seconds before or after the deadline. open counts the events under way.
+func startRace(w *World, key string, open *int) *race {
+	r := &race{key: key, ask: newErrand(), answer: newErrand()}
+	answer, done := ev(key, "answer", "asker", 2), func() { *open-- }
+	if *open++; w.chance(0.3) {
+		r.past, answer.After = newErrand(), []event.ID{{Source: "other", Seq: 1}}
+		*open++
+	}
+	w.After(w.Between(0, faultSpan), func() {
+		r.ask.run(w, ev(key, "ask", "asker", 1), func() {
+			w.After(w.Between(0, 4*raceWithin), func() { r.answer.run(w, answer, done) })
+			if r.past != nil {
+				w.After(w.Between(0, 4*raceWithin), func() { r.past.run(w, ev(key, "x", "other", 1), done) })
+			}
+		})
+	})
+	return r
+}
+
+// inTime reports whether a node whose watermark counted had the event before the deadline. An ask that was
+// tried again may have been committed by a clock that the cluster has since gone back from.
+func (r *race) inTime(e *errand) bool {
+	return e == nil || e.cared && r.ask.cared && e.arrived < r.ask.arrived+raceWithin-promisedSlack/2
+}
+
+func (r *race) check(w *World, v verdict.Verdict) {
+	switch late := r.answer.arrived - r.ask.acked - raceWithin; {
+	case v.Outcome == verdict.Satisfied && late > promisedSlack:
+		w.Failf("%s is satisfied by an answer that first reached a node %v after its deadline", r.key, late)
+	case v.Reason == verdict.Overdue && r.inTime(r.answer) && r.inTime(r.past):
+		w.Failf("the deadline of %s fired above a watermark: the ask was %+v, the answer %+v and its past %+v", r.key, r.ask, r.answer, r.past)
+	}
+}
+
+// raceDeadlines sends answers on both sides of their deadlines through a storm.
+func raceDeadlines(seed uint64) error {
+	random := rand.New(rand.NewPCG(seed, 2))
+	w := New(Options{Seed: seed, Nodes: pick(random, 3, 3, 4, 5, 5, 8, 8, 20), Shards: pick(random, 1, 4, 12), Timeouts: Timeouts, Log: seedLog()})
+	if err := w.Found(raceRules); err != nil {
+		return err
+	}
+	races, open := map[string]*race{}, 0
+	for i := range 150 {
+		key := fmt.Sprint("k", i)
+		races[key] = startRace(w, key, &open)
+	}
+	(&storm{world: w}).blow()
+	if !w.RunUntil(2*time.Minute, func() bool { return open == 0 && w.Healthy() }) {
+		w.Failf("%d events were never acknowledged: %s", open, w.describe())
+	}
+	w.Run(promisedLateness)
+	all, err := w.ReadAll()
+	if err != nil || len(all) != len(races) {
+		w.Failf("%d keys have %d verdicts (%v)", len(races), len(all), err)
+	}
+	for _, v := range all {
+		races[v.Key].check(w, v)
+	}
+	return w.Err()
+}
+
+func TestRandomFaultsPassNoLateAnswer(t *testing.T) {
+	eachSeed(t, max(1, *seeds/3), raceDeadlines)
+}
+
+// The cut holds all timeouts back, so every answer finds its instance open.
+func TestALateAnswerDoesNotPassWhileItsTimeoutIsHeldBack(t *testing.T) {
+	for late, want := range map[time.Duration]string{-100 * ms: "satisfied", 400 * ms: "inconclusive overdue"} {
+		for _, unready := range []bool{false, true} {
+			t.Run(fmt.Sprint(late, " ", unready), func(t *testing.T) {
+				s := heldStage(t, 0)
+				s.ack(s.home, askEvent)
+				s.Run(2 * time.Second)
+				s.followingSpare().Cut(true, true)
+				s.Run(time.Second + late)
+				if unready {
+					s.ack(s.home, ev("k", "answer", "asker", 2, causeEvent.ID))
+					s.Run(2 * time.Second)
+					s.ack(s.home, causeEvent)
+				} else {
+					s.ack(s.home, answerEvent)
+				}
+				s.Run(promisedLateness)
+				s.wantVerdicts("k answered " + want)
+			})
+		}
+	}
+}
+
+// The stalled shard has more waiting keys than a watermark can name, and they wait at every node.
+func TestAStalledShardDelaysNoOtherShardsDeadlines(t *testing.T) {
+	for _, nodes := range []int{5, 40} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: 1, Nodes: nodes, Shards: 2, Timeouts: Timeouts}))
+			s.putRules(raceRules)
+			var keys [2][]string
+			for i := 0; len(keys[0]) < 1000; i++ {
+				key := fmt.Sprint("k", i)
+				keys[s.ShardOf(key)] = append(keys[s.ShardOf(key)], key)
+			}
+			s.Net.Dropped = func(_, _ *Node, message []byte) bool {
+				return message[0] == peerproto.KindCommit && message[1] == 0 // its route begins with the shard
+			}
+			hosts := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == s.home || n == s.backup })
+			for i, key := range keys[0] {
+				s.insist(hosts[i%len(hosts):][:1], ev(key, "ask", "asker", 1))
+			}
+			reader := s.follow(s.home)
+			for i, key := range keys[1][:5] {
+				s.Run(1300 * ms)
+				s.ack(hosts[0], ev(key, "ask", "asker", 1))
+				s.await(raceWithin+time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) == i+1 })
+			}
+		})
+	}
+}
+
+func TestWatermarksTakeAFewFramesForEachNodeAtAnySize(t *testing.T) {
+	for _, nodes := range []int{3, 150} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, nodes, 4)
+			s.putRules(raceRules)
+			s.Run(5 * time.Second)
+			reader, sent := s.follow(s.home), s.count(peerproto.KindWatermark)
+			began := s.Now
+			s.ack(s.home, askEvent)
+			s.await(raceWithin+time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+			if each := float64(*sent) / float64(nodes) / (s.Now - began).Seconds(); each > 6 {
+				t.Errorf("a node sends %.1f a second", each)
+			}
+		})
+	}
+}
