@@ -132,7 +132,7 @@ func (h *Host) commit(s *resident, m *monitor.Monitor, f *folding) {
 	}
 	s.setState(c.Keep, c.Data)
 	c.Key, c.Data = s.key(), s.state()[c.Keep:]
-	s.version, s.phase, s.committedAt = c.Version, committing, h.env.Now
+	s.version, s.phase, s.committedAt, s.redirected = c.Version, committing, h.env.Now, false
 	s.describeStep()
 	h.noteFolded(s)
 	h.offerDeferral(s)

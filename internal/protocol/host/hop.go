@@ -164,7 +164,9 @@ func (h *Host) done(d *peerproto.Done) {
 		if !s.commit.Deferrable {
 			h.env.Stats.CommitTimes.Add(h.env.Now - s.committedAt)
 			h.lateness.answered(h.env.Now - s.committedAt)
-			h.limiter.answered(s.committedAt, h.env.Now, h.waiting())
+			if !s.redirected {
+				h.limiter.answered(s.committedAt, h.env.Now, h.waiting())
+			}
 		}
 		if d.Wanted {
 			s.outdate()

@@ -242,7 +242,7 @@ func (h *Host) LeadersChanged() {
 			s.phase = starting
 			h.ready.push(s)
 		case s.phase > parked && (s.phase == lackingRules || s.serial != h.env.Leaders()[s.shard].Serial):
-			s.committedAt = h.env.Now // its wait so far says nothing of the load
+			s.committedAt, s.redirected = h.env.Now, true // its wait so far says nothing of the load
 			h.sendHome(s)
 			h.warnLastHost(s)
 		}

@@ -39,6 +39,8 @@ type operation struct {
 
 	limiter                *limiter // nil unless it holds a place there
 	startedAt, committedAt time.Duration
+	// redirected says that the commit went to a new leader. That may have had it already, so a quick answer says nothing of the load either.
+	redirected bool
 
 	slow *slowFold // while the phase is searching
 	// While it is fetching:
