@@ -188,3 +188,17 @@ func TestRefusalsPastTheMemoryStillHoldTheirShards(t *testing.T) {
 		t.Error("the refusal does not lapse")
 	}
 }
+
+func TestStalledShardsHoldNoOtherForLongInAnOverload(t *testing.T) {
+	const shards, healthy = 256, 0
+	w := newWord(time.Hour, &cluster.View{Shards: make([]cluster.Shard, shards)})
+	for i := range 10 * shards {
+		if key := fmt.Sprint(i); cluster.ShardOf(key, shards) != healthy {
+			w.HoldKey(key, time.Minute)
+		}
+	}
+	w.shorten(crowdedRoom)
+	if behind := w.round - min(w.through, w.ofShard(healthy)); behind > limits.RefusedLease || len(w.keys) > crowdedRoom.keys {
+		t.Errorf("the healthy shard is %v behind, and %d keys are named", behind, len(w.keys))
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -57,14 +58,14 @@ func (m *mark) merge(other *mark) {
 	}
 }
 
-// shorten holds more back where there is no room to be exact.
-func (m *mark) shorten(r room) {
+// shorten holds more back where there is no room to be exact. Shards that have waited since before a time keep their names.
+func (m *mark) shorten(r room, stalled time.Duration) {
 	if len(m.keys) > r.keys {
 		maps.DeleteFunc(m.keys, func(key uint64, since time.Duration) bool { return since >= min(m.through, m.ofShard(m.shardOf(key))) })
 		m.nameShardsForKeys(r.keys)
 	}
 	if len(m.shards) > r.shards {
-		m.through = min(m.through, slices.Sorted(maps.Values(m.shards))[r.shards])
+		m.through = min(m.through, max(slices.Sorted(maps.Values(m.shards))[r.shards], stalled))
 		maps.DeleteFunc(m.shards, func(_ int, since time.Duration) bool { return since >= m.through })
 	}
 }
@@ -141,7 +142,7 @@ func (w *Word) merge(other *Word) {
 
 // shorten bounds the word's size. It keeps the events with the least digests, which are an even sample, and much the same at every node.
 func (w *Word) shorten(r room) {
-	w.mark.shorten(r)
+	w.mark.shorten(r, w.round-limits.RefusedLease)
 	for highest := uint64(math.MaxUint64); len(w.events) > r.events; {
 		highest -= highest / 4
 		maps.DeleteFunc(w.events, func(digest uint64, _ arrival) bool { return digest > highest })

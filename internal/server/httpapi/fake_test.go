@@ -33,6 +33,8 @@ type fake struct {
 	behind      bool // batches that stall stay queued until release
 	queued      []request.Batch
 	submitted   []string
+	noted       []string      // the keys of NoteWaiting
+	age         time.Duration // of the last batch
 	stalled     []func()
 	filters     []dropfilter.Report
 	handlers    map[string]func(context.Context, []byte) ([]byte, error)
@@ -102,6 +104,7 @@ func (f *fake) Submit(batch request.Batch) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.age = batch.Age
 	switch {
 	case f.behind && batch.Events[0].Type == "stall":
 		f.queued = append(f.queued, batch)
@@ -140,7 +143,11 @@ func (f *fake) Submit(batch request.Batch) {
 }
 
 // Hurry answers the events that stall.
-func (f *fake) NoteWaiting([]event.Event, time.Duration) {}
+func (f *fake) NoteWaiting(events []event.Event, _ time.Duration) {
+	for _, e := range events {
+		f.locked(func() { f.noted = append(f.noted, strings.Clone(e.Key)) })
+	}
+}
 
 func (f *fake) Hurry() { f.release() }
 
