@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
@@ -58,7 +59,7 @@ func TestTheHomeAsksForAnEventWhoseHostHasDied(t *testing.T) {
 	s.ack(host, ev("k", "c", "t", 1, ref))
 	s.wantMonitor(s.home, "k", request.Pending, 3)
 	host.PowerOff()
-	s.Run(5 * time.Second)
+	s.Run(limits.RefusedLease + time.Second) // the home's timers wait for the host's last watermark
 	s.wantJudged()
 }
 
