@@ -47,10 +47,16 @@ export class Reader {
   }
 
   uint(): number {
+    const value = this.wide();
+    if (!Number.isSafeInteger(value)) throw malformed();
+    return value;
+  }
+
+  /** `uint`, which may be rounded. */
+  wide(): number {
     for (let value = 0, scale = 1; !this.done; scale *= 0x80) {
       const byte = this.data[this.#at++]!;
       value += (byte & 0x7f) * scale;
-      if (!Number.isSafeInteger(value)) break;
       if (byte < 0x80) return value;
     }
     throw malformed();

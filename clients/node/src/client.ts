@@ -1,18 +1,22 @@
+import type { IncomingMessage } from "node:http";
+import { MessageChannel } from "node:worker_threads";
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
-import { type Clock, forget, joinClocks } from "./clock.js";
-import { flushAtExit, type Leaver, skipAtExit } from "./exit.js";
-import { Flow, flows, MAX_FLOW_KEYS } from "./flow.js";
-import { JOIN_TYPE, CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
+import { Call } from "./call.js";
+import { beyond, type Clock, counted, type EventID } from "./clock.js";
+import { leaveAtExit, skipAtExit } from "./exit.js";
+import { digestOf, fieldsOf, HEADER, sizeOf } from "./fields.js";
+import { type Body, Flow, flows, NO_ORIGIN, strays } from "./flow.js";
+import { MAX_FLOW_KEYS, shed } from "./gains.js";
+import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
+import { Notes } from "./notes.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
+import { OtherSecret, type Sealer } from "./seal.js";
 import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
-import { NO_ORIGIN, Strays } from "./strays.js";
-import { encode, type Fitted, isPlain, KEY_BUDGET } from "./text.js";
-import { holdProcess } from "./timers.js";
+import { Strays } from "./strays.js";
+import { type Fitted, isPlain, KEY_BUDGET } from "./text.js";
 import { Token } from "./token.js";
-import { noteEvent, openReplies } from "./trail.js";
-import { isUnopened, keepUnopened, MAX_UNOPENED_BYTES, UNOPENED_KEY, unopenedTexts } from "./unopened.js";
 
 /** A token's text as it comes from a header, a message or a row. */
 export type TokenText = string | readonly string[] | null | undefined;
@@ -21,34 +25,35 @@ const NO_FLOW = "there is no flow to hold it; run the work inside fork(), import
 
 /** Fits the 8 KiB that common proxies allow a line of a request. */
 const REQUEST_HEADER_BYTES = 7000;
-/** Take half of that. Many servers allow 8 KiB for all headers, and no call may be refused for other work's keys. */
-const HEADER_SUMMARY_KEYS = 500;
 /** For all of a reply's headers. With its defaults nginx reads them into 4 KiB, or answers 502. */
 const REPLY_HEADER_BYTES = 3500;
-/** Holds one key's sealed token, however long the other headers are. */
+/** Holds a sealed token of two references, however long the other headers are. */
 const MIN_REPLY_TOKEN_BYTES = 192;
+/** Bounds the sealed tokens that wait for the cluster's secret. */
+const MAX_UNOPENED_BYTES = 4 << 20;
 
-/** How long a process that has nothing else to do waits for its last events. */
-const EXIT_TIMEOUT_MS = 10_000;
+/** The bodies that are arriving, by their messages, each with the reference that its length is counted for. */
+const bodies = new WeakMap<object, Body & { own: EventID | undefined }>();
 
-/** One process's writer of events. It keeps the process alive only to flush, which it does by itself at the end. */
+/** One process's writer of events. It does not keep the process alive, and sends its last events as that exits. */
 export class Client {
-  /** Spares a process the search for unopened tokens until it has had one. A token belongs to no client. */
-  static #anyUnopened = false;
-
   readonly #settings: Settings;
+  readonly #notes: Notes;
   readonly #ledger: Ledger;
   readonly #sender: Sender;
-  readonly #strays = new Strays((clock) => this.#ledger.isLatest(clock));
-  /** A flush at exit has failed, so another would only hold the process again. */
-  #stranded = false;
-  readonly #leaver: Leaver = { flush: () => this.#flushAtExit(), warn: (cause) => this.#warnUnsent(cause) };
+  readonly #strays: Strays;
+  /** What each flow last had to put in a note, so that a later header needs only what is new. */
+  readonly #spilled = new WeakMap<Flow, { token: Token; reference: Token }>();
+  #unopenedBytes = 0;
 
   /** Works whether or not a node is up, and throws only at bad options. */
   constructor(options: Options = {}) {
     this.#settings = complete(options);
-    this.#ledger = new Ledger(this.#settings);
+    this.#notes = new Notes(this.#settings.process, (urgent) => this.#sender.storeSoon(urgent));
+    this.#ledger = new Ledger(this.#settings, this.#notes);
     this.#sender = new Sender(this.#ledger, this.#settings);
+    this.#strays = new Strays(this.#notes, this);
+    leaveAtExit(this.#leave);
   }
 
   /**
@@ -59,10 +64,7 @@ export class Client {
     const current = flows.getStore();
     const flow = current ?? new Flow(Token.empty, NO_ORIGIN);
     const receipt = this.#emit(flow, entity, key, type, attrs);
-    if (current) return receipt;
-    const clock = flow.clock(asName(entity), asName(key));
-    this.#strays.addEvent(clock);
-    noteEvent(clock);
+    if (!current) this.#strays.addEvent(flow.clock(asName(entity), asName(key)));
     return receipt;
   }
 
@@ -79,75 +81,53 @@ export class Client {
 
   /** `emit` for code that keeps tokens itself. It ignores the current flow. */
   emitAfter(after: Token, entity: string, key: string, type: string, attrs?: Attrs): Receipt & { token: Token } {
-    const flow = new Flow(after, { started: true, since: Strays.count, forked: false });
+    const flow = new Flow(after, { follows: false, replies: Infinity, events: Infinity });
     return { ...this.#emit(flow, entity, key, type, attrs), token: flow.token };
   }
 
   #emit(flow: Flow, entity: string, key: string, type: string, attrs?: Attrs): Receipt {
     const json = toJSON(attrs); // first, since a toJSON method may itself emit
-    const past = this.#strays.addToClock(this.#clockIn(flow, asName(entity), asName(key)), flow.origin);
     flow.client = this;
-    if (flow.inDoubt) this.#forgot("an event follows a part of a streamed response, whose trailer has not come");
+    const past = this.#strays.addToClock(flow.clock(asName(entity), asName(key)), flow.origin);
     const receipt = this.#ledger.emit(past, asName(type), json);
-    if (!flow.advance(this.#after(past, receipt, type))) {
+    const latest = [{ source: receipt.source, seq: receipt.seq }];
+    if (!flow.advance({ entity: past.entity, key: past.key, latest, hint: this.#ledger.node })) {
       this.#forgot(`one flow holds ${MAX_FLOW_KEYS} keys; give each unit of work its own, with fork()`);
     }
+    this.#sender.sendSoon(type);
+    if (!this.#ledger.closed) leaveAtExit(this.#leave);
     return receipt;
   }
 
-  /** A key's clock in a flow, with the flow's sealed texts if they can't be opened yet. */
-  #clockIn(flow: Flow, entity: string, key: string): Clock {
-    const unopened = Client.#anyUnopened ? flow.clock("", UNOPENED_KEY).latest.filter(isUnopened) : [];
-    if (unopened.length > 0 && !this.#settings.sealer.awaitsSecret) flow.shorten((token) => this.#open(token));
-    else if (unopenedTexts(unopened).length > 2 * MAX_UNOPENED_BYTES) {
-      this.#forgot("a flow has too many sealed tokens that came before any node had answered");
-      return forget(flow.clock(entity, key));
-    } else if (unopened.length > 0) return joinClocks(flow.clock(entity, key), { latest: unopened, hint: 0 });
-    return flow.clock(entity, key);
-  }
-
-  /** Replaces a token's unopened texts with what they say, once a node has answered. */
-  #open(token: Token): Token {
-    if (this.#settings.sealer.awaitsSecret) return token;
-    const { rest, texts } = token.split();
-    return texts ? this.parse(texts).join(rest) : token;
-  }
-
-  /** Schedules the sending of an event, and returns the clock in which it stands for its past. */
-  #after(past: Clock, { source, seq }: Receipt, type = JOIN_TYPE): Clock {
-    this.#sender.sendSoon(type);
-    if (!this.#ledger.closed && !this.#stranded) flushAtExit(this.#leaver);
-    return { entity: past.entity, key: past.key, latest: [{ source, seq }], hint: this.#ledger.node };
-  }
-
-  /** A token with the same past, in which a silent event stands for each key's clock that would pass 128 bytes. */
+  /** A token with the same past, in which a reference stands for each key's clock that would pass 128 bytes. */
   narrow(given: Token): Token {
-    const token = this.#open(given);
-    const clocks = Array.from(token.clocks.values(), (clock) => {
-      const wide =
-        clock.latest.length > 1 && clock.key !== UNOPENED_KEY && encode([clock], false).text.length > KEY_BUDGET;
-      return wide ? this.#after(clock, this.#ledger.join(clock)) : clock;
-    });
-    return Token.of(clocks, token.lossy);
+    const token = shed(given, this);
+    const isWide = (clock: Clock): boolean => {
+      const latest = clock.latest.length > 1 ? beyond(clock.latest, token.refs) : [];
+      return latest.length > 1 && Token.of([{ ...clock, latest }]).toString().length > KEY_BUDGET;
+    };
+    const wide = [...token.clocks.values()].filter(isWide);
+    if (wide.length === 0) return token;
+    const latest = [this.spill(Token.of(wide))];
+    return Token.of(
+      [...token.clocks.values(), ...wide.map((clock) => ({ ...clock, latest }))],
+      token.lossy,
+      token.refs,
+    );
   }
 
-  /** The token that `export` writes: the current one, narrowed, and with any replies that came back outside a flow. */
+  /** The token that `export` writes: the current one, narrowed, and with what work outside any flow may add to it. */
   past(): Token {
-    const known = this.knownPast();
-    return flows.getStore()?.inDoubt ? known.join(Token.lost) : known;
-  }
-
-  /** `past` without the doubt about streams that are still being read, which may pass. */
-  knownPast(): Token {
     const flow = flows.getStore();
     const origin = flow?.origin ?? NO_ORIGIN;
+    if (origin.follows && this.#strays.hasEvents) this.#forgot(`an event was emitted, but ${NO_FLOW}`);
     flow?.shorten((token) => this.narrow(token));
-    const known = this.#strays.addToToken(flow?.token ?? Token.empty, origin);
-    if (!known.fit) this.#forgot(`a fork may follow events or replies of many keys, but for those ${NO_FLOW}`);
-    const token = this.narrow(known.token);
-    if (origin.started || !this.#strays.hasEvents) return token;
-    this.#forgot(`an event was emitted, but ${NO_FLOW}`);
-    return flow ? token.lossyElsewhere() : Token.lost;
+    return this.narrow(this.#strays.addToToken(flow?.token ?? Token.empty, origin));
+  }
+
+  /** @deprecated It is `past`. */
+  knownPast(): Token {
+    return this.past();
   }
 
   /** The current flow's past as text, for a message's body or a database row. It leaves nothing out. */
@@ -155,51 +135,74 @@ export class Client {
     return this.past().toString();
   }
 
-  /** `export` within `headerBytes`. If keys are left out, the receiver's events on unlisted keys are inconclusive. */
+  /** `export` within `headerBytes`. What does not fit is put in a note. */
   header(): string {
     return this.requestHeader(this.past(), "insiders");
   }
 
-  /** A token as text for a request's header. It is for adapters to other transports. */
-  requestHeader(token: Token, to: Audience): string {
-    const sent = this.#settings.headerBytes ? token : token.withSummariesOf(HEADER_SUMMARY_KEYS);
-    return this.#text(sent, to, REQUEST_HEADER_BYTES);
+  /** A token as text for a request's header, with the reference to any open call. It is for adapters to other transports. */
+  requestHeader(token: Token, to: Audience, call?: Call): string {
+    return this.#text(token, to, this.#settings.headerBytes ?? REQUEST_HEADER_BYTES, call);
   }
 
   /** `requestHeader` for a reply, whose other headers take so many bytes. Proxies give replies less room. */
-  replyHeader(token: Token, to: Audience, otherBytes: number): string {
-    return this.#text(token, to, replyBytes(otherBytes));
+  replyHeader(token: Token, to: Audience, otherBytes: number, call?: Call): string {
+    return this.#text(token, to, this.#settings.headerBytes ?? replyBytes(otherBytes), call);
+  }
+
+  /** `replyHeader` for an adapter's trailer, which Go's net/http reads within 4 KiB whatever `headerBytes` says. */
+  replyTrailer(token: Token, to: Audience, otherBytes: number): string {
+    return this.#text(token, to, Math.min(this.#settings.headerBytes ?? Infinity, replyBytes(otherBytes)));
   }
 
   /**
-   * A reply's token with what its sender left out because the request had it, or undefined if nothing was. A gateway
-   * may copy it to a caller that lacks that. The caller's own flow loses nothing if it does not fit.
+   * @internal Returns to a reply's token what its sender left out because the request had it, since a gateway may copy
+   * the header to a caller that lacks that. The caller's own flow loses nothing if it does not fit.
    */
-  putBack(text: string, sent: Token, to: Audience, otherBytes: number): string | undefined {
-    const added = Token.parse(text, undefined, this.#settings.sealer);
-    if (added.lossy || sent.lossy || sent.isEmpty) return undefined;
-    const whole = Token.of([...sent.clocks.values(), ...added.clocks.values()]);
-    const budget = this.#settings.headerBytes ?? replyBytes(otherBytes);
-    return this.#fit(whole, text && !isPlain(text) ? "anyone" : to, budget).text;
+  putBack(headers: Headers, sent: Token, to: Audience): void {
+    const [text, { alwaysSeal, headerBytes, sealer }] = [headers.get(HEADER) ?? "", this.#settings];
+    const added = Token.parse(text, undefined, sealer);
+    if (added.lossy || sent.lossy) return;
+    const { clocks, refs } = sent.join(added.rest);
+    const whole = Token.of([...clocks.values(), ...added.clocks.values()], false, refs);
+    const sealed = alwaysSeal || to === "anyone" || (text && !isPlain(text));
+    headers.delete(HEADER);
+    headers.set(HEADER, whole.fit(headerBytes ?? replyBytes(sizeOf([...headers])), sealed ? sealer : undefined).text);
   }
 
-  /** `replyHeader` for a trailer, which Go's net/http reads within 4 KiB whatever `headerBytes` says. */
-  replyTrailer(token: Token, to: Audience, otherBytes: number): string {
-    const room = replyBytes(otherBytes);
-    return this.#text(token, to, room, room);
-  }
-
-  #fit(token: Token, to: Audience, budget: number): Fitted {
+  #text(token: Token, to: Audience, budget: number, call?: Call): string {
     const { alwaysSeal, sealer } = this.#settings;
-    return token.fit(budget, alwaysSeal || to === "anyone" ? sealer : undefined);
+    return this.fit(token, budget, call, alwaysSeal || to === "anyone" ? sealer : undefined);
   }
 
-  #text(token: Token, to: Audience, usualBytes: number, mostBytes = Infinity): string {
-    const headerBytes = Math.min(this.#settings.headerBytes ?? usualBytes, mostBytes);
-    const { text, omitted } = this.#fit(token, to, headerBytes);
-    if (omitted > 0)
-      this.#forgot(`${omitted} keys do not fit a header of ${headerBytes} bytes; send the token in the body`);
-    return text;
+  /** @internal A token as text within a budget, with what does not fit in a note. */
+  fit(token: Token, budget: number, call?: Call, sealer?: Sealer): string {
+    const fit = (part: Token): Fitted => part.join(call?.token ?? Token.empty).fit(budget, sealer);
+    const whole = fit(token);
+    if (whole.omitted === 0) return whole.text;
+    const flow = flows.getStore();
+    const earlier = flow && this.#spilled.get(flow);
+    if (earlier && covers(token, earlier.token)) {
+      const news = fit(token.since(earlier.token).join(earlier.reference));
+      if (news.omitted === 0) return news.text;
+    }
+    const reference = Token.refer(this.spill(token));
+    if (flow) this.#spilled.set(flow, { token, reference });
+    return fit(reference).text;
+  }
+
+  /** Opens a reference to the current flow, for a header that leaves before its body. It is for adapters. */
+  openCall(): Call {
+    const flow = flows.getStore() ?? new Flow(Token.empty, NO_ORIGIN);
+    const { count } = strays;
+    const origin = { follows: false, replies: count, events: Math.max(flow.origin.events, count) };
+    return new Call(this.#notes, this, flow, () => this.#strays.addToToken(flow.arriving, origin));
+  }
+
+  /** @internal */
+  spill(token: Token): EventID {
+    this.#ledger.counts.joins++;
+    return this.#notes.spill(token);
   }
 
   /**
@@ -207,7 +210,7 @@ export class Client {
    * handler's is, it goes on to follow all that `work` does. The flows of two messages stay concurrent.
    */
   import<T>(text: TokenText, work: () => T): T {
-    return flows.run(Flow.import(flows.getStore(), this.receive(text)), work);
+    return flows.run(Flow.import(flows.getStore(), this.receive(text), this), work);
   }
 
   /**
@@ -215,23 +218,56 @@ export class Client {
    * then followed by all work that has no flow, and makes any flow that may have made the call inconclusive for its keys.
    */
   absorb(text: TokenText): void {
+    this.follow(this.receive(text));
+  }
+
+  /** `absorb` for a token that has been read. */
+  follow(token: Token): void {
     const flow = flows.getStore();
-    const token = flow ? this.receive(text) : this.parse(text); // the marks for a stray need its keys
+    if (flow) return flow.absorb(token, this);
     if (token.isEmpty) return;
-    if (flow) {
-      flow.absorb(token);
-      flow.client = this;
-    } else {
-      this.#strays.add(token);
-      openReplies().add(token);
-      this.#forgot(`a token came back, but ${NO_FLOW}`);
-    }
+    this.#strays.absorb(token);
+    this.#forgot(`a token came back, but ${NO_FLOW}`);
+  }
+
+  /** @internal */
+  adopt(branch: Flow): void {
+    this.follow(branch.token);
+    for (const body of branch.bodies) this.#strays.hold(body);
+  }
+
+  /** @internal Has the current flow refer to the call of a message's body, which `note` names, until that is over. */
+  expect(message: object, token: Token, note: string, isOver: () => boolean): void {
+    const own = token.refs.find(({ source }) => digestOf(source) === note);
+    const body = { refs: own ? [own] : token.refs, own, isOver };
+    bodies.set(message, body);
+    (flows.getStore() ?? this.#strays).hold(body, this);
+  }
+
+  /** @internal Says that two messages have one body. */
+  alias(message: object, other: object): void {
+    if (bodies.has(other)) bodies.set(message, bodies.get(other)!);
+  }
+
+  /**
+   * Says that the current flow has taken the whole body of a response, or of a handler's request, so that it follows what
+   * the sender emitted between its writes. `text()`, `json()` and their like need no such call. Give the number of bytes
+   * that were read, unless the message has a Content-Length.
+   */
+  finished(message: Response | IncomingMessage, bytes = statedLength(message)): void {
+    const body = bodies.get(message);
+    if (!body?.own) return;
+    if (!Number.isSafeInteger(bytes) || bytes < 0)
+      return this.#forgot("finished() needs the number of bytes that were read");
+    if (!body.isOver()) return this.#forgot("finished() was called before the body's end");
+    (flows.getStore() ?? this.#strays).release(body);
+    this.follow(Token.refer({ source: body.own.source, seq: counted(bytes) }));
   }
 
   /** Records that the current work has heard from another process, but did not get its token. `standIn` takes its place. */
   lose(cause: string, standIn = Token.lost): void {
     this.#forgot(cause);
-    this.absorb(standIn.toString());
+    this.follow(standIn);
   }
 
   /** `Token.parse`, which also reads sealed tokens and reports damage. */
@@ -239,16 +275,17 @@ export class Client {
     return Token.parse(joinText(text), (cause) => this.#forgot(cause), this.#settings.sealer);
   }
 
-  /** `parse` for a token that goes to a flow. It keeps the parts that the cluster's secret may yet open. */
+  /** `parse` for a token that goes to a flow. One that the cluster's secret may yet open becomes a reference to a note. */
   receive(given: TokenText): Token {
     const [text, { sealer }] = [joinText(given), this.#settings];
-    if (!sealer.awaitsSecret || text.length > MAX_UNOPENED_BYTES) return this.parse(text);
-    const parts = text.split(",").map((part) => {
-      const unopened = keepUnopened(part.trim(), sealer);
-      Client.#anyUnopened ||= !!unopened;
-      return unopened ? Token.of([unopened]) : this.parse(part);
-    });
-    return Token.empty.join(...parts);
+    if (!sealer.awaitsSecret || this.#unopenedBytes + text.length > MAX_UNOPENED_BYTES) return this.parse(text);
+    let damage: unknown;
+    const token = Token.parse(text, (_, error) => (damage = error), sealer);
+    if (!(damage instanceof OtherSecret)) return damage ? this.parse(text) : token;
+    const note = this.#notes.open(() => [[counted(0), this.parse(text)]]);
+    this.#unopenedBytes += text.length;
+    sealer.waiters.push(note.end);
+    return Token.refer({ ...note.id, seq: counted(0) });
   }
 
   #forgot(cause: string): void {
@@ -263,43 +300,47 @@ export class Client {
   flush(timeoutMs = 30_000): Promise<void> {
     if (this.#ledger.closed) return Promise.reject(new Error(CLOSED));
     return new Promise((resolve, reject) => {
+      // A port and a signal keep the process alive and time the wait. A test may have replaced `setTimeout`.
+      const port = new MessageChannel().port1.on("message", () => {});
+      const timeout = AbortSignal.timeout(Math.min(Math.ceil(Math.max(timeoutMs, 0)), 2 ** 31 - 1));
+      const late = (): void => flush.done(new Error(`rove: ${unanswered(flush.open)} after ${timeoutMs} ms`));
       const flush = this.#ledger.awaitAll((error) => {
-        release();
+        port.close();
+        timeout.removeEventListener("abort", late);
         this.#ledger.flushes.delete(flush);
         if (error) reject(error);
         else resolve();
       });
-      const late = (): void =>
-        flush.done(new Error(`rove: ${flush.open} events or drop notices are not acknowledged after ${timeoutMs} ms`));
-      const release = holdProcess(timeoutMs, late);
+      timeout.addEventListener("abort", late);
       this.#sender.send();
       this.#ledger.endFlushes();
     });
   }
 
-  #flushAtExit(): Promise<void> {
-    return this.flush(EXIT_TIMEOUT_MS - this.#sender.heldProcessMs).catch((error: Error) => {
-      this.#stranded = true;
-      this.#sender.abortDials();
-      this.#warnUnsent(error.message);
-    });
-  }
-
-  #warnUnsent(cause: string): void {
-    this.#settings.onError(new RoveError("dropped", `the process ends with events unsent (${cause})`));
-  }
+  readonly #leave = (deadline: number): void => {
+    const ledger = this.#ledger;
+    this.#notes.endAll();
+    const flush = ledger.awaitAll(() => ledger.flushes.delete(flush));
+    ledger.endFlushes();
+    this.#sender.leave(deadline, () => !ledger.flushes.has(flush));
+    if (!ledger.flushes.delete(flush)) return;
+    this.#settings.onError(new RoveError("dropped", `the process ends with events unsent: ${unanswered(flush.open)}`));
+  };
 
   /**
    * Flushes, then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told.
    * It resolves only if no event was ever dropped.
    */
   async close(timeoutMs?: number): Promise<void> {
+    let flushed = false;
     try {
+      this.#notes.endAll();
       if (!this.#ledger.closed) await this.flush(timeoutMs);
+      flushed = true;
     } finally {
-      this.#sender.stop();
+      this.#sender.stop(flushed && this.stats().buffered === 0);
       this.#ledger.close();
-      skipAtExit(this.#leaver);
+      skipAtExit(this.#leave);
     }
     const { dropped, refused } = this.#ledger.counts;
     if (dropped > 0)
@@ -313,4 +354,20 @@ function joinText(text: TokenText): string {
 
 function replyBytes(otherBytes: number): number {
   return Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES);
+}
+
+/** Whether a token follows all that another does. */
+function covers(token: Token, other: Token): boolean {
+  const isKnown = ({ entity, key, latest }: Clock): boolean =>
+    beyond(latest, token.clock(entity, key).latest).length === 0;
+  return beyond(other.refs, token.refs).length === 0 && [...other.clocks.values()].every(isKnown);
+}
+
+function statedLength({ headers }: Response | IncomingMessage): number {
+  const fields = Symbol.iterator in headers ? [...(headers as Headers)] : headers;
+  return Number.parseInt(fieldsOf(fields)("content-length"));
+}
+
+function unanswered(count: number): string {
+  return `${count} events or drop notices are not acknowledged`;
 }

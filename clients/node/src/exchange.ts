@@ -1,179 +1,96 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
-import { Readable } from "node:stream";
+import { isReadable, type Readable } from "node:stream";
+import type { Call } from "./call.js";
 import type { Client } from "./client.js";
-import { asLength, DOUBT_HEADER, HEADER, LENGTH_HEADER, LENGTH_PREFIX, STREAM_HEADER, TAKEN_HEADER } from "./fields.js";
-import { flows } from "./flow.js";
-import { Stream } from "./stream.js";
-import { Token } from "./token.js";
-import { offTrail, openReplies } from "./trail.js";
-import { WebPipe } from "./webpipe.js";
+import { type Fields, fieldsOf, HEADER, KEEPS, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
+import { flows, inFlow } from "./flow.js";
 
-/** The methods that read a whole body. */
-const READERS = ["arrayBuffer", "blob", "bytes", "formData", "json", "text"];
-
-/** Fields as undici has them: a list of names and values over HTTP/1.1, and an object over HTTP/2. */
-type RawFields = unknown[] | Record<string, unknown> | null | undefined;
+/** The methods that read a whole body, beside `arrayBuffer`. */
+const READERS = ["blob", "bytes", "formData", "json", "text"];
 
 /**
- * What comes back for one request. `fetch` shows neither trailers nor the attempts that a dispatcher retries, but
- * undici publishes them. It does so in the async context of whichever call last used the connection, so a request is
- * known only by the name that it carries in a field.
+ * What comes back for one request. `fetch` does not show the attempts that a dispatcher retries, but undici publishes
+ * them. It does so in the async context of whichever call last used the connection, so a request is known only by the
+ * name that it carries in a field.
  */
 export class Exchange {
   static readonly #named = new Map<string, WeakRef<Exchange>>();
   static readonly #names = new FinalizationRegistry<string>((name) => Exchange.#named.delete(name));
-  static readonly #ofResponse = new WeakMap<Response, Exchange>();
-  static readonly #attempts = new WeakMap<object, { exchange: Exchange; stream: Stream }>();
   static #watching = false;
 
-  readonly name: string;
+  readonly name = `${KEEPS} ${randomUUID()}`;
   readonly #flow = flows.getStore();
-  /** Where the answers go if there is no flow. */
-  readonly #replies = this.#flow ? undefined : openReplies();
-  /** Runs a function in the context of the call. */
-  readonly #asCaller = AsyncLocalStorage.snapshot();
   /** The token in the latest header. */
   #text = "";
-  /** The latest attempt that was answered. */
-  #stream = new Stream();
+  /** The response's body, once `fetch` has returned. */
+  #body: { stream: unknown } | undefined;
 
   constructor(
     private readonly rove: Client,
-    host: string,
+    private readonly upload: Call | undefined,
   ) {
-    this.name = `call ${randomUUID()} @${host}`;
-    Exchange.#watch();
+    if (!Exchange.#watching) subscribe("undici:request:headers", (message) => Exchange.#onAttempt(message));
+    Exchange.#watching = true;
     Exchange.#named.set(this.name, new WeakRef(this));
     Exchange.#names.register(this, this.name);
   }
 
-  static #watch(): void {
-    if (Exchange.#watching) return;
-    Exchange.#watching = true;
-    subscribe("undici:request:headers", (message) => {
-      const { request, response } = message as {
-        request: { headers: RawFields };
-        response: { statusCode: number; headers: RawFields };
-      };
-      const exchange = Exchange.#named.get(valuesOf(request.headers, STREAM_HEADER).join())?.deref();
-      if (!exchange || response.statusCode < 200) return;
-      exchange.#stream = new Stream();
-      Exchange.#attempts.set(request, { exchange, stream: exchange.#stream });
-      exchange.#takeHeader(valuesOf(response.headers, HEADER).join(", "));
-    });
-    subscribe("undici:request:trailers", (message) => {
-      const { request, trailers } = message as { request: object; trailers: RawFields };
-      const attempt = Exchange.#attempts.get(request);
-      if (!attempt) return;
-      const { exchange, stream } = attempt;
-      const { rove } = exchange;
-      const texts = valuesOf(trailers, HEADER);
-      if (valuesOf(trailers, STREAM_HEADER).includes("end")) stream.arrived = rove.parse(texts);
-      else exchange.#asCaller(() => rove.absorb(texts));
-      stream.bare = !stream.arrived;
-    });
+  static #onAttempt(message: unknown): void {
+    const { request, response } = message as Record<"request" | "response", { headers: object }>;
+    const exchange = Exchange.#named.get(fieldsOf(request.headers)(STREAM_HEADER))?.deref();
+    if (exchange) exchange.#take(fieldsOf(response.headers));
   }
 
-  /** Lets go of a response whose body is never read. */
-  static discard(response: Response): void {
-    const exchange = Exchange.#ofResponse.get(response);
-    if (exchange) {
-      exchange.#stream.responses.clear();
-      if (!exchange.#stream.doubtful) exchange.#stream.arrived = Token.empty;
-    }
-    const body: unknown = response.body;
-    if (body instanceof Readable)
-      body.destroy(); // as another fetch has it
-    else void response.body?.cancel().catch(() => {});
-  }
-
-  /** Also sees the header of a response that fetch turns into an error, as with `redirect: "error"`. */
-  #takeHeader(text: string): void {
-    if (text !== this.#text) this.#asCaller(() => this.rove.absorb(text));
+  #take(field: Fields): void {
+    const { rove, upload } = this;
+    const [text, note] = [field(HEADER), field(NOTE_HEADER)];
+    if (!text || text === this.#text) return;
     this.#text = text;
+    let token = rove.receive(text);
+    if (upload) token = token.map((ids) => ids.filter(({ source }) => source !== upload.source));
+    inFlow(this.#flow, () => {
+      rove.follow(token);
+      if (note) rove.expect(this, token, note, () => !!this.#body && !isReadable(this.#body.stream as Readable));
+    });
   }
 
   answered(response: Response): Response {
-    Exchange.#ofResponse.set(response, this);
-    this.#takeHeader(response.headers.get(HEADER) ?? "");
-    if (response.headers.get(STREAM_HEADER) !== "open") return response;
-    const stream = this.#stream;
-    stream.doubtful = response.headers.has(DOUBT_HEADER);
-    if (this.#flow) {
-      this.#flow.hold(stream);
-      this.#flow.client = this.rove;
-    } else {
-      offTrail(() => this.rove.absorb((stream.trailer ?? Token.lost).toString())); // only a fork can wait for the trailer
-      this.#replies!.hold(stream);
-    }
-    const headers = withLength(response.headers);
-    headers.set(TAKEN_HEADER, stream.name);
-    return watched(response, stream, headers);
+    const field: Fields = (name) => response.headers.get(name) ?? "";
+    this.#take(field);
+    if (field(STREAM_HEADER) === "open") this.rove.lose("a service with an earlier client has streamed its response");
+    this.#body = { stream: field(NOTE_HEADER) ? response.body : null };
+    return field(NOTE_HEADER) ? this.#counted(response) : response;
   }
 
   failed(error: unknown): void {
+    this.#body = { stream: null };
     const code = (error as { cause?: { code?: unknown } } | undefined)?.cause?.code;
     if (code === "UND_ERR_HEADERS_OVERFLOW" || String(code).startsWith("HPE_")) {
       this.rove.lose(`an answer could not be read: ${code}`);
     }
   }
-}
 
-/** Ties a response and its clones to their stream. A flow that reads a whole body is sure to be the stream's reader. */
-function watched(response: Response, stream: Stream, headers: Headers): Response {
-  stream.responses.add(response);
-  const methods = response as unknown as Record<string, (() => unknown) | undefined>;
-  const define = (name: string, value: unknown): unknown =>
-    Object.defineProperty(response, name, { value, configurable: true, writable: true });
-  for (const name of READERS) {
-    const read = methods[name]?.bind(response);
-    if (!read) continue;
-    define(name, () => {
-      flows.getStore()?.hold(stream);
-      stream.claimed ||= stream.responses.size === 1 && !stream.told;
-      return read();
-    });
+  /** Has the flow that reads the whole body of a response, or of its clone, say so. */
+  #counted(response: Response): Response {
+    this.rove.alias(response, this);
+    const [read, clone] = [response.arrayBuffer.bind(response), response.clone.bind(response)];
+    const arrayBuffer = async (): Promise<ArrayBuffer> => {
+      const bytes = await read();
+      this.rove.finished(response, bytes.byteLength);
+      return bytes;
+    };
+    // The other methods do not say how many bytes they have read, so they get them from a response that has them all.
+    const readers = READERS.filter((name) => name in response).map((name) => [
+      name,
+      async () => {
+        const whole = new (response.constructor as typeof Response)(await arrayBuffer(), { headers: response.headers });
+        return whole[name as "text"]();
+      },
+    ]);
+    for (const [name, value] of [["arrayBuffer", arrayBuffer], ["clone", () => this.#counted(clone())], ...readers]) {
+      Object.defineProperty(response, name as string, { value, configurable: true, writable: true });
+    }
+    return response;
   }
-  const clone = response.clone.bind(response);
-  define("clone", () => {
-    const copy = watched(clone(), stream, headers);
-    watchCancel(response, stream); // it has a new body now
-    return copy;
-  });
-  define("headers", headers);
-  watchCancel(response, stream);
-  return response;
-}
-
-/** A body that is cancelled unread counts as used, but has told nothing. */
-function watchCancel(response: Response, stream: Stream): void {
-  const { body } = response;
-  if (!body?.cancel) return; // another fetch's body may be a stream of Node's own
-  WebPipe.of(body).onCancel = () => {
-    if (!response.bodyUsed) stream.responses.delete(response);
-  };
-}
-
-/** Gives back the length that made room for a trailer, unless an outer layer has encoded the body since. */
-function withLength(given: Headers): Headers {
-  const headers = new (given.constructor as typeof Headers)(given);
-  const moved = headers.get(LENGTH_HEADER);
-  if (!moved?.startsWith(LENGTH_PREFIX)) return headers;
-  headers.delete(LENGTH_HEADER);
-  const [length, encoding] = moved.slice(LENGTH_PREFIX.length).split(";");
-  if (asLength(length) > 0 && encoding === (headers.get("content-encoding") ?? "") && !headers.has("content-length")) {
-    headers.delete("transfer-encoding");
-    headers.set("content-length", length!);
-  }
-  return headers;
-}
-
-function valuesOf(raw: RawFields, name: string): string[] {
-  const list = Array.isArray(raw) ? raw : Object.entries(raw ?? {}).flat();
-  return list
-    .filter((_, i) => i % 2 === 1 && String(list[i - 1]).toLowerCase() === name)
-    .flat()
-    .map(String);
 }

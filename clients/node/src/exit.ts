@@ -1,98 +1,48 @@
 import { performance } from "node:perf_hooks";
 
-/** A client, as the end of its process sees it. */
-export interface Leaver {
-  /** Keeps the process alive until the events are acknowledged, or for a limited time. It never rejects. */
-  flush(): Promise<void>;
-  warn(cause: string): void;
-}
+/** How long a process waits for its last events if it has run out of work, and if it was told to exit or has failed. */
+const [PATIENT_MS, HURRIED_MS] = [10_000, 2000];
 
-/** It is taken now, since a test's fake timers replace it. */
-const utilization = performance.eventLoopUtilization.bind(performance);
+/** Sends what a client still has, and returns by the deadline. No callback or promise runs meanwhile. */
+export type Leaver = (deadline: number) => void;
 
-/** The clients that have emitted since their last flush at exit. */
-const unflushed = new Set<Leaver>();
-/** The event loop has run dry, and has not turned since. No `beforeExit` may follow what is emitted now. */
-let dry = false;
-/** It has run dry again only because of a flush, and no listener is new. One more flush might do that for ever. */
-let echo = false;
-/** The program's own listeners have revived it since it last ran dry. */
-let revived = false;
-/** What kept the loop alive before those listeners ran. */
-let workBefore = 0;
-/** The loop's idle time when a flush at exit last ended. */
-let flushedAt: number | undefined;
-/** The names and texts of the listeners so far. A program has only so many, although it may make closures for ever. */
-const listened = new Set<string>();
-/** The listeners that the last round left. Any other was added by later work. */
-let leftListening: unknown[] = [];
-/** How many more rounds such a listener makes new. Mere ticks may have added it, and could do that for ever. */
-let spareRounds = 16;
+const leavers = new Set<Leaver>();
+const hooks = [] as (() => void)[];
+let [ranDry, exiting, inHook, waitedMs] = [false, false, false, 0];
 
-process.prependListener("beforeExit", function onDry() {
-  process.off("beforeExit", onDry).prependListener("beforeExit", onDry); // the program may have prepended one since
-  const fresh = noteListeners();
-  [dry, echo, revived] = [true, !revived && !fresh && idleMs() === flushedAt, fresh && hasEarlyWork()];
-  setImmediate(() => (dry = false)).unref();
-  flushAll();
-  afterListeners(flushOrWarn);
-  afterListeners(() => (leftListening = process.listeners("beforeExit")));
+// Nothing is done before "exit", since keeping the event loop alive would run the program's own listeners again.
+process.once("beforeExit", () => (ranDry = true));
+process.once("exit", () => {
+  exiting = true;
+  for (const leaver of leavers) leave(leaver);
 });
 
-/** Notes this round's listeners, and tells whether one is new. */
-function noteListeners(): boolean {
-  const [known, listeners] = [listened.size, process.listeners("beforeExit")];
-  for (const listener of listeners) listened.add(`${listener.name} ${String(listener)}`);
-  if (listened.size > known) return true;
-  return listeners.some((listener) => !leftListening.includes(listener)) && spareRounds-- > 0;
+function leave(leaver: Leaver): void {
+  const began = performance.now();
+  leaver(began + (ranDry ? PATIENT_MS : HURRIED_MS) - waitedMs);
+  waitedMs += performance.now() - began;
+  if (inHook) return; // one that emits at every error would never end
+  inHook = true;
+  for (const hook of hooks.splice(0)) hook();
+  inHook = false;
 }
 
-/** Whether a listener that ran ahead of the client's has begun work. A dry loop has none of these kinds. */
-function hasEarlyWork(): boolean {
-  return process.getActiveResourcesInfo().some((name) => /^(Immediate|Timeout)$|Req/.test(name));
+/** Has a client leave when its process does, which is at once in a listener for "exit". */
+export function leaveAtExit(leaver: Leaver): void {
+  if (exiting) leave(leaver);
+  else leavers.add(leaver);
 }
 
-/** How long the event loop has waited with nothing to run. */
-export function idleMs(): number {
-  return utilization().idle;
+export function skipAtExit(leaver: Leaver): void {
+  leavers.delete(leaver);
 }
 
-/** Whether the running code is a listener for a `beforeExit` that only a flush has caused. */
-export function isEcho(): boolean {
-  return dry && echo;
+/** Runs a hook after the client's own step, so that it can neither throw into the client nor see it half changed. */
+export function deferred<T>(hook: (value: T) => void): (value: T) => void {
+  return (value) => (exiting ? hooks.push(() => hook(value)) : queueMicrotask(() => hook(value)));
 }
 
-/** Counts what keeps the loop alive, but for writes, which may be a client's own. */
-function pendingWork(): number {
-  return process.getActiveResourcesInfo().filter((name) => !name.includes("Write")).length;
-}
-
-function flushAll(): void {
-  for (const client of unflushed) void client.flush().then(() => (flushedAt = idleMs()));
-  unflushed.clear();
-  workBefore = pendingWork();
-}
-
-/** Sees to what the program's listeners have emitted. */
-function flushOrWarn(): void {
-  revived ||= pendingWork() > workBefore;
-  if (revived || !echo) return flushAll();
-  for (const client of unflushed) client.warn("a listener for beforeExit has emitted again; add it with process.once");
-  unflushed.clear();
-}
-
-/** Runs `work` once the program's listeners and their microtasks have run. */
-function afterListeners(work: () => void): void {
-  queueMicrotask(() => process.nextTick(work));
-}
-
-/** Has a client that has just emitted flush before its process ends. */
-export function flushAtExit(client: Leaver): void {
-  if (unflushed.has(client)) return;
-  unflushed.add(client);
-  if (dry) afterListeners(flushOrWarn);
-}
-
-export function skipAtExit(client: Leaver): void {
-  unflushed.delete(client);
+export function warn(code: string, message: string): void {
+  if (exiting) console.error(`(node:${process.pid}) [${code}] RoveWarning: ${message}`);
+  else process.emitWarning(message, { type: "RoveWarning", code });
 }

@@ -1,9 +1,8 @@
+import { finished, Readable } from "node:stream";
 import { type Audience, audienceAt, forwardedHosts } from "./audience.js";
-import { Pipe } from "./buffers.js";
 import type { Client } from "./client.js";
 import { Exchange } from "./exchange.js";
-import { HEADER, STREAM_HEADER } from "./fields.js";
-import { sizeOf } from "./reply.js";
+import { digestOf, HEADER, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
 const MAX_REDIRECTS = 20;
@@ -19,31 +18,31 @@ const INIT_MEMBERS = `body cache credentials dispatcher duplex headers integrity
  * to another host.
  */
 export function fetcher(rove: Client, base: typeof fetch = fetch): typeof fetch {
-  Pipe.watch(); // a program may set its streams up before it has a body for them
   return async (input, given) => {
     const original = isRequest(input) ? input : undefined;
     const init = plainInit(given);
     let url = new URL(original?.url ?? String(input));
     const headers = new Headers(init.headers ?? original?.headers);
     const follows = (init.redirect ?? original?.redirect ?? "follow") === "follow";
-    if (!follows) return send(rove, base, input, { ...init, headers }, audienceAt(url.host));
+    const spare = original?.body && !init.body ? replayable(original) : undefined;
+    const streamed = isStream(init.body) ? init.body : spare || init.body ? undefined : original?.body;
+    if (!follows) return send(rove, base, input, { ...init, headers }, audienceAt(url.host), streamed);
     if (init.integrity || original?.integrity) {
       // Only fetch's own redirects keep the digest for the last response.
-      const response = await send(rove, base, input, { ...init, headers }, "anyone");
+      const response = await send(rove, base, input, { ...init, headers }, "anyone", streamed);
       if (response.redirected) rove.lose("fetch followed a redirect by itself, to check the response's integrity");
       return response;
     }
 
     let hop: RequestInit = { ...plainInit(original), body: null, ...init, headers, redirect: "manual" };
-    const spare = original?.body && !init.body ? original.clone() : undefined;
     let audience = audienceAt(url.host);
-    let response = await send(rove, base, input, { ...init, headers, redirect: "manual" }, audience);
+    let response = await send(rove, base, input, { ...init, headers, redirect: "manual" }, audience, streamed);
     for (let redirects = 1; REDIRECTS.includes(response.status) && response.headers.has("location"); redirects++) {
-      Exchange.discard(response);
+      discard(response.body);
       const next = locationOf(response, url, redirects);
       if (next.host !== url.host) audience = "anyone";
       if (next.origin !== url.origin) for (const name of ORIGIN_HEADERS) headers.delete(name);
-      if (response.status !== 303 && Symbol.asyncIterator in Object(hop.body)) {
+      if (response.status !== 303 && streamed && hop.method !== "GET") {
         throw failed("a redirect needs the body again, but it was a stream");
       }
       if (turnsIntoGet(response.status, (hop.method ?? "GET").toUpperCase())) {
@@ -62,6 +61,27 @@ export function fetcher(rove: Client, base: typeof fetch = fetch): typeof fetch 
 /** The undici package and others have a `Request` of their own. */
 function isRequest(value: unknown): value is Request {
   return Object.prototype.toString.call(value) === "[object Request]";
+}
+
+function isStream(body: unknown): boolean {
+  return Symbol.asyncIterator in Object(body);
+}
+
+/** A copy of a request's body for a redirect, unless it is a stream. The standard tells that only by refusing "no-cors". */
+function replayable(request: Request): Request | undefined {
+  if (request.bodyUsed || request.body?.locked) return undefined; // fetch refuses it
+  const copy = request.clone();
+  try {
+    return new (request.constructor as typeof Request)(copy, { mode: "no-cors", method: "POST" });
+  } catch {
+    return void discard(copy.body);
+  }
+}
+
+/** Another fetch's body may be a stream of Node's own. */
+function discard(body: unknown): void {
+  if (body instanceof Readable) body.destroy();
+  else void (body as ReadableStream | null)?.cancel().catch(() => {});
 }
 
 function plainInit(given: RequestInit | undefined): RequestInit {
@@ -87,43 +107,62 @@ function failed(cause: string): TypeError {
   return new TypeError("fetch failed", { cause: new Error(cause) });
 }
 
-/** Makes one request, and takes the tokens of its response. */
+/** Makes one request, and takes the tokens of its response. A body that is streamed may tell more than its header. */
 async function send(
   rove: Client,
   base: typeof fetch,
   input: Parameters<typeof fetch>[0],
   init: RequestInit,
   to: Audience,
+  streamed?: unknown,
 ): Promise<Response> {
   const headers = new Headers(init.headers);
-  const given = headers.get(HEADER);
-  const sent = rove.receive(given).join(rove.past());
-  const text = rove.requestHeader(sent, to);
-  if (text) headers.set(HEADER, text);
-  const exchange = new Exchange(rove, new URL(isRequest(input) ? input.url : String(input)).host);
-  headers.set(STREAM_HEADER, exchange.name);
-  if (!headers.has("te")) headers.set("te", "trailers");
+  const given = rove.receive(headers.get(HEADER));
+  const upload = streamed ? rove.openCall() : undefined;
+  const exchange = new Exchange(rove, upload);
   try {
-    const response = exchange.answered(await base(input, { ...init, headers }));
-    if (!response.headers.has(STREAM_HEADER)) return response;
-    rove.absorb(given);
+    const sent = given.join(rove.past());
+    const text = rove.requestHeader(sent, to, upload);
+    if (text) headers.set(HEADER, text);
+    if (upload) headers.set(NOTE_HEADER, digestOf(upload.source));
+    headers.set(STREAM_HEADER, exchange.name);
+    const body = upload && atEnd(streamed as AsyncIterable<Uint8Array>, () => upload.end());
+    const response = exchange.answered(await base(input, { ...init, ...(body && { body }), headers }));
+    if (!response.headers.has(STREAM_HEADER) || sent.isEmpty) return response;
+    rove.follow(given); // which the response has left out
     const copiedTo = to === "anyone" ? to : audienceAt(...forwardedHosts((name) => headers.get(name)));
-    const others = [...response.headers].filter(([name]) => name !== HEADER);
-    const whole = rove.putBack(response.headers.get(HEADER) ?? "", sent, copiedTo, sizeOf(others));
-    return whole ? withToken(response, whole) : response;
+    return withToken(response, (fields) => rove.putBack(fields, sent, copiedTo));
   } catch (error) {
+    upload?.end();
     exchange.failed(error);
     throw error;
   }
 }
 
-/** Gives a response and its clones another token. The headers that fetch gives can't be changed. */
-function withToken(response: Response, text: string): Response {
-  const headers = new (response.headers.constructor as typeof Headers)(response.headers);
-  headers.set(HEADER, text);
-  const clone = response.clone.bind(response);
+/** Gives a response and its clones another token, once their headers are asked for. Those of fetch can't be changed. */
+function withToken(response: Response, change: (headers: Headers) => void): Response {
+  const [given, clone] = [response.headers, response.clone.bind(response)];
+  let headers: Headers | undefined;
+  const get = (): Headers => {
+    if (!headers) change((headers = new (given.constructor as typeof Headers)(given)));
+    return headers;
+  };
   return Object.defineProperties(response, {
-    headers: { value: headers, configurable: true, writable: true },
-    clone: { value: () => withToken(clone(), text), configurable: true, writable: true },
+    headers: { get, configurable: true },
+    clone: { value: () => withToken(clone(), change), configurable: true, writable: true },
   });
+}
+
+/** Calls `ended` once a body has given its last byte. Only a bare iterable has to be replaced for that. */
+function atEnd(body: AsyncIterable<Uint8Array>, ended: () => void): AsyncIterable<Uint8Array> | undefined {
+  if (body instanceof Readable || body instanceof ReadableStream) {
+    return void finished(body as Readable, { writable: false }, ended);
+  }
+  return (async function* () {
+    try {
+      yield* body;
+    } finally {
+      ended();
+    }
+  })();
 }

@@ -1,44 +1,42 @@
-import type { IncomingMessage } from "node:http";
+import { crc32 } from "node:zlib";
 
 /** The HTTP header that carries a token, in requests and in responses. */
 export const HEADER = "rove-context";
+/** Says that the body may tell more than the token, and which of the token's references stands for that. */
+export const NOTE_HEADER = "rove-note";
 /**
- * Is "open" in a response whose header left before its handler had written all of it, and then "end" in the trailer.
- * Is "whole" in any other response, so that a gateway may wait for the end. Starts with "call" in a request.
+ * Starts with `KEEPS` in a library's request, and is "whole" in the answer.
+ * An earlier release answers "open" if it would have sent more of its token in a trailer.
  */
 export const STREAM_HEADER = "rove-stream";
-/** Says that even the header of an open response may tell of events that only the trailer names. */
-export const DOUBT_HEADER = "rove-doubt";
-/** Is `fetcher`'s name for an open response. A gateway that copies it shows its `handler` which stream it relays. */
-export const TAKEN_HEADER = "rove-taken";
-/**
- * A Content-Length leaves no room for a trailer in HTTP/1.1, so an open response moves it to this field, as
- * "rove-length=LENGTH;ENCODING". Proxies drop the field, so it can't outlive a change to the body.
- */
-export const LENGTH_HEADER = "keep-alive";
-export const LENGTH_PREFIX = "rove-length=";
+export const KEEPS = "keeps";
 
-/**
- * Whether a request was sent again by a gateway that does not say so, as a real proxy would. It shows by another host
- * than the caller named, or by joined lines, and such a gateway may copy the field of a moved length too.
- * This blanks the host, since a handler that copies the request has its `handler` to look after that field.
- */
-export function takeCallHost({ headers, headersDistinct }: IncomingMessage): boolean {
-  const [call, host] = String(headers[STREAM_HEADER]).split("@");
-  if (!host) return false;
-  headers[STREAM_HEADER] = `${call}@`;
-  if (headers["via"] || headers.forwarded || headers["x-forwarded-for"]) return false;
-  const joined = call!.includes(",") && headersDistinct?.[STREAM_HEADER]?.length === 1;
-  return joined || host.toLowerCase() !== headers.host?.toLowerCase();
+/** Gives a header's value, or "". */
+export type Fields = (name: string) => string;
+
+/** Whether a caller keeps its request's token, so that the response need not repeat it. Earlier releases name a host. */
+export function keepsItsToken(stream: string): boolean {
+  return stream.startsWith(KEEPS) || stream.includes("@");
 }
 
-/** Whether a caller completes a response's token with its request's. Those that name a host do. */
-export function putsBack({ headers }: IncomingMessage): boolean {
-  return String(headers[STREAM_HEADER]).includes("@");
+/** Names a reference in `NOTE_HEADER`, and tells an outsider nothing. */
+export function digestOf(source: string): string {
+  return crc32(source).toString(16).padStart(8, "0");
 }
 
-/** Gives 0 if a field is absent or is no length. */
-export function asLength(value: unknown): number {
-  const length = Number(value);
-  return Number.isSafeInteger(length) && length > 0 ? length : 0;
+/** The names and values of headers in any of the forms that Node.js has: an object, a flat list, or a list of pairs. */
+export function entriesOf(fields: object | null | undefined): [string, unknown][] {
+  if (!Array.isArray(fields)) return Object.entries(fields ?? {});
+  if (Array.isArray(fields[0])) return fields as [string, unknown][];
+  return fields.flatMap((name, i): [string, unknown][] => (i % 2 === 0 ? [[name, fields[i + 1]]] : []));
+}
+
+export function fieldsOf(fields: object | null | undefined): Fields {
+  const entries = entriesOf(fields);
+  return (wanted) =>
+    entries.flatMap(([name, value]) => (String(name).toLowerCase() === wanted ? value : [])).join(", ");
+}
+
+export function sizeOf(fields: [string, unknown][]): number {
+  return fields.flatMap(([name, values]) => [values].flat().map((value) => `${name}: ${value}\r\n`)).join("").length;
 }

@@ -1,19 +1,34 @@
 import { AsyncLocalStorage } from "node:async_hooks";
-import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
-import { NO_ORIGIN, type Origin, Strays } from "./strays.js";
-import { Hold, type Stream } from "./stream.js";
+import { beyond, type Clock, type EventID, forget, isReference, isUnread, joinClocks, nameOf } from "./clock.js";
+import { Gains, type Keeper, MAX_FLOW_KEYS, shed } from "./gains.js";
 import { Token } from "./token.js";
-import { currentTrail, openReplies } from "./trail.js";
-import { UNOPENED_KEY, UNOPENED_NAME } from "./unopened.js";
 
-/** Bounds the keys that emitting adds to one flow. */
-export const MAX_FLOW_KEYS = 10_000;
 /** Bounds emitting's work in a loop that imports each message under the last. The outermost flows and the nearest are kept. */
 const MAX_IMPORTERS = 8;
-/** Bounds the streams that a flow remembers by name, and those that it keeps for a read after their trailer has come. */
-const MAX_STREAMS = 64;
-/** Bounds the work of a flow that imports a batch of messages whose tokens can't be opened yet. */
-const MAX_GATHERED_UNOPENED = 128;
+/** Bounds the unfinished bodies of one flow. */
+const MAX_BODIES = 64;
+
+/** A body that is arriving. Each event that may follow more of it must refer to its call anew. */
+export interface Body {
+  readonly refs: readonly EventID[];
+  /** Whether no more of it can come. */
+  isOver(): boolean;
+}
+
+/** How a unit of work began, and so which of the things that were heard or emitted outside any flow may be its own. */
+export interface Origin {
+  /** It is itself work with no flow, and follows the replies. Any other work is unsure of them. */
+  readonly follows: boolean;
+  /** `strays.count` before the first reply, and the first event, that concern it. */
+  readonly replies: number;
+  readonly events: number;
+}
+
+export const NO_ORIGIN: Origin = { follows: true, replies: 0, events: 0 };
+const FORKED: Origin = { ...NO_ORIGIN, follows: false };
+
+/** Numbers those things for all clients, since a flow belongs to none of them. */
+export const strays = { count: 0 };
 
 /** The causal past of one unit of work. It grows in place, which is how a response's past gets back to the caller. */
 export class Flow {
@@ -24,15 +39,16 @@ export class Flow {
   #added = 0;
   /** Further keys were left out. */
   #full = false;
-  /** The streams that it may read. */
-  #streams: Map<Stream, Hold> | undefined;
-  #taken: string[] = [];
+  #bodies: Set<Body> | undefined;
   /** The flows that it was imported under, which follow what it does. Only imported flows and their branches have it. */
   #importers: Flow[] | undefined;
   /** What the flows that were imported under it have done. */
-  #gathered: Flow | undefined;
+  #gathered: Gains | undefined;
+  #followers: Set<(gained: Token) => void> | undefined;
   /** The client that last added to the flow. */
-  client: { absorb(text: string): void } | undefined;
+  client: Keeper | undefined;
+  /** Counts its growth. */
+  changes = 0;
 
   constructor(
     token: Token,
@@ -43,158 +59,75 @@ export class Flow {
 
   /** A flow that follows `outer` and the token, and then goes its own way. */
   static branch(outer: Flow | undefined, after: Token, origin: Origin): Flow {
-    const flow = new Flow(after, outer?.origin ?? origin);
-    for (const part of outer ? outer.#parts : []) flow.#inherit(part);
-    if (outer && outer.#importers) flow.#importers = [];
+    if (!outer) return new Flow(after, origin);
+    const flow = outer.#heir(outer.token.join(after));
+    if (outer.#importers) flow.#importers = [];
     return flow;
   }
 
   /** A message's flow. It does not follow other messages, and an imported `outer` goes on to follow it. */
-  static import(outer: Flow | undefined, message: Token): Flow {
-    const flow = new Flow(Token.empty, outer?.origin ?? { started: true, since: Strays.count, forked: false });
-    if (outer) flow.#inherit(outer);
+  static import(outer: Flow | undefined, message: Token, client: Keeper): Flow {
+    const origin = { follows: false, replies: strays.count, events: Infinity };
+    const flow = outer ? outer.#heir(outer.#settle()) : new Flow(Token.empty, origin);
     flow.#importers = outer && outer.#importers ? [...outer.#importers.slice(0, MAX_IMPORTERS - 1), outer] : [];
-    flow.absorb(message);
+    flow.absorb(message, client);
     return flow;
   }
 
-  #inherit(outer: Flow): void {
-    this.#base = outer.#settle().join(this.#base);
-    for (const [stream, hold] of outer.#streams ?? []) {
-      this.#raise(stream, hold !== Hold.branch && stream.told ? Hold.heir : Hold.branch);
-    }
+  #heir(token: Token): Flow {
+    const flow = new Flow(token, this.origin);
+    [flow.client, flow.#bodies] = [this.client, this.#bodies && new Set(this.#bodies)];
+    return flow;
   }
 
-  #raise(stream: Stream, hold: Hold): void {
-    this.#streams ??= new Map();
-    this.#streams.set(stream, Math.max(hold, this.#streams.get(stream) ?? hold) as Hold);
-  }
-
-  get #parts(): Flow[] {
-    return this.#gathered ? [this, this.#gathered] : [this];
-  }
-
-  /** The flows that gather this one's events for its importers. */
-  get #gatherers(): Flow[] {
-    return (this.#importers ?? []).map((importer) => (importer.#gathered ??= new Flow(Token.empty, NO_ORIGIN)));
-  }
-
-  /** Brings the base up to date with the recent events, and with the trailers of what it has read. */
+  /** Brings the base up to date with the recent events. */
   #settle(): Token {
     if (this.#recent) {
-      this.#base = new Token(new Map([...this.#base.clocks, ...this.#recent]), this.#base.lossy || this.#full);
+      const { clocks, lossy, refs } = this.#base;
+      this.#base = new Token(new Map([...clocks, ...this.#recent]), lossy || this.#full, refs);
       [this.#recent, this.#added] = [undefined, 0];
-    }
-    for (const [stream, hold] of this.#streams ?? []) {
-      const [{ trailer }, sure] = [stream, hold === Hold.sure];
-      if (sure && trailer && (stream.told || this.#streams!.size > MAX_STREAMS)) this.#base = this.#base.join(trailer);
-      // The last one stays, so that an event can report why it is marked.
-      else if (sure && this.#streams!.size > 1 && stream.hopeless)
-        this.#base = this.#base.join(stream.told ? Token.lost : Token.empty);
-      else if (!trailer?.isEmpty && stream.reaches(hold)) continue;
-      this.#streams!.delete(stream);
     }
     return this.#base;
   }
 
-  /** The streams of which it may have read something that its base lacks. */
-  get #told(): Stream[] {
-    return this.#parts.flatMap((part) =>
-      Array.from(part.#streams ?? [])
-        .filter(([stream, hold]) => stream.told && stream.reaches(hold))
-        .map(([stream]) => stream),
-    );
+  /** The references to the bodies that are still arriving. Those that are over join the flow for the last time. */
+  get arriving(): Token {
+    if (!this.#bodies?.size) return Token.empty;
+    const over = [...this.#bodies].filter((body) => body.isOver() && this.#bodies!.delete(body));
+    this.absorb(referTo(over));
+    return referTo([...this.#bodies]);
   }
 
-  /** Whether the past of something that was read is still to come. */
-  get inDoubt(): boolean {
-    return !!(this.#streams ?? this.#gathered) && this.#told.some((stream) => !stream.trailer);
-  }
-
-  /** Its past, without that doubt. */
   get token(): Token {
-    const own = Token.empty.join(...this.#parts.map((part) => part.#settle()));
-    return this.#told.reduce((token, { trailer }) => (trailer ? token.mayHaveHeard(trailer) : token), own);
-  }
-
-  /** The token, made lossy while the flow is in doubt. */
-  get past(): Token {
-    return this.inDoubt ? this.token.join(Token.lost) : this.token;
-  }
-
-  /** Replaces its past with a shorter token that stands for the same. */
-  shorten(narrow: (token: Token) => Token): void {
-    for (const part of this.#parts) part.#base = narrow(part.#settle());
-  }
-
-  absorb(token: Token): void {
-    if (token.isEmpty) return;
-    this.#base = this.#settle().join(token);
-    for (const gatherer of this.#gatherers) {
-      const full =
-        token.clocks.has(UNOPENED_NAME) && gatherer.#ownClock("", UNOPENED_KEY).latest.length >= MAX_GATHERED_UNOPENED;
-      const kept = full ? token.split().rest.join(Token.lost) : token;
-      for (const clock of kept.clocks.values()) gatherer.#gather(clock); // so a batch of messages takes linear time
-      if (kept.lossy || kept.summaries.length > 0) gatherer.absorb(kept);
-    }
-  }
-
-  /** Follows a branch that has ended, and takes its streams over. */
-  join(branch: Flow): void {
-    this.client = branch.client ?? this.client;
-    for (const part of branch.#parts) {
-      this.absorb(part.#settle());
-      for (const [stream, hold] of part.#streams ?? []) this.hold(stream, hold);
-      this.#take(part.#taken);
-    }
-  }
-
-  hold(stream: Stream, hold: Hold = Hold.sure): void {
-    for (const flow of [this, ...this.#gatherers]) {
-      if (flow.#streams?.size) flow.#settle();
-      flow.#raise(stream, hold);
-    }
-    if (hold === Hold.sure) this.#take([stream.name]);
-  }
-
-  #take(names: string[]): void {
-    for (const flow of [this, ...this.#gatherers]) flow.#taken = [...flow.#taken, ...names].slice(-MAX_STREAMS);
-  }
-
-  /** Whether the trailer of the stream of this name comes to the flow. */
-  takes(name: string): boolean {
-    return this.#parts.some((part) => part.#taken.includes(name));
-  }
-
-  /** Its past, for work with no flow to go on from. That can't wait for the trailer of a stream. */
-  get last(): Token {
-    const { token } = this;
-    return this.#parts.some((part) => part.#streams?.size) ? token.join(Token.lost) : token;
+    const { arriving } = this;
+    return this.#settle().join(this.#gathered?.token ?? Token.empty, arriving);
   }
 
   clock(entity: string, key: string): Clock {
-    let clock = this.#ownClock(entity, key);
+    const { arriving } = this;
+    let clock = this.#recent?.get(nameOf(entity, key)) ?? this.#base.clock(entity, key);
+    if (this.#full && !this.#lists(nameOf(entity, key))) clock = forget(clock);
     if (this.#gathered) clock = joinClocks(clock, this.#gathered.clock(entity, key));
-    if (!this.#streams) return clock;
-    for (const [stream, hold] of this.#streams) if (hold === Hold.sure) clock = stream.addToClock(clock, hold);
-    for (const [stream, hold] of this.#streams) if (hold !== Hold.sure) clock = stream.addToClock(clock, hold);
-    return clock;
+    return joinClocks(clock, { latest: arriving.refs });
   }
 
-  #ownClock(entity: string, key: string): Clock {
-    const clock = this.#recent?.get(nameOf(entity, key)) ?? this.#base.clock(entity, key);
-    return this.#full && clock.latest.length === 0 ? forget(clock) : clock;
+  #lists(name: string): boolean {
+    return this.#base.clocks.has(name) || !!this.#recent?.has(name);
   }
 
-  /** Records a key's clock. Returns false if that made the flow lossy. */
+  /** Replaces its own past with a shorter token that stands for the same. */
+  shorten(narrow: (token: Token) => Token): void {
+    this.#base = narrow(this.#settle());
+  }
+
+  /** Records an event's clock. Returns false if that made the flow lossy. */
   advance(clock: Clock): boolean {
-    if (this.#importers?.length) for (const gatherer of this.#gatherers) gatherer.#gather(clock);
+    this.#gain(() => Token.of([clock]));
     const name = nameOf(clock.entity, clock.key);
-    const { clocks, lossy } = this.#base;
     this.#recent ??= new Map();
-    if (!clocks.has(name) && !this.#recent.has(name)) {
-      if (clocks.size + this.#added >= MAX_FLOW_KEYS) {
-        const wasLossy = lossy || this.#full;
+    if (!this.#lists(name)) {
+      if (this.#base.clocks.size + this.#added >= MAX_FLOW_KEYS) {
+        const wasLossy = this.#base.lossy || this.#full;
         this.#full = true;
         return wasLossy;
       }
@@ -204,9 +137,78 @@ export class Flow {
     return true;
   }
 
-  #gather(clock: Clock): void {
-    this.advance(joinClocks(this.#ownClock(clock.entity, clock.key), clock));
+  absorb(given: Token, client = this.client): void {
+    this.client = client;
+    if (given.isEmpty) return;
+    const before = this.#settle();
+    // A reference that comes back unread is to a body of which this flow may have seen the end.
+    const raise = (id: EventID): EventID => (isUnread(id) && before.refs.find((ref) => ref.source === id.source)) || id;
+    const token = before.refs.length > 0 ? given.map((ids) => ids.map(raise)) : given;
+    this.#base = shed(before.join(token), client);
+    this.#gain(() => {
+      const clocks = Array.from(token.clocks.values(), (clock) => {
+        const known = before.clock(clock.entity, clock.key).latest.filter((id) => !isReference(id));
+        return { ...clock, latest: beyond(clock.latest, known) };
+      });
+      return Token.of(clocks, token.lossy, token.refs);
+    });
   }
+
+  /** Tells its importers, and the followers of all, what is new. */
+  #gain(news: () => Token): void {
+    this.changes++;
+    if (!this.#importers?.length && !this.#followers?.size) return;
+    const gained = news();
+    for (const flow of [this, ...(this.#importers ?? [])]) {
+      if (flow !== this) (flow.#gathered ??= new Gains()).add(gained, this.client);
+      if (flow !== this) flow.changes++;
+      for (const follower of flow.#followers ?? []) follower(gained);
+    }
+  }
+
+  /** Calls `follower` with all that the flow gains from now on, and returns what ends that. */
+  follow(follower: (gained: Token) => void): () => void {
+    (this.#followers ??= new Set()).add(follower);
+    return () => this.#followers!.delete(follower);
+  }
+
+  /** Follows a branch that has ended, and takes its bodies over. */
+  join(branch: Flow): void {
+    this.absorb(branch.token, branch.client ?? this.client);
+    for (const body of branch.bodies) this.hold(body);
+  }
+
+  get bodies(): Iterable<Body> {
+    return this.#bodies ?? [];
+  }
+
+  hold(body: Body, client = this.client): void {
+    for (const flow of [this, ...(this.#importers ?? [])]) {
+      flow.client = client;
+      (flow.#bodies ??= new Set()).add(body);
+      if (flow.#bodies.size <= MAX_BODIES) continue;
+      const { arriving } = flow;
+      if (flow.#bodies.size > MAX_BODIES) flow.#bodies = new Set([{ refs: [client!.spill(arriving)], isOver: never }]);
+    }
+  }
+
+  /** Whether the flow has seen the end of a reference's body. */
+  hasRead({ source }: EventID): boolean {
+    return this.#base.refs.some((ref) => ref.source === source && !isUnread(ref));
+  }
+
+  /** Lets go of a body whose end the flow has seen. */
+  release(body: Body): void {
+    for (const flow of [this, ...(this.#importers ?? [])]) flow.#bodies?.delete(body);
+  }
+}
+
+function referTo(bodies: Body[]): Token {
+  return Token.refer(...bodies.flatMap((body) => body.refs));
+}
+
+function never(): boolean {
+  return false;
 }
 
 export const flows = new AsyncLocalStorage<Flow | undefined>();
@@ -218,23 +220,17 @@ export function inFlow<T>(flow: Flow | undefined, work: () => T): T {
 
 /** The causal past of the running code. Outside a flow it is a mark, once any event or reply has had no flow. */
 export function currentToken(): Token {
-  return flows.getStore()?.past ?? (Strays.count > 0 ? Token.lost : Token.empty);
+  return flows.getStore()?.token ?? (strays.count > 0 ? Token.lost : Token.empty);
 }
 
 /** Runs `work`, and all that it awaits, in a new flow that follows the current one and `after`. */
 export function fork<T>(work: () => T, after = Token.empty): T {
-  const outer = flows.getStore();
-  const trail = outer ? undefined : currentTrail();
-  const flow = Flow.branch(outer, after, { started: true, since: Strays.count, forked: true, trail });
-  if (trail?.replies.token.lossy) flow.absorb(Token.lost);
-  for (const stream of trail?.streams ?? []) flow.hold(stream, stream.told ? Hold.heir : Hold.branch);
-  return flows.run(flow, work);
+  return flows.run(Flow.branch(flows.getStore(), after, FORKED), work);
 }
 
 /** Like `Promise.all`, for concurrent branches. Each has its own flow, which joins the current one as it ends. */
 export function all<T>(branches: Iterable<() => T>): Promise<Awaited<T>[]> {
   const parent = flows.getStore();
-  if (!parent) openReplies();
   const start = Flow.branch(parent, Token.empty, NO_ORIGIN);
   return Promise.all(
     Array.from(branches, async (branch): Promise<Awaited<T>> => {
@@ -243,7 +239,7 @@ export function all<T>(branches: Iterable<() => T>): Promise<Awaited<T>[]> {
         return await flows.run(flow, branch);
       } finally {
         if (parent) parent.join(flow);
-        else flow.client?.absorb(flow.last.toString());
+        else flow.client?.adopt(flow);
       }
     }),
   );

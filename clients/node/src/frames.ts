@@ -11,9 +11,16 @@ export const Kind = {
   filter: 8,
   deciding: 9,
   awaited: 10,
+  writer: 12,
+  questions: 13,
+  replies: 14,
+  notes: 15,
+  farewell: 16,
   splitFilter: 17,
 } as const;
 export const Result = { acked: 0, conflict: 1, retry: 2, refused: 3 } as const;
+/** What a reply says of a note: nothing, how it stands for the question's key, or all that it will ever have. */
+export const State = { unknown: 0, soFar: 1, final: 2 } as const;
 export const MAX_EVENT_BYTES = 256 << 10;
 const MAX_PAYLOAD = 4 << 20;
 const HEADER_BYTES = 5;
@@ -37,12 +44,6 @@ export function encodeEvent(e: StampedEvent, attrs: string): Buffer {
   writer.text(e.entity).text(e.key).text(e.source).uint(e.seq).text(e.type).uint(e.hint).uint(e.after.length);
   for (const id of e.after) writer.text(id.source).uint(id.seq);
   return writer.text(attrs).bytes();
-}
-
-/** An encoded event with its attributes kept, and all else changed. */
-export function withHead(data: Buffer, from: StampedEvent, to: StampedEvent): Buffer {
-  const head = (e: StampedEvent): Buffer => encodeEvent(e, "").subarray(0, -1); // the last byte is the attributes' length
-  return Buffer.concat([head(to), data.subarray(head(from).length)]);
 }
 
 export function encodeFrame(kind: number, parts: readonly Buffer[]): Buffer {
@@ -122,4 +123,32 @@ export function decodeAnswers(payload: Buffer): Answer[] {
     answers.push({ first, count, result, cause: result === Result.refused ? reader.text() : "" });
   }
   return answers;
+}
+
+/** A node asks what a call has told of a key. */
+export interface Question {
+  id: number;
+  writer: string;
+  call: number;
+  mark: number;
+  entity: string;
+  key: string;
+}
+
+export function decodeQuestions(payload: Buffer): Question[] {
+  const questions: Question[] = [];
+  for (const r = new Reader(payload); !r.done;) {
+    questions.push({ id: r.uint(), writer: r.text(), call: r.wide(), mark: r.wide(), entity: r.text(), key: r.text() });
+  }
+  return questions;
+}
+
+export function encodeParts(parts: readonly { mark: number; token: string }[]): Buffer {
+  const writer = new Writer().uint(parts.length);
+  for (const { mark, token } of parts) writer.uint(mark).text(token);
+  return Buffer.from(writer.bytes());
+}
+
+export function encodeReply(id: number, state: number, parts: Buffer): Buffer {
+  return Buffer.concat([new Writer(16).uint(id).uint(state).bytes(), parts]);
 }

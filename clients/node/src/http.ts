@@ -1,28 +1,35 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 import type { Client } from "./client.js";
-import { HEADER } from "./fields.js";
+import { HEADER, NOTE_HEADER } from "./fields.js";
 import { Flow, flows } from "./flow.js";
 import { Reply } from "./reply.js";
 
+/** The flows of the responses that have passed a `handler`. */
+const served = new WeakMap<ServerResponse, Flow>();
+
 /**
- * Wraps a `node:http` handler, so that it runs in a flow that follows the caller's events. The response carries
- * that flow back, and if it is streamed, also in a trailer.
- * For Express: `app.use(handler(rove, (_req, _res, next) => next()))`.
+ * Wraps a `node:http` handler, so that it runs in a flow that follows the caller's events. A header of the response
+ * carries that flow back. For Express: `app.use(handler(rove, (_req, _res, next) => next()))`.
  */
 export function handler<Req extends IncomingMessage, Res extends ServerResponse, Rest extends unknown[], T>(
   rove: Client,
   handle: (request: Req, response: Res, ...rest: Rest) => T,
 ): (request: Req, response: Res, ...rest: Rest) => T {
   return (request, response, ...rest) => {
-    const received = rove.receive(request.headers[HEADER]);
-    return flows.run(Flow.import(flows.getStore(), received), () => {
-      const flow = flows.getStore()!;
+    const [received, outer] = [rove.receive(request.headers[HEADER]), served.get(response)];
+    const flow = Flow.import(flows.getStore() ?? outer, received, rove);
+    return flows.run(flow, () => {
       // Listeners such as request.on("end") would otherwise run outside the flow, and lose the caller's past.
       for (const emitter of [request, response] as NodeJS.EventEmitter[]) {
         const emit = emitter.emit.bind(emitter);
         emitter.emit = (...args) => flows.run(flow, emit, ...args);
       }
-      new Reply(rove, flow, received, request, response).install();
+      if (!outer) {
+        served.set(response, flow);
+        const note = request.headers[NOTE_HEADER];
+        if (note) rove.expect(request, received, String(note), () => request.complete || request.destroyed);
+        new Reply(rove, flow, received, request, response).install();
+      }
       return handle(request, response, ...rest);
     });
   };

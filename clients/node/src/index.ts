@@ -1,5 +1,6 @@
 export type { Attrs } from "./attrs.js";
 export { type Audience, audienceAt } from "./audience.js";
+export type { Call } from "./call.js";
 export { Client, type TokenText } from "./client.js";
 export type { Clock, EventID } from "./clock.js";
 export { fetcher } from "./fetch.js";

@@ -2,8 +2,7 @@
 // transaction. So the database gets the flows' past beforehand, and notes such events for the client to read afterwards.
 import { createHash } from "node:crypto";
 import { askUntilAnswered, call, type Queryable, type StoredEvent } from "./outbox.js";
-import { summarized } from "./summary.js";
-import { Token } from "./token.js";
+import type { Token } from "./token.js";
 
 /**
  * Calls rove.late_events in the role that the transaction had, since the login may have no privileges. They are checked
@@ -22,15 +21,13 @@ interface Ticket {
 }
 
 /** Tells the database what late events follow. */
-export function expect(inside: Queryable, known: Token): Promise<Ticket> {
-  const { rest, texts } = known.split();
-  const past = texts ? rest.join(Token.lost) : rest;
+export function expect(inside: Queryable, past: Token): Promise<Ticket> {
   const clocks: Record<string, string> = {};
   for (const { entity, key, latest } of past.clocks.values()) {
     const after = JSON.stringify(Object.fromEntries(latest.map((id) => [id.source, id.seq])));
     clocks[createHash("sha256").update(`${entity}\0${key}`).digest("hex")] = Buffer.from(after).toString("base64");
   }
-  return call(inside, "expect", { clocks, marks: past.lossy ? "*" : summarized(past.summaries) });
+  return call(inside, "expect", { clocks, marks: past.rest.isEmpty ? "" : "*" });
 }
 
 /** Asks which late events were committed. It gives null if the database does not say. */

@@ -1,29 +1,22 @@
 import { Writer } from "./bytes.js";
-import { type Clock, type EventID, forget, joinClocks, nameOf } from "./clock.js";
+import { type Clock, type EventID, forget, nameOf } from "./clock.js";
 import { type FilterFrame, UnnamedDrops } from "./filter.js";
-import {
-  encodeEvent,
-  type Hello,
-  Kind,
-  MAX_EVENT_BYTES,
-  Result,
-  retainOf,
-  type StampedEvent,
-  withHead,
-} from "./frames.js";
+import { encodeEvent, type Hello, Kind, MAX_EVENT_BYTES, Result, retainOf, type StampedEvent } from "./frames.js";
 import { type KeyState, KeyTable } from "./keys.js";
+import type { Notes } from "./notes.js";
 import { RoveError, type Settings } from "./options.js";
 import { Queue } from "./queue.js";
-import { Token } from "./token.js";
-import { isUnopened, unopenedTexts } from "./unopened.js";
 
-/** The type of the silent events that stand for a wide clock. */
+/** The type of the silent events with which earlier releases stood for a wide clock. */
 export const JOIN_TYPE = "rove.join";
 export const CLOSED = "rove: the client is closed";
 /** About what an item's objects take on the heap, beside its data. */
 const ITEM_OVERHEAD = 400;
 /** Stalled events leave one of so many parts of the buffer to the keys that are being acknowledged. */
 const RESERVED_SHARE = 8;
+
+/** Bounds the notes that wait to be stored. A reference to any further one is unsure once this process has forgotten it. */
+const MAX_UNSTORED_BYTES = 16 << 20;
 
 /** What emitting made of an event. One that was dropped on the spot uses up its ID all the same. */
 export interface Receipt extends EventID {
@@ -43,8 +36,8 @@ interface Sendable {
 interface EventItem extends Sendable {
   readonly kind: typeof Kind.events;
   readonly event: StampedEvent;
-  readonly state: KeyState | undefined;
-  /** The count of events emitted, up to this one. */
+  readonly state: KeyState;
+  /** Its place among the items that a flush waits for. */
   readonly order: number;
   /** When it is given up. */
   expiry: number;
@@ -56,8 +49,14 @@ interface Report extends Sendable {
   readonly upTo: number;
 }
 
+/** The notes of some calls that have ended. */
+interface NotesItem extends Sendable {
+  readonly kind: typeof Kind.notes;
+  readonly order: number;
+}
+
 /** One thing to send until it is answered. */
-export type Item = EventItem | Report;
+export type Item = EventItem | Report | NotesItem;
 
 interface Flush {
   readonly upTo: number;
@@ -100,10 +99,15 @@ export class Ledger {
   /** The frames of the report on its way that are not acknowledged. */
   #filtersOpen = 0;
   #noticeBytes = 0;
+  #unstoredBytes = 0;
+  #order = 0;
   #open = 0;
   #complainedAt = -Infinity;
 
-  constructor(private readonly settings: Settings) {
+  constructor(
+    private readonly settings: Settings,
+    readonly notes: Notes,
+  ) {
     this.#keys = new KeyTable(settings.process, settings.keys);
   }
 
@@ -117,23 +121,9 @@ export class Ledger {
     this.node = hello.node;
     this.#hello = hello;
     if (!this.settings.sealer.awaitsSecret) return;
-    this.settings.sealer.awaitsSecret = false;
-    this.queue.prepend(this.queue.takeAll().map((item) => this.#opened(item)));
-  }
-
-  /** Replaces the sealed texts that an event follows with what they say of its key. */
-  #opened(item: Item): Item {
-    if (item.kind !== Kind.events || !item.event.after.some(isUnopened)) return item;
-    const { entity, key, source, after, hint } = item.event;
-    const token = Token.parse(unopenedTexts(after), (cause) => this.forgot(cause), this.settings.sealer);
-    const past = joinClocks(
-      { entity, key, hint, latest: after.filter((id) => !isUnopened(id)) },
-      token.clock(entity, key),
-    );
-    const event = { ...item.event, hint: past.hint, after: past.latest.filter((id) => id.source !== source) };
-    const opened = { ...item, event, data: withHead(item.data, item.event, event) };
-    this.counts.bufferedBytes += cost(opened) - cost(item);
-    return opened;
+    this.settings.sealer.endWait();
+    this.notes.endFrame();
+    this.queueNotes(0); // events that a flush waits for may refer to the tokens that have now been opened
   }
 
   /** Counts and reports a loss of context. */
@@ -157,32 +147,30 @@ export class Ledger {
     return this.#submit({ entity, key, type, source, seq, after, hint, resumes, dropped: false }, attrs, state);
   }
 
-  /** Whether a clock is known to have this client's latest event of its key. */
-  isLatest({ entity, key, latest }: Clock): boolean {
-    const state = this.#keys.peek(nameOf(entity, key));
-    return latest.some(({ source, seq }) => source === state?.source && seq === state.seq);
+  /** Queues the frames of notes that are ready. */
+  queueNotes(order?: number): void {
+    for (const data of this.notes.full.splice(0)) {
+      if (this.closed || this.#unstoredBytes + data.length > MAX_UNSTORED_BYTES) continue;
+      const item = { kind: Kind.notes, data, order: order ?? ++this.#order };
+      for (const flush of this.flushes) if (item.order <= flush.upTo) flush.open++;
+      this.#unstoredBytes += cost(item);
+      this.#open++;
+      this.queue.push(item);
+    }
   }
 
-  /** Emits a join, under a source of its own so that it adds no order to the client's other events. */
-  join({ entity, key, latest, hint }: Clock): Receipt {
-    const source = `${this.settings.process}+${(++this.counts.joins).toString(36)}`;
-    return this.#submit(
-      { entity, key, type: JOIN_TYPE, source, seq: 1, after: latest, hint, resumes: false, dropped: false },
-      "",
-    );
-  }
-
-  #submit(event: StampedEvent, attrs: string | Error, state?: KeyState): Receipt {
+  #submit(event: StampedEvent, attrs: string | Error, state: KeyState): Receipt {
     const data = encodeEvent(event, attrs instanceof Error ? "" : attrs);
     const item = {
       kind: Kind.events,
       data,
       event,
       state,
-      order: ++this.counts.emitted,
+      order: ++this.#order,
       expiry: performance.now() + this.settings.giveUpMs,
     };
     const receipt = { source: event.source, seq: event.seq, dropped: true };
+    this.counts.emitted++;
     this.#open++;
     if (this.closed) {
       this.counts.dropped++;
@@ -233,8 +221,9 @@ export class Ledger {
     else this.counts.bufferedBytes -= cost(item);
   }
 
-  #finish(item: EventItem): void {
-    if (item.state) this.#keys.release(item.state);
+  #finish(item: EventItem | NotesItem): void {
+    if (item.kind === Kind.events) this.#keys.release(item.state);
+    else this.#unstoredBytes -= cost(item);
     this.#open--;
     for (const flush of this.flushes) if (item.order <= flush.upTo) flush.open--;
   }
@@ -271,6 +260,7 @@ export class Ledger {
 
   /** Takes an answer other than "retry". */
   settle(item: Item, result: number, cause: string): void {
+    if (item.kind === Kind.notes) return this.#finish(item);
     if (item.kind !== Kind.events) {
       if (item.kind !== Kind.drops) this.#filtersOpen--;
       if (item.kind === Kind.drops) this.#reported.dropped = item.upTo;
@@ -329,9 +319,11 @@ export class Ledger {
     return reports.map((frame) => ({ ...frame, upTo: this.counts.filtered }));
   }
 
-  /** Calls `done` once all that was emitted so far is accounted for. It must take the flush out of `flushes`. */
+  /** Calls `done` once all events and ended calls so far are accounted for. It must take the flush out of `flushes`. */
   awaitAll(done: (error?: Error) => void): Flush {
-    const flush = { upTo: this.counts.emitted, open: this.#open, done };
+    this.notes.endFrame();
+    this.queueNotes();
+    const flush = { upTo: this.#order, open: this.#open, done };
     this.flushes.add(flush);
     return flush;
   }

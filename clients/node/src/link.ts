@@ -1,12 +1,12 @@
 import type { Connection } from "./connection.js";
-import { decodeAnswers, encodeFrame, type Frame, Kind, Result, retainOf } from "./frames.js";
+import { decodeAnswers, decodeQuestions, type Frame, Kind, Result, retainOf } from "./frames.js";
 import type { AnswerTimes } from "./lateness.js";
 import type { Item, Ledger } from "./ledger.js";
 import type { Settings } from "./options.js";
 import { Queue } from "./queue.js";
 
 /** How often a link that has work checks on its node, and resends what the node asked for again. */
-const TICK_MS = 250;
+export const TICK_MS = 250;
 /** What a node gets at first to connect or to acknowledge something. */
 export const MIN_TIMEOUT_MS = 1000;
 /** The least that a client's only URL gets. A new stream may reach another node behind it, or the same busy one. */
@@ -14,6 +14,7 @@ const LONE_TIMEOUT_MS = 2000;
 /** The longest that a link waits for its oldest item. Nodes answer within 4 s of reading one. */
 export const ANSWER_LIMIT_MS = 5000;
 const BATCH_BYTES = 128 << 10;
+const [REPLIES_IN_FRAME, MAX_QUEUED_BYTES] = [16, 16 << 20];
 /** Stalled items may fill one of so many parts of the window, so that other keys still have room. */
 const STALLED_SHARE = 4;
 /** Gives answers time to be read, in case it was this process that stood still. */
@@ -57,6 +58,8 @@ export class Link {
   readonly #stalledItems = new Set<number>();
   #next = 0;
   #leaving = false;
+  /** The node has been told that questions for this process come here. */
+  #claimed = false;
   /** Answered with "retry". */
   readonly #later = new Queue<Item>();
   /** One past the highest number that was answered, and that was handed over. */
@@ -114,7 +117,7 @@ export class Link {
 
   /** Makes this the link that new items go to. */
   activate(): void {
-    this.active = true;
+    [this.active, this.#claimed] = [true, false];
     this.ledger.greet(this.connection.hello);
     this.#queueDue();
   }
@@ -145,14 +148,14 @@ export class Link {
   }
 
   /**
-   * Puts the unanswered events and notices at the front of the queue.
+   * Puts the unanswered events, notices and notes at the front of the queue.
    * Reports stay, since a count of drops that reached two nodes would be counted twice.
    */
   handOver(to: Link): void {
     to.#taking = true;
     const again: Item[] = [];
     for (const [number, item] of this.#sent) {
-      if (item?.kind !== Kind.events) continue;
+      if (!item || isReport(item)) continue;
       this.#sent.set(number, null);
       (this.#stalledItems.has(number) ? this.#later : again).push(item);
     }
@@ -190,17 +193,14 @@ export class Link {
     this.#alarm = setTimeout(() => this.shared.send(), Math.ceil(afterMs)).unref();
   }
 
-  end(cause: string): void {
-    this.connection.socket.destroy(new Error(cause));
+  end(cause: string, farewell = true): void {
+    this.connection.end(cause, farewell);
   }
 
   /** Sends all that the window has room for. */
   send(): void {
-    const {
-      ledger,
-      connection: { socket },
-    } = this;
-    if (socket.destroyed) return;
+    const { ledger, connection } = this;
+    if (connection.socket.destroyed) return;
     // A count that waits in a frozen node's socket would be counted twice once it is resent.
     const alive = this.#heard || this.#sent.size + this.#later.length + ledger.unsent === 0;
     const count = alive && !ledger.counting && this.#sent.size < this.settings.window && ledger.takeCount();
@@ -211,12 +211,15 @@ export class Link {
     if (this.#heard && !this.#behind && performance.now() >= this.#drainsUntil) {
       for (const stalled of [ledger.stalled, this.#later]) ledger.shed(stalled);
     }
-    socket.cork();
+    if (!this.#claimed && ledger.notes.used && connection.takesNotes) {
+      this.#claimed = true;
+      connection.write(Kind.writer, [Buffer.from(this.settings.process)]);
+    }
     const next = this.#next;
     while (this.#source) this.#sendBatch();
     this.#tellPatience(this.#next > next);
     [this.#heard, this.#behind] = [false, ledger.queue.length > 0];
-    socket.uncork();
+    connection.flush();
     ledger.endFlushes();
     this.#keepWatch();
   }
@@ -232,11 +235,7 @@ export class Link {
     this.#deferrable = deferrable;
     if (deferrable) this.#timed = undefined;
     else this.#excusedUntil = Math.max(this.#excusedUntil, performance.now());
-    this.#write(Kind.deferral, [Buffer.of(Number(deferrable))]);
-  }
-
-  #write(kind: number, parts: Buffer[] = []): void {
-    this.connection.socket.write(encodeFrame(kind, parts));
+    this.connection.write(Kind.deferral, [Buffer.of(Number(deferrable))]);
   }
 
   /** The queue that the next item comes from, if there is one with room in the window. */
@@ -248,7 +247,7 @@ export class Link {
   }
 
   #keepWatch(): void {
-    if (this.#busy) this.#watch ??= setTimeout(() => this.#tick(), TICK_MS).unref();
+    if (this.#busy) this.#watch ??= setTimeout(() => this.tick(), TICK_MS).unref();
     const lateAt = this.#lateAt;
     if (this.#suspectedAt < lateAt) this.#setAlarm(Math.max(lateAt - performance.now(), 1)); // timers can fire early
   }
@@ -258,8 +257,8 @@ export class Link {
     const now = performance.now();
     let [events, wasAwaited] = [[] as Buffer[], false];
     const endFrame = (): void => {
-      if (events.length > 0 && wasAwaited) this.#write(Kind.awaited);
-      if (events.length > 0) this.#write(Kind.events, events);
+      if (events.length > 0 && wasAwaited) this.connection.write(Kind.awaited);
+      if (events.length > 0) this.connection.write(Kind.events, events);
       events = [];
     };
     for (let size = 0; size < BATCH_BYTES;) {
@@ -267,6 +266,10 @@ export class Link {
       const item = source?.shift();
       if (!item) break;
       if (this.ledger.expire(item, now)) continue;
+      if (item.kind === Kind.notes && !this.connection.takesNotes) {
+        this.ledger.settle(item, Result.refused, ""); // a node of an earlier release
+        continue;
+      }
       // Only a prompt answer shows that no second node is needed.
       const awaited =
         item.kind === Kind.events &&
@@ -285,7 +288,7 @@ export class Link {
         events.push(item.data);
         // A later repeat might start a new monitor, and get a second verdict.
         item.expiry = Math.min(item.expiry, now + retainOf(this.connection.hello, item.event.entity) / 2);
-      } else this.#write(item.kind, [item.data]);
+      } else this.connection.write(item.kind, [item.data]);
     }
     endFrame();
   }
@@ -297,6 +300,7 @@ export class Link {
 
   #receive({ kind, payload }: Frame): void {
     if (kind === Kind.goodbye) throw new Error(`it ended the stream: ${JSON.stringify(payload.toString())}`);
+    if (kind === Kind.questions) return this.#reply(payload);
     if (kind !== Kind.answers) throw new Error(`it sent a frame of kind ${kind}`);
     this.#silent = false;
     if (payload.length === 0) {
@@ -322,7 +326,7 @@ export class Link {
           this.shared.answerTimes.add(performance.now() - this.#timed.sentAt);
           this.#timed = undefined;
         }
-        if (result === Result.retry || (item.kind !== Kind.events && result !== Result.acked)) {
+        if (result === Result.retry || (isReport(item) && result !== Result.acked)) {
           this.#later.push(item);
           continue;
         }
@@ -339,11 +343,22 @@ export class Link {
     this.shared.send();
   }
 
+  /** A node that is not reading gets no more replies. It asks again. */
+  #reply(payload: Buffer): void {
+    if (this.connection.socket.writableLength > MAX_QUEUED_BYTES) return;
+    const replies = decodeQuestions(payload).map((question) => this.ledger.notes.reply(question));
+    for (let i = 0; i < replies.length; i += REPLIES_IN_FRAME) {
+      this.connection.write(Kind.replies, replies.slice(i, i + REPLIES_IN_FRAME));
+    }
+    this.connection.flush();
+  }
+
   get #busy(): boolean {
     return this.#sent.size > 0 || this.#later.length > 0 || (this.active && this.ledger.busy);
   }
 
-  #tick(): void {
+  tick(): void {
+    clearTimeout(this.#watch);
     this.#watch = undefined;
     this.#stalledMs = this.#progressed || !this.#busy ? 0 : this.#stalledMs + TICK_MS;
     this.#progressed = false;
@@ -369,4 +384,8 @@ export class Link {
     if (this.settings.nodes.length === 1) return this.#stalledMs >= Math.max(timeoutMs, LONE_TIMEOUT_MS);
     return this.#stalledMs >= timeoutMs || (this.#later.length > 0 && this.#stalledMs > 0);
   }
+}
+
+function isReport({ kind }: Item): boolean {
+  return kind !== Kind.events && kind !== Kind.notes;
 }

@@ -1,5 +1,6 @@
 import { randomBytes } from "node:crypto";
 import type { SecureContextOptions } from "node:tls";
+import { deferred, warn } from "./exit.js";
 import type { StampedEvent } from "./frames.js";
 import { Sealer } from "./seal.js";
 import { KEY_BUDGET } from "./text.js";
@@ -102,13 +103,8 @@ function warner(): (error: RoveError) => void {
   return ({ code, message }) => {
     if (performance.now() - (warnedAt.get(code) ?? -Infinity) < 60_000) return;
     warnedAt.set(code, performance.now());
-    process.emitWarning(message, { type: "RoveWarning", code });
+    warn(code, message);
   };
-}
-
-/** Runs a hook after the client's own step, so that it can neither throw into the client nor see it half changed. */
-function deferred<T>(hook: (value: T) => void): (value: T) => void {
-  return (value) => queueMicrotask(() => hook(value));
 }
 
 function parseNode(text: string): URL {

@@ -65,7 +65,7 @@ export class Relief {
     this.#dialAfter = Infinity;
     // The own node may yet answer, so a failure is not reported.
     const connection = await Connection.open(nodes[this.#index]!, this.settings, MIN_TIMEOUT_MS).catch(() => {});
-    if (this.#closed) connection?.socket.destroy();
+    if (this.#closed) connection?.end("the own link has ended");
     else if (connection) await this.#relieve(this.linkOver(connection));
     this.#dialAfter = performance.now() + REDIAL_MS;
   }

@@ -14,6 +14,8 @@ export class Sealer {
   hasClusterSecret = false;
   /** The client has a bearer token, and no node has answered yet. */
   awaitsSecret: boolean;
+  /** What is to run once one has. */
+  readonly waiters: (() => void)[] = [];
   #key: Buffer;
   /** The keys that open tokens, by their secrets. */
   readonly #keys = new Map<string, Buffer>();
@@ -31,6 +33,11 @@ export class Sealer {
     const key = this.#add(secret);
     if (this.#prefersCluster) this.#key = key;
     this.hasClusterSecret = true;
+  }
+
+  endWait(): void {
+    this.awaitsSecret = false;
+    for (const waiter of this.waiters.splice(0)) waiter();
   }
 
   #add(secret: string): Buffer {

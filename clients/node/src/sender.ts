@@ -1,14 +1,17 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
-import { idleMs, isEcho } from "./exit.js";
+import { deliver } from "./courier.js";
 import { AnswerTimes } from "./lateness.js";
-import type { Ledger } from "./ledger.js";
+import { CLOSED, type Ledger } from "./ledger.js";
 import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS, SILENT } from "./link.js";
 import { RoveError, type Settings } from "./options.js";
 import { Relief } from "./relief.js";
 
 const [MIN_PAUSE_MS, MAX_PAUSE_MS] = [20, 1000]; // between failed rounds of the nodes
 const [MIN_RETURN_MS, MAX_RETURN_MS] = [2000, 60_000]; // between attempts to go back to the first node
+
+/** How long the notes of ended calls wait to be stored together. */
+const STORE_MS = 1000;
 
 const RETURNING = "the first node is back";
 
@@ -31,9 +34,11 @@ export class Sender {
   #returnMs = MIN_RETURN_MS;
   /** The stream that takes the place of the link. */
   #successor: Stream | undefined;
-  #dials = new AbortController();
-  /** How long the process idled for the dial that has just failed. Unlike an open stream, a dial keeps the process alive. */
-  heldProcessMs = 0;
+  readonly #dials = new AbortController();
+  #store: NodeJS.Timeout | undefined;
+  #storeWithNext = false;
+  /** The node of the latest link. */
+  #index = 0;
 
   constructor(
     readonly ledger: Ledger,
@@ -44,7 +49,7 @@ export class Sender {
 
   /** An event that can decide a verdict goes when the running code yields, but only once in a linger. */
   sendSoon(type: string): void {
-    if (this.#link?.decides(type) && !isEcho() && performance.now() >= this.#nextRush) {
+    if (this.#link?.decides(type) && performance.now() >= this.#nextRush) {
       this.#nextRush = performance.now() + this.settings.lingerMs;
       queueMicrotask(() => this.send());
     } else {
@@ -52,26 +57,49 @@ export class Sender {
     }
   }
 
+  /** Stores notes within a second. While calls are open, that also shows whether the node still passes questions on. */
+  storeSoon(urgent: boolean): void {
+    if (urgent) this.#linger ??= setTimeout(() => this.send(), this.settings.lingerMs).unref();
+    this.#storeWithNext ||= urgent;
+    if (this.#stopped || this.#store) return;
+    this.#store = setTimeout(() => {
+      const { notes } = this.ledger;
+      this.#store = undefined;
+      notes.endFrame(notes.anyOpen && !!this.#link && !this.ledger.busy);
+      this.send();
+      if (notes.anyOpen) this.storeSoon(false);
+    }, STORE_MS).unref();
+  }
+
   send(): void {
     clearTimeout(this.#linger);
-    this.#linger = undefined;
+    if (this.#storeWithNext) this.ledger.notes.endFrame();
+    [this.#linger, this.#storeWithNext] = [undefined, false];
+    this.ledger.queueNotes();
     if (this.#relief) this.#relief.send();
     else if (!this.#running && !this.#stopped) void this.#run();
   }
 
-  stop(): void {
+  /** A node that gets no farewell counts the stream as one that may have lost events. */
+  stop(farewell: boolean): void {
     this.#stopped = true;
-    this.#link?.end("the client is closed");
-    this.#successor?.connection.socket.destroy();
-    this.abortDials();
-  }
-
-  abortDials(): void {
+    this.#link?.end(CLOSED, farewell);
+    this.#successor?.connection.end(CLOSED, farewell);
     this.#dials.abort();
-    this.#dials = new AbortController();
   }
 
-  /** Goes from node to node, until a link ends with nothing left to send. */
+  /** Sends what is left while the process exits. The open streams can't serve, since nothing reads them any more. */
+  leave(deadline: number, done: () => boolean): void {
+    const link = this.#link;
+    this.#relief?.close();
+    link?.putBack();
+    [this.#link, this.#relief] = [undefined, undefined];
+    deliver(this, this.#index, deadline, done);
+    link?.end(CLOSED, done());
+    this.stop(done());
+  }
+
+  /** Goes from node to node, until a link ends with nothing left to send, and no questions to expect. */
   async #run(): Promise<void> {
     const { nodes } = this.settings;
     let [index, failures] = [0, 0];
@@ -88,7 +116,7 @@ export class Sender {
       if (++failures % nodes.length > 0) continue;
       this.#timeoutMs = Math.min(2 * this.#timeoutMs, ANSWER_LIMIT_MS);
       if (!this.#successor) await this.#rest(failures / nodes.length);
-    } while (!this.#stopped && (this.#successor || this.ledger.busy || this.#lacksSecret));
+    } while (!this.#stopped && (this.#successor || this.ledger.busy || this.ledger.notes.used || this.#lacksSecret));
     this.#running = false;
   }
 
@@ -99,7 +127,7 @@ export class Sender {
 
   async #visit(connection: Connection | Error, index: number): Promise<{ cause: Error; acknowledged: boolean }> {
     if (connection instanceof Error) return { cause: connection, acknowledged: false };
-    if (this.#stopped) connection.socket.destroy();
+    if (this.#stopped) connection.end(CLOSED);
     const opened = performance.now();
     let triedAt = opened;
     const link: Link = new Link(connection, this, this.#timeoutMs, {
@@ -111,7 +139,7 @@ export class Sender {
       leave: () => void this.#leave(link, index),
     });
     const relief = new Relief(link, index, this.settings, (second) => new Link(second, this, MIN_TIMEOUT_MS));
-    [this.#link, this.#relief] = [link, relief];
+    [this.#link, this.#relief, this.#index] = [link, relief, index];
     link.activate();
     link.send();
     const cause = await link.ended;
@@ -134,7 +162,7 @@ export class Sender {
       const attempt = async (index: number): Promise<void> => {
         const connection = await this.#dial(index, timeoutMs, stop);
         if (ended.signal.aborted) {
-          if (!(connection instanceof Error)) connection.socket.destroy();
+          if (!(connection instanceof Error)) connection.end("another node was quicker");
         } else if (index === first || !(connection instanceof Error)) {
           ended.abort();
           resolve({ connection, index });
@@ -148,17 +176,13 @@ export class Sender {
   }
 
   async #dial(index: number, timeoutMs: number, signal = this.#dials.signal): Promise<Connection | Error> {
-    const [began, idleBefore] = [performance.now(), idleMs()];
+    const began = performance.now();
     try {
       return await Connection.open(this.settings.nodes[index]!, this.settings, timeoutMs, signal);
     } catch (error) {
-      const tookMs = performance.now() - began;
-      if (signal.aborted || tookMs > MIN_PAUSE_MS) {
-        // A process that has nothing else to do notices that here.
-        this.heldProcessMs = Math.min(idleMs() - idleBefore, timeoutMs);
+      // A dial keeps the process alive. One that has nothing else to do notices that in this pause.
+      if (signal.aborted || performance.now() - began > MIN_PAUSE_MS)
         await sleep(MIN_PAUSE_MS, undefined, { ref: false });
-        this.heldProcessMs = 0;
-      }
       return error as Error;
     }
   }
@@ -183,7 +207,7 @@ export class Sender {
   /** Ends the link in favour of another stream, and returns true, unless it is too late for that. */
   #yield(link: Link, to: Stream, cause: string): boolean {
     if (this.#link !== link || this.#stopped || this.#successor) {
-      to.connection.socket.destroy();
+      to.connection.end(cause);
       return false;
     }
     this.#successor = to;

@@ -1,12 +1,11 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
-import { forget, LOST } from "./clock.js";
+import { LOST } from "./clock.js";
 import { type Flow, flows, inFlow } from "./flow.js";
 import { expect, lateEvents } from "./late.js";
 import { askUntilAnswered, call, type Queryable, type StoredEvent } from "./outbox.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Token } from "./token.js";
-import { UNOPENED_NAME } from "./unopened.js";
 
 /** The events that a transaction would commit. */
 interface Pending {
@@ -201,8 +200,7 @@ function checkNames(names: readonly unknown[]): void {
 }
 
 function afterOf(past: Token, entity: string, key: string): Record<string, number> {
-  const clock = past.clock(entity, key);
-  const { latest } = past.clocks.has(UNOPENED_NAME) ? forget(clock) : clock;
+  const { latest } = past.clock(entity, key);
   return Object.fromEntries(latest.map((id) => [id.source, id.seq]));
 }
 

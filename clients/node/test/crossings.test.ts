@@ -88,17 +88,6 @@ test("what follows a part of a stream is never judged", async (t) => {
     const reader = (await call(url)).body!.getReader();
     await reader.read();
     await reader.cancel();
-    assert.ok(Token.parse(caller.export()).lossy);
-    release(caller);
-  });
-  assert.equal(await pastOf("released"), "missing");
-});
-
-test("what follows a stream that can have no trailer is never judged", async (t) => {
-  const { caller, url, pastOf } = await pair(t, answers["a flushed response of a stated length"]!);
-  const bare = fetcher(caller, (input) => fetch(input)); // as behind a proxy that drops the request's fields
-  await fork(async () => {
-    await (await bare(url)).text();
     release(caller);
   });
   assert.equal(await pastOf("released"), "missing");
@@ -150,31 +139,6 @@ test("an outer layer's flush finds the writes before it", async (t) => {
   assert.equal(await (await fetch(url)).text(), "a");
 });
 
-test("a held document keeps what its buffer had", async (t) => {
-  const { url, call } = await pair(t, async (response) => {
-    const buffer = Buffer.alloc(1);
-    response.setHeader("content-length", 3);
-    for (const letter of "abc") {
-      response.write(buffer.fill(letter));
-      await nextTurn();
-    }
-    response.end();
-  });
-  assert.equal(await fork(async () => (await call(url)).text()), "abc");
-});
-
-test("a body that misses its moved length fails", async (t) => {
-  const { url, call } = await pair(t, (response, _, request) => {
-    response.writeHead(200, { "content-length": 2 }).flushHeaders();
-    response.end(request.url!.slice(1));
-  });
-  for (const body of ["a", "abc"])
-    await assert.rejects(
-      fork(async () => (await call(`${url}/${body}`)).text()),
-      TypeError,
-    );
-});
-
 test("what follows an unreadable answer is never judged", async (t) => {
   const { caller, url, call, pastOf } = await pair(t, (response, pay) => [
     pay(),
@@ -185,11 +149,6 @@ test("what follows an unreadable answer is never judged", async (t) => {
     release(caller);
   });
   assert.equal(await pastOf("released"), "missing");
-});
-
-test("a bad status fails its response, and not the process", async (t) => {
-  const { url, call } = await pair(t, (response) => response.writeHead(1).write("a"));
-  await assert.rejects(fork(() => call(url)));
 });
 
 test("a call that gets no answer adds no order", async (t) => {
@@ -219,7 +178,7 @@ for (const [name, wrap] of Object.entries({
   });
 }
 
-test("a request outside any flow, after an event outside any, is lossy", async (t) => {
+test("a request outside any flow, after an event outside any, is unsure", async (t) => {
   const { caller, url, call, pastOf } = await pair(t, (response, pay) => [pay(), response.end()]);
   caller.emit("parcel", "P1", "cleared");
   caller.header();
@@ -303,5 +262,5 @@ test("a reply's head fits a proxy's 4 KiB", async (t) => {
   const { headers } = await fetch(url);
   assert.ok([...headers].join(": \r\n").length < 4000);
   const token = callee.parse(headers.get(HEADER)!);
-  assert.ok(token.lossy && token.clocks.size > 50);
+  assert.ok(!token.lossy && token.refs.length === 1);
 });

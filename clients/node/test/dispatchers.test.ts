@@ -7,7 +7,17 @@ import { fetcher, fork } from "../src/index.js";
 import { Hops } from "./hops.js";
 
 const through = (dispatcher: undici.Dispatcher): RequestInit => ({ dispatcher }) as unknown as RequestInit;
-const keys = (rove: Hops["caller"]): string[] => Array.from(rove.past().clocks.values(), (clock) => clock.key);
+
+/** The keys whose payments the current flow follows. */
+async function keys(hops: Hops): Promise<string[]> {
+  const [past, found] = [hops.caller.past(), [] as string[]];
+  for (const key of "abcdefghij") {
+    const notes = await Promise.all(past.refs.map((id) => hops.node.ask(id, "parcel", key)));
+    const tokens = [past, ...notes.flatMap((note) => note!.map(({ token }) => token))];
+    if (tokens.some((token) => token.clocks.has(`6:parcel${key}`))) found.push(key);
+  }
+  return found;
+}
 
 const dispatchers: Record<string, () => undici.Dispatcher> = {
   "a pool": () => new undici.Agent({ connections: 2 }),
@@ -15,7 +25,7 @@ const dispatchers: Record<string, () => undici.Dispatcher> = {
 };
 for (const [name, make] of Object.entries(dispatchers)) {
   for (const streamed of [false, true]) {
-    test(`each flow gets just its own ${streamed ? "trailers" : "headers"} through ${name}`, async (t) => {
+    test(`each flow gets just its own ${streamed ? "references" : "headers"} through ${name}`, async (t) => {
       const hops = await Hops.start(t);
       const tried = new Set<string>();
       const url = await hops.service(async ({ rove, request, response }) => {
@@ -33,7 +43,7 @@ for (const [name, make] of Object.entries(dispatchers)) {
           await (await hops.call(`${url}/${key}`, through(dispatcher))).text();
           await sleep(50);
           assert.ok(!hops.caller.past().lossy);
-          return keys(hops.caller);
+          return keys(hops);
         });
       for (const round of ["abcde", "fghij"]) {
         assert.deepEqual(

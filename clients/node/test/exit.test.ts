@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
 import { Result } from "../src/frames.js";
-import { FakeNode } from "./fake.js";
+import { eventually, FakeNode } from "./fake.js";
 
 /** Runs a program that emits one event with default options and never closes its client. It returns standard error. */
 function emitAndEnd(...urls: string[]): Promise<string> {
@@ -28,6 +28,9 @@ const endings: Record<string, string> = {
     emit("paid");
     Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10_100);
     emit("released");`,
+  "calls process.exit()": `emit("paid"); emit("released"); process.exit();`,
+  "exits with a stream open": `emit("paid"); await rove.flush(); emit("released"); process.exit();`,
+  "emits in listeners for exit": `for (const type of ["paid", "released"]) process.on("exit", () => emit(type));`,
   "emits only in a listener for beforeExit": `process.once("beforeExit", () => [emit("paid"), emit("released")]);`,
   "emits in an async listener for beforeExit": `
     process.once("beforeExit", async () => {
@@ -122,11 +125,12 @@ for (const [name, ending] of Object.entries({ ends: "", closes: "await rove.clos
   });
 }
 
-test("known bug: a program with fake timers from before the import to its end does not wait", async (t) => {
+test("a program with fake timers from before the import to its end loses no event", async (t) => {
   const node = await FakeNode.start(t);
-  node.policy = () => undefined;
-  const warnings = await runAndEnd(`emit("paid");`, [node.url], FAKE_TIMERS);
-  assert.doesNotMatch(warnings, /unsent/, "the bug is gone, so expect the warning and update the README");
+  let tries = 0;
+  node.policy = () => (++tries < 3 ? Result.retry : Result.acked);
+  assert.doesNotMatch(await runAndEnd(`emit("paid");`, [node.url], FAKE_TIMERS), /unsent/);
+  assert.equal(node.events[0]?.type, "paid");
 });
 
 const repeaters: Record<string, string> = {
@@ -146,12 +150,12 @@ const repeaters: Record<string, string> = {
 for (const [name, work] of Object.entries(repeaters)) {
   test(`a program that emits ${name} ends`, { timeout: 60_000 }, async (t) => {
     const node = await FakeNode.start(t);
-    assert.match(await runAndEnd(work, [node.url]), /process\.once/);
+    assert.doesNotMatch(await runAndEnd(work, [node.url]), /unsent/);
     assert.equal(node.events[0]?.type, "paid");
   });
 }
 
-test("known bug: a listener for beforeExit that runs again after unseen work is not flushed", async (t) => {
+test("a listener for beforeExit that runs again after unseen work loses no event", async (t) => {
   const work = `
     let left = 50;
     process.on("beforeExit", async () => {
@@ -160,17 +164,33 @@ test("known bug: a listener for beforeExit that runs again after unseen work is 
       for (let i = 0; i < 3; i++) await new Promise(process.nextTick);
       if (--left > 0) setImmediate(() => {});
     });`;
-  const warnings = (await runAndEnd(work, [(await FakeNode.start(t)).url])).match(/unsent/g) ?? [];
-  assert.ok(warnings.length > 0, "the bug is gone, so expect no warning and update the README");
+  const node = await FakeNode.start(t);
+  assert.doesNotMatch(await runAndEnd(work, [node.url]), /unsent/);
+  assert.equal(new Set(node.events.map((e) => e.seq)).size, 50);
+});
+
+test("a program that fails keeps its status, and loses neither events nor notes", async (t) => {
+  const [down, node] = [await FakeNode.start(t), await FakeNode.start(t)];
+  down.setDown(true);
+  const work = `rove.import("", () => [rove.openCall().end(), emit("paid")]); throw new Error("bad luck");`;
+  await assert.rejects(runAndEnd(work, [down.url, node.url]), { code: 1, stderr: /bad luck/ });
+  assert.deepEqual([node.events.length, node.notes.size], [1, 1]);
+});
+
+test("a program that ends with events unanswered says no farewell", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = (event) => (event.type === "paid" ? Result.acked : undefined);
+  const work = `emit("paid"); await rove.flush(); emit("released"); process.exit();`;
+  assert.match(await runAndEnd(work, [node.url]), /ends with events unsent/);
+  await eventually(() => node.abandoned > 0);
 });
 
 test("a program that just ends loses no event", async (t) => {
   const node = await FakeNode.start(t);
   assert.equal(await emitAndEnd(node.url), "");
-  assert.deepEqual(
-    node.events.map((e) => e.type),
-    ["paid"],
-  );
+  assert.deepEqual([...new Set(node.events.map((e) => e.type))], ["paid"]);
+  await eventually(() => node.frames.includes("farewell"));
+  assert.equal(node.abandoned, 0);
 });
 
 test("a refusal is not silent by default", async (t) => {

@@ -5,9 +5,10 @@ import type { Duplex } from "node:stream";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Reader, Writer } from "../src/bytes.js";
+import { type EventID, isReference, LOST } from "../src/clock.js";
 import { filterBits } from "../src/filter.js";
-import { encodeFrame, type Frame, FrameReader, Kind, Result, type StampedEvent } from "../src/frames.js";
-import { Client, type Options, type RoveError } from "../src/index.js";
+import { encodeFrame, type Frame, FrameReader, Kind, Result, type StampedEvent, State } from "../src/frames.js";
+import { Client, type Options, type RoveError, Token } from "../src/index.js";
 
 const KIND_NAMES = new Map<number, string>(Object.entries(Kind).map(([name, kind]) => [kind, name]));
 
@@ -18,6 +19,9 @@ export async function serve(t: TestContext, server: Server | RequestListener): P
   return `http://127.0.0.1:${(listening.address() as AddressInfo).port}`;
 }
 
+type Note = { mark: number; token: Token }[];
+type Received = StampedEvent & { attrs: string };
+
 /** A stand-in for a node's stream endpoint. */
 export class FakeNode {
   url = "";
@@ -25,7 +29,7 @@ export class FakeNode {
   secret = "";
   /** Chooses each event's result; undefined is silence. */
   policy: (event: StampedEvent) => number | undefined = () => Result.acked;
-  readonly events: (StampedEvent & { attrs: string })[] = [];
+  readonly events: Received[] = [];
   /** The marks that filters have listed, by entity. */
   readonly filters = new Map<string, Set<string>>();
   /** The kinds of the frames that have come. */
@@ -36,6 +40,13 @@ export class FakeNode {
   helloRest = new Writer();
   delayMs = 0;
   deciding: string[] = [];
+  /** The notes that have been stored, by their references' sources. */
+  readonly notes = new Map<string, Note>();
+  questions = 0;
+  /** The streams that have ended with no farewell. */
+  abandoned = 0;
+  readonly #writers = new Map<string, Duplex>();
+  readonly #asked = new Map<number, (note: Note | undefined) => void>();
   #down = false;
   readonly #sockets: Duplex[] = [];
 
@@ -65,7 +76,7 @@ export class FakeNode {
   #accept(socket: Duplex, id: number): void {
     this.#sockets.push(socket);
     socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n");
-    socket.write(`Rove-Context-Secret: ${this.secret}\r\n\r\n`);
+    socket.write(`Rove-Notes: 1\r\nRove-Context-Secret: ${this.secret}\r\n\r\n`);
     socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes(), this.helloRest.bytes()]));
     socket.write(
       encodeFrame(
@@ -74,19 +85,66 @@ export class FakeNode {
       ),
     );
     const frames = new FrameReader();
-    let next = 0;
-    socket.on("data", (chunk: Buffer) => {
-      const answers = new Writer();
-      for (const result of frames.push(chunk).flatMap((frame) => this.#take(frame))) {
-        if (result !== undefined) answers.uint(next).uint(1).uint(result);
-        if (result === Result.refused) answers.text("the policy says so");
-        next++;
-      }
-      if (answers.length === 0) return;
-      const write = (): boolean => socket.write(encodeFrame(Kind.answers, [answers.bytes()]));
+    let [next, farewell] = [0, false];
+    socket.on("end", () => socket.end()).on("close", () => (this.abandoned += farewell ? 0 : 1));
+    const answer = (number: number, result: number | undefined): void => {
+      if (result === undefined) return;
+      const data = new Writer().uint(number).uint(1).uint(result);
+      if (result === Result.refused) data.text("the policy says so");
+      const write = (): boolean => socket.write(encodeFrame(Kind.answers, [data.bytes()]));
       if (this.delayMs > 0) setTimeout(write, this.delayMs);
       else write();
+    };
+    socket.on("data", (chunk: Buffer) => {
+      socket.cork();
+      for (const frame of frames.push(chunk)) {
+        farewell = frame.kind === Kind.farewell;
+        if (frame.kind === Kind.writer) this.#writers.set(frame.payload.toString(), socket);
+        for (const result of this.#take(frame)) {
+          const number = next++;
+          if (result instanceof Promise) void result.then(() => answer(number, Result.acked));
+          else answer(number, result);
+        }
+      }
+      socket.uncork();
     });
+  }
+
+  /** Asks a reference's writer, and then the store. Unlike a real node, it holds the event's answer back meanwhile. */
+  async ask({ source, seq }: EventID, entity: string, key: string): Promise<Note | undefined> {
+    const [, writer, call] = source.split("?") as [string, string, string];
+    for (let tries = 0; tries < 500 && !this.notes.has(source); tries++) {
+      const [socket, id] = [this.#writers.get(writer), ++this.questions];
+      const question = new Writer().uint(id).text(writer).uint(Number(call)).uint(seq).text(entity).text(key);
+      socket?.write(encodeFrame(Kind.questions, [question.bytes()]));
+      const reply = new Promise<Note | undefined>((resolve) => this.#asked.set(id, resolve));
+      const note = await Promise.race([reply, sleep(20 + tries / 10, undefined, { ref: false })]);
+      if (note) return note;
+    }
+    return this.notes.get(source);
+  }
+
+  /** Replaces an event's references with what their notes say. */
+  async #resolve(event: Received): Promise<void> {
+    const [sure, maybe, seen] = [[] as EventID[], [] as EventID[], new Set<string>()];
+    const walk = async (ids: readonly EventID[], into: EventID[]): Promise<void> => {
+      for (const id of ids) {
+        const name = `${id.source} ${id.seq} ${into === sure}`;
+        if (!isReference(id)) into.push(id);
+        if (!isReference(id) || seen.has(name)) continue;
+        seen.add(name);
+        for (const { mark, token } of (await this.ask(id, event.entity, event.key)) ?? [
+          { mark: 0, token: Token.lost },
+        ]) {
+          await walk(token.clock(event.entity, event.key).latest, mark === id.seq ? into : maybe);
+        }
+      }
+    };
+    await walk(event.after, sure);
+    const covered = (id: EventID): boolean =>
+      [event, ...sure].some((by) => by.source === id.source && by.seq >= id.seq);
+    const after = sure.filter((id) => id.source !== event.source);
+    this.events.push({ ...event, after: maybe.every(covered) ? after : [...after, LOST] });
   }
 
   #takeFilter(payload: Buffer): void {
@@ -107,24 +165,33 @@ export class FakeNode {
     return this.filters.get(entity)?.has(`${bucket} ${fingerprint}`) ?? false;
   }
 
-  #take({ kind, payload }: Frame): (number | undefined)[] {
+  #take({ kind, payload }: Frame): (number | undefined | Promise<void>)[] {
     const reader = new Reader(payload);
     this.frames.push(kind === Kind.deferral ? `deferral ${payload[0]}` : KIND_NAMES.get(kind)!);
-    if (kind === Kind.deferral || kind === Kind.awaited) return [];
     if (kind === Kind.drops) this.dropped += reader.uint();
     if (kind === Kind.splitFilter) this.#takeFilter(payload);
-    if (kind !== Kind.events) return [Result.acked];
+    for (const writer = kind === Kind.notes && reader.text(); writer && !reader.done;) {
+      const [first, count, note] = [reader.uint(), reader.uint(), readNote(reader)];
+      for (let call = first; call < first + count; call++) this.notes.set(`?${writer}?${call}`, note);
+    }
+    if (kind === Kind.drops || kind === Kind.filter || kind === Kind.splitFilter || kind === Kind.notes)
+      return [Result.acked];
     const results = [];
-    while (!reader.done) {
+    while (kind === Kind.replies && !reader.done) {
+      const [id, state, note] = [reader.uint(), reader.uint(), readNote(reader)];
+      if (state !== State.unknown) this.#asked.get(id)?.(note);
+    }
+    while (kind === Kind.events && !reader.done) {
       const event = readEvent(reader);
       const result = this.policy(event);
-      if (result === Result.acked) this.events.push(event);
-      results.push(result);
+      const asks = result === Result.acked && event.after.some(isReference);
+      if (result === Result.acked && !asks) this.events.push(event);
+      results.push(asks ? this.#resolve(event) : result);
     }
     return results;
   }
 
-  /** The sorted types of the events before the key's first of a type. One that has not arrived shows as "missing". */
+  /** The sorted types of the events before the key's first of a type. One that has not arrived, or any doubt, shows as "missing". */
   past(key: string, type: string): string[] {
     const events = this.events.filter((e) => e.key === key && !e.dropped);
     const found = new Set([events.find((e) => e.type === type)]);
@@ -139,7 +206,11 @@ export class FakeNode {
   }
 }
 
-function readEvent(r: Reader): StampedEvent & { attrs: string } {
+function readNote(r: Reader): Note {
+  return Array.from({ length: r.uint() }, () => ({ mark: r.uint(), token: Token.parse(r.text()) }));
+}
+
+function readEvent(r: Reader): Received {
   const flags = r.uint();
   const head = { entity: r.text(), key: r.text(), source: r.text(), seq: r.uint(), type: r.text(), hint: r.uint() };
   const after = Array.from({ length: r.uint() }, () => ({ source: r.text(), seq: r.uint() }));

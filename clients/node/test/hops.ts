@@ -20,7 +20,7 @@ export class Hops {
 
   private constructor(
     private readonly t: TestContext,
-    private readonly node: FakeNode,
+    readonly node: FakeNode,
   ) {
     this.caller = this.process();
     this.call = fetcher(this.caller);
@@ -44,16 +44,13 @@ export class Hops {
     );
   }
 
-  /** Drops trailers and the fields that are for one hop. It may add to the body. */
-  proxy(url: string, added = ""): Promise<string> {
+  /** A plain gateway that copies the header, and ends the body by itself after so many bytes. */
+  cutter(url: string, bytes: number): Promise<string> {
     return serve(this.t, async (request, response) => {
-      const { te, ...others } = request.headers;
-      const answer = await plainGet(url, added ? { te, ...others } : others);
-      const { "keep-alive": _, ...headers } = answer.headers;
-      if (added) delete headers["content-length"];
-      response
-        .writeHead(answer.statusCode!, headers)
-        .end(Buffer.concat([...(await answer.toArray()), Buffer.from(added)]));
+      const answer = await plainGet(url, request.headers);
+      const body = Buffer.concat(await answer.toArray()).subarray(0, bytes);
+      delete answer.headers["content-length"];
+      response.writeHead(answer.statusCode!, answer.headers).end(body);
     });
   }
 

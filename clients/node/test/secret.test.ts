@@ -81,7 +81,7 @@ const earlyWork: Record<string, [string, (consumer: Client, message: string, dep
         () => release(depot),
       ),
   ],
-  "absorbed with no flow": ["missing", (consumer, message) => [consumer.absorb(message), release(consumer)]],
+  "absorbed with no flow": ["paid", (consumer, message) => [consumer.absorb(message), release(consumer)]],
   "of another secret": ["missing", (consumer) => consumer.import(`s1.${"A".repeat(60)}`, () => release(consumer))],
 };
 for (const [name, [past, work]] of Object.entries(earlyWork)) {
@@ -93,7 +93,7 @@ for (const [name, [past, work]] of Object.entries(earlyWork)) {
     await work(consumer, sealedBy(producer!), depot!);
     await Promise.all([producer!, depot!, consumer].map((client) => client.flush()));
     assert.equal(node.past("P1", "released").join(), past);
-    assert.equal(consumer.stats().forgotten > 0, past === "missing");
+    assert.equal(consumer.stats().forgotten > 0, past === "missing" || name.endsWith("no flow"));
     assert.equal(consumer.stats().bufferedBytes, 0);
   });
 }

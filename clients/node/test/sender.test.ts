@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Result } from "../src/frames.js";
 import { Client } from "../src/index.js";
 import { connect, eventually, FakeNode } from "./fake.js";
@@ -196,4 +197,24 @@ test("refuses bad options", async (t) => {
   assert.throws(() => new Client({ nodes: ["nowhere"] }), /not a URL/);
   assert.throws(() => new Client({ nodes, name: "a#b" }), /only letters/);
   assert.throws(() => new Client({ nodes, window: 0 }), /window/);
+});
+
+test("every close tells of drops", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  const rove = connect(t, [node]);
+  rove.emit("parcel", "P1", "paid");
+  await assert.rejects(rove.close(1));
+  await assert.rejects(rove.close(1), { code: "dropped" });
+});
+
+test("a key that the cluster may have forgotten starts anew", async (t) => {
+  const node = await FakeNode.start(t);
+  node.retainMs = 500;
+  const rove = connect(t, [node]);
+  const first = rove.emit("parcel", "P1", "paid");
+  await rove.flush();
+  await sleep(node.retainMs + 10);
+  const second = rove.emit("parcel", "P1", "released");
+  assert.ok(second.seq === 1 && second.source !== first.source);
 });

@@ -1,0 +1,105 @@
+// A process that is exiting runs no callbacks, so a thread does its I/O while it blocks.
+import type { IncomingHttpHeaders } from "node:http";
+import { performance } from "node:perf_hooks";
+import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
+import { Connection, type Socket, upgradeFor } from "./connection.js";
+import { Link, MIN_TIMEOUT_MS, type Shared, TICK_MS } from "./link.js";
+
+const PAUSE_MS = 50;
+
+/** It is text, so that a bundler can't lose it. It posts the answer's headers, then bytes, and null at the end. */
+const PROGRAM = `
+const { parentPort, workerData: bell } = require("node:worker_threads");
+parentPort.on("message", ({ port, url, options }) => {
+  const post = (message) => [port.postMessage(message), Atomics.add(bell, 0, 1), Atomics.notify(bell, 0)];
+  const end = () => post(null);
+  const request = require("node:" + url.split(":")[0]).get(url, options).on("error", end).on("response", end);
+  port.on("close", () => request.destroy());
+  request.on("upgrade", ({ headers }, socket, head) => {
+    [headers, head].forEach(post);
+    socket.setNoDelay().on("data", post).on("error", end).on("close", end);
+    port.on("message", (data) => (data ? socket.write(data) : socket.end(end)));
+  });
+});`;
+
+let thread: { worker: Worker; bell: Int32Array } | undefined;
+
+/** A socket whose reads block. */
+class BlockingSocket implements Socket {
+  destroyed = false;
+  readonly writableLength = 0;
+  readonly #port: MessagePort;
+
+  constructor(request: object) {
+    const bell = thread?.bell ?? new Int32Array(new SharedArrayBuffer(4));
+    const env = { ...process.env, NODE_OPTIONS: "" }; // which may preload the program's own modules
+    thread ??= { worker: new Worker(PROGRAM, { eval: true, workerData: bell, execArgv: [], env }), bell };
+    const { port1, port2 } = new MessageChannel();
+    thread.worker.postMessage({ port: port2, ...request }, [port2]);
+    this.#port = port1;
+  }
+
+  /** The thread's next message, or undefined if there is none by the deadline. */
+  read(deadline: number): unknown {
+    for (;;) {
+      const [rung, received] = [Atomics.load(thread!.bell, 0), receiveMessageOnPort(this.#port)];
+      if (received?.message === null) this.destroyed = true;
+      if (received || performance.now() >= deadline) return received?.message;
+      Atomics.wait(thread!.bell, 0, rung, deadline - performance.now());
+    }
+  }
+
+  write(data: Buffer | null): void {
+    this.#port.postMessage(data && Uint8Array.from(data), []);
+  }
+
+  /** Gives what has been written a moment to leave. */
+  destroy(): void {
+    this.write(null);
+    for (const deadline = performance.now() + PAUSE_MS; !this.destroyed && this.read(deadline););
+    this.destroyed = true;
+    this.#port.close();
+  }
+}
+
+/** Sends a ledger's items to the nodes in turn, from the given one, until `done` or the deadline. */
+export function deliver(sender: Shared, first: number, deadline: number, done: () => boolean): void {
+  const { nodes } = sender.settings;
+  for (let tries = 0; !done() && performance.now() < deadline; tries++) {
+    if (tries >= nodes.length) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, PAUSE_MS);
+    let socket: BlockingSocket;
+    try {
+      socket = new BlockingSocket(upgradeFor(nodes[(first + tries) % nodes.length]!, sender.settings));
+    } catch {
+      return; // the process may start no thread
+    }
+    const patience = MIN_TIMEOUT_MS * (1 + Math.floor(tries / nodes.length));
+    const headers = socket.read(Math.min(performance.now() + patience, deadline));
+    if (headers) visit(sender, socket, headers as IncomingHttpHeaders, deadline, done);
+    else socket.destroy();
+  }
+}
+
+function visit(
+  { ledger, settings, answerTimes }: Shared,
+  socket: BlockingSocket,
+  headers: IncomingHttpHeaders,
+  deadline: number,
+  done: () => boolean,
+): void {
+  let link: Link | undefined;
+  const connection = new Connection(socket, headers, settings, () => {
+    link = new Link(connection, { ledger, settings, answerTimes, send: () => link!.send() }, MIN_TIMEOUT_MS);
+    link.activate();
+    link.send();
+  });
+  for (let tickAt = performance.now() + TICK_MS; !socket.destroyed && !done() && performance.now() < deadline;) {
+    const data = socket.read(Math.min(tickAt, deadline));
+    if (data) connection.read(Buffer.from(data as Uint8Array));
+    if (performance.now() < tickAt) continue;
+    tickAt = performance.now() + TICK_MS;
+    link?.tick();
+  }
+  connection.end("the process exits", done());
+  link?.putBack();
+}
