@@ -83,6 +83,8 @@ func (*backend) DropFilters(context.Context, string) (request.Survey, error) {
 	return request.Survey{}, nil
 }
 
+func (*backend) Seen(context.Context, uint64) (request.Seen, error) { return request.Seen{}, nil }
+
 func (*backend) FreeRules(context.Context) error { return errors.ErrUnsupported }
 
 func (*backend) Recover(context.Context) error { return errors.ErrUnsupported }

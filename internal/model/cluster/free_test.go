@@ -46,7 +46,7 @@ func TestFreeingLeavesEveryUsedVersionWhole(t *testing.T) {
 }
 
 func TestASmallChangeFitsAHistoryThatIsInUse(t *testing.T) {
-	v := &View{Rules: []string{packedMark + string(make([]byte, maxPackedRules)), "newest"}}
+	v := inUse(MaxStoredRules / 2)
 	if text := []byte("mended"); !v.ShortOfRoom(text) || v.RoomForRules(text) != nil {
 		t.Errorf("short of room: %v; %v", v.ShortOfRoom(text), v.RoomForRules(text))
 	}

@@ -6,13 +6,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"rove.example/rove/internal/verify/known"
 )
+
+// inUse returns a view whose versions take so many bytes.
+func inUse(size int) *View {
+	return &View{Rules: append(slices.Repeat([]string{strings.Repeat("x", 1<<20)}, size>>20), "newest")}
+}
 
 // Most versions are packed against one before the newest, or against nothing.
 func TestASmallChangeOfALargeFileFitsAtEveryVersion(t *testing.T) {
-	v := &View{Rules: []string{packedMark + string(make([]byte, maxPackedRules))}}
+	v := inUse(MaxStoredRules / 2)
 	text := randomText(0, 16*smallChange)
 	v.Rules = append(v.Rules, string(text))
 	for range 16 {
@@ -28,14 +31,15 @@ func TestASmallChangeOfALargeFileFitsAtEveryVersion(t *testing.T) {
 }
 
 func TestASmallChangeDoesNotPassTheLimitOfAllVersions(t *testing.T) {
-	v := &View{Rules: []string{strings.Repeat("x", maxStoredRules), "newest"}}
+	v := inUse(MaxStoredRules)
 	if err := v.RoomForRules([]byte("other")); !errors.Is(err, ErrRulesFull) {
 		t.Errorf("new text got %v", err)
 	}
 }
 
 func TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire(t *testing.T) {
-	v := &View{}
+	v := inUse(MaxStoredRules/2 - 8<<20)
+	before := len(v.Rules)
 	textOf := func(version int) []byte { return randomText(byte(version), 1<<20-10) }
 	put := func(used bool) error {
 		text := textOf(len(v.Rules) + 1)
@@ -47,13 +51,13 @@ func TestVersionsThatMonitorsUseKeepTheirRoomUntilTheyExpire(t *testing.T) {
 		return err
 	}
 	var refused error
-	for refused == nil && len(v.Rules) < 100 {
+	for refused == nil && len(v.Rules) < before+100 {
 		refused = put(true)
 	}
-	if _, packed := v.rulesBytes(); !errors.Is(refused, ErrRulesFull) || packed < 8<<20 {
-		t.Fatalf("with %d bytes in use, got %v", packed, refused)
+	if all := v.rulesBytes(); !errors.Is(refused, ErrRulesFull) || all < MaxStoredRules/2 {
+		t.Fatalf("with %d bytes in use, got %v", all, refused)
 	}
-	for i := range v.Rules {
+	for i := before; i < len(v.Rules); i++ {
 		if got, err := v.RulesText(uint64(i + 1)); err != nil || !bytes.Equal(got, textOf(i+1)) {
 			t.Errorf("version %d has changed: %v", i+1, err)
 		}
@@ -73,5 +77,7 @@ func TestNewRulesFitBesideAllThatMonitorsUse(t *testing.T) {
 			v.AddRules(text)
 		}
 	}
-	known.Bug(t, refused)
+	if refused != nil {
+		t.Error(refused)
+	}
 }

@@ -19,11 +19,11 @@ const (
 	freedMark = "\x01"
 	// packAbove is the size of all versions beyond which new ones are packed.
 	packAbove = 256 << 10
-	// maxPackedRules keeps a save of the view quick. maxStoredRules, which also counts
-	// the versions that are not packed, keeps the view within one frame.
-	maxPackedRules = 8 << 20
-	maxStoredRules = 48 << 20
-	// smallChange is by how much a version may differ from the newest past maxPackedRules, so that a mistake can still be mended.
+	// Past freeAbove, a put first frees the versions that no monitor has.
+	freeAbove = 8 << 20
+	// MaxStoredRules bounds the versions that every node has in its memory. Only small changes may take them past half of that.
+	MaxStoredRules = 512 << 20
+	// smallChange is by how much such a version may differ from the newest, so that a mistake can still be mended.
 	smallChange = 16 << 10
 	// skippedVersions is more than a node is taken to miss while it is away.
 	skippedVersions = 1000
@@ -66,7 +66,7 @@ func (v *View) AddRules(text []byte) {
 
 func (v *View) appendRules(text []byte) {
 	stored := string(text)
-	if all, _ := v.rulesBytes(); all > packAbove {
+	if v.rulesBytes() > packAbove {
 		if packed, err := v.pack(text, baseOf(uint64(len(v.Rules))+1)); err == nil { // otherwise it only takes more room
 			stored = packedMark + string(packed)
 		}
@@ -89,17 +89,16 @@ func (v *View) SkipVersions() {
 
 // ShortOfRoom reports whether unused versions should be freed before text is stored.
 func (v *View) ShortOfRoom(text []byte) bool {
-	all, packed := v.rulesBytes()
-	return (all >= maxStoredRules || packed >= maxPackedRules) && !v.isNewest(text)
+	return v.rulesBytes() >= freeAbove && !v.isNewest(text)
 }
 
 // RoomForRules returns ErrRulesFull if text would be a new version, and one too many.
 func (v *View) RoomForRules(text []byte) error {
-	if !v.ShortOfRoom(text) {
+	all := v.rulesBytes()
+	if all < MaxStoredRules/2 || v.isNewest(text) {
 		return nil
 	}
-	all, _ := v.rulesBytes()
-	if change, err := v.pack(text, uint64(len(v.Rules))); err == nil && len(change) <= smallChange && all < maxStoredRules {
+	if change, err := v.pack(text, uint64(len(v.Rules))); err == nil && len(change) <= smallChange && all < MaxStoredRules {
 		return nil
 	}
 	return fmt.Errorf("%w: the versions that monitors still use take %d MiB. The newest stays in force", ErrRulesFull, all>>20)
@@ -158,14 +157,11 @@ func (v *View) isNewest(text []byte) bool {
 	return len(v.Rules) > 0 && err == nil && string(newest) == string(text) && !v.AnyWithdrawn(uint64(len(v.Rules)))
 }
 
-func (v *View) rulesBytes() (all, packed int) {
+func (v *View) rulesBytes() (all int) {
 	for _, stored := range v.Rules {
 		all += len(stored)
-		if strings.HasPrefix(stored, packedMark) {
-			packed += len(stored)
-		}
 	}
-	return all, packed
+	return all
 }
 
 // pack compresses a text, with a version as the dictionary.

@@ -33,7 +33,7 @@ func TestManyVersionsOfTheRulesTakeLittleRoom(t *testing.T) {
 		v.AddRules(text)
 		v.AddRules(text)
 	}
-	_, packed := v.rulesBytes()
+	packed := v.rulesBytes() - packAbove
 	if t.Log(packed/versions, "bytes a version, for a file of", len(next())); len(v.Rules) != versions || packed > 400*versions {
 		t.Fatalf("%d versions take %d bytes", len(v.Rules), packed)
 	}
@@ -46,20 +46,13 @@ func TestManyVersionsOfTheRulesTakeLittleRoom(t *testing.T) {
 }
 
 func TestFullHistoryOfRulesRefusesOnlyNewText(t *testing.T) {
-	for name, test := range map[string]struct {
-		filler string
-		full   bool
-	}{
-		"packed":                {packedMark + strings.Repeat("x", maxPackedRules), true},
-		"plain":                 {strings.Repeat("x", maxStoredRules), true},
-		"plain, and not as big": {strings.Repeat("x", 2*maxPackedRules), false},
-	} {
-		v := &View{Rules: []string{test.filler, "newest"}}
-		if err := v.RoomForRules(randomText(0, 4*smallChange)); errors.Is(err, ErrRulesFull) != test.full {
-			t.Errorf("%s: new text got %v", name, err)
+	for size, full := range map[int]bool{MaxStoredRules/2 - 1: false, MaxStoredRules / 2: true, MaxStoredRules: true} {
+		v := inUse(size)
+		if err := v.RoomForRules(randomText(0, 4*smallChange)); errors.Is(err, ErrRulesFull) != full {
+			t.Errorf("%d bytes: new text got %v", size, err)
 		}
 		if err := v.RoomForRules([]byte("newest")); err != nil {
-			t.Errorf("%s: the same text got %v", name, err)
+			t.Errorf("%d bytes: the same text got %v", size, err)
 		}
 	}
 }

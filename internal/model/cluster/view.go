@@ -4,7 +4,6 @@ package cluster
 
 import (
 	"math/bits"
-	"slices"
 )
 
 // DefaultShards is the number of shards that a new cluster gets.
@@ -29,10 +28,9 @@ type View struct {
 	Nodes  []Node // sorted by ID
 	Shards []Shard
 	// Rules holds every rules file so far, but for those that were freed. Version n is Rules[n-1], which only RulesText can read.
+	// A view that is saved or sent whole has only their hashes.
 	Rules []string
 	Drops []StoredDrops
-	// Seen is the sorted names of the event types that have occurred.
-	Seen []string
 	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
 	// It also counts those that the group lacks to make three.
 	VotersBehind int
@@ -57,10 +55,4 @@ func (v *View) Node(id NodeID) *Node {
 		return &v.Nodes[lo]
 	}
 	return nil
-}
-
-// HasSeen reports whether a name is in Seen.
-func (v *View) HasSeen(name string) bool {
-	_, seen := slices.BinarySearch(v.Seen, name)
-	return seen
 }

@@ -51,6 +51,12 @@ type DropFilter struct {
 	Left time.Duration // until it ends
 }
 
+// Seen is the names of the event types that have occurred.
+type Seen struct {
+	Revision uint64 // 0 if there are none
+	Names    []string
+}
+
 // EntityVersion is an entity's rules in one version.
 type EntityVersion struct {
 	Entity  string

@@ -98,7 +98,6 @@ type request struct {
 	Op      op            `proto:"2"`
 	Expires time.Duration `proto:"3"` // cluster time
 	Data    []byte        `proto:"4"` // the rules, or the name of a rule
-	Names   []string      `proto:"5"`
 	From    string        `proto:"7"`
 	Entity  string        `proto:"8"` // of the rule
 	Missed  missed        `proto:"9"`

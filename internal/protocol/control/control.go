@@ -52,6 +52,11 @@ type Env interface {
 	Send(addr string, msg []byte)
 	// Save replaces the node's one blob, and may keep state. Each Save is answered by a call of Saved.
 	Save(state []byte)
+	// SaveText and DeleteText change what is stored beside the blob, under a hash. Such changes and Saves become durable in their order.
+	SaveText(hash, text string)
+	DeleteText(hash string)
+	// Texts returns all that is stored so.
+	Texts() []string
 }
 
 // Control is one process's part in the control group.
@@ -84,6 +89,7 @@ type Control struct {
 	missedTimer timer
 
 	disk      disk
+	texts     texts
 	restore   restore
 	founding  founding
 	twin      twin
@@ -118,6 +124,9 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 		started:     now, now: now, ticked: now, state: &state.State{},
 	}
 	c.follower.heard, c.clock.read = now, now
+	for _, text := range env.Texts() {
+		c.texts.saved = append(c.texts.saved, c.texts.Add(text))
+	}
 	if len(saved) > 0 {
 		if err := c.load(saved); err != nil {
 			return nil, fmt.Errorf("read the saved control state: %w", err)

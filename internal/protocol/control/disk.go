@@ -9,7 +9,7 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
-// disk numbers the saves. One is under way at a time, and it holds everything.
+// disk numbers the saves. One is under way at a time, and it holds everything but the texts of the rules.
 type disk struct {
 	begun, synced           uint64
 	begunIndex, syncedIndex uint64 // the state's index in those saves
@@ -57,7 +57,7 @@ func (c *Control) flushDisk() {
 	}
 	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
 	d.clockTerm = term
-	c.env.Save(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.state.Whole(), c.missed, c.lineage, c.restore.savedRestore, term + 1}))
+	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, c.restore.savedRestore, term + 1}))
 }
 
 // savedState is all that a node keeps of the control group.
@@ -96,7 +96,7 @@ func (c *Control) load(blob []byte) error {
 	if c.voter.log, err = saved.Log.Log(); err != nil {
 		return err
 	}
-	if c.state, err = c.state.Apply(saved.State); err != nil {
+	if c.state, err = c.texts.Apply(c.state, saved.State); err != nil {
 		return err
 	}
 	c.missed, c.lineage, c.restore.savedRestore = saved.Missed, saved.Lineage, saved.Restore

@@ -1,7 +1,7 @@
 package control_test
 
 import (
-	"bytes"
+	"slices"
 	"testing"
 )
 
@@ -10,7 +10,7 @@ import (
 func TestRulesAreSavedAtOnce(t *testing.T) {
 	w := running(t, 1, 8, 16)
 	for _, m := range w.nodes {
-		if err := w.await(func(done func(error)) { m.AddSeen([]string{m.name}, done) }); err != nil { // every node has just saved
+		if err := w.await(func(done func(error)) { m.FreeRules(nil, done) }); err != nil { // every node has just saved
 			t.Fatal(err)
 		}
 	}
@@ -20,7 +20,7 @@ func TestRulesAreSavedAtOnce(t *testing.T) {
 		}
 		w.run(200 * ms)
 		for _, m := range w.nodes {
-			if len(m.View().Rules) > i && !bytes.Contains(m.disk, []byte(text)) {
+			if len(m.View().Rules) > i && !slices.Contains(m.Texts(), text) {
 				t.Errorf("%s works with %s, which its disk lacks", m.name, text)
 			}
 		}

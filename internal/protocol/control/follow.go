@@ -224,7 +224,7 @@ func (c *Control) onFetch(m *message) error {
 			return nil
 		}
 	}
-	c.sendChanges([]state.Change{c.state.Whole()}, m.From)
+	c.sendChanges([]state.Change{c.whole()}, m.From)
 	return nil
 }
 
@@ -232,9 +232,9 @@ func (c *Control) sendChanges(changes []state.Change, addrs ...string) {
 	c.send(kindChanges, changeList{changes}, addrs...)
 }
 
-func (c *Control) onChanges(_ *message, list changeList) error {
+func (c *Control) onChanges(m *message, list changeList) error {
 	for _, change := range list.Changes {
-		if err := c.applyChange(change); err != nil && !errors.Is(err, state.ErrOtherBase) {
+		if err := c.applyChange(change, m.From); err != nil && !errors.Is(err, state.ErrOtherBase) {
 			return err
 		}
 	}
@@ -242,12 +242,12 @@ func (c *Control) onChanges(_ *message, list changeList) error {
 }
 
 // applyChange takes a committed change, unless the state already includes it.
-func (c *Control) applyChange(change state.Change) error {
+func (c *Control) applyChange(change state.Change, sender string) error {
 	from, to := change.Span()
 	if to <= c.state.Index || c.fatal != nil {
 		return nil
 	}
-	next, err := c.state.Apply(change)
+	next, err := c.stateAfter(change, sender)
 	if err != nil {
 		return err
 	}

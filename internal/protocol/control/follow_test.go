@@ -11,6 +11,9 @@ type sendCounter map[string]int
 
 func (s sendCounter) Send(addr string, _ []byte) { s[addr]++ }
 func (sendCounter) Save([]byte)                  {}
+func (sendCounter) SaveText(_, _ string)         {}
+func (sendCounter) DeleteText(string)            {}
+func (sendCounter) Texts() []string              { return nil }
 
 func TestReferralsAreFollowedAtALimitedRate(t *testing.T) {
 	sent := sendCounter{}

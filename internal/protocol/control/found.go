@@ -154,7 +154,7 @@ func (c *Control) found() {
 	c.log.Info("founding a cluster", "cluster", fmt.Sprintf("%016x", s.Cluster), "shards", len(s.Shards))
 	c.join(s.Cluster, 1)
 	c.adopt(s, nil)
-	c.sendChanges([]state.Change{s.Whole()}, c.cfg.Seeds...)
+	c.sendChanges([]state.Change{c.whole()}, c.cfg.Seeds...)
 }
 
 // join starts afresh in a cluster, at its time.

@@ -33,3 +33,16 @@ func (c *Control) ForgetDrops(id uint64, done func()) {
 func withoutDrops(all []cluster.StoredDrops, ids []uint64) []cluster.StoredDrops {
 	return slices.DeleteFunc(all, func(d cluster.StoredDrops) bool { return slices.Contains(ids, d.ID) })
 }
+
+// StoredSeen returns the event types that an earlier release has left in the view, if this node leads.
+func (c *Control) StoredSeen() []string {
+	if c.leader == nil {
+		return nil
+	}
+	return c.state.Seen
+}
+
+// ForgetSeen says that the shards have those.
+func (c *Control) ForgetSeen(done func()) {
+	c.call(request{Op: opMovedSeen}, func(uint64, error) { done() })
+}

@@ -228,8 +228,8 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 		s.FreeRules(r.Unused)
 	case opMovedDrops:
 		s.Drops = withoutDrops(s.Drops, r.Unused)
-	case opSeen:
-		s.AddSeen(s.Unseen(r.Names))
+	case opMovedSeen:
+		s.Seen = nil
 	case opFinalize:
 		s.Format = s.CommonFormat()
 	case opStopMarking:

@@ -2,8 +2,10 @@ package control_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -20,6 +22,9 @@ type machine struct {
 	name, addr, zone string
 	holds            bool
 	disk             []byte
+	// A disk is backed up and restored by its blob, so the world knows the texts that go with each. These will go with the next.
+	texts   map[string]string
+	written int // bytes
 
 	*control.Control
 	started       time.Duration
@@ -60,6 +65,8 @@ func (m *machine) start() {
 			return a
 		}}))
 	}
+	m.texts = map[string]string{}
+	maps.Copy(m.texts, w.textsOf[sha256.Sum256(m.disk)])
 	c, err := control.New(cfg, m, m.disk, 0)
 	if err != nil {
 		w.t.Fatal(err)
@@ -124,8 +131,25 @@ func (m *machine) stickDisk() {
 	m.w.after(500*ms, func() { m.do(c, func() { c.SetDiskStalled(m.stuck) }) })
 }
 
+func (m *machine) SaveText(hash, text string) {
+	m.texts, m.written = maps.Clone(m.texts), m.written+len(text)
+	m.texts[hash] = text
+}
+
+func (m *machine) DeleteText(hash string) {
+	m.texts = maps.Clone(m.texts)
+	delete(m.texts, hash)
+}
+
+func (m *machine) Texts() []string {
+	return slices.Sorted(maps.Values(m.w.textsOf[sha256.Sum256(m.disk)]))
+}
+
 func (m *machine) Save(state []byte) {
 	c := m.Control
+	if m.written += len(state); len(m.texts) > 0 {
+		m.w.textsOf[sha256.Sum256(state)] = m.texts
+	}
 	var sync func()
 	sync = func() {
 		switch {

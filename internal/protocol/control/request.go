@@ -17,7 +17,7 @@ const (
 	opConfirm op = iota
 	opRules
 	opMovedDrops
-	opSeen
+	opMovedSeen
 	opForce
 	opRefounded // changes nothing: it only waits for the new group's first commit
 	opRestored
@@ -86,11 +86,6 @@ func lastChange(s *state.State) outside.ChangeID {
 		return 0
 	}
 	return outside.ChangeID(s.Puts[len(s.Puts)-1].Request)
-}
-
-// AddSeen adds names to the view's Seen.
-func (c *Control) AddSeen(names []string, done func(error)) {
-	c.call(request{Op: opSeen, Names: slices.Clone(names)}, func(_ uint64, err error) { done(err) })
 }
 
 // Confirm calls done once View is at least as new as everything that was committed before this call.

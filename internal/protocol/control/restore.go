@@ -77,8 +77,8 @@ func (c *Control) screen(m *message) error {
 		}
 	case kindStatus:
 		c.refer(m.From)
-	case kindCompare:
-		if err := handlers[kindCompare](c, m); err != nil {
+	case kindCompare, kindTexts:
+		if err := handlers[m.Kind](c, m); err != nil {
 			return err
 		}
 	case kindDisk:
@@ -111,7 +111,7 @@ type shownState struct {
 // showState answers a fetch from another line. That this node hears a leader does not show that its cluster
 // lives: it may have been paused, or have got a ping that was under way when the others were stopped for a restore.
 func (c *Control) showState(addr string) {
-	show := func(living bool) { c.send(kindChanges, shownState{[]state.Change{c.state.Whole()}, living}, addr) }
+	show := func(living bool) { c.send(kindChanges, shownState{[]state.Change{c.whole()}, living}, addr) }
 	if !c.led() {
 		show(false)
 		return
@@ -153,8 +153,10 @@ func (c *Control) examine(m *message) (examined bool, err error) {
 	if from, _ := list.Changes[0].Span(); from != 0 {
 		return false, nil
 	}
-	s, err := c.state.Apply(list.Changes[0])
-	if err != nil {
+	s, err := c.stateAfter(list.Changes[0], m.From)
+	if errors.Is(err, state.ErrOtherBase) {
+		return true, nil
+	} else if err != nil {
 		return false, err
 	}
 	if err := checkFormat(&s.View); err != nil {

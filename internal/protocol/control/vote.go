@@ -45,7 +45,7 @@ func (h raftHost) SendRaft(to uint64, msg []byte) {
 
 func (h raftHost) Commit(payload []byte) error {
 	old := h.state
-	if err := h.applyChange(payload); err != nil {
+	if err := h.applyChange(payload, ""); err != nil {
 		return err
 	}
 	if h.leader != nil {

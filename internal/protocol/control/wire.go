@@ -35,6 +35,7 @@ const (
 	kindCircular             // leader to node, which passes a change on
 	kindClock                // asks for a node's time, or answers that
 	kindErrand               // another message, through a third node
+	kindTexts                // asks for texts of the rules, or answers that
 	kinds
 )
 
@@ -46,7 +47,7 @@ var handlers = [kinds]handler{
 	kindCompare: withBody((*Control).onCompare), kindDisk: withBody((*Control).onDisk),
 	kindBeat: (*Control).onBeat, kindSuspect: withBody((*Control).onSuspect), kindReports: withBody((*Control).onReports),
 	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer), kindCircular: withBody((*Control).onCircular),
-	kindClock: withBody((*Control).onClock),
+	kindClock: withBody((*Control).onClock), kindTexts: withBody((*Control).onTexts),
 }
 
 // An errand's handler calls the others.

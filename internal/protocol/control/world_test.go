@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"container/heap"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -31,10 +32,11 @@ type world struct {
 	// led is when a leader last ticked, and unled when none had for a second.
 	led, unled time.Duration
 
-	nodes  []*machine
-	byAddr map[string]*machine
-	seeds  []string
-	shards int
+	nodes   []*machine
+	byAddr  map[string]*machine
+	textsOf map[[sha256.Size]byte]map[string]string // by the hash of a saved blob
+	seeds   []string
+	shards  int
 
 	loss, duplicate float64
 	delay, syncTime time.Duration
@@ -72,6 +74,7 @@ func newWorld(t *testing.T, seed uint64, n, shards int) *world {
 	w := &world{
 		t: t, rand: rand.New(rand.NewPCG(seed, 1)), shards: shards, delay: ms, syncTime: 2 * ms,
 		byAddr: map[string]*machine{}, cut: map[[2]*machine]bool{}, checker: newChecker(t),
+		textsOf: map[[sha256.Size]byte]map[string]string{},
 	}
 	for range n {
 		w.add()

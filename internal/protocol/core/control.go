@@ -1,6 +1,7 @@
 package core
 
 import (
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -31,4 +32,24 @@ func (e *controlEnv) synced(through disk.Position) (n int) {
 	}
 	e.unsynced = e.unsynced[n:]
 	return n
+}
+
+// SaveText implements control.Env.
+func (e *controlEnv) SaveText(hash, text string) {
+	e.disk.save(recordText, append(codec.Bytes(nil, hash), text...))
+}
+
+// DeleteText implements control.Env.
+func (e *controlEnv) DeleteText(hash string) { e.disk.save(recordNoText, codec.Bytes(nil, hash)) }
+
+// Texts implements control.Env.
+func (e *controlEnv) Texts() (texts []string) {
+	e.disk.Scan(ownSpace, textKey(""), func(key string, value []byte) bool {
+		if key[0] != recordText {
+			return false
+		}
+		texts = append(texts, string(value[1:]))
+		return true
+	})
+	return texts
 }

@@ -95,7 +95,7 @@ type Core struct {
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
 	afterRules   []rulesWaiter
-	movesDrops   bool // one of an earlier release's filters is on its way to the shards
+	moving       bool // something that an earlier release stored is on its way to the shards
 	readsWithins bool // this process has begun to read those of all versions
 
 	messages [64][]byte // those of a frame whose memory is prefetched together
@@ -185,7 +185,7 @@ func (c *Core) Tick() {
 			c.host.Reassure()
 		}
 		c.calls.Tick()
-		c.moveStoredDrops()
+		c.moveInherited()
 		c.notes.Tick()
 		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
 	}

@@ -26,6 +26,8 @@ const (
 const (
 	recordControlState = 39
 	recordClock        = 40
+	// These two have a hash, and the first a text of the rules. In the table, that follows one byte, under the kind and the hash.
+	recordText, recordNoText = 41, 42
 )
 
 // nodeDisk keeps the node's own values, and notices when the WAL stops making progress.
@@ -61,7 +63,19 @@ func (d *nodeDisk) save(kind byte, value []byte) disk.Position {
 }
 
 // keep puts a record that save made in the tables.
-func (d *nodeDisk) keep(record []byte) { d.Put(ownSpace, string(record[:1]), record[1:]) }
+func (d *nodeDisk) keep(record []byte) {
+	switch r := codec.NewReader(record[1:]); record[0] {
+	case recordText:
+		key := textKey(r.View())
+		d.Retire(ownSpace, key, 0, append([]byte{0}, r.Rest()...))
+	case recordNoText:
+		d.Delete(ownSpace, textKey(r.View()))
+	default:
+		d.Put(ownSpace, string(record[:1]), record[1:])
+	}
+}
+
+func textKey(hash string) string { return string(rune(recordText)) + hash }
 
 func (d *nodeDisk) saved(kind byte) []byte {
 	return bytes.Clone(d.Get(ownSpace, string([]byte{kind})))

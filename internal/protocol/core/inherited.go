@@ -1,24 +1,21 @@
 package core
 
-import (
-	"rove.example/rove/internal/model/cluster"
-)
-
-// moveStoredDrops takes the drop filters that an earlier release kept in the control group to the shards, one at a time.
-func (c *Core) moveStoredDrops() {
-	if c.movesDrops {
+// moveInherited takes what earlier releases kept in the control group to the shards, one thing at a time: the seen event types, and the drop filters.
+func (c *Core) moveInherited() {
+	if c.moving {
 		return
 	}
-	if d, found := c.control.StoredDrops(); found {
-		c.movesDrops = true
-		c.calls.ReportDrops(d.Report(), func(err error) { c.movedDrops(d, err) })
+	onceStored := func(forget func(done func())) func(error) {
+		c.moving = true
+		return func(err error) {
+			if c.moving = err == nil; c.moving {
+				forget(func() { c.moving = false })
+			}
+		}
 	}
-}
-
-func (c *Core) movedDrops(d cluster.StoredDrops, err error) {
-	if err != nil {
-		c.movesDrops = false
-		return
+	if names := c.control.StoredSeen(); len(names) > 0 {
+		c.calls.AddSeen(names, onceStored(c.control.ForgetSeen))
+	} else if d, found := c.control.StoredDrops(); found {
+		c.calls.ReportDrops(d.Report(), onceStored(func(done func()) { c.control.ForgetDrops(d.ID, done) }))
 	}
-	c.control.ForgetDrops(d.ID, func() { c.movesDrops = false })
 }

@@ -15,7 +15,7 @@ const (
 	KindDrops Kind = 24
 	// KindAskKept has a dropfilter.Name. The answer has its revision, which is 0 if the shard lacks it, and then the Whole.
 	KindAskKept Kind = 25
-	// KindSeen has a flag and a list of names of event types. If the flag is set, the answer lists all that the shard has.
+	// KindSeen has a revision and a list of names of event types. The answer has the shard's revision, and may go on with all its names.
 	KindSeen Kind = 26
 
 	KindErrandDone Kind = 56

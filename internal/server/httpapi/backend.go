@@ -59,8 +59,9 @@ type Backend interface {
 	FreeRules(ctx context.Context) error
 	// Census counts the unfinished monitors by the version of their rules.
 	Census(ctx context.Context) (request.Survey, error)
-	// AddSeen adds names to the view's Seen set.
+	// AddSeen records the names of event types that have occurred. Seen lists them, unless they are still at a revision. Both need a View.
 	AddSeen(ctx context.Context, names []string) error
+	Seen(ctx context.Context, known uint64) (request.Seen, error)
 	// Recover is the operator's word to go on without data that is gone for good.
 	Recover(ctx context.Context) error
 	// DeclareRestore is the operator's word that several disks were put back from a backup.

@@ -37,6 +37,7 @@ type fake struct {
 	age         time.Duration // of the last batch
 	stalled     []func()
 	filters     []dropfilter.Report
+	seen        []string
 	handlers    map[string]func(context.Context, []byte) ([]byte, error)
 	confirm     func() error
 	verdicts    []verdict.Verdict
@@ -74,7 +75,7 @@ func (f *fake) keepNoRecord() { f.locked(func() { f.quiet = true }) }
 func (f *fake) change(edit func(*Standing)) {
 	f.locked(func() {
 		standing, view := *f.Standing(), *f.Standing().View
-		view.Nodes, view.Shards, view.Seen = slices.Clone(view.Nodes), slices.Clone(view.Shards), slices.Clone(view.Seen)
+		view.Nodes, view.Shards = slices.Clone(view.Nodes), slices.Clone(view.Shards)
 		standing.View = &view
 		edit(&standing)
 		f.standing.Store(&standing)
@@ -242,10 +243,13 @@ func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, _ ..
 }
 
 func (f *fake) AddSeen(_ context.Context, names []string) error {
-	f.change(func(s *Standing) {
-		s.View.Seen = slices.Compact(slices.Sorted(slices.Values(append(s.View.Seen, names...))))
-	})
+	f.locked(func() { f.seen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.seen, names)))) })
 	return nil
+}
+
+func (f *fake) Seen(context.Context, uint64) (all request.Seen, _ error) {
+	f.locked(func() { all = request.Seen{Revision: uint64(len(f.seen)), Names: f.seen} })
+	return all, nil
 }
 
 func (f *fake) Recover(context.Context) error {

@@ -71,6 +71,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	}
 	if standing.View != nil {
 		page.cluster(standing)
+		page.triggers(s.seen.refresh(s.ctx, s.backend), s.describeRules(standing))
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
 	defer cancel()
@@ -115,6 +116,16 @@ func (p page) sample(kind prometheus.ValueType, name, help string, value float64
 	p <- metric
 }
 
+// triggers calls none unseen unless the node has read the cluster's types.
+func (p page) triggers(read bool, rules []schema.RuleStatus) {
+	for _, rule := range rules {
+		if read || rule.Seen {
+			p.gauge("rove_rule_trigger_seen", "1 if any node has had an event of a type that triggers the rule.",
+				oneIf(rule.Seen), "entity", rule.Entity, "rule", rule.Rule)
+		}
+	}
+}
+
 func (p page) cluster(standing *Standing) {
 	state := describeCluster(standing)
 	nodes := map[string]float64{}
@@ -136,10 +147,6 @@ func (p page) cluster(standing *Standing) {
 	p.gauge("rove_shards_full", "The cluster's shards that take no events, since a disk is full.", float64(state.Full))
 	p.gauge("rove_shards_lost", "The cluster's shards that wait for a missing machine or for rove recover.", float64(state.Lost))
 	p.gauge("rove_rules_version", "The newest version of the rules that this node has.", float64(state.RulesVersion))
-	for _, rule := range describeRules(standing) {
-		p.gauge("rove_rule_trigger_seen", "1 if any node has had an event of a type that triggers the rule.",
-			oneIf(rule.Seen), "entity", rule.Entity, "rule", rule.Rule)
-	}
 }
 
 func (p page) stats(s *schema.Stats) {

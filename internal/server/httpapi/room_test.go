@@ -13,8 +13,13 @@ import (
 
 func TestAFullHistoryOfRulesMakesRoom(t *testing.T) {
 	h := start(t)
-	h.change(func(s *Standing) { s.View.Rules = append([]string{strings.Repeat("#", 48<<20)}, s.View.Rules...) })
+	h.change(func(s *Standing) {
+		s.View.Rules = append([]string{strings.Repeat("#", cluster.MaxStoredRules/2)}, s.View.Rules...)
+	})
 	h.call(http.MethodPut, "/v1/rules", "entity: parcel\nrules: []\n# "+rand.Text(), 200)
+	if !h.Standing().View.RulesFreed(1) {
+		t.Error("the unused version is still there")
+	}
 }
 
 func TestAStreamLearnsEachEntitysRetention(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
@@ -103,12 +104,14 @@ func (s *Server) getRulesStatus(*http.Request) (any, error) {
 	if standing.View == nil {
 		return nil, notReady(standing)
 	}
+	var refreshing sync.WaitGroup
+	refreshing.Go(func() { s.seen.refresh(s.ctx, s.backend) }) // if that fails, so does a shard's count
 	survey, err := s.allCounts()
-	if err != nil {
+	if refreshing.Wait(); err != nil {
 		return nil, err
 	}
 	status := schema.RulesStatus{
-		Version: uint64(len(standing.View.Rules)), Rules: describeRules(standing), ShardsMissing: survey.Missing,
+		Version: uint64(len(standing.View.Rules)), Rules: s.describeRules(standing), ShardsMissing: survey.Missing,
 		Others: []schema.RuleCounts{}, Unreachable: []string{},
 	}
 	listed := map[ruleName]*schema.Counts{}
@@ -181,16 +184,16 @@ func (s *Server) findRule(ctx context.Context, entity, name string) error {
 }
 
 // describeRules lists the newest rules, without counts.
-func describeRules(standing *Standing) []schema.RuleStatus {
+func (s *Server) describeRules(standing *Standing) []schema.RuleStatus {
 	list := []schema.RuleStatus{}
 	for _, entity := range standing.Rules.Entities() {
 		for _, rule := range entity.Rules {
 			triggers, all := typesOf(rule)
 			list = append(list, schema.RuleStatus{
 				Entity: entity.Name, Rule: rule.Name, Kind: rule.Kind.String(), Triggers: triggers,
-				Seen:      triggerSeen(standing.View, entity.Name, triggers),
+				Seen:      s.seen.triggerSeen(entity.Name, triggers),
 				Withdrawn: entity.Withdrawn(rule), Labels: rule.Labels.Map(),
-				UnseenTypes: unseen(standing.View, entity.Name, all),
+				UnseenTypes: s.seen.unseen(entity.Name, all),
 			})
 		}
 	}

@@ -23,7 +23,7 @@ func TestTheFirstEventsUnderNewRulesDoNoWorkForEachType(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	standing := &Standing{View: &cluster.View{Seen: []string{seenName("wide", "a")}}, Rules: set}
+	standing := &Standing{View: &cluster.View{}, Rules: set}
 	var events []event.Event
 	for _, entity := range []string{"parcel", "wide", "unknown"} {
 		for _, eventType := range []string{"a", "t7", "t7", "gone", "seized", "other"} {
@@ -33,6 +33,7 @@ func TestTheFirstEventsUnderNewRulesDoNoWorkForEachType(t *testing.T) {
 	var seen *seenTypes
 	allocations := testing.AllocsPerRun(10, func() {
 		seen = newSeenTypes()
+		seen.known[seenName("wide", "a")] = true
 		seen.notice(standing, events)
 	})
 	if allocations > types/10 {

@@ -138,8 +138,18 @@ func TestUnseenTriggerShowsUntilItsTypeArrives(t *testing.T) {
 	h.post(line("A", "released")+line("A", "delivered"), 200)
 	h.eventually("the trigger is seen", func() bool { return order().Seen })
 	h.contains(h.get("/metrics", 200), `rove_rule_trigger_seen{entity="parcel",rule="order"} 1`, `rove_rule_trigger_seen{entity="parcel",rule="once"} 1`)
-	if seen := h.Standing().View.Seen; len(seen) != 3 {
-		t.Errorf("the view holds %q, not only types that rules name", seen)
+	stored := func() bool {
+		all, _ := h.Seen(t.Context(), 0)
+		return len(all.Names) == 3
+	}
+	h.eventually("the cluster has the types that rules name, and no other", stored)
+	order()
+	h.locked(func() { h.seen = []string{seenName("parcel", "paid")} })
+	order()
+	h.eventually("the types that the cluster has lost are reported again", stored)
+	h.must(h.AddSeen(t.Context(), []string{seenName("parcel", "cleared")}))
+	if types := order().UnseenTypes; !slices.Equal(types, []string{"revoked"}) {
+		t.Errorf("after another node's report, %q are unseen", types)
 	}
 
 	h.call(http.MethodPut, "/v1/rules", strings.Replace(testRules, "released", "relaesed", 1), 200)

@@ -138,7 +138,12 @@ func (n *node) Census(ctx context.Context) (request.Survey, error) {
 
 // AddSeen implements httpapi.Backend.
 func (n *node) AddSeen(ctx context.Context, names []string) error {
-	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().AddSeen(names, done) })
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Calls().AddSeen(names, done) })
+}
+
+// Seen implements httpapi.Backend.
+func (n *node) Seen(ctx context.Context, known uint64) (request.Seen, error) {
+	return call(ctx, n, func(done func(request.Seen, error)) { n.core.Enter().Calls().Seen(known, done) })
 }
 
 // Recover implements httpapi.Backend.

@@ -43,8 +43,8 @@ func exitOf(n *Node) *string {
 
 // ageView makes the view's index grow, as scaling does.
 func (s *stage) ageView(changes int) {
-	for i := range changes {
-		s.AnyReady().Do(func(c *core.Core) { c.Control().AddSeen([]string{fmt.Sprint("type", i)}, func(error) {}) })
+	for range changes {
+		s.AnyReady().Do(func(c *core.Core) { c.Control().FreeRules(nil, func(error) {}) })
 		s.Run(20 * ms)
 	}
 }

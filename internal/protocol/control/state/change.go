@@ -30,6 +30,10 @@ type Delta struct {
 	NewSeen    []string              `proto:"11"`
 	Drops      []cluster.StoredDrops `proto:"12"` // all, but without the filters that the state before has
 	FreedRules []uint64              `proto:"25"` // versions that the state before has
+	SeenMoved  bool                  `proto:"26"`
+	// RulePages takes the place of NewRules in a whole state, and Texts has some of what it names: see Texts.
+	RulePages []Hash   `proto:"27"`
+	Texts     []string `proto:"28"`
 	// The rest are whole if they have changed, and otherwise empty.
 	Voters   []Voter           `proto:"13"`
 	Puts     []Put             `proto:"14"`
@@ -51,14 +55,17 @@ func (c Change) Span() (from, to uint64) {
 	return span.From, span.To
 }
 
-// Whole encodes the state as a change from nothing.
-func (s *State) Whole() Change { return Diff(&State{}, s) }
-
 // Diff encodes what turns old into next.
-func Diff(old, next *State) Change {
+func Diff(old, next *State) Change { return delta(old, next).Encode() }
+
+func delta(old, next *State) *Delta {
 	d := Delta{
 		From: old.Index, To: next.Index, Cluster: next.Cluster, Mark: next.Mark, LastNode: next.LastNode,
-		ShardCount: uint16(len(next.Shards)), NewRules: next.Rules[len(old.Rules):], NewSeen: old.Unseen(next.Seen),
+		ShardCount: uint16(len(next.Shards)), NewRules: next.Rules[len(old.Rules):],
+		SeenMoved: len(next.Seen) < len(old.Seen),
+	}
+	if len(old.Seen) == 0 {
+		d.NewSeen = next.Seen
 	}
 	for version := uint64(1); version <= uint64(len(old.Rules)); version++ {
 		if next.RulesFreed(version) && !old.RulesFreed(version) {
@@ -96,15 +103,22 @@ func Diff(old, next *State) Change {
 	if !reflect.DeepEqual(old.Settings, next.Settings) {
 		d.Settings = &next.Settings
 	}
-	return d.Encode()
+	return &d
 }
 
-// Apply returns the state after the change. It keeps nothing that aliases c.
+// Apply returns the state after a change that names no text. It keeps nothing that aliases c.
 func (s *State) Apply(c Change) (*State, error) {
 	d, err := protostruct.Read[Delta](c)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	return s.apply(&d)
+}
+
+func (s *State) apply(d *Delta) (*State, error) {
+	switch {
+	case len(d.RulePages) > 0:
+		return nil, codec.ErrMalformed
 	case d.From == 0:
 		s = &State{}
 	case d.From != s.Index:
@@ -114,7 +128,10 @@ func (s *State) Apply(c Change) (*State, error) {
 	next.Index, next.Cluster, next.Mark, next.LastNode = d.To, d.Cluster, d.Mark, d.LastNode
 	next.Rules = append(slices.Clip(s.Rules), d.NewRules...)
 	next.EraseRules(d.FreedRules)
-	next.AddSeen(d.NewSeen)
+	next.Seen = append(slices.Clip(s.Seen), d.NewSeen...)
+	if d.SeenMoved {
+		next.Seen = nil
+	}
 	if d.Voters != nil {
 		next.Voters = d.Voters
 	}
@@ -124,7 +141,7 @@ func (s *State) Apply(c Change) (*State, error) {
 	if d.Settings != nil {
 		next.Settings = *d.Settings
 	}
-	valid := d.To > s.Index && next.applyNodes(&d) && next.applyShards(&d) && next.applyDrops(&d) && next.votersAreValid()
+	valid := d.To > s.Index && next.applyNodes(d) && next.applyShards(d) && next.applyDrops(d) && next.votersAreValid()
 	if !valid {
 		return nil, codec.ErrMalformed
 	}

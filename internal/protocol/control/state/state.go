@@ -37,8 +37,10 @@ type Put struct {
 // State is a view, with what only the control group needs. It is never changed once it is shared.
 type State struct {
 	cluster.View
-	Mark     consensus.Mark // the log entry that made it
-	Voters   []Voter
+	Mark   consensus.Mark // the log entry that made it
+	Voters []Voter
+	// Seen is the event types that an earlier release has noted. They stay until the shards have them.
+	Seen     []string
 	Puts     []Put
 	LastNode cluster.NodeID // the highest id ever given
 }
@@ -137,23 +139,6 @@ const maxGaps = 32
 // AddGap notes that a draft's index has jumped, from that of the last state known.
 func (s *State) AddGap(after uint64, now time.Duration) {
 	s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)+1-maxGaps):]), cluster.Gap{After: after, Before: s.Index, At: now, Format: s.Format})
-}
-
-// AddSeen adds names to a draft's Seen.
-func (s *State) AddSeen(names []string) {
-	if len(names) > 0 {
-		s.Seen = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Seen, names))))
-	}
-}
-
-// Unseen returns those of the names that are not in Seen.
-func (s *State) Unseen(names []string) (unseen []string) {
-	for _, name := range names {
-		if !s.HasSeen(name) {
-			unseen = append(unseen, name)
-		}
-	}
-	return unseen
 }
 
 func changedShards(old, next *State) (changed []int) {
