@@ -47,6 +47,8 @@ func showCluster(ctx context.Context, out *Output, client *apiclient.Client) err
 	if state.Ready && state.RulesVersion > 0 {
 		if drops, err = client.DropFilters(ctx); err != nil {
 			out.Notef("The drop filters are not shown: %v", err)
+		} else if drops.ShardsMissing > 0 && len(drops.Filters) > 0 {
+			out.Notef("The drop filters' figures leave out %d shards that did not answer.", drops.ShardsMissing)
 		}
 	}
 	if out.Terminal {

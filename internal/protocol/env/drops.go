@@ -15,8 +15,9 @@ const keepCopy = time.Minute
 type KeptCopy struct {
 	Name     dropfilter.Name
 	Whole    dropfilter.Whole
-	Revision uint64 // of Whole
-	Wanted   uint64 // the highest revision that a home needs
+	Load     dropfilter.Load // of Whole
+	Revision uint64          // of Whole
+	Wanted   uint64          // the highest revision that a home needs
 	// Lost says that the keeper lacks a revision that it once had.
 	Lost bool
 

@@ -168,7 +168,7 @@ func (c *Calls) fetchKept(kept *env.KeptCopy) {
 		}
 		revision, whole := r.Uint(), dropfilter.Whole(bytes.Clone(r.Rest()))
 		if kept.Lost = revision < wanted || !whole.Valid(); !kept.Lost {
-			kept.Whole, kept.Revision = whole, revision
+			kept.Whole, kept.Load, kept.Revision = whole, whole.Load(), revision
 		}
 		kept.FetchAt = c.env.Now + min(time.Duration(len(whole))*fetchByteTime, longestDropsGap)
 	}})

@@ -144,7 +144,7 @@ func (h *home) shareOf(f *replica.Filter) dropfilter.Load {
 	load, groups := f.Load(), float64(dropfilter.Groups(shards))
 	load.Keys, load.Strangers = load.Keys*groups, load.Strangers*groups/dropfilter.Buckets
 	if kept := h.env.KeptCopy(f.Name); kept != nil {
-		load = kept.Whole.Load()
+		load = kept.Load
 	}
 	if f.All {
 		load.Strangers = 1
