@@ -11,6 +11,7 @@ import (
 
 // checker holds every view that any node has had to the promises of the package.
 type checker struct {
+	freed   []uint64 // the versions of the rules that the test frees
 	t       *testing.T
 	newest  *cluster.View
 	byIndex map[uint64]*cluster.View
@@ -87,7 +88,9 @@ func (k *checker) checkView(v *cluster.View) {
 }
 
 func (k *checker) checkStep(old, v *cluster.View) {
-	if old.Cluster != v.Cluster || !slices.Equal(old.Rules, v.Rules[:min(len(old.Rules), len(v.Rules))]) {
+	kept := cluster.View{Rules: old.Rules}
+	kept.EraseRules(k.freed)
+	if old.Cluster != v.Cluster || !slices.Equal(old.Rules, v.Rules[:min(len(old.Rules), len(v.Rules))]) && !slices.Equal(kept.Rules, v.Rules) {
 		k.t.Fatalf("view %d does not descend from view %d", v.Index, old.Index)
 	}
 	for _, n := range v.Nodes {

@@ -66,7 +66,8 @@ func TestAnEmptyNodeFetchesEveryTextOverALossyNetwork(t *testing.T) {
 func TestFreedRulesLeaveTheDisk(t *testing.T) {
 	w := running(t, 1, 3, 16)
 	w.putLarge(3, 1000)
-	if err := w.await(func(done func(error)) { w.leader().FreeRules([]uint64{1, 2}, done) }); err != nil {
+	w.freed = []uint64{1, 2}
+	if err := w.await(func(done func(error)) { w.leader().FreeRules(w.freed, done) }); err != nil {
 		t.Fatal(err)
 	}
 	w.run(5 * time.Second)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/cluster"
@@ -27,6 +28,7 @@ func TestEveryFixtureOpens(t *testing.T) {
 	for _, fixture := range fixtures {
 		t.Run(fixture.Name(), func(t *testing.T) {
 			f, c := open(t, filepath.Join("testdata", fixture.Name()))
+			f.checkSeen()
 			f.checkContents(c)
 			f.checkInFlight()
 			f.checkGoesOn(c, "old-", nil)
@@ -186,6 +188,27 @@ func (f fleet) checkFilter() {
 			f.Errorf("%s has the verdicts %+v", key, got)
 		}
 	}
+	f.await("the shards have the filter", func() bool {
+		list, err := f.api().DropFilters(f.Context())
+		return err == nil && len(list.Filters) == 1
+	})
+}
+
+func (f fleet) await(what string, holds func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatal("waited in vain until " + what)
+		}
+	}
+}
+
+// checkSeen must come before any event.
+func (f fleet) checkSeen() {
+	f.await("the shards have the types that were seen", func() bool {
+		status, err := f.api().RulesStatus(f.Context())
+		return err == nil && status.Rules[0].Seen
+	})
 }
 
 func (f fleet) wantOutcomes(key string, want outcomes) {
