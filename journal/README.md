@@ -13,10 +13,10 @@ Each entry records one design decision: the problem, the options with their figu
 [the reference](../docs/reference). A design may change freely, but not at the contract's expense. That is why, for example, a key of 10,000 large events must be
 checked in full, whatever mechanisms that takes.
 
-The files named `bug-*.md` are not listed below. Each tells of one bug: who found it, how it showed, its cause, its fix or why there is none, and its test.
+The files in [bugs/](bugs) are not listed below. Each tells of one bug: who found it, how it showed, its cause, its fix or why there is none, and its test.
 Their ids, such as core-3 or R7, are those of the list of known bugs at `160ee38`.
 
-There are two releases, `fd5eef8` and `160ee38`. The first to fourth "releases" in older entries are stages before it. Those entries also use words that have since changed:
+There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to fourth "releases" in older entries are stages before those. Those entries also use words that have since changed:
 
 | then | now | then | now |
 |---|---|---|---|

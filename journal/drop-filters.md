@@ -9,7 +9,7 @@ every event that resumes an earlier generation from becoming ready, which is eac
 | change | effect |
 |---|---|
 | A filter names its entity. | No other entity is marked, and only that entity's monitors are walked. |
-| The mark no longer holds events back. | The dropping client already makes its own resumed events inconclusive, from its own filter. It now keeps that [for good](bug-unnamed-drop-is-forgotten.md), and not for a day. |
+| The mark no longer holds events back. | The dropping client already makes its own resumed events inconclusive, from its own filter. It now keeps that [for good](bugs/unnamed-drop-is-forgotten.md), and not for a day. |
 | 2 MiB in place of 256 KiB | By the formula, a million keys claim 0.2% of others, and not 53%. Below about 170,000 keys a filter travels as a list of its set bits, at 12 bytes a key. |
 | 1 KiB of it records which bytes occur at each of the keys' first 32 places. | Even a full filter spares keys with another prefix, alphabet or length. It does nothing for keys that look alike. |
 

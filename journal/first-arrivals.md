@@ -2,7 +2,7 @@
 
 **Problem.** An answer satisfied any instance that was still open, whenever it came. So every reason to hold a timeout back was also a time in which late answers passed.
 A tester cut one idle node of five off for 5 s, and sent each answer to a well node 5 s after its deadline. Between 211 and 221 of 1,000 were `satisfied`.
-[The fix that caused it](bug-refused-in-an-outage-is-overdue.md) had measured that cost and accepted it.
+[The fix that caused it](bugs/refused-in-an-outage-is-overdue.md) had measured that cost and accepted it.
 
 **Choice.** An event carries the cluster time at which it first reached a node, and the monitor passes over an answer that came over 0.25 s after the deadline. The tester's script now passes 0 of 1,000.
 This alone makes a held timeout harmless, whatever holds it. [Watermarks](watermarks.md) only decide how many timely answers are needlessly `overdue`.
@@ -30,7 +30,7 @@ A node that was not ready used to refuse bodies unread, and held all deadlines f
 
 ## A backlog that takes turns
 
-A client's refused events take turns, so after a long outage some come back much later than 6 s after their refusal. [Sorting them in the client](bug-backlog-outlasts-its-refusals.md) had been tried, and gained little.
+A client's refused events take turns, so after a long outage some come back much later than 6 s after their refusal. [Sorting them in the client](bugs/backlog-outlasts-its-refusals.md) had been tried, and gained little.
 Now a refused event is awaited for as long as events come back that were last seen before it. Each of those can come back only once, so an event whose sender has died does not wait for ever, even beside a key that is refused without end.
 To renew all leases whenever anything came back would have lacked that bound. `TestADeadlineWaitsForABacklogThatTakesTurns` has an outage of 40 s and turns of 16 s.
 

@@ -107,7 +107,7 @@ The limit of 100 ms does not tell a long link from a full one. So at 150 ms the 
 
 - A node that searches a whole key holds it in memory. Keys beyond a host's room are fetched again for each such search.
 - A new holder has a key's state before it has the older pieces. If the other holder's disk goes then, the monitor was marked only when it needed one that was missing. It is now [marked at once](lost-pieces.md).
-- A monitor that had lost its state read all its earlier verdicts for each commit that had new ones. They are now [read once](bug-reborn-key-freezes-home.md).
+- A monitor that had lost its state read all its earlier verdicts for each commit that had new ones. They are now [read once](bugs/reborn-key-freezes-home.md).
 
 ## Moving whole states
 

@@ -12,7 +12,7 @@ machines: in one of Zipkin's samples a server starts 65 ms before its client. To
 
 A server or consumer is never taken for local, even with its parent's service name, since it may be another replica.
 
-An answer orders the server's end before the client's, but not if the client failed [with no refusal](bug-refused-call-loses-edge.md), since it may have timed out. A server span that lasts longer than its client's
+An answer orders the server's end before the client's, but not if the client failed [with no refusal](bugs/refused-call-loses-edge.md), since it may have timed out. A server span that lasts longer than its client's
 must have gone on after the answer, so only its start counts. Durations need no common clock. A server that goes on
 briefly after its answer can't be told from one that does not.
 

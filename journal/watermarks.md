@@ -56,5 +56,5 @@ An idle node sends four more frames a second, and up to 20 while deadlines are d
 
 A node fires at most about 50,000 deadlines a second, as before, so a million that fall due together on three nodes take over 5 s (computed).
 
-This supersedes the fixes in [deadlines-run-while-rove-waits](bug-deadlines-run-while-rove-waits.md), [deadlines-miss-some-held-events](bug-deadlines-miss-some-held-events.md), [overdue-over-a-slow-link](bug-overdue-over-a-slow-link.md),
-[refusal-beside-a-cut](bug-refusal-beside-a-cut-is-overdue.md), [refused-in-an-outage](bug-refused-in-an-outage-is-overdue.md), [refused-by-a-lone-node](bug-refused-by-a-lone-node-is-overdue.md) and [later-events-hold-a-deadline](bug-later-events-hold-a-deadline.md).
+This supersedes the fixes in [deadlines-run-while-rove-waits](bugs/deadlines-run-while-rove-waits.md), [deadlines-miss-some-held-events](bugs/deadlines-miss-some-held-events.md), [overdue-over-a-slow-link](bugs/overdue-over-a-slow-link.md),
+[refusal-beside-a-cut](bugs/refusal-beside-a-cut-is-overdue.md), [refused-in-an-outage](bugs/refused-in-an-outage-is-overdue.md), [refused-by-a-lone-node](bugs/refused-by-a-lone-node-is-overdue.md) and [later-events-hold-a-deadline](bugs/later-events-hold-a-deadline.md).

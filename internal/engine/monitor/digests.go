@@ -12,7 +12,7 @@ import (
 
 // Digests tell a repeat from a conflict. A state has those of each source's first event and of the key's latest.
 // All are also filed in pieces, which only the repeat of an old event reads.
-// So a state with no other pieces is whole by itself. See journal/bug-old-identity-passes-as-repeat.md.
+// So a state with no other pieces is whole by itself. See journal/bugs/old-identity-passes-as-repeat.md.
 
 // A filed piece has recentDigests entries in ascending order. Each is a place and a digest, of these widths.
 const (
