@@ -127,7 +127,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 				continue
 			}
 			done = append(done, answered{it, a.Result, a.Cause})
-			if it.kind != itemCount { // even a node that is cut off takes a count
+			if it.kind != itemCount && it.kind != itemProbe { // even a node that is cut off takes those
 				l.heard, l.progressed, l.acknowledged = true, true, true
 			}
 			if it.kind == itemEvent && (wasStalled || now-it.sentAt >= minTimeout) {
@@ -184,7 +184,7 @@ func (c *Client) settle(done []answered) {
 		case a.item == nil:
 		case a.kind == itemCount:
 			c.reported.dropped = a.order
-		case a.kind == itemNotes:
+		case a.hasNotes():
 			c.stored = a.order
 			c.notes.stored()
 		case a.kind == itemFilter:

@@ -32,6 +32,7 @@ const (
 	itemCount           // reports how many events were dropped
 	itemFilter          // reports the keys of drops that have no notice
 	itemNotes           // stores the notes of ended calls
+	itemProbe           // is a frame of no notes
 )
 
 const (
@@ -96,6 +97,8 @@ func (a *arena) itemWith(attrs []Attr, head int) (*item, problem) {
 	}
 	return nil, overflow
 }
+
+func (it *item) hasNotes() bool { return it.kind >= itemNotes }
 
 func (it *item) isReport() bool { return it.kind >= itemCount }
 

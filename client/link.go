@@ -223,7 +223,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if s.expire(it, now) {
 			continue
 		}
-		if it.kind == itemNotes && !l.conn.Notes { // an earlier release has no place for them
+		if it.hasNotes() && !l.conn.Notes { // an earlier release has no place for them
 			s.settle([]answered{{item: it}})
 			continue
 		}

@@ -94,7 +94,9 @@ func (x *exchange) stamp(header http.Header, open bool) {
 	if library := strings.Join(r.Header[libraryHeader], ","); (strings.HasPrefix(library, "keeps") || strings.Contains(library, "@")) && !x.received.lossy() {
 		token = token.Since(x.received)
 	}
-	c.nameCall(header, x.call)
+	if !x.takenOver.Load() {
+		c.nameCall(header, x.call)
+	}
 	delete(header, HeaderName)
 	if delete(header, libraryHeader); r.Header[libraryHeader] != nil {
 		header.Set(libraryHeader, "whole")

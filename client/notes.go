@@ -175,7 +175,11 @@ func (t *noteTable) take(writer string) *item {
 		t.setTimer()
 	}
 	t.sending = true
-	return &item{kind: itemNotes, order: t.taken, data: clientproto.AppendNotes(nil, writer, notes)}
+	it := &item{kind: itemNotes, order: t.taken, data: clientproto.AppendNotes(nil, writer, notes)}
+	if notes == nil {
+		it.kind = itemProbe
+	}
+	return it
 }
 
 // stored follows the acknowledgement of a frame.
