@@ -7,65 +7,44 @@ import (
 	"net/http"
 )
 
+// These add Flush, Hijack and ReadFrom to a writer, in each combination.
 type (
-	flusher  struct{ w *responseWriter }
-	hijacker struct{ w *responseWriter }
-	copier   struct{ w *responseWriter }
+	withF   struct{ *responseWriter }
+	withH   struct{ *responseWriter }
+	withR   struct{ *responseWriter }
+	withFH  struct{ withF }
+	withFR  struct{ withF }
+	withHR  struct{ withH }
+	withFHR struct{ withFH }
 )
 
-func (f flusher) Flush()                                        { _ = f.w.FlushError() }
-func (h hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) { return h.w.hijack() }
-func (c copier) ReadFrom(from io.Reader) (int64, error)         { return c.w.readFrom(from) }
+func (w withF) Flush()                                        { _ = w.FlushError() }
+func (w withH) Hijack() (net.Conn, *bufio.ReadWriter, error)  { return w.hijack() }
+func (w withFH) Hijack() (net.Conn, *bufio.ReadWriter, error) { return w.hijack() }
+func (w withR) ReadFrom(from io.Reader) (int64, error)        { return w.readFrom(from) }
+func (w withFR) ReadFrom(from io.Reader) (int64, error)       { return w.readFrom(from) }
+func (w withHR) ReadFrom(from io.Reader) (int64, error)       { return w.readFrom(from) }
+func (w withFHR) ReadFrom(from io.Reader) (int64, error)      { return w.readFrom(from) }
 
-// forHandler offers Flush, Hijack and ReadFrom only if the next writer does, since handlers and layers choose their way by those.
+// forHandler offers only those that the next writer has, since handlers and layers choose their way by them.
 func (w *responseWriter) forHandler() http.ResponseWriter {
-	_, flushes := w.next.(http.Flusher)
-	_, hijacks := w.next.(http.Hijacker)
-	_, copies := w.next.(io.ReaderFrom)
-	switch {
-	case flushes && hijacks && copies:
-		return struct {
-			*responseWriter
-			flusher
-			hijacker
-			copier
-		}{w, flusher{w}, hijacker{w}, copier{w}}
-	case flushes && hijacks:
-		return struct {
-			*responseWriter
-			flusher
-			hijacker
-		}{w, flusher{w}, hijacker{w}}
-	case flushes && copies:
-		return struct {
-			*responseWriter
-			flusher
-			copier
-		}{w, flusher{w}, copier{w}}
-	case hijacks && copies:
-		return struct {
-			*responseWriter
-			hijacker
-			copier
-		}{w, hijacker{w}, copier{w}}
-	case flushes:
-		return struct {
-			*responseWriter
-			flusher
-		}{w, flusher{w}}
-	case hijacks:
-		return struct {
-			*responseWriter
-			hijacker
-		}{w, hijacker{w}}
-	case copies:
-		return struct {
-			*responseWriter
-			copier
-		}{w, copier{w}}
-	}
-	return w
+	all := []http.ResponseWriter{w, withF{w}, withH{w}, withFH{withF{w}}, withR{w}, withFR{withF{w}}, withHR{withH{w}}, withFHR{withFH{withF{w}}}}
+	return all[bitIf[http.Flusher](w.next, 1)|bitIf[http.Hijacker](w.next, 2)|bitIf[io.ReaderFrom](w.next, 4)]
 }
+
+func bitIf[Interface any](w any, bit int) int {
+	if _, ok := w.(Interface); ok {
+		return bit
+	}
+	return 0
+}
+
+// Unwrap is what [http.ResponseController] calls for deadlines, and to hijack through a layer that has only Unwrap itself.
+func (w *responseWriter) Unwrap() http.ResponseWriter { return unwrapped{withH{w}} }
+
+type unwrapped struct{ withH }
+
+func (w unwrapped) Unwrap() http.ResponseWriter { return w.next }
 
 // Push says so if the next writer can't push, as HTTP/2's does when its caller wants none.
 func (w *responseWriter) Push(target string, options *http.PushOptions) error {

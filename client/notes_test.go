@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"rove.example/rove/client"
@@ -145,5 +146,41 @@ func TestNotesOnARealCluster(t *testing.T) {
 	}
 	for key, want := range map[string]verdict.Outcome{"many-999": verdict.Satisfied, "unpaid": verdict.Violated, "wide": verdict.Satisfied, "stray": verdict.Inconclusive} {
 		fleet.Want(key, want, "paid-first")
+	}
+}
+
+// Half of the parcels are paid for in the middle of a response. One more response stays open all the while.
+func TestTheFailureOfAWritersNodeMakesNothingUnsure(t *testing.T) {
+	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "frozen": syscall.SIGSTOP} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := localtest.Start(t, rules)
+			urls, failing := cluster.URLs(), cluster.Nodes[0]
+			defer failing.Kill()
+			bank, depot, h := start(t, client.Options{Nodes: urls}), start(t, client.Options{Nodes: urls[1:]}), &hops{t: t}
+			url := h.plain(bank.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				write(w, 10_000)
+				if key := r.FormValue("pay"); key != "" {
+					bank.Emit(r.Context(), "parcel", key, "paid")
+				} else if r.URL.Path == "/watch" {
+					<-r.Context().Done()
+				}
+				write(w, 1)
+			})))
+			watching := client.Fork(t.Context())
+			fetch(watching, depot.Transport(nil), url+"/watch", nil)
+			const parcels = 200
+			for i := range parcels {
+				if i == parcels/2 {
+					must(0, failing.Signal(signal))
+				}
+				ctx, key := client.Fork(watching), fmt.Sprint("P", i)
+				h.drain(fetch(ctx, depot.Transport(nil), url+[...]string{"?pay=" + key, ""}[i%2], nil))
+				depot.Emit(ctx, "parcel", key, "released")
+			}
+			for i := range parcels {
+				localtest.Want(t, cluster.Nodes[1], fmt.Sprint("P", i), "paid-first", [...]verdict.Outcome{verdict.Satisfied, verdict.Violated}[i%2])
+			}
+		})
 	}
 }

@@ -139,14 +139,6 @@ func (w *responseWriter) FlushError() error {
 	return http.NewResponseController(w.next).Flush()
 }
 
-// Unwrap is what [http.ResponseController] calls for deadlines, and to hijack through a layer that has only Unwrap itself.
-func (w *responseWriter) Unwrap() http.ResponseWriter { return unwrapped{w} }
-
-type unwrapped struct{ *responseWriter }
-
-func (u unwrapped) Hijack() (net.Conn, *bufio.ReadWriter, error) { return u.hijack() }
-func (u unwrapped) Unwrap() http.ResponseWriter                  { return u.next }
-
 func (w *responseWriter) hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if w.fixed != nil {
 		w.release(true)
