@@ -56,6 +56,7 @@ var goodAnswers = map[string]func(answer){
 	"long":             func(a answer) { a.write(medium); a.midway(); a.write(100) },
 	"long and stated":  func(a answer) { a.state(medium + 100); a.write(medium); a.midway(); a.write(100) },
 	"flushed": func(a answer) {
+		a.Header().Set("Content-Type", "text/plain") // or else a gateway guesses it whenever a byte overtakes its flush
 		a.flush()
 		a.write(1)
 		a.flush()
