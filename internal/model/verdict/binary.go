@@ -2,14 +2,17 @@ package verdict
 
 import "rove.example/rove/internal/base/codec"
 
-// labelled is set in the byte of the outcome if labels follow the message.
-const labelled = 4
+// These are set in the byte of the outcome if labels follow the message, and if the Expiry does.
+const labelled, withExpiry = 4, 8
 
 // AppendBinary appends v without its entity and key, which the container holds once.
 func AppendBinary(b []byte, v *Verdict) []byte {
 	first := byte(v.Outcome)
 	if v.Labels != "" {
 		first |= labelled
+	}
+	if v.Expiry != 0 {
+		first |= withExpiry
 	}
 	b = append(b, first, byte(v.Reason))
 	b = codec.Bytes(b, v.Rule)
@@ -19,14 +22,17 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	if v.Labels != "" {
 		b = codec.Bytes(b, string(v.Labels))
 	}
+	if v.Expiry != 0 {
+		b = codec.Uint(b, v.Expiry)
+	}
 	return b
 }
 
 // ReadBinary reads what AppendBinary wrote. The strings alias the input.
 func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	v := Verdict{Entity: entity, Key: key}
-	first := r.Below(labelled + NumOutcomes)
-	v.Outcome = Outcome(first &^ labelled)
+	first := r.Below(labelled + withExpiry + NumOutcomes)
+	v.Outcome = Outcome(first &^ (labelled | withExpiry))
 	if v.Outcome > Inconclusive {
 		r.Fail()
 		v.Outcome = Inconclusive
@@ -38,6 +44,9 @@ func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	v.Message = r.View()
 	if first&labelled != 0 {
 		v.Labels = Labels(r.View())
+	}
+	if first&withExpiry != 0 {
+		v.Expiry = r.Uint()
 	}
 	return v
 }

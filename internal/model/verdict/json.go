@@ -14,26 +14,33 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// ID is 32 hex digits that depend only on the rule, entity, key and trigger.
+// ID is 32 hex digits that depend only on the entity, the key and the instance.
 func (v *Verdict) ID() string {
 	var room [32]byte
 	return string(v.appendID(room[:0]))
 }
 
-// appendID hashes the instance twice, behind two different first bytes. Users
-// store ids as idempotency keys, so the function must never change.
 func (v *Verdict) appendID(b []byte) []byte {
+	id := v.BinaryID()
+	return hex.AppendEncode(b, id[:])
+}
+
+// BinaryID hashes the instance twice, behind two different first bytes. Users
+// store ids as idempotency keys, so the function must never change.
+func (v *Verdict) BinaryID() (id [16]byte) {
 	var room [256]byte
 	name := room[:1]
 	for _, part := range [...]string{v.Rule, v.Entity, v.Key, v.Trigger.Source} {
 		name = codec.Bytes(name, part)
 	}
 	name = codec.Uint(name, v.Trigger.Seq)
-	var id [16]byte
+	if v.Expiry != 0 {
+		name = codec.Uint(name, v.Expiry)
+	}
 	binary.BigEndian.PutUint64(id[:8], xxhash.Sum64(name))
 	name[0] = 1
 	binary.BigEndian.PutUint64(id[8:], xxhash.Sum64(name))
-	return hex.AppendEncode(b, id[:])
+	return id
 }
 
 // AppendJSON appends v as one JSON object, with no line break after it.
@@ -45,6 +52,9 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	if v.Trigger.Seq != 0 {
 		b = event.AppendString(append(b, `,"trigger":{"source":`...), v.Trigger.Source)
 		b = append(strconv.AppendUint(append(b, `,"seq":`...), v.Trigger.Seq, 10), '}')
+	}
+	if v.Expiry != 0 {
+		b = strconv.AppendUint(append(b, `,"expiry":`...), v.Expiry, 10)
 	}
 	b = append(append(b, `,"outcome":"`...), v.Outcome.String()...)
 	b = event.AppendString(append(b, `","reason":`...), v.ReasonCode())
@@ -77,6 +87,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 	var in struct {
 		Rule, Entity, Key, Message string
 		Trigger                    event.ID
+		Expiry                     uint64
 		Outcome                    *Outcome
 		Reason                     *string
 		Labels                     map[string]string
@@ -90,7 +101,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		return errors.New(`a verdict needs an "outcome"`)
 	}
 	*v = Verdict{
-		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger},
+		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger, Expiry: in.Expiry},
 		Outcome: *in.Outcome, Message: in.Message, Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
 	}
 	if !in.Time.IsZero() {

@@ -57,6 +57,9 @@ const Monitor = "*"
 type Instance struct {
 	Rule    string
 	Trigger event.ID
+	// Expiry is 0 but in a mark for Expired, which it sets apart from the key's other marks: that of the
+	// monitor that has expired, and those for its earlier expiries. Releases before format 4 did not set it.
+	Expiry uint64
 }
 
 // Verdict is the one final answer for a rule instance.

@@ -75,3 +75,19 @@ func TestAnUnknownReasonIsPassedOn(t *testing.T) {
 		t.Errorf("got reason %d, %q (%v)", again.Reason, again.ReasonCode(), err)
 	}
 }
+
+func TestEachExpiryHasAnIDOfItsOwn(t *testing.T) {
+	ids := map[string]bool{}
+	for _, expiry := range []uint64{0, 1, 2, 1 << 40} {
+		v := Verdict{Entity: "e", Key: "k", Instance: Instance{Rule: Monitor, Expiry: expiry}, Outcome: Inconclusive, Reason: Expired}
+		r := codec.NewReader(AppendBinary(nil, &v))
+		var parsed Verdict
+		if err := parsed.UnmarshalJSON(AppendJSON(nil, &v)); err != nil || parsed != v || ReadBinary(&r, "e", "k") != v || r.Len() > 0 {
+			t.Errorf("%+v does not come back from its encodings (%v)", v, err)
+		}
+		if ids[v.ID()] {
+			t.Errorf("expiry %d has the id of another", expiry)
+		}
+		ids[v.ID()] = true
+	}
+}

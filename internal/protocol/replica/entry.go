@@ -28,6 +28,8 @@ type Entry struct {
 	// Verdicts are new with this entry, and Previous is the index of the monitor's batch before.
 	Verdicts []byte
 	Previous uint64
+	// Judged is the part of an Expire entry's Tombstone that a Header has no room for.
+	Judged Judged
 
 	ending []byte // once decoded: Data and Header as they end a stored value
 }
@@ -43,7 +45,7 @@ func (e *Entry) Append(b []byte) []byte {
 	if len(e.Verdicts) > 0 {
 		b = codec.Uint(b, e.Previous)
 	}
-	return b
+	return append(b, e.Judged...)
 }
 
 func (e *Entry) read(r *codec.Reader) {
@@ -69,6 +71,7 @@ func (e *Entry) decode(encoded []byte) {
 	}
 	r := codec.NewReader(encoded)
 	e.read(&r)
+	e.Judged = r.Rest()
 	if r.Err() != nil {
 		panic("replica: an entry of the log is malformed")
 	}

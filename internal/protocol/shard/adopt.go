@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -12,6 +13,15 @@ import (
 
 // Two histories of one monitor can't be merged, since a state does not have its events. So a monitor that a
 // returning disk has in another version is marked, and gets that disk's verdicts for the instances that have none.
+// If the monitor has expired here, its tombstone says which those are.
+
+// straysUntil is the time by which all that the shard's last reset gave up has expired.
+func (h *home) straysUntil() time.Duration {
+	return h.placement.ResetAt + min(h.env.View.Memory(), math.MaxInt64-h.placement.ResetAt)
+}
+
+// expectsStrays reports whether machines may still return with monitors and verdicts that the shard went on without.
+func (h *home) expectsStrays() bool { return h.placement.Resets > 0 && h.env.Now < h.straysUntil() }
 
 // adoptAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
 func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
@@ -37,10 +47,13 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {
 		return ok
 	}
-	if len(s.Batches) == 0 && h.remembersExpiry(s.Key) && h.replica.Tombstone(s.Key).Marked {
-		return true // it has nothing to add, and would only have the key remembered for longer
+	if tombstone := h.replica.Tombstone(s.Key); s.Touched < tombstone.Until { // or else the key has been used afresh there
+		s.Batches = withoutJudged(s.Key, s.Batches, &tombstone)
+		if len(s.Batches) == 0 && tombstone.Marked {
+			return true // the key has had all its verdicts
+		}
 	}
-	if h.replica.Latest(s.Key).Version == 0 && !h.revive(s.Key) && !h.reviveUnder(s.Key, s.Rules) { // the newest may lack its entity
+	if h.replica.Latest(s.Key).Version == 0 && !h.adoptExpiry(s, stray) {
 		return false
 	}
 	rec, ok := h.current(s.Key)
@@ -49,7 +62,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	}
 	if rec.Version == 0 {
 		rec = stray
-		if h.adoptMark(s, &rec) { // it now lacks its state, so it starts over
+		if h.adoptMark(s, &rec, 0) { // it now lacks its state, so it starts over
 			if rec, ok = h.current(s.Key); !ok {
 				return false
 			}
@@ -58,20 +71,32 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if rec.Flags&(peerproto.Reborn|peerproto.Expired) == 0 && !h.markStray(s.Key, &rec) {
 		return false
 	}
-	if len(s.Batches) == 0 {
-		return true
-	}
-	return h.adoptVerdicts(s.Key, s.Batches) && (rec.Flags&peerproto.Expired == 0 || h.showExpiry(s.Key, rec.Rules))
+	return len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)
 }
 
-// showExpiry lists a mark for an expired key, unless one is still listed. The verdicts that it has adopted keep it unjudged for longer.
-func (h *home) showExpiry(key string, rules uint64) (ok bool) {
-	rec, ok := h.loadExpired(key, rules)
-	if !ok {
-		return false
+// withoutJudged leaves out the verdicts whose instances have had one from the monitor that a tombstone stands for.
+func withoutJudged(key string, batches [][]byte, tombstone *replica.Tombstone) (left [][]byte) {
+	judged := tombstone.Judged.Test()
+	for _, batch := range batches {
+		var lacked []byte
+		for v := range peerproto.Verdicts(key, batch) {
+			if isMark := v.Instance == (verdict.Instance{Rule: verdict.Monitor}); !judged(&v) && (!isMark || !tombstone.Marked) {
+				lacked = verdict.AppendBinary(lacked, &v)
+			}
+		}
+		if len(lacked) > 0 {
+			stamp, _ := peerproto.StampOf(batch)
+			left = append(left, append(stamp.Append(nil), lacked...))
+		}
 	}
-	stamp := peerproto.Stamp{Rules: rec.Rules, At: h.env.Now, Wall: h.env.Wall().UnixMilli()}
-	return h.adoptVerdicts(key, [][]byte{env.AppendVerdicts(stamp.Append(nil), &h.set.monitor)})
+	return left
+}
+
+// adoptExpiry is revive for a stray. If a late event has revived the key on that disk too, its mark is the one that readers know.
+func (h *home) adoptExpiry(s *peerproto.Stray, stray replica.Record) (ok bool) {
+	stray.Flags |= peerproto.Expired
+	return h.remembersExpiry(s.Key) && h.adoptMark(s, &stray, h.expiryMark(s.Key).Expiry) ||
+		h.revive(s.Key) || h.reviveUnder(s.Key, s.Rules) // the newest may lack its entity
 }
 
 // hasExpired reports whether a stray is past its retention, or may be an earlier version of a monitor that has ended and expired here.
@@ -107,11 +132,11 @@ func (h *home) remembersExpiry(key string) bool {
 	return h.replica.Tombstone(key).Until > h.servedThrough()
 }
 
-// adoptMark logs a monitor that the shard lacks with the "*" verdict that it has had, if the offer has that. A new one would take its place.
-func (h *home) adoptMark(s *peerproto.Stray, rec *replica.Record) (found bool) {
+// adoptMark logs a monitor that the shard lacks with its mark for an expiry, or for none, if the offer has that. A new one would take its place.
+func (h *home) adoptMark(s *peerproto.Stray, rec *replica.Record, expiry uint64) (found bool) {
 	for _, batch := range s.Batches {
 		for v := range peerproto.Verdicts(s.Key, batch) {
-			if v.Rule == verdict.Monitor {
+			if v.Rule == verdict.Monitor && v.Expiry == expiry {
 				stamp, _ := peerproto.StampOf(batch)
 				rec.Flags |= peerproto.Marked
 				h.logAgain(s.Key, rec, stamp, verdict.AppendBinary(nil, &v))

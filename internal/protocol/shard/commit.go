@@ -2,6 +2,7 @@ package shard
 
 import (
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -106,10 +107,13 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	}
 	header.Flags = flagsAfter(c, old)
 	e := replica.Entry{Op: replica.Write, Key: c.Key, Keep: c.Keep, Data: c.Data, Verdicts: c.Verdicts, Previous: old.LastVerdict}
-	if old.Flags&peerproto.Expired != 0 {
-		e.Verdicts = nil
-	} else {
+	switch {
+	case header.Flags&peerproto.Expired == 0:
 		e.Verdicts = h.withoutRepeats(c, old)
+	case old.LastVerdict == 0:
+		e.Verdicts = verdict.AppendBinary(nil, new(h.expiryMark(c.Key)))
+	default:
+		e.Verdicts = nil
 	}
 	e.Verdicts = h.withoutWithdrawn(c.Key, header.Rules, e.Verdicts)
 	if len(e.Verdicts) > 0 {

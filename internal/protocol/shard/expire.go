@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -16,6 +17,7 @@ type expiry struct {
 	next   uint64 // the newest batch that is not listed yet
 	listed []byte
 	newest newestByOutcome
+	judged replica.Judged // only while the shard expects strays
 }
 
 // expireAll is for monitors that are not in the tail.
@@ -52,18 +54,25 @@ func (h *home) goOnExpiring() {
 
 // expire lists a portion of the batches. If those are the last, it proposes the entry and reports true.
 func (h *home) expire(x *expiry) bool {
-	bytes := 0
+	bytes, expectsStrays := 0, h.expectsStrays()
 	for b := range h.replica.Chain(x.next) {
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
 		x.newest.add(b)
+		if expectsStrays {
+			for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+				x.judged = x.judged.Add(&v)
+			}
+		}
 		bytes += len(b.Verdicts)
 		if bytes >= env.PortionBytes && x.next != 0 {
 			return false
 		}
 	}
 	h.recordExpiry(x.newest)
-	tombstone := h.tombstoneFor(x.key, &x.header).Append(nil)
-	h.propose(&replica.Entry{Op: replica.Expire, Key: x.key, Header: tombstone, Keep: h.replica.CountPieces(x.key), Data: x.listed})
+	tombstone := h.tombstoneFor(x.key, &x.header, x.judged)
+	h.propose(&replica.Entry{
+		Op: replica.Expire, Key: x.key, Header: tombstone.Append(nil), Judged: tombstone.Judged, Keep: h.replica.CountPieces(x.key), Data: x.listed,
+	})
 	h.timers.expired, h.timers.expiredAt = true, h.env.Now
 	return true
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -50,7 +51,7 @@ func numberOf(names map[string]int32, name string) int32 {
 
 func (s *instanceSet) place(in *verdict.Instance) (at instanceWord, bit uint64) {
 	rule := numberOf(s.rules, in.Rule)
-	return instanceWord{in.Trigger.Seq, numberOf(s.sources, in.Trigger.Source), rule / 64}, 1 << (rule % 64)
+	return instanceWord{cmp.Or(in.Trigger.Seq, in.Expiry), numberOf(s.sources, in.Trigger.Source), rule / 64}, 1 << (rule % 64)
 }
 
 func (s *instanceSet) has(in *verdict.Instance) bool {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
@@ -28,8 +29,9 @@ type pruning struct {
 	spared bool
 }
 
-// tombstoneFor returns the tombstone of a monitor that expires now. It lasts at least RetainIdle from its commit.
-func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombstone {
+// tombstoneFor returns the tombstone of a monitor that expires now, given the instances that it has judged.
+// It lasts at least RetainIdle from its commit, and longer than the key's last one, so Until tells the key's expiries apart.
+func (h *home) tombstoneFor(key string, header *replica.Header, judged replica.Judged) replica.Tombstone {
 	timeouts := h.env.View.TimeoutsOfKey(key)
 	keep := timeouts.RetainIdle
 	step := max(time.Second, (keep / tombstoneSteps).Truncate(time.Second))
@@ -37,6 +39,15 @@ func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombston
 	tombstone := replica.Tombstone{Until: until, Marked: header.Flags&peerproto.Marked != 0}
 	if soonestExpiry(timeouts) < limits.HostGiveUp {
 		tombstone.At = h.env.Now
+	}
+	expectsStrays := h.expectsStrays()
+	if !expectsStrays && header.Flags&peerproto.Expired == 0 {
+		return tombstone
+	}
+	last := h.replica.Tombstone(key)
+	tombstone.Until = max(until, last.Until+time.Second)
+	if expectsStrays && (header.Flags&(peerproto.Reborn|peerproto.Forgetful) != 0 || last.KeptUntil != 0) {
+		tombstone.KeptUntil, tombstone.Judged = h.straysUntil(), judged.Join(last.Judged)
 	}
 	return tombstone
 }
@@ -71,31 +82,29 @@ func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 func (h *home) revive(key string) (ok bool) { return h.reviveUnder(key, h.env.NewestRules()) }
 
 func (h *home) reviveUnder(key string, rules uint64) (ok bool) {
-	tombstone := h.replica.Tombstone(key)
-	if tombstone.Until <= h.servedThrough() {
+	if h.replica.Tombstone(key).Until <= h.servedThrough() {
 		return true
 	}
-	rec, ok := h.loadExpired(key, rules)
-	if !ok {
+	rec := replica.Record{Header: replica.Header{Rules: rules, Touched: h.env.Now}}
+	if !h.load(key, &rec) {
 		return false
 	}
 	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: peerproto.Expired}
-	if !tombstone.Marked {
-		c.Verdicts = env.AppendVerdicts(nil, m)
-	}
+	m.Mark(verdict.Expired, expiredMessage)
 	env.Describe(&c, m)
 	h.write(&c, &rec, rec.Header)
 	return true
 }
 
-// loadExpired puts a new monitor in the set's, and marks it as expired. It fails while the rules are still on their way.
-func (h *home) loadExpired(key string, rules uint64) (rec replica.Record, ok bool) {
-	rec.Rules, rec.Touched = rules, h.env.Now
-	if !h.load(key, &rec) {
-		return rec, false
+const expiredMessage = "an event came after this key's monitor had expired, so the key's events are no longer judged"
+
+// expiryMark is the verdict of an Expired monitor. It is the first that the monitor lists, and takes the place of all that its hosts give.
+func (h *home) expiryMark(key string) verdict.Verdict {
+	until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now) // a monitor of an earlier release may have outlasted the tombstone with no mark
+	return verdict.Verdict{
+		Instance: verdict.Instance{Rule: verdict.Monitor, Expiry: uint64(until / time.Second)},
+		Outcome:  verdict.Inconclusive, Reason: verdict.Expired, Message: expiredMessage,
 	}
-	h.set.monitor.Mark(verdict.Expired, "an event came after this key's monitor had expired, so the key's events are no longer judged")
-	return rec, true
 }
 
 // prune takes the walk a little further.
@@ -112,9 +121,9 @@ func (h *home) prune() {
 			break
 		}
 		looked++
-		if tombstone.Until <= h.servedThrough() {
+		if until := max(tombstone.Until, tombstone.KeptUntil); until <= h.servedThrough() {
 			lapsed = append(lapsed, fingerprint[:]...)
-		} else if tombstone.Until <= h.env.Now {
+		} else if until <= h.env.Now {
 			p.spared = true
 		}
 	}

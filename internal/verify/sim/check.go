@@ -52,11 +52,13 @@ func (l *Workload) Check() error {
 	return w.Err()
 }
 
-// index requires that a list has no instance twice.
+const aFollower = "a follower"
+
+// index requires that a list has no instance twice. Only a follower may get one again, after a reset.
 func (l *Workload) index(list []verdict.Verdict, what string) map[instance]verdict.Verdict {
 	index := make(map[instance]verdict.Verdict, len(list))
 	for _, v := range list {
-		if _, twice := index[instanceOf(v)]; twice && l.byName[v.Key].fate != forsaken {
+		if _, twice := index[instanceOf(v)]; twice && (what != aFollower || l.byName[v.Key].fate != forsaken) {
 			l.world.Failf("%s has two verdicts for %s %v", what, v.Key, v.Instance)
 		}
 		index[instanceOf(v)] = v
@@ -68,7 +70,7 @@ func (l *Workload) index(list []verdict.Verdict, what string) map[instance]verdi
 func (l *Workload) checkFollower(r *Reader) {
 	w := l.world
 	lacking := func() (n int) {
-		got := l.index(r.Verdicts, "a follower")
+		got := l.index(r.Verdicts, aFollower)
 		for id, v := range l.final {
 			if _, ok := got[id]; !ok && r.wanted.Outcomes.Has(v.Outcome) {
 				n++
@@ -99,7 +101,7 @@ func (l *Workload) checkKey(k *key, m request.Monitor, err error, got []verdict.
 		w.Failf("%s is still pending", k.name)
 	case len(m.Verdicts) != len(got):
 		w.Failf("%s lists %d verdicts, and the stream has %d", k.name, len(m.Verdicts), len(got))
-	case m.Events != uint64(len(k.acked)) && k.fate != forsaken && (k.fate == intact || m.Status != request.Inconclusive):
+	case m.Events != uint64(len(k.acked)) && (k.fate == intact || m.Status != request.Inconclusive):
 		w.Failf("%s has taken in %d of %d acknowledged events", k.name, m.Events, len(k.acked))
 	default:
 		l.checkVerdicts(k, l.truth(k, m.RulesVersion), got)
@@ -136,7 +138,7 @@ func (l *Workload) truth(k *key, version uint64) (want []verdict.Verdict) {
 func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 	w := l.world
 	marked := slices.ContainsFunc(got, isMark)
-	excused := k.fate == forsaken || k.fate != intact && marked
+	excused := k.fate != intact && marked
 	for _, v := range got {
 		i := slices.IndexFunc(want, func(t verdict.Verdict) bool { return t.Instance == v.Instance })
 		_, caused := k.causes[v.Reason]

@@ -33,7 +33,7 @@ func (l *Workload) checkExpired(due []*key, dueAt time.Duration) error {
 }
 
 // sendLate sends each expired key one of its events again and a new trigger, through a storm. Each
-// key must get "*" expired and nothing else, or nothing at all if it had a "*" before.
+// key must get "*" expired, under a new id, and nothing else.
 func (l *Workload) sendLate(expired []*key) {
 	w := l.world
 	for _, k := range expired {
@@ -50,12 +50,8 @@ func (l *Workload) sendLate(expired []*key) {
 	}
 	for _, k := range expired {
 		got := slices.DeleteFunc(slices.Clone(all), func(v verdict.Verdict) bool { return v.Key != k.name })
-		_, wasMarked := l.final[instance{k.name, verdict.Instance{Rule: verdict.Monitor}}]
-		switch {
-		case wasMarked && len(got) == 0:
-		case !wasMarked && len(got) == 1 && isMark(got[0]) && got[0].Reason == verdict.Expired:
-		default:
-			w.Failf("%s had expired (with a mark: %v), and its late events gave %+v", k.name, wasMarked, got)
+		if len(got) != 1 || !isMark(got[0]) || got[0].Reason != verdict.Expired || l.final[instanceOf(got[0])] != (verdict.Verdict{}) {
+			w.Failf("%s had expired, and its late events gave %+v", k.name, got)
 		}
 	}
 	w.CheckCopies()

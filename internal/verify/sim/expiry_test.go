@@ -31,10 +31,12 @@ func (s *stage) tombstones(n *Node) (count int) {
 func TestExpiredKeyIsNotJudgedAgain(t *testing.T) {
 	s := newStage(t, 3, 1)
 	s.ColdReads = 0.5
+	s.WatchDisks() // which requires that each of a key's marks has an id of its own
 	for _, key := range []string{"later", "repeated", "elsewhere"} {
 		s.ack(s.home, ev(key, "a", "s", 1), ev(key, "b", "s", 2), ev(key, "c", "s", 3))
 	}
 	s.ack(s.home, event.Event{Entity: Entity, Key: "marked", ID: event.ID{Source: "s", Seq: 1}, Dropped: true})
+	s.verdictsAt(s.home)
 	s.expire()
 	if m, err := s.lookup(s.home, "later"); !errors.Is(err, request.ErrNotFound) {
 		t.Fatalf("an expired key reads %+v (%v)", m, err)
@@ -43,12 +45,12 @@ func TestExpiredKeyIsNotJudgedAgain(t *testing.T) {
 	s.ack(s.backup, ev("repeated", "a", "s", 1), ev("repeated", "b", "s", 2), ev("repeated", "c", "s", 3), ev("elsewhere", "c", "s", 4))
 	s.Run(s.Pending + 5*time.Second)
 	s.wantVerdicts("later * inconclusive expired", "repeated * inconclusive expired", "elsewhere * inconclusive expired",
-		"new in-order violated", "new enough violated")
+		"marked * inconclusive expired", "new in-order violated", "new enough violated")
 	s.wantMonitor(s.witness, "marked", request.Inconclusive, 1)
 
 	s.expire() // a second time, and now with a mark
 	s.ack(s.home, ev("later", "c", "u", 1))
-	s.wantVerdicts()
+	s.wantVerdicts("later * inconclusive expired")
 }
 
 func TestKeyIsRememberedWhileItsExpiryIsUncommitted(t *testing.T) {

@@ -20,6 +20,7 @@ type ledger struct {
 	world    *World
 	states   map[string][]*storedState // by the name of a monitor or a piece, oldest first
 	verdicts map[verdict.Verdict]*storedVerdict
+	readings map[reading]verdict.Verdict // see readings.go
 	// pairAt is when a node last worked under a view in which at most two machines could store anything.
 	// It is moved up to leaveAt, when one of three was last told to leave, if a shard's past shows that this took effect.
 	pairAt, leaveAt time.Duration
@@ -55,7 +56,8 @@ func (w *World) WatchDisks() {
 	}
 	w.ledger = &ledger{
 		world: w, states: map[string][]*storedState{}, verdicts: map[verdict.Verdict]*storedVerdict{}, resetAt: map[int]time.Duration{},
-		latest: map[string]commit{}, purged: map[int]uint64{}, loggedAt: map[commit]time.Duration{}, published: map[commit]commit{},
+		readings: map[reading]verdict.Verdict{},
+		latest:   map[string]commit{}, purged: map[int]uint64{}, loggedAt: map[commit]time.Duration{}, published: map[commit]commit{},
 	}
 	for _, n := range w.Nodes {
 		if n.Core != nil {

@@ -25,6 +25,21 @@ type bug struct {
 
 var bugs = []bug{
 	{
+		name: "expiry-reuses-the-mark", file: "protocol/shard/tombstones.go",
+		old: "until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now)", with: "until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now); if PLANTED { until = 0 }",
+		tests: []string{"TestRandomHandovers", "TestExpiredKeyIsNotJudgedAgain"},
+	},
+	{
+		name: "silent-expiry", file: "protocol/shard/commit.go",
+		old: "case old.LastVerdict == 0:", with: "case old.LastVerdict == 0 && !(PLANTED && h.replica.Tombstone(c.Key).Marked):",
+		tests: []string{"TestRandomHandovers", "TestExpiredKeyIsNotJudgedAgain"},
+	},
+	{
+		name: "tombstone-forgets-instances", file: "protocol/shard/adopt.go",
+		old: "!judged(&v) &&", with: "(PLANTED || !judged(&v)) &&",
+		tests: []string{"TestRandomHandovers", "TestAHandoverGivesAnExpiredInstanceNoSecondVerdict"},
+	},
+	{
 		name: "no-version-check", file: "protocol/shard/commit.go",
 		old: "stale := old.Version != c.Base", with: "stale := old.Version != c.Base && !PLANTED",
 		tests: []string{"TestRandomFaults", "TestVersionNamesOneCommit"}, scenario: "healthy",

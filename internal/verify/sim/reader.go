@@ -102,6 +102,7 @@ func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 		c.node.Verdicts++
 		if c.world.ledger != nil {
 			c.world.ledger.checkPublished(v)
+			c.world.ledger.checkReading(v, c.cursor.Histories[:through.History])
 		}
 		c.Verdicts = append(c.Verdicts, v)
 		if c.OnVerdict != nil {

@@ -11,7 +11,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 )
 
 // These tests have machines return after a recover, with keys that have expired on the others meanwhile.
@@ -80,15 +79,14 @@ func TestAMonitorWithADeadlineIsHandedOverAfterItsEarlierVersionHasExpired(t *te
 			given := s.verdictsAt(s.home)
 			s.loseThree()
 			s.outlast(s.RetainIdle)
+			s.wantVerdicts()
 			if left == "a late event" {
 				s.ack(s.witness, ev("k", "paid", "t", 1))
+				s.wantVerdicts("k * inconclusive expired")
 			}
-			s.wantVerdicts()
 			s.bringAllBack()
 			s.ack(s.home, ev("k", "closed", "t", 2)) // the key has expired, so this is not judged
-			if all := s.withoutTheMark(); !slices.Equal(all, given) {
-				t.Errorf("%+v were given, and now there are %+v", given, all)
-			}
+			s.wantAllButTheFirst(given)
 		})
 	}
 }
@@ -116,16 +114,10 @@ func TestAnEarlierVersionWithAPastDeadlineBringsNoExpiredVerdictBack(t *testing.
 func TestAKeysOwnLongWithinBringsNoExpiredVerdictBack(t *testing.T) {
 	t.Parallel()
 	unused := "  - {name: slow, when: lent, expect: returned, within: 10h}\n"
-	for _, s := range []*stage{endAKey(t, longWithin), reuseAKey(t, withinMinutes+unused)} {
-		all, err := s.ReadAll()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if len(all) > 0 {
-			err = fmt.Errorf("%d verdicts are listed", len(all))
-		}
-		known.Bug(t, err)
-	}
+	endAKey(t, longWithin).wantVerdicts()
+	s := reuseAKey(t, withinMinutes+unused)
+	s.wantVerdicts()
+	s.wantMonitor(s.witness, "k", request.Live, 1)
 }
 
 func TestAHandoverLeavesNoReusedKeyUnjudgedAndUnmarked(t *testing.T) {
@@ -136,6 +128,7 @@ func TestAHandoverLeavesNoReusedKeyUnjudgedAndUnmarked(t *testing.T) {
 			s.putRules(longWithin)
 			s.ack(s.home, ev("k", "held", "s", 1))
 			if offersVerdict {
+				s.cutOff(s.witness, s.spares[0])
 				s.ack(s.home, ev("k", "closed", "t", 1))
 			}
 			s.loseThree()
@@ -171,8 +164,32 @@ func TestAHandoverPassesATombstoneOfAnEntityThatHasLeftTheRules(t *testing.T) {
 	})
 	s.Run(time.Second)
 	s.bringAllBack()
-	if all := s.withoutTheMark(); !slices.Equal(all, given) {
-		t.Errorf("%+v were given, and now there are %+v", given, all)
+	s.wantAllButTheFirst(given)
+}
+
+// The survivors have judged the instance in another way. Its id must not come again once that verdict has expired.
+func TestAHandoverGivesAnExpiredInstanceNoSecondVerdict(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.putRules(longWithin)
+	s.ack(s.home, ev("k", "held", "s", 1), ev("k", "closed", "t", 2))
+	s.cutOff(s.witness, s.spares[0])
+	s.ack(s.home, ev("k", "paid", "t", 1))
+	s.loseThree()
+	s.ack(s.witness, ev("k", "closed", "t", 2))
+	s.Run(s.Pending + markWithin)
+	s.wantVerdicts("k * inconclusive state_lost", "k order inconclusive missing_event")
+	s.outlast(s.RetainIdle)
+	s.wantVerdicts()
+	s.bringAllBack()
+	s.wantVerdicts()
+}
+
+// wantAllButTheFirst is for a key whose first verdict has expired on the survivors.
+func (s *stage) wantAllButTheFirst(given []verdict.Verdict) {
+	s.t.Helper()
+	if all := s.withoutTheMark(); len(all) == 0 || !slices.Equal(all, given[1:]) {
+		s.t.Errorf("%+v were given, and now there are %+v", given, all)
 	}
 }
 

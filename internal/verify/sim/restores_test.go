@@ -22,6 +22,14 @@ func TestRandomDisasters(t *testing.T) {
 	eachSeed(t, max(1, *seeds/10), func(seed uint64) error { return RunDisasters(seed, log) })
 }
 
+func TestRandomHandovers(t *testing.T) {
+	var log io.Writer
+	if *seeds == 1 {
+		log = os.Stdout
+	}
+	eachSeed(t, max(1, *seeds/20), func(seed uint64) error { return RunHandover(seed, log) })
+}
+
 // putBackDeclared stops every node, and starts those of a backup from it.
 func (s *stage) putBackDeclared(backup map[*Node]Image) {
 	s.cutPower()

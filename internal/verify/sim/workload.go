@@ -43,7 +43,7 @@ const (
 	intact    fate = iota
 	mayLose        // both holders failed: its state may be lost, and it is then marked
 	mayExpire      // its retention may have run out
-	forsaken       // most members failed: anything goes, except a wrong verdict
+	forsaken       // most members failed: verdicts may be lost too, and the key with them
 )
 
 type key struct {
