@@ -21,16 +21,22 @@ type History struct {
 	From uint64 `proto:"5"`
 	// Twin is a second cluster with the same seeds, if it was that and no operator that caused the declaration.
 	Twin uint64 `proto:"40"`
+	// Declared orders restores that know nothing of each other. It is the Unix time of the declaration in milliseconds,
+	// but later than that of the view's last one. It is 0 if an earlier release made it.
+	Declared uint64 `proto:"41"`
 }
 
 // LastRestore is the ID of the history that the last declared restore began, or 0.
-func (v *View) LastRestore() uint64 {
+func (v *View) LastRestore() uint64 { return v.RestoredHistory().ID }
+
+// RestoredHistory is that history, or the zero one.
+func (v *View) RestoredHistory() History {
 	for _, h := range slices.Backward(v.Histories) {
 		if h.Restored {
-			return h.ID
+			return h
 		}
 	}
-	return 0
+	return History{}
 }
 
 // Continues reports whether the view has come from another, which lacks a restore that it has. If not, a restore gave the other up.

@@ -40,6 +40,8 @@ type Config struct {
 	Keeps bool
 	// Forget drops the shards' logs of a node that keeps no tables, since a restore has given them up.
 	Forget func()
+	// Wall, if set, dates the declarations of restores.
+	Wall func() time.Time
 	// RefusedPeer, if set, says why the node has lately been unable to talk to a peer that is there, or "".
 	RefusedPeer func() string
 	Rand        *rand.Rand
@@ -291,6 +293,8 @@ func (c *Control) Why() string {
 		return c.whyNoCluster()
 	case c.diskStalled:
 		return "this node's disk is not finishing its writes"
+	case c.hearsStrangers():
+		return fmt.Sprintf(strangersAdvice, c.restore.strangers)
 	case !c.led():
 		return c.whyNoLeader()
 	case !c.admitted:

@@ -61,6 +61,10 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	}
 	if i := slices.IndexFunc(l.requests, declares); l.restore.Pending || i >= 0 {
 		h, cause := cluster.History{At: now, Restored: true, From: old.Index}, "an operator has declared a restore"
+		h.Declared = old.RestoredHistory().Declared + 1
+		if l.cfg.Wall != nil {
+			h.Declared = max(h.Declared, uint64(max(0, l.cfg.Wall().UnixMilli())))
+		}
 		if i >= 0 && l.requests[i].Twin != 0 {
 			h.Twin, cause = l.requests[i].Twin, "a second cluster has had the same seeds"
 		}

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
@@ -13,16 +15,27 @@ import (
 
 // A restore takes the state back, so its indexes come again with other contents. Nodes therefore work together
 // only within one line, and pass from one to another only by a whole state that they have examined.
+// Where two lines run and hear each other, that of the later restore goes on, and the other's nodes give theirs up.
 type line struct {
-	Restore uint64 `proto:"1"` // the last that the state has
-	Apart   bool   `proto:"2"` // see savedRestore
+	Restore  uint64 `proto:"1"` // the last that the state has
+	Apart    bool   `proto:"2"` // see savedRestore
+	Declared uint64 `proto:"3"` // of that restore
+}
+
+func lineOf(s *state.State) line {
+	h := s.RestoredHistory()
+	return line{Restore: h.ID, Declared: h.Declared}
+}
+
+func (l line) after(other line) bool {
+	return cmp.Or(cmp.Compare(l.Declared, other.Declared), cmp.Compare(l.Restore, other.Restore)) > 0
 }
 
 // savedRestore is what a disk from a backup says of itself, until the cluster has the operator's word.
 type savedRestore struct {
 	Pending bool `proto:"1"`
 	// Apart means that the node takes nothing from disks that lack the mark, since those may have what the restore is to give up.
-	// That ends if they turn out to be a living cluster, or machines that the operator has left as they were.
+	// That ends if they turn out to include machines of the backup, which the operator has left as they were.
 	Apart bool   `proto:"2"`
 	Known uint64 `proto:"3"` // the backup's last restore
 }
@@ -32,9 +45,23 @@ type restore struct {
 	asking bool
 	// These pace the fetches from other lines. Nodes that have no leader must not crowd out those that have one.
 	ledTimer, unledTimer timer
+	// strangers is the address of a machine that the backup lacks, and whose cluster was found to run at strangersAt.
+	strangers   string
+	strangersAt time.Duration
 }
 
-func (c *Control) line() line { return line{c.state.LastRestore(), c.restore.Apart} }
+const strangersAdvice = "this data directory is from a backup, and machines that the backup lacks run its cluster, at %s. " +
+	"To restore the backup, start most of its voters from it, and those machines stop. To add this node to them, use an empty data directory"
+
+func (c *Control) hearsStrangers() bool {
+	return c.restore.Apart && c.restore.strangers != "" && c.now-c.restore.strangersAt < groupLost
+}
+
+func (c *Control) line() line {
+	l := lineOf(c.state)
+	l.Apart = c.restore.Apart
+	return l
+}
 
 // tickRestore declares a restore in a cluster that the node has joined. A leader that has one pending does so in its first change.
 func (c *Control) tickRestore() {
@@ -77,6 +104,10 @@ func (c *Control) screen(m *message) error {
 		}
 	case kindStatus:
 		c.refer(m.From)
+	case kindPing, kindRefer:
+		if m.Led && c.led() && !c.restore.Apart && c.line().after(m.Line) { // it seeks no leader, and would not learn of this line
+			c.refer(m.From)
+		}
 	case kindCompare, kindTexts:
 		if err := handlers[m.Kind](c, m); err != nil {
 			return err
@@ -86,7 +117,8 @@ func (c *Control) screen(m *message) error {
 		if err != nil {
 			return err
 		}
-		if a.Asker == c.incarnation && !c.wasSpared(m) { // its log is of no use here, so it counts as empty
+		stranger := c.restore.Apart && c.state.Named(a.Name) == nil   // a leader that it hears is none to wait for
+		if a.Asker == c.incarnation && !c.wasSpared(m) && !stranger { // its log is of no use here, so it counts as empty
 			c.noteAnswer(a.Name, m.From, answeredDisk{Disk: consensus.Disk{Live: m.Led, Led: m.Led}, at: c.now})
 		}
 	default:
@@ -171,7 +203,7 @@ func (c *Control) examine(m *message) (examined bool, err error) {
 	return true, nil
 }
 
-// examineFromBackup lets a node from a backup join a living cluster or one that was only partly put back, or follow a declaration that its own log has.
+// examineFromBackup lets a node from a backup join a cluster that was only partly put back, or follow the declaration of its own restore.
 func (c *Control) examineFromBackup(m *message, s *state.State, living bool) {
 	declared := s.LastRestore() != c.restore.Known
 	logged := func(later *state.State) bool { return later.LastRestore() == s.LastRestore() }
@@ -181,13 +213,18 @@ func (c *Control) examineFromBackup(m *message, s *state.State, living bool) {
 	me := s.Named(c.cfg.Name)
 	moved := me != nil && me.Addr != c.cfg.Addr
 	stranger := me == nil && !slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return slices.Contains(c.cfg.Seeds, n.Addr) })
+	// If the node has run since the cluster's last restore, that was not this one.
+	ranSince := me != nil && !slices.Contains(c.lineage, me.Incarnation)
 	switch {
-	case living && !declared && (me == nil || moved), living && stranger, moved && !slices.Contains(c.lineage, me.Incarnation):
+	case living && !declared && (me == nil || moved), living && stranger, moved && ranSince:
 		c.fail(fmt.Errorf("this data directory is from a backup, but its cluster is still running, at %s. To try a backup out, give the copies another cluster key. "+
 			"To restore it, stop every node of that cluster first. To add this node to it, use an empty data directory", m.From))
+	case living && (!declared || ranSince) && !slices.Contains(c.fellowsIn(s), m.From):
+		c.restore.strangers, c.restore.strangersAt = m.From, c.now
+		c.send(kindFetch, nil, c.fellowsIn(s)...)
 	case s.Index > c.state.Index:
 		c.restore.Apart = false
-		if me != nil && !slices.Contains(c.lineage, me.Incarnation) { // the node has run since the cluster's last restore, so that was not this one
+		if ranSince {
 			c.restore.Known = s.LastRestore()
 		}
 		c.follow(m, s)
@@ -196,13 +233,24 @@ func (c *Control) examineFromBackup(m *message, s *state.State, living bool) {
 	}
 }
 
+// fellowsIn lists the addresses at which a newer state has machines of this node's backup at work.
+func (c *Control) fellowsIn(s *state.State) (addrs []string) {
+	for _, n := range s.Nodes {
+		if n.Working() && c.state.Named(n.Name) != nil {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
+}
+
 // examineRestored takes a state that has a restore which this node has not heard of.
 func (c *Control) examineRestored(m *message, s *state.State, living bool) {
 	me := s.Named(c.cfg.Name)
 	switch {
 	case s.Continues(&c.state.View) && (c.self == 0 || me != nil && me.Incarnation == c.incarnation):
 		c.follow(m, s)
-	case living && !c.led():
+	case living && lineOf(s).after(c.line()),
+		living && !c.led() && c.now-c.follower.heard > groupLost: // a wrong clock must not keep a node in a line that has ended
 		c.giveUpHistory(m, s)
 	}
 }

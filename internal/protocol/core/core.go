@@ -139,7 +139,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget,
-		Keeps: len(c.shards.Replicas()) > 0, RefusedPeer: cfg.RefusedPeer,
+		Keeps: len(c.shards.Replicas()) > 0, RefusedPeer: cfg.RefusedPeer, Wall: cfg.Wall,
 	}, c.saver, c.disk.saved(recordControlState), now)
 	return c, err
 }

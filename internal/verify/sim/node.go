@@ -82,6 +82,7 @@ func (n *Node) Start() {
 		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
 		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,
 		Aside: n.aside, Restored: n.restored, Usage: func() cluster.Usage { return n.Usage },
+		Wall: func() time.Time { return time.Unix(0, 0).Add(n.world.Now) },
 	}, w.Now-n.boot)
 	if err != nil {
 		w.Failf("%s cannot start: %v", n.Name, err)

@@ -1,56 +1,103 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
 
-// The cluster has grown since its backup, and the votes have gone to the new nodes.
-// With their disks, those are a living cluster in which only some disks were put back.
-func TestARestoreWhoseBackupLacksMostVoters(t *testing.T) {
-	for name, emptied := range map[string]bool{"the others are emptied": true, "the others keep their disks": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newStage(t, 3, 1)
-			s.ack(s.home, ev("k", "a", "s", 1))
-			old, versions, backup := slices.Clone(s.Nodes), len(s.View().Rules), s.backUpStopped()
-			for range 5 {
-				s.AddNode(true)
+// outgrowBackup returns a cluster that has grown since its backup, and whose votes have gone to the new nodes. All nodes are
+// stopped, and those of the backup are ready to start from it. A node that the restore stops is emptied, as its error asks.
+func outgrowBackup(t *testing.T, restoredBefore bool) (s *stage, old []*Node, versions int) {
+	t.Helper()
+	s = newStage(t, 3, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	old, versions = slices.Clone(s.Nodes), len(s.View().Rules)
+	backup := s.backUpStopped()
+	if restoredBefore {
+		s.putBackDeclared(backup)
+		s.Run(10 * time.Second)
+	}
+	for range 5 {
+		n := s.AddNode(true)
+		n.Exited = func(cause error) {
+			if !strings.Contains(cause.Error(), "restored from a backup") {
+				t.Errorf("%s stopped: %v", n.Name, cause)
 			}
-			s.Run(10 * time.Second)
-			for _, n := range old {
-				n.Leave()
-				s.await(time.Minute, "the node has left", func() bool { return n.Core == nil })
-			}
-			s.startAllBut()
-			s.Run(10 * time.Second)
-			s.putRules(Rules + "# later\n")
-			s.ack(s.home, ev("k", "b", "s", 2))
+			n.Disk = Image{}
+			n.Start()
+		}
+	}
+	s.Run(10 * time.Second)
+	for _, n := range old {
+		n.Leave()
+		s.await(time.Minute, "the node has left", func() bool { return n.Core == nil })
+	}
+	s.startAllBut()
+	s.Run(10 * time.Second)
+	s.putRules(Rules + "# later\n")
+	s.ack(s.home, ev("k", "b", "s", 2))
 
-			s.cutPower()
-			putBack(backup, old...)
-			for _, n := range s.Nodes {
-				if slices.Contains(old, n) {
-					n.MarkRestored()
-				} else if emptied {
-					n.Disk = Image{}
-				}
+	s.cutPower()
+	putBack(backup, old...)
+	for _, n := range old {
+		n.MarkRestored()
+	}
+	return s, old, versions
+}
+
+// The nodes that the backup lacks can elect a leader among themselves. Whoever starts first, the restore must be the one cluster in the end.
+func TestARestoreWhoseBackupLacksMostVoters(t *testing.T) {
+	for name, start := range map[string]func(s *stage, old []*Node){
+		"the others are emptied": func(s *stage, old []*Node) {
+			for _, n := range s.Nodes[len(old):] {
+				n.Disk = Image{}
 			}
 			s.startAllBut(old...)
-			s.Run(3 * time.Second)
+		},
+		"the others start first": func(s *stage, old []*Node) { s.startAllBut(old...) },
+		"the others start last":  func(s *stage, old []*Node) { s.startAllBut(s.Nodes[len(old):]...) },
+		"all start together":     func(s *stage, _ []*Node) { s.startAllBut() },
+		"both elect behind a cut": func(s *stage, old []*Node) {
 			s.startAllBut()
-			s.Run(20 * time.Second)
-
-			s.wantVerdicts("k * inconclusive state_lost")
-			if !emptied {
-				versions++
-			}
-			for _, n := range s.Nodes {
-				if got := len(n.Core.View().Rules); got != versions {
-					t.Errorf("%s has %d versions of the rules, not %d", n.Name, got, versions)
+			s.cutOff(old...)
+			s.Run(10 * time.Second)
+		},
+	} {
+		for _, restoredBefore := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/restored before=", restoredBefore), func(t *testing.T) {
+				t.Parallel()
+				s, old, versions := outgrowBackup(t, restoredBefore)
+				start(s, old)
+				s.Run(3 * time.Second)
+				s.Net.Blocked = nil
+				s.startAllBut()
+				s.Run(10 * time.Second)
+				s.await(10*time.Second, "all nodes are one cluster", s.Healthy)
+				s.wantVerdicts("k * inconclusive state_lost")
+				for _, n := range s.Nodes {
+					if got := len(n.Core.View().Rules); got != versions {
+						t.Errorf("%s has %d versions of the rules, not %d", n.Name, got, versions)
+					}
 				}
-			}
-		})
+			})
+		}
+	}
+}
+
+func TestOneDiskOfAnOutgrownBackupStopsNoCluster(t *testing.T) {
+	t.Parallel()
+	s, old, versions := outgrowBackup(t, false)
+	s.startAllBut(old[1:]...)
+	s.Run(time.Minute)
+	if why := old[0].Core.Control().Why(); !strings.Contains(why, "machines that the backup lacks") {
+		t.Errorf("the node from the backup says %q", why)
+	}
+	for _, n := range s.Nodes[len(old):] {
+		if view := n.Core.View(); view == nil || len(view.Rules) != versions+1 || view.LastRestore() != 0 {
+			t.Errorf("%s has not gone on as it was", n.Name)
+		}
 	}
 }
