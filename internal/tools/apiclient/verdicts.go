@@ -86,6 +86,7 @@ type verdictLine struct {
 	Entity       string            `json:"entity"`
 	Key          string            `json:"key"`
 	Trigger      event.ID          `json:"trigger"`
+	Expiry       uint64            `json:"expiry"`
 	Outcome      string            `json:"outcome"`
 	Reason       string            `json:"reason"`
 	Message      string            `json:"message"`
@@ -279,6 +280,7 @@ func (s *Verdicts) readLine() (found bool, err error) {
 		return false, err
 	}
 	v.SetReasonCode(line.Reason)
+	v.Expiry = line.Expiry
 	v.Labels = verdict.LabelsOf(line.Labels)
 	v.RulesVersion, v.UnixMilli = line.RulesVersion, 0
 	if line.Time != "" {

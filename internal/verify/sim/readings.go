@@ -24,7 +24,7 @@ func (l *ledger) checkReading(v verdict.Verdict, histories []cluster.History) {
 		}
 	}
 	if first, read := l.readings[at]; read && first != v {
-		l.world.Failf("one id reads in two ways: %.200v, and then %.200v", first, v)
+		l.world.Failf("one id reads in two ways: %.400s, and then %.400s", verdict.AppendJSON(nil, &first), verdict.AppendJSON(nil, &v))
 	}
 	l.readings[at] = v
 }
