@@ -75,20 +75,32 @@ func (m *Found) Read(r *codec.Reader) {
 	m.Reach, m.Verdicts, m.Earlier = r.Bytes(), r.Bytes(), readIfSet(r)
 }
 
+// Provenance says which log a reader has read, so that a reset can tell whether it has had the entries that were undecided.
+type Provenance struct {
+	Ballot replication.Ballot // of a home that knew the log to be committed so far
+	Reign  replication.Ballot // names the reign that logged that home's latest verdicts, or is zero
+}
+
+func (p Provenance) append(b []byte) []byte { return p.Reign.Append(p.Ballot.Append(b)) }
+
+func readProvenance(r *codec.Reader) Provenance {
+	return Provenance{replication.ReadBallot(r), replication.ReadBallot(r)}
+}
+
 // Bookmark is a reader's place in one shard, with what decides whether it has missed verdicts.
 type Bookmark struct {
-	History, After uint64             // it has read the log of this history through this index
-	Ballot         replication.Ballot // of a home that knew all that to be committed, or zero if the cursor names none
+	History, After uint64     // it has read the log of this history through this index
+	Provenance     Provenance // zero if the cursor names none
 	Outcomes       verdict.Outcomes
 	Since          time.Duration // verdicts that had expired by then are not owed to it
 }
 
 func (m *Bookmark) append(b []byte) []byte {
-	return AppendTime(append(m.Ballot.Append(codec.Uint(codec.Uint(b, m.History), m.After)), byte(m.Outcomes)), m.Since)
+	return AppendTime(append(m.Provenance.append(codec.Uint(codec.Uint(b, m.History), m.After)), byte(m.Outcomes)), m.Since)
 }
 
 func (m *Bookmark) read(r *codec.Reader) {
-	m.History, m.After, m.Ballot = r.Uint(), r.Uint(), replication.ReadBallot(r)
+	m.History, m.After, m.Provenance = r.Uint(), r.Uint(), readProvenance(r)
 	m.Outcomes, m.Since = verdict.Outcomes(r.Byte()), ReadTime(r)
 }
 
@@ -114,7 +126,7 @@ type BarrierReply struct {
 	ID                   uint64
 	Shard                int
 	History, LastVerdict uint64
-	Ballot               replication.Ballot // the home's
+	Provenance           Provenance
 	// Shared is the bookmark's After, or less if the log that it has read was lost from there on.
 	Shared uint64
 	// ExpiredAt is when a verdict that the bookmark is owed last expired, or 0.
@@ -123,13 +135,13 @@ type BarrierReply struct {
 
 // Append encodes the message.
 func (m *BarrierReply) Append(b []byte) []byte {
-	b = m.Ballot.Append(codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard))
+	b = m.Provenance.append(codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard))
 	return AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt)
 }
 
 // Read decodes the fields.
 func (m *BarrierReply) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.Ballot = r.Uint(), r.Below(cluster.MaxShards), replication.ReadBallot(r)
+	m.ID, m.Shard, m.Provenance = r.Uint(), r.Below(cluster.MaxShards), readProvenance(r)
 	m.History, m.LastVerdict, m.Shared, m.ExpiredAt = r.Uint(), r.Uint(), r.Uint(), ReadTime(r)
 }
 
@@ -163,9 +175,9 @@ type Page struct {
 	ID             uint64
 	Shard          int
 	After, Through uint64
-	History        uint64             // that the log is in
-	Ballot         replication.Ballot // the home's
-	Answer         bool               // it answers a Read
+	History        uint64 // that the log is in
+	Provenance     Provenance
+	Answer         bool // it answers a Read
 	More           bool
 	Gone           bool   // the bookmark would skip verdicts, and the page is empty
 	Items          []byte // see AppendItem
@@ -174,14 +186,14 @@ type Page struct {
 // Append encodes the message.
 func (m *Page) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(append(b, KindPage), m.ID), m.Shard)
-	b = m.Ballot.Append(codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.History))
+	b = m.Provenance.append(codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.History))
 	return append(codec.Bool(codec.Bool(codec.Bool(b, m.Answer), m.More), m.Gone), m.Items...)
 }
 
 // Read decodes the fields.
 func (m *Page) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.After, m.Through, m.History = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
-	m.Ballot = replication.ReadBallot(r)
+	m.Provenance = readProvenance(r)
 	m.Answer, m.More, m.Gone, m.Items = r.Bool(), r.Bool(), r.Bool(), r.Take(r.Len())
 }
 

@@ -11,13 +11,12 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
 	// A cursor of format 1 names no history. It was given in history 0, since the upgrade restarts every node.
-	// One of format 2 names no ballots.
-	cursorFormat1, cursorFormat2, cursorFormat3 = 1, 2, 3
+	// One of format 2 names no ballots, and one of format 3 no reigns.
+	cursorFormat1, cursorFormat2, cursorFormat3, cursorFormat4 = 1, 2, 3, 4
 	// ancestors is how many of the newest histories a cursor names, so that a restored cluster finds one that it shares.
 	ancestors = 8
 )
@@ -35,8 +34,7 @@ type Cursor struct {
 // Place is how far a reader has come in one shard: through a log index, in a history.
 type Place struct {
 	History, After uint64
-	// Ballot is that of a home that knew the log to be committed so far, or zero. It tells a reset whose entries the reader has had.
-	Ballot replication.Ballot
+	Provenance     peerproto.Provenance // zero if it is not known
 }
 
 // startCursor is before all verdicts that are kept now.
@@ -57,7 +55,7 @@ func (c *Cursor) String() string {
 		}
 		body = codec.Uint(codec.Fixed64(body, h.ID), h.Extent)
 	}
-	body = appendBallots(body, c.Places)
+	body = appendProvenances(body, c.Places)
 	usual := Place{History: c.median(func(p Place) uint64 { return p.History }), After: c.median(func(p Place) uint64 { return p.After })}
 	body = codec.Uint(codec.Uint(body, usual.History), usual.After)
 	for _, p := range c.Places {
@@ -69,7 +67,7 @@ func (c *Cursor) String() string {
 			body, last = codec.Uint(codec.Uint(body, shard-last), p.History), shard
 		}
 	}
-	head := codec.Fixed32([]byte{cursorFormat3}, crc32.ChecksumIEEE(body))
+	head := codec.Fixed32([]byte{cursorFormat4}, crc32.ChecksumIEEE(body))
 	return base64.RawURLEncoding.EncodeToString(append(head, body...))
 }
 
@@ -111,13 +109,13 @@ func decodeCursor(text string, view *cluster.View) (Cursor, lineage, error) {
 		for i := range c.Places {
 			c.Places[i].After = r.Uint()
 		}
-	case cursorFormat2, cursorFormat3:
+	case cursorFormat2, cursorFormat3, cursorFormat4:
 		l.newest = r.Uint()
 		for range min(l.newest, ancestors) {
 			l.named = append(l.named, cluster.History{ID: r.Fixed64(), Extent: r.Uint()})
 		}
-		if format == cursorFormat3 {
-			readBallots(&r, c.Places)
+		if format >= cursorFormat3 {
+			readProvenances(&r, c.Places, format == cursorFormat4)
 		}
 		readPlaces(&r, c.Places)
 	default:

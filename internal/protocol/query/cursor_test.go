@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replication"
 )
 
@@ -14,7 +15,7 @@ func TestACursorKeepsItsBallotsInFewBits(t *testing.T) {
 		c := startCursor(view, 0)
 		for i := range c.Places {
 			n := uint64(i * 17 % ballots)
-			c.Places[i] = Place{After: 5000 + uint64(i%50), Ballot: replication.Ballot{Epoch: n / 2 * 9, Round: n % 2 * 33}}
+			c.Places[i] = Place{After: 5000 + uint64(i%50), Provenance: peerproto.Provenance{Ballot: replication.Ballot{Epoch: n / 2 * 9, Round: n % 2 * 33}}}
 		}
 		text := c.String()
 		if got, _, err := parseCursor(text, view); err != nil || !slices.Equal(got.Places, c.Places) {
@@ -26,11 +27,25 @@ func TestACursorKeepsItsBallotsInFewBits(t *testing.T) {
 	}
 }
 
+func TestACursorKeepsItsReigns(t *testing.T) {
+	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 60)}
+	c := startCursor(view, 0)
+	for i := range uint64(len(c.Places)) {
+		c.Places[i].Provenance.Ballot = replication.Ballot{Epoch: 1<<32 + i%5, Round: 32}
+		if i%3 > 0 {
+			c.Places[i].Provenance.Reign = replication.Ballot{Epoch: i % 3 << 31, Round: 16}
+		}
+	}
+	if got, _, err := parseCursor(c.String(), view); err != nil || !slices.Equal(got.Places, c.Places) {
+		t.Errorf("the places are %+v (%v)", got.Places, err)
+	}
+}
+
 // A cluster that goes on from older disks can use a ballot again.
 func TestAPlaceInALostHistoryLosesItsBallot(t *testing.T) {
 	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 1)}
 	view.Histories = []cluster.History{{ID: 1}}
-	c := Cursor{Cluster: 7, Histories: []cluster.History{{ID: 2}}, Places: []Place{{1, 40, replication.Ballot{Epoch: 3, Round: 16}}}}
+	c := Cursor{Cluster: 7, Histories: []cluster.History{{ID: 2}}, Places: []Place{{1, 40, peerproto.Provenance{Ballot: replication.Ballot{Epoch: 3, Round: 16}}}}}
 	if got, _, err := parseCursor(c.String(), view); err != nil || got.Places[0] != (Place{After: 40}) {
 		t.Errorf("the places are %+v (%v)", got.Places, err)
 	}

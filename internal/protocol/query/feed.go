@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
@@ -59,14 +58,14 @@ type Feed struct {
 
 // feedShard is a feed's place in one shard.
 type feedShard struct {
-	history uint64             // that after is in
-	after   uint64             // the reader has all through this index
-	ballot  replication.Ballot // as in Place
-	known   uint64             // the home has sent all through this one, since the last read
-	target  uint64             // without follow: where to stop
-	stage   stage
-	askAt   time.Duration // when it is asked next, unless it is behind
-	read    read          // the latest
+	history    uint64               // that after is in
+	after      uint64               // the reader has all through this index
+	provenance peerproto.Provenance // as in Place
+	known      uint64               // the home has sent all through this one, since the last read
+	target     uint64               // without follow: where to stop
+	stage      stage
+	askAt      time.Duration // when it is asked next, unless it is behind
+	read       read          // the latest
 }
 
 // stage is what a feed waits for in one shard.
@@ -90,7 +89,7 @@ func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f.lastAsked = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
 	for i, p := range from.Places {
 		s := &f.shards[i]
-		s.history, s.after, s.ballot = p.History, p.After, p.Ballot
+		s.history, s.after, s.provenance = p.History, p.After, p.Provenance
 		if !f.Follow && s.after < from.targets[i] {
 			s.target = from.targets[i]
 			f.unread++
@@ -194,11 +193,11 @@ func (f *Feed) offer(p *peerproto.Page) bool {
 			break
 		}
 	}
-	if !f.reader.Offer(p.Shard, Place{p.History, p.Through, p.Ballot}, items) {
+	if !f.reader.Offer(p.Shard, Place{p.History, p.Through, p.Provenance}, items) {
 		return false
 	}
 	last := s.after < s.target && p.Through >= s.target
-	s.history, s.after, s.ballot, f.offered = p.History, p.Through, p.Ballot, f.offered || len(items) > 0
+	s.history, s.after, s.provenance, f.offered = p.History, p.Through, p.Provenance, f.offered || len(items) > 0
 	if last {
 		f.unread--
 		f.release(p.Shard)

@@ -5,7 +5,6 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
@@ -41,7 +40,7 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 				return
 			}
 			for i, f := range barriers {
-				o.Places[i] = Place{f.History, f.LastVerdict, f.Ballot}
+				o.Places[i] = Place{f.History, f.LastVerdict, f.Provenance}
 			}
 			o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(barriers))
 			done(o, nil)
@@ -75,9 +74,9 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			loss.Restored = loss.Restored || f.Shared < o.Places[i].After
 			loss.Expired, since = loss.Expired || f.ExpiredAt != 0, max(since, f.ExpiredAt)
 			o.targets[i] = f.LastVerdict
-			// A place that stays keeps its ballot, since the earlier that is, the more a reset can tell from it.
-			if p := &o.Places[i]; p.History != f.History || p.After != f.Shared || p.Ballot == (replication.Ballot{}) {
-				*p = Place{f.History, f.Shared, f.Ballot}
+			// A place that stays keeps its provenance, since the earlier that is, the more a reset can tell from it.
+			if p := &o.Places[i]; p.History != f.History || p.After != f.Shared || p.Provenance == (peerproto.Provenance{}) {
+				*p = Place{f.History, f.Shared, f.Provenance}
 			}
 		}
 		if o.fromStart {
@@ -100,5 +99,5 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 
 func (o *Opening) bookmark(shard int) peerproto.Bookmark {
 	p := o.Places[shard]
-	return peerproto.Bookmark{History: p.History, After: p.After, Ballot: p.Ballot, Outcomes: o.wanted.Outcomes, Since: o.Since}
+	return peerproto.Bookmark{History: p.History, After: p.After, Provenance: p.Provenance, Outcomes: o.wanted.Outcomes, Since: o.Since}
 }

@@ -190,7 +190,7 @@ func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, 
 	stamp.At = h.env.Now
 	rec.Flags &^= peerproto.Intact // its state does not know them
 	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Verdicts: append(stamp.Append(nil), verdicts...), Previous: rec.LastVerdict}
-	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.replica.End()+1
+	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.placeVerdicts()
 	e.Header = rec.Append(nil)
 	h.propose(&e)
 }

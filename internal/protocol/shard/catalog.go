@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // The catalog's records, besides its spans.
@@ -17,6 +18,7 @@ const (
 	totalsKey   = "T"
 	branchesKey = "B"
 	expiriesKey = "E"
+	reignKey    = "R"
 	// checkedOriginKey has the last origin for which a pieceCheck has ended.
 	checkedOriginKey = "O"
 	// serviceKey has the last service while no leader was heard.
@@ -38,6 +40,7 @@ type catalog struct {
 	// inherited is the log's end when this home began. Verdicts up to there may be published already.
 	inherited uint64
 	branches  []branch
+	reign     *replication.Ballot // the last in the log, once it has been read
 
 	loaded   bool // the fields below are read from the replica
 	expiries expiries

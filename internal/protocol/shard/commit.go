@@ -117,7 +117,7 @@ func (h *home) write(c *peerproto.Commit, old *replica.Record, header replica.He
 	}
 	e.Verdicts = h.withoutWithdrawn(c.Key, header.Rules, e.Verdicts)
 	if len(e.Verdicts) > 0 {
-		header.LastVerdict = h.replica.End() + 1
+		header.LastVerdict = h.placeVerdicts()
 		stamp := peerproto.Stamp{Rules: header.Rules, At: h.env.Now, Wall: h.env.Wall().UnixMilli()}
 		e.Verdicts = append(stamp.Append(h.set.stamped[:0]), e.Verdicts...)
 	}

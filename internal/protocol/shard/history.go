@@ -15,9 +15,15 @@ import (
 type branch struct {
 	history, after uint64
 	at             time.Duration // when it did, or 0 if an earlier release logged it
-	// A reset has committed so many more entries. A reader shares those too if its home's ballot was no later than theirs.
-	unsure uint64
-	ballot replication.Ballot
+	// A reset has committed so many more entries. A reader shares those too if its home's ballot was no later than theirs,
+	// or if its last verdicts are from the same reign as theirs.
+	unsure        uint64
+	ballot, reign replication.Ballot
+}
+
+func (b *branch) wasReadIn(p peerproto.Provenance) bool {
+	var none replication.Ballot
+	return p.Ballot != none && !p.Ballot.After(b.ballot) || p.Reign != none && p.Reign == b.reign
 }
 
 // enterHistory logs the shard's present history, unless an earlier home has.
@@ -36,6 +42,7 @@ func (h *home) enterHistory() {
 		next.after = h.replica.LastVerdict
 	} else if unsure != nil {
 		next.after, next.unsure, next.ballot = unsure.After, min(unsure.Through, h.replica.End())-unsure.After, unsure.Ballot
+		next.reign = h.provenance().Reign
 	}
 	// A control group that has lost changes gives a number again.
 	if i := slices.IndexFunc(c.branches, func(b branch) bool { return b.history >= next.history }); i >= 0 {
@@ -52,6 +59,9 @@ func (h *home) enterHistory() {
 	for _, br := range c.branches {
 		record = br.ballot.Append(codec.Uint(record, br.unsure))
 	}
+	for _, br := range c.branches {
+		record = br.reign.Append(record)
+	}
 	h.editCatalog(replica.Edits{}.Set(branchesKey, record))
 }
 
@@ -63,6 +73,9 @@ func (st *seat) loggedBranches() []branch {
 	}
 	for i := 0; i < len(branches) && in.Len() > 0; i++ {
 		branches[i].unsure, branches[i].ballot = in.Uint(), replication.ReadBallot(&in)
+	}
+	for i := 0; i < len(branches) && in.Len() > 0; i++ {
+		branches[i].reign = replication.ReadBallot(&in)
 	}
 	return branches
 }
@@ -100,7 +113,7 @@ func (h *home) shared(mark *peerproto.Bookmark) uint64 {
 	for _, b := range h.catalog.branches {
 		switch {
 		case b.history <= mark.History:
-		case mark.Ballot != replication.Ballot{} && !mark.Ballot.After(b.ballot):
+		case b.wasReadIn(mark.Provenance):
 			index = min(index, b.after+b.unsure)
 		default:
 			index = min(index, b.after)

@@ -32,6 +32,7 @@ type seat struct {
 	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
 	compare   *comparison
 	kept      kept
+	reign     reign
 	unsure    *replication.Undecided // from a reset until the home logs its history
 }
 
@@ -162,6 +163,7 @@ func (st *seat) won() {
 	switch {
 	case st.log.State() != replication.Elected:
 	case r.Has == cluster.States && self.Wants == cluster.States:
+		st.renewReign()
 		st.log.Lead()
 	case r.Has == cluster.Keys && self.Node == st.placement.Home():
 		st.repair = newRepair(st, st.repair)

@@ -25,6 +25,16 @@ type bug struct {
 
 var bugs = []bug{
 	{
+		name: "any-reign-will-do", file: "protocol/shard/history.go",
+		old: "p.Reign == b.reign", with: "(PLANTED || p.Reign == b.reign)",
+		tests: []string{"TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted"},
+	},
+	{
+		name: "earlier-restore-goes-on", file: "protocol/control/restore.go",
+		old: "case living && lineOf(s).after(c.line()),", with: "case living && lineOf(s).after(c.line()) && !PLANTED,",
+		tests: []string{"TestARestoreWhoseBackupLacksMostVoters"},
+	},
+	{
 		name: "expiry-reuses-the-mark", file: "protocol/shard/tombstones.go",
 		old: "until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now)", with: "until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now); if PLANTED { until = 0 }",
 		tests: []string{"TestRandomHandovers", "TestExpiredKeyIsNotJudgedAgain"},

@@ -301,13 +301,14 @@ func TestALeavingNodeWhoseOffersAreNotTakenSaysSo(t *testing.T) {
 }
 
 // skippedAfterARecover returns the verdicts that a reader from the other side of a cut never gets. The home logs those
-// of a timeout while it is cut off, and the recover commits them. The other side has other entries at those indexes.
+// of an event, and perhaps of a timeout, while it is cut off, and the recover commits them. The other side has other entries at those indexes.
 func skippedAfterARecover(t *testing.T, recoverHome func(*stage)) []verdict.Verdict {
 	t.Helper()
 	s := newStage(t, 5, 1)
 	r := s.NewReader(verdict.AllOutcomes, false)
 	s.ack(s.home, ev("gap", "c", "s", 2))
 	s.Run(s.Pending - 100*ms)
+	s.After(ms, func() { s.submit(s.home, ev("undecided", "c", "s", 1)) })
 	s.cutOff(s.home, s.backup)
 	s.Run(s.Pending + markWithin)
 	for i := range 20 {

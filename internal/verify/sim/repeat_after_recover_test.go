@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // followFirstCommit returns a follower at the moment when the home has published a commit to it.
@@ -115,9 +114,23 @@ func TestACursorFromAHomeThatWasElectedAgainRepeatsNothing(t *testing.T) {
 	destroy(s.home, s.backup, s.spares[0], s.spares[1])
 	s.Net.Blocked = nil
 	s.home.Start()
-	var err error
 	if repeats, _ := s.recoverAndResume(r, false); len(repeats) > 0 {
-		err = fmt.Errorf("the follower gets %d verdicts twice", len(repeats))
+		t.Errorf("the follower gets these twice: %+v", repeats)
 	}
-	known.Bug(t, err)
+}
+
+// The follower's home has inherited the verdict, and the witness has heard of no commit.
+func TestACursorFromAHomeThatHasJustTakenOverRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	s.home.PowerOff()
+	s.backup.Campaign(0)
+	r := s.NewReader(verdict.AllOutcomes, true)
+	r.Connect(s.backup)
+	s.await(clientTimeout, "the follower has a verdict", func() bool { return len(r.Verdicts) > 0 })
+	destroy(s.home, s.backup, s.spares[1])
+	if repeats, _ := s.recoverAndResume(r, false); len(repeats) > 0 {
+		t.Errorf("the follower gets these twice: %+v", repeats)
+	}
 }
