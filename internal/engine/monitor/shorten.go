@@ -23,7 +23,7 @@ func (m *Monitor) abridge(slot int, raw []byte) []byte {
 	if m.flags&abridged == 0 && len(m.log) < largeState {
 		return raw
 	}
-	short := m.search.evaluator.Abridge(m.current.typ, slot, raw)
+	short := m.search.evaluator.Abridge(m.current.typ, slot, raw, m.format == untrackedFormat)
 	if short == nil {
 		return raw
 	}

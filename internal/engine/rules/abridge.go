@@ -23,8 +23,8 @@ type usage struct {
 }
 
 // Abridge returns a shorter text that serves every rule in place of raw, the JSON of one of the
-// type's paths. It returns nil if there is none.
-func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte) []byte {
+// type's paths. It returns nil if there is none. For a state that fd5eef8 began, it makes none that would be in doubt.
+func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte, old bool) []byte {
 	use := t.usage[slot]
 	if use.whole || len(raw) <= abridgedSize {
 		return nil
@@ -33,15 +33,14 @@ func (ev *Evaluator) Abridge(t *Type, slot int, raw []byte) []byte {
 	if v.kind != kindString && v.kind != kindJSON {
 		return nil
 	}
-	// Only the whole value can be compared both with those that were abridged rounded and with exact ones.
-	if v.kind == kindJSON && (ev.Mixed || ev.Rounded && v.roundedFingerprint() != v.fingerprint()) {
+	if old && v.kind == kindJSON {
 		return nil
 	}
 	b := v.appendIdentity([]byte{abridgedTag})
 	for _, projection := range use.projections {
 		result := ev.Through(projection, &v, new(Value))
 		text, ok := result.asJSON()
-		if !ok || ev.Rounded && simpleFraction(result) != nil {
+		if !ok || old && (projection.rounding != asRead || mayBeRounded(result)) {
 			return nil
 		}
 		b = codec.Bytes(codec.Uint(b, projection.id), text)

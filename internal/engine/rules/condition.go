@@ -165,7 +165,7 @@ func (ev *Evaluator) evaluate(c *Condition) Value {
 
 // operands returns ev.Args as c sees them, through its projections. A nil argument stays nil.
 func (ev *Evaluator) operands(c *Condition) []*Value {
-	if !c.hasProjections && !ev.Rounded {
+	if !c.hasProjections {
 		return ev.Args
 	}
 	ev.projected, ev.seen = slices.Grow(ev.projected[:0], len(c.inputs))[:len(c.inputs)], append(ev.seen[:0], ev.Args...)
@@ -174,15 +174,18 @@ func (ev *Evaluator) operands(c *Condition) []*Value {
 			ev.seen[i] = ev.Through(projection, arg, &ev.projected[i])
 		}
 	}
-	if ev.Rounded {
-		ev.unround(c, ev.seen)
-	}
 	return ev.seen
 }
 
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
-	args := ev.operands(c)
+	if ev.Rounded {
+		return ev.testRounded(c, ev.operands(c))
+	}
+	return ev.test(c, ev.operands(c))
+}
+
+func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
 	ev.Work += c.work
 	if c.shortcut != nil {
 		for _, arg := range args {

@@ -5,17 +5,95 @@ import (
 	"math"
 	"math/big"
 	"slices"
+
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/overloads"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 )
 
 // Release fd5eef8 rounded every number to a double, also in the fingerprints and results of the values that it
-// abridged. The digits can't be had back, so such a value counts as equal to whatever it may have been rounded from.
-// Release 160ee38 then added exact fingerprints to the same states. Two that differ may thus stand for one value.
+// abridged. The digits can't be had back, so a condition is unknown unless it is the same whatever they were.
+// Later releases added exact fingerprints and results to the same states, and nothing tells those apart.
 
-// roundedFingerprint is the fingerprint that fd5eef8 gave a list or an object.
-func (v *Value) roundedFingerprint() fingerprint {
+// rounding says what doubles may have done to a projection's result.
+type rounding uint8
+
+const (
+	asRead    rounding = iota // it computes nothing inexact, so only a number that it picks out may be off
+	relative                  // it multiplies and divides, so it is off by a tiny share
+	unbounded                 // a difference may have cancelled, or a test have tipped over
+)
+
+// roundingOf takes an expression as it was parsed.
+func roundingOf(e ast.Expr) rounding {
+	call := e.AsCall()
+	operands := asRead
+	for child := range children(e) {
+		operands = max(operands, roundingOf(child))
+	}
+	switch name := call.FunctionName(); {
+	case e.Kind() == ast.LiteralKind && e.AsLiteral().Type() == types.DoubleType:
+		return relative
+	case operands == asRead && (isWhole(e) || isText(e)):
+		return asRead
+	case name == operators.Multiply, name == operators.Divide, name == operators.Negate, name == overloads.TypeConvertDouble:
+		return max(operands, relative)
+	case operands != asRead, isArithmetic(name), name == overloads.TypeConvertString:
+		return unbounded
+	}
+	return asRead
+}
+
+// isWhole reports whether an expression counts, with no division.
+func isWhole(e ast.Expr) bool {
+	if e.Kind() == ast.LiteralKind {
+		return e.AsLiteral().Type() == types.IntType
+	}
+	name, args := e.AsCall().FunctionName(), e.AsCall().Args()
+	return name == overloads.Size || isArithmetic(name) && name != operators.Divide && !slices.ContainsFunc(args, func(arg ast.Expr) bool { return !isWhole(arg) })
+}
+
+// isText reports whether an expression joins strings.
+func isText(e ast.Expr) bool {
+	if e.Kind() == ast.LiteralKind {
+		return e.AsLiteral().Type() == types.StringType
+	}
+	return e.AsCall().FunctionName() == operators.Add && slices.ContainsFunc(e.AsCall().Args(), isText)
+}
+
+// mayBeRounded reports whether a double stands for other numbers that programs write, as 0.1 does for 0.10000000000000001.
+func mayBeRounded(v *Value) bool {
+	return v.kind == kindFloat || v.isNumber() && math.Abs(v.float()) >= 1<<53 || v.kind == kindOther && v.rat() != nil
+}
+
+// hasRounded is mayBeRounded for any number in a list or an object.
+func hasRounded(v ref.Val) bool {
+	items, ok := v.(traits.Iterable)
+	if !ok {
+		return mayBeRounded(new(valueOf(v)))
+	}
+	for i := items.Iterator(); i.HasNext() == types.True; {
+		item := i.Next()
+		if members, ok := v.(traits.Mapper); ok {
+			item = members.Get(item)
+		}
+		if hasRounded(item) {
+			return true
+		}
+	}
+	return false
+}
+
+// doubtfulFingerprint is the one that fd5eef8 gave a list or an object, if it gave others the same, and otherwise zero.
+func (v *Value) doubtfulFingerprint() fingerprint {
 	more := v.extras()
 	if more.rounded == nil {
-		more.rounded = new(fingerprint(sha256.Sum256(appendCanonical(nil, v.boxed(), true))))
+		if more.rounded = new(fingerprint); hasRounded(v.boxed()) {
+			*more.rounded = sha256.Sum256(appendCanonical(nil, v.boxed(), true))
+		}
 		v.unbox()
 	}
 	return *more.rounded
@@ -26,67 +104,47 @@ func (v *Value) isAbridgedJSON() bool {
 	return v.kind == kindAbridged && v.bits == v.fingerprint().hash()
 }
 
-// unround replaces each of the operands that comes from an abridged value with another that it may stand for.
-func (ev *Evaluator) unround(c *Condition, operands []*Value) {
-	for i, arg := range ev.Args {
-		switch in := &c.inputs[i]; {
-		case arg == nil || arg.kind != kindAbridged:
-		case in.projection != nil:
-			stored := operands[i]
-			if k := slices.IndexFunc(operands, func(other *Value) bool { return other != stored && other != nil && withinRounding(stored, other) }); k >= 0 {
-				operands[i] = operands[k]
-			} else if fraction := simpleFraction(stored); fraction != nil {
-				operands[i] = fraction
-			}
-		case in.equated:
-			switch other := operands[in.partner]; {
-			case other == nil:
-			case other.kind == kindJSON && other.roundedFingerprint() == arg.fingerprint():
-				operands[i] = other
-			case ev.Mixed && arg.isAbridgedJSON() && other.isAbridgedJSON() && other.fingerprint() != arg.fingerprint():
-				operands[i] = new(Value) // which makes the comparison unknown
-			}
+// inDoubt reports whether an operand of c is one that fd5eef8 may have changed so that it matters.
+func (ev *Evaluator) inDoubt(c *Condition, i int, operands []*Value) bool {
+	switch in, arg := &c.inputs[i], ev.Args[i]; {
+	case arg == nil || arg.kind != kindAbridged:
+	case in.projection != nil:
+		return in.projection.rounding != asRead || mayBeRounded(operands[i])
+	case in.equated && arg.isAbridgedJSON() && operands[in.partner] != nil:
+		other := operands[in.partner]
+		if other.isAbridgedJSON() {
+			return ev.Mixed || other.fingerprint() == arg.fingerprint()
 		}
+		return other.kind == kindJSON && other.doubtfulFingerprint() == arg.fingerprint()
 	}
+	return false
 }
 
-// simpleFraction returns the fraction of small numbers, such as 10/3, that a stored result seems to be rounded from, or nil.
-// A number lies so close to one by chance less than once in 100,000.
-func simpleFraction(stored *Value) *Value {
-	const simple = 1 << 30 // bounds the numerator times the denominator
-	if stored.kind != kindFloat {
-		return nil
+// testRounded is Test where abridged values may come from fd5eef8.
+func (ev *Evaluator) testRounded(c *Condition, operands []*Value) Truth {
+	sure := slices.Clone(operands)
+	for i := range operands {
+		if ev.inDoubt(c, i, operands) {
+			sure[i] = new(Value) // which is unknown
+		}
 	}
-	// num/den goes through the convergents of the continued fraction.
-	num, den, lastNum, lastDen := 1.0, 0.0, 0.0, 1.0
-	for rest := math.Abs(stored.float()); ; rest = 1 / (rest - math.Floor(rest)) {
-		num, den, lastNum, lastDen = math.Floor(rest)*num+lastNum, math.Floor(rest)*den+lastDen, num, den
-		if simpleEnough := max(num, 1)*den <= simple; !simpleEnough { // also for NaN
-			return nil
-		}
-		if math.Abs(num/den-math.Abs(stored.float())) > math.Abs(stored.float())*roundoff {
-			continue
-		}
-		fraction := ratValue(big.NewRat(int64(math.Copysign(num, stored.float())), int64(den)))
-		if fraction.Same(stored) {
-			return nil
-		}
-		return &fraction
+	truth := ev.test(c, sure)
+	if truth != Unknown || c.shortcut == nil || c.shortcut.form != comparisonForm {
+		return truth
 	}
+	intervals := make([]interval, len(operands))
+	for i, v := range operands {
+		switch r, projection := v.rat(), c.inputs[i].projection; {
+		case r == nil:
+		case sure[i] == v:
+			intervals[i] = interval{r, r}
+		case projection.rounding != unbounded:
+			intervals[i] = intervalOf(r, r).by(multiply, roundoff)
+		}
+	}
+	ev.Work += programWork
+	return c.shortcut.a.interval(intervals).holds(c.shortcut.relation, c.shortcut.b.interval(intervals))
 }
 
-// roundoff is the relative error of a few steps of arithmetic in doubles.
-const roundoff = 0x1p-50
-
-// withinRounding reports whether a few steps of arithmetic in doubles could have given a fraction in place of a number.
-func withinRounding(stored, exact *Value) bool {
-	if stored.kind != kindFloat {
-		return false
-	}
-	r := exact.rat()
-	if r == nil {
-		return false
-	}
-	f, _ := r.Float64()
-	return math.Abs(f-stored.float()) <= math.Abs(stored.float())*roundoff
-}
+// roundoff has the factors by which thousands of multiplications and divisions of doubles can be off.
+var roundoff = interval{big.NewRat(1<<40-1, 1<<40), big.NewRat(1<<40+1, 1<<40)}
