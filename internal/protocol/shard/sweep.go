@@ -121,18 +121,19 @@ func (h *home) markEnded(keys []string) {
 }
 
 // attend is what a walk does with a committed monitor: it sets its timer, lists it as lost, or adds it to
-// the expired. One in the tail needs nothing, since it is scheduled when it is applied. The replica does not change.
+// the expired. One in the tail only gets its timer, which it needs if that entry is discarded. The replica does not change.
 func (h *home) attend(key string, rec *replica.Record, budget *int, expired []expiry) []expiry {
 	if rec.Version == 0 {
 		return expired
 	}
 	switch doubt, old := h.inDoubt(key, rec), rec.Deadline == 0 && h.pastRetention(key, rec); {
-	case !doubt && !old && rec.Deadline == 0, h.replica.InTail(replica.HashKey(key)):
-	case isOwed(rec):
+	case !doubt && !old && rec.Deadline == 0:
+	case isOwed(rec) && !h.replica.InTail(replica.HashKey(key)):
 		h.timers.losses.owed.Push(key, &rec.Header)
 	case doubt, h.mayAwaitWithdrawn(key, rec):
 		*budget -= timerCost
 		h.scheduleAt(key, h.env.Now)
+	case old && h.replica.InTail(replica.HashKey(key)):
 	case old && (h.isHeld(key, rec) || h.awaitsEvents(key, rec)):
 		h.timers.spared = h.timers.spared || h.env.Now < h.timers.expiryGrace.until
 	case old:
