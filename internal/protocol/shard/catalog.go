@@ -75,7 +75,6 @@ func (b *block) add(index uint64, at time.Duration, v *verdict.Verdict) {
 // openCatalog is due before a new home proposes anything else.
 func (h *home) openCatalog() {
 	h.enterHistory()
-	h.placeVerdicts()
 	h.catalog.inherited = h.replica.End()
 	h.catalog.holds = []hold{{until: h.env.Now + holdGrace}}
 }
