@@ -23,15 +23,18 @@ func TestADeadlineOutlivesAnEntryThatIsDiscarded(t *testing.T) {
 
 		s.backup.Campaign(0)
 		s.Run(4 * ms)
-		s.drop(func(from, _ *Node, kind peerproto.Kind) bool { return from == s.backup && kind == kindAppend })
+		s.drop(func(from, to *Node, kind peerproto.Kind) bool {
+			return from == s.backup && kind == kindAppend || from == host && to != s.backup
+		})
 		s.submit(host, ev("gap", "x", "t", 1))
 		s.Run(50 * ms)
 		host.PowerOff()
 		s.drop(func(from, _ *Node, _ peerproto.Kind) bool { return from == s.backup })
 		s.home.Campaign(0)
 		s.Run(50 * ms)
-		s.Net.Dropped = nil
+		s.drop(func(from, _ *Node, kind peerproto.Kind) bool { return from == s.backup && kind == kindAppend })
 		s.Run(time.Second)
+		s.Net.Dropped = nil
 		s.home.PowerOff()
 		s.await(due+8*time.Second-s.Now, "the deadline fires", func() bool {
 			return slices.ContainsFunc(r.Verdicts, func(v verdict.Verdict) bool { return v.Reason == verdict.MissingEvent })
