@@ -22,17 +22,12 @@ func QueryOf[Row interface{ Scan(...any) error }](queryRow func(context.Context,
 }
 
 // callSQL runs one of the outbox's functions, which take and return JSON.
-func callSQL[T any](ctx context.Context, query Query, function string, argument any) (T, error) {
-	return callBy[T](ctx, query, "SELECT rove."+function+"($1)", function, argument)
-}
-
-// callBy is callSQL with the statement that runs the function.
-func callBy[T any](ctx context.Context, query Query, statement, function string, argument any) (result T, err error) {
+func callSQL[T any](ctx context.Context, query Query, function string, argument any) (result T, err error) {
 	parameter, err := json.Marshal(argument)
 	if err != nil {
 		return result, err
 	}
-	text, err := query(ctx, statement, string(parameter))
+	text, err := query(ctx, "SELECT rove."+function+"($1)", string(parameter))
 	if err == nil {
 		err = json.Unmarshal([]byte(text), &result)
 	}
@@ -59,7 +54,6 @@ func checkText(keys []Key, texts ...string) error {
 type storedEvent struct {
 	Key
 	ID
-	Unlinked string `json:"unlinked,omitempty"` // its row's place, if SQL wrote it with no past
 }
 
 // tokenAfter returns the token that follows the events.

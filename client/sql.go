@@ -3,7 +3,13 @@ package client
 import (
 	"context"
 	"database/sql"
-	"sync/atomic"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"rove.example/rove/internal/model/event"
 )
 
 // Querier is a [sql.DB], a [sql.Conn] or a [sql.Tx].
@@ -18,38 +24,123 @@ func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
 type Tx struct {
 	*sql.Tx
 	*TxEvents
-
-	// closeRows ends the latest query, which is the only one that can still hold the connection.
-	closeRows atomic.Pointer[func()]
-	// chained says that the commit has passed, and an empty transaction holds the connection.
-	chained atomic.Bool
 }
 
 // Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
 // returns ctx itself if ctx has a flow. That flow follows the events once they are committed.
 func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) (context.Context, *Tx, error) {
+	var database string
+	var err error
+	if c != nil && (options == nil || !options.ReadOnly) {
+		if database, err = databaseOf(ctx, db); err != nil {
+			return ctx, nil, err
+		}
+	}
 	tx, err := db.BeginTx(ctx, options)
 	if err != nil {
 		return ctx, nil, err
 	}
-	wrapped := &Tx{Tx: tx}
-	ctx, wrapped.TxEvents = c.Attach(ctx, SQL(tx), wrapped.afterCommit(db))
-	return ctx, wrapped, nil
+	wrapped := &Tx{tx, c.newTxEvents(ctx, SQL(tx))}
+	if wrapped.database = database; database != "" {
+		// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
+		wrapped.announce = func(ctx context.Context, k *ticket) error {
+			k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
+			_, err := tx.ExecContext(ctx, "SET LOCAL rove.flow = '"+k.token+" "+k.sources[0]+"'")
+			return err
+		}
+	}
+	if err := wrapped.enter(ctx); err != nil {
+		_ = wrapped.Rollback()
+		return ctx, nil, err
+	}
+	return wrapped.ctx, wrapped, nil
+}
+
+// databases has the names that pools have given in the last second. A name changes at a failover.
+var databases struct {
+	sync.Mutex
+	since time.Time
+	names map[*sql.DB]string
+}
+
+func databaseOf(ctx context.Context, db *sql.DB) (string, error) {
+	databases.Lock()
+	if time.Since(databases.since) > time.Second {
+		databases.since, databases.names = time.Now(), map[*sql.DB]string{}
+	}
+	names := databases.names
+	name := names[db]
+	databases.Unlock()
+	if name != "" {
+		return name, nil
+	}
+	if err := db.QueryRowContext(ctx, "SELECT rove.database()").Scan(&name); err != nil {
+		return "", fmt.Errorf("calling rove.database, which `rove outbox schema` makes: %w", err)
+	}
+	databases.Lock()
+	defer databases.Unlock()
+	names[db] = name
+	return name, nil
+}
+
+var (
+	quotedSQL = regexp.MustCompile(`(?s)'.*?'|".*?"|--[^\n]*|/\*.*?\*/|\$[a-zA-Z_]*\$.*?\$[a-zA-Z_]*\$`)
+	// controlSQL matches a statement that begins a transaction or, with its group, ends one.
+	controlSQL = regexp.MustCompile(`(?is)^(?:\s|--[^\n]*|/\*.*?\*/)*` +
+		`(?:(?:begin|start)\b|(commit|end|rollback|abort)(?:\s+(?:work|transaction|and|no|chain))*\s*(?:$|--|/\*))`)
+)
+
+// controls reports whether a query begins a transaction, and whether it ends one.
+func controls(query string) (begins, ends bool) {
+	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") {
+		query = quotedSQL.ReplaceAllString(query, " ")
+	}
+	for statement := range strings.SplitSeq(query, ";") {
+		if match := controlSQL.FindStringSubmatch(statement); match != nil {
+			begins, ends = begins || match[1] == "", ends || match[1] != ""
+		}
+	}
+	return begins, ends
+}
+
+// run runs a query of the program's, with [TxEvents.Include]. If that ends the transaction, the next one gets a new ticket.
+func (tx *Tx) run(ctx context.Context, query string, run func() error) {
+	begins, ends := controls(query)
+	tx.mu.Lock()
+	tx.include(ctx)
+	if begins {
+		tx.entered = false
+	} else if !ends || strings.Contains(query, ";") {
+		_ = tx.enter(ctx) // the query fails too
+	}
+	tx.mu.Unlock()
+	if ends {
+		_ = tx.commit(run)
+	} else {
+		_ = run()
+	}
 }
 
 // ExecContext is that of [sql.Tx], with [TxEvents.Include].
-func (tx *Tx) ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error) {
-	tx.Include(ctx)
-	return tx.Tx.ExecContext(ctx, query, args...)
+func (tx *Tx) ExecContext(ctx context.Context, query string, args ...any) (result sql.Result, err error) {
+	tx.run(ctx, query, func() error {
+		result, err = tx.Tx.ExecContext(ctx, query, args...)
+		return err
+	})
+	return result, err
+}
+
+// Exec is that of [sql.Tx].
+func (tx *Tx) Exec(query string, args ...any) (sql.Result, error) {
+	return tx.ExecContext(context.Background(), query, args...)
 }
 
 // QueryContext is that of [sql.Tx], with [TxEvents.Include].
-func (tx *Tx) QueryContext(ctx context.Context, query string, args ...any) (*sql.Rows, error) {
-	tx.Include(ctx)
-	rows, err := tx.Tx.QueryContext(ctx, query, args...)
-	if err == nil {
-		tx.closeRows.Store(new(func() { _ = rows.Close() }))
-	}
+func (tx *Tx) QueryContext(ctx context.Context, query string, args ...any) (rows *sql.Rows, err error) {
+	tx.run(ctx, query, func() error {
+		rows, err = tx.Tx.QueryContext(ctx, query, args...)
+		return err
+	})
 	return rows, err
 }
 
@@ -59,12 +150,11 @@ func (tx *Tx) Query(query string, args ...any) (*sql.Rows, error) {
 }
 
 // QueryRowContext is that of [sql.Tx], with [TxEvents.Include].
-func (tx *Tx) QueryRowContext(ctx context.Context, query string, args ...any) *sql.Row {
-	tx.Include(ctx)
-	row := tx.Tx.QueryRowContext(ctx, query, args...)
-	if row.Err() == nil {
-		tx.closeRows.Store(new(func() { _ = row.Scan() })) // which closes it, whatever else it finds
-	}
+func (tx *Tx) QueryRowContext(ctx context.Context, query string, args ...any) (row *sql.Row) {
+	tx.run(ctx, query, func() error {
+		row = tx.Tx.QueryRowContext(ctx, query, args...)
+		return row.Err()
+	})
 	return row
 }
 
@@ -73,44 +163,14 @@ func (tx *Tx) QueryRow(query string, args ...any) *sql.Row {
 	return tx.QueryRowContext(context.Background(), query, args...)
 }
 
-// Commit ends the transaction, as [TxEvents.Commit] describes. It first closes the rows that a query of tx has left open.
+// Commit is that of [sql.Tx]. The flow then follows whatever was committed.
 func (tx *Tx) Commit() error {
-	if closeRows := tx.closeRows.Swap(nil); closeRows != nil {
-		(*closeRows)()
-	}
-	err := tx.commit("finish", tx.sendCommit)
-	if err != nil {
-		_ = tx.Rollback() // does nothing if the commit was tried
-	}
-	return err
+	defer tx.end()
+	return tx.commit(tx.Tx.Commit)
 }
 
-// sendCommit keeps the connection if a question will follow, since the pool's others may all be waiting for this commit.
-func (tx *Tx) sendCommit(late bool) error {
-	if !late {
-		return tx.Tx.Commit()
-	}
-	if _, err := tx.Tx.ExecContext(tx.ctx, "COMMIT AND CHAIN"); err != nil {
-		// A refused commit chains nothing, and lib/pq closes a connection that has no transaction to roll back.
-		_, _ = tx.Tx.ExecContext(tx.ctx, "BEGIN")
-		_ = tx.Rollback() // which gives the connection back
-		return err
-	}
-	tx.chained.Store(true)
-	return nil
-}
-
-// afterCommit returns the Query that runs once on a connection that sendCommit has kept, and otherwise on db.
-func (tx *Tx) afterCommit(db *sql.DB) Query {
-	return func(ctx context.Context, statement, parameter string) (string, error) {
-		if !tx.chained.Swap(false) {
-			return SQL(db)(ctx, statement, parameter)
-		}
-		defer tx.Tx.Commit() //nolint:errcheck // it has written nothing
-		// A serializable read could fail other transactions.
-		if _, err := tx.Tx.ExecContext(ctx, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"); err != nil {
-			return "", err
-		}
-		return tx.inside(ctx, statement, parameter)
-	}
+// Rollback is that of [sql.Tx].
+func (tx *Tx) Rollback() error {
+	defer tx.end()
+	return tx.Tx.Rollback()
 }

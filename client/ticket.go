@@ -1,0 +1,113 @@
+package client
+
+import (
+	"crypto/rand"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
+)
+
+// The marks of a reference to a transaction.
+const (
+	markEnded     = 2 // its commit failed, which it can do and yet take effect
+	markCommitted = 3
+)
+
+// ticketTokenBytes bounds the token that each event from SQL has in its row.
+const ticketTokenBytes = 4 << 10
+
+// A process names its tickets at random, and numbers them. Its own name may not be fit for SQL.
+var (
+	ticketProcess = rand.Text()[:12]
+	ticketCount   atomic.Uint64
+)
+
+// ticket stands for a transaction, whose events only the database knows, because of triggers and savepoints.
+// The flow gets it as a reference, for which a relay answers. In turn, the events that SQL writes refer to a note of the flow.
+type ticket struct {
+	number  uint64
+	sources []string
+	token   string // the flow's past, with the reference to the note
+	note    *call
+}
+
+// newTicket has no sources yet.
+func (t *TxEvents) newTicket() *ticket {
+	k := &ticket{number: ticketCount.Add(1), note: t.client.openCall(t.flows[0])}
+	runtime.AddCleanup(k, (*call).end, k.note) // a rollback needs no call
+	past := t.withoutTickets(t.client.ShortPast(t.ctx))
+	reference := refer(t.client.reference(k.note.number, event.Counted(1)))
+	if k.token = past.Join(reference).String(); len(k.token) > ticketTokenBytes {
+		k.token = refer(t.client.spill(past)).Join(reference).String()
+	}
+	for _, f := range t.flows[1:] {
+		k.include(t.client, f)
+	}
+	return k
+}
+
+func (k *ticket) include(c *Client, f *flow) {
+	k.note.follow(f)
+	k.note.later.gather(c.Past(f))
+}
+
+// isTicket reports whether an entry refers to a transaction of this database. An event here needs no such
+// reference, since it follows all that the database has for its key. It could even come to follow itself.
+func (t *TxEvents) isTicket(id ID) bool {
+	r, ok := event.ReferenceOf(id)
+	return ok && t.database != "" && strings.HasPrefix(r.Writer, t.database+"/")
+}
+
+func (t *TxEvents) withoutTickets(past Token) Token {
+	if past.many == nil {
+		return past
+	}
+	others := func(ids []ID) []ID { return slices.DeleteFunc(slices.Clone(ids), t.isTicket) }
+	rest := causal.Token{Lossy: past.many.Lossy, Refs: others(past.many.Refs)}
+	for _, clock := range past.many.Clocks {
+		if clock.Latest = others(clock.Latest); len(clock.Latest) > 0 {
+			rest.Clocks = append(rest.Clocks, clock)
+		}
+	}
+	return tokenOf(rest)
+}
+
+// commit runs the function that ends the ticket's transaction, and then gives the ticket to the flows.
+func (t *TxEvents) commit(commit func() error) error {
+	t.mu.Lock()
+	k := t.ticket
+	if k != nil { // the events exist only from the commit, so they follow all that the flows have by now
+		k.note.later.update(t.withoutTickets)
+		k.note.wrote(1)
+	}
+	t.mu.Unlock()
+	err := commit()
+	if k == nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dropTicket()
+	references := make([]ID, len(k.sources))
+	for i, source := range k.sources {
+		if references[i] = (ID{Source: source, Seq: markCommitted}); err != nil {
+			references[i].Seq = markEnded
+		}
+	}
+	for _, f := range t.flows {
+		t.client.absorb(f, refer(references...), nil)
+	}
+	return err
+}
+
+// dropTicket needs mu.
+func (t *TxEvents) dropTicket() {
+	if t.ticket != nil {
+		t.ticket.note.end()
+	}
+	t.ticket, t.entered = nil, false
+}
