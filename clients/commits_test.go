@@ -1,274 +1,207 @@
 package clients_test
 
 import (
-	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/stdlib"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
-	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/model/causal"
 )
 
-// followsPayment returns an error unless ctx's flow follows the database's event for the order, with no mark.
-func followsPayment(ctx context.Context, key string) error {
-	past := client.TokenOf(ctx)
-	if latest := past.Latest("order", key); len(latest) != 1 || !strings.Contains(fmt.Sprint(latest), "db.") {
-		return fmt.Errorf("the flow follows %v for %s", latest, key)
+// triggerSchema has an ordinary trigger that writes an event.
+const triggerSchema = `
+CREATE TABLE payments (id text);
+CREATE FUNCTION paid() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM rove.emit('order', NEW.id, 'paid'); RETURN NULL; END $$;
+CREATE TRIGGER paid AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION paid();`
+
+func payment(key string) step { return query("INSERT INTO payments VALUES ('%s')", key) }
+
+// withEachTrigger runs a test in each language, with payments that fire an ordinary trigger and with those that fire a deferred one.
+func withEachTrigger(t *testing.T, test func(s shop, till string, deferred bool)) {
+	t.Parallel()
+	for name, schema := range map[string]string{"ordinary": triggerSchema, "deferred": deferredSchema} {
+		t.Run(name, func(t *testing.T) {
+			inEachLanguage(t, "10m", func(s shop) {
+				s.Exec(schema)
+				s.Relay(s.cluster.URLs()...)
+				test(s, s.till(s.URL+oneConnection), schema == deferredSchema)
+			})
+		})
 	}
-	return nil
 }
 
-func (s shop) begin() *sql.Tx {
-	tx, err := s.DB.BeginTx(s.Context(), nil)
-	if err != nil {
-		s.Fatal(err)
+// between places each order, takes its steps and ships it, in one flow for each.
+func (s shop) between(till string, orders map[string]func(pay step) step) (keys []string) {
+	s.Helper()
+	for key, steps := range orders {
+		s.do(till, emit("placed", order(key)), steps(payment(key)), emit("shipped", order(key)))
+		keys = append(keys, key)
 	}
-	return tx
+	return keys
 }
 
-// attached runs a statement in tx and in a new flow, and commits with another.
-func (s shop) attached(tx *sql.Tx, outside client.Query, statement, commit string) (context.Context, error) {
-	ctx, events := s.caller.Attach(client.Fork(s.Context()), client.SQL(tx), outside)
-	if _, err := tx.ExecContext(ctx, statement); err != nil {
-		return ctx, err
-	}
-	return ctx, events.Commit(func() error {
-		_, err := tx.ExecContext(ctx, commit)
-		return err
+func TestATriggersEventLiesBetweenTheFlowsOthersHoweverItIsCommitted(t *testing.T) {
+	withEachTrigger(t, func(s shop, till string, _ bool) {
+		begin, commit := query("begin"), query("commit")
+		savepoint, undo := query("SAVEPOINT s"), query("ROLLBACK TO s")
+		want := paidAndShipped(s.between(till, map[string]func(step) step{
+			"Zürich":             func(pay step) step { return transaction(pay) },
+			"flushed":            func(pay step) step { return flushed(pay) },
+			"attached":           func(pay step) step { return plain(attached([]step{commit}, pay)) },
+			"attached late":      func(pay step) step { return plain(pay, attached([]step{commit})) },
+			"attached twice":     func(pay step) step { return transaction(attached(nil, pay)) },
+			"open savepoint":     func(pay step) step { return flushed(savepoint, pay) },
+			"redone":             func(pay step) step { return transaction(savepoint, pay, undo, pay) },
+			"nested":             func(pay step) step { return transaction(nested(pay)) },
+			"after nested":       func(pay step) step { return transaction(nested(), pay) },
+			"own commit":         func(pay step) step { return try(transaction(begin, pay, commit, fail)) },
+			"second commit":      func(pay step) step { return transaction(begin, commit, begin, pay, query("/* orm */ END WORK;")) },
+			"after own rollback": func(pay step) step { return transaction(query("ROLLBACK"), begin, pay) },
+			"chained":            func(pay step) step { return transaction(query("COMMIT AND CHAIN"), pay) },
+			"after an error":     func(pay step) step { return transaction(try(query("SELECT 1/0")), commit, begin, pay) },
+			"among others":       func(pay step) step { return try(transaction(query("%s; COMMIT", pay.SQL), fail)) },
+			"no commit":          func(pay step) step { return transaction(query("DO $$ BEGIN PERFORM ';commit;'; END; $$"), pay) },
+			"serializable":       func(pay step) step { return transaction(query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"), pay) },
+		})...)
+		for _, key := range s.between(till, map[string]func(step) step{
+			"undone":         func(pay step) step { return flushed(savepoint, pay, undo) },
+			"left open":      func(pay step) step { return try(flushed(pay, fail)) },
+			"aborted":        func(pay step) step { return try(flushed(pay, query("SELECT 1/0"))) },
+			"nested, undone": func(pay step) step { return transaction(savepoint, nested(pay), undo) },
+			"nested, failed": func(pay step) step { return try(plain(nested(pay), fail)) },
+			"no event":       func(step) step { return transaction(query("SELECT 1")) },
+		}) {
+			want = append(want, key+" paid-first violated")
+		}
+
+		// The event exists only from the commit, so it follows what the flow has by then.
+		s.do(till, transaction(payment("placed meanwhile"), emit("placed", order("placed meanwhile"))))
+		s.do(till, transaction(payment("too soon"), emit("shipped", order("too soon"))))
+		s.do(till, flushed(write("placed", order("hook")), payment("hook")), emit("shipped", order("hook")))
+		s.want(append(append(want, paidAndShipped("hook")...), "placed meanwhile placed-first satisfied", "too soon placed-first violated", "too soon paid-first violated")...)
 	})
 }
 
-// payWithAFullPool commits a payment while no other connection is to be had.
-func payWithAFullPool(t *testing.T, schema string) error {
-	s := openShop(t, "10m", nil)
-	s.Exec(schema)
-	full := func(ctx context.Context, _, _ string) (string, error) {
-		if deadline, _ := ctx.Deadline(); time.Until(deadline) > 5*time.Second {
-			t.Fatal("a commit may wait for over 5 s")
+// The flow hears that its savepoint was released, and never that the transaction has committed.
+func TestASavepointsFlowFollowsOnlyItsOwnEvents(t *testing.T) {
+	withEachTrigger(t, func(s shop, till string, deferred bool) {
+		o := order("written")
+		s.do(till, plain(nested(write("placed", o), write("paid", o)), emit("shipped", o), query("SELECT pg_sleep(0.2)")))
+		s.do(till, emit("placed", order("inside")), plain(nested(payment("inside"))), emit("shipped", order("inside")))
+		s.do(till, emit("placed", order("later")), plain(nested(), payment("later")), emit("shipped", order("later")))
+		inside := "inside paid-first satisfied"
+		if deferred {
+			inside = "inside paid-first inconclusive"
 		}
-		<-ctx.Done()
-		return "", ctx.Err()
-	}
-	ctx, err := s.attached(s.begin(), full, payment("O1").SQL, "COMMIT")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return followsPayment(ctx, "O1")
-}
+		want := append(paidAndShipped("written"), "inside placed-first satisfied", inside, "later placed-first satisfied", "later paid-first inconclusive")
 
-func TestACommitThatFiresNoDeferredTriggerNeedsNoOtherConnection(t *testing.T) {
-	t.Parallel()
-	const elsewhere = "CREATE CONSTRAINT TRIGGER paid AFTER INSERT ON orders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION paid()"
-	if err := payWithAFullPool(t, triggerSchema+elsewhere); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAttachFollowsADeferredTriggerWhileThePoolIsFull(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, payWithAFullPool(t, deferredSchema))
-}
-
-func TestBeginFollowsADeferredTriggerWhileThePoolIsFull(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	s.Exec(deferredSchema)
-	s.DB.SetMaxOpenConns(1)
-	ctx, tx, err := s.caller.Begin(t.Context(), s.DB, &sql.TxOptions{Isolation: sql.LevelSerializable})
-	if err == nil {
-		_, err = tx.ExecContext(ctx, payment("O1").SQL)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	taken := make(chan error)
-	go func() {
-		_, err := s.DB.BeginTx(t.Context(), nil) // which keeps the connection until the test ends
-		taken <- err
-	}()
-	for s.DB.Stats().WaitCount == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	if err := errors.Join(tx.Commit(), followsPayment(ctx, "O1"), <-taken); err != nil {
-		t.Error(err)
-	}
-}
-
-// lib/pq closes a connection on which it is asked to roll back no transaction. With pgx, the database warns of it.
-func TestARefusedCommitLeavesTheDriverATransactionToEnd(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	s.Exec(triggerSchema + idleTrigger)
-	config, err := pgx.ParseConfig(s.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { t.Error(notice.Message) }
-	db := stdlib.OpenDB(*config)
-	defer db.Close()
-	ctx, tx, err := s.caller.Begin(t.Context(), db, nil)
-	if err == nil {
-		_, err = tx.ExecContext(ctx, "INSERT INTO messages VALUES (''); INSERT INTO checked_at_commit VALUES (1), (1)")
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := tx.Commit(); err == nil || !strings.Contains(err.Error(), "23505") {
-		t.Errorf("got %v, want a unique violation", err)
-	}
-	if db.Stats().InUse > 0 || s.Count("messages") > 0 {
-		t.Error("the transaction was not rolled back")
-	}
-}
-
-// commitSavepoints commits a savepoint for each statement, and then writes an event in their transaction. It returns the last one's flow.
-func commitSavepoints(t *testing.T, schema string, statements ...string) (ctx context.Context, err error) {
-	s := openShop(t, "10m", nil)
-	s.Exec(schema)
-	tx := s.begin()
-	for _, statement := range statements {
-		if ctx, err = s.attached(tx, client.SQL(s.DB), "SAVEPOINT s;"+statement, "RELEASE s"); err != nil {
-			t.Fatal(err)
+		var jobs []step
+		for n := range 30 {
+			o := order(fmt.Sprint("job ", n))
+			jobs = append(jobs, imported("", nested(write("placed", o), write("paid", o)), emit("shipped", o)))
+			want = append(want, paidAndShipped(o.Key)...)
 		}
-	}
-	_, err = tx.ExecContext(ctx, "SELECT rove.emit('order', 'other', 'paid')")
-	return ctx, errors.Join(err, tx.Commit())
-}
-
-func TestEventsMayFollowTheCommitOfASavepoint(t *testing.T) {
-	t.Parallel()
-	for schema, statements := range map[string][]string{
-		"":            {"SELECT rove.emit('order', 'O1', 'paid')"},
-		triggerSchema: {"SELECT 1", payment("O2").SQL, payment("O1").SQL},
-	} {
-		ctx, err := commitSavepoints(t, schema, statements...)
-		if err := errors.Join(err, followsPayment(ctx, "O1")); err != nil {
-			t.Error(statements, err)
-		}
-	}
-}
-
-func TestAnEventMayFollowTheCommitOfASavepointWithNone(t *testing.T) {
-	t.Parallel()
-	_, err := commitSavepoints(t, "", "SELECT 1")
-	known.Bug(t, err)
-}
-
-func TestADeferredTriggerMayFollowTheCommitOfASavepoint(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	s.Exec(deferredSchema)
-	tx := s.begin()
-	_, err := s.attached(tx, client.SQL(s.DB), "SAVEPOINT s", "RELEASE s")
-	if err == nil {
-		_, err = tx.Exec(payment("O1").SQL)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	known.Bug(t, tx.Commit())
-}
-
-func TestAttachFollowsADeferredTriggerOfASavepoint(t *testing.T) {
-	t.Parallel()
-	ctx, err := commitSavepoints(t, deferredSchema, payment("O1").SQL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	known.Bug(t, followsPayment(ctx, "O1"))
-}
-
-func TestALoginWithNoPrivilegesFollowsADeferredTrigger(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec("SET LOCAL search_path = public;" + deferredSchema + `
-CREATE ROLE service; CREATE ROLE login LOGIN NOINHERIT IN ROLE service;
-GRANT USAGE ON SCHEMA rove TO service;
-GRANT SELECT, INSERT, UPDATE ON rove.keys, rove.outbox, rove.late, payments TO service;`)
-		s.Relay(s.cluster.URLs()...)
-		o := order("<Zürich & Bern>")
-		s.do(s.till(strings.Replace(s.URL, "rove@", "login@", 1)), emit("placed", o), transaction(query("SET LOCAL ROLE service"), payment(o.Key)), emit("shipped", o))
-		s.want(paidAndShipped(o.Key)...)
+		s.do(till, plain(jobs...))
+		s.want(want...)
 	})
 }
 
-func TestADeferredTriggerOfAPartitionIsLinkedToTheFlow(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	s.Exec(strings.Replace(deferredSchema, "(id text)", "(id text) PARTITION BY LIST (id)", 1) + "CREATE TABLE part PARTITION OF payments DEFAULT")
-	ctx, err := s.attached(s.begin(), client.SQL(s.DB), "INSERT INTO part VALUES ('O1')", "COMMIT")
-	if err := errors.Join(err, followsPayment(ctx, "O1")); err != nil {
-		t.Error(err)
-	}
-}
-
-// After a deletion, rove.outcome must trust the transaction's id, which a crash can give out again.
-func TestACommitClaimsNoDeletionThatItHasNotMade(t *testing.T) {
-	t.Parallel()
-	for _, schema := range []string{triggerSchema, deferredSchema} {
-		tx := shop{T: t, Server: pgtest.Start(t, schema)}.begin()
-		var deleted bool
-		_, err := tx.Exec(payment("O1").SQL)
-		if err := errors.Join(err, tx.QueryRow(`SELECT rove.hand_over('""')::json ->> 'deleted'`).Scan(&deleted)); err != nil || deleted {
-			t.Errorf("got %v, %v", deleted, err)
-		}
-	}
-}
-
-func TestACommitWithNoAnswerWhoseDeferredTriggerDeletedItsKey(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec(strings.Replace(deferredSchema, "DELETE FROM checked_at_commit;", "DELETE FROM checked_at_commit; DELETE FROM rove.keys;", 1))
-		proxy := s.Proxy()
-		till, o, ctx := s.till(proxy.URL), order("O1"), client.Fork(s.Context())
-		s.Relay(s.cluster.URLs()...)
-		proxy.CutNext(pgtest.CutAnswer)
-		if err := post(ctx, s.caller, till, transaction(write("placed", o), write("paid", o), query("INSERT INTO shuffles VALUES (1)"))); err == nil {
-			s.Error("the commit did not fail")
-		}
-		s.caller.Emit(ctx, o.Entity, o.Key, "shipped")
-		s.want(paidAndShipped("O1")...)
+func TestATriggersEventHasTheDoubtsOfItsFlow(t *testing.T) {
+	withEachTrigger(t, func(s shop, till string, _ bool) {
+		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))), flushed(payment("clear")))
+		s.want("lossy placed-first inconclusive", "clear placed-first violated")
 	})
 }
 
-func TestATriggersEventInAFlushFailsWithAdvice(t *testing.T) {
+// The flow's token fits no row, and the transaction's events fit no note.
+func TestLargeFlowsAndTransactionsAreJudged(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Exec(triggerSchema)
-		err := post(s.Context(), s.caller, s.till(s.URL), flushed(payment("O1")))
-		if err == nil || !strings.Contains(err.Error(), "flushing an ORM first") || s.Count("payments") > 0 {
-			s.Errorf("got %v", err)
+		s.Relay(s.cluster.URLs()...)
+		var before, after []step
+		var keys []string
+		for n := range 300 {
+			keys = append(keys, fmt.Sprint("O", n, strings.Repeat("x", 40)))
+			before, after = append(before, emit("placed", order(keys[n]))), append(after, emit("shipped", order(keys[n])))
 		}
+		all := transaction(query("INSERT INTO payments SELECT 'O' || n || repeat('x', 40) FROM generate_series(0, 299) n"),
+			query("SELECT rove.emit('parcel', n || repeat('x', 100), 'packed') FROM generate_series(1, 2000) n"))
+		s.do(s.till(s.URL), append(append(before, all, emit("shipped", order("unpaid"))), after...)...)
+		s.want(append(paidAndShipped(keys...), "unpaid paid-first violated")...)
 	})
 }
 
-func TestATriggersEventInAFlushIsCommitted(t *testing.T) {
+func TestAJobOfManyTransactionsInOneFlowIsJudged(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(triggerSchema)
+		s.Relay(s.cluster.URLs()...)
+		var job []step
+		var keys []string
+		for n := range 300 {
+			keys = append(keys, fmt.Sprint("O", n))
+			job = append(job, emit("placed", order(keys[n])), transaction(payment(keys[n])), emit("shipped", order(keys[n/2])))
+		}
+		s.do(s.till(s.URL), append(job, emit("shipped", order("unpaid")))...)
+		want := []string{"unpaid paid-first violated"}
+		for n := range keys {
+			want = append(want, keys[n]+" placed-first satisfied", keys[n/2]+" paid-first satisfied")
+		}
+		s.want(want...)
+	})
+}
+
+func TestALoginWithNoPrivilegesFollowsATrigger(t *testing.T) {
+	withEachTrigger(t, func(s shop, _ string, _ bool) {
+		s.Exec(`CREATE ROLE service; CREATE ROLE login LOGIN NOINHERIT IN ROLE service;
+			GRANT SELECT, INSERT, UPDATE ON rove.keys, rove.outbox, rove.notes, payments TO service;`)
+		role := query("SET LOCAL ROLE service")
+		s.want(paidAndShipped(s.between(s.till(strings.Replace(s.URL, "rove@", "login@", 1)), map[string]func(step) step{
+			"begun":    func(pay step) step { return transaction(role, pay) },
+			"attached": func(pay step) step { return flushed(role, pay) },
+		})...)...)
+	})
+}
+
+// A query at the start would take the snapshot before the program has its lock.
+func TestATransactionTakesItsSnapshotWhenTheProgramDoes(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		till, other := s.till(s.URL), s.begin()
+		s.must(other.Exec("INSERT INTO orders VALUES ('O1')"))
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			s.do(till, transaction(query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"), query("LOCK orders"), query("SELECT 1 / count(*) FROM orders")))
+		})
+		s.Await("pg_locks WHERE NOT granted", 1)
+		s.must(nil, other.Commit())
+		reader.Wait()
+	})
+}
+
+func TestNoTicketOutlastsItsTransaction(t *testing.T) {
+	withEachTrigger(t, func(s shop, till string, _ bool) {
+		s.do(till, emit("placed", order("O1")), transaction(), payment("O1"))
+		s.want("O1 placed-first violated")
+	})
+}
+
+func TestAReadOnlyTransactionNeedsNoRelay(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
-	s.Exec(triggerSchema)
-	_, err := s.attached(s.begin(), client.SQL(s.DB), "SELECT 1", payment("O1").SQL+"; COMMIT")
-	known.Bug(t, err)
-}
-
-func TestAnORMsOwnCommitRollsBackQuietlyAfterAnError(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nodeTill(t))
-	s.do(s.till(s.URL), transaction(try(query("SELECT 1/0")), query("commit"), query("begin"), write("paid", order("O1"))))
-}
-
-// A COMMIT ends open savepoints before it runs the deferred triggers.
-func TestAFlushUnderAnOpenSavepointCommitsNoEventUnheard(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec(deferredSchema)
-		s.do(s.till(s.URL), try(flushed(payment("O1")).after("SAVEPOINT s")))
-		if s.Count("rove.outbox") > 0 {
-			s.Error("the event was committed")
-		}
-	})
+	ctx, tx, err := s.caller.Begin(t.Context(), s.DB, &sql.TxOptions{ReadOnly: true})
+	s.must(nil, err)
+	s.must(nil, tx.Commit())
+	conn, err := pgx.Connect(ctx, s.URL)
+	s.must(nil, err)
+	defer conn.Close(ctx)
+	other, err := conn.BeginTx(ctx, pgx.TxOptions{AccessMode: pgx.ReadOnly})
+	s.must(nil, err)
+	ctx, events := s.caller.Attach(ctx, client.QueryOf(other.QueryRow), nil)
+	s.must(nil, events.Commit(func() error { return other.Commit(ctx) }))
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.want("O1 paid-first violated")
 }

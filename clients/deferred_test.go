@@ -1,14 +1,12 @@
 package clients_test
 
 import (
-	"database/sql"
-	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -27,7 +25,7 @@ func TestEventsOfDeferredTriggersAreLinkedToTheFlow(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Exec(deferredSchema)
 		s.Relay(s.cluster.URLs()...)
-		till := s.till(s.URL)
+		till := s.till(s.URL + oneConnection)
 		shuffle := query("INSERT INTO shuffles VALUES (1)")
 		s.do(till, emit("placed", order("deferred")), transaction(payment("deferred")), emit("shipped", order("deferred")))
 
@@ -61,16 +59,6 @@ CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON payments INITIALLY DEFERRED FOR
 	})
 }
 
-func TestACommitOutsideItsTransactionFailsUnderAStatementTimeout(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec(deferredSchema)
-		ended := transaction(write("paid", order("O1")), query("ROLLBACK"), query("SET statement_timeout = '1min'"))
-		if err := post(s.Context(), s.caller, s.till(s.URL), ended); err == nil || !strings.Contains(err.Error(), "another transaction") {
-			s.Errorf("got %v", err)
-		}
-	})
-}
-
 // invoiced has one deferred trigger fire another, which must wait for all that were queued before it. It returns how the outcome differs from a plain commit's.
 func invoiced(s shop) error {
 	s.Exec(`
@@ -93,53 +81,12 @@ CREATE CONSTRAINT TRIGGER bill AFTER UPDATE ON totals INITIALLY DEFERRED FOR EAC
 	return nil
 }
 
-func TestDeferredTriggersThatCannotEmitWaitForTheCommit(t *testing.T) {
-	t.Parallel()
-	for name, comment := range map[string]string{"a word": "emit a notification", "like a call": "emit (or skip) a notice, as audit.emit() does"} {
-		t.Run(name, func(t *testing.T) {
-			inEachLanguage(t, "10m", func(s shop) {
-				s.Exec("CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 1 /* " + comment + " */'")
-				if err := invoiced(s); err != nil {
-					s.Error(err)
-				}
-			})
-		})
-	}
-}
-
 func TestDeferredTriggersKeepTheirOrderWhereSQLEmits(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Exec(deferredSchema)
 		if err := invoiced(s); err != nil {
 			s.Error(err)
 		}
-	})
-}
-
-func TestADeferredTriggerThatHidesItsEventFailsTheCommit(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.Exec(`
-CREATE TABLE statements (text text);
-CREATE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.text; RETURN NULL; END $$;
-CREATE CONSTRAINT TRIGGER run AFTER INSERT ON statements INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run();`)
-		hidden := transaction(query("INSERT INTO statements VALUES ($$SELECT rove.emit('order', 'O1', 'paid')$$)"))
-		if err := post(s.Context(), s.caller, s.till(s.URL), hidden); err == nil || !strings.Contains(err.Error(), "no function names rove.emit") {
-			s.Errorf("got %v", err)
-		}
-	})
-}
-
-func TestACommitWithNoAnswerThatDeletedItsKey(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		proxy := s.Proxy()
-		till, o, ctx := s.till(proxy.URL), order("O1"), client.Fork(s.Context())
-		s.Relay(s.cluster.URLs()...)
-		proxy.CutNext(pgtest.CutAnswer)
-		if err := post(ctx, s.caller, till, transaction(write("placed", o), write("paid", o), query("DELETE FROM rove.keys"))); err == nil {
-			s.Error("the commit did not fail")
-		}
-		s.caller.Emit(ctx, o.Entity, o.Key, "shipped")
-		s.want(paidAndShipped("O1")...)
 	})
 }
 
@@ -178,24 +125,28 @@ func TestTextThatIsNotUTF8FailsItsTransaction(t *testing.T) {
 	}
 }
 
-func TestADeferredTriggerThatIsNewerThanTheSnapshotIsLinkedToTheFlow(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	ctx, tx, err := s.caller.Begin(t.Context(), s.DB, &sql.TxOptions{Isolation: sql.LevelRepeatableRead})
-	if err == nil {
-		_, err = tx.ExecContext(ctx, "SELECT 1")
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.Exec(deferredSchema)
-	if _, err := tx.ExecContext(ctx, payment("O1").SQL); err != nil {
-		t.Fatal(err)
-	}
-	err = tx.Commit()
-	var broken error
-	if past := client.TokenOf(ctx); err == nil && s.Count("rove.outbox") == 1 && len(past.Latest("order", "O1")) == 0 {
-		broken = errors.New("the flow does not follow the trigger's event, and got no error and no mark")
-	}
-	known.Bug(t, broken)
+// Neither the catalog nor the transaction's snapshot shows that these triggers write events.
+func TestDeferredTriggersThatNobodyCouldForeseeAreLinkedToTheFlow(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(s.URL)
+		s.Exec(`
+CREATE TABLE statements (text text);
+CREATE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE NEW.text; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER run AFTER INSERT ON statements INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION run();`)
+		hidden := query("INSERT INTO statements VALUES ($$SELECT rove.emit('order', 'hidden', 'paid')$$)")
+		s.do(till, emit("placed", order("hidden")), transaction(hidden), emit("shipped", order("hidden")))
+
+		migration := s.begin()
+		s.must(migration.Exec("SELECT pg_advisory_xact_lock(7);" + deferredSchema))
+		var payer sync.WaitGroup
+		payer.Go(func() {
+			s.do(till, emit("placed", order("newer")), transaction(query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"),
+				query("SELECT pg_advisory_xact_lock(7)"), payment("newer")), emit("shipped", order("newer")))
+		})
+		s.Await("pg_locks WHERE NOT granted", 1)
+		s.must(nil, migration.Commit())
+		payer.Wait()
+		s.want(paidAndShipped("hidden", "newer")...)
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/pgtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -38,8 +37,8 @@ func commitWithOpenRows(t *testing.T, queries map[string]func(*client.Tx) error)
 		if err = tx.Commit(); err == nil {
 			err = db.DB.QueryRowContext(ctx, "SELECT count(*) FROM numbers").Scan(&rows)
 		}
-		if past := client.TokenOf(ctx).Latest("order", name); err != nil || rows != 2 || len(past) != 1 {
-			failed = append(failed, fmt.Errorf("%s: %d rows are committed, and the flow follows %v: %w", name, rows, past, err))
+		if err != nil || rows != 2 || db.Count("rove.outbox WHERE key = '"+name+"'") != 1 {
+			failed = append(failed, fmt.Errorf("%s: %d rows are committed, or no event: %w", name, rows, err))
 		}
 	}
 	return errors.Join(failed...)
@@ -55,15 +54,7 @@ func TestACommitClosesTheRowsThatAreStillOpen(t *testing.T) {
 		"QueryRow":        func(tx *client.Tx) error { return tx.QueryRow(insertTwo).Err() },
 		"QueryRowContext": func(tx *client.Tx) error { return tx.QueryRowContext(t.Context(), insertTwo).Err() },
 		"scanned":         func(tx *client.Tx) error { return tx.QueryRowContext(t.Context(), insertTwo).Scan(new(int)) },
-	}); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestACommitClosesTheRowsOfTheInnerTransaction(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, commitWithOpenRows(t, map[string]func(*client.Tx) error{
-		"inner": func(tx *client.Tx) error { return errorOf(tx.Tx.QueryContext(t.Context(), insertTwo)) },
+		"inner":           func(tx *client.Tx) error { return errorOf(tx.Tx.QueryContext(t.Context(), insertTwo)) },
 		"prepared": func(tx *client.Tx) error {
 			statement, err := tx.PrepareContext(t.Context(), insertTwo)
 			if err != nil {
@@ -71,7 +62,9 @@ func TestACommitClosesTheRowsOfTheInnerTransaction(t *testing.T) {
 			}
 			return errorOf(statement.QueryContext(t.Context()))
 		},
-	}))
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 // database/sql watches rows from a goroutine. If that first runs after the commit, it may give the error by chance. So this makes many commits.
@@ -89,11 +82,9 @@ func TestRowsThatACommitCutsShortGiveAnError(t *testing.T) {
 	if err := commitWithOpenRows(t, queries); err != nil {
 		t.Fatal(err)
 	}
-	var broken error
 	for _, rows := range opened {
 		if !rows.Next() && rows.Err() == nil {
-			broken = errors.New("two unread rows look like none")
+			t.Fatal("two unread rows look like none")
 		}
 	}
-	known.Bug(t, broken)
 }

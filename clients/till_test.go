@@ -24,12 +24,13 @@ import (
 // A till is a service that runs the steps posted to it, in the request's flow. There is
 // one in each language, so that both clients face the same transactions.
 type step struct {
-	Do    string       `json:"do"`
-	Keys  []client.Key `json:"keys"`
-	Type  string       `json:"type"`
-	Attrs string       `json:"attrs"`
-	SQL   string       `json:"sql"`
-	Steps []step       `json:"steps"`
+	Do     string       `json:"do"`
+	Keys   []client.Key `json:"keys"`
+	Type   string       `json:"type"`
+	Attrs  string       `json:"attrs"`
+	SQL    string       `json:"sql"`
+	Steps  []step       `json:"steps"`
+	Commit []step       `json:"commit"`
 }
 
 // emit makes an event outside any transaction, and write makes one inside the current one.
@@ -41,13 +42,20 @@ func query(format string, args ...any) step {
 }
 func transaction(steps ...step) step { return step{Do: "transaction", Steps: steps} }
 
-// flushed is a transaction of another driver, whose function for the commit first runs the steps, as an ORM's does.
-func flushed(steps ...step) step { return step{Do: "flushed", Steps: steps} }
+// plain is a transaction that no client library has begun.
+func plain(steps ...step) step { return step{Do: "plain", Steps: steps} }
 
-// after makes a flushed transaction run a statement before its commit begins.
-func (s step) after(statement string) step {
-	s.SQL = statement
-	return s
+// attached joins the open transaction as another driver would, and runs the steps. Its function for the commit runs the given ones.
+func attached(commit []step, steps ...step) step {
+	return step{Do: "attached", Steps: steps, Commit: commit}
+}
+
+// flushed is a transaction whose function for the commit first runs the steps, as an ORM's does.
+func flushed(steps ...step) step { return plain(attached(append(steps, query("COMMIT")))) }
+
+// nested is attached in a savepoint, which its commit releases.
+func nested(steps ...step) step {
+	return step{Do: "all", Steps: []step{query("SAVEPOINT nested"), attached([]step{query("RELEASE nested")}, steps...)}}
 }
 
 // export runs SQL with the transaction's token as its parameter.
@@ -104,6 +112,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+// oneConnection ends the URL of a till whose pool has no other.
+const oneConnection = "&application_name=one"
+
 func serveTill(database string) error {
 	rove, err := client.New(client.Options{Name: "till"})
 	if err != nil {
@@ -115,6 +126,9 @@ func serveTill(database string) error {
 	}
 	db.SetMaxOpenConns(16)
 	db.SetMaxIdleConns(16)
+	if strings.HasSuffix(database, oneConnection) {
+		db.SetMaxOpenConns(1)
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
@@ -124,7 +138,7 @@ func serveTill(database string) error {
 		var steps []step
 		err := json.NewDecoder(r.Body).Decode(&steps)
 		if err == nil {
-			err = goTill{rove: rove, db: db}.run(r.Context(), steps)
+			err = goTill{rove: rove, pool: db, db: db}.run(r.Context(), steps)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -134,8 +148,12 @@ func serveTill(database string) error {
 
 type goTill struct {
 	rove *client.Client
-	db   *sql.DB
-	tx   *client.Tx // nil outside a transaction
+	pool *sql.DB
+	db   interface {
+		client.Querier
+		ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error)
+	}
+	tx *client.TxEvents // nil outside a transaction
 }
 
 func (g goTill) run(ctx context.Context, steps []step) error {
@@ -148,13 +166,7 @@ func (g goTill) run(ctx context.Context, steps []step) error {
 }
 
 func (g goTill) step(ctx context.Context, s step) (err error) {
-	var db interface {
-		client.Querier
-		ExecContext(ctx context.Context, query string, args ...any) (sql.Result, error)
-	} = g.db
-	if g.tx != nil {
-		db = g.tx
-	}
+	db := g.db
 	attrs := client.Object([]byte(s.Attrs))
 	switch one := len(s.Keys) == 1; {
 	case s.Do == "emit" && one:
@@ -177,8 +189,15 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 		}
 	case s.Do == "transaction":
 		err = g.transaction(ctx, s.Steps)
-	case s.Do == "flushed":
-		err = g.flushed(ctx, s.SQL, s.Steps)
+	case s.Do == "plain":
+		err = g.plain(ctx, s.Steps)
+	case s.Do == "attached":
+		ctx, g.tx = g.rove.Attach(ctx, client.SQL(db), client.SQL(g.pool))
+		if err = g.run(ctx, s.Steps); err == nil {
+			err = g.tx.Commit(func() error { return g.run(ctx, s.Commit) })
+		}
+	case s.Do == "all":
+		err = g.run(ctx, s.Steps)
 	case s.Do == "import":
 		err = g.run(g.rove.Import(client.Fork(ctx), s.Attrs), s.Steps)
 	case s.Do == "try":
@@ -198,37 +217,28 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 	return err
 }
 
-func (g goTill) flushed(ctx context.Context, first string, steps []step) error {
-	tx, err := g.db.BeginTx(ctx, nil)
+func (g goTill) plain(ctx context.Context, steps []step) error {
+	tx, err := g.pool.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
 	defer tx.Rollback() //nolint:errcheck // does nothing after Commit
-	if _, err := tx.ExecContext(ctx, first); err != nil {
-		return err
-	}
-	ctx, events := g.rove.Attach(ctx, client.SQL(tx), client.SQL(g.db))
-	return events.Commit(func() error {
-		for _, s := range steps {
-			if s.Do != "sql" {
-				return errors.New(s.Do)
-			}
-			if _, err := tx.ExecContext(ctx, s.SQL); err != nil {
-				return err
-			}
-		}
-		return tx.Commit()
-	})
-}
-
-func (g goTill) transaction(ctx context.Context, steps []step) (err error) {
-	ctx, g.tx, err = g.rove.Begin(ctx, g.db, nil)
-	if err != nil {
-		return err
-	}
-	defer g.tx.Rollback() //nolint:errcheck // does nothing after Commit
+	g.db = tx
 	if err := g.run(ctx, steps); err != nil {
 		return err
 	}
-	return g.tx.Commit()
+	return tx.Commit()
+}
+
+func (g goTill) transaction(ctx context.Context, steps []step) error {
+	ctx, tx, err := g.rove.Begin(ctx, g.pool, nil)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback() //nolint:errcheck // does nothing after Commit
+	g.db, g.tx = tx, tx.TxEvents
+	if err := g.run(ctx, steps); err != nil {
+		return err
+	}
+	return tx.Commit()
 }

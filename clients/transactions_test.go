@@ -1,6 +1,7 @@
 package clients_test
 
 import (
+	"database/sql"
 	"fmt"
 	"maps"
 	"os"
@@ -80,6 +81,19 @@ func (s shop) do(till string, steps ...step) {
 	}
 }
 
+func (s shop) must(_ any, err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s shop) begin() *sql.Tx {
+	tx, err := s.DB.BeginTx(s.Context(), nil)
+	s.must(nil, err)
+	return tx
+}
+
 // verdicts counts the cluster's verdicts by "KEY RULE OUTCOME".
 func (s shop) verdicts() (map[string]int, error) {
 	counts := map[string]int{}
@@ -129,7 +143,7 @@ func paidAndShipped(keys ...string) (verdicts []string) {
 
 func TestEventsExistExactlyIfTheyCommit(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) { // so that waiting for an event that was rolled back gives no verdict
-		till, other := s.till(s.URL), s.till(s.URL)
+		till, other := s.till(s.URL+oneConnection), s.till(s.URL)
 		savepoint, undo := query("SAVEPOINT s"), query("ROLLBACK TO s")
 		var want []string
 		for name, c := range map[string]struct {
@@ -226,32 +240,36 @@ func TestABadEventFailsItsTransaction(t *testing.T) {
 		if rows := s.Count("orders") + s.Count("rove.outbox") + s.Count("rove.keys"); rows > 0 {
 			s.Errorf("%d rows were committed", rows)
 		}
-		err := post(s.Context(), s.caller, till, transaction(write("paid", o), query("COMMIT"), query("BEGIN")))
-		if err == nil || !strings.Contains(err.Error(), "another transaction") {
-			s.Errorf("a commit behind the client's back gave %v", err)
+		err := post(s.Context(), s.caller, till, transaction(query("COMMIT"), write("paid", o)))
+		if err == nil || !strings.Contains(err.Error(), "another transaction") || s.Count("rove.outbox") > 0 {
+			s.Errorf("an event outside any transaction gave %v", err)
 		}
 	})
 }
 
+// The flow emits at once, before the commit may have reached the server.
 func TestACommitWithNoAnswer(t *testing.T) {
-	inEachLanguage(t, "5s", func(s shop) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(deferredSchema)
 		proxy := s.Proxy()
-		till := s.till(proxy.URL)
+		till := s.till(proxy.URL + oneConnection)
 		s.Relay(s.cluster.URLs()...)
-		for _, c := range []struct {
-			key string
-			cut pgtest.Cut
-		}{{"rolled back", pgtest.CutRequest}, {"committed", pgtest.CutAnswer}, {"unknown", pgtest.CutServer}} {
-			o, ctx := order(c.key), client.Fork(s.Context())
-			proxy.CutNext(c.cut)
-			if err := post(ctx, s.caller, till, transaction(write("placed", o), write("paid", o))); err == nil {
-				s.Errorf("%s: the commit did not fail", c.key)
+		lose := func(cut pgtest.Cut, key string, steps ...step) {
+			ctx := client.Fork(s.Context())
+			proxy.CutNext(cut)
+			if err := post(ctx, s.caller, till, transaction(append([]step{write("placed", order(key))}, steps...)...)); err == nil {
+				s.Errorf("%s: the commit did not fail", key)
 			}
-			s.Await("rove.outbox", 0)
-			s.caller.Emit(ctx, o.Entity, o.Key, "shipped")
+			s.caller.Emit(ctx, "order", key, "shipped")
 		}
-		s.want(append(paidAndShipped("committed"), "rolled back paid-first violated",
-			"unknown placed-first satisfied", "unknown paid-first inconclusive")...)
+		lose(pgtest.CutRequest, "rolled back", write("paid", order("rolled back")))
+		lose(pgtest.CutAnswer, "committed", write("paid", order("committed")))
+		lose(pgtest.CutAnswer, "deleted", write("paid", order("deleted")), query("DELETE FROM rove.keys WHERE key = 'deleted'"))
+		lose(pgtest.CutAnswer, "deferred", payment("deferred"))
+		lose(pgtest.CutRequest, "never fired", payment("never fired"))
+		lose(pgtest.CutServer, "out of reach", write("paid", order("out of reach")))
+		s.want(append(paidAndShipped("committed", "deleted", "out of reach"), "rolled back paid-first violated", "never fired paid-first violated",
+			"deferred placed-first satisfied", "deferred paid-first inconclusive")...)
 	})
 }
 

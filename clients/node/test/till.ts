@@ -12,14 +12,15 @@ interface Step {
   attrs: string;
   sql: string;
   steps: Step[];
+  commit: Step[];
 }
 
 const rove = new Client({ name: "till", onError: console.error });
-const pool = new pg.Pool({ connectionString: process.argv[2], max: 16 });
+const pool = new pg.Pool({ connectionString: process.argv[2], max: process.argv[2]!.endsWith("=one") ? 1 : 16 });
 pool.on("error", () => {}); // an idle connection broke
 
 async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents): Promise<void> {
-  for (const step of steps) {
+  for (const step of steps ?? []) {
     const keys = (step.keys ?? []).map(({ entity, key }): Key => [entity, key]);
     const writer = step.do === "write" ? events! : rove;
     switch (step.do) {
@@ -40,8 +41,17 @@ async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents
       case "transaction":
         await transaction(rove, pool, (inner, written) => run(step.steps, inner, written));
         break;
-      case "flushed":
-        await flushed(step.sql, step.steps);
+      case "plain":
+        await plain(step.steps);
+        break;
+      case "attached": {
+        const attached = new TxEvents(rove, db, pool);
+        await run(step.steps, db, attached);
+        await attached.commit(() => run(step.commit, db, attached));
+        break;
+      }
+      case "all":
+        await run(step.steps, db, events);
         break;
       case "import":
         await fork(() => rove.import(step.attrs, () => run(step.steps, db, events)));
@@ -61,15 +71,15 @@ async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents
   }
 }
 
-async function flushed(first: string, steps: Step[]): Promise<void> {
-  const db = new pg.Client({ connectionString: process.argv[2] });
+async function plain(steps: Step[]): Promise<void> {
+  const db = await pool.connect();
   db.on("error", () => {});
-  await db.connect();
   try {
-    await db.query(`BEGIN; ${first}`);
-    await new TxEvents(rove, db, pool).commit(() => run(steps, db).then(() => db.query("COMMIT")));
+    await db.query("BEGIN");
+    await run(steps, db);
+    await db.query("COMMIT");
   } finally {
-    await db.end();
+    db.release(true);
   }
 }
 

@@ -15,7 +15,11 @@ import (
 	"rove.example/rove/internal/verify/pgtest"
 )
 
-const benchSchema = `CREATE TABLE scans (id bigint PRIMARY KEY)`
+const benchSchema = `
+CREATE TABLE scans (id bigint PRIMARY KEY);
+CREATE TABLE releases (id bigint PRIMARY KEY);
+CREATE FUNCTION released() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM rove.emit('parcel', NEW.id::text, 'released'); RETURN NULL; END $$;
+CREATE TRIGGER released AFTER INSERT ON releases FOR EACH ROW EXECUTE FUNCTION released();`
 
 func must(b *testing.B, err error) {
 	if err != nil {
@@ -45,47 +49,52 @@ func newWriter(b *testing.B, cluster *local.Cluster) writer {
 	return writer{b, pgtest.Start(b, benchSchema), rove, new(atomic.Int64)}
 }
 
-func (w writer) commit(parcels func(row int64) []string) {
+func (w writer) commit(table string, parcels func(row int64) []string) {
 	row := w.rows.Add(1)
 	ctx, tx, err := w.rove.Begin(w.Context(), w.db.DB, nil)
 	if err != nil {
 		w.Error(err)
 		return
 	}
-	_, err = tx.ExecContext(ctx, `INSERT INTO scans VALUES ($1)`, row)
+	_, err = tx.ExecContext(ctx, "INSERT INTO "+table+" VALUES ($1)", row)
 	must(w.B, err)
 	var keys []client.Key
 	for _, parcel := range parcels(row) {
 		keys = append(keys, client.Key{Entity: "parcel", Key: parcel})
 	}
-	if len(keys) == 0 {
-		must(w.B, tx.Tx.Commit()) // as without rove
-		return
+	if len(keys) > 0 {
+		must(w.B, tx.EmitAll(ctx, keys, "released", client.Int("grams", 1200)))
 	}
-	must(w.B, tx.EmitAll(ctx, keys, "released", client.Int("grams", 1200)))
 	must(w.B, tx.Commit())
 }
+
+func noKey(int64) []string { return nil }
 
 func oneNewKey(row int64) []string { return []string{fmt.Sprint(row)} }
 
 func BenchmarkTransaction(b *testing.B) {
 	w := newWriter(b, startCluster(b))
+	bare := w
+	bare.rove = nil
 	for _, writers := range []int{1, 8} {
 		for _, c := range []struct {
-			name    string
-			parcels func(row int64) []string
+			name, table string
+			writer      writer
+			parcels     func(row int64) []string
 		}{
-			{"no event", func(int64) []string { return nil }},
-			{"one key", oneNewKey},
-			{"three keys", func(row int64) []string { return []string{fmt.Sprint(row), fmt.Sprint("a", row), fmt.Sprint("b", row)} }},
-			{"the same key", func(int64) []string { return []string{"hot"} }},
+			{"without rove", "scans", bare, noKey},
+			{"no event", "scans", w, noKey},
+			{"a trigger", "releases", w, noKey},
+			{"one key", "scans", w, oneNewKey},
+			{"three keys", "scans", w, func(row int64) []string { return []string{fmt.Sprint(row), fmt.Sprint("a", row), fmt.Sprint("b", row)} }},
+			{"the same key", "scans", w, func(int64) []string { return []string{"hot"} }},
 		} {
 			b.Run(fmt.Sprint(writers, " writers/", c.name), func(b *testing.B) {
 				var wg sync.WaitGroup
 				for range writers {
 					wg.Go(func() {
 						for range b.N / writers {
-							w.commit(c.parcels)
+							c.writer.commit(c.table, c.parcels)
 						}
 					})
 				}
@@ -124,7 +133,7 @@ func BenchmarkCommitToVerdict(b *testing.B) {
 	var times []time.Duration
 	for b.Loop() {
 		time.Sleep(time.Duration(len(times)%29) * time.Millisecond) // to fall anywhere between two polls
-		w.commit(oneNewKey)
+		w.commit("scans", oneNewKey)
 		committed := time.Now()
 		_, err := verdicts.Next()
 		must(b, err)

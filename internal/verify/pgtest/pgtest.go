@@ -125,9 +125,25 @@ func (s *Server) Restart() {
 	cmd.Stderr = log
 	s.check(cmd.Start())
 	s.process = cmd
+	s.awaitAnswer()
+}
+
+// CrashBackend kills the process of one of the server's sessions, and waits until the server has recovered by itself.
+func (s *Server) CrashBackend(pid int) {
+	s.t.Helper()
+	watcher, err := s.DB.Conn(s.t.Context())
+	s.check(err)
+	defer watcher.Close()
+	s.check(syscall.Kill(pid, syscall.SIGKILL))
+	_, _ = watcher.ExecContext(s.t.Context(), "SELECT pg_sleep(60)") // the server ends every session
+	s.awaitAnswer()
+}
+
+func (s *Server) awaitAnswer() {
+	s.t.Helper()
 	for deadline := time.Now().Add(time.Minute); s.DB.Ping() != nil; time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			text, _ := os.ReadFile(log.Name())
+			text, _ := os.ReadFile(filepath.Join(s.dir, "log"))
 			s.t.Fatalf("PostgreSQL does not answer:\n%s", text)
 		}
 	}

@@ -76,7 +76,7 @@ func (p *Proxy) serve(client net.Conn, address string) {
 		}
 		time.Sleep(time.Duration(p.late.Load()))
 		cut := CutNone
-		if bytes.EqualFold(buffer[:n], []byte("Q\x00\x00\x00\x0bcommit\x00")) || string(buffer[:n]) == "Q\x00\x00\x00\x15COMMIT AND CHAIN\x00" {
+		if bytes.EqualFold(buffer[:n], []byte("Q\x00\x00\x00\x0bcommit\x00")) {
 			cut = Cut(p.next.Swap(int32(CutNone)))
 		}
 		if cut == CutRequest {
