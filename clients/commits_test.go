@@ -83,7 +83,12 @@ func TestATriggersEventLiesBetweenTheFlowsOthersHoweverItIsCommitted(t *testing.
 		s.do(till, transaction(payment("placed meanwhile"), emit("placed", order("placed meanwhile"))))
 		s.do(till, transaction(payment("too soon"), emit("shipped", order("too soon"))))
 		s.do(till, flushed(write("placed", order("hook")), payment("hook")), emit("shipped", order("hook")))
-		s.want(append(append(want, paidAndShipped("hook")...), "placed meanwhile placed-first satisfied", "too soon placed-first violated", "too soon paid-first violated")...)
+		want = append(append(want, paidAndShipped("hook")...), "placed meanwhile placed-first satisfied", "too soon placed-first violated", "too soon paid-first violated")
+
+		// It has the flow's doubts, and the connection's next user has nothing of the flow.
+		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))))
+		s.do(till, emit("placed", order("outside")), transaction(), payment("outside"))
+		s.want(append(want, "lossy placed-first inconclusive", "outside placed-first violated")...)
 	})
 }
 
@@ -108,13 +113,6 @@ func TestASavepointsFlowFollowsOnlyItsOwnEvents(t *testing.T) {
 		}
 		s.do(till, plain(jobs...))
 		s.want(want...)
-	})
-}
-
-func TestATriggersEventHasTheDoubtsOfItsFlow(t *testing.T) {
-	withEachTrigger(t, func(s shop, till string, _ bool) {
-		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))), flushed(payment("clear")))
-		s.want("lossy placed-first inconclusive", "clear placed-first violated")
 	})
 }
 
@@ -156,8 +154,9 @@ func TestAJobOfManyTransactionsInOneFlowIsJudged(t *testing.T) {
 }
 
 func TestALoginWithNoPrivilegesFollowsATrigger(t *testing.T) {
-	withEachTrigger(t, func(s shop, _ string, _ bool) {
-		s.Exec(`CREATE ROLE service; CREATE ROLE login LOGIN NOINHERIT IN ROLE service;
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		s.Exec("SET LOCAL search_path = public;" + deferredSchema + `CREATE ROLE service; CREATE ROLE login LOGIN NOINHERIT IN ROLE service;
 			GRANT SELECT, INSERT, UPDATE ON rove.keys, rove.outbox, rove.notes, payments TO service;`)
 		role := query("SET LOCAL ROLE service")
 		s.want(paidAndShipped(s.between(s.till(strings.Replace(s.URL, "rove@", "login@", 1)), map[string]func(step) step{
@@ -179,13 +178,6 @@ func TestATransactionTakesItsSnapshotWhenTheProgramDoes(t *testing.T) {
 		s.Await("pg_locks WHERE NOT granted", 1)
 		s.must(nil, other.Commit())
 		reader.Wait()
-	})
-}
-
-func TestNoTicketOutlastsItsTransaction(t *testing.T) {
-	withEachTrigger(t, func(s shop, till string, _ bool) {
-		s.do(till, emit("placed", order("O1")), transaction(), payment("O1"))
-		s.want("O1 placed-first violated")
 	})
 }
 

@@ -1,10 +1,10 @@
 import type { Client } from "./client.js";
 import type { Queryable } from "./outbox.js";
 import { TxEvents } from "./transaction.js";
-import { Turns } from "./turns.js";
 
-/** PostgreSQL's code for a statement in a transaction that has already failed. */
-const IN_FAILED_TRANSACTION = "25P02";
+const QUOTED = /'.*?'|".*?"|--[^\n]*|\/\*.*?\*\/|\$[a-z_]*\$.*?\$[a-z_]*\$/gis;
+const BEGINS = /(^|;)\s*(begin|start)\b/i;
+const ENDS = /(^|;)\s*(commit|end|rollback|abort)(\s+(work|transaction|and|no|chain))*\s*(;|$)/i;
 
 /** What `transaction` needs of a connection from a `pg.Pool`. */
 export interface Connection extends Queryable {
@@ -35,43 +35,46 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
   });
 }
 
-/** The members of the first argument of `query`. */
-function configOf(args: readonly unknown[]): Record<string, unknown> {
-  return (typeof args[0] === "string" ? { text: args[0] } : (args[0] ?? {})) as Record<string, unknown>;
-}
+/** The names that pools have given lately. A name changes at a failover. */
+const databases = new WeakMap<object, { name: string; until: number }>();
 
-/** Whether the arguments of `query` ask for a COMMIT alone, and for a promise. */
-function isCommit(args: readonly unknown[]): boolean {
-  const query = configOf(args);
-  const promised = ![...args, query.callback, query.submit].some((part) => typeof part === "function");
-  return promised && /^\s*(commit|end)(\s+(work|transaction))?[\s;]*$/i.test(String(query.text));
+async function databaseOf(pool: object, db: Queryable): Promise<string> {
+  const [known, now] = [databases.get(pool), performance.now()];
+  if (known && now < known.until) return known.name;
+  const name = String((await db.query("SELECT rove.database() AS result")).rows[0]?.result);
+  databases.set(pool, { name, until: now + 1000 });
+  return name;
 }
 
 /**
  * The connection, but each of its queries includes the caller's flow in the transaction. An ORM's own transaction on it
- * ends the real one, so its COMMIT is linked to the flows as the last one is.
+ * ends the real one, so its COMMIT gives the flows their ticket, and the next transaction gets a new one.
  */
-function including<C extends Connection>(db: C, events: TxEvents, turns: Turns): C {
-  const linked = async (run: () => unknown): Promise<unknown> => {
-    const commit = TxEvents.committer(events, false, db);
-    return turns.hold(async () => {
-      let result: unknown;
-      try {
-        await commit(async () => (result = await run()));
-        return result;
-      } catch (error) {
-        if ((error as { code?: unknown } | null)?.code !== IN_FAILED_TRANSACTION) throw error;
-        return run(); // which rolls back with no error, as it does without rove
-      }
-    });
-  };
-  const query = (...args: Parameters<C["query"]>): unknown => {
+function including<C extends Connection>(db: C, events: TxEvents): C {
+  const query = (...args: unknown[]): unknown => {
+    const text = typeof args[0] === "string" ? args[0] : (args[0] as { text?: unknown } | undefined)?.text;
+    const bare = String(text).replace(QUOTED, " ");
+    const ends = ENDS.test(bare);
     events.include();
-    const run = (): unknown => Reflect.apply(db.query, db, args);
-    if (isCommit(args)) return linked(run);
-    if (!turns.held) return run();
-    const result = turns.wait(run);
-    return typeof configOf(args).submit === "function" ? args[0] : result; // pg returns a cursor itself
+    if (BEGINS.test(bare)) events.leave();
+    else if (!ends || bare.includes(";")) events.enter().catch(ignore); // the query fails too
+    if (!ends) return Reflect.apply(db.query, db, args);
+
+    const [settle, callback] = [events.seal(true), args.at(-1)];
+    if (typeof callback === "function") {
+      return Reflect.apply(
+        db.query,
+        db,
+        args.with(-1, (...got: unknown[]) => (settle(!got[0]), callback(...got))),
+      );
+    }
+    const result = Reflect.apply(db.query, db, args) as Partial<Promise<unknown>> | undefined;
+    if (!result?.then) settle(false); // nothing tells how it ends
+    result?.then?.(
+      () => settle(true),
+      () => settle(false),
+    );
+    return result;
   };
   return new Proxy(db, { get: (_, name) => (name === "query" ? query : Reflect.get(db, name)) });
 }
@@ -86,44 +89,33 @@ export async function transaction<C extends Connection, T>(
   work: (db: C, events: TxEvents) => Promise<T>,
 ): Promise<T> {
   const db = await connect(pool);
-  let held = true;
-  let open = true;
-  const turns = new Turns();
-  const inside: Queryable = { query: (...args) => turns.wait(() => db.query(...args)) };
-  // After a commit that passed, a question need not wait in the pool's queue.
-  const events = new TxEvents(rove, inside, {
-    query: (sql, parameters) => (held ? direct(sql, parameters) : pool.query(sql, parameters)),
-  });
-  const release = (broken: boolean): void => {
-    if (!held) return;
-    held = false;
-    db.release(broken);
-    if (!broken) db.off("error", ignore);
-  };
-  const direct: Queryable["query"] = async (...args) => {
-    try {
-      return await db.query(...args);
-    } catch (error) {
-      release(true);
-      throw error;
-    }
-  };
+  let [open, broken] = [true, false];
+  let events: TxEvents | undefined;
   const finish = async (statement: string): Promise<void> => {
-    open = false;
-    const result = await direct(statement);
+    [open, broken] = [false, true];
+    const result = await db.query(statement);
+    broken = false;
     // PostgreSQL answers so, and with no error, if a statement has failed.
     if ("command" in result && result.command !== statement) throw new Error("rove: the transaction was rolled back");
   };
+  let settle: ((committed: boolean) => void) | undefined;
   try {
+    const database = await databaseOf(pool, db);
     await db.query("BEGIN");
-    const result = await work(including(db, events, turns), events);
-    const commit = TxEvents.committer(events, true, db);
-    await turns.hold(() => commit(() => finish("COMMIT")));
+    events = new TxEvents(rove, db, undefined, database);
+    await events.enter();
+    const result = await work(including(db, events), events);
+    settle = events.seal(true);
+    events.end();
+    await finish("COMMIT");
+    settle(true);
     return result;
   } finally {
-    events.end();
-    if (open) await turns.hold(() => finish("ROLLBACK")).catch(ignore);
-    release(false);
+    settle?.(false);
+    events?.end();
+    if (open) await finish("ROLLBACK").catch(ignore);
+    db.release(broken);
+    if (!broken) db.off("error", ignore);
   }
 }
 

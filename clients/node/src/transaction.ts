@@ -1,19 +1,10 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
-import { LOST } from "./clock.js";
 import { type Flow, flows, inFlow } from "./flow.js";
-import { expect, lateEvents } from "./late.js";
-import { askUntilAnswered, call, type Queryable, type StoredEvent } from "./outbox.js";
+import { call, type Queryable, type StoredEvent } from "./outbox.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
+import { Ticket, TICKET_PROCESS, withoutTickets } from "./ticket.js";
 import { Token } from "./token.js";
-
-/** The events that a transaction would commit. */
-interface Pending {
-  readonly transaction: string;
-  readonly events: StoredEvent[];
-  /** Triggers may write more during the commit. */
-  readonly late?: boolean;
-}
 
 function tokenAfter(events: readonly StoredEvent[]): Token {
   // A key's events come in order, and the last stands for the others.
@@ -27,7 +18,7 @@ function tokenAfter(events: readonly StoredEvent[]): Token {
 export async function follow(rove: Client, db: Queryable, ...keys: Key[]): Promise<void> {
   checkNames(keys.flat());
   const wanted = distinct(keys).map(([entity, key]) => ({ entity, key }));
-  rove.absorb(tokenAfter(await call(db, "latest", wanted)).toString());
+  rove.follow(tokenAfter(await call(db, "latest", wanted)));
 }
 
 /**
@@ -39,16 +30,53 @@ export async function follow(rove: Client, db: Queryable, ...keys: Key[]): Promi
 export class TxEvents {
   /** The flow that began the transaction, and any other that emitted or ran a statement. */
   readonly #flows = new Set<Flow | undefined>([flows.getStore()]);
-  /** The transaction's id, once the writes so far have ended. */
-  #transaction: Promise<string | undefined> = Promise.resolve(undefined);
+  #database: string | undefined;
+  readonly #ownsStart: boolean;
+  #ticket: Ticket | undefined;
+  /** Settles once the database has the ticket. */
+  #entered: Promise<unknown> | undefined;
   #ended = false;
 
-  /** `inside` runs in the open transaction, and `outside` on the pool that it came from. */
+  /**
+   * `inside` runs in the open transaction, and is given one query at once. `_outside` is not used. Only `transaction`,
+   * which has just begun one, gives the database's name.
+   */
   constructor(
     private readonly rove: Client,
     private readonly inside: Queryable,
-    private readonly outside: Queryable,
-  ) {}
+    _outside?: Queryable,
+    database?: string,
+  ) {
+    [this.#database, this.#ownsStart] = [database, database !== undefined];
+    void this.enter();
+  }
+
+  /** @internal Makes sure that the database has a ticket. After a failure, the next call tries again. */
+  enter(): Promise<unknown> {
+    if (this.#ended) return Promise.reject(new Error("rove: the transaction has ended"));
+    if (this.#entered) return this.#entered;
+    this.#ticket ??= new Ticket(this.rove, () => this.#past(), this.#database);
+    const entered = (this.#entered = this.#announce(this.#ticket));
+    entered.catch(() => this.#entered === entered && (this.#entered = undefined));
+    return entered;
+  }
+
+  /** @internal Follows a BEGIN of the program's own, after which the database may lack the ticket. */
+  leave(): void {
+    this.#entered = undefined;
+  }
+
+  async #announce(ticket: Ticket): Promise<void> {
+    if (this.#ownsStart) {
+      // Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
+      ticket.sources = [`?${this.#database}/${TICKET_PROCESS}?${ticket.number}`];
+      await this.inside.query(`SET LOCAL rove.flow = '${ticket.token} ${ticket.sources[0]}'`);
+    } else {
+      const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token };
+      ticket.sources = await call<string[]>(this.inside, "enter", given);
+      this.#database = ticket.sources[0]?.slice(1).split("/")[0];
+    }
+  }
 
   /**
    * Writes an event that follows the key's events in the current flow, and all that this database has for the key. It
@@ -73,17 +101,17 @@ export class TxEvents {
     if (!this.#ended) this.#flows.add(flows.getStore());
   }
 
-  #write(keys: readonly Key[], type: string, attrs: string): Promise<string> {
-    this.#mustBeOpen();
+  async #write(keys: readonly Key[], type: string, attrs: string): Promise<void> {
+    const entered = this.enter();
     this.include();
     const past = this.rove.past();
+    if (!this.#ownsStart) await entered; // `pg` keeps the order of queries, also of those that are not awaited
     const events = keys.map(([entity, key]) => {
-      const after = afterOf(past, entity, key);
-      return { entity, key, type: asName(type), attrs: attrs.trim(), after };
+      const { latest } = withoutTickets(past.only(entity, key), this.#database).clock(entity, key);
+      const after = Object.fromEntries(latest.map((id) => [id.source, id.seq]));
+      return { entity, key, type: asName(type), attrs: attrs.trim(), after, entered: true };
     });
-    const written = call<string>(this.inside, "emit_all", events);
-    this.#transaction = Promise.all([this.#transaction, written.catch(() => undefined)]).then(([a, b]) => a ?? b);
-    return written;
+    await call(this.inside, "emit_all", events);
   }
 
   /**
@@ -91,105 +119,53 @@ export class TxEvents {
    * a message in an outbox of your own.
    */
   async export(): Promise<string> {
-    this.#mustBeOpen();
-    const own = tokenAfter((await call<Pending>(this.inside, "pending", (await this.#transaction) ?? "")).events);
-    // The events are added after narrowing, since a join event must not follow what may yet be rolled back.
-    return this.rove.past().join(own).toString();
+    await this.enter();
+    const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
+    return this.rove.past().join(tokenAfter(events)).toString();
   }
 
   /**
-   * Calls `commit`, which must commit the transaction and give its connection back, and then adds the events to the
-   * flow. If it fails before that call, the transaction is left for the caller to roll back. Flush an ORM first: a
-   * statement that `commit` runs can fail the transaction if it writes an event, as through a trigger.
+   * Calls `commit`, which must commit the transaction, and throws its error. The flow then follows whatever was
+   * committed, also by an ORM's flush in that function or by a deferred trigger.
    *
-   * A commit that fails may still have taken effect, so this then asks the database. If it gets no answer in 5 s, the
-   * flow's later events for these keys are inconclusive. It throws the commit's error either way.
+   * This runs no statement of its own, unless the constructor's has failed. If that fails again, the transaction is left
+   * for the caller to roll back.
    */
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
-    this.#mustBeOpen();
-    this.end();
-    const pending = await call<Pending>(this.inside, "hand_over", (await this.#transaction) ?? "");
-    await this.#commit(this.inside, pending, commit);
-  }
-
-  /**
-   * Gives `commit` for `transaction` alone, whose function runs nothing but COMMIT. Unless it is the last, more may
-   * come. It runs on `db`, and waits for no write that is asked for later, since such a write waits for it.
-   */
-  static committer(
-    events: TxEvents,
-    last: boolean,
-    db: Queryable,
-  ): (commit: () => PromiseLike<unknown>) => Promise<void> {
-    events.#mustBeOpen();
-    if (last) events.end();
-    const transaction = events.#transaction;
-    return async (commit) => events.#commit(db, await call(db, "finish", (await transaction) ?? ""), commit);
-  }
-
-  async #commit(inside: Queryable, pending: Pending, commit: () => PromiseLike<unknown>): Promise<void> {
-    await this.#link(
-      inside,
-      pending.events.filter((event) => event.unlinked),
-    );
-    const ticket = pending.late && (await expect(inside, this.#past()));
-    let failed = true;
+    await this.enter();
+    const settle = this.seal(false);
     try {
       await commit();
-      failed = false;
+      settle(true);
     } finally {
-      const late = ticket ? await lateEvents(inside, this.outside, ticket, failed) : [];
-      if (late) {
-        const events = failed && pending.events.length > 0 ? await this.#outcome(pending) : pending.events;
-        this.#absorb([...events, ...late]);
-      } else {
-        const cause = `the database's table rove.late has not said which events transaction ${pending.transaction} committed`;
-        for (const flow of this.#flows) inFlow(flow, () => this.rove.lose(cause));
-      }
+      settle(false);
+      this.end();
     }
   }
 
-  #past(): Token {
-    return Token.empty.join(...Array.from(this.#flows, (flow) => inFlow(flow, () => this.rove.past())));
+  /** @internal Precedes a commit, and returns what must hear its outcome. With `detach`, later statements get a new ticket. */
+  seal(detach: boolean): (committed: boolean) => void {
+    let ticket = this.#ticket;
+    ticket?.seal();
+    if (detach) this.#ticket = this.#entered = undefined;
+    return (committed) => {
+      const references = ticket?.end(committed);
+      if (this.#ticket === ticket) this.#ticket = undefined;
+      ticket = undefined;
+      if (references) for (const flow of this.#flows) inFlow(flow, () => this.rove.follow(references));
+    };
   }
 
-  /** Makes the events that SQL wrote, as in a trigger, follow the flows. */
-  async #link(inside: Queryable, events: readonly StoredEvent[]): Promise<void> {
-    if (events.length === 0) return;
-    const past = this.#past();
-    const links = events
-      .map(({ entity, key, unlinked }) => ({ place: unlinked, after: afterOf(past, entity, key) }))
-      .filter(({ after }) => Object.keys(after).length > 0);
-    if (links.length > 0) await call(inside, "link", links);
+  #past(): Token {
+    const pasts = Array.from(this.#flows, (flow) => inFlow(flow, () => this.rove.past()));
+    return withoutTickets(Token.empty.join(...pasts), this.#database);
   }
 
   /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */
   end(): void {
     this.#ended = true;
-  }
-
-  #mustBeOpen(): void {
-    if (this.#ended) throw new Error("rove: the transaction has ended");
-  }
-
-  #absorb(events: readonly StoredEvent[]): void {
-    const token = tokenAfter(events);
-    if (token.isEmpty) return;
-    for (const flow of this.#flows) {
-      if (flow) {
-        flow.absorb(token); // as text it could pass a token's limit
-        flow.client = this.rove;
-      } else inFlow(flow, () => this.rove.absorb(token.toString()));
-    }
-  }
-
-  /** What a flow must follow after a failed commit. */
-  async #outcome(pending: Pending): Promise<StoredEvent[]> {
-    const committed = await askUntilAnswered(() => call<StoredEvent[] | null>(this.outside, "outcome", pending));
-    if (committed) return committed;
-    const lost = pending.events.map((event) => ({ ...event, ...LOST }));
-    this.rove.lose(`the database has not said whether transaction ${pending.transaction} committed`, tokenAfter(lost));
-    return lost;
+    this.#ticket?.end(false);
+    this.#ticket = undefined;
   }
 }
 
@@ -197,11 +173,6 @@ export class TxEvents {
 function checkNames(names: readonly unknown[]): void {
   const bad = names.find((name) => typeof name === "string" && !name.isWellFormed());
   if (bad) throw new Error(`rove: the name ${JSON.stringify(bad)} has half a surrogate pair`);
-}
-
-function afterOf(past: Token, entity: string, key: string): Record<string, number> {
-  const { latest } = past.clock(entity, key);
-  return Object.fromEntries(latest.map((id) => [id.source, id.seq]));
 }
 
 function jsonOf(attrs: Attrs | undefined): string {

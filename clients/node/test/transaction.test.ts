@@ -3,31 +3,40 @@ import { test } from "node:test";
 import { fork, transaction, TxEvents } from "../src/index.js";
 import { connect, FakeNode } from "./fake.js";
 
-test("a flow follows a transaction with more keys than a token's text may hold", async (t) => {
-  const rove = connect(t, [await FakeNode.start(t)]);
-  const id = { source: "db.1", seq: 1 };
-  const events = Array.from({ length: 5000 }, (_, n) => ({ entity: "parcel", key: `${n}`.padEnd(1000, "x"), ...id }));
-  const db = { query: async () => ({ rows: [{ result: JSON.stringify({ transaction: "7", events }) }] }) };
-  await fork(async () => {
-    await new TxEvents(rove, db, db).commit(async () => {});
-    assert.deepEqual(rove.past().clock("parcel", events[0]!.key).latest, [id]);
-    assert.deepEqual(rove.past().clock("parcel", "other").latest, []);
-  });
-});
-
-test("no query or event overtakes a program's own COMMIT", async (t) => {
-  const rove = connect(t, [await FakeNode.start(t)]);
+/** A pool that notes each statement by its first words, and names its database. */
+function fakePool() {
   const sent: string[] = [];
-  const query = async (sql: string) => {
-    if (!sql.includes("rove.finish")) sent.push(sql.includes("rove.emit_all") ? "event" : sql);
-    return { rows: [{ result: JSON.stringify({ transaction: "7", events: [] }) }] };
+  const query = (sql: string, callback?: unknown) => {
+    sent.push(/rove\.\w+/.exec(sql)?.[0] ?? sql);
+    if (typeof callback === "function") setImmediate(() => callback(null));
+    return Promise.resolve({ rows: [{ result: sql.includes("rove.database") ? "db.1" : '["?db.1/p?1"]' }] });
   };
-  const pool = { query, connect: async () => ({ query, release() {}, on() {}, off() {} }) };
-  const queued = ["first", "COMMIT", "BEGIN", "second", "ROLLBACK", "BEGIN", "COMMIT", "BEGIN", "event", "third"];
+  return { sent, query, connect: async () => ({ query, release() {}, on() {}, off() {} }) };
+}
+
+test("no statement comes at or after a commit, and none overtakes another", async (t) => {
+  const [rove, pool] = [connect(t, [await FakeNode.start(t)]), fakePool()];
   await fork(() =>
     transaction(rove, pool, async (db, events) => {
-      for (const sql of queued) void (sql === "event" ? events.emit("parcel", "P1", "paid") : db.query(sql));
+      for (const sql of ["first", "COMMIT", "BEGIN", "second", "ROLLBACK TO s", "ROLLBACK", "BEGIN", "event", "third"])
+        void (sql === "event" ? events.emit("parcel", "P1", "paid") : db.query(sql));
     }),
   );
-  assert.deepEqual(sent, ["BEGIN", ...queued, "COMMIT"]);
+  await fork(() => new TxEvents(rove, pool).commit(() => pool.query("COMMIT")));
+  assert.equal(
+    pool.sent.join(", "),
+    "rove.database, BEGIN, rove.flow, first, COMMIT, BEGIN, rove.flow, second, ROLLBACK TO s, ROLLBACK, " +
+      "BEGIN, rove.flow, rove.emit_all, third, COMMIT, rove.enter, COMMIT",
+  );
+});
+
+test("a COMMIT with a callback gives the flow its ticket before that is called", async (t) => {
+  const [rove, pool] = [connect(t, [await FakeNode.start(t)]), fakePool()];
+  const marks = await fork(() =>
+    transaction(rove, pool, (db) => {
+      assert.deepEqual(rove.past().refs, []);
+      return new Promise((resolve) => db.query("COMMIT", () => resolve(rove.past().refs.map(({ seq }) => seq))));
+    }),
+  );
+  assert.deepEqual(marks, [3]);
 });

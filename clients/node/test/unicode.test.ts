@@ -29,7 +29,8 @@ test("such a name fails its transaction, and is not followed", async (t) => {
   let failures = 0;
   const db = {
     // As rove.emit does, it fails the transaction for an empty name.
-    async query(_: string, [json]: string[] = []) {
+    async query(sql: string, [json]: string[] = []) {
+      if (sql.includes("rove.enter")) return { rows: [{ result: "[]" }] };
       const events = JSON.parse(json!) as Record<string, string>[];
       if (events.every((e) => e.entity && e.key && e.type !== "")) return { rows: [{ result: "[]" }] };
       failures++;
@@ -54,9 +55,9 @@ test("attributes keep half a pair, whether they are an object or text", async (t
   const rove = connect(t, [node]);
   const written: string[] = [];
   const db = {
-    async query(_: string, [json]: string[] = []) {
-      written.push((JSON.parse(json!) as { attrs: string }[])[0]!.attrs);
-      return { rows: [{ result: '"1"' }] };
+    async query(sql: string, [json]: string[] = []) {
+      if (sql.includes("rove.emit_all")) written.push((JSON.parse(json!) as { attrs: string }[])[0]!.attrs);
+      return { rows: [{ result: "[]" }] };
     },
   };
   for (const attrs of [{ to: `😀${HALF}` }, `{"to":"😀${HALF}"}`]) {

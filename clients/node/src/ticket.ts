@@ -1,0 +1,74 @@
+import { randomBytes } from "node:crypto";
+import type { Call } from "./call.js";
+import type { Client } from "./client.js";
+import { counted, type EventID } from "./clock.js";
+import { Flow, inFlow } from "./flow.js";
+import { Token } from "./token.js";
+
+/** The marks of a reference to a transaction. A commit can fail and yet take effect. */
+const [ENDED, COMMITTED] = [2, 3];
+/** Bounds the token that each event from SQL has in its row. */
+const TOKEN_BYTES = 4 << 10;
+
+/** A process names its tickets at random, and numbers them. Its own name may not be fit for SQL. */
+export const TICKET_PROCESS = randomBytes(8).toString("hex");
+let tickets = 0;
+
+/** A rollback needs no call. */
+const abandoned = new FinalizationRegistry<Call>((call) => call.end());
+
+/**
+ * Stands for a transaction, whose events only the database knows, because of triggers and savepoints. The flow gets it
+ * as a reference, for which a relay answers. In turn, the events that SQL writes refer to a note of the flow.
+ */
+export class Ticket {
+  readonly number = ++tickets;
+  /** The flow's past, with the reference to the note. */
+  readonly token: string;
+  sources: readonly string[] = [];
+  readonly #first: Token;
+  readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
+  readonly #note: Call;
+
+  /** `past` gives that of the transaction's flows, starting with the current one. */
+  constructor(
+    private readonly rove: Client,
+    private readonly past: () => Token,
+    database: string | undefined,
+  ) {
+    this.#note = inFlow(this.#gained, () => rove.openCall());
+    abandoned.register(this, this.#note, this);
+    const reference = Token.refer({ source: this.#note.source, seq: counted(1) });
+    const textOf = (token: Token): string => token.join(reference).toString();
+    this.#first = withoutTickets(rove.past(), database);
+    this.token = textOf(this.#first);
+    if (this.token.length > TOKEN_BYTES) this.token = textOf(withoutTickets(rove.parse(rove.header()), database));
+    if (this.token.length > TOKEN_BYTES) this.token = textOf(Token.refer(rove.spill(this.#first)));
+  }
+
+  #catchUp(): void {
+    this.#gained.absorb(this.past().since(this.#first), this.rove);
+  }
+
+  /** Precedes the commit. The events exist only from then, so they follow all that the flows have by now. */
+  seal(): void {
+    this.#catchUp();
+    this.#note.wrote(1);
+  }
+
+  /** Follows the commit or a rollback, and returns what the flows must hold. */
+  end(committed: boolean): Token {
+    this.#catchUp();
+    this.#note.end();
+    abandoned.unregister(this);
+    return Token.refer(...this.sources.map((source) => ({ source, seq: committed ? COMMITTED : ENDED })));
+  }
+}
+
+/**
+ * Leaves out the references to transactions of this database. An event there needs none, since it follows all that
+ * the database has for its key. It could even come to follow itself.
+ */
+export function withoutTickets(past: Token, database: string | undefined): Token {
+  return database ? past.map((ids) => ids.filter(({ source }: EventID) => !source.startsWith(`?${database}/`))) : past;
+}
