@@ -3,6 +3,8 @@ package outbox_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,8 +52,11 @@ func newWriter(b *testing.B, cluster *local.Cluster) writer {
 }
 
 func (w writer) commit(table string, parcels func(row int64) []string) {
-	row := w.rows.Add(1)
-	ctx, tx, err := w.rove.Begin(w.Context(), w.db.DB, nil)
+	w.commitIn(w.Context(), w.rows.Add(1), table, parcels)
+}
+
+func (w writer) commitIn(ctx context.Context, row int64, table string, parcels func(row int64) []string) {
+	ctx, tx, err := w.rove.Begin(ctx, w.db.DB, nil)
 	if err != nil {
 		w.Error(err)
 		return
@@ -142,4 +147,61 @@ func BenchmarkCommitToVerdict(b *testing.B) {
 	slices.Sort(times)
 	b.ReportMetric(times[len(times)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
+}
+
+// BenchmarkNodes gives the nodes' CPU time for a parcel with one transaction and four plain events, at 500 a second.
+func BenchmarkNodes(b *testing.B) {
+	cluster := startCluster(b)
+	w := newWriter(b, cluster)
+	w.db.Relay(cluster.URLs()...)
+	w.db.Relay(cluster.Nodes[1].URL)
+	w.db.DB.SetMaxOpenConns(16)
+	for _, c := range []struct {
+		name, table string
+		parcels     func(row int64) []string
+		before      int // of the plain events
+	}{
+		{"an event last", "scans", oneNewKey, 4},
+		{"an event between", "scans", oneNewKey, 2},
+		{"a trigger between", "releases", noKey, 2},
+		{"no event between", "scans", noKey, 2},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			var all sync.WaitGroup
+			start := cpuOf(cluster)
+			tick := time.NewTicker(2 * time.Millisecond)
+			defer tick.Stop()
+			for range b.N {
+				<-tick.C
+				all.Go(func() {
+					row, ctx := w.rows.Add(1), client.Fork(b.Context())
+					for i := range 5 {
+						if i == c.before {
+							w.commitIn(ctx, row, c.table, c.parcels)
+						} else {
+							w.rove.Emit(ctx, "parcel", fmt.Sprint(row), []string{"paid", "scanned", "scanned", "scanned", "released"}[i])
+						}
+					}
+				})
+			}
+			all.Wait()
+			must(b, w.rove.Flush(b.Context()))
+			w.db.Await("rove.outbox", 0)
+			b.ReportMetric(float64(cpuOf(cluster)-start)/1000/float64(b.N), "node-µs/op")
+		})
+	}
+}
+
+// cpuOf needs Linux.
+func cpuOf(cluster *local.Cluster) (total time.Duration) {
+	for _, node := range cluster.Nodes {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", node.PID()))
+		for _, thread := range threads {
+			var used time.Duration
+			text, _ := os.ReadFile(thread) // one that has ended counts as 0
+			_, _ = fmt.Sscan(string(text), &used)
+			total += used
+		}
+	}
+	return total
 }
