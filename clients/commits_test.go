@@ -85,7 +85,11 @@ func TestATriggersEventLiesBetweenTheFlowsOthersHoweverItIsCommitted(t *testing.
 		s.do(till, flushed(write("placed", order("hook")), payment("hook")), emit("shipped", order("hook")))
 		want = append(append(want, paidAndShipped("hook")...), "placed meanwhile placed-first satisfied", "too soon placed-first violated", "too soon paid-first violated")
 
-		// It has the flow's doubts, and the connection's next user has nothing of the flow.
+		// The flow holds the savepoint's ticket at the commit, which must not put the later event before the earlier.
+		s.do(till, transaction(query("SELECT rove.emit('order', 'backwards', 'paid')"), nested(write("placed", order("backwards")))))
+		want = append(want, "backwards placed-first violated")
+
+		// An event has the flow's doubts, and the connection's next user has nothing of the flow.
 		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))))
 		s.do(till, emit("placed", order("outside")), transaction(), payment("outside"))
 		s.want(append(want, "lossy placed-first inconclusive", "outside placed-first violated")...)

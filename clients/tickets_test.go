@@ -28,7 +28,10 @@ func TestATicketOutlivesItsRowsAndItsRelay(t *testing.T) {
 	s := openShop(t, "10m", nil)
 	relay := s.Relay(s.cluster.URLs()...)
 	stored, empty := s.commit(s.DB, "stored"), s.commit(s.DB)
+	early := s.commit(s.DB, "early")
 	s.Await("rove.notes", 0)
+	s.caller.Emit(early, "order", "early", "shipped")
+	s.want(append(paidAndShipped("early"), "stored placed-first satisfied")...)
 	_ = relay.Kill()
 	waiting := s.commit(s.DB, "waiting")
 	s.Restart()
@@ -36,7 +39,7 @@ func TestATicketOutlivesItsRowsAndItsRelay(t *testing.T) {
 		s.caller.Emit(ctx, "order", key, "shipped")
 	}
 	s.Relay(s.cluster.URLs()...)
-	s.want(append(paidAndShipped("stored", "waiting"), "empty paid-first violated")...)
+	s.want(append(paidAndShipped("early", "stored", "waiting"), "empty paid-first violated")...)
 }
 
 func TestAFrozenRelayLeavesItsQuestionsToAnother(t *testing.T) {
