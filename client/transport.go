@@ -94,10 +94,18 @@ func isStreamed(r *http.Request) bool {
 	return piped || r.ContentLength <= 0 || r.Header[noteHeader] != nil
 }
 
-// upload is a request's body, whose call ends when the transport closes it.
+// upload is a request's body, whose call ends with it. Over HTTP/2 the transport closes it only after the response.
 type upload struct {
 	countedSource
 	body io.Closer
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	n, err := u.countedSource.Read(p)
+	if errors.Is(err, io.EOF) {
+		u.call.end()
+	}
+	return n, err
 }
 
 func (u *upload) Close() error {
