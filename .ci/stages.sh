@@ -51,7 +51,7 @@ stage_nodejs() {
 	for version in $node_versions; do
 		local node=$tools/node-$version
 		[ -x "$node/bin/node" ] || micromamba create -q -y -p "$node" -c conda-forge "nodejs=$version"
-		(export PATH=$node/bin:$PATH && cd clients/node && npm test && go test -count=1 .. -run 'GoToNode|BetweenLanguages|OverTLS')
+		(export PATH=$node/bin:$PATH && cd clients/node && npm test && go test -count=1 ../kit)
 	done
 }
 

@@ -59,7 +59,7 @@ func inEachLanguage(t *testing.T, pendingTimeout string, test func(s shop)) {
 	}
 }
 
-func nodeTill(t *testing.T) []string { return []string{"node", buildNodeService(t, "till")} }
+func nodeTill(t *testing.T) []string { return []string{"node", localtest.BuildNodeService(t, "till")} }
 
 func openShop(t *testing.T, pendingTimeout string, program []string) shop {
 	s := shop{T: t, program: program, Server: pgtest.Start(t, shopSchema)}
@@ -330,4 +330,13 @@ func TestEventsAboutSeveralKeys(t *testing.T) {
 		}
 		s.want(want...)
 	})
+}
+
+func connect(t *testing.T, node *local.Node) *client.Client {
+	c, err := client.New(client.Options{Nodes: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close(t.Context()) })
+	return c
 }
