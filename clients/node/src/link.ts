@@ -334,9 +334,9 @@ export class Link {
           this.#drainsUntil = now + MIN_TIMEOUT_MS;
         }
         this.ledger.settle(item, result, cause);
-        if (item.kind === Kind.drops)
-          this.ledger.counting = false; // no sign of health: even a node that is cut off takes it
-        else this.#heard = this.#progressed = this.acknowledged = true;
+        // Even a node that is cut off takes a count, or a frame with no notes.
+        if (item.kind === Kind.drops) this.ledger.counting = false;
+        else if (item.data !== this.ledger.notes.probe) this.#heard = this.#progressed = this.acknowledged = true;
       }
     }
     this.#keepWatch();

@@ -33,6 +33,8 @@ export interface OpenNote {
 export class Notes {
   /** Payloads of frames, which are to be stored now. */
   readonly full: Buffer[] = [];
+  /** The payload of a frame with no notes. */
+  readonly probe: Buffer;
   #next = 0;
   readonly #open = new Map<number, OpenNote & { describe: Describe; ifCut: Part[] | undefined }>();
   /** The ended notes that are not empty. Any other ended call from `#known` on has an empty one. */
@@ -47,7 +49,9 @@ export class Notes {
   constructor(
     private readonly process: string,
     private readonly onChange: (urgent: boolean) => void,
-  ) {}
+  ) {
+    this.probe = new Writer(64).text(process).bytes();
+  }
 
   /** Whether nodes may have questions for this process. */
   get used(): boolean {
@@ -108,9 +112,9 @@ export class Notes {
     this.onChange(this.full.length > 0);
   }
 
-  /** Puts the calls that have ended since the last frame in a new one, if there are any, or `anyway`. */
-  endFrame(anyway = false): void {
-    if (this.#unstored.length === 0 && !anyway) return;
+  /** Puts the calls that have ended since the last frame in a new one, if there are any. */
+  endFrame(): void {
+    if (this.#unstored.length === 0) return;
     const runs: { first: number; count: number; data: Buffer }[] = [];
     for (const [call, data] of this.#unstored.toSorted(([a], [b]) => a - b)) {
       const last = runs.at(-1);
@@ -118,7 +122,7 @@ export class Notes {
       else runs.push({ first: call, count: 1, data });
     }
     const records = runs.flatMap(({ first, count, data }) => [new Writer(16).uint(first).uint(count).bytes(), data]);
-    this.full.push(Buffer.concat([new Writer(64).text(this.process).bytes(), ...records]));
+    this.full.push(Buffer.concat([this.probe, ...records]));
     [this.#unstored, this.#unstoredBytes] = [[], 0];
   }
 

@@ -65,7 +65,8 @@ export class Sender {
     this.#store = setTimeout(() => {
       const { notes } = this.ledger;
       this.#store = undefined;
-      notes.endFrame(notes.anyOpen && !!this.#link && !this.ledger.busy);
+      notes.endFrame();
+      if (notes.anyOpen && this.#link && notes.full.length === 0 && !this.ledger.busy) notes.full.push(notes.probe);
       this.send();
       if (notes.anyOpen) this.storeSoon(false);
     }, STORE_MS).unref();

@@ -5,7 +5,7 @@ import { counted } from "../src/clock.js";
 import { State } from "../src/frames.js";
 import { fork, Token } from "../src/index.js";
 import { Notes } from "../src/notes.js";
-import { eventually } from "./fake.js";
+import { connect, eventually, FakeNode } from "./fake.js";
 import { Hops } from "./hops.js";
 
 async function pastAfter({ caller, node }: Hops, token: Token): Promise<string> {
@@ -84,4 +84,17 @@ test("a client says farewell only if it has lost nothing with its stream", async
   await eventually(() => other.node.frames.includes("events"));
   await assert.rejects(other.caller.close(1));
   await eventually(() => other.node.abandoned > 0);
+});
+
+test("a writer with an open call leaves a node that is frozen, or that takes only its probes", async (t) => {
+  for (const frozen of [true, false]) {
+    const [own, second] = [await FakeNode.start(t, 1), await FakeNode.start(t, 2)];
+    own.policy = () => undefined;
+    const rove = connect(t, [own, second]);
+    fork(() => rove.openCall());
+    await eventually(() => own.frames.includes("writer"));
+    if (frozen) own.setFrozen(true);
+    else rove.emit("parcel", "P1", "paid");
+    await eventually(() => second.frames.includes("writer"));
+  }
 });
