@@ -1,7 +1,7 @@
 # Each expiry has an id, and a tombstone lists what was judged
 
-It supersedes the fixes and costs in [bug-handover-renews-a-tombstone](bug-handover-renews-a-tombstone.md), [bug-handover-stops-at-a-tombstone](bug-handover-stops-at-a-tombstone.md) and
-[bug-handover-counts-other-entities-withins](bug-handover-counts-other-entities-withins.md), and what [remembering-expired-keys](remembering-expired-keys.md) says of a key that has had its `*`.
+It supersedes the fixes and costs in [handover-renews-a-tombstone](bugs/handover-renews-a-tombstone.md), [handover-stops-at-a-tombstone](bugs/handover-stops-at-a-tombstone.md) and
+[handover-counts-other-entities-withins](bugs/handover-counts-other-entities-withins.md), and what [remembering-expired-keys](remembering-expired-keys.md) says of a key that has had its `*`.
 
 ## The problem
 

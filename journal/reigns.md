@@ -1,6 +1,6 @@
 # A cursor names the reign of its last verdicts
 
-It supersedes [bug-repeat-after-a-missed-election](bug-repeat-after-a-missed-election.md), and narrows the limit in [bug-verdict-repeats-after-a-recover](bug-verdict-repeats-after-a-recover.md).
+It supersedes [repeat-after-a-missed-election](bugs/repeat-after-a-missed-election.md), and narrows the limit in [verdict-repeats-after-a-recover](bugs/verdict-repeats-after-a-recover.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # What `fd5eef8` rounded is unknown, and no longer guessed
 
-It supersedes [bug-rounded-result-in-arithmetic](bug-rounded-result-in-arithmetic.md), and the fix in [bug-upgrade-changes-fingerprints](bug-upgrade-changes-fingerprints.md).
+It supersedes [rounded-result-in-arithmetic](bugs/rounded-result-in-arithmetic.md), and the fix in [upgrade-changes-fingerprints](bugs/upgrade-changes-fingerprints.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The later restore goes on
 
-It supersedes [bug-backup-lacks-most-voters](bug-backup-lacks-most-voters.md), which said that no fix in the nodes was possible.
+It supersedes [backup-lacks-most-voters](bugs/backup-lacks-most-voters.md), which said that no fix in the nodes was possible.
 
 ## The problem
 

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
 )
 
 // outgrowBackup returns a cluster that has grown since its backup, and whose votes have gone to the new nodes. All nodes are
@@ -99,5 +102,24 @@ func TestOneDiskOfAnOutgrownBackupStopsNoCluster(t *testing.T) {
 		if view := n.Core.View(); view == nil || len(view.Rules) != versions+1 || view.LastRestore() != 0 {
 			t.Errorf("%s has not gone on as it was", n.Name)
 		}
+	}
+}
+
+// The manual's way to keep the shards of the newer machines.
+func TestAnOutgrownBackupThatIsDeclaredLaterJoinsTheOthers(t *testing.T) {
+	t.Parallel()
+	s, old, versions := outgrowBackup(t, false)
+	for _, n := range old {
+		n.restored = nil
+	}
+	s.startAllBut()
+	s.Run(10 * time.Second)
+	old[0].Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
+	s.Run(10 * time.Second)
+	s.await(10*time.Second, "all nodes are one cluster", s.Healthy)
+	s.wantVerdicts("k * inconclusive state_lost")
+	s.wantMonitor(old[0], "k", request.Inconclusive, 2)
+	if got := len(s.View().Rules); got != versions+1 {
+		t.Errorf("there are %d versions of the rules, not %d", got, versions+1)
 	}
 }
