@@ -116,7 +116,14 @@ func TestASavepointsFlowFollowsOnlyItsOwnEvents(t *testing.T) {
 			want = append(want, paidAndShipped(o.Key)...)
 		}
 		s.do(till, plain(jobs...))
-		s.want(want...)
+		ctx := client.Fork(s.Context())
+		s.must(nil, post(ctx, s.caller, till, plain(nested(write("placed", order("stored")), write("paid", order("stored"))))))
+		s.Await("rove.notes", 0)
+		s.caller.Emit(ctx, "order", "stored", "shipped")
+		s.want(append(want, paidAndShipped("stored")...)...)
+		if rows := s.Count("rove.stored"); rows > 2 {
+			s.Errorf("one process has %d rows in rove.stored", rows)
+		}
 	})
 }
 

@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"rove.example/rove/internal/model/causal"
@@ -80,9 +81,13 @@ func (s *standing) reply(mark uint64) (_ clientproto.Reply, ok bool) {
 	return clientproto.Reply{State: clientproto.SoFar}, !s.open // a deferred trigger may yet write the first event
 }
 
+// lockOfWriter is left out in rove.stored, so that a process's tickets share rows whatever their locks.
+var lockOfWriter = regexp.MustCompile(`@\d+`)
+
 func columns(tickets []event.Reference) (sources, writers []string, calls []int64) {
 	for _, t := range tickets {
-		sources, writers, calls = append(sources, t.ID().Source), append(writers, t.Writer), append(calls, int64(t.Call))
+		sources, calls = append(sources, t.ID().Source), append(calls, int64(t.Call))
+		writers = append(writers, lockOfWriter.ReplaceAllString(t.Writer, ""))
 	}
 	return sources, writers, calls
 }
