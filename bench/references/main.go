@@ -1,0 +1,263 @@
+// Command references measures what references cost real nodes. Orders pass through six services, in windows that
+// take turns with and without references, so that both meet the same machine. Every verdict is checked.
+//
+//	go run ./bench/references --rate 10000
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"rove.example/rove/bench/internal/measure"
+	"rove.example/rove/client"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/local"
+)
+
+const rules = `entity: order
+ends: [delivered]
+rules:
+  - {name: paid-first, when: shipped, require: placed -> paid}
+  - {name: shipped-first, when: delivered, require: packed -> shipped}
+`
+
+var steps = [...]string{"placed", "paid", "packed", "shipped", "scanned", "delivered"}
+
+const (
+	stepTime = 20 * time.Millisecond
+	// settle is the start of a window, which is not measured.
+	settle = 1500 * time.Millisecond
+)
+
+type flags struct {
+	Rate         int           `default:"10000" help:"Events a second."`
+	Transactions float64       `default:"0.33" help:"The share of steps that follow a transaction. Half of those have written the step before."`
+	Responses    float64       `default:"0.1" help:"The share that follow a large response."`
+	Windows      int           `default:"4" help:"Pairs of windows."`
+	Window       time.Duration `default:"5s"`
+	Nodes        int           `default:"3"`
+	Kill         bool          `help:"Kill the relay's node in the last window."`
+	Binary       string        `help:"The rove to run. The default is built from this tree."`
+	Cores        string        `help:"The nodes' cores, for taskset."`
+}
+
+type order struct {
+	key   string
+	step  int
+	token client.Token
+	due   time.Time
+}
+
+type run struct {
+	flags
+	cluster  *local.Cluster
+	services []*client.Client
+	servers  []*writer
+	relay    *writer
+	queue    []order
+	orders   int
+	events   int
+
+	mu        sync.Mutex
+	emittedAt map[string]time.Time // of the triggers that have no verdict yet
+	waits     []time.Duration
+	wrong     int
+}
+
+func main() {
+	r := &run{emittedAt: map[string]time.Time{}}
+	kong.Parse(&r.flags)
+	if err := r.measure(context.Background()); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func (r *run) measure(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "references")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if r.Binary == "" {
+		if r.Binary, err = measure.Build(ctx, dir); err != nil {
+			return err
+		}
+	}
+	r.cluster, err = local.Start(ctx, local.Options{Binary: r.Binary, Dir: dir, Nodes: r.Nodes, Prepare: func(n *local.Node) error {
+		if r.Cores != "" {
+			n.Wrap = []string{"taskset", "-c", r.Cores}
+		}
+		return nil
+	}})
+	if err != nil {
+		return err
+	}
+	defer r.cluster.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := r.connect(ctx); err != nil {
+		return err
+	}
+	r.compare(ctx)
+	for len(r.queue) > 0 {
+		r.advance(true)
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(5 * time.Second)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Printf("%d events, %d verdicts missing, %d not satisfied\n", r.events, len(r.emittedAt), r.wrong)
+	if len(r.emittedAt)+r.wrong > 0 {
+		return errors.New("the verdicts are not right")
+	}
+	return nil
+}
+
+func (r *run) connect(ctx context.Context) error {
+	api := r.cluster.Nodes[r.Nodes-1].Client()
+	if _, err := api.PutRules(ctx, []byte(rules)); err != nil {
+		return err
+	}
+	from := func(i int) []string { return slices.Concat(r.cluster.URLs()[i%r.Nodes:], r.cluster.URLs()[:i%r.Nodes]) }
+	for i, step := range steps {
+		service, err := client.New(client.Options{Nodes: from(i)})
+		if err != nil {
+			return err
+		}
+		r.services, r.servers = append(r.services, service), append(r.servers, &writer{name: step + ".AAAAAAAA", nodes: from(i)})
+		go r.servers[i].run(ctx)
+	}
+	r.relay = &writer{name: "relay.AAAAAAAA", nodes: from(0), delay: 500 * time.Microsecond}
+	go r.relay.run(ctx)
+	verdicts, err := api.Verdicts(ctx, apiclient.Query{Outcomes: verdict.AllOutcomes, Follow: true})
+	if err == nil {
+		go r.follow(verdicts)
+	}
+	return err
+}
+
+func (r *run) follow(verdicts *apiclient.Verdicts) {
+	for verdicts.Next() {
+		v := verdicts.Verdict()
+		r.mu.Lock()
+		if at, ok := r.emittedAt[v.Key+v.Rule]; ok && v.Outcome == verdict.Satisfied {
+			r.waits = append(r.waits, time.Since(at))
+		} else {
+			r.wrong++
+		}
+		delete(r.emittedAt, v.Key+v.Rule)
+		r.mu.Unlock()
+	}
+}
+
+// compare prints a line for each window, and then the median of the pairs' ratios.
+func (r *run) compare(ctx context.Context) {
+	var ratios []float64
+	for pair := range r.Windows {
+		var cost [2]float64
+		for i, refer := range []bool{false, true} {
+			r.load(settle, refer)
+			if refer && r.Kill && pair == r.Windows-1 {
+				time.AfterFunc(r.Window/4, r.cluster.Nodes[0].Kill)
+			}
+			before, events := r.read(ctx), r.events
+			r.takeWaits()
+			r.load(r.Window, refer)
+			after, waits, n := r.read(ctx), r.takeWaits(), float64(r.events-events)
+			per := func(name string) (sum float64) {
+				for node, metrics := range after {
+					sum += (metrics[name] - before[node][name]) / n
+				}
+				return sum
+			}
+			cost[i] = per("process_cpu_seconds_total")
+			fmt.Printf("references %-5v per event: %5.1f µs, %.2f frames, %.2f questions, %.4f late; verdicts p50 %v, p99 %v, max %v\n", refer, 1e6*cost[i],
+				per("rove_peer_frames_sent_total"), per("rove_questions_total"), per("rove_late_answers_total"), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+		}
+		ratios = append(ratios, cost[1]/cost[0])
+	}
+	slices.Sort(ratios)
+	fmt.Printf("references add %.1f%% to the nodes' CPU (from %.1f to %.1f)\n", 50*(ratios[len(ratios)/2]+ratios[(len(ratios)-1)/2])-100, 100*ratios[0]-100, 100*ratios[len(ratios)-1]-100)
+}
+
+// takeWaits returns the verdicts' waits since the last call, sorted. There is at least one.
+func (r *run) takeWaits() []time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waits := append(r.waits, 0)
+	for i := range waits {
+		waits[i] = waits[i].Round(10 * time.Microsecond)
+	}
+	r.waits = nil
+	slices.Sort(waits)
+	return waits
+}
+
+func (r *run) read(ctx context.Context) map[string]map[string]float64 {
+	all := map[string]map[string]float64{}
+	for _, n := range r.cluster.Nodes {
+		if !n.Running() {
+			continue
+		}
+		if metrics, err := n.Client().Metrics(ctx); err == nil {
+			all[n.Name] = metrics
+		}
+	}
+	return all
+}
+
+// load starts orders at random times, at the rate.
+func (r *run) load(span time.Duration, refer bool) {
+	for next, end := time.Now(), time.Now().Add(span); next.Before(end); time.Sleep(100 * time.Microsecond) {
+		for ; next.Before(time.Now()); next = next.Add(time.Duration(rand.ExpFloat64() * float64(len(steps)) * 1e9 / float64(r.Rate))) {
+			r.orders++
+			r.emit(order{key: "order-" + strconv.Itoa(r.orders)}, refer)
+		}
+		r.advance(refer)
+	}
+}
+
+func (r *run) advance(refer bool) {
+	for ; len(r.queue) > 0 && r.queue[0].due.Before(time.Now()); r.queue = r.queue[1:] {
+		r.emit(r.queue[0], refer)
+	}
+}
+
+func (r *run) emit(o order, refer bool) {
+	through := func(w *writer, news string) client.Token {
+		token, _ := client.ParseToken(causal.Refer(w.add(news)).String())
+		return token
+	}
+	switch x := rand.Float64(); {
+	case !refer:
+	case x < r.Transactions/2:
+		o.token = through(r.relay, o.token.String())
+	case x < r.Transactions:
+		o.token = o.token.Join(through(r.relay, ""))
+	case x < r.Transactions+r.Responses:
+		o.token = o.token.Join(through(r.servers[rand.IntN(len(steps))], ""))
+	}
+	if rule, ok := map[string]string{"shipped": "paid-first", "delivered": "shipped-first"}[steps[o.step]]; ok {
+		r.mu.Lock()
+		r.emittedAt[o.key+rule] = time.Now()
+		r.mu.Unlock()
+	}
+	o.token, _ = r.services[o.step].EmitAfter(o.token, "order", o.key, steps[o.step])
+	r.events++
+	if o.step++; o.step < len(steps) {
+		o.due = time.Now().Add(stepTime)
+		r.queue = append(r.queue, o)
+	}
+}
