@@ -8,8 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -48,6 +51,7 @@ type flags struct {
 	Window       time.Duration `default:"5s"`
 	Nodes        int           `default:"3"`
 	Kill         bool          `help:"Kill the relay's node in the last window."`
+	Profiles     string        `help:"A directory for profiles of the first node, with and without references."`
 	Binary       string        `help:"The rove to run. The default is built from this tree."`
 	Cores        string        `help:"The nodes' cores, for taskset."`
 }
@@ -56,6 +60,7 @@ type order struct {
 	key   string
 	step  int
 	token client.Token
+	last  client.ID
 	due   time.Time
 }
 
@@ -132,7 +137,7 @@ func (r *run) connect(ctx context.Context) error {
 	}
 	from := func(i int) []string { return slices.Concat(r.cluster.URLs()[i%r.Nodes:], r.cluster.URLs()[:i%r.Nodes]) }
 	for i, step := range steps {
-		service, err := client.New(client.Options{Nodes: from(i)})
+		service, err := client.New(client.Options{Nodes: from(i), OnError: func(error) {}})
 		if err != nil {
 			return err
 		}
@@ -149,8 +154,7 @@ func (r *run) connect(ctx context.Context) error {
 }
 
 func (r *run) follow(verdicts *apiclient.Verdicts) {
-	for verdicts.Next() {
-		v := verdicts.Verdict()
+	for v, err := verdicts.Next(); err == nil; v, err = verdicts.Next() {
 		r.mu.Lock()
 		if at, ok := r.emittedAt[v.Key+v.Rule]; ok && v.Outcome == verdict.Satisfied {
 			r.waits = append(r.waits, time.Since(at))
@@ -172,6 +176,7 @@ func (r *run) compare(ctx context.Context) {
 			if refer && r.Kill && pair == r.Windows-1 {
 				time.AfterFunc(r.Window/4, r.cluster.Nodes[0].Kill)
 			}
+			r.profile(ctx, refer)
 			before, events := r.read(ctx), r.events
 			r.takeWaits()
 			r.load(r.Window, refer)
@@ -183,13 +188,30 @@ func (r *run) compare(ctx context.Context) {
 				return sum
 			}
 			cost[i] = per("process_cpu_seconds_total")
-			fmt.Printf("references %-5v per event: %5.1f µs, %.2f frames, %.2f questions, %.4f late; verdicts p50 %v, p99 %v, max %v\n", refer, 1e6*cost[i],
-				per("rove_peer_frames_sent_total"), per("rove_questions_total"), per("rove_late_answers_total"), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+			fmt.Printf("references %-5v per event: %5.1f µs, %.2f frames, %.2f commits, %.2f questions, %.4f late; verdicts p50 %v, p99 %v, max %v\n", refer, 1e6*cost[i],
+				per("rove_peer_frames_sent_total"), per("rove_commits_total"), per("rove_questions_total"), per("rove_late_answers_total"), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
 		}
 		ratios = append(ratios, cost[1]/cost[0])
 	}
 	slices.Sort(ratios)
 	fmt.Printf("references add %.1f%% to the nodes' CPU (from %.1f to %.1f)\n", 50*(ratios[len(ratios)/2]+ratios[(len(ratios)-1)/2])-100, 100*ratios[0]-100, 100*ratios[len(ratios)-1]-100)
+}
+
+func (r *run) profile(ctx context.Context, refer bool) {
+	if r.Profiles == "" {
+		return
+	}
+	go func() {
+		response, err := http.Get(fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", r.cluster.Nodes[0].URL, r.Window.Seconds())) //nolint:noctx // it ends with the window
+		if err == nil && ctx.Err() == nil {
+			defer response.Body.Close()
+			profile, _ := io.ReadAll(response.Body)
+			err = os.WriteFile(filepath.Join(r.Profiles, fmt.Sprint("references-", refer, ".pprof")), profile, 0o644)
+		}
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "no profile:", err)
+		}
+	}()
 }
 
 // takeWaits returns the verdicts' waits since the last call, sorted. There is at least one.
@@ -242,8 +264,10 @@ func (r *run) emit(o order, refer bool) {
 	}
 	switch x := rand.Float64(); {
 	case !refer:
+	case o.step == 0 && x < r.Transactions/2:
+		o.token = through(r.relay, "")
 	case x < r.Transactions/2:
-		o.token = through(r.relay, o.token.String())
+		o.token = through(r.relay, causal.Token{}.With("order", o.key, o.last, 0).String())
 	case x < r.Transactions:
 		o.token = o.token.Join(through(r.relay, ""))
 	case x < r.Transactions+r.Responses:
@@ -254,7 +278,8 @@ func (r *run) emit(o order, refer bool) {
 		r.emittedAt[o.key+rule] = time.Now()
 		r.mu.Unlock()
 	}
-	o.token, _ = r.services[o.step].EmitAfter(o.token, "order", o.key, steps[o.step])
+	token, receipt := r.services[o.step].EmitAfter(o.token, "order", o.key, steps[o.step])
+	o.token, o.last = token, receipt.ID
 	r.events++
 	if o.step++; o.step < len(steps) {
 		o.due = time.Now().Add(stepTime)
