@@ -40,15 +40,15 @@ var steps = [...]string{"placed", "paid", "packed", "shipped", "scanned", "deliv
 const (
 	stepTime = 20 * time.Millisecond
 	// settle is the start of a window, which is not measured.
-	settle = 1500 * time.Millisecond
+	settle = 200 * time.Millisecond
 )
 
 type flags struct {
 	Rate         int           `default:"10000" help:"Events a second."`
 	Transactions float64       `default:"0.33" help:"The share of steps that follow a transaction. Half of those have written the step before."`
 	Responses    float64       `default:"0.1" help:"The share that follow a large response."`
-	Windows      int           `default:"4" help:"Pairs of windows."`
-	Window       time.Duration `default:"5s"`
+	Windows      int           `default:"20" help:"Pairs of windows."`
+	Window       time.Duration `default:"1s"`
 	Nodes        int           `default:"3"`
 	Kill         bool          `help:"Kill the relay's node in the last window."`
 	Profiles     string        `help:"A directory for profiles of the first node, with and without references."`
@@ -166,35 +166,55 @@ func (r *run) follow(verdicts *apiclient.Verdicts) {
 	}
 }
 
-// compare prints a line for each window, and then the median of the pairs' ratios.
+// tally is the sum of all windows of one kind.
+type tally struct {
+	events  int
+	metrics map[string]float64
+	waits   []time.Duration
+}
+
+const cpu = "process_cpu_seconds_total"
+
+// compare prints a line for each kind of window, and the quartiles of the pairs' ratios.
 func (r *run) compare(ctx context.Context) {
 	var ratios []float64
+	tallies := [2]tally{{metrics: map[string]float64{}}, {metrics: map[string]float64{}}}
+	r.load(3*time.Second, true)
 	for pair := range r.Windows {
-		var cost [2]float64
-		for i, refer := range []bool{false, true} {
-			r.load(settle, refer)
-			if refer && r.Kill && pair == r.Windows-1 {
-				time.AfterFunc(r.Window/4, r.cluster.Nodes[0].Kill)
-			}
-			r.profile(ctx, refer)
-			before, events := r.read(ctx), r.events
-			r.takeWaits()
-			r.load(r.Window, refer)
-			after, waits, n := r.read(ctx), r.takeWaits(), float64(r.events-events)
-			per := func(name string) (sum float64) {
-				for node, metrics := range after {
-					sum += (metrics[name] - before[node][name]) / n
-				}
-				return sum
-			}
-			cost[i] = per("process_cpu_seconds_total")
-			fmt.Printf("references %-5v per event: %5.1f µs, %.2f frames, %.2f commits, %.2f questions, %.4f late; verdicts p50 %v, p99 %v, max %v\n", refer, 1e6*cost[i],
-				per("rove_peer_frames_sent_total"), per("rove_commits_total"), per("rove_questions_total"), per("rove_late_answers_total"), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])
+		without := r.window(ctx, &tallies[0], false)
+		if r.Kill && pair == r.Windows/2 {
+			time.AfterFunc(settle+r.Window/4, r.cluster.Nodes[0].Kill)
 		}
-		ratios = append(ratios, cost[1]/cost[0])
+		ratios = append(ratios, 100*r.window(ctx, &tallies[1], true)/without-100)
+	}
+	for i, t := range tallies {
+		per := func(name string) float64 { return t.metrics[name] / float64(t.events) }
+		wait := func(share float64) time.Duration {
+			return t.waits[int(share*float64(len(t.waits)-1))].Round(10 * time.Microsecond)
+		}
+		t.waits = append(t.waits, 0)
+		slices.Sort(t.waits)
+		fmt.Printf("%-7s references, per event: %5.1f µs, %.2f frames, %.2f commits, %.2f questions, %.4f late; verdicts p50 %v, p99 %v, max %v\n", [2]string{"without", "with"}[i],
+			1e6*per(cpu), per("rove_peer_frames_sent_total"), per("rove_commits_total"), per("rove_questions_total"), per("rove_late_answers_total"), wait(0.5), wait(0.99), wait(1))
 	}
 	slices.Sort(ratios)
-	fmt.Printf("references add %.1f%% to the nodes' CPU (from %.1f to %.1f)\n", 50*(ratios[len(ratios)/2]+ratios[(len(ratios)-1)/2])-100, 100*ratios[0]-100, 100*ratios[len(ratios)-1]-100)
+	fmt.Printf("references add %.1f%% to the nodes' CPU (quartiles %.1f and %.1f)\n", ratios[len(ratios)/2], ratios[len(ratios)/4], ratios[len(ratios)*3/4])
+}
+
+// window adds one to a tally, and returns the nodes' CPU time for an event.
+func (r *run) window(ctx context.Context, t *tally, refer bool) float64 {
+	r.load(settle, refer)
+	r.profile(ctx, refer)
+	before, events, spent := r.read(ctx), r.events, t.metrics[cpu]
+	r.takeWaits()
+	r.load(r.Window, refer)
+	t.events, t.waits = t.events+r.events-events, append(t.waits, r.takeWaits()...)
+	for node, metrics := range r.read(ctx) {
+		for name, value := range metrics {
+			t.metrics[name] += value - before[node][name]
+		}
+	}
+	return (t.metrics[cpu] - spent) / float64(r.events-events)
 }
 
 func (r *run) profile(ctx context.Context, refer bool) {
@@ -214,16 +234,10 @@ func (r *run) profile(ctx context.Context, refer bool) {
 	}()
 }
 
-// takeWaits returns the verdicts' waits since the last call, sorted. There is at least one.
-func (r *run) takeWaits() []time.Duration {
+func (r *run) takeWaits() (waits []time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	waits := append(r.waits, 0)
-	for i := range waits {
-		waits[i] = waits[i].Round(10 * time.Microsecond)
-	}
-	r.waits = nil
-	slices.Sort(waits)
+	waits, r.waits = r.waits, nil
 	return waits
 }
 

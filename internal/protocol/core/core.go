@@ -327,6 +327,7 @@ func (c *Core) Flush(startSync func()) {
 			c.calls.LeadersChanged()
 		}
 		c.host.Start()
+		c.notes.Start()
 		more = c.receiveOwn()
 		if !more {
 			c.shards.Flush()
@@ -355,7 +356,7 @@ func (c *Core) Idle() time.Duration {
 	if c.halted() {
 		return env.TickEvery
 	}
-	return min(min(c.host.Due(), c.shards.Due(), c.router.Due())-c.env.Now, c.gathering.due()-c.now)
+	return min(min(c.host.Due(), c.shards.Due(), c.router.Due(), c.notes.Due())-c.env.Now, c.gathering.due()-c.now)
 }
 
 // Campaign makes this node try to lead a shard, if it may. That is safe at any time.

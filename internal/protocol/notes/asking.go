@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
@@ -33,6 +34,9 @@ type asking struct {
 	lastID uint64
 	byID   map[uint64]*question
 	all    []*question
+	unsent []*question
+	sendAt time.Duration
+	urgent bool
 	// places has the node from which each writer has last replied.
 	places map[string]cluster.NodeID
 }
@@ -57,13 +61,49 @@ func (n *Notes) ask(q *inquiry, l lead) {
 	a.byID[x.id], a.all = x, append(a.all, x)
 	q.open++
 	n.env.Stats.Questions++
-	place := a.places[routingName(l.Writer)]
-	if x.direct = n.env.View.Node(place).Working(); x.direct {
-		n.sendQuestion(x, place, false)
-	} else {
-		n.askDesk(x)
+	a.unsent = append(a.unsent, x)
+	a.urgent = a.urgent || Urgent && q.urgent
+}
+
+// Start sends the new questions, unless they wait for company. It is due after the host's.
+func (n *Notes) Start() {
+	a := &n.asking
+	if len(a.unsent) == 0 || n.env.Now < a.sendAt && !a.urgent {
+		return
+	}
+	for _, x := range a.unsent {
+		switch place := a.places[routingName(x.Writer)]; {
+		case x.inquiry == nil:
+		case n.env.View.Node(place).Working():
+			x.direct = true
+			n.sendQuestion(x, place, false)
+		default:
+			n.askDesk(x)
+		}
+	}
+	clear(a.unsent)
+	a.unsent, a.sendAt, a.urgent = a.unsent[:0], n.env.Now+AskGap, false
+	if AskGap > 0 && Align {
+		a.sendAt -= a.sendAt % AskGap
 	}
 }
+
+// Due is the time by which Start and Flush should be called again.
+func (n *Notes) Due() time.Duration {
+	due := replication.Never
+	if len(n.asking.unsent) > 0 {
+		due = n.asking.sendAt + AskGap/2
+	}
+	for _, w := range n.writers.asked {
+		due = min(due, w.askAt+WriteGap/2)
+	}
+	return due
+}
+
+var (
+	AskGap, WriteGap time.Duration
+	Urgent, Align    bool
+)
 
 func (n *Notes) sendQuestion(x *question, to cluster.NodeID, toDesk bool) {
 	m := peerproto.Question{Asker: n.env.Self(), ToDesk: toDesk}
@@ -115,7 +155,7 @@ func (n *Notes) heardReply(from cluster.NodeID, m *peerproto.Reply) {
 	delete(a.byID, x.id)
 	x.inquiry = nil
 	q.open--
-	if m.State == clientproto.Final {
+	if m.State == clientproto.Final && (q.followed != nil || worthKeeping(m.Parts)) {
 		n.cache.add(x.Reference, m.Parts)
 		n.learnFromCache(q, x.lead)
 	} else {

@@ -15,7 +15,7 @@ import (
 // passes over a chain that is wholly known if no note that it has yet to see names its key.
 
 const (
-	maxEmpty = 1 << 16
+	maxEmpty = 1 << 13
 	// maxBytes bounds the other notes, each of which takes about noteBytes, and textFactor times the length of its tokens.
 	maxBytes, noteBytes, textFactor = 32 << 20, 256, 6
 	// longestKept makes a stored note that is in use be read again, which renews it.
@@ -47,7 +47,7 @@ type keyName struct{ entity, key string }
 
 // cache has final notes. Those with parts are forgotten all together, so that closed stays true.
 type cache struct {
-	empty      map[noteID]struct{}
+	empty      map[noteID]uint64 // a bit for each of 64 calls
 	notes      map[noteID]*note
 	mentions   map[keyName]int // how many parts list each key
 	bytes      int
@@ -73,7 +73,7 @@ func parse(parts []clientproto.Part) (parsed []part) {
 }
 
 func (c *cache) find(ref event.Reference) *note {
-	if _, ok := c.empty[noteID{ref.Writer, ref.Call}]; ok {
+	if c.empty[noteID{ref.Writer, ref.Call / 64}]>>(ref.Call%64)&1 != 0 {
 		return emptyNote
 	}
 	return c.notes[noteID{ref.Writer, ref.Call}]
@@ -87,23 +87,29 @@ func (c *cache) allEmpty(ids []event.ID) bool {
 	})
 }
 
+// worthKeeping reports whether to cache a note that an event has named itself. A small one is seldom asked for again, and
+// keeping them all would cost the collector more than that.
+func worthKeeping(parts []clientproto.Part) bool {
+	return len(parts) == 0 || slices.ContainsFunc(parts, func(p clientproto.Part) bool { return mayRefer(p) || len(p.Token) > noteBytes })
+}
+
 func (c *cache) add(ref event.Reference, parts []clientproto.Part) {
 	if c.find(ref) != nil {
 		return
 	}
-	id, x := noteID{strings.Clone(ref.Writer), ref.Call}, note{parts: parse(parts)}
+	writer, x := strings.Clone(ref.Writer), note{parts: parse(parts)}
 	if len(x.parts) == 0 {
 		if c.empty == nil || len(c.empty) == maxEmpty {
-			c.empty = map[noteID]struct{}{}
+			c.empty = map[noteID]uint64{}
 		}
-		c.empty[id] = struct{}{}
+		c.empty[noteID{writer, ref.Call / 64}] |= 1 << (ref.Call % 64)
 		return
 	}
 	if c.notes == nil || c.bytes > maxBytes {
 		c.notes, c.mentions, c.bytes = map[noteID]*note{}, map[keyName]int{}, 0
 		c.generation++
 	}
-	c.notes[id], c.bytes = new(x), c.bytes+noteBytes
+	c.notes[noteID{writer, ref.Call}], c.bytes = new(x), c.bytes+noteBytes
 	for _, p := range parts {
 		c.bytes += textFactor * len(p.Token)
 	}

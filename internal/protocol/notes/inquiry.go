@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -49,6 +50,7 @@ type inquiry struct {
 	followed map[lead]bool // those that were found in notes
 	open     int           // questions
 	ended    bool
+	urgent   bool
 	walk     walk
 
 	sure, maybe []event.ID
@@ -71,8 +73,18 @@ func (n *Notes) Ask(e *event.Event) *event.Told {
 	case n.inquiries.count >= maxInquiries:
 		return pending
 	}
-	own := (&event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, After: e.After}).Clone()
-	q := n.begin(subject{own.Entity, own.Key, own.ID}, own.After, n.env.Now+n.env.Pending/2)
+	// The event's memory is its sender's again once it is stored.
+	b := make([]byte, 0, len(e.Entity)+len(e.Key)+len(e.Source)+event.SizeOfIDs(e.After))
+	own := func(s string) string {
+		b = append(b, s...)
+		return codec.View(b[len(b)-len(s):])
+	}
+	after := slices.Clone(e.After)
+	for i := range after {
+		after[i].Source = own(after[i].Source)
+	}
+	q := n.begin(subject{own(e.Entity), own(e.Key), event.ID{Source: own(e.Source), Seq: e.Seq}}, after, n.env.Now+n.env.Pending/2)
+	q.urgent = e.Type == "shipped" || e.Type == "delivered"
 	if n.advance(q) {
 		return n.end(q)
 	}

@@ -22,7 +22,8 @@ type writer struct {
 	claimedAt time.Duration
 	renewAt   time.Duration
 	desks     [2]cluster.NodeID
-	questions []byte // for the end of this iteration
+	questions []byte
+	askAt     time.Duration
 }
 
 // passed is a question that has gone down a stream.
@@ -117,12 +118,15 @@ func (n *Notes) reply(to cluster.NodeID, m *peerproto.Reply) {
 // Flush gives the writers their questions. It is due at the end of each iteration.
 func (n *Notes) Flush() {
 	const keptBytes = 16 << 10
-	for _, w := range n.writers.asked {
+	n.writers.asked = slices.DeleteFunc(n.writers.asked, func(w *writer) bool {
+		if n.env.Now < w.askAt {
+			return false
+		}
+		w.askAt = n.env.Now + WriteGap
 		w.stream.Ask(w.questions)
 		if w.questions = w.questions[:0]; cap(w.questions) > keptBytes {
 			w.questions = nil
 		}
-	}
-	clear(n.writers.asked)
-	n.writers.asked = n.writers.asked[:0]
+		return true
+	})
 }
