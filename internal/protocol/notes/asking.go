@@ -67,6 +67,7 @@ func (n *Notes) ask(q *inquiry, l lead) {
 
 // Start sends the new questions, unless they wait for company. It is due after the host's.
 func (n *Notes) Start() {
+	defer n.endRides()
 	a := &n.asking
 	if len(a.unsent) == 0 || n.env.Now < a.sendAt && !a.urgent {
 		return
@@ -97,18 +98,21 @@ func (n *Notes) Due() time.Duration {
 	for _, w := range n.writers.asked {
 		due = min(due, w.askAt+WriteGap/2)
 	}
+	if len(n.rides) > 0 {
+		due = min(due, n.rides[0].by)
+	}
 	return due
 }
 
 var (
-	AskGap, WriteGap time.Duration
-	Urgent, Align    bool
+	AskGap, WriteGap, Ride time.Duration
+	Urgent, Align          bool
 )
 
 func (n *Notes) sendQuestion(x *question, to cluster.NodeID, toDesk bool) {
 	m := peerproto.Question{Asker: n.env.Self(), ToDesk: toDesk}
 	m.Question = clientproto.Question{ID: x.id, Reference: x.Reference, Entity: x.inquiry.entity, Key: x.inquiry.key}
-	n.env.Out.Send(to, m.Append(n.env.Out.Scratch()))
+	n.ride(to, m.Append(n.env.Out.Scratch()))
 }
 
 func (n *Notes) askDesk(x *question) {

@@ -30,6 +30,7 @@ type Notes struct {
 	cache     cache
 	writers   writers
 	desk      desk
+	rides     []ride
 }
 
 // New returns a node's part. Only Tick and ViewChanged may be called before the node has a view.

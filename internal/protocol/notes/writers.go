@@ -111,7 +111,7 @@ func (n *Notes) Replied(stream request.Writer, payload []byte) {
 
 func (n *Notes) reply(to cluster.NodeID, m *peerproto.Reply) {
 	if n.env.View.Node(to) != nil {
-		n.env.Out.Send(to, m.Append(n.env.Out.Scratch()))
+		n.ride(to, m.Append(n.env.Out.Scratch()))
 	}
 }
 
