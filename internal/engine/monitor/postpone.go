@@ -12,7 +12,8 @@ func (m *Monitor) Rewind(by time.Duration) {
 		w.late = max(w.late-by, 0)
 	}
 	for i := range m.questions.open {
-		m.questions.open[i].since = later(m.questions.open[i].since, -by)
+		q := &m.questions.open[i]
+		q.since, q.arrived = later(q.since, -by), later(q.arrived, -by)
 	}
 	m.questions.askAt = later(m.questions.askAt, -by)
 	for i := range m.instances.groups {

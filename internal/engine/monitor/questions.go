@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,8 +22,9 @@ type Question struct {
 
 type question struct {
 	waiter int
-	since  time.Duration
-	after  []byte // aliases the log
+	// since is when it was stored, and arrived when its event first reached a node.
+	since, arrived time.Duration
+	after          []byte // aliases the log
 }
 
 type questions struct {
@@ -47,16 +49,22 @@ func (q *questions) oldest() time.Duration {
 }
 
 // holdFrom returns the time from which deadlines wait. An event that came before one may yet turn out to meet it.
-func (q *questions) holdFrom() time.Duration { return max(q.oldest()-limits.DeadlineSlack, 1) }
+func (q *questions) holdFrom() time.Duration {
+	arrived := Forever
+	for i := range q.open {
+		arrived = min(arrived, q.open[i].arrived)
+	}
+	return max(arrived-limits.AnswerSlack, 1)
+}
 
 // ask opens a question for e, the current event, which has just begun to wait.
 func (m *Monitor) ask(e *event.Event) {
 	c := &m.current
-	m.commit(m.appendQuestion(c.at, c.now, event.AppendIDs(nil, e.After)))
+	m.commit(m.appendQuestion(c.at, question{since: c.now, arrived: cmp.Or(e.Arrived, c.now), after: event.AppendIDs(nil, e.After)}))
 }
 
-func (m *Monitor) appendQuestion(at place, since time.Duration, after []byte) []byte {
-	return codec.Bytes(codec.Uint(appendPlace(m.begin(tagAsk), at), since), after)
+func (m *Monitor) appendQuestion(at place, q question) []byte {
+	return codec.Bytes(codec.Uint(codec.Uint(appendPlace(m.begin(tagAsk), at), q.since), q.arrived), q.after)
 }
 
 // decodeWaiter reads the place of a waiter, and returns its index or none.
@@ -69,7 +77,7 @@ func (m *Monitor) decodeWaiter(r *codec.Reader) int {
 }
 
 func (m *Monitor) decodeAsk(r *codec.Reader) {
-	q, x := &m.questions, question{m.decodeWaiter(r), decodeDeadline(r), r.Bytes()}
+	q, x := &m.questions, question{m.decodeWaiter(r), decodeDeadline(r), decodeDeadline(r), r.Bytes()}
 	i, found := q.find(x.waiter)
 	if r.Err() != nil || found {
 		r.Fail()
@@ -124,7 +132,7 @@ func (m *Monitor) compactQuestions(old []byte) {
 		}
 	}
 	for _, q := range m.questions.open {
-		m.log = m.appendQuestion(m.waiting.waiters[q.waiter].at, q.since, q.after)
+		m.log = m.appendQuestion(m.waiting.waiters[q.waiter].at, q)
 	}
 	if len(m.questions.open) > 0 {
 		m.log = codec.Uint(m.begin(tagAskAt), m.questions.askAt)

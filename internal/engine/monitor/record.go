@@ -106,7 +106,7 @@ const (
 	tagFolder                  // level, size, hash, and history.filed or 0: the next piece, which names the latest filed ones of the level below
 	tagInFolders               // count: the next pieces, which only folders name
 	tagUnsure                  // source, seq: that event and the source's later ones are unsure
-	tagAsk                     // source, seq, since, the event's "after" as it was sent: that waiter has an open question
+	tagAsk                     // source, seq, since, arrival, the event's "after" as it was sent: that waiter has an open question
 	tagAskAt                   // when the home is to ask the open questions next
 	tagRelink                  // source, seq, count of edges, edges: they replace that waiter's own, and close its question
 	tagMemo                    // bytes to keep
