@@ -20,7 +20,7 @@ const (
 )
 
 // question is one reference of an inquiry, which the cache lacks. It is first sent after its event has arrived, so any reply
-// with its id covers all that can have come before that event. That is why inquiries share no question.
+// with its id covers all that can have come before that event. A reply to an earlier question may not, unless it is final.
 type question struct {
 	id uint64
 	lead
@@ -28,11 +28,14 @@ type question struct {
 	since, repeatAt time.Duration
 	repeats         int
 	direct          bool // it went first to where the writer was last heard from
+	// behind has later questions about the same note. They are sent only if this one gets no final reply.
+	behind []*question
 }
 
 type asking struct {
 	lastID uint64
 	byID   map[uint64]*question
+	first  map[noteID]*question // those that others may wait behind
 	all    []*question
 	unsent []*question
 	sendAt time.Duration
@@ -48,21 +51,46 @@ func routingName(writer string) string {
 }
 
 func (n *Notes) ask(q *inquiry, l lead) {
-	a, now := &n.asking, n.env.Now
+	a := &n.asking
 	if len(a.byID) >= maxQuestions {
 		q.unsure = true
 		return
 	}
 	if a.byID == nil { // no reply to an earlier process may pass for one to this
-		a.lastID, a.byID, a.places = n.env.NewVersion()>>8, map[uint64]*question{}, map[string]cluster.NodeID{}
+		a.lastID, a.places = n.env.NewVersion()>>8, map[string]cluster.NodeID{}
+		a.byID, a.first = map[uint64]*question{}, map[noteID]*question{}
 	}
 	a.lastID++
-	x := &question{id: a.lastID, lead: l, inquiry: q, since: now, repeatAt: now + firstRepeat}
+	x := &question{id: a.lastID, lead: l, inquiry: q, since: n.env.Now, repeatAt: replication.Never}
 	a.byID[x.id], a.all = x, append(a.all, x)
 	q.open++
+	n.line(x)
+}
+
+// line puts a question behind the one about its note that is under way, or else makes it the first.
+func (n *Notes) line(x *question) {
+	a, id := &n.asking, noteID{x.Writer, x.Call}
+	if first := a.first[id]; first != nil {
+		first.behind = append(first.behind, x)
+		return
+	}
+	a.first[id] = x
+	n.post(x)
+}
+
+func (n *Notes) post(x *question) {
 	n.env.Stats.Questions++
-	a.unsent = append(a.unsent, x)
-	a.urgent = a.urgent || Urgent && q.urgent
+	x.repeatAt, n.asking.unsent = n.env.Now+firstRepeat, append(n.asking.unsent, x)
+}
+
+// close ends a question, and returns those behind it that are still open.
+func (a *asking) close(x *question) []*question {
+	if id := (noteID{x.Writer, x.Call}); a.first[id] == x {
+		delete(a.first, id)
+	}
+	delete(a.byID, x.id)
+	x.inquiry = nil
+	return slices.DeleteFunc(x.behind, func(y *question) bool { return y.inquiry == nil })
 }
 
 // Start sends the new questions, unless they wait for company. It is due after the host's.
@@ -155,17 +183,32 @@ func (n *Notes) heardReply(from cluster.NodeID, m *peerproto.Reply) {
 		}
 		return
 	}
+	parts := parse(m.Parts)
+	if m.State == clientproto.SoFar {
+		for _, y := range n.answer(x, parts) {
+			n.post(y)
+		}
+		return
+	}
+	if x.inquiry.followed != nil || worthKeeping(m.Parts) {
+		n.cache.add(x.Reference, m.Parts, parts)
+	}
+	for _, y := range n.answer(x, parts) {
+		if y.inquiry != nil {
+			n.answer(y, parts)
+		}
+	}
+}
+
+// answer gives an inquiry a note, and returns the questions behind its own.
+func (n *Notes) answer(x *question, parts []part) []*question {
 	q := x.inquiry
-	delete(a.byID, x.id)
-	x.inquiry = nil
-	q.open--
-	if m.State == clientproto.Final && (q.followed != nil || worthKeeping(m.Parts)) {
-		n.cache.add(x.Reference, m.Parts)
-		n.learnFromCache(q, x.lead)
-	} else {
-		q.learn(x.lead, parse(m.Parts))
+	behind := n.asking.close(x)
+	if q.open--; !q.ended && !n.learnFromCache(q, x.lead) {
+		q.learn(x.lead, parts)
 	}
 	n.goOn(q)
+	return behind
 }
 
 func (n *Notes) repeatQuestions() {
@@ -174,8 +217,10 @@ func (n *Notes) repeatQuestions() {
 		switch q := x.inquiry; {
 		case q == nil:
 		case q.ended || n.env.Now >= q.giveUpAt:
-			delete(a.byID, x.id)
-			if x.inquiry = nil; !q.ended {
+			for _, y := range a.close(x) {
+				n.line(y)
+			}
+			if !q.ended {
 				n.deliver(q)
 			}
 		case n.env.Now >= x.repeatAt && repeats < repeatsInTick:

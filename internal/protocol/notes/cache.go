@@ -93,11 +93,12 @@ func worthKeeping(parts []clientproto.Part) bool {
 	return len(parts) == 0 || slices.ContainsFunc(parts, func(p clientproto.Part) bool { return mayRefer(p) || len(p.Token) > noteBytes })
 }
 
-func (c *cache) add(ref event.Reference, parts []clientproto.Part) {
+// add keeps a final note, which is given as it came and as it was parsed.
+func (c *cache) add(ref event.Reference, parts []clientproto.Part, parsed []part) {
 	if c.find(ref) != nil {
 		return
 	}
-	writer, x := strings.Clone(ref.Writer), note{parts: parse(parts)}
+	writer, x := strings.Clone(ref.Writer), note{parts: slices.Clone(parsed)}
 	if len(x.parts) == 0 {
 		if c.empty == nil || len(c.empty) == maxEmpty {
 			c.empty = map[noteID]uint64{}

@@ -70,7 +70,7 @@ func (n *Notes) Store(writer string, notes []clientproto.Note, done func(error))
 		if !slices.ContainsFunc(x.Parts, mayRefer) || n.inquiries.count >= maxInquiries {
 			continue
 		}
-		n.cache.add(ref, x.Parts)
+		n.cache.add(ref, x.Parts, parse(x.Parts))
 		cached, q := n.cache.find(ref), n.begin(subject{}, []event.ID{ref.ID()}, n.env.Now+shortenFor)
 		s.left++
 		q.done = func() {

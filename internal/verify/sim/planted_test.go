@@ -76,7 +76,7 @@ var bugs = []bug{
 	},
 	{
 		name: "open-note-is-cached", file: "protocol/notes/asking.go",
-		old: "if m.State == clientproto.Final {", with: "if m.State == clientproto.Final || PLANTED {",
+		old: "if m.State == clientproto.SoFar {", with: "if m.State == clientproto.SoFar && !PLANTED {",
 		tests: []string{"TestRandomProgramsRecordTheirTrueOrder"},
 	},
 	{

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 func TestRandomProgramsRecordTheirTrueOrder(t *testing.T) {
@@ -142,5 +145,52 @@ func TestALongChainOfNotesIsCheapAndOutlivesItsStart(t *testing.T) {
 	s.wantJudged()
 	if asked := s.witness.Core.Stats().Questions; asked > 30 {
 		t.Errorf("a node that knew no note asked %d questions", asked)
+	}
+}
+
+func TestEventsThatHoldOneReferenceShareItsFinalNote(t *testing.T) {
+	s := newStage(t, 3, 1)
+	p := s.NewWriter("p", s.home)
+	call, ref := lateNews(p, s.orderedPair())
+	p.End(call)
+	p.Exit()
+	s.Run(3 * time.Second)
+	reads := s.count(peerproto.KindReadNote)
+	var answers []*answer
+	for i := range 100 {
+		answers = append(answers, s.submit(s.backup, ev(fmt.Sprint("other", i), "x", "t", 1, ref)))
+	}
+	answers = append(answers, s.submit(s.backup, ev("k", "c", "t", 1, ref)))
+	for _, a := range answers {
+		s.expect(a, request.Acked)
+	}
+	s.wantJudged()
+	if *reads > 4 {
+		t.Errorf("the note was read %d times", *reads)
+	}
+}
+
+// Each step of a batch job follows a transaction that wrote an event of the step's key, and the job's flow keeps all those references.
+func TestAJobWithThousandsOfNotesIsJudgedAsItGoes(t *testing.T) {
+	const steps = 3000
+	s := newStage(t, 3, 1)
+	p := s.NewWriter("p", s.home)
+	var flow causal.Token
+	for i := range steps {
+		written := ev(fmt.Sprint("k", i), "a", "db", 1)
+		s.submit(s.home, written)
+		if flow = causal.Join(flow, p.Spill(causal.Token{}.With(Entity, written.Key, written.ID, 0))); len(flow.Refs) > 8 {
+			flow = p.Spill(flow)
+		}
+		s.submit(s.backup, ev(written.Key, "d", "job", 1, slices.Clone(flow.Refs)...))
+		s.Run(ms)
+	}
+	s.Run(time.Second)
+	all, err := s.ReadAll()
+	if n := len(slices.DeleteFunc(all, func(v verdict.Verdict) bool { return v.Outcome != verdict.Violated })); n != steps || err != nil {
+		t.Errorf("%d of %d steps were found to follow their transactions (%v)", n, steps, err)
+	}
+	if asked := s.backup.Core.Stats().Questions; asked > 3*steps {
+		t.Errorf("%d steps took %d questions", steps, asked)
 	}
 }
