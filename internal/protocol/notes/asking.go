@@ -61,7 +61,11 @@ func (n *Notes) ask(q *inquiry, l lead) {
 		a.byID, a.first = map[uint64]*question{}, map[noteID]*question{}
 	}
 	a.lastID++
-	x := &question{id: a.lastID, lead: l, inquiry: q, since: n.env.Now, repeatAt: replication.Never}
+	x := &q.room.question
+	if x.id != 0 {
+		x = new(question)
+	}
+	*x = question{id: a.lastID, lead: l, inquiry: q, since: n.env.Now, repeatAt: replication.Never}
 	a.byID[x.id], a.all = x, append(a.all, x)
 	q.open++
 	n.line(x)

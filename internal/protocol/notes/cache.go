@@ -98,8 +98,8 @@ func (c *cache) add(ref event.Reference, parts []clientproto.Part, parsed []part
 	if c.find(ref) != nil {
 		return
 	}
-	writer, x := strings.Clone(ref.Writer), note{parts: slices.Clone(parsed)}
-	if len(x.parts) == 0 {
+	writer := strings.Clone(ref.Writer)
+	if len(parsed) == 0 {
 		if c.empty == nil || len(c.empty) == maxEmpty {
 			c.empty = map[noteID]uint64{}
 		}
@@ -110,11 +110,11 @@ func (c *cache) add(ref event.Reference, parts []clientproto.Part, parsed []part
 		c.notes, c.mentions, c.bytes = map[noteID]*note{}, map[keyName]int{}, 0
 		c.generation++
 	}
-	c.notes[noteID{writer, ref.Call}], c.bytes = new(x), c.bytes+noteBytes
+	c.notes[noteID{writer, ref.Call}], c.bytes = &note{parts: slices.Clone(parsed)}, c.bytes+noteBytes
 	for _, p := range parts {
 		c.bytes += textFactor * len(p.Token)
 	}
-	for _, p := range x.parts {
+	for _, p := range parsed {
 		for _, clock := range p.token.Clocks {
 			c.mentions[keyName{clock.Entity, clock.Key}]++
 		}

@@ -50,11 +50,18 @@ type inquiry struct {
 	followed map[lead]bool // those that were found in notes
 	open     int           // questions
 	ended    bool
-	urgent   bool
 	walk     walk
 
 	sure, maybe []event.ID
 	unsure      bool
+
+	// The usual inquiry takes one allocation.
+	room struct {
+		text     [112]byte
+		after    [2]event.ID
+		todo     [1]lead
+		question question
+	}
 }
 
 type inquiries struct {
@@ -74,17 +81,17 @@ func (n *Notes) Ask(e *event.Event) *event.Told {
 		return pending
 	}
 	// The event's memory is its sender's again once it is stored.
-	b := make([]byte, 0, len(e.Entity)+len(e.Key)+len(e.Source)+event.SizeOfIDs(e.After))
+	q := new(inquiry)
+	b := q.room.text[:0]
 	own := func(s string) string {
 		b = append(b, s...)
 		return codec.View(b[len(b)-len(s):])
 	}
-	after := slices.Clone(e.After)
+	after := append(q.room.after[:0], e.After...)
 	for i := range after {
 		after[i].Source = own(after[i].Source)
 	}
-	q := n.begin(subject{own(e.Entity), own(e.Key), event.ID{Source: own(e.Source), Seq: e.Seq}}, after, n.env.Now+n.env.Pending/2)
-	q.urgent = e.Type == "shipped" || e.Type == "delivered"
+	n.begin(q, subject{own(e.Entity), own(e.Key), event.ID{Source: own(e.Source), Seq: e.Seq}}, after, n.env.Now+n.env.Pending/2)
 	if n.advance(q) {
 		return n.end(q)
 	}
@@ -103,15 +110,15 @@ func (n *Notes) AskAtHome(name string, questions []monitor.Question) {
 				all.forHomes = map[subject]bool{}
 			}
 			all.forHomes[s] = true
-			n.goOn(n.begin(s, x.After, max(giveUpAt, n.env.Now+leastTry)))
+			n.goOn(n.begin(new(inquiry), s, x.After, max(giveUpAt, n.env.Now+leastTry)))
 		case n.env.Now >= giveUpAt:
 			n.host.Told(entity, key, x.ID, &event.Told{Unsure: true})
 		}
 	}
 }
 
-func (n *Notes) begin(s subject, after []event.ID, giveUpAt time.Duration) *inquiry {
-	q := &inquiry{subject: s, after: after, giveUpAt: giveUpAt, walk: walk{generation: n.cache.generation}}
+func (n *Notes) begin(q *inquiry, s subject, after []event.ID, giveUpAt time.Duration) *inquiry {
+	q.subject, q.after, q.giveUpAt, q.todo = s, after, giveUpAt, q.room.todo[:0]
 	for _, id := range after {
 		if ref, ok := event.ReferenceOf(id); ok {
 			q.todo = append(q.todo, lead{ref, true})
@@ -182,7 +189,9 @@ func (q *inquiry) follow(l lead) {
 func (n *Notes) end(q *inquiry) *event.Told {
 	q.ended = true
 	n.inquiries.count--
-	delete(n.inquiries.forHomes, q.subject)
+	if len(n.inquiries.forHomes) > 0 {
+		delete(n.inquiries.forHomes, q.subject)
+	}
 	n.cache.close(&q.walk)
 	sure := event.JoinIDs(q.sure, nil)
 	unsure := q.unsure || q.open+len(q.todo) > 0 || slices.ContainsFunc(q.maybe, func(id event.ID) bool { return !event.Covers(sure, id) })

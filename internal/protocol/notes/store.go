@@ -71,7 +71,7 @@ func (n *Notes) Store(writer string, notes []clientproto.Note, done func(error))
 			continue
 		}
 		n.cache.add(ref, x.Parts, parse(x.Parts))
-		cached, q := n.cache.find(ref), n.begin(subject{}, []event.ID{ref.ID()}, n.env.Now+shortenFor)
+		cached, q := n.cache.find(ref), n.begin(new(inquiry), subject{}, []event.ID{ref.ID()}, n.env.Now+shortenFor)
 		s.left++
 		q.done = func() {
 			if parts, ok := spell(cached.parts); ok {
