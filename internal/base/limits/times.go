@@ -85,6 +85,9 @@ const (
 
 // Asking for the notes behind an event's references.
 const (
+	// GatherQuestions is how often a node sends its new questions. All nodes do so at the same cluster times, so that a writer gets
+	// them together. That saves a third of their cost, and adds half of this to a verdict's wait. See journal/cost-of-references.md.
+	GatherQuestions = 10 * time.Millisecond
 	// AskBeforeCommit is how long the event waits at its host, before it is stored to wait in its monitor.
 	AskBeforeCommit = 50 * time.Millisecond
 	// AskAtHome is how long it waits there before the home asks too, in case the host has died.

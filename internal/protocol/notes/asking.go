@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -39,7 +40,6 @@ type asking struct {
 	all    []*question
 	unsent []*question
 	sendAt time.Duration
-	urgent bool
 	// places has the node from which each writer has last replied.
 	places map[string]cluster.NodeID
 }
@@ -82,9 +82,14 @@ func (n *Notes) line(x *question) {
 	n.post(x)
 }
 
+// post readies a question. One that follows a note's own reference waits for no company, since a chain may have thousands.
 func (n *Notes) post(x *question) {
 	n.env.Stats.Questions++
-	x.repeatAt, n.asking.unsent = n.env.Now+firstRepeat, append(n.asking.unsent, x)
+	if x.repeatAt = n.env.Now + firstRepeat; x.inquiry.followed != nil {
+		n.send(x)
+	} else {
+		n.asking.unsent = append(n.asking.unsent, x)
+	}
 }
 
 // close ends a question, and returns those behind it that are still open.
@@ -99,52 +104,40 @@ func (a *asking) close(x *question) []*question {
 
 // Start sends the new questions, unless they wait for company. It is due after the host's.
 func (n *Notes) Start() {
-	defer n.endRides()
-	a := &n.asking
-	if len(a.unsent) == 0 || n.env.Now < a.sendAt && !a.urgent {
+	a, now := &n.asking, n.env.Now
+	if len(a.unsent) == 0 || now < a.sendAt {
 		return
 	}
 	for _, x := range a.unsent {
-		switch place := a.places[routingName(x.Writer)]; {
-		case x.inquiry == nil:
-		case n.env.View.Node(place).Working():
-			x.direct = true
-			n.sendQuestion(x, place, false)
-		default:
-			n.askDesk(x)
+		if x.inquiry != nil {
+			n.send(x)
 		}
 	}
 	clear(a.unsent)
-	a.unsent, a.sendAt, a.urgent = a.unsent[:0], n.env.Now+AskGap, false
-	if AskGap > 0 && Align {
-		a.sendAt -= a.sendAt % AskGap
-	}
+	a.unsent, a.sendAt = a.unsent[:0], now-now%limits.GatherQuestions+limits.GatherQuestions
 }
 
-// Due is the time by which Start and Flush should be called again.
+// Due is the time by which Start should be called again. A busy node has an iteration before then anyway.
 func (n *Notes) Due() time.Duration {
-	due := replication.Never
-	if len(n.asking.unsent) > 0 {
-		due = n.asking.sendAt + AskGap/2
+	if len(n.asking.unsent) == 0 {
+		return replication.Never
 	}
-	for _, w := range n.writers.asked {
-		due = min(due, w.askAt+WriteGap/2)
-	}
-	if len(n.rides) > 0 {
-		due = min(due, n.rides[0].by)
-	}
-	return due
+	return n.asking.sendAt + time.Millisecond
 }
 
-var (
-	AskGap, WriteGap, Ride time.Duration
-	Urgent, Align          bool
-)
+func (n *Notes) send(x *question) {
+	place := n.asking.places[routingName(x.Writer)]
+	if x.direct = n.env.View.Node(place).Working(); x.direct {
+		n.sendQuestion(x, place, false)
+	} else {
+		n.askDesk(x)
+	}
+}
 
 func (n *Notes) sendQuestion(x *question, to cluster.NodeID, toDesk bool) {
 	m := peerproto.Question{Asker: n.env.Self(), ToDesk: toDesk}
 	m.Question = clientproto.Question{ID: x.id, Reference: x.Reference, Entity: x.inquiry.entity, Key: x.inquiry.key}
-	n.ride(to, m.Append(n.env.Out.Scratch()))
+	n.env.Out.Send(to, m.Append(n.env.Out.Scratch()))
 }
 
 func (n *Notes) askDesk(x *question) {

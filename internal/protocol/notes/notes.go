@@ -30,7 +30,6 @@ type Notes struct {
 	cache     cache
 	writers   writers
 	desk      desk
-	rides     []ride
 }
 
 // New returns a node's part. Only Tick and ViewChanged may be called before the node has a view.

@@ -22,8 +22,7 @@ type writer struct {
 	claimedAt time.Duration
 	renewAt   time.Duration
 	desks     [2]cluster.NodeID
-	questions []byte
-	askAt     time.Duration
+	questions []byte // for the end of this iteration
 }
 
 // passed is a question that has gone down a stream.
@@ -111,22 +110,19 @@ func (n *Notes) Replied(stream request.Writer, payload []byte) {
 
 func (n *Notes) reply(to cluster.NodeID, m *peerproto.Reply) {
 	if n.env.View.Node(to) != nil {
-		n.ride(to, m.Append(n.env.Out.Scratch()))
+		n.env.Out.Send(to, m.Append(n.env.Out.Scratch()))
 	}
 }
 
 // Flush gives the writers their questions. It is due at the end of each iteration.
 func (n *Notes) Flush() {
 	const keptBytes = 16 << 10
-	n.writers.asked = slices.DeleteFunc(n.writers.asked, func(w *writer) bool {
-		if n.env.Now < w.askAt {
-			return false
-		}
-		w.askAt = n.env.Now + WriteGap
+	for _, w := range n.writers.asked {
 		w.stream.Ask(w.questions)
 		if w.questions = w.questions[:0]; cap(w.questions) > keptBytes {
 			w.questions = nil
 		}
-		return true
-	})
+	}
+	clear(n.writers.asked)
+	n.writers.asked = n.writers.asked[:0]
 }

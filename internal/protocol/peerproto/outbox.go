@@ -92,16 +92,6 @@ func (o *Outbox) SendLater(to cluster.NodeID, message []byte) {
 	o.riders[to] = codec.Bytes(o.riders[to], message)
 }
 
-// SendRiders gives the messages that SendLater has kept for a node a frame of their own.
-func (o *Outbox) SendRiders(to cluster.NodeID) {
-	if len(o.riders[to]) > 0 {
-		o.frameFor(to)
-	}
-}
-
-// HasRiders reports whether there are any.
-func (o *Outbox) HasRiders(to cluster.NodeID) bool { return len(o.riders[to]) > 0 }
-
 // KeepNodes drops what waits for nodes that a view does not have.
 func (o *Outbox) KeepNodes(view *cluster.View) {
 	maps.DeleteFunc(o.riders, func(id cluster.NodeID, _ []byte) bool { return view.Node(id) == nil })
