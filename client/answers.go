@@ -122,7 +122,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 				l.sender.answerTimes.add(now - it.sentAt)
 			}
 			if a.Result == clientproto.Retry || it.isReport() && a.Result != clientproto.Acked {
-				l.later.push(it)
+				l.later.push(l.sender.intake.arenaOf(it).moveOut(it))
 				l.retried++
 				continue
 			}

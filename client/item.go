@@ -12,6 +12,7 @@ import (
 // item is one thing to send until it is answered.
 type item struct {
 	next    *item
+	slab    *slab         // where it lies, or nil if it is from the pools
 	data    []byte        // an event's attributes and then its head, or a notice, or a report's whole frame
 	key     *keyState     // held in the table until the item is finished; nil for reports
 	order   uint64        // the count of events queued, up to this one
@@ -39,6 +40,37 @@ const (
 	sizeStep     = 64
 	minItemCost  = itemOverhead + sizeStep
 )
+
+// itemPools holds spare items by size, for all clients, so that an idle client keeps none.
+// Each has room for twice what a client takes before it turns to slabs.
+var itemPools = func() (pools [64]*spares[item]) {
+	for class := range pools {
+		pools[class] = newSpares[item](2 * busyBytes / (itemOverhead + class*sizeStep))
+		pools[class].fresh = func() *item { return newItem(class) }
+	}
+	return pools
+}()
+
+func newItem(class int) *item { return &item{data: make([]byte, 0, class*sizeStep)} }
+
+func stepsFor(size int) int { return (size + sizeStep - 1) / sizeStep }
+
+// pooledItem returns an item with room for size bytes.
+func pooledItem(size int) *item {
+	class := stepsFor(size)
+	if class < len(itemPools) {
+		return itemPools[class].get()
+	}
+	return newItem(class)
+}
+
+// recycle gives an item back to the pools.
+func (it *item) recycle() {
+	if class := cap(it.data) / sizeStep; class < len(itemPools) {
+		*it = item{data: it.data[:0]}
+		itemPools[class].give(it)
+	}
+}
 
 // itemWith returns an item that holds the attributes, and has room for a head of the given size, or else nil and the reason.
 func (a *arena) itemWith(attrs []Attr, head int) (*item, problem) {

@@ -161,7 +161,7 @@ func (l *link) requeue() {
 		if l.stalledItems[number] || number < l.answeredUpTo && now-it.sentAt >= minTimeout {
 			to = &s.stalled
 		}
-		to.push(it)
+		to.push(s.intake.arenaOf(it).moveOut(it))
 	}
 	s.stalled.append(l.later)
 	again.append(s.backlog)
@@ -344,6 +344,8 @@ func (l *link) check() {
 	}
 	l.watching = l.inFlight > 0 || l.waiting || !l.later.empty()
 	if !l.watching {
+		s.intake.events.rest()
+		s.intake.notices.rest()
 		return
 	}
 	if !l.leaving && l.shouldLeave(now) {

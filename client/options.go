@@ -35,6 +35,7 @@ type Options struct {
 	Linger time.Duration
 	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped.
 	// Those of stalled keys go first, once it is seven eighths full. The default is 32 MiB.
+	// The memory can pass this by an eighth, and for a few seconds double, if a part of a full buffer stalls.
 	BufferBytes int
 	// DropBytes bounds the memory of the notices that name dropped events.
 	// Past it, only their keys are remembered, in a filter. The default is 8 MiB.

@@ -14,7 +14,7 @@ import (
 	"rove.example/rove/internal/verify/streamtest"
 )
 
-// The buffers are small, so that events of all sizes go through the stocks, notices and the filter while streams break.
+// The buffers are small, so that events of all sizes go through slabs, pools, notices and the filter while streams break.
 func TestEveryEventArrivesWholeOrIsReportedAsDropped(t *testing.T) {
 	t.Parallel()
 	node := streamtest.Start(t, 1)
