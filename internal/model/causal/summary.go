@@ -39,31 +39,6 @@ func (t Token) nameless() []Clock {
 // HasSummary reports whether the token has a summary.
 func (t Token) HasSummary() bool { return slices.ContainsFunc(t.nameless(), Clock.isSummary) }
 
-// Summarized returns the digests of all the token's summaries, one after another.
-func (t Token) Summarized() string {
-	var all strings.Builder
-	for _, c := range t.nameless() {
-		if digests, ok := strings.CutPrefix(c.Key, summaryPrefix); ok {
-			all.WriteString(digests[:len(digests)-len(digests)%digestLength])
-		}
-	}
-	return all.String()
-}
-
-// WithSummariesOf leaves out summaries, from the longest, until they have at most so many digests in all.
-func (t Token) WithSummariesOf(most int) Token {
-	digests := 0
-	for _, c := range t.nameless() {
-		if c.isSummary() {
-			digests += (len(c.Key) - len(summaryPrefix)) / digestLength
-		}
-	}
-	if digests <= most {
-		return t
-	}
-	return t.withoutLongestSummary().WithSummariesOf(most)
-}
-
 // withoutLongestSummary returns a copy of a token that has one, so that a short one keeps its place beside a long one.
 func (t Token) withoutLongestSummary() Token {
 	longest := -1
