@@ -144,7 +144,7 @@ func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
 func (k *call) soFar(entity, key string) []clientproto.Part {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if excess := k.excess.Load(); excess != nil && excess.Has(new(dropfilter.MarkOf(entity, key))) {
+	if excess := k.excess.Load(); excess != nil && excess.Has(dropfilter.MarkOf(entity, key)) {
 		return k.client.appendPart(nil, 0, lostToken, clientproto.MaxNoteBytes)
 	}
 	return k.parts(func(f *flow) Token { return f.pastOf(entity, key) })

@@ -40,7 +40,7 @@ func TestANewKeyIsJudgedLongAfterMillionsOfDrops(t *testing.T) {
 	}
 	all := &c.unnamed.open("parcel").all
 	for key := range drops {
-		all.Add(new(dropfilter.MarkOf("parcel", strconv.Itoa(key))))
+		all.Add(dropfilter.MarkOf("parcel", strconv.Itoa(key)))
 	}
 	c.started = c.started.Add(-year)
 	unjudged := 0

@@ -89,7 +89,7 @@ func (s *strays) filterExcess(t Token) Token {
 	}
 	all := t.expand()
 	for _, clock := range all.Clocks {
-		s.all.excess.Load().Add(new(dropfilter.MarkOf(clock.Entity, clock.Key)))
+		s.all.excess.Load().Add(dropfilter.MarkOf(clock.Entity, clock.Key))
 	}
 	return tokenOf(causal.Token{Lossy: all.Lossy || all.HasSummary(), Refs: all.Refs})
 }

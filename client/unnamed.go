@@ -73,14 +73,14 @@ func (u *unnamedKeys) open(entity string) *filterPair {
 
 func (u *unnamedKeys) add(entity, key string) {
 	pair, mark := u.open(entity), dropfilter.MarkOf(entity, key)
-	pair.all.Add(&mark)
+	pair.all.Add(mark)
 	for {
 		filter := pair.unreported.Load()
 		if filter == nil {
 			pair.unreported.CompareAndSwap(nil, new(dropfilter.Shared))
 			continue
 		}
-		filter.Add(&mark)
+		filter.Add(mark)
 		if pair.unreported.Load() == filter { // else the sender may have taken it without the mark
 			return
 		}
@@ -120,5 +120,5 @@ func (c *Client) hasUnnamedDrop(entity, key string) bool {
 		return false
 	}
 	mark := dropfilter.MarkOf(entity, key)
-	return pair.all.Has(&mark)
+	return pair.all.Has(mark)
 }

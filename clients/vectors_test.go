@@ -143,7 +143,7 @@ func denseVector() object {
 	const keys, step = 3000, 0x1e3779b9
 	var s dropfilter.Shared
 	for i := range uint32(keys) {
-		s.Add(new(dropfilter.Mark(i*step)<<32 | 7))
+		s.Add(dropfilter.Mark(i*step)<<32 | 7)
 	}
 	sum := sha256.Sum256(s.Filters(1)[0])
 	return object{"keys": keys, "step": step, "sha256": hex.EncodeToString(sum[:])}

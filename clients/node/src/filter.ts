@@ -18,7 +18,7 @@ export interface Mark {
   readonly fingerprint: number;
 }
 
-export function filterBits(entity: string, key: string): Mark {
+export function markOf(entity: string, key: string): Mark {
   const hash = xxh64(Buffer.concat([new Writer(32).text(entity).bytes(), Buffer.from(key)]));
   return { bucket: Number(hash % BigInt(BUCKETS)), fingerprint: Number(hash >> 32n) };
 }
@@ -154,7 +154,7 @@ export class UnnamedDrops {
   }
 
   add(entity: string, key: string): void {
-    const [pair, mark] = [this.#find(entity) ?? this.#open(entity), filterBits(entity, key)];
+    const [pair, mark] = [this.#find(entity) ?? this.#open(entity), markOf(entity, key)];
     pair.all.add(mark);
     pair.unreported ??= new DropFilter();
     pair.unreported.add(mark);
@@ -162,7 +162,7 @@ export class UnnamedDrops {
 
   has(entity: string, key: string): boolean {
     const pair = this.#find(entity);
-    return pair !== undefined && pair.all.has(filterBits(entity, key));
+    return pair !== undefined && pair.all.has(markOf(entity, key));
   }
 
   /** Frames with all keys that were added since the last call. */

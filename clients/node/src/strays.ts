@@ -1,5 +1,5 @@
 import { type Clock, forget, joinClocks, nameOf } from "./clock.js";
-import { DropFilter, filterBits } from "./filter.js";
+import { DropFilter, markOf } from "./filter.js";
 import { type Body, Flow, NO_ORIGIN, type Origin, strays } from "./flow.js";
 import { type Keeper, MAX_FLOW_KEYS } from "./gains.js";
 import type { Notes, OpenNote } from "./notes.js";
@@ -25,7 +25,7 @@ class History {
     const { entity, key } = given;
     const [name, entry] = [nameOf(entity, key), { clock: this.join(given, 0), at: ++strays.count }];
     if (this.#entries.has(name) || this.#entries.size < MAX_FLOW_KEYS) this.#entries.set(name, entry);
-    else (this.#others ??= new DropFilter()).add(filterBits(entity, key));
+    else (this.#others ??= new DropFilter()).add(markOf(entity, key));
     this.#latest = this.#latest.filter(({ clock }) => clock.key !== key || clock.entity !== entity);
     if (this.#latest.push(entry) > MAX_NAMED_KEYS + 1) this.#latest.shift();
   }
@@ -43,7 +43,7 @@ class History {
     if (!this.changedSince(count)) return clock;
     const entry = this.#entries.get(nameOf(clock.entity, clock.key));
     if (entry) return entry.at > count ? joinClocks(clock, entry.clock) : clock;
-    return this.#others?.has(filterBits(clock.entity, clock.key)) ? forget(clock) : clock;
+    return this.#others?.has(markOf(clock.entity, clock.key)) ? forget(clock) : clock;
   }
 
   /** Marks a clock if `join` has news for it. Following that might invent an edge, and ignoring it might lose one. */

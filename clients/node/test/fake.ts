@@ -6,7 +6,7 @@ import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Reader, Writer } from "../src/bytes.js";
 import { type EventID, isReference, LOST } from "../src/clock.js";
-import { filterBits } from "../src/filter.js";
+import { markOf } from "../src/filter.js";
 import { encodeFrame, type Frame, FrameReader, Kind, Result, type StampedEvent, State } from "../src/frames.js";
 import { Client, type Options, type RoveError, Token } from "../src/index.js";
 
@@ -161,7 +161,7 @@ export class FakeNode {
   }
 
   suspects(entity: string, key: string): boolean {
-    const { bucket, fingerprint } = filterBits(entity, key);
+    const { bucket, fingerprint } = markOf(entity, key);
     return this.filters.get(entity)?.has(`${bucket} ${fingerprint}`) ?? false;
   }
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { DropFilter, filterBits } from "../src/filter.js";
+import { DropFilter, markOf } from "../src/filter.js";
 import {
   type Answer,
   decodeAnswers,
@@ -82,7 +82,7 @@ test("events, answers and filters are as in Go", () => {
   );
   for (const { entity, key, hex } of vectors.splitFilters) {
     const filter = new DropFilter();
-    filter.add(filterBits(entity, key));
+    filter.add(markOf(entity, key));
     assert.equal(Buffer.concat(filter.encode()).toString("hex"), hex);
   }
   const [dense, { keys, step, sha256 }] = [new DropFilter(), vectors.denseFilter];

@@ -16,7 +16,7 @@ type Filter []byte
 func Of(entity string, keys ...string) Filter {
 	var s Shared
 	for _, key := range keys {
-		s.Add(new(MarkOf(entity, key)))
+		s.Add(MarkOf(entity, key))
 	}
 	return slices.Concat(s.Filters(Buckets * PartSize)...)
 }

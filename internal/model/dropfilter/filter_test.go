@@ -29,7 +29,7 @@ func TestSharedTakesKeysFromManyGoroutines(t *testing.T) {
 	for i := range writers {
 		wg.Go(func() {
 			for _, key := range keys("P%d", i*each, (i+1)*each) {
-				shared.Add(new(MarkOf("parcel", key)))
+				shared.Add(MarkOf("parcel", key))
 			}
 		})
 	}
@@ -37,7 +37,7 @@ func TestSharedTakesKeysFromManyGoroutines(t *testing.T) {
 	if !bytes.Equal(slices.Concat(shared.Filters(1000)...), Of("parcel", keys("P%d", 0, writers*each)...)) {
 		t.Fatal("the filters differ")
 	}
-	if !shared.Has(new(MarkOf("parcel", "P7"))) || shared.Has(new(MarkOf("parcel", "P70000"))) {
+	if !shared.Has(MarkOf("parcel", "P7")) || shared.Has(MarkOf("parcel", "P70000")) {
 		t.Error("the shared filter is wrong about a key")
 	}
 }
@@ -67,7 +67,7 @@ func TestUnionOfAnyFormsKeepsEveryKey(t *testing.T) {
 		var marks []Mark
 		for range count {
 			marks = append(marks, Mark(random.Uint32())<<32|Mark(i%3+random.IntN(3)))
-			s.Add(&marks[len(marks)-1])
+			s.Add(marks[len(marks)-1])
 		}
 		lists, filters = append(lists, marks), append(filters, slices.Concat(s.Filters(1)...))
 	}
@@ -91,16 +91,16 @@ func TestTenMillionKeysClaimFewStrangers(t *testing.T) {
 	var marks []Mark
 	for i := range dropped {
 		if m := MarkOf("parcel", strconv.Itoa(i)); m.Bucket()%sample == 0 {
-			filter.Add(&m)
+			filter.Add(m)
 			marks = append(marks, m)
 		}
 	}
-	if slices.ContainsFunc(marks, func(m Mark) bool { return !filter.Has(&m) }) {
+	if slices.ContainsFunc(marks, func(m Mark) bool { return !filter.Has(m) }) {
 		t.Fatal("a key is missed")
 	}
 	claimed, estimate, size := 0, 0.0, 0
 	for i := range strangers {
-		if filter.Has(new(MarkOf("parcel", strconv.Itoa(dropped+i)))) {
+		if filter.Has(MarkOf("parcel", strconv.Itoa(dropped+i))) {
 			claimed++
 		}
 	}

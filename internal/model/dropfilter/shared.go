@@ -17,7 +17,7 @@ type page [pageBuckets]struct {
 type Shared [Buckets / pageBuckets]atomic.Pointer[page]
 
 // Add puts a key in the filter.
-func (s *Shared) Add(m *Mark) {
+func (s *Shared) Add(m Mark) {
 	p := &s[m.Bucket()/pageBuckets]
 	if p.Load() == nil {
 		p.CompareAndSwap(nil, new(page))
@@ -26,8 +26,8 @@ func (s *Shared) Add(m *Mark) {
 }
 
 // Has reports whether the key may have been added.
-func (s *Shared) Has(m *Mark) (has bool) {
-	s.use(m.Bucket(), func(p *Part) { has = p.Has(*m) })
+func (s *Shared) Has(m Mark) (has bool) {
+	s.use(m.Bucket(), func(p *Part) { has = p.Has(m) })
 	return has
 }
 

@@ -1,12 +1,12 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -17,7 +17,7 @@ const firstWalkRests, mostWalkRests, longestWalkRest = 4, 32, time.Minute
 // suspicion is a home's walks, which mark the monitors in its drop filters. A monitor that is born later gets its mark from a timer.
 // A filter is walked by each new home, after it has got keys, and once more when its time is over. Only that last walk ends it.
 type suspicion struct {
-	walked map[dropfilter.Name]uint64 // each filter's Changed when a round began that left no mark owing
+	walked map[dropfilter.Name]contents // as each was when a round began that left no mark owing
 	round  *round
 
 	rests     time.Duration // after the last round
@@ -29,7 +29,7 @@ type suspicion struct {
 
 // round has a walk for each entity whose filters were due as it began. It is finished whatever comes, or a steady overflow would starve its end.
 type round struct {
-	filters  []dueFilter
+	filters  map[dropfilter.Name]dueFilter
 	entities []string // the first is being walked; "" stands for all
 	cursor   string
 	after    uint64 // it goes on once the tables hold the log through this index
@@ -37,10 +37,19 @@ type round struct {
 	took     time.Duration
 }
 
-type dueFilter struct {
-	name    dropfilter.Name
+// contents differs whenever the home may know of more keys in a filter. A copy that was forgotten has missed the births since.
+type contents struct {
 	changed uint64
-	last    bool
+	kept    *env.KeptCopy
+}
+
+func (h *home) contentsOf(f *replica.Filter) contents {
+	return contents{f.Changed, h.env.KeptCopy(f.Name)}
+}
+
+type dueFilter struct {
+	contents
+	last bool
 }
 
 // walkSuspects takes the round a little further.
@@ -66,15 +75,15 @@ func (h *home) walkSuspects() {
 // newRound returns nil if no filter is due.
 func (h *home) newRound() (r *round) {
 	for _, f := range h.replica.Filters() {
-		changed, walked := h.suspicion.walked[f.Name]
+		was, walked := h.suspicion.walked[f.Name]
 		last := h.hasOutlived(f)
-		if h.lacksKeys(f) || walked && changed == f.Changed && !last {
+		if h.lacksKeys(f) || walked && was == h.contentsOf(f) && !last {
 			continue
 		}
 		if r == nil {
-			r = &round{after: h.replica.End()}
+			r = &round{filters: map[dropfilter.Name]dueFilter{}, after: h.replica.End()}
 		}
-		r.filters = append(r.filters, dueFilter{f.Name, f.Changed, last})
+		r.filters[f.Name] = dueFilter{h.contentsOf(f), last}
 		if !slices.Contains(r.entities, f.Entity) {
 			r.entities = append(r.entities, f.Entity)
 		}
@@ -116,19 +125,16 @@ func (h *home) endRound(r *round) {
 		s.restUntil = max(s.restUntil, h.env.Now+tendEvery)
 		return
 	}
-	walked, settled := map[dropfilter.Name]uint64{}, h.filtersSettled()
-	maps.Copy(walked, s.walked)
-	s.walked = map[dropfilter.Name]uint64{}
+	before, settled := s.walked, h.filtersSettled()
+	s.walked = map[dropfilter.Name]contents{}
 	for _, f := range h.replica.Filters() {
-		if i := slices.IndexFunc(r.filters, func(d dueFilter) bool { return d.name == f.Name }); i >= 0 {
-			due := r.filters[i]
-			walked[f.Name] = due.changed
-			if due.last && due.changed == f.Changed && settled && h.hasOutlived(f) {
+		if due, ok := r.filters[f.Name]; ok {
+			s.walked[f.Name] = due.contents
+			if due.last && due.contents == h.contentsOf(f) && settled && h.hasOutlived(f) {
 				h.changeFilter(replica.EndDrops, f.Name.Append(nil))
 			}
-		}
-		if changed, ok := walked[f.Name]; ok {
-			s.walked[f.Name] = changed
+		} else if was, ok := before[f.Name]; ok {
+			s.walked[f.Name] = was
 		}
 	}
 }

@@ -65,6 +65,16 @@ var bugs = []bug{
 		tests: []string{"TestDropFilterReachesEveryShardAndLaterBirths"},
 	},
 	{
+		name: "filter-lost-is-empty", file: "protocol/shard/drops.go",
+		old: "All: h.lacksKeys(f) &&", with: "All: !PLANTED && h.lacksKeys(f) &&",
+		tests: []string{"TestAShardWhoseKeptFilterIsGoneClaimsEveryKeyOfItsEntity"},
+	},
+	{
+		name: "rules-named-unsaved", file: "protocol/control/texts.go",
+		old: "if _, saved := stays[hash]; !saved {", with: "if _, saved := stays[hash]; !saved && !(PLANTED && len(t.saved) > 0) {",
+		tests: []string{"TestRandomFaults"},
+	},
+	{
 		name: "filter-in-other-shard", file: "protocol/query/drops.go",
 		old: "groups := r.Parts.Split(shards)", with: "groups := r.Parts.Split(shards); if PLANTED { slices.Reverse(groups) }",
 		tests: []string{"TestRandomFaults"},
