@@ -54,6 +54,7 @@ func (st *seat) openHome() {
 	h.resumeTimers()
 	h.timers.losses.owed, st.owed = st.owed, replica.Headers{}
 	h.openCatalog()
+	h.replica.Filters() // or a walk would have them read in the middle of its own scan
 	h.openPieceCheck()
 }
 
