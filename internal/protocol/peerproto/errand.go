@@ -1,6 +1,7 @@
 package peerproto
 
 import (
+	"math"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -31,16 +32,13 @@ func AppendErrandDone(b []byte, id uint64, body []byte) []byte {
 	return append(codec.Fixed64(append(b, KindErrandDone), id), body...)
 }
 
-// billionths is the unit in which a share of the keys travels.
-const billionths = 1e9
-
 func appendFilterCount(b []byte, f request.DropFilter) []byte {
 	b = codec.Uint(dropfilter.Name{Period: f.Period}.Append(b), f.Wait)
-	return codec.Uint(codec.Uint(b, uint64(f.Keys*1000)), uint64(f.Strangers*billionths))
+	return codec.Fixed64(codec.Fixed64(b, math.Float64bits(f.Keys)), math.Float64bits(f.Strangers))
 }
 
 func readFilterCount(r *codec.Reader) request.DropFilter {
 	f := request.DropFilter{Period: dropfilter.ReadName(r).Period, Wait: time.Duration(r.Uint())}
-	f.Keys, f.Strangers = float64(r.Uint())/1000, float64(r.Uint())/billionths
+	f.Keys, f.Strangers = math.Float64frombits(r.Fixed64()), math.Float64frombits(r.Fixed64())
 	return f
 }

@@ -53,7 +53,7 @@ func TestAnOperatorSeesAFilterAndEndsIt(t *testing.T) {
 			t.Fatalf("the filters are %+v", list)
 		}
 		own := list[slices.IndexFunc(list, func(f request.DropFilter) bool { return f.Entity == Entity })]
-		if own.Keys < 950 || own.Keys > 1050 || own.Strangers > 1e-6 || own.Left < s.RetainIdle {
+		if own.Keys < 950 || own.Keys > 1050 || own.Strangers > 1e-6 || own.Strangers == 0 || own.Left < s.RetainIdle {
 			t.Errorf("the filter is %+v", own)
 		}
 		s.wantBirths([]string{keys[0], keys[999]}, request.Inconclusive)
