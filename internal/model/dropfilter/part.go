@@ -126,20 +126,20 @@ func bloomLoad(set, size int, probes float64) Load {
 	return Load{Keys: -float64(size) / probes * math.Log(max(1-fill, 1/float64(size))), Strangers: math.Pow(fill, probes)}
 }
 
-// mergeLists merges two ascending lists of numbers of one width, and leaves out the repeats.
-func mergeLists(a, b []byte, width int) []byte {
-	merged := make([]byte, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		order := bytes.Compare(a[:width], b[:width])
-		if order > 0 {
-			a, b = b, a
-		}
-		if order != 0 {
-			merged = append(merged, a[:width]...)
-		}
-		a = a[width:]
+// mergeLists merges two ascending lists of numbers of one width, and leaves out the repeats. One of them is usually short.
+func mergeLists(short, long []byte, width int) []byte {
+	if len(short) > len(long) {
+		short, long = long, short
 	}
-	return append(append(merged, a...), b...)
+	merged := make([]byte, 0, len(short)+len(long))
+	for number := range slices.Chunk(short, width) {
+		i, found := sort.Find(len(long)/width, func(i int) int { return bytes.Compare(number, long[i*width:][:width]) })
+		merged, long = append(merged, long[:i*width]...), long[i*width:]
+		if !found {
+			merged = append(merged, number...)
+		}
+	}
+	return append(merged, long...)
 }
 
 func setAll(bitmap, from []byte) {
