@@ -161,3 +161,32 @@ func TestAReportWaitsForEachOfItsShards(t *testing.T) {
 	}
 	s.wantBirths(keys, request.Inconclusive) // its node has gone on with it
 }
+
+func TestLaterDropsKeepNoEarlierOnesAlive(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 2)
+	s.addDrops("first", "first too")
+	for _, key := range numbered("later", 12) {
+		s.JumpClocks((s.Pending + within + s.RetainIdle) / 8)
+		s.Run(time.Second)
+		s.addDrops(key, key+" too")
+	}
+	s.Run(pastGrace)
+	if n := len(s.filters("")); n > 6 {
+		t.Errorf("%d filters are in force", n)
+	}
+	s.wantBirths([]string{"first", "first too"}, request.Live)
+	s.wantBirths([]string{"later5", "later5 too", "later11"}, request.Inconclusive)
+}
+
+// The first two releases stored no Wait.
+func TestAFilterWithNoWaitGetsThatOfTheRules(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.putAsAnEarlierRelease(longWithin)
+	s.JumpClocks(2 * s.RetainIdle)
+	s.Run(pastGrace)
+	s.report(cluster.StoredDrops{Filter: dropfilter.WholeOf(Entity, "k", "afresh"), Latest: time.Second}.Report())
+	s.wantNewKeyAfter(9*time.Hour, "k", request.Inconclusive)
+	s.wantNewKeyAfter(2*time.Hour, "afresh", request.Live)
+}
