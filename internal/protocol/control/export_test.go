@@ -10,3 +10,6 @@ func IsClockCheck(msg []byte) bool {
 	m, err := openMessage(msg)
 	return err == nil && m.Kind == kindClock
 }
+
+// SavedInFormat is a disk's state as a program with that format would seal it.
+func SavedInFormat(format byte) []byte { return seal(format, savedState{}) }

@@ -69,7 +69,7 @@ func TestADamagedOrMisplacedDiskIsRefused(t *testing.T) {
 	}{
 		{"n1", flipped, "damaged"},
 		{"n1", m.disk[:len(m.disk)-9], "damaged"},
-		{"n1", append([]byte{cluster.Format + 1}, m.disk[1:]...), fmt.Sprint("format ", cluster.Format+1)},
+		{"n1", control.SavedInFormat(cluster.Format + 1), fmt.Sprint("format ", cluster.Format+1)},
 		{"n2", m.disk, `belongs to node "n1"`},
 	} {
 		cfg := control.Config{Name: test.name, Addr: m.addr, Seeds: m.w.seeds, Rand: rand.New(rand.NewPCG(1, 1))}
