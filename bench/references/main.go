@@ -50,7 +50,8 @@ type flags struct {
 	Windows      int           `default:"20" help:"Pairs of windows."`
 	Window       time.Duration `default:"1s"`
 	Nodes        int           `default:"3"`
-	Kill         bool          `help:"Kill the relay's node in the last window."`
+	Kill         bool          `help:"Kill the relay's node in the middle window."`
+	Stall        time.Duration `help:"Have the relay say nothing for so long, from the middle window on."`
 	Profiles     string        `help:"A directory for profiles of the first node, with and without references."`
 	Binary       string        `help:"The rove to run. The default is built from this tree."`
 	Cores        string        `help:"The nodes' cores, for taskset."`
@@ -74,10 +75,10 @@ type run struct {
 	orders   int
 	events   int
 
-	mu        sync.Mutex
-	emittedAt map[string]time.Time // of the triggers that have no verdict yet
-	waits     []time.Duration
-	wrong     int
+	mu              sync.Mutex
+	emittedAt       map[string]time.Time // of the triggers that have no verdict yet
+	waits           []time.Duration
+	doubtful, wrong int
 }
 
 func main() {
@@ -120,12 +121,12 @@ func (r *run) measure(ctx context.Context) error {
 		r.advance(true)
 		time.Sleep(time.Millisecond)
 	}
-	time.Sleep(5 * time.Second)
+	time.Sleep(5*time.Second + r.Stall)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fmt.Printf("%d events, %d verdicts missing, %d not satisfied\n", r.events, len(r.emittedAt), r.wrong)
-	if len(r.emittedAt)+r.wrong > 0 {
-		return errors.New("the verdicts are not right")
+	fmt.Printf("%d events, %d verdicts missing, %d wrong, %d inconclusive\n", r.events, len(r.emittedAt), r.wrong, r.doubtful)
+	if len(r.emittedAt)+r.wrong+r.doubtful > 0 {
+		return errors.New("not every verdict is satisfied")
 	}
 	return nil
 }
@@ -158,6 +159,8 @@ func (r *run) follow(verdicts *apiclient.Verdicts) {
 		r.mu.Lock()
 		if at, ok := r.emittedAt[v.Key+v.Rule]; ok && v.Outcome == verdict.Satisfied {
 			r.waits = append(r.waits, time.Since(at))
+		} else if v.Outcome == verdict.Inconclusive {
+			r.doubtful++
 		} else {
 			r.wrong++
 		}
@@ -184,6 +187,9 @@ func (r *run) compare(ctx context.Context) {
 		without := r.window(ctx, &tallies[0], false)
 		if r.Kill && pair == r.Windows/2 {
 			time.AfterFunc(settle+r.Window/4, r.cluster.Nodes[0].Kill)
+		}
+		if pair == r.Windows/2 {
+			r.relay.stall(r.Stall)
 		}
 		ratios = append(ratios, 100*r.window(ctx, &tallies[1], true)/without-100)
 	}

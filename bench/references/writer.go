@@ -16,9 +16,10 @@ type writer struct {
 	nodes []string
 	delay time.Duration
 
-	mu     sync.Mutex
-	tokens []string // by call
-	stored int
+	mu          sync.Mutex
+	tokens      []string // by call
+	stored      int
+	silentUntil time.Time
 }
 
 // add returns the reference to a new note, whose token may be empty.
@@ -27,6 +28,12 @@ func (w *writer) add(token string) event.ID {
 	defer w.mu.Unlock()
 	w.tokens = append(w.tokens, token)
 	return event.Reference{Writer: w.name, Call: uint64(len(w.tokens) - 1), Mark: event.Counted(0)}.ID()
+}
+
+func (w *writer) stall(span time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.silentUntil = time.Now().Add(span)
 }
 
 func partsOf(token string) []clientproto.Part {
@@ -71,6 +78,9 @@ func (w *writer) replies(payload []byte) []byte {
 	questions, _ := clientproto.ReadQuestions(nil, payload)
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if time.Now().Before(w.silentUntil) {
+		return nil
+	}
 	var replies []byte
 	for _, q := range questions {
 		replies = clientproto.AppendReply(replies, &clientproto.Reply{ID: q.ID, State: clientproto.Final, Parts: partsOf(w.tokens[q.Call])})
@@ -82,7 +92,7 @@ func (w *writer) unstored() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var notes []clientproto.Note
-	for ; w.stored < len(w.tokens); w.stored++ {
+	for ; w.stored < len(w.tokens) && time.Now().After(w.silentUntil); w.stored++ {
 		if last := len(notes) - 1; last >= 0 && w.tokens[w.stored] == "" && notes[last].Parts == nil {
 			notes[last].Count++
 		} else {

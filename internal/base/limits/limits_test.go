@@ -23,6 +23,7 @@ func check[T ~int64](t *testing.T, relations []relation[T]) {
 func TestEachLayerGivesUpBeforeTheOneRoundIt(t *testing.T) {
 	check(t, []relation[time.Duration]{
 		{ControlGiveUp + Tick, CoreCall, "a change of the cluster times out without its cause"},
+		{ShortenNote + HostGiveUp + 2*Tick, CoreCall, "a frame of notes is answered later than any other item"},
 		{GatherQuestions + Tick, AskBeforeCommit, "an event is stored before its writer has been asked"},
 		{QueryGiveUp + Tick, CoreCall, "a read times out without naming its shard"},
 		{HostResend + MaxResendDelay + Tick, HostGiveUp, "a host gives up on a lost request that it never repeated"},

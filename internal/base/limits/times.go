@@ -90,6 +90,8 @@ const (
 	GatherQuestions = 10 * time.Millisecond
 	// AskBeforeCommit is how long the event waits at its host, before it is stored to wait in its monitor.
 	AskBeforeCommit = 50 * time.Millisecond
+	// ShortenNote is how long a note waits, before it is stored, to learn which of its references stand for nothing.
+	ShortenNote = 400 * time.Millisecond
 	// AskAtHome is how long it waits there before the home asks too, in case the host has died.
 	AskAtHome = 2 * time.Second
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -19,8 +19,6 @@ const (
 	// blockCalls is how many calls share a key, and sharedBytes the size of the largest note that has no key of its own.
 	blockCalls, sharedBytes = 1024, 1024
 	maxKeys                 = 2048 // of one frame
-	// shortenFor is how long a note waits to learn which of its references stand for nothing.
-	shortenFor = 500 * time.Millisecond
 )
 
 // ErrTooScattered refuses a frame of notes.
@@ -71,7 +69,7 @@ func (n *Notes) Store(writer string, notes []clientproto.Note, done func(error))
 			continue
 		}
 		n.cache.add(ref, x.Parts, parse(x.Parts))
-		cached, q := n.cache.find(ref), n.begin(new(inquiry), subject{}, []event.ID{ref.ID()}, n.env.Now+shortenFor)
+		cached, q := n.cache.find(ref), n.begin(new(inquiry), subject{}, []event.ID{ref.ID()}, n.env.Now+limits.ShortenNote)
 		s.left++
 		q.done = func() {
 			if parts, ok := spell(cached.parts); ok {

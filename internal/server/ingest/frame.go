@@ -95,12 +95,8 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		deferrable, err := clientproto.ReadNumber(f.payload)
 		st.setDeferrable(deferrable != 0)
 		return err
-	case clientproto.Writer:
-		defer s.recycleFrame(f)
-		return st.claimName(string(f.payload))
-	case clientproto.Replies:
-		defer s.recycleFrame(f)
-		return st.takeReplies(f.payload)
+	case clientproto.Writer, clientproto.Replies:
+		return st.passOn(kind, f)
 	case clientproto.Notes:
 		st.takeNotes(f)
 		return nil

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,11 +12,11 @@ import (
 
 // Notes is where the frames about notes go. All methods return at once, and take effect in the order of their calls.
 type Notes interface {
-	// Claim has the questions for a name go to a stream, until Release.
-	Claim(name string, stream request.Writer)
+	// Claim has the questions for a name go to a stream, until Release. It and Replied call done once they are through with their text.
+	Claim(name string, stream request.Writer, done func())
 	Release(stream request.Writer)
-	// Replied takes the payload of a Replies frame, and keeps it.
-	Replied(stream request.Writer, payload []byte)
+	// Replied takes the payload of a Replies frame.
+	Replied(stream request.Writer, payload []byte, done func())
 	// StoreNotes calls done once, with nil if the notes are durable, with request.ErrUnavailable, or with why they are refused.
 	StoreNotes(writer string, notes []clientproto.Note, done func(error))
 }
@@ -33,27 +32,39 @@ func (st *Stream) Ask(questions []byte) {
 	}
 }
 
-func (st *Stream) claimName(name string) error {
-	if err := clientproto.CheckWriter(name); err != nil {
-		return err
-	}
-	if !slices.Contains(st.names, name) {
-		if len(st.names) == clientproto.MaxWriters {
-			return fmt.Errorf("a stream may claim at most %d names of writers", clientproto.MaxWriters)
+// passOn gives the core a Writer or Replies frame, which keeps its room in the budget until then.
+func (st *Stream) passOn(kind clientproto.Kind, f *frame) (err error) {
+	done := func() { st.server.recycleFrame(f) }
+	if kind == clientproto.Writer {
+		if err = st.addName(string(f.payload)); err == nil {
+			st.server.node.Claim(codec.View(f.payload), st, done)
 		}
-		st.names = append(st.names, name)
+	} else if err = checkReplies(f.payload); err == nil {
+		st.server.node.Replied(st, f.payload, done)
 	}
-	st.server.node.Claim(name, st)
+	if err != nil {
+		done()
+	}
+	return err
+}
+
+func (st *Stream) addName(name string) error {
+	switch err := clientproto.CheckWriter(name); {
+	case err != nil, slices.Contains(st.names, name):
+		return err
+	case len(st.names) == clientproto.MaxWriters:
+		return fmt.Errorf("a stream may claim at most %d names of writers", clientproto.MaxWriters)
+	}
+	st.names = append(st.names, name)
 	return nil
 }
 
-func (st *Stream) takeReplies(payload []byte) error {
+func checkReplies(payload []byte) error {
 	for r := codec.NewReader(payload); r.Len() > 0; {
 		if clientproto.ReadReply(&r); r.Err() != nil {
 			return fmt.Errorf("a reply is malformed, or passes %d parts or %d bytes", clientproto.MaxParts, clientproto.MaxNoteBytes)
 		}
 	}
-	st.server.node.Replied(st, bytes.Clone(payload))
 	return nil
 }
 

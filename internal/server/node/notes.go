@@ -8,8 +8,11 @@ import (
 // A stream opens only on a node that has a view, which the core's notes need.
 
 // Claim implements ingest.Notes.
-func (n *node) Claim(name string, stream request.Writer) {
-	n.poller.Post(func() { n.core.Enter().Notes().Claim(name, stream) })
+func (n *node) Claim(name string, stream request.Writer, done func()) {
+	n.poller.Post(func() {
+		defer done()
+		n.core.Enter().Notes().Claim(name, stream)
+	})
 }
 
 // Release implements ingest.Notes.
@@ -18,8 +21,11 @@ func (n *node) Release(stream request.Writer) {
 }
 
 // Replied implements ingest.Notes.
-func (n *node) Replied(stream request.Writer, payload []byte) {
-	n.poller.Post(func() { n.core.Enter().Notes().Replied(stream, payload) })
+func (n *node) Replied(stream request.Writer, payload []byte, done func()) {
+	n.poller.Post(func() {
+		defer done()
+		n.core.Enter().Notes().Replied(stream, payload)
+	})
 }
 
 // StoreNotes implements ingest.Notes.

@@ -113,6 +113,11 @@ func TestReferencesAreAnsweredByTheirWriterAndThenByTheStore(t *testing.T) {
 		}
 	}
 
+	for _, bad := range [][]byte{clientproto.AppendFrame(nil, clientproto.Writer, []byte("?")), clientproto.AppendFrame(nil, clientproto.Replies, []byte{1, 9})} {
+		stream := dialRaw(t, nodes[0])
+		stream.send(bad)
+		stream.next(clientproto.Goodbye)
+	}
 	reader.Close()
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
 		all, _ := nodes[2].Client().Stats(t.Context())
