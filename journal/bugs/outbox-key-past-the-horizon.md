@@ -1,4 +1,6 @@
-# An outbox key past the last horizon is not judged again (open)
+# An outbox key past the last horizon was not judged again
+
+It has since been [fixed](../outbox-upgrade-in-one-statement.md#a-key-past-the-horizon), in the way that is named below.
 
 **Found by** a tester of the clients. `160ee38` has it too.
 
