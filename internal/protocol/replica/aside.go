@@ -13,21 +13,32 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// A shard has a ring of places on a disk for its monitors and verdicts, and its replica uses one of them. Tables that a reset has
-// given up stay where they are until the shard has taken what it lacks of them, and the replica goes on in the next place.
+// A shard has a ring of places on a disk for its monitors and verdicts, and its replica uses one of them. Tables that the log
+// does not go on from stay where they are for as long as they may be needed, and the replica goes on in the next place.
 
 // placeCount is as many as the numbers of tables have room for.
 const placeCount = 6
 
 // places says which of a shard's places is in use, and how many of those before it have tables aside.
-type places struct{ used, aside byte }
+type places struct {
+	used, aside byte
+	epochs      [placeCount]uint64 // of the last entry in each place's tables; earlier releases stored none
+}
+
+func readPlaces(value []byte) places {
+	p, in := places{used: value[0], aside: value[1]}, codec.NewReader(value[2:])
+	for i := 0; i < placeCount && in.Len() > 0; i++ {
+		p.epochs[i] = in.Uint()
+	}
+	return p
+}
 
 func (d *Disk) placesOf(shard int) places {
 	if d.places == nil {
 		d.places, d.asideChanged = map[int]places{}, true
 		d.Scan(placesSpace, "", func(key string, value []byte) bool {
 			if shard, err := strconv.Atoi(key); err == nil {
-				d.places[shard] = places{value[0], value[1]}
+				d.places[shard] = readPlaces(value)
 			}
 			return true
 		})
@@ -37,15 +48,22 @@ func (d *Disk) placesOf(shard int) places {
 
 func (d *Disk) setPlaces(shard int, p places) {
 	d.places[shard] = p
-	d.Put(placesSpace, strconv.Itoa(shard), []byte{p.used, p.aside})
+	value := []byte{p.used, p.aside}
+	for _, epoch := range p.epochs {
+		value = codec.Uint(value, epoch)
+	}
+	d.Put(placesSpace, strconv.Itoa(shard), value)
 }
 
 // monitors returns the table of monitors that is in use. That of the verdicts follows it.
 func (p places) monitors(shard int) disk.Space { return p.earlier(shard, 0) }
 
-// earlier returns the table of monitors that is so many places before that.
+// before returns the place that is so many before the one in use.
+func (p places) before(back byte) byte { return (p.used + placeCount - back) % placeCount }
+
+// earlier returns its table of monitors.
 func (p places) earlier(shard int, back byte) disk.Space {
-	place := disk.Space(p.used+placeCount-back) % placeCount
+	place := disk.Space(p.before(back))
 	if place == 0 {
 		return firstShardSpace + 2*disk.Space(shard)
 	}
@@ -67,7 +85,7 @@ func (r *Replica) findTables() {
 
 // SetAside implements replication.Machine.
 func (r *Replica) SetAside() {
-	if r.Wants == cluster.Nothing {
+	if r.Wants == cluster.Nothing && !r.logHasVerdicts() {
 		return
 	}
 	kind := r.disk.placesOf(r.shard).nextRecord()
@@ -75,25 +93,53 @@ func (r *Replica) SetAside() {
 	r.setAside(kind)
 }
 
-// setAside first applies the rest of the log, since an entry can be acknowledged before any member has applied it.
-// A replay may find no place free where the first run did. The oldest tables, whose place it then takes, had been deleted.
-func (r *Replica) setAside(kind byte) {
-	for i, encoded := range r.Log.Unapplied() {
-		r.ApplyEntry(r.Applied()+uint64(i)+1, encoded, new(Entry), new(Header))
+func (r *Replica) logHasVerdicts() bool {
+	for _, encoded := range r.Log.Entries(r.Log.Base(), r.End()) {
+		if len(Decode(encoded).Verdicts) > 0 {
+			return true
+		}
 	}
+	return false
+}
+
+// applyRest puts in the tables what only the log has. An entry can be acknowledged before any member has applied it,
+// and tables that are not whole lack what was applied while the member was a spare.
+func (r *Replica) applyRest() {
+	const perRead = 256
+	done := r.Applied()
+	if r.Has == cluster.Nothing {
+		r.Wants, done = cluster.Keys, r.Log.Base()
+	}
+	for done < r.End() {
+		var entries [][]byte
+		for _, encoded := range r.Log.Entries(done, min(done+perRead, r.End())) {
+			entries = append(entries, bytes.Clone(encoded))
+		}
+		for _, encoded := range entries {
+			done++
+			r.ApplyEntry(done, encoded, new(Entry), new(Header))
+		}
+	}
+}
+
+// setAside may find no place free in a replay where the first run did. The oldest tables, whose place it then takes, had been deleted.
+func (r *Replica) setAside(kind byte) {
+	r.applyRest()
 	r.Truncated()
 	d, p := r.disk, r.disk.placesOf(r.shard)
 	if kind == recordMergeAside {
 		d.asideAt(r.shard, 1).merge(d.asideAt(r.shard, 0))
 	} else {
-		d.setPlaces(r.shard, places{(p.used + 1) % placeCount, min(p.aside+1, placeCount-1)})
+		p.epochs[p.used] = r.Log.Position().Last.Epoch
+		p.used, p.aside = (p.used+1)%placeCount, min(p.aside+1, placeCount-1)
+		d.setPlaces(r.shard, p)
 	}
 	d.asideChanged = true
 	r.findTables()
 	r.Clear()
 }
 
-// NewAsides lists the shards that have tables aside, if any may have new ones to offer since the last call.
+// NewAsides lists the shards that have tables aside, if any may have new ones since the last call.
 func (d *Disk) NewAsides() []int {
 	if d.placesOf(0); !d.asideChanged {
 		return nil
@@ -103,14 +149,27 @@ func (d *Disk) NewAsides() []int {
 }
 
 // Aside is one set of tables that a shard has aside.
-type Aside struct{ tables Replica }
+type Aside struct {
+	tables Replica
+	// Epoch is that of their last entry. It is 0 if an earlier release set them aside, which did so only after a reset.
+	Epoch uint64
+}
 
 // Aside returns the oldest.
 func (d *Disk) Aside(shard int) *Aside { return d.asideAt(shard, d.placesOf(shard).aside) }
 
+// Asides returns all of a shard's, the oldest first.
+func (d *Disk) Asides(shard int) (all []*Aside) {
+	for back := d.placesOf(shard).aside; back > 0; back-- {
+		all = append(all, d.asideAt(shard, back))
+	}
+	return all
+}
+
 func (d *Disk) asideAt(shard int, back byte) *Aside {
-	monitors := d.placesOf(shard).earlier(shard, back)
-	return &Aside{Replica{disk: d, shard: shard, monitors: monitors, batches: monitors + 1}}
+	p := d.placesOf(shard)
+	monitors := p.earlier(shard, back)
+	return &Aside{Replica{disk: d, shard: shard, monitors: monitors, batches: monitors + 1}, p.epochs[p.before(back)]}
 }
 
 // Monitors returns up to so many monitors from a key on, without their states.
@@ -168,6 +227,7 @@ func (a *Aside) Delete() {
 	d.Clear(r.monitors)
 	d.Clear(r.batches)
 	p := d.placesOf(r.shard)
-	d.setPlaces(r.shard, places{p.used, p.aside - 1})
+	p.aside--
+	d.setPlaces(r.shard, p)
 	d.asideChanged = true
 }

@@ -21,7 +21,7 @@ type Machine interface {
 	Truncated()
 	// Clear deletes the tables, since the log does not go on from where they are.
 	Clear()
-	// SetAside comes before Clear if a reset may have given up what the tables hold. It may log a record.
+	// SetAside saves what the tables and the log hold, before either is given up while it may still be needed. It may log a record.
 	SetAside()
 	// Join says what the tables are to hold from now on, and the origin of the leader's.
 	// With fromStart, they will be given every entry that the log ever had.
@@ -335,6 +335,9 @@ func (g *Group) join(role cluster.Level, origin uint64) {
 		return
 	}
 	g.apply()
+	if role == cluster.Nothing && g.machine.Role() != cluster.Nothing {
+		g.keepCopy()
+	}
 	g.write(codec.Uint(codec.Uint(g.beginRecord(recordJoin), role), origin))
 	g.redoJoin(role, origin)
 }
@@ -347,7 +350,7 @@ func (g *Group) redoJoin(role cluster.Level, origin uint64) {
 // restart drops the log and the tables, and goes on after an entry of the leader's.
 func (g *Group) restart(index uint64, ballot Ballot) {
 	g.apply()
-	g.spareTables()
+	g.keepCopy()
 	g.write(ballot.Append(codec.Uint(g.beginRecord(recordRestart), index)))
 	g.redoRestart(index, ballot)
 }
@@ -369,7 +372,7 @@ func (g *Group) Drop() {
 	g.stepDown()
 	g.former = nil
 	if g.joined || g.log.end() > 0 {
-		g.spareTables()
+		g.keepCopy()
 		g.write(g.beginRecord(recordDrop))
 		g.redoDrop()
 	}

@@ -16,13 +16,6 @@ func (g *Group) PredatesReset() bool {
 	return g.placement != nil && g.log.end() > 0 && g.predatesReset(g.Position().Last)
 }
 
-// spareTables is due before the tables are deleted.
-func (g *Group) spareTables() {
-	if g.PredatesReset() {
-		g.machine.SetAside()
-	}
-}
-
 // EndsReset is for a member that has won an election. It reports whether a Force round has just chosen its disk.
 func (g *Group) EndsReset() bool {
 	return g.placement.Resetting() && g.placement.Home() == g.node.self && g.predatesReset(g.election.best.Last)
@@ -61,12 +54,19 @@ func (g *Group) EndReset() (blank bool) {
 	return true
 }
 
-// jump applies the whole log, and goes on from a far index. So no other log matches this one, and the other members are copied to afresh.
+// jump applies the whole log, sets aside what it holds, and goes on from a far index. So no other log matches this one,
+// and the other members are copied to afresh.
 func (g *Group) jump(index uint64) {
 	g.commit = g.log.end()
 	g.apply()
+	g.keepCopy()
 	g.write(g.promised.Append(codec.Uint(g.beginRecord(recordJump), index)))
 	g.redoRestartLog(index, g.promised)
+}
+
+// BeganBlank reports whether the shard's last reset found no tables to go on from.
+func (g *Group) BeganBlank() bool {
+	return g.placement.Resets > 0 && g.log.base >= g.placement.Resets<<resetShift
 }
 
 // JustJumped reports whether a leader began with a log that had jumped, and had no entry since.

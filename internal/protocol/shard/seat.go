@@ -199,10 +199,9 @@ func (st *seat) tick() {
 
 // canDrop reports whether the shard is fully copied without this node, which has no seat in it.
 func (st *seat) canDrop() bool {
-	unsure := func(m cluster.Member) bool { return m.Stale || m.Has < m.Wants }
 	p := st.placement
 	return !slices.Contains(p.Former, st.set.env.Self()) && !st.log.Diverged() &&
-		(st.replica.Wants == cluster.Nothing || p.Mode == cluster.Normal && !slices.ContainsFunc(p.Members, unsure))
+		(st.replica.Wants == cluster.Nothing || p.Mode == cluster.Normal && !slices.ContainsFunc(p.Members, isIncomplete))
 }
 
 func (st *seat) drop() {

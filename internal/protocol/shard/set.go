@@ -37,6 +37,7 @@ type Set struct {
 	fetches   map[cluster.NodeID]*fetchQueue
 	copies    copies
 	handovers []*handover
+	asides    []int // the shards with tables aside that are not being handed over
 	watching  watching
 	surveys   surveys
 	// parkedBytes is the size of the requests that wait in all seats.

@@ -54,7 +54,7 @@ func (s *Set) Strays() (shards int, stalled bool) {
 	if s.env.View == nil {
 		return 0, false
 	}
-	s.beginHandovers()
+	s.reviewAsides()
 	shards = len(s.handovers)
 	for _, st := range s.seats {
 		if st != nil && st.replica.Wants != cluster.Nothing && s.handoverOf(st.Shard) < 0 &&
@@ -69,17 +69,9 @@ func (s *Set) Strays() (shards int, stalled bool) {
 	return shards, s.env.Now-p.newsAt > strayPatience
 }
 
-func (s *Set) beginHandovers() {
-	for _, shard := range s.disk.NewAsides() {
-		if s.handoverOf(shard) < 0 {
-			s.handovers = append(s.handovers, &handover{shard: shard, tables: s.disk.Aside(shard), id: s.env.NewVersion()})
-		}
-	}
-}
-
 // offerStrays sends the offers that are due, as far as the budget goes.
 func (s *Set) offerStrays() {
-	s.beginHandovers()
+	s.reviewAsides()
 	if s.strayProgress.unlogged && len(s.handovers) == 0 {
 		if left, _ := s.Strays(); left == 0 {
 			s.strayProgress.unlogged = false
