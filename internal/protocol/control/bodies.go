@@ -40,6 +40,8 @@ type status struct {
 	// Patience is how much longer than others it asks to be waited for: see strain.
 	Patience time.Duration `proto:"30"`
 	Usage    cluster.Usage `proto:"50"`
+	// Unheard lists the nodes that it witnesses and does not hear.
+	Unheard []cluster.NodeID `proto:"31"`
 }
 
 type referral struct {
@@ -83,9 +85,7 @@ type diskAnswer struct {
 }
 
 type suspicion struct {
-	Reporter cluster.NodeID `proto:"1"`
-	Accused  cluster.NodeID `proto:"2"`
-	Refused  bool           `proto:"3"`
+	Accused cluster.NodeID `proto:"1"`
 }
 
 type reportList struct {

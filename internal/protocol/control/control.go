@@ -2,7 +2,7 @@
 // agrees on. It is a state machine: one goroutine calls it, with the process's
 // monotonic time, and all that it does goes through Env.
 //
-// Every node follows (follow.go) and can make requests (request.go). Up to five
+// Every node follows (follow.go), witnesses others (witness.go) and can make requests (request.go). Up to five
 // also vote (vote.go, rejoin.go), and one of those leads (lead.go, detect.go, slow.go).
 package control
 
@@ -97,7 +97,8 @@ type Control struct {
 	twin      twin
 	follower  follower
 	departure departure
-	ring      ring
+	witness   witness
+	suspected suspicions
 	strain    strain
 	distances distances
 	bulk      bulk
@@ -123,7 +124,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 	c := &Control{
 		cfg: cfg, env: env, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		incarnation: (cfg.Rand.Uint64() ^ xxhash.Sum64(saved) ^ uint64(now)<<1) | 1,
-		started:     now, now: now, ticked: now, state: &state.State{},
+		started:     now, now: now, ticked: now, state: &state.State{}, suspected: suspicions{},
 	}
 	c.follower.heard, c.clock.read = now, now
 	for _, text := range env.Texts() {
@@ -149,8 +150,9 @@ func (c *Control) Tick(now time.Duration) {
 	if c.fatal == nil {
 		c.tickRestart()
 		c.tickFounding()
+		c.tickWitness()
+		c.tickSuspicions()
 		c.tickFollower()
-		c.tickRing()
 		c.tickVoter()
 		c.tickRecovery()
 		c.tickRestore()
@@ -170,7 +172,7 @@ func (c *Control) advance(now time.Duration) {
 	if gap := now - c.ticked; gap > ownStall {
 		c.ticked = now
 		c.follower.heard = min(now, c.follower.heard+gap)
-		c.ring.heard = min(now, c.ring.heard+gap)
+		c.witness.excuse(gap, now)
 		c.follower.doubted = 0
 		if c.leader != nil {
 			c.leader.excuse(gap)
@@ -225,15 +227,6 @@ func (c *Control) KnownAddrs() (addrs []string) {
 		}
 	}
 	return addrs
-}
-
-// Unreachable hints that a connection to addr was refused or reset.
-func (c *Control) Unreachable(addr string) {
-	for i := range c.state.Nodes {
-		if n := &c.state.Nodes[i]; n.Addr == addr && n.Working() {
-			c.suspect(n.ID, true)
-		}
-	}
 }
 
 // SetDiskStalled says whether this node's syncs hang. While they do, it gives up its seats and its leadership.

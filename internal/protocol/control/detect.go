@@ -25,7 +25,8 @@ type peer struct {
 	silent, stuck bool          // the leader has given up on it, for either cause
 	patience      time.Duration // that it has asked for, unless a connection to it has broken since
 
-	third     thirdPings
+	thirds    int              // pings through a third node since its last answer
+	unheard   []cluster.NodeID // as it last said
 	waits     waits
 	roundTrip time.Duration // the longest of a ping in this round
 	trips     trips
@@ -105,11 +106,18 @@ func (l *leader) tickPeers() {
 	}
 	// A leader that has gone deaf can still propose, and its successor would commit that.
 	hears := l.hasMajority(l.state.Voters, 2*beat)
+	var overdue []int
+	for i := range l.state.Nodes {
+		if p := l.peers[l.state.Nodes[i].ID]; hears && p.deadline != 0 && l.now >= p.deadline+max(extra, min(p.patience, l.strain.allowed)) {
+			overdue = append(overdue, i)
+		}
+	}
+	for _, i := range l.withoutHeard(overdue) {
+		p := l.peers[l.state.Nodes[i].ID]
+		p.silent, p.wellFrom = true, 0
+	}
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
-		if hears && p.deadline != 0 && l.now >= max(p.deadline, p.third.due())+max(extra, min(p.patience, l.strain.allowed)) {
-			p.silent, p.wellFrom = true, 0
-		}
 		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+extra // it has had its patience before saying so
 		l.urgent = l.urgent || p.wants(l.now) != p.state
 	}
@@ -118,9 +126,10 @@ func (l *leader) tickPeers() {
 
 func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	l.ping(n.Addr)
-	l.pingThroughAThird(n, p, p.deadline != 0)
 	if p.deadline == 0 {
 		p.deadline, p.askedAt = l.now+silence, l.now
+	} else {
+		l.pingThroughAThird(n, p)
 	}
 	p.pingAt = l.now + retry
 	if p.silent {
@@ -141,9 +150,10 @@ func (l *leader) probe(id cluster.NodeID, timeout time.Duration) {
 	if p.deadline == 0 {
 		l.pingPeer(n, p)
 	}
-	if p.third.tried == 0 {
-		l.pingThroughAThird(n, p, true)
+	if p.thirds == 0 {
+		l.pingThroughAThird(n, p)
 	}
+	l.askWitnesses(n)
 	p.deadline = min(p.deadline, l.now+timeout)
 	if timeout == refusedTimeout {
 		p.patience = 0
@@ -155,7 +165,6 @@ func (l *leader) excuse(gap time.Duration) {
 	for _, p := range l.peers {
 		if p.deadline != 0 {
 			p.deadline = max(p.deadline+gap, l.now+probeTimeout)
-			p.third.excuse(gap)
 		}
 	}
 	for id, heard := range l.voterHeard {
@@ -164,6 +173,7 @@ func (l *leader) excuse(gap time.Duration) {
 }
 
 func (l *leader) onStatus(s status) {
+	l.noteUnheard(s)
 	if s.Term == 0 {
 		l.ping(s.Node.Addr)
 		return
@@ -191,7 +201,7 @@ func (l *leader) onStatus(s status) {
 		p.roundTrip = max(p.roundTrip, l.now-p.askedAt)
 	}
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
-	p.third.noteAnswer(sent)
+	p.thirds = 0
 	l.changed = l.changed || p.restarting != s.Restarting || n.Holds && s.Usage.Room(n.Room) != n.Room
 	p.usage = s.Usage
 	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)

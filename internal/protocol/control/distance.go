@@ -1,11 +1,8 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 	"time"
-
-	"rove.example/rove/internal/model/cluster"
 )
 
 // farthestOutlasts is how long a node that is down still counts as distant. It may only have missed a ping, and goes on taking events.
@@ -24,12 +21,6 @@ type trips [3]time.Duration
 func (t *trips) add(trip time.Duration) { *t = trips{trip, t[0], t[1]} }
 
 func (t *trips) distance() time.Duration { return slices.Min(t[:]) }
-
-// likelyDistance stands in for a node's distance until the leader has timed enough trips. Before the first, it is the longest that this leader or the last has measured.
-func (l *leader) likelyDistance(n *cluster.Node) time.Duration {
-	t := &l.peer(n).trips
-	return cmp.Or(t.distance(), t[0], l.distances.Farthest)
-}
 
 func (l *leader) measureDistances() {
 	var d distances

@@ -2,8 +2,8 @@ package control
 
 import "rove.example/rove/internal/model/cluster"
 
-// Suspect hints that a node is slow to answer, so that it is probed at once.
-func (c *Control) Suspect(id cluster.NodeID) { c.suspect(id, false) }
+// Suspect has a leader probe a node at once.
+func (c *Control) Suspect(id cluster.NodeID) { c.leader.probe(id, probeTimeout) }
 
 // IsClockCheck reports whether a message asks for a node's time, or answers that.
 func IsClockCheck(msg []byte) bool {

@@ -34,7 +34,6 @@ type leader struct {
 	peers      map[cluster.NodeID]*peer
 	joiners    []joiner
 
-	ousted    cluster.NodeID // the leader before, if most voters had stopped hearing it
 	lastDeath time.Duration
 	handsOver bool // it has asked another voter to take its place
 
@@ -62,9 +61,6 @@ func (c *Control) becomeLeader() {
 	l := &leader{
 		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
 		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{},
-	}
-	if !c.led() && c.voter.abdicated != f.term {
-		l.ousted = f.leader
 	}
 	c.leader = l
 	starting := !c.admitted || f.leader == 0

@@ -28,11 +28,11 @@ const (
 	steady          = 250 * ms        // of prompt answers bring a node back
 )
 
-// A cluster of more than smallCluster nodes gets slow heartbeats, and its nodes watch each other in a ring.
+// A cluster of more than smallCluster nodes gets slow heartbeats, and each of its nodes has one witness.
 const (
 	smallCluster = 32
 	beatPerNode  = 5 * ms
-	ringBeat     = 125 * ms
+	ringBeat     = 200 * ms
 	ringSilence  = 400 * ms
 )
 

@@ -27,7 +27,7 @@ const (
 	kindAbdicate             // leader to voters
 	kindCompare              // asks for a node's log
 	kindDisk                 // answers kindCompare
-	kindBeat                 // node to its neighbour in the ring
+	kindBeat                 // witness to node, and back
 	kindSuspect              // node to leader
 	kindReports              // node to leader
 	kindRequest              // node to leader
@@ -45,7 +45,7 @@ var handlers = [kinds]handler{
 	kindFetch: (*Control).onFetch, kindChanges: withBody((*Control).onChanges),
 	kindRaft: withBody((*Control).onRaft), kindAbdicate: withBody((*Control).onAbdicate),
 	kindCompare: withBody((*Control).onCompare), kindDisk: withBody((*Control).onDisk),
-	kindBeat: (*Control).onBeat, kindSuspect: withBody((*Control).onSuspect), kindReports: withBody((*Control).onReports),
+	kindBeat: withBody((*Control).onBeat), kindSuspect: withBody((*Control).onSuspect), kindReports: withBody((*Control).onReports),
 	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer), kindCircular: withBody((*Control).onCircular),
 	kindClock: withBody((*Control).onClock), kindTexts: withBody((*Control).onTexts),
 }

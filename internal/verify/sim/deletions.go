@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -93,7 +95,7 @@ func (s *shadowShard) checkDeleted(how string, states, verdicts []commit) {
 	}
 	for _, c := range verdicts {
 		want := cluster.FullQuorum
-		if l.pairAt >= l.loggedAt[c.place()] {
+		if l.pairAt >= l.loggedAt[c.place()] && s.hasVerdicts(c) { // even then, no disk may lose its own
 			want = cluster.MinQuorum
 		}
 		published := l.published[c.place()]
@@ -105,7 +107,31 @@ func (s *shadowShard) checkDeleted(how string, states, verdicts []commit) {
 }
 
 func (s *shadowShard) hasVerdicts(c commit) bool {
-	return len(s.Batch(c.index).Verdicts) > 0 || s.Log.Base() < c.index && c.index <= s.End()
+	return len(s.Batch(c.index).Verdicts) > 0 || s.Log.Base() < c.index && c.index <= s.End() ||
+		slices.ContainsFunc(s.shadow.disk.Asides(s.number), func(a *replica.Aside) bool { return len(a.Batch(c.index).Verdicts) > 0 })
+}
+
+// checkAsides follows a checkpoint, which makes the deletion of tables that were aside last.
+func (n *Node) checkAsides() {
+	l := n.world.ledger
+	if l == nil {
+		return
+	}
+	s, live := l.disks[slices.IndexFunc(l.disks, func(s *shadow) bool { return s.of == n.disk })], replica.Disk{Disk: n.disk}
+	for _, number := range slices.Sorted(maps.Keys(s.shards)) {
+		for len(s.disk.Asides(number)) > len(live.Asides(number)) {
+			oldest := s.disk.Aside(number)
+			var verdicts []commit
+			for monitors, _ := oldest.Monitors("", math.MaxInt); !monitors.Empty(); {
+				key, rec := monitors.Pop()
+				for index := rec.LastVerdict; index != 0; index = oldest.Batch(index).Previous {
+					verdicts = append(verdicts, commit{shard: number, index: index, key: strings.Clone(key)})
+				}
+			}
+			oldest.Delete()
+			s.shards[number].checkDeleted("deleted the older copy of", nil, verdicts)
+		}
+	}
 }
 
 // acceptsLoss reports whether a shard has gone on from one disk, on an operator's word.

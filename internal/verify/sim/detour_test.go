@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // followers returns two nodes that the control group keeps hearing when the link between them is cut.
@@ -361,18 +359,12 @@ func TestANodeStaysUpWhileTheWayRoundIsSlowerThanTheLeaderKnows(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 12)
 	n, third := s.followers()
-	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
-		if from == n && to == third || from == third && to == n {
-			frame = slices.Clone(frame)
-			s.After(250*ms, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
-		}
-		return from == n || to == n
-	}
-	var down error
+	s.Net.Distance = between(n, third, new(250*ms))
+	s.Run(time.Second) // the change itself leaves a gap, like a pause
+	s.cutFrom(n, []*Node{s.Node(n.Core.Control().Leader())}, 3, false)
 	if s.RunUntil(5*time.Second, func() bool { return !s.View().Node(n.Core.Control().Self()).Working() }) {
-		down = errors.New("a node that answers through a third is down")
+		t.Error("a node that answers through a third is down")
 	}
-	known.Bug(t, down)
 }
 
 // The cut causes no failover, so the detour must stand well within the time that an event has.

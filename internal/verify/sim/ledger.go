@@ -24,6 +24,7 @@ type ledger struct {
 	// pairAt is when a node last worked under a view in which at most two machines could store anything.
 	// It is moved up to leaveAt, when one of three was last told to leave, if a shard's past shows that this took effect.
 	pairAt, leaveAt time.Duration
+	shown           *cluster.View // the last that was checked
 	// resetAt is, by shard, when a node last worked under a view in which it had one copy after a reset.
 	resetAt map[int]time.Duration
 
@@ -122,6 +123,7 @@ func isPair(view *cluster.View, besides string) bool {
 
 // noteView is due before each input of a node, and as its iteration ends.
 func (l *ledger) noteView(view *cluster.View) {
+	l.checkShowsPairs(view)
 	if isPair(view, "") {
 		l.pairAt = l.world.Now
 	}
@@ -189,11 +191,14 @@ func (l *ledger) checkPublished(v verdict.Verdict) {
 	if stored == nil {
 		stored = &storedVerdict{since: l.world.Now}
 	}
-	if l.pairAt >= stored.since {
+	switch {
+	case stored.since <= l.resetAt[l.world.ShardOf(v.Key)]: // after a loss that an operator has accepted, a shard goes on from all that is on its best disk
 		want = cluster.MinQuorum
-	}
-	if stored.since <= l.resetAt[l.world.ShardOf(v.Key)] { // after a loss that an operator has accepted, a shard goes on from all that is on its best disk
+	case l.pairAt >= stored.since:
 		want = cluster.MinQuorum
+		if len(stored.machines) == want {
+			l.checkPair(v, stored)
+		}
 	}
 	if len(stored.machines) < want {
 		l.world.Failf("a verdict was published when %d machines had it: %.200v", len(stored.machines), v)

@@ -71,6 +71,7 @@ type Node struct {
 func (n *Node) Start() {
 	w := n.world
 	w.Notef("%s starts", n.Name)
+	n.noteTrouble()
 	n.disk, n.boot = openDisk(n.Disk), w.Now-w.Between(0, 1000*time.Hour)
 	n.disk.cold = func() bool { return w.chance(w.ColdReads) }
 	n.paused, n.held, n.syncing, n.diskStuck, n.leaving = false, nil, false, false, false
@@ -165,6 +166,7 @@ func (n *Node) endIteration() {
 	if !n.diskStuck && w.chance(checkpointChance*float64(d.written-d.flushed)) && len(w.Nodes) < 100 {
 		n.Core.PrepareCheckpoint()
 		d.takeCheckpoint()
+		n.checkAsides()
 	}
 	d.flushed = d.written
 	if idle := n.Core.Idle(); idle < env.TickEvery && (n.wakeAt <= w.Now || w.Now+idle < n.wakeAt) {
@@ -221,6 +223,7 @@ func (n *Node) stop(how string, refuses bool) {
 		return
 	}
 	n.world.Notef("%s %s", n.Name, how)
+	n.noteTrouble()
 	n.Disk = n.disk.image(n.world.Rand.IntN(2) * n.world.Rand.IntN(int(n.disk.written-n.disk.synced)+1))
 	n.Core, n.refuses, n.Disk.leftBy = nil, refuses, n.disk
 }
@@ -238,6 +241,7 @@ func (n *Node) Leave() {
 // Pause freezes or wakes the process.
 func (n *Node) Pause(paused bool) {
 	n.world.Notef("%s paused=%v", n.Name, paused)
+	n.noteTrouble()
 	held := n.held
 	n.paused, n.held = paused, nil
 	for _, do := range held {
@@ -254,6 +258,7 @@ func (n *Node) Cut(out, in bool) {
 // StickDisk makes syncs hang, or lets them go on.
 func (n *Node) StickDisk(stuck bool) {
 	n.world.Notef("%s disk stuck=%v", n.Name, stuck)
+	n.noteTrouble()
 	n.diskStuck = stuck
 	if n.Core != nil {
 		n.sync()
@@ -263,6 +268,7 @@ func (n *Node) StickDisk(stuck bool) {
 // JumpClock moves the process's clock forward.
 func (n *Node) JumpClock(by time.Duration) {
 	n.world.Notef("%s clock jumps %v", n.Name, by)
+	n.noteTrouble()
 	n.boot -= by
 }
 

@@ -38,6 +38,8 @@ type Options struct {
 // Network is how frames travel. It may be changed at any time.
 type Network struct {
 	Delay, Jitter time.Duration
+	// Distance, if set, is added to the delay between two machines.
+	Distance func(from, to *Node) time.Duration
 	// Shares of frames that are lost, sent twice, and held back for up to LateBy.
 	Loss, Repeat, Late float64
 	// Damage is the share of frames that are followed by a truncated copy, or by garbage.
@@ -76,13 +78,14 @@ type World struct {
 	Rand      *rand.Rand
 	Now       time.Duration
 
-	queue   agenda
-	serial  uint64
-	byAddr  map[string]*Node
-	seeds   []string
-	failure error
-	ledger  *ledger // nil unless the disks are watched
-	digest  uint32  // of every frame so far, if there is a log
+	queue    agenda
+	serial   uint64
+	byAddr   map[string]*Node
+	seeds    []string
+	failure  error
+	ledger   *ledger // nil unless the disks are watched
+	troubles troubles
+	digest   uint32 // of every frame so far, if there is a log
 }
 
 // New starts a cluster's nodes. They found it once the world runs.
@@ -201,8 +204,14 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		from.ControlBytes += uint64(len(frame))
 	}
 	if to == nil || w.Net.Blocked != nil && w.Net.Blocked(from, to, frame) || from.mute || to.deaf || w.chance(w.Net.Loss+from.Sick.Loss) {
+		w.troubles.noteLost(from, to, w.Now)
 		return
 	}
+	delay := w.Net.Delay + from.Sick.Delay
+	if w.Net.Distance != nil {
+		delay += w.Net.Distance(from, to)
+	}
+	w.troubles.noteSent(w, from)
 	if w.Net.Dropped != nil && frame[0] == peerproto.Data {
 		frame = withMessages(frame, func(message []byte) bool { return !w.Net.Dropped(from, to, message) })
 	} else {
@@ -228,7 +237,7 @@ func (w *World) send(from *Node, addr string, frame []byte) {
 		}
 	}
 	// A connection keeps frames in order, unless one is late.
-	arrives := max(from.arrivals[to], leaves+w.Net.Delay+from.Sick.Delay+w.Between(0, w.Net.Jitter))
+	arrives := max(from.arrivals[to], leaves+delay+w.Between(0, w.Net.Jitter))
 	from.arrivals[to] = arrives
 	if w.chance(w.Net.Late) {
 		arrives += w.Between(0, w.Net.LateBy)

@@ -1,0 +1,227 @@
+package control
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/state"
+)
+
+// Each node has a few witnesses, which exchange beats with it all the time. The leader calls a silent node down only once
+// each of them says that it does not hear it either. A witness goes by the gaps between answers, so nobody has to know how long a way takes.
+
+// fewHolders is the most working holders that all witness each other. So the two that a failure leaves alone have both said that they don't hear the third.
+const fewHolders = cluster.FullQuorum + 1
+
+// circle says who witnesses whom in a view.
+type circle struct {
+	nodes []cluster.Node
+	few   bool // see fewHolders
+}
+
+func circleOf(v *cluster.View) circle {
+	holders := 0
+	for i := range v.Nodes {
+		if v.Nodes[i].Holds && v.Nodes[i].Working() {
+			holders++
+		}
+	}
+	return circle{v.Nodes, holders <= fewHolders}
+}
+
+// witnesses yields the next working nodes after the one at a position. Those of a holder are holders.
+func (c circle) witnesses(at int) iter.Seq[*cluster.Node] {
+	return func(yield func(*cluster.Node) bool) {
+		holds, wanted := c.nodes[at].Holds, 1
+		switch {
+		case holds && c.few:
+			wanted = fewHolders
+		case len(c.nodes) <= smallCluster: // one may be the leader
+			wanted = 2
+		}
+		for i := 1; i < len(c.nodes) && wanted > 0; i++ {
+			if n := &c.nodes[(at+i)%len(c.nodes)]; n.Working() && (n.Holds || !holds) {
+				if wanted--; !yield(n) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// witness is a node's watch on others.
+type witness struct {
+	state   *state.State // that circle and watches come from
+	circle  circle
+	watches []watch
+	unheard []cluster.NodeID
+	repeat  timer
+}
+
+type watch struct {
+	node          *cluster.Node
+	heard, beatAt time.Duration
+	refused       bool // a connection to it has broken since it was heard
+}
+
+// beatMessage asks a process for a sign of life, or is that sign.
+type beatMessage struct {
+	Incarnation uint64        `proto:"1"` // of the process that is asked
+	Sent        time.Duration `proto:"2"` // by the witness's clock
+	Answer      bool          `proto:"3"`
+}
+
+func (c *Control) circle() circle {
+	if c.witness.state != c.state {
+		c.findWatches()
+	}
+	return c.witness.circle
+}
+
+func (c *Control) findWatches() {
+	w := &c.witness
+	was := w.watches
+	w.state, w.circle, w.watches = c.state, circleOf(&c.state.View), nil
+	for at := range c.state.Nodes {
+		n := &c.state.Nodes[at]
+		if !n.Working() {
+			continue
+		}
+		for witness := range w.circle.witnesses(at) {
+			if witness.Incarnation != c.incarnation {
+				continue
+			}
+			next := watch{heard: c.now + c.distances.Farthest}
+			if i := slices.IndexFunc(was, func(old watch) bool { return old.node.Incarnation == n.Incarnation }); i >= 0 {
+				next = was[i]
+			}
+			next.node = n
+			w.watches = append(w.watches, next)
+		}
+	}
+}
+
+func (c *Control) tickWitness() {
+	w, every, limit := &c.witness, beat, silence
+	if len(c.circle().nodes) > smallCluster {
+		every, limit = ringBeat, ringSilence
+	}
+	var unheard []cluster.NodeID
+	for i := range w.watches {
+		x := &w.watches[i]
+		quiet := c.now - x.heard
+		if quiet >= limit || x.refused && quiet >= refusedTimeout {
+			unheard = append(unheard, x.node.ID)
+		}
+		if c.now-x.beatAt >= every || quiet >= every+retry && c.now-x.beatAt >= retry {
+			x.beatAt = c.now
+			c.send(kindBeat, beatMessage{Incarnation: x.node.Incarnation, Sent: c.now}, x.node.Addr)
+		}
+	}
+	if !slices.Equal(unheard, w.unheard) || len(unheard) > 0 && w.repeat.due(c.now, ringBeat) {
+		w.unheard, c.follower.news = unheard, true
+	}
+}
+
+func (c *Control) onBeat(m *message, b beatMessage) error {
+	if !b.Answer && b.Incarnation == c.incarnation {
+		b.Answer = true
+		c.send(kindBeat, b, m.From)
+		return nil
+	}
+	for i := range c.witness.watches {
+		if x := &c.witness.watches[i]; b.Answer && x.node.Incarnation == b.Incarnation && c.now-b.Sent <= restartGrace {
+			x.heard, x.refused = c.now, false
+		}
+	}
+	return nil
+}
+
+// noteRefused shortens the wait for a node whose connection has broken.
+func (w *witness) noteRefused(id cluster.NodeID) {
+	for i := range w.watches {
+		w.watches[i].refused = w.watches[i].refused || w.watches[i].node.ID == id
+	}
+}
+
+// excuse leaves out a time in which this process did not run.
+func (w *witness) excuse(gap, now time.Duration) {
+	for i := range w.watches {
+		w.watches[i].heard = min(now, w.watches[i].heard+gap)
+	}
+}
+
+// InRing reports whether this node works in a large cluster, and hears a node that it witnesses.
+func (c *Control) InRing() bool {
+	return len(c.state.Nodes) > smallCluster && len(c.witness.watches) > len(c.witness.unheard)
+}
+
+// withoutHeard takes the positions of the nodes that the leader has waited for in vain, and leaves out those that a witness
+// may still hear. A witness's word is awaited unless the leader gives up on that witness too.
+func (l *leader) withoutHeard(overdue []int) []int {
+	nodes, goes := l.state.Nodes, map[cluster.NodeID]bool{}
+	for _, at := range overdue {
+		goes[nodes[at].ID] = true
+	}
+	isHeard := func(at int) bool {
+		n := &nodes[at]
+		for w := range l.circle().witnesses(at) {
+			if n.Working() && !goes[w.ID] && !slices.Contains(l.peer(w).unheard, n.ID) {
+				delete(goes, n.ID)
+				return true
+			}
+		}
+		return false
+	}
+	for count := 0; count != len(overdue); {
+		count, overdue = len(overdue), slices.DeleteFunc(overdue, isHeard)
+	}
+	return overdue
+}
+
+// noteUnheard takes a witness's word from its status.
+func (l *leader) noteUnheard(s status) {
+	if n := l.state.Node(s.Node.ID); n != nil && n.Incarnation == s.Node.Incarnation {
+		l.peer(n).unheard = s.Unheard
+		for _, id := range s.Unheard {
+			l.probe(id, probeTimeout)
+		}
+	}
+}
+
+func (l *leader) position(n *cluster.Node) int {
+	at, _ := slices.BinarySearchFunc(l.state.Nodes, n.ID, func(m cluster.Node, id cluster.NodeID) int { return int(m.ID) - int(id) })
+	return at
+}
+
+// askWitnesses pings those of a node soon. In a large cluster, they may not know of this leader yet.
+func (l *leader) askWitnesses(n *cluster.Node) {
+	for w := range l.circle().witnesses(l.position(n)) {
+		p := l.peer(w)
+		p.pingAt = min(p.pingAt, max(l.now, p.answered+beat))
+	}
+}
+
+// pingThroughAThird keeps a node in touch with the leader until their frames have a detour. It takes the node's witnesses
+// and the voters in turn. A holder that is down is tried too, while the shards have no other to take its place.
+func (l *leader) pingThroughAThird(n *cluster.Node, p *peer) {
+	if (!n.Working() || p.silent) && (!n.Holds || !l.circle().few) {
+		return
+	}
+	thirds := slices.Collect(l.circle().witnesses(l.position(n)))
+	for _, v := range l.state.Voters {
+		if third := l.state.Node(v.Node); !slices.Contains(thirds, third) {
+			thirds = append(thirds, third)
+		}
+	}
+	thirds = slices.DeleteFunc(thirds, func(third *cluster.Node) bool {
+		return third == n || third.Incarnation == l.incarnation || !third.Working()
+	})
+	if len(thirds) > 0 {
+		third := thirds[p.thirds%len(thirds)]
+		p.thirds++
+		l.sendThrough(third.Addr, kindPing, l.newPing(third.Addr), n.Addr)
+	}
+}

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// heardWithin is how long two machines may go on alone after one of them could hear a third again.
+const heardWithin = 3 * time.Second
+
+// troubles is when something last kept machines from hearing each other. It is taken from the faults, and not from what the nodes believe.
+type troubles struct {
+	anyAt  time.Duration // a process has started, ended or stalled, or the pace of frames has changed
+	lostAt map[[2]*Node]time.Duration
+	delay  time.Duration
+}
+
+func (n *Node) noteTrouble() { n.world.troubles.anyAt = n.world.Now }
+
+func (t *troubles) noteLost(from, to *Node, now time.Duration) {
+	if t.lostAt == nil {
+		t.lostAt = map[[2]*Node]time.Duration{}
+	}
+	t.lostAt[[2]*Node{from, to}], t.lostAt[[2]*Node{to, from}] = now, now
+}
+
+func (t *troubles) noteSent(w *World, from *Node) {
+	if w.Net.Late > 0 || w.Net.Delay != t.delay || from.Sick != (Sickness{}) || w.Costs != (Costs{}) {
+		t.anyAt, t.delay = w.Now, w.Net.Delay
+	}
+}
+
+// couldHear reports whether nothing has come between two machines since some time.
+func (t *troubles) couldHear(a, b *Node, since time.Duration) bool {
+	well := func(n *Node) bool {
+		return n.Ready() && !n.diskStuck && !n.leaving && !n.Core.Control().Handover().Restart
+	}
+	return well(a) && well(b) && t.anyAt < since && t.lostAt[[2]*Node{a, b}] < since
+}
+
+// checkPair requires that neither of the two machines that publish a verdict alone can hear a third that stores shards.
+func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
+	w, pair, since := l.world, stored.machines, stored.since-heardWithin
+	if !w.troubles.couldHear(pair[0], pair[1], since) {
+		return // they may have been unable to change the view
+	}
+	for _, third := range w.Nodes {
+		hears := func(n *Node) bool { return w.troubles.couldHear(n, third, since) }
+		if third.holds && !slices.Contains(pair, third) && slices.ContainsFunc(pair, hears) {
+			w.Failf("%s and %s have published alone, though one of them hears %s: %.200v", pair[0].Name, pair[1].Name, third.Name, v)
+		}
+	}
+}
+
+// checkShowsPairs requires that a view in which two machines commit alone counts as under-replicated.
+func (l *ledger) checkShowsPairs(view *cluster.View) {
+	if view == l.shown {
+		return
+	}
+	l.shown = view
+	alone := func(s cluster.Shard) bool { return s.Present().Quorum < cluster.FullQuorum }
+	if slices.ContainsFunc(view.Shards, alone) && view.UnderReplicated() == 0 {
+		l.world.Failf("two machines commit alone in view %d, and nothing counts as under-replicated", view.Index)
+	}
+}
