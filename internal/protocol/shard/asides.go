@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 )
 
 // Tables that are aside go in one of two ways. If their shard has been reset since, they are handed over.
@@ -15,10 +15,9 @@ func (s *Set) reviewAsides() {
 	if shards := s.disk.NewAsides(); shards != nil {
 		s.asides = slices.DeleteFunc(shards, func(shard int) bool { return s.handoverOf(shard) >= 0 })
 	}
-	view := s.env.View
 	s.asides = slices.DeleteFunc(s.asides, func(shard int) bool {
 		switch a := s.disk.Aside(shard); {
-		case a.Epoch == 0 || a.Epoch < view.Shards[shard].ResetEpoch || view.GaveUp(a.Epoch):
+		case s.isStray(shard, a):
 			s.handovers = append(s.handovers, &handover{shard: shard, tables: a, id: s.env.NewVersion()})
 		case s.hasNewerCopy(shard):
 			a.Delete()
@@ -27,6 +26,10 @@ func (s *Set) reviewAsides() {
 		}
 		return true
 	})
+}
+
+func (s *Set) isStray(shard int, a *replica.Aside) bool {
+	return a.Epoch == 0 || a.Epoch < s.env.View.Shards[shard].ResetEpoch || s.env.View.GaveUp(a.Epoch)
 }
 
 // hasNewerCopy reports whether a shard has all the copies that it can have, and one of them here if this node is a keeper.
@@ -45,11 +48,9 @@ func (s *Set) hasNewerCopy(shard int) bool {
 
 func isIncomplete(m cluster.Member) bool { return m.Stale || m.Has < m.Wants }
 
-// awaitsOwnTables reports whether a request must wait until a shard that began blank has taken what this node has aside.
-// A key would otherwise be judged anew, and the verdicts that it has been given would be left out.
-func (st *seat) awaitsOwnTables(kind peerproto.Kind) bool {
-	if len(st.set.handovers) == 0 || kind == peerproto.KindStrays {
-		return false
-	}
-	return st.log.BeganBlank() && st.set.handoverOf(st.Shard) >= 0
+// salvages reports whether the home of a shard that a reset has left blank is yet to hand over what it has aside.
+// No second holder is verified until then, so the shard answers nobody else: a key would be judged anew, and lose its published verdicts.
+func (st *seat) salvages() bool {
+	isStray := func(a *replica.Aside) bool { return st.set.isStray(st.Shard, a) }
+	return st.placement.OneCopy && st.log.BeganBlank() && slices.ContainsFunc(st.set.disk.Asides(st.Shard), isStray)
 }

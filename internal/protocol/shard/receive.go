@@ -124,7 +124,7 @@ func (st *seat) request(from cluster.NodeID, message []byte, r *codec.Reader) {
 	if st.changed {
 		s.Settle()
 	}
-	if h := st.home; h != nil && !st.placement.OneCopy && !st.awaitsOwnTables(message[0]) {
+	if h := st.home; h != nil && (!st.placement.OneCopy || message[0] == peerproto.KindStrays && st.salvages()) {
 		if !s.awaitsRules(from, message, *r) && !s.awaitsDisk(h, from, message, *r) {
 			h.serve(from, message, r)
 		}

@@ -72,6 +72,7 @@ func (st *seat) reportMembers() {
 			st.verify(m.Node, cluster.States)
 		case p.Member(m.Node).Away:
 			st.teach(m)
+		case st.salvages():
 		case m.Answered && (m.Synced >= log.First() || m.Level < p.Member(m.Node).Has):
 			st.verify(m.Node, m.Level)
 		}

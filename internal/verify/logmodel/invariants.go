@@ -15,6 +15,7 @@ const (
 	oneLeaderInvariant    = "one leader for a ballot"
 	completenessInvariant = "leader completeness"
 	retentionInvariant    = "retention"
+	copiesInvariant       = "old copies"
 	tablesInvariant       = "whole tables"
 	replayInvariant       = "replay"
 	watermarkInvariant    = "watermark"
@@ -161,6 +162,19 @@ func (w *World) checkNotBehind(p *process) {
 	}
 	then, now := p.placement().Member(p.id), w.view.Shards[0].Member(p.id)
 	check(then == nil || now == nil || min(then.Has, now.Has) == cluster.Nothing, retentionInvariant, "the entries that keeper %d lacks are gone", p.id)
+}
+
+// checkKeepsCopy is for a member whose tables go. It must have set them aside, unless three others have had whole ones.
+func (w *World) checkKeepsCopy(p *process) {
+	isAside, others := p.isAside, 0
+	if p.isAside = false; isAside || w.lossy || p.view == nil || p.level == cluster.Nothing || p.group.End() == 0 {
+		return
+	}
+	for _, other := range w.processes {
+		others += count(other != p && (other.level != cluster.Nothing || other.damaged || other.hasGivenUp))
+	}
+	check(others >= cluster.FullQuorum, copiesInvariant, "node %d deletes its tables, and %d others have whole ones", p.id, others)
+	p.hasGivenUp = true
 }
 
 // whole reports whether the view shows nothing left to repair.

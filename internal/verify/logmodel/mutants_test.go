@@ -39,6 +39,7 @@ var mutants = []mutant{
 	{"needs_restart_doubted", plannerCode + "repair.go", "a.Restarted || match(a.Node)", "a.Restarted"},
 	{"needs_every_keeper", logCode + "leader.go", "everywhere = min(everywhere, commit);", "everywhere = commit;"},
 	{"needs_away_keeper", logCode + "leader.go", "if m.role != cluster.Nothing {\n\t\t\teverywhere", "if m.role != cluster.Nothing && !m.away {\n\t\t\teverywhere"},
+	{"needs_old_copy", logCode + "keep.go", "g.PredatesReset() || !g.othersAreWhole()", "g.PredatesReset()"},
 	{"trim_is_saved", logCode + "group.go", "l.base != base", "l.base < base"},
 	{"drop_is_saved", logCode + "group.go", "if g.unsaved { //", "if g.unsaved && n.written > n.synced { //"},
 	{"watermark_survives_loss", logCode + "leader.go", "m.acked <= g.leader.raisedAt", "!m.greeted"},

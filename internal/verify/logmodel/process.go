@@ -21,6 +21,8 @@ type machine struct {
 	backup  image
 	synced  []held // all entries that it has ever synced
 	damaged bool   // its disk has been old or empty
+	// hasGivenUp means that it has rightly deleted its tables, which a member with an older view may still count on.
+	hasGivenUp bool
 }
 
 // process is one run of a node. It does for its one Group what package shard does.
@@ -33,6 +35,7 @@ type process struct {
 	group *replication.Group // nil while it has no part in the shard
 	view  *cluster.View      // nil during the replay
 
+	isAside  bool // its tables are, and have yet to be cleared
 	stalled  bool // its disk is
 	deferred bool // it has had entries that its write-ahead log did not, so syncedAt may be too far
 	unsynced []held

@@ -70,15 +70,24 @@ func (*process) Ready() bool { return true }
 
 func (p *process) Clear() {
 	p.world.checkNotBehind(p)
+	p.world.checkKeepsCopy(p)
 	p.tables = tables{origin: p.origin}
 }
+
+func (p *process) Join(role cluster.Level, origin uint64, fromStart bool) {
+	if role == cluster.Nothing {
+		p.world.checkKeepsCopy(p)
+	}
+	p.tables.Join(role, origin, fromStart)
+}
+
+func (p *process) SetAside() { p.isAside = true }
 
 func (p *process) AppendWhole(b []byte, index uint64) []byte {
 	entry := p.group.Unapplied()[index-p.group.Applied()-1]
 	return append(append(b, wholeMark...), bytes.TrimPrefix(entry, wholeMark)...)
 }
 
-func (p *process) SetAside()     {}
 func (p *process) Truncated()    {}
 func (p *process) StateChanged() {}
 func (p *process) Progressed()   {}

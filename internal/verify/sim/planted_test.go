@@ -100,6 +100,26 @@ var bugs = []bug{
 		tests: []string{"TestRandomProgramsRecordTheirTrueOrder"},
 	},
 	{
+		name: "old-copy-wiped", file: "protocol/replication/keep.go",
+		old: "!g.othersAreWhole())", with: "!g.othersAreWhole() && !PLANTED)",
+		tests: []string{"TestVerdictsOutliveTwoMachinesWhileTheThirdIsCopiedTo", "TestRandomFaults"},
+	},
+	{
+		name: "old-copy-deleted-early", file: "protocol/shard/asides.go",
+		old: "case s.hasNewerCopy(shard):", with: "case s.hasNewerCopy(shard) || PLANTED:",
+		tests: []string{"TestVerdictsOutliveTwoMachinesWhileTheThirdIsCopiedTo", "TestRandomFaults"},
+	},
+	{
+		name: "witnesses-ignored", file: "protocol/control/witness.go",
+		old: "if n.Working() && !goes[w.ID]", with: "if !PLANTED && n.Working() && !goes[w.ID]",
+		tests: []string{"TestAHolderThatOneOtherHearsStaysUp"},
+	},
+	{
+		name: "heard-holder-stays-down", file: "protocol/control/detect.go", // only the ledger can tell
+		old: "back := p.wellFrom != 0", with: "back := !PLANTED && p.wellFrom != 0",
+		tests: []string{"TestTwoStopPublishingAloneOnceEitherHearsTheThird"},
+	},
+	{
 		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
 		old:   "return synced >= l.quorum",
 		with:  "if PLANTED { return synced > 0 }; return synced >= l.quorum",
