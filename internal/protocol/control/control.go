@@ -52,6 +52,8 @@ type Config struct {
 type Env interface {
 	// Send copies msg. It may lose, reorder or duplicate messages. addr is never the node's own.
 	Send(addr string, msg []byte)
+	// SendDirect is Send without any detour.
+	SendDirect(addr string, msg []byte)
 	// Save replaces the node's one blob, and may keep state. Each Save is answered by a call of Saved.
 	Save(state []byte)
 	// SaveText and DeleteText change what is stored beside the blob, under a hash. Such changes and Saves become durable in their order.

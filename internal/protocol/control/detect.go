@@ -179,7 +179,7 @@ func (l *leader) onStatus(s status) {
 		return
 	}
 	sent := l.elected + s.Stamp - 1
-	if s.Term != l.term || l.now-sent > restartGrace {
+	if s.Term != l.term || l.now-sent > longestWay {
 		return
 	}
 	n := l.state.Node(s.Node.ID)

@@ -59,7 +59,14 @@ func (c *Control) sendByCourier(to string, msg []byte) {
 // sendThrough sends a message only by way of a third node.
 func (c *Control) sendThrough(third string, k kind, body any, to string) {
 	m := c.newMessage(k, body)
-	c.send(kindErrand, errand{To: to, Message: seal(c.format(), &m), Once: true}, third)
+	c.passOn(errand{To: to, Message: seal(c.format(), &m), Once: true}, third)
+}
+
+// passOn takes no detour, so a node that the leader hears is never more than one third away from it, as routing needs.
+func (c *Control) passOn(e errand, addr string) {
+	if m := c.newMessage(kindErrand, e); addr != c.cfg.Addr {
+		c.env.SendDirect(addr, seal(c.format(), &m))
+	}
 }
 
 func (c *Control) onErrand(m *message, e errand) error {
@@ -68,6 +75,9 @@ func (c *Control) onErrand(m *message, e errand) error {
 		if !has && c.stranded() {
 			c.useCourier(e.To, m.From)
 		}
+		return nil
+	case e.To != c.cfg.Addr && e.Once:
+		c.passOn(e, e.To)
 		return nil
 	case e.To != c.cfg.Addr:
 		c.send(kindErrand, e, e.To)

@@ -10,6 +10,7 @@ import (
 type sendCounter map[string]int
 
 func (s sendCounter) Send(addr string, _ []byte) { s[addr]++ }
+func (sendCounter) SendDirect(string, []byte)    {}
 func (sendCounter) Save([]byte)                  {}
 func (sendCounter) SaveText(_, _ string)         {}
 func (sendCounter) DeleteText(string)            {}

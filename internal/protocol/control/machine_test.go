@@ -164,6 +164,8 @@ func (m *machine) Save(state []byte) {
 	m.w.after(m.w.upTo(m.w.syncTime), sync)
 }
 
+func (m *machine) SendDirect(addr string, msg []byte) { m.Send(addr, msg) }
+
 func (m *machine) Send(addr string, msg []byte) {
 	w, to, sender := m.w, m.w.byAddr[addr], m.Control
 	if to == m {

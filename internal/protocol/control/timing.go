@@ -25,6 +25,7 @@ const (
 	ownStall        = 100 * ms
 	wariness        = limits.Wariness // added when many nodes are silent at once
 	restartGrace    = 2000 * ms       // for other nodes to start too, when the leader itself has just started
+	longestWay      = 2000 * ms       // an answer that takes longer does not count
 	steady          = 250 * ms        // of prompt answers bring a node back
 )
 

@@ -17,8 +17,8 @@ const fewHolders = cluster.FullQuorum + 1
 
 // circle says who witnesses whom in a view.
 type circle struct {
-	nodes []cluster.Node
-	few   bool // see fewHolders
+	nodes   []cluster.Node
+	holders int // that work
 }
 
 func circleOf(v *cluster.View) circle {
@@ -28,15 +28,17 @@ func circleOf(v *cluster.View) circle {
 			holders++
 		}
 	}
-	return circle{v.Nodes, holders <= fewHolders}
+	return circle{v.Nodes, holders}
 }
+
+func (c circle) few() bool { return c.holders <= fewHolders }
 
 // witnesses yields the next working nodes after the one at a position. Those of a holder are holders.
 func (c circle) witnesses(at int) iter.Seq[*cluster.Node] {
 	return func(yield func(*cluster.Node) bool) {
 		holds, wanted := c.nodes[at].Holds, 1
 		switch {
-		case holds && c.few:
+		case holds && c.few():
 			wanted = fewHolders
 		case len(c.nodes) <= smallCluster: // one may be the leader
 			wanted = 2
@@ -132,7 +134,7 @@ func (c *Control) onBeat(m *message, b beatMessage) error {
 		return nil
 	}
 	for i := range c.witness.watches {
-		if x := &c.witness.watches[i]; b.Answer && x.node.Incarnation == b.Incarnation && c.now-b.Sent <= restartGrace {
+		if x := &c.witness.watches[i]; b.Answer && x.node.Incarnation == b.Incarnation && c.now-b.Sent <= longestWay {
 			x.heard, x.refused = c.now, false
 		}
 	}
@@ -160,15 +162,23 @@ func (c *Control) InRing() bool {
 
 // withoutHeard takes the positions of the nodes that the leader has waited for in vain, and leaves out those that a witness
 // may still hear. A witness's word is awaited unless the leader gives up on that witness too.
+//
+// Other nodes may have no way to one that the leader can't reach even through a third. So that goes in the end, unless two holders would be left alone.
 func (l *leader) withoutHeard(overdue []int) []int {
-	nodes, goes := l.state.Nodes, map[cluster.NodeID]bool{}
+	nodes, goes, holders := l.state.Nodes, map[cluster.NodeID]bool{}, l.circle().holders
 	for _, at := range overdue {
-		goes[nodes[at].ID] = true
+		if goes[nodes[at].ID] = true; nodes[at].Holds && nodes[at].Working() {
+			holders--
+		}
 	}
 	isHeard := func(at int) bool {
 		n := &nodes[at]
+		needed := n.Holds && holders < cluster.FullQuorum
+		if !n.Working() || !needed && l.now >= l.peer(n).deadline+longestWay {
+			return false
+		}
 		for w := range l.circle().witnesses(at) {
-			if n.Working() && !goes[w.ID] && !slices.Contains(l.peer(w).unheard, n.ID) {
+			if !goes[w.ID] && !slices.Contains(l.peer(w).unheard, n.ID) {
 				delete(goes, n.ID)
 				return true
 			}
@@ -207,7 +217,7 @@ func (l *leader) askWitnesses(n *cluster.Node) {
 // pingThroughAThird keeps a node in touch with the leader until their frames have a detour. It takes the node's witnesses
 // and the voters in turn. A holder that is down is tried too, while the shards have no other to take its place.
 func (l *leader) pingThroughAThird(n *cluster.Node, p *peer) {
-	if (!n.Working() || p.silent) && (!n.Holds || !l.circle().few) {
+	if (!n.Working() || p.silent) && (!n.Holds || !l.circle().few()) {
 		return
 	}
 	thirds := slices.Collect(l.circle().witnesses(l.position(n)))

@@ -8,16 +8,21 @@ import (
 
 // controlEnv gives the control group its share of the network and the disk.
 type controlEnv struct {
-	disk     *nodeDisk
-	send     func(addr string, frame []byte)
-	frame    []byte
-	unsynced []disk.Position
+	disk             *nodeDisk
+	send, sendDirect func(addr string, frame []byte)
+	frame            []byte
+	unsynced         []disk.Position
 }
 
 // Send implements control.Env.
-func (e *controlEnv) Send(addr string, message []byte) {
+func (e *controlEnv) Send(addr string, message []byte) { e.send(addr, e.frameOf(message)) }
+
+// SendDirect implements control.Env.
+func (e *controlEnv) SendDirect(addr string, message []byte) { e.sendDirect(addr, e.frameOf(message)) }
+
+func (e *controlEnv) frameOf(message []byte) []byte {
 	e.frame = append(append(e.frame[:0], peerproto.Control), message...)
-	e.send(addr, e.frame)
+	return e.frame
 }
 
 // Save implements control.Env.

@@ -126,7 +126,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	}
 	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
 	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Deliver: c.receiveMessages, DeliverFrame: c.receiveDetoured})
-	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl}, host.New(&c.env), query.New(&c.env)
+	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl, sendDirect: c.transmit}, host.New(&c.env), query.New(&c.env)
 	c.joinNotes()
 	var err error
 	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {

@@ -73,6 +73,16 @@ func (e *Env) Redirected(m *peerproto.Redirect) {
 	l.Serial++
 }
 
+// AskAgain has the open questions to a node repeated, since its link has lost them and there is now another way.
+func (e *Env) AskAgain(node cluster.NodeID) {
+	for i := range e.Leaders() {
+		if l := &e.leaders.list[i]; l.Node == node {
+			l.Serial++
+			e.leaders.changed = true
+		}
+	}
+}
+
 // ShareLeader tells another node who leads a shard, if the view does not.
 func (e *Env) ShareLeader(to cluster.NodeID, shard int) {
 	m := peerproto.Redirect{Shard: shard, Leader: e.Leaders()[shard].Node}

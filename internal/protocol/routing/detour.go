@@ -140,6 +140,7 @@ func (r *Router) takeDetour(l *link, via cluster.NodeID) {
 	if l.detour == 0 {
 		view := r.env.View
 		r.env.Log.Warn("a node answers only through another, so its messages take a detour", "node", view.Node(l.id).Name, "through", view.Node(via).Name)
+		r.env.AskAgain(l.id)
 	}
 	l.detour = via
 }

@@ -99,12 +99,9 @@ func TestKeysWaitUnderASecondMoreForADistantFollower(t *testing.T) {
 		n, _ := s.followers()
 		return n
 	}
-	var late error
 	for seed := range uint64(4) {
-		longest := killDistant(t, seed+1, follower)
-		if longest > 1400*ms {
-			late = fmt.Errorf("an event waited %v", longest)
+		if longest := killDistant(t, seed+1, follower); longest > 1400*ms {
+			t.Errorf("an event waited %v", longest)
 		}
 	}
-	known.Bug(t, late)
 }

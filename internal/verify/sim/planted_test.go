@@ -111,7 +111,7 @@ var bugs = []bug{
 	},
 	{
 		name: "witnesses-ignored", file: "protocol/control/witness.go",
-		old: "if n.Working() && !goes[w.ID]", with: "if !PLANTED && n.Working() && !goes[w.ID]",
+		old: "if !goes[w.ID]", with: "if !PLANTED && !goes[w.ID]",
 		tests: []string{"TestAHolderThatOneOtherHearsStaysUp"},
 	},
 	{

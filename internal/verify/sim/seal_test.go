@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 func restartEach(s *stage, nodes ...*Node) {
@@ -47,10 +48,10 @@ func TestRestartsDuringAStateRecoveryNeedNoOperator(t *testing.T) {
 // The witness comes back without the last commit, which only it and the holders had.
 func TestOldDiskDuringAStateRecoveryIsNotTrusted(t *testing.T) {
 	s := newStage(t, 5, 1)
-	s.SyncTime = 0 // so that no spare stands in
 	s.ack(s.home, ev("before", "a", "s", 1))
 	s.Run(2 * time.Second)
-	old := s.witness.Snapshot()
+	old, home := s.witness.Snapshot(), s.home.Core
+	s.drop(func(from, to *Node, _ peerproto.Kind) bool { return from.Core == home && slices.Contains(s.spares, to) }) // so that none stands in
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.home.Kill()
 	s.backup.Kill()
