@@ -24,6 +24,7 @@ type NodeCmd struct {
 	Zone      string   `placeholder:"NAME" help:"The zone or rack whose machines fail together. A cluster with three or more outlives any one."`
 
 	NoShards       bool          `help:"Hold no shards, as suits a short-lived machine."`
+	Stays          bool          `help:"With --no-shards: the machine and its disk are there to stay, so it may vote like a node with shards."`
 	Shards         int           `default:"${default_shards}" help:"The number of shards, which may be rounded up by a quarter. It counts only at founding."`
 	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
@@ -73,7 +74,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	err := node.Run(ctx, node.Config{
 		Name: c.ID, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
 		Access: c.access(), Reload: reload, Restart: restart,
-		NoShards: c.NoShards, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
+		NoShards: c.NoShards, Stays: c.Stays, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
 		TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
 	})
 	if errors.Is(err, node.ErrNotHandedOver) {

@@ -27,6 +27,8 @@ type Node struct {
 	State       NodeState `proto:"5"`
 	Holds       bool      `proto:"6"` // may be a member of shards
 	Voter       bool      `proto:"7"`
+	// Stays means that the node is to vote as freely as a holder, though it has no shards.
+	Stays bool `proto:"42"`
 	// Timeouts are the process's flags. Only those of the view are in force.
 	Timeouts Timeouts `proto:"8"`
 	// Zone names the machines that fail together with this one, or is "".
@@ -71,6 +73,9 @@ func (v *View) HasReplaced(down *Node) bool {
 
 // Working reports whether the node is believed to answer.
 func (n *Node) Working() bool { return n != nil && n.State <= Leaving }
+
+// Lasts reports whether the node is expected to come back with its disk. Any other may vanish at any time.
+func (n *Node) Lasts() bool { return n.Holds || n.Stays }
 
 // Prompt reports whether the node is believed to answer, and about as fast as the others.
 func (n *Node) Prompt() bool { return n.Working() && n.Slow == NotSlow }

@@ -28,6 +28,7 @@ type Config struct {
 	Seeds      []string // the founders' addresses
 	Zone       string   // the machines that fail together with this one, or ""
 	Holds      bool     // may be a member of shards
+	Stays      bool     // see cluster.Node
 	Shards     int      // counts only at founding; 0 means cluster.DefaultShards
 	// Timeouts are what this node asks for: see updateSettings.
 	Timeouts cluster.Timeouts

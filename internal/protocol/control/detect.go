@@ -22,6 +22,7 @@ type peer struct {
 	answered      time.Duration // when the last answered ping was sent
 	wellFrom      time.Duration // start of the present run of good answers, or 0
 	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
+	refused       bool          // a connection to it, since its last answer
 	silent, stuck bool          // the leader has given up on it, for either cause
 	patience      time.Duration // that it has asked for, unless a connection to it has broken since
 
@@ -201,7 +202,7 @@ func (l *leader) onStatus(s status) {
 		p.roundTrip = max(p.roundTrip, l.now-p.askedAt)
 	}
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
-	p.thirds = 0
+	p.thirds, p.refused = 0, false
 	l.changed = l.changed || p.restarting != s.Restarting || n.Holds && s.Usage.Room(n.Room) != n.Room
 	p.usage = s.Usage
 	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)

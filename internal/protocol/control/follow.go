@@ -53,7 +53,7 @@ type follower struct {
 func (c *Control) node() cluster.Node {
 	return cluster.Node{
 		ID: c.self, Name: c.cfg.Name, Addr: c.cfg.Addr, Incarnation: c.incarnation,
-		Holds: c.cfg.Holds, Timeouts: c.cfg.Timeouts, Zone: c.cfg.Zone, CopyTime: c.copyTime, Format: cluster.Format,
+		Holds: c.cfg.Holds, Stays: c.cfg.Stays, Timeouts: c.cfg.Timeouts, Zone: c.cfg.Zone, CopyTime: c.copyTime, Format: cluster.Format,
 	}
 }
 

@@ -9,11 +9,9 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
-
-// foundingIndex is the index of a cluster's first state. The founders' Raft ids lie below it.
-const foundingIndex = maxVoters + 1
 
 // ErrSecondCluster ends a process whose cluster has never had rules, and so has no data, once it hears of one that has.
 // The node should start again with an empty disk, and then joins that one.
@@ -131,7 +129,7 @@ func (c *Control) whyNoCluster() string {
 
 func (c *Control) found() {
 	s := &state.State{Mark: consensus.Mark{Term: 1, Index: 1}}
-	s.Cluster, s.Index, s.Shards = c.cfg.Rand.Uint64()|1, foundingIndex, make([]cluster.Shard, c.cfg.Shards)
+	s.Cluster, s.Index, s.Shards = c.cfg.Rand.Uint64()|1, roster.FoundingIndex, make([]cluster.Shard, c.cfg.Shards)
 	s.Nodes = []cluster.Node{c.node()}
 	for _, addr := range c.cfg.Seeds[1:] {
 		s.Nodes = append(s.Nodes, c.founding.blanks[addr].node)
@@ -169,7 +167,7 @@ func (c *Control) join(id uint64, clock time.Duration) {
 // joins the first cluster that it hears of. It leaves one only if that never
 // committed anything, as when a founder crashed half-way and founded again, or if it never had rules.
 func (c *Control) checkCluster(m *message) (ours bool, err error) {
-	if m.Cluster != c.cluster && (c.cluster == 0 && m.Index > 0 || c.state.Index <= foundingIndex && m.Index > foundingIndex) {
+	if m.Cluster != c.cluster && (c.cluster == 0 && m.Index > 0 || c.state.Index <= roster.FoundingIndex && m.Index > roster.FoundingIndex) {
 		c.join(m.Cluster, m.Time)
 	}
 	if m.Cluster != c.cluster {
@@ -178,7 +176,7 @@ func (c *Control) checkCluster(m *message) (ours bool, err error) {
 	switch {
 	case m.Cluster == c.cluster:
 		if m.Index > 0 {
-			c.founding.heard, c.founding.living = c.now, c.founding.living || m.Index > foundingIndex
+			c.founding.heard, c.founding.living = c.now, c.founding.living || m.Index > roster.FoundingIndex
 		}
 		return true, nil
 	case m.Cluster == 0 || c.cluster == 0:
@@ -188,7 +186,7 @@ func (c *Control) checkCluster(m *message) (ours bool, err error) {
 	case m.Kind == kindStatus:
 		c.send(kindForeign, nil, m.From)
 	case m.Kind == kindForeign && !m.Ruled && len(c.state.Rules) > 0 && (c.led() || c.now-c.started < groupLost): // those seeds may be about to yield
-	case m.Kind == kindForeign && m.Index > foundingIndex:
+	case m.Kind == kindForeign && m.Index > roster.FoundingIndex:
 		c.noteForeign(m.From)
 	}
 	return false, fmt.Errorf("%q belongs to cluster %016x, and this node to %016x", m.From, m.Cluster, c.cluster)

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -46,7 +47,7 @@ func (c *Control) noteMissedKeys(old, next *state.State) {
 	if !slices.ContainsFunc(next.Gaps, func(g cluster.Gap) bool { return old.Index < g.Before }) {
 		return
 	}
-	states := statesAlong(old, c.ownLog())
+	states := roster.StatesAlong(old, c.ownLog())
 	last := states[len(states)-1]
 	gap, missed := next.GapAt(last.Index)
 	if !missed {

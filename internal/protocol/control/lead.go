@@ -108,7 +108,7 @@ func (l *leader) tick() {
 		l.changed = l.changed || l.now-l.planned >= time.Second
 	}
 	for _, v := range l.state.Voters {
-		_, news := l.newlySynced(v)
+		_, news := l.roster().NewlySynced(v)
 		l.changed = l.changed || news
 	}
 	l.tickPeers()
@@ -122,20 +122,20 @@ func (l *leader) tick() {
 func (l *leader) hasMajority(voters []state.Voter, within time.Duration) bool {
 	n := 0
 	for _, v := range voters {
-		if l.voterAnswers(v, within) {
+		if l.quiet(v) < within {
 			n++
 		}
 	}
 	return n > len(voters)/2
 }
 
-// voterAnswers gives a voter that is new to this leader the benefit of the doubt, once.
-func (l *leader) voterAnswers(v state.Voter, within time.Duration) bool {
+// quiet is how long ago a voter last answered. One that is new to this leader gets the benefit of the doubt, once.
+func (l *leader) quiet(v state.Voter) time.Duration {
 	heard, known := l.voterHeard[v.ID]
-	if !known {
+	if !known || v.ID == l.group.ID() {
 		heard, l.voterHeard[v.ID] = l.now, l.now
 	}
-	return v.ID == l.group.ID() || l.now-heard < within
+	return l.now - heard
 }
 
 func (l *leader) onRequest(r request) {
@@ -197,7 +197,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	}
 	l.updateHistories(&old.View, &next.View, now)
 	l.planner.Plan(&next.View, now, l.now-l.lastDeath >= rebalanceHold)
-	add, remove := l.updateVoters(next)
+	add, remove := l.roster().Update(next)
 	l.retireNodes(next, now)
 	l.reports, l.proposed, l.requests = l.reports[:0], l.requests, nil
 	// A request is answered only after a commit, which proves that this node still leads.

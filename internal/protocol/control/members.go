@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -100,7 +101,7 @@ func (l *leader) retireNodes(next *state.State, now time.Duration) {
 		}
 	}
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(n cluster.Node) bool {
-		if n.Working() || n.Voter || seats[n.ID] > 0 || former[n.ID] || now-n.GoneAt < forgetAfter {
+		if n.Working() || n.Voter || seats[n.ID] > 0 || former[n.ID] || now-n.GoneAt < roster.ForgetAfter {
 			return false
 		}
 		if n.State == cluster.Down && n.Holds && l.state.ZoneIsDown(n.Zone) && l.state.LacksZones() { // or else all would seem well
@@ -130,8 +131,8 @@ func (l *leader) handedOver(n *cluster.Node, seats int) bool {
 func (l *leader) heir() (heir state.Voter) {
 	for _, v := range l.state.Voters {
 		n := l.state.Node(v.Node)
-		able := v.ID != l.group.ID() && l.peer(n).wants(l.now) == cluster.Up && !n.Restarting && l.voterAnswers(v, 2*beat)
-		if best := l.state.Node(heir.Node); able && (heir.ID == 0 || !best.Prompt() || !best.Holds && n.Holds && n.Prompt()) {
+		able := v.ID != l.group.ID() && l.peer(n).wants(l.now) == cluster.Up && !n.Restarting && l.quiet(v) < roster.Lately
+		if best := l.state.Node(heir.Node); able && (heir.ID == 0 || !best.Prompt() || n.Prompt() && (!best.Holds && n.Holds || !best.Lasts() && n.Lasts())) {
 			heir = v
 		}
 	}
@@ -144,106 +145,27 @@ func (l *leader) handOver() {
 	if heir.ID == 0 {
 		return
 	}
-	outranked := !self.Holds && l.successor(l.state, self.ID) != nil && l.state.Node(heir.Node).Holds
+	outranked := l.roster().Yields(self, l.state.Node(heir.Node))
 	if l.leaving || self.Restarting || (self.Slow != cluster.NotSlow || outranked) && l.state.Node(heir.Node).Prompt() {
 		l.handsOver = true
 		l.group.Transfer(heir.ID)
 	}
 }
 
-// newlySynced returns a voter's new record if its process has the log on its disk, and the state does not say so yet.
-// A restarted one must have the entry that admitted it, which no earlier process can have acknowledged.
-func (l *leader) newlySynced(v state.Voter) (state.Voter, bool) {
-	n, through := l.state.Node(v.Node), l.state.Mark.Index
-	if v.Newcomer(n) {
-		through = 1
-	}
-	return v.Synced(n), v != v.Synced(n) && l.group.HasSynced(v.ID, through)
+// roster is what this leader knows, for choosing the voters.
+func (l *leader) roster() roster.Leader {
+	return roster.Leader{ID: l.group.ID(), Now: l.Now(l.now), Committed: l.state, Health: l.health, Quiet: l.quiet, HasSynced: l.group.HasSynced}
 }
 
-// recordSyncs notes in a draft which voters have the log, and reports whether a newcomer is still to be waited for.
-func (l *leader) recordSyncs(next *state.State) (awaited bool) {
-	for i, v := range next.Voters {
-		if synced, news := l.newlySynced(v); news {
-			next.Voters[i] = synced
-		} else if n := next.Node(v.Node); v.Newcomer(n) && n.Working() && l.voterAnswers(v, voterGrace) {
-			awaited = true
-		}
+func (l *leader) health(n *cluster.Node) (h roster.Health) {
+	p := l.peers[n.ID]
+	if p == nil || p.incarnation != n.Incarnation {
+		return h
 	}
-	return awaited
-}
-
-// updateVoters adds or removes at most one voter in a draft, and returns its Raft id.
-func (l *leader) updateVoters(next *state.State) (add, remove uint64) {
-	if l.recordSyncs(next) {
-		return 0, 0
+	h.State, h.For, h.Ended = p.state, l.now-p.since, p.refused
+	h.Drained = p.state == cluster.Leaving && p.drainedAt != 0 && l.planner.CanDrain()
+	if p.deadline == 0 || p.deadline-l.now > silence-beat {
+		h.WellFrom = p.wellFrom
 	}
-	unfit, spare, allWell := l.reviewVoters(next)
-	voters, wanted := slices.Clone(next.Voters), next.VotersWanted()
-	var candidate *cluster.Node
-	switch {
-	case unfit.ID != 0 || len(voters) < wanted:
-		candidate = l.candidate(next, unfit.Node)
-	case allWell && len(voters) == wanted: // a voter that is outranked goes once its successor has come
-		candidate = l.successor(next, spare.Node)
-	}
-	// One that is leaving still votes, so its successor comes first. Four voters would not outlive two failures.
-	succeeded := candidate != nil && len(voters) <= wanted && l.leavesInOrder(next, unfit)
-	switch {
-	case unfit.ID != 0 && len(voters) > minVoters && !succeeded:
-		remove = unfit.ID
-	case candidate != nil:
-		add = next.Index
-		voters = append(voters, state.Voter{ID: add, Node: candidate.ID, Incarnation: candidate.Incarnation})
-	case unfit.ID != 0 && len(voters) == minVoters && l.isGoing(unfit):
-		remove = unfit.ID // both others are needed anyway, and this way either can restart
-	case allWell && len(voters) > wanted:
-		remove = spare.ID
-	default:
-		return 0, 0
-	}
-	voters = slices.DeleteFunc(voters, func(v state.Voter) bool { return v.ID == remove })
-	if !l.hasMajority(voters, 2*beat) {
-		delete(l.voterHeard, add)
-		return 0, 0
-	}
-	next.SetVoters(voters)
-	return add, remove
-}
-
-// leavesInOrder reports whether a voter's node is leaving, and still answers.
-func (l *leader) leavesInOrder(s *state.State, v state.Voter) bool {
-	return v.ID != 0 && s.Node(v.Node).State == cluster.Leaving && l.voterAnswers(v, 2*beat)
-}
-
-// isGoing reports whether a voter's node has handed its shards over, or has been down or left for voterGrace.
-func (l *leader) isGoing(v state.Voter) bool {
-	p := l.peer(l.state.Node(v.Node))
-	return p.state == cluster.Leaving && p.drainedAt != 0 && l.planner.CanDrain() || p.state >= cluster.Down && l.now-p.since >= voterGrace
-}
-
-// reviewVoters finds a voter that should lose its vote, and the one that is easiest to spare. Neither is the leader.
-func (l *leader) reviewVoters(s *state.State) (unfit, spare state.Voter, allWell bool) {
-	allWell = true
-	worst := 0
-	for _, v := range s.Voters {
-		n := s.Node(v.Node)
-		allWell = allWell && n.State == cluster.Up && l.voterAnswers(v, 2*beat)
-		if v.ID == l.group.ID() {
-			continue
-		}
-		if r := rank(s, n, 0); r >= worst {
-			spare, worst = v, r
-		}
-		// A node whose disk hangs goes on answering heartbeats.
-		p := l.peer(l.state.Node(v.Node))
-		stuck := n.State == cluster.Down && p.state == cluster.Down && l.now-p.since >= voterGrace
-		switch silent := !l.voterAnswers(v, voterGrace); {
-		case silent, stuck, n.State == cluster.Left:
-			return v, spare, false
-		case n.State == cluster.Leaving:
-			unfit = v
-		}
-	}
-	return unfit, spare, allWell
+	return h
 }

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -88,7 +89,7 @@ func (c *Control) refound(r *recovery) {
 		}
 	}
 	log := consensus.Newest(0, c.state.Mark, disks)
-	states := statesAlong(c.state, log)
+	states := roster.StatesAlong(c.state, log)
 	r.disks[c.cfg.Addr] = answeredDisk{c.ownDisk(), c.state.Index, c.now, c.voter.logID}
 	if r.findsMajorities(states) {
 		c.log.Warn("not founding the control group anew, since most voters are running and can elect a leader")

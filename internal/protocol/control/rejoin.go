@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -130,47 +131,15 @@ func (c *Control) settleRejoin(id uint64) {
 	c.startVoting(id, log)
 }
 
-// weighDisks judges by the state's voters, and by each later set that the log names, since that may have committed more.
-func (c *Control) weighDisks(j *rejoin, log consensus.Log) consensus.Certainty {
+func (c *Control) weighDisks(j *rejoin, log consensus.Log) (certainty consensus.Certainty) {
 	if j.weighed != log.Last() || j.states == nil || j.states[0] != c.state {
-		j.weighed, j.states = log.Last(), statesAlong(c.state, log)
+		j.weighed, j.states = log.Last(), roster.StatesAlong(c.state, log)
 	}
-	certainty := consensus.Sure
-	j.awaited = j.awaited[:0]
-	for _, s := range j.states {
-		var disks []consensus.Disk
-		var silent []string
-		for _, v := range s.Voters {
-			name := s.Node(v.Node).Name
-			if d, answered := j.disks[name]; answered {
-				d.Live = d.Live && d.logID == v.ID
-				d.Kept = d.logID == v.ID || slices.Contains(d.Lineage, v.Incarnation) // a newcomer may not have heard of its appointment
-				disks = append(disks, d.Disk)
-			} else {
-				silent = append(silent, name)
-			}
-		}
-		if s.Index == foundingIndex && len(silent) == 0 {
-			continue // no voter knows of a commit, so an empty disk has lost nothing
-		}
-		certainty = min(certainty, consensus.Weigh(len(s.Voters), disks))
-		if certainty == consensus.Unknown {
-			j.awaited = silent
-			break
-		}
-	}
+	certainty, j.awaited = roster.Weigh(j.states, func(name string) (consensus.Disk, uint64, bool) {
+		d, answered := j.disks[name]
+		return d.Disk, d.logID, answered
+	})
 	return certainty
-}
-
-// statesAlong returns a state and those that a log's entries lead to, committed or not.
-func statesAlong(s *state.State, log consensus.Log) []*state.State {
-	states := []*state.State{s}
-	for _, change := range log.Payloads() {
-		if next, err := s.Apply(change); err == nil {
-			s, states = next, append(states, next)
-		}
-	}
-	return states
 }
 
 // leaderIsSilent reports whether voters hear a leader that has not answered. It may still count on what the earlier process acknowledged.

@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -207,7 +208,7 @@ func (c *Control) examine(m *message) (examined bool, err error) {
 func (c *Control) examineFromBackup(m *message, s *state.State, living bool) {
 	declared := s.LastRestore() != c.restore.Known
 	logged := func(later *state.State) bool { return later.LastRestore() == s.LastRestore() }
-	if !living && !c.wasSpared(m) && !slices.ContainsFunc(statesAlong(c.state, c.ownLog()), logged) {
+	if !living && !c.wasSpared(m) && !slices.ContainsFunc(roster.StatesAlong(c.state, c.ownLog()), logged) {
 		return
 	}
 	me := s.Named(c.cfg.Name)

@@ -3,8 +3,6 @@ package control_test
 import (
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // At no time are more than two of the five out.
@@ -37,8 +35,9 @@ func TestANodeThatHasOnlyJustReturnedHelpsTheGroupOutliveTwoFailures(t *testing.
 	away.resume()
 	kill(voters[2])
 	w.run(30 * time.Second)
-	_, err := w.putRules(voters[0], "text")
-	known.Bug(t, err)
+	if _, err := w.putRules(voters[0], "text"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // One of the three returns just as another dies.
@@ -50,8 +49,9 @@ func TestANodeThatWasAwayHelpsTheGroupOutliveOneOfThree(t *testing.T) {
 	kill(voters[1])
 	voters[2].resume()
 	w.run(30 * time.Second)
-	_, err := w.putRules(voters[0], "text")
-	known.Bug(t, err)
+	if _, err := w.putRules(voters[0], "text"); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // The old process's last answers reach the leader after it has admitted the new one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -149,7 +150,7 @@ func (l *leader) updateSlow(next *state.State) {
 	room := max(0, max(1, holders/slowShare)-slow)
 	for _, n := range suspects[:min(room, len(suspects))] {
 		r := &l.peers[n.ID].record
-		if r.slowSince != 0 && l.now-r.slowSince < forgetAfter {
+		if r.slowSince != 0 && l.now-r.slowSince < roster.ForgetAfter {
 			r.relapses = min(r.relapses+1, maxRelapses)
 		} else {
 			r.relapses = 0

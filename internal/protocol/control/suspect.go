@@ -13,7 +13,11 @@ type suspicions map[cluster.NodeID]time.Duration
 // Unreachable hints that a connection to addr was refused or reset.
 func (c *Control) Unreachable(addr string) {
 	for i := range c.state.Nodes {
-		if n := &c.state.Nodes[i]; n.Addr == addr && n.Working() {
+		n := &c.state.Nodes[i]
+		if n.Addr == addr && c.leader != nil {
+			c.leader.peer(n).refused = true
+		}
+		if n.Addr == addr && n.Working() {
 			c.witness.noteRefused(n.ID)
 			c.suspect(n.ID)
 		}

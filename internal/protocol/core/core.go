@@ -33,7 +33,7 @@ var ErrStranger = errors.New("the sender belongs to another cluster, or takes th
 type Config struct {
 	Name, Addr, Zone string
 	Seeds            []string
-	Holds            bool
+	Holds, Stays     bool
 	Shards           int
 	cluster.Timeouts // what this node asks for. Those of the view are in force
 
@@ -137,7 +137,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	}
 	c.joinWatermarks()
 	c.control, err = control.New(control.Config{
-		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
+		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Stays: cfg.Stays, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget,
 		Keeps: len(c.shards.Replicas()) > 0, RefusedPeer: cfg.RefusedPeer, Wall: cfg.Wall,
 	}, c.saver, c.disk.saved(recordControlState), now)

@@ -41,6 +41,7 @@ type Config struct {
 	Restart <-chan os.Signal
 
 	NoShards bool // hold no shards
+	Stays    bool // and vote as freely as a node that does
 	Shards   int  // counts only when a cluster is founded
 
 	PendingTimeout, Retain, RetainIdle time.Duration

@@ -38,14 +38,14 @@ type Node struct {
 	// Exited, if set, is told why a process has ended by itself. That otherwise fails the run.
 	Exited func(cause error)
 
-	world     *World
-	addr      string
-	seeds     []string
-	holds     bool
-	disk      *memDisk
-	boot      time.Duration // world time at which its clock read zero
-	arrivals  map[*Node]time.Duration
-	bulkUntil map[string]time.Duration // when its last bulk frame to an address is through
+	world        *World
+	addr         string
+	seeds        []string
+	holds, stays bool
+	disk         *memDisk
+	boot         time.Duration // world time at which its clock read zero
+	arrivals     map[*Node]time.Duration
+	bulkUntil    map[string]time.Duration // when its last bulk frame to an address is through
 
 	cpu          processor
 	inputs       int  // since the last tick
@@ -78,7 +78,7 @@ func (n *Node) Start() {
 	n.gathering, n.syncDue, n.bulkUntil = false, 0, map[string]time.Duration{}
 	n.cpu = processor{}
 	c, err := core.New(core.Config{
-		Name: n.Name, Addr: n.addr, Zone: n.Zone, Seeds: n.seeds, Holds: n.holds, Shards: w.Shards, Timeouts: w.Timeouts,
+		Name: n.Name, Addr: n.addr, Zone: n.Zone, Seeds: n.seeds, Holds: n.holds, Stays: n.stays, Shards: w.Shards, Timeouts: w.Timeouts,
 		Disk: n.disk, Replay: n.disk.replay, Send: func(addr string, frame []byte) { w.send(n, addr, frame) },
 		SendingBulk: func(addr string) bool { return w.Now < n.bulkUntil[addr] },
 		Rand:        rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Log: w.logger(n.Name), Compile: compileRules, Sizes: w.Sizes,

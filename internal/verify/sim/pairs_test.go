@@ -44,7 +44,7 @@ func TestAHolderThatOneOtherHearsStaysUp(t *testing.T) {
 			t.Parallel()
 			w := New(Options{Seed: seed, Nodes: 3 + int(seed%4/3), Shards: 4, Timeouts: Timeouts})
 			for range seed % 3 {
-				w.AddNode(false)
+				w.addNode(false, seed%2 == 0)
 			}
 			s := stageOn(t, w)
 			s.WatchDisks()

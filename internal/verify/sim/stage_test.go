@@ -37,8 +37,8 @@ func newStage(t *testing.T, nodes, shards int) *stage {
 func threeStoringOfFive(t *testing.T) *stage {
 	t.Helper()
 	w := New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: Timeouts})
-	w.AddNode(false)
-	w.AddNode(false)
+	w.AddVoter()
+	w.AddVoter()
 	return stageOn(t, w)
 }
 

@@ -107,9 +107,14 @@ func New(o Options) *World {
 func address(i int) string { return fmt.Sprintf("n%d:7000", i+1) }
 
 // AddNode starts a new machine with an empty disk.
-func (w *World) AddNode(holds bool) *Node {
+func (w *World) AddNode(holds bool) *Node { return w.addNode(holds, false) }
+
+// AddVoter starts one that has no shards, and is there to stay.
+func (w *World) AddVoter() *Node { return w.addNode(false, true) }
+
+func (w *World) addNode(holds, stays bool) *Node {
 	i := len(w.Nodes)
-	n := &Node{world: w, Name: fmt.Sprintf("n%d", i+1), addr: address(i), holds: holds, arrivals: map[*Node]time.Duration{}}
+	n := &Node{world: w, Name: fmt.Sprintf("n%d", i+1), addr: address(i), holds: holds, stays: stays, arrivals: map[*Node]time.Duration{}}
 	n.seeds = w.seeds
 	if i >= founders && w.Now > 0 { // the founders may all be gone
 		n.seeds = slices.Sorted(maps.Keys(w.byAddr))

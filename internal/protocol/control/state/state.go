@@ -99,7 +99,7 @@ func (v Voter) Newcomer(n *cluster.Node) bool { return v.Incarnation == n.Incarn
 const MinVoters = 3
 
 // CountVotersBehind completes the view of a state that is not shared yet. One newcomer leaves a group that
-// was large enough no weaker.
+// was large enough no weaker, and neither does one of five that is down and has no successor.
 func (s *State) CountVotersBehind() {
 	spare := len(s.Voters) > MinVoters
 	s.VotersBehind = max(0, MinVoters-len(s.Voters))
@@ -108,6 +108,7 @@ func (s *State) CountVotersBehind() {
 		case n.Working() && v == v.Synced(n):
 		case n.Working() && v.Newcomer(n) && spare:
 			spare = false
+		case n.State == cluster.Down && n.Lasts() && s.keepsAPlace():
 		default:
 			s.VotersBehind++
 		}
