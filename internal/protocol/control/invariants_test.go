@@ -142,7 +142,8 @@ func (w *world) checkBalance() {
 		}
 	}
 	want := 3
-	if len(w.alive()) >= 5 {
+	keepsItsVote := func(n cluster.Node) bool { return n.Voter && n.State == cluster.Down }
+	if len(w.alive()) >= 5 || len(w.alive()) == 4 && slices.ContainsFunc(w.newest.Nodes, keepsItsVote) {
 		want = 5
 	}
 	if got := len(w.voters()); got != want || len(holders) >= 3 && w.newest.UnderReplicated() != 0 {

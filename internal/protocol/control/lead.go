@@ -62,6 +62,11 @@ func (c *Control) becomeLeader() {
 		Control: c, term: g.Term(), group: g, elected: c.now, urgent: true, lastDeath: c.now - rebalanceHold,
 		voterHeard: map[uint64]time.Duration{}, peers: map[cluster.NodeID]*peer{},
 	}
+	for _, n := range c.state.Nodes {
+		if n.State == cluster.Down && n.GoneAt != 0 {
+			l.lastDeath = max(l.lastDeath, c.now-max(0, c.Now(c.now)-n.GoneAt))
+		}
+	}
 	c.leader = l
 	starting := !c.admitted || f.leader == 0
 	if !starting {

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/protocol/replication"
 	"rove.example/rove/internal/verify/logmodel"
+	"rove.example/rove/internal/verify/search"
 )
 
 var update = flag.Bool("update", false, "rewrite the scripts' expected output")
@@ -54,7 +55,7 @@ func play(script string) (string, error) {
 		if !isCommand {
 			continue
 		}
-		c, err := logmodel.Parse(text)
+		c, err := search.Parse(text)
 		if err == nil {
 			err = w.Run(c)
 		}

@@ -32,7 +32,7 @@ func runSeeds(t *testing.T, losses bool) (total logmodel.Coverage) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		c, found := logmodel.Random(seed, 150, losses)
 		if found != nil {
-			found.Shrink()
+			found.Shrink(logmodel.New)
 			t.Fatalf("seed %d: %v", seed, found)
 		}
 		total.Commits += c.Commits

@@ -1,25 +1,12 @@
 package logmodel
 
 import (
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/verify/search"
 )
-
-// maxNodes is the largest cluster, and the highest node number.
-const maxNodes = 9
-
-// Command is one line of a script: a verb, the nodes that it is about (all, if none), and perhaps a number, as in "run 1 3 4 n=2".
-// One that cannot be done, such as a write on a node that does not lead, does nothing.
-type Command struct {
-	Verb  string
-	Nodes []cluster.NodeID
-	N     int
-}
 
 var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	// Every script begins with a cluster of n nodes, and may end with heal.
@@ -47,7 +34,7 @@ var verbs = map[string]func(w *World, c Command, nodes nodeSet){
 	"lose":    func(w *World, c Command, _ nodeSet) { w.pick(c, false, true) },
 	// cut loses all that is on its way to or from the nodes.
 	"cut": func(w *World, _ Command, nodes nodeSet) {
-		w.take(func(m message) bool { return nodes.has(m.from) || nodes.has(m.to) })
+		w.take(func(m message) bool { return nodes.Has(m.from) || nodes.Has(m.to) })
 	},
 
 	// A disk syncs after each iteration, except between stall and sync. An old one is as at its last backup, or at the founding.
@@ -152,62 +139,10 @@ func (w *World) pick(c Command, deliver, remove bool) {
 
 // Run does some commands. It returns the first broken invariant, or panic of the code under test. The world is then of no more use.
 func (w *World) Run(commands ...Command) error {
-	return attempt(func() {
+	return search.Attempt(func() {
 		for _, c := range commands {
-			verbs[c.Verb](w, c, w.nodesOf(c))
+			check(verbs[c.Verb] != nil, "script", "%q is not a verb", c.Verb)
+			verbs[c.Verb](w, c, c.Among(len(w.processes)))
 		}
 	})
-}
-
-func attempt(f func()) (err error) {
-	defer func() {
-		if failure := recover(); failure != nil {
-			err = fmt.Errorf("%v", failure)
-		}
-	}()
-	f()
-	return nil
-}
-
-func (w *World) nodesOf(c Command) (nodes nodeSet) {
-	if len(c.Nodes) == 0 {
-		return w.everyone()
-	}
-	for _, id := range c.Nodes {
-		nodes |= 1 << id
-	}
-	return nodes
-}
-
-// Parse undoes String.
-func Parse(line string) (c Command, err error) {
-	verb, rest, _ := strings.Cut(line, " ")
-	if verbs[verb] == nil {
-		return c, fmt.Errorf("%q is not a verb", verb)
-	}
-	c.Verb = verb
-	for word := range strings.FieldsSeq(rest) {
-		digits, isN := strings.CutPrefix(word, "n=")
-		number, err := strconv.Atoi(digits)
-		switch {
-		case err != nil || number < 0 || !isN && (number == 0 || number > maxNodes):
-			return c, fmt.Errorf("%q is neither a node nor n=NUMBER", word)
-		case isN:
-			c.N = number
-		default:
-			c.Nodes = append(c.Nodes, cluster.NodeID(number))
-		}
-	}
-	return c, nil
-}
-
-func (c Command) String() string {
-	text := c.Verb
-	for _, id := range c.Nodes {
-		text += fmt.Sprint(" ", id)
-	}
-	if c.N != 0 {
-		text += fmt.Sprint(" n=", c.N)
-	}
-	return text
 }

@@ -1,11 +1,11 @@
 package logmodel
 
 import (
-	"fmt"
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replication"
+	"rove.example/rove/internal/verify/search"
 )
 
 // What is checked.
@@ -22,12 +22,7 @@ const (
 	progressInvariant     = "progress"
 )
 
-// check ends the run unless an invariant holds. Run recovers the panic, as it does those of the code under test.
-func check(holds bool, invariant, format string, args ...any) {
-	if !holds {
-		panic(invariant + ": " + fmt.Sprintf(format, args...))
-	}
-}
+var check = search.Check
 
 // history is what only an observer of all machines knows.
 type history struct {

@@ -64,7 +64,7 @@ func (p *process) newestDisk(among nodeSet) *process {
 			cmp.Compare(min(q.level, cluster.Keys), min(best.level, cluster.Keys)), cmp.Compare(trusted(q), trusted(best)),
 			q.position().Compare(best.position()), cmp.Compare(q.level, best.level),
 		)
-		if order > 0 && among.has(q.id) && (s.Member(q.id) != nil || slices.Contains(s.Former, q.id)) {
+		if order > 0 && among.Has(q.id) && (s.Member(q.id) != nil || slices.Contains(s.Former, q.id)) {
 			best = q
 		}
 	}

@@ -1,13 +1,12 @@
 package logmodel
 
 import (
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/verify/search"
 )
 
 var mutate = flag.Bool("mutate", false, "build the protocol with each of its rules broken in turn")
@@ -55,7 +54,10 @@ func TestMutants(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.script, func(t *testing.T) {
 			t.Parallel()
-			overlay := m.overlay(t)
+			overlay, err := search.Overlay(t.TempDir(), "../../"+m.file, m.right, m.wrong)
+			if err != nil {
+				t.Fatal(err)
+			}
 			test := func(args ...string) string {
 				out, _ := exec.Command("go", append([]string{"test", "-vet=off", "-overlay", overlay, "../../" + logCode}, args...)...).CombinedOutput()
 				return string(out)
@@ -67,26 +69,4 @@ func TestMutants(t *testing.T) {
 			t.Log(strings.SplitN(broken, "\n", 2)[0])
 		})
 	}
-}
-
-// overlay returns the path of a file that makes the go command build the mutant.
-func (m mutant) overlay(t *testing.T) string {
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	path, err := filepath.Abs("../../" + m.file)
-	must(err)
-	source, err := os.ReadFile(path)
-	must(err)
-	if strings.Count(string(source), m.right) != 1 {
-		t.Fatalf("%s no longer has exactly one %q", m.file, m.right)
-	}
-	changed, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
-	must(os.WriteFile(changed, []byte(strings.Replace(string(source), m.right, m.wrong, 1)), 0o600))
-	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
-	must(err)
-	must(os.WriteFile(overlay, replacements, 0o600))
-	return overlay
 }

@@ -213,7 +213,7 @@ func (p *process) copyTables(among nodeSet) (copied bool) {
 	}
 	for m := range p.group.Members() {
 		to := p.world.process(m.Node)
-		if !m.Current || m.Level >= m.Role || !among.has(m.Node) || to.stalled || to.group == nil {
+		if !m.Current || m.Level >= m.Role || !among.Has(m.Node) || to.stalled || to.group == nil {
 			continue
 		}
 		if to.group.ApplyThrough(p.group.Ballot(), p.group.Applied()) {

@@ -3,40 +3,9 @@ package logmodel
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"rove.example/rove/internal/model/cluster"
 )
-
-// Counterexample is a run that breaks an invariant.
-type Counterexample struct {
-	Commands []Command
-	Broken   error
-}
-
-func (c *Counterexample) Error() string {
-	lines := []string{c.Broken.Error()}
-	for _, command := range c.Commands {
-		lines = append(lines, "> "+command.String())
-	}
-	return strings.Join(lines, "\n")
-}
-
-// Shrink leaves out every command without which the same invariant still breaks.
-func (c *Counterexample) Shrink() {
-	kind := func(err error) string { return strings.SplitN(err.Error(), ":", 2)[0] }
-	for size := 0; size != len(c.Commands); {
-		size = len(c.Commands)
-		for _, span := range []int{16, 4, 2, 1} {
-			for i := len(c.Commands) - span; i > 0; i = min(i-1, len(c.Commands)-span) {
-				fewer := slices.Delete(slices.Clone(c.Commands), i, i+span)
-				if err := new(World).Run(fewer...); err != nil && kind(err) == kind(c.Broken) {
-					c.Commands, c.Broken = fewer, err
-				}
-			}
-		}
-	}
-}
 
 // Coverage is what a run came to.
 type Coverage struct{ Commits, Elections, Recoveries, Resets int }
@@ -62,7 +31,7 @@ func Random(seed uint64, length int, losses bool) (Coverage, *Counterexample) {
 	padding := []int{0, 0, 5000, 40_000}[r.IntN(4)] // enough for pages, and for several messages and fetches
 	for {
 		if err := w.Run(commands[len(commands)-1]); err != nil {
-			return Coverage{}, &Counterexample{commands, err}
+			return Coverage{}, &Counterexample{Commands: commands, Broken: err}
 		}
 		switch {
 		case len(commands) > length:

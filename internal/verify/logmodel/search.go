@@ -1,154 +1,19 @@
 package logmodel
 
 import (
-	"math/bits"
+	"reflect"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 
-	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/search"
 )
 
-// Search tries every run of one shape. A run is a series of rounds. Each round is one event on any node, and then any
-// number of steps among any set of nodes. What the others were sent stays in the network, and may arrive in a later round.
-// Every state that is reached must also heal.
-type Search struct {
-	Nodes int
-	// Rounds has the kind of each round's event. That is a verb, or one of these:
-	//
-	//	reboot     one node restarts with a whole, an old or an empty disk
-	//	power-cut  all restart together, and at most one disk is old or empty
-	//	nothing    only the steps
-	//
-	// A round that begins with "=" has no choice: it is that command.
-	Rounds  []string
-	Workers int
-}
+// The ignored fields are spare memory, counts, and a second index of the peers.
+var hasher = &search.Hasher{Ignores: func(f reflect.StructField) bool {
+	return slices.Contains([]string{"scratch", "rewritten", "spare", "Stats", "byID"}, f.Name)
+}}
 
-type searcher struct {
-	Search
-	mu     sync.Mutex
-	seen   map[fingerprint]bool
-	next   [][]Command
-	failed atomic.Pointer[Counterexample]
-}
+// New returns a world before its first command.
+func New() search.World { return new(World) }
 
-// Run returns the number of different states at the ends of rounds, and a counterexample if there is one.
-func (s Search) Run() (states int, _ *Counterexample) {
-	sr := &searcher{Search: s}
-	paths := [][]Command{{{Verb: "cluster", N: s.Nodes}}}
-	for _, round := range s.Rounds {
-		if line, fixed := strings.CutPrefix(round, "="); fixed {
-			c, err := Parse(line)
-			if err != nil {
-				return 0, &Counterexample{Broken: err}
-			}
-			for i := range paths {
-				paths[i] = append(slices.Clip(paths[i]), c)
-			}
-			continue
-		}
-		sr.seen, sr.next = map[fingerprint]bool{}, nil
-		sr.inParallel(paths, func(path []Command) { sr.expand(path, round) })
-		paths, states = sr.next, states+len(sr.next)
-	}
-	sr.inParallel(paths, func(path []Command) { sr.replay(append(slices.Clip(path), Command{Verb: "heal"})) })
-	return states, sr.failed.Load()
-}
-
-func (s *searcher) inParallel(paths [][]Command, visit func([]Command)) {
-	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range s.Workers {
-		workers.Go(func() {
-			for i := taken.Add(1); int(i) <= len(paths) && s.failed.Load() == nil; i = taken.Add(1) {
-				visit(paths[i-1])
-			}
-		})
-	}
-	workers.Wait()
-}
-
-// replay returns the world after a path, or nil if that breaks an invariant. The real code's state cannot be copied.
-func (s *searcher) replay(path []Command) *World {
-	w := new(World)
-	if err := w.Run(path...); err != nil {
-		s.failed.CompareAndSwap(nil, &Counterexample{path, err})
-		return nil
-	}
-	return w
-}
-
-func (s *searcher) expand(path []Command, round string) {
-	tried := map[fingerprint]bool{}
-	for _, event := range s.events(round) {
-		begun := slices.Concat(path, event)
-		w := s.replay(begun)
-		if w == nil {
-			return
-		}
-		state := w.fingerprint()
-		if tried[state] {
-			continue
-		}
-		tried[state] = true
-		s.note(state, begun)
-		for among := nodeSet(2); among <= w.everyone(); among += 2 {
-			if bits.OnesCount16(uint16(among)) >= 2 {
-				s.stepAmong(begun, among)
-			}
-		}
-	}
-}
-
-func (s *searcher) stepAmong(path []Command, among nodeSet) {
-	w, run := s.replay(path), Command{Verb: "run"}
-	for _, p := range w.processes {
-		if among.has(p.id) {
-			run.Nodes = append(run.Nodes, p.id)
-		}
-	}
-	for run.N = 1; run.N <= maxSteps; run.N++ {
-		moved, longer := false, append(slices.Clip(path), run)
-		if err := attempt(func() { moved = w.step(among, true) }); err != nil {
-			s.failed.CompareAndSwap(nil, &Counterexample{longer, err})
-		}
-		if !moved {
-			return
-		}
-		s.note(w.fingerprint(), longer)
-	}
-}
-
-func (s *searcher) note(state fingerprint, path []Command) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.seen[state] {
-		s.seen[state], s.next = true, append(s.next, path)
-	}
-}
-
-func (s *searcher) events(round string) (events [][]Command) {
-	if round == "nothing" || round == "power-cut" {
-		events = append(events, nil)
-	}
-	for id := range cluster.NodeID(s.Nodes) {
-		on := func(verb string) []Command { return []Command{{Verb: verb, Nodes: []cluster.NodeID{id + 1}}} }
-		switch round {
-		case "nothing":
-		case "reboot":
-			events = append(events, on("restart"), on("restart-old"), on("restart-empty"))
-		case "power-cut":
-			events = append(events, on("restart-old"), on("restart-empty"))
-		default:
-			events = append(events, on(round))
-		}
-	}
-	if round == "power-cut" {
-		for i := range events {
-			events[i] = append(events[i], Command{Verb: "restart"})
-		}
-	}
-	return events
-}
+// Step implements search.World.
+func (w *World) Step(among search.Set) bool { return w.step(among, true) }

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/verify/search"
 )
 
 var (
@@ -36,9 +38,9 @@ func TestSearch(t *testing.T) {
 	}
 	for _, s := range shapes {
 		t.Run(fmt.Sprint(s.nodes, ":", s.rounds), func(t *testing.T) {
-			states, found := Search{Nodes: s.nodes, Rounds: strings.Split(s.rounds, ","), Workers: runtime.GOMAXPROCS(0)}.Run()
+			states, found := search.Search{New: New, Hasher: hasher, Nodes: s.nodes, Rounds: strings.Split(s.rounds, ","), Workers: runtime.GOMAXPROCS(0)}.Run()
 			if found != nil {
-				found.Shrink()
+				found.Shrink(New)
 				t.Fatal(found)
 			}
 			if states < 100 {

@@ -11,12 +11,17 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/protocol/replication"
+	"rove.example/rove/internal/verify/search"
 )
 
-const (
-	tickEvery = 20 * time.Millisecond
-	// maxSteps ends a run among members that would go on asking each other for ever.
-	maxSteps = 64
+const tickEvery, maxSteps = 20 * time.Millisecond, search.MaxSteps
+
+type (
+	// Command is one line of a script.
+	Command = search.Command
+	// Counterexample is a run that breaks an invariant.
+	Counterexample = search.Counterexample
+	nodeSet        = search.Set
 )
 
 // World is the machines, the network and the control group.
@@ -42,19 +47,14 @@ type message struct {
 	body     []byte
 }
 
-// nodeSet has bit n for node n.
-type nodeSet uint16
-
-func (s nodeSet) has(id cluster.NodeID) bool { return s>>id&1 != 0 }
-
-func (w *World) everyone() nodeSet { return (1<<len(w.processes) - 1) << 1 }
+func (w *World) everyone() nodeSet { return search.All(len(w.processes)) }
 
 func (w *World) process(id cluster.NodeID) *process { return w.processes[id-1] }
 
 // each lets some processes act, in one iteration each.
 func (w *World) each(nodes nodeSet, act func(*process)) {
 	for _, p := range w.processes {
-		if nodes.has(p.id) {
+		if nodes.Has(p.id) {
 			act(p)
 			p.iterate()
 		}
@@ -150,7 +150,7 @@ func (w *World) run(among nodeSet, steps int, withControl bool) {
 // step does the first of these that is possible: deliver every message between the nodes, let the time pass until
 // one finds an answer late, give them the newest view, and have them copy tables and report.
 func (w *World) step(among nodeSet, withControl bool) bool {
-	wave := w.take(func(m message) bool { return among.has(m.from) && among.has(m.to) })
+	wave := w.take(func(m message) bool { return among.Has(m.from) && among.Has(m.to) })
 	for _, m := range wave {
 		w.deliver(m)
 	}
@@ -161,7 +161,7 @@ func (w *World) step(among nodeSet, withControl bool) bool {
 func (w *World) awaitDue(among nodeSet, limit time.Duration) bool {
 	due := limit
 	for _, p := range w.processes {
-		if among.has(p.id) {
+		if among.Has(p.id) {
 			due = min(due, p.node.Due())
 		}
 	}
@@ -186,7 +186,7 @@ func (w *World) wait(among nodeSet, milliseconds int) {
 
 func (w *World) spreadView(among nodeSet) (news bool) {
 	for _, p := range w.processes {
-		if among.has(p.id) && p.view != w.view {
+		if among.Has(p.id) && p.view != w.view {
 			p.learn()
 			news = true
 		}
@@ -197,7 +197,7 @@ func (w *World) spreadView(among nodeSet) (news bool) {
 func (w *World) report(among nodeSet) (news bool) {
 	var reports []cluster.Report
 	for _, p := range w.processes {
-		if among.has(p.id) {
+		if among.Has(p.id) {
 			news = p.copyTables(among) || news
 			reports = slices.Concat(reports, p.reports(), p.lossReports(among))
 		}
@@ -233,7 +233,7 @@ func (w *World) changeView(nodes nodeSet, state cluster.NodeState) {
 
 func setState(v *cluster.View, nodes nodeSet, state cluster.NodeState) {
 	for i := range v.Nodes {
-		if nodes.has(v.Nodes[i].ID) {
+		if nodes.Has(v.Nodes[i].ID) {
 			v.Nodes[i].State = state
 		}
 	}
@@ -244,15 +244,15 @@ func setState(v *cluster.View, nodes nodeSet, state cluster.NodeState) {
 func (w *World) restart(nodes, replaced nodeSet, from func(*process) image) {
 	w.plan(false, func(v *cluster.View) {
 		setState(v, nodes, cluster.Up)
-		placement.Restarted(v, nodes.has)
+		placement.Restarted(v, nodes.Has)
 		for _, n := range v.Nodes {
-			if replaced.has(n.ID) {
+			if replaced.Has(n.ID) {
 				placement.Replaced(v, n.ID, false)
 			}
 		}
 	})
 	for i, old := range w.processes {
-		if !nodes.has(old.id) {
+		if !nodes.Has(old.id) {
 			continue
 		}
 		if from != nil {

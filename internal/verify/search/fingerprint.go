@@ -1,26 +1,26 @@
-package logmodel
+package search
 
 import (
 	"encoding/binary"
 	"reflect"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
 )
 
-// fingerprint is a hash of all that a world holds, the private fields of the code under test included.
-type fingerprint uint64
-
-// ignored names the fields that no behaviour depends on: spare memory, counts, and a second index of the peers.
-var ignored = []string{"scratch", "rewritten", "spare", "Stats", "byID"}
-
-var (
+// Hasher hashes all that a world holds, the private fields of the code under test included.
+type Hasher struct {
+	// Ignores is true of the fields that no behaviour depends on, such as spare memory and counts.
+	Ignores      func(reflect.StructField) bool
 	fieldsByType sync.Map
-	encoders     = sync.Pool{New: func() any { return &encoder{visited: map[visit]int{}} }}
-)
+}
+
+var encoders = sync.Pool{New: func() any { return &encoder{visited: map[visit]int{}} }}
 
 type encoder struct {
+	*Hasher
 	bytes   []byte
 	visited map[visit]int
 }
@@ -30,13 +30,13 @@ type visit struct {
 	size    uintptr // a struct and its first field share an address
 }
 
-func (w *World) fingerprint() fingerprint {
+func (h *Hasher) fingerprint(w World) uint64 {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	e.bytes = e.bytes[:0]
+	e.Hasher, e.bytes = h, e.bytes[:0]
 	clear(e.visited)
 	e.encode(reflect.ValueOf(w))
-	return fingerprint(xxhash.Sum64(e.bytes))
+	return xxhash.Sum64(e.bytes)
 }
 
 func (e *encoder) number(n uint64) { e.bytes = binary.AppendUvarint(e.bytes, n) }
@@ -48,12 +48,12 @@ func (e *encoder) encode(v reflect.Value) {
 	case v.CanInt():
 		e.number(uint64(v.Int()))
 	case kind == reflect.Bool:
-		e.number(uint64(count(v.Bool())))
+		e.bytes = codec.Bool(e.bytes, v.Bool())
 	case kind == reflect.String:
 		e.number(uint64(v.Len()))
 		e.bytes = append(e.bytes, v.String()...)
 	case kind == reflect.Struct:
-		for _, i := range fieldsOf(v.Type()) {
+		for _, i := range e.fieldsOf(v.Type()) {
 			e.encode(v.Field(i))
 		}
 	case kind == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
@@ -100,16 +100,16 @@ func (e *encoder) encodeMap(v reflect.Value) {
 	e.number(sum)
 }
 
-func fieldsOf(t reflect.Type) []int {
-	if known, ok := fieldsByType.Load(t); ok {
+func (h *Hasher) fieldsOf(t reflect.Type) []int {
+	if known, ok := h.fieldsByType.Load(t); ok {
 		return known.([]int)
 	}
 	var fields []int
 	for i := range t.NumField() {
-		if !slices.Contains(ignored, t.Field(i).Name) {
+		if !h.Ignores(t.Field(i)) {
 			fields = append(fields, i)
 		}
 	}
-	fieldsByType.Store(t, fields)
+	h.fieldsByType.Store(t, fields)
 	return fields
 }

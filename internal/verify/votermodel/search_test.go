@@ -1,0 +1,91 @@
+package votermodel
+
+import (
+	"flag"
+	"os/exec"
+	"runtime"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/verify/search"
+)
+
+var (
+	nodes  = flag.Int("nodes", 5, "the number of machines for -rounds")
+	rounds = flag.String("rounds", "", "search this shape instead of the small ones, as in =found,=run,=backup,leave,reboot")
+	mutate = flag.Bool("mutate", false, "build the protocol with each of its rules broken in turn")
+)
+
+type shape struct {
+	name   string
+	nodes  int
+	rounds string
+}
+
+var shapes = []shape{
+	{"old_disk", 3, "=found,=run,=backup,=write,=run 1 2,reboot"},
+	{"later_voters", 5, "=found,=run,=backup,=leave 4 5,=run 1 2 4,reboot"},
+	{"growth", 5, "=found 1 2 3,=run,=backup,=join 4 5,nothing"},
+	{"growth_reboot", 4, "=found 1 2 3,=run,=backup,=join 4,=wait n=5,=run 1 2 4 n=12,reboot"},
+	{"departure", 4, "=found 1 2 3,=join 4,=run,leave"},
+	{"shrinking", 3, "=found,=run,=backup,=kill 3,=wait n=5,=run 1 2,=restart 1 2,=expect 1 2,reboot"},
+	{"guests", 5, "=guest 4 5,=found,nothing"},
+	{"guests_join", 6, "=guest 5 6,=found 1 2 3,=join,=run n=30,nothing"},
+	{"one_of_three", 3, "=found,=run,=wait n=8,=run 1 2,=expect 1 3,=wait n=8,=run 1 3,=expect 2 3,nothing"},
+	{"two_of_five", 5, "=found,=run,=wait n=600,=run 1 2 3 4,=expect 1 4 5,nothing"},
+}
+
+func TestSearch(t *testing.T) {
+	list := shapes
+	if *rounds != "" {
+		list = []shape{{"given", *nodes, *rounds}}
+	}
+	for _, s := range list {
+		t.Run(s.name, func(t *testing.T) {
+			states, found := search.Search{New: New, Hasher: hasher, Nodes: s.nodes, Rounds: strings.Split(s.rounds, ","), Workers: runtime.GOMAXPROCS(0)}.Run()
+			if found != nil {
+				t.Fatal("broken: ", found)
+			}
+			if states < 20 {
+				t.Errorf("only %d states were reached", states)
+			}
+			t.Log(states, "states")
+		})
+	}
+}
+
+// mutant breaks one rule, by replacing text in a file under package control. The search of its shape must then fail.
+type mutant struct{ name, shape, file, right, wrong string }
+
+var mutants = []mutant{
+	{"guests_vote_freely", "guests", "state/voters.go", "return n.Lasts() || !slices", "return true || !slices"},
+	{"two_guests_vote", "guests_join", "state/voters.go", "return lasting == MaxVoters-1", "return lasting >= MinVoters"},
+	{"three_shrink_at_once", "one_of_three", "roster/roster.go", "awaited || gone < Patience", "awaited || gone < Grace"},
+	{"five_shrink", "two_of_five", "roster/roster.go", "awaited || gone < ForgetAfter", "awaited || gone < Patience"},
+	{"three_never_shrink", "shrinking", "roster/roster.go", "case h.Ended || n.Restarting:", "case n.Restarting:"},
+	{"own_disk_trusted", "old_disk", "consensus/compare.go", "max(empty, min(restarted, 1))", "empty"},
+	{"newest_log_ignored", "old_disk", "consensus/compare.go", "if l.Last().After(best.Last()) ||", "if false &&"},
+	{"later_voters_ignored", "later_voters", "roster/disks.go", "for _, s := range states {", "for _, s := range states[:1] {"},
+	{"two_at_a_time", "departure", "roster/roster.go", "\t\tadd = next.Index\n", "\t\tadd, remove = next.Index, unfit.ID\n"},
+}
+
+func TestMutants(t *testing.T) {
+	if !*mutate {
+		t.Skip("it builds the protocol many times; use -mutate")
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			overlay, err := search.Overlay(t.TempDir(), "../../protocol/control/"+m.file, m.right, m.wrong)
+			if err != nil {
+				t.Fatal(err)
+			}
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", "TestSearch/^"+m.shape+"$").CombinedOutput()
+			_, broken, found := strings.Cut(string(out), "broken: ")
+			if !found {
+				t.Fatalf("the search breaks no invariant:\n%s", out)
+			}
+			t.Log(strings.SplitN(broken, "\n", 2)[0])
+		})
+	}
+}
