@@ -43,9 +43,7 @@ func (w *World) checkCommit(old, next *state.State) {
 	added := slices.DeleteFunc(slices.Clone(next.Voters), func(v state.Voter) bool { return slices.Contains(old.VoterIDs(), v.ID) })
 	removed := len(old.Voters) + len(added) - len(next.Voters)
 	search.Check(len(added)+removed <= 1, overlapInvariant, "the voters change from %v to %v", old.VoterIDs(), next.VoterIDs())
-	for _, v := range added {
-		search.Check(next.Node(v.Node).Lasts() || restartsAlone(next), guestsInvariant, "with a vote for node %d, the others can't restart alone", v.Node)
-	}
+	search.Check(restartsAlone(next) || !restartsAlone(old), guestsInvariant, "of the voters %v, those that last can't restart alone", next.Voters)
 }
 
 // restartsAlone reports whether the voters that last can go on after a power cut, although one disk may be old.

@@ -37,6 +37,7 @@ type process struct {
 	incarnation    uint64
 	startedAt      time.Duration
 	group          *consensus.Group
+	commits        [][2]*state.State // from and to; they are checked afterwards, since the group recovers from panics
 	unsaved        bool
 	ended, leaving bool
 }
@@ -66,7 +67,7 @@ func (p *process) Commit(payload []byte) error {
 	}
 	next, err := p.state.Apply(payload)
 	if err == nil {
-		p.world.checkCommit(p.state, next)
+		p.commits = append(p.commits, [2]*state.State{p.state, next})
 		p.adopt(next)
 	}
 	return err
@@ -99,6 +100,10 @@ func (p *process) vote(id uint64, log consensus.Log) {
 
 // settle makes the process's role match its state, and saves.
 func (p *process) settle() {
+	for _, c := range p.commits {
+		p.world.checkCommit(c[0], c[1])
+	}
+	p.commits = nil
 	mine := p.state.VoterOf(p.id)
 	if g := p.group; g != nil && (g.ID() != mine.ID || g.Err() != nil) {
 		p.log, p.group = p.ownLog(), nil

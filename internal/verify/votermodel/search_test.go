@@ -24,13 +24,15 @@ type shape struct {
 
 var shapes = []shape{
 	{"old_disk", 3, "=found,=run,=backup,=write,=run 1 2,reboot"},
-	{"later_voters", 5, "=found,=run,=backup,=leave 4 5,=run 1 2 4,reboot"},
+	{"later_voters", 4, "=found,=backup,nothing,=write,=run 1 2,=restart-old 2,=restart 3 4,=run 2 3 4"},
 	{"growth", 5, "=found 1 2 3,=run,=backup,=join 4 5,nothing"},
 	{"growth_reboot", 4, "=found 1 2 3,=run,=backup,=join 4,=wait n=5,=run 1 2 4 n=12,reboot"},
 	{"departure", 4, "=found 1 2 3,=join 4,=run,leave"},
 	{"shrinking", 3, "=found,=run,=backup,=kill 3,=wait n=5,=run 1 2,=restart 1 2,=expect 1 2,reboot"},
-	{"guests", 5, "=guest 4 5,=found,nothing"},
-	{"guests_join", 6, "=guest 5 6,=found 1 2 3,=join,=run n=30,nothing"},
+	{"guests_had_votes", 5, "=guest 4 5,=found,nothing"},
+	{"guests_join", 5, "=guest 4 5,=found 1 2 3,=join,=run,=kill 3,=wait n=5,=run,=kill 4 5,=restart 1 2,=expect 1 2,join"},
+	{"fifth_is_a_guest", 6, "=guest 5 6,=found 1 2 3,=join,=run n=30,nothing"},
+	{"guest_goes_first", 5, "=guest 1,=found,=run,=kill 4 5,=wait n=5,nothing"},
 	{"one_of_three", 3, "=found,=run,=wait n=8,=run 1 2,=expect 1 3,=wait n=8,=run 1 3,=expect 2 3,nothing"},
 	{"two_of_five", 5, "=found,=run,=wait n=600,=run 1 2 3 4,=expect 1 4 5,nothing"},
 }
@@ -58,8 +60,9 @@ func TestSearch(t *testing.T) {
 type mutant struct{ name, shape, file, right, wrong string }
 
 var mutants = []mutant{
-	{"guests_vote_freely", "guests", "state/voters.go", "return n.Lasts() || !slices", "return true || !slices"},
-	{"two_guests_vote", "guests_join", "state/voters.go", "return lasting == MaxVoters-1", "return lasting >= MinVoters"},
+	{"guests_vote_freely", "guests_join", "state/voters.go", "return n.Lasts() || len", "return true || len"},
+	{"guest_stays_last", "guest_goes_first", "roster/roster.go", "remove != 0 && restartsAlone(next, voters) &&", "false &&"},
+	{"no_guest_votes", "fifth_is_a_guest", "state/voters.go", "return lasting == MaxVoters-1", "return false"},
 	{"three_shrink_at_once", "one_of_three", "roster/roster.go", "awaited || gone < Patience", "awaited || gone < Grace"},
 	{"five_shrink", "two_of_five", "roster/roster.go", "awaited || gone < ForgetAfter", "awaited || gone < Patience"},
 	{"three_never_shrink", "shrinking", "roster/roster.go", "case h.Ended || n.Restarting:", "case n.Restarting:"},

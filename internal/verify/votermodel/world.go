@@ -45,7 +45,7 @@ func (w *World) makeMachines(count int) {
 	}
 }
 
-// found starts some machines as a new cluster in which all vote, whatever they store. The first leads, and has yet to choose the voters.
+// found starts some machines as a new cluster in which all vote, whatever they store.
 func (w *World) found(founders search.Set) {
 	s := &state.State{Mark: consensus.Mark{Term: 1, Index: 1}, LastNode: cluster.NodeID(len(w.processes))}
 	s.Index, s.Shards = roster.FoundingIndex, make([]cluster.Shard, 1)
@@ -63,8 +63,6 @@ func (w *World) found(founders search.Set) {
 		p.settle()
 	}
 	w.newest = s
-	for w.newest == s && w.Step(founders) {
-	}
 }
 
 func (w *World) start(m *machine) *process {

@@ -76,7 +76,7 @@ func (l Leader) successor(s *state.State, voter cluster.NodeID) *cluster.Node {
 // Yields reports whether a leader without shards should pass the lead on to another voter, so that it can lose its vote.
 func (l Leader) Yields(self, heir *cluster.Node) bool {
 	s := l.Committed
-	if !s.MayVote(self, 0) && !hasVoterDown(s) {
+	if !s.MayVote(self, 0) && (len(s.Voters) < state.MaxVoters || !hasVoterDown(s)) { // a holder that is down for a moment changes nothing
 		return heir.Lasts()
 	}
 	return !self.Holds && heir.Holds && l.successor(s, self.ID) != nil

@@ -23,7 +23,7 @@ const (
 	Grace = 3 * time.Second
 	// Patience is how long a group that can't outlive another failure waits for a voter whose process may still live.
 	// Meanwhile no other voter can restart. See journal/who-votes.md.
-	Patience = 30 * time.Second
+	Patience = 10 * time.Second
 	// ForgetAfter is how long any other group waits, and the view lists a node that holds nothing.
 	ForgetAfter = time.Hour
 )
@@ -103,13 +103,26 @@ func (l Leader) Update(next *state.State) (add, remove uint64) {
 	default:
 		return 0, 0
 	}
-	voters = slices.DeleteFunc(voters, func(v state.Voter) bool { return v.ID == remove })
+	if remove != 0 && restartsAlone(next, voters) && !restartsAlone(next, without(voters, remove)) { // so the guest goes first
+		remove = voters[slices.IndexFunc(voters, func(v state.Voter) bool { return !next.Node(v.Node).Lasts() })].ID
+	}
+	voters = without(voters, remove)
 	answering := slices.DeleteFunc(slices.Clone(voters), func(v state.Voter) bool { return v.ID != add && l.Quiet(v) >= Lately })
-	if len(answering) <= len(voters)/2 {
+	if len(answering) <= len(voters)/2 || remove == l.ID {
 		return 0, 0
 	}
 	next.SetVoters(voters)
 	return add, remove
+}
+
+func without(voters []state.Voter, id uint64) []state.Voter {
+	return slices.DeleteFunc(slices.Clone(voters), func(v state.Voter) bool { return v.ID == id })
+}
+
+// restartsAlone reports whether the guests among some voters and one old disk are no majority.
+func restartsAlone(s *state.State, voters []state.Voter) bool {
+	guests := slices.DeleteFunc(slices.Clone(voters), func(v state.Voter) bool { return s.Node(v.Node).Lasts() })
+	return len(guests) == 0 || len(guests)+1 <= len(voters)/2
 }
 
 // awaitsAbsent reports whether the voters that are away keep their votes, for want of successors.

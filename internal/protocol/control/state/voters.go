@@ -53,7 +53,7 @@ func (s *State) hasRoomForAGuest() bool {
 // MayVote reports whether a node may have a vote. The vote of node `without` is not counted.
 func (s *State) MayVote(n *cluster.Node, without cluster.NodeID) bool {
 	isOtherGuest := func(v Voter) bool { return v.Node != n.ID && v.Node != without && !s.Node(v.Node).Lasts() }
-	return n.Lasts() || !slices.ContainsFunc(s.Voters, isOtherGuest) && s.hasRoomForAGuest()
+	return n.Lasts() || len(s.Voters) >= MinVoters && !slices.ContainsFunc(s.Voters, isOtherGuest) && s.hasRoomForAGuest()
 }
 
 // OutlivesAFailure reports whether the voters that work are a majority without any one of them, and without any zone of a cluster that has zones.
