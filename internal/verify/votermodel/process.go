@@ -75,7 +75,7 @@ func (p *process) Commit(payload []byte) error {
 
 func (p *process) adopt(next *state.State) {
 	p.unsaved = p.unsaved || len(next.Voters) < len(p.state.Voters) || p.state.Index == 0
-	p.state = next
+	p.state, p.world.tried = next, 0
 	if n := next.Node(p.id); n != nil && n.Incarnation == p.incarnation && n.State == cluster.Left {
 		p.ended = true
 	}
