@@ -1,6 +1,6 @@
 # A member keeps its old copy until the shard is whole
 
-It replaces the last paragraph of [the returned holder](bug-returned-holder-is-wiped.md), which accepted the wipe.
+It replaces the last paragraph of [the returned holder](bugs/returned-holder-is-wiped.md), which accepted the wipe.
 
 ## Problem
 

@@ -40,7 +40,7 @@ type status struct {
 	// Patience is how much longer than others it asks to be waited for: see strain.
 	Patience time.Duration `proto:"30"`
 	Usage    cluster.Usage `proto:"50"`
-	// Unheard lists the nodes that it witnesses and does not hear.
+	// Unheard lists the nodes that it observes and does not hear.
 	Unheard []cluster.NodeID `proto:"31"`
 }
 

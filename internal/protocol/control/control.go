@@ -2,7 +2,7 @@
 // agrees on. It is a state machine: one goroutine calls it, with the process's
 // monotonic time, and all that it does goes through Env.
 //
-// Every node follows (follow.go), witnesses others (witness.go) and can make requests (request.go). Up to five
+// Every node follows (follow.go), observes others (observer.go) and can make requests (request.go). Up to five
 // also vote (vote.go, rejoin.go), and one of those leads (lead.go, detect.go, slow.go).
 package control
 
@@ -100,7 +100,7 @@ type Control struct {
 	twin      twin
 	follower  follower
 	departure departure
-	witness   witness
+	observer  observer
 	suspected suspicions
 	strain    strain
 	distances distances
@@ -153,7 +153,7 @@ func (c *Control) Tick(now time.Duration) {
 	if c.fatal == nil {
 		c.tickRestart()
 		c.tickFounding()
-		c.tickWitness()
+		c.tickObserver()
 		c.tickSuspicions()
 		c.tickFollower()
 		c.tickVoter()
@@ -175,7 +175,7 @@ func (c *Control) advance(now time.Duration) {
 	if gap := now - c.ticked; gap > ownStall {
 		c.ticked = now
 		c.follower.heard = min(now, c.follower.heard+gap)
-		c.witness.excuse(gap, now)
+		c.observer.excuse(gap, now)
 		c.follower.doubted = 0
 		if c.leader != nil {
 			c.leader.excuse(gap)

@@ -154,7 +154,7 @@ func (l *leader) probe(id cluster.NodeID, timeout time.Duration) {
 	if p.thirds == 0 {
 		l.pingThroughAThird(n, p)
 	}
-	l.askWitnesses(n)
+	l.askObservers(n)
 	p.deadline = min(p.deadline, l.now+timeout)
 	if timeout == refusedTimeout {
 		p.patience = 0

@@ -58,7 +58,7 @@ func (c *Control) node() cluster.Node {
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.witness.unheard}
+	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.observer.unheard}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {

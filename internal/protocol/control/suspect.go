@@ -18,7 +18,7 @@ func (c *Control) Unreachable(addr string) {
 			c.leader.peer(n).refused = true
 		}
 		if n.Addr == addr && n.Working() {
-			c.witness.noteRefused(n.ID)
+			c.observer.noteRefused(n.ID)
 			c.suspect(n.ID)
 		}
 	}

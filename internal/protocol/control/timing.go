@@ -29,7 +29,7 @@ const (
 	steady          = 250 * ms        // of prompt answers bring a node back
 )
 
-// A cluster of more than smallCluster nodes gets slow heartbeats, and each of its nodes has one witness.
+// A cluster of more than smallCluster nodes gets slow heartbeats, and each of its nodes has one observer.
 const (
 	smallCluster = 32
 	beatPerNode  = 5 * ms

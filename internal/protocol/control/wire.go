@@ -27,7 +27,7 @@ const (
 	kindAbdicate             // leader to voters
 	kindCompare              // asks for a node's log
 	kindDisk                 // answers kindCompare
-	kindBeat                 // witness to node, and back
+	kindBeat                 // observer to node, and back
 	kindSuspect              // node to leader
 	kindReports              // node to leader
 	kindRequest              // node to leader

@@ -14,10 +14,10 @@ import (
 )
 
 // returnWithoutACopy keeps a node away until it has lost its seat, and lets it return to a shard that copies nothing.
-func (s *stage) returnWithoutACopy(n *Node, disk func(*Node)) {
+func (s *stage) returnWithoutACopy(n *Node, stop, disk func(*Node)) {
 	s.t.Helper()
-	n.Kill()
-	s.awaitReplacement(n)
+	stop(n)
+	s.await(time.Minute, n.Name+" has lost its seat", func() bool { return n.Core == nil && !s.keeps(n) })
 	s.violate(fmt.Sprint("meanwhile", s.Now), 3)
 	s.Run(time.Second)
 	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
@@ -46,15 +46,25 @@ func (n *Node) asides() int { return len((&replica.Disk{Disk: n.disk}).Asides(0)
 // The survivor had the first verdicts in its old tables, and the later ones only in its log and in tables that never became whole.
 func TestVerdictsOutliveTwoMachinesWhileTheThirdIsCopiedTo(t *testing.T) {
 	for _, role := range []string{"backup", "witness"} {
-		for _, plot := range []string{"plain", "restart", "empty disk", "again"} {
+		for _, plot := range []string{"plain", "restart", "empty disk", "again", "left", "five"} {
 			t.Run(role+"/"+plot, func(t *testing.T) {
 				t.Parallel()
-				s := newStage(t, 3, 1)
+				s, stop := newStage(t, 3, 1), (*Node).Kill
+				switch plot {
+				case "left":
+					stop = (*Node).Leave
+				case "five":
+					s = newStage(t, 5, 1)
+				}
 				s.WatchDisks()
 				n := map[string]*Node{"backup": s.backup, "witness": s.witness}[role]
 				want := s.publishTen("old")
 				s.Run(time.Second)
-				s.returnWithoutACopy(n, func(n *Node) {
+				for _, spare := range s.spares {
+					spare.Kill()
+					s.Run(10 * time.Second)
+				}
+				s.returnWithoutACopy(n, stop, func(n *Node) {
 					if plot == "empty disk" {
 						n.Disk, want = Image{}, nil
 					}
@@ -66,7 +76,7 @@ func TestVerdictsOutliveTwoMachinesWhileTheThirdIsCopiedTo(t *testing.T) {
 					n.Start()
 					s.Run(2 * time.Second)
 				case "again":
-					s.returnWithoutACopy(n, func(*Node) {})
+					s.returnWithoutACopy(n, stop, func(*Node) {})
 					want = append(want, s.publishTen("later")...)
 				}
 				destroy(slices.DeleteFunc(slices.Clone(s.Nodes), func(other *Node) bool { return other == n })...)
@@ -96,7 +106,7 @@ func TestAnOlderCopyGoesOnceTheNewOneIsWhole(t *testing.T) {
 	s.WatchDisks()
 	s.publishTen("old")
 	s.Run(time.Second)
-	s.returnWithoutACopy(s.backup, func(*Node) {})
+	s.returnWithoutACopy(s.backup, (*Node).Kill, func(*Node) {})
 	s.keepViolating(s.home, 30*time.Second) // so that checkpoints come
 	if s.backup.asides() != 1 {
 		t.Fatalf("%d copies are aside", s.backup.asides())

@@ -110,7 +110,7 @@ var bugs = []bug{
 		tests: []string{"TestVerdictsOutliveTwoMachinesWhileTheThirdIsCopiedTo", "TestRandomFaults"},
 	},
 	{
-		name: "witnesses-ignored", file: "protocol/control/witness.go",
+		name: "observers-ignored", file: "protocol/control/observer.go",
 		old: "if !goes[w.ID]", with: "if !PLANTED && !goes[w.ID]",
 		tests: []string{"TestAHolderThatOneOtherHearsStaysUp"},
 	},

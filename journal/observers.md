@@ -1,6 +1,6 @@
-# Witnesses, in place of a guess at the way round
+# Observers, in place of a guess at the way round
 
-It replaces [the cut link](bug-cut-link-downs-a-distant-node.md) and [the new leader's distances](bug-new-leader-knows-no-distances.md).
+It replaces [the cut link](bugs/cut-link-downs-a-distant-node.md) and [the new leader's distances](bugs/new-leader-knows-no-distances.md).
 
 ## Problem
 
@@ -18,7 +18,7 @@ The first four were weighed on paper.
 | Withhold verdicts at the home while it or its peer hears the third | A node that can only send would withhold them for good, and each shard would need its peer's word. |
 | Ping through every third all the time, and go by the gaps | It needs no new message. But a new leader has no answers under way, and must guess for the first. |
 | Ask the third only once the node is silent | The third must then guess how long to wait. |
-| Witnesses that watch all the time | Chosen. A gap between answers does not depend on the link's length, and a watch outlasts leaders. |
+| Observers that watch all the time | Chosen. A gap between answers does not depend on the link's length, and a watch outlasts leaders. |
 
 Beats in one direction would halve the frames. But a node that sends and hears nothing must go down, and to learn that from a flag in its beats takes two silences.
 
@@ -36,7 +36,7 @@ From the simulator: the mean time until the view shows a node down, over 20 seed
 | 40 | 152 | 183 | 465 | 490 | 662 | 423 | 19 | 22 |
 
 A paused leader takes 650 to 680 ms either way. A killed one is noticed sooner because a beat meets its closed port. On real machines a reset did that already.
-The node in the last row is a voter, which the leader pings more often than its witness does.
+The node in the last row is a voter, which the leader pings more often than its observer does.
 
 At round trips of 200 ms, the longest wait of a key after a follower's death fell from 1.40 to 1.56 s to 1.24 to 1.36 s, over 8 seeds. That was a known issue.
 On real nodes, the two cuts above now call nobody down, and lose 0 of 402 and 0 of 619 verdicts.
@@ -44,7 +44,7 @@ On real nodes, the two cuts above now call nobody down, and lose 0 of 402 and 0 
 ## What went wrong
 
 - Random partial cuts among nine nodes stalled some keys in 3 of 16 seeds, against 1 before. A node three links from the leader stayed up, and routing had no way to it.
-  We first blamed the witness's word, and let it lapse after 2 s unless two holders would be left alone. That is needed, but it changed nothing here: the pings through a witness were themselves taking detours. They now go direct, and 0 of 16 stall.
+  We first blamed the observer's word, and let it lapse after 2 s unless two holders would be left alone. That is needed, but it changed nothing here: the pings through an observer were themselves taking detours. They now go direct, and 0 of 16 stall.
 - A cut between two followers held events for 1.3 s in 5 of 32 seeds, and for 0.45 s in the others. That was so before, and the new frames only moved the test onto such a seed. A host now repeats its requests when a detour begins, and all 32 take 0.45 s or less.
 - The old test of the known issue made the link slow at the very moment of the cut. Nobody then hears the node for half a second, which is a pause. It now makes the link slow a second earlier, as the script on real nodes does.
 
@@ -55,4 +55,4 @@ The ledger takes from the faults alone, and not from any node's belief, which li
 ## Limits
 
 A node that returns is heard for 250 ms before it is up, and one that is down is pinged only once a second. Two disks publish meanwhile.
-A witness whose watch has just begun gives the node 320 ms and the longest known round trip for its first answer.
+An observer whose watch has just begun gives the node 320 ms and the longest known round trip for its first answer.

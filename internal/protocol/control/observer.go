@@ -9,13 +9,13 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
-// Each node has a few witnesses, which exchange beats with it all the time. The leader calls a silent node down only once
-// each of them says that it does not hear it either. A witness goes by the gaps between answers, so nobody has to know how long a way takes.
+// Each node has a few observers, which exchange beats with it all the time. The leader calls a silent node down only once
+// each of them says that it does not hear it either. An observer goes by the gaps between answers, so nobody has to know how long a way takes.
 
-// fewHolders is the most working holders that all witness each other. So the two that a failure leaves alone have both said that they don't hear the third.
+// fewHolders is the most working holders that all observe each other. So the two that a failure leaves alone have both said that they don't hear the third.
 const fewHolders = cluster.FullQuorum + 1
 
-// circle says who witnesses whom in a view.
+// circle says who observes whom in a view.
 type circle struct {
 	nodes   []cluster.Node
 	holders int // that work
@@ -33,8 +33,8 @@ func circleOf(v *cluster.View) circle {
 
 func (c circle) few() bool { return c.holders <= fewHolders }
 
-// witnesses yields the next working nodes after the one at a position. Those of a holder are holders.
-func (c circle) witnesses(at int) iter.Seq[*cluster.Node] {
+// observers yields the next working nodes after the one at a position. Those of a holder are holders.
+func (c circle) observers(at int) iter.Seq[*cluster.Node] {
 	return func(yield func(*cluster.Node) bool) {
 		holds, wanted := c.nodes[at].Holds, 1
 		switch {
@@ -53,8 +53,8 @@ func (c circle) witnesses(at int) iter.Seq[*cluster.Node] {
 	}
 }
 
-// witness is a node's watch on others.
-type witness struct {
+// observer is a node's watch on others.
+type observer struct {
 	state   *state.State // that circle and watches come from
 	circle  circle
 	watches []watch
@@ -71,19 +71,19 @@ type watch struct {
 // beatMessage asks a process for a sign of life, or is that sign.
 type beatMessage struct {
 	Incarnation uint64        `proto:"1"` // of the process that is asked
-	Sent        time.Duration `proto:"2"` // by the witness's clock
+	Sent        time.Duration `proto:"2"` // by the observer's clock
 	Answer      bool          `proto:"3"`
 }
 
 func (c *Control) circle() circle {
-	if c.witness.state != c.state {
+	if c.observer.state != c.state {
 		c.findWatches()
 	}
-	return c.witness.circle
+	return c.observer.circle
 }
 
 func (c *Control) findWatches() {
-	w := &c.witness
+	w := &c.observer
 	was := w.watches
 	w.state, w.circle, w.watches = c.state, circleOf(&c.state.View), nil
 	for at := range c.state.Nodes {
@@ -91,8 +91,8 @@ func (c *Control) findWatches() {
 		if !n.Working() {
 			continue
 		}
-		for witness := range w.circle.witnesses(at) {
-			if witness.Incarnation != c.incarnation {
+		for observer := range w.circle.observers(at) {
+			if observer.Incarnation != c.incarnation {
 				continue
 			}
 			next := watch{heard: c.now + c.distances.Farthest}
@@ -105,8 +105,8 @@ func (c *Control) findWatches() {
 	}
 }
 
-func (c *Control) tickWitness() {
-	w, every, limit := &c.witness, beat, silence
+func (c *Control) tickObserver() {
+	w, every, limit := &c.observer, beat, silence
 	if len(c.circle().nodes) > smallCluster {
 		every, limit = ringBeat, ringSilence
 	}
@@ -133,8 +133,8 @@ func (c *Control) onBeat(m *message, b beatMessage) error {
 		c.send(kindBeat, b, m.From)
 		return nil
 	}
-	for i := range c.witness.watches {
-		if x := &c.witness.watches[i]; b.Answer && x.node.Incarnation == b.Incarnation && c.now-b.Sent <= longestWay {
+	for i := range c.observer.watches {
+		if x := &c.observer.watches[i]; b.Answer && x.node.Incarnation == b.Incarnation && c.now-b.Sent <= longestWay {
 			x.heard, x.refused = c.now, false
 		}
 	}
@@ -142,26 +142,26 @@ func (c *Control) onBeat(m *message, b beatMessage) error {
 }
 
 // noteRefused shortens the wait for a node whose connection has broken.
-func (w *witness) noteRefused(id cluster.NodeID) {
+func (w *observer) noteRefused(id cluster.NodeID) {
 	for i := range w.watches {
 		w.watches[i].refused = w.watches[i].refused || w.watches[i].node.ID == id
 	}
 }
 
 // excuse leaves out a time in which this process did not run.
-func (w *witness) excuse(gap, now time.Duration) {
+func (w *observer) excuse(gap, now time.Duration) {
 	for i := range w.watches {
 		w.watches[i].heard = min(now, w.watches[i].heard+gap)
 	}
 }
 
-// InRing reports whether this node works in a large cluster, and hears a node that it witnesses.
+// InRing reports whether this node works in a large cluster, and hears a node that it observes.
 func (c *Control) InRing() bool {
-	return len(c.state.Nodes) > smallCluster && len(c.witness.watches) > len(c.witness.unheard)
+	return len(c.state.Nodes) > smallCluster && len(c.observer.watches) > len(c.observer.unheard)
 }
 
-// withoutHeard takes the positions of the nodes that the leader has waited for in vain, and leaves out those that a witness
-// may still hear. A witness's word is awaited unless the leader gives up on that witness too.
+// withoutHeard takes the positions of the nodes that the leader has waited for in vain, and leaves out those that an observer
+// may still hear. An observer's word is awaited unless the leader gives up on that observer too.
 //
 // Other nodes may have no way to one that the leader can't reach even through a third. So that goes in the end, unless two holders would be left alone.
 func (l *leader) withoutHeard(overdue []int) []int {
@@ -177,7 +177,7 @@ func (l *leader) withoutHeard(overdue []int) []int {
 		if !n.Working() || !needed && l.now >= l.peer(n).deadline+longestWay {
 			return false
 		}
-		for w := range l.circle().witnesses(at) {
+		for w := range l.circle().observers(at) {
 			if !goes[w.ID] && !slices.Contains(l.peer(w).unheard, n.ID) {
 				delete(goes, n.ID)
 				return true
@@ -191,7 +191,7 @@ func (l *leader) withoutHeard(overdue []int) []int {
 	return overdue
 }
 
-// noteUnheard takes a witness's word from its status.
+// noteUnheard takes an observer's word from its status.
 func (l *leader) noteUnheard(s status) {
 	if n := l.state.Node(s.Node.ID); n != nil && n.Incarnation == s.Node.Incarnation {
 		l.peer(n).unheard = s.Unheard
@@ -206,21 +206,21 @@ func (l *leader) position(n *cluster.Node) int {
 	return at
 }
 
-// askWitnesses pings those of a node soon. In a large cluster, they may not know of this leader yet.
-func (l *leader) askWitnesses(n *cluster.Node) {
-	for w := range l.circle().witnesses(l.position(n)) {
+// askObservers pings those of a node soon. In a large cluster, they may not know of this leader yet.
+func (l *leader) askObservers(n *cluster.Node) {
+	for w := range l.circle().observers(l.position(n)) {
 		p := l.peer(w)
 		p.pingAt = min(p.pingAt, max(l.now, p.answered+beat))
 	}
 }
 
-// pingThroughAThird keeps a node in touch with the leader until their frames have a detour. It takes the node's witnesses
+// pingThroughAThird keeps a node in touch with the leader until their frames have a detour. It takes the node's observers
 // and the voters in turn. A holder that is down is tried too, while the shards have no other to take its place.
 func (l *leader) pingThroughAThird(n *cluster.Node, p *peer) {
 	if (!n.Working() || p.silent) && (!n.Holds || !l.circle().few()) {
 		return
 	}
-	thirds := slices.Collect(l.circle().witnesses(l.position(n)))
+	thirds := slices.Collect(l.circle().observers(l.position(n)))
 	for _, v := range l.state.Voters {
 		if third := l.state.Node(v.Node); !slices.Contains(thirds, third) {
 			thirds = append(thirds, third)
