@@ -20,7 +20,7 @@ type machine struct {
 	timeouts         cluster.Timeouts
 	w                *world
 	name, addr, zone string
-	holds            bool
+	holds, stays     bool
 	disk             []byte
 	// A disk is backed up and restored by its blob, so the world knows the texts that go with each. These will go with the next.
 	texts   map[string]string
@@ -55,7 +55,7 @@ func kill(machines ...*machine) {
 func (m *machine) start() {
 	w := m.w
 	kill(m)
-	cfg := control.Config{Name: m.name, Addr: m.addr, Zone: m.zone, Seeds: w.seeds, Holds: m.holds, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
+	cfg := control.Config{Name: m.name, Addr: m.addr, Zone: m.zone, Seeds: w.seeds, Holds: m.holds, Stays: m.stays, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
 	if *trace {
 		cfg.Log = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
