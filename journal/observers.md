@@ -46,6 +46,8 @@ On real nodes, the two cuts above now call nobody down, and lose 0 of 402 and 0 
 - Random partial cuts among nine nodes stalled some keys in 3 of 16 seeds, against 1 before. A node three links from the leader stayed up, and routing had no way to it.
   We first blamed the observer's word, and let it lapse after 2 s unless two holders would be left alone. That is needed, but it changed nothing here: the pings through an observer were themselves taking detours. They now go direct, and 0 of 16 stall.
 - A cut between two followers held events for 1.3 s in 5 of 32 seeds, and for 0.45 s in the others. That was so before, and the new frames only moved the test onto such a seed. A host now repeats its requests when a detour begins, and all 32 take 0.45 s or less.
+- A flood took 1.26 to 1.38 times the cluster's capacity in 3 of 14 seeds, where 1.25 is allowed. Before, the worst three took 1.19 to 1.24, so the new frames again only moved the test. Backups took the lead from leaders that were working through their queues.
+  Sparing a leader whose entries still arrive cut one seed's takeovers from 103 to 12, and left its time at 1.37. The harm came from a backup whose own queue was over a second long, and which so heard nothing after an appeal. It now waits as much longer as answers take, and those seeds take 1.14 to 1.22.
 - The old test of the known issue made the link slow at the very moment of the cut. Nobody then hears the node for half a second, which is a pause. It now makes the link slow a second earlier, as the script on real nodes does.
 
 ## Check

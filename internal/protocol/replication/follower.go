@@ -94,7 +94,8 @@ func (g *Group) tickFollower(now time.Duration) {
 	}
 	appealed := g.appealedAt != 0 && g.mayLead()
 	switch {
-	case now-g.heardAt >= leaderlessFor && !g.followsThisEpoch() && g.mustLead(), appealed && now-g.appealedAt >= leaderlessFor:
+	case now-g.heardAt >= leaderlessFor && !g.followsThisEpoch() && g.mustLead(),
+		appealed && now-g.appealedAt >= leaderlessFor+g.node.peers.lateAfter(): // the leader's word may wait in this node's own queue
 		g.Campaign()
 	case appealed && now-max(g.appealedAt, g.inquiredAt) >= leaderlessFor/4:
 		// Its node answers pings. It may only have nothing to commit, while a host waits for a key.

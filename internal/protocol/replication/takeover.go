@@ -83,6 +83,9 @@ func (n *Node) judgeAppeals(now time.Duration) {
 		if g.State() != Following || suspect.cleared() || now-suspect.suspectedAt >= 2*(probeFor+n.peers.lateAfter()) {
 			continue
 		}
+		if n.peers.lateAfter() == maxLate && g.heardAt > suspect.suspectedAt {
+			continue // all queues are longer than a probe can time, and the leader is working through its own
+		}
 		if at := g.takeOverAt(suspect); now < at {
 			n.appeals, n.appealsAt = append(n.appeals, g), min(n.appealsAt, at)
 			continue
