@@ -43,4 +43,5 @@ In 4,500 seeds no late answer passed. Two seeds blamed a timeout wrongly: one no
 
 ## Open
 
-A machine whose monotonic clock stands still, as a suspended VM's may, stamps events too early until it next hears the leader. If it was away for under 6 s, timeouts have waited for it, and an answer that is late by less than that can pass. This was not tried.
+A machine whose monotonic clock stands still, as a suspended VM's may, stamps events too early until it next hears the leader. If it was away for under 6 s, timeouts have waited for it, and an answer that is late by less than that can pass.
+`TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill` shows it, and is expected to fail. The home can't tell such a commit from one that came over a slow link. A fix needs a round trip for each commit that meets a held deadline, and a host that moves its stamps when its clock steps.

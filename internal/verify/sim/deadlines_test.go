@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 const (
@@ -192,4 +194,24 @@ func TestWatermarksTakeAFewFramesForEachNodeAtAnySize(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A suspended machine's monotonic clock may stand still. The answer reaches it before any word of the time does.
+func TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill(t *testing.T) {
+	const suspended = 5 * time.Second
+	s := heldStage(t, 0)
+	n := s.followingSpare()
+	s.ack(n, askEvent)
+	n.Cut(true, true)
+	n.Pause(true)
+	s.Run(suspended)
+	n.boot += suspended
+	n.Cut(false, false)
+	n.Pause(false)
+	s.ack(n, answerEvent)
+	var broken error
+	if s.noneOverdue(t) == nil {
+		broken = errors.New("an answer that came 2 s late has passed")
+	}
+	known.Bug(t, broken)
 }
