@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"maps"
+	"math"
 	"math/bits"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // maxArrivals bounds the events that a node remembers, in about 6 MB. Further ones hold their shards back, and count from their next try.
 const maxArrivals = 1 << 16
+
+// manyArrivals is how many are worth the exact names of their keys.
+const manyArrivals = 2048
 
 // arrival is an event that has waited for long, or has gone back to its sender.
 type arrival struct {
@@ -127,23 +131,29 @@ func (s *arrivals) learn(w *Word, now time.Duration) {
 	}
 }
 
-// speak forgets what has lapsed, and adds the rest to this node's word. Only some rounds name the events.
-func (s *arrivals) speak(w *Word, now time.Duration, nameEvents bool) {
+// speak forgets what has lapsed, and adds the rest to this node's word, which has room for about so many events.
+func (s *arrivals) speak(w *Word, now time.Duration, room int) {
 	s.shardCount = w.shardCount
 	maps.DeleteFunc(s.returns, func(second, _ time.Duration) bool { return now-second > limits.RefusedLease })
 	for _, last := range s.returns {
 		w.returning = min(w.returning, last)
 	}
 	horizon := min(now-limits.RefusedLease, w.returning, s.returning)
+	hold, flush := s.holder(w)
+	defer flush()
+	sampled := uint64(math.MaxUint64) // the highest digest that is named
+	if len(s.events) > room {
+		sampled = sampled / uint64(len(s.events)) * uint64(room)
+	}
 	for digest, a := range s.events {
 		if a.last < horizon {
 			delete(s.events, digest)
 			continue
 		}
 		if !a.committed {
-			lower(&w.keys, a.key, a.first)
+			hold(a)
 		}
-		if nameEvents && (!a.committed || a.awaited) {
+		if digest < sampled && (!a.committed || a.awaited) {
 			w.events[digest] = a
 		}
 	}
@@ -157,5 +167,35 @@ func (s *arrivals) speak(w *Word, now time.Duration, nameEvents bool) {
 	maps.DeleteFunc(s.senders, func(at, _ time.Duration) bool { return now-at > limits.DeadlineGrace })
 	for _, since := range s.senders {
 		w.Hold(since)
+	}
+}
+
+// holder returns a function that has a word hold an event's key, and one that is due after the last.
+// To sort out the keys of tens of thousands in every round would feed an overload. So among many, a shard names its key only if it has just one.
+func (s *arrivals) holder(w *Word) (hold func(arrival), flush func()) {
+	if len(s.events) <= manyArrivals {
+		return func(a arrival) { lower(&w.keys, a.key, a.first) }, func() {}
+	}
+	type waiting struct {
+		key          uint64
+		since        time.Duration
+		any, several bool
+	}
+	shards := make([]waiting, max(w.shardCount, 1))
+	hold = func(a arrival) {
+		if x := &shards[w.shardOf(a.key)]; x.any {
+			x.since, x.several = min(x.since, a.first), x.several || x.key != a.key
+		} else {
+			*x = waiting{key: a.key, since: a.first, any: true}
+		}
+	}
+	return hold, func() {
+		for shard, x := range shards {
+			if x.several {
+				lower(&w.shards, shard, x.since)
+			} else if x.any {
+				lower(&w.keys, x.key, x.since)
+			}
+		}
 	}
 }

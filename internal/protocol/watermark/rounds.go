@@ -96,7 +96,11 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 	}
 	g.word.nodes, g.word.through = []cluster.NodeID{m.Self}, m.Now
 	n.Speak(g.word)
-	n.speak(g.word, m.Now, round%slowRound == 0)
+	events := 0
+	if round%slowRound == 0 {
+		events = r.room(g.word, m.Now).events
+	}
+	n.speak(g.word, m.Now, events)
 	r.open = append(r.open, g)
 	return g
 }
@@ -108,20 +112,23 @@ func (n *Node) passOn(m Moment, g *gathering) {
 		return
 	}
 	g.word = nil
-	switch {
-	case w.crowded || m.Now < n.rounds.crowdedUntil:
-		w.shorten(crowdedRoom)
-	case n.rounds.tree.rows > 1:
-		w.shorten(roomInRows)
-	default:
-		w.shorten(roomInOneRow)
-	}
+	w.shorten(n.rounds.room(w, m.Now))
 	if g.parent != m.Self {
 		n.send(w, up, g.parent)
 		return
 	}
 	n.send(w, fromRoot, g.children...)
 	n.conclude(m, w)
+}
+
+func (r *rounds) room(w *Word, now time.Duration) room {
+	switch {
+	case w.crowded || now < r.crowdedUntil:
+		return crowdedRoom
+	case r.tree.rows > 1:
+		return roomInRows
+	}
+	return roomInOneRow
 }
 
 func (n *Node) send(w *Word, on leg, to ...cluster.NodeID) {
@@ -140,6 +147,9 @@ func (n *Node) conclude(m Moment, w *Word) {
 	}
 	if w.round > n.standing.newest {
 		n.rounds.due, n.returning = w.due, w.returning
+		if len(w.shards) > 0 || w.crowded { // so many events wait that a round is dear
+			n.rounds.due = never
+		}
 	}
 	if w.crowded {
 		n.rounds.crowdedUntil = m.Now + limits.RefusedLease
