@@ -24,7 +24,7 @@ A sender that gets 503 may try again at any node, after the deadline. These were
 | The home remembers it, as it did for holding deadlines | A home that is away hears of no refusal, and a host folds from its own copy without asking the home. |
 | Every node remembers it, and the rounds of the watermarks spread it | Chosen. No client changes, and a refusal outlives the restart of the node that made it. |
 
-The price is a bound. A round spreads 4,096 events, or 512 in a large cluster and 16 in an overload. Past that, an event keeps its first time only at the nodes that have had it, and elsewhere it may be `overdue`. Receipts would lift that for the libraries.
+The price is a bound. A round spreads 1,024 events, or 512 in a large cluster and 16 in an overload. Past that, an event keeps its first time only at the nodes that have had it, and elsewhere it may be `overdue`. Receipts would lift that for the libraries.
 
 A node that was not ready used to refuse bodies unread, and held all deadlines for that. It now reads them, so that it can name the events. The test of the old behaviour never sent its answer before the deadline, and still wanted it satisfied.
 

@@ -69,9 +69,9 @@ func secondOf(t time.Duration) time.Duration { return t.Truncate(time.Second) + 
 func (s *arrivals) Waits(key string, e *event.Event, now time.Duration) {
 	a := arrival{key: keyDigest(key), first: e.Arrived, last: now}
 	digest := eventDigest(a.key, e)
-	s.cameBack(digest, now)
 	switch known, ok := s.events[digest]; {
 	case ok:
+		s.cameBack(known, now)
 		s.put(digest, known.merge(a))
 	case len(s.events) < maxArrivals:
 		s.put(digest, a)
@@ -94,7 +94,7 @@ func (s *arrivals) Recall(key string, e *event.Event) {
 func (s *arrivals) Committed(key string, e *event.Event, now time.Duration) {
 	digest := eventDigest(keyDigest(key), e)
 	if a, ok := s.events[digest]; ok {
-		s.cameBack(digest, now)
+		s.cameBack(a, now)
 		a.last, a.committed = now, true
 		s.events[digest] = a
 	}
@@ -105,8 +105,8 @@ func (s *arrivals) AwaitSenders(since, now time.Duration) {
 	lower(&s.senders, now.Truncate(quickRound), since)
 }
 
-func (s *arrivals) cameBack(digest uint64, now time.Duration) {
-	if a, ok := s.events[digest]; ok && !a.committed {
+func (s *arrivals) cameBack(a arrival, now time.Duration) {
+	if !a.committed {
 		lower(&s.returns, now.Truncate(time.Second), a.last)
 	}
 }

@@ -17,7 +17,7 @@ import (
 type room struct{ shards, keys, events int }
 
 var (
-	roomInOneRow, roomInRows = room{cluster.MaxShards, 256, 4096}, room{cluster.MaxShards, 256, 512}
+	roomInOneRow, roomInRows = room{cluster.MaxShards, 256, 1024}, room{cluster.MaxShards, 256, 512}
 	// crowdedRoom holds while some node is overloaded, and until its refusals have lapsed, so that the words don't add to that.
 	crowdedRoom = room{32, 16, 16}
 )
@@ -221,7 +221,9 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	for range r.Count() {
 		lower(&w.keys, r.Fixed64(), peerproto.ReadTime(&r))
 	}
-	for range r.Count() {
+	count := r.Count()
+	w.events = make(map[uint64]arrival, min(count, roomInOneRow.events))
+	for range count {
 		digest := r.Fixed64()
 		w.events[digest] = arrival{key: r.Fixed64(), committed: r.Bool(), first: peerproto.ReadTime(&r), last: peerproto.ReadTime(&r)}
 	}
