@@ -38,7 +38,10 @@ Five real nodes on two cores of a busy machine had 1,350 timeouts of 2 s in each
 
 So a death costs more than before: all timeouts wait 6 s for the silent node, where only its shards waited 2 s. That is what lets an answer survive a cut of its node, and late answers no longer gain from it.
 
-An idle node sends four more frames a second, and up to 20 while deadlines are due in a small cluster. A fixed round of 0.5 s would have made calm timeouts up to 0.5 s later, and one of 0.1 s would cost an idle cluster five times as much.
+On 34 real nodes, which shared four cores, timeouts were 0.33 s late at the median and 0.58 s at most, and 6.1 s after a kill.
+Among 1,000 simulated nodes at 100,000 events/s, an event takes 4.86 frames in place of 4.82, and the median idle node sends 9 a second in place of 7.
+
+On average a node sends four more frames a second, and up to 20 while deadlines are due in a small cluster. A fixed round of 0.5 s would have made calm timeouts up to 0.5 s later, and one of 0.1 s would cost an idle cluster five times as much.
 
 ## What failed
 
@@ -46,6 +49,10 @@ An idle node sends four more frames a second, and up to 20 while deadlines are d
   Words now shrink while any node's queue is 0.25 s old. That alone gave 316 and 329 bytes, but the committed events were then broadcast after the flood, and delayed others by 40 ms.
   Now only those that a result has named as waiting are withdrawn, and few shards are named. In eight seeds the flood takes 589 to 727 µs an event on five nodes, where it took 621 to 656, and 104 to 107 on 80, where it took 108 to 112.
   One of those seeds exceeds the test's limit by 1%.
+- **Rounds fed a real overload too,** which the simulator could not show, since it charges nothing for that work. Five nodes and their load shared one core at 1,850 events/s, and three nodes were down for 40 s.
+  The events of the load's last second then waited 63 to 178 s, where they had waited 5 to 9. Ten rounds a second each sorted out the keys of up to 65,000 refused events, in about a third of the nodes' time.
+  "Keep rounds cheap while tens of thousands of events wait" gave 12 to 18 s. Spreading 1,024 events in place of 4,096 gave 6 s, in two runs that also noted each waiting event only once.
+  That last saving was taken back. A node that dies just after a refusal has not spread it, so the others must have heard lately that the event was waiting.
 - **Leaving out keys that the general watermark covers** would have let their monitors expire, since expiry heeds only the exceptions. They are now left out only for want of room.
 - **A hold from time 0 at each start** was dropped on paper. A fleet in which some node is always starting would never time out. A new process holds from when its disk was last alive, and a new disk holds nothing.
 - **A test of a paused node failed by 7 ms,** and did so on the old code under another seed. The guess was that operations which had been parked took all places, and giving them a queue of their own changed nothing.
