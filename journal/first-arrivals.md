@@ -33,7 +33,7 @@ A node that was not ready used to refuse bodies unread, and held all deadlines f
 A client's refused events take turns, so after a long outage some come back much later than 6 s after their refusal. [Sorting them in the client](bugs/backlog-outlasts-its-refusals.md) had been tried, and gained little.
 Now a refused event is awaited for as long as events come back that were last seen before it. Each of those can come back only once, so an event whose sender has died does not wait for ever, even beside a key that is refused without end.
 To renew all leases whenever anything came back would have lacked that bound. `TestADeadlineWaitsForABacklogThatTakesTurns` has an outage of 40 s and turns of 16 s.
-On five real nodes that shared one core, an outage of 40 s gave 0, 23, 43, 43, 67 and 113 `missing_event` in six runs before the change. It gave none in six runs after it, once [the rounds were cheap](watermarks.md#what-failed).
+On five real nodes that shared one core, an outage of 40 s gave 0, 23, 43, 43, 67 and 113 `missing_event` in six runs before the change. It gave none in eight runs after it, once [the rounds were cheap](watermarks.md#what-failed).
 
 ## Checks
 

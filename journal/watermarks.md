@@ -52,7 +52,7 @@ On average a node sends four more frames a second, and up to 20 while deadlines 
 - **Rounds fed a real overload too,** which the simulator could not show, since it charges nothing for that work. Five nodes and their load shared one core at 1,850 events/s, and three nodes were down for 40 s.
   The events of the load's last second then waited 63 to 178 s, where they had waited 5 to 9. Ten rounds a second each sorted out the keys of up to 65,000 refused events, in about a third of the nodes' time.
   "Keep rounds cheap while tens of thousands of events wait" gave 12 to 18 s. Spreading 1,024 events in place of 4,096 gave 6 s, in two runs that also noted each waiting event only once.
-  That last saving was taken back. A node that dies just after a refusal has not spread it, so the others must have heard lately that the event was waiting.
+  That last saving was taken back. A node that dies just after a refusal has not spread it, so the others must have heard lately that the event was waiting. Two runs of the final code gave 6 and 14 s.
 - **Leaving out keys that the general watermark covers** would have let their monitors expire, since expiry heeds only the exceptions. They are now left out only for want of room.
 - **A hold from time 0 at each start** was dropped on paper. A fleet in which some node is always starting would never time out. A new process holds from when its disk was last alive, and a new disk holds nothing.
 - **A test of a paused node failed by 7 ms,** and did so on the old code under another seed. The guess was that operations which had been parked took all places, and giving them a queue of their own changed nothing.
