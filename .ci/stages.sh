@@ -82,5 +82,5 @@ stage_upgrades() {
 }
 
 # The checkers must find bugs that are planted: the models in their mutants, and the audit in real nodes.
-stage_mutants() { nice go test -count=1 -timeout 30m ./internal/verify/logmodel -run Mutants -mutate; }
+stage_mutants() { nice go test -count=1 -timeout 30m ./internal/verify/logmodel ./internal/verify/votermodel -run Mutants -mutate; }
 stage_audit() { go test -count=1 -timeout 30m ./internal/verify/sim -run AuditFinds -audit; }
