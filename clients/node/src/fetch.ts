@@ -125,6 +125,7 @@ async function send(
     const text = rove.requestHeader(sent, to, upload);
     if (text) headers.set(HEADER, text);
     if (upload) headers.set(NOTE_HEADER, digestOf(upload.source));
+    else headers.delete(NOTE_HEADER);
     headers.set(STREAM_HEADER, exchange.name);
     const body = upload && atEnd(streamed as AsyncIterable<Uint8Array>, () => upload.end());
     const response = exchange.answered(await base(input, { ...init, ...(body && { body }), headers }));

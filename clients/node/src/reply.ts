@@ -18,7 +18,11 @@ type Method = (...args: unknown[]) => unknown;
 export class Reply {
   /** The handler is in `end`, so the header has all that the body can tell. */
   #ending = false;
+  /** The size of the write that is sending the header, unless a layer may change what becomes of it. */
+  #firstBytes = -1;
   #stamped = false;
+  /** No layer outside has wrapped the response. */
+  #bare = false;
   #call: Call | undefined;
   /** Does the `writeHead` that was put off. */
   #putOff: (() => unknown) | undefined;
@@ -34,7 +38,7 @@ export class Reply {
 
   install(): void {
     const { request, response } = this;
-    const bare = (["writeHead", "write", "end"] as const).every((m) => response[m] === ServerResponse.prototype[m]);
+    this.#bare = (["writeHead", "write", "end"] as const).every((m) => response[m] === ServerResponse.prototype[m]);
     let writing = false;
     this.#wrap("writeHead", (writeHead, args) => {
       if (this.#stamped || response.headersSent) return writeHead(...args);
@@ -43,7 +47,9 @@ export class Reply {
         this.#stamped = true;
         return result;
       };
-      return bare && !writing && this.#mayPutOff(args) ? this.#putHeadOff(args, stampAndWrite) : stampAndWrite(args);
+      return this.#bare && !writing && this.#mayPutOff(args)
+        ? this.#putHeadOff(args, stampAndWrite)
+        : stampAndWrite(args);
     });
     for (const name of ["write", "end", "flushHeaders"]) {
       this.#wrap(name, (inner, args) => {
@@ -57,7 +63,7 @@ export class Reply {
           if (name === "end") this.#call?.end();
           return result;
         } catch (error) {
-          if (outermost) this.#ending = false;
+          if (outermost) [this.#ending, this.#firstBytes] = [false, -1];
           throw error;
         } finally {
           writing = !outermost;
@@ -74,6 +80,7 @@ export class Reply {
       const writeHead = this.#putOff;
       this.#putOff = undefined;
       this.#ending ||= name === "end";
+      if (name === "write" && this.#bare && !this.#stamped) this.#firstBytes = bytesOf(args);
       writeHead?.();
       return wrapper(inner, args);
     };
@@ -130,7 +137,7 @@ export class Reply {
     const given = args[at] as object | null | undefined;
     const all = [...entriesOf(response.getHeaders()), ...entriesOf(given)];
     for (const name of OWN_FIELDS) response.removeHeader(name);
-    const own = inFlow(this.flow, () => this.#fieldsBeside(all));
+    const own = inFlow(this.flow, () => this.#fieldsBeside(all, args[0]));
     const entries = [...entriesOf(given).filter((entry) => !isOwn(entry)), ...own];
     if (!given) for (const [name, value] of own) response.setHeader(name, value);
     else if (!Array.isArray(given)) return args.with(at, Object.fromEntries(entries));
@@ -139,12 +146,16 @@ export class Reply {
     return args;
   }
 
-  #fieldsBeside(all: [string, unknown][]): [string, string][] {
+  #fieldsBeside(all: [string, unknown][], status: unknown): [string, string][] {
     const { rove, flow, received, request, response } = this;
     const [copied, stream] = [fieldsOf(all), String(request.headers[STREAM_HEADER] ?? "")];
     const relayed = rove.receive(copied(HEADER)).join(copied(STREAM_HEADER) === "open" ? Token.lost : Token.empty);
     flow.absorb(relayed, rove);
-    if (!this.#ending && !this.#call && !response.destroyed) {
+    // A response with no body leaves only at its end, whatever is written.
+    const hasBody = request.method !== "HEAD" && status !== 204 && status !== 304;
+    const filled = hasBody && this.#firstBytes > 0 && copied("content-length") === String(this.#firstBytes);
+    const whole = this.#ending || (filled && !copied("transfer-encoding"));
+    if (!whole && !this.#call && !response.destroyed) {
       const call = (this.#call = rove.openCall());
       let over = false;
       response.once("close", () => [(over = true), call.end()]);

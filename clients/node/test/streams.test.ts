@@ -140,6 +140,16 @@ test("no edge comes from after the last write", async (t) => {
   assert.equal(await pastAfter(hops, url), "missing");
 });
 
+test("a write that fills the length of a HEAD sends nothing yet", async (t) => {
+  const hops = await Hops.start(t);
+  const url = await hops.service(({ response, pay }) => [
+    response.setHeader("content-length", 1).write("a"),
+    pay(),
+    response.end(),
+  ]);
+  assert.equal(await fork(() => hops.call(url, { method: "HEAD" }).then(() => hops.release())), "missing");
+});
+
 test("no edge comes through a gateway that has cut the body", async (t) => {
   const hops = await Hops.start(t);
   assert.equal(await pastAfter(hops, await hops.cutter(await hops.service(paysMidStream), 4)), "missing");
@@ -157,6 +167,11 @@ for (const [name, answer] of Object.entries({
     response.writeHead(200, { a: "b" }),
     pay(),
     response.end("ok"),
+  ],
+  "one write of its whole length": ({ response, pay }: Served) => [
+    pay(),
+    response.writeHead(200, { "content-length": 2 }).write("ok"),
+    response.end(),
   ],
 })) {
   test(`a response that is written by ${name} needs no reference, and no reading`, async (t) => {
