@@ -33,7 +33,7 @@ const MIN_REPLY_TOKEN_BYTES = 192;
 const MAX_UNOPENED_BYTES = 4 << 20;
 
 /** The bodies that are arriving, by their messages, each with the reference that its length is counted for. */
-const bodies = new WeakMap<object, Body & { own: EventID | undefined }>();
+const bodies = new WeakMap<object, Body & { own: EventID | undefined; counts?: () => boolean }>();
 
 /** One process's writer of events. It does not keep the process alive, and sends its last events as that exits. */
 export class Client {
@@ -244,9 +244,9 @@ export class Client {
     (flows.getStore() ?? this.#strays).hold(body, this);
   }
 
-  /** @internal Says that two messages have one body. */
-  alias(message: object, other: object): void {
-    if (bodies.has(other)) bodies.set(message, bodies.get(other)!);
+  /** @internal Says that two messages have one body, which may be counted while `counts` says so. */
+  alias(message: object, other: object, counts: () => boolean): void {
+    if (bodies.has(other)) bodies.set(message, Object.assign(bodies.get(other)!, { counts }));
   }
 
   /**
@@ -256,7 +256,7 @@ export class Client {
    */
   finished(message: Response | IncomingMessage, bytes = statedLength(message)): void {
     const body = bodies.get(message);
-    if (!body?.own) return;
+    if (!body?.own || body.counts?.() === false) return;
     if (!Number.isSafeInteger(bytes) || bytes < 0)
       return this.#forgot("finished() needs the number of bytes that were read");
     if (!body.isOver()) return this.#forgot("finished() was called before the body's end");
@@ -301,8 +301,8 @@ export class Client {
     if (this.#ledger.closed) return Promise.reject(new Error(CLOSED));
     return new Promise((resolve, reject) => {
       // A port and a signal keep the process alive and time the wait. A test may have replaced `setTimeout`.
-      const port = new MessageChannel().port1.on("message", () => {});
       const timeout = AbortSignal.timeout(Math.min(Math.ceil(Math.max(timeoutMs, 0)), 2 ** 31 - 1));
+      const port = new MessageChannel().port1.on("message", () => {});
       const late = (): void => flush.done(new Error(`rove: ${unanswered(flush.open)} after ${timeoutMs} ms`));
       const flush = this.#ledger.awaitAll((error) => {
         port.close();

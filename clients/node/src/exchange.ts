@@ -23,8 +23,8 @@ export class Exchange {
   readonly #flow = flows.getStore();
   /** The token in the latest header. */
   #text = "";
-  /** The response's body, once `fetch` has returned. */
-  #body: { stream: unknown } | undefined;
+  /** The response's body, once `fetch` has returned. If a dispatcher resumes it, its length says nothing of either call. */
+  #body: { stream: unknown; resumed?: boolean } | undefined;
 
   constructor(
     private readonly rove: Client,
@@ -45,6 +45,7 @@ export class Exchange {
   #take(field: Fields): void {
     const { rove, upload } = this;
     const [text, note] = [field(HEADER), field(NOTE_HEADER)];
+    if (this.#body) this.#body.resumed = true;
     if (!text || text === this.#text) return;
     this.#text = text;
     let token = rove.receive(text);
@@ -73,7 +74,7 @@ export class Exchange {
 
   /** Has the flow that reads the whole body of a response, or of its clone, say so. */
   #counted(response: Response): Response {
-    this.rove.alias(response, this);
+    this.rove.alias(response, this, () => !this.#body!.resumed);
     const [read, clone] = [response.arrayBuffer.bind(response), response.clone.bind(response)];
     const arrayBuffer = async (): Promise<ArrayBuffer> => {
       const bytes = await read();

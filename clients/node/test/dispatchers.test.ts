@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { Readable } from "node:stream";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -74,4 +75,25 @@ test("a fetch whose bodies are streams of Node's own follows a redirect", async 
   const call = fetcher(hops.caller, async () => answers.shift() as Response);
   assert.equal(await fork(async () => (await call("http://127.0.0.1/")).text()), "ok");
   assert.ok(body.destroyed);
+});
+
+test("a body that a dispatcher has resumed is counted for neither call", async (t) => {
+  const hops = await Hops.start(t);
+  const answered = new EventEmitter();
+  const url = await hops.service(async ({ request, response, pay }) => {
+    if (request.headers.range) return void response.writeHead(206, { "content-range": "bytes 1-1/2" }).end("b");
+    response.setHeader("content-length", 2).write("a");
+    await once(answered, "read");
+    request.socket.cork();
+    pay();
+    response.write("b");
+    response.destroy();
+  });
+  const dispatcher = new undici.RetryAgent(new undici.Agent(), { minTimeout: 1 });
+  t.after(() => dispatcher.destroy());
+  await fork(async () => {
+    const text = (await hops.call(url, through(dispatcher))).text();
+    answered.emit("read");
+    assert.deepEqual([await text, await hops.release()], ["ab", "missing"]);
+  });
 });
