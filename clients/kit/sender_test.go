@@ -109,12 +109,18 @@ func TestAWriterAnswersQuestionsAndLeavesItsNotesBehind(t *testing.T) {
 		node.SetDown(false) // a writer with nothing to send has to come back too
 		want("untouched after a break")
 
+		// This event's answer does not serve the key's next one, which follows more of the body.
+		reader.must(t, step{Do: "emit", Flow: "job", Key: "open", Type: "ordered"}, step{Do: "settle"})
+		if past := node.Past("open", "ordered"); len(past) > 0 {
+			t.Errorf("the order follows %q", past)
+		}
+
 		for _, key := range []string{"open", "ended"} {
 			writer.must(t, step{Do: "emit", Flow: "bank", Key: key, Type: "paid"})
 		}
 		writer.must(t, step{Do: "write", Flow: "bank", Bytes: 10}, step{Do: "flush", Flow: "bank"}, step{Do: "settle"})
 		reader.must(t, step{Do: "read", Flow: "job", Name: "call", Bytes: 10})
-		want("open", "missing")
+		want("open", "missing", "ordered")
 
 		writer.must(t, step{Do: "end", Flow: "bank"})
 		reader.must(t, step{Do: "drain", Flow: "job", Name: "call"})
