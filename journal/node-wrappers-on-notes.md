@@ -25,7 +25,7 @@ Without the first two, a payment that answers with a 303 or a 503 loses its edge
 
 - We took Fastify for `writeHead` and `end`. Version 4 writes its body and then ends, so every answer had a reference, and callers of `bb9736ec` got `inconclusive` for all five kinds of call that we tried.
   A first write that fills the stated length now counts as whole.
-- We expected the client to shrink by half. It went from 5,481 lines to about 4,570, or 17%, where the aim was at least a quarter. The sender, at 1,310 lines, was never part of the problem, and grew by 205
+- We expected the client to shrink by half. It went from 5,481 lines to 4,559, or 17%, where the aim was at least a quarter. The sender, at 1,310 lines, was never part of the problem, and grew by 205
   for deferral, questions and [the exit](node-exit-by-a-thread.md). Drop filters grew by 131. We found nothing more to delete that users would not miss.
 
 ## Figures
