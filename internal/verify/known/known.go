@@ -1,4 +1,4 @@
-// Package known marks tests that show a bug which is still open. The README's known issues list them.
+// Package known marks tests that show a bug which is still open. docs/known-issues.md lists them.
 package known
 
 // Reporter is the part of testing.TB that Bug uses.
@@ -14,7 +14,7 @@ type Reporter interface {
 func Bug(t Reporter, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Errorf("the known bug no longer shows: make this an ordinary test, and remove its entry from the README's known issues")
+		t.Errorf("the known bug no longer shows: make this an ordinary test, and remove its entry from docs/known-issues.md")
 		return
 	}
 	t.Logf("expected failure: %v", broken)
