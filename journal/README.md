@@ -52,6 +52,9 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [versions-of-the-rules](versions-of-the-rules.md) | Why old rules are packed and never dropped. | release tags superseded by [one-format-number](one-format-number.md) |
 | [noticing-unseen-triggers](noticing-unseen-triggers.md) | How a misspelled trigger is noticed. | current |
 | [explaining-a-verdict](explaining-a-verdict.md) | How `rove explain` says more than a monitor can. | current |
+| [unsure-events](unsure-events.md) | How an event with a missing edge is still judged. | current |
+| [rounded-values-are-unknown](rounded-values-are-unknown.md) | Why values that the first release rounded are not guessed at. | current |
+| [rules-by-hash](rules-by-hash.md) | Why the view holds only the hashes of the rules. | current |
 
 ## Clients and context
 
@@ -61,13 +64,23 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [filling-a-batch](filling-a-batch.md) | How long a sender waits to fill a batch. | current |
 | [a-second-node-for-senders](a-second-node-for-senders.md) | Going to a second node while the first is late, and sending deciding events at once. | current |
 | [bursts-wait-at-the-sender](bursts-wait-at-the-sender.md) | Why a burst waits in the client and not on disk. | current |
-| [carrying-context](carrying-context.md) | How order is carried in bounded memory and headers. | current |
+| [carrying-context](carrying-context.md) | How order is carried in bounded memory and headers. | joins superseded by [references-in-the-nodes](references-in-the-nodes.md) |
 | [size-of-a-clock](size-of-a-clock.md) | How large key-scoped clocks get. | current |
-| [lost-edges](lost-edges.md) | The crossings at which order was lost with no mark. | current |
+| [lost-edges](lost-edges.md) | The crossings at which order was lost with no mark. | superseded by [go-client-on-references](go-client-on-references.md) |
 | [sealed-tokens](sealed-tokens.md) | How names are kept from third parties. | current |
-| [events-in-transactions](events-in-transactions.md) | How an event commits with a database row. | current |
-| [drop-filters](drop-filters.md) | How dropped keys are marked without harming others. | current |
+| [events-in-transactions](events-in-transactions.md) | How an event commits with a database row. | linking superseded by [tickets-for-transactions](tickets-for-transactions.md) |
+| [drop-filters](drop-filters.md) | How dropped keys are marked without harming others. | superseded by [drop-filters-in-the-shards](drop-filters-in-the-shards.md) |
 | [parsing-events](parsing-events.md) | Reading an event in one pass. | current |
+| [references-in-the-nodes](references-in-the-nodes.md) | How late news of order travels through the nodes. | current |
+| [cost-of-references](cost-of-references.md) | What references cost the nodes. | current |
+| [go-client-on-references](go-client-on-references.md) | Go wrappers that only add a header. | current |
+| [node-wrappers-on-notes](node-wrappers-on-notes.md) | The same for Node.js. | current |
+| [node-exit-by-a-thread](node-exit-by-a-thread.md) | How Node.js sends its last events. | current |
+| [deferral-in-node](deferral-in-node.md) | What deferrable commits save for Node.js. | current |
+| [tickets-for-transactions](tickets-for-transactions.md) | Linking a transaction with no statement at its commit. | current |
+| [outbox-upgrade-in-one-statement](outbox-upgrade-in-one-statement.md) | Why the outbox's SQL is one statement. | current |
+| [drop-filters-in-the-shards](drop-filters-in-the-shards.md) | Drop filters that grow with the drops, and live in the shards. | current |
+| [client-kit](client-kit.md) | How clients in any language are tested. | current |
 
 ## Hops and load
 
@@ -100,6 +113,10 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [slow-holders](slow-holders.md) | Why state recovery waits for a holder that is only slow. | current |
 | [finding-deadlines](finding-deadlines.md) | The index by which a new home finds its deadlines. | current |
 | [remembering-expired-keys](remembering-expired-keys.md) | Tombstones for expired keys. | current |
+| [older-copies](older-copies.md) | Why a member keeps its tables until it has a whole newer copy. | current |
+| [first-arrivals](first-arrivals.md) | Why an answer is judged by when it first reached a node. | current |
+| [watermarks](watermarks.md) | When a deadline may fire. | current |
+| [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
 
 ## The control group
 
@@ -114,8 +131,12 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [knowing-a-bad-disk](knowing-a-bad-disk.md) | How the cluster tells that a disk is old or empty, and what it still can't tell. | current |
 | [finishing-a-handover](finishing-a-handover.md) | Why a node that leaves has no time limit. | current |
 | [readiness](readiness.md) | When a node says that it is ready. | current |
-| [one-format-number](one-format-number.md) | One format number, and an upgrade that stops every node. | current |
+| [one-format-number](one-format-number.md) | One format number, and an upgrade that stops every node. | the stop superseded by [releases-that-mix](releases-that-mix.md) |
 | [changing-secrets](changing-secrets.md) | Separate tokens, and secrets that change on a running cluster. | current |
+| [observers](observers.md) | Who must agree that a node is down. | current |
+| [who-votes](who-votes.md) | Which nodes vote, and how votes move. | current |
+| [the-later-restore-goes-on](the-later-restore-goes-on.md) | Why a restore ends as one cluster. | current |
+| [releases-that-mix](releases-that-mix.md) | An active format, so that adjacent releases work together. | current |
 
 ## Storage
 
@@ -128,6 +149,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [erasing-expired-data](erasing-expired-data.md) | How deleted data leaves the files. | current |
 | [trace-log-layout](trace-log-layout.md) | The trace log's layout. | current |
 | [node-memory](node-memory.md) | Where a node's memory goes. | current |
+| [full-disks](full-disks.md) | What a node and its cluster do as disks fill. | current |
 
 ## A node's speed
 
@@ -153,6 +175,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [cursors-and-histories](cursors-and-histories.md) | Cursors that notice expiry and restores. | current |
 | [listing-the-newest-verdicts](listing-the-newest-verdicts.md) | The catalog behind totals and the list of the newest verdicts. | current |
 | [the-page](the-page.md) | The page that every node serves. | current |
+| [reigns](reigns.md) | How a cursor knows which verdicts a reset has kept. | current |
 
 ## Files and logs
 
@@ -160,9 +183,10 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 |---|---|---|
 | [checking-a-file](checking-a-file.md) | How `rove check` bounds its memory. | current |
 | [replaying-logs](replaying-logs.md) | Turning existing logs into events. | its guesses superseded by [guessing-in-logs](guessing-in-logs.md) |
-| [guessing-in-logs](guessing-in-logs.md) | Where a log reader may not guess. | current |
+| [guessing-in-logs](guessing-in-logs.md) | Where a log reader may not guess. | hours superseded by [times-with-a-precision](times-with-a-precision.md) |
 | [order-in-traces](order-in-traces.md) | What order a trace really shows. | current |
 | [real-input](real-input.md) | Other people's logs, on a cluster and in `rove check`. | history |
+| [times-with-a-precision](times-with-a-precision.md) | Why a date stands for its whole day. | current |
 
 ## Measuring and checking
 
@@ -186,3 +210,4 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [last-audit](last-audit.md) | Every promise, checked from outside before the first release. | history |
 | [known-faults-closed](known-faults-closed.md) | The first release's known faults, checked again. | history |
 | [second-use](second-use.md) | A shop built from the manual alone, with the present code. | history |
+| [open-ends-of-the-cluster](open-ends-of-the-cluster.md) | What only the journal admitted, and what became of each. | history |
