@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/verify/known"
 )
 
 func keys(format string, from, to int) (list []string) {
@@ -122,4 +123,19 @@ func TestInvalidFilters(t *testing.T) {
 			t.Errorf("the filter %.20x passes", f)
 		}
 	}
+}
+
+// Earlier releases founded clusters with any number of shards. One that is founded now stores each part at most seven times.
+func TestAThousandShardsStoreAFilterOnlyAFewTimes(t *testing.T) {
+	const shards = 1000
+	filter, stored := Of("parcel", keys("P%d", 0, 10_000)...), 0
+	groups := filter.Split(shards)
+	for shard := range shards {
+		stored += len(groups[shard%len(groups)])
+	}
+	var broken error
+	if times := stored / len(filter); times > 7 {
+		broken = fmt.Errorf("the filter is stored %d times", times)
+	}
+	known.Bug(t, broken)
 }

@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/known"
 )
 
 const testShards = 8
@@ -201,4 +202,28 @@ func TestStalledShardsHoldNoOtherForLongInAnOverload(t *testing.T) {
 	if behind := w.round - min(w.through, w.ofShard(healthy)); behind > limits.RefusedLease || len(w.keys) > crowdedRoom.keys {
 		t.Errorf("the healthy shard is %v behind, and %d keys are named", behind, len(w.keys))
 	}
+}
+
+func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
+	const refused = 3000
+	f := newFleet(t, 3)
+	f.run(time.Second, func() {})
+	first := f.now
+	e := event.Event{Type: "answer", ID: event.ID{Source: "s"}, Arrived: first}
+	for e.Seq = range uint64(refused) {
+		f.nodes[0].Waits("k", &e, f.now)
+	}
+	f.run(3*time.Second, func() {})
+	late := 0
+	for e.Seq = range uint64(refused) {
+		e.Arrived = f.now
+		if f.nodes[1].Recall("k", &e); e.Arrived != first {
+			late++
+		}
+	}
+	var broken error
+	if late > 0 {
+		broken = fmt.Errorf("%d of %d retries count as new arrivals", late, refused)
+	}
+	known.Bug(t, broken)
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestPostAcknowledgesLines(t *testing.T) {
@@ -183,4 +185,25 @@ func TestNodeInTroubleIsNotReadyAndStillTries(t *testing.T) {
 	h.contains(h.get("/metrics", 200), "rove_ready 0")
 	h.contains(h.get("/v1/cluster", 200), `"ready":false`, "its disk hangs")
 	h.post(line("A", "paid"), 200)
+}
+
+// A deadline waits only for events that the core knows of, and a retry keeps its first arrival only then.
+func TestABodyThatGets429KeepsItsFirstArrival(t *testing.T) {
+	h := start(t)
+	stalling := strings.Repeat(paddedLine("stall", 64<<10), 64)
+	var wg sync.WaitGroup
+	for range 4 {
+		wg.Go(func() { _, _ = h.client.Post(t.Context(), []byte(stalling)) })
+	}
+	h.eventually("four bodies are waiting", func() bool { return h.waiting() == 4*64 })
+	h.refused(h.post(strings.Repeat(paddedLine("paid", 64<<10), 64), 429), schema.Busy, 0)
+	var broken error
+	h.locked(func() {
+		if len(h.noted) == 0 {
+			broken = errors.New("the core has heard nothing of the refused events")
+		}
+	})
+	known.Bug(t, broken)
+	h.release()
+	wg.Wait()
 }

@@ -215,3 +215,28 @@ func TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+// A million may take 5 s, so this many get their share of that. A dead node holds them all back, and they then fall due together.
+func TestDeadlinesThatFallDueTogetherFireAtAMillionInFiveSeconds(t *testing.T) {
+	t.Parallel()
+	const keys = 50_000
+	s := newStage(t, 3, 256)
+	s.putRules(raceRules)
+	guest := s.AddNode(false)
+	s.Run(10 * time.Second)
+	reader := s.follow(s.home)
+	guest.PowerOff()
+	for i := range keys {
+		if s.submit(s.Nodes[i%3], ev(fmt.Sprint(i), "ask", "asker", 1)); i%1000 == 0 {
+			s.Run(40 * ms)
+		}
+	}
+	s.await(time.Minute, "the first deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+	began := s.Now
+	s.await(time.Minute, "all deadlines fire", func() bool { return len(reader.Verdicts) == keys })
+	var late error
+	if took := s.Now - began; took > keys*5*time.Second/1_000_000 {
+		late = fmt.Errorf("%d deadlines took %v", keys, took)
+	}
+	known.Bug(t, late)
+}

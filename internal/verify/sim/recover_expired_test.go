@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/verify/known"
 )
 
 // These tests have machines return after a recover, with keys that have expired on the others meanwhile.
@@ -202,4 +205,37 @@ func (s *stage) withoutTheMark() []verdict.Verdict {
 		s.t.Errorf("want one mark among %+v (%v)", all, err)
 	}
 	return others
+}
+
+// The survivors had all of the key's verdicts, and those have expired there.
+func TestAHandoverListsNoExpiredVerdictOfALongKeyAgain(t *testing.T) {
+	t.Parallel()
+	const triggers = replica.MaxJudged + 8
+	s := newStage(t, 5, 1)
+	s.putRules(strings.Replace(longWithin, "when: closed", "when: checked", 1))
+	var events []event.Event
+	for seq := range uint64(triggers) {
+		events = append(events, ev("k", "checked", "t", seq+1))
+	}
+	for batch := range slices.Chunk(events, 500) {
+		s.ack(s.home, batch...)
+	}
+	s.ack(s.home, ev("k", "closed", "u", 1))
+	s.Run(time.Second)
+	s.cutOff(s.witness, s.spares[0])
+	s.ack(s.home, ev("k", "held", "s", 1))
+	s.loseThree()
+	s.Run(s.Pending + markWithin)
+	s.outlast(s.RetainIdle)
+	s.wantVerdicts()
+	s.bringAllBack()
+	all, err := s.ReadAll()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	if again := slices.DeleteFunc(all, func(v verdict.Verdict) bool { return v.Rule != "order" }); len(again) > 0 {
+		broken = fmt.Errorf("%d of %d expired verdicts are listed again", len(again), triggers)
+	}
+	known.Bug(t, broken)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestRandomProgramsRecordTheirTrueOrder(t *testing.T) {
@@ -193,4 +195,26 @@ func TestAJobWithThousandsOfNotesIsJudgedAsItGoes(t *testing.T) {
 	if asked := s.backup.Core.Stats().Questions; asked > 3*steps {
 		t.Errorf("%d steps took %d questions", steps, asked)
 	}
+}
+
+// The call had ended before the key began, so its note can have said nothing of that key.
+func TestATokenThatIsOlderThanItsNotesLeavesANewKeySure(t *testing.T) {
+	s := newStage(t, 3, 1)
+	p := s.NewWriter("p", s.home)
+	call := p.Open(func() []clientproto.Part { return nil })
+	p.End(call)
+	p.Exit()
+	s.Run(3 * time.Second)
+	s.expire()
+	s.ack(s.backup, ev("k", "c", "t", 1, call.Token(event.Unread).Refs...))
+	s.Run(s.Pending)
+	all, err := s.ReadAll()
+	if err != nil || len(all) == 0 {
+		t.Fatalf("there is no verdict: %v", err)
+	}
+	var broken error
+	if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Reason == verdict.MissingEvent }) {
+		broken = errors.New("the new key's event is unsure")
+	}
+	known.Bug(t, broken)
 }
