@@ -5,7 +5,7 @@ The filter had 2 MiB, because it lived in the view, which every node gets and ev
 when it had cleared a filter, a node that came back from a gap added its filters again, the leader raised each filter's wait, and a recover without most voters reset every shard.
 
 **The invariant.** A report is acknowledged only once it is in the log of each shard that may have one of its keys. So it is as durable as those keys' monitors, and whatever loses it resets that shard, which marks its keys anyway.
-Four of the five mechanisms are gone, and the home raises the wait. An [earlier entry](bug-recover-loses-a-drop-filter.md) rejected this on paper, since no report can be acknowledged while one of its shards is out of reach. That is true,
+Four of the five mechanisms are gone, and the home raises the wait. An [earlier entry](bugs/recover-loses-a-drop-filter.md) rejected this on paper, since no report can be acknowledged while one of its shards is out of reach. That is true,
 and is the price. The node goes on sending the parcel after it has told the client to retry, so a client that ends meanwhile loses nothing unless that node ends too. A client sends no further report until its last is acknowledged.
 
 ## The filter's form
