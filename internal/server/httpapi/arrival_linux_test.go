@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -96,4 +97,51 @@ func TestANewPostIsAnsweredInTimeAfterAPause(t *testing.T) {
 		late = fmt.Errorf("a post that came after the pause was answered after %v", took)
 	}
 	known.Bug(t, late)
+}
+
+// An answer is judged by when it arrived, which is not when a paused node reads it. The first event holds the poller up.
+func TestTimeInTheSocketCountsTowardsAnEventsAge(t *testing.T) {
+	t.Parallel()
+	const pause = 600 * time.Millisecond
+	for _, way := range []string{"express", "stream"} {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			var pausing atomic.Bool
+			paused, resume := make(chan struct{}), make(chan struct{})
+			c := startExpress(t, (*httptest.Server).Start, time.Minute)
+			c.work = func() {
+				if pausing.Swap(false) {
+					close(paused)
+					<-resume
+				}
+			}
+			var hold, send, await func()
+			if way == "express" {
+				var first caller
+				first.connect(c.harness)
+				first.join()
+				c.join()
+				post := rawPost(line("P", "paid"))
+				hold, send, await = func() { first.write(post) }, func() { c.write(post) }, func() { c.answer() }
+			} else {
+				first, second, frame := c.dial(), c.dial(), eventsFrame(parcel("paid"))
+				second.write(frame)
+				second.expect(0, clientproto.Acked)
+				hold, send, await = func() { first.write(frame) }, func() { second.write(frame) }, func() { second.expect(1, clientproto.Acked) }
+			}
+
+			pausing.Store(true)
+			hold()
+			<-paused
+			send()
+			time.Sleep(pause)
+			close(resume)
+			await()
+			c.locked(func() {
+				if c.age < pause/2 {
+					t.Errorf("an event that had waited %v has the age %v", pause, c.age)
+				}
+			})
+		})
+	}
 }

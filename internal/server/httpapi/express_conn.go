@@ -157,7 +157,7 @@ func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p := s.ingest.NewBody()
 	if standing := s.backend.Standing(); standing.Ready && s.prepareAtOnce(standing, p, body) {
-		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}})
+		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Age: c.conn.Waited()})
 		return
 	}
 	p.Recycle()

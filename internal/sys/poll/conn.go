@@ -83,6 +83,15 @@ func (c *Conn) Ration(bytes int) int {
 // a long message is not copied again and again as it grows. Only Data calls it.
 func (c *Conn) Expect(bytes int) { c.expected = bytes }
 
+// Waited is at most how long ago the bytes that Data is given arrived. It asks the kernel
+// only if the process has just been paused or starved, and is otherwise 0. Only Data calls it.
+func (c *Conn) Waited() time.Duration {
+	if p := c.poller; p.isBehind(time.Since(p.began)) {
+		return c.Quiet()
+	}
+	return 0
+}
+
 // Serve starts reading, after bytes that were read before the adoption. It must be called once.
 func (c *Conn) Serve(h Handler, alreadyRead []byte) {
 	c.handler, c.unused = h, slices.Clone(alreadyRead)

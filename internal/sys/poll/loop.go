@@ -20,6 +20,9 @@ const (
 	strainedPace              = 200 * time.Microsecond
 )
 
+// A poller is behind after longGap without an iteration, for as long again, up to longestBehind.
+const longGap, longestBehind = 100 * time.Millisecond, time.Second
+
 // Loop is what Run does round the handlers.
 type Loop struct {
 	// Begin and End are optional. An error from End ends Run.
@@ -44,10 +47,22 @@ type schedule struct {
 	Loop
 	began                        time.Time
 	tickAt, windowAt, iteratedAt time.Duration
-	dueAt                        time.Duration
+	dueAt, behindUntil           time.Duration
 	worked                       time.Duration // in this window
 	inputs                       int
 	busy, strained               bool
+}
+
+func (s *schedule) noteIteration(now time.Duration) {
+	if gap := now - s.iteratedAt; gap >= longGap {
+		s.behindUntil = max(s.behindUntil, now+min(gap, longestBehind))
+	}
+	s.iteratedAt = now
+}
+
+// isBehind reports whether input may have lain in the sockets for long.
+func (s *schedule) isBehind(now time.Duration) bool {
+	return now < s.behindUntil || now-s.iteratedAt >= longGap
 }
 
 func (s *schedule) endWindow(now time.Duration) {
@@ -103,7 +118,7 @@ func (p *Poller) handle(ready []readiness) error {
 	if p.Begin != nil {
 		p.Begin()
 	}
-	p.iteratedAt = time.Since(p.began)
+	p.noteIteration(time.Since(p.began))
 	p.dispatch(ready)
 
 	p.inputs += len(ready)
