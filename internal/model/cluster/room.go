@@ -38,18 +38,20 @@ func (u Usage) Room(was Room) Room {
 }
 
 // LacksRoom reports whether a shard takes no events, since a keeper's disk is full. It overlooks one keeper whose seats are
-// moving to larger disks. If that runs out first, it counts as one failed machine.
+// moving to larger disks, or whose two fellows have ample room. If that runs out first, it counts as one failed machine.
 func (v *View) LacksRoom(s *Shard) bool {
-	overlooked := false
+	var full, ample int
+	var cramped bool
 	for _, m := range s.Members {
-		if n := v.Node(m.Node); m.Wants != Nothing && n.Working() && n.Room >= Full {
-			if overlooked || !n.Cramped {
-				return true
-			}
-			overlooked = true
+		switch n := v.Node(m.Node); {
+		case m.Wants == Nothing || !n.Working():
+		case n.Room >= Full:
+			full, cramped = full+1, n.Cramped
+		case n.Room == Ample:
+			ample++
 		}
 	}
-	return false
+	return full > 1 || full == 1 && !cramped && ample < 2
 }
 
 // NodesWith returns the names of the working nodes that hold shards, and whose room is at one of these levels.

@@ -107,3 +107,19 @@ func TestNoCopyOverfillsADiskAndANewNodeBringsTheClusterBack(t *testing.T) {
 		})
 	}
 }
+
+// Three nodes go on without any one, so they must also go on with one that has no room. Its seats have nowhere to move.
+func TestOneFullDiskAmongThreeStopsNoEventUntilAnotherIsLow(t *testing.T) {
+	s := newStage(t, 3, 10)
+	others := uint64(40)
+	s.fillDisks(func(n *Node) uint64 { return map[bool]uint64{true: 1, false: others}[n == s.backup] })
+	s.await(time.Second, "one disk is full", func() bool { return len(s.View().NodesWith(cluster.Packed)) == 1 })
+	s.Run(time.Second)
+	if n := s.shardsLackingRoom(); n > 0 {
+		t.Fatalf("%d shards take no events", n)
+	}
+	s.ackAll("k", 20, "a", 1)
+
+	others = 14
+	s.await(time.Second, "all shards are full", func() bool { return s.shardsLackingRoom() == 10 })
+}
