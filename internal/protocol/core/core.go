@@ -187,7 +187,7 @@ func (c *Core) Tick() {
 		c.calls.Tick()
 		c.moveInherited()
 		c.notes.Tick()
-		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())
+		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats(), c.shards.HasDeadlines)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -18,6 +19,8 @@ const (
 	// Cluster time is saved this often while there are other writes, and while there are none.
 	// The idle writes also show within seconds that a disk hangs.
 	busyClock, idleClock = 500 * time.Millisecond, control.ClockLag - 500*time.Millisecond
+	// timedClock applies while a deadline runs here. Time that a power cut takes back is time in which a late answer passes.
+	timedClock = limits.AnswerSlack
 	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
 	probeClock = 100 * time.Millisecond
 )
@@ -82,8 +85,9 @@ func (d *nodeDisk) saved(kind byte) []byte {
 }
 
 // saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
-func (d *nodeDisk) saveClock(now time.Duration, probe bool) {
-	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt || probe && age >= probeClock && d.written == d.synced {
+func (d *nodeDisk) saveClock(now time.Duration, probe bool, timed func() bool) {
+	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt ||
+		probe && age >= probeClock && d.written == d.synced || age >= timedClock && timed() {
 		d.clock, d.clockAt = now, d.save(recordClock, peerproto.AppendTime(nil, now))
 	}
 }

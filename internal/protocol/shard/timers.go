@@ -149,6 +149,9 @@ func (s *Set) NextDeadline() time.Duration {
 	return next
 }
 
+// HasDeadlines reports whether one of this node's homes has a deadline within timerReach.
+func (s *Set) HasDeadlines() bool { return s.NextDeadline() != monitor.Forever }
+
 // fireTimers settles the monitors whose time has come. A deadline fires only below the watermarks of its shard and its key.
 func (h *home) fireTimers() {
 	t, now, marks := h.timers, h.env.Now, &h.env.Watermarks

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
@@ -180,4 +181,26 @@ func TestLateVerdictIsKeptForItsRetention(t *testing.T) {
 	s.wantVerdicts("k * inconclusive missing_event")
 	s.Run(s.Retain / 2)
 	s.wantVerdicts()
+}
+
+// Whatever time a power cut takes back is added to each running deadline. A quiet cluster writes nothing else that would save it.
+func TestPowerCutGivesARunningDeadlineNoMoreTime(t *testing.T) {
+	for quiet := 1100 * ms; quiet < 2900*ms; quiet += 300 * ms {
+		t.Run(quiet.String(), func(t *testing.T) {
+			s := heldStage(t, 0)
+			s.ack(s.home, askEvent)
+			s.Run(quiet)
+			before := s.home.Core.Now()
+			for _, n := range s.Nodes {
+				n.PowerOff()
+				s.After(time.Second, n.Start)
+			}
+			s.Run(time.Second)
+			restarted := s.Now
+			s.await(10*time.Second, "the cluster is whole", s.Healthy)
+			if lost := before + s.Now - restarted - s.home.Core.Now(); lost > limits.AnswerSlack+2*limits.Tick {
+				t.Errorf("cluster time went back by %v", lost)
+			}
+		})
+	}
 }
