@@ -109,12 +109,13 @@ func TestTimeInTheSocketCountsTowardsAnEventsAge(t *testing.T) {
 			var pausing atomic.Bool
 			paused, resume := make(chan struct{}), make(chan struct{})
 			c := startExpress(t, (*httptest.Server).Start, time.Minute)
-			c.work = func() {
+			work := func() {
 				if pausing.Swap(false) {
 					close(paused)
 					<-resume
 				}
 			}
+			c.locked(func() { c.work = work })
 			var hold, send, await func()
 			if way == "express" {
 				var first caller

@@ -100,8 +100,9 @@ func (f *fake) ConfirmForEvents(ctx context.Context) error { return f.Confirm(ct
 var backedUp = request.Quota{Own: 100, Fresh: 1}
 
 func (f *fake) Submit(batch request.Batch) {
-	if f.work != nil {
-		f.work()
+	var work func()
+	if f.locked(func() { work = f.work }); work != nil {
+		work()
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
