@@ -165,7 +165,11 @@ func (h *home) awaitsEvents(key string, rec *replica.Record) bool {
 	if !t.expiryGrace.unbrokenSince(rec.Touched) {
 		through = t.expiryGrace.through(now)
 	}
-	return min(through, h.env.Watermarks.HeldSince(key))-rec.Touched <= h.retention(key, rec)
+	held := h.env.Watermarks.HeldSince(key)
+	if h.env.View.LacksRoom(h.placement) { // its events wait for expiry, so they may keep only the monitors that they name
+		held = h.env.Watermarks.OfKey(key)
+	}
+	return min(through, held)-rec.Touched <= h.retention(key, rec)
 }
 
 func (h *home) retention(key string, rec *replica.Record) time.Duration {

@@ -123,3 +123,21 @@ func TestOneFullDiskAmongThreeStopsNoEventUntilAnotherIsLow(t *testing.T) {
 	others = 14
 	s.await(time.Second, "all shards are full", func() bool { return s.shardsLackingRoom() == 10 })
 }
+
+// The refused events have too many keys for a watermark to name, so it names their shards.
+func TestSendersThatRetryAtFullDisksDoNotStopExpiry(t *testing.T) {
+	timeouts := Timeouts
+	timeouts.Pending, timeouts.Retain, timeouts.RetainIdle = 3*time.Second, 20*time.Second, 20*time.Second
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts}))
+	s.ackAll("old", 20, "a", 1)
+	s.fillDisks(func(*Node) uint64 { return 1 })
+	s.await(time.Second, "the shard is full", func() bool { return s.shardsLackingRoom() == 1 })
+	s.Run(time.Second)
+	for i := range 300 {
+		s.insist(s.Nodes, ev(fmt.Sprint("new", i), "a", "s", 1))
+	}
+	s.Run(3 * s.RetainIdle)
+	if m, err := s.lookup(s.backup, "old1"); err == nil {
+		t.Errorf("a monitor has outlived its retention: %+v", m)
+	}
+}
