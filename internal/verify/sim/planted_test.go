@@ -295,7 +295,7 @@ var bugs = []bug{
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{
 		name: "clock-not-saved", file: "protocol/core/core.go",
-		old: "c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats())", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats()) }",
+		old: "c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats(), c.shards.HasDeadlines)", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats(), c.shards.HasDeadlines) }",
 		tests: []string{"TestPowerCutKeepsClusterTime"},
 	},
 	{
