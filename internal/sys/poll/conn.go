@@ -83,7 +83,7 @@ func (c *Conn) Ration(bytes int) int {
 // a long message is not copied again and again as it grows. Only Data calls it.
 func (c *Conn) Expect(bytes int) { c.expected = bytes }
 
-// Waited is at most how long ago the bytes that Data is given arrived. It asks the kernel
+// Waited is how long ago the bytes that Data is given arrived, at least. It asks the kernel
 // only if the process has just been paused or starved, and is otherwise 0. Only Data calls it.
 func (c *Conn) Waited() time.Duration {
 	if p := c.poller; p.isBehind(time.Since(p.began)) {
