@@ -202,6 +202,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [figures-after-quorum](figures-after-quorum.md) | Five nodes beside `fd5eef8`. | history |
 | [figures-of-the-second-release](figures-of-the-second-release.md) | Five nodes beside `fd5eef8`, `baseline`, Flink, JetStream and the collector. | current |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Five nodes beside `160ee38`, after the fixes. | current |
+| [figures-of-the-third-release](figures-of-the-third-release.md) | The figures that the manual gave for `bb9736ec`. | history |
 | [weaker-promises](weaker-promises.md) | The 35 places where the manual promised less than the brief, and their state. | history |
 | [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
 | [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |

@@ -33,4 +33,6 @@ And 400 offers with 17 digits, which the guess had made `satisfied`, are all `ru
 **What is still trusted.** An event that wrote a whole number as 5.00000000000000000001 is taken to have said 5, and two of its numbers that one double stands for are taken to be equal. No usual way of printing a double does either.
 What `fd5eef8` concluded from guards stays too.
 
+A fraction that is exactly its double, such as 2.5, is trusted for the same reason. The first version doubted it, and so made a match in the fixture of `fd5eef8` `rule_error`.
+
 **Tests.** `TestARoundedResultNeverGivesAWrongAnswer` stores seven kinds of expression as doubles give them, and compares 42,000 conditions with those on the whole value. Two tests load a state that `fd5eef8` wrote.

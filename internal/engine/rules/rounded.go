@@ -66,7 +66,13 @@ func isText(e ast.Expr) bool {
 
 // mayBeRounded reports whether a double stands for other numbers that programs write, as 0.1 does for 0.10000000000000001.
 func mayBeRounded(v *Value) bool {
-	return v.kind == kindFloat || v.isNumber() && math.Abs(v.float()) >= 1<<53 || v.kind == kindOther && v.rat() != nil
+	return v.kind == kindFloat && !equalsItsDouble(v) || v.isNumber() && math.Abs(v.float()) >= 1<<53 || v.kind == kindOther && v.rat() != nil
+}
+
+// equalsItsDouble reports whether a fraction is just what its double is, as 2.5 is. Programs then write no other digits for it.
+func equalsItsDouble(v *Value) bool {
+	written, double := v.rat(), new(big.Rat).SetFloat64(v.float())
+	return written != nil && double != nil && written.Cmp(double) == 0
 }
 
 // hasRounded is mayBeRounded for any number in a list or an object.
