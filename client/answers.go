@@ -184,7 +184,7 @@ func (c *Client) settle(done []answered) {
 		case a.item == nil:
 		case a.kind == itemCount:
 			c.reported.dropped = a.order
-		case a.hasNotes():
+		case a.kind == itemNotes || a.kind == itemProbe:
 			c.stored = a.order
 			c.notes.stored()
 		case a.kind == itemFilter:

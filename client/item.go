@@ -98,8 +98,6 @@ func (a *arena) itemWith(attrs []Attr, head int) (*item, problem) {
 	return nil, overflow
 }
 
-func (it *item) hasNotes() bool { return it.kind >= itemNotes }
-
 func (it *item) isReport() bool { return it.kind >= itemCount }
 
 // appendTo appends the item as it is sent.

@@ -223,10 +223,6 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 		if s.expire(it, now) {
 			continue
 		}
-		if it.hasNotes() && !l.conn.Notes { // an earlier release has no place for them
-			s.settle([]answered{{item: it}})
-			continue
-		}
 		if from == &s.stalled {
 			l.stalledItems[l.base+uint64(len(l.sent))] = true
 		}

@@ -69,7 +69,7 @@ func (l *link) replyTo(questions []clientproto.Question) error {
 
 // appendClaim has questions come to the link that the sender uses now.
 func (l *link) appendClaim(b []byte) []byte {
-	if s := l.sender; s.claimed != l && l.conn.Notes && s.notes.inUse() {
+	if s := l.sender; s.claimed != l && s.notes.inUse() {
 		s.claimed = l
 		return clientproto.AppendFrame(b, clientproto.Writer, []byte(s.process))
 	}
@@ -87,9 +87,7 @@ func (l *link) send(frames []byte) error {
 
 // hangUp closes a stream with a farewell, by which the node tells that from a process that has died.
 func hangUp(conn *clientproto.Conn) {
-	if conn.Notes {
-		_ = conn.SetWriteDeadline(time.Now().Add(farewellTime))
-		_, _ = conn.Write(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) // a broken stream needs none
-	}
+	_ = conn.SetWriteDeadline(time.Now().Add(farewellTime))
+	_, _ = conn.Write(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) // a broken stream needs none
 	conn.Close()
 }

@@ -47,8 +47,6 @@ type sender struct {
 
 	timeout     time.Duration
 	returnAfter time.Duration
-	// hasSecret says that a node has told the cluster's. Until then a client with a token dials even with nothing to send.
-	hasSecret bool
 }
 
 func newSender(c *Client, nodes []*url.URL) *sender {
@@ -66,7 +64,6 @@ func (s *sender) run(ctx context.Context) {
 			tried = next.index
 		}
 		if err == nil {
-			s.hasSecret = s.hasSecret || next.conn.Secret != ""
 			s.takeSecret(next.conn.Secret)
 			l := newLink(s, next.conn, tried)
 			next, err = l.run(ctx)
@@ -90,7 +87,7 @@ func (s *sender) run(ctx context.Context) {
 		if roundFailed {
 			s.rest(ctx, failures/len(s.nodes))
 		}
-		if (s.hasSecret || s.options.Token == "") && s.awaitWork(ctx) {
+		if !s.unopened.waits.Load() && s.awaitWork(ctx) { // until it has the secret, it dials even with nothing to send
 			next.index, failures = 0, 0
 		}
 	}

@@ -30,8 +30,6 @@ export class Connection {
   /** The event types that can decide a verdict, as the node last told them. */
   deciding: ReadonlySet<string> = new Set();
   onFrame: (frame: Frame) => void;
-  /** A node of an earlier release knows nothing of notes or farewells. */
-  readonly takesNotes: boolean;
   /** Resolves with the cause once the stream has ended. */
   readonly ended: Promise<Error>;
   #onEnd!: (cause: Error) => void;
@@ -45,9 +43,9 @@ export class Connection {
     onHello: () => void,
   ) {
     if (headers["rove-context-secret"]) sealer.takeClusterSecret(String(headers["rove-context-secret"]));
-    this.takesNotes = !!headers["rove-notes"];
     this.ended = new Promise((resolve) => (this.#onEnd = resolve));
     this.onFrame = (frame) => {
+      if (!headers["rove-notes"]) throw new Error("it is of an earlier release: upgrade the nodes first");
       this.hello = decodeHello(frame);
       onHello();
     };
@@ -76,7 +74,7 @@ export class Connection {
 
   /** The farewell tells the node that no event is lost with the stream. */
   end(cause: string, farewell = true): void {
-    if (farewell && this.takesNotes) this.write(Kind.farewell);
+    if (farewell) this.write(Kind.farewell);
     this.flush();
     this.socket.destroy();
     this.#onEnd(new Error(cause));

@@ -211,7 +211,7 @@ export class Link {
     if (this.#heard && !this.#behind && performance.now() >= this.#drainsUntil) {
       for (const stalled of [ledger.stalled, this.#later]) ledger.shed(stalled);
     }
-    if (!this.#claimed && ledger.notes.used && connection.takesNotes) {
+    if (!this.#claimed && ledger.notes.used) {
       this.#claimed = true;
       connection.write(Kind.writer, [Buffer.from(this.settings.process)]);
     }
@@ -266,10 +266,6 @@ export class Link {
       const item = source?.shift();
       if (!item) break;
       if (this.ledger.expire(item, now)) continue;
-      if (item.kind === Kind.notes && !this.connection.takesNotes) {
-        this.ledger.settle(item, Result.refused, ""); // a node of an earlier release
-        continue;
-      }
       // Only a prompt answer shows that no second node is needed.
       const awaited =
         item.kind === Kind.events &&

@@ -10,8 +10,6 @@ export class OtherSecret extends Error {}
 
 /** Encrypts the tokens that may reach outsiders, so that only clients with the same secret can read them. */
 export class Sealer {
-  /** Whether a node has told the cluster's secret. */
-  hasClusterSecret = false;
   /** The client has a bearer token, and no node has answered yet. */
   awaitsSecret: boolean;
   /** What is to run once one has. */
@@ -32,7 +30,6 @@ export class Sealer {
   takeClusterSecret(secret: string): void {
     const key = this.#add(secret);
     if (this.#prefersCluster) this.#key = key;
-    this.hasClusterSecret = true;
   }
 
   endWait(): void {

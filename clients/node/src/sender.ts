@@ -117,13 +117,13 @@ export class Sender {
       if (++failures % nodes.length > 0) continue;
       this.#timeoutMs = Math.min(2 * this.#timeoutMs, ANSWER_LIMIT_MS);
       if (!this.#successor) await this.#rest(failures / nodes.length);
-    } while (!this.#stopped && (this.#successor || this.ledger.busy || this.ledger.notes.used || this.#lacksSecret));
+    } while (!this.#stopped && (this.#successor || this.#needsNode));
     this.#running = false;
   }
 
-  /** Such a client dials even with nothing to send, since it can't read sealed tokens. */
-  get #lacksSecret(): boolean {
-    return this.settings.token !== "" && !this.settings.sealer.hasClusterSecret;
+  /** Even with nothing to send, a client may have questions to answer, or lack the secret for sealed tokens. */
+  get #needsNode(): boolean {
+    return this.ledger.busy || this.ledger.notes.used || this.settings.sealer.awaitsSecret;
   }
 
   async #visit(connection: Connection | Error, index: number): Promise<{ cause: Error; acknowledged: boolean }> {

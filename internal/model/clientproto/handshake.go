@@ -35,7 +35,7 @@ type Greeting struct {
 	Node uint32
 	// Retain is how long the node recognises a repeated event of any entity, in whole milliseconds. 0 means for ever.
 	Retain time.Duration
-	// Secret is the cluster's for sealing tokens, or empty from a node of an earlier release.
+	// Secret is the cluster's for sealing tokens.
 	Secret string
 	// Brief is optional. It has the entities with a short retention of their own, and all others then have the Usual one.
 	Brief map[string]time.Duration
@@ -154,14 +154,14 @@ func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) 
 	return dial(ctx, node, token, config)
 }
 
-// DialDeciding is Dial for a client that reads Deciding and Gap frames.
-func DialDeciding(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
-	return dial(ctx, node, token, config, decidingHeader, gapHeader)
-}
-
-// DialNotes is DialDeciding for a client that also says Farewell, and may write notes.
+// DialNotes is Dial for a client that reads Deciding and Gap frames, says Farewell, and may write notes.
 func DialNotes(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
-	return dial(ctx, node, token, config, decidingHeader, gapHeader, notesHeader)
+	conn, err := dial(ctx, node, token, config, decidingHeader, gapHeader, notesHeader)
+	if err == nil && !conn.Notes {
+		conn.Close()
+		return nil, fmt.Errorf("%s is of an earlier release: upgrade the nodes first", node.Host)
+	}
+	return conn, err
 }
 
 func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, wishes ...string) (*Conn, error) {

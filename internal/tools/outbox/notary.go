@@ -44,9 +44,6 @@ func (n *notary) serveNode(ctx context.Context) error {
 	}
 	n.stream = newStream[[]string](conn, host)
 	defer n.stream.close()
-	if !conn.Notes {
-		return errors.New(host + " is of an earlier release")
-	}
 	tick := time.NewTicker(storeInterval)
 	defer tick.Stop()
 	for err = n.store(ctx); err == nil; {

@@ -118,7 +118,7 @@ func Relay(ctx context.Context, config Config) error {
 	r.Log.Info("relaying the outbox", "host", r.table.config.Host, "database", r.table.config.Database)
 	for ctx.Err() == nil {
 		err := r.step(ctx)
-		if r.link != nil && r.link.conn.Notes { // a node of an earlier release asks nothing
+		if r.link != nil {
 			startNotary()
 		}
 		if err == nil || ctx.Err() != nil {

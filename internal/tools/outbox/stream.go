@@ -135,10 +135,8 @@ func (s *stream[T]) checkProgress() error {
 }
 
 func (s *stream[T]) close() {
-	if s.conn.Notes {
-		_ = s.conn.SetWriteDeadline(time.Now().Add(pollInterval))
-		_, _ = s.conn.Write(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) // a node only counts those that are missing
-	}
+	_ = s.conn.SetWriteDeadline(time.Now().Add(pollInterval))
+	_, _ = s.conn.Write(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) // a node only counts those that are missing
 	_ = s.conn.Close()
 	for range s.answers { // until the reader has ended
 	}
