@@ -74,7 +74,7 @@ func (f *flow) gain(entity, key string, ids []ID, hint uint32, followed []ID) {
 // gather is join for a follower. It goes key by key if it can, so that many small tokens take linear time.
 func (f *flow) gather(t Token) {
 	all := t.expand()
-	if all.Lossy || len(all.Refs) > 0 || all.HasSummary() {
+	if all.Lossy || len(all.Refs) > 0 {
 		f.join(t)
 		return
 	}

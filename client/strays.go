@@ -91,7 +91,7 @@ func (s *strays) filterExcess(t Token) Token {
 	for _, clock := range all.Clocks {
 		s.all.excess.Load().Add(dropfilter.MarkOf(clock.Entity, clock.Key))
 	}
-	return tokenOf(causal.Token{Lossy: all.Lossy || all.HasSummary(), Refs: all.Refs})
+	return tokenOf(causal.Token{Lossy: all.Lossy, Refs: all.Refs})
 }
 
 // heardBy returns the strays that some work may have heard. If there are more than it lists, it also returns a reference to all.

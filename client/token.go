@@ -26,7 +26,7 @@ func tokenOf(t causal.Token) Token {
 	switch {
 	case t.Empty():
 		return Token{}
-	case len(t.Clocks) == 1 && len(t.Clocks[0].Latest) == 1 && !t.Lossy && len(t.Refs) == 0 && !t.HasSummary():
+	case len(t.Clocks) == 1 && len(t.Clocks[0].Latest) == 1 && !t.Lossy && len(t.Refs) == 0:
 		c := &t.Clocks[0]
 		return Token{entity: c.Entity, key: c.Key, latest: c.Latest[0], hint: c.Hint}
 	}
@@ -169,7 +169,7 @@ func (t Token) Latest(entity, key string) []ID {
 // invent an edge, and to ignore it might lose one. So the result makes those keys unsure for which the token has news.
 func (t Token) Doubts(heard Token) Token {
 	own, other := t.expand(), heard.expand()
-	doubts := causal.Token{Lossy: other.Lossy || other.HasSummary(), Refs: addDoubts(nil, own.Refs, other.Refs)}
+	doubts := causal.Token{Lossy: other.Lossy, Refs: addDoubts(nil, own.Refs, other.Refs)}
 	for _, clock := range other.Clocks {
 		if clock.Latest = addDoubts(nil, own.Clock(clock.Entity, clock.Key).Latest, clock.Latest); len(clock.Latest) > 0 {
 			doubts.Clocks = append(doubts.Clocks, clock)

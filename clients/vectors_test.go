@@ -43,7 +43,7 @@ var tokens = []causal.Token{
 		clock("parcel", "\uff21", 2, id("depot.BBBBBBBB#7", 1)),
 		clock("parcel", "📦", 200, id("\uff21", 128), id("📦", 127)),
 	}},
-	{Clocks: []causal.Clock{causal.Summary([]string{causal.Digest("parcel", "📦"), causal.Digest("crate", "P1")})}},
+	{Clocks: []causal.Clock{clock("", "\x00marks V1r5mnHnWa", 0, causal.Lost)}}, // an earlier release's summary
 }
 
 func tokenVectors(t *testing.T) (plain, joins []object) {

@@ -43,22 +43,17 @@ const read = (name: string): unknown =>
   JSON.parse(readFileSync(new URL(`../../../testdata/${name}`, import.meta.url), "utf8"));
 const [vectors, references] = [read("vectors.json") as Vectors, read("references.json") as References];
 
-/** This client takes a token with an earlier release's summary for lossy. */
-function hasSummary(texts: string): boolean {
-  return texts.split(",").some((text) => Buffer.from(text.trim().slice(3), "base64url").includes("\0marks "));
-}
-
 test("tokens read and write as in Go", () => {
   for (const { clocks, lossy, text } of vectors.tokens) {
     assert.equal(Token.of(clocks.toReversed(), lossy).toString(), text);
-    const named = clocks.filter(({ key }) => !key.startsWith("\0marks "));
-    assert.deepEqual(Token.parse(text, assert.fail), Token.of(named, lossy || hasSummary(text)));
+    const named = clocks.filter(({ key }) => !key.startsWith("\0marks ")); // an earlier release's summary
+    assert.deepEqual(Token.parse(text, assert.fail), Token.of(named, lossy || named.length < clocks.length));
   }
 });
 
 test("tokens join and shrink as in Go", () => {
   for (const { input, budget, output } of [...vectors.joins, ...references.joins]) {
-    if (!hasSummary(input)) assert.equal(Token.parse(input, assert.fail).fit(budget).text, output);
+    assert.equal(Token.parse(input, assert.fail).fit(budget).text, output);
   }
 });
 

@@ -26,6 +26,9 @@ const (
 
 	flagLossy = 1
 	flagRefs  = 2
+
+	// summaryPrefix starts the key of a clock in which an earlier release marks many keys. Such a token is read as lossy.
+	summaryPrefix = "\x00marks "
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -33,7 +36,7 @@ var encoding = base64.RawURLEncoding.Strict()
 // ErrDamaged reports text that is not a token of this version.
 var ErrDamaged = errors.New("damaged token")
 
-// Wide reports whether the clock passes KeyBudget and could be made shorter by a join event.
+// Wide reports whether the clock passes KeyBudget and a reference could make it shorter.
 func (c Clock) Wide() bool {
 	return len(c.Latest) > 1 && len(Token{Clocks: []Clock{c}}.String()) > KeyBudget
 }
@@ -75,9 +78,6 @@ func (t Token) encode(budget, more int) (data []byte, omitted int) {
 	for i, c := range t.Clocks {
 		longer := seen.appendIDs(codec.Uint(codec.Bytes(seen.append(body, c.Entity), c.Key), c.Hint), c.Latest)
 		if tooLong(longer) {
-			if t.HasSummary() { // it must not push out a key that the work has met
-				return t.withoutLongestSummary().encode(budget, more)
-			}
 			omitted = len(t.Clocks) - i
 			break
 		}
@@ -191,8 +191,13 @@ func decode(data []byte) (Token, error) {
 		}
 		t.Clocks = append(t.Clocks, c)
 	}
+	if slices.ContainsFunc(t.Clocks, Clock.isSummary) {
+		t.Clocks, t.Lossy = slices.DeleteFunc(t.Clocks, Clock.isSummary), true
+	}
 	return t, r.Err()
 }
+
+func (c Clock) isSummary() bool { return c.Entity == "" && strings.HasPrefix(c.Key, summaryPrefix) }
 
 type reader struct {
 	codec.Reader

@@ -100,7 +100,7 @@ func (t Token) Clock(entity, key string) Clock {
 
 // unlisted joins c with what t says of keys that it does not list.
 func (t Token) unlisted(c Clock) Clock {
-	if t.Lossy || t.summarizes(c.Entity, c.Key) {
+	if t.Lossy {
 		c = c.Forget()
 	}
 	c.Latest = joinSorted(c.Latest, t.Refs)
@@ -221,7 +221,7 @@ func join(a, b Token) Token {
 	for x, y := range pairs(a, b) {
 		clocks = append(clocks, x.Join(y))
 	}
-	return Token{withoutCoveredSummaries(clocks), a.Lossy || b.Lossy, joinSorted(a.Refs, b.Refs)}
+	return Token{clocks, a.Lossy || b.Lossy, joinSorted(a.Refs, b.Refs)}
 }
 
 // pairs yields, in order, what each of two tokens knows of every key that either lists.

@@ -160,7 +160,7 @@ func (c *cache) close(w *walk) {
 		}
 		x.parts = slices.DeleteFunc(x.parts, func(p part) bool { return p.token.Empty() })
 		x.closed = !slices.ContainsFunc(x.parts, func(p part) bool {
-			return p.token.Lossy || p.token.HasSummary() || slices.ContainsFunc(p.token.Refs, c.isOpen)
+			return p.token.Lossy || slices.ContainsFunc(p.token.Refs, c.isOpen)
 		})
 	}
 }
@@ -180,7 +180,7 @@ func (c *cache) shorten(t causal.Token) causal.Token {
 	for _, clock := range t.Clocks {
 		if latest := c.inline(clock.Latest); len(latest) > 0 {
 			clock.Latest = latest
-		} else if len(short.Refs) == 0 && !t.Lossy && !t.HasSummary() {
+		} else if len(short.Refs) == 0 && !t.Lossy {
 			continue
 		}
 		short.Clocks = append(short.Clocks, clock)
