@@ -27,6 +27,8 @@ export class FakeNode {
   url = "";
   token = "";
   secret = "";
+  /** It answers as a node of an earlier release does. */
+  earlier = false;
   /** Chooses each event's result; undefined is silence. */
   policy: (event: StampedEvent) => number | undefined = () => Result.acked;
   readonly events: Received[] = [];
@@ -76,7 +78,7 @@ export class FakeNode {
   #accept(socket: Duplex, id: number): void {
     this.#sockets.push(socket);
     socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n");
-    socket.write(`Rove-Notes: 1\r\nRove-Context-Secret: ${this.secret}\r\n\r\n`);
+    socket.write(`${this.earlier ? "" : "Rove-Notes: 1\r\n"}Rove-Context-Secret: ${this.secret}\r\n\r\n`);
     socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes(), this.helloRest.bytes()]));
     socket.write(
       encodeFrame(

@@ -218,3 +218,16 @@ test("a key that the cluster may have forgotten starts anew", async (t) => {
   const second = rove.emit("parcel", "P1", "released");
   assert.ok(second.seq === 1 && second.source !== first.source);
 });
+
+test("a node of an earlier release is reported, and gets no events until it is upgraded", async (t) => {
+  const [node, errors] = [await FakeNode.start(t), [] as string[]];
+  node.earlier = true;
+  const rove = connect(t, [node], { onError: (error) => errors.push(error.message) });
+  rove.emit("parcel", "P1", "paid");
+  await eventually(() => errors.length > 0);
+  assert.match(errors[0]!, /upgrade the nodes first/);
+  assert.equal(node.events.length, 0);
+  node.earlier = false;
+  await rove.flush();
+  assert.equal(node.events.length, 1);
+});
