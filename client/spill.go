@@ -37,17 +37,17 @@ func (c *Client) Narrow(t Token) Token {
 	if t = c.withFewReferences(t); c == nil || t.many == nil {
 		return t
 	}
-	var wide causal.Token
-	for _, clock := range t.many.Clocks {
-		if len(clock.Latest) > 1 && ownPart(clock, t.many.Refs).Wide() {
-			wide.Clocks = append(wide.Clocks, ownPart(clock, t.many.Refs))
+	var wide []causal.Clock
+	for _, clock := range t.many.WithoutRefs().Clocks {
+		if clock.Wide() {
+			wide = append(wide, clock)
 		}
 	}
-	if wide.Empty() {
+	if wide == nil {
 		return t
 	}
 	narrow := t.many.Clone()
-	for some := range slices.Chunk(wide.Clocks, 100) { // which fit one note
+	for some := range slices.Chunk(wide, 100) { // which fit one note
 		reference := c.spill(tokenOf(causal.Token{Clocks: some}))
 		for _, clock := range some {
 			shared := slices.DeleteFunc(slices.Clone(narrow.Clock(clock.Entity, clock.Key).Latest), func(id ID) bool { return event.Covers(clock.Latest, id) })
@@ -56,14 +56,6 @@ func (c *Client) Narrow(t Token) Token {
 		}
 	}
 	return tokenOf(narrow)
-}
-
-// ownPart returns a clock without the references that all keys have.
-func ownPart(clock causal.Clock, shared []ID) causal.Clock {
-	if len(shared) > 0 {
-		clock.Latest = slices.DeleteFunc(slices.Clone(clock.Latest), func(id ID) bool { return event.Covers(shared, id) })
-	}
-	return clock
 }
 
 // withFewReferences puts a token's references into a note once they are too many.

@@ -182,10 +182,17 @@ func (t Token) Only(entity, key string) Token {
 
 // WithoutRefs returns the token with its Refs taken out of every clock, for a note that takes them over.
 func (t Token) WithoutRefs() Token {
-	rest := Token{Lossy: t.Lossy}
+	if len(t.Refs) == 0 {
+		return t
+	}
+	return t.Without(func(id event.ID) bool { return event.Covers(t.Refs, id) })
+}
+
+// Without returns a copy that lacks some entries, and the clocks that have no others.
+func (t Token) Without(unwanted func(event.ID) bool) Token {
+	rest := Token{Lossy: t.Lossy, Refs: slices.DeleteFunc(slices.Clone(t.Refs), unwanted)}
 	for _, c := range t.Clocks {
-		c.Latest = slices.DeleteFunc(slices.Clone(c.Latest), func(id event.ID) bool { return event.Covers(t.Refs, id) })
-		if len(c.Latest) > 0 {
+		if c.Latest = slices.DeleteFunc(slices.Clone(c.Latest), unwanted); len(c.Latest) > 0 {
 			rest.Clocks = append(rest.Clocks, c)
 		}
 	}
