@@ -66,7 +66,7 @@ func (l *link) readAnswers() error {
 		if err != nil {
 			return err
 		}
-		l.settled(done)
+		l.wakeWriter()
 		clear(done)
 		if cap(done) > 1024 {
 			done = nil
@@ -149,60 +149,51 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 	return done, nil
 }
 
-// settled wakes the writer if the answers gave it something to do.
-func (l *link) settled(done []answered) {
+// wakeWriter follows answers, which may have made room for what waits.
+func (l *link) wakeWriter() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	wake := l.waiting
-	for _, a := range done {
-		if a.item != nil && a.kind == itemCount {
-			l.sender.counting.Store(false)
-		}
-		wake = wake || a.result == clientproto.Refused
-	}
-	if wake {
+	if l.waiting {
 		l.sender.wake()
 	}
 }
 
-// settle runs the hooks for answered items, and then finishes them. It leaves only the reports in done.
-func (c *Client) settle(done []answered) {
-	for i, a := range done {
-		if a.isReport() {
-			continue
+// settle runs the hooks for answered items, and then finishes them.
+func (s *sender) settle(done []answered) {
+	for _, a := range done {
+		if !a.isReport() {
+			s.announce(a)
 		}
-		c.announce(a)
 		if a.result == clientproto.Refused {
-			c.giveUp(a.item, true)
-			done[i].item = nil
+			s.giveUp(a.item, true)
 		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i, a := range done {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range done {
 		switch {
-		case a.item == nil:
+		case a.result == clientproto.Refused: // its item is freed
 		case a.kind == itemCount:
-			c.reported.dropped = a.order
+			s.reported.dropped = a.order
+			s.counting.Store(false)
 		case a.kind == itemNotes || a.kind == itemProbe:
-			c.stored = a.order
-			c.notes.stored()
+			s.stored = a.order
+			s.notes.stored()
 		case a.kind == itemFilter:
-			c.filters--
-			if c.filters == 0 {
-				c.reported.filtered = a.order
+			s.filters--
+			if s.filters == 0 {
+				s.reported.filtered = a.order
 			}
 		default:
 			if a.kind == itemEvent && a.result == clientproto.Acked {
-				c.stats.Acked++
+				s.stats.Acked++
 			} else if a.kind == itemEvent {
-				c.stats.Conflicts++
+				s.stats.Conflicts++
 			}
-			c.finish(a.item)
-			done[i].item = nil
+			s.finish(a.item)
 		}
 	}
-	c.endFlushes()
+	s.endFlushes()
 }
 
 // announce tells the hooks how an event or a notice ended.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 )
 
@@ -111,6 +112,13 @@ func (c *Client) wake() {
 	case c.wakeup <- struct{}{}:
 	default:
 	}
+}
+
+// stoppedTimer runs f after each Reset.
+func stoppedTimer(f func()) *time.Timer {
+	timer := time.AfterFunc(math.MaxInt64, f)
+	timer.Stop()
+	return timer
 }
 
 // sleep returns when the sender has something to look at, or ctx has ended.

@@ -59,25 +59,26 @@ type Stats struct {
 // Client is one process's writer of events. It is safe for concurrent use.
 // A nil *Client emits nothing and still passes context along.
 type Client struct {
-	options  Options
-	process  string
-	started  time.Time
-	node     atomic.Uint32 // the id of the node last connected to
-	timer    *time.Timer   // fires when the next batch is due
-	wakeup   chan struct{} // wakes the sender at once
-	stop     context.CancelFunc
-	stopped  chan struct{} // closed once the sender is gone
-	keys     keyStripes
-	unnamed  unnamedKeys
-	intake   intake
-	problems problemLog
-	strays   strays
-	seals    *causal.Sealer
-	unopened unopened
-	notes    noteTable
+	options          Options
+	process          string
+	started          time.Time
+	node             atomic.Uint32 // the id of the node last connected to
+	timer            *time.Timer   // fires when the next batch is due
+	wakeup           chan struct{} // wakes the sender at once
+	stop             context.CancelFunc
+	stopped          chan struct{} // closed once the sender is gone
+	keys             keyStripes
+	unnamed          unnamedKeys
+	intake           intake
+	problems         problemLog
+	strays           strays
+	seals            *causal.Sealer
+	unopened         unopened
+	notes            noteTable
+	resent, connects atomic.Uint64
 
 	mu       sync.Mutex // Emit never takes it
-	stats    Stats      // but for what the intake and the keys count
+	stats    Stats      // but for what is counted atomically
 	finished uint64     // queued events for which the client has nothing left to send
 	reported dropCounts // what nodes have acknowledged
 	stored   uint64     // the ended calls whose notes they have acknowledged
@@ -125,6 +126,7 @@ func (c *Client) Stats() Stats {
 	stats, in, drops := c.stats, &c.intake, c.dropCounts() // before Emitted, which they must not pass
 	stats.Dropped, stats.Filtered, stats.Forgotten = drops.dropped, drops.filtered, in.forgotten.Load()
 	stats.Emitted, stats.BufferedBytes, stats.Evicted = in.queued.Load()+in.unqueued.Load(), uint64(in.events.used.Load()), c.keys.evicted()
+	stats.Resent, stats.Connects = c.resent.Load(), c.connects.Load()
 	stats.Buffered = stats.Emitted - stats.Acked - stats.Conflicts - stats.Dropped
 	if c.intake.closed.Load() {
 		stats.Dropped, stats.Buffered, stats.BufferedBytes = stats.Dropped+stats.Buffered, 0, 0

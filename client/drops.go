@@ -47,7 +47,7 @@ func (c *Client) filter(e *event.Event) {
 	}
 }
 
-// giveUp ends the sending of a queued event or notice that was refused, or is too old.
+// giveUp ends the sending of a queued event or notice that was refused, or is too old, and has the sender tell of the drop.
 func (c *Client) giveUp(it *item, refused bool) {
 	e, kind := it.event(), it.kind
 	var notice *item
@@ -73,4 +73,5 @@ func (c *Client) giveUp(it *item, refused bool) {
 		c.stats.Refused++
 	}
 	c.endFlushes()
+	c.wake()
 }

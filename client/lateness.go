@@ -171,9 +171,7 @@ func (l *link) handOver(to *link) {
 	l.handedUpTo, l.batchInterval, l.retried, l.waiting = l.base+uint64(len(l.sent)), batchInterval{}, 0, false
 	l.silent = true
 	s.answerTimes.handedOver()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.stats.Resent += moved
+	s.resent.Add(moved)
 }
 
 // standBy says that the backlog goes to the other link from now on.

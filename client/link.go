@@ -120,11 +120,8 @@ func (l *link) run(ctx context.Context) (stream, error) {
 // open starts to read answers.
 func (l *link) open(ctx context.Context) {
 	s := l.sender
-	s.mu.Lock()
-	s.stats.Connects++
-	s.mu.Unlock()
-	l.alarm = time.AfterFunc(answerLimit, s.wake)
-	l.alarm.Stop()
+	s.connects.Add(1)
+	l.alarm, l.watch = stoppedTimer(s.wake), stoppedTimer(l.check)
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.tasks.Go(func() {
 		<-l.ctx.Done()
@@ -136,9 +133,7 @@ func (l *link) open(ctx context.Context) {
 // close follows the link's end, and leaves what is unanswered in the backlog.
 func (l *link) close() {
 	l.mu.Lock() // a tick that is under way ends first, and later ones do nothing
-	if l.watch != nil {
-		l.watch.Stop()
-	}
+	l.watch.Stop()
 	l.mu.Unlock()
 	l.tasks.Wait()
 	l.alarm.Stop()
@@ -173,9 +168,7 @@ func (l *link) requeue() {
 		}
 		return it.kind != itemCount
 	})
-	s.mu.Lock()
-	s.stats.Resent += resent
-	s.mu.Unlock()
+	s.resent.Add(resent)
 }
 
 // write sends all that the window has room for.
@@ -260,11 +253,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	}
 	if !l.watching && (l.inFlight > 0 || l.waiting) {
 		l.watching, l.progressed, l.stalled, l.headAge = true, false, 0, 0
-		if l.watch == nil {
-			l.watch = time.AfterFunc(tick, l.check)
-		} else {
-			l.watch.Reset(tick)
-		}
+		l.watch.Reset(tick)
 	}
 	return b
 }
@@ -308,9 +297,7 @@ func (l *link) queueReportsAndRetries(unreported bool) {
 	if l.due {
 		front.append(s.takeFilters())
 		s.stalled.append(l.later.take())
-		s.mu.Lock()
-		s.stats.Resent += l.retried
-		s.mu.Unlock()
+		s.resent.Add(l.retried)
 		l.retried = 0
 	}
 	l.heard, l.due = false, false

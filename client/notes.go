@@ -48,6 +48,7 @@ func (t *noteTable) open(k *call) {
 	defer t.mu.Unlock()
 	if t.calls == nil {
 		t.calls, t.kept = map[uint64]*call{}, map[uint64][]clientproto.Part{}
+		t.timer = stoppedTimer(t.makeDue)
 		t.wake() // to tell a node that this process answers for its name
 	}
 	k.number, t.calls[t.next] = t.next, k
@@ -119,19 +120,17 @@ func (t *noteTable) answer(q *clientproto.Question) clientproto.Reply {
 
 // setTimer has a frame sent within storeEvery. The caller holds mu.
 func (t *noteTable) setTimer() {
-	if t.timerSet {
-		return
-	}
-	if t.timerSet = true; t.timer != nil {
+	if !t.timerSet {
+		t.timerSet = true
 		t.timer.Reset(storeEvery)
-		return
 	}
-	t.timer = time.AfterFunc(storeEvery, func() {
-		t.mu.Lock()
-		t.timerSet, t.due = false, true
-		t.mu.Unlock()
-		t.wake()
-	})
+}
+
+func (t *noteTable) makeDue() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timerSet, t.due = false, true
+	t.wake()
 }
 
 // hurry has the notes so far sent with the next batch, and returns how many calls have ended.

@@ -88,11 +88,9 @@ func addIDs(ids []ID, more ...ID) []ID {
 		i, found := slices.BinarySearchFunc(ids, id.Source, func(x ID, source string) int { return strings.Compare(x.Source, source) })
 		if found {
 			ids[i].Seq = max(ids[i].Seq, id.Seq)
-			continue
+		} else {
+			ids = slices.Insert(ids, i, id)
 		}
-		ids = append(ids, ID{})
-		copy(ids[i+1:], ids[i:])
-		ids[i] = id
 	}
 	return ids
 }

@@ -170,9 +170,8 @@ func (s *sender) expire(it *item, now time.Duration) bool {
 	if it.kind != itemEvent || now <= it.expiry {
 		return false
 	}
-	s.giveUp(it, false)
 	s.intake.note(tooOld)
-	s.wake()
+	s.giveUp(it, false)
 	return true
 }
 
@@ -181,9 +180,8 @@ func (s *sender) shed(stalled *queue) {
 	var others queue
 	for events := &s.intake.events; events.used.Load() > events.limit-events.limit/reservedShare && !stalled.empty(); {
 		if it := stalled.pop(); it.kind == itemEvent {
-			s.giveUp(it, false)
 			s.intake.note(overflow)
-			s.wake()
+			s.giveUp(it, false)
 		} else {
 			others.push(it)
 		}
