@@ -5,7 +5,7 @@ import { Token } from "./token.js";
 /** Bounds the keys that emitting adds to one flow, and those that are gathered from others. */
 export const MAX_FLOW_KEYS = 10_000;
 /** More references than this are put in a note. */
-export const MAX_REFS = 8;
+const MAX_REFS = 8;
 
 /** The client that keeps a flow's notes. */
 export interface Keeper {

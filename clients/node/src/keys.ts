@@ -51,10 +51,6 @@ export class KeyTable {
     return this.#retired.mayHave(state.name);
   }
 
-  peek(name: string): KeyState | undefined {
-    return this.#held.get(name) ?? this.#idle.get(name);
-  }
-
   release(state: KeyState): void {
     if (--state.holds > 0) return;
     this.#held.delete(state.name);

@@ -83,8 +83,8 @@ export class Strays {
     this.#restSince(0);
   }
 
-  hold(body: Body, keeper = this.keeper): void {
-    this.#rest.hold(body, keeper);
+  hold(body: Body): void {
+    this.#rest.hold(body, this.keeper);
   }
 
   release(body: Body): void {
