@@ -8,4 +8,5 @@ The promise allows 0.25 s.
 **Fix.** A node saves the time every 0.25 s while one of its homes has a timer. In 10 runs no late answer passed. `TestPowerCutGivesARunningDeadlineNoMoreTime` tries six lengths of quiet.
 To resume 2 s ahead would have fired timeouts early. To save that often always would cost every idle node four syncs a second.
 
-**Left.** A home has timers only for the next two hours. A deadline that is further off can still gain 2 s.
+**A second case.** A home has timers only for the next two hours, so a deadline that was further off still gained up to 1.9 s in the simulator. A home now also remembers the latest deadline that it has left without a timer,
+and saves as often until then. That is one number for each shard, and it is not lowered when the deadline is met, since that would take a walk. `TestPowerCutGivesADistantDeadlineNoMoreTime` failed in five of seven cuts before.

@@ -27,6 +27,7 @@ type timers struct {
 	due      map[string]timer
 	earliest time.Duration // nothing is due before this
 	next     time.Duration // of the next look
+	farthest time.Duration // the latest deadline that was too distant for a timer; it may have been met since
 	// watermark is the shard's, as of the last look.
 	watermark time.Duration
 
@@ -121,6 +122,7 @@ func (st *seat) schedule(key string, header *replica.Header) {
 func (st *seat) scheduleAt(key string, at time.Duration) {
 	t := st.timers
 	if at == 0 || at > st.set.env.Now+timerReach {
+		t.farthest = max(t.farthest, at)
 		delete(t.due, key)
 		if len(t.due) == 0 {
 			t.due = nil // every commit comes here, and an empty map would cost it a read of memory
@@ -149,8 +151,15 @@ func (s *Set) NextDeadline() time.Duration {
 	return next
 }
 
-// HasDeadlines reports whether one of this node's homes has a deadline within timerReach.
-func (s *Set) HasDeadlines() bool { return s.NextDeadline() != monitor.Forever }
+// HasDeadlines reports whether one of this node's homes may have a deadline, however distant.
+func (s *Set) HasDeadlines() bool {
+	for _, h := range s.homes {
+		if len(h.timers.due) > 0 || h.timers.farthest > s.env.Now {
+			return true
+		}
+	}
+	return false
+}
 
 // fireTimers settles the monitors whose time has come. A deadline fires only below the watermarks of its shard and its key.
 func (h *home) fireTimers() {

@@ -190,17 +190,35 @@ func TestPowerCutGivesARunningDeadlineNoMoreTime(t *testing.T) {
 			s := heldStage(t, 0)
 			s.ack(s.home, askEvent)
 			s.Run(quiet)
-			before := s.home.Core.Now()
-			for _, n := range s.Nodes {
-				n.PowerOff()
-				s.After(time.Second, n.Start)
-			}
-			s.Run(time.Second)
-			restarted := s.Now
-			s.await(10*time.Second, "the cluster is whole", s.Healthy)
-			if lost := before + s.Now - restarted - s.home.Core.Now(); lost > limits.AnswerSlack+2*limits.Tick {
+			if lost := s.timeLostInAPowerCut(); lost > limits.AnswerSlack+2*limits.Tick {
 				t.Errorf("cluster time went back by %v", lost)
 			}
 		})
 	}
+}
+
+// A home sets no timer for such a deadline. A new home learns of it from its review.
+func TestPowerCutGivesADistantDeadlineNoMoreTime(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.putRules(longWithin)
+	s.ack(s.home, ev("k", "held", "s", 1))
+	for quiet := 5 * time.Second; quiet < 7*time.Second; quiet += 300 * ms {
+		s.Run(quiet)
+		if lost := s.timeLostInAPowerCut(); lost > limits.AnswerSlack+2*limits.Tick {
+			t.Errorf("after %v of quiet, cluster time went back by %v", quiet, lost)
+		}
+	}
+}
+
+func (s *stage) timeLostInAPowerCut() time.Duration {
+	before := s.home.Core.Now()
+	for _, n := range s.Nodes {
+		n.PowerOff()
+		s.After(time.Second, n.Start)
+	}
+	s.Run(time.Second)
+	restarted := s.Now
+	s.await(10*time.Second, "the cluster is whole", s.Healthy)
+	return before + s.Now - restarted - s.home.Core.Now()
 }
