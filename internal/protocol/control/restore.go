@@ -250,10 +250,24 @@ func (c *Control) examineRestored(m *message, s *state.State, living bool) {
 	switch {
 	case s.Continues(&c.state.View) && (c.self == 0 || me != nil && me.Incarnation == c.incarnation):
 		c.follow(m, s)
-	case living && lineOf(s).after(c.line()),
+	case living && lineOf(s).after(c.line()) && !c.runsBeside(s),
 		living && !c.led() && c.now-c.follower.heard > groupLost: // a wrong clock must not keep a node in a line that has ended
 		c.giveUpHistory(m, s)
 	}
+}
+
+// runsBeside reports whether a state is of a copy, one of whose machines merely has an address that this cluster knows.
+// None of its nodes has then taken its own place here, and some work in both at once.
+func (c *Control) runsBeside(s *state.State) (doubled bool) {
+	for _, theirs := range s.Nodes {
+		if ours := c.state.Named(theirs.Name); ours != nil && theirs.Working() {
+			if ours.Addr == theirs.Addr {
+				return false
+			}
+			doubled = doubled || ours.Working()
+		}
+	}
+	return doubled
 }
 
 func (c *Control) follow(m *message, s *state.State) {

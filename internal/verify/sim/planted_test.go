@@ -31,8 +31,13 @@ var bugs = []bug{
 	},
 	{
 		name: "earlier-restore-goes-on", file: "protocol/control/restore.go",
-		old: "case living && lineOf(s).after(c.line()),", with: "case living && lineOf(s).after(c.line()) && !PLANTED,",
+		old: "!c.runsBeside(s),", with: "!c.runsBeside(s) && !PLANTED,",
 		tests: []string{"TestARestoreWhoseBackupLacksMostVoters"},
+	},
+	{
+		name: "a-copy-stops-the-live-cluster", file: "protocol/control/restore.go",
+		old: "return doubled", with: "return doubled && !PLANTED",
+		tests: []string{"TestACopyAtAnAddressThatTheLiveClusterKnowsStopsNobody"},
 	},
 	{
 		name: "expiry-reuses-the-mark", file: "protocol/shard/tombstones.go",

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -147,11 +148,18 @@ func TestRestoreGoesOnIfSomeCopiesAreMissingOrUnmarked(t *testing.T) {
 }
 
 // startCopies runs a backup on other machines, with other seeds.
-func (s *stage) startCopies(backup map[*Node]Image) (copies []*Node) {
+func (s *stage) startCopies(backup map[*Node]Image) []*Node { return s.startCopiesAt(backup, nil) }
+
+// startCopiesAt is told where some of the copies run, by the addresses of their originals.
+func (s *stage) startCopiesAt(backup map[*Node]Image, at map[string]string) (copies []*Node) {
+	moved := func(addr string) string { return cmp.Or(at[addr], "copy-of-"+addr) }
 	for _, n := range s.Nodes {
-		c := &Node{world: s.World, Name: n.Name, addr: "copy-of-" + n.addr, holds: true, arrivals: map[*Node]time.Duration{}, Disk: backup[n]}
+		if _, ok := backup[n]; !ok {
+			continue
+		}
+		c := &Node{world: s.World, Name: n.Name, addr: moved(n.addr), holds: true, arrivals: map[*Node]time.Duration{}, Disk: backup[n]}
 		for _, seed := range s.seeds {
-			c.seeds = append(c.seeds, "copy-of-"+seed)
+			c.seeds = append(c.seeds, moved(seed))
 		}
 		c.MarkRestored()
 		s.byAddr[c.addr], copies = c, append(copies, c)
@@ -174,11 +182,7 @@ func TestTryingABackupOutLeavesTheLiveClusterAlone(t *testing.T) {
 			s.ack(s.home, ev("k", "a", "s", 1))
 			copies := s.startCopies(backup)
 			if setting == "cut off at first" {
-				s.Net.Blocked = func(from, to *Node, _ []byte) bool {
-					return slices.Contains(copies, from) != slices.Contains(copies, to)
-				}
-				s.await(time.Minute, "the copies serve", copies[0].Ready)
-				s.Net.Blocked = nil
+				s.serveBehindACut(copies)
 				s.restartAll(nil, false)
 			} else {
 				for _, c := range copies {
@@ -193,6 +197,63 @@ func TestTryingABackupOutLeavesTheLiveClusterAlone(t *testing.T) {
 			s.wantMonitor(s.home, "k", request.Live, 1)
 			s.wantVerdicts()
 		})
+	}
+}
+
+// serveBehindACut lets copies declare their restore before they hear the live cluster.
+func (s *stage) serveBehindACut(copies []*Node) {
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool {
+		return slices.Contains(copies, from) != slices.Contains(copies, to)
+	}
+	s.await(time.Minute, "the copies serve", copies[0].Ready)
+	s.Net.Blocked = nil
+}
+
+// The live cluster goes on calling a node that is down.
+func TestACopyAtAnAddressThatTheLiveClusterKnowsStopsNobody(t *testing.T) {
+	t.Parallel()
+	for name, holds := range map[string]bool{"a holder's": true, "a guest's": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 4)
+			backup := s.backUpStopped()
+			gone := s.AddNode(holds)
+			s.Run(10 * time.Second)
+			gone.Kill()
+			s.Run(20 * time.Second)
+			s.ack(s.Nodes[0], ev("k", "a", "s", 1))
+			s.serveBehindACut(s.startCopiesAt(backup, map[string]string{s.Nodes[4].addr: gone.addr}))
+			s.Run(20 * time.Second)
+			s.cutPower()
+			s.startAllBut(gone)
+			s.await(time.Minute, "the live cluster serves", s.Nodes[0].Ready)
+			s.Run(markWithin)
+			s.wantMonitor(s.Nodes[0], "k", request.Live, 1)
+		})
+	}
+}
+
+// The operator could stop only two machines. The others' copies run on new ones, and the originals still have a leader.
+func TestARestoreThatMovedMostNodesStopsTheirOriginals(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 4)
+	backup, reached := s.backUpStopped(), map[string]string{}
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	for _, n := range s.Nodes[:2] {
+		n.Kill()
+		reached[n.addr] = n.addr
+	}
+	s.Run(20 * time.Second)
+	var causes []*string
+	for _, n := range s.Nodes[2:] {
+		causes = append(causes, exitOf(n))
+	}
+	s.serveBehindACut(s.startCopiesAt(backup, reached))
+	s.Run(20 * time.Second)
+	for _, cause := range causes {
+		if !strings.Contains(*cause, "restored from a backup") {
+			t.Errorf("an original ends with %q", *cause)
+		}
 	}
 }
 
