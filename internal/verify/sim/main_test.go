@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"os"
 	"runtime/debug"
 	"testing"
@@ -10,6 +11,7 @@ import (
 const memoryLimit = 16 << 30
 
 func TestMain(m *testing.M) {
+	flag.Uint64Var(&stream, "stream", 0, "give every seed another random stream, on which no script may depend")
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryLimit))
 	os.Exit(m.Run())
 }

@@ -23,6 +23,9 @@ import (
 
 const founders = 3
 
+// stream picks one of each seed's random streams. Only the tests' -stream flag sets it.
+var stream uint64
+
 // Options describes a simulated cluster.
 type Options struct {
 	Seed   uint64
@@ -91,7 +94,7 @@ type World struct {
 // New starts a cluster's nodes. They found it once the world runs.
 func New(o Options) *World {
 	w := &World{
-		Options: o, Rand: rand.New(rand.NewPCG(o.Seed, 0)), SyncTime: 500 * time.Microsecond,
+		Options: o, Rand: rand.New(rand.NewPCG(o.Seed, stream)), SyncTime: 500 * time.Microsecond,
 		Net:    Network{Delay: 100 * time.Microsecond, Jitter: 200 * time.Microsecond},
 		byAddr: map[string]*Node{},
 	}
