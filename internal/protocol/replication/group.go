@@ -75,9 +75,9 @@ type Group struct {
 
 	placement  *cluster.Shard
 	epochBegan time.Duration
-	unsealedAt time.Duration  // since when there have been past epochs, and no further member has gone away
-	election   *election      // from Campaigning until Leading
-	former     *former        // while answers to it may still commit entries
+	unsealedAt time.Duration // since when there have been past epochs, and no further member has gone away
+	election   *election     // from Campaigning until Leading
+	formers    formers
 	demotion   *cluster.Level // the role that this ballot's leader has given it, while it keeps its states
 	appealedAt time.Duration  // by the first appeal since the leader was last heard
 	inquiredAt time.Duration
@@ -141,7 +141,7 @@ func (g *Group) stepDown() {
 		g.logProposals()
 		g.leader.release()
 		if g.commit < g.leader.logged {
-			g.former = &former{g.leader, g.promised, g.commit}
+			g.keepFormer()
 		}
 	}
 	g.leader, g.election = nil, nil
@@ -370,7 +370,7 @@ func (g *Group) redoRestartLog(index uint64, ballot Ballot) {
 func (g *Group) Drop() {
 	n := g.node
 	g.stepDown()
-	g.former = nil
+	g.formers = formers{}
 	if g.joined || g.log.end() > 0 {
 		g.keepCopy()
 		g.write(g.beginRecord(recordDrop))

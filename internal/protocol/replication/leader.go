@@ -265,9 +265,7 @@ func (n *Node) count(m *progress, committed bool, entries uint64, bytes int) {
 func (g *Group) handleAck(from cluster.NodeID, ballot Ballot, a *ackMessage) {
 	l := g.leader
 	if l == nil || ballot != g.promised || a.index > l.logged {
-		if g.former != nil && ballot == g.former.ballot {
-			g.countFormerAck(from, a.index)
-		}
+		g.countFormerAck(from, ballot, a.index)
 		return
 	}
 	m, now := l.member(from), g.node.Now()

@@ -25,7 +25,7 @@ type seat struct {
 	placement *cluster.Shard
 	announced replication.Ballot // the last of its own that readers were told of
 	parked    parking
-	orphans   orphans
+	orphans   []orphans
 	reportAt  time.Duration
 	repair    *repair
 	outage    outage

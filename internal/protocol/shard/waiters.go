@@ -90,7 +90,7 @@ func (st *seat) sendDone(w *waiter, ballot replication.Ballot, wanted bool) {
 	out.Send(w.node, done.Append(out.Scratch()))
 }
 
-// orphans are the commits that were in flight when the seat's last home ended. Their hosts repeat them to
+// orphans are the commits that were in flight when one of the seat's homes ended. Their hosts repeat them to
 // the next leader, but most are committed in the old ballot long before that one could answer.
 type orphans struct {
 	ballot  replication.Ballot
@@ -100,16 +100,19 @@ type orphans struct {
 // leaveOrphans passes on the waiters that need nothing but the commit of their entries.
 func (h *home) leaveOrphans() {
 	needsHome := func(w waiter) bool { return w.kind != peerproto.KindCommit || w.key != "" }
-	h.orphans = orphans{h.ballot, slices.DeleteFunc(slices.Clone(h.waiters), needsHome)}
+	h.orphans = append(h.orphans, orphans{h.ballot, slices.DeleteFunc(slices.Clone(h.waiters), needsHome)})
+	h.forgetOrphans()
 }
 
 func (st *seat) answerOrphans(ballot replication.Ballot, committed uint64) {
-	o := &st.orphans
-	for ballot == o.ballot && len(o.waiters) > 0 && o.waiters[0].index <= committed {
-		st.sendDone(&o.waiters[0], ballot, false)
-		o.waiters = o.waiters[1:]
+	for i := range st.orphans {
+		for o := &st.orphans[i]; ballot == o.ballot && len(o.waiters) > 0 && o.waiters[0].index <= committed; o.waiters = o.waiters[1:] {
+			st.sendDone(&o.waiters[0], ballot, false)
+		}
 	}
-	if len(o.waiters) == 0 {
-		*o = orphans{}
-	}
+	st.forgetOrphans()
+}
+
+func (st *seat) forgetOrphans() {
+	st.orphans = slices.DeleteFunc(st.orphans, func(o orphans) bool { return len(o.waiters) == 0 || !st.log.MayCommitLate(o.ballot) })
 }

@@ -41,7 +41,7 @@ type slot struct {
 
 type commit struct {
 	name   string
-	ballot replication.Ballot // of the leader that first applied it
+	ballot replication.Ballot // that committed it
 }
 
 // election is what the winner of a ballot had.
@@ -63,16 +63,28 @@ func (w *World) checkApplied(p *process, index uint64, name string) {
 		check(w.commits[index-1].name == name, agreementInvariant, "node %d applies %q at %d, where %q was committed", p.id, name, index, w.commits[index-1].name)
 		return
 	}
-	check(p.is(replication.Leading), agreementInvariant, "node %d applies entry %d, which no leader has committed", p.id, index)
-	w.commits = append(w.commits, commit{name, p.group.Ballot()})
+	ballot, inherited := w.committer(p, index)
+	w.commits = append(w.commits, commit{name, ballot})
 	if name != "" {
 		w.tracef("%d commits %s at %d", p.id, name, index)
-		w.checkDurable(p.placement(), name, index < p.group.First())
+		w.checkDurable(p.placement(), name, inherited)
 	}
 	for i := range w.elections {
 		w.checkInherited(&w.elections[i], int(index), w.commits[index-1])
 	}
 	w.checkLateCommits()
+}
+
+// committer returns the ballot that has committed an entry which a process is the first to apply, and whether an earlier one proposed it.
+func (w *World) committer(p *process, index uint64) (_ replication.Ballot, inherited bool) {
+	for _, s := range w.late {
+		if s.index >= int(index) && s.ballot.Epoch == p.placement().Epoch {
+			_, own := w.proposals[slot{s.ballot, int(index)}]
+			return s.ballot, !own
+		}
+	}
+	check(p.is(replication.Leading), agreementInvariant, "node %d applies entry %d, which no leader has committed", p.id, index)
+	return p.group.Ballot(), index < p.group.First()
 }
 
 func (w *World) checkCommittedLate(s slot) {
