@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/short"
 )
 
 func numbered(n int, spec func(i int) string) (specs []string) {
@@ -143,6 +144,7 @@ func TestDroppedEventsThatArriveDoNotRereadEveryEdge(t *testing.T) {
 
 // The state of a tenth of the promised events must stay under a tenth of its limit.
 func TestManyRulesLeaveRoomForThePromisedEvents(t *testing.T) {
+	short.Skip(t)
 	const events, count = promisedEvents / 10, 200
 	guarded := func(i int) string {
 		return "when: t; require: " + strings.Join(numbered(20, func(k int) string { return fmt.Sprintf("a[attrs.n == %d]", 20*i+k) }), " -> not b -> ")

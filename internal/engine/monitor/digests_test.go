@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/short"
 )
 
 // scan is the i-th event of a key that has three sources.
@@ -71,6 +72,7 @@ func TestAnOldRepeatFetchesDigestsAndNoValues(t *testing.T) {
 }
 
 func TestAConflictPastThePromisedEventsIsSeen(t *testing.T) {
+	short.Skip(t)
 	const events = 10 * promisedEvents // enough for a folder of folders
 	for name, span := range map[string]int{"in order": 1, "a little shuffled": 50, "far out of order": 25_000} {
 		t.Run(name, func(t *testing.T) {

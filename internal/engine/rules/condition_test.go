@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/verify/short"
 )
 
 func compileGuard(t *testing.T, text string) *Guard {
@@ -157,7 +159,8 @@ func TestIndexesExcludeOnlyWhatIsFalse(t *testing.T) {
 			text := strings.NewReplacer("A", "attrs.a", "B", "attrs.b", "OP", op).Replace(form)
 			c := compileGuard(t, text).conditions[0]
 			unknown := slices.IndexFunc(c.inputs, func(in input) bool { return in.path.Keys[0] == "a" })
-			for i := range len(values) * len(values) * len(values) {
+			for n := 0; n < len(values)*len(values)*len(values); n += short.Or(7, 1) {
+				i := n
 				var v [3]Value
 				for k := range v {
 					v[k], i = ParseValue([]byte(values[i%len(values)])), i/len(values)

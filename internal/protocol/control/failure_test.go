@@ -11,6 +11,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/verify/short"
 )
 
 var seeds = flag.Uint64("seeds", 60, "number of random histories")
@@ -60,7 +61,7 @@ func (w *world) heal() {
 }
 
 func TestAnyOneNodeIsReplacedWithinASecondAndComesBack(t *testing.T) {
-	for _, n := range []int{3, 5, 40} {
+	for _, n := range short.Or([]int{3, 5}, []int{3, 5, 40}) {
 		for _, fault := range faults {
 			t.Run(fmt.Sprintf("%d nodes/%s", n, fault.name), func(t *testing.T) {
 				w := running(t, uint64(n), n, 64)

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control"
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestFoundingNeedsEverySeed(t *testing.T) {
@@ -232,11 +233,7 @@ func TestASeedReplaysTheSameHistory(t *testing.T) {
 }
 
 func TestAThousandNodes(t *testing.T) {
-	sizes := []int{400, 1000}
-	if testing.Short() {
-		sizes = sizes[:1]
-	}
-	for _, n := range sizes {
+	for _, n := range short.Or([]int{400}, []int{400, 1000}) {
 		w := newWorld(t, 12, n, cluster.DefaultShards)
 		measure := func(what string, f func() time.Duration) {
 			w.messages, w.bytes = 0, 0

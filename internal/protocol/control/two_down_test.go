@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/short"
 )
 
 // bringBack ends a node's pause or starts it again, and runs until it is up.
@@ -24,7 +25,7 @@ func (w *world) bringBack(m *machine) {
 
 // Nodes fail and return in any order, and stay away for less or more than a voter's grace.
 func TestTheGroupGoesOnWhileAtMostTwoNodesAreDown(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range short.Or[uint64](12, 60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := running(t, seed, 5+int(seed%3/2), 8)
 			w.noHints = seed%2 == 0

@@ -20,13 +20,18 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestEveryFixtureOpens(t *testing.T) {
+	const lastRelease = "bb9736ec"
 	fixtures, err := os.ReadDir("testdata")
 	must(t, err)
 	for _, fixture := range fixtures {
 		t.Run(fixture.Name(), func(t *testing.T) {
+			if fixture.Name() != lastRelease {
+				short.Skip(t)
+			}
 			f, c := open(t, filepath.Join("testdata", fixture.Name()))
 			f.checkSeen()
 			f.checkContents(c)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestRepeatElsewhereIsNoHop(t *testing.T) {
@@ -26,6 +27,7 @@ func TestRepeatElsewhereIsNoHop(t *testing.T) {
 // committing to the same key, which makes the search's result stale. Those commits are counted, since the search's
 // time is the machine's. The simulator's test of this name bounds the time.
 func TestSlowFoldEndsOnABusyKey(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const pairs, mostOvertaking = 3000, 1000
 	u := newUser(t)

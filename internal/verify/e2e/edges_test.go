@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/short"
 )
 
 // edge is a key whose events are as large as the promise allows, in one way. Every tenth is a trigger.
@@ -55,6 +56,7 @@ func edges(events int) []edge {
 
 // With -v, the test says what each case cost.
 func TestAClusterAgreesWithCheckOnLargeKeys(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, e := range edges(*largeEvents) {
 		t.Run(e.name+"/ready", func(t *testing.T) { e.test(newUser(t), 0) })

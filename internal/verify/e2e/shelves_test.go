@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/short"
 )
 
 // hasSpillFile reports whether a node has its file of shelved values open.
@@ -21,6 +22,7 @@ func hasSpillFile(n *local.Node) bool {
 }
 
 func TestANodeSearchesValuesThatItHasMovedToItsDisk(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	if _, err := os.Stat("/proc/self/fd"); err != nil {
 		t.Skip("this system does not list a process's files")

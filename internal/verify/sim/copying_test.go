@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/short"
 )
 
 // Homes can send copies far faster than these nodes can store them.
 func TestCopiesDoNotSwampTheirReceivers(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStage(t, 5, 256)
 	for i := range 20 {

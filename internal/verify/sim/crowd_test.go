@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/short"
 )
 
 // If a commit were refused whenever its turn had ended, a key whose every turn takes too long would never move.
@@ -146,7 +147,7 @@ func (c *crowd) loseData(share float64) {
 // The limit is in round trips, whatever the number of writers. The times here are simulated.
 func TestNoWriterOfACrowdedKeyStarves(t *testing.T) {
 	t.Parallel()
-	for _, writers := range []int{2, 3, 12, 50, 400} {
+	for _, writers := range short.Or([]int{2, 3, 12}, []int{2, 3, 12, 50, 400}) {
 		for _, net := range []struct {
 			delay, jitter time.Duration
 			loss          float64
@@ -192,7 +193,7 @@ func TestLargeEventsOfACrowdedKeyGoAsDelegations(t *testing.T) {
 // A host that can leave no delegation waits for one turn of each other host.
 func TestHostsWithoutDelegationsGetEqualTurns(t *testing.T) {
 	t.Parallel()
-	for _, writers := range []int{2, 3, 5, 8} {
+	for _, writers := range short.Or([]int{3}, []int{2, 3, 5, 8}) {
 		for _, delay := range []time.Duration{5 * ms, 45 * ms, 70 * ms, 130 * ms} {
 			t.Run(fmt.Sprint(writers, delay), func(t *testing.T) {
 				t.Parallel()
@@ -311,6 +312,7 @@ func TestFailedHostsInTheQueueCostFewTurns(t *testing.T) {
 
 // In an overload every event waits at its host, so the measure is a key that only that host writes.
 func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	c := newCrowd(t, 55, 64)
 	c.Net.Delay, c.ByteTime = ms, 4*time.Microsecond

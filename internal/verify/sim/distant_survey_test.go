@@ -9,9 +9,11 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestTheNewestVerdictsAreAllListedAmongDistantNodes(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStage(t, 5, 1024)
 	for batch := range 60 {
@@ -74,6 +76,7 @@ func TestAListsLaterRoundsTakeOneRoundTripEach(t *testing.T) {
 }
 
 func TestAShardThatAnswersEveryRoundIsNotMissing(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, limit := range []int{28, 100} {
 		if err := listRareFromAfar(t, limit, 200*ms); err != nil {
@@ -102,6 +105,7 @@ func TestVeryDistantShardsAreNotMissing(t *testing.T) {
 
 // The counts and one more round use up the list's time.
 func TestAShardAlmostASecondAwayIsNotMissing(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	known.Bug(t, listRareFromAfar(t, 100, 490*ms))
 }

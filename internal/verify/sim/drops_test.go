@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestSuspicionBlocksNoJudging(t *testing.T) {
@@ -135,6 +136,7 @@ func TestALargeChangeIsNotRepeatedToALateNode(t *testing.T) {
 }
 
 func TestALastingOverflowCostsLittleMoreThanItsReports(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const seconds, bytesForAKey = 5, 12
 	s := newStage(t, 5, 64)

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 // outbox is a sender's backlog. It gives its node the oldest events, as fast as its quota allows.
@@ -106,6 +107,7 @@ func median(counts []int) int { return slices.Sorted(slices.Values(counts))[len(
 
 // A holder's commits wait longer than others', since their answers join its own queue.
 func TestOverloadSqueezesNoHostOut(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := slowStage(t, 20, 5)
 	s.ByteTime = 3 * time.Microsecond
@@ -116,6 +118,7 @@ func TestOverloadSqueezesNoHostOut(t *testing.T) {
 
 // With equal shares, the backlog would gather at the busiest machine, until other machines' events timed out waiting for it.
 func TestOverloadFavoursTheHostThatOthersWaitFor(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const keys = 25_000
 	s := slowStage(t, 20, 5)
@@ -133,6 +136,7 @@ func TestOverloadFavoursTheHostThatOthersWaitFor(t *testing.T) {
 
 // They wait for their commits, and not for a round of the queue, which takes 500 ms. The times here are simulated.
 func TestSteadySendersGoAheadOfAFlood(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const floodSenders, each = 40, 1000
 	s := slowStage(t, 5, 5)
@@ -184,6 +188,7 @@ func TestSteadySendersGoAheadOfAFlood(t *testing.T) {
 // Each key's first event comes from one of five busy senders, and its second from one of 200 quiet ones.
 // Equal shares would serve 40 events that can only wait for each that they wait for. The times here are simulated.
 func TestEarlySendersYieldAndLeaveRoomForANewOne(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const quietEach, keys = 40, 60_000
 	s := slowStage(t, 5, 5)
@@ -227,6 +232,7 @@ func TestEarlySendersYieldAndLeaveRoomForANewOne(t *testing.T) {
 
 // Late commits are not always a queue. A limit that went by the calm before would shrink below this load, and no calm would come again.
 func TestASteadyLoadGoesOnWhenAllDisksSlowDown(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const eventsPerMs = 4
 	s := slowStage(t, 5, 5)

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/short"
 )
 
 // oneCore is about what the work costs on a slow virtual machine with a tunnelled network.
@@ -109,6 +110,7 @@ func TestHundredsOfSlowNodesKeepANewControlLeader(t *testing.T) {
 
 // Both holders vote, and one leads the control group, so its successor must last for the shard to fail over.
 func TestHundredsOfClientsLetAShardRecover(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	c, recovered := stallUnderCrowd(t, 400, 400, 400, 4*time.Second)
 	c.await(5*time.Second, "every event is acknowledged", recovered)

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/short"
 )
 
 // recoverFromBefore has a node that knows nothing of some work found the control group anew. The others then come back with their disks.
@@ -69,6 +70,7 @@ func TestMonitorsOfRulesFarPastARecoverAreMarked(t *testing.T) {
 
 // The recover stores the rules in force under the very number that the monitor's lost rules had.
 func TestAMonitorIsNotReadByOtherRulesWithItsNumber(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := stageOfNine(t)
 	_ = s.PutRules(needs(Entity, "approved"))

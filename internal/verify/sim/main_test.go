@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime/debug"
 	"testing"
+
+	"rove.example/rove/internal/verify/short"
 )
 
 // memoryLimit makes the collector work before the heap outgrows a small machine. Random runs let it rest, while large worlds run beside them.
@@ -12,6 +14,7 @@ const memoryLimit = 16 << 30
 
 func TestMain(m *testing.M) {
 	flag.Uint64Var(&stream, "stream", 0, "give every seed another random stream, on which no script may depend")
+	short.Default("seeds", "60")
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), memoryLimit))
 	os.Exit(m.Run())
 }

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/verify/short"
 )
 
 var withAudit = flag.Bool("audit", false, "also show the planted bugs to the outside audit, on real processes")
@@ -421,6 +423,7 @@ func runMutant(t *testing.T, binary, planted string, args ...string) (string, in
 }
 
 func TestSimulatorFindsPlantedBugs(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
 	for _, b := range bugs {

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"rove.example/rove/internal/verify/short"
 )
 
 var (
@@ -62,7 +64,7 @@ func surviving(run func(seed uint64) error, seed uint64) (err error) {
 
 func TestSeedReplaysIdentically(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range short.Or[uint64](2, 12) {
 		var first, second strings.Builder
 		if err := errors.Join(RunSeed(seed, &first), RunSeed(seed, &second)); err != nil {
 			t.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 // A monitor that has lost its state must get no verdict twice. Its home must not read all the earlier ones for each commit, nor all at once.
@@ -122,6 +123,7 @@ func TestManyLongKeysThatLostTheirStatesAreReadInTurn(t *testing.T) {
 }
 
 func TestHundredsOfLongKeysThatLostTheirStatesWaitUnderASecond(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	next := s.longKeys(500)

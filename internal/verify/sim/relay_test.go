@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/short"
 )
 
 // busyPair is a large cluster in which one host decides 8,000 new keys a second, and another node follows their verdicts.
@@ -79,6 +80,7 @@ func (p *busyPair) takeovers() (sum uint64) {
 }
 
 func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, holders := range []int{16, 64} {
 		p := newBusyPair(t, 1, holders)
@@ -157,6 +159,7 @@ func TestHubKeepsItsRelaysWhenItIsLateItself(t *testing.T) {
 }
 
 func TestHomeGoesPastARelayThatItCannotReach(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, ofHost := range []bool{true, false} {
 		p := newBusyPair(t, 1, 16)
@@ -193,6 +196,7 @@ func TestRelayedFeedIsWholeOnABadNetwork(t *testing.T) {
 }
 
 func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	p := newBusyPair(t, *firstSeed, 16)
 	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
@@ -206,6 +210,7 @@ func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
 
 // Run checks every verdict. Packets cost so much here that a small load fills every node.
 func TestEquallyBusyNodesTakeNoRelays(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	f, err := Trial{
 		Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: 120_000, Life: 400 * ms, For: 300 * ms, Skew: new(0.0),

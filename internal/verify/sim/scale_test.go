@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/short"
 )
 
 var perNode = flag.Float64("rate", 10, "events a second for each node, in TestLargeClusters")
@@ -14,7 +15,7 @@ var perNode = flag.Float64("rate", 10, "events a second for each node, in TestLa
 // Run checks every verdict. The waits here are simulated time.
 func TestLargeClusters(t *testing.T) {
 	t.Parallel()
-	for _, nodes := range []int{100, 400, 1000} {
+	for _, nodes := range short.Or([]int{100}, []int{100, 400, 1000}) {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			f, err := Trial{
 				Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: cluster.DefaultShards,

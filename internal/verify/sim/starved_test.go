@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 // manyOnTwoHolders is a cluster in which so many live monitors have the holders of shard 0. Its timeout is 12 s.
@@ -83,6 +84,7 @@ func TestNodesThatAlwaysStallForOverASecondStillGetOn(t *testing.T) {
 
 // A node that is short of CPU has late ticks, which cut its background work, and is now and then taken for dead.
 func TestStarvedHomeMarksLostStatesInTime(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const keys = 10_000
 	s, emptyHolders := manyOnTwoHolders(t, 1024, keys)

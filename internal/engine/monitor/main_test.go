@@ -1,0 +1,12 @@
+package monitor
+
+import (
+	"testing"
+
+	"rove.example/rove/internal/verify/short"
+)
+
+func TestMain(m *testing.M) {
+	short.Default("seeds", "300")
+	m.Run()
+}
