@@ -296,7 +296,10 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 		}
 		c.self = me.ID
 		c.showView()
-	case c.admitted && me != nil && !broken(old.Mark.Term, next.Mark.Term):
+	case !c.admitted || me == nil || broken(old.Mark.Term, next.Mark.Term):
+	case change == nil && me.Addr == c.cfg.Addr && me.Displaced != c.incarnation: // the state names an earlier process of this machine
+		c.fail(fmt.Errorf("this node was admitted by voters with old disks, whose cluster had gone on without them: %w", ErrStartAgain))
+	default:
 		c.fail(fmt.Errorf("a newer process named %q has joined the cluster, at %s", me.Name, me.Addr))
 	}
 	c.admitted = admitted
