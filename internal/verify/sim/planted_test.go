@@ -213,6 +213,12 @@ var bugs = []bug{
 		tests: []string{"TestEntryOfAnEarlierBallotCommitsOnlyWithALaterOne"},
 	},
 	{
+		name: "one-former-ballot", file: "protocol/replication/former.go",
+		old:   "return f.rank == rank }",
+		with:  "return f.rank == rank || PLANTED }",
+		tests: []string{"TestTakeoversThatOutpaceTheDisksStarveNoSharedKey"},
+	},
+	{
 		name: "changes-to-a-spare", file: "protocol/replication/leader.go",
 		old:   "if m.needsWhole() {",
 		with:  "if m.needsWhole() && !PLANTED {",

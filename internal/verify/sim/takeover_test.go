@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/short"
 )
 
 // keepTakingOver has the holders take the lead from each other for good.
@@ -45,19 +46,25 @@ func TestRoutineTakeoversStarveNoDeadlineAndNoFollower(t *testing.T) {
 // Each leader inherits the hosts' commits, one on top of the other, and is gone before they are synced.
 func TestTakeoversThatOutpaceTheDisksStarveNoSharedKey(t *testing.T) {
 	t.Parallel()
-	s := watchedStage(t, 5)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	s.SyncTime = 200 * ms
-	var answers []*answer
-	for _, host := range s.others {
-		answers = append(answers, s.submit(host, ev("k", "a", host.Name, 1)))
-		s.Run(ms)
-	}
-	answers = append(answers, s.submit(s.witness, ev("k", "a", "w", 1)))
-	s.Run(ms)
-	s.keepTakingOver(5 * ms)
-	for _, a := range answers {
-		s.expect(a, request.Acked)
+	for seed := range short.Or[uint64](3, 24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := stageOn(t, New(Options{Seed: seed, Nodes: 5, Shards: 1, Timeouts: Timeouts}))
+			s.WatchDisks()
+			r := s.follow(s.spares[0])
+			s.ack(s.home, ev("k", "a", "s", 1))
+			s.SyncTime = 200 * ms
+			var answers []*answer
+			for _, host := range append(s.others, s.witness) {
+				answers = append(answers, s.submit(host, ev("k", "a", host.Name, 1)))
+				s.Run(ms)
+			}
+			s.keepTakingOver(5 * ms)
+			for _, a := range answers {
+				s.expect(a, request.Acked)
+			}
+			s.ack(s.witness, ev("later", "d", "s", 1))
+			s.await(clientTimeout, "a verdict is published", func() bool { return len(r.Verdicts) == 1 })
+		})
 	}
 }
 
