@@ -18,8 +18,11 @@ import (
 func stageApartFromVoters(t *testing.T) *stage {
 	t.Helper()
 	s := newStage(t, 8, 1)
-	if !slices.ContainsFunc(s.View().Shards[0].Members[:3], func(m cluster.Member) bool { return !s.View().Node(m.Node).Voter }) {
-		t.Fatal("all keepers vote", s.describe())
+	for tries := 0; s.votes(s.home) && s.votes(s.backup) && s.votes(s.witness); tries++ {
+		if tries == len(s.Nodes) {
+			t.Fatal("all keepers vote", s.describe())
+		}
+		s.takeVote(s.members()[2-tries%3])
 	}
 	return s
 }

@@ -15,6 +15,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
 )
@@ -154,9 +155,11 @@ func TestEventsThatHoldOneReferenceShareItsFinalNote(t *testing.T) {
 	s := newStage(t, 3, 1)
 	p := s.NewWriter("p", s.home)
 	call, ref := lateNews(p, s.orderedPair())
+	stream := p.stream
 	p.End(call)
 	p.Exit()
 	s.Run(3 * time.Second)
+	s.home.Do(func(c *core.Core) { c.Notes().Release(stream) }) // the node has noticed, and so asks no writer first
 	reads := s.count(peerproto.KindReadNote)
 	var answers []*answer
 	for i := range 100 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -50,8 +51,10 @@ func TestOldDiskDuringAStateRecoveryIsNotTrusted(t *testing.T) {
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("before", "a", "s", 1))
 	s.Run(2 * time.Second)
-	old, home := s.witness.Snapshot(), s.home.Core
-	s.drop(func(from, to *Node, _ peerproto.Kind) bool { return from.Core == home && slices.Contains(s.spares, to) }) // so that none stands in
+	old, holders := s.witness.Snapshot(), []*core.Core{s.home.Core, s.backup.Core}
+	s.drop(func(from, to *Node, _ peerproto.Kind) bool { // so that no spare stands in, whichever holder leads
+		return slices.Contains(holders, from.Core) && slices.Contains(s.spares, to)
+	})
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.home.Kill()
 	s.backup.Kill()

@@ -54,13 +54,20 @@ func stageOn(t *testing.T, w *World) *stage {
 		t.Fatal(err)
 	}
 	w.Run(3 * time.Second) // the voters are appointed and the shards spread
+	s.cast()
+	return s
+}
+
+// cast gives the roles to those that have them in shard 0 now.
+func (s *stage) cast() {
+	w := s.World
 	members := w.View().Shards[0].Members
+	s.spares = nil
 	s.home, s.backup, s.witness = w.Node(members[0].Node), w.Node(members[1].Node), w.Node(members[2].Node)
 	s.others = slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n == s.home || n == s.backup || n == s.witness })
 	for _, id := range w.View().Shards[0].WithRole(cluster.Nothing) {
 		s.spares = append(s.spares, w.Node(id))
 	}
-	return s
 }
 
 // members lists the first home, backup, witness and spares.
@@ -264,4 +271,19 @@ func destroy(nodes ...*Node) {
 		n.PowerOff()
 		n.Disk = Image{}
 	}
+}
+
+func (s *stage) votes(n *Node) bool {
+	return slices.ContainsFunc(s.View().Nodes, func(member cluster.Node) bool { return member.Name == n.Name && member.Voter })
+}
+
+// takeVote stops a node until its vote has gone to another. Its seats may go too.
+func (s *stage) takeVote(n *Node) {
+	s.t.Helper()
+	n.Kill()
+	s.await(time.Minute, n.Name+" has lost its vote", func() bool { return !s.votes(n) })
+	n.Start()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.Run(3 * time.Second)
+	s.cast()
 }

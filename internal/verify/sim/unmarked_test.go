@@ -25,7 +25,8 @@ func (s *stage) silentLoss(at *Node, key string) error {
 // declared once the voters have gone on from the time on their disks.
 func restoreAfterVotersWereDown(t *testing.T, down time.Duration) error {
 	t.Helper()
-	s := newStage(t, 12, 32)
+	s := newStage(t, 16, 32) // five voters leave three neighbours on the ring without a vote
+	s.Run(15 * time.Second)  // the shards spread
 	view := s.View()
 	votes := func(m cluster.Member) bool { return view.Node(m.Node).Voter }
 	shard := slices.IndexFunc(view.Shards, func(shard cluster.Shard) bool { return !slices.ContainsFunc(shard.Members[:3], votes) })
