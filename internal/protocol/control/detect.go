@@ -132,10 +132,19 @@ func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	} else {
 		l.pingThroughAThird(n, p)
 	}
-	p.pingAt = l.now + retry
+	p.pingAt = l.now + l.retryAfter(n)
 	if p.silent {
 		p.pingAt = l.now + max(time.Second, beatFor(len(l.state.Nodes)))
 	}
+}
+
+// retryAfter is the time between pings to a node that owes an answer. In a large cluster a leader that is behind would
+// repeat each one while its answer waits in the leader's own queue, and the repeats would keep it behind.
+func (l *leader) retryAfter(n *cluster.Node) time.Duration {
+	if n.Voter || len(l.state.Nodes) <= smallCluster {
+		return retry
+	}
+	return min(max(retry, 2*l.lastTrip), silence*3/4)
 }
 
 // probe pings a node now, and gives up on it unless it answers within the timeout.
@@ -198,6 +207,9 @@ func (l *leader) onStatus(s status) {
 		return
 	}
 	p.trips.add(l.now - sent)
+	if n.Incarnation != l.incarnation {
+		l.lastTrip = l.now - sent
+	}
 	if p.deadline != 0 { // a ping that was lost counts too
 		p.roundTrip = max(p.roundTrip, l.now-p.askedAt)
 	}
