@@ -11,7 +11,7 @@ const maxLasting = freePieceCaches
 func (h *Host) giveUp(s *resident) {
 	h.answerRetry(s)
 	// The next try must know a queued fold's cost, and need not fetch all of a large state again.
-	h.endOperation(s, s.phase == queued || s.phase == fetching || s.phase == acquiring && s.shared && s.large())
+	h.endOperation(s, s.phase == queued || s.phase == fetching || s.phase == acquiring && (s.crowded || s.shared && s.large()))
 }
 
 func (h *Host) answerRetry(s *resident) {
