@@ -21,10 +21,11 @@ func TestADeadlineOutlivesAnEntryThatIsDiscarded(t *testing.T) {
 		due := s.Now + s.Pending
 		s.Run(s.Pending - 10*time.Second + time.Duration(phase)*5*ms)
 
+		s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == kindHandOver }) // the backup keeps the lead
 		s.backup.Campaign(0)
 		s.Run(4 * ms)
 		s.drop(func(from, to *Node, kind peerproto.Kind) bool {
-			return from == s.backup && kind == kindAppend || from == host && to != s.backup
+			return kind == kindHandOver || from == s.backup && kind == kindAppend || from == host && to != s.backup
 		})
 		s.submit(host, ev("gap", "x", "t", 1))
 		s.Run(50 * ms)

@@ -74,13 +74,23 @@ func TestAHomeThatFoldsForACrowdSeesOldConflicts(t *testing.T) {
 	s := newStage(t, 12, 1)
 	s.ackLongRun(s.home, "k")
 	asked := s.count(peerproto.KindAskPieces)
+	stickDisks := func(stuck bool) {
+		for _, n := range s.members() {
+			n.StickDisk(stuck)
+		}
+	}
 	var answers []*answer
 	for round := range uint64(50) {
 		for _, n := range s.others {
 			answers = append(answers, s.submit(n, ev("k", "a", n.Name, round+1)))
 		}
-		if round == 25 {
-			answers = append(answers, s.submit(s.others[3], ev("k", "b", "s", 2)))
+		switch round {
+		case 15: // soon the whole crowd waits for the disks, and no host has a lease
+			stickDisks(true)
+		case 25:
+			answers = append(answers, s.submit(s.witness, ev("k", "b", "s", 2)))
+		case 30:
+			stickDisks(false)
 		}
 		s.Run(ms)
 	}

@@ -183,10 +183,11 @@ func (s *stage) wantVerdicts(want ...string) {
 
 // Package replication's messages get kinds of their own here.
 const (
-	kindAppend  = 128 + peerproto.Kind(replication.KindAppend)
-	kindAck     = 128 + peerproto.Kind(replication.KindAck)
-	kindPrepare = 128 + peerproto.Kind(replication.KindPrepare)
-	kindPromise = 128 + peerproto.Kind(replication.KindPromise)
+	kindAppend   = 128 + peerproto.Kind(replication.KindAppend)
+	kindAck      = 128 + peerproto.Kind(replication.KindAck)
+	kindPrepare  = 128 + peerproto.Kind(replication.KindPrepare)
+	kindHandOver = 128 + peerproto.Kind(replication.KindHandOver)
+	kindPromise  = 128 + peerproto.Kind(replication.KindPromise)
 )
 
 func kindOf(message []byte) peerproto.Kind {
