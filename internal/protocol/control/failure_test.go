@@ -61,6 +61,7 @@ func (w *world) heal() {
 }
 
 func TestAnyOneNodeIsReplacedWithinASecondAndComesBack(t *testing.T) {
+	t.Parallel()
 	for _, n := range short.Or([]int{3, 5}, []int{3, 5, 40}) {
 		for _, fault := range faults {
 			t.Run(fmt.Sprintf("%d nodes/%s", n, fault.name), func(t *testing.T) {
@@ -114,6 +115,7 @@ func TestNoFailoverOnASlowLossyNetworkOrAfterAStallOfAll(t *testing.T) {
 }
 
 func TestPowerCutHealsDespiteOneBadDiskOrMissingMachine(t *testing.T) {
+	t.Parallel()
 	for _, n := range []int{3, 5, 8} {
 		for _, flaw := range []string{"none", "old", "empty", "away"} {
 			for victim := range 3 {

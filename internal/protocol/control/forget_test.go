@@ -6,6 +6,7 @@ import (
 )
 
 func TestANodeIsForgottenAnHourAfterItWentDownWhoeverLeads(t *testing.T) {
+	t.Parallel()
 	w := running(t, 1, 7, 16)
 	m := w.bystander()
 	id := m.Self()

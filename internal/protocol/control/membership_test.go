@@ -75,6 +75,7 @@ func (w *world) leave(machines ...*machine) time.Duration {
 }
 
 func TestRollingRestartKeepsEveryShardFullyCopied(t *testing.T) {
+	t.Parallel()
 	w := running(t, 3, 5, cluster.DefaultShards)
 	first := w.newest.Index
 	for _, m := range w.nodes {
@@ -114,6 +115,7 @@ func TestAClusterStopsAndStartsAgain(t *testing.T) {
 }
 
 func TestFoundersCanAllBeReplaced(t *testing.T) {
+	t.Parallel()
 	w := running(t, 5, 7, 64)
 	w.leave(w.nodes[:3]...)
 	w.settle()
@@ -233,6 +235,7 @@ func TestASeedReplaysTheSameHistory(t *testing.T) {
 }
 
 func TestAThousandNodes(t *testing.T) {
+	t.Parallel()
 	for _, n := range short.Or([]int{400}, []int{400, 1000}) {
 		w := newWorld(t, 12, n, cluster.DefaultShards)
 		measure := func(what string, f func() time.Duration) {

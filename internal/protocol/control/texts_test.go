@@ -46,6 +46,7 @@ func TestAChangeOfMembersWritesAndSendsNoRules(t *testing.T) {
 }
 
 func TestAnEmptyNodeFetchesEveryTextOverALossyNetwork(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		w := running(t, seed, 4, 16)
 		w.putLarge(150, 30_000)

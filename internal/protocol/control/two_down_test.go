@@ -25,6 +25,7 @@ func (w *world) bringBack(m *machine) {
 
 // Nodes fail and return in any order, and stay away for less or more than a voter's grace.
 func TestTheGroupGoesOnWhileAtMostTwoNodesAreDown(t *testing.T) {
+	t.Parallel()
 	for seed := range short.Or[uint64](12, 60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := running(t, seed, 5+int(seed%3/2), 8)

@@ -64,6 +64,7 @@ func TestANodeThatHasHandedEverythingOverHasNoVote(t *testing.T) {
 }
 
 func TestTwoVotersMayFailWhileAThirdLeaves(t *testing.T) {
+	t.Parallel()
 	for gap := time.Duration(0); gap < 80*ms; gap += ms {
 		t.Run(fmt.Sprint(gap), func(t *testing.T) {
 			w := running(t, uint64(gap), 7, 8)

@@ -29,6 +29,7 @@ func (w *world) checkVotersApart() {
 }
 
 func TestTheGroupOutlivesAnyZone(t *testing.T) {
+	t.Parallel()
 	for seed, zones := range []string{"aaaaabbcc", "abcabc", "aabbc", "aaaabbbbccccd"} {
 		w := zoned(t, uint64(seed), zones)
 		for _, zone := range "abc" {
@@ -54,6 +55,7 @@ func (w *world) inZone(zone rune) []*machine {
 }
 
 func TestAllSeemsWellOnlyIfAnyZoneMayGo(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		zones string
 		dead  []int
@@ -86,6 +88,7 @@ func TestAllSeemsWellOnlyIfAnyZoneMayGo(t *testing.T) {
 }
 
 func TestAZoneIsMissedUntilAnotherTakesItsPlace(t *testing.T) {
+	t.Parallel()
 	w := zoned(t, 1, "abcabc")
 	kill(w.inZone('c')...)
 	w.run(65 * time.Minute)

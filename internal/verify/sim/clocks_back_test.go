@@ -69,6 +69,7 @@ func afterTheVoters(t *testing.T, while time.Duration, firstSeq uint64, types ..
 }
 
 func TestARestoreMarksMonitorsWithLaterTimesThanItsOwn(t *testing.T) {
+	t.Parallel()
 	for _, last := range []string{"b", "end"} {
 		t.Run(last, func(t *testing.T) {
 			s, key, start := afterTheVoters(t, time.Minute, 1, "a", last)
@@ -270,6 +271,7 @@ func TestAHomeThatIsALittleAheadMakesNoShortTimeoutEarly(t *testing.T) {
 }
 
 func TestALongerRetentionMarksNothingForAResetThatHasLapsed(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.putRules(Rules+"# short\n", cluster.Retention{Entity: Entity, Retain: 20 * time.Second, RetainIdle: 20 * time.Second})
 	s.restoreInPlace()

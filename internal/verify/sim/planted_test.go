@@ -469,6 +469,7 @@ func TestRandomFaultsWithLongFolds(t *testing.T) {
 }
 
 func TestLostStatesAreFoundWithoutASweep(t *testing.T) {
+	t.Parallel()
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
 	if out, code := runMutant(t, binary, "endless-sweep", "-test.run=^TestLostStateRepeatsNoVerdict$"); code != 0 {
 		t.Fatal(out)
