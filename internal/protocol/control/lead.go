@@ -22,7 +22,7 @@ const (
 // works out the next state, and proposes the difference, one at a time.
 type leader struct {
 	*Control
-	lastTrip time.Duration // of a ping to any other node
+	lastTrip   time.Duration // of a ping to any other node
 	term       uint64
 	group      *consensus.Group
 	elected    time.Duration

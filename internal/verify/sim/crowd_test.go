@@ -70,7 +70,12 @@ func newCrowd(t *testing.T, writers, shards int) *crowd {
 
 func newCrowdOn(t *testing.T, writers, holders, shards int) *crowd {
 	t.Helper()
-	w := New(Options{Seed: *firstSeed, Nodes: holders, Shards: shards, Timeouts: Timeouts})
+	return newSeededCrowd(t, *firstSeed, writers, holders, shards)
+}
+
+func newSeededCrowd(t *testing.T, seed uint64, writers, holders, shards int) *crowd {
+	t.Helper()
+	w := New(Options{Seed: seed, Nodes: holders, Shards: shards, Timeouts: Timeouts})
 	for range writers {
 		w.AddNode(false)
 	}

@@ -83,18 +83,21 @@ func TestWaitingHostsLetAShardRecover(t *testing.T) {
 	for _, tc := range []struct {
 		hosts, clients, keys int
 		stall, limit         time.Duration
+		seeds                uint64
 	}{
-		{300, 100, 1, time.Second, 3 * time.Second},
-		{300, 100, 100, time.Second, 3 * time.Second},
-		{400, 200, 1, 2 * time.Second, 8 * time.Second},
+		{300, 100, 1, time.Second, 3 * time.Second, short.Or[uint64](1, 6)},
+		{300, 100, 100, time.Second, 3 * time.Second, 1},
+		{400, 200, 1, 2 * time.Second, 8 * time.Second, short.Or[uint64](0, 1)},
 	} {
-		t.Run(fmt.Sprint(tc.clients, " clients of ", tc.keys, " keys"), func(t *testing.T) {
-			t.Parallel()
-			c, recovered := stallUnderCrowd(t, tc.hosts, tc.clients, tc.keys, tc.stall)
-			began := c.Now
-			c.await(tc.limit, "every event is acknowledged", recovered)
-			t.Logf("it took %v", c.Now-began)
-		})
+		for seed := range tc.seeds {
+			t.Run(fmt.Sprint(tc.clients, " clients of ", tc.keys, " keys, ", seed), func(t *testing.T) {
+				t.Parallel()
+				c, recovered := stallUnderCrowd(t, *firstSeed+seed, tc.hosts, tc.clients, tc.keys, tc.stall)
+				began := c.Now
+				c.await(tc.limit, "every event is acknowledged", recovered)
+				t.Logf("it took %v", c.Now-began)
+			})
+		}
 	}
 }
 
@@ -112,14 +115,14 @@ func TestHundredsOfSlowNodesKeepANewControlLeader(t *testing.T) {
 func TestHundredsOfClientsLetAShardRecover(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	c, recovered := stallUnderCrowd(t, 400, 400, 400, 4*time.Second)
+	c, recovered := stallUnderCrowd(t, *firstSeed, 400, 400, 400, 4*time.Second)
 	c.await(5*time.Second, "every event is acknowledged", recovered)
 }
 
 // The failover is still under way when the holders return.
 func TestHundredsOfClientsLetAShardRecoverFromAShortStall(t *testing.T) {
 	t.Parallel()
-	c, recovered := stallUnderCrowd(t, 400, 400, 400, time.Second)
+	c, recovered := stallUnderCrowd(t, *firstSeed, 400, 400, 400, time.Second)
 	c.await(5*time.Second, "every event is acknowledged", recovered)
 }
 
@@ -142,9 +145,9 @@ func TestANodeThatIsCutOffLetsItsClientsGo(t *testing.T) {
 }
 
 // stallUnderCrowd pauses both holders of the only shard while clients begin to send. recovered reports whether all is acknowledged.
-func stallUnderCrowd(t *testing.T, hosts, clients, keys int, stall time.Duration) (_ *crowd, recovered func() bool) {
+func stallUnderCrowd(t *testing.T, seed uint64, hosts, clients, keys int, stall time.Duration) (_ *crowd, recovered func() bool) {
 	const run = 50
-	c := newCrowdOn(t, hosts, 20, 1)
+	c := newSeededCrowd(t, seed, hosts, 20, 1)
 	c.Net.Delay, c.Net.Jitter, c.Costs, c.SyncTime = 2*ms, 4*ms, oneCore, 2*ms
 	var all []*impatient
 	for i := range clients {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,13 +10,20 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 // outgrowBackup returns a cluster that has grown since its backup, and whose votes have gone to the new nodes. All nodes are
 // stopped, and those of the backup are ready to start from it. A node that the restore stops is emptied, as its error asks.
 func outgrowBackup(t *testing.T, restoredBefore bool) (s *stage, old []*Node, versions int) {
 	t.Helper()
-	s = newStage(t, 3, 1)
+	return outgrowSeededBackup(t, 1, restoredBefore)
+}
+
+func outgrowSeededBackup(t *testing.T, seed uint64, restoredBefore bool) (s *stage, old []*Node, versions int) {
+	t.Helper()
+	s = stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 1, Timeouts: Timeouts}))
 	s.ack(s.home, ev("k", "a", "s", 1))
 	old, versions = slices.Clone(s.Nodes), len(s.View().Rules)
 	backup := s.backUpStopped()
@@ -105,10 +113,16 @@ func TestOneDiskOfAnOutgrownBackupStopsNoCluster(t *testing.T) {
 	}
 }
 
-// The manual's way to keep the shards of the newer machines.
+// The manual's way to keep the shards of the newer machines. In some seeds both groups of voters elect a leader at once.
 func TestAnOutgrownBackupThatIsDeclaredLaterJoinsTheOthers(t *testing.T) {
 	t.Parallel()
-	s, old, versions := outgrowBackup(t, false)
+	for seed := range short.Or[uint64](3, 16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { declareOutgrownBackupLater(t, seed) })
+	}
+}
+
+func declareOutgrownBackupLater(t *testing.T, seed uint64) {
+	s, old, versions := outgrowSeededBackup(t, seed, false)
 	for _, n := range old {
 		n.restored = nil
 	}
@@ -122,4 +136,30 @@ func TestAnOutgrownBackupThatIsDeclaredLaterJoinsTheOthers(t *testing.T) {
 	if got := len(s.View().Rules); got != versions+1 {
 		t.Errorf("there are %d versions of the rules, not %d", got, versions+1)
 	}
+}
+
+// The old nodes elect a leader before they hear the newer ones, as they do if they are started first.
+func TestAnUndeclaredBackupThatElectsFirstJoinsTheOthers(t *testing.T) {
+	t.Parallel()
+	s, old, _ := outgrowBackup(t, false)
+	for _, n := range old {
+		n.restored = nil
+	}
+	s.startAllBut()
+	s.cutOff(old...)
+	s.Net.Blocked = nil
+	s.Run(10 * time.Second)
+	old[0].Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
+	s.Run(20 * time.Second)
+	var broken error
+	if err := s.Err(); err != nil && strings.Contains(err.Error(), "starts again with no need") { // it has had the time of both
+		broken, s.failure = err, nil
+	} else if !s.Healthy() {
+		broken = errors.New("the nodes are not one cluster")
+	} else if m, err := s.lookup(old[0], "k"); err != nil || m.Status != request.Inconclusive {
+		t.Errorf("the key is %s (%v)", m.Status, err)
+	} else if m.Events != 2 {
+		broken = errors.New("the newer machines' shard was given up")
+	}
+	known.Bug(t, broken)
 }

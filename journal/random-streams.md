@@ -1,0 +1,65 @@
+# Scripts that passed under one random stream
+
+It supersedes the finding on `TestTakeoversThatOutpaceTheDisksStarveNoSharedKey` in [reigns](reigns.md), and "it changes nothing in its log" in [commits across an epoch](commits-across-an-epoch.md).
+
+## The problem
+
+Nearly every script has seed 1, and any change to the protocol shifts the draws that follow. A review changed only the stream, and 8 of 439 scripts failed. So a large change met failures that were not its own, and
+nobody knew whether those that missed a bound showed a starved writer. The tests now take `-stream`. Under four other streams, 14 scripts failed. Ten assumed something, and four showed faults of the product.
+All figures are from the simulator.
+
+## Faults of the product
+
+### The log committed nothing while the lead changed quickly
+
+With a takeover every 5 ms and syncs of 200 ms, a shared key's writers were refused in 17 of 25 streams. We looked in the leases first. But a trace showed all three commits accepted in 3 ms, and then no answer at all.
+A member counted acknowledgements for its present ballot and the one before. Those came some twenty of its ballots later, so a commit needed three lucky syncs. Sharing the key had nothing to do with it.
+
+| option | finding |
+|---|---|
+| A leader keeps the lead until its first entry commits | On paper: the leader that must be replaced is the one that never commits. |
+| Keep every former ballot | On paper: it has no bound, and each keeps a waiter for every host. |
+| Keep the oldest and the newest | On paper: the oldest may never be answered, since its rival came first. That needs an age or a proof of its death. |
+| **The nth former ballot replaces the last with as many factors of 2** | Chosen. It needs no clock and grows with the logarithm. None of 200 streams failed. |
+
+The former leader now also applies what it finds committed. Otherwise each takeover's empty entry would stay in the tail, which takes no commits at 4,096, and no verdict would be published.
+It does not in a new epoch, which may be a reset. The log's model had required that only a leader applies an entry first, and now accepts a late commit of the same epoch.
+
+Lookups and commits of large states still wait for a leader that lasts. The test forces its takeovers, and we did not try to bring them about by appeals.
+
+### A control leader kept itself behind
+
+In `TestWaitingHostsLetAShardRecover`, 5 of 18 seeds missed the 3 s, and took up to 3.5 s where we let them run on. In the two that we traced, the shard's home also led the control group. It sent 60 to 140 pings in 200 ms, where 40 are due.
+Its iterations were longer than the 50 ms after which a ping is repeated, so it repeated pings whose answers were in its own queue.
+
+Above 32 nodes, a repeat to a node that does not vote now waits twice the latest round trip. The same 18 seeds take 0.7 to 2.2 s. The price is that a node whose ping is lost gets fewer tries before its deadline while round trips are long.
+
+### A crowded key in an overload
+
+In `TestCrowdedKeyMovesInAnOverloadedCluster` one of eight seeds waited 6.1 s, against a bound of 5. No writer starves there. Each host has 200 events waiting and commits about 67 a second, so every event waits about 3 s,
+and keys with one writer waited up to 4.9 s. The longest waits were a try that was refused after 3.5 s, and a second that went to the front of the queue.
+
+With the refusal the host forgot that the key was crowded, and so passed through the home's backlog once more to be invited. It now remembers. That seed waits 4.7 s, and 16 seeds wait 3.1 to 4.7 s. The margin is thin, so another seed may still miss.
+
+### Nodes from a backup stopped for good
+
+`TestAnOutgrownBackupThatIsDeclaredLaterJoinsTheOthers` failed in 5 of 24 streams, and in about half before the observers came. The old disks and the newer machines each elected a leader within 11 ms. The old nodes were admitted by theirs,
+then took the newer state, and found another process under their names. They stopped, and reported a newer process at their own address.
+
+Such a node now starts again, if the state came whole and has not displaced it. A process that another disk has displaced still stops.
+
+**What is left.** If the old nodes lead for 50 ms before they hear the others, the two clusters mostly stay apart. The declaration then gave up the newer shard and marked its key in 21 of 24 streams. In the others, a node that had the time of both started again, and the nodes had not joined. It is a known issue.
+
+## Scripts that assumed something
+
+| scripts | assumed | now |
+|---|---|---|
+| four that use `stageApartFromVoters` | a keeper with no vote | A keeper is stopped until its vote has moved. It may lose its seat, so the roles are read again. |
+| `TestAResetMarksMonitorsThatAreAheadOfClusterTime` | three keepers with no vote, among 12 nodes | Among 16, five voters always leave three neighbours. |
+| `TestEventsThatHoldOneReferenceShareItsFinalNote` | that the node noticed the writer's exit, which is a toss of a coin | It is told. |
+| `TestOldDiskDuringAStateRecoveryIsNotTrusted` | that no spare stands in | Neither holder reaches the spares. |
+| `TestNodesThatAreUpServeAllKeysBesideAPartialCut` | that a random cut leaves each shard a holder | It draws until one does. The stall looked like a fault of routing, until the view showed both holders down. |
+| `TestADeadlineOutlivesAnEntryThatIsDiscarded` | no hand-back within 54 ms | The offer is dropped. |
+| `TestAHomeThatFoldsForACrowdSeesOldConflicts` | that no host has the lease | The disks hold the crowd while the conflict comes. Slow disks alone still failed in 1 of 24 streams. |
+
+Each stream still turned up a script that the others had not, so more remain.
