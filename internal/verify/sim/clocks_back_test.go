@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/short"
 )
 
 // apartFromTheVoters returns the voters, and a key whose shard needs none of them.
@@ -271,6 +272,7 @@ func TestAHomeThatIsALittleAheadMakesNoShortTimeoutEarly(t *testing.T) {
 }
 
 func TestALongerRetentionMarksNothingForAResetThatHasLapsed(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.putRules(Rules+"# short\n", cluster.Retention{Entity: Entity, Retain: 20 * time.Second, RetainIdle: 20 * time.Second})

@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 const (
@@ -218,6 +219,7 @@ func TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill(t *testing.T) {
 
 // A million may take 5 s, so this many get their share of that. A dead node holds them all back, and they then fall due together.
 func TestDeadlinesThatFallDueTogetherFireAtAMillionInFiveSeconds(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const keys = 50_000
 	s := newStage(t, 3, 256)

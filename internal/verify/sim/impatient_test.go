@@ -121,6 +121,7 @@ func TestHundredsOfClientsLetAShardRecover(t *testing.T) {
 
 // The failover is still under way when the holders return.
 func TestHundredsOfClientsLetAShardRecoverFromAShortStall(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	c, recovered := stallUnderCrowd(t, *firstSeed, 400, 400, 400, time.Second)
 	c.await(5*time.Second, "every event is acknowledged", recovered)

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/verify/short"
 )
 
 const (
@@ -80,6 +81,7 @@ func (l *largeKeys) wantMoved(most float64, do func()) {
 }
 
 func TestLargeKeysStayAtTheirHost(t *testing.T) {
+	short.Skip(t)
 	withLargeKeys(t, func(l *largeKeys) {
 		l.wantMoved(0.9, func() { l.rounds(l.others[0], 10) })
 	})
@@ -89,6 +91,7 @@ func TestLargeKeysStayAtTheirHost(t *testing.T) {
 const slowByte = 300 * time.Nanosecond
 
 func TestALargeStateHopsOnceOverASlowLink(t *testing.T) {
+	short.Skip(t)
 	withLargeKeys(t, func(l *largeKeys) {
 		l.ByteTime = slowByte
 		l.wantMoved(2.9, func() { l.rounds(l.others[1], 5) })
@@ -96,6 +99,7 @@ func TestALargeStateHopsOnceOverASlowLink(t *testing.T) {
 }
 
 func TestALargeStateIsNotResentToASlowMember(t *testing.T) {
+	short.Skip(t)
 	withLargeKeys(t, func(l *largeKeys) {
 		l.ByteTime = slowByte
 		// Each key goes to the new holder with a commit and with the copy, and one also with the epoch's start.

@@ -57,6 +57,7 @@ func TestMonitorsOfRulesThatARecoverLostAreMarked(t *testing.T) {
 }
 
 func TestMonitorsOfRulesFarPastARecoverAreMarked(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := stageOfNine(t)
 	s.recoverFromBefore(func() {

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/short"
 )
 
 // slowStage is a cluster whose first nodes hold the shards.
@@ -55,6 +56,7 @@ func (s *stage) drain(name string, unanswered, each int) (took time.Duration, by
 
 // The times here are simulated.
 func TestOverloadedClusterRunsAtItsCapacity(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, c := range []struct {
 		nodes, holders, each int
@@ -92,6 +94,7 @@ func TestSlowNetworkLeavesAUsefulWindow(t *testing.T) {
 }
 
 func TestKeysOfAPausedNodeFillNoWindow(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, nodes := range []int{5, 8} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) { pauseANodeUnderLoad(t, nodes) })

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/short"
 )
 
 var rivals = flag.Uint64("rivals", 0, "measure the placement among slow machines, with so many seeds")
@@ -122,6 +123,7 @@ func TestOnlyTheWorstFewAreSlowAtOnce(t *testing.T) {
 
 // Each zone in turn, the leader's among them, is cut off for 50 s.
 func TestALostZoneHoldsNothingUpAndCopiesNothing(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, nodes := range []int{6, 12} {
 		s := stageOn(t, New(Options{Seed: 1, Nodes: nodes, Zones: 3, Shards: 2 * nodes, Timeouts: Timeouts}))

@@ -10,10 +10,12 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replication"
+	"rove.example/rove/internal/verify/short"
 )
 
 // With no control group, and no answer from any member, the shards that a dead node keeps stall for good.
 func TestLastingStallDelaysNoHealthyKey(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, c := range []struct {
 		nodes, dead int
