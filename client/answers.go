@@ -127,7 +127,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 				continue
 			}
 			done = append(done, answered{it, a.Result, a.Cause})
-			if it.kind != itemCount && it.kind != itemProbe { // even a node that is cut off takes those
+			if it.kind != itemCount && it.kind != itemProbe { // a node takes those even if it can store nothing
 				l.heard, l.progressed, l.acknowledged = true, true, true
 			}
 			if it.kind == itemEvent && (wasStalled || now-it.sentAt >= minTimeout) {

@@ -142,7 +142,7 @@ func (t *noteTable) hurry() uint64 {
 }
 
 // take returns the next frame if one is due, as an item whose order is the count of ended calls that are then stored.
-// While a call is open it returns even an empty frame, whose answer shows that the node which passes questions on is alive.
+// While a call is open it returns even an empty frame, whose answer shows that the node which passes questions on is alive and not cut off.
 func (t *noteTable) take(writer string) *item {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -68,7 +68,7 @@ which replaced a key that no event has and the rewriting of queued events.
 with no flow makes every later `Fork` from no flow unsure, where it used to mark one goroutine's forks. That is reported each time.
 
 **An empty frame of notes is no sign of health.** It is sent once a second while a call is open, to notice a frozen node. We first counted its answer as progress, and saw on reading that
-a node which is cut off answers it too. So an idle writer whose only call is open does not leave such a node, and that call's readers are unsure.
+a node which is cut off answers it too. So an idle writer whose only call is open does not leave such a node, and that call's readers are unsure. [That was fixed](bugs/idle-writer-at-cut-off-node.md) in the node.
 
 ## Emit's allocations
 

@@ -330,7 +330,7 @@ export class Link {
           this.#drainsUntil = now + MIN_TIMEOUT_MS;
         }
         this.ledger.settle(item, result, cause);
-        // Even a node that is cut off takes a count, or a frame with no notes.
+        // Even a node that can store nothing takes a count, or a frame with no notes.
         if (item.kind === Kind.drops) this.ledger.counting = false;
         else if (item.data !== this.ledger.notes.probe) this.#heard = this.#progressed = this.acknowledged = true;
       }

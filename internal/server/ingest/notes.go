@@ -81,7 +81,7 @@ func (st *Stream) takeNotes(f *frame) {
 		}
 		st.flushAside()
 	}
-	if writer, notes, err := clientproto.ReadNotes(f.payload); err != nil || len(notes) == 0 {
+	if writer, notes, err := clientproto.ReadNotes(f.payload); err != nil {
 		done(err)
 	} else {
 		st.server.node.StoreNotes(writer, notes, done)

@@ -36,6 +36,8 @@ type health struct {
 	trouble string
 	// alone means that no peer answers, so that senders need not wait for a refusal.
 	alone bool
+	// apart means that at least half of the holders don't answer.
+	apart bool
 }
 
 // symptoms is what a node knows of itself at the start of a round.
@@ -81,9 +83,10 @@ func (h *health) round(s symptoms) []cluster.NodeID {
 		h.idle = 0
 	}
 	h.acked, h.alone = s.acked, silent > 0 && silent == len(peers)
+	h.apart = silent > 0 && 2*silent >= holders
 
 	switch {
-	case silent > 0 && 2*silent >= holders:
+	case h.apart:
 		h.trouble = fmt.Sprintf("it gets no answer from %d of the %d nodes that it asks", silent, len(peers))
 	case distant > 0 && 2*(silent+distant) >= holders && h.idle >= distantPings:
 		h.trouble = fmt.Sprintf("the answers of %d of the %d nodes that it asks take over %v", distant, len(peers), distantAfter)

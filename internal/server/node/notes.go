@@ -28,9 +28,16 @@ func (n *node) Replied(stream request.Writer, payload []byte, done func()) {
 	})
 }
 
-// StoreNotes implements ingest.Notes.
+// StoreNotes implements ingest.Notes. A writer that sends no notes asks whether questions can reach it here.
 func (n *node) StoreNotes(writer string, notes []clientproto.Note, done func(error)) {
-	if !n.poller.Post(func() { n.core.Enter().Notes().Store(writer, notes, done) }) {
+	store := func() {
+		if len(notes) == 0 && n.health.apart {
+			done(request.ErrUnavailable)
+		} else {
+			n.core.Enter().Notes().Store(writer, notes, done)
+		}
+	}
+	if !n.poller.Post(store) {
 		done(request.ErrUnavailable)
 	}
 }
