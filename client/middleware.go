@@ -83,7 +83,9 @@ func TakeOver(ctx context.Context) {
 func (x *exchange) stamp(header http.Header, open bool) {
 	c, r := x.client, x.request
 	copied := c.receive(header[HeaderName]...)
-	if open && !x.takenOver.Load() {
+	library := strings.Join(r.Header[libraryHeader], ",")
+	released := strings.Contains(library, "@") // such a caller would lose the whole token over one reference
+	if open && !released && !x.takenOver.Load() {
 		x.call = c.openCall(x.flow)
 		if x.call != nil && header[noteHeader] != nil { // the flow may not be the one that asked for the body that it relays
 			x.call.later.gather(refer(copied.references()...))
@@ -91,8 +93,11 @@ func (x *exchange) stamp(header http.Header, open bool) {
 	}
 	token := lostIf(copied, header.Get(libraryHeader) == "open").Join(c.Past(x.flow))
 	// A cache would give what the caller has sent to others. A lossy token may stand for more.
-	if library := strings.Join(r.Header[libraryHeader], ","); (strings.HasPrefix(library, "keeps") || strings.Contains(library, "@")) && !x.received.lossy() {
+	if (strings.HasPrefix(library, "keeps") || released) && !x.received.lossy() {
 		token = token.Since(x.received)
+	}
+	if released {
+		token = lostIf(token.withReferencesLost(), open)
 	}
 	if !x.takenOver.Load() {
 		c.nameCall(header, x.call)

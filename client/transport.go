@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"os"
+	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -90,9 +93,31 @@ func isStreamed(r *http.Request) bool {
 	if r.Body == nil || r.Body == http.NoBody || r.GetBody != nil {
 		return false
 	}
-	_, piped := r.Body.(*io.PipeReader)
-	return piped || r.ContentLength <= 0 || r.Header[noteHeader] != nil
+	return r.ContentLength <= 0 || r.Header[noteHeader] != nil || !isMade(r.Body)
 }
+
+// isMade reports whether a body of stated length surely owes nothing to what this process does while it is read.
+// That holds for memory, a file, and a body that net/http is receiving, as in a gateway.
+func isMade(body io.Reader) bool {
+	switch b := body.(type) {
+	case *bytes.Reader, *bytes.Buffer, *strings.Reader, *io.SectionReader:
+		return true
+	case *os.File:
+		info, err := b.Stat()
+		return err == nil && info.Mode().IsRegular()
+	}
+	switch value := reflect.Indirect(reflect.ValueOf(body)); {
+	case !value.IsValid():
+		return false
+	case value.Type() == nopCloser || value.Type() == nopWriterTo:
+		inner, _ := value.Field(0).Interface().(io.Reader) // which is embedded
+		return isMade(inner)
+	default:
+		return strings.HasPrefix(value.Type().PkgPath(), "net/http") || value.Type().PkgPath() == "golang.org/x/net/http2"
+	}
+}
+
+var nopCloser, nopWriterTo = reflect.TypeOf(io.NopCloser(nil)), reflect.TypeOf(io.NopCloser(&bytes.Reader{}))
 
 // upload is a request's body, whose call ends with it. Over HTTP/2 the transport closes it only after the response.
 type upload struct {

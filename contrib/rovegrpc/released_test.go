@@ -1,16 +1,22 @@
 package rovegrpc_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 // release is the last whose clients sent late news in trailers and in calls of their own.
@@ -51,6 +57,32 @@ func startPeer(t *testing.T, module, node string) (web, rpc string) {
 	return web, rpc
 }
 
+// call has the first of the addresses call the others.
+func call(t *testing.T, way, key string, peers [3]string) {
+	query := url.Values{"way": {way}, "key": {key}, "http": {peers[1]}, "grpc": {peers[2]}}
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+peers[0]+"/call?"+query.Encode(), nil))
+	must(http.DefaultClient.Do(request)).Body.Close() //nolint:bodyclose // it is closed here
+}
+
+// The released client takes a message with no field for one with no news.
+func TestAPreparedMessageToAReleasedClientKeepsItsEdge(t *testing.T) {
+	t.Parallel()
+	node := streamtest.Start(t, 1)
+	oldWeb, oldRPC := startPeer(t, releasedModule(t), node.URL)
+	newWeb, _ := startPeer(t, ".", node.URL)
+	call(t, "prepared", "P1", [3]string{newWeb, oldWeb, oldRPC})
+	for deadline := time.Now().Add(30 * time.Second); !slices.ContainsFunc(node.Events(), func(e event.Event) bool { return e.Type == "paid" }); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("nothing was paid")
+		}
+	}
+	var broken error
+	if node.Past("P1", "paid") == nil {
+		broken = errors.New("the payment does not follow the clearance, and is not unsure")
+	}
+	known.Bug(t, broken)
+}
+
 func TestAReleasedClientBesideThisOne(t *testing.T) {
 	t.Parallel()
 	module, nodes := releasedModule(t), localtest.Start(t, rules, "--pending-timeout=4s").Nodes
@@ -63,7 +95,7 @@ func TestAReleasedClientBesideThisOne(t *testing.T) {
 		toOld, fromOld [2]verdict.Outcome // of the rules there and back
 	}{
 		{"small", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
-		{"download", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, unsure}},
+		{"download", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
 		{"stream", [...]verdict.Outcome{judged, unsure}, [...]verdict.Outcome{judged, unsure}},
 		{"unary", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
 		{"messages", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
@@ -71,9 +103,7 @@ func TestAReleasedClientBesideThisOne(t *testing.T) {
 	} {
 		wants[c.way+" to old"], wants[c.way+" from old"] = c.toOld, c.fromOld
 		for key, peers := range map[string][3]string{c.way + " to old": {newWeb, oldWeb, oldRPC}, c.way + " from old": {oldWeb, newWeb, newRPC}} {
-			query := url.Values{"way": {c.way}, "key": {key}, "http": {peers[1]}, "grpc": {peers[2]}}
-			request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+peers[0]+"/call?"+query.Encode(), nil))
-			must(http.DefaultClient.Do(request)).Body.Close() //nolint:bodyclose // it is closed here
+			call(t, c.way, key, peers)
 		}
 	}
 	for key, want := range wants {

@@ -17,6 +17,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -214,4 +215,20 @@ func (w watch[Event]) HandleRPC(_ context.Context, event stats.RPCStats) {
 	if _, ok := event.(Event); ok {
 		close(w.seen)
 	}
+}
+
+// Its caller can't tell such a stream from one of a server with no interceptor.
+func TestAPreparedMessageAfterAHeaderSentByItsContextKeepsItsEdge(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		err := grpc.SendHeader(stream.Context(), nil)
+		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		return errors.Join(err, stream.SendMsg(prepared(stream)), stream.RecvMsg(&wrapperspb.StringValue{}))
+	})
+	c.receive(c.open(), 1)
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	var broken error
+	if c.pastOfRelease() == "" {
+		broken = errors.New("the release does not follow the payment, and is not unsure")
+	}
+	known.Bug(t, broken)
 }

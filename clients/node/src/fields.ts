@@ -14,9 +14,14 @@ export const KEEPS = "keeps";
 /** Gives a header's value, or "". */
 export type Fields = (name: string) => string;
 
-/** Whether a caller keeps its request's token, so that the response need not repeat it. Earlier releases name a host. */
+/** Whether a caller keeps its request's token, so that the response need not repeat it. */
 export function keepsItsToken(stream: string): boolean {
-  return stream.startsWith(KEEPS) || stream.includes("@");
+  return stream.startsWith(KEEPS) || isReleased(stream);
+}
+
+/** Whether a caller has the release that names a host there. It would lose a whole token over one reference. */
+export function isReleased(stream: string): boolean {
+  return stream.includes("@");
 }
 
 /** Names a reference in `NOTE_HEADER`, and tells an outsider nothing. */

@@ -3,7 +3,17 @@ import { audienceBehind } from "./audience.js";
 import type { Call } from "./call.js";
 import type { Client } from "./client.js";
 import { isUnread } from "./clock.js";
-import { digestOf, entriesOf, fieldsOf, HEADER, keepsItsToken, NOTE_HEADER, sizeOf, STREAM_HEADER } from "./fields.js";
+import {
+  digestOf,
+  entriesOf,
+  fieldsOf,
+  HEADER,
+  isReleased,
+  keepsItsToken,
+  NOTE_HEADER,
+  sizeOf,
+  STREAM_HEADER,
+} from "./fields.js";
 import { type Flow, inFlow } from "./flow.js";
 import { Token } from "./token.js";
 
@@ -155,7 +165,7 @@ export class Reply {
     const hasBody = request.method !== "HEAD" && status !== 204 && status !== 304;
     const filled = hasBody && this.#firstBytes > 0 && copied("content-length") === String(this.#firstBytes);
     const whole = this.#ending || (filled && !copied("transfer-encoding"));
-    if (!whole && !this.#call && !response.destroyed) {
+    if (!whole && !this.#call && !response.destroyed && !isReleased(stream)) {
       const call = (this.#call = rove.openCall());
       let over = false;
       response.once("close", () => [(over = true), call.end()]);
@@ -163,7 +173,8 @@ export class Reply {
       if (copied(NOTE_HEADER) && refs.length > 0) flow.hold({ refs, isOver: () => over || response.writableEnded });
     }
     // A cache would give what the caller has sent to others. A lossy token may stand for more.
-    const past = keepsItsToken(stream) && !received.lossy ? rove.past().since(received) : rove.past();
+    let past = keepsItsToken(stream) && !received.lossy ? rove.past().since(received) : rove.past();
+    if (isReleased(stream)) past = past.withReferencesLost().join(whole ? Token.empty : Token.lost);
     const others = all.filter((entry) => !isOwn(entry));
     const fields: [string, string][] = [
       [HEADER, rove.replyHeader(past, audienceBehind(request), sizeOf(others), this.#call)],

@@ -5,7 +5,7 @@ import { Duplex, PassThrough, Readable, Writable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { all, type Client, fetcher, fork, handler, HEADER } from "../src/index.js";
+import { all, type Client, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
 import { serve } from "./fake.js";
 import { Hops, plainGet, type Served } from "./hops.js";
 
@@ -304,3 +304,23 @@ for (const read of [true, false]) {
     });
   });
 }
+
+test("a released caller, which can't read references, gets a response's sure events and a mark", async (t) => {
+  const hops = await Hops.start(t);
+  const streaming = await hops.service(({ response }) => response.write("a", () => response.end()));
+  const handlers: ((served: Served) => unknown)[] = [
+    ({ response }) => response.write("a", () => response.end()),
+    async ({ rove, response }) => response.end(await (await fetcher(rove)(streaming)).text()),
+  ];
+  for (const handle of handlers) {
+    const url = await hops.service((served) => (served.pay(), handle(served)));
+    const answer = await plainGet(url, { "rove-stream": "call@host" });
+    await answer.toArray();
+    const text = String(answer.headers[HEADER]);
+    assert.match(text, /^r1\./);
+    const token = Token.parse(text);
+    assert.ok(token.lossy);
+    const sources = token.clock("parcel", "P1").latest.map(({ source }) => source);
+    assert.deepEqual([sources.length, sources.includes("lost-context")], [2, true]);
+  }
+});

@@ -72,6 +72,11 @@ func (p peer) call(_ http.ResponseWriter, r *http.Request) {
 		stream := must(stub.FullDuplexCall(ctx))
 		p.emit(ctx, key, "cleared")
 		must(must(stream, stream.Send(&pb.StreamingOutputCallRequest{Payload: payload})).Recv())
+	case "prepared":
+		stream, message := must(stub.FullDuplexCall(ctx)), new(grpc.PreparedMsg)
+		p.emit(ctx, key, "cleared")
+		must(0, message.Encode(stream, &pb.StreamingOutputCallRequest{Payload: payload}))
+		must(must(stream, stream.SendMsg(message)).Recv())
 	case "half-close":
 		stream := must(stub.StreamingInputCall(ctx))
 		must(0, stream.Send(&pb.StreamingInputCallRequest{Payload: payload}))
