@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 // withoutSender returns a client whose events wait for answerAll.
@@ -82,6 +85,15 @@ func TestEmitNeverAllocates(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestABurstThatOutrunsTheStocksAllocatesNothing(t *testing.T) {
+	c := withoutSender(16)
+	var broken error
+	if n := usualAllocations(c, 2000, t.Context, func(ctx context.Context, key string) { c.Emit(ctx, "parcel", key, "scanned") }, answerAll); n > 0 {
+		broken = fmt.Errorf("2,000 events allocate %d times", n)
+	}
+	known.Bug(t, broken)
 }
 
 // The goroutine that reads answers can lose its processor while it releases a key.
