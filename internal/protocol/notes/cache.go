@@ -22,6 +22,8 @@ const (
 	longestKept = time.Hour
 	// maxInlined is how many references may take the place of one.
 	maxInlined = 16
+	// doubtfulWalk is how many notes a walk looks at for a sure way to what it has seen.
+	doubtfulWalk = 256
 )
 
 type noteID struct {
@@ -128,7 +130,8 @@ func (c *cache) tick(now, retention time.Duration) {
 }
 
 // visit reports whether a cached note, or any that it leads to, may have news of a key for a walk.
-func (c *cache) visit(w *walk, x *note, entity, key string) bool {
+// A walk that is in doubt goes on although it has seen all news, since another way to a note may be sure.
+func (c *cache) visit(w *walk, x *note, entity, key string, doubts bool) bool {
 	if len(x.parts) == 0 {
 		return false
 	}
@@ -136,7 +139,8 @@ func (c *cache) visit(w *walk, x *note, entity, key string) bool {
 		w.generation, w.seen = c.generation, map[*note]bool{}
 	}
 	if !w.seen[x] {
-		if x.closed && w.generation == c.generation && w.mentions == c.mentions[keyName{entity, key}] {
+		seenAll := x.closed && w.generation == c.generation && w.mentions == c.mentions[keyName{entity, key}]
+		if seenAll && (!doubts || len(w.order) >= doubtfulWalk) {
 			return false
 		}
 		w.seen[x], w.order = true, append(w.order, x)

@@ -146,7 +146,7 @@ func (n *Notes) advance(q *inquiry) bool {
 
 func (n *Notes) learnFromCache(q *inquiry, l lead) bool {
 	cached := n.cache.find(l.Reference)
-	if cached != nil && n.cache.visit(&q.walk, cached, q.entity, q.key) {
+	if cached != nil && n.cache.visit(&q.walk, cached, q.entity, q.key, l.sure && len(q.maybe) > 0) {
 		q.learn(l, cached.parts)
 	}
 	return cached != nil

@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/url"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -69,6 +70,25 @@ func (s rawStream) emit(key, typ string, after ...event.ID) event.ID {
 	e := event.Event{Entity: "parcel", Key: key, Type: typ, ID: event.ID{Source: typ, Seq: 1}, After: after}
 	s.item(clientproto.AppendFrame(nil, clientproto.Events, clientproto.AppendEvent(nil, &e)), clientproto.Acked)
 	return e.ID
+}
+
+// A gateway's caller holds the origin's reference as unread, and the gateway's note has it as read.
+func TestACachedNoteMakesSureWhatAnotherReferenceLeftInDoubt(t *testing.T) {
+	t.Parallel()
+	node := localtest.Start(t, "entity: parcel\nrules:\n  - {name: paid-first, when: released, require: paid}\n").Nodes[0]
+	stream := dialRaw(t, node)
+	for i, names := range [][2]string{{"a", "b"}, {"d", "c"}} { // which give the order of the references
+		key, read := strconv.Itoa(i), event.Counted(5000)
+		origin, gateway := event.Reference{Writer: names[0], Mark: read}, event.Reference{Writer: names[1], Mark: read}
+		store := func(writer string, news causal.Token) {
+			stream.item(clientproto.AppendNotes(nil, writer, []clientproto.Note{{Count: 1, Parts: []clientproto.Part{{Mark: read, Token: news.String()}}}}), clientproto.Acked)
+		}
+		store(origin.Writer, causal.Token{}.With("parcel", key, stream.emit(key, "paid"), 0))
+		store(gateway.Writer, causal.Refer(origin.ID()))
+		origin.Mark = event.Unread
+		stream.emit(key, "released", event.JoinIDs([]event.ID{origin.ID()}, []event.ID{gateway.ID()})...)
+		localtest.Want(t, node, key, "paid-first", verdict.Satisfied)
+	}
 }
 
 func TestReferencesAreAnsweredByTheirWriterAndThenByTheStore(t *testing.T) {
