@@ -4,16 +4,20 @@ import { performance } from "node:perf_hooks";
 import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
 import { Connection, type Socket, upgradeFor } from "./connection.js";
 import { Link, MIN_TIMEOUT_MS, type Shared, TICK_MS } from "./link.js";
+import { RoveError } from "./options.js";
 
 const PAUSE_MS = 50;
 
-/** It is text, so that a bundler can't lose it. It posts the answer's headers, then bytes, and null at the end. */
+/** It is text, so that a bundler can't lose it. It posts the answer's headers and then bytes, or why it has none, and null. */
 const PROGRAM = `
 const { parentPort, workerData: bell } = require("node:worker_threads");
 parentPort.on("message", ({ port, url, options }) => {
   const post = (message) => [port.postMessage(message), Atomics.add(bell, 0, 1), Atomics.notify(bell, 0)];
   const end = () => post(null);
-  const request = require("node:" + url.split(":")[0]).get(url, options).on("error", end).on("response", end);
+  const fail = (cause) => [post(cause), end()];
+  const request = require("node:" + url.split(":")[0]).get(url, options);
+  request.on("error", ({ message }) => fail(message));
+  request.on("response", ({ statusCode }) => fail("the node answered " + statusCode));
   port.on("close", () => request.destroy());
   request.on("upgrade", ({ headers }, socket, head) => {
     [headers, head].forEach(post);
@@ -65,19 +69,23 @@ class BlockingSocket implements Socket {
 /** Sends a ledger's items to the nodes in turn, from the given one, until `done` or the deadline. */
 export function deliver(sender: Shared, first: number, deadline: number, done: () => boolean): void {
   const { nodes } = sender.settings;
+  let cause = "";
   for (let tries = 0; !done() && performance.now() < deadline; tries++) {
     if (tries >= nodes.length) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, PAUSE_MS);
+    const node = nodes[(first + tries) % nodes.length]!;
     let socket: BlockingSocket;
     try {
-      socket = new BlockingSocket(upgradeFor(nodes[(first + tries) % nodes.length]!, sender.settings));
+      socket = new BlockingSocket(upgradeFor(node, sender.settings));
     } catch {
       return; // the process may start no thread
     }
     const patience = MIN_TIMEOUT_MS * (1 + Math.floor(tries / nodes.length));
-    const headers = socket.read(Math.min(performance.now() + patience, deadline));
-    if (headers) visit(sender, socket, headers as IncomingHttpHeaders, deadline, done);
+    const answer = socket.read(Math.min(performance.now() + patience, deadline));
+    if (typeof answer === "string") cause = `node ${node.host}: ${answer}`;
+    if (answer && typeof answer === "object") visit(sender, socket, answer as IncomingHttpHeaders, deadline, done);
     else socket.destroy();
   }
+  if (cause && !done()) sender.settings.onError(new RoveError("connection", cause));
 }
 
 function visit(

@@ -207,6 +207,12 @@ test("a program whose node is down ends all the same, and says what is lost", as
   assert.match(warnings.join(), /503.*ends with events unsent/);
 });
 
+test("a program that exits before any node has answered says why its events are unsent", async (t) => {
+  const node = await FakeNode.start(t);
+  node.setDown(true);
+  assert.match(await runAndEnd(`emit("paid"); await null; process.exit();`, [node.url]), /answered 503.*unsent/s);
+});
+
 test("a program ends while dials to its nodes get no answer", { timeout: 35_000 }, async (t) => {
   // A listener that accepts nothing, and whose queue is full, is as silent as a machine that is cut off.
   const listener = new Worker(
