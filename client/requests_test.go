@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -148,5 +149,41 @@ func TestAnUploadCarriesWhatItsCallerGainedMeanwhile(t *testing.T) {
 			flush(h.clients...)
 			wantPast(t, h.node, "P1", "released", c.past...)
 		})
+	}
+}
+
+func TestCloseNotifyTellsOfACallerThatLeaves(t *testing.T) {
+	h, left := newHops(t), make(chan struct{})
+	h.get(t.Context(), h.service(func(s served) {
+		gone := s.ResponseWriter.(interface{ CloseNotify() <-chan bool }).CloseNotify()
+		s.flush()
+		<-gone
+		s.wait()
+		close(left)
+	})).Body.Close()
+	<-left
+}
+
+// Bytes on the connection itself go uncounted, so an event between them is unsure.
+func TestAHandlerMayHijackADownload(t *testing.T) {
+	const size = 200_000
+	for _, before := range []int{0, size / 2} {
+		h, ctx := newHops(t), client.Fork(t.Context())
+		response := h.get(ctx, h.service(func(s served) {
+			s.Header().Set("Content-Length", strconv.Itoa(size))
+			write(s, before)
+			s.flush()
+			conn, buffered, _ := http.NewResponseController(s.ResponseWriter).Hijack()
+			defer conn.Close()
+			rest := make([]byte, (size-before)/2)
+			_, _ = conn.Write(rest)
+			s.pay()
+			_, _ = buffered.Write(rest)
+			buffered.Flush()
+		}))
+		if n, err := io.Copy(io.Discard, response.Body); n != size || err != nil {
+			t.Errorf("with %d bytes before the hijack, read %d: %v", before, n, err)
+		}
+		h.release(ctx, "missing")
 	}
 }
