@@ -204,6 +204,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [what-the-fixes-cost](what-the-fixes-cost.md) | Five nodes beside `160ee38`, after the fixes. | current |
 | [figures-of-the-third-release](figures-of-the-third-release.md) | The figures that the manual gave for `bb9736ec`. | history |
 | [weaker-promises](weaker-promises.md) | The 35 places where the manual promised less than the brief, and their state. | history |
+| [bugs-or-limits](bugs-or-limits.md) | Which open ends are bugs, and which no design could avoid. | current |
 | [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
 | [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |
 | [first-use](first-use.md) | What went wrong when only the manual was followed. | history |
