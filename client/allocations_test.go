@@ -87,6 +87,23 @@ func TestEmitNeverAllocates(t *testing.T) {
 	}
 }
 
+func TestAClientFillsAStockThatRunsLow(t *testing.T) {
+	c, err := New(Options{Nodes: []string{"http://127.0.0.1:1"}}) // with nothing to send, it does not dial
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close(t.Context())
+	s := newSpares[entry](8)
+	for deadline := time.Now().Add(30 * time.Second); len(s.stock) < cap(s.stock)/2; time.Sleep(time.Millisecond) {
+		if len(s.stock) == 0 {
+			s.get()
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("the stock stays low")
+		}
+	}
+}
+
 func TestABurstThatOutrunsTheStocksAllocatesNothing(t *testing.T) {
 	c := withoutSender(16)
 	var broken error

@@ -189,6 +189,7 @@ test("a program that just ends loses no event", async (t) => {
   const node = await FakeNode.start(t);
   assert.equal(await emitAndEnd(node.url), "");
   assert.deepEqual([...new Set(node.events.map((e) => e.type))], ["paid"]);
+  assert.equal(new Set(node.events.map((e) => `${e.source}:${e.seq}`)).size, 1, "a repeat is the same event");
   await eventually(() => node.frames.includes("farewell"));
   assert.equal(node.abandoned, 0);
 });
