@@ -27,6 +27,8 @@ type call struct {
 	count   uint64  // the bytes or messages written
 	relayed []relayed
 	ended   bool
+	// database, if set, is that of the transaction whose events read the note. Its tickets are left out.
+	database string
 }
 
 // relayed is a body of which the flow had read so many bytes by the last write.
@@ -130,14 +132,14 @@ func (k *call) withStrays(t Token) Token {
 
 // parts returns the note, by the given view of a follower. The caller holds mu.
 func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
-	written := view(&k.written)
+	written, later := withoutTickets(view(&k.written), k.database), withoutTickets(view(&k.later), k.database)
 	for _, r := range k.relayed { // a gateway sees its origin's end only after its own last write
 		if r.whole.Load() && r.count.Load() == r.bytes {
 			written = written.Join(refer(r.counted(r.bytes)...))
 		}
 	}
 	parts = k.client.appendPart(parts, event.Counted(k.count), written, clientproto.MaxNoteBytes/2)
-	return k.client.appendPart(parts, 0, k.withStrays(view(&k.later)), clientproto.MaxNoteBytes/2)
+	return k.client.appendPart(parts, 0, k.withStrays(later), clientproto.MaxNoteBytes/2)
 }
 
 // soFar returns what the note says of a key now.

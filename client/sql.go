@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"database/sql"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -172,5 +173,11 @@ func (tx *Tx) Commit() error {
 // Rollback is that of [sql.Tx].
 func (tx *Tx) Rollback() error {
 	defer tx.end()
-	return tx.Tx.Rollback()
+	err := tx.Tx.Rollback()
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if k := tx.ticket; k != nil && errors.Is(err, sql.ErrTxDone) { // the inner one may have been committed
+		tx.handOver(k, markEnded)
+	}
+	return err
 }

@@ -20,6 +20,9 @@ const (
 // ticketTokenBytes bounds the token that each event from SQL has in its row.
 const ticketTokenBytes = 4 << 10
 
+// maxUnseen bounds the attached transactions that a flow refers to anew at each event. A rollback ends none.
+const maxUnseen = 8
+
 // A process names its tickets at random, and numbers them. Its own name may not be fit for SQL.
 var (
 	ticketProcess = rand.Text()[:12]
@@ -33,13 +36,14 @@ type ticket struct {
 	sources []string
 	token   string // the flow's past, with the reference to the note
 	note    *call
+	unseen  *reading // what the flows hold while it is attached, since the program has the driver's own commit
 }
 
 // newTicket has no sources yet.
 func (t *TxEvents) newTicket() *ticket {
 	k := &ticket{number: ticketCount.Add(1), note: t.client.openCall(t.flows[0])}
 	runtime.AddCleanup(k, (*call).end, k.note) // a rollback needs no call
-	past := t.withoutTickets(t.client.ShortPast(t.ctx))
+	past := withoutTickets(t.client.ShortPast(t.ctx), t.database)
 	reference := refer(t.client.reference(k.note.number, event.Counted(1)))
 	if k.token = past.Join(reference).String(); len(k.token) > ticketTokenBytes {
 		k.token = refer(t.client.spill(past)).Join(reference).String()
@@ -53,20 +57,50 @@ func (t *TxEvents) newTicket() *ticket {
 func (k *ticket) include(c *Client, f *flow) {
 	k.note.follow(f)
 	k.note.later.gather(c.Past(f))
+	k.warn(c, f)
 }
 
-// isTicket reports whether an entry refers to a transaction of this database. An event here needs no such
+// warn makes a flow unsure of an attached transaction's events as soon as they are committed.
+func (k *ticket) warn(c *Client, f *flow) {
+	if k.unseen == nil {
+		return
+	}
+	held := slices.DeleteFunc(slices.Clone(f.settle()), func(h heldReading) bool { return !h.ticket })
+	if len(held) >= maxUnseen {
+		held[0].end(held[0].unread)
+		f.settle()
+		f.update(c.withFewReferences)
+	}
+	f.hold(heldReading{k.unseen, true})
+}
+
+func (k *ticket) references(mark uint64) []ID {
+	references := make([]ID, len(k.sources))
+	for i, source := range k.sources {
+		references[i] = ID{Source: source, Seq: mark}
+	}
+	return event.JoinIDs(references, nil)
+}
+
+// isTicket reports whether an entry refers to a transaction of a database. An event there needs no such
 // reference, since it follows all that the database has for its key. It could even come to follow itself.
-func (t *TxEvents) isTicket(id ID) bool {
+func isTicket(id ID, database string) bool {
 	r, ok := event.ReferenceOf(id)
-	return ok && t.database != "" && strings.HasPrefix(r.Writer, t.database+"/")
+	return ok && database != "" && strings.HasPrefix(r.Writer, database+"/")
 }
 
-func (t *TxEvents) withoutTickets(past Token) Token {
+func withoutTickets(past Token, database string) Token {
+	if database == "" {
+		return past
+	}
+	return withoutReferences(past, func(id ID) bool { return isTicket(id, database) })
+}
+
+func withoutReferences(past Token, unwanted func(ID) bool) Token {
 	if past.many == nil {
 		return past
 	}
-	others := func(ids []ID) []ID { return slices.DeleteFunc(slices.Clone(ids), t.isTicket) }
+	others := func(ids []ID) []ID { return slices.DeleteFunc(slices.Clone(ids), unwanted) }
 	rest := causal.Token{Lossy: past.many.Lossy, Refs: others(past.many.Refs)}
 	for _, clock := range past.many.Clocks {
 		if clock.Latest = others(clock.Latest); len(clock.Latest) > 0 {
@@ -81,7 +115,9 @@ func (t *TxEvents) commit(commit func() error) error {
 	t.mu.Lock()
 	k := t.ticket
 	if k != nil { // the events exist only from the commit, so they follow all that the flows have by now
-		k.note.later.update(t.withoutTickets)
+		k.note.mu.Lock()
+		k.note.database = t.database
+		k.note.mu.Unlock()
 		k.note.wrote(1)
 	}
 	t.mu.Unlock()
@@ -91,17 +127,23 @@ func (t *TxEvents) commit(commit func() error) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.dropTicket()
-	references := make([]ID, len(k.sources))
-	for i, source := range k.sources {
-		if references[i] = (ID{Source: source, Seq: markCommitted}); err != nil {
-			references[i].Seq = markEnded
-		}
-	}
-	for _, f := range t.flows {
-		t.client.absorb(f, refer(references...), nil)
+	if err != nil {
+		t.handOver(k, markEnded)
+	} else {
+		t.handOver(k, markCommitted)
 	}
 	return err
+}
+
+// handOver gives the flows a ticket whose transaction has ended. The caller holds mu.
+func (t *TxEvents) handOver(k *ticket, mark uint64) {
+	t.dropTicket()
+	for _, f := range t.flows {
+		t.client.absorb(f, refer(k.references(mark)...), nil)
+	}
+	if k.unseen != nil {
+		k.unseen.end(nil)
+	}
 }
 
 // dropTicket needs mu.

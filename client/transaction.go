@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"rove.example/rove/internal/model/event"
 )
 
 var errTransactionEnded = errors.New("the transaction has ended")
@@ -32,6 +34,7 @@ type TxEvents struct {
 
 // Attach begins the events of an open transaction, for any driver. It runs one query with inside, which must run in that
 // transaction. The last argument is not used. Commit with [TxEvents.Commit].
+// Until that returns, the flow is unsure of whatever the transaction commits.
 // A rollback, whole or to a later savepoint, needs no call. Like Emit, it returns ctx itself if ctx has a flow.
 func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, *TxEvents) {
 	t := c.newTxEvents(ctx, inside)
@@ -39,6 +42,10 @@ func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, 
 		k.sources, err = callSQL[[]string](ctx, inside, "enter", map[string]any{"process": ticketProcess, "call": k.number, "token": k.token})
 		if len(k.sources) > 0 {
 			t.database, _, _ = strings.Cut(k.sources[0][1:], "/")
+			k.unseen = &reading{unread: k.references(event.Unread), ticket: true}
+			for _, f := range t.flows {
+				k.warn(c, f)
+			}
 		}
 		return err
 	}
@@ -119,7 +126,7 @@ func (t *TxEvents) after(k Key, flows ...*flow) map[string]uint64 {
 		ids, _ := f.addPast(nil, k.Entity, k.Key)
 		ids = t.client.strays.addPast(ids, k.Entity, k.Key, f.origin)
 		f.mu.Unlock()
-		for _, id := range slices.DeleteFunc(ids, t.isTicket) {
+		for _, id := range slices.DeleteFunc(ids, func(id ID) bool { return isTicket(id, t.database) }) {
 			after[id.Source] = max(after[id.Source], id.Seq)
 		}
 	}
@@ -157,7 +164,11 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return t.client.Past(t.ctx).Join(t.client.Past(ctx), tokenAfter(pending.Events)).String(), nil
+	past := t.client.Past(t.ctx).Join(t.client.Past(ctx))
+	if k := t.ticket; k != nil && k.unseen != nil { // the events are named instead
+		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.unseen.unread, id) })
+	}
+	return past.Join(tokenAfter(pending.Events)).String(), nil
 }
 
 // Commit calls commit, which must commit the transaction, and returns its error. The flow then follows

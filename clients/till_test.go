@@ -50,6 +50,9 @@ func attached(commit []step, steps ...step) step {
 	return step{Do: "attached", Steps: steps, Commit: commit}
 }
 
+// abandoned is attached, and leaves the commit to the driver.
+func abandoned(steps ...step) step { return step{Do: "abandoned", Steps: steps} }
+
 // flushed is a transaction whose function for the commit first runs the steps, as an ORM's does.
 func flushed(steps ...step) step { return plain(attached(append(steps, query("COMMIT")))) }
 
@@ -196,6 +199,9 @@ func (g goTill) step(ctx context.Context, s step) (err error) {
 		if err = g.run(ctx, s.Steps); err == nil {
 			err = g.tx.Commit(func() error { return g.run(ctx, s.Commit) })
 		}
+	case s.Do == "abandoned":
+		ctx, g.tx = g.rove.Attach(ctx, client.SQL(db), nil)
+		err = g.run(ctx, s.Steps)
 	case s.Do == "all":
 		err = g.run(ctx, s.Steps)
 	case s.Do == "import":

@@ -1,8 +1,8 @@
 import { randomBytes } from "node:crypto";
 import type { Call } from "./call.js";
 import type { Client } from "./client.js";
-import { counted, type EventID } from "./clock.js";
-import { Flow, inFlow } from "./flow.js";
+import { counted, type EventID, UNREAD } from "./clock.js";
+import { type Body, Flow, inFlow } from "./flow.js";
 import { Token } from "./token.js";
 
 /** The marks of a reference to a transaction. A commit can fail and yet take effect. */
@@ -10,12 +10,26 @@ const [ENDED, COMMITTED] = [2, 3];
 /** Bounds the token that each event from SQL has in its row. */
 const TOKEN_BYTES = 4 << 10;
 
+/** Bounds the attached transactions that a flow refers to anew at each event. A rollback ends none. */
+const MAX_UNSEEN = 8;
+
 /** A process names its tickets at random, and numbers them. Its own name may not be fit for SQL. */
 export const TICKET_PROCESS = randomBytes(8).toString("hex");
 let tickets = 0;
 
 /** A rollback needs no call. */
 const abandoned = new FinalizationRegistry<Call>((call) => call.end());
+
+/** What the flows hold while a transaction is attached, since the program has the driver's own commit. */
+class Unseen implements Body {
+  over = false;
+
+  constructor(readonly refs: readonly EventID[]) {}
+
+  isOver(): boolean {
+    return this.over;
+  }
+}
 
 /**
  * Stands for a transaction, whose events only the database knows, because of triggers and savepoints. The flow gets it
@@ -29,6 +43,7 @@ export class Ticket {
   readonly #first: Token;
   readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
   readonly #note: Call;
+  #unseen: Unseen | undefined;
 
   /** `past` gives that of the transaction's flows, starting with the current one. */
   constructor(
@@ -46,6 +61,19 @@ export class Ticket {
     if (this.token.length > TOKEN_BYTES) this.token = textOf(Token.refer(rove.spill(this.#first)));
   }
 
+  /** Makes a flow unsure of the transaction's events as soon as they are committed. */
+  warn(flow: Flow | undefined): void {
+    if (!flow || this.sources.length === 0) return;
+    this.#unseen ??= new Unseen(this.#references(UNREAD).refs);
+    const others = [...flow.bodies].filter((body) => body instanceof Unseen && !body.over && body !== this.#unseen);
+    if (others.length >= MAX_UNSEEN) (others[0] as Unseen).over = true;
+    flow.hold(this.#unseen, this.rove);
+  }
+
+  #references(seq: number): Token {
+    return Token.refer(...this.sources.map((source) => ({ source, seq })));
+  }
+
   #catchUp(): void {
     this.#gained.absorb(this.past().since(this.#first), this.rove);
   }
@@ -61,7 +89,8 @@ export class Ticket {
     this.#catchUp();
     this.#note.end();
     abandoned.unregister(this);
-    return Token.refer(...this.sources.map((source) => ({ source, seq: committed ? COMMITTED : ENDED })));
+    if (this.#unseen) this.#unseen.over = true;
+    return this.#references(committed ? COMMITTED : ENDED);
   }
 }
 

@@ -1,5 +1,6 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
+import { type EventID, UNREAD } from "./clock.js";
 import { type Flow, flows, inFlow } from "./flow.js";
 import { call, type Queryable, type StoredEvent } from "./outbox.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
@@ -75,6 +76,7 @@ export class TxEvents {
       const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token };
       ticket.sources = await call<string[]>(this.inside, "enter", given);
       this.#database = ticket.sources[0]?.slice(1).split("/")[0];
+      for (const flow of this.#flows) ticket.warn(flow);
     }
   }
 
@@ -98,7 +100,10 @@ export class TxEvents {
    * follow the commit. Call it if statements run in another flow, such as in `import`. `transaction` does so by itself.
    */
   include(): void {
-    if (!this.#ended) this.#flows.add(flows.getStore());
+    const flow = flows.getStore();
+    if (this.#ended || this.#flows.has(flow)) return;
+    this.#flows.add(flow);
+    if (!this.#ownsStart) this.#ticket?.warn(flow);
   }
 
   async #write(keys: readonly Key[], type: string, attrs: string): Promise<void> {
@@ -121,7 +126,9 @@ export class TxEvents {
   async export(): Promise<string> {
     await this.enter();
     const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
-    return this.rove.past().join(tokenAfter(events)).toString();
+    const own = ({ source, seq }: EventID): boolean => seq === UNREAD && !!this.#ticket?.sources.includes(source);
+    const past = this.rove.past().map((ids) => ids.filter((id) => !own(id))); // the events are named instead
+    return past.join(tokenAfter(events)).toString();
   }
 
   /**

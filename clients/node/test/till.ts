@@ -50,6 +50,12 @@ async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents
         await attached.commit(() => run(step.commit, db, attached));
         break;
       }
+      case "abandoned": {
+        const attached = new TxEvents(rove, db);
+        await attached.enter();
+        await run(step.steps, db, attached);
+        break;
+      }
       case "all":
         await run(step.steps, db, events);
         break;

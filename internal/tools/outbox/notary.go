@@ -86,7 +86,7 @@ func (n *notary) answer(ctx context.Context, questions []clientproto.Question) e
 		var frames []byte
 		for i := range standings {
 			for _, q := range asked[some[i]] {
-				if reply, ok := standings[i].reply(q.Mark); ok {
+				if reply, ok := standings[i].reply(q.Reference); ok {
 					reply.ID = q.ID
 					frames = clientproto.AppendFrame(frames, clientproto.Replies, clientproto.AppendReply(nil, &reply))
 				}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
@@ -69,13 +70,18 @@ func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]sta
 }
 
 // reply answers a holder of the ticket, unless the node must ask again.
-func (s *standing) reply(mark uint64) (_ clientproto.Reply, ok bool) {
+func (s *standing) reply(holder event.Reference) (_ clientproto.Reply, ok bool) {
 	switch {
 	case len(s.Rows) > 0:
 		return clientproto.Reply{State: clientproto.Final, Parts: partsOf(s.Rows)}, len(s.Rows) <= askedRows && len(pieces(s.Rows)) == 1
 	case s.Elsewhere:
 		return clientproto.Reply{State: clientproto.Unknown}, true
-	case mark == markCommitted:
+	case holder.Mark == event.Unread && strings.Contains(holder.Writer, "!"): // it was attached, and has heard of no commit
+		if s.open {
+			return clientproto.Reply{State: clientproto.SoFar}, true
+		}
+		return clientproto.Reply{State: clientproto.Final}, true
+	case holder.Mark == markCommitted:
 		return clientproto.Reply{State: clientproto.Final}, !s.open
 	}
 	return clientproto.Reply{State: clientproto.SoFar}, !s.open // a deferred trigger may yet write the first event

@@ -1,0 +1,90 @@
+package clients_test
+
+import (
+	"fmt"
+	"testing"
+
+	"rove.example/rove/client"
+)
+
+// An ORM commits when its closure returns, and runs its hooks afterwards.
+func TestAFlowIsUnsureOfACommitThatItsAttachHasNotSeen(t *testing.T) {
+	withEachTrigger(t, func(s shop, till string, _ bool) {
+		commit := query("COMMIT")
+		var want []string
+		for key, steps := range map[string]func(pay, ship step) []step{
+			"abandoned": func(pay, ship step) []step { return []step{plain(abandoned(pay)), ship} },
+			"savepoint": func(pay, ship step) []step { return []step{plain(query("SAVEPOINT s"), abandoned(pay)), ship} },
+			"own":       func(pay, ship step) []step { return []step{plain(attached(nil, pay, commit, ship))} },
+			"hook":      func(pay, ship step) []step { return []step{plain(attached([]step{commit, ship}, pay))} },
+			"imported":  func(pay, ship step) []step { return []step{plain(attached(nil, pay, commit, imported("", ship)))} },
+			"long ago": func(pay, ship step) []step {
+				all := []step{plain(abandoned(pay))}
+				for range 40 {
+					all = append(all, plain(abandoned()))
+				}
+				return append(all, ship)
+			},
+		} {
+			s.do(till, append([]step{emit("placed", order(key))}, steps(payment(key), emit("shipped", order(key)))...)...)
+			want = append(want, key+" placed-first satisfied", key+" paid-first inconclusive")
+		}
+
+		// Other keys are judged, and so are those of a rollback, and of a closure that ends with an empty commit.
+		s.do(till, emit("placed", order("paid")), plain(abandoned(payment("paid"))), emit("shipped", order("other")))
+		s.do(till, plain(abandoned(payment("undone"), query("ROLLBACK"))), emit("shipped", order("undone")))
+		s.do(till, emit("placed", order("told")), plain(attached(nil, payment("told"))), emit("shipped", order("told")))
+		s.want(append(append(want, paidAndShipped("told")...), "paid placed-first satisfied", "other paid-first violated", "undone paid-first violated")...)
+	})
+}
+
+func TestAnEventDoesNotWaitForItsFlowsOpenTransaction(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	tx := s.begin()
+	defer tx.Rollback() //nolint:errcheck // the test is over
+	ctx, events := s.caller.Attach(t.Context(), client.SQL(tx), nil)
+	s.must(nil, events.Emit(ctx, "order", "O1", "paid"))
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.want("O1 paid-first violated")
+}
+
+func TestAFlowThatPollsWithRollbacksStaysSmall(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	ctx := client.Fork(t.Context())
+	var want []string
+	for n := range 300 {
+		tx := s.begin()
+		s.caller.Attach(ctx, client.SQL(tx), nil)
+		s.must(nil, tx.Rollback())
+		s.caller.Emit(ctx, "order", fmt.Sprint("O", n), "shipped")
+		want = append(want, fmt.Sprint("O", n, " paid-first violated"))
+	}
+	if held := s.caller.Past(ctx).Latest("order", "new"); len(held) > 20 {
+		t.Errorf("the flow holds %d references", len(held))
+	}
+	s.want(want...)
+}
+
+// innerCommit places and pays for an order, and commits as a package that was given the *sql.Tx would. Either function then ships it.
+func (s shop) innerCommit(key string) (rollBack, ship func()) {
+	ctx, tx, err := s.caller.Begin(client.Fork(s.Context()), s.DB, nil)
+	s.must(nil, err)
+	s.must(nil, tx.Emit(ctx, "order", key, "placed"))
+	s.must(nil, tx.Emit(ctx, "order", key, "paid"))
+	s.must(nil, tx.Tx.Commit())
+	return func() { _ = tx.Rollback() }, func() { s.caller.Emit(ctx, "order", key, "shipped") }
+}
+
+func TestADeferredRollbackNoticesACommitOnTheInnerTransaction(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	rollBack, ship := s.innerCommit("O1")
+	rollBack()
+	ship()
+	s.want(paidAndShipped("O1")...)
+}
