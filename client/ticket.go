@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/rand"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -36,7 +37,10 @@ type ticket struct {
 	sources []string
 	token   string // the flow's past, with the reference to the note
 	note    *call
-	unseen  *reading // what the flows hold while it is attached, since the program has the driver's own commit
+
+	// Under Attach the program has the driver's own commit, and may use it unseen.
+	unseen *reading // what the flows hold meanwhile
+	gate   *call    // a note that has the ticket, unless Commit was called
 }
 
 // newTicket has no sources yet.
@@ -60,7 +64,33 @@ func (k *ticket) include(c *Client, f *flow) {
 	k.warn(c, f)
 }
 
-// warn makes a flow unsure of an attached transaction's events as soon as they are committed.
+// watch gives the flows a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate.
+func (t *TxEvents) watch(k *ticket) {
+	k.gate = t.client.newCall()
+	runtime.AddCleanup(k, (*call).end, k.gate)
+	k.gate.later.join(refer(k.references(event.Unread)...))
+	probes := k.references(event.Unread)
+	for i, id := range probes {
+		r, _ := event.ReferenceOf(id)
+		if r.Writer, r.Call = fmt.Sprint(r.Writer, "~", r.Call, "~", t.client.process), k.gate.number; event.ValidWriter(r.Writer) {
+			probes[i] = r.ID()
+		}
+	}
+	t.hold(k, event.JoinIDs(probes, nil))
+}
+
+// hold replaces what the flows hold of an attached transaction.
+func (t *TxEvents) hold(k *ticket, references []ID) {
+	old := k.unseen
+	k.unseen = &reading{unread: references, ticket: true}
+	for _, f := range t.flows {
+		k.warn(t.client, f)
+	}
+	if old != nil {
+		old.end(nil)
+	}
+}
+
 func (k *ticket) warn(c *Client, f *flow) {
 	if k.unseen == nil {
 		return
@@ -119,6 +149,10 @@ func (t *TxEvents) commit(commit func() error) error {
 		k.note.database = t.database
 		k.note.mu.Unlock()
 		k.note.wrote(1)
+		if k.gate != nil { // an ORM's hooks may emit in the function, before the commit or after it
+			t.hold(k, k.references(event.Unread))
+			k.gate.later.drain()
+		}
 	}
 	t.mu.Unlock()
 	err := commit()
@@ -127,11 +161,14 @@ func (t *TxEvents) commit(commit func() error) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if err != nil {
-		t.handOver(k, markEnded)
-	} else {
+	if err == nil {
 		t.handOver(k, markCommitted)
+		return nil
 	}
+	if k.gate != nil { // perhaps since the transaction was over
+		k.gate.later.join(refer(k.references(event.Unread)...))
+	}
+	t.handOver(k, markEnded)
 	return err
 }
 
@@ -143,6 +180,7 @@ func (t *TxEvents) handOver(k *ticket, mark uint64) {
 	}
 	if k.unseen != nil {
 		k.unseen.end(nil)
+		k.gate.end()
 	}
 }
 

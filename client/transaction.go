@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"rove.example/rove/internal/model/event"
 )
 
 var errTransactionEnded = errors.New("the transaction has ended")
@@ -34,7 +32,7 @@ type TxEvents struct {
 
 // Attach begins the events of an open transaction, for any driver. It runs one query with inside, which must run in that
 // transaction. The last argument is not used. Commit with [TxEvents.Commit].
-// Until that returns, the flow is unsure of whatever the transaction commits.
+// Without that, the flow is unsure of whatever the transaction commits.
 // A rollback, whole or to a later savepoint, needs no call. Like Emit, it returns ctx itself if ctx has a flow.
 func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, *TxEvents) {
 	t := c.newTxEvents(ctx, inside)
@@ -42,10 +40,7 @@ func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, 
 		k.sources, err = callSQL[[]string](ctx, inside, "enter", map[string]any{"process": ticketProcess, "call": k.number, "token": k.token})
 		if len(k.sources) > 0 {
 			t.database, _, _ = strings.Cut(k.sources[0][1:], "/")
-			k.unseen = &reading{unread: k.references(event.Unread), ticket: true}
-			for _, f := range t.flows {
-				k.warn(c, f)
-			}
+			t.watch(k)
 		}
 		return err
 	}

@@ -15,9 +15,9 @@ func TestAFlowIsUnsureOfACommitThatItsAttachHasNotSeen(t *testing.T) {
 		for key, steps := range map[string]func(pay, ship step) []step{
 			"abandoned": func(pay, ship step) []step { return []step{plain(abandoned(pay)), ship} },
 			"savepoint": func(pay, ship step) []step { return []step{plain(query("SAVEPOINT s"), abandoned(pay)), ship} },
-			"own":       func(pay, ship step) []step { return []step{plain(attached(nil, pay, commit, ship))} },
+			"own":       func(pay, ship step) []step { return []step{try(plain(attached([]step{fail}, pay, commit, ship)))} },
 			"hook":      func(pay, ship step) []step { return []step{plain(attached([]step{commit, ship}, pay))} },
-			"imported":  func(pay, ship step) []step { return []step{plain(attached(nil, pay, commit, imported("", ship)))} },
+			"imported":  func(pay, ship step) []step { return []step{plain(abandoned(pay, commit, imported("", ship)))} },
 			"long ago": func(pay, ship step) []step {
 				all := []step{plain(abandoned(pay))}
 				for range 40 {
@@ -34,6 +34,13 @@ func TestAFlowIsUnsureOfACommitThatItsAttachHasNotSeen(t *testing.T) {
 		s.do(till, emit("placed", order("paid")), plain(abandoned(payment("paid"))), emit("shipped", order("other")))
 		s.do(till, plain(abandoned(payment("undone"), query("ROLLBACK"))), emit("shipped", order("undone")))
 		s.do(till, emit("placed", order("told")), plain(attached(nil, payment("told"))), emit("shipped", order("told")))
+
+		// An event just before a commit that is seen comes first, whenever the cluster asks about it.
+		for n := range 40 {
+			key := fmt.Sprint("too soon ", n)
+			s.do(till, plain(attached([]step{commit}, payment(key), emit("shipped", order(key)), query("SELECT pg_sleep(%d / 2000.0)", n))))
+			want = append(want, key+" placed-first violated", key+" paid-first violated")
+		}
 		s.want(append(append(want, paidAndShipped("told")...), "paid placed-first satisfied", "other paid-first violated", "undone paid-first violated")...)
 	})
 }

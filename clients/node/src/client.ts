@@ -9,7 +9,7 @@ import { digestOf, fieldsOf, HEADER, sizeOf } from "./fields.js";
 import { type Body, Flow, flows, NO_ORIGIN, strays } from "./flow.js";
 import { MAX_FLOW_KEYS, shed } from "./gains.js";
 import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
-import { Notes } from "./notes.js";
+import { Notes, type OpenNote } from "./notes.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { OtherSecret, type Sealer } from "./seal.js";
 import { Sender } from "./sender.js";
@@ -197,6 +197,11 @@ export class Client {
     const { count } = strays;
     const origin = { follows: false, replies: count, events: Math.max(flow.origin.events, count) };
     return new Call(this.#notes, this, flow, () => this.#strays.addToToken(flow.arriving, origin));
+  }
+
+  /** @internal Begins a note of what its readers may follow. */
+  openDoubt(token: () => Token): OpenNote {
+    return this.#notes.open(() => [[0, token()]], []);
   }
 
   /** @internal */

@@ -3,12 +3,14 @@ import type { Call } from "./call.js";
 import type { Client } from "./client.js";
 import { counted, type EventID, UNREAD } from "./clock.js";
 import { type Body, Flow, inFlow } from "./flow.js";
+import type { OpenNote } from "./notes.js";
 import { Token } from "./token.js";
 
 /** The marks of a reference to a transaction. A commit can fail and yet take effect. */
 const [ENDED, COMMITTED] = [2, 3];
 /** Bounds the token that each event from SQL has in its row. */
 const TOKEN_BYTES = 4 << 10;
+const MAX_WRITER_BYTES = 200;
 
 /** Bounds the attached transactions that a flow refers to anew at each event. A rollback ends none. */
 const MAX_UNSEEN = 8;
@@ -18,13 +20,13 @@ export const TICKET_PROCESS = randomBytes(8).toString("hex");
 let tickets = 0;
 
 /** A rollback needs no call. */
-const abandoned = new FinalizationRegistry<Call>((call) => call.end());
+const abandoned = new FinalizationRegistry<Call | OpenNote>((note) => note.end());
 
 /** What the flows hold while a transaction is attached, since the program has the driver's own commit. */
 class Unseen implements Body {
   over = false;
 
-  constructor(readonly refs: readonly EventID[]) {}
+  constructor(public refs: readonly EventID[]) {}
 
   isOver(): boolean {
     return this.over;
@@ -44,6 +46,9 @@ export class Ticket {
   readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
   readonly #note: Call;
   #unseen: Unseen | undefined;
+  /** A note that has the ticket, unless the commit was seen. */
+  #gate: OpenNote | undefined;
+  readonly #doubt = { token: Token.empty };
 
   /** `past` gives that of the transaction's flows, starting with the current one. */
   constructor(
@@ -61,10 +66,27 @@ export class Ticket {
     if (this.token.length > TOKEN_BYTES) this.token = textOf(Token.refer(rove.spill(this.#first)));
   }
 
-  /** Makes a flow unsure of the transaction's events as soon as they are committed. */
+  /** Makes a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate. */
+  watch(): void {
+    if (this.sources.length === 0) return;
+    this.#doubt.token = this.#references(UNREAD);
+    this.#gate = openGate(this.rove, this.#doubt);
+    abandoned.register(this, this.#gate, this);
+    const [, client, call] = this.#gate.id.source.split("?");
+    const probes = this.sources.map((source) => {
+      const writer = `${source.slice(1).replace("?", "~")}~${client}`;
+      return { source: Buffer.byteLength(writer) > MAX_WRITER_BYTES ? source : `?${writer}?${call}`, seq: UNREAD };
+    });
+    this.#unseen = new Unseen(Token.refer(...probes).refs);
+  }
+
+  isProbe({ source }: EventID): boolean {
+    return !!this.#unseen?.refs.some((probe) => probe.source === source);
+  }
+
+  /** Has a flow hold the probes. */
   warn(flow: Flow | undefined): void {
-    if (!flow || this.sources.length === 0) return;
-    this.#unseen ??= new Unseen(this.#references(UNREAD).refs);
+    if (!flow || !this.#unseen) return;
     const others = [...flow.bodies].filter((body) => body instanceof Unseen && !body.over && body !== this.#unseen);
     if (others.length >= MAX_UNSEEN) (others[0] as Unseen).over = true;
     flow.hold(this.#unseen, this.rove);
@@ -82,6 +104,9 @@ export class Ticket {
   seal(): void {
     this.#catchUp();
     this.#note.wrote(1);
+    // An ORM's hooks may emit in the function that commits, before the commit or after it.
+    if (this.#unseen) this.#unseen.refs = this.#references(UNREAD).refs;
+    this.#doubt.token = Token.empty;
   }
 
   /** Follows the commit or a rollback, and returns what the flows must hold. */
@@ -90,8 +115,15 @@ export class Ticket {
     this.#note.end();
     abandoned.unregister(this);
     if (this.#unseen) this.#unseen.over = true;
+    if (!committed) this.#doubt.token = this.#references(UNREAD); // the transaction may have been over
+    this.#gate?.end();
     return this.#references(committed ? COMMITTED : ENDED);
   }
+}
+
+/** The note must not keep its ticket from being collected. */
+function openGate(rove: Client, doubt: { token: Token }): OpenNote {
+  return rove.openDoubt(() => doubt.token);
 }
 
 /**

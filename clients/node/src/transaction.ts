@@ -1,6 +1,5 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
-import { type EventID, UNREAD } from "./clock.js";
 import { type Flow, flows, inFlow } from "./flow.js";
 import { call, type Queryable, type StoredEvent } from "./outbox.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
@@ -76,6 +75,7 @@ export class TxEvents {
       const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token };
       ticket.sources = await call<string[]>(this.inside, "enter", given);
       this.#database = ticket.sources[0]?.slice(1).split("/")[0];
+      ticket.watch();
       for (const flow of this.#flows) ticket.warn(flow);
     }
   }
@@ -103,7 +103,7 @@ export class TxEvents {
     const flow = flows.getStore();
     if (this.#ended || this.#flows.has(flow)) return;
     this.#flows.add(flow);
-    if (!this.#ownsStart) this.#ticket?.warn(flow);
+    this.#ticket?.warn(flow);
   }
 
   async #write(keys: readonly Key[], type: string, attrs: string): Promise<void> {
@@ -126,8 +126,7 @@ export class TxEvents {
   async export(): Promise<string> {
     await this.enter();
     const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
-    const own = ({ source, seq }: EventID): boolean => seq === UNREAD && !!this.#ticket?.sources.includes(source);
-    const past = this.rove.past().map((ids) => ids.filter((id) => !own(id))); // the events are named instead
+    const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.isProbe(id))); // the events are named instead
     return past.join(tokenAfter(events)).toString();
   }
 

@@ -275,7 +275,7 @@ CREATE OR REPLACE FUNCTION rove.enter(given text) RETURNS text LANGUAGE plpgsql 
 DECLARE
     token  text := given::json ->> 'token';
     call   text := '?' || (given::json ->> 'call');
-    writer text := concat('?', rove.database(), '/', given::json ->> 'process', '!'); -- which tells a relay that the lock is held from the start
+    writer text := concat('?', rove.database(), '/', given::json ->> 'process');
     flow   text[] := rove.flow();
     whole  text := substring(array_to_string(flow, ' ') FROM '[^ ]+[+][^ ]+');
     own    text := writer || call;

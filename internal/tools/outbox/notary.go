@@ -72,8 +72,8 @@ func (n *notary) answer(ctx context.Context, questions []clientproto.Question) e
 	var tickets []event.Reference
 	asked := map[event.Reference][]clientproto.Question{}
 	for _, q := range questions {
-		ticket := event.Reference{Writer: q.Writer, Call: q.Call}
-		if asked[ticket] == nil && isPrintable(q.Writer) { // any other could fail the query for all
+		ticket, _ := ticketOf(q.Reference)
+		if asked[ticket] == nil && isPrintable(ticket.Writer) { // any other could fail the query for all
 			tickets = append(tickets, ticket)
 		}
 		asked[ticket] = append(asked[ticket], q)

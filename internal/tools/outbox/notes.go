@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"rove.example/rove/internal/model/causal"
@@ -69,19 +70,46 @@ func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]sta
 	return all, nil
 }
 
-// reply answers a holder of the ticket, unless the node must ask again.
-func (s *standing) reply(holder event.Reference) (_ clientproto.Reply, ok bool) {
+// ticketOf returns the ticket that a question is about. A probe, whose writer is TICKET~CALL~CLIENT, is held while
+// a transaction is attached. It also gives the gate: the note in which the client says whether it has seen the commit.
+func ticketOf(r event.Reference) (ticket, gate event.Reference) {
+	if names := strings.SplitN(r.Writer, "~", 3); len(names) == 3 {
+		if call, err := strconv.ParseUint(names[1], 10, 63); err == nil {
+			return event.Reference{Writer: names[0], Call: call}, event.Reference{Writer: names[2], Call: r.Call, Mark: event.Unread}
+		}
+	}
+	return event.Reference{Writer: r.Writer, Call: r.Call}, event.Reference{}
+}
+
+// probed answers a probe. The client is asked only once the commit shows here, so it knows by then whether that was its own.
+func (s *standing) probed(gate event.ID) clientproto.Reply {
+	token := causal.Refer(gate)
 	switch {
+	case len(s.Rows) > askedRows || len(pieces(s.Rows)) > 1 || s.Elsewhere:
+	case len(s.Rows) > 0:
+		token = causal.Token{}
+		for _, r := range s.Rows {
+			token = token.With(r.Entity, r.Key, gate, 0)
+		}
+	case s.open:
+		return clientproto.Reply{State: clientproto.SoFar}
+	default: // an attached transaction has its lock from the start
+		return clientproto.Reply{State: clientproto.Final}
+	}
+	text, _ := token.Fit(clientproto.MaxNoteBytes)
+	return clientproto.Reply{State: clientproto.Final, Parts: []clientproto.Part{{Mark: event.Unread, Token: text}}}
+}
+
+// reply answers a holder of the ticket, unless the node must ask again.
+func (s *standing) reply(held event.Reference) (_ clientproto.Reply, ok bool) {
+	switch _, gate := ticketOf(held); {
+	case gate.Writer != "":
+		return s.probed(gate.ID()), true
 	case len(s.Rows) > 0:
 		return clientproto.Reply{State: clientproto.Final, Parts: partsOf(s.Rows)}, len(s.Rows) <= askedRows && len(pieces(s.Rows)) == 1
 	case s.Elsewhere:
 		return clientproto.Reply{State: clientproto.Unknown}, true
-	case holder.Mark == event.Unread && strings.Contains(holder.Writer, "!"): // it was attached, and has heard of no commit
-		if s.open {
-			return clientproto.Reply{State: clientproto.SoFar}, true
-		}
-		return clientproto.Reply{State: clientproto.Final}, true
-	case holder.Mark == markCommitted:
+	case held.Mark == markCommitted:
 		return clientproto.Reply{State: clientproto.Final}, !s.open
 	}
 	return clientproto.Reply{State: clientproto.SoFar}, !s.open // a deferred trigger may yet write the first event
