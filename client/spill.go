@@ -38,9 +38,14 @@ func (c *Client) Narrow(t Token) Token {
 		return t
 	}
 	var wide []causal.Clock
-	for _, clock := range t.many.WithoutRefs().Clocks {
-		if clock.Wide() {
-			wide = append(wide, clock)
+	var own []ID // a clock without the references that all keys have
+	for _, clock := range t.many.Clocks {
+		if len(clock.Latest) < 2 {
+			continue
+		}
+		own = causal.AppendUncovered(own[:0], clock.Latest, t.many.Refs)
+		if clock.Latest = own; clock.Wide() {
+			wide, own = append(wide, clock), nil
 		}
 	}
 	if wide == nil {

@@ -62,7 +62,33 @@ func joinSorted(a, b []event.ID) []event.ID {
 	case len(a) == 0:
 		return b
 	}
-	return event.JoinIDs(a, b)
+	all := make([]event.ID, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		switch order := strings.Compare(a[0].Source, b[0].Source); {
+		case order < 0:
+			all, a = append(all, a[0]), a[1:]
+		case order > 0:
+			all, b = append(all, b[0]), b[1:]
+		default:
+			all, a, b = append(all, event.ID{Source: a[0].Source, Seq: max(a[0].Seq, b[0].Seq)}), a[1:], b[1:]
+		}
+	}
+	return append(append(all, a...), b...)
+}
+
+// AppendUncovered appends the entries of ids that known does not cover. Both are sorted by source, and mostly alike.
+func AppendUncovered(to, ids, known []event.ID) []event.ID {
+	for _, id := range ids {
+		for len(known) > 0 && known[0].Source != id.Source && known[0].Source < id.Source {
+			known = known[1:]
+		}
+		if len(known) == 0 || known[0].Source != id.Source || known[0].Seq < id.Seq {
+			to = append(to, id)
+		} else {
+			known = known[1:]
+		}
+	}
+	return to
 }
 
 // Forget returns the clock with an unknown part added to its past.
@@ -160,16 +186,17 @@ func (t Token) Since(earlier Token) Token {
 
 // beyond returns the unread references of ids, and the entries that known does not cover.
 func beyond(ids, known []event.ID) []event.ID {
-	old := func(id event.ID) bool {
-		return event.Covers(known, id) && (id.Seq != event.Unread || !event.IsReference(id.Source))
+	var room [16]event.ID
+	news := AppendUncovered(room[:0], ids, known)
+	for i, id := range ids {
+		if id.Seq == event.Unread && event.IsReference(id.Source) {
+			news = joinSorted(news, ids[i:i+1])
+		}
 	}
-	switch first := slices.IndexFunc(ids, func(id event.ID) bool { return !old(id) }); {
-	case first < 0:
-		return nil
-	case !slices.ContainsFunc(ids[first:], old):
-		return ids[first:]
+	if len(news) > 0 && len(news) == len(ids) {
+		return ids
 	}
-	return slices.DeleteFunc(slices.Clone(ids), old)
+	return append([]event.ID(nil), news...)
 }
 
 // Only returns a token that says of one key what t does, and nothing of any other.
