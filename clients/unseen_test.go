@@ -76,7 +76,7 @@ func TestAFlowThatPollsWithRollbacksStaysSmall(t *testing.T) {
 	s.want(want...)
 }
 
-// innerCommit places and pays for an order, and commits as a package that was given the *sql.Tx would. Either function then ships it.
+// innerCommit places and pays for an order, and commits as a package that was given the *sql.Tx would. The functions end the wrapper, and ship the order.
 func (s shop) innerCommit(key string) (rollBack, ship func()) {
 	ctx, tx, err := s.caller.Begin(client.Fork(s.Context()), s.DB, nil)
 	s.must(nil, err)

@@ -35,14 +35,14 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
   });
 }
 
-/** The names that pools have given lately. A name changes at a failover. */
+/** The names that connections have given lately. Behind a pooler, a name changes at a failover. */
 const databases = new WeakMap<object, { name: string; until: number }>();
 
-async function databaseOf(pool: object, db: Queryable): Promise<string> {
-  const [known, now] = [databases.get(pool), performance.now()];
+async function databaseOf(db: Queryable): Promise<string> {
+  const [known, now] = [databases.get(db), performance.now()];
   if (known && now < known.until) return known.name;
   const name = String((await db.query("SELECT rove.database() AS result")).rows[0]?.result);
-  databases.set(pool, { name, until: now + 1000 });
+  databases.set(db, { name, until: now + 1000 });
   return name;
 }
 
@@ -100,7 +100,7 @@ export async function transaction<C extends Connection, T>(
   };
   let settle: ((committed: boolean) => void) | undefined;
   try {
-    const database = await databaseOf(pool, db);
+    const database = await databaseOf(db);
     await db.query("BEGIN");
     events = new TxEvents(rove, db, undefined, database);
     await events.enter();

@@ -40,3 +40,19 @@ test("a COMMIT with a callback gives the flow its ticket before that is called",
   );
   assert.deepEqual(marks, [3]);
 });
+
+test("a ticket has the name of the database that its connection leads to", async (t) => {
+  const rove = connect(t, [await FakeNode.start(t)]);
+  let name = "";
+  const connection = (result: string) => ({
+    query: async () => ({ rows: [{ result }] }),
+    release() {},
+    on() {},
+    off() {},
+  });
+  const pool = { ...connection(""), connect: async () => connection(name) };
+  for (name of ["db.blue", "db.green"]) {
+    const [ticket] = await fork(() => transaction(rove, pool, async () => {}).then(() => rove.past().refs));
+    assert.equal(ticket?.source.split("/")[0], `?${name}`);
+  }
+});

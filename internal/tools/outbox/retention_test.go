@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,6 +12,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -136,4 +138,25 @@ func TestAnOutboxKeyPastTheLastHorizonCountsAsNew(t *testing.T) {
 			t.Errorf("%s has %+v, %v", key, m, err)
 		}
 	}
+}
+
+func TestAForgottenKeyThatHadOverTenThousandEventsCountsAsNew(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, `SELECT rove.emit('parcel', 'long', 'paid'); DELETE FROM rove.outbox`)
+	db.Exec(`UPDATE rove.keys SET seq = 10001, written = written - interval '1 year', writer = pg_current_xact_id()::xid`)
+	db.Exec(`SELECT rove.emit('parcel', 'long', 'released')`)
+	node := localtest.Start(t, rules, "--pending-timeout", "2s", "--shards", "4").Nodes[0]
+	startRelay(t, db.URL, node.URL)
+	var broken error
+	await(t, "a verdict", func() bool {
+		m, err := node.Client().Monitor(t.Context(), "parcel", "long")
+		if err != nil || len(m.Verdicts) == 0 {
+			return false
+		}
+		if m.Verdicts[0].Outcome != verdict.Violated {
+			broken = fmt.Errorf("the key has %+v", m.Verdicts)
+		}
+		return true
+	})
+	known.Bug(t, broken)
 }

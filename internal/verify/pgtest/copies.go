@@ -15,6 +15,12 @@ func (s *Server) Replica() *Server {
 	return replica
 }
 
+// Clone starts a copy of the disk as a primary of its own.
+func (s *Server) Clone() *Server {
+	s.t.Helper()
+	return start(s.t, "pg_basebackup", "--dbname", s.URL, "--checkpoint=fast", "--no-sync")
+}
+
 // TakeOver crashes the primary, and promotes this replica.
 func (s *Server) TakeOver(primary *Server) {
 	s.t.Helper()

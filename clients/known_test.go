@@ -1,0 +1,116 @@
+package clients_test
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/stdlib"
+
+	"rove.example/rove/internal/verify/known"
+)
+
+// shipping waits for an order's verdict on paid-first, and returns an error unless it has one of the outcomes.
+func (s shop) shipping(key string, right ...string) error {
+	s.Helper()
+	for deadline := time.Now().Add(45 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		all, _ := s.verdicts()
+		for v := range all {
+			if outcome, ok := strings.CutPrefix(v, key+" paid-first "); ok && slices.Contains(right, outcome) {
+				return nil
+			} else if ok {
+				return fmt.Errorf("%s is %s, and should be one of %v", key, outcome, right)
+			}
+		}
+	}
+	s.Fatalf("%s has no verdict", key)
+	return nil
+}
+
+func TestAnEventJustAfterACommitOnTheInnerTransactionIsNotMisjudged(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	rollBack, ship := s.innerCommit("O1")
+	ship()
+	rollBack()
+	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
+}
+
+// The cluster asks about the event only once the second commit has passed, since no relay runs until then.
+func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.do(s.till(s.URL), plain(attached(nil, write("paid", order("O1")), query("COMMIT"), emit("shipped", order("O1")))))
+		s.Relay(s.cluster.URLs()...)
+		known.Bug(s.T, s.shipping("O1", "satisfied", "inconclusive"))
+	})
+}
+
+func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(deferredSchema)
+		s.Relay(s.cluster.URLs()...)
+		s.do(s.till(s.URL), plain(nested(payment("O1"))), emit("shipped", order("O1")))
+		known.Bug(s.T, s.shipping("O1", "satisfied"))
+	})
+}
+
+// The first database's relay knows nothing of the transaction. The second has none yet, which must only delay the verdict.
+func TestAPoolThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	other := s.Replica()
+	other.Exec("SELECT pg_promote()")
+	s.Relay(s.cluster.URLs()...)
+	pool, target := openMovable(t)
+	var moved string
+	for try := 0; moved == "" && try < 20; try++ { // the name is kept for under a second
+		target.Store(&s.URL)
+		time.Sleep(time.Second)
+		before := s.caller.Past(s.commit(pool)).Latest("order", "any")[0].Source
+		target.Store(&other.URL)
+		key := fmt.Sprint("O", try)
+		ctx := s.commit(pool, key)
+		if name, _, _ := strings.Cut(before, "/"); strings.HasPrefix(s.caller.Past(ctx).Latest("order", "any")[0].Source, name) {
+			s.caller.Emit(ctx, "order", key, "shipped")
+			moved = key
+		}
+	}
+	if moved == "" {
+		known.Bug(t, nil)
+		return
+	}
+	known.Bug(t, s.shipping(moved, "satisfied", "inconclusive"))
+}
+
+// A copy of the disk starts with the original's timeline, so it has its name.
+func TestACloneThatServesBesideItsOriginalKeepsItsEdges(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	clone := s.Clone()
+	s.Relay(s.cluster.URLs()...)
+	s.caller.Emit(s.commit(clone.DB, "O1"), "order", "O1", "shipped")
+	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
+}
+
+// movable connects to whichever database is the target, as a name in the DNS would.
+type movable struct{ target *atomic.Pointer[string] }
+
+func (m movable) Connect(context.Context) (driver.Conn, error) {
+	return m.Driver().Open(*m.target.Load())
+}
+func (movable) Driver() driver.Driver { return stdlib.GetDefaultDriver() }
+
+func openMovable(t *testing.T) (*sql.DB, *atomic.Pointer[string]) {
+	target := new(atomic.Pointer[string])
+	pool := sql.OpenDB(movable{target})
+	pool.SetMaxIdleConns(0)
+	t.Cleanup(func() { _ = pool.Close() })
+	return pool, target
+}
