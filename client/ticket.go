@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -130,14 +129,7 @@ func withoutReferences(past Token, unwanted func(ID) bool) Token {
 	if past.many == nil {
 		return past
 	}
-	others := func(ids []ID) []ID { return slices.DeleteFunc(slices.Clone(ids), unwanted) }
-	rest := causal.Token{Lossy: past.many.Lossy, Refs: others(past.many.Refs)}
-	for _, clock := range past.many.Clocks {
-		if clock.Latest = others(clock.Latest); len(clock.Latest) > 0 {
-			rest.Clocks = append(rest.Clocks, clock)
-		}
-	}
-	return tokenOf(rest)
+	return tokenOf(past.many.Without(unwanted))
 }
 
 // commit runs the function that ends the ticket's transaction, and then gives the ticket to the flows.

@@ -150,3 +150,16 @@ CREATE CONSTRAINT TRIGGER run AFTER INSERT ON statements INITIALLY DEFERRED FOR 
 		s.want(paidAndShipped("hidden", "newer")...)
 	})
 }
+
+func TestADeferredTriggerOfAPartitionIsLinkedToTheFlow(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(`
+CREATE TABLE parted (id text) PARTITION BY LIST (id);
+CREATE TABLE part PARTITION OF parted DEFAULT;
+CREATE FUNCTION parted() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM rove.emit('order', NEW.id, 'paid'); RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER parted AFTER INSERT ON part INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION parted();`)
+		s.Relay(s.cluster.URLs()...)
+		s.do(s.till(s.URL), emit("placed", order("O1")), transaction(query("INSERT INTO parted VALUES ('O1')")), emit("shipped", order("O1")))
+		s.want(paidAndShipped("O1")...)
+	})
+}
