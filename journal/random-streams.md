@@ -62,4 +62,12 @@ Such a node now starts again, if the state came whole and has not displaced it. 
 | `TestADeadlineOutlivesAnEntryThatIsDiscarded` | no hand-back within 54 ms | The offer is dropped. |
 | `TestAHomeThatFoldsForACrowdSeesOldConflicts` | that no host has the lease | The disks hold the crowd while the conflict comes. Slow disks alone still failed in 1 of 24 streams. |
 
-Each stream still turned up a script that the others had not, so more remain.
+## What two more streams showed
+
+Streams 7 and 8 ran after these changes, without the slowest scripts. Three more failed, and still do under those streams. So others remain too.
+
+| script | how often | finding |
+|---|---|---|
+| `TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut` | 1 of 24 streams, and 8 of 40 runs with other phases and hosts | The answer is acknowledged 0.5 s after the cut heals, and is still `overdue`. We take it that the retry beat the round that spreads its first arrival. A script that forces this is a known issue. |
+| `TestADeadlineWaitsForARefusalAtANodeThatHasRestarted` | 1 of 24 | A timely answer is `overdue`. It is not diagnosed. In that stream the control leader is one of the shard's keepers, which all lose power. |
+| `TestNoWriterOfACrowdedKeyStarves`, with 3 writers and 250 ms | 2 of 40 | One writer has 8 acknowledgements to another's 11, where three quarters are asked. The wait that we looked at was 2.1 s, against a bound of 4. |

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // Each search outlasts its sender's patience, so the key's refusals never end.
@@ -57,6 +58,20 @@ func TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut(t *testing.T) {
 			s.wantVerdicts("k answered " + want)
 		})
 	}
+}
+
+// The retry reaches another node after the cut has healed, and before a round has told that node of the first arrival.
+func TestARetryRightAfterACutKeepsItsFirstArrival(t *testing.T) {
+	s := heldStage(t, 0)
+	s.ack(s.home, askEvent)
+	s.Run(2 * time.Second)
+	n := s.others[0]
+	n.Cut(true, true)
+	s.expect(s.submit(n, answerEvent), request.Retry)
+	n.Cut(false, false)
+	s.ack(s.home, answerEvent)
+	s.Run(15 * time.Second)
+	known.Bug(t, s.inconclusiveFor(verdict.Overdue, func() bool { return true }))
 }
 
 func TestNoDeadlineFiresWhileAFloodedNodeHoldsItsEvent(t *testing.T) {
