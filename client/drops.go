@@ -33,12 +33,6 @@ func (c *Client) newNotice(e *event.Event, key *keyState) *item {
 	return it
 }
 
-// dropUnnamed counts a drop that has no notice, and puts its key in the filters.
-func (c *Client) dropUnnamed(e *event.Event) {
-	c.intake.dropped.Add(1)
-	c.filter(e)
-}
-
 // filter puts the key of a dropped event in the filters, unless no monitor can have such a name.
 func (c *Client) filter(e *event.Event) {
 	if e.Entity != "" && e.Key != "" && len(e.Entity)+len(e.Key)+len(e.Source) <= event.MaxBytes {
@@ -51,13 +45,12 @@ func (c *Client) filter(e *event.Event) {
 func (c *Client) giveUp(it *item, refused bool) {
 	e, kind := it.event(), it.kind
 	var notice *item
-	if kind == itemNotice { // its entity has no rules now, but the key may have a monitor or get one
-		c.filter(&e)
-	} else {
+	if kind == itemEvent {
+		c.intake.dropped.Add(1)
 		notice = c.newNotice(&e, it.key)
-		if notice == nil {
-			c.dropUnnamed(&e)
-		}
+	}
+	if notice == nil { // a refused notice's entity has no rules now, but the key may have a monitor or get one
+		c.filter(&e)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -66,7 +59,6 @@ func (c *Client) giveUp(it *item, refused bool) {
 	} else {
 		notice.order = it.order
 		c.intake.events.free(it)
-		c.intake.dropped.Add(1)
 		c.intake.push(notice)
 	}
 	if kind == itemEvent && refused {

@@ -67,11 +67,8 @@ func (c *Client) emit(past []ID, hint uint32, entity, name, eventType string, at
 
 // headSize is very likely room enough for e's head once it is stamped.
 func (c *Client) headSize(e *event.Event, after []ID) int {
-	return 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type) + idsSize(after)
-}
-
-func idsSize(ids []ID) (size int) {
-	for _, id := range ids {
+	size := 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type)
+	for _, id := range after {
 		size += len(id.Source) + 4
 	}
 	return size
@@ -118,7 +115,8 @@ func (c *Client) submit(e *event.Event, key *keyState, it *item, why problem) (d
 	}
 	if it == nil {
 		in.unqueued.Add(1)
-		c.dropUnnamed(e)
+		in.dropped.Add(1)
+		c.filter(e)
 		c.keys.release(key)
 	} else {
 		it.order = in.queued.Add(1)

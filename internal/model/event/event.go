@@ -13,7 +13,7 @@ const (
 	MaxBodyBytes = limits.BodyBytes  // one HTTP body or stream frame
 )
 
-// JoinType is the type of the silent events with which client libraries stand for a wide clock.
+// JoinType is the type of the silent events with which earlier client libraries stand for a wide clock.
 const JoinType = "rove.join"
 
 // ForgottenType is the type of the silent events that stand in for those with their IDs, which were acknowledged
