@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/stdlib"
 
+	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -97,6 +98,29 @@ func TestACloneThatServesBesideItsOriginalKeepsItsEdges(t *testing.T) {
 	s.Relay(s.cluster.URLs()...)
 	s.caller.Emit(s.commit(clone.DB, "O1"), "order", "O1", "shipped")
 	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
+}
+
+// Allocations stand for time. The test is not parallel, since they are counted for the whole process.
+func TestATransactionCostsNoMoreInAFlowOfThousandsOfKeys(t *testing.T) {
+	s := openShop(t, "10m", nil)
+	ctx := client.Fork(t.Context())
+	cost := func() float64 {
+		return testing.AllocsPerRun(20, func() {
+			_, tx, err := s.caller.Begin(ctx, s.DB, nil)
+			s.must(nil, err)
+			s.must(nil, tx.Commit())
+		})
+	}
+	small := cost()
+	for n := range 5000 {
+		s.caller.Emit(ctx, "order", fmt.Sprint("O", n), "placed")
+	}
+	s.must(nil, s.caller.Flush(ctx))
+	var broken error
+	if large := cost(); large > small+2500 {
+		broken = fmt.Errorf("a transaction makes %.0f allocations, and made %.0f in an empty flow", large, small)
+	}
+	known.Bug(t, broken)
 }
 
 // movable connects to whichever database is the target, as a name in the DNS would.

@@ -24,4 +24,5 @@ A pool that moves to another database keeps the old name for a second. Node.js n
 
 A new source after every 10,000 events would bound a forgotten key's stand-ins, but a key with 100 events a second would pass 1,000 sources in about a day.
 
-The client's own time for 3,000 transactions in one flow, with no database, was 10.1 s. Merging sorted clocks in one pass made it 5.6 to 5.8 s. It still grows with the square, since each ticket is joined to every key's clock.
+The client's own time for 3,000 transactions in one flow, with no database, was 10.1 s. Merging sorted clocks in one pass made it 5.6 to 5.8 s. In Node.js 1,000 took 12.2 s, and 5.7 s once names were compared with no buffers, short lists searched with no map, and large tokens not encoded in vain.
+These are single runs on a busy machine. The time still grows with the square, since each ticket is joined to every key's clock.

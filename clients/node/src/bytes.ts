@@ -74,5 +74,10 @@ export function malformed(): Error {
 
 /** Orders text by its UTF-8 bytes, as Go does. JavaScript's own order differs past U+FFFF. */
 export function compareText(a: string, b: string): number {
-  return a === b ? 0 : Buffer.compare(Buffer.from(a), Buffer.from(b));
+  if (a === b) return 0;
+  let at = 0;
+  while (a.charCodeAt(at) === b.charCodeAt(at)) at++;
+  const [x, y] = [a.charCodeAt(at), b.charCodeAt(at)];
+  // Below the surrogates, UTF-16 has the order of UTF-8.
+  return x < 0xd800 && y < 0xd800 ? Math.sign(x - y) : Buffer.compare(Buffer.from(a), Buffer.from(b));
 }

@@ -45,9 +45,13 @@ export function compareClocks(a: Clock, b: Clock): number {
   return compareText(a.entity, b.entity) || compareText(a.key, b.key);
 }
 
+/** So many entries are searched faster than they are indexed. */
+const FEW = 16;
+
 /** The entries that `known` does not cover. */
 export function beyond(ids: readonly EventID[], known: readonly EventID[]): readonly EventID[] {
   if (ids.length === 0 || known.length === 0) return ids;
+  if (known.length <= FEW) return ids.filter((id) => !known.some((k) => k.source === id.source && k.seq >= id.seq));
   const seqs = new Map(known.map((id) => [id.source, id.seq]));
   return ids.filter((id) => id.seq > (seqs.get(id.source) ?? 0));
 }

@@ -59,11 +59,16 @@ export class Ticket {
     this.#note = inFlow(this.#gained, () => rove.openCall());
     abandoned.register(this, this.#note, this);
     const reference = Token.refer({ source: this.#note.source, seq: counted(1) });
-    const textOf = (token: Token): string => token.join(reference).toString();
+    const textOf = (token: Token): string | undefined => {
+      if (token.clocks.size > TOKEN_BYTES / 16) return undefined; // too many to be worth encoding
+      const text = token.join(reference).toString();
+      return text.length <= TOKEN_BYTES ? text : undefined;
+    };
     this.#first = withoutTickets(rove.past(), database);
-    this.token = textOf(this.#first);
-    if (this.token.length > TOKEN_BYTES) this.token = textOf(withoutTickets(rove.parse(rove.header()), database));
-    if (this.token.length > TOKEN_BYTES) this.token = textOf(Token.refer(rove.spill(this.#first)));
+    this.token =
+      textOf(this.#first) ??
+      textOf(withoutTickets(rove.parse(rove.header()), database)) ??
+      Token.refer(rove.spill(this.#first)).join(reference).toString();
   }
 
   /** Makes a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate. */
