@@ -4,7 +4,8 @@
 That counts all lines of the Go and TypeScript files in `client`, `contrib` and `clients/node/src`, and of two Go packages that the rebuild deleted, but no tests or test data.
 We read all of them for what references and notes had made needless.
 
-**Result.** The review took out 60 of those lines, and 72 from the packages that they share with the nodes. So the aim is missed by 573 lines.
+**Result.** The review took out 60 of those lines, and 72 from the packages that they share with the nodes. That left 11,608, which misses the aim by 573.
+Fixes of bugs at the same time added 254, so the clients have 11,862 lines, or 19% fewer than at `bb9736ec`.
 A search for names that nothing uses found one function in Go and one method in Node.js. The rebuild had already deleted the trailers and the held responses.
 
 ## Deleted
