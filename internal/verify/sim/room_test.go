@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
 // fillDisks gives each machine room for so many seats as a keeper, and has it report the seats that it has filled.
@@ -140,4 +142,21 @@ func TestSendersThatRetryAtFullDisksDoNotStopExpiry(t *testing.T) {
 	if m, err := s.lookup(s.backup, "old1"); err == nil {
 		t.Errorf("a monitor has outlived its retention: %+v", m)
 	}
+}
+
+// The three disks have room for the data, and one is full only while it has part of a new copy beside its old one.
+func TestANodeThatReturnsToLowDisksStopsNoEvent(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.ackAll("k", 20, "a", 1)
+	s.returnWithoutACopy(s.witness, (*Node).Kill, func(*Node) {})
+	for _, n := range s.Nodes {
+		n.Usage = cluster.Usage{Used: uint64(70 + 25*n.asides()), Capacity: 100}
+	}
+	s.Run(2 * time.Second)
+	var stopped error
+	if s.shardsLackingRoom() > 0 {
+		stopped = errors.New("the shard takes no events")
+	}
+	known.Bug(t, stopped)
 }
