@@ -81,6 +81,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [outbox-upgrade-in-one-statement](outbox-upgrade-in-one-statement.md) | Why the outbox's SQL is one statement. | current |
 | [drop-filters-in-the-shards](drop-filters-in-the-shards.md) | Drop filters that grow with the drops, and live in the shards. | current |
 | [client-kit](client-kit.md) | How clients in any language are tested. | current |
+| [what-is-left-in-the-clients](what-is-left-in-the-clients.md) | Why the clients shrank by a fifth and no more. | history |
 
 ## Hops and load
 
@@ -205,6 +206,8 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [figures-of-the-third-release](figures-of-the-third-release.md) | The figures that the manual gave for `bb9736ec`. | history |
 | [weaker-promises](weaker-promises.md) | The 35 places where the manual promised less than the brief, and their state. | history |
 | [bugs-or-limits](bugs-or-limits.md) | Which open ends are bugs, and which no design could avoid. | current |
+| [random-streams](random-streams.md) | What the simulator's scripts found under other random streams. | current |
+| [what-the-new-mechanisms-cost](what-the-new-mechanisms-cost.md) | Five and twenty nodes beside `bb9736ec`. | current |
 | [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
 | [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |
 | [first-use](first-use.md) | What went wrong when only the manual was followed. | history |
