@@ -55,7 +55,7 @@ The table of handlers and layers found that in one case of 420.
 
 **`grpc.SendHeader` passes all interceptors by.** A wrapper of its stream breaks `SetSendCompressor`, and stamping at each look-up of that stream stops retries. So the caller takes a header with no stamp as
 unsure until the first message, by a reference to a call of its own. That also hits callers of servers with no interceptor, but only between `Header` and that message.
-If the messages then can't keep the field either, the edge is lost.
+If the messages then can't keep the field either, the edge is lost. `grpc.SendHeader` itself [is now stamped](bugs/prepared-messages-lose-edges.md).
 
 **A branch of a stream's flow** first got a reference to a note of all later messages ("Rebuild the Go client's wrappers on references and notes"). On paper that made a worker unsure at its second event,
 since the note still had its own message's events, which only the first event names. Now the branch compares what the stream had brought at the fork with what it has at the event, with no question.

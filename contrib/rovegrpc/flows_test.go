@@ -218,7 +218,7 @@ func TestABranchThatMayHaveBeenHandedAMessageIsMarked(t *testing.T) {
 	c.wantReleaseAfter("missing")
 }
 
-func TestAHeaderThatIsSentByItsContextMakesItsReaderUnsureForNow(t *testing.T) {
+func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
 	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
 		ctx, cancel := context.WithCancel(stream.Context())
 		defer cancel()
@@ -227,6 +227,16 @@ func TestAHeaderThatIsSentByItsContextMakesItsReaderUnsureForNow(t *testing.T) {
 		}
 		c.callee.Emit(ctx, "parcel", "P1", "paid")
 		return errors.Join(grpc.SendHeader(ctx, nil), stream.RecvMsg(&wrapperspb.StringValue{}))
+	})
+	must(c.open().Header())
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	c.wantReleaseAfter("paid")
+}
+
+func TestAHeaderThatPassesTheInterceptorByMakesItsReaderUnsureForNow(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		return errors.Join(grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil), stream.RecvMsg(&wrapperspb.StringValue{}))
 	})
 	stream := c.open()
 	must(stream.Header())

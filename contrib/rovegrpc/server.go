@@ -61,7 +61,7 @@ func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 		s := &serverStream{ServerStream: stream, served: serve(stream.Context(), rove), info: info}
 		s.request, _ = metadata.FromIncomingContext(s.ctx)
 		s.messages = messages{rove: rove, flows: rove.OpenStream(s.ctx), to: s.caller, protobuf: isProtobuf(s.request)}
-		if len(s.request[libraryKey]) > 0 && !s.takesFields() {
+		if len(s.request[libraryKey]) > 0 {
 			s.ctx = headerWatch{s.ctx, s}
 		}
 		defer s.messages.flows.Close()
@@ -137,19 +137,4 @@ func (s *serverStream) RecvMsg(message any) error {
 		s.messages.flows.Lose(errNoReference)
 	}
 	return err
-}
-
-// headerWatch stamps the header when [grpc.SendHeader] or its like looks the stream up, which goes round all interceptors.
-// It is only for callers that have no other way to the reference, since an early header prevents retries.
-type headerWatch struct {
-	context.Context
-	stream *serverStream
-}
-
-func (w headerWatch) Value(key any) any {
-	value := w.Context.Value(key)
-	if _, ok := value.(grpc.ServerTransportStream); ok {
-		w.stream.stamp(false)
-	}
-	return value
 }

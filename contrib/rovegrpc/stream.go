@@ -94,7 +94,7 @@ func (s *clientStream) Header() (metadata.MD, error) {
 	return header, err
 }
 
-// takeHeader is told whether the program has got the header alone. One that [grpc.SendHeader] has sent has passed the server's interceptor by.
+// takeHeader is told whether the program has got the header alone. One with no stamp may have passed the server's interceptor by.
 func (s *clientStream) takeHeader(alone bool) {
 	s.taking.Do(func() {
 		s.header, _ = s.ClientStream.Header() // with an error there is none, and the caller gets that error

@@ -152,6 +152,7 @@ func TestStreamsAreRetried(t *testing.T) {
 			return stream.SendMsg(wrapperspb.String("done"))
 		}
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		must(0, grpc.SetTrailer(stream.Context(), metadata.Pairs("load", "high"))) // looks the stream up, as grpc.SendHeader does
 		return status.Error(codes.Unavailable, "busy")
 	})
 	if err := c.open().RecvMsg(&wrapperspb.StringValue{}); err != nil {
@@ -217,10 +218,32 @@ func (w watch[Event]) HandleRPC(_ context.Context, event stats.RPCStats) {
 	}
 }
 
-// Its caller can't tell such a stream from one of a server with no interceptor.
 func TestAPreparedMessageAfterAHeaderSentByItsContextKeepsItsEdge(t *testing.T) {
+	for name, test := range map[string]struct {
+		message func(grpc.ServerStream) any
+		into    any
+	}{
+		"prepared":                  {func(s grpc.ServerStream) any { return prepared(s) }, &wrapperspb.StringValue{}},
+		"sent with no unknowns":     {func(grpc.ServerStream) any { return &bareMessage{} }, &wrapperspb.StringValue{}},
+		"received with no unknowns": {func(grpc.ServerStream) any { return wrapperspb.String("news") }, &bareMessage{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+				err := grpc.SendHeader(stream.Context(), nil)
+				c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+				return errors.Join(err, stream.SendMsg(test.message(stream)), stream.RecvMsg(&wrapperspb.StringValue{}))
+			})
+			must(0, c.open().RecvMsg(test.into))
+			c.caller.Emit(c.ctx, "parcel", "P1", "released")
+			c.wantReleaseAfter("missing")
+		})
+	}
+}
+
+// Its caller can't tell such a stream from one of a server with no interceptor.
+func TestAPreparedMessageAfterAHeaderThatPassesTheInterceptorByKeepsItsEdge(t *testing.T) {
 	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
-		err := grpc.SendHeader(stream.Context(), nil)
+		err := grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil)
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
 		return errors.Join(err, stream.SendMsg(prepared(stream)), stream.RecvMsg(&wrapperspb.StringValue{}))
 	})
