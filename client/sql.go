@@ -4,11 +4,8 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"fmt"
 	"regexp"
 	"strings"
-	"sync"
-	"time"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -25,23 +22,24 @@ func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
 type Tx struct {
 	*sql.Tx
 	*TxEvents
+	released <-chan struct{} // see begun
 }
 
 // Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
 // returns ctx itself if ctx has a flow. That flow follows the events once they are committed.
 func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) (context.Context, *Tx, error) {
-	var database string
+	var b begun
 	var err error
 	if c != nil && (options == nil || !options.ReadOnly) {
-		if database, err = databaseOf(ctx, db); err != nil {
-			return ctx, nil, err
-		}
+		b, err = beginNamed(ctx, db, options)
+	} else {
+		b.tx, err = db.BeginTx(ctx, options)
 	}
-	tx, err := db.BeginTx(ctx, options)
 	if err != nil {
 		return ctx, nil, err
 	}
-	wrapped := &Tx{tx, c.newTxEvents(ctx, SQL(tx))}
+	tx, database := b.tx, b.database
+	wrapped := &Tx{tx, c.newTxEvents(ctx, SQL(tx)), b.released}
 	if wrapped.database = database; database != "" {
 		// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
 		wrapped.announce = func(ctx context.Context, k *ticket) error {
@@ -55,33 +53,6 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 		return ctx, nil, err
 	}
 	return wrapped.ctx, wrapped, nil
-}
-
-// databases has the names that pools have given in the last second. A name changes at a failover.
-var databases struct {
-	sync.Mutex
-	since time.Time
-	names map[*sql.DB]string
-}
-
-func databaseOf(ctx context.Context, db *sql.DB) (string, error) {
-	databases.Lock()
-	if time.Since(databases.since) > time.Second {
-		databases.since, databases.names = time.Now(), map[*sql.DB]string{}
-	}
-	names := databases.names
-	name := names[db]
-	databases.Unlock()
-	if name != "" {
-		return name, nil
-	}
-	if err := db.QueryRowContext(ctx, "SELECT rove.database()").Scan(&name); err != nil {
-		return "", fmt.Errorf("calling rove.database, which `rove outbox schema` makes: %w", err)
-	}
-	databases.Lock()
-	defer databases.Unlock()
-	names[db] = name
-	return name, nil
 }
 
 var (
@@ -167,13 +138,21 @@ func (tx *Tx) QueryRow(query string, args ...any) *sql.Row {
 // Commit is that of [sql.Tx]. The flow then follows whatever was committed.
 func (tx *Tx) Commit() error {
 	defer tx.end()
-	return tx.commit(tx.Tx.Commit)
+	return tx.commit(func() error { return tx.awaitRelease(tx.Tx.Commit()) })
+}
+
+// awaitRelease follows a commit or a rollback, and returns its error. After one that passed, the pool has the connection again.
+func (tx *Tx) awaitRelease(err error) error {
+	if err == nil && tx.released != nil {
+		<-tx.released
+	}
+	return err
 }
 
 // Rollback is that of [sql.Tx].
 func (tx *Tx) Rollback() error {
 	defer tx.end()
-	err := tx.Tx.Rollback()
+	err := tx.awaitRelease(tx.Tx.Rollback())
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	if k := tx.ticket; k != nil && errors.Is(err, sql.ErrTxDone) { // the inner one may have been committed

@@ -1,17 +1,11 @@
 package clients_test
 
 import (
-	"context"
-	"database/sql"
-	"database/sql/driver"
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/jackc/pgx/v5/stdlib"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/known"
@@ -62,32 +56,28 @@ func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T)
 	})
 }
 
-// The first database's relay knows nothing of the transaction. The second has none yet, which must only delay the verdict.
-func TestAPoolThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
+// The client sees one connection throughout.
+func TestAPoolerThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
 	other := s.Replica()
 	other.Exec("SELECT pg_promote()")
 	s.Relay(s.cluster.URLs()...)
-	pool, target := openMovable(t)
-	var moved string
-	for try := 0; moved == "" && try < 20; try++ { // the name is kept for under a second
-		target.Store(&s.URL)
+	pool, route := openMovable(t, s.URL)
+	route.pooled = true
+	for try := range 20 { // the name is kept for under a second
+		route.target.Store(&s.URL)
 		time.Sleep(time.Second)
-		before := s.caller.Past(s.commit(pool)).Latest("order", "any")[0].Source
-		target.Store(&other.URL)
+		before := s.databaseIn(s.commit(pool))
+		route.target.Store(&other.URL)
 		key := fmt.Sprint("O", try)
-		ctx := s.commit(pool, key)
-		if name, _, _ := strings.Cut(before, "/"); strings.HasPrefix(s.caller.Past(ctx).Latest("order", "any")[0].Source, name) {
+		if ctx := s.commit(pool, key); s.databaseIn(ctx) == before {
 			s.caller.Emit(ctx, "order", key, "shipped")
-			moved = key
+			known.Bug(t, s.shipping(key, "satisfied", "inconclusive"))
+			return
 		}
 	}
-	if moved == "" {
-		known.Bug(t, nil)
-		return
-	}
-	known.Bug(t, s.shipping(moved, "satisfied", "inconclusive"))
+	known.Bug(t, nil)
 }
 
 // A copy of the disk starts with the original's timeline, so it has its name.
@@ -121,20 +111,4 @@ func TestATransactionCostsNoMoreInAFlowOfThousandsOfKeys(t *testing.T) {
 		broken = fmt.Errorf("a transaction makes %.0f allocations, and made %.0f in an empty flow", large, small)
 	}
 	known.Bug(t, broken)
-}
-
-// movable connects to whichever database is the target, as a name in the DNS would.
-type movable struct{ target *atomic.Pointer[string] }
-
-func (m movable) Connect(context.Context) (driver.Conn, error) {
-	return m.Driver().Open(*m.target.Load())
-}
-func (movable) Driver() driver.Driver { return stdlib.GetDefaultDriver() }
-
-func openMovable(t *testing.T) (*sql.DB, *atomic.Pointer[string]) {
-	target := new(atomic.Pointer[string])
-	pool := sql.OpenDB(movable{target})
-	pool.SetMaxIdleConns(0)
-	t.Cleanup(func() { _ = pool.Close() })
-	return pool, target
 }

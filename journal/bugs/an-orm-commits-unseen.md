@@ -20,7 +20,7 @@ A rollback needs no call, so a flow holds at most eight live probes, and older o
 **Left.** `Begin` has no probe. It takes no lock at its start, so a relay could never call the answer final, and every call in every transaction would pay for a commit that the manual forbids.
 A `COMMIT` of the program's, followed by a successful one through the library, looks like one commit unless the library runs a statement there.
 
-A pool that moves to another database keeps the old name for a second. Node.js now keeps the name by connection. `database/sql` shows no connection inside a transaction, and `DB.Conn` would lose its retry of a stale one.
+A pool that moves to another database keeps the old name for a second. Node.js now keeps the name by connection. `database/sql` shows no connection inside a transaction, and `DB.Conn` would lose its retry of a stale one. [Go later did the same](a-pool-leads-to-two-databases.md).
 
 A new source after every 10,000 events would bound a forgotten key's stand-ins, but a key with 100 events a second would pass 1,000 sources in about a day.
 
