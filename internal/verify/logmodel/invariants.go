@@ -30,13 +30,19 @@ type history struct {
 	elections  []election
 	watermarks map[string]uint64 // of each entry's leader, when it proposed that
 	proposals  map[slot]string   // a leader's first entry has no name
-	late       []slot            // committed by answers to a former leader, and perhaps applied by nobody yet
+	late       []lateCommit      // committed by answers to a former leader, and perhaps applied by nobody yet
 }
 
 // slot is an index in one ballot's log.
 type slot struct {
 	ballot replication.Ballot
 	index  int
+}
+
+// lateCommit is what a node has found committed in a ballot that it no longer leads in.
+type lateCommit struct {
+	slot
+	node cluster.NodeID
 }
 
 type commit struct {
@@ -63,7 +69,7 @@ func (w *World) checkApplied(p *process, index uint64, name string) {
 		check(w.commits[index-1].name == name, agreementInvariant, "node %d applies %q at %d, where %q was committed", p.id, name, index, w.commits[index-1].name)
 		return
 	}
-	ballot, inherited := w.committer(p, index)
+	ballot, inherited := w.committer(p, index, name)
 	w.commits = append(w.commits, commit{name, ballot})
 	if name != "" {
 		w.tracef("%d commits %s at %d", p.id, name, index)
@@ -76,10 +82,12 @@ func (w *World) checkApplied(p *process, index uint64, name string) {
 }
 
 // committer returns the ballot that has committed an entry which a process is the first to apply, and whether an earlier one proposed it.
-func (w *World) committer(p *process, index uint64) (_ replication.Ballot, inherited bool) {
+// Unless the process leads, it must itself have committed that very entry late.
+func (w *World) committer(p *process, index uint64, name string) (_ replication.Ballot, inherited bool) {
 	for _, s := range w.late {
-		if s.index >= int(index) && s.ballot.Epoch == p.placement().Epoch {
-			_, own := w.proposals[slot{s.ballot, int(index)}]
+		if s.node == p.id && s.index >= int(index) && s.ballot.Epoch == p.placement().Epoch {
+			proposed, own := w.proposals[slot{s.ballot, int(index)}]
+			check(!own || proposed == name, agreementInvariant, "node %d applies %q at %d, where %v has committed %q late", p.id, name, index, s.ballot, proposed)
 			return s.ballot, !own
 		}
 	}
@@ -87,7 +95,7 @@ func (w *World) committer(p *process, index uint64) (_ replication.Ballot, inher
 	return p.group.Ballot(), index < p.group.First()
 }
 
-func (w *World) checkCommittedLate(s slot) {
+func (w *World) checkCommittedLate(s lateCommit) {
 	if !w.lossy {
 		w.late = append(w.late, s)
 		w.checkLateCommits()
@@ -97,7 +105,7 @@ func (w *World) checkCommittedLate(s slot) {
 // checkLateCommits holds what former leaders took for committed against all that has been applied, and against every election.
 func (w *World) checkLateCommits() {
 	for _, s := range w.late {
-		name := w.proposals[s]
+		name := w.proposals[s.slot]
 		check(s.index > len(w.commits) || w.commits[s.index-1].name == name, agreementInvariant, "%v has committed %q late, and another entry is applied at %d", s.ballot, name, s.index)
 		for i := range w.elections {
 			w.checkInherited(&w.elections[i], s.index, commit{name, s.ballot})

@@ -26,6 +26,7 @@ var mutants = []mutant{
 	{"needs_whole_states", logCode + "leader.go", "if m.needsWhole() {", "if false {"},
 	{"needs_own_ballot", logCode + "leader.go", "m.acked >= l.first && l.agreeOn", "l.agreeOn"},
 	{"needs_ack_of_ballot", logCode + "leader.go", "l == nil || ballot != g.promised || a.index", "l == nil || a.index"},
+	{"needs_ack_of_ballot", logCode + "former.go", "commit := f.committed(f.commit)", "commit := max(f.commit, index)"},
 	{"needs_promise_kept", logCode + "follower.go", "if g.promised.After(ballot) {\n\t\tg.reject(from, 0)\n\t\treturn false", "if g.promised.After(ballot) {\n\t\tg.promise(ballot)"},
 	{"needs_log_matching", logCode + "log.go", "index <= l.end() && l.ballotAt(index) == ballot", "index <= l.end()"},
 	{"needs_distinct_ballots", logCode + "ballot.go", "*MaxMembers + uint64(position)", "*MaxMembers + 0*uint64(position)"},

@@ -93,7 +93,7 @@ func (p *process) StateChanged() {}
 func (p *process) Progressed()   {}
 
 func (p *process) CommittedLate(ballot replication.Ballot, index uint64) {
-	p.world.checkCommittedLate(slot{ballot, int(index)})
+	p.world.checkCommittedLate(lateCommit{slot{ballot, int(index)}, p.id})
 }
 
 // replaceTables logs and makes the change that a copy or a state recovery ends with.
