@@ -14,6 +14,18 @@ type links map[[2]*Node]bool
 
 func (l links) has(a, b *Node) bool { return l[[2]*Node{a, b}] || l[[2]*Node{b, a}] }
 
+// separates reports whether two of these nodes have no link, and no third among them that both reach.
+func (l links) separates(nodes []*Node) bool {
+	for i, a := range nodes {
+		for _, b := range nodes[:i] {
+			if !slices.ContainsFunc(nodes, func(third *Node) bool { return !l.has(a, third) && !l.has(third, b) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (s *stage) linksWhere(match func(a, b *Node) bool) links {
 	l := links{}
 	for i, a := range s.Nodes {
@@ -25,7 +37,7 @@ func (s *stage) linksWhere(match func(a, b *Node) bool) links {
 }
 
 // canBear reports whether a cut leaves a voter that can lead, and each such voter six nodes, with a holder and a quorum of every shard.
-// A node stays up if the leader reaches it directly or through one other.
+// Two of the six must be separated, or the cut would test nothing. A node stays up if the leader reaches it directly or through one other.
 func (s *stage) canBear(cut links) (led bool) {
 	for _, leader := range s.Nodes {
 		near := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool {
@@ -33,6 +45,9 @@ func (s *stage) canBear(cut links) (led bool) {
 		})
 		if !s.votes(leader) || len(slices.DeleteFunc(slices.Clone(near), func(n *Node) bool { return !s.votes(n) })) < 3 {
 			continue
+		}
+		if !cut.separates(near) {
+			return false
 		}
 		for _, shard := range s.View().Shards {
 			left := slices.DeleteFunc(slices.Clone(shard.Members), func(m cluster.Member) bool { return !slices.Contains(near, s.Node(m.Node)) })
@@ -77,6 +92,9 @@ func TestNodesThatAreUpServeAllKeysBesideAPartialCut(t *testing.T) {
 				up := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n.Core.Control().Why() != "" })
 				if len(up) < 6 {
 					t.Fatalf("only %d nodes are up", len(up))
+				}
+				if !cut.separates(up) {
+					t.Fatal("no two nodes that are up are separated")
 				}
 				var answers []*answer
 				for i := range 300 {
