@@ -69,5 +69,28 @@ Streams 7 and 8 ran after these changes, without the slowest scripts. Three more
 | script | how often | finding |
 |---|---|---|
 | `TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut` | 1 of 24 streams, and 8 of 40 runs with other phases and hosts | The answer is acknowledged 0.5 s after the cut heals, and is still `overdue`. We take it that the retry beat the round that spreads its first arrival. A script that forces this is a known issue. |
-| `TestADeadlineWaitsForARefusalAtANodeThatHasRestarted` | 1 of 24 | A timely answer is `overdue`. It is not diagnosed. In that stream the control leader is one of the shard's keepers, which all lose power. |
+| `TestADeadlineWaitsForARefusalAtANodeThatHasRestarted` | 1 of 24 | A timely answer is `overdue`. It is a known issue, and its cause is below. |
 | `TestNoWriterOfACrowdedKeyStarves`, with 3 writers and 250 ms | 2 of 40 | One writer has 8 acknowledgements to another's 11, where three quarters are asked. The wait that we looked at was 2.1 s, against a bound of 4. |
+
+## What a review found
+
+**Late commits are safe.** A member acknowledges in a ballot only what it took before it promised a later one, and its promise counts entries that are not synced yet. So a quorum of answers in a former ballot meets every later election, however late they come.
+The former leader applies only if its log still has that ballot's entry at the index. Commits that were late had been acknowledged before this change too, so only the applying is new.
+
+The model's new rule was wider than that: once any node had committed late, any other could be the first to apply. Now it must be the same node, and the entry that the ballot proposed. 5,000 random runs pass.
+
+| change to `countFormerAck` | the model |
+|---|---|
+| One answer commits. | Scripts and random runs fail. It is now one of the mutants. |
+| It applies in a new epoch too. | Random runs fail at seed 2. |
+| It does not look whether the log has the entry. | 1,000 runs pass, with losses and without. A committed entry is never replaced, so that is only a guard. |
+
+**The partial cuts tested less than they said.** Two of the three random cuts left no two nodes that are up without a third that both reach. The draw now asks for such a pair, and the script checks that it is there.
+
+**The refusal at a node that restarts.** The others know when an event was last at a node only from the rounds that reach them. With three of five nodes down, most rounds have a dead carrier. In stream 8 the last one to name the answer began 0.93 s before the refusal,
+and the restart lost the exact time. So the others forgot the answer 5.1 s after its refusal, and the retry came after 5.5 s. In stream 0 the gap is 0.15 s. The control leader has no part in it: a script that only drops the node's last rounds fails in all of 40 streams, and passes with a retry after 3 s.
+A word could count an event that is still at its node as waiting until its refusal. We did not build that, since the same time orders the events that come back, and bounds the wait for one that never does.
+
+**The three writers.** Nobody starves. In all of 40 streams the gap arises in the first 15 s, and is at most 3 acknowledgements, then and after 200 s (131 to 134 in stream 7). A lease costs its writer a round trip more than a delegation,
+and the writer that fell behind had been sent most grants (17, against 4 and 8). Later all three are acknowledged once in 1.5 s. We did not find what brings them into step. A network that has been slow for 30 s changes nothing.
+With two writers 3 ms further away, 5 of 16 streams miss the share, with as little as 8 to 12. We took the gap for a matter of the start, but one such run had 29 to 40 after 50 s. That script is a known issue.

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -116,14 +117,19 @@ func (c *crowd) longestWait(writers []*writer) (longest time.Duration) {
 	return longest
 }
 
-// wantServed checks that none of these writers has waited longer than limit, or got under a share of what another did.
-func (c *crowd) wantServed(writers []*writer, limit time.Duration, share float64) {
-	c.t.Helper()
+func ackedRange(writers []*writer) (least, most uint64) {
 	var acked []uint64
 	for _, w := range writers {
 		acked = append(acked, w.acked)
 	}
-	least, most, longest := slices.Min(acked), slices.Max(acked), c.longestWait(writers)
+	return slices.Min(acked), slices.Max(acked)
+}
+
+// wantServed checks that none of these writers has waited longer than limit, or got under a share of what another did.
+func (c *crowd) wantServed(writers []*writer, limit time.Duration, share float64) {
+	c.t.Helper()
+	least, most := ackedRange(writers)
+	longest := c.longestWait(writers)
 	c.t.Logf("each has %d to %d acknowledgements, and the longest wait is %v", least, most, longest)
 	if longest > limit || float64(least) < share*float64(most) {
 		c.t.Errorf("wanted a wait of at most %v, and a share of at least %v", limit, share)
@@ -174,6 +180,26 @@ func TestNoWriterOfACrowdedKeyStarves(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Until the writers fall into step, one that gets a lease waits longer than those whose delegations it folds, and it may get several in a row.
+// Two writers here are equally far away, so that jitter decides who is first. About one seed in three shows the bug.
+func TestThreeDistantWritersGetTheirShares(t *testing.T) {
+	t.Parallel()
+	var broken error
+	for seed := uint64(0); seed < 40 && broken == nil; seed++ {
+		c := newSeededCrowd(t, seed, 3, 5, 1)
+		further := map[*Node]time.Duration{c.writers[1].node: 3 * ms, c.writers[2].node: 3 * ms}
+		c.Net.Delay, c.Net.Jitter = 250*ms, 2*ms
+		c.Net.Distance = func(from, to *Node) time.Duration { return further[from] + further[to] }
+		c.begin()
+		c.Run(15 * time.Second)
+		if least, most := ackedRange(c.writers); 4*least < 3*most {
+			broken = fmt.Errorf("with seed %d, one writer has %d acknowledgements and another %d", seed, least, most)
+		}
+		c.wantServed(c.writers, 4*time.Second, 0.5) // none starves
+	}
+	known.Bug(t, broken)
 }
 
 // A turn for each of these writers would outlast their senders' patience.

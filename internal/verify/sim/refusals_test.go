@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // askAndAnswer opens a deadline on many keys. The function that it returns sends their answers, and again a pause after each refusal.
@@ -144,6 +145,38 @@ func TestADeadlineWaitsForARefusalAtANodeThatHasRestarted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// retryAfterUnheardRefusal has a timely answer wait at a node, whose last rounds before it refuses the answer reach nobody.
+// The node then restarts, and the sender tries again after a pause.
+func retryAfterUnheardRefusal(t *testing.T, pause time.Duration) error {
+	t.Helper()
+	s := heldStage(t, 0)
+	host := s.spares[0]
+	s.ack(host, askEvent)
+	s.Run(2500 * ms)
+	unheardFrom := s.Now + 2*time.Second
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return from == host && (kind == peerproto.KindCommit || kind == peerproto.KindWatermark && s.Now >= unheardFrom)
+	})
+	s.expect(s.submit(host, answerEvent), request.Retry)
+	host.PowerOff()
+	s.Net.Dropped = nil
+	host.Start()
+	s.Run(pause)
+	s.ack(host, answerEvent)
+	return s.noneOverdue(t)
+}
+
+func TestAnUnheardRefusalAtANodeThatRestartsCountsForAPromptRetry(t *testing.T) {
+	if err := retryAfterUnheardRefusal(t, limits.RefusedLease/2); err != nil {
+		t.Error(err)
+	}
+}
+
+// The other nodes count the lease from the last round that told them of the answer, and not from its refusal.
+func TestAnUnheardRefusalAtANodeThatRestartsCountsForAWholeLease(t *testing.T) {
+	known.Bug(t, retryAfterUnheardRefusal(t, limits.RefusedLease-500*ms))
 }
 
 func TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted(t *testing.T) {
