@@ -18,5 +18,6 @@ var Schema = `-- rove's outbox, for PostgreSQL 13 or later. Running this again c
 DO $outbox$ BEGIN
 
 PERFORM pg_advisory_xact_lock(x'726f7665ffffffff'::bigint); -- one run at a time
+PERFORM FROM pg_catalog.pg_am LIMIT 0; -- a table's lock renews the cached catalog, which an advisory lock does not
 
 ` + tables + "\n" + functions + "\n" + released + "\nEND $outbox$;\n"
