@@ -39,11 +39,11 @@ stage_lint() {
 }
 
 # With -count=1, since the cache does not see changes to a binary that a test builds.
-stage_gate() { go test -count=1 -short ./...; }
+stage_gate() { go test -exec "$PWD/.ci/niced" -count=1 -short ./...; }
 
 stage_tests() {
 	for module in $modules; do
-		go test -C "$module" -count=1 -timeout 1h ./...
+		go test -C "$module" -exec "$PWD/.ci/niced" -count=1 -timeout 1h ./...
 	done
 }
 

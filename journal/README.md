@@ -116,6 +116,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [remembering-expired-keys](remembering-expired-keys.md) | Tombstones for expired keys. | current |
 | [older-copies](older-copies.md) | Why a member keeps its tables until it has a whole newer copy. | current |
 | [first-arrivals](first-arrivals.md) | Why an answer is judged by when it first reached a node. | current |
+| [late-timeouts-of-a-crowded-key](late-timeouts-of-a-crowded-key.md) | Why the timeouts of a key with 300 writers came late. | superseded by [watermarks](watermarks.md) |
 | [watermarks](watermarks.md) | When a deadline may fire. | current |
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
 

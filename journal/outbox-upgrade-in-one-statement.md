@@ -35,3 +35,8 @@ No stand-in is sent while an older row that could be the real event waits in the
 They were first `rove.join` events with no `after`, but the monitor's random tests make such joins for another purpose, so they have a type of their own.
 One event for all the numbers would need a loop in the fold. One each needs two lines there, and a limit of 10,000.
 Idleness counts from the upgrade, since earlier rows have no time.
+
+## A lock that renewed nothing
+
+One of four runs at once later failed with `function "id" already exists`. It had waited for the advisory lock, and then asked a cached catalog. PostgreSQL reads the other sessions' changes when it locks a table, and not for an advisory lock.
+On a fresh connection some miss of the cache did that by chance. The statement now reads no rows of a catalog table first. That cause was read off the error and not reproduced alone; eight further runs of the test passed.
