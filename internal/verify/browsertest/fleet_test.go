@@ -62,6 +62,8 @@ func serveFleet(t *testing.T) *httptest.Server {
 
 func (f *fleet) Standing() *httpapi.Standing { return &f.standing }
 
+func (f *fleet) Seen(context.Context, uint64) (request.Seen, error) { return request.Seen{}, nil }
+
 func (f *fleet) Handle(string, func(context.Context, []byte) ([]byte, error)) {}
 
 // counted is a counter that has grown at a rate since the start.
