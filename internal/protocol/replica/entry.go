@@ -14,6 +14,7 @@ const (
 	Catalog  // makes the Edits in Data
 	Drops    // adds the dropfilter.Report in Data to its filter
 	EndDrops // deletes the filter whose dropfilter.Name is in Data
+	Bury     // gives the Tombstone in Header to the instances whose fingerprints Data lists
 )
 
 const maxKeep = 1 << 30
@@ -28,8 +29,6 @@ type Entry struct {
 	// Verdicts are new with this entry, and Previous is the index of the monitor's batch before.
 	Verdicts []byte
 	Previous uint64
-	// Judged is the part of an Expire entry's Tombstone that a Header has no room for.
-	Judged Judged
 
 	ending []byte // once decoded: Data and Header as they end a stored value
 }
@@ -45,11 +44,11 @@ func (e *Entry) Append(b []byte) []byte {
 	if len(e.Verdicts) > 0 {
 		b = codec.Uint(b, e.Previous)
 	}
-	return append(b, e.Judged...)
+	return b
 }
 
 func (e *Entry) read(r *codec.Reader) {
-	e.Op = Op(r.Below(int(EndDrops) + 1))
+	e.Op = Op(r.Below(int(Bury) + 1))
 	if e.Op == Barrier {
 		return
 	}
@@ -71,7 +70,6 @@ func (e *Entry) decode(encoded []byte) {
 	}
 	r := codec.NewReader(encoded)
 	e.read(&r)
-	e.Judged = r.Rest()
 	if r.Err() != nil {
 		panic("replica: an entry of the log is malformed")
 	}

@@ -123,6 +123,8 @@ func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) 
 			d.Delete(r.batches, batchKey(&d.batchKey, index))
 			r.Purged = max(r.Purged, index)
 		}
+	case Bury:
+		r.buryAll(e)
 	case Prune:
 		r.prune(e)
 	case Catalog:

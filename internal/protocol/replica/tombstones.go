@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/model/verdict"
 )
 
 // Fingerprint stands for a monitor's name in the table of tombstones. A new key matches one of n
@@ -29,44 +28,11 @@ type Tombstone struct {
 	// At is when it expired, in whole milliseconds. It is 0 unless the retention was of a few seconds, since it compresses badly.
 	At time.Duration
 	// KeptUntil is 0 unless machines that a reset gave up may return with the key. The tombstone is then kept until that
-	// time, in whole seconds, even if the key counts as new before, and Judged says which instances have had verdicts.
+	// time, in whole seconds, even if the key counts as new before, and its instances have tombstones too.
 	KeptUntil time.Duration
-	Judged    Judged // it aliases the tables or the log
 }
 
-// Judged lists instances, by the first bytes of their ids.
-type Judged []byte
-
-const (
-	judgedBytes = 8
-	// MaxJudged is how many instances a tombstone lists at most. They take 64 KiB.
-	MaxJudged = 8192
-)
-
-// Add lists a verdict's instance, if there is room.
-func (j Judged) Add(v *verdict.Verdict) Judged {
-	id := v.BinaryID()
-	return j.Join(id[:judgedBytes])
-}
-
-// Join adds as much of another list as there is room for.
-func (j Judged) Join(other Judged) Judged {
-	return append(j, other[:min(len(other), MaxJudged*judgedBytes-len(j))]...)
-}
-
-// Test returns a function that reports whether a verdict's instance is listed.
-func (j Judged) Test() func(*verdict.Verdict) bool {
-	listed := make(map[[judgedBytes]byte]bool, len(j)/judgedBytes)
-	for id := range slices.Chunk(j, judgedBytes) {
-		listed[[judgedBytes]byte(id)] = true
-	}
-	return func(v *verdict.Verdict) bool {
-		id := v.BinaryID()
-		return listed[[judgedBytes]byte(id[:])]
-	}
-}
-
-// Append encodes the tombstone, but for Judged, as the Header of an Expire entry holds it. In its table, Judged follows.
+// Append encodes the tombstone, as its table and the Header of an entry hold it.
 func (t Tombstone) Append(b []byte) []byte {
 	b = codec.Bool(codec.Uint(b, uint64(t.Until/time.Second)), t.Marked)
 	if t.At != 0 || t.KeptUntil != 0 {
@@ -86,7 +52,6 @@ func readTombstone(value []byte) Tombstone {
 	}
 	if in.Len() > 0 {
 		t.KeptUntil = time.Duration(in.Uint()) * time.Second
-		t.Judged = in.Rest()
 	}
 	return t
 }
@@ -98,9 +63,7 @@ func (r *Replica) Tombstone(name string) Tombstone {
 	if r.InTail(HashKey(name)) {
 		for i := r.TailLen() - 1; i >= 0; i-- {
 			if e := r.Entry(i); e.Op == Expire && e.Key == name {
-				t := readTombstone(e.Header)
-				t.Judged = e.Judged
-				return t
+				return readTombstone(e.Header)
 			}
 		}
 	}
@@ -122,12 +85,7 @@ func (r *Replica) FetchOrTombstone(name string) disk.Read {
 // The loop's body must not change the replica.
 func (r *Replica) Tombstones(from Fingerprint) iter.Seq2[Fingerprint, Tombstone] {
 	return func(yield func(Fingerprint, Tombstone) bool) {
-		replaced := map[Fingerprint]bool{}
-		for i := range r.TailLen() {
-			if e := r.Entry(i); e.Op == Expire {
-				replaced[FingerprintOf(e.Key)] = true
-			}
-		}
+		replaced := r.buriedInTail()
 		r.disk.Scan(r.tombstones(), string(from[:]), func(key string, value []byte) bool {
 			f := Fingerprint(codec.Unview(key))
 			return replaced[f] || yield(f, readTombstone(value))
@@ -139,8 +97,7 @@ func (r *Replica) Tombstones(from Fingerprint) iter.Seq2[Fingerprint, Tombstone]
 func (r *Replica) bury(e *Entry) {
 	if len(e.Header) > 0 { // the first release's entries have none
 		r.disk.fingerprint = FingerprintOf(e.Key)
-		r.disk.scratch = append(append(r.disk.scratch[:0], e.Header...), e.Judged...)
-		r.disk.Retire(r.tombstones(), codec.View(r.disk.fingerprint[:]), 0, r.disk.scratch)
+		r.disk.Retire(r.tombstones(), codec.View(r.disk.fingerprint[:]), 0, e.Header)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 // Two histories of one monitor can't be merged, since a state does not have its events. So a monitor that a
 // returning disk has in another version is marked, and gets that disk's verdicts for the instances that have none.
-// If the monitor has expired here, its tombstone says which those are.
+// If the monitor has expired here, the tombstones of its instances say which those are.
 
 // straysUntil is the time by which all that the shard's last reset gave up has expired.
 func (h *home) straysUntil() time.Duration {
@@ -48,7 +48,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 		return ok
 	}
 	if tombstone := h.replica.Tombstone(s.Key); s.Touched < tombstone.Until { // or else the key has been used afresh there
-		s.Batches = withoutJudged(s.Key, s.Batches, &tombstone)
+		s.Batches = h.withoutJudged(s.Key, s.Batches, &tombstone)
 		if len(s.Batches) == 0 && tombstone.Marked {
 			return true // the key has had all its verdicts
 		}
@@ -75,8 +75,8 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 }
 
 // withoutJudged leaves out the verdicts whose instances have had one from the monitor that a tombstone stands for.
-func withoutJudged(key string, batches [][]byte, tombstone *replica.Tombstone) (left [][]byte) {
-	judged := tombstone.Judged.Test()
+func (h *home) withoutJudged(key string, batches [][]byte, tombstone *replica.Tombstone) (left [][]byte) {
+	judged := h.replica.Judged()
 	for _, batch := range batches {
 		var lacked []byte
 		for v := range peerproto.Verdicts(key, batch) {

@@ -17,7 +17,6 @@ type expiry struct {
 	next   uint64 // the newest batch that is not listed yet
 	listed []byte
 	newest newestByOutcome
-	judged replica.Judged // only while the shard expects strays
 }
 
 // expireAll is for monitors that are not in the tail.
@@ -54,24 +53,29 @@ func (h *home) goOnExpiring() {
 
 // expire lists a portion of the batches. If those are the last, it proposes the entry and reports true.
 func (h *home) expire(x *expiry) bool {
-	bytes, expectsStrays := 0, h.expectsStrays()
+	var judged []byte
+	bytes, more, expectsStrays := 0, false, h.expectsStrays()
 	for b := range h.replica.Chain(x.next) {
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
 		x.newest.add(b)
 		if expectsStrays {
 			for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-				x.judged = x.judged.Add(&v)
+				judged = replica.AppendJudged(judged, &v)
 			}
 		}
 		bytes += len(b.Verdicts)
-		if bytes >= env.PortionBytes && x.next != 0 {
-			return false
+		if more = bytes >= env.PortionBytes && x.next != 0; more {
+			break
 		}
 	}
+	h.buryJudged(x.key, &x.header, judged)
+	if more {
+		return false
+	}
 	h.recordExpiry(x.newest)
-	tombstone := h.tombstoneFor(x.key, &x.header, x.judged)
+	tombstone := h.tombstoneFor(x.key, &x.header)
 	h.propose(&replica.Entry{
-		Op: replica.Expire, Key: x.key, Header: tombstone.Append(nil), Judged: tombstone.Judged, Keep: h.replica.CountPieces(x.key), Data: x.listed,
+		Op: replica.Expire, Key: x.key, Header: tombstone.Append(nil), Keep: h.replica.CountPieces(x.key), Data: x.listed,
 	})
 	h.timers.expired, h.timers.expiredAt = true, h.env.Now
 	return true

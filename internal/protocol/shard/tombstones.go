@@ -29,9 +29,9 @@ type pruning struct {
 	spared bool
 }
 
-// tombstoneFor returns the tombstone of a monitor that expires now, given the instances that it has judged.
+// tombstoneFor returns the tombstone of a monitor that expires now.
 // It lasts at least RetainIdle from its commit, and longer than the key's last one, so Until tells the key's expiries apart.
-func (h *home) tombstoneFor(key string, header *replica.Header, judged replica.Judged) replica.Tombstone {
+func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombstone {
 	timeouts := h.env.View.TimeoutsOfKey(key)
 	keep := timeouts.RetainIdle
 	step := max(time.Second, (keep / tombstoneSteps).Truncate(time.Second))
@@ -47,9 +47,19 @@ func (h *home) tombstoneFor(key string, header *replica.Header, judged replica.J
 	last := h.replica.Tombstone(key)
 	tombstone.Until = max(until, last.Until+time.Second)
 	if expectsStrays && (header.Flags&(peerproto.Reborn|peerproto.Forgetful) != 0 || last.KeptUntil != 0) {
-		tombstone.KeptUntil, tombstone.Judged = h.straysUntil(), judged.Join(last.Judged)
+		tombstone.KeptUntil = h.straysUntil()
 	}
 	return tombstone
+}
+
+// buryJudged gives tombstones to the instances of a key's verdicts that are about to expire, if a machine may return with them.
+func (h *home) buryJudged(key string, header *replica.Header, fingerprints []byte) {
+	if len(fingerprints) == 0 {
+		return
+	}
+	if t := h.tombstoneFor(key, header); t.KeptUntil != 0 {
+		h.propose(&replica.Entry{Op: replica.Bury, Header: replica.Tombstone{KeptUntil: max(t.Until, t.KeptUntil)}.Append(nil), Data: fingerprints})
+	}
 }
 
 // soonestExpiry is how long after an event has come to one node its key can have expired, if another has taken it.

@@ -12,8 +12,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/protocol/replica"
-	"rove.example/rove/internal/verify/known"
 )
 
 // These tests have machines return after a recover, with keys that have expired on the others meanwhile.
@@ -210,7 +208,7 @@ func (s *stage) withoutTheMark() []verdict.Verdict {
 // The survivors had all of the key's verdicts, and those have expired there.
 func TestAHandoverListsNoExpiredVerdictOfALongKeyAgain(t *testing.T) {
 	t.Parallel()
-	const triggers = replica.MaxJudged + 8
+	const triggers = 8200
 	s := newStage(t, 5, 1)
 	s.putRules(strings.Replace(longWithin, "when: closed", "when: checked", 1))
 	var events []event.Event
@@ -233,9 +231,7 @@ func TestAHandoverListsNoExpiredVerdictOfALongKeyAgain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var broken error
 	if again := slices.DeleteFunc(all, func(v verdict.Verdict) bool { return v.Rule != "order" }); len(again) > 0 {
-		broken = fmt.Errorf("%d of %d expired verdicts are listed again", len(again), triggers)
+		t.Errorf("%d of %d expired verdicts are listed again", len(again), triggers)
 	}
-	known.Bug(t, broken)
 }
