@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 // followFirstCommit returns a follower at the moment when the home has published a commit to it.
@@ -80,9 +81,9 @@ func TestACursorBeyondARecoveredLogResumesAtItsEnd(t *testing.T) {
 	}
 }
 
-// The follower has gone on with a later home, which may or may not have kept the witness's last entry. Nothing tells which.
-func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
-	t.Parallel()
+// followAnUnknownHome has a follower go on with a later home, which may or may not have kept the witness's last entry, and then recovers at the witness.
+func followAnUnknownHome(t *testing.T) (repeats []verdict.Verdict, refusals int) {
+	t.Helper()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("decided", "c", "s", 1))
 	s.Run(clientTimeout)
@@ -96,8 +97,44 @@ func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
 	destroy(s.backup, s.spares[0], s.spares[1])
 	s.Net.Blocked = nil
 	s.home.Start()
-	repeats, refusals := s.recoverAndResume(r, false)
-	if refusals != 1 || len(repeats) == 0 || slices.ContainsFunc(repeats, func(v verdict.Verdict) bool { return v.Key != "k" }) {
+	return s.recoverAndResume(r, false)
+}
+
+func noRepeats(repeats []verdict.Verdict) error {
+	if len(repeats) > 0 {
+		return fmt.Errorf("the follower gets these twice: %+v", repeats)
+	}
+	return nil
+}
+
+func TestACursorFromAnUnknownHomeRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	repeats, _ := followAnUnknownHome(t)
+	known.Bug(t, noRepeats(repeats))
+}
+
+// The follower has had verdicts that the recover gives up, and the missing machines then bring those back.
+func TestAHandoverRepeatsNothingToACursorThatHasReadIt(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.cutOff(s.witness, s.spares[0])
+	r := s.followFirstCommit()
+	s.Run(clientTimeout)
+	r.Disconnect()
+	seen := r.Verdicts
+	s.loseThree()
+	s.bringAllBack()
+	r.wanted.Follow = false
+	if _, losses := s.readOn(r); len(losses) != 1 {
+		t.Errorf("the follower is told of these losses: %v", losses)
+	}
+	known.Bug(t, noRepeats(slices.DeleteFunc(r.Verdicts, func(v verdict.Verdict) bool { return !slices.Contains(seen, v) })))
+}
+
+func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
+	t.Parallel()
+	repeats, refusals := followAnUnknownHome(t)
+	if refusals != 1 || slices.ContainsFunc(repeats, func(v verdict.Verdict) bool { return v.Key != "k" }) {
 		t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
 	}
 }
