@@ -1,6 +1,9 @@
 package rules
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // A short file can stand for a huge compiled form, and every node keeps that in memory.
 const (
@@ -44,7 +47,7 @@ func (a *allowance) spent() bool { return !a.stored && a.bytes > maxCompiledByte
 // allowLinking accounts for the plans and roles that link will make for an entity.
 func (r *reader) allowLinking(e *Entity) {
 	types := map[string]bool{}
-	for _, name := range e.Ends {
+	for _, name := range slices.Concat(e.Starts, e.Ends) {
 		types[name] = true
 	}
 	for _, rule := range e.Rules {
@@ -56,7 +59,7 @@ func (r *reader) allowLinking(e *Entity) {
 	}
 	for _, rule := range e.Rules {
 		r.rule = rule.Name
-		r.allow(place{rule.Line, 1}, rule.planBytes(), "a rule grows with the square of its terms: use shorter patterns, or fewer rules")
+		r.allow(place{rule.Line, 1}, rule.planBytes()+rule.Given.planBytes(), "a rule grows with the square of its terms: use shorter patterns, or fewer rules")
 		r.allow(place{rule.Line, 1}, rule.roleBytes(len(types)+1), `each "*" counts once for every type that the entity names: name the types that a term needs`)
 	}
 	r.rule = ""
@@ -71,6 +74,9 @@ func (r *reader) allow(at place, bytes int, hint string) bool {
 }
 
 func (r *Rule) planBytes() int {
+	if r == nil {
+		return 0
+	}
 	chains, steps, levels, checks := len(r.Pattern.Chains), 0, 0, 0
 	for _, chain := range r.Pattern.Chains {
 		steps, levels = steps+len(chain), levels+len(chain)*len(chain)/2

@@ -51,6 +51,9 @@ type scope struct {
 	bounded bool
 	// assertion, if set, allows totals, and gets them.
 	assertion *Assertion
+	awaited   bool // the assertion is that of "until"
+	whole     bool // the expression is not split at "&&"
+	spelled   bool // each condition gets its source
 }
 
 // compileCEL compiles an expression into one condition for each operand
@@ -70,7 +73,7 @@ func compileCEL(text string, s scope) ([]*Condition, []mistake) {
 	}
 	c := &celCompiler{env: env, text: text, info: parsed.NativeRep().SourceInfo(), scope: s}
 	if s.assertion != nil {
-		s.assertion.drift = driftOf(parsed.NativeRep().Expr())
+		s.assertion.drift = c.driftOf(parsed.NativeRep().Expr())
 	}
 	c.split(parsed.NativeRep().Expr())
 	return c.conditions, c.mistakes
@@ -122,13 +125,18 @@ func (c *celCompiler) offsetOf(e ast.Expr) int {
 }
 
 func (c *celCompiler) split(e ast.Expr) {
-	if e.Kind() == ast.CallKind && e.AsCall().FunctionName() == operators.LogicalAnd {
+	if !c.whole && e.Kind() == ast.CallKind && e.AsCall().FunctionName() == operators.LogicalAnd {
 		for _, operand := range e.AsCall().Args() {
 			c.split(operand)
 		}
 		return
 	}
+	var source string
+	if c.spelled {
+		source = c.spell(e)
+	}
 	if condition := c.compile(e); condition != nil {
+		condition.source = source
 		c.conditions = append(c.conditions, condition)
 	}
 }

@@ -32,6 +32,7 @@ type Condition struct {
 	work           int64 // of its shortcut and those of its projections
 	// shortcut, if set, gives the program's result for plain values without running it.
 	shortcut *shortcut
+	source   string // see scope.spelled
 }
 
 func inputIndex(variable string) (int, bool) {

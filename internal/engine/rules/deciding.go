@@ -20,7 +20,10 @@ func (s *Set) DecidingTypes() (types []string) {
 }
 
 func (r *Rule) decidingTerms() (terms []*Term) {
-	if r.Kind != Expect && r.Kind != Never {
+	switch {
+	case r.AnyOrder || r.Kind == Until:
+		return append(r.demanded(), r.When)
+	case r.Kind != Expect && r.Kind != Never:
 		return []*Term{r.When}
 	}
 	for _, chain := range r.Pattern.Chains {

@@ -5,6 +5,7 @@ import (
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
+	"cel.dev/cel-go/common/overloads"
 )
 
 // An unsure event may have more past than is recorded. This file says what in a rule more past could change.
@@ -40,7 +41,7 @@ func (a *Assertion) Stands(truth Truth) bool {
 }
 
 // driftOf works on an expression that has not been rewritten.
-func driftOf(e ast.Expr) drift {
+func (c *celCompiler) driftOf(e ast.Expr) drift {
 	switch call := e.AsCall(); {
 	case isTotal(e) && call.FunctionName() == minOf:
 		return down
@@ -49,13 +50,18 @@ func driftOf(e ast.Expr) drift {
 	}
 	switch args := e.AsCall().Args(); e.AsCall().FunctionName() {
 	case operators.LogicalAnd, operators.LogicalOr:
-		return driftOf(args[0]) | driftOf(args[1])
+		return c.driftOf(args[0]) | c.driftOf(args[1])
 	case operators.LogicalNot:
-		return driftOf(args[0]).reversed()
+		return c.driftOf(args[0]).reversed()
 	case operators.Less, operators.LessEquals:
-		return driftOf(args[0]).reversed() | driftOf(args[1])
+		return c.driftOf(args[0]).reversed() | c.driftOf(args[1])
 	case operators.Greater, operators.GreaterEquals:
-		return driftOf(args[0]) | driftOf(args[1]).reversed()
+		return c.driftOf(args[0]) | c.driftOf(args[1]).reversed()
+	}
+	if c.awaited {
+		if d, known := c.driftOfArithmetic(e); known {
+			return d
+		}
 	}
 	var d drift
 	ast.PreOrderVisit(e, ast.NewExprVisitor(func(part ast.Expr) {
@@ -64,4 +70,51 @@ func driftOf(e ast.Expr) drift {
 		}
 	}))
 	return d
+}
+
+// driftOfArithmetic knows sums, differences, and products and quotients with a constant.
+func (c *celCompiler) driftOfArithmetic(e ast.Expr) (d drift, known bool) {
+	switch name, args := e.AsCall().FunctionName(), e.AsCall().Args(); {
+	case len(args) != 2:
+	case isTotal(e):
+		return up, c.neverNegative(args[1])
+	case name == operators.Add:
+		return c.driftOf(args[0]) | c.driftOf(args[1]), true
+	case name == operators.Subtract:
+		return c.driftOf(args[0]) | c.driftOf(args[1]).reversed(), true
+	case name == operators.Multiply && isUnsigned(args[0]):
+		return c.driftOf(args[1]), true
+	case (name == operators.Multiply || name == operators.Divide) && isUnsigned(args[1]):
+		return c.driftOf(args[0]), true
+	}
+	return 0, false
+}
+
+// neverNegative knows constants, sizes, and choices among those or of the form x > 0 ? x : 0.
+func (c *celCompiler) neverNegative(e ast.Expr) bool {
+	switch args := e.AsCall().Args(); e.AsCall().FunctionName() {
+	case overloads.Size:
+		return true
+	case operators.Conditional:
+		return (c.neverNegative(args[1]) || c.boundsBelow(args[0], args[1])) && c.neverNegative(args[2])
+	}
+	return isUnsigned(e)
+}
+
+// boundsBelow reports whether a condition holds only if x is not negative.
+func (c *celCompiler) boundsBelow(condition, x ast.Expr) bool {
+	switch args := condition.AsCall().Args(); condition.AsCall().FunctionName() {
+	case operators.LogicalAnd:
+		return c.boundsBelow(args[0], x) || c.boundsBelow(args[1], x)
+	case operators.Greater, operators.GreaterEquals:
+		return isUnsigned(args[1]) && c.spell(args[0]) == c.spell(x)
+	}
+	return false
+}
+
+// isUnsigned reports whether e is a literal number that is not negative.
+func isUnsigned(e ast.Expr) bool {
+	v, _ := plainValue(e.AsLiteral())
+	order, ok := v.compare(intNumber(0))
+	return ok && order >= 0
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"github.com/goccy/go-yaml/ast"
 
@@ -68,7 +68,7 @@ func (r *reader) entity(document ast.Node, set *Set) {
 		r.report(startOf(document), "a document must be a mapping", `start with "entity: NAME" and a list of rules`)
 		return
 	}
-	fields := r.known(entries, "entity", "ends", "rules", "retain", "retain-idle")
+	fields := r.known(entries, "entity", "starts", "ends", "rules", "retain", "retain-idle")
 	e := &Entity{}
 	if f, ok := fields["entity"]; !ok {
 		r.report(startOf(document), `missing field "entity"`, `add "entity: NAME", as in the events`)
@@ -78,10 +78,10 @@ func (r *reader) entity(document ast.Node, set *Set) {
 	set.add(e)
 
 	if f, ok := fields["ends"]; ok {
-		for _, item := range r.list(f, "write ends: [delivered, returned]") {
-			typ, _ := r.text(field{"an item of ends", startOf(item), r.resolve(item)})
-			e.Ends = append(e.Ends, typ)
-		}
+		e.Ends = r.types(f, "write ends: [delivered, returned]")
+	}
+	if f, ok := fields["starts"]; ok {
+		e.Starts = r.types(f, "write starts: [opened, imported]")
 	}
 	if f, ok := fields["retain"]; ok {
 		e.Retain = r.duration(f)
@@ -108,6 +108,14 @@ func (r *reader) entity(document ast.Node, set *Set) {
 	}
 }
 
+func (r *reader) types(f field, hint string) (types []string) {
+	for _, item := range r.list(f, hint) {
+		typ, _ := r.text(field{"an item of " + f.name, startOf(item), r.resolve(item)})
+		types = append(types, typ)
+	}
+	return types
+}
+
 // readRule reads one rule. lines says where each name so far was used.
 func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 	at := startOf(n)
@@ -123,14 +131,20 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 		rule.Name = r.ruleName(entries[i], lines)
 	}
 	defer func() { r.rule = "" }()
-	fields := r.known(entries, "name", "when", "require", "forbid", "expect", "never", "assert", "where", "within", "unordered", "labels")
+	fields := r.known(entries, "name", "when", "given", "require", "forbid", "expect", "never", "assert", "until",
+		"where", "within", "order", "window", "since", "unordered", "unlinked", "labels")
 
 	names := bindings{complete: true}
 	if f, ok := fields["when"]; ok {
-		rule.When = r.trigger(f, &names)
+		rule.When = r.loneTerm(f, &names)
+	}
+	trigger := names
+	if f, ok := fields["given"]; ok {
+		given := r.given(f, rule, trigger)
+		names.given, names.complete = given.names[len(trigger.names):], given.complete
 	}
 	kinds := 0
-	for kind := Require; kind <= Assert; kind++ {
+	for kind := Require; kind <= Until; kind++ {
 		f, ok := fields[kind.String()]
 		if !ok {
 			continue
@@ -140,33 +154,54 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 			r.report(f.at, fmt.Sprintf("the rule has both %s and %s", rule.Kind, kind), "make it two rules")
 		}
 		rule.Kind = kind
-		if kind == Assert {
-			rule.Assertion = r.assertion(f, names)
+		if kind == Assert || kind == Until {
+			rule.Assertion = r.assertion(f, kind, names)
 		} else {
 			rule.Pattern = r.pattern(f, kind, &names)
 		}
 	}
 	switch kinds {
 	case 0:
-		r.report(at, "the rule has nothing to check", "add one of require, forbid, expect, never and assert")
+		r.report(at, "the rule has nothing to check", "add one of require, forbid, expect, never, assert and until")
 		names.complete = false
 	case 1:
 		r.checkCompanions(rule.Kind, fields, at)
 	}
 	if f, ok := fields["within"]; ok {
-		rule.Within = r.duration(f)
+		r.within(f, rule, trigger)
 	}
-	if f, ok := fields["where"]; ok {
-		rule.Where = r.where(f, names)
+	if f, ok := fields["where"]; ok && rule.Given != nil {
+		r.shareWhere(f, rule, names)
+	} else if ok {
+		rule.Where = r.where(f, names, false)
 	}
-	rule.Unordered = rule.Kind == Forbid || rule.Assertion != nil && len(rule.Assertion.Totals) > 0
+	r.options(rule, fields)
+	return rule
+}
+
+// options reads the fields that bind and read no names.
+func (r *reader) options(rule *Rule, fields map[string]field) {
+	if f, ok := fields["order"]; ok {
+		rule.AnyOrder = r.chooses(f, "any", "after")
+	}
+	if f, ok := fields["window"]; ok {
+		rule.Window = r.window(f)
+	}
+	if f, ok := fields["since"]; ok {
+		rule.Since = r.marker(f)
+	}
+	if f, ok := fields["unlinked"]; ok {
+		if wait, ok := r.mapping(f, "write unlinked: {wait: 5s}", []string{"wait"})["wait"]; ok {
+			rule.Unlinked, rule.Within = true, r.duration(wait)
+		}
+	}
+	rule.Unordered = rule.Kind == Forbid || rule.Kind == Assert && rule.Assertion != nil && len(rule.Assertion.Totals) > 0
 	if f, ok := fields["unordered"]; ok {
-		rule.Unordered = r.reportsUnordered(f) && rule.Unordered
+		rule.Unordered = !r.chooses(f, "ignore", "report") && rule.Unordered
 	}
 	if f, ok := fields["labels"]; ok {
 		rule.Labels = r.labels(f)
 	}
-	return rule
 }
 
 func (r *reader) ruleName(f field, lines map[string]int) string {
@@ -190,25 +225,42 @@ func (r *reader) checkCompanions(kind Kind, fields map[string]field, at place) {
 		r.report(at, kind.String()+` needs a "when"`, "name the event that triggers the check")
 	}
 	switch f, ok := fields["within"]; {
-	case ok && kind != Expect:
-		r.report(f.at, "within goes only with expect", "other rules look at the recorded order, not at time")
-	case !ok && kind == Expect:
-		r.report(at, `expect needs a "within"`, "add, for example, within: 10m")
+	case ok && !kind.looksAhead():
+		r.report(f.at, "within goes only with expect and until", "other rules look at the recorded order, not at time")
+	case !ok && kind.looksAhead():
+		r.report(at, kind.String()+` needs a "within"`, "add, for example, within: 10m")
 	}
 	if f, ok := fields["unordered"]; ok && kind != Forbid && kind != Assert {
 		r.report(f.at, "unordered goes only with forbid and assert", "other rules cannot pass because a link is missing")
+	}
+	if f, ok := fields["unlinked"]; ok && kind != Require {
+		r.report(f.at, "unlinked goes only with require", `forbid and assert report unlinked events by themselves, and expect takes "order: any"`)
+	}
+	if f, ok := fields["order"]; ok && kind != Expect {
+		r.report(f.at, "order goes only with expect", `for require, see "unlinked"`)
+	}
+	f, given := fields["given"]
+	if given && kind == Never {
+		r.report(f.at, "never takes no given", "given looks at a trigger's past: put its terms in the pattern")
+	}
+	for _, name := range []string{"window", "since"} {
+		if f, ok := fields[name]; ok && (kind == Never || kind.looksAhead() && !given) {
+			r.report(f.at, name+" goes only with require, forbid, assert and given", "it narrows what a rule sees of its trigger's past")
+		}
 	}
 }
 
 // bindings are the names that a rule's terms bind.
 type bindings struct {
 	names []string
+	// given are those of the rule's Given, which only "where" can read.
+	given []string
 	// complete is false if a syntax error may have hidden some.
 	complete bool
 }
 
 func (b *bindings) add(p *patternParser, t *Term) {
-	if slices.Contains(b.names, t.Name) {
+	if slices.Contains(b.names, t.Name) || slices.Contains(b.given, t.Name) {
 		p.report(p.offsets[t], fmt.Sprintf("the name %q is bound twice", t.Name), "give each term its own name")
 	} else if t.Name != "" {
 		b.names = append(b.names, t.Name)
@@ -226,10 +278,15 @@ func (b *bindings) compile(text string, s scope) ([]*Condition, []mistake) {
 	if !b.complete {
 		mistakes = slices.DeleteFunc(mistakes, isUnknownName)
 	}
+	for i, m := range mistakes {
+		if slices.ContainsFunc(b.given, func(name string) bool { return m.message == unknownName+strconv.Quote(name) }) {
+			mistakes[i].hint = "given only chooses triggers, so only where can read its names"
+		}
+	}
 	return conditions, mistakes
 }
 
-func (r *reader) trigger(f field, names *bindings) *Term {
+func (r *reader) loneTerm(f field, names *bindings) *Term {
 	text, ok := r.text(f)
 	if !ok {
 		names.complete = false
@@ -238,7 +295,7 @@ func (r *reader) trigger(f field, names *bindings) *Term {
 	p := newPatternParser(text, &r.allowance)
 	t := p.term()
 	if p.rest() != "" {
-		p.stop("the end of the term", "when takes one term; for several types, write (a | b); "+quoteHint)
+		p.stop("the end of the term", f.name+" takes one term; for several types, write (a | b); "+quoteHint)
 	}
 	names.add(p, t)
 	p.compileGuard(t, noNames)
@@ -274,44 +331,62 @@ func (r *reader) pattern(f field, kind Kind, names *bindings) Pattern {
 	return pattern
 }
 
-func (r *reader) where(f field, names bindings) *Where {
+func (r *reader) where(f field, names bindings, spelled bool) *Where {
 	text, ok := r.text(f)
 	if !ok {
 		return nil
 	}
-	conditions, mistakes := names.compile(text, scope{allowance: &r.allowance, projections: true})
+	conditions, mistakes := names.compile(text, scope{allowance: &r.allowance, projections: true, spelled: spelled})
 	r.reportInside(f, mistakes)
 	return &Where{Source: text, conditions: conditions}
 }
 
-func (r *reader) assertion(f field, names bindings) *Assertion {
+// value compiles an expression that need not be a condition. It may read "attrs" and the names.
+func (r *reader) value(f field, names bindings) (source string, c *Condition) {
+	text, ok := r.text(f)
+	if !ok {
+		return "", nil
+	}
+	conditions, mistakes := names.compile(text, scope{allowance: &r.allowance, names: []string{ownName}, whole: true})
+	if r.reportInside(f, mistakes); len(conditions) == 0 {
+		return "", nil
+	}
+	return strings.TrimSpace(text), conditions[0]
+}
+
+func (r *reader) assertion(f field, kind Kind, names bindings) *Assertion {
 	text, ok := r.text(f)
 	if !ok {
 		return nil
 	}
 	if slices.Contains(names.names, ownName) {
-		r.report(f.at, `the trigger of assert cannot be named "attrs"`, "in a total, that name is each event's own")
+		r.report(f.at, "the trigger of "+kind.String()+` cannot be named "attrs"`, "in a total, that name is each event's own")
 	}
 	a := &Assertion{Source: strings.TrimSpace(text)}
 	var mistakes []mistake
-	a.conditions, mistakes = names.compile(text, scope{allowance: &r.allowance, bounded: true, assertion: a})
+	a.conditions, mistakes = names.compile(text, scope{allowance: &r.allowance, bounded: true, assertion: a, awaited: kind == Until})
 	r.reportInside(f, mistakes)
+	for _, total := range a.Totals {
+		if kind == Assert {
+			r.refuseUnjudged(total.function, f.at)
+		}
+	}
+	switch {
+	case kind != Until || len(mistakes) > 0:
+	case len(a.Totals) == 0:
+		r.report(startOf(f.value), "until needs a total", `write, for example, count("shipped") >= p.boxes; to wait for one event, use expect`)
+	case a.drift != up:
+		r.report(startOf(f.value), "more events could make until false again",
+			`write a bound that stays passed, with >= in place of ==; keep a sum from falling, as in sum("paid", attrs.n > 0 ? attrs.n : 0) >= o.n`)
+	}
 	return a
 }
 
-func (r *reader) reportsUnordered(f field) bool {
+// chooses reads a field that has one of two values, and reports whether it is not the usual one.
+func (r *reader) chooses(f field, other, usual string) bool {
 	text, ok := r.text(f)
-	if ok && text != "ignore" && text != "report" {
-		r.report(startOf(f.value), fmt.Sprintf("unordered must be ignore or report, not %.40q", text), "report is the default")
+	if ok && text != other && text != usual {
+		r.report(startOf(f.value), fmt.Sprintf("%s must be %s or %s, not %.40q", f.name, other, usual, text), usual+" is the default")
 	}
-	return text != "ignore"
-}
-
-func (r *reader) duration(f field) time.Duration {
-	text, ok := r.text(f)
-	d, err := time.ParseDuration(text)
-	if ok && (err != nil || d <= 0) {
-		r.report(startOf(f.value), fmt.Sprintf("%s must be a positive duration, not %.40q", f.name, text), "write, for example, 500ms, 30s, 10m or 72h")
-	}
-	return d
+	return text == other
 }

@@ -107,7 +107,7 @@ func TestOneError(t *testing.T) {
 		head + `{name: r, never: a, labels: {^on-call: us}}`:              "cannot name a label",
 		head + `{name: r, never: a, labels: {^key: k}}`:                   "taken from the verdict",
 		head + `{name: r, never: a, ^labels: [page]}`:                     "must be a mapping",
-		"{entity: e, rules: [], retain: ^30d}":                            "retain must be a positive duration",
+		"{entity: e, rules: [], retain: ^4w}":                             "retain must be a positive duration",
 		"{entity: e, rules: [], retain: 2h, ^retain-idle: 1h}":            "shorter than retain",
 		"^- a":                                "must be a mapping",
 		"^rules: []":                          `missing field "entity"`,

@@ -27,6 +27,18 @@ func (v *Value) fingerprint() fingerprint {
 	return *more.fingerprint
 }
 
+// Identity is the same for two values just if they are equal.
+type Identity fingerprint
+
+// Identity works on a value that is not missing. It reports false if that is too large to write out.
+func (ev *Evaluator) Identity(v *Value) (Identity, bool) {
+	if v.kind == kindOther && ev.roomAfter(v.other(), maxHeldBytes) < 0 {
+		return Identity{}, false
+	}
+	ev.Read += int64(len(v.text))
+	return Identity(v.fingerprint()), true
+}
+
 func (f fingerprint) hash() uint64 { return binary.LittleEndian.Uint64(f[:]) }
 
 func fingerprintOf(v ref.Val) fingerprint {
@@ -50,6 +62,14 @@ func appendCanonical(b []byte, v ref.Val, rounded bool) []byte {
 		return codec.Bytes(append(b, '/'), v.RatString())
 	case types.Null:
 		return append(b, 'n')
+	case types.Timestamp:
+		return codec.Uint(codec.Fixed64(append(b, 't'), uint64(v.Unix())), v.Nanosecond())
+	case types.Duration:
+		return codec.Fixed64(append(b, 'd'), uint64(v.Duration))
+	case types.Bytes:
+		return codec.Bytes(append(b, 'b'), []byte(v))
+	case ref.Type:
+		return codec.Bytes(append(b, 'T'), v.TypeName())
 	case traits.Lister:
 		b = append(b, '[')
 		for items := v.Iterator(); items.HasNext() == types.True; {

@@ -82,7 +82,7 @@ func (d *sharedDocument) compile(text string, s scope) ([]*Condition, []mistake)
 	if d == nil {
 		return compileCEL(text, s)
 	}
-	key := sha256.Sum256(fmt.Appendf(nil, "%q %t %t %t %s", s.names, s.projections, s.bounded, s.assertion != nil, text))
+	key := sha256.Sum256(fmt.Appendf(nil, "%q %t %s", s.names, []bool{s.projections, s.bounded, s.assertion != nil, s.awaited, s.whole, s.spelled}, text))
 	x := d.loader.expressions.get(key)
 	if x == nil {
 		conditions, mistakes := compileCEL(text, s)

@@ -72,6 +72,10 @@ func (r *Rule) plan() {
 	if r.Assertion != nil {
 		r.Assertion.plan(r)
 	}
+	if r.Stated != nil {
+		r.Stated.plan(r.When)
+	}
+	r.Pattern.noteOrder()
 	chains := r.Pattern.Chains
 	for i, chain := range chains {
 		order := slices.Concat(chains[i:i+1], chains[:i], chains[i+1:])
@@ -101,7 +105,7 @@ func (r *Rule) interchangeable(a, b Chain) bool {
 }
 
 func (r *Rule) conditions() []*Condition {
-	if r.Where == nil {
+	if r == nil || r.Where == nil {
 		return nil
 	}
 	return r.Where.conditions
@@ -131,6 +135,13 @@ func (r *Rule) findInputs(t *Term) []input {
 		}
 	}
 	collect(r.conditions(), nil)
+	collect(r.Given.conditions(), nil)
+	if r.Stated != nil {
+		collect([]*Condition{r.Stated.Condition}, r.When)
+	}
+	if slices.Contains(r.windowed(), t) {
+		collect([]*Condition{r.Window.by}, t)
+	}
 	for _, term := range r.Terms() {
 		collect(term.Guard.tied(), term)
 	}

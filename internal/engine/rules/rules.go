@@ -64,8 +64,10 @@ type Entity struct {
 	// Index is the entity's place in Set.Entities.
 	Index int
 	// Ends lists the event types after which a monitor no longer counts as live.
-	Ends  []string
-	Rules []*Rule
+	Ends []string
+	// Starts lists those with which a key begins. If there are any, a trigger that follows none may have more past.
+	Starts []string
+	Rules  []*Rule
 	// Retain and RetainIdle replace the cluster's times for this entity's monitors, unless they are 0.
 	Retain, RetainIdle time.Duration
 
@@ -130,12 +132,16 @@ const (
 	Expect
 	Never
 	Assert
+	Until
 )
 
 // String returns the YAML field that introduces the kind.
 func (k Kind) String() string {
-	return [...]string{"require", "forbid", "expect", "never", "assert"}[k]
+	return [...]string{"require", "forbid", "expect", "never", "assert", "until"}[k]
 }
+
+// looksAhead reports whether the kind waits for answers to its trigger.
+func (k Kind) looksAhead() bool { return k == Expect || k == Until }
 
 // Rule is one compiled rule.
 type Rule struct {
@@ -148,9 +154,19 @@ type Rule struct {
 	Pattern Pattern
 	// Where is the condition on a whole match, or nil.
 	Where *Where
-	// Within is the time that an Expect rule allows.
+	// Given, if set, is a Require rule that a trigger must satisfy to have an instance. It has this one's Name, Index, When, Window and Since.
+	Given *Rule
+	// Window and Since, if set, narrow what the rule sees of a trigger's past.
+	Window *Window
+	Since  *Term
+	// Within is how long an instance Waits. If Stated is set, it is the most that a trigger may state.
 	Within time.Duration
-	// Assertion is what an Assert rule has in place of a pattern.
+	Stated *Stated
+	// AnyOrder says that the answer of an Expect rule need not follow the trigger.
+	AnyOrder bool
+	// Unlinked says that a Require rule waits for a match that only lacks links before it is violated.
+	Unlinked bool
+	// Assertion is what an Assert or Until rule has in place of a pattern.
 	Assertion *Assertion
 	// Unordered says that a Forbid or Assert rule reports events that nothing links to a trigger.
 	Unordered bool
@@ -166,9 +182,20 @@ func (r *Rule) TooLate(triggered, answered time.Time) bool {
 	return !triggered.IsZero() && !answered.IsZero() && answered.After(event.Earliest(triggered).Add(r.Within))
 }
 
+// Waits reports whether an instance can stay open after its trigger is ready.
+func (r *Rule) Waits() bool { return r.Kind.looksAhead() || r.Unlinked }
+
 // Terms lists all of the rule's terms, with the trigger first.
-func (r *Rule) Terms() (terms []*Term) {
-	terms = append(terms, r.When)
+func (r *Rule) Terms() []*Term {
+	terms := slices.Concat([]*Term{r.When}, r.demanded(), r.Given.demanded(), []*Term{r.Since})
+	return slices.DeleteFunc(terms, func(t *Term) bool { return t == nil })
+}
+
+// demanded lists the terms of the rule's pattern or assertion. r may be nil.
+func (r *Rule) demanded() (terms []*Term) {
+	if r == nil {
+		return nil
+	}
 	for _, step := range slices.Concat(r.Pattern.Chains...) {
 		terms = append(terms, step.Term, step.Not)
 	}
@@ -254,6 +281,8 @@ type Term struct {
 	// Whole, if set, finds a match of the whole pattern whose newest event is this term's.
 	// Neither plan looks at a trigger.
 	Whole *Plan
+	// By, if set, gives the time of the term's event in its rule's Window. Its arguments are at level Own.
+	By *Check
 
 	roles  []*Role
 	inputs []input // see Rule.inputsFrom

@@ -11,7 +11,7 @@ import (
 	"cel.dev/cel-go/parser"
 )
 
-// Assertion is the expression of an "assert" rule.
+// Assertion is the expression of an "assert" or "until" rule.
 type Assertion struct {
 	Source string
 	Totals []*Total
@@ -26,13 +26,14 @@ type Assertion struct {
 
 // The functions of totals.
 const (
-	countOf = "count"
-	sumOf   = "sum"
-	minOf   = "min"
-	maxOf   = "max"
+	countOf    = "count"
+	sumOf      = "sum"
+	minOf      = "min"
+	maxOf      = "max"
+	distinctOf = "distinct"
 )
 
-// Total is one call of count, sum, min or max.
+// Total is one call of count, sum, min, max or distinct.
 type Total struct {
 	Source string
 	// Term matches the events that it ranges over, as far as an event's own attributes decide that.
@@ -54,6 +55,8 @@ type Subtotal struct {
 	value   Value
 	// residue stands in place of value once a sum has passed maxDigits.
 	residue *big.Int
+	// different has the values of distinct. Copies of the Subtotal share it, so only one of them may be added to.
+	different map[Identity]struct{}
 }
 
 // Events returns how many events have been added.
@@ -69,12 +72,21 @@ func (ev *Evaluator) Add(t *Total, s *Subtotal, guard Truth) {
 	if s.unknown || t.element == nil {
 		return
 	}
-	element := ev.evaluate(t.element)
+	ev.addElement(t, s, ev.evaluate(t.element))
+}
+
+func (ev *Evaluator) addElement(t *Total, s *Subtotal, element Value) {
 	switch {
 	case element.Missing() || element.pastAssertLimit():
 		s.unknown = true
 	case t.function == sumOf:
 		ev.addToSum(s, &element)
+	case t.function == distinctOf:
+		if s.different == nil {
+			s.different = map[Identity]struct{}{}
+		}
+		id, ok := ev.Identity(&element)
+		s.different[id], s.unknown = struct{}{}, !ok
 	default:
 		if s.events == 1 {
 			s.value = element
@@ -116,6 +128,8 @@ func (t *Total) Result(s *Subtotal) Value {
 		return Value{}
 	case t.function == countOf || t.function == sumOf && s.events == 0:
 		return Value{number: intNumber(int64(s.events))}
+	case t.function == distinctOf:
+		return Value{number: intNumber(int64(len(s.different)))}
 	case s.residue != nil:
 		v = ratValue(shortFraction(s.residue))
 	}
@@ -128,7 +142,7 @@ func (t *Total) Result(s *Subtotal) Value {
 const totalHint = `write count("attempt"), count("attempt", attrs.card == a.card) or sum("refunded", attrs.amount)`
 
 func isTotal(e ast.Expr) bool {
-	return !e.AsCall().IsMemberFunction() && slices.Contains([]string{countOf, sumOf, minOf, maxOf}, e.AsCall().FunctionName())
+	return !e.AsCall().IsMemberFunction() && slices.Contains([]string{countOf, sumOf, minOf, maxOf, distinctOf}, e.AsCall().FunctionName())
 }
 
 // asTotal replaces e with an input if it is a total, and reports whether it is one.
@@ -143,7 +157,7 @@ func (c *celCompiler) asTotal(e ast.Expr) bool {
 	}
 	switch {
 	case c.assertion == nil:
-		c.report(e, function+" goes only in assert, and not inside another total", totalHint)
+		c.report(e, function+" goes only in assert and until, and not inside another total", totalHint)
 	case typ == "":
 		c.report(e, function+" needs an event type in quotes first", totalHint)
 	case len(args) != 2 && function != countOf:

@@ -11,14 +11,14 @@ type Type struct {
 	// Label is the name as a pattern writes it.
 	Label string
 	// Index is the type's place in Entity.Types.
-	Index int
-	Ends  bool
+	Index        int
+	Starts, Ends bool
 	// Roles lists the terms that match the type, in an order that stored monitor states refer to.
 	Roles []*Role
 	// Kept has those in which an event can still matter after it became ready.
 	// KeptUntracked leaves out the Tracked ones.
 	Kept, KeptUntracked Kept
-	// Timed says that an expect rule measures "within" from or to such events.
+	// Timed says that a rule which Waits measures its time from or to such events.
 	Timed bool
 	// Paths lists the Paths of all those terms.
 	Paths []Path
@@ -54,15 +54,17 @@ type Use uint8
 // The uses of a term.
 const (
 	AsTrigger  Use = iota // when
-	AsStep                // a term of require, forbid or never
+	AsStep                // a term of require, forbid, never or given
 	AsNot                 // a "not" term
 	AsAwaited             // the term of expect
 	AsTotal               // the term of a total
 	AsTotalled            // Assertion.Totalled
+	AsMarker              // the term of since
 )
 
 // Role is one type's part in one term.
 type Role struct {
+	// Rule is a Given for the terms of that.
 	Rule *Rule
 	Term *Term
 	Type *Type
@@ -82,7 +84,7 @@ type Role struct {
 func (r *Role) Kept() bool { return r.Tracked || r.keptUntracked() }
 
 func (r *Role) keptUntracked() bool {
-	return r.Use != AsAwaited && (r.Use != AsTrigger || r.Rule.Kind == Expect)
+	return (r.Use != AsAwaited || r.Rule.AnyOrder) && (r.Use != AsTrigger || r.Rule.Waits())
 }
 
 // link derives the plans and the tables by event type from the parsed rules.
@@ -92,8 +94,14 @@ func (e *Entity) link() {
 	var roles []Role
 	for i, rule := range e.Rules {
 		rule.Index, projections = i, rule.numberProjections(projections)
-		rule.Pattern.noteOrder()
 		rule.plan()
+		if g := rule.Given; g != nil {
+			g.Index, g.Window, g.Since = i, rule.Window, rule.Since
+			g.plan()
+		}
+		if rule.Window != nil {
+			rule.Window.plan(rule)
+		}
 		roles = append(roles, rule.roles()...)
 	}
 	e.addTypes(roles)
@@ -111,6 +119,17 @@ func (r *Rule) roles() (roles []Role) {
 	if r.When != nil {
 		roles = append(roles, Role{Rule: r, Term: r.When, Use: AsTrigger, Tracked: r.Unordered, latest: true})
 	}
+	roles = append(roles, r.demandedRoles()...)
+	if r.Given != nil {
+		roles = append(roles, r.Given.demandedRoles()...)
+	}
+	if r.Since != nil {
+		roles = append(roles, Role{Rule: r, Term: r.Since, Use: AsMarker, latest: true})
+	}
+	return roles
+}
+
+func (r *Rule) demandedRoles() (roles []Role) {
 	use := AsStep
 	if r.Kind == Expect {
 		use = AsAwaited
@@ -118,7 +137,7 @@ func (r *Rule) roles() (roles []Role) {
 	for _, chain := range r.Pattern.Chains {
 		for k, s := range chain {
 			// A trigger may follow the start of a run, and be concurrent with the rest.
-			latest := s.Not != nil || r.Pattern.Concurrent || r.Unordered && k == len(chain)-1
+			latest := s.Not != nil || r.Pattern.Concurrent || r.Unordered && k == len(chain)-1 || r.Unlinked || r.Since != nil
 			roles = append(roles, Role{Rule: r, Term: s.Term, Use: use, latest: latest})
 			if s.Not != nil {
 				roles = append(roles, Role{Rule: r, Term: s.Not, Use: AsNot})
@@ -146,6 +165,9 @@ func (e *Entity) addTypes(roles []Role) {
 	for _, name := range e.Ends {
 		e.addType(name).Ends = true
 	}
+	for _, name := range e.Starts {
+		e.addType(name).Starts = true
+	}
 	if slices.ContainsFunc(roles, func(r Role) bool { return r.Term.Any }) {
 		e.unnamed = e.addType(unnamedType)
 		e.unnamed.Label = anyType
@@ -157,7 +179,7 @@ func (t *Type) noteUsage() {
 	t.usage = make([]usage, len(t.Paths))
 	for _, role := range t.Roles {
 		t.ReadsAttrs = t.ReadsAttrs || len(t.Paths) > 0 || role.Term.Guard != nil
-		t.Timed = t.Timed || role.Rule.Kind == Expect
+		t.Timed = t.Timed || role.Rule.Waits()
 		for _, in := range role.Rule.inputsFrom(role.Term) {
 			switch slot := slices.IndexFunc(t.Paths, in.path.Equal); {
 			case slot < 0:
@@ -172,7 +194,7 @@ func (t *Type) noteUsage() {
 
 // numberProjections gives the rule's projections the ids from first on, and returns the next.
 func (r *Rule) numberProjections(first int) int {
-	for _, c := range r.conditions() {
+	for _, c := range slices.Concat(r.conditions(), r.Given.conditions()) {
 		for _, in := range c.inputs {
 			if in.projection != nil {
 				in.projection.id, first = first, first+1

@@ -141,6 +141,14 @@ func valueOf(result ref.Val) Value {
 	return Value{number: number{kind: kindOther}, more: &extras{boxed: result}}
 }
 
+// other returns a value of kindOther, or else nil.
+func (v *Value) other() ref.Val {
+	if v.kind != kindOther {
+		return nil
+	}
+	return v.more.boxed
+}
+
 // String spells a number, a string or a time for people.
 func (v *Value) String() string {
 	if r := v.rat(); r != nil {

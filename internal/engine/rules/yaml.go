@@ -207,11 +207,28 @@ func (r *reader) known(fields []field, names ...string) map[string]field {
 			r.report(f.at, fmt.Sprintf("field %q appears twice", f.name), fmt.Sprintf(`it is also on line %d; start a new rule with "- " and a new entity with "---"`, first.at.line))
 		} else if slices.Contains(names, f.name) {
 			byName[f.name] = f
+			r.refuseUnjudged(f.name, f.at)
 		} else {
 			r.report(f.at, fmt.Sprintf("unknown field %.40q", f.name), suggest(f.name, "fields", names))
 		}
 	}
 	return byName
+}
+
+// mapping returns the fields of a field's value, which must have all the needed ones.
+func (r *reader) mapping(f field, hint string, needed []string, optional ...string) map[string]field {
+	entries, ok := r.entries(f.value)
+	if !ok {
+		r.report(f.at, f.name+" must be a mapping", hint)
+		return nil
+	}
+	fields := r.known(entries, slices.Concat(needed, optional)...)
+	for _, name := range needed {
+		if _, ok := fields[name]; !ok && len(fields) == len(entries) {
+			r.report(f.at, fmt.Sprintf("%s lacks the field %q", f.name, name), hint)
+		}
+	}
+	return fields
 }
 
 // scalar returns a node's text, or "" if it has none.

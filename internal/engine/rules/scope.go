@@ -1,0 +1,69 @@
+package rules
+
+import (
+	"time"
+
+	"cel.dev/cel-go/common/types"
+)
+
+// Window keeps a rule from seeing events that are old by their own attributes.
+type Window struct {
+	Last time.Duration
+	// Source is the expression that gives an event's time. Each term's By evaluates it.
+	Source string
+
+	by *Condition
+}
+
+const windowHint = "write window: {last: 1h, by: timestamp(attrs.time)}"
+
+func (r *reader) window(f field) *Window {
+	fields, w := r.mapping(f, windowHint, []string{"last", "by"}), &Window{}
+	if last, ok := fields["last"]; ok {
+		w.Last = r.duration(last)
+	}
+	if by, ok := fields["by"]; ok {
+		if w.Source, w.by = r.value(by, noNames); w.by != nil && len(w.by.inputs) == 0 {
+			r.report(startOf(by.value), "by reads no attribute", windowHint)
+		}
+	}
+	return w
+}
+
+func (r *reader) marker(f field) *Term {
+	t := r.loneTerm(f, &bindings{})
+	if t != nil && t.Name != "" {
+		r.report(startOf(f.value), "the term of since cannot have a name", `a past can have several latest markers, so remove "as `+t.Name+`"`)
+	}
+	return t
+}
+
+// plan gives a By to the trigger, and to each term that looks at its past.
+func (w *Window) plan(r *Rule) {
+	for _, t := range r.windowed() {
+		by, _, _ := new(Plan).check(w.by, nil, t)
+		t.By = &by
+	}
+}
+
+// windowed lists the terms whose events have a time in the rule's window.
+func (r *Rule) windowed() []*Term {
+	if r.Window == nil {
+		return nil
+	}
+	terms := append([]*Term{r.When}, r.Given.demanded()...)
+	if !r.Kind.looksAhead() {
+		terms = append(terms, r.demanded()...)
+	}
+	return terms
+}
+
+// Instant evaluates a term's By on ev.Args. It reports false unless that gives a timestamp or a number of seconds.
+func (ev *Evaluator) Instant(by *Check) (time.Time, bool) {
+	v := ev.evaluate(by.Condition)
+	if d, ok := v.seconds(); ok {
+		return time.Unix(0, int64(d)), true
+	}
+	t, ok := v.other().(types.Timestamp)
+	return t.Time, ok
+}
