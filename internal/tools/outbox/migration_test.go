@@ -178,7 +178,10 @@ func TestAReleasedClientWorksAcrossTheMigration(t *testing.T) { fromEachRelease(
 
 func workAcross(t *testing.T, db *pgtest.Server) {
 	db.Exec(`CREATE ROLE service; GRANT USAGE ON SCHEMA rove TO service;
-		GRANT SELECT, INSERT, UPDATE ON rove.keys, rove.outbox TO service`)
+		GRANT SELECT, INSERT, UPDATE ON rove.keys TO service; GRANT INSERT ON rove.outbox TO service`)
+	if db.Count("pg_proc WHERE oid = to_regproc('rove.link')") > 0 { // the first release asked for no more
+		db.Exec(`GRANT SELECT, UPDATE ON rove.outbox TO service`)
+	}
 	latest, pending := map[string]string{}, map[string]string{}
 	for i, statement := range []string{"SELECT", outbox.Schema, outbox.Schema} {
 		db.Exec(statement)
@@ -232,9 +235,10 @@ func TestATransactionThatSpansTheMigrationFollowsEveryKey(t *testing.T) {
 		}
 		db.Exec(outbox.Schema)
 		for key, tx := range open {
+			before := ask(t, db.DB, latestOfKey, key)
 			db.Exec(emitPaid, key)
-			if got, want := ask(t, tx, latestOfKey, key), ask(t, db.DB, latestOfKey, key); got != want {
-				t.Errorf("the latest event of %.9s is %s, not %s", key, got, want)
+			if got, want := ask(t, tx, latestOfKey, key), ask(t, db.DB, latestOfKey, key); got != want || got == before {
+				t.Errorf("the latest event of %.9s is %s, and went from %s to %s for others", key, got, before, want)
 			}
 		}
 	})
