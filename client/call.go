@@ -16,6 +16,8 @@ import (
 type call struct {
 	client *Client
 	number uint64
+	// applies, if set, says whether the note holds yet. An event that is asked about before then gains nothing from it.
+	applies func() bool
 
 	written flow                              // what was gained before the last write, which a reader of the whole body follows
 	later   flow                              // what has been gained since
@@ -27,8 +29,8 @@ type call struct {
 	count   uint64  // the bytes or messages written
 	relayed []relayed
 	ended   bool
-	// database, if set, is that of the transaction whose events read the note. Its tickets are left out.
-	database string
+	// omit, if set, picks references that the note leaves out.
+	omit func(ID) bool
 }
 
 // relayed is a body of which the flow had read so many bytes by the last write.
@@ -132,7 +134,7 @@ func (k *call) withStrays(t Token) Token {
 
 // parts returns the note, by the given view of a follower. The caller holds mu.
 func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
-	written, later := withoutTickets(view(&k.written), k.database), withoutTickets(view(&k.later), k.database)
+	written, later := withoutReferences(view(&k.written), k.omit), withoutReferences(view(&k.later), k.omit)
 	for _, r := range k.relayed { // a gateway sees its origin's end only after its own last write
 		if r.whole.Load() && r.count.Load() == r.bytes {
 			written = written.Join(refer(r.counted(r.bytes)...))
@@ -144,6 +146,9 @@ func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
 
 // soFar returns what the note says of a key now.
 func (k *call) soFar(entity, key string) []clientproto.Part {
+	if k.applies != nil && !k.applies() {
+		return nil
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if excess := k.excess.Load(); excess != nil && excess.Has(dropfilter.MarkOf(entity, key)) {

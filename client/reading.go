@@ -12,7 +12,7 @@ import (
 // its key, so the flows that hold a reading add its references to each event and token anew.
 type reading struct {
 	unread []ID // or just Lost
-	ticket bool // it stands for an attached transaction
+	ticket bool // it stands for an open transaction
 
 	count atomic.Uint64        // the bytes that have been read
 	whole atomic.Bool          // those are all, though the reader may have yet to see the end

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"regexp"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -18,7 +21,7 @@ type Querier interface {
 // SQL returns the Query that runs on db.
 func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
 
-// Tx is a PostgreSQL transaction that can also hold events. Commit it with its own Commit, not the inner one's.
+// Tx is a PostgreSQL transaction that can also hold events. Commit it with its own Commit. After the inner one's, the flow is unsure of its events.
 type Tx struct {
 	*sql.Tx
 	*TxEvents
@@ -41,9 +44,19 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 	tx, database := b.tx, b.database
 	wrapped := &Tx{tx, c.newTxEvents(ctx, SQL(tx)), b.released}
 	if wrapped.database = database; database != "" {
+		wrapped.isOver = watchEnd(tx)
+		var first uint64 // the ticket of the transaction that gave the name
 		// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
 		wrapped.announce = func(ctx context.Context, k *ticket) error {
-			k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
+			if k.sources == nil {
+				k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
+				wrapped.openGate(k)
+				wrapped.hold(k, []ID{k.gate.reference()})
+			}
+			if first = cmp.Or(first, k.number); k.number != first && mayHaveMoved(ctx, tx, database) {
+				k.astray = true
+				k.gate.later.join(lostToken)
+			}
 			_, err := tx.ExecContext(ctx, "SET LOCAL rove.flow = '"+k.token+" "+k.sources[0]+"'")
 			return err
 		}
@@ -53,6 +66,28 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 		return ctx, nil, err
 	}
 	return wrapped.ctx, wrapped, nil
+}
+
+// watchEnd returns a function that reports whether tx's Commit or Rollback may have been called. It sends nothing to the database.
+func watchEnd(tx *sql.Tx) func() bool {
+	var over atomic.Bool
+	return func() bool {
+		if over.Load() {
+			return true
+		}
+		// Stmt refuses another database's statement, and first says whether the transaction is done. It waits only while one is ending.
+		refusal := make(chan error, 1)
+		go func() { refusal <- tx.StmtContext(context.Background(), new(sql.Stmt)).Close() }()
+		select {
+		case err := <-refusal:
+			if !errors.Is(err, sql.ErrTxDone) {
+				return false
+			}
+		case <-time.After(time.Second):
+		}
+		over.Store(true)
+		return true
+	}
 }
 
 var (
@@ -157,6 +192,9 @@ func (tx *Tx) Rollback() error {
 	defer tx.mu.Unlock()
 	if k := tx.ticket; k != nil && errors.Is(err, sql.ErrTxDone) { // the inner one may have been committed
 		tx.handOver(k, markEnded)
+	} else if k != nil {
+		k.gate.later.drain()
+		k.closeGate()
 	}
 	return err
 }

@@ -2,6 +2,8 @@ package client
 
 import (
 	"crypto/rand"
+	"database/sql"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -20,7 +22,7 @@ const (
 // ticketTokenBytes bounds the token that each event from SQL has in its row.
 const ticketTokenBytes = 4 << 10
 
-// maxUnseen bounds the attached transactions that a flow refers to anew at each event. A rollback ends none.
+// maxUnseen bounds the transactions that a flow refers to anew at each event. The driver's own rollback ends none.
 const maxUnseen = 8
 
 // A process names its tickets at random, and numbers them. Its own name may not be fit for SQL.
@@ -36,8 +38,9 @@ type ticket struct {
 	sources []string
 	token   string // the flow's past, with the reference to the note
 	note    *call
+	astray  bool // the transaction may run in another database than the sources name
 
-	// Under Attach the program has the driver's own commit, and may use it unseen.
+	// The program has the driver's own commit, and may use it unseen.
 	unseen *reading // what the flows hold meanwhile
 	gate   *call    // a note that has the ticket, unless Commit was called
 }
@@ -63,11 +66,23 @@ func (k *ticket) include(c *Client, f *flow) {
 	k.warn(c, f)
 }
 
-// watch gives the flows a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate.
-func (t *TxEvents) watch(k *ticket) {
-	k.gate = t.client.newCall()
+func (t *TxEvents) openGate(k *ticket) {
+	k.gate = &call{client: t.client, applies: t.isOver}
+	t.client.notes.open(k.gate)
 	runtime.AddCleanup(k, (*call).end, k.gate)
 	k.gate.later.join(refer(k.references(event.Unread)...))
+}
+
+func (k *ticket) closeGate() {
+	if k.gate != nil {
+		k.unseen.end(nil)
+		k.gate.end()
+	}
+}
+
+// watch gives the flows a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate.
+func (t *TxEvents) watch(k *ticket) {
+	t.openGate(k)
 	probes := k.references(event.Unread)
 	for i, id := range probes {
 		r, _ := event.ReferenceOf(id)
@@ -78,7 +93,7 @@ func (t *TxEvents) watch(k *ticket) {
 	t.hold(k, event.JoinIDs(probes, nil))
 }
 
-// hold replaces what the flows hold of an attached transaction.
+// hold replaces what the flows hold of an open transaction.
 func (t *TxEvents) hold(k *ticket, references []ID) {
 	old := k.unseen
 	k.unseen = &reading{unread: references, ticket: true}
@@ -118,6 +133,15 @@ func isTicket(id ID, database string) bool {
 	return ok && database != "" && strings.HasPrefix(r.Writer, database+"/")
 }
 
+// needless returns a test for the references that this transaction's events leave out. The caller holds mu.
+func (t *TxEvents) needless() func(ID) bool {
+	database, gate := t.database, ID{}
+	if t.ticket != nil && t.ticket.gate != nil {
+		gate = t.ticket.gate.reference()
+	}
+	return func(id ID) bool { return id == gate || isTicket(id, database) }
+}
+
 func withoutTickets(past Token, database string) Token {
 	if database == "" {
 		return past
@@ -126,7 +150,7 @@ func withoutTickets(past Token, database string) Token {
 }
 
 func withoutReferences(past Token, unwanted func(ID) bool) Token {
-	if past.many == nil {
+	if past.many == nil || unwanted == nil {
 		return past
 	}
 	return tokenOf(past.many.Without(unwanted))
@@ -138,11 +162,15 @@ func (t *TxEvents) commit(commit func() error) error {
 	k := t.ticket
 	if k != nil { // the events exist only from the commit, so they follow all that the flows have by now
 		k.note.mu.Lock()
-		k.note.database = t.database
+		k.note.omit = t.needless()
 		k.note.mu.Unlock()
 		k.note.wrote(1)
-		if k.gate != nil { // an ORM's hooks may emit in the function, before the commit or after it
+		switch {
+		case k.gate == nil:
+		case t.isOver == nil: // an ORM's hooks may emit in the function, before the commit or after it
 			t.hold(k, k.references(event.Unread))
+			k.gate.later.drain()
+		case !t.isOver():
 			k.gate.later.drain()
 		}
 	}
@@ -157,7 +185,7 @@ func (t *TxEvents) commit(commit func() error) error {
 		t.handOver(k, markCommitted)
 		return nil
 	}
-	if k.gate != nil { // perhaps since the transaction was over
+	if k.gate != nil && (t.isOver == nil || errors.Is(err, sql.ErrTxDone)) { // perhaps since the transaction was over
 		k.gate.later.join(refer(k.references(event.Unread)...))
 	}
 	t.handOver(k, markEnded)
@@ -167,13 +195,14 @@ func (t *TxEvents) commit(commit func() error) error {
 // handOver gives the flows a ticket whose transaction has ended. The caller holds mu.
 func (t *TxEvents) handOver(k *ticket, mark uint64) {
 	t.dropTicket()
+	gained := refer(k.references(mark)...)
+	if k.astray {
+		gained = gained.Join(lostToken)
+	}
 	for _, f := range t.flows {
-		t.client.absorb(f, refer(k.references(mark)...), nil)
+		t.client.absorb(f, gained, nil)
 	}
-	if k.unseen != nil {
-		k.unseen.end(nil)
-		k.gate.end()
-	}
+	k.closeGate()
 }
 
 // dropTicket needs mu.

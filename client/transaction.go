@@ -21,6 +21,8 @@ type TxEvents struct {
 	ctx    context.Context
 	// announce tells the database of a ticket, and gives that its sources.
 	announce func(context.Context, *ticket) error
+	// isOver reports whether the driver's transaction may have ended. Under Attach nothing tells, and it is nil.
+	isOver func() bool
 
 	mu       sync.Mutex
 	flows    []*flow // that of ctx, and any other that emitted or ran a statement
@@ -121,7 +123,7 @@ func (t *TxEvents) after(k Key, flows ...*flow) map[string]uint64 {
 		ids, _ := f.addPast(nil, k.Entity, k.Key)
 		ids = t.client.strays.addPast(ids, k.Entity, k.Key, f.origin)
 		f.mu.Unlock()
-		for _, id := range slices.DeleteFunc(ids, func(id ID) bool { return isTicket(id, t.database) }) {
+		for _, id := range slices.DeleteFunc(ids, t.needless()) {
 			after[id.Source] = max(after[id.Source], id.Seq)
 		}
 	}

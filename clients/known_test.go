@@ -28,16 +28,6 @@ func (s shop) shipping(key string, right ...string) error {
 	return nil
 }
 
-func TestAnEventJustAfterACommitOnTheInnerTransactionIsNotMisjudged(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	s.Relay(s.cluster.URLs()...)
-	rollBack, ship := s.innerCommit("O1")
-	ship()
-	rollBack()
-	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
-}
-
 // The cluster asks about the event only once the second commit has passed, since no relay runs until then.
 func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
@@ -47,6 +37,19 @@ func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 	})
 }
 
+func TestAnEventAfterACommitStatementOnTheInnerTransactionIsNotMisjudged(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
+	s.must(nil, err)
+	s.must(nil, tx.Emit(ctx, "order", "O1", "paid"))
+	s.must(tx.Tx.Exec("COMMIT"))
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.must(nil, tx.Commit())
+	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
+}
+
 func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Exec(deferredSchema)
@@ -54,40 +57,6 @@ func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T)
 		s.do(s.till(s.URL), plain(nested(payment("O1"))), emit("shipped", order("O1")))
 		known.Bug(s.T, s.shipping("O1", "satisfied"))
 	})
-}
-
-// The client sees one connection throughout.
-func TestAPoolerThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	other := s.Replica()
-	other.Exec("SELECT pg_promote()")
-	s.Relay(s.cluster.URLs()...)
-	pool, route := openMovable(t, s.URL)
-	route.pooled = true
-	for try := range 20 { // the name is kept for under a second
-		route.target.Store(&s.URL)
-		time.Sleep(time.Second)
-		before := s.databaseIn(s.commit(pool))
-		route.target.Store(&other.URL)
-		key := fmt.Sprint("O", try)
-		if ctx := s.commit(pool, key); s.databaseIn(ctx) == before {
-			s.caller.Emit(ctx, "order", key, "shipped")
-			known.Bug(t, s.shipping(key, "satisfied", "inconclusive"))
-			return
-		}
-	}
-	known.Bug(t, nil)
-}
-
-// A copy of the disk starts with the original's timeline, so it has its name.
-func TestACloneThatServesBesideItsOriginalKeepsItsEdges(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	clone := s.Clone()
-	s.Relay(s.cluster.URLs()...)
-	s.caller.Emit(s.commit(clone.DB, "O1"), "order", "O1", "shipped")
-	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
 }
 
 // Allocations stand for time. The test is not parallel, since they are counted for the whole process.

@@ -6,19 +6,21 @@ import (
 	"database/sql/driver"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/stdlib"
+	_ "github.com/lib/pq" // the driver named "postgres"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/pgtest"
 )
 
 // movable connects to whichever database is the target, as a name in the DNS would.
 type movable struct {
 	target atomic.Pointer[string]
-	pooled bool         // open connections move too, as behind a pooler
 	opened atomic.Int64 // counts the connections
 	stale  atomic.Int64 // those up to this number fail at their next BEGIN
 }
@@ -50,14 +52,6 @@ func (c *movableConn) open() error {
 		c.Conn = conn.(*stdlib.Conn)
 	}
 	return err
-}
-
-func (c *movableConn) ResetSession(ctx context.Context) error {
-	if !c.route.pooled {
-		return c.Conn.ResetSession(ctx)
-	}
-	_ = c.Close()
-	return c.open()
 }
 
 func (c *movableConn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
@@ -97,6 +91,124 @@ func TestAPoolThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
 	}
 	other.Relay(s.cluster.URLs()...)
 	s.want(paidAndShipped(keys...)...)
+}
+
+// The till sees one connection throughout, and the second database has no relay until the first one's has had its say.
+func TestAPoolerThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		pooler, other := s.Pooler(""), s.Replica()
+		other.Exec("SELECT pg_promote()")
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(pooler.URL + oneConnection)
+		var keys, want []string
+		for n := range 3 {
+			pooler.PointAt(other)
+			keys = append(keys, fmt.Sprint("O", n))
+			o, unpaid := order(keys[n]), order(fmt.Sprint("unpaid ", n))
+			s.do(till, transaction(serializable, write("placed", o), write("paid", o)), emit("shipped", o))
+			pooler.PointAt(s.Server)
+			s.do(till, transaction(serializable), emit("shipped", unpaid))
+			want = append(want, unpaid.Key+" paid-first violated")
+		}
+
+		// The pooler moves between two transactions that the program makes of one.
+		gate, o := s.begin(), order("astray")
+		s.must(gate.Exec("LOCK orders"))
+		var work sync.WaitGroup
+		work.Go(func() {
+			s.do(till, transaction(query("LOCK orders"), query("COMMIT"), query("BEGIN"), write("placed", o), write("paid", o)), emit("shipped", o))
+		})
+		s.Await("pg_locks WHERE NOT granted", 1)
+		pooler.PointAt(other)
+		s.must(nil, gate.Commit())
+		work.Wait()
+		want = append(want, "astray paid-first inconclusive")
+		s.want(want...)
+		other.Relay(s.cluster.URLs()...)
+		s.want(append(append(want, "astray placed-first satisfied"), paidAndShipped(keys...)...)...)
+	})
+}
+
+// serializable fails if a query has come before it.
+var serializable = query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+
+func TestTransactionsAreJudgedInSessionsThatLackTheName(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		var want []string
+		for settings, first := range map[string]step{"": serializable, "server_reset_query_always = 1": query("SELECT 1")} {
+			pooler := s.Pooler(settings)
+			var open []*sql.Tx
+			for range 5 {
+				tx, err := pooler.DB.Begin()
+				s.must(nil, err)
+				open = append(open, tx)
+			}
+			for _, tx := range open {
+				s.must(nil, tx.Rollback())
+			}
+			till := s.till(pooler.URL)
+			for n := range 8 {
+				o, unpaid := order(fmt.Sprint("O", n, settings)), order(fmt.Sprint("unpaid", n, settings))
+				s.do(till, transaction(first, write("placed", o), write("paid", o)), transaction(), emit("shipped", o), emit("shipped", unpaid))
+				want = append(append(want, unpaid.Key+" paid-first violated"), paidAndShipped(o.Key)...)
+			}
+		}
+		s.want(want...)
+	})
+}
+
+// A copy of the disk has the original's identifier and timeline. Neither one's relay may speak for the other.
+func TestACloneThatServesBesideItsOriginalKeepsItsEdges(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		servers := [...]*pgtest.Server{s.Server, s.Clone()}
+		var want []string
+		for i, writing := range servers {
+			s.Server = servers[1-i]
+			relay, till := s.Relay(s.cluster.URLs()...), s.till(writing.URL)
+			begun, attached, unpaid := order(fmt.Sprint("begun ", i)), order(fmt.Sprint("attached ", i)), order(fmt.Sprint("unpaid ", i))
+			s.do(till, transaction(write("placed", begun), write("paid", begun)), emit("shipped", begun))
+			s.do(till, flushed(write("placed", attached), write("paid", attached)), emit("shipped", attached))
+			s.do(s.till(s.URL), transaction(), emit("shipped", unpaid))
+			want = append(want, unpaid.Key+" paid-first violated")
+			s.want(want...)
+			own := writing.Relay(s.cluster.URLs()...)
+			want = append(want, paidAndShipped(begun.Key, attached.Key)...)
+			s.want(want...)
+			_, _ = relay.Kill(), own.Kill()
+		}
+	})
+}
+
+// Unlike pgx, lib/pq closes a connection whose transaction is not in the state that it expects.
+func TestLibPQKeepsItsConnectionAndItsEdges(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	pool, err := sql.Open("postgres", s.URL)
+	s.must(nil, err)
+	defer pool.Close()
+	pool.SetMaxOpenConns(1)
+	session := func() (pid int) {
+		s.must(nil, pool.QueryRow("SELECT pg_backend_pid()").Scan(&pid))
+		return pid
+	}
+	first := session()
+	for key, rest := range map[string][]step{
+		"committed":   nil,
+		"chained":     {query("COMMIT AND CHAIN"), query("SELECT 1")},
+		"rolled back": {fail},
+		"aborted":     {try(query("SELECT 1/0"))},
+		"refused":     {query("INSERT INTO checked_at_commit VALUES (1), (1)")},
+	} {
+		o := order(key)
+		pay := transaction(append([]step{serializable, write("placed", o), write("paid", o)}, rest...)...)
+		s.must(nil, goTill{rove: s.caller, pool: pool, db: pool}.run(client.Fork(t.Context()), []step{query("RESET ALL"), try(pay), emit("shipped", o)}))
+		if session() != first {
+			t.Fatalf("%s: the connection was replaced", key)
+		}
+	}
+	s.want(append(paidAndShipped("committed", "chained"), "rolled back paid-first violated", "aborted paid-first violated", "refused paid-first violated")...)
 }
 
 func TestBeginPassesOverStaleConnections(t *testing.T) {

@@ -23,15 +23,21 @@ func (s shop) commit(db *sql.DB, keys ...string) context.Context {
 }
 
 // The flows stand for messages that wait in a queue, while their notes leave the database, it crashes, and the relay is replaced.
+// The new run of the server could be a copy, so it can't say that an earlier transaction had no events.
 func TestATicketOutlivesItsRowsAndItsRelay(t *testing.T) {
 	t.Parallel()
-	s := openShop(t, "10m", nil)
+	s := openShop(t, "30s", nil)
 	relay := s.Relay(s.cluster.URLs()...)
 	stored, empty := s.commit(s.DB, "stored"), s.commit(s.DB)
 	early := s.commit(s.DB, "early")
 	s.Await("rove.notes", 0)
 	s.caller.Emit(early, "order", "early", "shipped")
 	s.want(append(paidAndShipped("early"), "stored placed-first satisfied")...)
+	unpaid := s.commit(s.DB)
+	_ = relay.Kill()
+	relay = s.Relay(s.cluster.URLs()...)
+	s.caller.Emit(unpaid, "order", "unpaid", "shipped")
+	s.want(append(paidAndShipped("early"), "stored placed-first satisfied", "unpaid paid-first violated")...)
 	_ = relay.Kill()
 	waiting := s.commit(s.DB, "waiting")
 	s.Restart()
@@ -39,7 +45,7 @@ func TestATicketOutlivesItsRowsAndItsRelay(t *testing.T) {
 		s.caller.Emit(ctx, "order", key, "shipped")
 	}
 	s.Relay(s.cluster.URLs()...)
-	s.want(append(paidAndShipped("early", "stored", "waiting"), "empty paid-first violated")...)
+	s.want(append(paidAndShipped("early", "stored", "waiting"), "unpaid paid-first violated", "empty paid-first inconclusive")...)
 }
 
 func TestAFrozenRelayLeavesItsQuestionsToAnother(t *testing.T) {

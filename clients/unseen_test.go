@@ -95,3 +95,56 @@ func TestADeferredRollbackNoticesACommitOnTheInnerTransaction(t *testing.T) {
 	ship()
 	s.want(paidAndShipped("O1")...)
 }
+
+// Each event is asked about while its wrapper is open, or around its end.
+func TestAnEventJustAfterACommitOnTheInnerTransactionIsNotMisjudged(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	var want []string
+	for inner, outcome := range map[string]string{"committed": "inconclusive", "rolled back": "violated", "open": "violated"} {
+		for name, end := range map[string]func(*client.Tx) error{"Commit": (*client.Tx).Commit, "Rollback": (*client.Tx).Rollback} {
+			for _, waits := range []bool{true, false} {
+				for _, exports := range []bool{true, false} {
+					key := fmt.Sprint(inner, name, waits, exports)
+					ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
+					s.must(nil, err)
+					s.must(nil, tx.Emit(ctx, "order", key, "placed"))
+					s.must(nil, tx.Emit(ctx, "order", key, "paid"))
+					switch inner {
+					case "committed":
+						s.must(nil, tx.Tx.Commit())
+					case "rolled back":
+						s.must(nil, tx.Tx.Rollback())
+					}
+					if exports {
+						ctx = s.caller.Import(t.Context(), s.caller.Export(ctx))
+					}
+					s.caller.Emit(ctx, "order", key, "shipped")
+					s.caller.Emit(ctx, "order", "not "+key, "shipped")
+					if waits {
+						s.must(nil, s.shipping(key, outcome))
+					}
+					_ = end(tx)
+					want = append(want, key+" paid-first "+outcome, "not "+key+" paid-first violated")
+					if inner == "committed" || inner == "open" && name == "Commit" {
+						want = append(want, key+" placed-first satisfied")
+					}
+				}
+			}
+		}
+	}
+	s.want(want...)
+}
+
+func TestAnEventWithinABegunTransactionNeedsNoRelay(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
+	s.must(nil, err)
+	s.caller.Emit(ctx, "order", "early", "shipped")
+	s.want("early paid-first violated")
+	s.caller.Emit(ctx, "order", "last", "shipped")
+	s.must(nil, tx.Commit())
+	s.want("early paid-first violated", "last paid-first violated")
+}

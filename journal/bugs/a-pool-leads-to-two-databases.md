@@ -1,6 +1,6 @@
 # A pool leads to two databases
 
-This replaces what [an ORM commits unseen](an-orm-commits-unseen.md) says of a pool that moves. It also says why four other wrong verdicts stay.
+This replaces what [an ORM commits unseen](an-orm-commits-unseen.md) says of a pool that moves. It also says why four other wrong verdicts stayed. [Three were later fixed](a-session-names-its-server.md).
 
 **Problem.** Go kept a database's name for each pool. After a change in the DNS, a pool has connections to both databases for as long as the old ones live, and not only for a second.
 A ticket could then name one database while its transaction ran in the other. The first one's relay said that it had no events, and a paid order's shipping was violated.

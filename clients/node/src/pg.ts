@@ -1,5 +1,6 @@
 import type { Client } from "./client.js";
 import type { Queryable } from "./outbox.js";
+import { begin } from "./session.js";
 import { TxEvents } from "./transaction.js";
 
 const QUOTED = /'.*?'|".*?"|--[^\n]*|\/\*.*?\*\/|\$[a-z_]*\$.*?\$[a-z_]*\$/gis;
@@ -33,17 +34,6 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
     const callback = (error: unknown, db?: C): void => (error ? reject(error) : take(db));
     Promise.resolve(pool.connect(callback as never) as Promise<C> | undefined).then(take, reject);
   });
-}
-
-/** The names that connections have given lately. Behind a pooler, a name changes at a failover. */
-const databases = new WeakMap<object, { name: string; until: number }>();
-
-async function databaseOf(db: Queryable): Promise<string> {
-  const [known, now] = [databases.get(db), performance.now()];
-  if (known && now < known.until) return known.name;
-  const name = String((await db.query("SELECT rove.database() AS result")).rows[0]?.result);
-  databases.set(db, { name, until: now + 1000 });
-  return name;
 }
 
 /**
@@ -100,8 +90,7 @@ export async function transaction<C extends Connection, T>(
   };
   let settle: ((committed: boolean) => void) | undefined;
   try {
-    const database = await databaseOf(db);
-    await db.query("BEGIN");
+    const database = await begin(db);
     events = new TxEvents(rove, db, undefined, database);
     await events.enter();
     const result = await work(including(db, events), events);

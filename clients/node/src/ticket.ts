@@ -42,6 +42,8 @@ export class Ticket {
   /** The flow's past, with the reference to the note. */
   readonly token: string;
   sources: readonly string[] = [];
+  /** The transaction may run in another database than the sources name. */
+  astray = false;
   readonly #first: Token;
   readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
   readonly #note: Call;
@@ -122,7 +124,8 @@ export class Ticket {
     if (this.#unseen) this.#unseen.over = true;
     if (!committed) this.#doubt.token = this.#references(UNREAD); // the transaction may have been over
     this.#gate?.end();
-    return this.#references(committed ? COMMITTED : ENDED);
+    const references = this.#references(committed ? COMMITTED : ENDED);
+    return this.astray ? references.join(Token.lost) : references;
   }
 }
 

@@ -2,6 +2,7 @@ import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
 import { type Flow, flows, inFlow } from "./flow.js";
 import { call, type Queryable, type StoredEvent } from "./outbox.js";
+import { mayHaveMoved } from "./session.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Ticket, TICKET_PROCESS, withoutTickets } from "./ticket.js";
 import { Token } from "./token.js";
@@ -33,6 +34,8 @@ export class TxEvents {
   #database: string | undefined;
   readonly #ownsStart: boolean;
   #ticket: Ticket | undefined;
+  /** The ticket of the transaction that gave the database's name. */
+  #first: number | undefined;
   /** Settles once the database has the ticket. */
   #entered: Promise<unknown> | undefined;
   #ended = false;
@@ -70,6 +73,8 @@ export class TxEvents {
     if (this.#ownsStart) {
       // Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
       ticket.sources = [`?${this.#database}/${TICKET_PROCESS}?${ticket.number}`];
+      if ((this.#first ??= ticket.number) !== ticket.number)
+        void mayHaveMoved(this.inside, this.#database).then((moved) => (ticket.astray ||= moved));
       await this.inside.query(`SET LOCAL rove.flow = '${ticket.token} ${ticket.sources[0]}'`);
     } else {
       const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token };

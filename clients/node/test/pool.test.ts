@@ -35,6 +35,12 @@ test("a transaction takes a pool that knows no callbacks", async (t) => {
   const db = { query, release() {}, on() {}, off() {} };
   const refuse = (): Promise<void> => Promise.reject(new Error("refused"));
   await assert.rejects(transaction(caller, { query, connect: async () => db }, refuse), /refused/);
-  const shapes = statements.map((sql) => sql.replace(/ = .*/, ""));
-  assert.deepEqual(shapes, ["SELECT rove.database() AS result", "BEGIN", "SET LOCAL rove.flow", "ROLLBACK"]);
+  const shapes = statements.map((sql) => sql.replace(/( = |, ).*/, ""));
+  assert.deepEqual(shapes, [
+    "SELECT set_config('rove.database'",
+    "BEGIN",
+    "SHOW rove.database",
+    "SET LOCAL rove.flow",
+    "ROLLBACK",
+  ]);
 });

@@ -68,13 +68,13 @@ BEGIN
         ) latest);
 END $$;
 
--- The name under which this database's relays answer for its tickets. It changes when the database is copied or fails over,
--- since a relay could then take a transaction that happened elsewhere for one with no events.
+-- The name under which this database's relays answer for its tickets. It changes at each start of the server and at a failover, since a relay
+-- could then take a transaction that happened elsewhere for one with no events. From inside, the start of a disk's copy looks like a restart.
 CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN 'db.' || left(encode(sha256(convert_to(concat_ws(' ',
         rove.id(), (SELECT oid FROM pg_database WHERE datname = current_database()),
-        (pg_control_system()).system_identifier,
+        (pg_control_system()).system_identifier, encode(timestamptz_send(pg_postmaster_start_time()), 'hex'),
         greatest((pg_control_checkpoint()).timeline_id, (pg_control_recovery()).min_recovery_end_timeline)), 'UTF8')), 'hex'), 12);
 END $$;
 
