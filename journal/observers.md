@@ -52,9 +52,12 @@ On real nodes, the two cuts above now call nobody down, and lose 0 of 402 and 0 
 
 ## Check
 
-The ledger takes from the faults alone, and not from any node's belief, which links and machines were well. It fails a verdict that two machines publish if either could hear a third for the 3 s before.
+The ledger takes from the faults alone, and not from any node's belief, which links and machines were well. It fails a verdict that two machines publish if either could hear a third for the 200 ms before, plus the round trip of a distant link.
+
+That bound was 3 s at first. A node that returned was heard for 250 ms before it was up, and one that was down was pinged once a second, so two disks published for 0.2 to 1.4 s after a cut healed.
+Both delays now lapse while only two holders work. The tighter check then failed 3 of about 900 seeds. In the two that we read, one was the ledger's fault: a slow sync had outlasted the disk's sickness.
+In the other a second holder went down in the 250 ms after a third had woken. So the need is now judged on the draft of the view, and not when the answer comes.
 
 ## Limits
 
-A node that returns is heard for 250 ms before it is up, and one that is down is pinged only once a second. Two disks publish meanwhile.
 An observer whose watch has just begun gives the node 320 ms and the longest known round trip for its first answer.

@@ -47,9 +47,9 @@ type joiner struct {
 	drafted bool
 }
 
-// wants is the state that the node should be in.
-func (p *peer) wants(now time.Duration) cluster.NodeState {
-	back := p.wellFrom != 0 && now-p.wellFrom >= steady && p.deadline == 0
+// wants is the state that the node should be in. One that the circle needs is back at its first answer.
+func (p *peer) wants(now time.Duration, needed bool) cluster.NodeState {
+	back := p.wellFrom != 0 && (needed || now-p.wellFrom >= steady && p.deadline == 0)
 	switch {
 	case p.state == cluster.Left:
 		return cluster.Left
@@ -120,7 +120,7 @@ func (l *leader) tickPeers() {
 	for i := range l.state.Nodes {
 		p := l.peers[l.state.Nodes[i].ID]
 		p.stuck = p.stuckAt != 0 && l.now >= p.stuckAt+stalledWait+extra // it has had its patience before saying so
-		l.urgent = l.urgent || p.wants(l.now) != p.state
+		l.urgent = l.urgent || p.wants(l.now, l.circle().needs(&l.state.Nodes[i])) != p.state
 	}
 	l.joiners = slices.DeleteFunc(l.joiners, func(j joiner) bool { return j.drafted && l.now-j.at > restartGrace })
 }
@@ -133,7 +133,7 @@ func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 		l.pingThroughAThird(n, p)
 	}
 	p.pingAt = l.now + l.retryAfter(n)
-	if p.silent {
+	if p.silent && !l.circle().needs(n) {
 		p.pingAt = l.now + max(time.Second, beatFor(len(l.state.Nodes)))
 	}
 }
@@ -228,7 +228,7 @@ func (l *leader) onStatus(s status) {
 	} else {
 		p.wellFrom, p.stuckAt, p.stuck = cmp.Or(p.wellFrom, l.now), 0, false
 	}
-	l.urgent = l.urgent || p.wants(l.now) != p.state
+	l.urgent = l.urgent || p.wants(l.now, l.circle().needs(n)) != p.state
 }
 
 // noteJoiner queues a new process. To replace another of the same name, it must
@@ -244,7 +244,7 @@ func (l *leader) noteJoiner(j joiner, pinged time.Duration) {
 		return
 	}
 	l.changed = true
-	l.urgent = l.urgent || l.state.Named(n.Name).Working()
+	l.urgent = l.urgent || l.state.Named(n.Name).Working() || l.circle().needs(n)
 }
 
 func (l *leader) onReports(reports []cluster.Report) {

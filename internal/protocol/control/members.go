@@ -40,10 +40,17 @@ func (l *leader) updateNodes(next *state.State) {
 	for i := range next.Nodes {
 		n := &next.Nodes[i]
 		p := l.peer(n)
-		if want := p.wants(l.now); want != n.State {
+		if want := p.wants(l.now, false); want != n.State {
 			l.setState(n, want)
 		}
 		n.CopyTime = cmp.Or(p.copyTime, n.CopyTime)
+	}
+	rest := circleOf(&next.View)
+	for i := range next.Nodes {
+		n := &next.Nodes[i]
+		if want := l.peer(n).wants(l.now, rest.needs(n)); want != n.State {
+			l.setState(n, want)
+		}
 	}
 	admitted := map[cluster.NodeID]lineage{}
 	for i, j := range l.joiners {
@@ -131,7 +138,7 @@ func (l *leader) handedOver(n *cluster.Node, seats int) bool {
 func (l *leader) heir() (heir state.Voter) {
 	for _, v := range l.state.Voters {
 		n := l.state.Node(v.Node)
-		able := v.ID != l.group.ID() && l.peer(n).wants(l.now) == cluster.Up && !n.Restarting && l.quiet(v) < roster.Lately
+		able := v.ID != l.group.ID() && l.peer(n).wants(l.now, false) == cluster.Up && !n.Restarting && l.quiet(v) < roster.Lately
 		if best := l.state.Node(heir.Node); able && (heir.ID == 0 || !best.Prompt() || n.Prompt() && (!best.Holds && n.Holds || !best.Lasts() && n.Lasts())) {
 			heir = v
 		}

@@ -33,6 +33,10 @@ func circleOf(v *cluster.View) circle {
 
 func (c circle) few() bool { return c.holders <= fewHolders }
 
+// needs reports whether a node that does not work would be the third holder of two that publish alone.
+// They must stop as soon as either hears it, so it is pinged all the time, and is up at its first answer.
+func (c circle) needs(n *cluster.Node) bool { return n.Holds && c.holders == cluster.MinQuorum }
+
 // observers yields the next working nodes after the one at a position. Those of a holder are holders.
 func (c circle) observers(at int) iter.Seq[*cluster.Node] {
 	return func(yield func(*cluster.Node) bool) {

@@ -8,8 +8,8 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// heardWithin is how long two machines may go on alone after one of them could hear a third again.
-const heardWithin = 3 * time.Second
+// heardWithin is how long two machines may take to hear a third and tell each other, on top of a distant one's round trip.
+const heardWithin = 200 * time.Millisecond
 
 // troubles is when something last kept machines from hearing each other. It is taken from the faults, and not from what the nodes believe.
 type troubles struct {
@@ -18,7 +18,9 @@ type troubles struct {
 	delay  time.Duration
 }
 
-func (n *Node) noteTrouble() { n.world.troubles.anyAt = n.world.Now }
+func (n *Node) noteTrouble() { n.world.troubles.lastUntil(n.world.Now) }
+
+func (t *troubles) lastUntil(end time.Duration) { t.anyAt = max(t.anyAt, end) }
 
 func (t *troubles) noteLost(from, to *Node, now time.Duration) {
 	if t.lostAt == nil {
@@ -29,7 +31,8 @@ func (t *troubles) noteLost(from, to *Node, now time.Duration) {
 
 func (t *troubles) noteSent(w *World, from *Node) {
 	if w.Net.Late > 0 || w.Net.Delay != t.delay || from.Sick != (Sickness{}) || w.Costs != (Costs{}) {
-		t.anyAt, t.delay = w.Now, w.Net.Delay
+		t.lastUntil(w.Now)
+		t.delay = w.Net.Delay
 	}
 }
 
@@ -48,7 +51,12 @@ func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 		return // they may have been unable to change the view
 	}
 	for _, third := range w.Nodes {
-		hears := func(n *Node) bool { return w.troubles.couldHear(n, third, since) }
+		hears := func(n *Node) bool {
+			if far := w.Net.Distance; far != nil {
+				return w.troubles.couldHear(n, third, since-far(n, third)-far(third, n)-5*far(pair[0], pair[1]))
+			}
+			return w.troubles.couldHear(n, third, since)
+		}
 		if third.holds && !slices.Contains(pair, third) && slices.ContainsFunc(pair, hears) {
 			w.Failf("%s and %s have published alone, though one of them hears %s: %.200v", pair[0].Name, pair[1].Name, third.Name, v)
 		}

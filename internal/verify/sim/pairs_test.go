@@ -56,7 +56,7 @@ func TestAHolderThatOneOtherHearsStaysUp(t *testing.T) {
 				s.Run(200 * ms)
 			}
 			s.NewReader(verdict.AllOutcomes, true).Connect(leader)
-			s.Run(heardWithin + s.Between(0, time.Second))
+			s.Run(3*time.Second + s.Between(0, time.Second))
 			s.cutFrom(n, slices.DeleteFunc(slices.Clone(s.Nodes), func(other *Node) bool { return other == friend }), 1+s.Rand.IntN(3), s.chance(0.5))
 			for range 50 {
 				if s.keepViolating(leader, 100*ms); !s.View().Node(n.Core.Control().Self()).Working() {
