@@ -34,6 +34,10 @@ The cost is a question to the client for each event within a transaction, with n
 - A context can see `database/sql` let go of it, by a call of `Done`. Nothing promises that, and drivers call `Done` too.
 - The probe of `Attach` needs a relay, and could never be final, since `Begin` takes no lock.
 
+## Checks
+
+The tests run on PostgreSQL 15 and PgBouncer 1.18. They failed for each of three planted bugs: no start time in the name, no check of a later transaction's name, and a gate that never sees the inner commit.
+
 ## What stays: an unseen commit before an empty one
 
 Take "write, emit, `Commit` with a function that commits" and "write, `COMMIT`, emit, `Commit` with a function that does nothing". The library gets the same calls with the same results, and the database gets the same statements.
