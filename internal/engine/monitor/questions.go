@@ -32,8 +32,8 @@ type questions struct {
 	askAt time.Duration
 }
 
-// longestPause is the most time between two occasions on which the home asks.
-const longestPause = time.Minute
+// LongestPause is the most time between two occasions on which the home asks.
+const LongestPause = time.Minute
 
 func (q *questions) find(waiter int) (int, bool) {
 	return slices.BinarySearchFunc(q.open, waiter, func(x question, waiter int) int { return x.waiter - waiter })
@@ -143,9 +143,12 @@ func (m *Monitor) compactQuestions(old []byte) {
 func (m *Monitor) expireQuestions(now time.Duration) {
 	if q := &m.questions; len(q.open) > 0 && q.askAt <= now {
 		m.out.asks = true
-		m.commit(codec.Uint(m.begin(tagAskAt), later(now, min(max(now-q.oldest(), limits.AskAtHome), longestPause))))
+		m.commit(codec.Uint(m.begin(tagAskAt), later(now, min(max(now-q.oldest(), limits.AskAtHome), LongestPause))))
 	}
 }
+
+// AwaitsNotes reports whether a question is open.
+func (m *Monitor) AwaitsNotes() bool { return len(m.questions.open) > 0 }
 
 // DueQuestions returns the open questions if Expire has just found it time to ask them. It is due before Verdicts. The result is the caller's to keep.
 func (m *Monitor) DueQuestions() (due []Question) {

@@ -12,6 +12,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -259,7 +260,12 @@ func (c *Core) receive(frame []byte) error {
 
 func (c *Core) receiveControl(message []byte) error {
 	defer c.noticeView()
-	return c.control.Receive(c.now, message)
+	err := c.control.Receive(c.now, message)
+	if step := c.control.Now(c.now) - c.env.Now; step > limits.ClockBehind && c.env.View != nil {
+		c.Advance(c.now)
+		c.host.ClockCaughtUp(step)
+	}
+	return err
 }
 
 func (c *Core) receiveDetoured(frame []byte) error {

@@ -40,7 +40,9 @@ func (h *Host) noteWaiting(events []event.Event) {
 // recallArrivals is due before events are judged.
 func (h *Host) recallArrivals(s *resident, events []waiting) {
 	for i := 0; i < len(events) && h.env.Watermarks.Remembers(); i++ {
-		h.env.Watermarks.Recall(s.key(), events[i].event())
+		if events[i].arrival != restamped {
+			h.env.Watermarks.Recall(s.key(), events[i].event())
+		}
 	}
 }
 

@@ -6,8 +6,10 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 )
 
 // maxHostLead is how far a host's time may be ahead. One that has run on through an outage would set deadlines that are late by all of it, and is about to start again.
@@ -33,7 +35,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		m.Read(r)
 		switch {
 		case r.Err() != nil:
-		case m.HostTime > h.env.Now+maxHostLead, h.mayBeAheadOf(&m), h.mayHaveOutwaited(m.Key, m.Since):
+		case m.Deadline != 0 && m.HostTime > h.env.Now+maxHostLead, h.mayBeAheadOf(&m), h.mayHaveOutwaited(m.Key, m.Since):
 			h.env.Stats.Unserved++
 		case m.Rules > h.env.NewestRules(): // its record needs the digest of that version
 			h.set.keepForView(from, message)
@@ -95,6 +97,20 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 // commit's deadline early. A commit that is only late looks the same, until this node has checked its time in the host's term.
 func (h *home) mayBeAheadOf(c *peerproto.Commit) bool {
 	return c.HostTerm > h.env.Clock.CheckedTerm && h.env.Now-c.HostTime > limits.DeadlineSlack/2
+}
+
+func (h *home) nearsDeadline(rec *replica.Record) bool {
+	return rec.Deadline != 0 && rec.Deadline <= h.env.Now+monitor.LongestPause
+}
+
+// doubtsArrivals reports whether a host's stamps could let a late answer pass: see host/standstill.go.
+func (h *home) doubtsArrivals(hostTime time.Duration, key string, rec replica.Record) bool {
+	now := h.env.Now
+	if now-hostTime <= limits.ClockBehind || !h.nearsDeadline(&rec) {
+		return false
+	}
+	// One that waits for notes has the time of its next question in place of its deadline.
+	return rec.Deadline <= now || !h.load(key, &rec) || h.set.monitor.AwaitsNotes()
 }
 
 // own copies a string that aliases a message or a table.

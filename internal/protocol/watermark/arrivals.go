@@ -100,6 +100,14 @@ func (s *arrivals) Committed(key string, e *event.Event, now time.Duration) {
 	}
 }
 
+// Postpone moves all first arrivals, since the clock that stamped them may have been behind. Rounds bring back those of other nodes.
+func (s *arrivals) Postpone(by, now time.Duration) {
+	for digest, a := range s.events {
+		a.first, a.last = min(a.first+by, now), min(a.last+by, now)
+		s.events[digest] = a
+	}
+}
+
 // AwaitSenders says that this node has kept events of any key out, from one time until now. Their senders get limits.DeadlineGrace to come back.
 func (s *arrivals) AwaitSenders(since, now time.Duration) {
 	lower(&s.senders, now.Truncate(quickRound), since)

@@ -66,6 +66,9 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 	if err != nil || w.round > m.Now+mostSkew || m.Now-w.round > limits.RefusedLease {
 		return err
 	}
+	if len(w.nodes) == 1 && m.Now-w.round > limits.ClockBehind { // its clock may have stood still
+		clear(w.events)
+	}
 	n.rounds.tree.study(m.View)
 	g := n.join(m, w.round)
 	switch {

@@ -197,19 +197,52 @@ func TestWatermarksTakeAFewFramesForEachNodeAtAnySize(t *testing.T) {
 	}
 }
 
-// A suspended machine's monotonic clock may stand still. The answer reaches it before any word of the time does.
-func TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill(t *testing.T) {
-	const suspended = 5 * time.Second
-	s := heldStage(t, 0)
-	n := s.followingSpare()
-	s.ack(n, askEvent)
+// suspend stops a machine, and its monotonic clock with it.
+func (s *stage) suspend(n *Node, length time.Duration) {
 	n.Cut(true, true)
 	n.Pause(true)
-	s.Run(suspended)
-	n.boot += suspended
+	s.Run(length)
+	n.boot += length
 	n.Cut(false, false)
 	n.Pause(false)
-	s.ack(n, answerEvent)
+}
+
+// The answer reaches the machine before any word of the time does.
+func TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill(t *testing.T) {
+	const within = 3 * time.Second
+	roles := map[string]func(*stage) *Node{"a host": (*stage).followingSpare, "the home": func(s *stage) *Node { return s.home }}
+	for role, choose := range roles {
+		for _, suspended := range []time.Duration{1500 * ms, 3 * time.Second, 5 * time.Second} {
+			for _, deaf := range []time.Duration{0, 300 * ms, 1500 * ms} {
+				t.Run(fmt.Sprint(role, " for ", suspended, ", then cut off for ", deaf), func(t *testing.T) {
+					s := heldStage(t, 0)
+					n := choose(s)
+					s.ack(n, askEvent)
+					s.Run(max(0, within+promisedSlack-suspended))
+					s.suspend(n, suspended)
+					n.Cut(deaf > 0, deaf > 0)
+					s.submit(n, answerEvent)
+					s.Run(deaf)
+					n.Cut(false, false)
+					s.Run(time.Second)
+					s.ack(s.Nodes[(slices.Index(s.Nodes, n)+1)%len(s.Nodes)], answerEvent)
+					if s.noneOverdue(t) == nil {
+						t.Error("an answer that came a second or more late has passed")
+					}
+				})
+			}
+		}
+	}
+}
+
+// No other node sees the answer before it is in the shard's log.
+func TestALateAnswerDoesNotPassAtASuspendedHomeThatWasNotReplaced(t *testing.T) {
+	s := heldStage(t, 0)
+	s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return frame[0] != peerproto.Data }
+	s.Run(time.Second)
+	s.ack(s.home, askEvent)
+	s.suspend(s.home, 5*time.Second)
+	s.submit(s.home, answerEvent)
 	var broken error
 	if s.noneOverdue(t) == nil {
 		broken = errors.New("an answer that came 2 s late has passed")

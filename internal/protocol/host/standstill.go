@@ -1,0 +1,56 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+)
+
+// A suspended machine's clock may stand still, so a stamp says only that an event came no earlier. The time at which
+// its commit reaches the home bounds it from above. If that is past a deadline and well past the host's time, the home
+// sends its own time back, which tells a clock that is behind from a slow message. See journal/bugs/clock-that-stood-still.md.
+
+// arrivalCheck is what a home's time has shown of an event's stamp.
+type arrivalCheck uint8
+
+const (
+	unchecked arrivalCheck = iota
+	confirmed
+	restamped
+)
+
+// checkArrivals holds the stamps of a monitor's waiting events against a grant's time, if it has one.
+func (h *Host) checkArrivals(s *resident, homeTime time.Duration) {
+	for i := 0; i < len(s.events) && homeTime != 0; i++ {
+		w := &s.events[i]
+		w.arrival = max(w.arrival, confirmed)
+		if homeTime-h.env.Now > limits.ClockBehind {
+			w.arrival, w.event().Arrived = restamped, homeTime
+		}
+	}
+}
+
+// allChecked reports whether a home may trust the stamps of some events. It has checked a delegation's itself.
+func allChecked(events []waiting) bool {
+	return !slices.ContainsFunc(events, func(w waiting) bool { return w.arrival == unchecked && w.batch.delegation == 0 })
+}
+
+// ClockCaughtUp says that cluster time has just stepped forward, by more than limits.ClockBehind.
+// Any event that is here may have come that much later than its stamp says, so no fold of one is sent again.
+func (h *Host) ClockCaughtUp(by time.Duration) {
+	now := h.env.Now
+	h.env.Watermarks.Postpone(by, now)
+	for _, b := range slices.Concat(h.queue.tagged, h.queue.large.all()) {
+		for i := b.taken; i < len(b.Events); i++ {
+			b.Events[i].Arrived += by
+		}
+	}
+	for _, b := range slices.Backward(h.residents.busy) {
+		for i := range b.events {
+			e := b.events[i].event()
+			e.Arrived = min(e.Arrived+by, now)
+		}
+		h.giveUp(b.resident)
+	}
+}

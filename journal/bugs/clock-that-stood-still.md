@@ -1,0 +1,25 @@
+# A late answer passed at a machine whose clock had stood still
+
+**Seen** in the simulator. A machine was suspended for 5 s with its monotonic clock. An answer reached it before any heartbeat did, got a stamp from 5 s earlier, and passed although it was 2 s late.
+
+**Cause.** A node's own clock gives only a lower bound on the time, and the stamp took it for the time.
+
+**Options.**
+
+- Have every stamp wait for the next heartbeat. That adds up to 100 ms to every verdict, and more in a large cluster.
+- Look at the wall clock. It stands still too when a virtual machine is paused.
+- Stamp at the home. A timely answer that is slow on its way would then be `overdue`.
+- Use the home's time as an upper bound, and look closer only if the two bounds disagree about a deadline. This was chosen, since a commit that reaches its home before the deadline needs no check at all.
+
+**Fix.** Past a deadline, the home refuses a commit or a delegation whose host's time is over 0.6 s behind. A slow message looks the same, so the grant carries the home's time, and the host tells the two apart: a message can't arrive before it was sent.
+A host that is behind stamps the events with the home's time, and one that is not commits again and says that it has checked.
+A node that hears the time first moves the stamps of all that it holds by the step, and has their senders try again. Rounds ignore the first arrivals in a lone node's word that is 0.6 s old.
+The 0.6 s and an answer's slack of 0.25 s stay within the second that is promised. The grant's own delay adds to that.
+
+**Cost.** One byte in a commit and in a grant. A commit that takes over 0.6 s to arrive, and then finds its deadline passed, is folded twice.
+At first only a refusal carried the time. Over a link of 1.4 s the extra trip outlasted the sender, so a hop's own grant now has it too, if the deadline is under a minute away.
+
+**Still open.** If the suspended machine is the key's home too, no other node sees the answer before it is in the log. Normally the home has been replaced by then. With the control group down it has not, and the answer passes.
+A follower could refuse the entry, but the next leader may adopt it from the old one's log.
+
+**Test.** `TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill` suspends a host or the home for 1.5 to 5 s, with and without a cut afterwards.
