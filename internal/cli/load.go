@@ -20,6 +20,12 @@ type LoadCmd struct {
 	Connection
 	LoadWorkload `group:"Workload"`
 
+	Workload    string        `enum:"kestrel,sleeping,endless" default:"kestrel" group:"Workload" help:"Kestrel's parcels, sleeping monitors with open deadlines, or endless keys."`
+	Filled      bool          `group:"Sleeping and endless workloads" help:"Wake the sleeping monitors that an earlier run with this --live and --seed made."`
+	DueTogether int           `group:"Sleeping and endless workloads" placeholder:"N" help:"At the end, let so many deadlines fall due together."`
+	Lead        time.Duration `default:"30s" group:"Sleeping and endless workloads" help:"The time for setting those deadlines."`
+	ReportEvery time.Duration `default:"1m" group:"Sleeping and endless workloads" help:"How often to print a line."`
+
 	Via          load.Via      `enum:"client,http,stream,dry" default:"client" help:"How to send events: client, http, stream or dry."`
 	Duration     time.Duration `default:"30s" help:"Length of the measured window."`
 	Warmup       time.Duration `default:"3s" help:"Time under load before the measured window."`
@@ -90,12 +96,22 @@ func (c *LoadCmd) Run(ctx context.Context, out *Output) error {
 	if c.OneRule {
 		rules = kestrel.ReleaseOrderRules
 	}
+	if c.Workload != "kestrel" {
+		rules = load.DrillRules
+	}
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(load.GCPercent))
+	}
 	var report *load.Report
 	var err error
 	switch {
 	case c.PrintRules:
 		_, err := io.WriteString(out.Stdout, rules)
 		return err
+	case c.Workload != "kestrel" && (c.Out != "" || len(c.Merge) > 0):
+		return errors.New("--out and --merge are only for the kestrel workload")
+	case c.Workload != "kestrel":
+		return c.drill(ctx, out)
 	case c.Out != "":
 		return c.writeFile(ctx, out)
 	case len(c.Merge) > 0:
@@ -116,24 +132,30 @@ func (c *LoadCmd) Run(ctx context.Context, out *Output) error {
 	return nil
 }
 
-func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.Report, error) {
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(load.GCPercent))
-	}
-	report, err := load.Run(ctx, load.Options{
-		Workload: c.config(len(c.URL), load.NewPrefix()), Rules: rules, ReplaceRules: c.ReplaceRules,
+func (c *LoadCmd) options() load.Options {
+	return load.Options{
+		Workload: c.config(len(c.URL), load.NewPrefix()), ReplaceRules: c.ReplaceRules,
 		Cluster: c.apiConfig(), Via: c.Via,
 		Warmup: c.Warmup, Duration: c.Duration, Settle: c.Settle,
 		FullSpeed: c.FullSpeed, Window: c.Window, Tick: c.Tick, Linger: c.Linger, Lanes: c.Lanes, Calls: c.Calls,
 		Part: c.Part, StartAt: c.StartAt, SubscribeAt: c.SubscribeAt, WholeStream: c.WholeStream, SkipHistory: c.Prefix == nil,
-		OnSecond: func(p load.Progress) {
-			out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)
-		},
-	})
-	if errors.Is(err, load.ErrOtherRules) {
-		err = fmt.Errorf("%w: use another cluster, or pass --replace-rules", err)
 	}
-	return report, err
+}
+
+func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.Report, error) {
+	o := c.options()
+	o.Rules, o.OnSecond = rules, func(p load.Progress) {
+		out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)
+	}
+	report, err := load.Run(ctx, o)
+	return report, adviseOnRules(err)
+}
+
+func adviseOnRules(err error) error {
+	if errors.Is(err, load.ErrOtherRules) {
+		return fmt.Errorf("%w: use another cluster, or pass --replace-rules", err)
+	}
+	return err
 }
 
 func (c *LoadCmd) writeFile(ctx context.Context, out *Output) (err error) {

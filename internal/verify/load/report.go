@@ -81,9 +81,10 @@ type Second struct {
 
 // Faults counts all that went wrong: bad verdicts, and events that were not acknowledged.
 func (r *Report) Faults() int64 {
-	v := r.Verdicts
-	return v.Wrong + v.Missing + v.Doubled + v.Inconclusive + r.Unacknowledged
+	return r.Verdicts.faults() + r.Unacknowledged
 }
+
+func (v *Verdicts) faults() int64 { return v.Wrong + v.Missing + v.Doubled + v.Inconclusive }
 
 func (r *run) report(t *tally, stall time.Duration) *Report {
 	acked, _ := r.driver.answered()

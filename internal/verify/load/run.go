@@ -133,23 +133,23 @@ func (r *run) connect(ctx context.Context) (err error) {
 // ErrOtherRules means that the cluster has rules that a run would replace.
 var ErrOtherRules = errors.New("the cluster has rules of its own, which the workload's would replace")
 
-func (r *run) installRules(ctx context.Context, cluster *apiclient.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Settle)
+func (o *Options) installRules(ctx context.Context, cluster *apiclient.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, o.Settle)
 	defer cancel()
 	text, err := cluster.Rules(ctx)
 	if err != nil && apiclient.StatusOf(err) != http.StatusNotFound {
 		return fmt.Errorf("read the cluster's rules: %w", err)
 	}
 	switch string(text) {
-	case r.Rules:
+	case o.Rules:
 		return nil
-	case "", kestrel.Rules, kestrel.ReleaseOrderRules:
+	case "", kestrel.Rules, kestrel.ReleaseOrderRules, DrillRules:
 	default:
-		if !r.ReplaceRules {
+		if !o.ReplaceRules {
 			return ErrOtherRules
 		}
 	}
-	if _, err := cluster.PutRules(ctx, []byte(r.Rules)); err != nil {
+	if _, err := cluster.PutRules(ctx, []byte(o.Rules)); err != nil {
 		return fmt.Errorf("install the workload's rules: %w", err)
 	}
 	return nil

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/audit/fault"
+	"rove.example/rove/internal/verify/load"
+)
+
+func (b *bench) step(ctx context.Context, name string) (err error) {
+	d, more := b.drill, load.For(b.Duration)
+	if name == "due" {
+		more = d.DueTogether(b.Due, b.Lead)
+		b.lap("set")
+	}
+	go b.profile(ctx, name)
+	switch name {
+	case "fill":
+		d.Fill()
+	case "idle":
+		fault.Wait(ctx, b.Duration)
+	case "full":
+		d.Rush(d.Wakes, more)
+	case "endless":
+		d.Pace(d.Sessions, b.Rate, b.eachMinute(name, more))
+	default:
+		var over atomic.Bool
+		changed := make(chan error, 1)
+		go func() {
+			changed <- b.change(ctx, name, load.For(b.Duration))
+			over.Store(true)
+		}()
+		d.Pace(d.Wakes, b.Rate, b.eachMinute(name, func() bool { return more() || !over.Load() }))
+		err = <-changed
+	}
+	cost := b.usage.Take()
+	lap, failed := d.Finish(name)
+	b.usage.Take()
+	b.show(lap, cost)
+	return errors.Join(err, failed)
+}
+
+func (b *bench) lap(name string) {
+	lap, _ := b.drill.Lap(name) // the step's end reports a failure
+	b.show(lap, b.usage.Take())
+}
+
+// eachMinute is more, and prints a line a minute.
+func (b *bench) eachMinute(name string, more func() bool) func() bool {
+	minute := load.For(time.Minute)
+	return func() bool {
+		goOn := more()
+		if goOn && !minute() {
+			minute = load.For(time.Minute)
+			b.lap(name)
+		}
+		return goOn
+	}
+}
+
+// change does to the nodes what a step calls for, and waits until all shards are fully copied again.
+func (b *bench) change(ctx context.Context, step string, more func() bool) (err error) {
+	running := slices.DeleteFunc(b.cluster.All(), func(n *local.Node) bool { return !n.Running() })
+	last := running[len(running)-1]
+	switch step {
+	case "restart":
+		for i := 0; i < len(running) && err == nil; i++ {
+			err = errors.Join(running[i].StopForRestart(ctx), b.start(ctx, running[i]))
+		}
+	case "kill":
+		fault.Wait(ctx, time.Second) // so that deadlines are open
+		last.Kill()
+		fault.Wait(ctx, 3*time.Second) // and the others have noticed
+	case "add":
+		_, err = b.cluster.Add(ctx)
+	case "remove":
+		err = last.Stop(ctx)
+	case "soak":
+		for i := 0; err == nil; i++ {
+			if fault.Wait(ctx, b.Churn); !more() || ctx.Err() != nil {
+				break
+			}
+			err = b.replace(ctx, running[i%len(running)], i%3 == 2)
+		}
+	default:
+		return nil
+	}
+	return errors.Join(err, b.cluster.WaitHealthy(ctx))
+}
+
+// replace puts an empty node at the address of one that leaves or dies.
+func (b *bench) replace(ctx context.Context, n *local.Node, dies bool) (err error) {
+	if dies {
+		n.Kill()
+	} else {
+		err = n.Stop(ctx)
+	}
+	return errors.Join(err, os.RemoveAll(n.Dir), b.start(ctx, n))
+}
+
+func (b *bench) start(ctx context.Context, n *local.Node) error {
+	began := time.Now()
+	if err := n.Restart(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("  %s was ready %.1f s after its start\n", n.Name, time.Since(began).Seconds())
+	return b.cluster.WaitHealthy(ctx)
+}
