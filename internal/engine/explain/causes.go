@@ -108,6 +108,9 @@ func (q *inquiry) blameStep(step rules.Step, candidates []*vertex, target *verte
 		q.blame(schema.Intervened, "%v came between %v and %v.", between, v, target)
 		return v
 	}
+	if q.latest(candidates, q.inTriggersPast) == nil && q.blameHidden(step.Term) {
+		return nil
+	}
 	unlinked := func(v *vertex) bool { return v != q.trigger && !v.hazy && !target.hazy && !target.before(v) }
 	v := cmp.Or(
 		q.latest(candidates, q.inTriggersPast, unlinked), q.earliest(candidates, q.inTriggersPast),

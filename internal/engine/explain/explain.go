@@ -188,6 +188,7 @@ func definition(r *rules.Rule) string {
 	if r.Where != nil {
 		text += " where " + r.Where.Source
 	}
+	text += r.ScopeText()
 	if r.Kind == rules.Expect {
 		text += " within " + r.Within.String()
 	}

@@ -34,6 +34,7 @@ type inquiry struct {
 	rule    *rules.Rule
 	trigger *vertex
 	picks   []pick
+	sight   sight
 }
 
 // pick is the event that comes nearest to matching a term.
@@ -102,6 +103,9 @@ func (q *inquiry) investigate() {
 	if q.trigger != nil {
 		q.mark(q.trigger, schema.AsTrigger)
 	}
+	if f.Outcome != verdict.Satisfied.String() {
+		defer q.narrow()()
+	}
 	is := func(r verdict.Reason) bool { return f.Reason == r.String() }
 	switch {
 	case q.rule == nil:
@@ -123,6 +127,7 @@ func (q *inquiry) investigate() {
 		q.showDoubt()
 	case q.trigger.hazy:
 		q.blame(schema.Undetermined, "%v or part of its past has expired or is unreachable, so only the monitor's message is known.", q.trigger)
+	case is(verdict.RuleError) && q.blameUnknownSight():
 	case is(verdict.RuleError):
 		q.showUnknown()
 	case q.rule.Kind == rules.Expect:

@@ -23,6 +23,9 @@ var randomRules = []string{
 	"when: t as t; expect: a as p; within: 1s; where: p.n == t.n",
 	"when: t; require: a as p -> not x[attrs.n == p.n] -> b -> not *",
 	`when: t as t; assert: count("a", attrs.n == t.n) < sum("b", attrs.n)`,
+	"when: t; require: a -> not x -> b; window: {last: 1s, by: attrs.n}",
+	"when: t; require: a -> b, b; since: x",
+	`when: t; assert: distinct("a", attrs.n) == 1; since: x`,
 	"never: a || b",
 	"never: a -> not x -> b, t",
 }
@@ -57,7 +60,7 @@ func TestEveryViolationOfAWholeHistoryGetsATrueCause(t *testing.T) {
 			}
 		}
 	}
-	if len(seen) != 9 {
+	if len(seen) != 10 {
 		t.Errorf("the histories did not show every kind of cause: %v", seen)
 	}
 }

@@ -63,5 +63,5 @@ func (q *inquiry) describeTotal(total *rules.Total) string {
 	if subtotal.Events() == 1 {
 		noun = "event"
 	}
-	return fmt.Sprintf("%s, over %d %s", clip(result.String(), maxName), subtotal.Events(), noun)
+	return fmt.Sprintf("%s, over %d %s%s", clip(result.String(), maxName), subtotal.Events(), noun, q.rule.ScopeText())
 }

@@ -29,7 +29,7 @@ func (m *Monitor) findBetween(b *rules.Barrier) bool {
 	}
 	for x := m.next(c); x > from && !s.exhausted(); x = m.next(c) {
 		m.pickFact(&s.own, b.Term, x)
-		if m.failedOf(b.Checks) == nil && m.happenedBefore(from, x) {
+		if m.failedOf(b.Checks) == nil && m.happenedBefore(from, x) && m.inWindow(b.Term, &s.own) {
 			return true
 		}
 	}

@@ -64,7 +64,7 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
 // judgePattern gives the verdict of a require or forbid rule on the current event, a sure trigger.
 func (m *Monitor) judgePattern(role *rules.Role) {
 	rule, id := role.Rule, m.current.id
-	if m.current.unsure && rule.Pattern.EndsWithNot() {
+	if m.current.unsure && (rule.Since != nil || rule.Pattern.EndsWithNot()) {
 		m.giveUnsure(rule)
 		return
 	}

@@ -165,6 +165,11 @@ func (m *Monitor) sayTwins() {
 // It looks at nothing else, so the words do not depend on the order of arrival.
 func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 	o, chains := &m.out, rule.Pattern.Chains
+	if rule.Scoped() {
+		o.say("its past has no match of ", clip(rule.Pattern.String()), clip(rule.ScopeText()))
+		m.sayWhere(rule)
+		return
+	}
 	for _, chain := range chains {
 		for _, step := range chain {
 			if !m.hasEvent(step.Term, guardLayer) {

@@ -61,7 +61,7 @@ func (g *generator) total() string {
 	if g.chance(40) {
 		return "count(" + typ + g.oneOf("", "", ", attrs.ok", ", attrs.n == ?.n", ", attrs.ok && attrs.n < ?.n", ", attrs.n * 0.1 + 0.2 == 0.3") + ")"
 	}
-	return g.oneOf("sum", "sum", "min", "max") + "(" + typ + ", " + g.oneOf("attrs.n", "attrs.n", "attrs.n * 0.1", "attrs.n / 3", "attrs.n - ?.n", "has(attrs.n) ? attrs.n : 0") + ")"
+	return g.oneOf("sum", "sum", "min", "max", "distinct") + "(" + typ + ", " + g.oneOf("attrs.n", "attrs.n", "attrs.n * 0.1", "attrs.n / 3", "attrs.n - ?.n", "has(attrs.n) ? attrs.n : 0") + ")"
 }
 
 func (g *generator) assertion() string {
@@ -92,12 +92,23 @@ func (g *generator) pattern(maxTerms int, lastNot bool) string {
 	return text
 }
 
+// scope writes the fields that narrow what a rule sees, if any.
+func (g *generator) scope() (spec string) {
+	if g.chance(20) {
+		spec += "; window: " + g.oneOf("{last: 1s, by: attrs.n}", "{last: 500ms, by: attrs.n / 2}", "{last: 1ms, by: attrs.n}", "{last: 3s, by: timestamp(int(attrs.n))}")
+	}
+	if g.chance(20) {
+		spec += "; since: " + g.term(false)
+	}
+	return spec
+}
+
 func (g *generator) rule(maxTerms int) string {
 	g.names = nil
 	var spec string
 	switch kind := g.oneOf("require", "require", "forbid", "forbid", "never", "expect", "assert"); kind {
 	case "assert":
-		spec = "when: " + g.term(false) + " as t; assert: " + strings.ReplaceAll(g.assertion(), "?.", "t.") + g.oneOf("", "", "; unordered: ignore")
+		spec = "when: " + g.term(false) + " as t; assert: " + strings.ReplaceAll(g.assertion(), "?.", "t.") + g.oneOf("", "", "; unordered: ignore") + g.scope()
 		if g.chance(60) {
 			return spec
 		}
@@ -107,7 +118,7 @@ func (g *generator) rule(maxTerms int) string {
 	case "expect":
 		spec = "when: " + g.term(true) + "; expect: " + g.term(true) + "; within: 1h"
 	default:
-		spec = "when: " + g.term(true) + "; " + kind + ": " + g.pattern(maxTerms, true)
+		spec = "when: " + g.term(true) + "; " + kind + ": " + g.pattern(maxTerms, true) + g.scope()
 	}
 	for strings.Contains(spec, "?.") {
 		spec = strings.Replace(spec, "?", g.oneOf(append(slices.Clone(g.names), "attrs")[:max(len(g.names), 1)]...), 1)

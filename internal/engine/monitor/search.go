@@ -29,11 +29,12 @@ type search struct {
 	others cursor
 	totals []rules.Value
 
-	spare, triggers cursor
-	skipped         set   // by triggers
-	answers         []int // instances
-	todo            []int32
-	rulings         []ruling
+	spare, triggers  cursor
+	skipped          set   // by triggers
+	hidden, doubtful set   // for narrowTo
+	answers          []int // instances
+	todo             []int32
+	rulings          []ruling
 
 	evaluator rules.Evaluator
 	// The search gives up when evaluator.Work passes limit.
@@ -58,8 +59,9 @@ type search struct {
 type level struct {
 	among, not *selection
 	candidates cursor
-	// dropped has the facts that have failed by themselves.
+	// dropped has the facts that are out of sight or have failed by themselves, and all below floor.
 	dropped  set
+	floor    int
 	hopeless hopelessValues
 	tried    int // candidates that have failed since the cursor was opened
 	// witness is a fact of the domain, and no newer one is of any use. joined says that it also
@@ -185,6 +187,9 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 		if s.beside && step.Next == rules.None {
 			m.dropForTrigger(i)
 		}
+		if l.floor = 0; plan.Scope != nil {
+			l.floor = m.hide(&l.dropped, plan.Scope, step.Term, s.sure)
+		}
 		if i == 0 {
 			continue
 		}
@@ -213,7 +218,7 @@ func (m *Monitor) openDomain(c *cursor, i, limit int) {
 	default:
 		m.open(c, l.among, limit, trigger, nil)
 	}
-	c.skip = s.levels[i].dropped
+	c.skip, c.floor = s.levels[i].dropped, max(c.floor, s.levels[i].floor)
 }
 
 // openCandidates starts level i's cursor, given the earlier levels. It returns those that restrict it.
@@ -230,7 +235,7 @@ func (m *Monitor) openCandidates(i int) (culprits uint64) {
 	case step.Next != rules.None:
 		next := s.picks[step.Next].fact
 		m.open(c, l.among, next, next, l.not)
-		c.skip, culprits = l.dropped, 1<<step.Next
+		c.skip, c.floor, culprits = l.dropped, max(c.floor, l.floor), 1<<step.Next
 	case step.Twin != rules.None:
 		m.openDomain(c, i, s.picks[step.Twin].fact)
 		culprits = 1 << step.Twin

@@ -42,6 +42,7 @@ type notes struct {
 	// triggers is for the trigger of an expect rule.
 	triggers triggerIndex
 	total    runningTotal
+	timeline timeline
 }
 
 // byTerm holds a value for each term and layer, for sure matches and for possible ones.
@@ -68,6 +69,7 @@ func (s *search) notesOn(term *rules.Term, l layer, sure bool) *notes {
 		n.triggers.reset()
 		n.precedents.reset()
 		n.total.reset()
+		n.timeline.reset()
 	}
 	return n
 }

@@ -13,9 +13,13 @@ type runningTotal struct {
 	// ofStep has places in subtotals, which most steps share with the one before.
 	ofStep    []int32
 	subtotals []rules.Subtotal
+	// ofBlock serves a Scoped rule in place of those. It has the subtotals of the full blocks that were wholly in sight.
+	ofBlock []rules.Subtotal
 }
 
-func (r *runningTotal) reset() { r.ofStep, r.subtotals = r.ofStep[:0], r.subtotals[:0] }
+func (r *runningTotal) reset() {
+	r.ofStep, r.subtotals, r.ofBlock = r.ofStep[:0], r.subtotals[:0], r.ofBlock[:0]
+}
 
 // judgeAssertion gives the verdict of an assert rule on the current event, a sure trigger.
 func (m *Monitor) judgeAssertion(role *rules.Role) {
@@ -23,7 +27,7 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 	m.allowSearch()
 	s.trigger, s.sure, s.totals = m.pickCurrent(role), false, s.totals[:0]
 	for _, total := range rule.Assertion.Totals {
-		subtotal := m.totalOfPast(total)
+		subtotal := m.totalOfPast(rule, total)
 		if own := total.Term.Role(m.current.typ); own != nil {
 			s.own = m.pickCurrent(own)
 			m.addOwn(total, &subtotal, m.current.guards[own.Index])
@@ -34,7 +38,7 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 	case s.exhausted():
 		m.out.say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
-	case m.current.unsure && !rule.Assertion.Stands(truth):
+	case m.current.unsure && (rule.Since != nil || !rule.Assertion.Stands(truth)):
 		m.giveUnsure(rule)
 	case truth == rules.True:
 		m.sayAssertion(rule, " is true")
@@ -51,25 +55,52 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 func (m *Monitor) sayAssertion(rule *rules.Rule, result string) {
 	m.out.say(clip(rule.Assertion.Source))
 	m.sayWhere(rule)
-	m.out.say(result)
+	m.out.say(clip(rule.ScopeText()), result)
 }
 
-// totalOfPast returns a total over the current event's past.
-func (m *Monitor) totalOfPast(total *rules.Total) (subtotal rules.Subtotal) {
+// totalOfPast returns a total over what its rule sees of the current event's past.
+func (m *Monitor) totalOfPast(rule *rules.Rule, total *rules.Total) (subtotal rules.Subtotal) {
 	h, s := &m.history, &m.search
-	members := m.matching(total.Term, guardLayer, false)
-	if h.large() && !total.ReadsTrigger {
+	members, shared := m.matching(total.Term, guardLayer, false), h.large() && !total.ReadsTrigger
+	if shared && !rule.Scoped() {
 		return m.runTotal(total, members)
 	}
 	c := &s.others
 	m.open(c, members, len(h.facts), len(h.facts), nil)
+	var doubtful set
+	if rule.Scoped() {
+		doubtful = m.narrowTo(c, rule, total.Term)
+	}
 	if h.large() {
 		m.join(c, total.Checks, total.Term, rules.Own, everyLevel)
 	}
 	for f := m.next(c); f != none && !s.exhausted(); f = m.next(c) {
-		m.addFact(total, &subtotal, f)
+		switch block := f >> 6; {
+		case doubtful.has(f):
+			m.pickFact(&s.own, total.Term, f)
+			m.addOwn(total, &subtotal, rules.Unknown)
+		case shared && block < len(h.facts)>>6 && c.word|bitIn(block, f) == members.facts[block] && c.word&doubtful.word(block) == 0:
+			s.evaluator.Merge(total, &subtotal, m.totalOfBlock(total, members, block))
+			c.word = 0
+		default:
+			m.addFact(total, &subtotal, f)
+		}
 	}
 	return subtotal
+}
+
+// totalOfBlock returns a total over all its members in a full block.
+func (m *Monitor) totalOfBlock(total *rules.Total, members *selection, block int) rules.Subtotal {
+	s := &m.search
+	r := &s.notesOn(total.Term, guardLayer, false).total
+	r.ofBlock = append(r.ofBlock, make([]rules.Subtotal, max(0, block+1-len(r.ofBlock)))...)
+	if r.ofBlock[block].Events() == 0 {
+		defer s.excuse(s.evaluator.Work)
+		for word := members.facts[block]; word != 0; word &= word - 1 {
+			m.addFact(total, &r.ofBlock[block], block<<6+bits.TrailingZeros64(word))
+		}
+	}
+	return r.ofBlock[block]
 }
 
 // runTotal is totalOfPast by way of the running total, which it brings up to date.
@@ -79,8 +110,7 @@ func (m *Monitor) runTotal(total *rules.Total, members *selection) rules.Subtota
 	if len(r.ofStep) == 0 {
 		r.ofStep, r.subtotals = append(r.ofStep, 0), append(r.subtotals, rules.Subtotal{})
 	}
-	// A monitor that was just loaded has all to catch up on, which must not change its verdict.
-	work := s.evaluator.Work
+	defer s.excuse(s.evaluator.Work)
 	for step := len(r.ofStep); step < len(h.steps) && !s.stopped(); step++ {
 		base, subtotal := m.totalBefore(total, members, r, h.linksOf(int32(step)))
 		if f := int(h.steps[step].fact); members.facts.has(f) {
@@ -95,8 +125,6 @@ func (m *Monitor) runTotal(total *rules.Total, members *selection) rules.Subtota
 		return rules.Subtotal{}
 	}
 	_, subtotal := m.totalBefore(total, members, r, m.current.links)
-	s.evaluator.Read += s.evaluator.Work - work
-	s.evaluator.Work = work
 	return subtotal
 }
 

@@ -170,8 +170,9 @@ func (m *Monitor) matchBeside(plan *rules.Plan, unlinked int, newest *rules.Role
 	case newest == nil:
 		_, found = m.fill(0)
 	default:
-		s.picks[0] = m.pickCurrent(newest)
-		_, found = m.try(0)
+		if s.picks[0] = m.pickCurrent(newest); m.inWindow(newest.Term, &s.picks[0]) {
+			_, found = m.try(0)
+		}
 	}
 	s.beside = false
 	return found

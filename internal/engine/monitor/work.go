@@ -45,6 +45,12 @@ func (s *search) allow(reduced bool) {
 	}
 }
 
+// excuse takes the work since some count out of the search's account. A monitor that was just loaded has all to
+// catch up on, which must not change its verdict.
+func (s *search) excuse(since int64) {
+	s.evaluator.Read, s.evaluator.Work = s.evaluator.Read+s.evaluator.Work-since, since
+}
+
 func (s *search) exhausted() bool { return s.evaluator.Work > s.limit || s.stopped() }
 
 // Supervise makes later Folds call goOn after each fraction of a millisecond's

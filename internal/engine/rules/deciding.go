@@ -22,7 +22,7 @@ func (s *Set) DecidingTypes() (types []string) {
 func (r *Rule) decidingTerms() (terms []*Term) {
 	switch {
 	case r.AnyOrder || r.Kind == Until:
-		return append(r.demanded(), r.When)
+		return append(r.Demanded(), r.When)
 	case r.Kind != Expect && r.Kind != Never:
 		return []*Term{r.When}
 	}

@@ -19,8 +19,10 @@ type Plan struct {
 	Levels []Level
 	// Concurrent says that level 1's event must not be in the past of level 0's.
 	Concurrent bool
-	// ReadsTrigger says that some check reads an attribute of the trigger.
+	// ReadsTrigger says that a match may hold for one trigger and not for another that follows all its events, apart from "not" terms.
 	ReadsTrigger bool
+	// Scope is the rule, if the plan has its trigger and the rule is Scoped.
+	Scope *Rule
 }
 
 // Level is one term of a Plan, with what can be tested once it has an event.
@@ -35,7 +37,7 @@ type Level struct {
 	Barriers    []Barrier
 }
 
-// Barrier is a "not" term whose guard reads other events, none of which has a later level. The Step of a Level
+// Barrier is a "not" term under a Window, or whose guard reads other events, none of which has a later level. The Step of a Level
 // has no such term. No event between those of From and To may match it and pass the checks.
 type Barrier struct {
 	Term     *Term
@@ -162,6 +164,9 @@ func (in *input) isOwn(own *Term) bool { return own != nil && in.name == ownName
 // newPlan plans a search for chains. With no trigger it leaves out all that depends on one.
 func (r *Rule) newPlan(chains []Chain, trigger *Term) *Plan {
 	p := &Plan{Concurrent: r.Pattern.Concurrent && len(chains) == 2}
+	if trigger != nil && r.Scoped() {
+		p.Scope, p.ReadsTrigger = r, true
+	}
 	starts := make([]int, len(chains))
 	for i, chain := range chains {
 		starts[i] = len(p.Levels)
@@ -188,7 +193,10 @@ func (r *Rule) newPlan(chains []Chain, trigger *Term) *Plan {
 		}
 	}
 	for i := range p.Levels {
-		if p.Levels[i].Not.Tied() {
+		switch level := &p.Levels[i]; {
+		case r.Window != nil && trigger == nil: // it depends on the trigger which events count
+			level.Not = nil
+		case r.Window != nil && level.Not != nil, level.Not.Tied():
 			p.addBarrier(i, trigger)
 		}
 	}
@@ -200,7 +208,7 @@ func (p *Plan) addBarrier(from int, trigger *Term) {
 	level := &p.Levels[from]
 	b := Barrier{Term: level.Not, From: from, To: level.Next, Levels: 1 << from}
 	level.Not = nil
-	checks, last, ok := p.checks(b.Term.Guard.ties, trigger, b.Term)
+	checks, last, ok := p.checks(b.Term.Guard.tied(), trigger, b.Term)
 	if !ok {
 		return
 	}

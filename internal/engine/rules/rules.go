@@ -187,12 +187,12 @@ func (r *Rule) Waits() bool { return r.Kind.looksAhead() || r.Unlinked }
 
 // Terms lists all of the rule's terms, with the trigger first.
 func (r *Rule) Terms() []*Term {
-	terms := slices.Concat([]*Term{r.When}, r.demanded(), r.Given.demanded(), []*Term{r.Since})
+	terms := slices.Concat([]*Term{r.When}, r.Demanded(), r.Given.Demanded(), []*Term{r.Since})
 	return slices.DeleteFunc(terms, func(t *Term) bool { return t == nil })
 }
 
-// demanded lists the terms of the rule's pattern or assertion. r may be nil.
-func (r *Rule) demanded() (terms []*Term) {
+// Demanded lists the terms of the rule's pattern or assertion. r may be nil.
+func (r *Rule) Demanded() (terms []*Term) {
 	if r == nil {
 		return nil
 	}

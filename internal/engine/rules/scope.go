@@ -15,6 +15,20 @@ type Window struct {
 	by *Condition
 }
 
+// Scoped reports whether a Window or Since narrows the rule's own pattern or totals, and not just those of its Given.
+func (r *Rule) Scoped() bool { return (r.Window != nil || r.Since != nil) && !r.Kind.looksAhead() }
+
+// ScopeText says what a Scoped rule sees. It starts with a space, unless it is empty.
+func (r *Rule) ScopeText() (text string) {
+	if r.Scoped() && r.Window != nil {
+		text = " in the last " + r.Window.Last.String()
+	}
+	if r.Scoped() && r.Since != nil {
+		text += " since " + r.Since.Label
+	}
+	return text
+}
+
 const windowHint = "write window: {last: 1h, by: timestamp(attrs.time)}"
 
 func (r *reader) window(f field) *Window {
@@ -51,9 +65,9 @@ func (r *Rule) windowed() []*Term {
 	if r.Window == nil {
 		return nil
 	}
-	terms := append([]*Term{r.When}, r.Given.demanded()...)
+	terms := append([]*Term{r.When}, r.Given.Demanded()...)
 	if !r.Kind.looksAhead() {
-		terms = append(terms, r.demanded()...)
+		terms = append(terms, r.Demanded()...)
 	}
 	return terms
 }

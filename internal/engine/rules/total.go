@@ -55,8 +55,8 @@ type Subtotal struct {
 	value   Value
 	// residue stands in place of value once a sum has passed maxDigits.
 	residue *big.Int
-	// different has the values of distinct. Copies of the Subtotal share it, so only one of them may be added to.
-	different map[Identity]struct{}
+	// different has the values of distinct.
+	different *identities
 }
 
 // Events returns how many events have been added.
@@ -72,21 +72,20 @@ func (ev *Evaluator) Add(t *Total, s *Subtotal, guard Truth) {
 	if s.unknown || t.element == nil {
 		return
 	}
-	ev.addElement(t, s, ev.evaluate(t.element))
+	if element := ev.evaluate(t.element); element.Missing() || element.pastAssertLimit() {
+		s.unknown = true
+	} else {
+		ev.addElement(t, s, element)
+	}
 }
 
 func (ev *Evaluator) addElement(t *Total, s *Subtotal, element Value) {
-	switch {
-	case element.Missing() || element.pastAssertLimit():
-		s.unknown = true
-	case t.function == sumOf:
+	switch t.function {
+	case sumOf:
 		ev.addToSum(s, &element)
-	case t.function == distinctOf:
-		if s.different == nil {
-			s.different = map[Identity]struct{}{}
-		}
+	case distinctOf:
 		id, ok := ev.Identity(&element)
-		s.different[id], s.unknown = struct{}{}, !ok
+		s.different, s.unknown = s.different.with(shortIdentity(id[:]), 0), !ok
 	default:
 		if s.events == 1 {
 			s.value = element
@@ -129,7 +128,7 @@ func (t *Total) Result(s *Subtotal) Value {
 	case t.function == countOf || t.function == sumOf && s.events == 0:
 		return Value{number: intNumber(int64(s.events))}
 	case t.function == distinctOf:
-		return Value{number: intNumber(int64(len(s.different)))}
+		return Value{number: intNumber(int64(s.different.count()))}
 	case s.residue != nil:
 		v = ratValue(shortFraction(s.residue))
 	}

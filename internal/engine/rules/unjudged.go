@@ -4,9 +4,6 @@ import "slices"
 
 // unjudged lists what can be compiled, but what no monitor judges yet.
 var unjudged = []string{
-	"window",
-	"since",
-	"distinct",
 
 	"order",
 	"given",

@@ -109,6 +109,7 @@ const (
 	WhereFailed   CauseKind = "where"
 	AssertFailed  CauseKind = "assert"
 	Intervened    CauseKind = "intervened"
+	OutOfSight    CauseKind = "out_of_sight"
 	Matched       CauseKind = "matched"
 	Late          CauseKind = "late"
 	Awaiting      CauseKind = "awaiting"

@@ -614,7 +614,7 @@ components:
             properties:
               kind:
                 type: string
-                enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, matched, late, awaiting, undetermined]
+                enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, out_of_sight, matched, late, awaiting, undetermined]
               text: {type: string}
               step: {type: string, description: "With never_happened: the term of the rule that no event fits."}
               before: {type: integer, description: "With never_happened: the place in events of the one that the step should precede."}

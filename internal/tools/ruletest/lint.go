@@ -103,7 +103,7 @@ func (ws *warnings) overlap(entity *rules.Entity, rule, earlier *rules.Rule) {
 
 // body is all of a rule but its name and kind.
 func body(rule *rules.Rule) string {
-	text := fmt.Sprint(rule.Demand(), rule.Within)
+	text := fmt.Sprint(rule.Demand(), rule.Within, rule.ScopeText())
 	if rule.When != nil {
 		text += " when " + rule.When.String()
 	}

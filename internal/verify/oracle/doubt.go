@@ -12,6 +12,9 @@ import (
 
 // stands reports whether what was found in the recorded past of an unsure trigger holds whatever else is in its true past.
 func (r *rule) stands(found truth) bool {
+	if r.scope.marker != nil { // more past may hold a marker
+		return false
+	}
 	switch a := r.assertion; r.kind {
 	case expect:
 		return true
@@ -53,11 +56,11 @@ func moves(e ast.Expr) (rise, fall bool) {
 	switch {
 	case with != nil:
 		return rise, fall
-	case name == "count" || name == "max" || name == "min":
+	case name == "count" || name == "distinct" || name == "max" || name == "min":
 		return name != "min", name == "min"
 	}
 	ast.PostOrderVisit(e, ast.NewExprVisitor(func(part ast.Expr) {
-		rise = rise || slices.Contains([]string{"count", "sum", "min", "max"}, part.AsCall().FunctionName())
+		rise = rise || slices.Contains([]string{"count", "sum", "min", "max", "distinct"}, part.AsCall().FunctionName())
 	}))
 	return rise, rise
 }

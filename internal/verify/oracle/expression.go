@@ -112,7 +112,7 @@ func (r *rewriter) rewrite(e ast.Expr) {
 		e.SetKindCase(r.NewCall(e.ID(), byValue+"limited", r.NewCall(e.ID(), byValue+name, args...)))
 	case arithmetic[name] || orderings[name] != nil || unaryFunctions[name] != nil:
 		e.SetKindCase(r.NewCall(e.ID(), byValue+name, args...))
-	case r.isAssertion && slices.Contains([]string{"count", "sum", "min", "max"}, name) && len(args) > 0:
+	case r.isAssertion && slices.Contains([]string{"count", "sum", "min", "max", "distinct"}, name) && len(args) > 0:
 		e.SetKindCase(r.NewIdent(e.ID(), r.addTotal(name, args)))
 	}
 }

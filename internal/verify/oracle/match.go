@@ -131,9 +131,12 @@ func (r *rule) holds(inScope, given []*node, trigger *node) truth {
 		}
 		for _, x := range inScope {
 			if before(from, x) && before(x, to) {
-				result = min(result, a.not.matches(x, names()).not())
+				result = min(result, min(a.not.matches(x, names()), r.scope.inWindow(x, trigger)).not())
 			}
 		}
+	}
+	for _, n := range given {
+		result = min(result, r.scope.sees(inScope, n, trigger))
 	}
 	if r.where == nil {
 		return result

@@ -36,9 +36,13 @@ type rule struct {
 	within    time.Duration
 	// unordered says that the rule reports events that are concurrent with a trigger.
 	unordered bool
+	scope     scope
 }
 
 type ruleText struct {
+	Window windowText
+	Since  string
+
 	Name, When, Require, Forbid, Expect, Never, Assert, Where, Within, Unordered string
 }
 
@@ -96,6 +100,11 @@ func (t ruleText) compile() (*rule, error) {
 	if r.kind == expect {
 		if r.within, err = time.ParseDuration(t.Within); err != nil {
 			return nil, fmt.Errorf("within: %w", err)
+		}
+	}
+	if r.kind != expect {
+		if r.scope, err = compileScope(t.Window, t.Since); err != nil {
+			return nil, err
 		}
 	}
 	r.unordered = (r.kind == forbid || r.kind == assert) && t.Unordered != "ignore"

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"math/big"
+	"slices"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -29,7 +30,12 @@ func (r *rule) assert(h *history, trigger *node) truth {
 			if t.argument != nil {
 				element = t.argument.value(map[string]any{r.when.name: trigger.attrs(), "attrs": n.attrs()})
 			}
-			elements = append(elements, limited(element))
+			switch seen := r.scope.sees(h.nodes, n, trigger); {
+			case seen == yes:
+				elements = append(elements, limited(element))
+			case seen == unknown && (t.function != "count" || element != types.False):
+				elements = append(elements, noValue)
+			}
 		}
 		names[t.variable] = limited(t.over(elements))
 	}
@@ -45,6 +51,8 @@ func (t *total) over(elements []ref.Val) ref.Val {
 		return extreme(elements, 1)
 	case "max":
 		return extreme(elements, -1)
+	case "distinct":
+		return different(elements)
 	}
 	sum := new(big.Rat)
 	for _, element := range elements {
@@ -59,6 +67,20 @@ func (t *total) over(elements []ref.Val) ref.Val {
 		}
 	}
 	return spell(sum)
+}
+
+// different counts the elements that equal no earlier one.
+func different(elements []ref.Val) ref.Val {
+	var kinds []ref.Val
+	for _, element := range elements {
+		if types.IsError(element) {
+			return noValue
+		}
+		if !slices.ContainsFunc(kinds, func(kind ref.Val) bool { return kind.Equal(element) == types.True }) {
+			kinds = append(kinds, element)
+		}
+	}
+	return types.Int(len(kinds))
 }
 
 // extreme returns the element that no other has the given order to.
