@@ -18,11 +18,8 @@ type timeline struct {
 	latest []time.Time
 }
 
-// Every time that CEL can give lies between these.
-var (
-	dawn     = time.Time{}.Add(-Forever).Add(-Forever)
-	doomsday = time.Unix(1<<40, 0)
-)
+// dawn lies before any window.
+var dawn = time.Time{}.Add(-Forever).Add(-Forever)
 
 func (t *timeline) reset() { t.at, t.untimed, t.latest = t.at[:0], t.untimed[:0], t.latest[:0] }
 
