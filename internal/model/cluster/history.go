@@ -24,6 +24,8 @@ type History struct {
 	// Declared orders restores that know nothing of each other. It is the Unix time of the declaration in milliseconds,
 	// but later than that of the view's last one. It is 0 if an earlier release made it.
 	Declared uint64 `proto:"41"`
+	// Absorbs means that the cluster declared it on finding a shorter history of its own, whose nodes are to hand their shards over and join.
+	Absorbs bool `proto:"42"`
 }
 
 // LastRestore is the ID of the history that the last declared restore began, or 0.
@@ -39,10 +41,25 @@ func (v *View) RestoredHistory() History {
 	return History{}
 }
 
+// Absorbs reports whether the restore that gave another view up takes in the nodes that have it.
+func (v *View) Absorbs(other *View) bool {
+	var line uint64
+	for _, h := range v.Histories {
+		if !h.Restored {
+			continue
+		}
+		if line == other.LastRestore() {
+			return h.Absorbs
+		}
+		line = h.ID
+	}
+	return false
+}
+
 // Continues reports whether the view has come from another, which lacks a restore that it has. If not, a restore gave the other up.
 func (v *View) Continues(old *View) bool {
 	n := len(old.Histories)
-	if v.Index <= old.Index || !v.hasHistoriesOf(old) {
+	if v.Index <= old.Index || !v.hasHistoriesOf(old) || !v.Succeeds(old.Branch(), old.Index) {
 		return false
 	}
 	return !slices.ContainsFunc(v.Histories[n:], func(h History) bool { return h.From != 0 && h.From < old.Index })
@@ -51,11 +68,6 @@ func (v *View) Continues(old *View) bool {
 func (v *View) hasHistoriesOf(old *View) bool {
 	n := len(old.Histories)
 	return n == 0 || n <= len(v.Histories) && old.Histories[n-1].ID == v.Histories[n-1].ID
-}
-
-// ForksFrom reports whether the view has not come from one with a lower index, although none of its gaps says so.
-func (v *View) ForksFrom(old *View) bool {
-	return !v.hasHistoriesOf(old) && !v.GaveUp(old.Index)
 }
 
 // GaveUp reports whether the control group has gone on without the view that had an index.

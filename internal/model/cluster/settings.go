@@ -9,6 +9,7 @@ type Settings struct {
 	Timeouts    Timeouts     `proto:"2"`
 	Histories   []History    `proto:"8"`
 	Gaps        []Gap        `proto:"12"`
+	Branches    []Branch     `proto:"41"`
 	Withdrawals []Withdrawal `proto:"20"`
 	Retentions  []Retention  `proto:"21"`
 	// LongestWithin is among all versions of the rules, since monitors keep theirs.

@@ -102,6 +102,7 @@ type request struct {
 	Entity  string        `proto:"8"` // of the rule
 	Missed  missed        `proto:"9"`
 	Twin    uint64        `proto:"40"` // the cluster for whose sake a restore is declared, or 0
+	Absorbs uint64        `proto:"41"` // the index of the shorter history for whose sake it is, or 0
 
 	Retentions []cluster.Retention `proto:"20"` // of the rules
 	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow

@@ -39,8 +39,8 @@ type Config struct {
 	Restored func()
 	// Keeps means that the process has started with tables of shards.
 	Keeps bool
-	// Forget drops the shards' logs of a node that keeps no tables, since a restore has given them up.
-	Forget func()
+	// Forget drops the shards' logs and tables, since a restore has given them up. It may be told to hand their monitors and verdicts over.
+	Forget func(handOver bool)
 	// Wall, if set, dates the declarations of restores.
 	Wall func() time.Time
 	// RefusedPeer, if set, says why the node has lately been unable to talk to a peer that is there, or "".
@@ -96,6 +96,7 @@ type Control struct {
 	disk      disk
 	texts     texts
 	restore   restore
+	fork      fork
 	founding  founding
 	twin      twin
 	follower  follower
@@ -159,6 +160,7 @@ func (c *Control) Tick(now time.Duration) {
 		c.tickVoter()
 		c.tickRecovery()
 		c.tickRestore()
+		c.tickFork()
 	}
 	c.tickCaller()
 	if c.leader != nil {
@@ -209,9 +211,12 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 		return err
 	}
 	handle := handlers[m.Kind]
-	if c.state.Index > 0 && m.Index > 0 && m.Line != c.line() {
+	switch haveViews := c.state.Index > 0 && m.Index > 0; {
+	case haveViews && m.Line != c.line():
 		handle = (*Control).screen
-	} else if m.Cluster != 0 && c.cluster != 0 {
+	case haveViews && !c.sharesHistory(&m):
+		handle = (*Control).screenBranch
+	case m.Cluster != 0 && c.cluster != 0:
 		c.hearTime(&m)
 		c.noteIndex(m.From, m.Index)
 	}

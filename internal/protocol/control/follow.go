@@ -219,7 +219,7 @@ func (c *Control) onFetch(m *message) error {
 		return nil
 	}
 	for i, change := range c.follower.history {
-		if from, _ := change.Span(); from == m.Index {
+		if from, _ := change.Span(); from == m.Index && m.Branch == c.state.Branch() {
 			c.sendChanges(c.follower.history[i:], m.From)
 			return nil
 		}
@@ -254,9 +254,6 @@ func (c *Control) applyChange(change state.Change, sender string) error {
 	if err := checkFormat(&next.View); err != nil {
 		c.fail(err)
 		return err
-	}
-	if from == 0 && c.refuseGivenUp(next) {
-		return nil
 	}
 	if c.losesRules(next) {
 		c.fail(fmt.Errorf("the cluster has gone on without rules that this node has used: %w", ErrStartAgain))

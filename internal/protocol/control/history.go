@@ -55,23 +55,32 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		}
 		l.enterHistory(next, s, r.End, now)
 	}
-	declares := func(r request) bool {
-		in := codec.NewReader(r.Data)
-		return r.Op == opRestored && in.Uint() == old.LastRestore()
-	}
-	if i := slices.IndexFunc(l.requests, declares); l.restore.Pending || i >= 0 {
+	if r, found := l.declaration(); l.restore.Pending || found {
 		h, cause := cluster.History{At: now, Restored: true, From: old.Index}, "an operator has declared a restore"
 		h.Declared = old.RestoredHistory().Declared + 1
 		if l.cfg.Wall != nil {
 			h.Declared = max(h.Declared, uint64(max(0, l.cfg.Wall().UnixMilli())))
 		}
-		if i >= 0 && l.requests[i].Twin != 0 {
-			h.Twin, cause = l.requests[i].Twin, "a second cluster has had the same seeds"
+		switch {
+		case r.Twin != 0:
+			h.Twin, cause = r.Twin, "a second cluster has had the same seeds"
+		case r.Absorbs != 0:
+			h.Absorbs, cause = true, "machines from a backup have run apart from this cluster"
 		}
 		l.log.Warn(cause + ": every shard marks the monitors that may have lost events")
 		l.beginHistory(next, h)
 		placement.Restored(next)
 	}
+}
+
+// declaration finds a request that declares a restore in the present line.
+func (l *leader) declaration() (r request, found bool) {
+	for _, r := range l.requests {
+		if in := codec.NewReader(r.Data); r.Op == opRestored && in.Uint() == l.state.LastRestore() {
+			return r, true
+		}
+	}
+	return request{}, false
 }
 
 // enterHistory lets the shards that restart together share one history, which keeps cursors short.

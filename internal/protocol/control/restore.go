@@ -46,6 +46,7 @@ type restore struct {
 	asking bool
 	// These pace the fetches from other lines. Nodes that have no leader must not crowd out those that have one.
 	ledTimer, unledTimer timer
+	branchTimer          timer // and this those from other branches
 	// strangers is the address of a machine that the backup lacks, and whose cluster was found to run at strangersAt.
 	strangers   string
 	strangersAt time.Duration
@@ -80,20 +81,6 @@ func (c *Control) noticeDeclaration() {
 	}
 }
 
-// refuseGivenUp reports whether a state is from a history that this node's working group has given up with no word. Only a restore does that,
-// so the node declares one, unless the state is of a copy at other addresses.
-func (c *Control) refuseGivenUp(s *state.State) bool {
-	if !c.admitted || !c.led() || !s.ForksFrom(&c.state.View) {
-		return false
-	}
-	if me := s.Named(c.cfg.Name); me != nil && me.Addr == c.cfg.Addr && !c.restore.asking {
-		c.log.Error("another node has a view that this cluster has gone back from, so its disks are from a backup: declaring the restore")
-		c.restore.asking = true
-		c.DeclareRestore(c.LastRestore(), func(error) { c.restore.asking = false })
-	}
-	return true
-}
-
 // screen handles a message from another line.
 func (c *Control) screen(m *message) error {
 	switch m.Kind {
@@ -120,7 +107,8 @@ func (c *Control) screen(m *message) error {
 		}
 		stranger := c.restore.Apart && c.state.Named(a.Name) == nil   // a leader that it hears is none to wait for
 		if a.Asker == c.incarnation && !c.wasSpared(m) && !stranger { // its log is of no use here, so it counts as empty
-			c.noteAnswer(a.Name, m.From, answeredDisk{Disk: consensus.Disk{Live: m.Led, Led: m.Led}, at: c.now})
+			led := m.Led && (c.restore.Apart || !c.line().after(m.Line)) // nor is that of a line which is to yield
+			c.noteAnswer(a.Name, m.From, answeredDisk{Disk: consensus.Disk{Live: led, Led: led}, at: c.now})
 		}
 	default:
 	}
@@ -139,12 +127,15 @@ type shownState struct {
 	Changes []state.Change `proto:"1"`
 	// Living means that most voters of the state have answered their leader since the node asked for it.
 	Living bool `proto:"2"`
+	Seed   bool `proto:"3"` // the node that asked is one of the sender's seeds
 }
 
 // showState answers a fetch from another line. That this node hears a leader does not show that its cluster
 // lives: it may have been paused, or have got a ping that was under way when the others were stopped for a restore.
 func (c *Control) showState(addr string) {
-	show := func(living bool) { c.send(kindChanges, shownState{[]state.Change{c.whole()}, living}, addr) }
+	show := func(living bool) {
+		c.send(kindChanges, shownState{[]state.Change{c.whole()}, living, slices.Contains(c.cfg.Seeds, addr)}, addr)
+	}
 	if !c.led() {
 		show(false)
 		return
@@ -167,41 +158,53 @@ func (c *Control) knowsAddr(addr string) bool {
 	return slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == addr })
 }
 
-// mayFollow reports whether the line of a message may be one for this node to pass to. A copy of the cluster that is being tried
-// out at other addresses is not.
+// mayFollow reports whether the line of a message may be one for this node to pass to.
 func (c *Control) mayFollow(m *message) bool {
 	known := m.Line.Restore == 0 || slices.ContainsFunc(c.state.Histories, func(h cluster.History) bool { return h.ID == m.Line.Restore })
 	if c.restore.Apart {
 		return !known || (m.Led || c.wasSpared(m)) && m.Line.Restore == c.state.LastRestore()
 	}
-	return !known && (slices.Contains(c.cfg.Seeds, m.From) || c.knowsAddr(m.From))
+	return !known
 }
 
 // examine takes a whole state of another line, if the message has one, and it is this node's to take.
 func (c *Control) examine(m *message) (examined bool, err error) {
 	list, err := protostruct.Read[shownState](m.Body)
-	if err != nil || len(list.Changes) != 1 || !c.mayFollow(m) {
+	if err != nil || !c.mayFollow(m) {
 		return false, err
 	}
-	if from, _ := list.Changes[0].Span(); from != 0 {
-		return false, nil
+	s, whole, err := c.shown(m, list.Changes)
+	if s == nil {
+		return whole, err
 	}
-	s, err := c.stateAfter(list.Changes[0], m.From)
-	if errors.Is(err, state.ErrOtherBase) {
-		return true, nil
-	} else if err != nil {
-		return false, err
-	}
-	if err := checkFormat(&s.View); err != nil {
-		c.fail(err)
-		return true, err
-	}
-	if c.restore.Apart {
+	switch { // a copy of the cluster that is being tried out at other addresses is ignored
+	case c.restore.Apart:
 		c.examineFromBackup(m, s, list.Living)
-	} else {
+	case slices.Contains(c.cfg.Seeds, m.From), c.knowsAddr(m.From), (list.Seed || s.Absorbs(&c.state.View)) && !c.runsBeside(s):
 		c.examineRestored(m, s, list.Living)
 	}
 	return true, nil
+}
+
+// shown returns the state that a message's changes make, if they are one whole state and this node has its texts.
+func (c *Control) shown(m *message, changes []state.Change) (s *state.State, whole bool, err error) {
+	if len(changes) != 1 {
+		return nil, false, nil
+	}
+	if from, _ := changes[0].Span(); from != 0 {
+		return nil, false, nil
+	}
+	s, err = c.stateAfter(changes[0], m.From)
+	if errors.Is(err, state.ErrOtherBase) {
+		return nil, true, nil
+	} else if err != nil {
+		return nil, true, err
+	}
+	if err := checkFormat(&s.View); err != nil {
+		c.fail(err)
+		return nil, true, err
+	}
+	return s, true, nil
 }
 
 // examineFromBackup lets a node from a backup join a cluster that was only partly put back, or follow the declaration of its own restore.
@@ -277,15 +280,15 @@ func (c *Control) follow(m *message, s *state.State) {
 
 // giveUpHistory starts afresh from the state of a restored cluster, unless that would destroy data.
 func (c *Control) giveUpHistory(m *message, s *state.State) {
-	switch {
+	switch absorbed := s.Absorbs(&c.state.View); {
 	case c.self != 0:
 		c.fail(fmt.Errorf("the cluster has been restored from a backup while this node ran: %w", ErrStartAgain))
-	case c.cfg.Keeps:
+	case c.cfg.Keeps && !absorbed:
 		c.fail(errors.New("the cluster has been restored from a backup, and this data directory has shards from after that backup: " +
 			"put this node's copy from the backup in its place, or use an empty data directory"))
 	default:
 		c.log.Warn("the cluster has been restored from a backup: this node gives up what it knew from after that")
-		c.cfg.Forget()
+		c.cfg.Forget(absorbed)
 		c.join(c.cluster, m.Time)
 		c.missed = missed{}
 		c.adopt(s, nil)

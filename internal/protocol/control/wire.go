@@ -74,7 +74,8 @@ type message struct {
 	From    string        `proto:"5"`
 	Body    []byte        `proto:"6"`
 	// Indexes and times compare only within one line: see screen.
-	Line line `proto:"7"`
+	Line   line           `proto:"7"`
+	Branch cluster.Branch `proto:"14"` // and only if the views have not forked
 	// Led means that the sender hears a leader, and Ruled that its cluster has had rules, and so may have data.
 	Led   bool `proto:"8"`
 	Ruled bool `proto:"9"`
@@ -105,6 +106,7 @@ func openMessage(msg []byte) (message, error) {
 func (c *Control) newMessage(k kind, body any) message {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.agreedTime(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
 	m.Line, m.Led, m.Ruled, m.Keeps, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps, c.clock.term
+	m.Branch = c.state.Branch()
 	if k == kindRefer || k == kindForeign { // no others pass between twins
 		m.Seeds = c.state.Seeds
 	}

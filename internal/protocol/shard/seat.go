@@ -211,12 +211,16 @@ func (st *seat) drop() {
 	st.set.seats[st.Shard], st.repair = nil, nil
 }
 
-// DropLogs deletes every shard's log. It is for a node that has yet to take up a view.
-func (s *Set) DropLogs() {
+// DropLogs deletes every shard's log, and its tables too unless they are to be set aside. It is for a node that has yet to take up a view.
+func (s *Set) DropLogs(setAside bool) {
 	for _, st := range s.seats {
-		if st != nil {
-			st.drop()
+		if st == nil {
+			continue
 		}
+		if setAside {
+			st.replica.SetAside()
+		}
+		st.drop()
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"rove.example/rove/internal/tools/local"
@@ -84,4 +85,54 @@ func TestBackUpAndRestore(t *testing.T) {
 	}
 	u.run(0, "", "recover", "--restored", "--yes")
 	u.eventually("a restore declared late marks too", func() bool { return strings.Contains(u.run(0, "", "verdicts", "--rule", "*"), "fresh") })
+}
+
+func TestAnUndeclaredBackupThatStartsFirstJoinsTheNewerMachines(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "4"}})
+	old := c.All()
+	u.run(0, histories("kept", 5), "emit")
+	for _, n := range old {
+		n.Kill()
+	}
+	for _, n := range old {
+		u.must(errors.Join(os.CopyFS(n.Dir+".backup", os.DirFS(n.Dir)), n.Start()))
+	}
+	u.must(c.WaitHealthy(t.Context()))
+	for range 3 {
+		_, err := c.Add(t.Context())
+		u.must(err)
+	}
+	u.must(c.WaitHealthy(t.Context()))
+	u.run(0, histories("newer", 6), "emit")
+	for _, n := range old {
+		u.must(n.Stop(t.Context()))
+	}
+	signalNewer := func(signal os.Signal) {
+		for _, n := range c.All()[len(old):] {
+			u.must(n.Signal(signal))
+		}
+	}
+
+	signalNewer(syscall.SIGSTOP)
+	for _, n := range old {
+		u.must(errors.Join(os.RemoveAll(n.Dir), os.Rename(n.Dir+".backup", n.Dir), n.Start()))
+	}
+	for _, n := range old {
+		u.must(n.WaitReady(t.Context()))
+	}
+	u.run(0, histories("apart", 7), "emit")
+	signalNewer(syscall.SIGCONT)
+	for _, n := range old {
+		u.eventually("the backup's node has joined the others", func() bool {
+			status, err := n.Client().Cluster(t.Context())
+			return err == nil && len(status.Nodes) == len(c.All())
+		})
+	}
+	u.must(c.WaitHealthy(t.Context()))
+	u.eventually("both histories' keys are marked, and have their verdicts", func() bool {
+		return strings.Count(u.run(0, "", "verdicts", "--rule", "*"), "state_lost") == 18 &&
+			strings.Count(u.run(0, "", "verdicts", "--outcome", "violated"), `"key":`) == 18
+	})
 }

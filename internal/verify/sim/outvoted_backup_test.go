@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -136,30 +134,4 @@ func declareOutgrownBackupLater(t *testing.T, seed uint64) {
 	if got := len(s.View().Rules); got != versions+1 {
 		t.Errorf("there are %d versions of the rules, not %d", got, versions+1)
 	}
-}
-
-// The old nodes elect a leader before they hear the newer ones, as they do if they are started first.
-func TestAnUndeclaredBackupThatElectsFirstJoinsTheOthers(t *testing.T) {
-	t.Parallel()
-	s, old, _ := outgrowBackup(t, false)
-	for _, n := range old {
-		n.restored = nil
-	}
-	s.startAllBut()
-	s.cutOff(old...)
-	s.Net.Blocked = nil
-	s.Run(10 * time.Second)
-	old[0].Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
-	s.Run(20 * time.Second)
-	var broken error
-	if err := s.Err(); err != nil && strings.Contains(err.Error(), "starts again with no need") { // it has had the time of both
-		broken, s.failure = err, nil
-	} else if !s.Healthy() {
-		broken = errors.New("the nodes are not one cluster")
-	} else if m, err := s.lookup(old[0], "k"); err != nil || m.Status != request.Inconclusive {
-		t.Errorf("the key is %s (%v)", m.Status, err)
-	} else if m.Events != 2 {
-		broken = errors.New("the newer machines' shard was given up")
-	}
-	known.Bug(t, broken)
 }

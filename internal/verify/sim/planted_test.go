@@ -37,6 +37,16 @@ var bugs = []bug{
 		tests: []string{"TestARestoreWhoseBackupLacksMostVoters"},
 	},
 	{
+		name: "forks-run-side-by-side", file: "protocol/control/fork.go",
+		old: "!c.hasForked() || f.asking", with: "PLANTED || !c.hasForked() || f.asking",
+		tests: []string{"TestAShorterHistoryHandsItsVerdictsOver"},
+	},
+	{
+		name: "the-shorter-fork-goes-on", file: "protocol/control/fork.go",
+		old: "return lead > 0", with: "return (lead > 0) != PLANTED",
+		tests: []string{"TestAnUndeclaredBackupThatElectsFirstJoinsTheOthers"},
+	},
+	{
 		name: "a-copy-stops-the-live-cluster", file: "protocol/control/restore.go",
 		old: "return doubled", with: "return doubled && !PLANTED",
 		tests: []string{"TestACopyAtAnAddressThatTheLiveClusterKnowsStopsNobody"},
