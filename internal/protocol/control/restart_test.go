@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/verify/known"
 )
 
 // copiesSince reports whether any later view has a seat to fill.
@@ -94,4 +95,17 @@ func TestARestartThatCannotBeSparedBecomesADeparture(t *testing.T) {
 	if h := second.Handover(); h.Restart || h.Err != nil || h.Shards > 0 || w.newest.UnderReplicated() > 0 {
 		t.Fatalf("%+v, with %d under-replicated", h, w.newest.UnderReplicated())
 	}
+}
+
+func TestAPlannedRestartGoesOnBesideAVoterThatFallsSilent(t *testing.T) {
+	w := running(t, 1, 3, 8)
+	survivor, restarted, silent := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.stopForRestart(restarted)
+	silent.paused = true
+	restarted.start()
+	w.run(30 * time.Second)
+	_, err := w.putRules(survivor, "text")
+	known.Bug(t, err)
+	silent.resume()
+	w.settle()
 }

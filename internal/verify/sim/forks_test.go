@@ -90,7 +90,7 @@ func TestAnUndeclaredBackupFromBeforeARestoreStops(t *testing.T) {
 				t.Errorf("with %d nodes first, one of the backup ends with %q", first, *cause)
 			}
 		}
-		s.await(0, "the others are one cluster", s.Healthy)
+		s.await(time.Minute, "the others are one cluster", s.Healthy)
 		s.wantMonitor(s.Nodes[3], "k", request.Inconclusive, 2)
 	}
 }

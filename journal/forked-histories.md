@@ -1,0 +1,36 @@
+# The longer of two forked histories goes on
+
+It adds to [the-later-restore-goes-on](the-later-restore-goes-on.md), which ordered only restores that were declared.
+
+## The problem
+
+A cluster outgrows its backup, and the backup's machines start undeclared and elect a leader. Both sides are then in one line, so they trusted each other's indexes, terms and times.
+`TestAnUndeclaredBackupThatElectsFirstJoinsTheOthers` showed two clusters, or the loss of the newer shards. The one guard, `refuseGivenUp`, looked only at whole views with a higher index, and made the side with the lower one the winner.
+
+## The invariant
+
+Nodes exchange an index, a time or a change only if one's view has come from the other's, or has a gap for it. Two histories that hear each other don't both go on.
+
+Any fork begins with a leader that has not been admitted yet, so such a leader begins a branch, named by its incarnation. A branch and an index name one view. A fork becomes a declared restore, and lines do the rest.
+The simulator checks both halves at every tick and frame (`sim/forks.go`). Two planted bugs leave the fork undeclared, and let the shorter side win. `refuseGivenUp` and `ForksFrom` are deleted.
+
+| option | finding |
+|---|---|
+| Tell forks by the shards' histories | On paper: one begins some changes after the election, and the sides mix until then. |
+| The higher index goes on | On paper: a restart with many shards makes more changes than a calm month. |
+| The machines that were not put back go on | On paper: forgotten machines could then replace a cluster that has served for months. |
+| The later cluster time goes on | Lost the newer shard in 2 of 16 seeds where all start together, since starting nodes take each other's time. |
+| **The later time, or the higher index if they are within 3.5 s** | Chosen. If the sides disagree, both declare, and the later restore goes on. |
+
+The losers set their tables aside and drop their logs, since the epochs of two branches can be equal. The winner's index jumps past theirs, so those tables are from before its reset, and are handed over.
+A shorter side that wins only because the other has no leader takes nothing in: those nodes stop and keep their disks.
+
+**A second way to two clusters.** If the newer side had been through a restore that the backup lacked, the backup's nodes took it for a copy, since they knew none of its addresses. They now also heed a cluster that has them as seeds.
+And the newer voters never elected, since they waited for the leader that the backup's nodes heard. A leader of an earlier line is no longer awaited.
+
+**Not done.** Frames of the shards name no branch or line. Only their epochs keep them apart until the fork ends.
+
+## A planned restart beside a silent voter
+
+A voter could tell the others where its log ends before it stops, and they could vouch for its disk. On paper that loses a commit with one old disk: the next process commits with one of them, its disk goes back, and the other still vouches.
+A single witness that vouches once would be safe among three, but it may be the one that falls silent. Nothing was built, and `TestAPlannedRestartGoesOnBesideAVoterThatFallsSilent` is expected to fail.
