@@ -23,7 +23,7 @@ The simulator checks both halves at every tick and frame (`sim/forks.go`). Two p
 | **The later time, or the higher index if they are within 3.5 s** | Chosen. If the sides disagree, both declare, and the later restore goes on. |
 
 The losers set their tables aside and drop their logs, since the epochs of two branches can be equal. The winner's index jumps past theirs, so those tables are from before its reset, and are handed over.
-A shorter side that wins only because the other has no leader takes nothing in: those nodes stop and keep their disks.
+A shorter side that wins only because the other has no leader takes nothing in: those nodes stop and keep their disks. So does any node whose own time is later than the winner's, which may have met only a node that had long been away.
 
 **A second way to two clusters.** If the newer side had been through a restore that the backup lacked, the backup's nodes took it for a copy, since they knew none of its addresses. They now also heed a cluster that has them as seeds.
 And the newer voters never elected, since they waited for the leader that the backup's nodes heard. A leader of an earlier line is no longer awaited.

@@ -8,6 +8,9 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
+// sameLength is how far apart the times of two histories can be if they went on from one.
+const sameLength = ClockLag + maxStep
+
 // fork is another history of this cluster in the same line, which only a restore that nobody declared can cause.
 // The two exchange no index, time or change. One declares the restore, and the other then yields as any earlier line does.
 // That is the one with the later cluster time, since it has served for longer after they parted.
@@ -77,7 +80,7 @@ func (c *Control) examineBranch(m *message, list changeList) error {
 
 // isLongerThan orders this node's history and that of a message. Nodes that start together may have taken each other's time before they forked.
 func (c *Control) isLongerThan(m *message) bool {
-	if lead := c.agreedTime(c.now) - m.Time; lead.Abs() > ClockLag+maxStep {
+	if lead := c.agreedTime(c.now) - m.Time; lead.Abs() > sameLength {
 		return lead > 0
 	}
 	return c.state.Index > m.Index || c.state.Index == m.Index && c.state.Branch().ID > m.Branch.ID
@@ -95,6 +98,11 @@ func (c *Control) tickFork() {
 	}
 	f.asking = true
 	c.call(r, func(uint64, error) { f.asking = false })
+}
+
+// isAbsorbed reports whether this node is to hand its shards over to a restored cluster. That may have judged by a node which had long been away.
+func (c *Control) isAbsorbed(m *message, s *state.State) bool {
+	return s.Absorbs(&c.state.View) && c.agreedTime(c.now)-m.Time <= sameLength
 }
 
 // updateBranch is due before a draft gets any epoch. Those of a history that it absorbs must all come before its reset.

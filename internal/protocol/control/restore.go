@@ -280,7 +280,7 @@ func (c *Control) follow(m *message, s *state.State) {
 
 // giveUpHistory starts afresh from the state of a restored cluster, unless that would destroy data.
 func (c *Control) giveUpHistory(m *message, s *state.State) {
-	switch absorbed := s.Absorbs(&c.state.View); {
+	switch absorbed := c.isAbsorbed(m, s); {
 	case c.self != 0:
 		c.fail(fmt.Errorf("the cluster has been restored from a backup while this node ran: %w", ErrStartAgain))
 	case c.cfg.Keeps && !absorbed:

@@ -115,3 +115,24 @@ func TestALongerHistoryThatFindsNoLeaderKeepsItsDisks(t *testing.T) {
 	s.await(time.Minute, "the others are one cluster", s.Healthy)
 	s.wantVerdicts("k * inconclusive state_lost")
 }
+
+func TestALongerHistoryKeepsItsDisksIfANodeThatWasAwaySpeaksForIt(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	backup := s.backUpStopped()
+	away, newer := s.AddNode(false), s.AddNode(true)
+	s.Run(3 * time.Second)
+	away.Kill()
+	s.Run(time.Minute)
+	s.cutPower()
+	putBack(backup, s.Nodes[:3]...)
+	s.startAllBut(away, newer)
+	s.Run(15 * time.Second)
+	away.Start()
+	s.await(3*time.Second, "the node that was away is taken in", away.Ready)
+	cause := exitOf(newer)
+	newer.Start()
+	if s.Run(3 * time.Second); !strings.Contains(*cause, "has shards from after that backup") {
+		t.Errorf("the node with the newer shards ends with %q", *cause)
+	}
+}
