@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -58,6 +59,8 @@ type replies struct {
 	take func(texts ...string)
 	lose func(cause error)
 
+	wireBytes atomic.Int64 // the size of the latest message, uncompressed
+
 	mu   sync.Mutex
 	last string
 }
@@ -89,6 +92,9 @@ func (attempts) HandleConn(context.Context, stats.ConnStats)                    
 // HandleRPC waits for an attempt's end, since a trailer can arrive long before the messages ahead of it are read.
 func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	call, ours := ctx.Value(repliesKey{}).(*replies)
+	if message, received := event.(*stats.InPayload); ours && received {
+		call.wireBytes.Store(int64(message.Length))
+	}
 	if end, ended := event.(*stats.End); ours && ended && !abandoned(ctx, end.Error) {
 		call.absorb(end.Trailer)
 	}

@@ -181,7 +181,8 @@ func TestCrossings(t *testing.T) {
 				t.Fatal(err)
 			}
 			caller.Emit(ctx, "parcel", key, "released")
-			fleet.Want(key, c.want, "there", "back")
+			fleet.Want(key, verdict.Satisfied, "there") // the server's type keeps the field
+			fleet.Want(key, c.want, "back")
 		})
 	}
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/protoadapt"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"rove.example/rove/internal/model/causal"
@@ -34,9 +35,13 @@ func oldUnknowns(message any) reflect.Value {
 	return value.Elem().Field(field.Index[0])
 }
 
+func appendField(data []byte, text string) []byte {
+	return protowire.AppendString(protowire.AppendTag(data, tokenField, protowire.BytesType), text)
+}
+
 // withToken returns a shallow copy of a message that can carry one, since other streams may be sending the original too.
 func withToken(message any, text string) any {
-	field := protowire.AppendString(protowire.AppendTag(nil, tokenField, protowire.BytesType), text)
+	field := appendField(nil, text)
 	if m, ok := message.(proto.Message); ok {
 		original := m.ProtoReflect()
 		shallow := original.New()
@@ -71,6 +76,21 @@ func takeTokens(message any) (texts []string, kept bool) {
 		unknown.SetBytes(others)
 	}
 	return texts, true
+}
+
+// droppedToken reports whether a message that keeps no unknown fields has shed enough of its size on the wire to have had a token.
+func droppedToken(message any, wireBytes int) (dropped bool) {
+	room := wireBytes - len(appendField(nil, ""))
+	switch m := message.(type) {
+	case interface{ Size() int }:
+		return m.Size() < room
+	case interface{ XXX_Size() int }:
+		return m.XXX_Size() < room
+	case protoadapt.MessageV1:
+		defer func() { dropped = recover() != nil || dropped }() // reflection panics on some of gogo's types
+		return proto.Size(protoadapt.MessageV2Of(m)) < room
+	}
+	return false
 }
 
 func splitTokens(unknown []byte) (texts []string, others []byte) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/metadata"
 
@@ -12,16 +13,18 @@ import (
 
 var (
 	errNoField     = errors.New("a stream's messages are not protobuf or keep no unknown fields, and the other side has an earlier release of the client")
-	errNoReference = errors.New("a stream's caller has an earlier release of the client, whose half-close brings no token")
+	errNoReference = errors.New("a stream's caller has an earlier release of the client, whose half-close or messages bring no token")
+	errDropped     = errors.New("a stream's header has no reference, and a message's type has dropped a field that may have been a token")
 )
 
 // messages carries tokens in the messages of one stream, since gRPC has no metadata for a single message.
-// Each has the field, even an empty one. So one that comes without it could not carry any, and its reader takes the sender's reference.
+// Each that has a place for the field has it, even an empty one. The reader of one that comes without it takes the sender's reference.
 type messages struct {
-	rove     *client.Client
-	flows    *client.Stream
-	to       client.Audience
-	protobuf bool
+	rove      *client.Client
+	flows     *client.Stream
+	to        client.Audience
+	protobuf  bool
+	wireBytes *atomic.Int64 // the size of the latest message received, or nil at a server
 
 	mu     sync.Mutex
 	untold client.Token // what no message has carried yet
@@ -29,6 +32,7 @@ type messages struct {
 	// Only the goroutine that receives uses these.
 	received int
 	referred bool // a message has come with no field
+	lost     bool
 }
 
 // news returns all that no message has carried, before a header or so many messages.
@@ -40,15 +44,27 @@ func (m *messages) news(messages int) client.Token {
 }
 
 // stamp returns a copy of the message with the field, or else the message itself.
-func (m *messages) stamp(message any) any {
+// One that has no place for it is encoded anew, which is worth its cost only for news.
+func (m *messages) stamp(message any, next outlet) any {
 	news := m.news(1)
-	if !m.protobuf || !canCarry(message) {
+	switch {
+	case !m.protobuf:
 		return message
+	case canCarry(message):
+		message = withToken(message, m.rove.Text(news, m.to))
+	case news == client.Token{} || !next.mayReplace(message):
+		return message
+	default:
+		stamped, err := next.withToken(message, m.rove.Text(news, m.to))
+		if err != nil {
+			return message
+		}
+		message = stamped
 	}
 	m.mu.Lock()
 	m.untold = client.Token{}
 	m.mu.Unlock()
-	return withToken(message, m.rove.Text(news, m.to))
+	return message
 }
 
 // take moves the tokens of a received message into the flow. It is given the sender's header.
@@ -64,9 +80,17 @@ func (m *messages) take(message any, header metadata.MD) {
 		m.flows.Unread(reference)
 	case len(header[noteKey]) > 0:
 		m.flows.Unread(header[MetadataKey]...)
-	case len(header[messagesKey]) > 0 && (!m.protobuf || !kept) && !m.referred:
-		m.referred = true
-		m.flows.Lose(errNoField)
+	case len(header[messagesKey]) > 0 && (!m.protobuf || !kept):
+		m.loseOnce(errNoField)
+	case m.protobuf && !kept && m.wireBytes != nil && droppedToken(message, int(m.wireBytes.Load())):
+		m.loseOnce(errDropped)
+	}
+}
+
+func (m *messages) loseOnce(cause error) {
+	if !m.lost {
+		m.lost = true
+		m.flows.Lose(cause)
 	}
 }
 

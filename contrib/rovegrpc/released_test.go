@@ -1,7 +1,6 @@
 package rovegrpc_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -14,7 +13,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -76,11 +74,9 @@ func TestAPreparedMessageToAReleasedClientKeepsItsEdge(t *testing.T) {
 			t.Fatal("nothing was paid")
 		}
 	}
-	var broken error
-	if node.Past("P1", "paid") == nil {
-		broken = errors.New("the payment does not follow the clearance, and is not unsure")
+	if past := node.Past("P1", "paid"); !slices.Equal(past, []string{"cleared"}) {
+		t.Errorf("the payment follows %q", past)
 	}
-	known.Bug(t, broken)
 }
 
 func TestAReleasedClientBesideThisOne(t *testing.T) {
@@ -99,6 +95,9 @@ func TestAReleasedClientBesideThisOne(t *testing.T) {
 		{"stream", [...]verdict.Outcome{judged, unsure}, [...]verdict.Outcome{judged, unsure}},
 		{"unary", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
 		{"messages", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
+		{"prepared", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
+		{"prepared reply", [...]verdict.Outcome{judged, judged}, [...]verdict.Outcome{judged, judged}},
+		{"upload", [...]verdict.Outcome{unsure, unsure}, [...]verdict.Outcome{unsure, unsure}},
 		{"half-close", [...]verdict.Outcome{unsure, unsure}, [...]verdict.Outcome{unsure, unsure}},
 	} {
 		wants[c.way+" to old"], wants[c.way+" from old"] = c.toOld, c.fromOld

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -119,22 +120,34 @@ func (s *serverStream) SendHeader(header metadata.MD) error {
 func (s *serverStream) SendMsg(message any) error {
 	s.stamp(s.takesFields() && (!s.info.IsServerStream || canCarry(message)))
 	if s.takesFields() && s.info.IsServerStream {
-		message = s.messages.stamp(message)
+		message = s.messages.stamp(message, outlet{s.ServerStream, s.compressor})
 	}
 	return s.ServerStream.SendMsg(message)
+}
+
+func (s *serverStream) compressor() string {
+	if stream, ok := grpc.ServerTransportStreamFromContext(s.ServerStream.Context()).(interface{ SendCompress() string }); ok {
+		return stream.SendCompress()
+	}
+	return ""
 }
 
 func (s *serverStream) RecvMsg(message any) error {
 	err := s.ServerStream.RecvMsg(message)
 	switch reference := referenceIn(s.request); {
 	case !s.info.IsClientStream:
+	case err != nil && !errors.Is(err, io.EOF):
+	case slices.ContainsFunc(s.request[libraryKey], isReleasedTransport):
+		s.messages.loseOnce(errNoReference)
 	case err == nil:
 		s.messages.take(message, s.request)
-	case !errors.Is(err, io.EOF):
 	case reference != "":
 		s.messages.flows.Ended(s.messages.received, reference)
-	case len(s.request[referenceKey]) > 0:
+	case len(s.request[messagesKey]) > 0:
 		s.messages.flows.Lose(errNoReference)
 	}
 	return err
 }
+
+// isReleasedTransport knows the values of libraryKey from a released client's HTTP wrapper, whose messages have no tokens.
+func isReleasedTransport(value string) bool { return value == "accept" || strings.Contains(value, "@") }

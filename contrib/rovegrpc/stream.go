@@ -19,8 +19,8 @@ import (
 func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 	return func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 		flows, to := rove.OpenStream(ctx), serverOf(conn)
-		s := &clientStream{ctx: ctx, desc: desc, replies: replies{take: flows.Absorb, lose: flows.Lose}}
-		s.messages = messages{rove: rove, flows: flows, to: to, protobuf: sendsProtobuf(options)}
+		s := &clientStream{ctx: ctx, desc: desc, options: options, replies: replies{take: flows.Absorb, lose: flows.Lose}}
+		s.messages = messages{rove: rove, flows: flows, to: to, protobuf: sendsProtobuf(options), wireBytes: &s.replies.wireBytes}
 		request := outgoing(ctx, rove, to)
 		if request.Set(messagesKey, "1"); desc.ClientStreams {
 			request.Set(referenceKey, rove.Text(flows.Reference(), to))
@@ -58,6 +58,7 @@ type clientStream struct {
 	grpc.ClientStream
 	ctx          context.Context
 	desc         *grpc.StreamDesc
+	options      []grpc.CallOption
 	replies      replies
 	messages     messages
 	stopWatching func() bool
@@ -68,13 +69,22 @@ type clientStream struct {
 
 func (s *clientStream) SendMsg(message any) error {
 	if s.desc.ClientStreams {
-		message = s.messages.stamp(message)
+		message = s.messages.stamp(message, outlet{s.ClientStream, s.compressor})
 	}
 	err := s.ClientStream.SendMsg(message)
 	if err != nil && !errors.Is(err, io.EOF) { // gRPC has ended the stream
 		s.close()
 	}
 	return err
+}
+
+func (s *clientStream) compressor() (name string) {
+	for _, option := range s.options {
+		if o, ok := option.(grpc.CompressorCallOption); ok {
+			name = o.CompressorType
+		}
+	}
+	return name
 }
 
 // CloseSend ends the note, which the handler follows once it has read as many messages as were sent.

@@ -17,7 +17,6 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -118,7 +117,7 @@ func prepared(stream interface {
 	return must(&message, message.Encode(stream, wrapperspb.String("news")))
 }
 
-func TestPreparedMessagesMakeTheirKeysUnsure(t *testing.T) {
+func TestPreparedMessagesCarryOrder(t *testing.T) {
 	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
 		err := stream.RecvMsg(&wrapperspb.StringValue{})
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
@@ -131,7 +130,7 @@ func TestPreparedMessagesMakeTheirKeysUnsure(t *testing.T) {
 		t.Fatal(&reply, err)
 	}
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	if past, there := c.pastOfRelease(), c.node.Past("P1", "paid"); past != "cleared missing paid" || strings.Join(there, " ") != "missing" {
+	if past, there := c.pastOfRelease(), c.node.Past("P1", "paid"); past != "cleared paid" || strings.Join(there, " ") != "cleared" {
 		t.Errorf("the release follows %q, and the payment %q", past, there)
 	}
 }
@@ -222,10 +221,11 @@ func TestAPreparedMessageAfterAHeaderSentByItsContextKeepsItsEdge(t *testing.T) 
 	for name, test := range map[string]struct {
 		message func(grpc.ServerStream) any
 		into    any
+		past    string
 	}{
-		"prepared":                  {func(s grpc.ServerStream) any { return prepared(s) }, &wrapperspb.StringValue{}},
-		"sent with no unknowns":     {func(grpc.ServerStream) any { return &bareMessage{} }, &wrapperspb.StringValue{}},
-		"received with no unknowns": {func(grpc.ServerStream) any { return wrapperspb.String("news") }, &bareMessage{}},
+		"prepared":                  {func(s grpc.ServerStream) any { return prepared(s) }, &wrapperspb.StringValue{}, "paid"},
+		"sent with no unknowns":     {func(grpc.ServerStream) any { return &bareMessage{} }, &wrapperspb.StringValue{}, "paid"},
+		"received with no unknowns": {func(grpc.ServerStream) any { return wrapperspb.String("news") }, &bareMessage{}, "missing"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
@@ -235,23 +235,7 @@ func TestAPreparedMessageAfterAHeaderSentByItsContextKeepsItsEdge(t *testing.T) 
 			})
 			must(0, c.open().RecvMsg(test.into))
 			c.caller.Emit(c.ctx, "parcel", "P1", "released")
-			c.wantReleaseAfter("missing")
+			c.wantReleaseAfter(test.past)
 		})
 	}
-}
-
-// Its caller can't tell such a stream from one of a server with no interceptor.
-func TestAPreparedMessageAfterAHeaderThatPassesTheInterceptorByKeepsItsEdge(t *testing.T) {
-	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
-		err := grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil)
-		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
-		return errors.Join(err, stream.SendMsg(prepared(stream)), stream.RecvMsg(&wrapperspb.StringValue{}))
-	})
-	c.receive(c.open(), 1)
-	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	var broken error
-	if c.pastOfRelease() == "" {
-		broken = errors.New("the release does not follow the payment, and is not unsure")
-	}
-	known.Bug(t, broken)
 }

@@ -37,6 +37,7 @@ func (p peer) pay(w http.ResponseWriter, r *http.Request) {
 	if way == "stream" {
 		w.(http.Flusher).Flush()
 	}
+	must(io.Copy(io.Discard, r.Body))
 	p.emit(r.Context(), key, "paid")
 	must(w.Write(make([]byte, map[string]int{"small": 100, "download": 100_000, "stream": 1}[way])))
 }
@@ -49,6 +50,22 @@ func (p peer) UnaryCall(ctx context.Context, r *pb.SimpleRequest) (*pb.SimpleRes
 func (p peer) FullDuplexCall(stream pb.TestService_FullDuplexCallServer) error {
 	p.emit(stream.Context(), string(must(stream.Recv()).Payload.Body), "paid")
 	return stream.Send(&pb.StreamingOutputCallResponse{})
+}
+
+func (p peer) StreamingOutputCall(r *pb.StreamingOutputCallRequest, stream pb.TestService_StreamingOutputCallServer) error {
+	var message grpc.PreparedMsg
+	must(0, stream.SendHeader(nil))
+	p.emit(stream.Context(), string(r.Payload.Body), "paid")
+	must(0, message.Encode(stream, &pb.StreamingOutputCallResponse{Payload: r.Payload}))
+	return stream.SendMsg(&message)
+}
+
+// making is a body of one byte, which does some work when it is read.
+type making func()
+
+func (m making) Read(p []byte) (int, error) {
+	m()
+	return copy(p, "b"), io.EOF
 }
 
 func (p peer) StreamingInputCall(stream pb.TestService_StreamingInputCallServer) error {
@@ -77,6 +94,13 @@ func (p peer) call(_ http.ResponseWriter, r *http.Request) {
 		p.emit(ctx, key, "cleared")
 		must(0, message.Encode(stream, &pb.StreamingOutputCallRequest{Payload: payload}))
 		must(must(stream, stream.SendMsg(message)).Recv())
+	case "prepared reply":
+		p.emit(ctx, key, "cleared")
+		must(must(stub.StreamingOutputCall(ctx, &pb.StreamingOutputCallRequest{Payload: payload})).Recv())
+	case "upload":
+		body := making(func() { p.emit(ctx, key, "cleared") })
+		request := must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+r.FormValue("http")+"/pay?"+r.URL.RawQuery, body))
+		must(p.rove.Transport(nil).RoundTrip(request)).Body.Close()
 	case "half-close":
 		stream := must(stub.StreamingInputCall(ctx))
 		must(0, stream.Send(&pb.StreamingInputCallRequest{Payload: payload}))

@@ -1,0 +1,118 @@
+package rovegrpc_test
+
+import (
+	"errors"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"rove.example/rove/contrib/rovegrpc"
+	"rove.example/rove/internal/verify/known"
+)
+
+// paysAfterABareHeader sends a header that passes the interceptor by, pays, and sends a message.
+func paysAfterABareHeader(message func(grpc.ServerStream) any) func(*conversation, grpc.ServerStream) error {
+	return func(c *conversation, stream grpc.ServerStream) error {
+		err := grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil)
+		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		return errors.Join(err, stream.SendMsg(message(stream)), stream.RecvMsg(&wrapperspb.StringValue{}))
+	}
+}
+
+// reconnect has the caller talk to a server with these options alone.
+func (c *conversation) reconnect(handle func(*conversation, grpc.ServerStream) error, options ...grpc.ServerOption) {
+	options = append(options, grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return handle(c, stream) }))
+	c.conn.Close()
+	c.conn = c.dial(rovegrpc.DialOptions(c.caller), c.serve(grpc.NewServer(options...)))
+}
+
+func TestAPreparedMessageAfterAHeaderThatPassesTheInterceptorByKeepsItsEdge(t *testing.T) {
+	for _, compressor := range []string{"", gzip.Name} {
+		c := converse(t, paysAfterABareHeader(func(s grpc.ServerStream) any { return prepared(s) }))
+		stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/Parcels/Talk", grpc.UseCompressor(compressor)))
+		var reply wrapperspb.StringValue
+		if err := stream.RecvMsg(&reply); err != nil || !proto.Equal(&reply, wrapperspb.String("news")) {
+			t.Fatal(&reply, err)
+		}
+		c.caller.Emit(c.ctx, "parcel", "P1", "released")
+		c.wantReleaseAfter("paid")
+	}
+}
+
+func TestATypeWithNoUnknownFieldsAfterAHeaderThatPassesTheInterceptorBy(t *testing.T) {
+	for name, test := range map[string]struct {
+		message, into any
+		plain         bool
+		past          string
+	}{
+		"sent":                         {&bareMessage{}, &wrapperspb.StringValue{}, false, "paid"},
+		"received":                     {&wrapperspb.StringValue{}, &bareMessage{}, false, "missing"},
+		"both":                         {&bareMessage{}, &bareMessage{}, false, "missing"},
+		"received from a plain server": {&bareMessage{}, &bareMessage{}, true, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			handle := paysAfterABareHeader(func(grpc.ServerStream) any { return test.message })
+			c := converse(t, handle)
+			if test.plain {
+				c.reconnect(handle)
+			}
+			must(0, c.open().RecvMsg(test.into))
+			c.caller.Emit(c.ctx, "parcel", "P1", "released")
+			c.wantReleaseAfter(test.past)
+		})
+	}
+}
+
+// stringCodec takes one type, under protobuf's name.
+type stringCodec struct{ gogoCodec }
+
+func (stringCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(*wrapperspb.StringValue)) }
+
+func TestAPreparedMessageThatItsCodecCannotExtendMakesItsKeysUnsure(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		err := stream.RecvMsg(&wrapperspb.StringValue{})
+		c.callee.Emit(stream.Context(), "parcel", "P1", "released")
+		return err
+	})
+	stream := must(c.conn.NewStream(c.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/Parcels/Talk", grpc.ForceCodec(stringCodec{})))
+	c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+	must(0, stream.SendMsg(prepared(stream)))
+	c.receive(stream, 1)
+	c.wantReleaseAfter("missing")
+}
+
+func TestAReleasedCallersUploadWithNoTokensMakesItsHandlerUnsure(t *testing.T) {
+	for _, header := range [][]string{{"rove-stream", "call,@host"}, {"rove-stream", "accept"}, {"rove-messages", "1"}} {
+		c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+			_ = stream.RecvMsg(&wrapperspb.StringValue{}) // the end
+			c.callee.Emit(stream.Context(), "parcel", "P1", "released")
+			return nil
+		})
+		c.conn.Close()
+		c.conn, c.ctx = c.dial(nil, c.conn.Target()), metadata.AppendToOutgoingContext(c.ctx, header...)
+		stream := c.open()
+		must(0, stream.CloseSend())
+		c.receive(stream, 1)
+		c.wantReleaseAfter("missing")
+	}
+}
+
+func TestATypeWithNoUnknownFieldsKeepsItsEdgeThroughAnotherInterceptor(t *testing.T) {
+	handle := paysAfterABareHeader(func(grpc.ServerStream) any { return &bareMessage{} })
+	c := converse(t, handle)
+	wrapping := func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+		return next(service, struct{ grpc.ServerStream }{stream})
+	}
+	c.reconnect(handle, grpc.ChainStreamInterceptor(wrapping, rovegrpc.StreamServer(c.callee)))
+	c.receive(c.open(), 1)
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	var broken error
+	if c.pastOfRelease() == "" {
+		broken = errors.New("the release does not follow the payment, and is not unsure")
+	}
+	known.Bug(t, broken)
+}
