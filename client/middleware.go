@@ -13,7 +13,7 @@ import (
 // flow back. It changes nothing else. Put it outermost: it then sees every answer, and a small one needs no reference.
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		x := &exchange{client: c, request: r, received: c.receive(r.Header[HeaderName]...)}
+		x := &exchange{client: c, request: r, received: lostIf(c.receive(r.Header[HeaderName]...), isReleasedUpload(r))}
 		x.flow = importToken(context.WithValue(r.Context(), exchangeKey{}, x), x.received)
 		inner := r.WithContext(x.flow)
 		if body := c.countBody(x.flow, r.Header, x.received, r.Body, r.ContentLength); body != nil && !isForm(r) {
@@ -30,6 +30,16 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		}()
 		next.ServeHTTP(writer.forHandler(), inner)
 	})
+}
+
+// isReleasedUpload reports whether a released client streams the request's body. It tells nothing of what it gains meanwhile.
+func isReleasedUpload(r *http.Request) bool {
+	library := strings.Join(r.Header[libraryHeader], ",")
+	if r.ContentLength >= 0 || library == "" || strings.HasPrefix(library, "keeps") {
+		return false
+	}
+	// No gRPC call states a length, and one from an interceptor names no host.
+	return strings.Contains(library, "@") || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
 }
 
 // isForm reports whether the body is for ParseForm, which limits it to 10 MiB unless it finds a MaxBytesReader there. It goes uncounted.

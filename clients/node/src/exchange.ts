@@ -23,6 +23,7 @@ export class Exchange {
   readonly #flow = flows.getStore();
   /** The token in the latest header. */
   #text = "";
+  #lost = false;
   /** The response's body, once `fetch` has returned. If a dispatcher resumes it, its length says nothing of either call. */
   #body: { stream: unknown; resumed?: boolean } | undefined;
 
@@ -37,15 +38,20 @@ export class Exchange {
   }
 
   static #onAttempt(message: unknown): void {
-    const { request, response } = message as Record<"request" | "response", { headers: object }>;
+    const { request, response } = message as Record<"request" | "response", { headers: object; statusCode?: number }>;
     const exchange = Exchange.#named.get(fieldsOf(request.headers)(STREAM_HEADER))?.deref();
-    if (exchange) exchange.#take(fieldsOf(response.headers));
+    if (exchange) exchange.#take(fieldsOf(response.headers), response.statusCode);
   }
 
-  #take(field: Fields): void {
+  #take(field: Fields, status: number | undefined): void {
     const { rove, upload } = this;
     const [text, note] = [field(HEADER), field(NOTE_HEADER)];
     if (this.#body) this.#body.resumed = true;
+    // A mark on no flow would reach all the process's later work, as after one failed health check.
+    if (this.#flow && status === 503 && !text && !field(STREAM_HEADER) && !this.#lost) {
+      this.#lost = true;
+      inFlow(this.#flow, () => rove.lose("a 503 has passed no middleware, so a handler's events may be missing"));
+    }
     if (!text || text === this.#text) return;
     this.#text = text;
     let token = rove.receive(text);
@@ -58,7 +64,7 @@ export class Exchange {
 
   answered(response: Response): Response {
     const field: Fields = (name) => response.headers.get(name) ?? "";
-    this.#take(field);
+    this.#take(field, response.status);
     if (field(STREAM_HEADER) === "open") this.rove.lose("a service with an earlier client has streamed its response");
     this.#body = { stream: field(NOTE_HEADER) ? response.body : null };
     return field(NOTE_HEADER) ? this.#counted(response) : response;

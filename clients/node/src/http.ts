@@ -1,8 +1,9 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 import type { Client } from "./client.js";
-import { HEADER, NOTE_HEADER } from "./fields.js";
+import { HEADER, KEEPS, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
 import { Flow, flows } from "./flow.js";
 import { Reply } from "./reply.js";
+import { Token } from "./token.js";
 
 /** The flows of the responses that have passed a `handler`. */
 const served = new WeakMap<ServerResponse, Flow>();
@@ -16,7 +17,8 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
   handle: (request: Req, response: Res, ...rest: Rest) => T,
 ): (request: Req, response: Res, ...rest: Rest) => T {
   return (request, response, ...rest) => {
-    const [received, outer] = [rove.receive(request.headers[HEADER]), served.get(response)];
+    const received = rove.receive(request.headers[HEADER]).join(isReleasedUpload(request) ? Token.lost : Token.empty);
+    const outer = served.get(response);
     const flow = Flow.import(flows.getStore() ?? outer, received, rove);
     return flows.run(flow, () => {
       // Listeners such as request.on("end") would otherwise run outside the flow, and lose the caller's past.
@@ -33,4 +35,11 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
       return handle(request, response, ...rest);
     });
   };
+}
+
+/** Whether a released client streams the request's body. It tells nothing of what it gains meanwhile. */
+function isReleasedUpload({ headers, stream }: IncomingMessage & { stream?: { endAfterHeaders: boolean } }): boolean {
+  const library = String(headers[STREAM_HEADER] ?? "");
+  if (!library || library.startsWith(KEEPS) || headers["content-length"]) return false;
+  return !!headers["transfer-encoding"] || stream?.endAfterHeaders === false;
 }

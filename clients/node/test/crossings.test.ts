@@ -264,3 +264,32 @@ test("a reply's head fits a proxy's 4 KiB", async (t) => {
   const token = callee.parse(headers.get(HEADER)!);
   assert.ok(!token.lossy && token.refs.length === 1);
 });
+
+test("a 503 that has passed no middleware makes its caller unsure", async (t) => {
+  const plain = await serve(t, (request, response) => response.writeHead(Number(request.url!.slice(1))).end());
+  for (const [type, address, past] of [
+    ["outer", `${plain}/503`, "missing"],
+    ["own", undefined, "paid"],
+    ["other", `${plain}/500`, ""],
+  ] as const) {
+    const { caller, url, call, pastOf } = await pair(t, (response, pay) => [pay(), response.writeHead(503).end()]);
+    await (await call(`${plain}/503`)).text(); // with no flow, which must leave later work alone
+    await fork(async () => [await (await call(address ?? url)).text(), caller.emit("parcel", "P1", type)]);
+    assert.equal(await pastOf(type), past, type);
+  }
+});
+
+test("a released client's streamed upload makes its handler unsure", async (t) => {
+  for (const [library, streamed, past] of [
+    ["call 1@host", true, "missing"],
+    ["call 1@host", false, ""],
+    ["keeps 1", true, ""],
+  ] as const) {
+    const { url, pastOf } = await pair(t, (response, pay, request) =>
+      request.resume().on("end", () => [pay(), response.end()]),
+    );
+    const body = streamed ? new Blob(["x"]).stream() : "x";
+    await (await fetch(url, { method: "POST", body, duplex: "half", headers: { "rove-stream": library } })).text();
+    assert.equal(await pastOf("paid"), past);
+  }
+});
