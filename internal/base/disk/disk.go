@@ -8,8 +8,18 @@ type Position uint64
 // Read names a read in the background.
 type Read uint64
 
-// Space is one ordered table of keys.
-type Space uint16
+// Space is one ordered table of keys. The numbers in use are sparse.
+type Space uint32
+
+// The spaces lie below EndOfNarrowSpaces, and from FirstWideSpace to EndOfSpaces. The numbers between are the store's own.
+const (
+	EndOfNarrowSpaces = 1 << 16
+	FirstWideSpace    = 2 << 16
+	EndOfSpaces       = 255 << 16
+)
+
+// Valid reports whether the number is that of a space.
+func (s Space) Valid() bool { return s < EndOfNarrowSpaces || s >= FirstWideSpace && s < EndOfSpaces }
 
 // Key is a key in one table.
 type Key struct {
@@ -48,6 +58,8 @@ type Disk interface {
 	Prefetch(keys []Key)
 	// Clear deletes a whole table, in a time that does not depend on its size.
 	Clear(space Space)
+	// Checkpoints counts those that have finished since the disk was opened.
+	Checkpoints() uint64
 	// Scan visits the keys from `from` on, in order, until visit returns false.
 	// Key and value are valid only during the call, which must not write to the disk.
 	Scan(space Space, from string, visit func(key string, value []byte) bool)

@@ -5,92 +5,25 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"strconv"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// A shard has a ring of places on a disk for its monitors and verdicts, and its replica uses one of them. Tables that the log
-// does not go on from stay where they are for as long as they may be needed, and the replica goes on in the next place.
+// Tables that the log does not go on from stay where they are for as long as they may be needed, and the replica goes on in another place.
 
-// placeCount is as many as the numbers of tables have room for.
-const placeCount = 6
-
-// places says which of a shard's places is in use, and how many of those before it have tables aside.
-type places struct {
-	used, aside byte
-	epochs      [placeCount]uint64 // of the last entry in each place's tables; earlier releases stored none
-}
-
-func readPlaces(value []byte) places {
-	p, in := places{used: value[0], aside: value[1]}, codec.NewReader(value[2:])
-	for i := 0; i < placeCount && in.Len() > 0; i++ {
-		p.epochs[i] = in.Uint()
-	}
-	return p
-}
-
-func (d *Disk) placesOf(shard int) places {
-	if d.places == nil {
-		d.places, d.asideChanged = map[int]places{}, true
-		d.Scan(placesSpace, "", func(key string, value []byte) bool {
-			if shard, err := strconv.Atoi(key); err == nil {
-				d.places[shard] = readPlaces(value)
-			}
-			return true
-		})
-	}
-	return d.places[shard]
-}
-
-func (d *Disk) setPlaces(shard int, p places) {
-	d.places[shard] = p
-	value := []byte{p.used, p.aside}
-	for _, epoch := range p.epochs {
-		value = codec.Uint(value, epoch)
-	}
-	d.Put(placesSpace, strconv.Itoa(shard), value)
-}
-
-// monitors returns the table of monitors that is in use. That of the verdicts follows it.
-func (p places) monitors(shard int) disk.Space { return p.earlier(shard, 0) }
-
-// before returns the place that is so many before the one in use.
-func (p places) before(back byte) byte { return (p.used + placeCount - back) % placeCount }
-
-// earlier returns its table of monitors.
-func (p places) earlier(shard int, back byte) disk.Space {
-	place := disk.Space(p.before(back))
-	if place == 0 {
-		return firstShardSpace + 2*disk.Space(shard)
-	}
-	return secondShardSpace + 2*((place-1)*cluster.MaxShards+disk.Space(shard))
-}
-
-// nextRecord is the kind of record that sets the tables in use aside.
-func (p places) nextRecord() byte {
-	if p.aside == placeCount-1 {
-		return recordMergeAside
-	}
-	return recordAside
-}
-
-func (r *Replica) findTables() {
-	r.monitors = r.disk.placesOf(r.shard).monitors(r.shard)
-	r.batches = r.monitors + 1
-}
+// asideTables is how many kinds of table are kept aside: the monitors and the verdicts.
+const asideTables = batchesTable + 1
 
 // SetAside implements replication.Machine.
 func (r *Replica) SetAside() {
 	if r.Wants == cluster.Nothing && !r.logHasVerdicts() {
 		return
 	}
-	kind := r.disk.placesOf(r.shard).nextRecord()
-	r.disk.AppendWAL(r.beginRecord(kind))
-	r.setAside(kind)
+	next, _ := r.disk.emptyPlace(r.shard)
+	r.disk.AppendWAL(append(r.beginRecord(recordAside), byte(next)))
+	r.setAside(next)
 }
 
 func (r *Replica) logHasVerdicts() bool {
@@ -122,20 +55,23 @@ func (r *Replica) applyRest() {
 	}
 }
 
-// setAside may find no place free in a replay where the first run did. The oldest tables, whose place it then takes, had been deleted.
-func (r *Replica) setAside(kind byte) {
+// setAside goes on in the next place, or in the same one if that is 0. In a replay the next may still have tables, whose deletion was not logged.
+func (r *Replica) setAside(next place) {
 	r.applyRest()
 	r.Truncated()
 	d, p := r.disk, r.disk.placesOf(r.shard)
-	if kind == recordMergeAside {
-		d.asideAt(r.shard, 1).merge(d.asideAt(r.shard, 0))
+	if next == 0 {
+		d.asideAt(r.shard, p.asides[len(p.asides)-1]).merge(d.asideAt(r.shard, asidePlace{place: r.place}))
 	} else {
-		p.epochs[p.used] = r.Log.Position().Last.Epoch
-		p.used, p.aside = (p.used+1)%placeCount, min(p.aside+1, placeCount-1)
+		for kind := asideTables; kind < tableCount; kind++ {
+			d.Clear(r.place.space(r.shard, kind))
+		}
+		p.asides = slices.DeleteFunc(p.asides, func(a asidePlace) bool { return a.place == next })
+		p.used, p.asides = next, append(p.asides, asidePlace{r.place, r.Log.Position().Last.Epoch})
 		d.setPlaces(r.shard, p)
+		r.moveTo(next)
 	}
 	d.asideChanged = true
-	r.findTables()
 	r.Clear()
 }
 
@@ -145,7 +81,7 @@ func (d *Disk) NewAsides() []int {
 		return nil
 	}
 	d.asideChanged = false
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.places)), func(shard int) bool { return d.places[shard].aside == 0 })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.places)), func(shard int) bool { return len(d.places[shard].asides) == 0 })
 }
 
 // Aside is one set of tables that a shard has aside.
@@ -156,20 +92,20 @@ type Aside struct {
 }
 
 // Aside returns the oldest.
-func (d *Disk) Aside(shard int) *Aside { return d.asideAt(shard, d.placesOf(shard).aside) }
+func (d *Disk) Aside(shard int) *Aside { return d.asideAt(shard, d.placesOf(shard).asides[0]) }
 
 // Asides returns all of a shard's, the oldest first.
 func (d *Disk) Asides(shard int) (all []*Aside) {
-	for back := d.placesOf(shard).aside; back > 0; back-- {
-		all = append(all, d.asideAt(shard, back))
+	for _, a := range d.placesOf(shard).asides {
+		all = append(all, d.asideAt(shard, a))
 	}
 	return all
 }
 
-func (d *Disk) asideAt(shard int, back byte) *Aside {
-	p := d.placesOf(shard)
-	monitors := p.earlier(shard, back)
-	return &Aside{Replica{disk: d, shard: shard, monitors: monitors, batches: monitors + 1}, p.epochs[p.before(back)]}
+func (d *Disk) asideAt(shard int, at asidePlace) *Aside {
+	a := &Aside{Replica{disk: d, shard: shard}, at.epoch}
+	a.tables.moveTo(at.place)
+	return a
 }
 
 // Monitors returns up to so many monitors from a key on, without their states.
@@ -224,10 +160,9 @@ func (a *Aside) merge(newer *Aside) {
 // Delete deletes the tables, which are the oldest. That is not logged, so a crash may bring them back.
 func (a *Aside) Delete() {
 	r, d := &a.tables, a.tables.disk
-	d.Clear(r.monitors)
-	d.Clear(r.batches)
+	d.vacate(r.shard, r.place, asideTables)
 	p := d.placesOf(r.shard)
-	p.aside--
+	p.asides = p.asides[1:]
 	d.setPlaces(r.shard, p)
 	d.asideChanged = true
 }

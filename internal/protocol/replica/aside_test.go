@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -10,7 +11,6 @@ import (
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replication"
-	"rove.example/rove/internal/verify/known"
 )
 
 // mapDisk has as much of a disk as setting tables aside needs.
@@ -46,6 +46,34 @@ func (m mapDisk) Scan(space disk.Space, from string, visit func(string, []byte) 
 	}
 }
 
+func (mapDisk) Checkpoints() uint64 { return 0 }
+
+func (r *Replica) setAsideUnlogged() {
+	next, _ := r.disk.emptyPlace(r.shard)
+	r.setAside(next)
+}
+
+func TestNoTwoTablesThatAreKeptTogetherShareASpace(t *testing.T) {
+	taken := map[disk.Space]bool{}
+	for at := range place(placeCount) {
+		for _, shard := range []int{0, 1, cluster.MaxShards - 1} {
+			for kind := range tableCount {
+				space, shared := at.space(shard, kind), at > 0 && at < ringPlaces && kind >= asideTables
+				if gotShard, gotKind, ok := splitSpace(space); !ok || gotShard != shard || gotKind != kind || taken[space] != shared || !space.Valid() {
+					t.Fatalf("table %d of shard %d in place %d has space %d", kind, shard, at, space)
+				}
+				taken[space] = true
+			}
+		}
+	}
+}
+
+func TestTheRingOfAnEarlierReleaseKeepsItsOrder(t *testing.T) {
+	if p := readPlaces([]byte{1, 3}); p.used != 1 || !slices.Equal(p.asides, []asidePlace{{place: 4}, {place: 5}, {place: 0}}) {
+		t.Errorf("it reads as %+v", p)
+	}
+}
+
 func TestMoreResetsThanPlacesLoseNoVerdictThatIsAside(t *testing.T) {
 	d := &Disk{Disk: mapDisk{values: map[disk.Key][]byte{}}}
 	r := New(d, cluster.MaxShards-1)
@@ -56,11 +84,11 @@ func TestMoreResetsThanPlacesLoseNoVerdictThatIsAside(t *testing.T) {
 			r.Wants = cluster.Keys
 			for i, key := range []string{"always", fmt.Sprint("only", reset)} {
 				given = append(given, fmt.Sprint(key, "/", reset))
-				h := Header{Version: 1 << reset, LastVerdict: uint64(i + 1)}
+				h := Header{Version: rand.New(rand.NewPCG(uint64(reset), 0)).Uint64(), LastVerdict: uint64(i + 1)}
 				d.Put(r.monitors, key, appendValue(nil, nil, h.Append(nil)))
 				d.Put(r.batches, batchKey(&d.batchKey, h.LastVerdict), fmt.Append(codec.Uint(codec.Bytes(nil, key), 0), reset))
 			}
-			r.setAside(d.placesOf(r.shard).nextRecord())
+			r.setAsideUnlogged()
 		}
 		for len(d.NewAsides()) > 0 {
 			a := d.Aside(r.shard)
@@ -85,20 +113,18 @@ func TestASixthResetBeforeAnyHandoverCopiesNothingInOneStep(t *testing.T) {
 	values := map[disk.Key][]byte{}
 	r := New(&Disk{Disk: mapDisk{values: values}}, 0)
 	r.Log = &replication.Group{}
-	for range placeCount - 1 {
+	for range 200 {
 		r.Wants = cluster.Keys
-		r.setAside(r.disk.placesOf(r.shard).nextRecord())
+		r.setAsideUnlogged()
 	}
 	r.Wants = cluster.Keys
 	for i := range monitors {
 		r.disk.Put(r.monitors, fmt.Sprint(i), appendValue(nil, nil, (&Header{Version: 1}).Append(nil)))
 	}
 	before := maps.Clone(values)
-	r.setAside(r.disk.placesOf(r.shard).nextRecord())
+	r.setAsideUnlogged()
 	maps.DeleteFunc(values, func(key disk.Key, _ []byte) bool { return before[key] != nil })
-	var broken error
 	if len(values) >= monitors {
-		broken = fmt.Errorf("one step wrote %d rows", len(values))
+		t.Errorf("one step wrote %d rows", len(values))
 	}
-	known.Bug(t, broken)
 }

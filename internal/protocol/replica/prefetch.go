@@ -27,7 +27,7 @@ type base struct {
 
 // ExpectRead notes, for Prefetch, that a monitor is about to be read.
 func (d *Disk) ExpectRead(shard int, key string) {
-	d.keys = append(d.keys, disk.Key{Space: d.placesOf(shard).monitors(shard), Name: key})
+	d.keys = append(d.keys, disk.Key{Space: d.placesOf(shard).used.space(shard, monitorsTable), Name: key})
 }
 
 // ExpectApply notes, for Disk.Prefetch, that the committed entries are about to be applied.

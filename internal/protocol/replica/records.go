@@ -14,8 +14,9 @@ const (
 	recordChunk byte = 1 + iota
 	recordStates
 	recordAssume
+	recordRingAside // this and the next are of earlier releases, and name no place
+	recordRingMerge
 	recordAside
-	recordMergeAside
 )
 
 // beginRecord first has the log say how far it is applied, so that a replay makes the change at the same index.
@@ -35,7 +36,7 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 	if tag != RecordTag {
 		return r.redoFormat1(tag, in)
 	}
-	switch kind := in.Byte(); kind {
+	switch in.Byte() {
 	case recordChunk:
 		c := peerproto.Chunk{Key: in.View(), Next: in.View(), LastVerdict: in.Uint(), Purged: in.Uint(), Items: in.Bytes()}
 		r.store(&c)
@@ -43,8 +44,11 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 		r.fill(readStates(in))
 	case recordAssume:
 		r.assume(in.Uint())
-	case recordAside, recordMergeAside:
-		r.setAside(kind)
+	case recordRingAside, recordRingMerge:
+		next, _ := r.disk.emptyPlace(r.shard)
+		r.setAside(next)
+	case recordAside:
+		r.setAside(place(in.Byte()))
 	default:
 		in.Fail()
 	}

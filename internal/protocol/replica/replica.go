@@ -31,6 +31,7 @@ type Replica struct {
 	origin uint64
 
 	shard    int
+	place    place
 	index    index
 	retained *retained
 	filters  filters
@@ -40,8 +41,8 @@ type Replica struct {
 
 // New returns the shard's replica on a disk that has none.
 func New(d *Disk, shard int) *Replica {
-	r := &Replica{disk: d, shard: shard, index: index{table: firstIndexSpace + disk.Space(shard)}}
-	r.findTables()
+	r := &Replica{disk: d, shard: shard}
+	r.moveTo(d.placesOf(shard).used)
 	return r
 }
 
@@ -83,9 +84,7 @@ func (r *Replica) Clear() {
 	if r.Wants == cluster.Nothing {
 		return
 	}
-	r.disk.Clear(r.monitors)
-	r.disk.Clear(r.batches)
-	r.disk.Clear(r.tombstones())
+	r.disk.vacate(r.shard, r.place, tableCount)
 	r.dropIndex()
 	r.Wants, r.Has, r.Cursor, r.LastVerdict, r.Purged, r.unsaved = cluster.Nothing, cluster.Nothing, "", 0, 0, true
 }

@@ -10,25 +10,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// The disk's tables. Space 0 is the core's.
-const (
-	format1SavedSpace   disk.Space = 1
-	firstShardSpace     disk.Space = 2 // monitors and verdicts, for each shard
-	format1IndexedSpace            = firstShardSpace + 2*cluster.MaxShards
-	firstIndexSpace                = format1IndexedSpace + 1                 // the unfinished monitors, for each shard
-	firstTombstoneSpace            = firstIndexSpace + cluster.MaxShards     // a table for each shard
-	savedSpace                     = firstTombstoneSpace + cluster.MaxShards // each replica's fields, by shard
-
-	// LogSpace is where package replication saves its logs.
-	LogSpace = savedSpace + 1
-	// PageSpace is where it keeps their older entries.
-	PageSpace = savedSpace + 2
-
-	placesSpace      = PageSpace + 1   // which of its places each shard uses
-	secondShardSpace = placesSpace + 1 // as firstShardSpace, for each further place
-	endOfSpaces      = secondShardSpace + 2*cluster.MaxShards*(placeCount-1)
-)
-
 // Save writes the replica's fields to their table, ahead of a checkpoint.
 func (r *Replica) Save() {
 	if !r.unsaved {

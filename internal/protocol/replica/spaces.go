@@ -1,23 +1,100 @@
 package replica
 
-import "rove.example/rove/internal/base/disk"
+import (
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
+)
 
-func holdsTombstones(space disk.Space) bool {
-	return space >= firstTombstoneSpace && space < savedSpace
+// table is a kind of table that a shard has in each of its places.
+type table = disk.Space
+
+// The kinds. Their numbers are stored.
+const (
+	monitorsTable table = iota
+	batchesTable
+	indexTable
+	tombstonesTable
+	tableCount
+)
+
+// The disk's tables below disk.FirstWideSpace. Space 0 is the core's.
+const (
+	format1SavedSpace   disk.Space = 1
+	firstShardSpace     disk.Space = 2 // monitors and verdicts, for each shard
+	format1IndexedSpace            = firstShardSpace + 2*cluster.MaxShards
+	firstIndexSpace                = format1IndexedSpace + 1                 // the unfinished monitors, for each shard
+	firstTombstoneSpace            = firstIndexSpace + cluster.MaxShards     // a table for each shard
+	savedSpace                     = firstTombstoneSpace + cluster.MaxShards // each replica's fields, by shard
+
+	// LogSpace is where package replication saves its logs.
+	LogSpace = savedSpace + 1
+	// PageSpace is where it keeps their older entries.
+	PageSpace = savedSpace + 2
+
+	placesSpace      = PageSpace + 1   // which of its places each shard uses
+	secondShardSpace = placesSpace + 1 // as firstShardSpace, for each further place of the ring
+	endOfRingSpaces  = secondShardSpace + 2*cluster.MaxShards*(ringPlaces-1)
+)
+
+// A wide space has a byte for the place, then the shard, and then the kind. So a place's tables lie side by side.
+const shardShift, placeShift = 4, 16
+
+// space returns the number of a table. The places of the ring share all but their monitors and verdicts.
+func (p place) space(shard int, kind table) disk.Space {
+	switch n := disk.Space(shard); {
+	case p >= ringPlaces:
+		return disk.FirstWideSpace + disk.Space(p-ringPlaces+1)<<placeShift + n<<shardShift + kind
+	case kind > tombstonesTable:
+		return disk.FirstWideSpace + n<<shardShift + kind
+	case kind == tombstonesTable:
+		return firstTombstoneSpace + n
+	case kind == indexTable:
+		return firstIndexSpace + n
+	case p == 0:
+		return firstShardSpace + 2*n + kind
+	default:
+		return secondShardSpace + 2*(disk.Space(p-1)*cluster.MaxShards+n) + kind
+	}
+}
+
+// splitSpace undoes space, but for the place. It fails for a table that belongs to no shard.
+func splitSpace(s disk.Space) (shard int, kind table, ok bool) {
+	switch {
+	case s >= disk.FirstWideSpace:
+		return int(s >> shardShift % cluster.MaxShards), s % (1 << shardShift), true
+	case s >= firstShardSpace && s < format1IndexedSpace:
+		return int(s-firstShardSpace) / 2, (s - firstShardSpace) % 2, true
+	case s >= firstIndexSpace && s < firstTombstoneSpace:
+		return int(s - firstIndexSpace), indexTable, true
+	case s >= firstTombstoneSpace && s < savedSpace:
+		return int(s - firstTombstoneSpace), tombstonesTable, true
+	case s >= secondShardSpace && s < endOfRingSpaces:
+		return int(s-secondShardSpace) / 2 % cluster.MaxShards, (s - secondShardSpace) % 2, true
+	}
+	return 0, 0, false
+}
+
+// ShardOf returns the shard that a table belongs to, if it belongs to one.
+func ShardOf(space disk.Space) (shard int, ok bool) {
+	shard, _, ok = splitSpace(space)
+	return shard, ok
 }
 
 // Erasable tells the store which tables may hold keys or attributes.
-func Erasable(space disk.Space) bool { return space < endOfSpaces && !holdsTombstones(space) }
+func Erasable(space disk.Space) bool {
+	_, kind, ok := splitSpace(space)
+	return kind != tombstonesTable && (ok || space < endOfRingSpaces)
+}
 
 // Filtering tells the store which tables are asked for keys that they lack. A birth asks that of the
 // monitors and that of the tombstones. The first stays filtered at any size, so a birth costs at most one read.
 func Filtering(space disk.Space) disk.Filtering {
-	switch {
-	case holdsTombstones(space):
+	switch _, kind, _ := splitSpace(space); kind {
+	case tombstonesTable:
 		return disk.BoundedFilter
-	case space >= firstShardSpace && space < format1IndexedSpace && (space-firstShardSpace)%2 == 1, // verdicts
-		space >= secondShardSpace && space < endOfSpaces && (space-secondShardSpace)%2 == 1:
+	case batchesTable:
 		return disk.NoFilter
+	default:
+		return disk.GrowingFilter
 	}
-	return disk.GrowingFilter
 }

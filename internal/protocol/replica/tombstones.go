@@ -56,7 +56,7 @@ func readTombstone(value []byte) Tombstone {
 	return t
 }
 
-func (r *Replica) tombstones() disk.Space { return firstTombstoneSpace + disk.Space(r.shard) }
+func (r *Replica) tombstones() disk.Space { return r.place.space(r.shard, tombstonesTable) }
 
 // Tombstone returns a key's tombstone as of the log's end. It may be past its time.
 func (r *Replica) Tombstone(name string) Tombstone {

@@ -37,7 +37,8 @@ type lateWrite struct {
 type cache struct {
 	cells
 	index   hashindex.Index[entryID]
-	tables  []table
+	slots   slots
+	tables  []table         // by slot
 	inUse   bitset[entryID] // a bit for each entry in the index
 	freeIDs []entryID
 	bytes   int
@@ -75,15 +76,17 @@ const writesPerClock = 16
 func (c *cache) clock() uint32 { return uint32(c.writes / writesPerClock) }
 
 func (c *cache) table(space disk.Space) *table {
-	if missing := int(space) + 1 - len(c.tables); missing > 0 {
-		c.tables = append(c.tables, make([]table, missing)...)
+	slot := c.slots.of(space)
+	if slot < 0 {
+		slot = c.slots.add(space, len(c.tables))
+		c.tables = append(c.tables, make([]table, slotsPerGroup)...)
 	}
-	return &c.tables[space]
+	return &c.tables[slot]
 }
 
 func (c *cache) find(space disk.Space, key string, hash uint64) entryID {
 	for id := range c.index.Matches(uint32(hash)) {
-		if c.at(id).space == space && c.key(id) == key {
+		if c.at(id).space() == space && c.key(id) == key {
 			return id
 		}
 	}
@@ -113,7 +116,7 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 	}
 	e := c.at(id)
 	*e = entry{cell: c.take(len(key) + len(value)), hash: uint32(hash), written: c.clock()}
-	e.space, e.keyLen, e.length = space, uint32(len(key)), uint32(len(key)+len(value))
+	e.spaceHigh, e.spaceLow, e.keyLen, e.length = uint8(space>>16), uint16(space), uint32(len(key)), uint32(len(key)+len(value))
 	bytes := c.contents(e.cell)
 	copy(bytes[copy(bytes, key):], value)
 	c.index.Add(e.hash, id)

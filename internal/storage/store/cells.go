@@ -3,8 +3,6 @@ package store
 import (
 	"math/bits"
 	"slices"
-
-	"rove.example/rove/internal/base/disk"
 )
 
 const (
@@ -19,11 +17,11 @@ const (
 // cell is where a key and its value lie, one after the other. It holds no
 // pointer, so the garbage collector has nothing to do for the cache's entries.
 type cell struct {
-	page   uint32
-	keyLen uint32
-	length uint32 // with the key
-	offset uint16
-	space  disk.Space
+	page     uint32
+	keyLen   uint32
+	length   uint32 // with the key
+	offset   uint16
+	spaceLow uint16 // see entry.space
 }
 
 // page is cut into cells of one size.

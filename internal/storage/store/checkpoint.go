@@ -123,6 +123,9 @@ func (s *Store) save(snap *snapshot, mark <-chan point, m marker, erase bool) (s
 	return saved{m, spills}, s.measure()
 }
 
+// Checkpoints implements disk.Disk.
+func (s *Store) Checkpoints() uint64 { return s.finished.Load() }
+
 func (s *Store) awaitCheckpoint() {
 	if s.saving != nil {
 		s.adopt(<-s.saving)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,9 +22,9 @@ import (
 
 const (
 	ingestName = "checkpoint.sst"
-	// prefixBytes of a key in Pebble are its space, big-endian. The marker follows all spaces.
+	// prefixBytes of a key in Pebble are its space, big-endian. The marker lies between the narrow spaces and the wide ones.
 	prefixBytes = 3
-	markerSpace = 1 << 16
+	markerSpace = disk.EndOfNarrowSpaces
 )
 
 var markerKey = appendColdKey(nil, markerSpace, "")
@@ -33,7 +34,7 @@ func appendColdKey(b []byte, space int, key string) []byte {
 }
 
 func splitColdKey(b []byte) (disk.Space, string) {
-	return disk.Space(binary.BigEndian.Uint16(b[1:])), codec.View(b[prefixBytes:])
+	return disk.Space(b[0])<<16 | disk.Space(binary.BigEndian.Uint16(b[1:])), codec.View(b[prefixBytes:])
 }
 
 // coldTables is the entries that have left the cache. Pebble holds them, and is
@@ -87,13 +88,15 @@ func (c *coldTables) marker() (marker, error) {
 
 // limits reports a key above all others for each space that has any.
 func (c *coldTables) limits(report func(space disk.Space, limit string)) error {
-	it, err := c.db.NewIter(&pebble.IterOptions{UpperBound: markerKey})
+	it, err := c.db.NewIter(nil)
 	if err != nil {
 		return err
 	}
 	for ok := it.Last(); ok; {
 		space, key := splitColdKey(it.Key())
-		report(space, key+"\x00")
+		if space.Valid() {
+			report(space, key+"\x00")
+		}
 		ok = it.SeekLT(appendColdKey(nil, int(space), ""))
 	}
 	return it.Close()
@@ -132,11 +135,13 @@ func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: blockio.TrickleBytes})
 	w := sstable.NewWriter(objstorageprovider.NewFileWritable(f), c.opts.MakeWriterOptions(0, c.db.TableFormat()))
 	var changes keyChanges
-	if snap != nil {
-		err = c.writeChanges(w, snap, spills, &changes)
-	}
+	changes.reserve(spills, c.filtering)
+	narrow := sort.Search(len(spills), func(i int) bool { return spills[i].space > markerSpace })
 	m.filterKeys = c.countKeys()
-	if err := errors.Join(err, w.Set(markerKey, m.encode()), w.Close()); err != nil {
+	if err := errors.Join(
+		writeClears(w, snap), c.writeSpills(w, snap, spills[:narrow], &changes),
+		w.Set(markerKey, m.encode()), c.writeSpills(w, snap, spills[narrow:], &changes), w.Close(),
+	); err != nil {
 		return err
 	}
 	if err := c.db.Ingest(context.Background(), []string{path}); err != nil {
@@ -151,14 +156,20 @@ func (c *coldTables) ingest(snap *snapshot, spills []spill, m marker) error {
 	return nil
 }
 
-func (c *coldTables) writeChanges(w *sstable.Writer, snap *snapshot, spills []spill, changes *keyChanges) (err error) {
-	// A file's range deletions spare its own keys.
+// writeClears adds range deletions, which spare the file's own keys.
+func writeClears(w *sstable.Writer, snap *snapshot) error {
+	if snap == nil {
+		return nil
+	}
 	for _, space := range snap.cleared {
 		if err := w.DeleteRange(appendColdKey(nil, int(space), ""), appendColdKey(nil, int(space)+1, "")); err != nil {
 			return err
 		}
 	}
-	changes.reserve(spills, c.filtering)
+	return nil
+}
+
+func (c *coldTables) writeSpills(w *sstable.Writer, snap *snapshot, spills []spill, changes *keyChanges) (err error) {
 	var buf []byte
 	for _, s := range spills {
 		change := &changes[c.filtering(s.space)]

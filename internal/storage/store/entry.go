@@ -31,7 +31,11 @@ type entry struct {
 	late    uint32 // if not 0, the current cell is cache.late[late-1]
 	clean   bool   // Pebble has this value
 	usage   usage
+
+	spaceHigh uint8
 }
+
+func (e *entry) space() disk.Space { return disk.Space(e.spaceHigh)<<16 | disk.Space(e.spaceLow) }
 
 // usage is what an entry's writes have said of its future.
 type usage uint8

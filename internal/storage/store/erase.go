@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,7 @@ const (
 	// eraseRest is how many times as long as an erasure has worked the store rests, during it and before the next.
 	eraseRest = 10
 	// spacesPerMerge is how many tables are merged in one step.
-	spacesPerMerge = 128
+	spacesPerMerge, wideSpacesPerMerge = 128, 2048
 	// The WAL is zeroed in steps this large, since a sync may have to wait for one.
 	zeroBytes, zeroPause = 64 << 10, 100 * time.Microsecond
 )
@@ -102,7 +103,24 @@ func (c *coldTables) compact(ctx context.Context, erasable func(disk.Space) bool
 			return err
 		}
 	}
+	if err := c.compactWide(ctx); err != nil {
+		return err
+	}
 	return c.renewManifests(ctx)
+}
+
+// compactWide goes on through the wide spaces, as far as any file reaches. Tables of all kinds alternate there.
+func (c *coldTables) compactWide(ctx context.Context) error {
+	levels, err := c.db.SSTables()
+	var last disk.Space
+	for _, file := range slices.Concat(levels...) {
+		space, _ := splitColdKey(file.Largest.UserKey)
+		last = max(last, space)
+	}
+	for from := disk.FirstWideSpace; from <= int(last) && err == nil; from += wideSpacesPerMerge {
+		err = errors.Join(ctx.Err(), c.db.Compact(ctx, appendColdKey(nil, from, ""), appendColdKey(nil, from+wideSpacesPerMerge, ""), false))
+	}
+	return err
 }
 
 // erase clears the WAL of all records before an address. Reused segments have them ahead of the head too.

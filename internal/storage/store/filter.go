@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"rove.example/rove/internal/base/disk"
 )
 
@@ -167,14 +165,14 @@ func (c *coldTables) rebuildIfDue(kind disk.Filtering) {
 
 // fill adds the keys of one kind of table, and stops once it has passed mostKeys.
 func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int, err error) {
-	it, err := c.db.NewIter(&pebble.IterOptions{UpperBound: markerKey})
+	it, err := c.db.NewIter(nil)
 	if err != nil {
 		return 0, err
 	}
 	work := c.pacer.begin()
 	for ok := it.First(); ok && keys <= mostKeys && !c.closing.Load(); {
 		space, key := splitColdKey(it.Key())
-		if c.filtering(space) != kind {
+		if !space.Valid() || c.filtering(space) != kind {
 			ok = it.SeekGE(appendColdKey(nil, c.nextSpace(space, kind), ""))
 			continue
 		}
@@ -188,10 +186,10 @@ func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int
 	return keys, it.Close()
 }
 
-// nextSpace returns the first table of a kind that follows another table, or markerSpace.
+// nextSpace returns the first table of a kind that follows another table, or an earlier space if that is far.
 func (f *filters) nextSpace(after disk.Space, kind disk.Filtering) int {
 	next := int(after) + 1
-	for next < markerSpace && f.filtering(disk.Space(next)) != kind {
+	for next%markerSpace != 0 && f.filtering(disk.Space(next)) != kind {
 		next++
 	}
 	return next

@@ -26,7 +26,7 @@ func writeHot(dir directory, m *marker, entries *slab, ids bitset[entryID]) erro
 	for id := range entries.prefetched(ids.all()) {
 		e := entries.at(id)
 		value := entries.value(e.cell)
-		head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space), entries.key(id)), len(value))
+		head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space()), entries.key(id)), len(value))
 		w.write(head)
 		w.write(value)
 	}

@@ -17,7 +17,7 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
-var testSpaces = []disk.Space{0, 1, 7, 3100, 65535}
+var testSpaces = []disk.Space{0, 1, 7, 65535, disk.FirstWideSpace + 70001}
 
 // change is one write to the tables, and the WAL record that stands for it.
 type change struct {

@@ -13,7 +13,8 @@ type snapshot struct {
 	slab    slab
 	inUse   bitset[entryID]
 	clock   uint32
-	read    []bool // for each space: is Get used on it?
+	slots   slots
+	read    []bool // for each slot: is Get used on it?
 	cleared []disk.Space
 }
 
@@ -30,13 +31,13 @@ func (c *cache) freeze() *snapshot {
 	c.frozen, c.shared, c.frozenAt = true, true, c.clock()
 	s := &snapshot{
 		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
-		clock: c.clock(), read: make([]bool, len(c.tables)),
+		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)),
 	}
-	for i := range c.tables {
+	for space, i := range c.slots.all {
 		t := &c.tables[i]
 		s.read[i] = t.read
 		if t.cleared {
-			s.cleared, t.cleared = append(s.cleared, disk.Space(i)), false
+			s.cleared, t.cleared = append(s.cleared, space), false
 		}
 	}
 	return s
@@ -54,7 +55,7 @@ func (s *snapshot) rank(e *entry) int {
 	age := s.clock - e.written
 	shift := bits.Len32(age / (2 * agesPerDoubling))
 	rank := shift*agesPerDoubling + int(age>>shift)
-	if !s.read[e.space] {
+	if !s.read[s.slots.of(e.space())] {
 		rank += ages
 	}
 	return rank
@@ -98,29 +99,30 @@ func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 			hot.add(id)
 		}
 	}
-	for space, ids := range s.bySpace(leaving) {
-		if len(ids) > 0 {
+	lists := s.bySlot(leaving)
+	for space, slot := range s.slots.all {
+		if ids := lists[slot]; len(ids) > 0 {
 			s.slab.prefetch(ids)
 			slices.SortFunc(ids, func(a, b entryID) int { return strings.Compare(s.slab.key(a), s.slab.key(b)) })
-			spills = append(spills, spill{disk.Space(space), ids, s.limit(ids)})
+			spills = append(spills, spill{space, ids, s.limit(ids)})
 		}
 	}
 	return hot, spills
 }
 
-// bySpace lists some entries for each space. The lists share one allocation.
-func (s *snapshot) bySpace(entries bitset[entryID]) [][]entryID {
+// bySlot lists some entries for each slot. The lists share one allocation.
+func (s *snapshot) bySlot(entries bitset[entryID]) [][]entryID {
 	counts, total := make([]int32, len(s.read)), 0
 	for id := range entries.all() {
-		counts[s.slab.at(id).space]++
+		counts[s.slots.of(s.slab.at(id).space())]++
 		total++
 	}
 	lists, room := make([][]entryID, len(counts)), make([]entryID, total)
-	for space, count := range counts {
-		lists[space], room = room[:0:count], room[count:]
+	for slot, count := range counts {
+		lists[slot], room = room[:0:count], room[count:]
 	}
 	for id := range entries.all() {
-		list := &lists[s.slab.at(id).space]
+		list := &lists[s.slots.of(s.slab.at(id).space())]
 		*list = append(*list, id)
 	}
 	return lists

@@ -34,6 +34,7 @@ type memDisk struct {
 	flushed         disk.Position // written as of the last iteration
 	cold            func() bool   // says that a key is still being read
 	reading         []disk.Read
+	checkpoints     uint64
 	lastRead        disk.Read
 	lent            [][]byte // what Get has returned since the last change
 	lentBytes       int
@@ -58,8 +59,11 @@ func (d *memDisk) image(unsyncedKept int) Image {
 
 func (d *memDisk) takeCheckpoint() {
 	d.Image = Image{checkpoint: d.live.clone()}
+	d.checkpoints++
 	d.becomeDurable(d.written)
 }
+
+func (d *memDisk) Checkpoints() uint64 { return d.checkpoints }
 
 func (d *memDisk) becomeDurable(through disk.Position) {
 	for len(d.volatile) > int(d.written-through) {

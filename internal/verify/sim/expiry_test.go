@@ -115,7 +115,7 @@ func TestIdleMembersKeepNothingOfAnExpiredMonitor(t *testing.T) {
 	for _, n := range s.Nodes {
 		n.Do((*core.Core).PrepareCheckpoint)
 		s.Run(10 * ms)
-		for space := range replica.PageSpace + 1 {
+		for space := range n.disk.live {
 			n.disk.Scan(space, "", func(key string, value []byte) bool {
 				if strings.Contains(key+string(value), "private") {
 					t.Fatalf("%s has %.40q in table %d", n.Name, key+string(value), space)
