@@ -80,6 +80,7 @@ type Server struct {
 	deciding decidingFrame
 	stats    statsCache
 	counts   countsCache
+	flagged  flaggedKeys
 	metrics  *metrics
 }
 
@@ -98,6 +99,10 @@ func New(b Backend, o Options) *Server {
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)
 	b.Handle(traceTopic, s.answerTrace)
+	b.Handle(flaggedTopic, s.answerFlagged)
+	if o.Trace != nil {
+		s.spawn(func() { o.Trace.Sift(s.ctx, s.pickFlagged) })
+	}
 	s.spawn(func() { s.seen.publish(s.ctx, b, s.log) })
 	s.spawn(s.refreshGreetings)
 	return s

@@ -52,6 +52,15 @@ type files struct {
 	bytes    atomic.Int64
 	retain   atomic.Int64
 	reserved atomic.Int64 // of opts.MaxBytes, for another log
+	kept     *files       // what was sifted from these, unless these are that
+}
+
+// taken is how much of opts.MaxBytes other files have.
+func (f *files) taken() int64 {
+	if f.kept == nil {
+		return 0
+	}
+	return f.reserved.Load() + f.kept.bytes.Load()
 }
 
 func (f *files) retention() time.Duration { return time.Duration(f.retain.Load()) }
@@ -90,8 +99,14 @@ func openFiles(dir string, o Options) (*files, error) {
 	return f, nil
 }
 
-// write writes a buffer of records, and returns how many it lost.
-func (f *files) write(buf []byte) (lost int) {
+// write writes a buffer of records that are no later than a time, and returns how many it lost.
+func (f *files) write(buf []byte, at time.Time) (lost int) {
+	if at.Sub(f.opened) > f.retention()/minSegments {
+		f.seal()
+	}
+	if f.file == nil {
+		f.opened = at
+	}
 	x := f.index
 	for at, r := range records(buf) {
 		r.seal()
@@ -111,12 +126,26 @@ func (f *files) write(buf []byte) (lost int) {
 		return lost
 	}
 	f.mu.Lock()
-	f.index, f.active.written = x, time.Now()
+	f.index, f.active.written = x, at
 	f.active.bytes += int64(len(buf))
 	f.mu.Unlock()
 	f.bytes.Add(int64(len(buf)))
 	f.expire()
 	return 0
+}
+
+// keep writes sifted records. After a restart, the file's time says when they expire.
+func (f *files) keep(s sifted) {
+	if f.write(s.records, s.newest) > 0 {
+		return
+	}
+	number := f.active.number
+	if f.file == nil {
+		number--
+	}
+	if err := os.Chtimes(f.path(eventsPattern, number), time.Time{}, s.newest); !errors.Is(err, fs.ErrNotExist) {
+		f.warn(err)
+	}
 }
 
 func (f *files) writeBlocks(blocks []byte) error {
@@ -125,7 +154,7 @@ func (f *files) writeBlocks(blocks []byte) error {
 		if err != nil {
 			return err
 		}
-		f.file, f.blocks, f.opened = file, blockio.NewWriter(file), time.Now()
+		f.file, f.blocks = file, blockio.NewWriter(file)
 	}
 	return f.blocks.WriteBlocks(blocks, f.active.bytes)
 }
@@ -148,10 +177,11 @@ func (f *files) seal() {
 
 // expire seals and removes segments, as the bounds on size and age demand.
 func (f *files) expire() {
-	if f.active.bytes >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments) || time.Since(f.opened) > f.retention()/minSegments {
+	full := f.active.bytes >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments)
+	if full || time.Since(f.active.written) > f.retention() {
 		f.seal()
 	}
-	for len(f.sealed) > 0 && (f.bytes.Load()+f.reserved.Load() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.retention()) {
+	for len(f.sealed) > 0 && (f.bytes.Load()+f.taken() > f.opts.MaxBytes || time.Since(f.sealed[0].written) > f.retention()) {
 		f.removeOldest()
 	}
 }

@@ -32,9 +32,10 @@ type search struct {
 
 // find returns a key's entries, newest first. It passes over damaged records.
 func (f *files) find(entity, key string) ([]Entry, error) {
-	hash := hashKey(key)
+	hash := HashKey(key)
+	wanted := func(h uint32) bool { return h == hash }
 	f.mu.Lock()
-	sealed, active, offsets := slices.Clone(f.sealed), f.active.number, f.index.offsets(hash)
+	sealed, active, offsets := slices.Clone(f.sealed), f.active.number, f.index.offsets(wanted)
 	f.mu.Unlock()
 
 	s := search{files: f, entity: entity, key: key, since: time.Now().Add(-f.retention())}
@@ -44,7 +45,7 @@ func (f *files) find(entity, key string) ([]Entry, error) {
 	for _, segment := range slices.Backward(sealed) {
 		x, err := s.readIndex(segment.number)
 		if err == nil {
-			err = s.collect(segment.number, x.offsets(hash))
+			err = s.collect(segment.number, x.offsets(wanted))
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // it may have expired just now
 			return nil, err
@@ -80,24 +81,34 @@ func (s *search) readIndex(number int) (index, error) {
 }
 
 func (s *search) collect(number int, offsets []int64) error {
+	return s.visit(number, offsets, func(r record) bool {
+		if s.foundBytes > maxFoundBytes {
+			return false
+		}
+		if e, ok := r.entry(); ok && e.Event.Key == s.key && e.Event.Entity == s.entity && e.At.After(s.since) {
+			s.found, s.foundBytes = append(s.found, e), s.foundBytes+len(r)
+		}
+		return true
+	})
+}
+
+// visit reads the intact records at some places of a segment, for as long as more returns true.
+func (f *files) visit(number int, offsets []int64, more func(record) bool) error {
 	if len(offsets) == 0 {
 		return nil
 	}
-	file, err := os.Open(s.path(eventsPattern, number))
+	file, err := os.Open(f.path(eventsPattern, number))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	for _, offset := range offsets {
-		if s.foundBytes > maxFoundBytes {
-			break
-		}
 		r, err := readRecord(file, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if e, ok := r.entry(); ok && e.Event.Key == s.key && e.Event.Entity == s.entity && e.At.After(s.since) {
-			s.found, s.foundBytes = append(s.found, e), s.foundBytes+len(r)
+		if r.intact() && !more(r) {
+			break
 		}
 	}
 	return nil

@@ -3,13 +3,16 @@
 //
 // The log is an aid, not a promise: it is never synced, it drops events rather
 // than wait for the disk, and its oldest files go when it is too big or too old, or the disk is short of room.
+// The events of keys that deserve a look are [Log.Sift]ed out before that.
 package tracelog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,6 +73,8 @@ type Log struct {
 	closed       bool
 
 	wake    chan struct{}
+	crowded chan struct{} // wakes Sift
+	keeps   chan sifted
 	flushes chan chan struct{} // each is closed once all earlier events are written
 	stop    chan struct{}
 	stopped chan struct{}
@@ -86,11 +91,16 @@ func Open(dir string, o Options) (*Log, error) {
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	f, err := openFiles(dir, o)
+	if err == nil {
+		o.MaxBytes /= 2
+		f.kept, err = openFiles(filepath.Join(dir, "kept"), o)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the trace log in %s: %w", dir, err)
 	}
 	l := &Log{
 		files: f, wake: make(chan struct{}, 1), flushes: make(chan chan struct{}),
+		crowded: make(chan struct{}, 1), keeps: make(chan sifted),
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	go l.run()
@@ -98,7 +108,10 @@ func Open(dir string, o Options) (*Log, error) {
 }
 
 // SetRetain replaces Options.Retain.
-func (l *Log) SetRetain(retain time.Duration) { l.files.retain.Store(int64(retain)) }
+func (l *Log) SetRetain(retain time.Duration) {
+	l.files.retain.Store(int64(retain))
+	l.files.kept.retain.Store(int64(retain))
+}
 
 // Append copies events into the log. It never waits for the disk.
 func (l *Log) Append(events []event.Event) {
@@ -117,14 +130,14 @@ func (l *Log) Append(events []event.Event) {
 		l.filling = appendRecord(l.filling, &events[i], now)
 		if len(l.filling) >= fullBytes {
 			l.handOver()
-			l.wakeWriter()
+			nudge(l.wake)
 		}
 	}
 }
 
-func (l *Log) wakeWriter() {
+func nudge(c chan struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -132,13 +145,13 @@ func (l *Log) wakeWriter() {
 // reserve leaves so many of MaxBytes to another log.
 func (l *Log) reserve(bytes int64) {
 	if l.files.reserved.Swap(bytes) < bytes {
-		l.wakeWriter()
+		nudge(l.wake)
 	}
 }
 
 func (l *Log) tellSize() {
 	if wrote := l.files.opts.wrote; wrote != nil {
-		wrote(l.files.bytes.Load())
+		wrote(l.Stats().Bytes)
 	}
 }
 
@@ -167,18 +180,29 @@ func (l *Log) run() {
 	for {
 		select {
 		case <-l.wake:
+			active := l.files.active.number
 			l.write(false)
+			if l.files.expire(); l.files.active.number != active {
+				nudge(l.crowded)
+			}
+		case s := <-l.keeps:
+			l.files.kept.keep(s)
 			l.files.expire()
 		case <-tick.C:
 			l.write(true)
 			l.files.tidy()
+			l.files.kept.tidy()
 			l.tellSize()
+			if _, due := l.files.nextToGo(0); due {
+				nudge(l.crowded)
+			}
 		case done := <-l.flushes:
 			l.write(true)
 			close(done)
 		case <-l.stop:
 			l.write(true)
 			l.files.seal()
+			l.files.kept.seal()
 			return
 		}
 	}
@@ -194,7 +218,7 @@ func (l *Log) write(all bool) {
 	l.full = nil
 	l.mu.Unlock()
 	for _, buf := range full {
-		l.dropped.Add(uint64(l.files.write(buf)))
+		l.dropped.Add(uint64(l.files.write(buf, time.Now())))
 		l.tellSize()
 		l.mu.Lock()
 		l.waitingBytes -= cap(buf)
@@ -218,17 +242,41 @@ func (l *Log) Find(entity, key string) ([]Entry, error) {
 	case <-l.stopped:
 	case <-timeout:
 	}
+	// An event that leaves the first files during the search is in the second by then.
 	entries, err := l.files.find(entity, key)
-	if err != nil {
+	kept, keptErr := l.files.kept.find(entity, key)
+	if err := errors.Join(err, keptErr); err != nil {
 		return nil, fmt.Errorf("search the trace log: %w", err)
 	}
+	entries = append(entries, withoutOriginals(kept, entries)...)
 	slices.Reverse(entries)
+	slices.SortStableFunc(entries, byTime)
 	return entries, nil
+}
+
+func byTime(a, b Entry) int { return a.At.Compare(b.At) }
+
+// withoutOriginals leaves the copies whose originals are gone, each once. A restart sifts some segments again.
+func withoutOriginals(copies, originals []Entry) []Entry {
+	type arrival struct {
+		id event.ID
+		at int64
+	}
+	seen := map[arrival]bool{}
+	for i := range originals {
+		seen[arrival{originals[i].Event.ID, originals[i].At.UnixNano()}] = true
+	}
+	return slices.DeleteFunc(copies, func(e Entry) bool {
+		a := arrival{e.Event.ID, e.At.UnixNano()}
+		was := seen[a]
+		seen[a] = true
+		return was
+	})
 }
 
 // Stats returns the counters.
 func (l *Log) Stats() Stats {
-	return Stats{l.appended.Load(), l.dropped.Load(), l.files.bytes.Load()}
+	return Stats{l.appended.Load(), l.dropped.Load(), l.files.bytes.Load() + l.files.kept.bytes.Load()}
 }
 
 // Close writes what is waiting, unless the disk is stuck. Later events are dropped.

@@ -126,7 +126,7 @@ func TestOldestEventsGoWhenItIsFull(t *testing.T) {
 		t.Fatalf("found %d events", len(got))
 	}
 	var size int64
-	for _, path := range glob(t, dir, "*") {
+	for _, path := range glob(t, dir, "*.*") {
 		if info, err := os.Stat(path); err == nil {
 			size += info.Size()
 		}
@@ -148,7 +148,7 @@ func TestOldEventsGo(t *testing.T) {
 			t.Fatalf("found %v", got)
 		}
 		time.Sleep(time.Minute)
-		if left := glob(t, dir, "*"); len(left) > 0 {
+		if left := glob(t, dir, "*.*"); len(left) > 0 {
 			t.Fatalf("left: %v", left)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,12 +33,13 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func hashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
+// HashKey is what the log knows a key by. Different keys may share one.
+func HashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
 // appendRecord leaves the checksum to seal, which runs off the path of requests.
 func appendRecord(b []byte, e *event.Event, unixNano int64) []byte {
 	start := len(b)
-	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, 0), hashKey(e.Key)), uint64(unixNano))
+	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, 0), HashKey(e.Key)), uint64(unixNano))
 	b = clientproto.AppendEvent(b, e)
 	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start))
 	return b
@@ -46,6 +48,8 @@ func appendRecord(b []byte, e *event.Event, unixNano int64) []byte {
 func (r record) checksum() uint32 { return crc32.Checksum(r[8:], castagnoli) }
 func (r record) seal()            { binary.LittleEndian.PutUint32(r[4:], r.checksum()) }
 func (r record) hash() uint32     { return binary.LittleEndian.Uint32(r[8:]) }
+
+func (r record) time() time.Time { return time.Unix(0, int64(binary.LittleEndian.Uint64(r[12:]))) }
 
 func (r record) intact() bool {
 	return len(r) >= headerBytes && binary.LittleEndian.Uint32(r[4:]) == r.checksum()
@@ -56,8 +60,8 @@ func (r record) entry() (e Entry, ok bool) {
 	if !r.intact() {
 		return e, false
 	}
-	reader := codec.NewReader(r[12:])
-	e.At = time.Unix(0, int64(reader.Fixed64()))
+	reader := codec.NewReader(r[headerBytes:])
+	e.At = r.time()
 	clientproto.ReadEvent(&reader, &e.Event, nil)
 	return e, reader.Err() == nil
 }
@@ -93,11 +97,21 @@ func (x index) add(r record, offset int) index {
 	return codec.Fixed32(codec.Fixed32(x, r.hash()), uint32(offset))
 }
 
-// offsets returns the places of the records with this hash, newest first.
-func (x index) offsets(hash uint32) []int64 {
+// hashes returns those of the records, sorted and each once.
+func (x index) hashes() []uint32 {
+	hashes := make([]uint32, len(x)/indexEntryBytes)
+	for i := range hashes {
+		hashes[i] = binary.LittleEndian.Uint32(x[i*indexEntryBytes:])
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
+}
+
+// offsets returns the places of the records with a wanted hash, newest first.
+func (x index) offsets(wanted func(hash uint32) bool) []int64 {
 	var found []int64
 	for at := len(x) - indexEntryBytes; at >= 0; at -= indexEntryBytes {
-		if entry := binary.LittleEndian.Uint64(x[at:]); uint32(entry) == hash {
+		if entry := binary.LittleEndian.Uint64(x[at:]); wanted(uint32(entry)) {
 			found = append(found, int64(entry>>32))
 		}
 	}

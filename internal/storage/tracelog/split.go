@@ -1,12 +1,14 @@
 package tracelog
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,7 +76,8 @@ func (s *Split) blankStrays(r Retention) (absent []string) {
 	if len(absent) == len(r.BriefEntities) || through.Sub(s.blanked) < r.Brief/minSegments {
 		return absent
 	}
-	if err := s.usual.files.blank(r.BriefEntities, s.blanked, through); err != nil {
+	f := s.usual.files
+	if err := errors.Join(f.blank(r.BriefEntities, s.blanked, through), f.kept.blank(r.BriefEntities, s.blanked, through)); err != nil {
 		s.usual.files.opts.Log.Warn("can't remove expired events from the trace log", "cause", err.Error())
 		return absent
 	}
@@ -131,8 +134,16 @@ func (s *Split) Find(entity, key string) ([]Entry, error) {
 		return usual, err
 	}
 	entries := slices.Concat(usual, brief)
-	slices.SortStableFunc(entries, func(a, b Entry) int { return a.At.Compare(b.At) })
+	slices.SortStableFunc(entries, byTime)
 	return entries, nil
+}
+
+// Sift is Log.Sift for both parts.
+func (s *Split) Sift(ctx context.Context, sieve Sieve) {
+	var parts sync.WaitGroup
+	parts.Go(func() { s.usual.Sift(ctx, sieve) })
+	s.brief.Sift(ctx, sieve)
+	parts.Wait()
 }
 
 // Stats adds up the parts' counters.
