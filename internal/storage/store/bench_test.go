@@ -158,7 +158,7 @@ func BenchmarkTables(b *testing.B) {
 		{"put", func() { space, key := live(); s.Put(space, key, value) }},
 		{"get", func() { s.Get(live()) }},
 		{"get absent", func() { s.Get(p.name(p.born + 1 + p.rand.IntN(1e6))) }},
-		{"get cold", func() { s.cold.get(p.name(1 + p.rand.IntN(20_000))) }},
+		{"get cold", func() { space, key := p.name(1 + p.rand.IntN(20_000)); s.cold.Get(nil, space, key) }},
 		{"scan empty", func() { ten(2, "") }},
 		{"scan ten", func() { ten(live()) }},
 		{"clear empty", func() { s.Clear(2) }},

@@ -13,11 +13,11 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
-// Some files have nothing of the scanned spaces, and a large value next. It is too large for Pebble's cache, so each read of it is a miss.
+// Some files have nothing of the scanned spaces, and a large value next.
 func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 	const spaces = 100
-	large := bytes.Repeat([]byte("large"), 1<<20)
-	o := Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1}
+	large, fs := noise(5<<20), &countingFS{FS: vfs.NewMem()}
+	o := Options{fs: fs, Filtering: func(disk.Space) disk.Filtering { return disk.NoFilter }, segmentBytes: 256 << 10, CacheBytes: 1}
 	s := must(reopen("data", o))
 	for i := range 3 {
 		s.Put(0, "first", []byte{byte(i)})
@@ -34,13 +34,13 @@ func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 
 	s = must(reopen("data", o))
 	defer s.Close()
-	s.cold.builder.Wait()
-	before, found := s.cold.db.Metrics().BlockCache.Misses, 0
+	s.cold.Settle()
+	before, found := fs.read.Load(), 0
 	for space := range disk.Space(spaces) {
 		s.Scan(space+1, "", func(string, []byte) bool { found++; return true })
 	}
-	if misses := s.cold.db.Metrics().BlockCache.Misses - before; found != spaces || s.Stats().ColdReads < spaces || misses > spaces/4 {
-		t.Errorf("%d scans of Pebble found %d entries and read %d blocks", s.Stats().ColdReads, found, misses)
+	if read := fs.read.Load() - before; found != spaces || s.Stats().ColdReads < spaces || read > 1<<20 {
+		t.Errorf("%d scans of Pebble found %d entries and read %d bytes", s.Stats().ColdReads, found, read)
 	}
 	for i := range 3 {
 		if !bytes.Equal(s.Get(spaces+1, fmt.Sprint(i)), large) {
@@ -75,7 +75,7 @@ func TestLabelsChangeNoScan(t *testing.T) {
 				s.Delete(space, key)
 				delete(want[space], key)
 			default:
-				want[space][key] = fmt.Sprintf("%*d", 1+random.IntN(2*blockBytes)*(round%2), round)
+				want[space][key] = fmt.Sprintf("%*d", 1+random.IntN(16<<10)*(round%2), round)
 				s.Put(space, key, []byte(want[space][key]))
 			}
 		}
@@ -88,7 +88,7 @@ func TestLabelsChangeNoScan(t *testing.T) {
 			}
 		}
 		if round%10 == 5 {
-			if err := s.cold.db.Compact(t.Context(), []byte{0}, markerKey, false); err != nil {
+			if _, err := s.cold.Erase(t.Context()); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -55,7 +56,7 @@ func (s *Store) resetAge() {
 func (s *Store) WantsCheckpoint() bool {
 	s.tidy()
 	s.adoptFetched()
-	s.cold.closeOldScans()
+	s.scanner.Tidy()
 	if s.busy || s.health.err() != nil {
 		return false
 	}
@@ -109,7 +110,7 @@ func (s *Store) save(snap *snapshot, mark <-chan point, m marker, erase bool) (s
 	case <-s.health.failed:
 		return saved{}, s.health.cause
 	}
-	if err := s.health.guard(func() error { return s.cold.ingest(snap, spills, m) }); err != nil {
+	if err := s.commit(snap, spills, m); err != nil {
 		return saved{}, err
 	}
 	s.wal.release(m.replayFrom)
@@ -123,6 +124,23 @@ func (s *Store) save(snap *snapshot, mark <-chan point, m marker, erase bool) (s
 	return saved{m, spills}, s.measure()
 }
 
+// commit applies a snapshot's clears and spills, and the marker, all at once.
+func (s *Store) commit(snap *snapshot, spills []spill, m marker) error {
+	batch := s.cold.Begin()
+	batch.Mark("", m.encode())
+	for _, space := range snap.cleared {
+		batch.Clear(space)
+	}
+	for _, spill := range spills {
+		for id := range snap.slab.prefetched(slices.Values(spill.ids)) {
+			if e := snap.slab.at(id); !e.clean {
+				batch.Put(spill.space, snap.slab.key(id), snap.slab.value(e.cell))
+			}
+		}
+	}
+	return batch.Commit()
+}
+
 // Checkpoints implements disk.Disk.
 func (s *Store) Checkpoints() uint64 { return s.finished.Load() }
 
@@ -134,7 +152,7 @@ func (s *Store) awaitCheckpoint() {
 
 func (s *Store) adopt(result saved) {
 	s.saving = nil
-	s.cold.closeScans()
+	s.scanner.Refresh()
 	if s.health.err() == nil {
 		s.last, s.spills, s.cache.shared = result.marker, result.spills, false
 	}

@@ -116,22 +116,22 @@ func TestRetiredEntriesLeaveACacheThatHasRoom(t *testing.T) {
 	want("retired", true)
 }
 
-// A block with the large value is too large for Pebble's cache, so each read of it is a miss.
 func TestALargeValueIsNotReadWithItsNeighbours(t *testing.T) {
 	const spaces = 100
-	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 1 << 10}))
+	fs := &countingFS{FS: vfs.NewMem()}
+	s := must(reopen("data", Options{fs: fs, segmentBytes: 256 << 10, CacheBytes: 1 << 10}))
 	defer s.Close()
 	for space := range disk.Space(spaces) {
 		s.Put(space, "small", []byte("a value of some bytes"))
 	}
-	s.Put(spaces, "large", make([]byte, 8<<20))
+	s.Put(spaces, "large", noise(8<<20))
 	checkpointNow(s)
-	before, found := s.cold.db.Metrics().BlockCache.Misses, 0
+	before, found := fs.read.Load(), 0
 	for space := range disk.Space(spaces) {
 		s.Scan(space, "", func(string, []byte) bool { found++; return true })
 	}
-	misses := s.cold.db.Metrics().BlockCache.Misses - before
-	if found != spaces || s.Stats().ColdReads < spaces/2 || misses > spaces/10 {
-		t.Errorf("%d scans of Pebble found %d entries and read %d blocks", s.Stats().ColdReads, found, misses)
+	read := fs.read.Load() - before
+	if found != spaces || s.Stats().ColdReads < spaces/2 || read > 1<<20 {
+		t.Errorf("%d scans of Pebble found %d entries and read %d bytes", s.Stats().ColdReads, found, read)
 	}
 }

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/storage/cold"
 )
 
 const (
@@ -20,8 +19,6 @@ const (
 	erasedName = "ERASED"
 	// eraseRest is how many times as long as an erasure has worked the store rests, during it and before the next.
 	eraseRest = 10
-	// spacesPerMerge is how many tables are merged in one step.
-	spacesPerMerge, wideSpacesPerMerge = 128, 2048
 	// The WAL is zeroed in steps this large, since a sync may have to wait for one.
 	zeroBytes, zeroPause = 64 << 10, 100 * time.Microsecond
 )
@@ -73,54 +70,18 @@ func (s *Store) eraseDue() bool {
 // erase runs after a checkpoint, whose replay begins at the given point.
 func (s *Store) erase(replayFrom point) {
 	defer s.erasing.Store(false)
-	began, restedBefore := time.Now(), s.pacer.mergesRested.Load()
+	began, rested := time.Now(), time.Duration(0)
 	err := s.wal.erase(s.closed, replayFrom.address)
 	if err == nil {
-		err = s.health.guard(func() error { return s.cold.compact(s.closed, s.opts.Erasable) })
+		rested, err = s.cold.Erase(s.closed)
 	}
 	if err == nil {
 		err = errors.Join(s.noteErased(began), s.measure())
 	}
-	if err != nil && s.closed.Err() == nil && !errors.Is(err, errMergePutOff) {
+	if err != nil && s.closed.Err() == nil && !errors.Is(err, cold.ErrMergePutOff) {
 		s.health.fail(fmt.Errorf("erase deleted entries: %w", err))
 	}
-	rested := time.Duration(s.pacer.mergesRested.Load() - restedBefore)
 	s.restUntil.Store(time.Now().Add(eraseRest*(time.Since(began)-rested) - rested).UnixNano())
-}
-
-// compact merges the files of the erasable tables, which drops deleted and overwritten
-// entries. It goes in steps, so that it needs little room and holds up no other merge for long.
-func (c *coldTables) compact(ctx context.Context, erasable func(disk.Space) bool) error {
-	for from, to := 0, 0; from < markerSpace; from = max(to, from+1) {
-		to = from
-		for to < min(from+spacesPerMerge, markerSpace) && erasable(disk.Space(to)) {
-			to++
-		}
-		if to == from {
-			continue
-		}
-		if err := errors.Join(ctx.Err(), c.db.Compact(ctx, appendColdKey(nil, from, ""), appendColdKey(nil, to, ""), false)); err != nil {
-			return err
-		}
-	}
-	if err := c.compactWide(ctx); err != nil {
-		return err
-	}
-	return c.renewManifests(ctx)
-}
-
-// compactWide goes on through the wide spaces, as far as any file reaches. Tables of all kinds alternate there.
-func (c *coldTables) compactWide(ctx context.Context) error {
-	levels, err := c.db.SSTables()
-	var last disk.Space
-	for _, file := range slices.Concat(levels...) {
-		space, _ := splitColdKey(file.Largest.UserKey)
-		last = max(last, space)
-	}
-	for from := disk.FirstWideSpace; from <= int(last) && err == nil; from += wideSpacesPerMerge {
-		err = errors.Join(ctx.Err(), c.db.Compact(ctx, appendColdKey(nil, from, ""), appendColdKey(nil, from+wideSpacesPerMerge, ""), false))
-	}
-	return err
 }
 
 // erase clears the WAL of all records before an address. Reused segments have them ahead of the head too.

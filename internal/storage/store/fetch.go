@@ -46,7 +46,7 @@ func (s *Store) Fetch(space disk.Space, key string) disk.Read {
 	if _, begun := f.begun[hash]; begun {
 		return disk.Read(hash)
 	}
-	if !s.mayBeCold(space, key, hash) || len(f.begun) >= maxFetches {
+	if !s.mayBeCold(space, key) || len(f.begun) >= maxFetches {
 		return 0
 	}
 	f.begun[hash] = struct{}{}
@@ -71,7 +71,7 @@ func (s *Store) Fetched() (ended []disk.Read) {
 func (s *Store) fetchAll() {
 	f := &s.fetches
 	for next, ok := f.take(); ok; next, ok = f.take() {
-		next.value = s.cold.get(next.Space, next.Name)
+		next.value = s.cold.Get(nil, next.Space, next.Name)
 		f.mu.Lock()
 		f.done = append(f.done, next)
 		f.anyDone.Store(true)

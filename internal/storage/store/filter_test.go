@@ -32,14 +32,13 @@ func bury(s *Store, count int) {
 			s.awaitCheckpoint()
 		}
 	}
-	s.cold.builder.Wait()
+	s.cold.Settle()
 }
 
 func TestFilterGrowsWithItsKeys(t *testing.T) {
 	t.Parallel()
-	const words = leastFilterWords / thinning
-	const keys, probes = words * mostKeysPerWord * 3 / 2, 10_000
-	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 15 << 20 / thinning, filterWords: words}))
+	const keys, probes = 3 << 19 / thinning, 10_000
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: 15 << 20 / thinning}))
 	defer s.Close()
 	bury(s, keys)
 	stored, absent, key := rand.New(rand.NewPCG(1, 1)), rand.New(rand.NewPCG(2, 2)), new([8]byte)
@@ -62,9 +61,6 @@ func BenchmarkAbsentTombstone(b *testing.B) {
 	s := must(reopen(b.TempDir(), Options{Filtering: func(disk.Space) disk.Filtering { return disk.BoundedFilter }}))
 	defer s.Close()
 	bury(s, *tombstones)
-	for s.cold.db.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(100 * time.Millisecond)
-	}
 	r, key := rand.New(rand.NewPCG(2, 2)), new([8]byte)
 	var took []time.Duration
 	before := s.Stats().ColdReads
@@ -74,9 +70,7 @@ func BenchmarkAbsentTombstone(b *testing.B) {
 		took = append(took, time.Since(began))
 	}
 	slices.Sort(took)
-	metrics := s.cold.db.Metrics()
 	b.ReportMetric(float64(took[len(took)*99/100]), "p99-ns")
 	b.ReportMetric(float64(s.Stats().ColdReads-before)/float64(len(took)), "reads/op")
-	b.ReportMetric(float64(metrics.Total().TablesSize)/float64(*tombstones), "disk-B/key")
-	b.ReportMetric(float64(metrics.ReadAmp()), "files/read")
+	b.ReportMetric(float64(s.TableBytes())/float64(*tombstones), "disk-B/key")
 }

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/base/disk"
 )
 
 // marker describes a checkpoint. Pebble holds the latest.
@@ -14,8 +13,6 @@ type marker struct {
 	replayFrom point
 	hotBytes   int64
 	hotSum     uint32
-	// filterKeys is about how many keys each filter covers, so that the first to be built has room. Format 1 lacks it.
-	filterKeys [disk.NoFilter]int
 }
 
 func firstMarker() marker { return marker{salt: rand.Uint32()} }
@@ -27,9 +24,6 @@ func (m marker) encode() []byte {
 	b = codec.Uint(b, m.replayFrom.skip)
 	b = codec.Uint(b, m.hotBytes)
 	b = codec.Fixed32(b, m.hotSum)
-	for _, keys := range m.filterKeys {
-		b = codec.Uint(b, keys)
-	}
 	return b
 }
 
@@ -41,9 +35,6 @@ func decodeMarker(b []byte) (marker, error) {
 		replayFrom: point{address: int64(r.Uint()), skip: int64(r.Uint())},
 		hotBytes:   int64(r.Uint()),
 		hotSum:     r.Fixed32(),
-	}
-	for kind := 0; kind < len(m.filterKeys) && r.Len() > 0; kind++ {
-		m.filterKeys[kind] = int(r.Uint())
 	}
 	return m, r.Err()
 }

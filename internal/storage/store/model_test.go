@@ -251,9 +251,6 @@ func TestTablesMatchAModel(t *testing.T) {
 			o.fs, dir = vfs.Default, t.TempDir()
 		}
 		o.CacheBytes <<= seed % 4
-		if seed%2 == 0 {
-			o.filterWords = 1 // so that filters are rebuilt while checkpoints add to them
-		}
 		for range 3 {
 			w.open(dir, o)
 			w.run(3000)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/storage/cold"
 )
 
 const (
@@ -66,7 +68,7 @@ func (fs *retryingFS) forWriting(category vfs.DiskWriteCategory, open func() (vf
 	switch {
 	case err != nil:
 		return nil, err
-	case category == mergeCategory:
+	case category == cold.MergeCategory:
 		return mergeFile{f}, nil
 	}
 	return retryingFile{f, fs}, nil
@@ -122,16 +124,13 @@ func (f retryingFile) WriteAt(b []byte, offset int64) (int, error) {
 	return retrying(f.fs, func() (int, error) { return f.File.WriteAt(b, offset) })
 }
 
-// errMergePutOff fails only a merge, which then deletes its files. To wait with them would keep their room from the WAL.
-var errMergePutOff = errors.New("the disk has no room for a merge")
-
 type mergeFile struct{ vfs.File }
 
 func (f mergeFile) Write(b []byte) (int, error) {
 	n, err := f.File.Write(b)
 	if noRoom(err) {
 		time.Sleep(mergePause)
-		err = errMergePutOff
+		err = cold.ErrMergePutOff
 	}
 	return n, err
 }

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,7 @@ import (
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/storage/cold"
 )
 
 // MaxRecordBytes is the size of the largest WAL record. A larger one fails the store.
@@ -59,7 +61,6 @@ type Options struct {
 
 	fs           vfs.FS
 	segmentBytes int64
-	filterWords  int
 }
 
 func (o Options) withDefaults() Options {
@@ -87,7 +88,6 @@ func (o Options) withDefaults() Options {
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
 	o.fs = cmp.Or(o.fs, vfs.Default)
 	o.segmentBytes = cmp.Or(o.segmentBytes, 4<<20)
-	o.filterWords = cmp.Or(o.filterWords, leastFilterWords)
 	return o
 }
 
@@ -112,8 +112,9 @@ type Store struct {
 	health      *health
 	wal         *wal
 	cache       *cache
-	cold        *coldTables
-	pacer       pacer
+	cold        *cold.Tables
+	scanner     *cold.Scanner
+	openWAL     atomic.Pointer[wal] // for merges, which may begin before it is open
 	prefetching prefetching
 	fetches     fetches
 	checkpoints
@@ -147,18 +148,23 @@ func (s *Store) open() (err error) {
 	}
 	fresh := format == 0
 	s.format = cmp.Or(format, cluster.OldestFormat)
-	if s.cold, err = openColdTables(s.dir, fresh, s.health, &s.pacer, s.opts); err != nil {
+	s.cold, err = cold.Open(cold.Options{
+		FS: s.dir.fs, Dir: s.dir.file(tablesName), Fresh: fresh, Failed: s.health.fail, Log: s.opts.Log,
+		Filtering: s.opts.Filtering, Erasable: s.opts.Erasable, Activity: s.activity,
+	})
+	if err != nil {
 		return err
 	}
+	s.scanner = s.cold.NewScanner()
 	if fresh {
 		if err := s.create(); err != nil {
 			return err
 		}
 	}
-	if s.last, err = s.cold.marker(); err != nil {
-		return err
+	if s.last, err = decodeMarker(s.cold.Marker("")); err != nil {
+		return fmt.Errorf("%s is damaged: can't read the last checkpoint: %w", s.dir.file(tablesName), err)
 	}
-	if err := s.cold.limits(func(space disk.Space, limit string) { s.cache.table(space).limit = limit }); err != nil {
+	if err := s.cold.Limits(func(space disk.Space, limit string) { s.cache.table(space).limit = limit }); err != nil {
 		return err
 	}
 	if err := readHot(s.dir, s.last, s.restore); err != nil {
@@ -168,10 +174,17 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.pacer.wal.Store(s.wal)
-	s.cold.beginFilters(s.last.filterKeys)
+	s.openWAL.Store(s.wal)
 	s.resetAge()
 	return errors.Join(s.openErasures(), s.measure())
+}
+
+// activity changes while the WAL is in use.
+func (s *Store) activity() int64 {
+	if w := s.openWAL.Load(); w != nil {
+		return w.head.Load()
+	}
+	return 0
 }
 
 // create fills a new directory with an empty WAL and a first checkpoint.
@@ -179,7 +192,7 @@ func (s *Store) create() error {
 	if err := createSegments(s.dir.sub(walName), s.opts.segmentBytes); err != nil {
 		return err
 	}
-	if err := s.health.guard(func() error { return s.cold.ingest(nil, nil, firstMarker()) }); err != nil {
+	if err := s.commit(&snapshot{}, nil, firstMarker()); err != nil {
 		return err
 	}
 	return s.dir.commitFormat()
@@ -223,13 +236,14 @@ func (s *Store) Failed() bool { return s.health.err() != nil }
 
 // Stats returns the counters.
 func (s *Store) Stats() Stats {
+	coldReads, coldWrites := s.cold.Counts()
 	return Stats{
 		Syncs:       s.wal.syncs.Load(),
 		SyncTime:    time.Duration(s.wal.syncTime.Load()),
 		WALBytes:    s.wal.written.Load(),
 		Checkpoints: s.finished.Load(),
-		ColdReads:   s.cold.reads.Load(),
-		ColdWrites:  s.cold.writes.Load(),
+		ColdReads:   coldReads,
+		ColdWrites:  coldWrites,
 		DiskBytes:   s.walBytes.Load() + s.TableBytes(),
 	}
 }
@@ -248,10 +262,9 @@ func (s *Store) Close() error {
 	}
 	var err error
 	if s.cold != nil {
-		err = s.health.guardLast(func() error {
-			s.fetches.stop()
-			return s.cold.close()
-		})
+		s.fetches.stop()
+		s.scanner.Refresh()
+		err = s.cold.Close()
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())

@@ -15,10 +15,10 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 	if id := c.find(space, key, hash); id != 0 {
 		return c.get(id)
 	}
-	if !s.mayBeCold(space, key, hash) {
+	if !s.mayBeCold(space, key) {
 		return nil
 	}
-	value := s.cold.get(space, key)
+	value := s.cold.Get(nil, space, key)
 	if value != nil && c.load() < s.opts.CacheBytes && s.scans == 0 {
 		c.addCold(space, key, hash, value)
 	}
@@ -26,8 +26,8 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 }
 
 // mayBeCold reports whether Pebble has to be asked for a key that is not cached.
-func (s *Store) mayBeCold(space disk.Space, key string, hash uint64) bool {
-	return s.cold.mayHave(space, hash) && key < s.cache.table(space).limit
+func (s *Store) mayBeCold(space disk.Space, key string) bool {
+	return key < s.cache.table(space).limit && s.cold.MayHave(space, key)
 }
 
 // Put implements disk.Disk.
@@ -49,7 +49,7 @@ func (s *Store) write(space disk.Space, key string, keep int, rest []byte, hint 
 	case id != 0:
 		c.splice(id, keep, rest, hint)
 	case keep > 0:
-		if old := s.cold.get(space, key); old != nil { // nil if the disk has failed
+		if old := s.cold.Get(nil, space, key); old != nil { // nil if the disk has failed
 			c.add(space, key, hash, append(old[:keep], rest...)).usage = revived
 		}
 	case len(rest) > 0 || key < c.table(space).limit:
@@ -117,7 +117,7 @@ func (s *Store) Scan(space disk.Space, from string, visit func(key string, value
 	more := true
 	if from < t.limit {
 		empty := true
-		s.cold.scan(space, from, func(key string, value []byte) bool {
+		s.scanner.Scan(space, from, func(key string, value []byte) bool {
 			empty = false
 			for more && len(cached) > 0 && c.key(cached[0]) < key {
 				more = visitCached()

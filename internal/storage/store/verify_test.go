@@ -20,27 +20,24 @@ func TestCorruptBlockInAnyTableStopsTheStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := must(Open(original, o))
-	levels := must(s.cold.db.SSTables())
 	if err := s.Close(); err != nil {
 		t.Fatal(err)
 	}
 	tried := 0
-	for _, level := range levels {
-		for _, table := range level {
-			dir, name := t.TempDir(), table.BackingSSTNum.String()+".sst"
-			if err := os.CopyFS(dir, os.DirFS(original)); err != nil {
-				t.Fatal(err)
-			}
-			if err := flip(3)(filepath.Join(dir, tablesName, name)); err != nil {
-				t.Fatal(err)
-			}
-			s, err := Open(dir, o)
-			if err == nil {
-				_ = s.Close()
-			}
-			if tried++; err == nil || !strings.Contains(err.Error(), name) {
-				t.Errorf("with %s damaged, Open gave: %v", name, err)
-			}
+	for _, path := range must(filepath.Glob(filepath.Join(original, tablesName, "*.sst"))) {
+		dir, name := t.TempDir(), filepath.Base(path)
+		if err := os.CopyFS(dir, os.DirFS(original)); err != nil {
+			t.Fatal(err)
+		}
+		if err := flip(3)(filepath.Join(dir, tablesName, name)); err != nil {
+			t.Fatal(err)
+		}
+		s, err := Open(dir, o)
+		if err == nil {
+			_ = s.Close()
+		}
+		if tried++; err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("with %s damaged, Open gave: %v", name, err)
 		}
 	}
 	if tried == 0 {

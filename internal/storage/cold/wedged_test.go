@@ -1,4 +1,4 @@
-package store
+package cold
 
 import (
 	"strings"
@@ -13,37 +13,36 @@ import (
 
 // Pebble gives up while it holds its lock, which the last iterator over an old set of tables needs to close.
 func TestAPausedScanHoldsNobodyUpOncePebbleHasGivenUp(t *testing.T) {
-	w := newWorkload(t, 1)
 	var doomed atomic.Bool
-	w.open("data", tiny(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	c := must(Open(testOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if doomed.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
 			return syscall.EIO
 		}
 		return nil
-	}))))
-	s := w.store
-	it, err := s.cold.iterator(0)
+	})))))
+	s := c.NewScanner()
+	it, err := s.iterator(0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.cold.pause(0, it, 0)
-	ingest := func() error { return s.cold.ingest(nil, nil, s.last) }
+	s.pause(0, it, 0)
+	ingest := func() error { return putRows(c, 1) }
 	if err := ingest(); err != nil {
 		t.Fatal(err)
 	}
 	doomed.Store(true)
-	if err := s.health.guard(ingest); err == nil {
+	if err := ingest(); err == nil {
 		t.Fatal("the manifest was written")
 	}
 
 	adopted := make(chan struct{})
 	go func() {
-		s.adopt(saved{})
+		s.Refresh()
 		close(adopted)
 	}()
 	select {
 	case <-adopted:
-		_ = s.Close() // it reports the failure
+		_ = c.Close() // it reports the failure
 	case <-time.After(30 * time.Second):
 		t.Error("the store's caller is stuck")
 	}

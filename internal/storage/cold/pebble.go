@@ -1,4 +1,4 @@
-package store
+package cold
 
 import (
 	"errors"
@@ -15,10 +15,10 @@ import (
 )
 
 // pebbleOptions sets Pebble up for little memory, for writes only by ingesting, and to tell h of its failures.
-func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebble.Options {
+func pebbleOptions(options Options, h *health) *pebble.Options {
 	o := &pebble.Options{
-		FS:                  manifestFirst{dir.fs, h},
-		ErrorIfNotExists:    !fresh,
+		FS:                  manifestFirst{options.FS, h},
+		ErrorIfNotExists:    !options.Fresh,
 		FormatMajorVersion:  pebble.FormatFlushableIngestExcises, // the last with row blocks, which are cheaper to write
 		MaxManifestFileSize: 1,                                   // so it is rewritten once it is mostly history, which has deleted keys
 		DisableWAL:          true,
@@ -29,11 +29,11 @@ func pebbleOptions(dir directory, fresh bool, h *health, log *slog.Logger) *pebb
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.
 		L0CompactionThreshold: 32,
 		L0StopWritesThreshold: 1000,
-		Logger:                pebbleLogger{log, h},
+		Logger:                pebbleLogger{options.Log, h},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errMergePutOff) {
-					h.fail(fmt.Errorf("%s: %w", dir.file(tablesName), err))
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, ErrMergePutOff) {
+					h.fail(fmt.Errorf("%s: %w", options.Dir, err))
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -86,7 +86,7 @@ func (d fatalSyncs) Sync() error {
 func (fs manifestFirst) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
 	if err == nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
-		if err := (directory{fs.FS, fs.PathDir(name)}).sync(); err != nil {
+		if err := syncDir(fs.FS, fs.PathDir(name)); err != nil {
 			return nil, errors.Join(err, f.Close())
 		}
 	}
@@ -111,4 +111,12 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.health.wedge(errors.New("pebble: " + fmt.Sprintf(format, args...)))
 	select {}
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	f, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }

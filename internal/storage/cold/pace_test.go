@@ -1,11 +1,11 @@
-package store
+package cold
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"rove.example/rove/internal/base/disk"
 )
 
 // usedMeanwhile moves the WAL's head at each write of a merge.
@@ -16,7 +16,7 @@ type usedMeanwhile struct {
 
 func (fs usedMeanwhile) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if category == mergeCategory {
+	if category == MergeCategory {
 		return hookedFile{f, *fs.use}, err
 	}
 	return f, err
@@ -34,21 +34,20 @@ func (f hookedFile) Write(b []byte) (int, error) {
 
 func TestMergesRestOnlyWhileTheWALIsInUseAndTheyKeepUp(t *testing.T) {
 	for _, c := range []struct{ busy, lagging, rests bool }{{false, false, false}, {true, false, true}, {true, true, false}} {
-		var stand wal
+		var activity atomic.Int64
 		use := func() {
 			if c.busy {
-				stand.head.Add(1)
+				activity.Add(1)
 			}
 		}
-		s := must(reopen("data", Options{fs: usedMeanwhile{vfs.NewMem(), &use}, segmentBytes: 256 << 10, CacheBytes: 1 << 20}))
-		s.pacer.wal.Store(&stand)
-		bury(s, 50_000)
-		s.pacer.lagging.Store(c.lagging)
-		s.pacer.mergesRested.Store(0)
-		if err := s.cold.compact(t.Context(), func(disk.Space) bool { return true }); err != nil {
+		o := testOptions(usedMeanwhile{vfs.NewMem(), &use})
+		o.Activity = activity.Load
+		s := must(Open(o))
+		if err := errors.Join(putRows(s, 20_000), putRows(s, 20_000)); err != nil {
 			t.Fatal(err)
 		}
-		if rested := s.pacer.mergesRested.Load(); rested > 0 != c.rests {
+		s.pacer.lagging.Store(c.lagging)
+		if rested := must(s.Erase(t.Context())); rested > 0 != c.rests {
 			t.Errorf("%+v: the merges rested for %d ns", c, rested)
 		}
 		if err := s.Close(); err != nil {

@@ -1,6 +1,7 @@
-package store
+package cold
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -14,36 +15,32 @@ const (
 	mergeChunk = 64 << 10
 	// laggingSublevels in Pebble's level 0 show that its merges, which begin at 16, can't afford rests.
 	laggingSublevels = 24
-	// mergeCategory is what Pebble calls the files that its merges write.
-	mergeCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// MergeCategory is what Pebble calls the files that its merges write.
+	MergeCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
 // pacer makes work in the background leave most of a processor and of the disk to the WAL, while that is in use.
 type pacer struct {
-	wal     atomic.Pointer[wal] // nil until it is open
-	lagging atomic.Bool
+	activity func() int64
+	lagging  atomic.Bool
 	// mergesRested is the sum of the merges' rests, in nanoseconds.
 	mergesRested atomic.Int64
 }
 
 // chunk is a piece of work between two rests.
 type chunk struct {
-	pacer   *pacer
-	began   time.Time
-	walHead int64
+	pacer    *pacer
+	began    time.Time
+	activity int64
 }
 
 func (p *pacer) begin() chunk {
-	s := chunk{pacer: p, began: time.Now()}
-	if w := p.wal.Load(); w != nil {
-		s.walHead = w.head.Load()
-	}
-	return s
+	return chunk{p, time.Now(), p.activity()}
 }
 
 // rest ends the chunk and begins the next. It returns how long it has rested in between.
 func (s *chunk) rest() (rested time.Duration) {
-	if now := s.pacer.begin(); now.walHead != s.walHead {
+	if now := s.pacer.begin(); now.activity != s.activity {
 		rested = min(restFactor*now.began.Sub(s.began), longestRest)
 		time.Sleep(rested)
 	}
@@ -59,7 +56,7 @@ type pacedMerges struct {
 
 func (fs pacedMerges) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
-	if err != nil || category != mergeCategory {
+	if err != nil || category != MergeCategory {
 		return f, err
 	}
 	return &pacedFile{File: f, chunk: fs.pacer.begin()}, nil
@@ -79,3 +76,6 @@ func (f *pacedFile) Write(b []byte) (int, error) {
 	}
 	return f.File.Write(b)
 }
+
+// ErrMergePutOff fails only a merge, which then deletes its files. To wait with them would keep their room from the WAL.
+var ErrMergePutOff = errors.New("the disk has no room for a merge")

@@ -1,6 +1,7 @@
-package store
+package cold
 
 import (
+	"hash/maphash"
 	"math"
 	"math/bits"
 	"sync"
@@ -66,18 +67,15 @@ type keyChange struct {
 // keyChanges has one for each disk.Filtering.
 type keyChanges [disk.NoFilter + 1]keyChange
 
-// reserve makes room for all the keys that the spills may add.
-func (changes *keyChanges) reserve(spills []spill, filtering func(disk.Space) disk.Filtering) {
-	var most [len(changes)]int
-	for _, s := range spills {
-		most[filtering(s.space)] += len(s.ids)
-	}
-	for kind := range changes {
-		changes[kind].added = make([]uint64, 0, most[kind])
-	}
+// hashSeed differs for each process, so senders can't choose keys that collide.
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(space disk.Space, key string) uint64 {
+	return maphash.String(hashSeed, key) ^ uint64(space)*0x9e3779b97f4a7c15
 }
 
-func (f *filters) mayHave(space disk.Space, hash uint64) bool {
+// MayHave reports false for most absent keys, and for no others. It does not wait for the disk.
+func (f *filters) MayHave(space disk.Space, key string) bool {
 	kind := f.filtering(space)
 	if kind == disk.NoFilter {
 		return true
@@ -86,33 +84,15 @@ func (f *filters) mayHave(space disk.Space, hash uint64) bool {
 	if current == nil {
 		return true
 	}
-	word, mask := current.locate(hash)
+	word, mask := current.locate(hashKey(space, key))
 	return word.Load()&mask == mask
 }
 
-// beginFilters starts the first builds, for about so many keys.
-func (c *coldTables) beginFilters(keys [disk.NoFilter]int) {
-	for kind := range disk.NoFilter {
-		f := &c.byKind[kind]
-		f.mu.Lock()
-		f.keys = keys[kind]
-		c.rebuildIfDue(kind)
-		f.mu.Unlock()
-	}
-}
-
-func (f *filters) countKeys() (keys [disk.NoFilter]int) {
-	for kind := range disk.NoFilter {
-		of := &f.byKind[kind]
-		of.mu.Lock()
-		keys[kind] = max(0, of.expected+of.keys-of.stale)
-		of.mu.Unlock()
-	}
-	return keys
-}
+// beginFilters starts the first builds.
+func (c *Tables) beginFilters() { c.updateFilters(&keyChanges{}) }
 
 // updateFilters is called after an ingest, and before the added keys leave the cache.
-func (c *coldTables) updateFilters(changes *keyChanges) {
+func (c *Tables) updateFilters(changes *keyChanges) {
 	for kind := range disk.NoFilter {
 		f := &c.byKind[kind]
 		f.mu.Lock()
@@ -133,7 +113,7 @@ func (c *coldTables) updateFilters(changes *keyChanges) {
 }
 
 // rebuildIfDue needs the filter's lock.
-func (c *coldTables) rebuildIfDue(kind disk.Filtering) {
+func (c *Tables) rebuildIfDue(kind disk.Filtering) {
 	f := &c.byKind[kind]
 	current := f.current.Load()
 	full := !f.outgrown && (current == nil || f.keys > len(*current)*mostKeysPerWord)
@@ -164,16 +144,16 @@ func (c *coldTables) rebuildIfDue(kind disk.Filtering) {
 }
 
 // fill adds the keys of one kind of table, and stops once it has passed mostKeys.
-func (c *coldTables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int, err error) {
+func (c *Tables) fill(f bitmap, kind disk.Filtering, mostKeys int) (keys int, err error) {
 	it, err := c.db.NewIter(nil)
 	if err != nil {
 		return 0, err
 	}
 	work := c.pacer.begin()
 	for ok := it.First(); ok && keys <= mostKeys && !c.closing.Load(); {
-		space, key := splitColdKey(it.Key())
+		space, key := splitKey(it.Key())
 		if !space.Valid() || c.filtering(space) != kind {
-			ok = it.SeekGE(appendColdKey(nil, c.nextSpace(space, kind), ""))
+			ok = it.SeekGE(appendKey(nil, c.nextSpace(space, kind), ""))
 			continue
 		}
 		f.add(hashKey(space, key))

@@ -1,4 +1,4 @@
-package store
+package cold
 
 import (
 	"context"
@@ -11,13 +11,13 @@ import (
 )
 
 // verify reads every block of the tables against its checksum. A disk with a bad one would otherwise count as a copy until that is needed.
-func (c *coldTables) verify() error {
+func (c *Tables) verify() error {
 	levels, err := c.db.SSTables()
 	if err != nil {
 		return err
 	}
 	for _, table := range slices.Concat(levels...) {
-		path := c.dir.sub(tablesName).file(table.BackingSSTNum.String() + ".sst")
+		path := c.options.FS.PathJoin(c.options.Dir, table.BackingSSTNum.String()+".sst")
 		if err := c.verifyFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // a merge may have replaced it
 			return fmt.Errorf("%s is corrupt: %w", path, err)
 		}
@@ -25,8 +25,8 @@ func (c *coldTables) verify() error {
 	return nil
 }
 
-func (c *coldTables) verifyFile(path string) error {
-	f, err := c.dir.fs.Open(path)
+func (c *Tables) verifyFile(path string) error {
+	f, err := c.options.FS.Open(path)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package store
+package cold
 
 import (
 	"context"
@@ -11,14 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const fillerName = "filler.sst"
+const fillerName = batchPrefix + "filler"
 
 // fillerSpan lies past the marker, so no other file overlaps it.
-var fillerSpan = pebble.KeyRange{Start: appendColdKey(nil, markerSpace+1, ""), End: appendColdKey(nil, markerSpace+2, "")}
+var fillerSpan = pebble.KeyRange{Start: appendKey(nil, markerSpace+1, ""), End: appendKey(nil, markerSpace+2, "")}
 
 // renewManifests rids Pebble's manifests of the first and last keys of files that are gone. Pebble keeps two, and
 // begins one only after as many edits as there are files. So a file with one empty entry is replaced until both are new.
-func (c *coldTables) renewManifests(ctx context.Context) error {
+func (c *Tables) renewManifests(ctx context.Context) error {
 	for wanted := c.manifests.Load() + 2; c.manifests.Load() < wanted; {
 		began := time.Now()
 		if err := errors.Join(ctx.Err(), c.replaceFiller(ctx)); err != nil {
@@ -29,9 +29,9 @@ func (c *coldTables) renewManifests(ctx context.Context) error {
 	return nil
 }
 
-func (c *coldTables) replaceFiller(ctx context.Context) error {
-	path := c.dir.file(fillerName)
-	f, err := c.dir.fs.Create(path, vfs.WriteCategoryUnspecified)
+func (c *Tables) replaceFiller(ctx context.Context) error {
+	path := c.options.FS.PathJoin(c.options.Dir, fillerName)
+	f, err := c.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
