@@ -60,7 +60,7 @@ func (c *nodeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rovenode.TuneRuntime()
+	rovenode.TuneRuntime(0)
 	n := &node{}
 	if n.poller, err = poll.New(); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"rove.example/rove/internal/base/memory"
 	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/node"
 )
@@ -29,6 +30,7 @@ type NodeCmd struct {
 	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
+	Memory         byteSize      `default:"128MiB" help:"The memory that it sizes its caches for. More makes events for sleeping monitors cheaper."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
 
 	TokenFile      string `env:"ROVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that allow everything, one to a line, beside ROVE_TOKEN."`
@@ -64,7 +66,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	restart := make(chan os.Signal, 1)
 	signal.Notify(restart, restartSignal)
 	defer signal.Stop(restart)
-	node.TuneRuntime()
+	node.TuneRuntime(memory.Budget(c.Memory))
 	if c.Tethered {
 		go func() {
 			_, _ = io.Copy(io.Discard, out.Stdin) // however it ends, the parent is gone
@@ -75,7 +77,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 		Name: c.ID, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
 		Access: c.access(), Reload: reload, Restart: restart,
 		NoShards: c.NoShards, Stays: c.Stays, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
-		TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
+		Memory: memory.Budget(c.Memory), TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
 	})
 	if errors.Is(err, node.ErrNotHandedOver) {
 		return ExitError{Code: ExitFound, Err: err}

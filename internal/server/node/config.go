@@ -15,6 +15,7 @@ import (
 	"time"
 	"unicode"
 
+	"rove.example/rove/internal/base/memory"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/server/access"
 )
@@ -45,6 +46,7 @@ type Config struct {
 	Shards   int  // counts only when a cluster is founded
 
 	PendingTimeout, Retain, RetainIdle time.Duration
+	Memory                             memory.Budget
 	TraceBytes                         int64
 
 	Version string
@@ -93,6 +95,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--shards must be from 1 to %d", cluster.MaxShards)
 	case c.PendingTimeout < 0 || c.Retain < 0 || c.RetainIdle < 0:
 		return errors.New("--pending-timeout, --retain and --retain-idle must be positive")
+	case c.Memory != 0 && c.Memory < memory.Least:
+		return fmt.Errorf("--memory must be at least %dMiB", memory.Least>>20)
 	case c.NoShards && slices.Contains(c.Seeds, c.Advertise):
 		return errors.New("a founding node must hold shards: drop --no-shards, or take it out of --seeds")
 	}

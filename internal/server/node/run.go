@@ -21,6 +21,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/server/access"
@@ -138,7 +139,8 @@ func run(ctx context.Context, cfg Config) error {
 	defer reserve.Close()
 	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
 		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, MakeRoom: reserve.Release, Log: cfg.Log, Filtering: replica.Filtering, Erasable: replica.Erasable,
-		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
+		CacheBytes: cfg.Memory.Rows(),
+		Failed:     func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
 	})
 	if err != nil {
 		return err
@@ -270,6 +272,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
+		Sizes: env.Sizes{Memory: cfg.Memory},
 		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {

@@ -4,6 +4,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+
+	"rove.example/rove/internal/base/memory"
 )
 
 // processors is one for the core, one for the WAL, one for the clients' streams under strain, and two for
@@ -14,17 +17,24 @@ const processors = 5
 // spareCores is how many cores a machine needs for the streams to gain from a thread of their own.
 const spareCores = 4
 
-// gcPercent lets the heap grow by this much between collections. Most of it is
-// caches that change in place, so little garbage is made, and collections stay rare.
-const gcPercent = 15
+// The heap may grow by its budget for garbage between collections, but within these percentages of what is live.
+const leastGCPercent, mostGCPercent = 15, 400
 
 // TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS and GOGC win.
-func TuneRuntime() {
+func TuneRuntime(budget memory.Budget) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(processors)
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	askForHugePages()
+	if os.Getenv("GOGC") == "" {
+		paceCollector(budget.Garbage())
+	}
+}
+
+// paceCollector allows so many bytes of garbage, and runs again after each collection.
+func paceCollector(garbage int) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(min(max(100*garbage/int(live[0].Value.Uint64()+1), leastGCPercent), mostGCPercent))
+	runtime.AddCleanup(new(*int), paceCollector, garbage)
 }

@@ -1,0 +1,38 @@
+// Package memory divides a node's budget of memory among its uses.
+package memory
+
+// Budget is the memory that a node may use, in bytes. Zero stands for Default.
+type Budget int64
+
+// The usual budget, and the smallest.
+const (
+	Default Budget = 128 << 20
+	Least   Budget = 96 << 20
+)
+
+// share is so many MiB at Default, and a percentage of all that is above it. Below, it shrinks to half at Least.
+// The percentages add up to 90. The rest of a budget is for the program, its threads and the events in flight.
+func (b Budget) share(mebibytes, percent Budget) int {
+	if b == 0 {
+		b = Default
+	}
+	if b >= Default {
+		return int(mebibytes<<20 + (b-Default)/100*percent)
+	}
+	return int(mebibytes<<20 - mebibytes<<19*(Default-max(b, Least))/(Default-Least))
+}
+
+// Rows is for the store's caches of recently used rows.
+func (b Budget) Rows() int { return b.share(15, 15) }
+
+// Tables is for the indexes and filters of the rows on disk.
+func (b Budget) Tables() int { return b.share(16, 45) }
+
+// Garbage is how much the heap may grow between two collections.
+func (b Budget) Garbage() int { return b.share(12, 15) }
+
+// Monitors is for those that stay at a host between events.
+func (b Budget) Monitors() int { return b.share(8, 5) }
+
+// Events is for those that a node has admitted and not yet judged.
+func (b Budget) Events() int { return b.share(16, 10) }
