@@ -38,6 +38,7 @@ type Key struct {
 //
 // No method returns an error: a disk that fails stops the node.
 type Disk interface {
+	Transfers
 	// AppendWAL appends a copy of one record. It does not block.
 	AppendWAL(record []byte) Position
 	// Get returns the value or nil. The value is valid until the next change to any table.

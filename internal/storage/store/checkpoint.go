@@ -138,6 +138,7 @@ func (s *Store) commit(snap *snapshot, spills []spill, m marker) error {
 			}
 		}
 	}
+	s.transfers.awaitCommits()
 	return batch.Commit()
 }
 

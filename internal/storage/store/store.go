@@ -117,6 +117,7 @@ type Store struct {
 	openWAL     atomic.Pointer[wal] // for merges, which may begin before it is open
 	prefetching prefetching
 	fetches     fetches
+	transfers   transfers
 	checkpoints
 	erasures
 	sizes
@@ -263,6 +264,7 @@ func (s *Store) Close() error {
 	var err error
 	if s.cold != nil {
 		s.fetches.stop()
+		s.transfers.Wait()
 		s.scanner.Refresh()
 		err = s.cold.Close()
 	}

@@ -44,6 +44,7 @@ type memDisk struct {
 	// onDurable, if set, is given each record once no power cut can lose it. Until then it is in volatile.
 	onDurable func(record []byte)
 	volatile  [][]byte
+	onIngest  func(tables)
 }
 
 func openDisk(image Image) *memDisk {

@@ -46,7 +46,7 @@ func (n *Node) startShadow() {
 		shard.enterAll()
 		shard.enterLog()
 	}
-	n.disk.onDurable = s.replay
+	n.disk.onDurable, n.disk.onIngest = s.replay, d.ingest
 
 	l := n.world.ledger
 	l.disks = slices.DeleteFunc(l.disks, func(earlier *shadow) bool { return earlier.of == n.Disk.leftBy })
