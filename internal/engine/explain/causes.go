@@ -208,54 +208,10 @@ func (q *inquiry) blameWhere() {
 	if q.finding.Reason == verdict.RuleError.String() {
 		result = "is false or can't be evaluated"
 	}
-	q.blame(schema.WhereFailed, "The order is right, but %s %s: %s.",
+	right := "The order is right"
+	if q.rule.AnyOrder {
+		right = "Both happened"
+	}
+	q.blame(schema.WhereFailed, "%s, but %s %s: %s.", right,
 		clip(q.rule.Where.Source, maxQuoted), result, cmp.Or(strings.Join(read, "; "), "it reads no attribute"))
-}
-
-// seekAnswer says why nothing has answered the trigger of an expect rule.
-func (q *inquiry) seekAnswer() {
-	term := q.rule.Pattern.Chains[0][0].Term
-	candidates := q.eventsOf(term).sure
-	if q.earliest(candidates, q.trigger.before) == nil {
-		candidates = q.eventsOf(term).possible
-	}
-	if q.finding.Outcome == schema.Pending {
-		q.blame(schema.Awaiting, "%v waits for %s to follow it within %v.", q.trigger, term.Label, q.rule.Within)
-	}
-	unlinked := func(v *vertex) bool { return !v.before(q.trigger) }
-	v := cmp.Or(q.earliest(candidates, q.trigger.before), q.latest(candidates, q.notTrigger, unlinked), q.latest(candidates, q.notTrigger))
-	if v == nil {
-		q.blameAbsence(term, q.trigger.before, nil, q.trigger)
-		return
-	}
-	q.mark(v, schema.AsOffender)
-	switch {
-	case slices.Contains(q.eventsOf(term).unknown, v):
-		q.blame(schema.GuardFailed, "%v happened, but %s can't be evaluated for it: %s.", v, term.Label, guardValues(term, v))
-	case v.before(q.trigger):
-		q.blame(schema.WrongOrder, "%v happened before %v, and the rule wants it after.", v, q.trigger)
-	case !q.trigger.before(v):
-		q.blameLink(q.trigger, v)
-	case v.stuck:
-		q.blame(schema.Awaiting, "%v follows it, but does not count until its own past has arrived.", v)
-	case !q.answers(v):
-		q.picks = append(q.picks, pick{term, v})
-		q.blameWhere()
-	case q.trigger.event.Replayed && v.event.Replayed && q.rule.TooLate(q.trigger.event.Instant(), v.event.Instant()):
-		q.blame(schema.Late, "%v follows it, but its time is %v later, which is not within %v.", v, v.event.Instant().Sub(q.trigger.event.Instant()), q.rule.Within)
-	case q.finding.Outcome != schema.Pending:
-		q.blame(schema.Late, "%v follows it, but was not ready within %v.", v, q.rule.Within)
-	}
-}
-
-// answers reports whether an expect rule's "where" holds for its trigger and v.
-func (q *inquiry) answers(v *vertex) bool {
-	level := q.rule.Plans[0].Levels[0]
-	for _, check := range level.Checks {
-		q.loadArgs(&check, pick{level.Term, v})
-		if q.evaluator.Test(check.Condition) != rules.True {
-			return false
-		}
-	}
-	return true
 }

@@ -179,22 +179,6 @@ func clip(text string, limit int) string {
 	return strings.ToValidUTF8(text[:limit], "") + "…"
 }
 
-// definition writes a rule on one line.
-func definition(r *rules.Rule) string {
-	text := fmt.Sprintf("%v %v", r.Kind, r.Demand())
-	if r.When != nil {
-		text = fmt.Sprintf("when %v, %s", r.When, text)
-	}
-	if r.Where != nil {
-		text += " where " + r.Where.Source
-	}
-	text += r.ScopeText()
-	if r.Kind == rules.Expect {
-		text += " within " + r.Within.String()
-	}
-	return clip(text, maxQuoted)
-}
-
 // byUrgency puts the worst news first.
 func byUrgency(a, b schema.Finding) int {
 	order := []string{verdict.Violated.String(), verdict.Inconclusive.String(), schema.Pending, verdict.Satisfied.String()}

@@ -16,7 +16,7 @@ import (
 )
 
 // input checks a history against one rule, given as YAML fields with "; " between. Events have "; " between
-// them too, and are written "TYPE SOURCE:SEQ", then any of "<SOURCE:SEQ", attributes, "resumes" and "dropped".
+// them too, and are written "TYPE SOURCE:SEQ", then any of "<SOURCE:SEQ", "@SECONDS", attributes, "resumes" and "dropped".
 func input(t *testing.T, rule, history string) *Input {
 	t.Helper()
 	set, err := rules.Parse([]byte("entity: parcel\nrules:\n  - name: r\n    " + strings.ReplaceAll(rule, "; ", "\n    ")))
@@ -38,6 +38,8 @@ func input(t *testing.T, rule, history string) *Input {
 			case '<':
 				source, seq := id(word[1:])
 				after[source] = seq
+			case '@':
+				e["time"] = json.RawMessage(word[1:])
 			case '{':
 				e["attrs"] = json.RawMessage(word)
 			default:
@@ -81,6 +83,7 @@ const (
 	order   = "when: released; require: cleared -> paid"
 	covered = "when: released; require: cleared as c -> paid as p; where: p.amount >= c.duty"
 	answer  = "when: held as h; expect: freed as f; within: 1m"
+	parts   = `when: t as t; until: distinct("p", attrs.id) >= t.n; within: 1m`
 )
 
 func TestCauses(t *testing.T) {
@@ -116,6 +119,16 @@ func TestCauses(t *testing.T) {
 		{"answered without context", answer, "held a:1; freed b:1", []string{"[unlinked]", "from a to b."}},
 		{"answered too soon", answer, "freed a:1; held a:2", []string{"[wrong_order]"}},
 		{"answered wrongly", answer + "; where: h.id == f.id", `held a:1 {"id":1}; freed a:2 {"id":2}`, []string{"[where]", "h.id is 1", "f.id is 2"}},
+		{"answered wrongly in any order", answer + "; order: any; where: h.id == f.id", `freed a:1 {"id":2}; held b:1 {"id":1}`, []string{"[where] Both happened", "f.id is 2"}},
+		{"answered long before", answer + "; order: any", "freed a:1 @0; held b:1 @61", []string{"[late] freed (a:1) matches, but its time is 1m1s earlier"}},
+		{"past its own deadline", "when: t as t; expect: a; within: {expr: t.s}", `t a:1 @0 {"s":5}; a a:2 @6`, []string{"[late]", "6s later, which is not within 5s"}},
+		{"no deadline", "when: t as t; expect: a; within: {expr: t.s}", `t a:1 {"s":-5}`, []string{"[guard] t (a:1) has no deadline", "at most 366d: t.s is -5"}},
+		{"given unknown", "when: t; given: f[attrs.ok]; require: a", "f a:1; t a:2", []string{"inconclusive [guard]", "for f (a:1): attrs.ok is missing"}},
+		{"too few parts", parts, `t a:1 @0 {"n":2}; p a:2 @1 {"id":1}; p a:3 @61 {"id":2}; p b:1 {"id":3}`,
+			[]string{"is 1, over 1 event; t.n is 2", "[late] p (a:3)", "[unlinked] t (a:1) and p (b:1)", "step=a:2"}},
+		{"all parts", parts, `t a:1 {"n":2}; p a:2 {"id":1}; p a:3 {"id":2}`, []string{"satisfied trigger=a:1 step=a:3"}},
+		{"no start", order + "\nstarts: [made]", "made m:1; released d:1", []string{"[no_start] released (d:1) follows no made", "from m to d."}},
+		{"only links lack", order + "; unlinked: {wait: 1s}", "cleared c:1; paid p:1; released p:2", []string{"inconclusive [unlinked]", "from c to p.", "offender=c:1 step=p:1"}},
 		{"gap", order, "released d:1 <p:9000000000000", []string{"[awaiting]", "p:1..9000000000000 (missing)"}},
 		{"drop", order, "x p:1 dropped; released d:1 <p:1", []string{"p:1 (dropped)"}},
 		{"cycle", order, "x p:1 <d:1; released d:1 <p:1", []string{"cycle"}},

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
@@ -28,6 +29,8 @@ type inquiry struct {
 	terms     map[*rules.Term]*termEvents
 	prefixes  map[*rules.Term]*big.Int
 	messages  map[*rules.Rule]*regexp.Regexp
+	starts    []string
+	instances func() map[verdict.Instance]bool // see findInstances
 
 	// The finding in hand.
 	finding *schema.Finding
@@ -35,6 +38,7 @@ type inquiry struct {
 	trigger *vertex
 	picks   []pick
 	sight   sight
+	totals  []rules.Value
 }
 
 // pick is the event that comes nearest to matching a term.
@@ -64,12 +68,14 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 	byName, definitions := map[string]*rules.Rule{}, map[string]string{}
 	judged := !slices.ContainsFunc(in.Monitor.Verdicts, func(v verdict.Verdict) bool { return v.Reason == verdict.Expired })
 	if in.Rules != nil && judged {
+		q.starts = in.Rules.Starts
+		q.instances = sync.OnceValue(func() map[verdict.Instance]bool { return q.findInstances(in.Rules) })
 		for _, rule := range in.Rules.Rules {
-			byName[rule.Name], definitions[rule.Name] = rule, definition(rule)
+			byName[rule.Name], definitions[rule.Name] = rule, clip(rule.Definition(), maxQuoted)
 			if in.Rules.Withdrawn(rule) {
 				continue
 			}
-			for _, v := range q.open(rule, decided) {
+			for _, v := range q.open(in, rule, decided) {
 				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending})
 			}
 		}
@@ -79,6 +85,9 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		f := &list[i]
 		f.Definition = definitions[f.Rule]
 		q.finding, q.rule, q.trigger = f, byName[f.Rule], q.byID[f.Trigger]
+		if q.rule != nil && strings.HasPrefix(f.Message, monitor.UnknownGiven) {
+			q.rule = q.rule.Given
+		}
 		q.investigate()
 		if q.cut {
 			q.investigate() // which now finds the budget spent
@@ -88,12 +97,12 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 }
 
 // open lists the triggers of a rule that have no verdict.
-func (q *inquiry) open(rule *rules.Rule, decided map[verdict.Instance]bool) []*vertex {
+func (q *inquiry) open(in *Input, rule *rules.Rule, decided map[verdict.Instance]bool) []*vertex {
 	if rule.When == nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(q.eventsOf(rule.When).possible), func(v *vertex) bool {
-		return decided[verdict.Instance{Rule: rule.Name, Trigger: v.ID}]
+		return decided[verdict.Instance{Rule: rule.Name, Trigger: v.ID}] || !q.hasInstance(in, rule, v)
 	})
 }
 
@@ -109,20 +118,28 @@ func (q *inquiry) investigate() {
 	is := func(r verdict.Reason) bool { return f.Reason == r.String() }
 	switch {
 	case q.rule == nil:
+	case is(verdict.Unordered) && q.rule.Unlinked:
+		q.showMissingLinks()
 	case is(verdict.Unordered):
 		q.showUnordered()
+	case is(verdict.Match) && q.rule.Kind == rules.Until:
+		q.showCompletion()
 	case is(verdict.Match) && q.rule.Kind != rules.Assert:
 		q.showMatch()
 	case q.trigger == nil || f.Outcome == verdict.Satisfied.String():
 	case q.spent():
 		q.blame(schema.Undetermined, "Looking into this finding as well would take too long.")
+	case is(verdict.NoStart):
+		q.showNoStart()
 	case is(verdict.MissingEvent) && strings.Contains(f.Message, monitor.MayHaveMorePast):
 		q.showDoubt()
 	case is(verdict.MissingEvent) || is(verdict.Dropped) || f.Outcome == schema.Pending && q.trigger.stuck:
 		q.showWait()
 	case is(verdict.Limit) || is(verdict.StateLost) || is(verdict.Conflict):
-	case f.Outcome == schema.Pending && q.rule.Kind != rules.Expect:
+	case f.Outcome == schema.Pending && !q.rule.Waits():
 		q.blame(schema.Awaiting, "%v has reached a node, but the monitor has not decided it yet.", q.trigger)
+	case is(verdict.RuleError) && q.trigger.event != nil && q.rule.Stated != nil && strings.HasPrefix(f.Message, monitor.NoWithin):
+		q.blameWithin()
 	case q.trigger.hazy && q.firstUnsure() != nil:
 		q.showDoubt()
 	case q.trigger.hazy:
@@ -132,8 +149,12 @@ func (q *inquiry) investigate() {
 		q.showUnknown()
 	case q.rule.Kind == rules.Expect:
 		q.seekAnswer()
+	case q.rule.Kind == rules.Until:
+		q.showProgress()
 	case q.rule.Kind == rules.Assert:
 		q.showTotals()
+	case f.Outcome == schema.Pending:
+		q.blame(schema.Awaiting, "%v is not decided yet. With no match in its past, it waits %s for events that only lack a link.", q.trigger, q.withinText())
 	default:
 		q.seekMatch()
 	}

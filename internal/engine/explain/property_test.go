@@ -26,6 +26,11 @@ var randomRules = []string{
 	"when: t; require: a -> not x -> b; window: {last: 1s, by: attrs.n}",
 	"when: t; require: a -> b, b; since: x",
 	`when: t; assert: distinct("a", attrs.n) == 1; since: x`,
+	"when: t as t; expect: (a | t) as p; order: any; within: {expr: t.n}; where: p.n == t.n",
+	"when: t as t; given: x as g -> not b; require: a; where: g.n < t.n",
+	"when: t; given: x[1 / attrs.n > 0]; expect: a; within: 1s",
+	`when: t as t; until: distinct("a", 2 / attrs.n) + count("b", attrs.n == t.n) > t.n; within: 1s`,
+	"when: t; require: a -> not x -> b, a; unlinked: {wait: 1s}",
 	"never: a || b",
 	"never: a -> not x -> b, t",
 }

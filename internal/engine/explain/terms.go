@@ -114,10 +114,14 @@ func (q *inquiry) guardWithTies(term *rules.Term, v *vertex, bound map[string][]
 	return min(q.evaluator.Guard(term.Guard, v.event.Attrs), q.evaluator.Ties(term.Guard, v.event.Attrs, bound))
 }
 
-// loadArgs gives the evaluator the arguments of a check that reads only the trigger and one other event.
+// loadArgs gives the evaluator the arguments of a check that reads only the trigger, totals and one other event.
 func (q *inquiry) loadArgs(check *rules.Check, other pick) {
 	q.evaluator.Args = nil
 	for _, arg := range check.Args {
+		if arg.Level == rules.Totalled {
+			q.evaluator.Args = append(q.evaluator.Args, &q.totals[arg.Path])
+			continue
+		}
 		p := other
 		if arg.Level == rules.Trigger {
 			p = pick{q.rule.When, q.trigger}

@@ -19,6 +19,11 @@ func (q *inquiry) showTotals() {
 	for _, total := range q.rule.Assertion.Totals {
 		read = append(read, clip(total.Source, maxQuoted)+" is "+q.describeTotal(total))
 	}
+	q.blameAssertion(read)
+}
+
+// blameAssertion takes the values of the totals.
+func (q *inquiry) blameAssertion(read []string) {
 	read = append(read, values(q.rule.When.Name, q.rule.When.Paths, q.trigger)...)
 	result := "does not hold"
 	if q.finding.Reason == verdict.RuleError.String() {
@@ -59,9 +64,13 @@ func (q *inquiry) describeTotal(total *rules.Total) string {
 		}
 	}
 	q.cut = q.cut || q.spent()
-	result, noun := total.Result(&subtotal), "events"
+	return describeResult(total, &subtotal) + q.rule.ScopeText()
+}
+
+func describeResult(total *rules.Total, subtotal *rules.Subtotal) string {
+	result, noun := total.Result(subtotal), "events"
 	if subtotal.Events() == 1 {
 		noun = "event"
 	}
-	return fmt.Sprintf("%s, over %d %s%s", clip(result.String(), maxName), subtotal.Events(), noun, q.rule.ScopeText())
+	return fmt.Sprintf("%s, over %d %s", clip(result.String(), maxName), subtotal.Events(), noun)
 }

@@ -21,16 +21,42 @@ func (q *inquiry) showUnordered() {
 	_, triggers := q.readEvents(oneEvent, trigger)
 	_, named := q.readEvents(form, events)
 	if len(triggers) == 0 || len(named) == 0 {
-		q.blame(schema.Undetermined, "The events that the verdict names have expired or are unreachable, so only the monitor's message is known.")
+		q.blame(schema.Undetermined, namedAreGone)
 		return
 	}
 	q.mark(triggers[0], schema.AsTrigger)
 	for _, v := range named {
-		if v.before(triggers[0]) {
-			q.mark(v, schema.AsStep)
-			continue
-		}
-		q.mark(v, schema.AsOffender)
-		q.blameLink(v, triggers[0])
+		q.showLink(v, triggers[0])
 	}
+}
+
+// showMissingLinks does the same for the trigger of a rule with "unlinked".
+func (q *inquiry) showMissingLinks() {
+	names, named := q.readEvents(q.matchMessage(), strings.TrimSuffix(q.finding.Message, monitor.ButForLinks))
+	if q.trigger == nil || len(named) < max(len(names), 1) {
+		q.blame(schema.Undetermined, namedAreGone)
+		return
+	}
+	for _, chain := range q.rule.Pattern.Chains {
+		for k, v := range named[:len(chain)] {
+			next := q.trigger
+			if k+1 < len(chain) {
+				next = named[k+1]
+			}
+			q.showLink(v, next)
+		}
+		named = named[len(chain):]
+	}
+}
+
+const namedAreGone = "The events that the verdict names have expired or are unreachable, so only the monitor's message is known."
+
+// showLink marks an event by whether it leads to another.
+func (q *inquiry) showLink(from, to *vertex) {
+	if from.before(to) {
+		q.mark(from, schema.AsStep)
+		return
+	}
+	q.mark(from, schema.AsOffender)
+	q.blameLink(from, to)
 }

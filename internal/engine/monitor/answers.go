@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/verdict"
 )
 
 // One event can answer more instances than a portion has room for. The rest stay open until Expire gives their verdicts.
@@ -50,11 +49,12 @@ func (s *instances) nextAnswer() *answers {
 func (m *Monitor) giveAnswers() {
 	for a := m.instances.nextAnswer(); a != nil && !m.putsOff(); a = m.instances.nextAnswer() {
 		in := m.instanceIn(m.instances.groupOf(a.next), a.next)
-		if rule := m.rules.Rules[in.rule]; !m.isWithdrawn(rule) {
+		if rule := m.rules.Rules[in.rule]; m.isWithdrawn(rule) {
+			m.settle(a.next)
+		} else {
 			m.out.say(a.message)
-			m.give(rule, m.history.factID(int(in.fact)), verdict.Satisfied, verdict.Match)
+			m.giveAnswer(rule, a.next)
 		}
-		m.settle(a.next)
 	}
 }
 

@@ -14,10 +14,7 @@ func (m *Monitor) barred(b *rules.Barrier) bool {
 
 func (m *Monitor) findBetween(b *rules.Barrier) bool {
 	s := &m.search
-	from, to := s.picks[b.From].fact, s.trigger.fact
-	if b.To != rules.Trigger {
-		to = s.picks[b.To].fact
-	}
+	from, to := s.factAt(b.From), s.factAt(b.To)
 	if from >= to {
 		return false
 	}

@@ -266,6 +266,12 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeRelink(r)
 	case tagLate:
 		m.nextLate = decodeDeadline(r)
+	case tagStated:
+		m.instances.nextStated = decodeDeadline(r)
+	case tagLateFact:
+		m.decodeLateFact(r)
+	case tagUnstarted:
+		m.decodeUnstarted(r)
 	case tagRun:
 		m.decodeRun(r)
 	case tagAgain:

@@ -6,23 +6,25 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/verdict"
 )
 
-// triggerIndex finds the open instances of one expect rule.
+// triggerIndex finds the open instances of one rule that waits.
 type triggerIndex struct {
 	// instances has for each fact its instance, or none.
 	instances []int32
 	// hopeless has facts that are known to have no instance that an event could still answer,
 	// and answered steps with no open instance at or before them.
 	hopeless, answered set
+	// tallies is for an until rule, by instance.
+	tallies map[int]tally
 }
 
 func (x *triggerIndex) reset() {
 	x.instances, x.hopeless, x.answered = x.instances[:0], x.hopeless[:0], x.answered[:0]
+	x.tallies = nil
 }
 
-// triggersOf returns the index of an expect rule, up to date.
+// triggersOf returns the index of such a rule, up to date.
 func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
 	s := &m.search
 	for i, g := range m.instances.openFrom(s.indexed) {
@@ -58,24 +60,13 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	m.allowSearch()
 	s.start(rule.Plans[0], true)
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
-	triggers := m.triggersOf(rule)
-	oldest, complete := max(int(m.instances.groupOf(m.instances.first).fact), 0), true
-	if rule.Where == nil && m.current.time.IsZero() && m.current.late == 0 && len(m.history.words) == 0 && m.current.links.spelled == nil {
-		m.answerAll(triggers, oldest)
+	complete := true
+	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.current.late == 0 && len(m.history.words) == 0 && m.current.links.spelled == nil {
+		m.answerAll(m.triggersOf(rule), m.oldestOpen())
 	} else {
-		complete = m.answerPassing(triggers, rule, oldest)
+		complete = m.answerPassing(rule)
 	}
-	slices.Sort(s.answers)
-	s.visits += int64(len(s.answers)) * recordWork
-	for k, i := range s.answers {
-		m.sayMatch(rule, s.plan)
-		if m.putsOff() {
-			m.commit(m.appendAnswers(s.answers[k:], m.out.take()))
-			break
-		}
-		m.give(rule, m.history.factID(int(m.instances.groupOf(i).fact)), verdict.Satisfied, verdict.Match)
-		m.settle(i)
-	}
+	m.conclude(rule, func() { m.sayMatch(rule, s.plan) }, s.answers...)
 	if !complete {
 		m.overran(rule)
 	}
@@ -104,24 +95,20 @@ func (m *Monitor) answerAll(x *triggerIndex, oldest int) {
 }
 
 // answerPassing lists those that also pass the rule's checks, and whose time has not run out. It returns false if it ran out of work.
-func (m *Monitor) answerPassing(x *triggerIndex, rule *rules.Rule, oldest int) bool {
-	s, current := &m.search, len(m.history.facts)
+func (m *Monitor) answerPassing(rule *rules.Rule) bool {
+	s, anchor := &m.search, len(m.history.facts)
+	if rule.AnyOrder {
+		anchor = none
+	}
 	c := &s.spare
-	m.open(c, m.matching(rule.When, guardLayer, true), current, current, nil)
-	c.floor, c.skip = max(c.floor, oldest), x.hopeless
-	if m.instances.count > joinAfter || m.history.large() {
+	x := m.openTriggers(c, rule, len(m.history.facts), anchor)
+	if m.worthJoining() {
 		m.join(c, s.plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
 	}
-	for f := m.next(c); f != none; f = m.next(c) {
-		i := x.open(&m.instances, f)
-		if i == none {
-			x.hopeless.add(f)
-			continue
-		}
+	for f, i := m.nextOpen(c, x); f != none; f, i = m.nextOpen(c, x) {
 		if s.exhausted() {
 			return false
 		}
-		s.evaluator.Work += candidateWork
 		if m.tooLateFor(rule, i) {
 			continue
 		}
@@ -155,37 +142,7 @@ func (m *Monitor) mayBeLate(arrived time.Duration) bool {
 func (m *Monitor) tooLateFor(rule *rules.Rule, i int) bool {
 	g := m.instances.groupOf(i)
 	if !g.triggered.IsZero() {
-		return rule.TooLate(g.triggered, m.current.time)
+		return g.excludes(rule, m.current.time)
 	}
 	return isLate(m.current.late, m.instanceIn(g, i).deadline)
-}
-
-// opensInstances reports whether the current event triggers an expect rule.
-func (m *Monitor) opensInstances() bool {
-	c := &m.current
-	return c.typ != nil && slices.ContainsFunc(c.typ.KeptUntracked.Roles, c.triggers)
-}
-
-// openExpectations opens the expect instances of the current event, which is the latest fact if it has any.
-func (m *Monitor) openExpectations() {
-	c := &m.current
-	c.opened = c.opened[:0]
-	for _, role := range c.typ.KeptUntracked.Roles {
-		if c.triggers(role) && c.guards[role.Index] == rules.True && !m.isWithdrawn(role.Rule) {
-			c.opened = append(c.opened, instance{rule: int32(role.Rule.Index), fact: int32(len(m.history.facts) - 1), deadline: later(c.now, c.waitFor(role.Rule))})
-		}
-	}
-	if len(c.opened) > 0 {
-		m.search.visits += int64(len(c.opened)) * recordWork
-		m.commit(m.appendInstances(c.opened, c.time))
-	}
-}
-
-// waitFor is how long an instance that the event triggers stays open. If its own time counts, "within" is
-// measured in the log, and the monitor waits only for the rest of the log, as for any event that is on its way.
-func (c *arrival) waitFor(rule *rules.Rule) time.Duration {
-	if c.time.IsZero() {
-		return rule.Within
-	}
-	return c.timeout
 }

@@ -32,17 +32,18 @@ type arrival struct {
 	piece  int           // that has raw already, or none
 
 	// Once it is ready:
-	unsure bool
-	steps  []int32 // the steps that give its past, with its source's previous one
-	links  links
-	values []rules.Value
-	marks  []mark // for each role up to the last kept one
+	unsure, unstarted bool
+	steps             []int32 // the steps that give its past, with its source's previous one
+	links             links
+	values            []rules.Value
+	marks             []mark // for each role up to the last kept one
 
-	past, needed set        // scratch memory for dropImplied
-	read         set        // for findRead
-	encoded      []byte     // for writeWait
-	results      []byte     // for that and writeReady
-	opened       []instance // and for openExpectations
+	past, needed set         // scratch memory for dropImplied
+	read         set         // for findRead
+	encoded      []byte      // for writeWait
+	results      []byte      // for that and writeReady
+	opened       []instance  // for await
+	digits       [2][20]byte // and for stamp
 }
 
 // recordOverhead is at least the size of a record without its names, values and edges.
@@ -143,6 +144,9 @@ func (m *Monitor) classify(e *event.Event) {
 		}
 		c.raw = append(c.raw, m.abridge(slot, raw))
 	}
+	if c.typ.Stamp != rules.None {
+		c.stamp()
+	}
 }
 
 // findRead sets c.read to the slots of those of roles that the event may match.
@@ -190,6 +194,7 @@ func (c *arrival) roles() []*rules.Role {
 func (m *Monitor) admit() {
 	c, h := &m.current, &m.history
 	m.weighDoubt()
+	m.weighStart()
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})
 	blind := !m.gatherPast(own)
 	m.search.edges += int64(len(c.edges)) + h.filled/fillsPerEdge
@@ -215,7 +220,7 @@ func (m *Monitor) admit() {
 		m.judge()
 		m.writeReady(c.kind(isFact))
 		m.setPrecedents()
-		m.openExpectations()
+		m.followUp()
 	}
 	if c.typ != nil && c.typ.Ends {
 		m.raise(ended)

@@ -71,6 +71,8 @@ type source struct {
 	last  int32  // the latest step
 	// unsureFrom is the first seq that is known to be unsure, or 0.
 	unsureFrom uint64
+	// unstartedTo is the last seq that is known to follow no start, or 0.
+	unstartedTo uint64
 }
 
 type step struct {
@@ -198,9 +200,11 @@ func (h *history) id(at place) event.ID {
 	return event.ID{Source: name, Seq: at.seq}
 }
 
-func (h *history) factID(f int) event.ID {
+func (h *history) factID(f int) event.ID { return h.id(h.placeOf(f)) }
+
+func (h *history) placeOf(f int) place {
 	s := &h.steps[h.facts[f].step]
-	return h.id(place{int(s.source), s.seq})
+	return place{int(s.source), s.seq}
 }
 
 // addStep makes the latest ready event of source a step. If its links are steps, they are

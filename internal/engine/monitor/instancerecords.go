@@ -16,14 +16,17 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 		list = list[1:]
 		start, count, last := first.deadline-m.within(first.rule, triggered), 1, first.rule
 		steps := codec.Uint(room[:0], int(first.rule))
-		for ; len(list) > 0 && start >= 0; list = list[1:] {
+		for ; len(list) > 0 && start >= 0 && first.stated == 0; list = list[1:] {
 			in := list[0]
-			if in.rule <= last || in.deadline != later(start, m.within(in.rule, triggered)) {
+			if in.rule <= last || in.stated != 0 || in.deadline != later(start, m.within(in.rule, triggered)) {
 				break
 			}
 			steps, count, last = codec.Uint(steps, int(in.rule-last)), count+1, in.rule
 		}
 		m.noteTime(triggered)
+		if first.stated != 0 {
+			m.log = codec.Uint(m.begin(tagStated), first.stated)
+		}
 		if count == 1 {
 			m.log = codec.Uint(codec.Uint(codec.Uint(m.begin(tagOpen), int(first.rule)), int(first.fact+1)), first.deadline)
 		} else {
@@ -36,17 +39,20 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 func (m *Monitor) compactInstances() {
 	s := &m.instances
 	var open []instance
+	earliest := Forever
 	for k := range s.groups {
 		g := &s.groups[k]
 		open = open[:0]
 		for i := g.first; i < g.end(); i++ {
 			if !s.settled.has(i) {
 				open = append(open, m.instanceIn(g, i))
+				earliest = min(earliest, open[len(open)-1].deadline)
 			}
 		}
 		m.log = m.appendInstances(open, g.triggered)
 	}
 	m.compactAnswers()
+	m.compactLateFacts(earliest)
 }
 
 func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {
@@ -116,7 +122,7 @@ func (m *Monitor) mayOpen(index, fact int) bool {
 	if fact == none {
 		return rule.Kind == rules.Never
 	}
-	return rule.Kind == rules.Expect && rule.When.Role(m.typeOf(fact)) != nil
+	return rule.Waits() && rule.When.Role(m.typeOf(fact)) != nil
 }
 
 func (m *Monitor) addGroup(list ruleList, fact int, start time.Duration) {
@@ -124,6 +130,7 @@ func (m *Monitor) addGroup(list ruleList, fact int, start time.Duration) {
 	s.groups = append(s.groups, instanceGroup{ruleList: list, first: s.size, fact: int32(fact), start: start, triggered: m.takeTime()})
 	s.size, s.count = s.size+len(list.rules), s.count+len(list.rules)
 	g := &s.groups[len(s.groups)-1]
+	g.stated, s.nextStated = s.nextStated, 0
 	if !g.triggered.IsZero() {
 		g.soonest = 0
 	}

@@ -12,11 +12,12 @@ import (
 // A key can have millions of open instances, and a node loads it on its loop. So an instance has only a number and
 // two bits. Those of one record form a group, which has all else, and like groups share their list of rules.
 
-// instance is an instance that stays open after its events are ready: an expect rule with its
+// instance is an instance that stays open after its events are ready: a rule that waits with its
 // trigger's fact, or a never rule that hangs on an unknown, with no fact.
 type instance struct {
-	deadline   time.Duration
-	rule, fact int32
+	// stated is the "within" that its trigger states, or 0.
+	deadline, stated time.Duration
+	rule, fact       int32
 }
 
 // ruleList is the rules of a group's instances, in their order.
@@ -35,6 +36,8 @@ type instanceGroup struct {
 	start time.Duration
 	// triggered is the trigger's own time, if it has one that counts.
 	triggered time.Time
+	// stated is that of a lone instance. Those of several have none.
+	stated time.Duration
 }
 
 func (g *instanceGroup) end() int { return g.first + len(g.rules) }
@@ -43,12 +46,15 @@ type instances struct {
 	groups []instanceGroup
 	// size counts the instances, and count those that are open. None of those lies before first.
 	size, count, first int
-	// An instance that is answered and not settled is satisfied, and its verdict is among answers.
+	// An instance that is answered and not settled has what it waited for, and its verdict is among answers.
 	settled, answered set
 	answers           answerQueue
-	decided           set   // the rules whose instance with no trigger has its verdict
-	withdrawn         set   // the rules for which the state lacks events
-	doubts            []int // the instances of never rules
+	decided           set        // the rules whose instance with no trigger has its verdict
+	withdrawn         set        // the rules for which the state lacks events
+	doubts            []int      // the instances of never rules
+	late              []lateFact // by fact
+
+	nextStated time.Duration // for the next record
 
 	lists  []int32 // the memory of the groups' rules
 	latest decodedList
@@ -107,7 +113,7 @@ func (s *instances) openFrom(from int) iter.Seq2[int, *instanceGroup] {
 
 // instanceIn returns instance i, which g has.
 func (m *Monitor) instanceIn(g *instanceGroup, i int) instance {
-	in := instance{deadline: g.start, rule: g.rules[i-g.first], fact: g.fact}
+	in := instance{deadline: g.start, stated: g.stated, rule: g.rules[i-g.first], fact: g.fact}
 	if len(g.rules) > 1 {
 		in.deadline = later(g.start, m.within(in.rule, g.triggered))
 	}

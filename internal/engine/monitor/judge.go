@@ -18,15 +18,16 @@ func (m *Monitor) decide(rule *rules.Rule) { m.commit(codec.Uint(m.begin(tagDeci
 // judge gives the verdicts that the current event decides, and works out its marks.
 func (m *Monitor) judge() {
 	c := &m.current
-	c.marks = c.marks[:0]
+	c.marks, c.opened = c.marks[:0], c.opened[:0]
 	span := m.format.keptOf(c.typ).Span
 	for i, role := range c.typ.Roles {
 		guard := c.guards[i]
 		k := newMark(guard, guard, guard)
 		switch {
 		case guard == rules.False, m.isWithdrawn(role.Rule), m.search.stopped():
-		case c.triggers(role):
-			m.judgeTrigger(role, guard)
+		case role.Use == rules.AsTrigger:
+			guard = m.judgeTrigger(role, guard)
+			k = newMark(guard, guard, guard)
 		case role.Use == rules.AsStep:
 			k = m.judgeStep(role, guard)
 		case role.Use == rules.AsAwaited && guard == rules.True:
@@ -45,30 +46,34 @@ func (m *Monitor) judge() {
 	}
 }
 
-func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) {
-	rule, id := role.Rule, m.current.id
-	if guard == rules.Unknown {
+// judgeTrigger judges the current event as a trigger, unless it has had its verdicts. It returns whether it has an instance.
+func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) rules.Truth {
+	rule, given := role.Rule, m.weighGiven(role)
+	switch {
+	case given == rules.False || m.current.closed:
+	case guard == rules.Unknown:
 		m.out.say("the guard of ", rule.When.Label, unknownCause)
-		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)
-		return
-	}
-	switch rule.Kind {
-	case rules.Expect: // its instance opens once the trigger is recorded
-	case rules.Assert:
+		m.give(rule, m.current.id, verdict.Inconclusive, verdict.RuleError)
+	case given == rules.Unknown:
+		m.giveUnknownGiven(rule)
+	case rule.Kind == rules.Expect || rule.Kind == rules.Until:
+		m.await(role)
+	case rule.Kind == rules.Assert:
 		m.judgeAssertion(role)
 	default:
 		m.judgePattern(role)
 	}
+	return min(guard, given)
 }
 
 // judgePattern gives the verdict of a require or forbid rule on the current event, a sure trigger.
 func (m *Monitor) judgePattern(role *rules.Role) {
 	rule, id := role.Rule, m.current.id
-	if m.current.unsure && (rule.Since != nil || rule.Pattern.EndsWithNot()) {
+	if m.current.unsure && rule.MorePastMaySpoil() {
 		m.giveUnsure(rule)
 		return
 	}
-	found, plan := m.matchBefore(role)
+	found, plan := m.matchBefore(role, rule)
 	onMatch, onNoMatch := verdict.Satisfied, verdict.Violated
 	if rule.Kind == rules.Forbid {
 		onMatch, onNoMatch = onNoMatch, onMatch
@@ -80,11 +85,13 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 	case found == rules.True:
 		m.sayMatch(rule, plan)
 		m.give(rule, id, onMatch, verdict.Match)
-	case m.current.unsure:
+	case m.current.mayLackPast():
 		m.giveUnsure(rule)
 	case found == rules.Unknown:
 		m.out.say("no match is sure: a guard or where", unknownCause)
 		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)
+	case rule.Unlinked:
+		m.await(role)
 	default:
 		m.sayNoMatch(rule)
 		m.give(rule, id, onNoMatch, verdict.NoMatch)
@@ -155,8 +162,27 @@ func (m *Monitor) expireInstance(i int) {
 	case in.fact == none:
 		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
 	default:
-		m.sayOverdue(rule)
-		m.give(rule, m.history.factID(int(in.fact)), verdict.Inconclusive, verdict.Overdue)
+		outcome, reason := m.sayExpired(rule, int(in.fact))
+		m.give(rule, m.history.factID(int(in.fact)), outcome, reason)
 	}
 	m.settle(i)
+}
+
+// sayExpired writes the message for a trigger that has waited in vain, and returns the rest of its verdict.
+func (m *Monitor) sayExpired(rule *rules.Rule, trigger int) (verdict.Outcome, verdict.Reason) {
+	if rule.Unlinked {
+		current := m.current.links
+		m.current.links = m.linksTo(trigger)
+		m.sayNoMatch(rule)
+		m.current.links = current
+		return verdict.Violated, verdict.NoMatch
+	}
+	m.sayOverdue(rule)
+	// Only an answer in any order can lie in a past that was never recorded.
+	if rule.AnyOrder && m.isUnstarted(m.history.placeOf(trigger)) {
+		m.out.say(", but ")
+		m.sayNoStart()
+		return verdict.Inconclusive, verdict.NoStart
+	}
+	return verdict.Inconclusive, verdict.Overdue
 }

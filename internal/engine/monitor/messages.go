@@ -58,8 +58,8 @@ func (m *Monitor) give(rule *rules.Rule, trigger event.ID, outcome verdict.Outco
 	full := m.portion > 0 && m.out.bytes >= m.portion
 	switch message := clipTo(m.out.take(), maxMessage); {
 	case rule != nil && m.isWithdrawn(rule):
-	case full && trigger.Seq > 0: // it is the current event, since those who answer or expire an older one ask for room first
-		m.owe(rule, outcome, reason, message)
+	case full && trigger.Seq > 0:
+		m.owe(rule, trigger, outcome, reason, message)
 	default:
 		m.emit(rule, trigger, outcome, reason, message)
 	}
@@ -256,9 +256,17 @@ func (m *Monitor) sayBrokenLink(rule *rules.Rule, chain rules.Chain, k int) {
 }
 
 func (m *Monitor) sayOverdue(rule *rules.Rule) {
-	m.out.say("no ", clip(rule.Pattern.Chains[0][0].Term.Label))
-	m.sayWhere(rule)
-	m.out.say(" followed it within ", rule.Within.String())
+	if rule.Kind == rules.Until {
+		m.sayAssertion(rule, " did not become true")
+	} else {
+		m.out.say("no ", clip(rule.Pattern.Chains[0][0].Term.Label))
+		if m.sayWhere(rule); rule.AnyOrder {
+			m.out.say(" came")
+		} else {
+			m.out.say(" followed it")
+		}
+	}
+	m.out.say(" within ", clip(rule.WithinText()))
 }
 
 // maxGapHops bounds how far describeGap follows waiters that wait for other waiters.

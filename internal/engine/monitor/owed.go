@@ -3,6 +3,7 @@ package monitor
 import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -18,13 +19,14 @@ type owed struct {
 	message string // aliases the log
 }
 
-// owe puts off a verdict of the current event.
-func (m *Monitor) owe(rule *rules.Rule, outcome verdict.Outcome, reason verdict.Reason, message string) {
+// owe puts off a verdict of a trigger.
+func (m *Monitor) owe(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason, message string) {
 	c := &m.current
-	if c.at.source == none {
-		c.at.source = m.intern(c.id.Source)
+	at := place{m.intern(trigger.Source), trigger.Seq}
+	if trigger == c.id {
+		c.at = at
 	}
-	m.commit(m.appendOwed(owed{rule.Index, c.at, outcome, reason, message}))
+	m.commit(m.appendOwed(owed{rule.Index, at, outcome, reason, message}))
 	c.putOff = true
 }
 
@@ -47,7 +49,7 @@ func (m *Monitor) appendOwed(v owed) []byte {
 
 func (m *Monitor) decodeOwed(r *codec.Reader) {
 	v := owed{rule: index(r, len(m.rules.Rules)), trigger: place{index(r, len(m.history.sources)), r.Uint()}}
-	v.outcome, v.reason = verdict.Outcome(r.Below(verdict.NumOutcomes)), verdict.Reason(r.Below(int(verdict.Expired)+1))
+	v.outcome, v.reason = verdict.Outcome(r.Below(verdict.NumOutcomes)), verdict.Reason(r.Below(verdict.NumReasons))
 	if v.message = r.View(); r.Err() == nil {
 		m.owed = append(m.owed, v)
 	}

@@ -20,6 +20,10 @@ func (m *Monitor) Rewind(by time.Duration) {
 		g := &m.instances.groups[i]
 		g.start = later(g.start, -by)
 	}
+	for i := range m.instances.late {
+		l := &m.instances.late[i]
+		l.arrived = max(l.arrived-by, 0)
+	}
 	m.compact()
 }
 
@@ -46,6 +50,8 @@ func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
 			move(&g.start, min(pendingTimeout, doubtGrace))
 		case !g.triggered.IsZero():
 			move(&g.start, pendingTimeout)
+		case g.stated != 0:
+			move(&g.start, g.stated)
 		case len(g.rules) == 1:
 			move(&g.start, m.within(g.rules[0], g.triggered))
 		default:

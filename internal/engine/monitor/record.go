@@ -113,6 +113,12 @@ const (
 	tagLate                    // when the waiter that comes next first reached a node
 )
 
+const (
+	tagStated    = 0xc0 + iota // the "within" that the trigger of the next instance states
+	tagLateFact                // fact, when it first reached a node
+	tagUnstarted               // source, seq: that event and the source's earlier ones follow no start
+)
+
 type flags uint16
 
 const (
@@ -124,6 +130,7 @@ const (
 	abridged             // some values are abridged. Versions that cannot read those refuse this flag
 	portioned            // a Fold has been Unfinished
 	forgotTriggers       // a trigger of a forbid rule has not been kept
+	started              // an event of one of the entity's "starts" types is ready
 	allFlags       = 1<<iota - 1
 )
 

@@ -24,6 +24,7 @@ type search struct {
 	// beside says that the match must lie beside the trigger, not in its past. See matchBeside.
 	beside   bool
 	unlinked int
+	later    set // see orderOnceLinked
 	// own is the event that a barrier or a total is looking at, and others gives those.
 	own    pick
 	others cursor
@@ -117,15 +118,15 @@ func (m *Monitor) pickFact(p *pick, term *rules.Term, f int) {
 
 // matchBefore looks for a match of a rule in the past of the current event, its trigger.
 // After a sure one, the picks hold it, in the order of the plan returned.
-func (m *Monitor) matchBefore(trigger *rules.Role) (rules.Truth, *rules.Plan) {
+func (m *Monitor) matchBefore(trigger *rules.Role, rule *rules.Rule) (rules.Truth, *rules.Plan) {
 	s := &m.search
 	m.allowSearch()
-	if trigger.Rule.Pattern.Concurrent && m.history.large() && m.history.totallyOrdered(m.current.links) {
+	if rule.Pattern.Concurrent && m.history.large() && m.history.totallyOrdered(m.current.links) {
 		return rules.False, nil
 	}
 	s.trigger, s.fixed, s.unsure = m.pickCurrent(trigger), 0, false
 	for found := rules.True; found == rules.True || found == rules.Unknown && s.unsure; found-- {
-		for _, plan := range trigger.Rule.Plans {
+		for _, plan := range rule.Plans {
 			if !m.prepare(plan, found) {
 				continue
 			}

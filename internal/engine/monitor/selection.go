@@ -39,7 +39,7 @@ type notes struct {
 	epoch      uint64
 	kinds      kinds
 	precedents precedents
-	// triggers is for the trigger of an expect rule.
+	// triggers is for the trigger of a rule that waits.
 	triggers triggerIndex
 	total    runningTotal
 	timeline timeline

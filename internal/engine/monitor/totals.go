@@ -38,7 +38,7 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 	case s.exhausted():
 		m.out.say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
-	case m.current.unsure && (rule.Since != nil || !rule.Assertion.Stands(truth)):
+	case m.current.unsure && rule.Since != nil, m.current.mayLackPast() && !rule.Assertion.Stands(truth):
 		m.giveUnsure(rule)
 	case truth == rules.True:
 		m.sayAssertion(rule, " is true")

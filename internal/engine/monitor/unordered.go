@@ -180,27 +180,34 @@ func (m *Monitor) matchBeside(plan *rules.Plan, unlinked int, newest *rules.Role
 
 // dropForTrigger drops from a level at the end of a chain the facts that the trigger's past rules out.
 func (m *Monitor) dropForTrigger(i int) {
-	h, s := &m.history, &m.search
-	l, trigger := &s.levels[i], s.trigger.fact
-	if i != s.unlinked && l.not == nil {
-		return
+	s := &m.search
+	switch l := &s.levels[i]; {
+	case i == s.unlinked:
+		l.dropped = m.appendShadow(l.dropped, s.trigger.fact, nil)
+	case l.not != nil:
+		l.dropped = m.appendShadow(l.dropped, s.trigger.fact, l.not)
 	}
+}
+
+// appendShadow fills an empty set with the facts that a member of by separates from an anchor. If by is nil, that is its whole past.
+func (m *Monitor) appendShadow(shadow set, anchor int, by *selection) set {
+	h := &m.history
 	if !h.large() {
-		past := m.smallPastOf(trigger)
-		if i != s.unlinked {
-			past &^= m.orderedInSmall(&cursor{anchor: trigger, not: l.not, apart: none})
+		past := m.smallPastOf(anchor)
+		if by != nil {
+			past &^= m.orderedInSmall(&cursor{anchor: anchor, not: by, apart: none})
 		}
-		l.dropped = append(l.dropped, past)
-		return
+		return append(shadow, past)
 	}
 	for band := 0; band*bandSize < len(h.facts); band++ {
 		var out row
-		if i == s.unlinked {
-			m.pastOf(&out, trigger, band)
+		if by == nil {
+			m.pastOf(&out, anchor, band)
 		} else {
-			h.gather(&out, h.column(band, l.not), m.linksTo(trigger))
+			h.gather(&out, h.column(band, by), m.linksTo(anchor))
 		}
-		l.dropped = append(l.dropped, out[:]...)
-		s.evaluator.Work += bandBlocks
+		shadow = append(shadow, out[:]...)
+		m.search.evaluator.Work += bandBlocks
 	}
+	return shadow
 }

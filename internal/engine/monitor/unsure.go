@@ -65,8 +65,16 @@ func (m *Monitor) weighDoubt() {
 	}
 }
 
+// mayLackPast reports whether the past of the event, which is ready, may have events that are not recorded.
+func (c *arrival) mayLackPast() bool { return c.unsure || c.unstarted }
+
 // giveUnsure gives the verdict of a rule that the recorded past of the current event does not decide.
 func (m *Monitor) giveUnsure(rule *rules.Rule) {
+	if m.current.unstarted {
+		m.sayNoStart()
+		m.give(rule, m.current.id, verdict.Inconclusive, verdict.NoStart)
+		return
+	}
 	m.out.say("it", MayHaveMorePast, ", and what is recorded does not decide")
 	m.give(rule, m.current.id, verdict.Inconclusive, verdict.MissingEvent)
 }

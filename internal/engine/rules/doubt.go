@@ -15,6 +15,9 @@ func (p Pattern) EndsWithNot() bool {
 	return slices.ContainsFunc(p.Chains, func(c Chain) bool { return c[len(c)-1].Not != nil })
 }
 
+// MorePastMaySpoil is EndsWithNot for a rule, for which more past may also hold a marker.
+func (r *Rule) MorePastMaySpoil() bool { return r.Since != nil || r.Pattern.EndsWithNot() }
+
 // noteOrder sets the terms' NeedsSure and UsesPast.
 func (p Pattern) noteOrder() {
 	for _, chain := range p.Chains {

@@ -366,11 +366,6 @@ func (r *reader) assertion(f field, kind Kind, names bindings) *Assertion {
 	var mistakes []mistake
 	a.conditions, mistakes = names.compile(text, scope{allowance: &r.allowance, bounded: true, assertion: a, awaited: kind == Until})
 	r.reportInside(f, mistakes)
-	for _, total := range a.Totals {
-		if kind == Assert {
-			r.refuseUnjudged(total.function, f.at)
-		}
-	}
 	switch {
 	case kind != Until || len(mistakes) > 0:
 	case len(a.Totals) == 0:

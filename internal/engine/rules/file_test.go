@@ -125,42 +125,63 @@ func TestOneError(t *testing.T) {
 		"|^never: a":           `missing field "name"`,
 		"|^name: '*'|never: a": `cannot be named "*"`,
 		"|^name: r":            "nothing to check",
-		"|name: r|never: a\n  - ^name: r|never: a":             "another rule has this name",
-		"|name: r|never: a|^whre: true":                        `did you mean "where"`,
-		"|^name: r|require: a":                                 `needs a "when"`,
-		"|name: r|^when: t|never: a":                           "never takes no when",
-		"|name: r|when: t|require: a|^forbid: b":               "both require and forbid",
-		"|^name: r|when: t|expect: a":                          `needs a "within"`,
-		"|name: r|when: t|forbid: a|^within: 1s":               "only with expect",
-		"|name: r|when: t|expect: a|within: ^10":               "positive duration",
-		"|name: r|when: t|expect: a|within: ^0s":               "positive duration",
-		"|name: r|when: t|expect: ^a -> b|within: 1s":          "one term",
-		"|name: r|when: t ^-> u|forbid: a":                     "when takes one term",
-		"|name: r|^never:":                                     "must be text",
-		"|name: r|never: a ->^":                                "found the end",
-		"|name: r|never: ^not a":                               "cannot start with",
-		"|name: r|never: Send ^Fine":                           `("Send Fine")`,
-		"|name: r|never: 'é -> é ^é'":                          `found "é"`,
-		"|name: r|never: >\n      a ->\n      b ^c":            `found "c"`,
-		"|name: r|never: a ^¦ b":                               "need parentheses",
-		"|name: r|never: (a ¦ b^":                              `expected "|" or ")"`,
-		`|name: r|never: (^"a)`:                                "matching quotes",
-		"|name: r|never: a -> b ^¦¦ c":                         "exactly two terms",
-		"|name: r|never: a ¦¦ b^, c":                           "exactly two terms",
-		"|name: r|never: a -> not ^b":                          `cannot end with "not"`,
-		"|name: r|never: a -> not b -> ^not c -> d":            `one "not" fits`,
-		"|name: r|never: a -> not ^b as x -> c":                "cannot have a name",
-		"|name: r|when: t as x|forbid: ^a as x":                "bound twice",
-		"|name: r|never: a as ^in":                             "a name after",
-		"|name: r|never: a[attrs.n > 1^":                       `expected "]"`,
-		"|name: r|never: a[attrs.n ^= 1]":                      "bad CEL",
-		"|name: r|never: a[^]":                                 "bad CEL",
-		"|name: r|never: a[^atrs.n > 1]":                       `did you mean "attrs"`,
-		"|name: r|never: a[attrs.s.lower^() == 'a']":           `unknown function "lower"`,
-		"|name: r|never: a[attrs.s.matches^('(')]":             "bad CEL",
-		"|name: r|never: a as x|where: x.n > ^other.n":         `unknown name "other"`,
-		"|name: r|never: a -> ^-> b as x|where: x.n":           "expected an event type",
-		"|name: r|never: ^a" + strings.Repeat(", a", MaxSteps): "the limit is 64",
+		"|name: r|never: a\n  - ^name: r|never: a":                          "another rule has this name",
+		"|name: r|never: a|^whre: true":                                     `did you mean "where"`,
+		"|^name: r|require: a":                                              `needs a "when"`,
+		"|name: r|^when: t|never: a":                                        "never takes no when",
+		"|name: r|when: t|require: a|^forbid: b":                            "both require and forbid",
+		"|^name: r|when: t|expect: a":                                       `needs a "within"`,
+		"|name: r|when: t|forbid: a|^within: 1s":                            "only with expect",
+		"|name: r|when: t|expect: a|within: ^10":                            "positive duration",
+		"|name: r|when: t|expect: a|within: ^0s":                            "positive duration",
+		"|name: r|when: t|expect: ^a -> b|within: 1s":                       "one term",
+		"|name: r|when: t|expect: a|within: ^1h2d":                          "positive duration",
+		"|name: r|when: t|expect: a|within: ^999999d":                       "positive duration",
+		"|name: r|when: t as t|expect: a|within: ^t.seconds":                "{expr: t.seconds}",
+		"|name: r|when: t|expect: a|^within: {max: 1h}":                     `lacks the field "expr"`,
+		"|name: r|when: t|expect: a|within: {^exp: 1}":                      `did you mean "expr"`,
+		"|name: r|when: t|expect: a as x|within: {expr: ^x.n}":              `unknown name "x"`,
+		"|name: r|when: t|expect: a|within: 1s|order: ^none":                "any or after",
+		"|name: r|when: t|require: a|^order: any":                           "only with expect",
+		"|name: r|when: t|forbid: a|^unlinked: {wait: 1s}":                  "only with require",
+		"|name: r|when: t|require: a|^unlinked: 5s":                         "{wait: 5s}",
+		"|name: r|never: a|^given: b":                                       "never takes no given",
+		"|name: r|when: t|given: a as x|require: ^b as x":                   "bound twice",
+		"|name: r|when: t|given: a as x|assert: ^x.n > 1":                   "only where can read",
+		"|name: r|when: t|given: a as x|require: b as y|where: ^x.n == y.n": "both given and require",
+		"|^name: r|when: t|until: count('a') > 1":                           `until needs a "within"`,
+		"|name: r|when: t as t|until: ^t.n > 1|within: 1s":                  "needs a total",
+		"|name: r|when: t|until: ^count('a') == 2|within: 1s":               "false again",
+		"|name: r|when: t|expect: a|within: 1s|^since: b":                   "only with require, forbid, assert and given",
+		"|name: r|when: t|require: a|since: ^b as x":                        "cannot have a name",
+		"|name: r|when: t|require: a|^window: {last: 1h}":                   `lacks the field "by"`,
+		"|name: r|when: t|require: a|window: {last: 1h, by: ^5}":            "reads no attribute",
+		"|name: r|when: t ^-> u|forbid: a":                                  "when takes one term",
+		"|name: r|^never:":                                                  "must be text",
+		"|name: r|never: a ->^":                                             "found the end",
+		"|name: r|never: ^not a":                                            "cannot start with",
+		"|name: r|never: Send ^Fine":                                        `("Send Fine")`,
+		"|name: r|never: 'é -> é ^é'":                                       `found "é"`,
+		"|name: r|never: >\n      a ->\n      b ^c":                         `found "c"`,
+		"|name: r|never: a ^¦ b":                                            "need parentheses",
+		"|name: r|never: (a ¦ b^":                                           `expected "|" or ")"`,
+		`|name: r|never: (^"a)`:                                             "matching quotes",
+		"|name: r|never: a -> b ^¦¦ c":                                      "exactly two terms",
+		"|name: r|never: a ¦¦ b^, c":                                        "exactly two terms",
+		"|name: r|never: a -> not ^b":                                       `cannot end with "not"`,
+		"|name: r|never: a -> not b -> ^not c -> d":                         `one "not" fits`,
+		"|name: r|never: a -> not ^b as x -> c":                             "cannot have a name",
+		"|name: r|when: t as x|forbid: ^a as x":                             "bound twice",
+		"|name: r|never: a as ^in":                                          "a name after",
+		"|name: r|never: a[attrs.n > 1^":                                    `expected "]"`,
+		"|name: r|never: a[attrs.n ^= 1]":                                   "bad CEL",
+		"|name: r|never: a[^]":                                              "bad CEL",
+		"|name: r|never: a[^atrs.n > 1]":                                    `did you mean "attrs"`,
+		"|name: r|never: a[attrs.s.lower^() == 'a']":                        `unknown function "lower"`,
+		"|name: r|never: a[attrs.s.matches^('(')]":                          "bad CEL",
+		"|name: r|never: a as x|where: x.n > ^other.n":                      `unknown name "other"`,
+		"|name: r|never: a -> ^-> b as x|where: x.n":                        "expected an event type",
+		"|name: r|never: ^a" + strings.Repeat(", a", MaxSteps):              "the limit is 64",
 	} {
 		if fields, ok := strings.CutPrefix(text, "|"); ok {
 			text = head + strings.NewReplacer("|", "\n    ", "¦", "|").Replace(fields)
@@ -170,6 +191,36 @@ func TestOneError(t *testing.T) {
 		found := errorsOf(t, before+after)
 		if len(found) != 1 || found[0].Line != line || found[0].Column != column || found[0].Hint == "" || !strings.Contains(found.Error(), want) {
 			t.Errorf("%.200s\nwant %q at %d:%d, got: %v", text, want, line, column, found)
+		}
+	}
+}
+
+func TestDays(t *testing.T) {
+	for text, want := range map[string]time.Duration{"2d": 48 * time.Hour, "1.5d": 36 * time.Hour, "1d30m": day + 30*time.Minute, "d": 0, "-1d": 0, "1d-1h": 0, "1d5": 0, "1day": 0} {
+		if got := parseDuration(text); got != want {
+			t.Errorf("%s is %v, want %v", text, got, want)
+		}
+	}
+}
+
+func TestUntilTakesOnlyWhatStaysTrue(t *testing.T) {
+	for until, taken := range map[string]bool{
+		`count("a") + 2 * count("b") >= t.n / 2`:                         true,
+		`max("a", attrs.n) - min("a", attrs.n) > 3 || !(count("b") < 1)`: true,
+		`sum("a", has(attrs.n) && attrs.n > 0 ? attrs.n : 0) >= t.n`:     true,
+		`sum("a", size(attrs.items)) >= t.n`:                             true,
+		`sum("a", attrs.n) >= t.n`:                                       false,
+		`sum("a", attrs.m > 0 ? attrs.n : 0) >= t.n`:                     false,
+		`sum("a", attrs.n > -1 ? attrs.n : 0) >= t.n`:                    false,
+		`count("a") >= count("b")`:                                       false,
+		`count("a") * t.n >= 3`:                                          false,
+		`count("a") * -1 >= -3`:                                          false,
+		`6 / count("a") >= 3`:                                            false,
+		`count("a") < 3`:                                                 false,
+		`count("a") != 1`:                                                false,
+	} {
+		if _, err := Parse([]byte("entity: e\nrules: [{name: r, when: t as t, within: 1s, until: '" + until + "'}]")); taken != (err == nil) {
+			t.Errorf("%s: %v", until, err)
 		}
 	}
 }

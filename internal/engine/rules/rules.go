@@ -177,11 +177,6 @@ type Rule struct {
 	Plans []*Plan
 }
 
-// TooLate reports whether an answer's own time is more than Within after its trigger's. A zero time is not known.
-func (r *Rule) TooLate(triggered, answered time.Time) bool {
-	return !triggered.IsZero() && !answered.IsZero() && answered.After(event.Earliest(triggered).Add(r.Within))
-}
-
 // Waits reports whether an instance can stay open after its trigger is ready.
 func (r *Rule) Waits() bool { return r.Kind.looksAhead() || r.Unlinked }
 

@@ -24,6 +24,11 @@ type Assertion struct {
 	drift      drift
 }
 
+// TotalOf returns the total that ranges over a term.
+func (a *Assertion) TotalOf(term *Term) *Total {
+	return a.Totals[slices.IndexFunc(a.Totals, func(t *Total) bool { return t.Term == term })]
+}
+
 // The functions of totals.
 const (
 	countOf    = "count"
@@ -76,6 +81,22 @@ func (ev *Evaluator) Add(t *Total, s *Subtotal, guard Truth) {
 		s.unknown = true
 	} else {
 		ev.addElement(t, s, element)
+	}
+}
+
+// AddKnown is Add for an event whose guard is true. It leaves out one that could make the total unknown, whatever
+// came before it. So min and max take only numbers and times.
+func (ev *Evaluator) AddKnown(t *Total, s *Subtotal) {
+	with := *s
+	if with.events++; t.element != nil {
+		element := ev.evaluate(t.element)
+		if element.Missing() || element.pastAssertLimit() || t.function != distinctOf && (element.kind == kindString || element.kind == kindBool) {
+			return
+		}
+		ev.addElement(t, &with, element)
+	}
+	if !with.unknown {
+		*s = with
 	}
 }
 

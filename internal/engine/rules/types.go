@@ -22,6 +22,8 @@ type Type struct {
 	Timed bool
 	// Paths lists the Paths of all those terms.
 	Paths []Path
+	// Stamp, unless it is None, is the place in Paths of two that name no attribute. A monitor keeps a replayed event's seconds and nanoseconds there.
+	Stamp int
 	// ReadsAttrs says that some rule reads an attribute of such events.
 	ReadsAttrs bool
 
@@ -178,7 +180,7 @@ func (e *Entity) addTypes(roles []Role) {
 func (t *Type) noteUsage() {
 	t.usage = make([]usage, len(t.Paths))
 	for _, role := range t.Roles {
-		t.ReadsAttrs = t.ReadsAttrs || len(t.Paths) > 0 || role.Term.Guard != nil
+		t.ReadsAttrs = t.ReadsAttrs || len(role.Term.Paths) > 0 || role.Term.Guard != nil
 		t.Timed = t.Timed || role.Rule.Waits()
 		for _, in := range role.Rule.inputsFrom(role.Term) {
 			switch slot := slices.IndexFunc(t.Paths, in.path.Equal); {
@@ -207,7 +209,7 @@ func (r *Rule) numberProjections(first int) int {
 func (e *Entity) addType(name string) *Type {
 	t := e.typeByName[name]
 	if t == nil {
-		t = &Type{Name: name, Label: label(&Term{Types: []string{name}}), Index: len(e.Types)}
+		t = &Type{Name: name, Label: label(&Term{Types: []string{name}}), Index: len(e.Types), Stamp: None}
 		e.Types, e.typeByName[name] = append(e.Types, t), t
 	}
 	return t
@@ -226,7 +228,8 @@ func (e *Entity) addTerm(role Role) {
 	e.Terms++
 	term.Alike = term.Index
 	// A total's label has its numbers rounded, and what a tied guard means depends on its rule's names.
-	if role.Use != AsTotal && !term.Tied() {
+	// A Given chooses among the triggers.
+	if role.Use != AsTotal && !term.Tied() && (role.Use != AsTrigger || role.Rule.Given == nil) {
 		kind := termKind{term.Label, term.NeedsSure}
 		if _, ok := e.termByKind[kind]; !ok {
 			e.termByKind[kind] = term.Index
@@ -242,6 +245,10 @@ func (e *Entity) addTerm(role Role) {
 		r.Type = e.typeByName[name]
 		for _, path := range term.Paths {
 			r.Slots = append(r.Slots, addPath(&r.Type.Paths, path))
+		}
+		if role.Use != AsTrigger && role.Use != AsMarker && (role.Rule.AnyOrder || role.Rule.Kind == Until) {
+			r.Type.Stamp = addPath(&r.Type.Paths, Path{Keys: []string{unnamedType, "seconds"}})
+			r.Slots = append(r.Slots, r.Type.Stamp, addPath(&r.Type.Paths, Path{Keys: []string{unnamedType, "nanoseconds"}}))
 		}
 		r.Type.Roles, term.roles = append(r.Type.Roles, &r), append(term.roles, &r)
 	}

@@ -163,6 +163,14 @@ func (v *Value) String() string {
 	return "unknown"
 }
 
+// Int returns the value if it is an integer of 64 bits, or else 0.
+func (v *Value) Int() int64 {
+	if v.kind != kindInt {
+		return 0
+	}
+	return int64(v.bits)
+}
+
 // Missing reports whether the attribute does not exist.
 func (v *Value) Missing() bool { return v.kind == kindMissing }
 

@@ -80,7 +80,15 @@ func (r *Rule) WithinText() string {
 	if r.Stated != nil {
 		return r.Stated.Source
 	}
-	return r.Within.String()
+	return FormatDuration(r.Within)
+}
+
+// FormatDuration writes more than three whole days as such, and any other time as Go does.
+func FormatDuration(d time.Duration) string {
+	if d > 3*day && d%day == 0 {
+		return fmt.Sprintf("%dd", d/day)
+	}
+	return d.String()
 }
 
 // OutOfTime reports whether an answer's own time is more than within after its trigger's, or before it for a rule

@@ -207,7 +207,6 @@ func (r *reader) known(fields []field, names ...string) map[string]field {
 			r.report(f.at, fmt.Sprintf("field %q appears twice", f.name), fmt.Sprintf(`it is also on line %d; start a new rule with "- " and a new entity with "---"`, first.at.line))
 		} else if slices.Contains(names, f.name) {
 			byName[f.name] = f
-			r.refuseUnjudged(f.name, f.at)
 		} else {
 			r.report(f.at, fmt.Sprintf("unknown field %.40q", f.name), suggest(f.name, "fields", names))
 		}

@@ -112,6 +112,7 @@ const (
 	OutOfSight    CauseKind = "out_of_sight"
 	Matched       CauseKind = "matched"
 	Late          CauseKind = "late"
+	NoStart       CauseKind = "no_start"
 	Awaiting      CauseKind = "awaiting"
 	Undetermined  CauseKind = "undetermined" // the events at hand do not show which it was
 )

@@ -10,7 +10,7 @@ var (
 	outcomeNames = []string{"satisfied", "violated", "inconclusive"}
 	reasonNames  = []string{
 		"match", "no_match", "missing_event", "dropped", "conflict", "state_lost", "overdue", "rule_error", "limit",
-		"unordered", "expired",
+		"unordered", "expired", "no_start",
 	}
 )
 

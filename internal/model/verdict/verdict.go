@@ -45,10 +45,14 @@ const (
 	Limit
 	Unordered
 	Expired
+	NoStart
 
 	// Unknown stands for a reason that a newer program gave. It is never stored.
 	Unknown Reason = 255
 )
+
+// NumReasons is how many reasons can be stored.
+const NumReasons = int(NoStart) + 1
 
 // Monitor is the rule name of the verdict that says a monitor may have missed something.
 const Monitor = "*"

@@ -498,7 +498,7 @@ components:
         reason:
           type: string
           description: A later release may add reasons, so pass on any that you don't know.
-          enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired]
+          enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired, no_start]
         message: {type: string}
         labels: {type: object, additionalProperties: {type: string}, description: "Those of its rule, if it has any."}
         expiry: {type: integer, description: "Only in a mark with the reason expired. It is part of the instance, so each expiry of a key has its own id."}
@@ -614,7 +614,7 @@ components:
             properties:
               kind:
                 type: string
-                enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, out_of_sight, matched, late, awaiting, undetermined]
+                enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, out_of_sight, matched, late, awaiting, no_start, undetermined]
               text: {type: string}
               step: {type: string, description: "With never_happened: the term of the rule that no event fits."}
               before: {type: integer, description: "With never_happened: the place in events of the one that the step should precede."}
@@ -678,7 +678,7 @@ components:
             properties:
               entity: {type: string}
               rule: {type: string}
-              kind: {type: string, enum: [require, forbid, expect, never, assert]}
+              kind: {type: string, enum: [require, forbid, expect, never, assert, until]}
               triggers: {$ref: "#/components/schemas/Names"}
               seen: {type: boolean, description: An event with one of the trigger's types has arrived.}
               unseen_types: {$ref: "#/components/schemas/Names"}

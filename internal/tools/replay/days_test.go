@@ -35,10 +35,10 @@ func TestNoLateAnswerPassesOnAPartOfItsTime(t *testing.T) {
 			rule := rules.Rule{Within: time.Duration(1+random.IntN(72)) * time.Hour}
 			log := fmt.Sprintf("case,activity,%s\n1,a,%s\n1,b,%s", header, layout(asked), layout(answered))
 			events, _, err := readEvents(CSV{Order: Order{File: true}}, log, "")
-			if answered.Hour() == 0 || err != nil || rule.TooLate(events[0].Instant(), events[1].Instant()) {
+			if answered.Hour() == 0 || err != nil || rule.OutOfTime(events[0].Instant(), events[1].Instant(), rule.Within) {
 				continue
 			}
-			if passed++; rule.TooLate(asked, answered) {
+			if passed++; rule.OutOfTime(asked, answered, rule.Within) {
 				t.Fatalf("a late answer passes within %v in\n%s", rule.Within, log)
 			}
 		}
@@ -62,7 +62,7 @@ func TestOnlyATimeWithNoTimeOfDayStandsForItsDay(t *testing.T) {
 		var got []string
 		for _, e := range events {
 			kind := "exact"
-			if (&rules.Rule{Within: time.Hour}).TooLate(e.Instant(), e.Instant()) {
+			if new(rules.Rule).OutOfTime(e.Instant(), e.Instant(), time.Hour) {
 				kind = "day"
 			}
 			got = append(got, kind)

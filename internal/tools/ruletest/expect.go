@@ -22,11 +22,12 @@ var unordered = verdict.Unordered.String()
 type expectation struct {
 	verdict.Instance        // a zero Trigger covers every instance of the rule
 	want             string // an outcome, a reason for being inconclusive, or none
+	unlinked         bool   // the rule says "unordered" of single triggers
 }
 
 func (x expectation) covers(v verdict.Verdict) bool {
 	// The instance that says "unordered" is one of its own, beside those of the triggers.
-	if (x.want == unordered) != (v.Reason == verdict.Unordered) {
+	if !x.unlinked && (x.want == unordered) != (v.Reason == verdict.Unordered) {
 		return false
 	}
 	return v.Rule == x.Rule && (x.Trigger == event.ID{} || x.Trigger == v.Trigger)
@@ -53,7 +54,10 @@ func parseExpectations(entity *rules.Entity, h *history, expect map[string]any) 
 		if err != nil {
 			return nil, fmt.Errorf("expect: %s: %w", rule, err)
 		}
-		all = append(all, some...)
+		for _, x := range some {
+			x.unlinked = rule != verdict.Monitor && entity.Rules[slices.Index(names, rule)].Unlinked
+			all = append(all, x)
+		}
 	}
 	return all, nil
 }
@@ -62,12 +66,12 @@ func parseExpectation(h *history, rule string, value any) (all []expectation, er
 	byTrigger, ok := value.(map[string]any)
 	if !ok || len(byTrigger) == 0 {
 		want, err := parseWant(value)
-		return []expectation{{verdict.Instance{Rule: rule}, want}}, err
+		return []expectation{{Instance: verdict.Instance{Rule: rule}, want: want}}, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(byTrigger)) {
 		if wanted, ok := byTrigger[name].(bool); ok && name == unordered {
 			if wanted {
-				all = append(all, expectation{verdict.Instance{Rule: rule}, unordered})
+				all = append(all, expectation{Instance: verdict.Instance{Rule: rule}, want: unordered})
 			}
 			continue
 		}
@@ -79,7 +83,7 @@ func parseExpectation(h *history, rule string, value any) (all []expectation, er
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, expectation{verdict.Instance{Rule: rule, Trigger: h.events[i].ID}, want})
+		all = append(all, expectation{Instance: verdict.Instance{Rule: rule, Trigger: h.events[i].ID}, want: want})
 	}
 	return all, nil
 }
@@ -146,6 +150,7 @@ func whyNoVerdict(entity *rules.Entity, x expectation) string {
 	switch {
 	case i < 0:
 		return "the monitor missed nothing"
+	case entity.Rules[i].Unlinked:
 	case x.want == unordered && !entity.Rules[i].Unordered:
 		return "the rule does not report unlinked events"
 	case x.want == unordered:
@@ -153,5 +158,9 @@ func whyNoVerdict(entity *rules.Entity, x expectation) string {
 	case entity.Rules[i].When == nil:
 		return fmt.Sprintf("nothing matches %s; a never rule that holds gives no verdict, so expect %s", entity.Rules[i].Pattern, none)
 	}
-	return fmt.Sprintf("the trigger, %s, did not match or did not arrive", entity.Rules[i].When)
+	why := fmt.Sprintf("the trigger, %s, did not match or did not arrive", entity.Rules[i].When)
+	if given := entity.Rules[i].Given; given != nil {
+		why += fmt.Sprintf(", or its past has no match of given, %s", given.Pattern)
+	}
+	return why
 }

@@ -68,7 +68,7 @@ func (ws *warnings) nearTypes(entity *rules.Entity) {
 				rare, common = b, a
 			}
 			if len(rare.Roles) == 0 {
-				ws.add(entity, nil, `"ends" has %s, which is almost %s: is it a typing error?`, rare.Label, common.Label)
+				ws.add(entity, nil, "%q has %s, which is almost %s: is it a typing error?", listOf(rare), rare.Label, common.Label)
 			} else {
 				ws.add(entity, rare.Roles[0].Rule, "type %s is almost %s: is it a typing error?", rare.Label, common.Label)
 			}
@@ -76,9 +76,17 @@ func (ws *warnings) nearTypes(entity *rules.Entity) {
 	}
 }
 
+// listOf names the field of the entity that lists a type.
+func listOf(t *rules.Type) string {
+	if t.Starts {
+		return "starts"
+	}
+	return "ends"
+}
+
 // selfRequirement warns about a rule that a key's first trigger must break.
 func (ws *warnings) selfRequirement(entity *rules.Entity, rule *rules.Rule) {
-	if rule.Kind != rules.Require || rule.When.Guard != nil {
+	if rule.Kind != rules.Require || rule.When.Guard != nil || rule.Given != nil {
 		return
 	}
 	for _, step := range slices.Concat(rule.Pattern.Chains...) {
@@ -93,22 +101,18 @@ func (ws *warnings) overlap(entity *rules.Entity, rule, earlier *rules.Rule) {
 	if body(rule) != body(earlier) {
 		return
 	}
-	switch {
-	case rule.Kind == earlier.Kind:
+	if rule.Kind == earlier.Kind {
 		ws.add(entity, rule, "it says the same as rule %q", earlier.Name)
-	case rule.Kind != rules.Expect && earlier.Kind != rules.Expect:
+	} else {
 		ws.add(entity, rule, "it is the opposite of rule %q, so every trigger violates one of them", earlier.Name)
 	}
 }
 
-// body is all of a rule but its name and kind.
+// body is the same for a rule and its opposite.
 func body(rule *rules.Rule) string {
-	text := fmt.Sprint(rule.Demand(), rule.Within, rule.ScopeText())
-	if rule.When != nil {
-		text += " when " + rule.When.String()
+	other := *rule
+	if other.Kind == rules.Forbid {
+		other.Kind = rules.Require
 	}
-	if rule.Where != nil {
-		text += " where " + rule.Where.Source
-	}
-	return text
+	return other.Definition()
 }

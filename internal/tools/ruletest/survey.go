@@ -99,8 +99,8 @@ func (s survey) warnings(set *rules.Set) warnings {
 // unseen warns about a type that no event has. For one that should not happen,
 // that is no surprise, unless the events have a type like it.
 func (ws *warnings) unseen(entity *rules.Entity, t *rules.Type, hint string) {
-	if t.Ends {
-		ws.add(entity, nil, `no event has the type %s of "ends"%s`, t.Label, hint)
+	if t.Starts || t.Ends {
+		ws.add(entity, nil, "no event has the type %s of %q%s", t.Label, listOf(t), hint)
 	}
 	for _, role := range t.Roles {
 		if role.Term.Any {

@@ -10,13 +10,34 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
+// doubted reports whether the part of a trigger's past that is not recorded could change what was found.
+// What came before a key's record began lies before every recorded event, so it spoils no match.
+func (r *rule) doubted(trigger *node, found truth) bool {
+	if trigger.unsure && r.scope.marker != nil { // more past may hold a marker
+		return true
+	}
+	return !r.stands(found) && (trigger.unsure || trigger.unstarted && (r.kind == assert || found != yes))
+}
+
+// doubt is the reason for a verdict that is doubted.
+func (n *node) doubt() verdict.Reason {
+	if n.unstarted {
+		return verdict.NoStart
+	}
+	return verdict.MissingEvent
+}
+
+// noteStarts sets the ready events' unstarted.
+func (h *history) noteStarts(starts []string) {
+	for _, n := range h.readyWhere(func(*node) bool { return len(starts) > 0 }) {
+		n.unstarted = len(h.readyWhere(func(s *node) bool { return slices.Contains(starts, s.Type) && (s == n || before(s, n)) })) == 0
+	}
+}
+
 // stands reports whether what was found in the recorded past of an unsure trigger holds whatever else is in its true past.
 func (r *rule) stands(found truth) bool {
-	if r.scope.marker != nil { // more past may hold a marker
-		return false
-	}
 	switch a := r.assertion; r.kind {
-	case expect:
+	case expect, until:
 		return true
 	case assert:
 		return (found == no || !a.mayFall) && (found == yes || !a.mayRise)
@@ -60,7 +81,7 @@ func moves(e ast.Expr) (rise, fall bool) {
 		return name != "min", name == "min"
 	}
 	ast.PostOrderVisit(e, ast.NewExprVisitor(func(part ast.Expr) {
-		rise = rise || slices.Contains([]string{"count", "sum", "min", "max", "distinct"}, part.AsCall().FunctionName())
+		rise = rise || slices.Contains(totalFunctions, part.AsCall().FunctionName())
 	}))
 	return rise, rise
 }

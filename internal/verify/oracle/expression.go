@@ -66,6 +66,10 @@ var environment = sync.OnceValues(func() (*cel.Env, error) {
 // compileExpression parses text, and leaves all type checks to run time. A literal with
 // a fraction counts as the shortest spelling of its double, so it should have at most 15 digits.
 func compileExpression(text string, isAssertion bool) (*expression, error) {
+	return compileEdited(text, isAssertion, func(ast.Expr) {})
+}
+
+func compileEdited(text string, isAssertion bool, edit func(ast.Expr)) (*expression, error) {
 	env, err := environment()
 	if err != nil {
 		return nil, err
@@ -74,6 +78,7 @@ func compileExpression(text string, isAssertion bool) (*expression, error) {
 	if err := issues.Err(); err != nil {
 		return nil, err
 	}
+	edit(parsed.NativeRep().Expr())
 	r := rewriter{ExprFactory: ast.NewExprFactory(), env: env, info: parsed.NativeRep().SourceInfo(), isAssertion: isAssertion}
 	mayRise, mayFall := moves(parsed.NativeRep().Expr())
 	ast.PreOrderVisit(parsed.NativeRep().Expr(), ast.NewExprVisitor(r.typeOfLiteral))
@@ -112,7 +117,7 @@ func (r *rewriter) rewrite(e ast.Expr) {
 		e.SetKindCase(r.NewCall(e.ID(), byValue+"limited", r.NewCall(e.ID(), byValue+name, args...)))
 	case arithmetic[name] || orderings[name] != nil || unaryFunctions[name] != nil:
 		e.SetKindCase(r.NewCall(e.ID(), byValue+name, args...))
-	case r.isAssertion && slices.Contains([]string{"count", "sum", "min", "max", "distinct"}, name) && len(args) > 0:
+	case r.isAssertion && slices.Contains(totalFunctions, name) && len(args) > 0:
 		e.SetKindCase(r.NewIdent(e.ID(), r.addTotal(name, args)))
 	}
 }

@@ -21,6 +21,8 @@ type node struct {
 	past    big.Int // bit i: nodes[i] happened before this one; valid if ready
 	// unsure says that it or some event in its past may follow more than is recorded; valid if ready
 	unsure bool
+	// unstarted says that its entity has starts, and that it neither is nor follows one; valid if ready
+	unstarted bool
 	// neededDrop says that at some moment its past held a dropped event that had not arrived.
 	neededDrop bool
 

@@ -51,18 +51,12 @@ func (r *rule) search(h *history, trigger *node) truth {
 		case never:
 			return true
 		case expect:
-			return before(trigger, n) && !r.late(trigger, n)
+			return r.mayAnswer(trigger, n)
 		default:
 			return before(n, trigger)
 		}
 	})
 	return r.tryAll(inScope, func(given []*node) truth { return r.holds(inScope, given, trigger) })
-}
-
-// late reports whether two replayed events both have a time, and those are more than "within" apart.
-func (r *rule) late(trigger, answer *node) bool {
-	from, to := trigger.Instant(), answer.Instant()
-	return trigger.Replayed && answer.Replayed && !from.IsZero() && !to.IsZero() && to.Sub(from) > r.within
 }
 
 // racesWithMatch reports whether a ready trigger has a sure match in which no event follows it, and some is concurrent with it.

@@ -42,7 +42,9 @@ func (r *Rules) Evaluate(events []event.Event) ([]verdict.Verdict, error) {
 	}
 	var all []verdict.Verdict
 	for _, n := range names {
-		for _, v := range judge(r.entities[n.entity], record(byName[n])) {
+		h := record(byName[n])
+		h.noteStarts(r.starts[n.entity])
+		for _, v := range judge(r.entities[n.entity], h) {
 			v.Entity, v.Key = n.entity, n.key
 			all = append(all, v)
 		}
@@ -64,7 +66,7 @@ func judge(rules []*rule, h *history) []verdict.Verdict {
 	for _, r := range rules {
 		if r.kind != never {
 			for _, n := range h.nodes {
-				if guard := r.when.matches(n, nil); guard != no {
+				if guard := r.when.matches(n, nil); guard != no && (!n.ready || n.neededDrop || r.applies(h, n) != no) {
 					outcome, why := r.decide(h, n, guard)
 					give(r.name, n.ID, outcome, why)
 				}
@@ -96,7 +98,7 @@ func judge(rules []*rule, h *history) []verdict.Verdict {
 // races reports whether n is a ready, sure trigger for which the rule is unordered.
 func (r *rule) races(h *history, n *node) bool {
 	switch {
-	case !n.ready || r.when.matches(n, nil) != yes:
+	case !n.ready || r.when.matches(n, nil) != yes || r.applies(h, n) != yes:
 		return false
 	case r.kind == assert:
 		return r.racesWithTotalled(h, n)
@@ -114,24 +116,37 @@ func (r *rule) decide(h *history, trigger *node, guard truth) (verdict.Outcome, 
 	case guard == unknown:
 		return verdict.Inconclusive, verdict.RuleError
 	}
-	search := r.search
-	if r.kind == assert {
-		search = r.assert
-	}
-	found := search(h, trigger)
+	applies, waits := r.applies(h, trigger), r.kind == expect || r.kind == until
 	switch {
-	case trigger.unsure && !r.stands(found):
-		return verdict.Inconclusive, verdict.MissingEvent
+	case applies == unknown && (trigger.unsure || trigger.unstarted):
+		return verdict.Inconclusive, trigger.doubt()
+	case applies == unknown || waits && r.allowed(trigger) == 0:
+		return verdict.Inconclusive, verdict.RuleError
+	case r.kind == assert:
+		return r.conclude(h, trigger, r.assert(h, trigger))
+	case r.kind == until:
+		return r.conclude(h, trigger, r.until(h, trigger))
+	}
+	return r.conclude(h, trigger, r.search(h, trigger))
+}
+
+// conclude gives the verdict for a trigger that has an instance, from what was found for it.
+func (r *rule) conclude(h *history, trigger *node, found truth) (verdict.Outcome, verdict.Reason) {
+	switch {
+	case r.doubted(trigger, found), found != yes && r.anyOrder && trigger.unstarted:
+		return verdict.Inconclusive, trigger.doubt()
 	case found == yes && r.kind == forbid:
 		return verdict.Violated, verdict.Match
 	case found == yes:
 		return verdict.Satisfied, verdict.Match
-	case r.kind == expect:
+	case r.kind == expect || r.kind == until:
 		return verdict.Inconclusive, verdict.Overdue
 	case found == unknown:
 		return verdict.Inconclusive, verdict.RuleError
 	case r.kind == forbid:
 		return verdict.Satisfied, verdict.NoMatch
+	case r.unlinked && r.lacksOnlyLinks(h, trigger):
+		return verdict.Inconclusive, verdict.Unordered
 	default:
 		return verdict.Violated, verdict.NoMatch
 	}

@@ -13,6 +13,7 @@ import (
 // Rules is a compiled rules file. It is safe for concurrent use.
 type Rules struct {
 	entities map[string][]*rule
+	starts   map[string][]string
 }
 
 type kind int
@@ -23,6 +24,7 @@ const (
 	expect
 	never
 	assert
+	until
 )
 
 type rule struct {
@@ -33,27 +35,33 @@ type rule struct {
 	where   *expression // or nil
 
 	assertion *expression
-	within    time.Duration
+	given     *rule // or nil
+	// within is the most that a trigger may state, if the rule has stated.
+	within             time.Duration
+	stated             *expression
+	anyOrder, unlinked bool
 	// unordered says that the rule reports events that are concurrent with a trigger.
 	unordered bool
 	scope     scope
 }
 
 type ruleText struct {
-	Window windowText
-	Since  string
+	Name, When, Require, Forbid, Expect, Never, Assert, Where, Unordered string
 
-	Name, When, Require, Forbid, Expect, Never, Assert, Where, Within, Unordered string
+	Given, Until, Order, Since string
+	Window                     windowText
+	Within, Unlinked           any
 }
 
 // Compile reads a rules file. It refuses what it cannot give a meaning to, but
 // is no validator: it takes some files that the rules package refuses.
 func Compile(rulesYAML []byte) (*Rules, error) {
-	rules := &Rules{entities: map[string][]*rule{}}
+	rules := &Rules{entities: map[string][]*rule{}, starts: map[string][]string{}}
 	decoder := yaml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(rulesYAML, []byte("\uFEFF"))))
 	for {
 		var doc struct {
 			Entity string
+			Starts []string
 			Rules  []ruleText
 		}
 		if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
@@ -69,12 +77,12 @@ func Compile(rulesYAML []byte) (*Rules, error) {
 			}
 			compiled = append(compiled, r)
 		}
-		rules.entities[doc.Entity] = compiled
+		rules.entities[doc.Entity], rules.starts[doc.Entity] = compiled, doc.Starts
 	}
 }
 
 func (t ruleText) compile() (*rule, error) {
-	r := &rule{name: t.Name}
+	r := &rule{name: t.Name, anyOrder: t.Order == "any", unlinked: t.Unlinked != nil}
 	var err error
 	for k, text := range [...]string{require: t.Require, forbid: t.Forbid, expect: t.Expect, never: t.Never} {
 		if text == "" {
@@ -88,24 +96,24 @@ func (t ruleText) compile() (*rule, error) {
 			return nil, err
 		}
 	}
-	if (r.pattern == nil) == (t.Assert == "") {
+	if (r.pattern == nil) == (t.Assert+t.Until == "") {
 		return nil, errors.New("it needs either a pattern or an assertion")
 	}
-	if t.Assert != "" {
-		r.kind = assert
-		if r.assertion, err = compileExpression(t.Assert, true); err != nil {
+	if r.pattern == nil {
+		if r.kind = assert; t.Until != "" {
+			r.kind = until
+		}
+		if r.assertion, err = compileExpression(t.Assert+t.Until, true); err != nil {
 			return nil, fmt.Errorf("assert: %w", err)
 		}
 	}
-	if r.kind == expect {
-		if r.within, err = time.ParseDuration(t.Within); err != nil {
+	if r.kind == expect || r.kind == until {
+		if err = r.compileWithin(t.Within); err != nil {
 			return nil, fmt.Errorf("within: %w", err)
 		}
 	}
-	if r.kind != expect {
-		if r.scope, err = compileScope(t.Window, t.Since); err != nil {
-			return nil, err
-		}
+	if r.scope, err = compileScope(t.Window, t.Since); err != nil {
+		return nil, err
 	}
 	r.unordered = (r.kind == forbid || r.kind == assert) && t.Unordered != "ignore"
 	if r.kind != never {
@@ -121,6 +129,11 @@ func (t ruleText) compile() (*rule, error) {
 	if t.Where != "" {
 		if r.where, err = compileExpression(t.Where, false); err != nil {
 			return nil, fmt.Errorf("where: %w", err)
+		}
+	}
+	if t.Given != "" {
+		if err = r.compileGiven(t.Given, t.Where); err != nil {
+			return nil, fmt.Errorf("given: %w", err)
 		}
 	}
 	return r, nil

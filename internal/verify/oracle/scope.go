@@ -20,7 +20,7 @@ type windowText struct{ Last, By string }
 
 func compileScope(window windowText, since string) (s scope, err error) {
 	if window.By != "" {
-		if s.last, err = time.ParseDuration(window.Last); err == nil {
+		if s.last, err = parseDuration(window.Last); err == nil {
 			s.by, err = compileExpression(window.By, false)
 		}
 		if err != nil {

@@ -8,12 +8,14 @@ import (
 	"cel.dev/cel-go/common/types/ref"
 )
 
-// total is a call of count, sum, min or max, which its expression reads as a variable.
+// total is a call of count, sum, min, max or distinct, which its expression reads as a variable.
 type total struct {
 	variable, function string
 	of                 *term
 	argument           *expression // or nil
 }
+
+var totalFunctions = []string{"count", "sum", "min", "max", "distinct"}
 
 var noValue = types.NewErr("unknown")
 
@@ -26,19 +28,29 @@ func (r *rule) assert(h *history, trigger *node) truth {
 			if n != trigger && !before(n, trigger) || !t.of.hasType(n) {
 				continue
 			}
-			var element ref.Val = types.True
-			if t.argument != nil {
-				element = t.argument.value(map[string]any{r.when.name: trigger.attrs(), "attrs": n.attrs()})
-			}
+			element := r.element(t, trigger, n)
 			switch seen := r.scope.sees(h.nodes, n, trigger); {
 			case seen == yes:
-				elements = append(elements, limited(element))
+				elements = append(elements, element)
 			case seen == unknown && (t.function != "count" || element != types.False):
 				elements = append(elements, noValue)
 			}
 		}
 		names[t.variable] = limited(t.over(elements))
 	}
+	return r.asserted(trigger, names)
+}
+
+// element is what an event adds to a total.
+func (r *rule) element(t *total, trigger, n *node) ref.Val {
+	if t.argument == nil {
+		return types.True
+	}
+	return limited(t.argument.value(map[string]any{r.when.name: trigger.attrs(), "attrs": n.attrs()}))
+}
+
+// asserted evaluates the assertion, given its totals, and where.
+func (r *rule) asserted(trigger *node, names map[string]any) truth {
 	if r.where != nil {
 		return min(r.assertion.eval(names), r.where.eval(map[string]any{r.when.name: trigger.attrs()}))
 	}

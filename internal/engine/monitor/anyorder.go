@@ -1,0 +1,30 @@
+package monitor
+
+import "rove.example/rove/internal/engine/rules"
+
+// seekEarlierAnswer satisfies an instance that has just opened, if an event that was ready before its trigger answers it.
+// Later events answer it as they do for any expect rule. See journal/order-any.md.
+func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
+	s, g, plan := &m.search, m.instances.groupOf(i), rule.Plans[0]
+	c, level := &s.spare, &plan.Levels[0]
+	m.allowSearch()
+	s.start(plan, true)
+	m.pickFact(&s.trigger, rule.When, int(g.fact))
+	m.open(c, m.matching(level.Term, guardLayer, true), int(g.fact), none, nil)
+	if m.history.large() {
+		m.join(c, level.Checks, level.Term, 0, everyLevel)
+	}
+	for f := m.next(c); f != none; f = m.next(c) {
+		if s.evaluator.Work += candidateWork; s.exhausted() {
+			m.giveUp(rule, i)
+			return
+		}
+		if m.outOfTime(rule, g, f) {
+			continue
+		}
+		if m.pickFact(&s.picks[0], level.Term, f); m.failedCheck(0) == nil {
+			m.conclude(rule, func() { m.sayMatch(rule, plan) }, i)
+			return
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package monitor
+
+import (
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// weighGiven says whether the past of the current event, a trigger, matches its rule's Given.
+func (m *Monitor) weighGiven(trigger *rules.Role) rules.Truth {
+	c, given := &m.current, trigger.Rule.Given
+	if given == nil {
+		return rules.True
+	}
+	found, _ := m.matchBefore(trigger, given)
+	if m.search.exhausted() || c.unsure && given.MorePastMaySpoil() || found == rules.False && c.mayLackPast() {
+		return rules.Unknown
+	}
+	return found
+}
+
+// UnknownGiven begins the message of a rule_error that lies in a Given.
+const UnknownGiven = "no match of given is sure: a guard or where"
+
+// giveUnknownGiven gives the verdict of a trigger for which weighGiven has just said Unknown.
+func (m *Monitor) giveUnknownGiven(rule *rules.Rule) {
+	switch id := m.current.id; {
+	case m.search.exhausted():
+		m.out.say(m.overran(rule))
+		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
+	case m.current.mayLackPast():
+		m.giveUnsure(rule)
+	default:
+		m.out.say(UnknownGiven, unknownCause)
+		m.give(rule, id, verdict.Inconclusive, verdict.RuleError)
+	}
+}

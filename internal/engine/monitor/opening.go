@@ -1,0 +1,138 @@
+package monitor
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// opensInstances reports whether the current event triggers a rule that waits.
+func (m *Monitor) opensInstances() bool {
+	c := &m.current
+	return c.typ != nil && slices.ContainsFunc(c.typ.KeptUntracked.Roles, c.triggers)
+}
+
+// await has an instance of the current event, a sure trigger, open once that is recorded.
+func (m *Monitor) await(trigger *rules.Role) {
+	c, s, rule := &m.current, &m.search, trigger.Rule
+	in, wait := instance{rule: int32(rule.Index), fact: int32(len(m.history.facts))}, rule.Within
+	if rule.Stated != nil {
+		s.trigger = m.pickCurrent(trigger)
+		s.loadArgs(&rule.Stated.Check, none)
+		stated, ok := s.evaluator.Within(rule)
+		if !ok {
+			m.out.say(NoWithin, clip(rule.Stated.Source), " is not a positive duration or number of seconds of at most ", rules.FormatDuration(rule.Within))
+			m.give(rule, c.id, verdict.Inconclusive, verdict.RuleError)
+			return
+		}
+		in.stated, wait = stated, stated
+	}
+	// If the trigger's own time counts, "within" is measured in the log, and the monitor waits only for the rest
+	// of the log, as for any event that is on its way.
+	if !c.time.IsZero() {
+		wait = c.timeout
+	}
+	in.deadline = later(c.now, wait)
+	c.opened = append(c.opened, in)
+}
+
+// NoWithin begins the message for a trigger that fails to state its "within".
+const NoWithin = "within: "
+
+// followUp is due once the current event is recorded. If it matters to an open instance or opens one, it is the latest fact.
+func (m *Monitor) followUp() {
+	c := &m.current
+	if !c.typ.Timed {
+		return
+	}
+	for _, role := range c.typ.KeptUntracked.Roles {
+		switch guard := c.guards[role.Index]; {
+		case m.instances.count == 0, guard == rules.False, m.search.abandoned, m.isWithdrawn(role.Rule):
+		case role.Use == rules.AsTotal && role.Rule.Kind == rules.Until && guard == rules.True:
+			m.judgeCounted(role)
+		case role.Use == rules.AsStep && role.Rule.Unlinked:
+			m.judgeLinkable(role)
+		}
+	}
+	if len(c.opened) == 0 {
+		return
+	}
+	first := m.instances.size
+	m.search.visits += int64(len(c.opened)) * recordWork
+	m.commit(m.appendInstances(c.opened, c.time))
+	for k, in := range c.opened {
+		switch rule := m.rules.Rules[in.rule]; {
+		case m.search.abandoned:
+		case rule.AnyOrder:
+			m.seekEarlierAnswer(rule, first+k)
+		case rule.Kind == rules.Until:
+			m.judgeUntilAtOnce(rule, first+k)
+		case rule.Unlinked:
+			m.allowSearch()
+			m.seekLinkable(rule, first+k, none)
+		}
+	}
+}
+
+// openTriggers starts c on the triggers of a rule that lie below limit and may have an open instance.
+// They must have happened before anchor, unless it is none.
+func (m *Monitor) openTriggers(c *cursor, rule *rules.Rule, limit, anchor int) *triggerIndex {
+	x := m.triggersOf(rule)
+	m.open(c, m.matching(rule.When, guardLayer, true), limit, anchor, nil)
+	c.floor, c.skip = max(c.floor, m.oldestOpen()), x.hopeless
+	return x
+}
+
+// oldestOpen returns a fact before which none has an open instance. Some instance must be open.
+func (m *Monitor) oldestOpen() int { return max(int(m.instances.groupOf(m.instances.first).fact), 0) }
+
+// nextOpen returns the next trigger of such a cursor that has an open instance, and that instance. Both are none at the end.
+func (m *Monitor) nextOpen(c *cursor, x *triggerIndex) (f, i int) {
+	for f = m.next(c); f != none; f = m.next(c) {
+		if i = x.open(&m.instances, f); i != none {
+			m.search.evaluator.Work += candidateWork
+			return f, i
+		}
+		x.hopeless.add(f)
+	}
+	return none, none
+}
+
+// worthJoining reports whether to find open instances by an index.
+func (m *Monitor) worthJoining() bool { return m.instances.count > joinAfter || m.history.large() }
+
+// conclude ends instances of a rule that have got what they waited for. say writes their message.
+func (m *Monitor) conclude(rule *rules.Rule, say func(), answered ...int) {
+	slices.Sort(answered)
+	m.search.visits += int64(len(answered)) * recordWork
+	for k, i := range answered {
+		say()
+		if m.putsOff() {
+			m.commit(m.appendAnswers(answered[k:], m.out.take()))
+			return
+		}
+		m.giveAnswer(rule, i)
+	}
+}
+
+// giveAnswer ends one such instance with the message being written.
+func (m *Monitor) giveAnswer(rule *rules.Rule, i int) {
+	if rule.Unlinked {
+		m.end(rule, i, verdict.Inconclusive, verdict.Unordered)
+	} else {
+		m.end(rule, i, verdict.Satisfied, verdict.Match)
+	}
+}
+
+// end gives the open instance of a trigger its verdict, with the message being written.
+func (m *Monitor) end(rule *rules.Rule, i int, outcome verdict.Outcome, reason verdict.Reason) {
+	m.give(rule, m.history.factID(int(m.instances.groupOf(i).fact)), outcome, reason)
+	m.settle(i)
+}
+
+// giveUp ends an open instance whose search has run out of work.
+func (m *Monitor) giveUp(rule *rules.Rule, i int) {
+	m.out.say(m.overran(rule))
+	m.end(rule, i, verdict.Inconclusive, verdict.Limit)
+}

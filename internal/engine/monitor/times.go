@@ -1,0 +1,96 @@
+package monitor
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+)
+
+// Under "until" and "order: any", an event can count for an instance long after it was folded. So the state keeps what
+// decides whether it was in time: the time of a replayed event among its values, and the arrival of one that missed a deadline.
+
+// stamp puts the current event's time among its values.
+func (c *arrival) stamp() {
+	stamp := c.raw[c.typ.Stamp:]
+	stamp[0], stamp[1] = nil, nil
+	if c.time.IsZero() {
+		return
+	}
+	stamp[0] = strconv.AppendInt(c.digits[0][:0], c.time.Unix(), 10)
+	if nanos := c.time.Nanosecond(); nanos != 0 {
+		stamp[1] = strconv.AppendInt(c.digits[1][:0], int64(nanos), 10)
+	}
+}
+
+// outOfTime reports whether a fact's own time is too far from that of a group's trigger.
+func (m *Monitor) outOfTime(rule *rules.Rule, g *instanceGroup, f int) bool {
+	if g.triggered.IsZero() {
+		return false
+	}
+	stamp := m.valuesOf(f)[m.typeOf(f).Stamp:]
+	return !stamp[0].Missing() && g.excludes(rule, time.Unix(stamp[0].Int(), stamp[1].Int()))
+}
+
+// excludes reports whether a time is too far from the trigger's own.
+func (g *instanceGroup) excludes(rule *rules.Rule, answered time.Time) bool {
+	return rule.OutOfTime(g.triggered, answered, cmp.Or(g.stated, rule.Within))
+}
+
+// lateFact is a fact that first reached a node after the deadline of an instance that was open.
+type lateFact struct {
+	fact    int
+	arrived time.Duration
+}
+
+func (s *instances) findLate(f int) (int, bool) {
+	return slices.BinarySearchFunc(s.late, f, func(l lateFact, f int) int { return l.fact - f })
+}
+
+// arrivalOf returns when a late fact first reached a node, or 0 for any other.
+func (s *instances) arrivalOf(f int) time.Duration {
+	if k, found := s.findLate(f); found {
+		return s.late[k].arrived
+	}
+	return 0
+}
+
+// missed is tooLateFor for a fact.
+func (m *Monitor) missed(rule *rules.Rule, i, f int) bool {
+	g := m.instances.groupOf(i)
+	if !g.triggered.IsZero() {
+		return m.outOfTime(rule, g, f)
+	}
+	return isLate(m.instances.arrivalOf(f), m.instanceIn(g, i).deadline)
+}
+
+func (m *Monitor) noteLate(l lateFact) {
+	if l.arrived != m.instances.arrivalOf(l.fact) {
+		m.commit(m.appendLate(l))
+	}
+}
+
+func (m *Monitor) appendLate(l lateFact) []byte {
+	return codec.Uint(codec.Uint(m.begin(tagLateFact), l.fact), l.arrived)
+}
+
+func (m *Monitor) decodeLateFact(r *codec.Reader) {
+	s, l := &m.instances, lateFact{index(r, len(m.history.facts)), decodeDeadline(r)}
+	if k, found := s.findLate(l.fact); found {
+		s.late[k] = l
+	} else {
+		s.late = slices.Insert(s.late, k, l)
+	}
+}
+
+// compactLateFacts keeps those that missed the earliest deadline of the open instances.
+func (m *Monitor) compactLateFacts(earliest time.Duration) {
+	for _, l := range m.instances.late {
+		if isLate(l.arrived, earliest) {
+			m.log = m.appendLate(l)
+		}
+	}
+}

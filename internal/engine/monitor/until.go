@@ -1,0 +1,109 @@
+package monitor
+
+import "rove.example/rove/internal/engine/rules"
+
+// The state has nothing for an until rule but its facts and its open instances. Each instance's totals are
+// worked out when an event first needs them, and then only added to. See journal/until.md.
+
+// tally is an until instance's totals over the facts below seen.
+type tally struct {
+	seen      int
+	subtotals []rules.Subtotal
+}
+
+// BecameTrueWith stands before the event in the message of an until rule that is satisfied.
+const BecameTrueWith = " became true with "
+
+// judgeUntilAtOnce satisfies an instance that has just opened, if it needs no event.
+func (m *Monitor) judgeUntilAtOnce(rule *rules.Rule, i int) {
+	if m.reached(rule, i, len(m.history.facts)-1) {
+		m.conclude(rule, func() { m.sayAssertion(rule, " is true with no further event") }, i)
+	}
+}
+
+// judgeCounted satisfies the open instances that the current event completes, which surely matches the term of a total.
+func (m *Monitor) judgeCounted(role *rules.Role) {
+	f := len(m.history.facts) - 1
+	m.noteLate(lateFact{f, m.current.late})
+	m.count(role, f)
+}
+
+// count satisfies the open instances that a fact completes in the role of a total.
+func (m *Monitor) count(role *rules.Role, f int) {
+	rule, s := role.Rule, &m.search
+	m.allowSearch()
+	s.sure, s.answers = true, s.answers[:0]
+	x := m.openTriggers(&s.triggers, rule, f, f)
+	if m.worthJoining() {
+		m.pickFact(&s.own, role.Term, f)
+		m.join(&s.triggers, rule.Assertion.TotalOf(role.Term).Checks, rule.When, rules.Trigger, everyLevel)
+	}
+	for t, i := m.nextOpen(&s.triggers, x); t != none; t, i = m.nextOpen(&s.triggers, x) {
+		if s.exhausted() {
+			m.overran(rule)
+			break
+		}
+		if !m.missed(rule, i, f) && m.reached(rule, i, t) {
+			s.answers = append(s.answers, i)
+		}
+	}
+	m.conclude(rule, func() {
+		m.sayAssertion(rule, BecameTrueWith)
+		m.sayEvent(f)
+	}, s.answers...)
+}
+
+// reached reports whether an until rule is true of the facts that follow the trigger of an instance, and were in time for it.
+func (m *Monitor) reached(rule *rules.Rule, i, trigger int) bool {
+	s := &m.search
+	x := &s.notesOn(rule.When, guardLayer, true).triggers
+	t, known := x.tallies[i]
+	if !known {
+		t = tally{trigger + 1, make([]rules.Subtotal, len(rule.Assertion.Totals))}
+	}
+	m.pickFact(&s.trigger, rule.When, trigger)
+	s.sure, s.totals = true, s.totals[:0]
+	work := s.evaluator.Work
+	for k, total := range rule.Assertion.Totals {
+		m.addFollowers(rule, i, total, &t.subtotals[k], t.seen)
+		s.totals = append(s.totals, total.Result(&t.subtotals[k]))
+	}
+	s.excuse(work)
+	if m.truthOf(rule.Assertion.Checks) == rules.True {
+		delete(x.tallies, i)
+		return true
+	}
+	if t.seen < len(m.history.facts) {
+		if x.tallies == nil {
+			x.tallies = map[int]tally{}
+		}
+		x.tallies[i] = tally{len(m.history.facts), t.subtotals}
+	}
+	return false
+}
+
+// addFollowers adds the facts from floor on that count for an instance, whose trigger is the search's.
+func (m *Monitor) addFollowers(rule *rules.Rule, i int, total *rules.Total, subtotal *rules.Subtotal, floor int) {
+	s, facts := &m.search, len(m.history.facts)
+	if floor == facts {
+		return
+	}
+	c := &s.others
+	m.open(c, m.matching(total.Term, guardLayer, true), facts, none, nil)
+	if c.floor = floor; facts-floor > blockSize {
+		m.join(c, total.Checks, total.Term, rules.Own, everyLevel)
+	}
+	for f := m.next(c); f >= floor && !s.stopped(); f = m.next(c) {
+		s.evaluator.Work += candidateWork
+		if !m.happenedBefore(s.trigger.fact, f) || m.missed(rule, i, f) {
+			continue
+		}
+		if m.pickFact(&s.own, total.Term, f); m.truthOf(total.Checks) != rules.True {
+			continue
+		}
+		if total.Element != nil {
+			s.loadArgs(total.Element, none)
+		}
+		s.evaluator.AddKnown(total, subtotal)
+	}
+}
