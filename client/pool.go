@@ -1,129 +1,137 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"fmt"
 	"reflect"
+	"strings"
 	"sync"
 	"time"
 )
 
-// begun is a transaction, with the name that its own session gives the database. Behind a pooler, the connection's next one may run elsewhere.
-type begun struct {
-	tx       *sql.Tx
-	database string
-	released chan struct{} // closed once the pool has the connection back
-}
+// enterFunc gives a new transaction its ticket for a database. The statements in proof, if any, go first and fail in any other.
+type enterFunc func(tx *sql.Tx, database, proof string) error
 
-// beginNamed is [sql.DB.BeginTx]. Like that, it passes over connections that have gone bad in the pool.
-func beginNamed(ctx context.Context, db *sql.DB, options *sql.TxOptions) (_ begun, err error) {
+// beginNamed is [sql.DB.BeginTx], which also tries other connections while they turn out to be stale.
+// The channel is closed once the connection is back in its pool.
+func beginNamed(ctx context.Context, db *sql.DB, options *sql.TxOptions, enter enterFunc) (_ <-chan struct{}, err error) {
 	for tries := db.Stats().Idle + 3; tries > 0; tries-- {
 		var conn *sql.Conn
 		if conn, err = db.Conn(ctx); err != nil {
 			break
 		}
-		b := begun{released: make(chan struct{})}
-		if err = renewName(ctx, conn); err == nil {
-			b.tx, b.database, err = beginOn(ctx, conn, options)
-		}
-		if err == nil {
+		if err = beginOn(ctx, conn, options, enter); err == nil {
+			released := make(chan struct{})
 			go func() {
-				_ = conn.Close() // which waits for the transaction's end, whoever brings that about
-				close(b.released)
+				_ = conn.Close() // which waits for the transaction's end, however that comes
+				close(released)
 			}()
-			return b, nil
+			return released, nil
 		}
 		if _ = conn.Close(); !errors.Is(err, driver.ErrBadConn) {
 			break
 		}
 	}
-	return begun{}, err
+	return nil, err
 }
 
-// A query in a transaction would take its snapshot, and SHOW takes none. So each session keeps its database's name in a setting.
-const (
-	nameSQL = "SELECT set_config('rove.database', rove.database(), false)"
-	showSQL = "SHOW rove.database"
-	// defineSQL leaves the setting as it is, but keeps SHOW from failing in a session that has none.
-	defineSQL = "SAVEPOINT rove; SET LOCAL rove.database = ''; ROLLBACK TO rove; RELEASE rove"
-)
+// A query in a transaction would take its snapshot, and SHOW takes none. So nameSQL marks its session with a setting that is named
+// after the database. No rollback or reset makes a setting unknown again. If the mark is new, it also gives the session's age in seconds.
+const nameSQL = `
+	SELECT name, CASE WHEN current_setting(mark, true) IS NOT NULL THEN 0 WHEN set_config(mark, '', true) = '' THEN
+		coalesce((SELECT extract(epoch FROM clock_timestamp() - backend_start) FROM pg_stat_get_activity(pg_backend_pid())), 0) END::float8
+	FROM rove.database() name, replace(name, 'db.', 'rove.db_') mark`
 
-// maxNamings is how many of a pooler's sessions one Begin names. It keeps the last transaction, though that has its snapshot.
-const maxNamings = 16
-
-// beginOn begins a transaction in a session that has the name. One that lacks it gets it in a transaction of its own.
-func beginOn(ctx context.Context, conn *sql.Conn, options *sql.TxOptions) (tx *sql.Tx, name string, err error) {
-	for namings := 1; ; namings++ {
-		if tx, err = conn.BeginTx(ctx, options); err != nil {
-			return nil, "", err
-		}
-		if err = tx.QueryRowContext(ctx, showSQL).Scan(&name); err == nil && name != "" {
-			return tx, name, nil
-		}
-		if failed := tx.Rollback(); failed != nil {
-			return nil, "", cmp.Or(err, failed)
-		}
-		if tx, err = conn.BeginTx(ctx, options); err != nil {
-			return nil, "", err
-		}
-		if name, err = nameSession(ctx, tx); err != nil {
-			_ = tx.Rollback()
-			return nil, "", err
-		}
-		if namings == maxNamings {
-			return tx, name, nil
-		}
-		if err = tx.Commit(); err != nil {
-			return nil, "", err
-		}
-	}
+// proofOf returns a statement that fails unless its session has the database's mark.
+func proofOf(database string) string {
+	return "SHOW " + strings.Replace(database, "db.", "rove.db_", 1) + "; "
 }
 
-func nameSession(ctx context.Context, session Querier) (name string, err error) {
-	if err := session.QueryRowContext(ctx, nameSQL).Scan(&name); err != nil {
-		return "", fmt.Errorf("calling rove.database, which `rove outbox schema` makes: %w", err)
+// maxVainTries bounds the tries of one Begin that use up none of the unmarked sessions which a pooler had at its start.
+const maxVainTries = 8
+
+// beginOn begins a transaction in a session that has the mark. Behind a pooler, each try may get another.
+func beginOn(ctx context.Context, conn *sql.Conn, options *sql.TxOptions, enter enterFunc) error {
+	start := time.Now()
+	name, err := likelyName(ctx, conn)
+	for vain := 0; err == nil; {
+		var tx *sql.Tx
+		if tx, err = conn.BeginTx(ctx, options); err != nil {
+			break
+		}
+		if vain == maxVainTries { // the query takes the snapshot
+			if name, _, err = markSession(ctx, tx); err == nil {
+				err = enter(tx, name, "")
+			}
+		} else {
+			err = enter(tx, name, proofOf(name))
+		}
+		if err == nil {
+			break
+		}
+		// The chain keeps a pooler's session. It loses what a driver has set in its BeginTx, so the program does not get it.
+		if _, failed := tx.ExecContext(ctx, "ROLLBACK AND CHAIN"); failed == nil && vain < maxVainTries {
+			var age float64
+			if name, age, err = markSession(ctx, tx); age < time.Since(start).Seconds() {
+				vain++
+			}
+		}
+		_ = tx.Rollback()
 	}
-	return name, nil
+	return err
+}
+
+func markSession(ctx context.Context, session Querier) (name string, age float64, err error) {
+	if err := session.QueryRowContext(ctx, nameSQL).Scan(&name, &age); err != nil {
+		return "", 0, fmt.Errorf("calling rove.database, which `rove outbox schema` makes: %w", err)
+	}
+	return name, age, nil
 }
 
 // mayHaveMoved reports whether a transaction that the program began is open, and is not known to run in that database.
 func mayHaveMoved(ctx context.Context, tx *sql.Tx, database string) bool {
-	if _, err := tx.ExecContext(ctx, defineSQL); err != nil {
+	if _, err := tx.ExecContext(ctx, "SAVEPOINT rove"); err != nil {
 		return false // none is open, or it can't commit
 	}
-	var name string
-	return tx.QueryRowContext(ctx, showSQL).Scan(&name) != nil || name != database
+	_, err := tx.ExecContext(ctx, proofOf(database)+"RELEASE rove")
+	if err != nil {
+		_, _ = tx.ExecContext(ctx, "ROLLBACK TO rove")
+		_, _ = tx.ExecContext(ctx, "RELEASE rove")
+	}
+	return err != nil
 }
 
-// named has the drivers' connections that have named a session in the last second. A name changes when a standby is promoted.
-var named struct {
+// databases has the names that drivers' connections have given in the last second. A name changes when a standby is promoted.
+var databases struct {
 	sync.Mutex
 	since time.Time
-	conns map[any]bool
+	names map[any]string
 }
 
-func renewName(ctx context.Context, conn *sql.Conn) error {
+func likelyName(ctx context.Context, conn *sql.Conn) (string, error) {
 	var identity any // which is only compared
 	if err := conn.Raw(func(own any) error { identity = own; return nil }); err != nil {
-		return err
+		return "", err
 	}
 	if !reflect.ValueOf(identity).Comparable() {
 		identity = conn
 	}
-	named.Lock()
-	if time.Since(named.since) > time.Second {
-		named.since, named.conns = time.Now(), map[any]bool{}
+	databases.Lock()
+	if time.Since(databases.since) > time.Second {
+		databases.since, databases.names = time.Now(), map[any]string{}
 	}
-	fresh := named.conns[identity]
-	named.conns[identity] = true
-	named.Unlock()
-	if fresh {
-		return nil
+	names := databases.names
+	name := names[identity]
+	databases.Unlock()
+	if name != "" {
+		return name, nil
 	}
-	_, err := nameSession(ctx, conn)
-	return err
+	name, _, err := markSession(ctx, conn)
+	databases.Lock()
+	defer databases.Unlock()
+	names[identity] = name
+	return name, err
 }

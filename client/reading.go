@@ -13,6 +13,8 @@ import (
 type reading struct {
 	unread []ID // or just Lost
 	ticket bool // it stands for an open transaction
+	// isOver is that of the transaction's TxEvents. A token that is taken before then follows nothing of it.
+	isOver func() bool
 
 	count atomic.Uint64        // the bytes that have been read
 	whole atomic.Bool          // those are all, though the reader may have yet to see the end
@@ -62,6 +64,7 @@ func tokenOfReadings(readings []heldReading) (all Token) {
 		switch {
 		case h.stream != nil:
 			all = all.Join(h.known.Doubts(*h.stream.heard.Load()))
+		case h.isOver != nil && h.final.Load() == nil && !h.isOver():
 		case slices.Contains(h.references(), causal.Lost):
 			all = all.Join(lostToken)
 		default:

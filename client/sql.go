@@ -25,47 +25,60 @@ func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
 type Tx struct {
 	*sql.Tx
 	*TxEvents
-	released <-chan struct{} // see begun
+	released <-chan struct{} // see beginNamed
 }
 
 // Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
 // returns ctx itself if ctx has a flow. That flow follows the events once they are committed.
 func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) (context.Context, *Tx, error) {
-	var b begun
-	var err error
-	if c != nil && (options == nil || !options.ReadOnly) {
-		b, err = beginNamed(ctx, db, options)
-	} else {
-		b.tx, err = db.BeginTx(ctx, options)
+	if c == nil || options != nil && options.ReadOnly {
+		tx, err := db.BeginTx(ctx, options)
+		if err != nil {
+			return ctx, nil, err
+		}
+		events := c.newTxEvents(ctx, SQL(tx))
+		return events.ctx, &Tx{Tx: tx, TxEvents: events}, nil
 	}
+	var wrapped *Tx
+	released, err := beginNamed(ctx, db, options, func(tx *sql.Tx, database, proof string) error {
+		wrapped = c.wrap(ctx, tx, database, proof)
+		err := wrapped.enter(ctx)
+		if err != nil {
+			wrapped.ticket.cancel()
+			wrapped.end()
+		}
+		return err
+	})
 	if err != nil {
 		return ctx, nil, err
 	}
-	tx, database := b.tx, b.database
-	wrapped := &Tx{tx, c.newTxEvents(ctx, SQL(tx)), b.released}
-	if wrapped.database = database; database != "" {
-		wrapped.isOver = watchEnd(tx)
-		var first uint64 // the ticket of the transaction that gave the name
-		// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
-		wrapped.announce = func(ctx context.Context, k *ticket) error {
-			if k.sources == nil {
-				k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
-				wrapped.openGate(k)
-				wrapped.hold(k, []ID{k.gate.reference()})
-			}
-			if first = cmp.Or(first, k.number); k.number != first && mayHaveMoved(ctx, tx, database) {
-				k.astray = true
-				k.gate.later.join(lostToken)
-			}
-			_, err := tx.ExecContext(ctx, "SET LOCAL rove.flow = '"+k.token+" "+k.sources[0]+"'")
-			return err
-		}
-	}
-	if err := wrapped.enter(ctx); err != nil {
-		_ = wrapped.Rollback()
-		return ctx, nil, err
-	}
+	wrapped.released = released
 	return wrapped.ctx, wrapped, nil
+}
+
+// wrap takes the arguments of an [enterFunc].
+func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *Tx {
+	t := c.newTxEvents(ctx, SQL(tx))
+	t.database, t.isOver = database, watchEnd(tx)
+	var first uint64 // the ticket of the transaction that gave the name
+	// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
+	t.announce = func(ctx context.Context, k *ticket) error {
+		if k.sources == nil {
+			k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
+			t.openGate(k)
+			t.hold(k, []ID{k.gate.reference()})
+		}
+		set := "SET LOCAL rove.flow = '" + k.token + " " + k.sources[0] + "'"
+		if first = cmp.Or(first, k.number); k.number == first {
+			set = proof + set
+		} else if mayHaveMoved(ctx, tx, database) {
+			k.astray = true
+			k.gate.later.join(lostToken)
+		}
+		_, err := tx.ExecContext(ctx, set)
+		return err
+	}
+	return &Tx{Tx: tx, TxEvents: t}
 }
 
 // watchEnd returns a function that reports whether tx's Commit or Rollback may have been called. It sends nothing to the database.
@@ -193,8 +206,7 @@ func (tx *Tx) Rollback() error {
 	if k := tx.ticket; k != nil && errors.Is(err, sql.ErrTxDone) { // the inner one may have been committed
 		tx.handOver(k, markEnded)
 	} else if k != nil {
-		k.gate.later.drain()
-		k.closeGate()
+		k.cancel()
 	}
 	return err
 }

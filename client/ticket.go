@@ -80,6 +80,12 @@ func (k *ticket) closeGate() {
 	}
 }
 
+// cancel ends the gate of a transaction that is known not to commit.
+func (k *ticket) cancel() {
+	k.gate.later.drain()
+	k.closeGate()
+}
+
 // watch gives the flows a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate.
 func (t *TxEvents) watch(k *ticket) {
 	t.openGate(k)
@@ -96,7 +102,7 @@ func (t *TxEvents) watch(k *ticket) {
 // hold replaces what the flows hold of an open transaction.
 func (t *TxEvents) hold(k *ticket, references []ID) {
 	old := k.unseen
-	k.unseen = &reading{unread: references, ticket: true}
+	k.unseen = &reading{unread: references, ticket: true, isOver: t.isOver}
 	for _, f := range t.flows {
 		k.warn(t.client, f)
 	}

@@ -136,10 +136,10 @@ func TestTransactionsAreJudgedInSessionsThatLackTheName(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Relay(s.cluster.URLs()...)
 		var want []string
-		for settings, first := range map[string]step{"": serializable, "server_reset_query_always = 1": query("SELECT 1")} {
-			pooler := s.Pooler(settings)
+		for _, settings := range []string{"", "server_reset_query_always = 1"} {
+			pooler := s.Pooler("default_pool_size = 40\n" + settings)
 			var open []*sql.Tx
-			for range 5 {
+			for range 40 {
 				tx, err := pooler.DB.Begin()
 				s.must(nil, err)
 				open = append(open, tx)
@@ -150,11 +150,29 @@ func TestTransactionsAreJudgedInSessionsThatLackTheName(t *testing.T) {
 			till := s.till(pooler.URL)
 			for n := range 8 {
 				o, unpaid := order(fmt.Sprint("O", n, settings)), order(fmt.Sprint("unpaid", n, settings))
-				s.do(till, transaction(first, write("placed", o), write("paid", o)), transaction(), emit("shipped", o), emit("shipped", unpaid))
+				s.do(till, transaction(serializable, write("placed", o), write("paid", o)), transaction(), emit("shipped", o), emit("shipped", unpaid))
 				want = append(append(want, unpaid.Key+" paid-first violated"), paidAndShipped(o.Key)...)
 			}
 		}
 		s.want(want...)
+	})
+}
+
+// A session is marked once, though the pooler resets it. One that is replaced each time can't be, and is judged all the same.
+func TestAPoolerMayResetOrReplaceItsSessions(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		for key, c := range map[string]struct {
+			settings string
+			first    []step
+		}{
+			"reset":    {"server_reset_query_always = 1", []step{query("COMMIT"), query("BEGIN"), serializable}},
+			"replaced": {"server_lifetime = 0", nil},
+		} {
+			o, till := order(key), s.till(s.Pooler("default_pool_size = 1\n"+c.settings).URL)
+			s.do(till, transaction(append(c.first, write("placed", o), write("paid", o))...), emit("shipped", o))
+		}
+		s.want(paidAndShipped("reset", "replaced")...)
 	})
 }
 

@@ -1,6 +1,7 @@
 package clients_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -147,4 +148,21 @@ func TestAnEventWithinABegunTransactionNeedsNoRelay(t *testing.T) {
 	s.caller.Emit(ctx, "order", "last", "shipped")
 	s.must(nil, tx.Commit())
 	s.want("early paid-first violated", "last paid-first violated")
+}
+
+// A reference would be lossy for a released client, and for any other if the sender died.
+func TestATokenThatLeavesAnOpenTransactionHasNoReference(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	ctx := s.caller.Emit(client.Fork(t.Context()), "order", "O1", "placed")
+	before := s.caller.Past(ctx).String()
+	ctx, tx, err := s.caller.Begin(ctx, s.DB, nil)
+	s.must(nil, err)
+	defer tx.Rollback() //nolint:errcheck // the test is over
+	s.must(nil, tx.Emit(ctx, "order", "O1", "paid"))
+	for _, sender := range []context.Context{ctx, client.Fork(ctx)} {
+		if got := s.caller.Past(s.caller.Import(t.Context(), s.caller.Export(sender))).String(); got != before {
+			t.Errorf("the token is %q, and was %q before the transaction", got, before)
+		}
+	}
 }

@@ -1,46 +1,44 @@
 import type { Queryable } from "./outbox.js";
 
-// A query in a transaction would take its snapshot, and SHOW takes none. So each session keeps its database's name in a setting.
-const NAME = `SELECT set_config('rove.database', rove.database(), false) AS "rove.database"`;
-const SHOW = "SHOW rove.database";
-/** Leaves the setting as it is, but keeps SHOW from failing in a session that has none. */
-const DEFINE = "SAVEPOINT rove; SET LOCAL rove.database = ''; ROLLBACK TO rove; RELEASE rove";
+// A query in a transaction would take its snapshot, and SHOW takes none. So this marks its session with a setting that is
+// named after the database. No rollback or reset makes a setting unknown again.
+const MARK = "SELECT result, set_config(replace(result, 'db.', 'rove.db_'), '', true) FROM rove.database() result";
 
-/** How many of a pooler's sessions one `begin` names. It keeps the last transaction, though that has its snapshot. */
-const MAX_NAMINGS = 16;
-
-/** When each connection last named a session. A name changes when a standby is promoted. */
-const named = new WeakMap<object, number>();
-
-async function nameBy(db: Queryable, sql: string): Promise<string> {
-  const row: Record<string, unknown> | undefined = (await db.query(sql)).rows[0];
-  return String(row?.["rove.database"]);
+/** A statement that fails unless its session has the database's mark. */
+function proofOf(database: string): string {
+  return `SHOW ${database.replace("db.", "rove.db_")}`;
 }
 
-/**
- * Begins a transaction, and returns the name that its own session gives the database. Behind a pooler, that may be
- * another session each time. One that lacks the name gets it in a transaction of its own.
- */
+/** The names that connections have given lately. A name changes when a standby is promoted. */
+const databases = new WeakMap<object, { name: string; until: number }>();
+
+async function markSession(db: Queryable): Promise<string> {
+  const until = performance.now() + 1000;
+  const name = String((await db.query(MARK)).rows[0]?.result);
+  databases.set(db, { name, until });
+  return name;
+}
+
+/** Begins a transaction, and returns the name that its own session gives the database. Behind a pooler, that may be another each time. */
 export async function begin(db: Queryable): Promise<string> {
-  const now = performance.now();
-  if (now - (named.get(db) ?? -Infinity) > 1000) {
-    await nameBy(db, NAME);
-    named.set(db, now);
+  const known = databases.get(db);
+  let name = known && performance.now() < known.until ? known.name : await markSession(db);
+  try {
+    await db.query(`BEGIN; ${proofOf(name)}`);
+  } catch {
+    // A chain keeps the pooler's session, and begins with no snapshot.
+    await db.query("ROLLBACK AND CHAIN");
+    name = await markSession(db);
+    await db.query("COMMIT AND CHAIN");
   }
-  for (let namings = 1; ; namings++) {
-    await db.query("BEGIN");
-    const shown = await nameBy(db, SHOW).catch(() => "");
-    if (shown) return shown;
-    await db.query("ROLLBACK");
-    await db.query("BEGIN");
-    const name = await nameBy(db, NAME);
-    if (namings === MAX_NAMINGS) return name;
-    await db.query("COMMIT");
-  }
+  return name;
 }
 
 /** Whether a transaction that the program began is open, and is not known to run in that database. It queues its queries at once. */
-export async function mayHaveMoved(db: Queryable, database: string | undefined): Promise<boolean> {
-  const [open, name] = await Promise.allSettled([db.query(DEFINE), nameBy(db, SHOW)]);
-  return open.status === "fulfilled" && (name.status === "rejected" || name.value !== database);
+export async function mayHaveMoved(db: Queryable, database = ""): Promise<boolean> {
+  const [proof, open] = await Promise.allSettled([
+    db.query(`SAVEPOINT rove; ${proofOf(database)}`),
+    db.query("ROLLBACK TO rove; RELEASE rove"),
+  ]);
+  return proof.status === "rejected" && open.status === "fulfilled";
 }

@@ -28,19 +28,13 @@ test("a transaction fails, and the process lives, if its session is ended as it 
 test("a transaction takes a pool that knows no callbacks", async (t) => {
   const { caller } = await Hops.start(t);
   const statements: string[] = [];
-  const query = async (sql: string): Promise<{ rows: never[] }> => {
+  const query = async (sql: string): Promise<{ rows: { result: string }[] }> => {
     statements.push(sql);
-    return { rows: [] };
+    return { rows: [{ result: "db.1" }] };
   };
   const db = { query, release() {}, on() {}, off() {} };
   const refuse = (): Promise<void> => Promise.reject(new Error("refused"));
   await assert.rejects(transaction(caller, { query, connect: async () => db }, refuse), /refused/);
   const shapes = statements.map((sql) => sql.replace(/( = |, ).*/, ""));
-  assert.deepEqual(shapes, [
-    "SELECT set_config('rove.database'",
-    "BEGIN",
-    "SHOW rove.database",
-    "SET LOCAL rove.flow",
-    "ROLLBACK",
-  ]);
+  assert.deepEqual(shapes, ["SELECT result", "BEGIN; SHOW rove.db_1", "SET LOCAL rove.flow", "ROLLBACK"]);
 });

@@ -7,9 +7,9 @@ import { connect, FakeNode } from "./fake.js";
 function fakePool() {
   const sent: string[] = [];
   const query = (sql: string, callback?: unknown) => {
-    sent.push(/^SHOW|^SAVEPOINT|rove\.\w+/.exec(sql)?.[0] ?? sql);
+    sent.push(/^\w.*; SHOW|RELEASE|rove\.\w+/.exec(sql)?.[0] ?? sql);
     if (typeof callback === "function") setImmediate(() => callback(null));
-    return Promise.resolve({ rows: [{ "rove.database": "db.1", result: '["?db.1/p?1"]' }] });
+    return Promise.resolve({ rows: [{ result: sql.includes("rove.database") ? "db.1" : '["?db.1/p?1"]' }] });
   };
   return { sent, query, connect: async () => ({ query, release() {}, on() {}, off() {} }) };
 }
@@ -25,8 +25,8 @@ test("no statement comes at or after a commit, and none overtakes another", asyn
   await fork(() => new TxEvents(rove, pool).commit(() => pool.query("COMMIT")));
   assert.equal(
     pool.sent.join(", "),
-    "rove.database, BEGIN, SHOW, rove.flow, first, COMMIT, BEGIN, SAVEPOINT, SHOW, rove.flow, second, ROLLBACK TO s, ROLLBACK, " +
-      "BEGIN, SAVEPOINT, SHOW, rove.flow, rove.emit_all, third, COMMIT, rove.enter, COMMIT",
+    "rove.database, BEGIN; SHOW, rove.flow, first, COMMIT, BEGIN, SAVEPOINT rove; SHOW, RELEASE, rove.flow, second, ROLLBACK TO s, ROLLBACK, " +
+      "BEGIN, SAVEPOINT rove; SHOW, RELEASE, rove.flow, rove.emit_all, third, COMMIT, rove.enter, COMMIT",
   );
 });
 
@@ -45,7 +45,7 @@ test("a ticket has the name of the database that its connection leads to", async
   const rove = connect(t, [await FakeNode.start(t)]);
   let name = "";
   const connection = (result: string) => ({
-    query: async () => ({ rows: [{ "rove.database": result }] }),
+    query: async () => ({ rows: [{ result }] }),
     release() {},
     on() {},
     off() {},
