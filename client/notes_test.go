@@ -184,3 +184,15 @@ func TestTheFailureOfAWritersNodeMakesNothingUnsure(t *testing.T) {
 		})
 	}
 }
+
+func TestAWideClockFromAClientWithAFullBufferKeepsItsEdges(t *testing.T) {
+	t.Parallel()
+	h, ctx := newHops(t), client.Fork(t.Context())
+	var scans []string
+	for range 20 {
+		client.Join(ctx, h.process(client.Options{}).Emit(t.Context(), "parcel", "P1", "scanned"))
+		scans = append(scans, "scanned")
+	}
+	full := h.process(client.Options{BufferBytes: 1})
+	h.release(h.caller.Import(t.Context(), full.Export(ctx)), scans...)
+}

@@ -91,6 +91,15 @@ var oddAnswers = map[string]func(answer){
 		a.log(io.Copy(a.ResponseWriter, io.LimitReader(zeros{}, 0)))
 		a.WriteHeader(http.StatusGone)
 	},
+	"a copy past the length": func(a answer) {
+		a.state(100)
+		a.log(io.Copy(a.ResponseWriter, io.LimitReader(zeros{}, 101)))
+		a.write(100)
+	},
+	"a range": func(a answer) {
+		a.request.Header.Set("Range", "bytes=10-5000")
+		http.ServeFile(a.ResponseWriter, a.request, a.file)
+	},
 	"a late error": func(a answer) { a.write(10); http.Error(a.ResponseWriter, "it failed", http.StatusBadGateway) },
 	"a deadline": func(a answer) {
 		a.write(1)
@@ -121,10 +130,11 @@ var oddAnswers = map[string]func(answer){
 
 // brokenAnswers fail at a moment that a gateway or HTTP/2 may not keep.
 var brokenAnswers = map[string]func(answer){
-	"too short": func(a answer) { a.state(100); a.write(10) },
-	"cut short": func(a answer) { a.state(2 * medium); a.write(medium) },
-	"aborted":   func(a answer) { a.write(10); panic(http.ErrAbortHandler) },
-	"abandoned": func(a answer) { a.write(10); a.flush(); panic(http.ErrAbortHandler) },
+	"too short":    func(a answer) { a.state(100); a.write(10) },
+	"cut short":    func(a answer) { a.state(2 * medium); a.write(medium) },
+	"only flushed": func(a answer) { a.state(medium); a.flush() },
+	"aborted":      func(a answer) { a.write(10); panic(http.ErrAbortHandler) },
+	"abandoned":    func(a answer) { a.write(10); a.flush(); panic(http.ErrAbortHandler) },
 }
 
 type zeros struct{}
@@ -286,6 +296,78 @@ func TestWrappersChangeNothingThatAProgramSees(t *testing.T) {
 			}
 		})
 	}
+}
+
+// These layers don't pass the handler's body on, so they fit no test of order.
+func TestALayerMayShortenOrReplaceAnAnswer(t *testing.T) {
+	t.Parallel()
+	h, file, s := newHops(t), labelFile(t), newSite(t, "HTTP/1.1", nil)
+	for layerName, layer := range map[string]layer{
+		"shortening": layered(func(w http.ResponseWriter) http.ResponseWriter { return rewriter{w, halving{w}} }),
+		"not modified": layered(func(w http.ResponseWriter) http.ResponseWriter {
+			w.WriteHeader(http.StatusNotModified)
+			return rewriter{w, io.Discard}
+		}),
+	} {
+		for name, handle := range goodAnswers {
+			for _, outside := range []bool{true, false} {
+				run := func(rove *client.Client, transport http.RoundTripper) string {
+					return s.run(rove, layer, outside, file, handle, false, func(s *site) string { return s.read(client.Fork(t.Context()), transport, http.MethodGet) })
+				}
+				if want, got := run(nil, s.transport), run(h.caller.Client, h.caller.Transport(s.transport)); got != want {
+					t.Errorf("%q with the layer %q gives\n%s\nand with the wrappers\n%s", name, layerName, want, got)
+				}
+			}
+		}
+	}
+}
+
+type halving struct{ io.Writer }
+
+func (w halving) Write(b []byte) (int, error) {
+	_, err := w.Writer.Write(b[:len(b)/2])
+	return len(b), err
+}
+
+func TestAHandlerAndItsConnectionOutliveAWholeDownload(t *testing.T) {
+	t.Parallel()
+	h, downloaded, callers := newHops(t), make(chan struct{}), make(chan string, 2)
+	url := h.service(func(s served) {
+		s.Header().Set("Content-Length", strconv.Itoa(medium))
+		write(s, medium)
+		s.flush()
+		<-downloaded
+		select {
+		case <-s.request.Context().Done():
+			t.Error("the handler was cancelled")
+		case <-time.After(100 * time.Millisecond):
+		}
+		callers <- s.request.RemoteAddr
+	})
+	transport := &http.Transport{MaxConnsPerHost: 1}
+	defer transport.CloseIdleConnections()
+	for range 2 {
+		h.drain(fetch(client.Fork(t.Context()), h.caller.Transport(transport), url, nil))
+		downloaded <- struct{}{}
+	}
+	if first, second := <-callers, <-callers; first != second {
+		t.Error("the second call took a new connection")
+	}
+}
+
+func TestAHeadInsideAnotherRequestLeavesThatAnswerAlone(t *testing.T) {
+	t.Parallel()
+	h := newHops(t)
+	inner := h.handler(func(s served) { s.pay(); write(s, medium) })
+	ctx := client.Fork(t.Context())
+	response := h.get(ctx, h.service(func(s served) {
+		write(s, 1000)
+		inner.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(s.request.Context(), http.MethodHead, "/", nil))
+	}))
+	if body, err := io.ReadAll(response.Body); err != nil || len(body) != 1000 {
+		t.Errorf("read %d bytes: %v", len(body), err)
+	}
+	h.release(ctx, "paid")
 }
 
 var changingLines = regexp.MustCompile("(Rove-[A-Za-z]+|Date): [^\r]*\r\n")

@@ -11,6 +11,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/verify/pgtest"
 )
 
 // triggerSchema has an ordinary trigger that writes an event.
@@ -207,4 +208,26 @@ func TestAReadOnlyTransactionNeedsNoRelay(t *testing.T) {
 	s.must(nil, events.Commit(func() error { return other.Commit(ctx) }))
 	s.caller.Emit(ctx, "order", "O1", "shipped")
 	s.want("O1 paid-first violated")
+}
+
+// The flow can't tell which of a trigger's events came before the failure, so it is unsure of those that were committed.
+func TestAFlushWhoseCommitGetsNoAnswer(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(triggerSchema)
+		s.Relay(s.cluster.URLs()...)
+		proxy := s.Proxy()
+		till := s.till(proxy.URL + oneConnection)
+		lose := func(cut pgtest.Cut, key string, pay step) {
+			ctx := client.Fork(s.Context())
+			proxy.CutNext(cut)
+			if post(ctx, s.caller, till, flushed(write("placed", order(key)), pay)) == nil {
+				s.Errorf("%s: the commit did not fail", key)
+			}
+			s.caller.Emit(ctx, "order", key, "shipped")
+		}
+		lose(pgtest.CutRequest, "rolled back", payment("rolled back"))
+		lose(pgtest.CutAnswer, "written", write("paid", order("written")))
+		lose(pgtest.CutAnswer, "triggered", payment("triggered"))
+		s.want(append(paidAndShipped("written"), "rolled back paid-first violated", "triggered placed-first satisfied", "triggered paid-first inconclusive")...)
+	})
 }

@@ -50,6 +50,16 @@ func TestAnEventAfterACommitStatementOnTheInnerTransactionIsNotMisjudged(t *test
 	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
 }
 
+func TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "8s", nil)
+	s.Relay(s.cluster.URLs()...)
+	ctx := s.commit(s.DB)
+	s.Restart()
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	known.Bug(t, s.shipping("O1", "violated"))
+}
+
 func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Exec(deferredSchema)

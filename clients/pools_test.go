@@ -58,7 +58,11 @@ func (c *movableConn) BeginTx(ctx context.Context, options driver.TxOptions) (dr
 	if c.number <= c.route.stale.Load() {
 		return nil, driver.ErrBadConn
 	}
-	return c.Conn.BeginTx(ctx, options)
+	tx, err := c.Conn.BeginTx(ctx, options)
+	if err == nil {
+		_, err = c.ExecContext(ctx, "SET LOCAL shop.tenant = 'first'", nil)
+	}
+	return tx, err
 }
 
 // databaseIn returns the name of the database in a flow's only ticket.
@@ -227,6 +231,26 @@ func TestLibPQKeepsItsConnectionAndItsEdges(t *testing.T) {
 		}
 	}
 	s.want(append(paidAndShipped("committed", "chained"), "rolled back paid-first violated", "aborted paid-first violated", "refused paid-first violated")...)
+}
+
+func TestBeginKeepsWhatItsDriverSetsInASessionThatLacksTheMark(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	for _, settings := range []string{"", "server_lifetime = 0"} {
+		pooler := s.Pooler(settings)
+		held, err := pooler.DB.Begin()
+		s.must(nil, err)
+		s.must(nil, pooler.DB.Ping())
+		s.must(nil, held.Rollback())
+		pool, _ := openMovable(t, pooler.URL)
+		_, tx, err := s.caller.Begin(t.Context(), pool, &sql.TxOptions{Isolation: sql.LevelSerializable})
+		s.must(nil, err)
+		var got string
+		s.must(nil, tx.QueryRow("SELECT current_setting('shop.tenant') || ' ' || current_setting('transaction_isolation')").Scan(&got))
+		if s.must(nil, tx.Commit()); got != "first serializable" {
+			t.Errorf("with %q, the transaction has the settings %q", settings, got)
+		}
+	}
 }
 
 func TestBeginPassesOverStaleConnections(t *testing.T) {

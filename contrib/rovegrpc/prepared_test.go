@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/apipb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"rove.example/rove/contrib/rovegrpc"
@@ -113,6 +114,20 @@ func TestATypeWithNoUnknownFieldsKeepsItsEdgeThroughAnotherInterceptor(t *testin
 	var broken error
 	if c.pastOfRelease() == "" {
 		broken = errors.New("the release does not follow the payment, and is not unsure")
+	}
+	known.Bug(t, broken)
+}
+
+func TestAPlainServersNewerFieldLeavesATypeWithNoUnknownFieldsSure(t *testing.T) {
+	c := converse(t, nil)
+	c.reconnect(func(_ *conversation, stream grpc.ServerStream) error {
+		return stream.SendMsg(&apipb.Api{Version: "a field that the caller's type lacks"})
+	})
+	must(0, c.open().RecvMsg(&bareMessage{}))
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	var broken error
+	if c.pastOfRelease() != "" {
+		broken = errors.New("the release is unsure, though no token was sent")
 	}
 	known.Bug(t, broken)
 }

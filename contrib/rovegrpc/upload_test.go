@@ -7,12 +7,15 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -187,4 +190,21 @@ func TestTheFieldIsAllThatAMessageGains(t *testing.T) {
 			t.Errorf("with room for %d more bytes: %v", room, err)
 		}
 	}
+}
+
+func TestAServerWithNoInterceptorsDoesNotMarkItsCaller(t *testing.T) {
+	c := converse(t, nil)
+	c.underMiddleware(c.grpcServer(0, ""))
+	c.sendTwo(1)
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	c.wantReleaseAfter("paid")
+}
+
+func TestAHalfCloseCarriesOrderThroughABalancer(t *testing.T) {
+	c := converse(t, nil)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.serve(c.grpcServer(0, "released", rovegrpc.ServerOptions(c.callee)...))})
+	proxy.Transport = &http.Transport{Protocols: plainHTTP2()}
+	c.underMiddleware(proxy)
+	c.sendTwo(2, grpc.UseCompressor(gzip.Name))
+	c.wantReleaseAfter("paid")
 }

@@ -1,6 +1,7 @@
 # A session names its server
 
 This replaces the choice and "What stays" in [a pool leads to two databases](a-pool-leads-to-two-databases.md), and "Left" in [an ORM commits unseen](an-orm-commits-unseen.md). The options that lost were weighed on paper.
+The way of reading the name, and the tokens that leave a transaction, have since changed: see [a session keeps its mark](a-session-keeps-its-mark.md).
 
 ## A pooler that moves, and a copy of a disk
 

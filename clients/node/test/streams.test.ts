@@ -61,6 +61,12 @@ const readers: Record<string, [string, Read]> = {
       buffer.read(1);
     },
   ],
+  "a loop that cancels it": [
+    "missing",
+    async (response) => {
+      for await (const chunk of response.body!) if (Buffer.from(chunk).includes("2")) break;
+    },
+  ],
   "events.on of readline": [
     "missing",
     async (response) => {

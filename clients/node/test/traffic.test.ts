@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { RequestListener, ServerResponse } from "node:http";
 import { createConnection } from "node:net";
-import { Duplex, Readable, Writable } from "node:stream";
+import { Duplex, PassThrough, Readable, Writable } from "node:stream";
+import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { gzipSync } from "node:zlib";
@@ -167,4 +168,33 @@ test("no class of streams is changed", async (t) => {
   const url = await hops.service(({ response }) => Readable.from(["a", "b"]).pipe(response));
   await fork(async () => once(Readable.fromWeb((await hops.call(url)).body!).resume(), "end"));
   assert.deepEqual(members(), MEMBERS);
+});
+
+test("a pipeline ends well although its caller had the whole body sooner", async (t) => {
+  const [hops, source] = [await Hops.start(t), new PassThrough()];
+  let piped: Promise<void> | undefined;
+  const url = await hops.service(
+    ({ response }) => (piped = pipeline(source, response.setHeader("content-length", 2 << 20))),
+  );
+  source.write(Buffer.alloc(2 << 20));
+  const body = await fork(async () => (await hops.call(url)).arrayBuffer());
+  source.end();
+  await piped;
+  assert.equal(body.byteLength, 2 << 20);
+});
+
+test("a loop that a stream's error ends sees what it would with fetch", async (t) => {
+  const hops = await Hops.start(t);
+  let open: ServerResponse | undefined;
+  const url = await hops.service(({ response }) => (open = response).write("a"));
+  const outcome = async (send: typeof fetch): Promise<unknown> => {
+    const body = (await send(url)).body!;
+    try {
+      for await (const _ of body) open?.destroy();
+    } catch (error) {
+      return [String(error), body.locked];
+    }
+    return assert.fail("the body ended well");
+  };
+  assert.deepEqual(await fork(() => outcome(hops.call)), await outcome(fetch));
 });

@@ -7,7 +7,7 @@ import { connect, FakeNode } from "./fake.js";
 function fakePool() {
   const sent: string[] = [];
   const query = (sql: string, callback?: unknown) => {
-    sent.push(/^\w.*; SHOW|RELEASE|rove\.\w+/.exec(sql)?.[0] ?? sql);
+    sent.push(/^\w.*; SHOW|RELEASE|rove\.(?!db_)\w+/.exec(sql)?.[0] ?? sql);
     if (typeof callback === "function") setImmediate(() => callback(null));
     return Promise.resolve({ rows: [{ result: sql.includes("rove.database") ? "db.1" : '["?db.1/p?1"]' }] });
   };
