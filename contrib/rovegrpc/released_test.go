@@ -69,9 +69,11 @@ func TestAPreparedMessageToAReleasedClientKeepsItsEdge(t *testing.T) {
 	oldWeb, oldRPC := startPeer(t, releasedModule(t), node.URL)
 	newWeb, _ := startPeer(t, ".", node.URL)
 	call(t, "prepared", "P1", [3]string{newWeb, oldWeb, oldRPC})
-	for deadline := time.Now().Add(30 * time.Second); !slices.ContainsFunc(node.Events(), func(e event.Event) bool { return e.Type == "paid" }); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("nothing was paid")
+	for _, kind := range []string{"cleared", "paid"} { // which two processes send, in either order
+		for deadline := time.Now().Add(30 * time.Second); !slices.ContainsFunc(node.Events(), func(e event.Event) bool { return e.Type == kind }); time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("nothing was " + kind)
+			}
 		}
 	}
 	if past := node.Past("P1", "paid"); !slices.Equal(past, []string{"cleared"}) {
