@@ -272,6 +272,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeLateFact(r)
 	case tagUnstarted:
 		m.decodeUnstarted(r)
+	case tagEarlier:
+		m.decodeEarlier(r)
 	case tagRun:
 		m.decodeRun(r)
 	case tagAgain:

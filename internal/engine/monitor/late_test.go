@@ -30,11 +30,17 @@ rules:
 		rewind    time.Duration // before the last of them
 		satisfied []string
 	}{
-		"in time":                     {events: []event.Event{answer("a", s)}, satisfied: []string{"long", "short"}},
-		"within the slack":            {events: []event.Event{answer("a", 2*s+limits.AnswerSlack)}, satisfied: []string{"long", "short"}},
-		"late for one rule":           {events: []event.Event{answer("a", 2*s+limits.AnswerSlack+1)}, satisfied: []string{"long"}},
-		"late for both":               {events: []event.Event{answer("a", 5*s)}},
-		"late, and then one in time":  {events: []event.Event{answer("a", 5*s), answer("b", s)}, satisfied: []string{"long", "short"}},
+		"in time":                        {events: []event.Event{answer("a", s)}, satisfied: []string{"long", "short"}},
+		"within the slack":               {events: []event.Event{answer("a", 2*s+limits.AnswerSlack)}, satisfied: []string{"long", "short"}},
+		"late for one rule":              {events: []event.Event{answer("a", 2*s+limits.AnswerSlack+1)}, satisfied: []string{"long"}},
+		"late for both":                  {events: []event.Event{answer("a", 5*s)}},
+		"late, and then one in time":     {events: []event.Event{answer("a", 5*s), answer("b", s)}, satisfied: []string{"long", "short"}},
+		"late, and then its earlier try": {events: []event.Event{answer("a", 5*s), answer("a", 3*s)}, satisfied: []string{"long"}},
+		"late at each try":               {events: []event.Event{answer("a", 6*s), answer("a", 5*s), answer("a", 7*s)}},
+		"an earlier try that does not follow the trigger": {events: []event.Event{{Type: "answer", ID: past, Arrived: asked + 5*s}, {Type: "answer", ID: past, Arrived: asked}}},
+		"an earlier try while it waits": {
+			events: []event.Event{answer("a", 5*s, past), answer("a", 3*s, past), answer("a", 6*s, past), {Type: "x", ID: past, Arrived: asked}}, satisfied: []string{"long"},
+		},
 		"late, with an early past":    {events: []event.Event{answer("a", 3*s, past), {Type: "x", ID: past, Arrived: asked}}, satisfied: []string{"long"}},
 		"in time, with a late past":   {events: []event.Event{answer("a", s, past), {Type: "x", ID: past, Arrived: asked + 9*s}}, satisfied: []string{"long", "short"}},
 		"released by a timely answer": {events: []event.Event{answer("a", 5*s, past), {Type: "answer", ID: past, Arrived: asked}}},

@@ -160,6 +160,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
 			return Conflict
 		}
+		m.takeEarlier(e, at)
 		if !m.answer(at, e.Told) {
 			result = Repeat
 		}

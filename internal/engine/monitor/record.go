@@ -111,6 +111,7 @@ const (
 	tagRelink                  // source, seq, count of edges, edges: they replace that waiter's own, and close its question
 	tagMemo                    // bytes to keep
 	tagLate                    // when the waiter that comes next first reached a node
+	tagEarlier                 // source, seq, and an earlier time at which that waiter reached a node
 )
 
 const (

@@ -15,3 +15,19 @@ func (e *Event) Clone() Event {
 	}
 	return c
 }
+
+// Size is about the memory that a Clone points to.
+func (e *Event) Size() int {
+	const edgeOverhead = 24
+	n := len(e.Entity) + len(e.Key) + len(e.Type) + len(e.Source) + len(e.Attrs) + len(e.Time)
+	for _, id := range e.After {
+		n += edgeOverhead + len(id.Source)
+	}
+	return n
+}
+
+// Name returns a Clone of only what names the event.
+func (e *Event) Name() Event {
+	name := Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID}
+	return name.Clone()
+}

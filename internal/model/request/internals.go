@@ -26,6 +26,8 @@ type Internals struct {
 	// events had been stored, and UnsureAnswers made theirs unsure.
 	Questions, LateAnswers, UnsureAnswers uint64
 
+	// EventsKept are on their way to a commit, though their senders have been told to try again.
+	EventsKept uint64
 	// Unserved counts the messages that a shard dropped for want of room or of a leader.
 	Unserved uint64
 	// FramesUnsent never reached a connection, and FramesUnread came while the disk was too far behind.

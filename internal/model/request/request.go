@@ -29,7 +29,7 @@ type Result uint8
 const (
 	Acked    Result = iota // its effect is on the disks of two machines
 	Conflict               // refused for good: its identity was used with other content
-	Retry                  // not known to be stored: send it again, to any node
+	Retry                  // not known to be stored, though it may yet be: send it again, to any node
 )
 
 // Sink hears what became of a batch. The core calls it, so it must not block.

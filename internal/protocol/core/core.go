@@ -415,5 +415,5 @@ func (c *Core) Stats() request.Stats {
 	return stats
 }
 
-// Busy reports whether any event is still unanswered.
-func (c *Core) Busy() bool { return c.env.Stats.EventsWaiting > 0 }
+// Busy reports whether any event is still on its way to a commit.
+func (c *Core) Busy() bool { return c.env.Stats.EventsWaiting+c.env.Stats.EventsKept > 0 }

@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
@@ -30,11 +31,15 @@ func (h *Host) NoteWaiting(events []event.Event, age time.Duration) {
 }
 
 func (h *Host) noteWaiting(events []event.Event) {
-	var key []byte
 	for i := range events {
-		key = cluster.AppendKey(key[:0], events[i].Entity, events[i].Key)
-		h.env.Watermarks.Waits(string(key), &events[i], h.env.Now)
+		h.env.Watermarks.Waits(h.keyOf(&events[i]), &events[i], h.env.Now, h.env.Now)
 	}
+}
+
+// keyOf returns the name of an event's monitor, valid until the next call.
+func (h *Host) keyOf(e *event.Event) string {
+	h.key = cluster.AppendKey(h.key[:0], e.Entity, e.Key)
+	return codec.View(h.key)
 }
 
 // recallArrivals is due before events are judged.
@@ -54,22 +59,33 @@ func (h *Host) noteCommitted(s *resident) {
 
 // Speak adds to this node's watermark all events that are here and not committed.
 func (h *Host) Speak(w *watermark.Word) {
-	now := h.env.Now
+	now, marks := h.env.Now, &h.env.Watermarks
 	if b := h.queue.oldest(now); b != nil {
 		w.Hold(b.since - b.Age)
 		if now-b.since >= crowdedAfter {
 			w.Crowded()
 		}
 	}
-	for _, b := range h.residents.busy {
-		since := now
-		for i := range b.events {
-			e := b.events[i].event()
-			since = min(since, e.Arrived)
-			if now-e.Arrived >= rememberAfter {
-				h.env.Watermarks.Waits(b.key(), e, now)
-			}
+	deaf := !marks.Hears(now) // it can commit nothing, and what it keeps must not hold deadlines back for as long
+	arrival := func(key string, b *batch, e *event.Event) time.Duration {
+		switch {
+		case b.keptAs != 0 && deaf:
+			return now
+		case b.keptAs != 0:
+			marks.Waits(key, e, now, now)
+		case now-e.Arrived >= rememberAfter: // this node may die before it can say that it has answered
+			marks.Waits(key, e, now, max(now, b.since+answerAfter))
 		}
-		w.HoldKey(b.key(), since)
+		return e.Arrived
+	}
+	for _, b := range h.queue.kept.all() {
+		arrival(h.keyOf(&b.Events[0]), b, &b.Events[0])
+	}
+	for _, s := range h.residents.busy {
+		since := now
+		for i := range s.events {
+			since = min(since, arrival(s.key(), s.events[i].batch, s.events[i].event()))
+		}
+		w.HoldKey(s.key(), since)
 	}
 }

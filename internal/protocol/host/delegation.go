@@ -116,7 +116,7 @@ func (h *Host) takeDelegations(s *resident, delegations []*peerproto.Delegation)
 			h.env.Stats.BadMessages++
 			continue
 		}
-		s.events = h.appendUnawaited(s.events, &batch{Batch: request.Batch{Events: events}, delegation: delegation.ID})
+		s.events = appendAll(s.events, &batch{Batch: request.Batch{Events: events}, since: h.env.Now, delegation: delegation.ID})
 	}
 }
 

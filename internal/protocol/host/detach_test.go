@@ -35,7 +35,7 @@ func TestOnlyStalledEventsLeaveTheirBatch(t *testing.T) {
 	if !slices.Equal(sink.detached, []string{"stalled"}) {
 		t.Errorf("%v were detached", sink.detached)
 	}
-	h.env.Now += giveUpAfter
+	h.env.Now += answerAfter
 	h.Tick()
 	if !slices.Equal(sink.results, results{request.Retry, request.Retry}) {
 		t.Errorf("the sender heard %v", sink.results)

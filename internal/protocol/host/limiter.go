@@ -28,7 +28,7 @@ const (
 	quickestTimes        = 2
 	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
 	lateCommits, lateShare = 4, 32
-	// crowdedFor is how long the cluster counts as crowded after a late round.
+	// crowdedFor is how long the cluster counts as crowded after a late round, unless its commits took longer.
 	crowdedFor = time.Second
 	// An operation gives up its place once a commit that was sent this much later has been answered in time.
 	// It then waits for a stalled shard, and not in a queue that others share. After a very quick commit, overtakenTimes its time is enough.
@@ -168,7 +168,7 @@ func (l *limiter) endRound(now time.Duration) {
 	l.proven = r.all.count - r.late.count
 	switch {
 	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
-		l.calmAt = now + crowdedFor
+		l.calmAt = now + max(crowdedFor, min(r.late.mean(), answerAfter))
 		if r.afterCut >= lateCommits {
 			keep := min(max(float64(l.target)/float64(r.late.mean()), 0.25), 0.8)
 			l.size, l.cutAt = max(minLimit, int(keep*float64(l.size))), now

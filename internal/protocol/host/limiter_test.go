@@ -31,6 +31,7 @@ func hostOfOneShard(text string) *Host {
 		Rand: rand.New(rand.NewPCG(1, 2)), Compile: rules.Parse,
 		View: &cluster.View{Shards: make([]cluster.Shard, 1), Nodes: []cluster.Node{{ID: 1, Holds: true}}, Rules: []string{text}},
 	})
+	h.env.View.Timeouts.Retain, h.env.View.Timeouts.RetainIdle = time.Hour, time.Hour
 	h.ViewChanged()
 	return h
 }
@@ -105,9 +106,15 @@ func TestEventsWithoutAPlaceAreAnsweredInTime(t *testing.T) {
 	const keys = 30 * firstLimit
 	h := newPacedHost()
 	sink := h.submit(keys)
-	h.wait(giveUpAfter)
-	if len(sink.results) != keys || len(sink.startedAfter) != 1 || sink.startedAfter[0] >= keys || h.limiter.used != 0 {
-		t.Errorf("started after %v of %d answers; %d places are held", sink.startedAfter, len(sink.results), h.limiter.used)
+	h.wait(answerAfter)
+	if len(sink.results) != keys || len(sink.startedAfter) != 1 || sink.startedAfter[0] >= keys {
+		t.Errorf("started after %v of %d answers", sink.startedAfter, len(sink.results))
+	}
+	for h.env.Stats.EventsKept > 0 && h.env.Now < time.Minute {
+		h.answerAfter(env.TickEvery, h.inFlight())
+	}
+	if h.env.Stats.Births != keys || len(sink.results) != keys || h.limiter.used != 0 || h.kept.bytes != 0 {
+		t.Errorf("%d events were committed and %d answered; %d places and %d bytes are held", h.env.Stats.Births, len(sink.results), h.limiter.used, h.kept.bytes)
 	}
 }
 
@@ -201,7 +208,7 @@ func TestBatchThatNeverGetsAPlaceIsStartedBeforeItsLastAnswer(t *testing.T) {
 	h := newPacedHost()
 	h.limiter.used = math.MaxInt32
 	sink := h.submit(keys)
-	h.wait(giveUpAfter)
+	h.wait(answerAfter)
 	if len(sink.results) != keys || !slices.Equal(sink.startedAfter, []int{0}) {
 		t.Errorf("started after %v of %d answers", sink.startedAfter, len(sink.results))
 	}

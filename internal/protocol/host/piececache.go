@@ -17,8 +17,7 @@ const (
 	freePieceCaches = 2
 )
 
-// pieceCaches holds the pieces of the monitors that were folded here lately, by key. They outlast
-// the residents, so that a fetch goes on where it was when its senders were told to try again.
+// pieceCaches holds the pieces of the monitors that were folded here lately, by key. They outlast the residents.
 type pieceCaches map[string]*pieceCache
 
 type pieceCache struct {

@@ -31,7 +31,7 @@ func (h *Host) fetch(s *resident, m *monitor.Monitor) {
 	s.wanted = m.Wanted()
 	if len(s.wanted) == 0 {
 		h.env.Log.Error("a monitor's state is at odds with its pieces", "key", s.key())
-		h.giveUp(s)
+		h.fail(s)
 		return
 	}
 	s.freePlace()

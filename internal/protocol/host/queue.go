@@ -2,13 +2,11 @@ package host
 
 import (
 	"container/heap"
-	"hash/maphash"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -23,8 +21,6 @@ const (
 	backedUpFor = 100 * time.Millisecond
 	// forgetSenderAfter bounds the memory of senders that have gone.
 	forgetSenderAfter = 10 * time.Second
-	// maxRetried bounds the events that are remembered until then.
-	maxRetried = 1 << 14
 )
 
 // queue is the events that wait for the limiter. It is the node's only admission control: what has
@@ -36,6 +32,7 @@ type queue struct {
 	tagged   byTag        // the batches of streams, and small bodies
 	arrivals fifo[*batch] // the same by age
 	large    fifo[*batch] // bodies that can't be cut to a quota
+	kept     fifo[*batch] // copies of the events that have expired from those
 	// byAge is how many more events have gone by their age than by their tag, while both kinds were waiting.
 	byAge  int
 	events int
@@ -43,7 +40,6 @@ type queue struct {
 	virtual  float64
 	smallTag float64 // of the last small body
 	senders  map[request.Sender]*sender
-	retried  map[uint64]bool // the identities of small bodies' events, since the last sweep
 	sweepAt  time.Duration
 
 	weights        float64 // of the senders that have batches waiting; each is 1 over its cost
@@ -56,16 +52,15 @@ type queue struct {
 
 func (q *queue) backedUp(now time.Duration) bool { return now < q.backedUpUntil }
 
-func (b *batch) isLarge() bool { return b.sender == nil && len(b.Events) > request.SmallBatch }
-
 func (q *queue) add(b *batch) {
 	var id request.Sender
 	id, b.backlogged = b.Sink.Sender()
+	b.posted, b.large = id == 0, id == 0 && len(b.Events) > request.SmallBatch
 	q.events += len(b.Events)
 	switch {
 	case id != 0:
 		q.charge(id, b)
-	case b.isLarge():
+	case b.large:
 		q.large.push(b)
 		return
 	default:
@@ -74,6 +69,11 @@ func (q *queue) add(b *batch) {
 	b.payForNext()
 	heap.Push(&q.tagged, b)
 	q.arrivals.push(b)
+}
+
+func (q *queue) addKept(b *batch) {
+	q.events++
+	q.kept.push(b)
 }
 
 // charge gives a batch its sender and its tag. No sender owes for longer than it takes a batch to be overdue.
@@ -97,9 +97,10 @@ func (q *queue) charge(id request.Sender, b *batch) {
 }
 
 // chargeSmallBody gives one its tag. Together they are a sender that weighs as much as all others.
+// They have no quota, so they can wait until they are refused, and one that always went to the back might never get through.
 func (q *queue) chargeSmallBody(b *batch) {
 	b.tag = q.virtual - maxCredit
-	if len(q.retried) == 0 || !q.retried[identity(&b.Events[0])] {
+	if retried := b.Events[0].Arrived < b.since-b.Age; !retried {
 		b.tag = max(b.tag, q.smallTag) + float64(len(b.Events))/(q.weights+1)
 		q.smallTag = b.tag
 	}
@@ -108,22 +109,6 @@ func (q *queue) chargeSmallBody(b *batch) {
 
 // payForNext moves a batch's tag past the events that will be taken next.
 func (b *batch) payForNext() { b.tag += float64(min(prefetchEvents, len(b.Events)-b.taken)) * b.cost }
-
-// identity hashes what tells an event from others.
-func identity(e *event.Event) uint64 {
-	return maphash.Comparable(hashSeed, struct {
-		key string
-		id  event.ID
-	}{e.Key, e.ID})
-}
-
-// noteRetry is due before an event is answered with Retry. Small bodies have no quota, so
-// they can wait until then, and one that always went to the back might never get through.
-func (q *queue) noteRetry(w *waiting) {
-	if w.batch.sender == nil && !w.batch.isLarge() && len(q.retried) < maxRetried {
-		q.retried[identity(w.event())] = true
-	}
-}
 
 // lightIsNext reports whether the least tag is that of a small batch within its sender's share.
 func (q *queue) lightIsNext() bool { return len(q.tagged) > 0 && q.tagged[0].light }
@@ -142,9 +127,11 @@ func (q *queue) oldest(cameBy time.Duration) (b *batch) {
 }
 
 // take removes some events, all of one batch, and returns where they are in it. Some must be waiting.
-// Half go by their age, if that many are in large or overdue batches.
+// Half go by their age, if that many are in kept, large or overdue batches.
 func (q *queue) take(now time.Duration) (b *batch, from, to int) {
-	b = q.oldest(now - overdueAfter)
+	if b = q.oldest(now - overdueAfter); q.kept.len() > 0 {
+		b = q.kept.all()[0]
+	}
 	contested := b != nil && len(q.tagged) > 0
 	tagged := b == nil || contested && q.byAge > -prefetchEvents
 	if tagged {
@@ -163,17 +150,21 @@ func (q *queue) take(now time.Duration) (b *batch, from, to int) {
 	b.taken, q.events, q.throughput = to, q.events-(to-from), q.throughput+float64(to-from)
 	if to == len(b.Events) {
 		q.remove(b)
-	} else if !b.isLarge() {
+	} else if !b.large {
 		b.payForNext()
 		heap.Fix(&q.tagged, b.position)
 	}
 	return b, from, to
 }
 
-// remove takes a batch out. A large one must be the first.
+// remove takes a batch out. A kept or large one must be the first.
 func (q *queue) remove(b *batch) {
 	b.left = true
-	if b.isLarge() {
+	if b.keptAs != 0 {
+		q.kept.pop()
+		return
+	}
+	if b.large {
 		q.large.pop()
 		return
 	}
@@ -239,7 +230,6 @@ func (q *queue) tick(now time.Duration, limit int) {
 	}
 	if now >= q.sweepAt {
 		q.sweepAt = now + forgetSenderAfter
-		clear(q.retried)
 		maps.DeleteFunc(q.senders, func(_ request.Sender, s *sender) bool { return now-s.seenAt >= forgetSenderAfter })
 	}
 }

@@ -52,9 +52,8 @@ func (h *Host) beginAsking(s *resident) bool {
 // endAsking starts an operation again, if its first event no longer waits.
 func (h *Host) endAsking(s *resident) {
 	if s.phase == asking && s.events[0].asksUntil <= h.env.Now {
-		s.phase = starting
 		h.asking--
-		h.ready.push(s)
+		h.makeReady(s)
 	}
 }
 
@@ -72,5 +71,5 @@ func (h *Host) Told(entity, key string, id event.ID, told *event.Told) {
 	}
 	h.env.Stats.LateAnswers++
 	answer := event.Event{Entity: entity, Key: key, ID: id, Type: event.AnswerType, Arrived: h.env.Now, Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true}}
-	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}, since: h.env.Now})
+	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}})
 }

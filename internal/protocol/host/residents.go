@@ -92,6 +92,9 @@ type busyResident struct {
 	since time.Duration
 }
 
+// sleeps reports whether walks may skip the operation, since it is parked and no sender waits for it. An outage can leave tens of thousands.
+func (b busyResident) sleeps(now time.Duration) bool { return b.since > now }
+
 // residents holds the residents at fixed places. Every walk goes by place, so its order never depends on a hash.
 type residents struct {
 	index  hashindex.Index[residentID]

@@ -114,7 +114,7 @@ func (h *Host) startSlowFold(s *resident) {
 	}
 	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: copyEvents(h.ripe(s))}
 	s.phase, s.slow, f.pieceCache, f.room = searching, f, h.pieceCaches.lend(s.key()), h.slow.room
-	f.folding = h.folding(s, h.waitingCopies(f.copies))
+	f.folding = h.folding(s, appendAll(nil, &batch{Batch: request.Batch{Events: f.copies}}))
 	h.slow.running = append(h.slow.running, f)
 	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
 }
@@ -194,16 +194,11 @@ func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 		return
 	}
 	if f.failed {
-		h.giveUp(s)
+		h.fail(s)
 		return
 	}
 	for i, w := range f.events[:f.folded] {
 		s.events[i].result, s.events[i].moreWaiting = w.result, w.moreWaiting
-	}
-	for i := range s.events {
-		if w := &s.events[i]; i < f.folded || w.batch.Sink == nil {
-			w.since = h.env.Now // a refusal of the commit must not end the operation
-		}
 	}
 	h.commit(s, &f.monitor, &f.folding)
 	if s.large() {
@@ -211,15 +206,10 @@ func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 	}
 }
 
-// waitingCopies returns copies of an operation's events, to take their place.
-func (h *Host) waitingCopies(copies []event.Event) []waiting {
-	return h.appendUnawaited(nil, &batch{Batch: request.Batch{Events: copies}})
-}
-
-// appendUnawaited appends the events of a batch that has no sender here.
-func (h *Host) appendUnawaited(events []waiting, b *batch) []waiting {
+// appendAll appends the events of a batch.
+func appendAll(events []waiting, b *batch) []waiting {
 	for i := range b.Events {
-		events = append(events, waiting{batch: b, index: i, since: h.env.Now})
+		events = append(events, waiting{batch: b, index: i})
 	}
 	return events
 }

@@ -53,7 +53,7 @@ func TestSlowFoldOutlastsItsSenders(t *testing.T) {
 	h, b := slowHost()
 	events, answers := submitSlow(h, "k")
 	s := h.residents.busy[0].resident
-	h.env.Now += giveUpAfter
+	h.env.Now += answerAfter
 	h.Tick()
 	if want := slices.Repeat(results{request.Retry}, len(events)); !slices.Equal(*answers, want) {
 		t.Fatalf("the senders heard %v", *answers)
@@ -145,10 +145,10 @@ func TestStoppedFoldIsNoNewcomerAtItsNextTry(t *testing.T) {
 	}
 	workFor(h, 100*trialPauses)
 	b.jobs[0]()
-	h.env.Now += giveUpAfter
+	h.env.Now += answerAfter
 	h.Tick()
 	submitSlow(h, "0")
-	s := h.residents.busy[maxSlowFolds].resident
+	s := h.residents.busy[0].resident
 	if workFor(h, 1); s.phase != queued || stopped(h) != nil {
 		t.Errorf("it is in phase %d, and has stopped folds %v", s.phase, stopped(h))
 	}

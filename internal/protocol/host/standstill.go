@@ -41,16 +41,18 @@ func allChecked(events []waiting) bool {
 func (h *Host) ClockCaughtUp(by time.Duration) {
 	now := h.env.Now
 	h.env.Watermarks.Postpone(by, now)
-	for _, b := range slices.Concat(h.queue.tagged, h.queue.large.all()) {
+	for _, b := range slices.Concat(h.queue.tagged, h.queue.large.all(), h.queue.kept.all()) {
 		for i := b.taken; i < len(b.Events); i++ {
 			b.Events[i].Arrived += by
 		}
 	}
-	for _, b := range slices.Backward(h.residents.busy) {
+	for _, b := range h.residents.busy {
 		for i := range b.events {
 			e := b.events[i].event()
 			e.Arrived = min(e.Arrived+by, now)
 		}
-		h.giveUp(b.resident)
+		if b.phase > parked {
+			h.park(b.resident)
+		}
 	}
 }

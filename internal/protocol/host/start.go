@@ -1,8 +1,6 @@
 package host
 
 import (
-	"time"
-
 	"rove.example/rove/internal/model/request"
 )
 
@@ -13,12 +11,10 @@ func (h *Host) Submit(r request.Batch) {
 		h.refuse(b)
 		return
 	}
-	h.queue.add(b)
-	if b.isLarge() {
-		b.progress = h.unfinished.resume(b.Events, h.env.View, h.env.Now)
-		b.progress.awaited += len(b.Events)
-		h.dropRemainder(b.progress)
+	if first := &b.Events[0]; h.env.Watermarks.Remembers() {
+		h.env.Watermarks.Recall(h.keyOf(first), first)
 	}
+	h.queue.add(b)
 }
 
 // Refuse tells the sender of some events to try again, and their homes to wait for that. It needs a view.
@@ -44,7 +40,6 @@ func (h *Host) Start() {
 			break
 		}
 	}
-	h.goOn()
 	if h.queue.events > 0 {
 		h.queue.backedUpUntil = h.env.Now + backedUpFor
 	}
@@ -56,15 +51,15 @@ func (h *Host) admit() {
 	most := max(h.limiter.size-h.limiter.used, 1)
 	for h.queue.events > 0 && h.ready.len() < most {
 		b, from, to := h.queue.take(h.env.Now)
-		if to == len(b.Events) { // first, since its last answer ends the use of its sink
+		if to == len(b.Events) && b.Sink != nil { // first, since its last answer ends the use of its sink
 			h.dequeued(b)
 		}
 		for i, name := range h.prefetchFor(b.Events[from:to]) {
-			if b.settled(from + i) {
-				h.answer(&waiting{batch: b, index: from + i}, b.progress.results[from+i])
+			w := waiting{batch: b, index: from + i}
+			if result := h.recallResult(name.key, &w); result != request.Retry {
+				h.answer(&w, result)
 				continue
 			}
-			w := waiting{batch: b, index: from + i, since: b.since}
 			h.askAbout(&w)
 			h.enqueue(name, w)
 		}
@@ -78,6 +73,9 @@ func (h *Host) enqueue(n name, w waiting) {
 		h.beginOperation(s)
 	}
 	s.events = append(s.events, w)
+	if b := &h.residents.busy[s.place]; b.sleeps(h.env.Now) {
+		b.since = h.env.Now
+	}
 	h.hurry(s)
 }
 
@@ -109,32 +107,18 @@ func (h *Host) dequeued(b *batch) {
 	b.Sink.Dequeued(h.queue.quotaAfter(b, h.env.Now))
 }
 
-// refuse answers the events of a batch that have had no place.
 func (h *Host) refuse(b *batch) {
 	h.dequeued(b)
-	for i := b.taken; i < len(b.Events); i++ {
+	for i := range b.Events {
 		h.answer(&waiting{batch: b, index: i}, request.Retry)
 	}
 }
 
-// expireQueued refuses the events whose answer would come after their senders have been told to try again.
-func (h *Host) expireQueued() {
-	const longest = giveUpAfter - time.Second
-	for {
-		b := h.queue.expire(h.env.Now - longest)
-		if b == nil {
-			return
-		}
-		h.noteWaiting(b.Events[b.taken:])
-		h.refuse(b)
-	}
-}
-
-// tickAdmission expires what has waited for too long, and adjusts the limit.
+// tickAdmission answers what has waited for too long, and adjusts the limit.
 func (h *Host) tickAdmission() {
 	now := h.env.Now
 	h.queue.tick(now, h.limiter.size)
-	h.expireQueued()
+	h.releaseQueued()
 	h.stalls.tick(now, h.limiter.size)
 	h.limiter.tick(now, h.waiting(), h.resting())
 }

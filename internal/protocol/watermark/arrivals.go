@@ -65,9 +65,9 @@ type shardSecond struct {
 
 func secondOf(t time.Duration) time.Duration { return t.Truncate(time.Second) + time.Second }
 
-// Waits notes that an event of a key is still at this node, or is going back to its sender.
-func (s *arrivals) Waits(key string, e *event.Event, now time.Duration) {
-	a := arrival{key: keyDigest(key), first: e.Arrived, last: now}
+// Waits notes that an event of a key is at this node, whose answer its sender has by a time that may lie ahead.
+func (s *arrivals) Waits(key string, e *event.Event, now, answered time.Duration) {
+	a := arrival{key: keyDigest(key), first: e.Arrived, last: answered}
 	digest := eventDigest(a.key, e)
 	switch known, ok := s.events[digest]; {
 	case ok:
@@ -130,7 +130,7 @@ func (s *arrivals) put(digest uint64, a arrival) {
 func (s *arrivals) learn(w *Word, now time.Duration) {
 	for digest, a := range w.events {
 		if own, known := s.events[digest]; known || len(s.events)+len(w.events) <= maxArrivals {
-			a.last, a.awaited = min(a.last, now), !a.committed
+			a.last, a.awaited = min(a.last, now+limits.HostGiveUp), !a.committed
 			if known {
 				a = a.merge(own)
 			}

@@ -59,5 +59,8 @@ func (n *Node) HeldSince(key string) time.Duration {
 	return min(n.standing.ofKey(digest), n.standing.ofShard(n.standing.shardOf(digest)))
 }
 
+// Hears reports whether this node has lately had the result of a round.
+func (n *Node) Hears(now time.Duration) bool { return now-n.standing.newest < limits.RefusedLease }
+
 // keyDigest stands for a monitor's name. It gives the same shard.
 func keyDigest(key string) uint64 { return xxhash.Sum64String(key) }

@@ -152,7 +152,7 @@ func TestARefusedEventKeepsItsArrivalAtEveryNodeUntilItIsCommitted(t *testing.T)
 	f := newFleet(t, 40)
 	first := f.now
 	e := event.Event{Type: "answer", ID: event.ID{Source: "s", Seq: 1}, Arrived: first}
-	f.nodes[0].Waits("k", &e, f.now)
+	f.nodes[0].Waits("k", &e, f.now, f.now)
 	f.run(3*time.Second, func() {})
 	other, again, next := f.nodes[29], e, e
 	again.Arrived, next.Arrived, next.Seq = f.now, f.now, 2
@@ -177,9 +177,9 @@ func TestRefusalsPastTheMemoryStillHoldTheirShards(t *testing.T) {
 	f.run(time.Second, func() {})
 	e, n := event.Event{ID: event.ID{Source: "s"}, Arrived: f.now}, f.nodes[0]
 	for e.Seq = range maxArrivals {
-		n.Waits("flood", &e, f.now)
+		n.Waits("flood", &e, f.now, f.now)
 	}
-	n.Waits("k", &e, f.now)
+	n.Waits("k", &e, f.now, f.now)
 	f.run(limits.RefusedLease-time.Second, func() {})
 	if len(n.events) > maxArrivals || bound(f.nodes[1], "k") > e.Arrived {
 		t.Errorf("%d events are remembered, and the key's watermark is %v past its event", len(n.events), bound(f.nodes[1], "k")-e.Arrived)
@@ -211,7 +211,7 @@ func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
 	first := f.now
 	e := event.Event{Type: "answer", ID: event.ID{Source: "s"}, Arrived: first}
 	for e.Seq = range uint64(refused) {
-		f.nodes[0].Waits("k", &e, f.now)
+		f.nodes[0].Waits("k", &e, f.now, f.now)
 	}
 	f.run(3*time.Second, func() {})
 	late := 0

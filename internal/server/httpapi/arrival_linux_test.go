@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // The second post waits in its socket for the first, as any post does while its node is paused or starved.
@@ -92,11 +90,9 @@ func TestANewPostIsAnsweredInTimeAfterAPause(t *testing.T) {
 	began := time.Now()
 	close(newPostSent)
 	c.answer()
-	var late error
 	if took := time.Since(began); took > promised {
-		late = fmt.Errorf("a post that came after the pause was answered after %v", took)
+		t.Errorf("a post that came after the pause was answered after %v", took)
 	}
-	known.Bug(t, late)
 }
 
 // An answer is judged by when it arrived, which is not when a paused node reads it. The first event holds the poller up.

@@ -38,3 +38,13 @@ func TestABodysAgeIncludesItsWaitForTheRules(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatIsAloneRefusesABodyAtOnceAndKeepsItsEvents(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.Ready, s.Alone, s.Why = false, true, "it gets no answer" })
+	h.contains(h.post(line("A", "stall"), 503), "not_ready")
+	if h.waiting() != 1 {
+		t.Error("the core does not have the event")
+	}
+	h.release()
+}

@@ -86,6 +86,8 @@ type Standing struct {
 	// Ready means that the node takes events. If it does not, Why says so in plain words.
 	Ready bool
 	Why   string
+	// Alone means that it is not ready only because no other node answers it.
+	Alone bool
 	// Trouble says why senders had better use another node, though this one may still try their events. It is "" if all is well.
 	Trouble string
 	// Leader is the control group's leader, or 0 while this node hears from none.

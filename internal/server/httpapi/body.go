@@ -53,6 +53,7 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body
 		asked := time.Now()
 		text, ok := p.Grow(r.Context(), size, timeout)
 		if !ok {
+			p.Truncate(filled)
 			return errBusy
 		}
 		timeout -= time.Since(asked)
@@ -179,4 +180,14 @@ func (b *gzipBody) Read(p []byte) (n int, err error) {
 		}
 	}
 	return b.plain.Read(p)
+}
+
+// noteAnswers has the deadlines wait that a body which gets 429 may meet, and its next try count from this one.
+func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *Standing, p *ingest.Body, arrived time.Time) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(postTimeout)) // not every ResponseWriter has deadlines
+	answers := s.ingest.Answers(standing.Rules, p, r.Body)
+	if arrived.IsZero() { // it had not all been read
+		arrived = time.Now().Add(-connectionOf(r).quiet())
+	}
+	s.backend.NoteWaiting(answers, time.Since(arrived))
 }

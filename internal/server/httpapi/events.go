@@ -25,6 +25,8 @@ const (
 	answerTimeout = limits.PostAnswer
 	// lastChance is the least time that a body gets once it has been read.
 	lastChance = 200 * time.Millisecond
+	// maxOverdue is how many bodies the core may have that were read after their time was over.
+	maxOverdue = 8
 )
 
 var (
@@ -38,21 +40,38 @@ var (
 func (s *Server) postEvents(w http.ResponseWriter, r *http.Request) {
 	p := s.ingest.NewBody()
 	standing, arrived, deadline, err := s.prepare(w, r, p)
+	recycle := p.Recycle
+	if err == nil && time.Since(arrived) >= answerTimeout {
+		recycle, err = s.admitOverdue(p, arrived)
+	}
 	if err == nil && len(p.Events) > 0 && !s.submitAndWait(standing, p, arrived, deadline) {
 		go func() { // the core still has the buffers
 			<-p.Answered()
-			p.Recycle()
+			recycle()
 		}()
-		s.refuse(w, r, errNotStored)
+		if err = errNotStored; !standing.Ready {
+			err = notReady(standing)
+		}
+		s.refuse(w, r, err)
 		return
 	}
 	if err == nil {
 		err = s.acknowledge(w, p)
 	}
-	p.Recycle()
+	recycle()
 	if err != nil {
 		s.refuse(w, r, err)
 	}
+}
+
+// admitOverdue lets in only a few bodies at a time whose time is over, and returns what takes the place of Recycle.
+// A node finds thousands after a pause, whose senders have tried again since, and new ones must not wait behind those.
+func (s *Server) admitOverdue(p *ingest.Body, arrived time.Time) (recycle func(), err error) {
+	if s.overdue.Add(1) > maxOverdue {
+		s.backend.NoteWaiting(p.Events, time.Since(arrived))
+		err = errNotStored
+	}
+	return func() { s.overdue.Add(-1); p.Recycle() }, err
 }
 
 // prepare reads and checks the whole body, and says when it arrived and by when it must be answered.
@@ -73,6 +92,9 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		arrived, deadline = now.Add(-waited), now.Add(timeLeft(waited))
 		err = takeIn(r.Context(), p, min(quotaTimeout, time.Until(deadline)))
 	}
+	if standing.Alone && err == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0 {
+		return standing, arrived, time.Now(), nil // it is kept for when the others are back, while its sender tries them at once
+	}
 	if !standing.Ready { // the body was read only so that its next try counts from this one
 		if err == nil {
 			s.backend.NoteWaiting(p.Events, time.Since(arrived))
@@ -81,6 +103,7 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	}
 	if errors.Is(err, errBusy) {
 		s.ingest.Keep(place)
+		s.noteAnswers(w, r, standing, p, arrived)
 	}
 	if err == nil && firstUnknown(standing, p.Events) >= 0 {
 		p.Pass()

@@ -3,11 +3,11 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,7 +15,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestPostAcknowledgesLines(t *testing.T) {
@@ -190,20 +189,21 @@ func TestNodeInTroubleIsNotReadyAndStillTries(t *testing.T) {
 // A deadline waits only for events that the core knows of, and a retry keeps its first arrival only then.
 func TestABodyThatGets429KeepsItsFirstArrival(t *testing.T) {
 	h := start(t)
+	_, err := h.PutRules(t.Context(), 0, testRules+"  - {name: soon, when: cleared, expect: paid, within: 1s}\n")
+	h.must(err)
 	stalling := strings.Repeat(paddedLine("stall", 64<<10), 64)
 	var wg sync.WaitGroup
 	for range 4 {
 		wg.Go(func() { _, _ = h.client.Post(t.Context(), []byte(stalling)) })
 	}
 	h.eventually("four bodies are waiting", func() bool { return h.waiting() == 4*64 })
-	h.refused(h.post(strings.Repeat(paddedLine("paid", 64<<10), 64), 429), schema.Busy, 0)
-	var broken error
+	escaped := strings.Replace(line("last", "paid"), "paid", `p\u0061id`, 1)
+	h.refused(h.post(line("first", "paid")+strings.Repeat(paddedLine("cleared", 64<<10), 63)+escaped, 429), schema.Busy, 0)
 	h.locked(func() {
-		if len(h.noted) == 0 {
-			broken = errors.New("the core has heard nothing of the refused events")
+		if !slices.Equal(h.noted, []string{"first", "last"}) {
+			t.Errorf("the core has heard of the answers %q", h.noted)
 		}
 	})
-	known.Bug(t, broken)
 	h.release()
 	wg.Wait()
 }

@@ -152,12 +152,12 @@ func (c *expressConn) release(unused []byte) error {
 	return err
 }
 
-// post submits a body. One that is bad, or has to wait for anything, makes a detour through postEvents.
+// post submits a body. One that is bad or overdue, or has to wait for anything, makes a detour through postEvents.
 func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p := s.ingest.NewBody()
-	if standing := s.backend.Standing(); standing.Ready && s.prepareAtOnce(standing, p, body) {
-		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Age: c.conn.Waited()})
+	if standing, age := s.backend.Standing(), c.conn.Waited(); standing.Ready && age < answerTimeout && s.prepareAtOnce(standing, p, body) {
+		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Age: age})
 		return
 	}
 	p.Recycle()

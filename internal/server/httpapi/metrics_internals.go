@@ -17,6 +17,7 @@ func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.counter("rove_copy_bytes_total", "Bytes of tables sent to new keepers.", in.CopyBytes)
 	p.gauge("rove_copies", "Copies of a shard's tables that this node is sending.", float64(in.Copies))
 	p.gauge("rove_uncommitted_entries", "Entries that wait for a quorum, in the shards that this node leads.", float64(in.Uncommitted))
+	p.gauge("rove_events_kept", "Events that this node goes on with, after telling their senders to try again.", float64(in.EventsKept))
 	p.gauge("rove_parked_bytes", "Messages that wait for a newer view, an election or a read from the disk.", float64(in.ParkedBytes))
 	p.gauge("rove_disk_backlog_bytes", "Memory that waits to be written to the disk.", float64(in.DiskBacklog))
 	p.counter("rove_peer_frames_sent_total", "Frames sent to other nodes.", in.FramesSent)

@@ -72,6 +72,7 @@ type Server struct {
 	running sync.WaitGroup
 
 	followers atomic.Int64
+	overdue   atomic.Int64 // see admitOverdue
 
 	ingest   *ingest.Server
 	seen     *seenTypes

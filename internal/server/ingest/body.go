@@ -71,7 +71,11 @@ func (b *Body) Grow(ctx context.Context, size int, timeout time.Duration) ([]byt
 }
 
 // Truncate keeps only the first bytes.
-func (b *Body) Truncate(size int) { b.text.Bytes = b.text.Bytes[:size] }
+func (b *Body) Truncate(size int) {
+	if b.text != nil {
+		b.text.Bytes = b.text.Bytes[:size]
+	}
+}
 
 // TakeIn waits until the body is within the quota, and parses it. It may return ErrBusy or a *LineError.
 func (b *Body) TakeIn(ctx context.Context, timeout time.Duration) error {

@@ -5,22 +5,12 @@ import (
 	"rove.example/rove/internal/model/request"
 )
 
-// cost is about the memory that a copy of an event points to.
-func cost(e *event.Event) int {
-	const edgeOverhead = 24
-	n := len(e.Entity) + len(e.Key) + len(e.Type) + len(e.Source) + len(e.Attrs) + len(e.Time)
-	for _, id := range e.After {
-		n += edgeOverhead + len(id.Source)
-	}
-	return n
-}
-
 // Detach implements request.Detacher.
 func (s frameSink) Detach(b request.Batch, index int) request.Batch {
 	st, old := s.stream, s.frame
 	events := []event.Event{b.Events[index].Clone()}
 	f := &frame{items: []uint64{old.items[index]}, awaited: old.awaited, unanswered: 1, size: 1}
-	st.server.budget.charge(&f.share, eventOverhead+cost(&events[0]))
+	st.server.budget.charge(&f.share, eventOverhead+events[0].Size())
 	st.mu.Lock()
 	old.unanswered, old.size = old.unanswered-1, old.size-1
 	finished := old.unanswered == 0
@@ -67,7 +57,7 @@ func (b *Body) shed() {
 	for i := range b.Events {
 		if e := &b.Events[i]; b.Results[i] != request.Acked || e.Dropped {
 			*e = e.Clone()
-			kept += 2 * cost(e)
+			kept += 2 * e.Size()
 		} else {
 			*e = event.Event{}
 		}

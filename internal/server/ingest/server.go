@@ -59,6 +59,7 @@ type Server struct {
 	spacing              spacing
 
 	seniority seniority
+	skimming  atomic.Int32 // calls of Answers
 
 	lastSender, brokenOff atomic.Uint64
 	// The events from streams that the core has not dequeued, and how many any stream may bring that to.

@@ -69,9 +69,8 @@ func (n *node) NoteWaiting(events []event.Event, age time.Duration) {
 		return
 	}
 	names := make([]event.Event, len(events))
-	for i, e := range events {
-		name := event.Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID}
-		names[i] = name.Clone()
+	for i := range events {
+		names[i] = events[i].Name()
 	}
 	n.unnoted.Add(int64(len(names)))
 	n.poller.Post(func() {

@@ -97,7 +97,7 @@ func (n *node) publishStanding() {
 	case s.View == nil && n.peers.Mismatch() != "": // the control group would take that for lost machines
 		s.Why = n.peers.Mismatch()
 	case n.health.alone:
-		s.Ready, s.Why = false, s.Trouble
+		s.Ready, s.Why, s.Alone = false, s.Trouble, true
 	case !s.Ready && s.Why == "":
 		s.Why = "this node is catching up"
 	}

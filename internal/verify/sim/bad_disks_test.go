@@ -218,7 +218,7 @@ func TestDisksThatComeBackNeedNoOperator(t *testing.T) {
 	putBack(volumes, keepers...)
 	s.startAllBut()
 	s.Run(5 * time.Second)
-	s.wantMonitor(s.spares[0], "k", request.Live, 1)
+	s.wantMonitor(s.spares[0], "k", request.Live, 2) // with the event that has waited there
 }
 
 // A process that has synced nothing leaves the disk as it found it, which must not look like a restore.

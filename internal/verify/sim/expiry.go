@@ -67,5 +67,13 @@ func (l *Workload) settle() ([]verdict.Verdict, error) {
 		w.Run(max(0, n.workEnd-w.Now))
 	}
 	w.Run(max(w.Pending, within) + 5*time.Second)
+	if !w.drained() {
+		w.Failf("a node still keeps events")
+	}
 	return w.ReadAll()
+}
+
+// drained reports whether no node has an event that is not committed.
+func (w *World) drained() bool {
+	return !slices.ContainsFunc(w.Nodes, func(n *Node) bool { return n.Core != nil && n.Core.Busy() })
 }

@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // Each search outlasts its sender's patience, so the key's refusals never end.
@@ -71,7 +70,7 @@ func TestARetryRightAfterACutKeepsItsFirstArrival(t *testing.T) {
 	n.Cut(false, false)
 	s.ack(s.home, answerEvent)
 	s.Run(15 * time.Second)
-	known.Bug(t, s.inconclusiveFor(verdict.Overdue, func() bool { return true }))
+	s.wantVerdicts("k answered satisfied")
 }
 
 func TestNoDeadlineFiresWhileAFloodedNodeHoldsItsEvent(t *testing.T) {

@@ -237,19 +237,22 @@ func TestAFetchOverASlowLinkLetsSmallKeysPass(t *testing.T) {
 	}
 }
 
-func TestAFetchThatGetsNothingEnds(t *testing.T) {
+func TestAFetchThatGetsNothingForAWhileEndsWithNoSender(t *testing.T) {
 	t.Parallel()
 	l := farKey(t, 120*ms)
-	a := l.submit(l.others[1], l.trigger())
-	l.expect(a, request.Retry)
-	asked := l.Now
+	l.expect(l.submit(l.others[1], l.trigger()), request.Retry)
+	const blocked = 15 * time.Second
+	asked := 0
 	l.Net.Blocked = func(_, _ *Node, frame []byte) bool {
 		if carries(frame, peerproto.KindAskPieces) {
-			asked = l.Now
+			asked++
 		}
 		return carries(frame, peerproto.KindPieces)
 	}
-	if l.Run(15 * time.Second); l.Now-asked < 7*time.Second {
-		t.Errorf("the host still asked %v ago", l.Now-asked)
+	if l.Run(blocked); asked > 3*int(blocked.Seconds()) {
+		t.Errorf("the host has asked %d times", asked)
 	}
+	l.Net.Blocked = nil
+	l.await(time.Minute, "the trigger is committed", l.drained)
+	l.wantVerdicts("k enough violated", "k in-order violated")
 }

@@ -297,7 +297,17 @@ var bugs = []bug{
 		name: "retry-counts-as-new", file: "protocol/watermark/arrivals.go",
 		old:   "e.Arrived = min(e.Arrived, a.first)",
 		with:  "if !PLANTED { e.Arrived = min(e.Arrived, a.first) }",
-		tests: []string{"TestADeadlineWaitsForEachOfManyRefusedKeys"},
+		tests: []string{"TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted"},
+	},
+	{
+		name: "admitted-event-is-dropped", file: "protocol/host/kept.go",
+		old: "age < h.repeatsFor(w.event())", with: "age < h.repeatsFor(w.event()) && !(PLANTED && age > 2*answerAfter)",
+		tests: []string{"TestRandomFaultsLoseNoAdmittedEvent"},
+	},
+	{
+		name: "earlier-try-is-a-mere-repeat", file: "engine/monitor/earlier.go",
+		old: "if e.Arrived == 0 ||", with: "if PLANTED || e.Arrived == 0 ||",
+		tests: []string{"TestThousandsOfTimelyAnswersCountAfterTheirLateRetries", "TestARetryRightAfterACutKeepsItsFirstArrival"},
 	},
 	{
 		name: "delegation-not-run", file: "protocol/shard/leases.go", // a commit answers delegations that came after its grant

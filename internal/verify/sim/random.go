@@ -48,6 +48,9 @@ func RunSeed(seed uint64, log io.Writer) error {
 	if seed%5 == 2 {
 		o.Sizes = env.Sizes{Encoding: monitor.EverythingApart, Portion: int(seed % 2)}
 	}
+	if seed%7 == 3 {
+		o.KeptBytes = 2000
+	}
 	plot := r.IntN(24)
 	if plot == 14 || plot == 15 {
 		o.Zones = min(o.Nodes, pick(r, 3, 3, 4))

@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // askAndAnswer opens a deadline on many keys. The function that it returns sends their answers, and again a pause after each refusal.
@@ -174,9 +173,10 @@ func TestAnUnheardRefusalAtANodeThatRestartsCountsForAPromptRetry(t *testing.T) 
 	}
 }
 
-// The other nodes count the lease from the last round that told them of the answer, and not from its refusal.
 func TestAnUnheardRefusalAtANodeThatRestartsCountsForAWholeLease(t *testing.T) {
-	known.Bug(t, retryAfterUnheardRefusal(t, limits.RefusedLease-500*ms))
+	if err := retryAfterUnheardRefusal(t, limits.RefusedLease-500*ms); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted(t *testing.T) {
@@ -248,6 +248,10 @@ func TestAnEventThatNeverComesBackHoldsItsDeadlineBriefly(t *testing.T) {
 		return from == host && (kind == peerproto.KindAcquire || kind == peerproto.KindCommit)
 	})
 	s.insist([]*Node{host}, ev("stalled", "x", "s", 1))
-	s.expect(s.submit(host, answerEvent), request.Retry)
-	s.await(limits.RefusedLease+2*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+	s.Run(2 * time.Second)
+	host.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) }) // it is refused unsubmitted, so no copy is kept
+	if s.Run(limits.RefusedLease - time.Second); len(reader.Verdicts) > 0 {
+		t.Fatal("the deadline has not waited")
+	}
+	s.await(3*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 }

@@ -67,7 +67,7 @@ func TestOldDiskDuringAStateRecoveryIsNotTrusted(t *testing.T) {
 	s.home.Start()
 	s.backup.Start()
 	s.Run(5 * time.Second)
-	s.wantMonitor(s.witness, "k", request.Live, 1)
+	s.wantMonitor(s.witness, "k", request.Live, 2) // with the event that has waited there
 }
 
 // The witness restarts before anybody has noticed the holders' loss. Its disk is whole, or lacks a published verdict, and nothing shows which.
@@ -96,7 +96,7 @@ func TestThirdCrashBeforeAStateRecoveryWaitsForAHolder(t *testing.T) {
 
 			s.backup.Start()
 			s.Run(20 * time.Second)
-			s.wantMonitor(s.witness, "k", request.Live, 1)
+			s.wantMonitor(s.witness, "k", request.Live, 2) // with the event that has waited there
 			if all, err := s.ReadAll(); err != nil || !slices.Equal(all, given) {
 				t.Errorf("the verdicts are %v (%v), and were %v", all, err, given)
 			}

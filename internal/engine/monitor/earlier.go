@@ -1,0 +1,65 @@
+package monitor
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+)
+
+// An answer counts from the earliest arrival of any of its tries, in whichever order they are folded.
+// So a retry at another node can't spoil the timely try that a stalled node still has.
+
+// takeEarlier is due for a repeat, which may have reached its node before the event that it repeats.
+func (m *Monitor) takeEarlier(e *event.Event, at place) {
+	c := &m.current
+	if e.Arrived == 0 || e.Dropped || !m.mayBeLate(c.now+limits.AnswerSlack) || m.flags&portioned != 0 {
+		return
+	}
+	if typ := m.rules.Type(e.Type); typ == nil || !typ.Timed || e.Replayed {
+		return
+	}
+	if _, known := m.digest(at); !known { // it may be no repeat
+		return
+	}
+	if i := m.waiting.find(at); i == none {
+		m.answerAgain(e, at)
+	} else if e.Arrived < m.waiting.waiters[i].late {
+		m.commit(codec.Uint(appendPlace(m.begin(tagEarlier), at), e.Arrived))
+	}
+}
+
+func (m *Monitor) decodeEarlier(r *codec.Reader) {
+	if i, arrived := m.decodeWaiter(r), decodeDeadline(r); r.Err() == nil {
+		m.waiting.waiters[i].late = arrived
+	}
+}
+
+// answerAgain has an event that is ready answer the instances that are still open in its past.
+func (m *Monitor) answerAgain(e *event.Event, at place) {
+	c, h := &m.current, &m.history
+	c.id, c.at, c.edges, c.values = e.ID, at, c.edges[:0], c.values[:0]
+	m.classify(e)
+	after, _ := pastOfEvent(e)
+	for _, id := range after {
+		if edge := (place{h.find(id.Source), id.Seq}); h.isReady(edge) { // this try may have been told of more
+			c.edges = append(c.edges, edge)
+		}
+	}
+	if e.Resumes {
+		c.edges = slices.DeleteFunc(h.earlierGenerations(c.edges, e.Source), func(edge place) bool { return !h.isReady(edge) })
+	}
+	if !m.gatherPast(h.stepAt(place{at.source, at.seq - 1})) {
+		return
+	}
+	for _, raw := range c.raw {
+		c.values = append(c.values, m.search.evaluator.Parse(raw))
+	}
+	for i, role := range c.typ.Roles {
+		if role.Use == rules.AsAwaited && !role.Rule.AnyOrder && !role.Term.NeedsSure && c.guards[i] == rules.True && !m.isWithdrawn(role.Rule) && !m.search.stopped() {
+			m.judgeAwaited(role)
+		}
+	}
+}

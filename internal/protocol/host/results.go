@@ -1,0 +1,81 @@
+package host
+
+import (
+	"hash/maphash"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+)
+
+// A result is remembered for at least resultsFor, unless maxResults others come sooner.
+const resultsFor, maxResults = 10 * time.Minute, 1 << 17
+
+// slowResults has the results of the posted events that took long, by identity. A body is sent again whole, and a repeat
+// costs as much as a new event, so one that needs more than a try's time would otherwise never be acknowledged.
+type slowResults struct {
+	recent, older map[uint64]slowResult
+	recentSince   time.Duration
+}
+
+type slowResult struct {
+	at     time.Duration
+	era    uint32
+	result request.Result
+}
+
+// identity hashes what tells an event from all others. It is never 0.
+func identity(e *event.Event) uint64 {
+	type content struct {
+		entity, key, typ, time, memo       string
+		id                                 event.ID
+		digest                             uint64
+		dropped, resumes, replayed, unsure bool
+	}
+	c := content{e.Entity, e.Key, e.Type, codec.View(e.Time), "", e.ID, e.Digest, e.Dropped, e.Resumes, e.Replayed, e.Unsure}
+	if e.Entity == event.NotesEntity { // it has no digest
+		c.memo = codec.View(e.Attrs)
+	}
+	return max(maphash.Comparable(hashSeed, c), 1)
+}
+
+// eraOf changes whenever a key's shard may have lost what it had stored.
+func (h *Host) eraOf(key string) uint32 {
+	shard := &h.env.View.Shards[h.env.View.ShardOf(key)]
+	return uint32(shard.Epoch + shard.Resets)
+}
+
+func (h *Host) rememberResult(key string, w *waiting) {
+	r, b := &h.results, w.batch
+	if !b.posted || b.keptAs == 0 && h.env.Now-b.since < rememberAfter {
+		return
+	}
+	if r.age(h.env.Now); r.recent == nil {
+		r.recent = map[uint64]slowResult{}
+	}
+	r.recent[identity(w.event())] = slowResult{h.env.Now, h.eraOf(key), w.result}
+}
+
+// recallResult returns Retry unless an earlier try of the event has had a result that still holds.
+func (h *Host) recallResult(key string, w *waiting) request.Result {
+	r := &h.results
+	if !w.batch.posted || len(r.recent)+len(r.older) == 0 {
+		return request.Retry
+	}
+	id := identity(w.event())
+	known, found := r.recent[id]
+	if !found {
+		known, found = r.older[id]
+	}
+	if !found || known.era != h.eraOf(key) || h.env.Now-known.at >= h.repeatsFor(w.event()) {
+		return request.Retry
+	}
+	return known.result
+}
+
+func (r *slowResults) age(now time.Duration) {
+	if now-r.recentSince >= resultsFor || len(r.recent) >= maxResults {
+		*r = slowResults{older: r.recent, recentSince: now}
+	}
+}
