@@ -62,3 +62,16 @@ func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
 		m.compact()
 	}
 }
+
+// ExtendWaits lets the unready events whose deadlines lie between two times wait until the second. It rewrites the whole state if there are any.
+func (m *Monitor) ExtendWaits(from, until time.Duration) {
+	moved := false
+	for i := range m.waiting.waiters {
+		if w := &m.waiting.waiters[i]; w.deadline >= max(from, 1) && w.deadline < until {
+			w.deadline, moved = until, true
+		}
+	}
+	if moved {
+		m.compact()
+	}
+}

@@ -19,6 +19,8 @@ const (
 	maxCredit = 256
 	// backedUpFor is how long the queue counts as backed up after an event has had to stay in it.
 	backedUpFor = 100 * time.Millisecond
+	// Senders are taken to have a backlog until the queue has been free for backlogFor. That is longer than they pause after a refusal.
+	backlogFor = 2 * time.Second
 	// forgetSenderAfter bounds the memory of senders that have gone.
 	forgetSenderAfter = 10 * time.Second
 )
@@ -48,9 +50,25 @@ type queue struct {
 	limit          int     // the limiter's, at the last tick
 	tickedAt       time.Duration
 	backedUpUntil  time.Duration
+	backlogSince   time.Duration // the start of the latest run of such times
 }
 
 func (q *queue) backedUp(now time.Duration) bool { return now < q.backedUpUntil }
+
+func (q *queue) noteBackedUp(now time.Duration) {
+	if q.backlogSince == 0 || now-q.backedUpUntil >= backlogFor {
+		q.backlogSince = now
+	}
+	q.backedUpUntil = now + backedUpFor
+}
+
+// backlog is since when senders have been held back, or 0. A brief burst does not count.
+func (q *queue) backlog(now time.Duration) time.Duration {
+	if now-q.backedUpUntil >= backlogFor || q.backedUpUntil-q.backlogSince < roundTime {
+		return 0
+	}
+	return q.backlogSince
+}
 
 func (q *queue) add(b *batch) {
 	var id request.Sender

@@ -41,7 +41,7 @@ func (h *Host) Start() {
 		}
 	}
 	if h.queue.events > 0 {
-		h.queue.backedUpUntil = h.env.Now + backedUpFor
+		h.queue.noteBackedUp(h.env.Now)
 	}
 }
 

@@ -172,6 +172,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		m.Rewind(lead)
 		rec.Touched = min(rec.Touched, h.env.Now)
 	}
+	h.allowForBacklog(m, &rec.Header)
 	m.Expire(deadlines)
 	if m.Lacks() {
 		return h.giveUpState(key, rec)

@@ -59,6 +59,9 @@ func (n *Node) HeldSince(key string) time.Duration {
 	return min(n.standing.ofKey(digest), n.standing.ofShard(n.standing.shardOf(digest)))
 }
 
+// Backlog is since when some node has been holding its senders back, or 0 if none is.
+func (n *Node) Backlog() time.Duration { return n.standing.backlog }
+
 // Hears reports whether this node has lately had the result of a round.
 func (n *Node) Hears(now time.Duration) bool { return now-n.standing.newest < limits.RefusedLease }
 

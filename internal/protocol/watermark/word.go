@@ -28,6 +28,13 @@ type mark struct {
 	shards     map[int]time.Duration    // when the oldest waiting event of each arrived
 	keys       map[uint64]time.Duration // likewise, by keyDigest
 	shardCount int
+	// backlog is since when some node has kept senders waiting, or 0.
+	backlog time.Duration
+}
+
+// Backlog says that events may be waiting at their senders, which this node has held back since a time. 0 says nothing.
+func (m *mark) Backlog(since time.Duration) {
+	m.backlog = min(cmp.Or(m.backlog, since), cmp.Or(since, m.backlog))
 }
 
 func lookUp[K comparable](m map[K]time.Duration, k K) time.Duration {
@@ -50,6 +57,7 @@ func (m *mark) shardOf(key uint64) int          { return int(key % uint64(max(m.
 
 func (m *mark) merge(other *mark) {
 	m.through = min(m.through, other.through)
+	m.Backlog(other.backlog)
 	for shard, since := range other.shards {
 		lower(&m.shards, shard, since)
 	}
@@ -168,7 +176,7 @@ const (
 // append encodes a word that has been shortened. Its nodes go as runs of ids.
 func (w *Word) append(b []byte, on leg) []byte {
 	b = codec.Bool(append(b, peerproto.KindWatermark, byte(on)), w.crowded)
-	for _, t := range []time.Duration{w.round, w.through, w.due, w.returning} {
+	for _, t := range []time.Duration{w.round, w.through, w.due, w.returning, w.backlog} {
 		b = peerproto.AppendTime(b, min(t, w.round+slowRound+mostSkew))
 	}
 	var runs [][2]cluster.NodeID
@@ -209,6 +217,7 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	crowded, w := r.Bool(), newWord(peerproto.ReadTime(&r), view)
 	w.crowded = crowded
 	w.through, w.due, w.returning = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
+	w.backlog = peerproto.ReadTime(&r)
 	for range r.Count() {
 		first := r.Below(math.MaxInt32)
 		for i := range r.Below(maxNodes - len(w.nodes)) {

@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -116,4 +117,35 @@ func TestRetriesJoinTheKeptEventsWhichStayWithinTheirRoom(t *testing.T) {
 	}
 	s.Net.Dropped, s.Net.Blocked = nil, nil
 	s.await(limits.HostGiveUp, "the kept events are committed", s.drained)
+}
+
+// The cause is at the end of a sender's backlog, which takes several pending timeouts. The effect comes from a sender with none.
+func TestAnEventInASendersBacklogIsNotMissing(t *testing.T) {
+	s := heldStage(t, 0)
+	reader, box := s.follow(s.home), &outbox{node: s.spares[0], sender: 1}
+	gap := func(key string) event.Event { return ev(key, "x", "s", 2) }
+	marked := func(key string) func() bool {
+		return func() bool {
+			return slices.ContainsFunc(reader.Verdicts, func(v verdict.Verdict) bool { return v.Key == key && v.Outcome == verdict.Inconclusive })
+		}
+	}
+	s.ack(s.home, gap("before"))
+	s.Run(1500 * ms)
+	s.ByteTime = 5 * time.Microsecond
+	acked, began := false, s.Now
+	for i := range 25_000 {
+		box.add(parcel{ev(fmt.Sprint(i), "scanned", "s", 1), func() {}})
+	}
+	box.add(parcel{causeEvent, func() { acked = true }})
+	s.ack(s.spares[1], effectEvent, gap("during"), ev("unanswered", "ask", "s", 1))
+	s.await(3*time.Second, "a gap from before the overload times out", marked("before"))
+	s.await(3*time.Second, "a trigger is overdue", marked("unanswered"))
+	s.await(time.Minute, "the backlog is through", func() bool { return acked })
+	if s.Now-began < 2*s.Pending {
+		t.Fatalf("the backlog took only %v", s.Now-began)
+	}
+	s.await(5*time.Second, "a real gap times out after it", marked("during"))
+	if marked("k")() {
+		t.Error("the effect has not waited for its cause")
+	}
 }

@@ -305,6 +305,11 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsLoseNoAdmittedEvent"},
 	},
 	{
+		name: "backlog-is-ignored", file: "protocol/shard/backlog.go",
+		old: "since != 0 &&", with: "since != 0 && !PLANTED &&",
+		tests: []string{"TestAnEventInASendersBacklogIsNotMissing"},
+	},
+	{
 		name: "earlier-try-is-a-mere-repeat", file: "engine/monitor/earlier.go",
 		old: "if e.Arrived == 0 ||", with: "if PLANTED || e.Arrived == 0 ||",
 		tests: []string{"TestThousandsOfTimelyAnswersCountAfterTheirLateRetries", "TestARetryRightAfterACutKeepsItsFirstArrival"},
