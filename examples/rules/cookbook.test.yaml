@@ -35,18 +35,18 @@ tests:
   - name: two depots pack a box each
     entity: order
     events:
-      - {source: shop, type: picked, attrs: {boxes: 2}}
-      - {source: north, type: packed, after: picked, attrs: {box: 1}}
-      - {source: south, type: packed, after: picked, attrs: {box: 2}}
+      - {source: shop, type: confirmed, attrs: {boxes: 2}}
+      - {source: north, type: packed, after: confirmed, attrs: {box: 1}}
+      - {source: south, type: packed, after: confirmed, attrs: {box: 2}}
     expect: {all-boxes: satisfied}
 
   - name: one box is packed twice, and the other too late
     entity: order
     events:
-      - {source: shop, type: picked, time: 2026-03-02T09:00:00Z, attrs: {boxes: 2}}
-      - {source: north, type: packed, after: picked, attrs: {box: 1}}
+      - {source: shop, type: confirmed, time: 2026-03-02T09:00:00Z, attrs: {boxes: 2}}
+      - {source: north, type: packed, after: confirmed, attrs: {box: 1}}
       - {source: north, type: packed, attrs: {box: 1}}
-      - {source: south, type: packed, after: picked, time: 2026-03-04T09:00:01Z, attrs: {box: 2}}
+      - {source: south, type: packed, after: confirmed, time: 2026-03-04T09:00:01Z, attrs: {box: 2}}
     expect: {all-boxes: overdue}
 
   - name: the delivery keeps only the second promise

@@ -19,8 +19,8 @@ rules:
 
   # All the parts by a deadline, though no event says that the last has come.
   - name: all-boxes
-    when: picked as p
-    until: distinct("packed", attrs.box) >= p.boxes
+    when: confirmed as c
+    until: distinct("packed", attrs.box) >= c.boxes
     within: 2d
 
   # A deadline that each trigger states for itself.

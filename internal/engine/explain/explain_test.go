@@ -139,6 +139,22 @@ func TestCauses(t *testing.T) {
 	}
 }
 
+func TestOpenInstancesSayWhatTheyWaitFor(t *testing.T) {
+	for _, c := range []struct{ rule, history, want string }{
+		{answer + "; order: any", "held a:1", "waits for freed to come within 1m0s"},
+		{answer + "; given: x", "held a:1; x a:2; held a:3; held b:1", "held (a:3) waits for freed"},
+		{parts, `t a:1 {"n":2}; p a:2 {"id":1}`, "is 1, over 1 event; t.n is 2"},
+		{order + "; unlinked: {wait: 5s}", "released a:1", "waits 5s for events that only lack a link"},
+	} {
+		in := input(t, c.rule, c.history)
+		in.Monitor.Verdicts = nil
+		x := Explain(in)
+		if wantParts(t, summary(x), "pending [awaiting]", c.want); len(x.Findings) != 1 {
+			t.Errorf("%s: %+v", c.rule, x.Findings)
+		}
+	}
+}
+
 func TestMisspelledTypesGetAHint(t *testing.T) {
 	for history, want := range map[string]string{
 		"cleared c:1; pain c:2; pain c:3; released c:4": "The rules name paid, and the key has pain (c:2): is it a typing error?",

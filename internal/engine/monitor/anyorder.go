@@ -14,7 +14,11 @@ func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 	if m.history.large() {
 		m.join(c, level.Checks, level.Term, 0, everyLevel)
 	}
+	allowed := g.allowed(rule)
 	for f := m.next(c); f != none; f = m.next(c) {
+		if allowed != allTime && m.history.large() && m.stampsOf(level.Term).skips(c, f, allowed) {
+			continue
+		}
 		if s.evaluator.Work += candidateWork; s.exhausted() {
 			m.giveUp(rule, i)
 			return
@@ -27,4 +31,20 @@ func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 			return
 		}
 	}
+}
+
+// stamps has the times of a term's facts below seen.
+type stamps struct {
+	periods
+	seen int
+}
+
+func (m *Monitor) stampsOf(term *rules.Term) periods {
+	x := &m.search.notesOn(term, guardLayer, true).stamps
+	for ; x.seen < len(m.history.facts) && !m.search.stopped(); x.seen++ {
+		if m.search.visits++; m.matching(term, guardLayer, true).facts.has(x.seen) {
+			x.add(x.seen, periodOf(m.stampOf(x.seen)))
+		}
+	}
+	return x.periods
 }

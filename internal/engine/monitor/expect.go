@@ -15,13 +15,15 @@ type triggerIndex struct {
 	// hopeless has facts that are known to have no instance that an event could still answer,
 	// and answered steps with no open instance at or before them.
 	hopeless, answered set
+	// allowed has the times of the events that can count for the instances.
+	allowed periods
 	// tallies is for an until rule, by instance.
 	tallies map[int]tally
 }
 
 func (x *triggerIndex) reset() {
 	x.instances, x.hopeless, x.answered = x.instances[:0], x.hopeless[:0], x.answered[:0]
-	x.tallies = nil
+	x.allowed, x.tallies = x.allowed[:0], nil
 }
 
 // triggersOf returns the index of such a rule, up to date.
@@ -32,7 +34,9 @@ func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
 			break
 		}
 		if g.fact != none && m.instances.awaits(i) {
-			x := &s.notesOn(m.rules.Rules[g.rules[i-g.first]].When, guardLayer, true).triggers
+			of := m.rules.Rules[g.rules[i-g.first]]
+			x := &s.notesOn(of.When, guardLayer, true).triggers
+			x.allowed.add(int(g.fact), g.allowed(of))
 			for len(x.instances) <= int(g.fact) {
 				x.instances = append(x.instances, none)
 			}
@@ -100,12 +104,12 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 	if rule.AnyOrder {
 		anchor = none
 	}
-	c := &s.spare
+	c, at := &s.spare, periodOf(m.current.time)
 	x := m.openTriggers(c, rule, len(m.history.facts), anchor)
 	if m.worthJoining() {
 		m.join(c, s.plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
 	}
-	for f, i := m.nextOpen(c, x); f != none; f, i = m.nextOpen(c, x) {
+	for f, i := m.nextOpen(c, x, at); f != none; f, i = m.nextOpen(c, x, at) {
 		if s.exhausted() {
 			return false
 		}

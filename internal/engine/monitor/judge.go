@@ -170,6 +170,10 @@ func (m *Monitor) expireInstance(i int) {
 
 // sayExpired writes the message for a trigger that has waited in vain, and returns the rest of its verdict.
 func (m *Monitor) sayExpired(rule *rules.Rule, trigger int) (verdict.Outcome, verdict.Reason) {
+	if rule.Unlinked && m.mayLackEvents() {
+		m.out.say("its past has no match, and the monitor may have lost events that only lack a link")
+		return verdict.Inconclusive, verdict.MissingEvent
+	}
 	if rule.Unlinked {
 		current := m.current.links
 		m.current.links = m.linksTo(trigger)

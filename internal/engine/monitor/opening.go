@@ -88,8 +88,12 @@ func (m *Monitor) openTriggers(c *cursor, rule *rules.Rule, limit, anchor int) *
 func (m *Monitor) oldestOpen() int { return max(int(m.instances.groupOf(m.instances.first).fact), 0) }
 
 // nextOpen returns the next trigger of such a cursor that has an open instance, and that instance. Both are none at the end.
-func (m *Monitor) nextOpen(c *cursor, x *triggerIndex) (f, i int) {
+// It leaves out most of those for which an event of some time can't count.
+func (m *Monitor) nextOpen(c *cursor, x *triggerIndex, at period) (f, i int) {
 	for f = m.next(c); f != none; f = m.next(c) {
+		if x.allowed.skips(c, f, at) {
+			continue
+		}
 		if i = x.open(&m.instances, f); i != none {
 			m.search.evaluator.Work += candidateWork
 			return f, i

@@ -332,7 +332,8 @@ func TestVerdictsEqualBruteForce(t *testing.T) {
 }
 
 func FuzzState(f *testing.F) {
-	r := compile(f, append(parcelRules, "when: a as t; require: a as x -> not c -> b as y, c; where: x.n == y.n && t.n > 0", "never: a[attrs.ok] || b", "when: b; expect: c; within: 1s")...)
+	r := compile(f, append(parcelRules, "when: a as t; require: a as x -> not c -> b as y, c; where: x.n == y.n && t.n > 0", "never: a[attrs.ok] || b", "when: b; expect: c; within: 1s",
+		"when: a as t; expect: b; order: any; within: {expr: t.n}", `when: c; given: a; until: count("b") > 2; within: 1s`, "when: b; require: a -> c; unlinked: {wait: 1s}\nstarts: [a]")...)
 	g := &generator{Rand: rand.New(rand.NewPCG(1, 1)), values: 3}
 	more := append(parcel(), g.history(30, true)...)
 	for _, events := range [][]event.Event{more[:8], more[15:], g.history(20, true), g.history(100, false)} {

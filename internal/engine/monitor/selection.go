@@ -42,6 +42,8 @@ type notes struct {
 	// triggers is for the trigger of a rule that waits.
 	triggers triggerIndex
 	total    runningTotal
+	loose    looseEnds
+	stamps   stamps
 	timeline timeline
 }
 
@@ -65,7 +67,7 @@ func (all *byTerm[T]) at(term int, l layer, sure bool) *T {
 func (s *search) notesOn(term *rules.Term, l layer, sure bool) *notes {
 	n := s.notes.at(term.Index, l, sure)
 	if n.epoch != s.epoch {
-		n.epoch, n.kinds = s.epoch, kinds{}
+		n.epoch, n.kinds, n.stamps, n.loose = s.epoch, kinds{}, stamps{}, looseEnds{}
 		n.triggers.reset()
 		n.precedents.reset()
 		n.total.reset()

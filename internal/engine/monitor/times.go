@@ -28,11 +28,16 @@ func (c *arrival) stamp() {
 
 // outOfTime reports whether a fact's own time is too far from that of a group's trigger.
 func (m *Monitor) outOfTime(rule *rules.Rule, g *instanceGroup, f int) bool {
-	if g.triggered.IsZero() {
-		return false
-	}
+	return !g.triggered.IsZero() && g.excludes(rule, m.stampOf(f))
+}
+
+// stampOf returns a fact's own time, which may be zero.
+func (m *Monitor) stampOf(f int) time.Time {
 	stamp := m.valuesOf(f)[m.typeOf(f).Stamp:]
-	return !stamp[0].Missing() && g.excludes(rule, time.Unix(stamp[0].Int(), stamp[1].Int()))
+	if stamp[0].Missing() {
+		return time.Time{}
+	}
+	return time.Unix(stamp[0].Int(), stamp[1].Int())
 }
 
 // excludes reports whether a time is too far from the trigger's own.

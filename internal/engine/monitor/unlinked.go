@@ -9,6 +9,9 @@ import "rove.example/rove/internal/engine/rules"
 // ButForLinks ends the message of a linkable match.
 const ButForLinks = ", but for missing links"
 
+// mayLackEvents reports whether an event that was acknowledged, and could be ready, may be missing among the facts.
+func (m *Monitor) mayLackEvents() bool { return m.flags&forgetful != 0 || m.history.blind }
+
 // judgeLinkable ends the open instances that have a linkable match with the current event in the role of a step.
 func (m *Monitor) judgeLinkable(role *rules.Role) {
 	rule, s, f := role.Rule, &m.search, len(m.history.facts)-1
@@ -26,7 +29,7 @@ func (m *Monitor) judgeLinkable(role *rules.Role) {
 		m.pickFact(&s.picks[at], role.Term, f)
 		m.join(&s.triggers, plan.Levels[at].Checks, rule.When, rules.Trigger, 1<<at)
 	}
-	for _, i := m.nextOpen(&s.triggers, x); i != none && !s.stopped(); _, i = m.nextOpen(&s.triggers, x) {
+	for _, i := m.nextOpen(&s.triggers, x, allTime); i != none && !s.stopped(); _, i = m.nextOpen(&s.triggers, x, allTime) {
 		m.seekLinkable(rule, i, at)
 	}
 }
@@ -36,14 +39,14 @@ func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
 	s, plan := &m.search, rule.Plans[0]
 	s.start(plan, false)
 	m.pickFact(&s.trigger, rule.When, int(m.instances.groupOf(i).fact))
-	for k := range plan.Levels {
-		if s.levels[k].among = m.matching(plan.Levels[k].Term, guardLayer, false); s.levels[k].among.newest == none {
-			return
-		}
-	}
 	if s.fixed = 0; newest != none {
 		s.fixed = 1 << newest
 		m.pickFact(&s.picks[newest], plan.Levels[newest].Term, len(m.history.facts)-1)
+	}
+	for k := 1; k < len(plan.Levels); k++ {
+		if k != newest && m.next(m.openLinkable(k, s.fixed)) == none {
+			return
+		}
 	}
 	switch found := m.fillLinkable(0); {
 	case s.exhausted():
@@ -65,7 +68,7 @@ func (m *Monitor) fillLinkable(i int) bool {
 	case s.fixed == 1<<i:
 		return m.tryLinkable(i)
 	}
-	c := m.openLinkable(i)
+	c := m.openLinkable(i, 1<<i-1|s.fixed)
 	for f := m.next(c); f != none && !s.exhausted(); f = m.next(c) {
 		if m.pickFact(&s.picks[i], s.plan.Levels[i].Term, f); m.tryLinkable(i) {
 			return true
@@ -74,24 +77,31 @@ func (m *Monitor) fillLinkable(i int) bool {
 	return false
 }
 
-// openLinkable starts level i's cursor, given the earlier levels and the fixed one.
-func (m *Monitor) openLinkable(i int) *cursor {
+// openLinkable starts level i's cursor, given the picks of the known levels.
+func (m *Monitor) openLinkable(i int, known uint64) *cursor {
 	s := &m.search
 	step, l, limit := &s.plan.Levels[i], &s.levels[i], len(m.history.facts)
-	if step.Twin != rules.None {
+	isKnown := func(level int) bool { return level != rules.None && known>>level&1 != 0 }
+	if isKnown(step.Twin) {
 		limit = s.picks[step.Twin].fact
 	}
 	c := &l.candidates
+	l.among = m.matching(step.Term, guardLayer, false)
 	m.open(c, l.among, limit, none, nil)
-	if l.dropped = l.dropped[:0]; step.Not != nil {
-		l.dropped = m.appendShadow(l.dropped, s.factAt(step.Next), m.matching(step.Not, guardLayer, true))
+	if step.Not != nil && (step.Next == rules.Trigger || isKnown(step.Next)) {
+		l.dropped = m.appendShadow(l.dropped[:0], s.factAt(step.Next), m.matching(step.Not, guardLayer, true))
+	} else {
+		l.dropped = l.dropped.emptied(len(l.among.facts))
+	}
+	if m.dropUnlinkable(i); isKnown(step.Next) {
+		m.dropFollowers(l, step)
 	}
 	if s.plan.Scope != nil {
 		c.floor = m.hide(&l.dropped, s.plan.Scope, step.Term, false)
 	}
 	c.skip = l.dropped
 	for k := i; k < len(s.plan.Levels) && m.history.large(); k++ {
-		m.join(c, s.plan.Levels[k].Checks, step.Term, i, 2<<i-1|s.fixed)
+		m.join(c, s.plan.Levels[k].Checks, step.Term, i, known|1<<i)
 	}
 	return c
 }

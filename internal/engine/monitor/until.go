@@ -33,12 +33,12 @@ func (m *Monitor) count(role *rules.Role, f int) {
 	rule, s := role.Rule, &m.search
 	m.allowSearch()
 	s.sure, s.answers = true, s.answers[:0]
-	x := m.openTriggers(&s.triggers, rule, f, f)
+	x, at := m.openTriggers(&s.triggers, rule, f, f), periodOf(m.stampOf(f))
 	if m.worthJoining() {
 		m.pickFact(&s.own, role.Term, f)
 		m.join(&s.triggers, rule.Assertion.TotalOf(role.Term).Checks, rule.When, rules.Trigger, everyLevel)
 	}
-	for t, i := m.nextOpen(&s.triggers, x); t != none; t, i = m.nextOpen(&s.triggers, x) {
+	for t, i := m.nextOpen(&s.triggers, x, at); t != none; t, i = m.nextOpen(&s.triggers, x, at) {
 		if s.exhausted() {
 			m.overran(rule)
 			break

@@ -28,11 +28,20 @@ func example(t *testing.T, name string) string {
 }
 
 func TestTheExamplePasses(t *testing.T) {
-	set := parseRules(t, example(t, "parcel.yaml"))
+	passes(t, "parcel")
+}
+
+func TestTheCookbookPasses(t *testing.T) {
+	passes(t, "cookbook")
+}
+
+func passes(t *testing.T, name string) {
+	t.Helper()
+	set := parseRules(t, example(t, name+".yaml"))
 	if warnings := Lint(set); len(warnings) > 0 {
 		t.Errorf("warnings: %v", warnings)
 	}
-	file, err := Parse([]byte("\ufeff" + strings.ReplaceAll(example(t, "parcel.test.yaml"), "\n", "\r\n")))
+	file, err := Parse([]byte("\ufeff" + strings.ReplaceAll(example(t, name+".test.yaml"), "\n", "\r\n")))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -115,6 +124,22 @@ rules:
   - {name: a, never: "x, y"}
 `)), `"ends" has shippd, which is almost shipped`, `line 7: rule "c": type piad is almost paid`, `the same as rule "a"`,
 		"first asked can never satisfy it", `the opposite of rule "d"`, `entity "loan": it has no "ends"`)
+}
+
+func TestLintTellsRulesApartByEveryField(t *testing.T) {
+	expectWarnings(t, Lint(parseRules(t, `
+entity: order
+starts: [plaecd]
+ends: [closed]
+rules:
+  - {name: a, when: placed, expect: paid, within: 366d}
+  - {name: b, when: placed, expect: paid, within: 366d, order: any}
+  - {name: c, when: placed, expect: paid, within: {expr: attrs.seconds}}
+  - {name: d, when: paid, require: placed}
+  - {name: e, when: paid, require: placed, unlinked: {wait: 1s}}
+  - {name: f, when: paid, forbid: placed, given: gift}
+  - {name: g, when: paid, require: paid, given: split}
+`)), `"starts" has plaecd, which is almost placed`)
 }
 
 func TestSurvey(t *testing.T) {

@@ -96,10 +96,12 @@ func (r *race) check(w *World, v verdict.Verdict) {
 }
 
 // raceDeadlines sends answers on both sides of their deadlines through a storm.
-func raceDeadlines(seed uint64) error {
+func raceDeadlines(seed uint64) error { return raceDeadlinesOf(raceRules, seed) }
+
+func raceDeadlinesOf(rules string, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, 2))
 	w := New(Options{Seed: seed, Nodes: pick(random, 3, 3, 4, 5, 5, 8, 8, 20), Shards: pick(random, 1, 4, 12), Timeouts: Timeouts, Log: seedLog()})
-	if err := w.Found(raceRules); err != nil {
+	if err := w.Found(rules); err != nil {
 		return err
 	}
 	races, open := map[string]*race{}, 0

@@ -12,16 +12,19 @@ import (
 // timeoutSlack is how much sooner than a timeout an event must be answered for its absence to be no cause.
 const timeoutSlack = time.Second
 
+// awaitedBy has the types that each rule with a "within" waits for.
+var awaitedBy = map[string][]string{"answered": {"end"}, "chosen": {"end"}, "stated": {"end"}, "paired": {"b"}, "complete": {"b", "end"}}
+
 // heldUp reports whether a verdict's timeout may rightly have run out, since an event that it waited for was answered too late.
 func (l *Workload) heldUp(k *key, v verdict.Verdict) bool {
-	// The rules have one "within", which waits for an end. That is judged once its own past has come.
+	// What a "within" waits for is judged once its own past has come.
 	timeout, awaited := min(l.world.Pending, within), map[event.ID]bool{}
 	switch v.Reason {
 	case verdict.MissingEvent:
 		k.addPast(v.Trigger, awaited)
-	case verdict.Overdue:
+	case verdict.Overdue, verdict.NoStart:
 		for _, e := range k.events {
-			if e.Type == "end" {
+			if slices.Contains(awaitedBy[v.Rule], e.Type) {
 				k.addPast(e.ID, awaited)
 			}
 		}

@@ -282,6 +282,42 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsPassNoLateAnswer"}, scenario: "late-answers",
 	},
 	{
+		name: "late-event-completes-a-total", file: "engine/monitor/times.go",
+		old:   "return isLate(m.instances.arrivalOf(f),",
+		with:  "return !PLANTED && isLate(m.instances.arrivalOf(f),",
+		tests: []string{"TestRandomFaultsPassNoLateAnswerInAnyForm"},
+	},
+	{
+		name: "earlier-answer-is-overlooked", file: "engine/monitor/opening.go",
+		old: "case rule.AnyOrder:", with: "case rule.AnyOrder && !PLANTED:",
+		tests: []string{"TestRandomFaultsWithEveryForm"},
+	},
+	{
+		name: "hop-forgets-a-tally", file: "engine/monitor/until.go",
+		old: "if !known {", with: "if !known { trigger := trigger; if PLANTED { trigger = max(trigger, len(m.history.facts)-2) }",
+		tests: []string{"TestRandomFaultsWithEveryForm"},
+	},
+	{
+		name: "given-takes-no-start-for-no-past", file: "engine/monitor/given.go",
+		old: "found == rules.False && c.mayLackPast()", with: "found == rules.False && c.mayLackPast() && !PLANTED",
+		tests: []string{"TestRandomFaultsWithEveryForm"},
+	},
+	{
+		name: "stated-deadline-is-stretched", file: "engine/monitor/opening.go",
+		old: "in.stated, wait = stated, stated", with: "if in.stated, wait = stated, stated; PLANTED { wait *= 2 }",
+		tests: []string{"TestRandomFaultsPassNoLateAnswerInAnyForm"},
+	},
+	{
+		name: "start-covers-earlier-events", file: "engine/monitor/starts.go",
+		old: "ready > 0 {", with: "ready > 0 && !PLANTED {",
+		tests: []string{"TestRandomFaultsWithEveryForm"},
+	},
+	{
+		name: "lost-link-becomes-a-violation", file: "engine/monitor/judge.go",
+		old: "rule.Unlinked && m.mayLackEvents()", with: "rule.Unlinked && m.mayLackEvents() && !PLANTED",
+		tests: []string{"TestRandomFaultsWithEveryForm"},
+	},
+	{
 		name: "unready-answer-is-never-late", file: "engine/monitor/waiting.go",
 		old:   "c.time, c.late = w.time, w.late",
 		with:  "if c.time, c.late = w.time, w.late; PLANTED { c.late = 0 }",

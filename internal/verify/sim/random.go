@@ -35,7 +35,9 @@ func shuffled[T any](r *rand.Rand, list []T) []T {
 }
 
 // RunSeed runs one random cluster under load and faults, heals it, and checks every promise.
-func RunSeed(seed uint64, log io.Writer) error {
+func RunSeed(seed uint64, log io.Writer) error { return runRules(Rules, seed, log) }
+
+func runRules(rules string, seed uint64, log io.Writer) error {
 	r := rand.New(rand.NewPCG(seed, 1))
 	o := Options{Seed: seed, Nodes: pick(r, 3, 3, 4, 5, 5, 5, 6, 8), Shards: pick(r, 1, 2, 4, 12), Log: log, Timeouts: Timeouts}
 	mix := Mix{Keys: 40, MaxEvents: 11, Hot: 0.05, Gaps: 0.15}
@@ -66,7 +68,7 @@ func RunSeed(seed uint64, log io.Writer) error {
 	}
 	w.Pace.Every = pick(r, 0, 600*time.Microsecond, 5*time.Millisecond)
 	w.Takeovers = pick(r, 0, 0, 0.03, 0.3)
-	if err := w.Found(Rules); err != nil {
+	if err := w.Found(rules); err != nil {
 		return err
 	}
 	l := NewWorkload(w)
