@@ -147,7 +147,14 @@ func TestOpenInstancesSayWhatTheyWaitFor(t *testing.T) {
 		{order + "; unlinked: {wait: 5s}", "released a:1", "waits 5s for events that only lack a link"},
 	} {
 		in := input(t, c.rule, c.history)
-		in.Monitor.Verdicts = nil
+		var m monitor.Monitor
+		if err := m.Load(in.Rules, "P1", nil); err != nil {
+			t.Fatal(err)
+		}
+		for i := range in.Arrivals {
+			m.Fold(&in.Arrivals[i].Event, 1, 1)
+		}
+		in.Monitor.Verdicts, in.Reach = m.Verdicts(), m.Reach()
 		x := Explain(in)
 		if wantParts(t, summary(x), "pending [awaiting]", c.want); len(x.Findings) != 1 {
 			t.Errorf("%s: %+v", c.rule, x.Findings)

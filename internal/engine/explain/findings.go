@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
@@ -30,7 +29,6 @@ type inquiry struct {
 	prefixes  map[*rules.Term]*big.Int
 	messages  map[*rules.Rule]*regexp.Regexp
 	starts    []string
-	instances func() map[verdict.Instance]bool // see findInstances
 
 	// The finding in hand.
 	finding *schema.Finding
@@ -69,13 +67,16 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 	judged := !slices.ContainsFunc(in.Monitor.Verdicts, func(v verdict.Verdict) bool { return v.Reason == verdict.Expired })
 	if in.Rules != nil && judged {
 		q.starts = in.Rules.Starts
-		q.instances = sync.OnceValue(func() map[verdict.Instance]bool { return q.findInstances(in.Rules) })
+		undecided := in.Reach.Undecided()
 		for _, rule := range in.Rules.Rules {
 			byName[rule.Name], definitions[rule.Name] = rule, clip(rule.Definition(), maxQuoted)
 			if in.Rules.Withdrawn(rule) {
 				continue
 			}
-			for _, v := range q.open(in, rule, decided) {
+			for _, v := range q.open(rule, decided) {
+				if rule.Given != nil && !v.stuck && !undecided(rule, v.ID) {
+					continue // its past gave it no instance
+				}
 				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending})
 			}
 		}
@@ -97,12 +98,12 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 }
 
 // open lists the triggers of a rule that have no verdict.
-func (q *inquiry) open(in *Input, rule *rules.Rule, decided map[verdict.Instance]bool) []*vertex {
+func (q *inquiry) open(rule *rules.Rule, decided map[verdict.Instance]bool) []*vertex {
 	if rule.When == nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(q.eventsOf(rule.When).possible), func(v *vertex) bool {
-		return decided[verdict.Instance{Rule: rule.Name, Trigger: v.ID}] || !q.hasInstance(in, rule, v)
+		return decided[verdict.Instance{Rule: rule.Name, Trigger: v.ID}]
 	})
 }
 

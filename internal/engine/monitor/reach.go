@@ -1,12 +1,17 @@
 package monitor
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
 )
 
 // Reach says how far each source had come in a monitor. It has hashes for names, which may be long.
+// It also has a hash, with the seq 0, for each open instance of a rule with a Given, which no event shows by itself.
 type Reach []byte
 
 // Reach leaves out a source whose name is not at hand. The result is the caller's to keep.
@@ -16,7 +21,36 @@ func (m *Monitor) Reach() (r Reach) {
 			r = codec.Uint(codec.Fixed64(r, xxhash.Sum64String(s.name)), s.top)
 		}
 	}
+	if !slices.ContainsFunc(m.rules.Rules, func(rule *rules.Rule) bool { return rule.Given != nil }) {
+		return r
+	}
+	for i, g := range m.instances.openFrom(m.instances.first) {
+		if rule := m.rules.Rules[g.rules[i-g.first]]; rule.Given != nil && len(r) < maxReach {
+			at := m.history.placeOf(int(g.fact))
+			r = append(codec.Fixed64(r, hashOfInstance(rule, event.ID{Source: m.history.sources[at.source].name, Seq: at.seq})), 0)
+		}
+	}
 	return r
+}
+
+// maxReach is the size from which a Reach takes no more instances.
+const maxReach = 256 << 10
+
+func hashOfInstance(rule *rules.Rule, trigger event.ID) uint64 {
+	return xxhash.Sum64(append(codec.Uint(codec.Uint(nil, rule.Index), trigger.Seq), trigger.Source...))
+}
+
+// Undecided returns a test for whether a trigger of a rule with a Given had an open instance, or had yet to arrive.
+func (r Reach) Undecided() func(rule *rules.Rule, trigger event.ID) bool {
+	tops := map[uint64]uint64{}
+	for in := codec.NewReader(r); in.Len() > 0 && in.Err() == nil; {
+		hash := in.Fixed64()
+		tops[hash] = in.Uint()
+	}
+	return func(rule *rules.Rule, trigger event.ID) bool {
+		_, open := tops[hashOfInstance(rule, trigger)]
+		return open || trigger.Seq > tops[xxhash.Sum64String(trigger.Source)]
+	}
 }
 
 // Beyond counts the sources that had come further than the given highest seqs.

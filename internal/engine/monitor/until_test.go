@@ -59,7 +59,7 @@ func TestWaitingRulesDoNotTakeQuadraticWork(t *testing.T) {
 	for spec, sources := range map[string]int{
 		"expect: a as a; order: any; where: a.n == -t.n; within: 9d":   2,
 		"expect: a; order: any; within: 1s":                            2,
-		`until: count("a", attrs.n == t.n + 1) > 1; within: 9d`:        1,
+		`until: count("a", attrs.pair == t.pair) > 1; within: 9d`:      1,
 		`until: distinct("a", attrs.n) > 99; within: 10m`:              1,
 		"given: a as a; where: a.n == -t.n; expect: a; within: 9d":     1,
 		"require: a as a; where: a.n == -t.n; unlinked: {wait: 1s}":    2,
@@ -71,7 +71,7 @@ func TestWaitingRulesDoNotTakeQuadraticWork(t *testing.T) {
 			for i := range events {
 				m.Fold(new(sealed(event.Event{
 					ID: event.ID{Source: fmt.Sprint("s", i%sources), Seq: uint64(1 + i/sources)}, Type: "ta"[i%2:][:1],
-					Attrs: fmt.Appendf(nil, `{"n":%d}`, i), Replayed: true, Time: fmt.Append(nil, 60*(1+i)),
+					Attrs: fmt.Appendf(nil, `{"n":%d,"pair":%d}`, i, i/2), Replayed: true, Time: fmt.Append(nil, 60*(1+i)),
 				})), 0, timeout)
 			}
 			return m.search.effort()

@@ -74,7 +74,7 @@ func reasonsIn(output string) (lines []string) {
 func TestEveryFormOfRuleOutlivesANode(t *testing.T) {
 	u := newUser(t)
 	cluster := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "16"}})
-	u.run(0, loanRules, "rules", "put", "-")
+	u.run(0, loanRules, "rules", "put", "--remove-entities", "-")
 	halves, want := loans()
 	u.run(0, halves[0], "emit", "--url", cluster.URLs()[0], "-")
 	cluster.Nodes[0].Kill()
