@@ -24,7 +24,7 @@ func pebbleOptions(options Options, h *health) *pebble.Options {
 		DisableWAL:          true,
 		MemTableSize:        256 << 10, // nothing writes it: tables are ingested
 		MaxOpenFiles:        fdlimit.OfProcess().Tables,
-		CacheSize:           400 << 20,
+		CacheSize:           2 << 20,
 		BytesPerSync:        blockio.TrickleBytes,
 		// Every checkpoint's file spans all keys, so each merge rewrites the level below: merge seldom.
 		L0CompactionThreshold: 32,
