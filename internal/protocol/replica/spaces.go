@@ -80,21 +80,14 @@ func ShardOf(space disk.Space) (shard int, ok bool) {
 	return shard, ok
 }
 
-// Erasable tells the store which tables may hold keys or attributes.
-func Erasable(space disk.Space) bool {
-	_, kind, ok := splitSpace(space)
-	return kind != tombstonesTable && (ok || space < endOfRingSpaces)
-}
-
-// Filtering tells the store which tables are asked for keys that they lack. A birth asks that of the
-// monitors and that of the tombstones. The first stays filtered at any size, so a birth costs at most one read.
-func Filtering(space disk.Space) disk.Filtering {
+// FamilyOf tells the store how a table is used. A birth asks the monitors and the tombstones for a key that they lack.
+func FamilyOf(space disk.Space) disk.Family {
 	switch _, kind, _ := splitSpace(space); kind {
 	case tombstonesTable:
-		return disk.BoundedFilter
+		return disk.Hashed
 	case batchesTable:
-		return disk.NoFilter
+		return disk.Ordered
 	default:
-		return disk.GrowingFilter
+		return disk.Named
 	}
 }

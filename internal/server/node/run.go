@@ -138,9 +138,9 @@ func run(ctx context.Context, cfg Config) error {
 	reserve := room.NewReserve(cfg.Dir)
 	defer reserve.Close()
 	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
-		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, MakeRoom: reserve.Release, Log: cfg.Log, Filtering: replica.Filtering, Erasable: replica.Erasable,
-		CacheBytes: cfg.Memory.Rows(),
-		Failed:     func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
+		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, MakeRoom: reserve.Release, Log: cfg.Log, FamilyOf: replica.FamilyOf,
+		CacheBytes: cfg.Memory.Rows(), TableBytes: cfg.Memory.Tables(),
+		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
 	})
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 	const spaces = 100
 	large, fs := noise(5<<20), &countingFS{FS: vfs.NewMem()}
-	o := Options{fs: fs, Filtering: func(disk.Space) disk.Filtering { return disk.NoFilter }, segmentBytes: 256 << 10, CacheBytes: 1}
+	o := Options{fs: fs, FamilyOf: func(disk.Space) disk.Family { return disk.Ordered }, segmentBytes: 256 << 10, CacheBytes: 1}
 	s := must(reopen("data", o))
 	for i := range 3 {
 		s.Put(0, "first", []byte{byte(i)})

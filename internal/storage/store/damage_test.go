@@ -79,10 +79,11 @@ func TestDamageIsRefusedByName(t *testing.T) {
 		{hotName(last.number), os.Remove, "is missing"},
 		{hotName(last.number), func(path string) error { return os.Truncate(path, 10) }, "truncated"},
 		{hotName(last.number), flip(5), "corrupt"},
-		{tablesName, os.RemoveAll, "does not exist"},
-		{inTables("*.sst"), os.Remove, ""},
-		{inTables("*.sst"), halve, ""},
-		{inTables("MANIFEST*"), os.Remove, ""},
+		{tablesName, os.RemoveAll, "no such file"},
+		{inTables("*.rows"), os.Remove, ""},
+		{inTables("*.rows"), halve, ""},
+		{inTables("CONTENTS"), os.Remove, ""},
+		{inTables("CONTENTS"), flip(3), "corrupt"},
 	} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			dir := t.TempDir()
@@ -92,7 +93,7 @@ func TestDamageIsRefusedByName(t *testing.T) {
 			if err := c.damage(filepath.Join(dir, c.file)); err != nil {
 				t.Fatal(err)
 			}
-			name := strings.TrimSuffix(filepath.Base(c.file), ".sst")
+			name := filepath.Base(c.file)
 			for range 2 { // a refusal must not make the damage look fine
 				_, err := reopen(dir, o)
 				if err == nil || !strings.Contains(err.Error(), name) || !strings.Contains(err.Error(), c.says) {

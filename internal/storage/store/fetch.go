@@ -30,6 +30,7 @@ type fetches struct {
 	ended    []disk.Read         // adopted, and not reported yet
 	fetchers sync.WaitGroup
 	anyDone  atomic.Bool
+	scratch  [4 << 10]byte
 
 	mu            sync.Mutex
 	waiting, done []fetch
@@ -46,7 +47,7 @@ func (s *Store) Fetch(space disk.Space, key string) disk.Read {
 	if _, begun := f.begun[hash]; begun {
 		return disk.Read(hash)
 	}
-	if !s.mayBeCold(space, key) || len(f.begun) >= maxFetches {
+	if !s.mayBeCold(space, key) || s.fetchAtOnce(space, key, hash) || len(f.begun) >= maxFetches {
 		return 0
 	}
 	f.begun[hash] = struct{}{}
@@ -58,6 +59,18 @@ func (s *Store) Fetch(space disk.Space, key string) disk.Read {
 		f.fetchers.Go(s.fetchAll)
 	}
 	return disk.Read(hash)
+}
+
+// fetchAtOnce caches a key's value or its absence, unless that would wait for the disk.
+func (s *Store) fetchAtOnce(space disk.Space, key string, hash uint64) bool {
+	if s.scans > 0 {
+		return false
+	}
+	value, done := s.cold.TryGet(s.fetches.scratch[:], space, key)
+	if done {
+		s.cache.addCold(space, key, hash, value)
+	}
+	return done
 }
 
 // Fetched implements disk.Disk.

@@ -14,12 +14,13 @@ func coldStore(t *testing.T) (*Store, <-chan struct{}) {
 	t.Helper()
 	o, fetched := tiny(vfs.NewMem()), make(chan struct{}, 1)
 	o.CacheBytes, o.Fetched = 1, func() { fetched <- struct{}{} }
-	o.Filtering = func(disk.Space) disk.Filtering { return disk.NoFilter } // so an absent key takes a read too
+	o.FamilyOf = func(disk.Space) disk.Family { return disk.Ordered } // so an absent key takes a read too
 	s, err := reopen("data", o)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = s.Close() })
+	s.Put(1, "0", []byte("first"))
 	s.Put(1, "b", []byte("old"))
 	spillAll(s)
 	return s, fetched

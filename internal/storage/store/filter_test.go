@@ -58,7 +58,7 @@ func TestFilterGrowsWithItsKeys(t *testing.T) {
 
 // BenchmarkAbsentTombstone reports what a birth's read costs on an aged store, and the bytes of a tombstone. Give it -benchtime 20000x.
 func BenchmarkAbsentTombstone(b *testing.B) {
-	s := must(reopen(b.TempDir(), Options{Filtering: func(disk.Space) disk.Filtering { return disk.BoundedFilter }}))
+	s := must(reopen(b.TempDir(), Options{FamilyOf: func(disk.Space) disk.Family { return disk.Hashed }}))
 	defer s.Close()
 	bury(s, *tombstones)
 	r, key := rand.New(rand.NewPCG(2, 2)), new([8]byte)

@@ -16,8 +16,6 @@ import (
 const (
 	// partsWaiting bounds what an import has been given and has not read.
 	partsWaiting = 32
-	// rowsPerBatch bounds the hashes that wait for the filters.
-	rowsPerBatch = 1 << 17
 	// anyKey stands for a table's limit while that is not known.
 	anyKey = "\xff"
 )
@@ -53,7 +51,6 @@ type importer struct {
 	part, unread []byte
 	limits       [][]byte // just above each table's last key
 	batch        *cold.Batch
-	rows         int
 }
 
 // Import implements disk.Disk.
@@ -141,14 +138,11 @@ func (m *importer) run() error {
 
 func (m *importer) add(table int, key, value []byte) error {
 	if m.batch == nil {
-		m.batch = m.store.cold.Begin()
+		m.batch = m.store.cold.BeginBulk()
 	}
 	m.batch.Put(m.spaces[table], codec.View(key), value)
 	m.limits[table] = append(append(m.limits[table][:0], key...), 0)
-	if m.rows++; m.rows%rowsPerBatch == 0 {
-		return m.commit()
-	}
-	return nil
+	return m.batch.Err()
 }
 
 func (m *importer) commit() (err error) {

@@ -132,7 +132,7 @@ func (m model) check(t *testing.T, s *Store) {
 
 // tiny makes a store spill, checkpoint and reuse segments all the time.
 func tiny(fs vfs.FS) Options {
-	return Options{fs: fs, segmentBytes: 32 << 10, CacheBytes: 16 << 10, WALBytes: 64 << 10, Erasable: firstTables, Filtering: anyFiltering}
+	return Options{fs: fs, segmentBytes: 32 << 10, CacheBytes: 16 << 10, WALBytes: 64 << 10, FamilyOf: anyFamily}
 }
 
 // reopen opens a store and replays its changes, which must follow on from its checkpoint.
@@ -273,6 +273,4 @@ func TestTablesMatchAModel(t *testing.T) {
 	}
 }
 
-func anyFiltering(space disk.Space) disk.Filtering { return disk.Filtering(space % 3) }
-
-func firstTables(space disk.Space) bool { return space < 8 }
+func anyFamily(space disk.Space) disk.Family { return disk.Family(space % 3) }

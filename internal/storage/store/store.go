@@ -27,6 +27,7 @@ import (
 
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/base/memory"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/storage/cold"
 )
@@ -47,10 +48,10 @@ type Options struct {
 	// MakeRoom is called, from any goroutine, when the disk is full. If it reports that it has freed nothing, the write waits.
 	MakeRoom func() bool
 	Log      *slog.Logger
-	// Filtering gives each table its kind of filter: disk.GrowingFilter unless set.
-	Filtering func(disk.Space) disk.Filtering
-	// Erasable reports whether a table holds anything worth erasing. Unless it is set, all do.
-	Erasable func(disk.Space) bool
+	// FamilyOf gives each table its family: disk.Named unless set.
+	FamilyOf func(disk.Space) disk.Family
+	// TableBytes is the memory for the indexes and filters of the entries on disk: that of the default budget unless set.
+	TableBytes int
 	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
@@ -76,14 +77,12 @@ func (o Options) withDefaults() Options {
 	if o.MakeRoom == nil {
 		o.MakeRoom = func() bool { return false }
 	}
-	if o.Erasable == nil {
-		o.Erasable = func(disk.Space) bool { return true }
-	}
-	if o.Filtering == nil {
-		o.Filtering = func(disk.Space) disk.Filtering { return disk.GrowingFilter }
+	if o.FamilyOf == nil {
+		o.FamilyOf = func(disk.Space) disk.Family { return disk.Named }
 	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
+	o.TableBytes = cmp.Or(o.TableBytes, memory.Default.Tables())
 	o.WALBytes = cmp.Or(o.WALBytes, 128<<20)
 	o.CheckpointAge = cmp.Or(o.CheckpointAge, time.Minute)
 	o.fs = cmp.Or(o.fs, vfs.Default)
@@ -150,8 +149,8 @@ func (s *Store) open() (err error) {
 	fresh := format == 0
 	s.format = cmp.Or(format, cluster.OldestFormat)
 	s.cold, err = cold.Open(cold.Options{
-		FS: s.dir.fs, Dir: s.dir.file(tablesName), Fresh: fresh, Failed: s.health.fail, Log: s.opts.Log,
-		Filtering: s.opts.Filtering, Erasable: s.opts.Erasable, Activity: s.activity,
+		FS: s.dir.fs, Dir: s.dir.file(tablesName), Fresh: fresh, Failed: s.health.fail,
+		FamilyOf: s.opts.FamilyOf, Memory: s.opts.TableBytes, Activity: s.activity,
 	})
 	if err != nil {
 		return err

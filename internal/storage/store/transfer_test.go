@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -87,17 +88,25 @@ func filledStore(o Options, dir string, rows, valueBytes int) *Store {
 	return s
 }
 
-func TestAnImportThatIsCutShortLeavesNothing(t *testing.T) {
+func TestAnImportThatIsCancelledLeavesNothing(t *testing.T) {
 	t.Parallel()
-	const rows, valueBytes = 2 * rowsPerBatch, 20
-	fs := vfs.NewMem()
+	cancelImport(t, false)
+	cancelImport(t, true)
+}
+
+func cancelImport(t *testing.T, committed bool) {
+	const rows, valueBytes = 1 << 17, 20
+	fs, bytes := vfs.NewMem(), rows*(valueBytes+10)
+	if committed {
+		bytes = math.MaxInt
+	}
 	s, spaces := filledStore(Options{fs: fs}, "data", rows, valueBytes), freshSpaces(0, 1)
 	to := s.Import(spaces)
-	if err := transfer(s.Export([]disk.Space{1}, whole), to, rows*(valueBytes+10), doze); err != nil {
+	if err := transfer(s.Export([]disk.Space{1}, whole), to, bytes, doze); err != nil {
 		t.Fatal(err)
 	}
-	if s.cold.Get(nil, spaces[0], "parcel-000000000") == nil {
-		t.Error("the import has committed nothing yet")
+	if got := s.cold.Get(nil, spaces[0], "parcel-000000000"); got != nil != committed {
+		t.Errorf("the import is whole: %v, and its first row is %q", committed, got)
 	}
 	to.Cancel()
 	s.Clear(spaces[0])

@@ -24,7 +24,7 @@ func TestCorruptBlockInAnyTableStopsTheStart(t *testing.T) {
 		t.Fatal(err)
 	}
 	tried := 0
-	for _, path := range must(filepath.Glob(filepath.Join(original, tablesName, "*.sst"))) {
+	for _, path := range must(filepath.Glob(filepath.Join(original, tablesName, "*.rows"))) {
 		dir, name := t.TempDir(), filepath.Base(path)
 		if err := os.CopyFS(dir, os.DirFS(original)); err != nil {
 			t.Fatal(err)

@@ -33,7 +33,7 @@ func OfProcess() Shares {
 		limit.Cur = Least
 	}
 	n := int(min(limit.Cur, most))
-	return Shares{Limit: n, Lasting: Ceiling(n / 2), Callers: Ceiling(n/2 + n/8), Peers: Ceiling(n - n/4), Tables: min(n/8, 1000)}
+	return Shares{Limit: n, Lasting: Ceiling(n / 2), Callers: Ceiling(n/2 + n/8), Peers: Ceiling(n - n/4), Tables: n / 8}
 }
 
 // Ceiling is the first descriptor that a kind of connection may not have. The zero value allows all.

@@ -118,7 +118,7 @@ func (m *Image) Restore(o *local.Options) error {
 			return os.MkdirAll(to, 0o700)
 		case filepath.Dir(from) == m.dir: // the manifest and the nodes' logs
 			return nil
-		case filepath.Ext(from) == ".sst":
+		case filepath.Ext(from) == ".rows", filepath.Ext(from) == ".sst":
 			return os.Link(from, to)
 		}
 		return copyFile(from, to)

@@ -17,17 +17,17 @@ type lockless struct{ vfs.FS }
 
 func (lockless) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
-// A process is killed between writing Pebble's manifest and syncing it. The next one reads the
+// A process is killed between replacing the tables' contents and syncing their directory. The next one reads the
 // new checkpoint from the page cache, and reuses the files of the one before. Then the power fails.
 func TestPowerLossAfterAKillInsideACheckpoint(t *testing.T) {
 	w, fs := newWorkload(t, 1), vfs.NewCrashableMem()
 	var doomed, killed atomic.Bool
 	w.open("data", tiny(errorfs.Wrap(lockless{fs}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if doomed.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
-			killed.Store(true)
-		}
 		if killed.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return syscall.EIO
+		}
+		if doomed.Load() && op.Kind == errorfs.OpRename && strings.Contains(op.Path, "CONTENTS") {
+			killed.Store(true)
 		}
 		return nil
 	}))))

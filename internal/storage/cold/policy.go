@@ -1,0 +1,105 @@
+package cold
+
+import (
+	"math/bits"
+	"slices"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+// A run is merged with the newer ones before it once they weigh some times as much. So a row is rewritten once for each eightfold
+// growth of its run. Large runs go sooner, since their filters may not fit the memory. The oldest goes when the others weigh as
+// much as it does, which bounds the room that replaced rows take.
+const (
+	smallFactor, largeFactor, oldestFactor = 7, 3, 1
+	// A large run has one part in largeShare of the weight, and at least largeWeight.
+	largeShare, largeWeight = 32, 16 << 20
+	// laggingRuns show that the merges can't afford rests.
+	laggingRuns = 40
+	// A run is rewritten once one part in wastedShare of it is cleared.
+	wastedShare = 4
+	// One part in idleShare of a run fits the room that a disk keeps for merges, beside what they need.
+	idleShare = 10
+)
+
+// A lookup asks every run, so the many small ones get better filters than the few that have most of the keys.
+const leastBitsPerKey, mostBitsPerKey = 10, 20
+
+func bitsPerKey(weight, total int64) int {
+	return min(leastBitsPerKey+2*(bits.Len64(uint64(total/max(weight, 1))|1)-1), mostBitsPerKey)
+}
+
+func weigh(runs []run) (weight int64) {
+	for _, r := range runs {
+		weight += r.weight
+	}
+	return weight
+}
+
+func (r *run) wasteful() bool { return r.cleared*wastedShare > r.size }
+
+// reclaimable is the part of its size that need not count as used.
+func (r *run) reclaimable() int64 {
+	if r.wasteful() {
+		return r.cleared
+	}
+	return min(r.cleared, r.size/idleShare)
+}
+
+func (v *version) lags() (lags bool) {
+	for family := range disk.Families {
+		runs, _ := v.runsOf(family)
+		lags = lags || len(runs) >= laggingRuns
+	}
+	return lags
+}
+
+// due returns neighbours among a family's runs that should be merged, of which none is busy.
+func due(runs []run, busy func(*run) bool) []run {
+	total := weigh(runs)
+	for i, r := range slices.Backward(runs) {
+		if busy(&r) {
+			continue
+		}
+		factor, newer := int64(smallFactor), int64(0)
+		if large := r.weight >= max(largeWeight, total/largeShare); large && i == len(runs)-1 {
+			factor = oldestFactor
+		} else if large {
+			factor = largeFactor
+		}
+		for first := i - 1; first >= 0 && !busy(&runs[first]); first-- {
+			if newer += runs[first].weight; newer >= factor*r.weight {
+				return runs[first : i+1]
+			}
+		}
+		if r.wasteful() || r.family == mixed {
+			return runs[i : i+1]
+		}
+	}
+	return nil
+}
+
+// insert adds a batch's run. It passes the lighter runs with which it shares no space,
+// so that the copy of a shard lies among runs of its size, and is not merged with the next few checkpoints.
+func (v *version) insert(r run) {
+	older, at := v.runsOf(r.family)
+	if released, _ := v.runsOf(mixed); len(released) > 0 { // the oldest run may yet get rows of any space
+		older = nil
+	}
+	for ; len(older) > 0 && older[0].weight < r.weight && !v.share(&r, &older[0]); older = older[1:] {
+		at++
+	}
+	v.runs = slices.Insert(v.runs, at, r)
+}
+
+// share reports whether an older run shows rows of a space that a new one has.
+func (v *version) share(r, older *run) bool {
+	for _, t := range r.tables {
+		for _, space := range t.spaces {
+			if !v.hides(older, space) && slices.ContainsFunc(older.tablesOf(space), func(t *table) bool { return t.section(space) != nil }) {
+				return true
+			}
+		}
+	}
+	return false
+}
