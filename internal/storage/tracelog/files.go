@@ -16,13 +16,13 @@ import (
 	"rove.example/rove/internal/sys/blockio"
 )
 
-// A segment is a file of records and, once sealed, a file with its index and the
+// A segment is a file of items and, once sealed, a file with its index and the
 // index's checksum. Their names hold the format's version.
 const (
 	eventsPattern = "%012d.v1.events"
 	indexPattern  = "%012d.v1.index"
 
-	maxSegmentBytes = 8 << 20
+	maxSegmentBytes, maxIndexBytes = 8 << 20, 1 << 20
 	// The log is cut into at least this many segments, by size and by age.
 	minSegments = 16
 	warnEvery   = time.Minute
@@ -47,6 +47,7 @@ type files struct {
 
 	file     *os.File // nil until the active segment has a record
 	blocks   *blockio.Writer
+	packed   []byte
 	opened   time.Time
 	lastWarn time.Time
 	bytes    atomic.Int64
@@ -108,11 +109,8 @@ func (f *files) write(buf []byte, at time.Time) (lost int) {
 		f.opened = at
 	}
 	x := f.index
-	for at, r := range records(buf) {
-		r.seal()
-		x = x.add(r, int(f.active.bytes)+at)
-	}
-	buf = pad(buf)
+	f.packed = pad(appendBundles(f.packed[:0], buf, func(r record, at int) { x = x.add(r, int(f.active.bytes)+at) }))
+	buf = f.packed
 	err := f.makeRoom(int64(len(buf)))
 	if err == nil {
 		err = f.writeBlocks(buf)
@@ -177,7 +175,7 @@ func (f *files) seal() {
 
 // expire seals and removes segments, as the bounds on size and age demand.
 func (f *files) expire() {
-	full := f.active.bytes >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments)
+	full := f.active.bytes+int64(len(f.index)) >= min(maxSegmentBytes, f.opts.MaxBytes/minSegments) || len(f.index) >= maxIndexBytes
 	if full || time.Since(f.active.written) > f.retention() {
 		f.seal()
 	}

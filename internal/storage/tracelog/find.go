@@ -16,14 +16,15 @@ import (
 
 const (
 	maxFoundBytes = 64 << 20
-	// maxRecordBytes keeps a damaged length from causing a large allocation.
-	maxRecordBytes = event.MaxBodyBytes
+	// maxItemBytes keeps a damaged length from causing a large allocation.
+	maxItemBytes = event.MaxBodyBytes
 )
 
 // search is the state of one call of Find.
 type search struct {
 	*files
 	entity, key string
+	hash        uint32
 	since       time.Time
 	found       []Entry // newest first
 	foundBytes  int
@@ -38,7 +39,7 @@ func (f *files) find(entity, key string) ([]Entry, error) {
 	sealed, active, offsets := slices.Clone(f.sealed), f.active.number, f.index.offsets(wanted)
 	f.mu.Unlock()
 
-	s := search{files: f, entity: entity, key: key, since: time.Now().Add(-f.retention())}
+	s := search{files: f, entity: entity, key: key, hash: hash, since: time.Now().Add(-f.retention())}
 	if err := s.collect(active, offsets); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -74,26 +75,35 @@ func (s *search) readIndex(number int) (index, error) {
 	}
 	data, err = s.readFile(s.path(eventsPattern, number))
 	var x index
-	for at, r := range records(data) {
-		x = x.add(r, at)
+	for at, it := range split[item](data) {
+		for _, r := range split[record](it.unpack()) {
+			x = x.add(r, at)
+		}
 	}
 	return x, err
 }
 
 func (s *search) collect(number int, offsets []int64) error {
-	return s.visit(number, offsets, func(r record) bool {
-		if s.foundBytes > maxFoundBytes {
-			return false
+	if s.foundBytes > maxFoundBytes {
+		return nil
+	}
+	return s.visit(number, offsets, func(records []byte) bool {
+		before := len(s.found)
+		for _, r := range split[record](records) {
+			if r.hash() != s.hash {
+				continue
+			}
+			if e, ok := slices.Clone(r).entry(); ok && e.Event.Key == s.key && e.Event.Entity == s.entity && e.At.After(s.since) {
+				s.found, s.foundBytes = append(s.found, e), s.foundBytes+len(r)
+			}
 		}
-		if e, ok := r.entry(); ok && e.Event.Key == s.key && e.Event.Entity == s.entity && e.At.After(s.since) {
-			s.found, s.foundBytes = append(s.found, e), s.foundBytes+len(r)
-		}
-		return true
+		slices.Reverse(s.found[before:])
+		return s.foundBytes <= maxFoundBytes
 	})
 }
 
-// visit reads the intact records at some places of a segment, for as long as more returns true.
-func (f *files) visit(number int, offsets []int64, more func(record) bool) error {
+// visit reads the records of the intact items at some places of a segment, for as long as more returns true.
+func (f *files) visit(number int, offsets []int64, more func(records []byte) bool) error {
 	if len(offsets) == 0 {
 		return nil
 	}
@@ -103,23 +113,23 @@ func (f *files) visit(number int, offsets []int64, more func(record) bool) error
 	}
 	defer file.Close()
 	for _, offset := range offsets {
-		r, err := readRecord(file, offset)
+		it, err := readItem(file, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if r.intact() && !more(r) {
+		if !more(it.unpack()) {
 			break
 		}
 	}
 	return nil
 }
 
-func readRecord(file io.ReaderAt, offset int64) (record, error) {
+func readItem(file io.ReaderAt, offset int64) (item, error) {
 	var length [lengthBytes]byte
 	if _, err := file.ReadAt(length[:], offset); err != nil {
 		return nil, err
 	}
-	r := make(record, min(maxRecordBytes, binary.LittleEndian.Uint32(length[:])))
-	_, err := file.ReadAt(r, offset)
-	return r, err
+	it := make(item, min(maxItemBytes, lengthOf(length[:])))
+	_, err := file.ReadAt(it, offset)
+	return it, err
 }

@@ -1,11 +1,12 @@
 package tracelog
 
 import (
+	"encoding/base64"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -28,8 +29,15 @@ func open(t testing.TB, dir string, o Options) *Log {
 func scan(key string, seq, attrBytes int) event.Event {
 	return event.Event{
 		Entity: "parcel", Key: key, Type: "scanned", ID: event.ID{Source: "depot", Seq: uint64(seq)},
-		After: []event.ID{{Source: "pay", Seq: 1}}, Attrs: fmt.Appendf(nil, `{"note":%q}`, strings.Repeat("x", attrBytes)),
+		After: []event.ID{{Source: "pay", Seq: 1}}, Attrs: fmt.Appendf(nil, `{"note":%q}`, noise(seq, attrBytes)),
 	}
+}
+
+// noise returns text that does not compress.
+func noise(seed, length int) string {
+	b := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}).Read(b)
+	return base64.StdEncoding.EncodeToString(b)[:length]
 }
 
 func find(t testing.TB, l *Log, key string) []event.Event {
@@ -95,23 +103,36 @@ func TestFindReturnsOneKeysEventsAlsoAfterACrash(t *testing.T) {
 	check("without indexes")
 }
 
-func TestDamagedRecordsArePassedOver(t *testing.T) {
-	dir := t.TempDir()
-	l := open(t, dir, Options{})
+// Earlier releases wrote each record by itself.
+func TestDamagedItemsArePassedOver(t *testing.T) {
 	events := []event.Event{scan("P", 1, 100), scan("P", 2, 100), scan("P", 3, 100)}
-	l.Append(events)
-	_ = l.Close()
-	path := glob(t, dir, "*.events")[0]
-	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
+	for _, inBundles := range []bool{false, true} {
+		var data []byte
+		for _, e := range events {
+			r := appendRecord(nil, &e, time.Now().UnixNano())
+			if item(r).seal(); inBundles {
+				r = appendBundles(nil, r, func(record, int) {})
+			}
+			data = append(data, r...)
+		}
+		dir := t.TempDir()
+		data[100]++
+		if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf(eventsPattern, 0)), data[:len(data)-50], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got := find(t, open(t, dir, Options{}), "P"); !reflect.DeepEqual(got, events[1:2]) {
+			t.Fatalf("found %v", got)
+		}
 	}
-	data[100]++
-	if err := os.WriteFile(path, data[:400], 0o600); err != nil {
-		t.Fatal(err)
+}
+
+func TestEventsThatAreAlikeTakeLittleRoom(t *testing.T) {
+	l, e := open(t, t.TempDir(), Options{}), scan("P", 0, 500)
+	for e.Seq = range 2000 {
+		l.Append([]event.Event{e})
 	}
-	if got := find(t, open(t, dir, Options{}), "P"); !reflect.DeepEqual(got, events[1:2]) {
-		t.Fatalf("found %v", got)
+	if found, bytes := len(find(t, l, "P")), l.Stats().Bytes; found != 2000 || bytes > 2000*50 {
+		t.Errorf("%d events take %d bytes", found, bytes)
 	}
 }
 

@@ -2,8 +2,6 @@ package tracelog
 
 import (
 	"encoding/binary"
-	"hash/crc32"
-	"iter"
 	"slices"
 	"time"
 
@@ -12,18 +10,15 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/sys/blockio"
 )
 
 // record is one event as a segment holds it:
 //
 //	length    4 bytes  of the whole record
-//	checksum  4 bytes  CRC-32C of what follows
+//	checksum  4 bytes  CRC-32C of what follows, or 0 in a bundle
 //	hash      4 bytes  of the key
 //	time      8 bytes  Unix nanoseconds
 //	event              as package clientproto encodes it
-//
-// Each write starts on a block and is padded with at least four zeros.
 type record []byte
 
 const (
@@ -31,12 +26,9 @@ const (
 	headerBytes = 20
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // HashKey is what the log knows a key by. Different keys may share one.
 func HashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
-// appendRecord leaves the checksum to seal, which runs off the path of requests.
 func appendRecord(b []byte, e *event.Event, unixNano int64) []byte {
 	start := len(b)
 	b = codec.Fixed64(codec.Fixed32(codec.Fixed64(b, 0), HashKey(e.Key)), uint64(unixNano))
@@ -45,50 +37,19 @@ func appendRecord(b []byte, e *event.Event, unixNano int64) []byte {
 	return b
 }
 
-func (r record) checksum() uint32 { return crc32.Checksum(r[8:], castagnoli) }
-func (r record) seal()            { binary.LittleEndian.PutUint32(r[4:], r.checksum()) }
-func (r record) hash() uint32     { return binary.LittleEndian.Uint32(r[8:]) }
+func (r record) hash() uint32 { return binary.LittleEndian.Uint32(r[8:]) }
 
 func (r record) time() time.Time { return time.Unix(0, int64(binary.LittleEndian.Uint64(r[12:]))) }
 
-func (r record) intact() bool {
-	return len(r) >= headerBytes && binary.LittleEndian.Uint32(r[4:]) == r.checksum()
-}
-
 // entry decodes the record, which the entry then aliases.
 func (r record) entry() (e Entry, ok bool) {
-	if !r.intact() {
-		return e, false
-	}
 	reader := codec.NewReader(r[headerBytes:])
 	e.At = r.time()
 	clientproto.ReadEvent(&reader, &e.Event, nil)
 	return e, reader.Err() == nil
 }
 
-// pad ends a run of records.
-func pad(b []byte) []byte {
-	return append(b, make([]byte, blockio.RoundUp(len(b)+lengthBytes)-len(b))...)
-}
-
-// records yields what looks like records, with their offsets. It stops at an impossible length.
-func records(data []byte) iter.Seq2[int, record] {
-	return func(yield func(int, record) bool) {
-		for at := 0; at+lengthBytes <= len(data); {
-			size := int(binary.LittleEndian.Uint32(data[at:]))
-			if size == 0 {
-				at = blockio.RoundUp(at + lengthBytes)
-				continue
-			}
-			if size < headerBytes || size > len(data)-at || !yield(at, data[at:at+size]) {
-				return
-			}
-			at += size
-		}
-	}
-}
-
-// index lists a segment's records in order, each as its key's hash and its offset, in 4 bytes each.
+// index lists a segment's records in order, each as its key's hash and its item's offset, in 4 bytes each.
 type index []byte
 
 const indexEntryBytes = 8
@@ -107,7 +68,7 @@ func (x index) hashes() []uint32 {
 	return slices.Compact(hashes)
 }
 
-// offsets returns the places of the records with a wanted hash, newest first.
+// offsets returns the places of the items with a wanted hash, newest first.
 func (x index) offsets(wanted func(hash uint32) bool) []int64 {
 	var found []int64
 	for at := len(x) - indexEntryBytes; at >= 0; at -= indexEntryBytes {
@@ -115,5 +76,5 @@ func (x index) offsets(wanted func(hash uint32) bool) []int64 {
 			found = append(found, int64(entry>>32))
 		}
 	}
-	return found
+	return slices.Compact(found)
 }

@@ -65,14 +65,19 @@ func (l *Log) sift(ctx context.Context, number int, sieve Sieve) error {
 	if err != nil || len(picked) == 0 {
 		return err
 	}
-	offsets := x.offsets(func(hash uint32) bool {
+	wanted := func(hash uint32) bool {
 		_, found := slices.BinarySearch(picked, hash)
 		return found
-	})
+	}
+	offsets := x.offsets(wanted)
 	slices.Reverse(offsets)
 	var keep sifted
-	err = l.files.visit(number, offsets, func(r record) bool {
-		keep = sifted{append(keep.records, r...), r.time()}
+	err = l.files.visit(number, offsets, func(records []byte) bool {
+		for _, r := range split[record](records) {
+			if wanted(r.hash()) {
+				keep = sifted{append(keep.records, r...), r.time()}
+			}
+		}
 		return true
 	})
 	if len(keep.records) > 0 {

@@ -58,6 +58,9 @@ func onDisk(t *testing.T, dir, text string) bool {
 	t.Helper()
 	return slices.ContainsFunc(segments(t, dir), func(path string) bool {
 		data, _ := os.ReadFile(path)
+		for _, it := range split[item](slices.Clone(data)) {
+			data = append(data, it.unpack()...)
+		}
 		return bytes.Contains(data, []byte(text))
 	})
 }
