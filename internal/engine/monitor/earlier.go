@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
@@ -26,6 +27,7 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	}
 	if i := m.waiting.find(at); i == none {
 		m.answerAgain(e, at)
+		m.countAgain(at, e.Arrived)
 	} else if e.Arrived < m.waiting.waiters[i].late {
 		m.commit(codec.Uint(appendPlace(m.begin(tagEarlier), at), e.Arrived))
 	}
@@ -37,7 +39,7 @@ func (m *Monitor) decodeEarlier(r *codec.Reader) {
 	}
 }
 
-// answerAgain has an event that is ready answer the instances that are still open in its past.
+// answerAgain has an event that is ready answer the instances that are still open.
 func (m *Monitor) answerAgain(e *event.Event, at place) {
 	c, h := &m.current, &m.history
 	c.id, c.at, c.edges, c.values = e.ID, at, c.edges[:0], c.values[:0]
@@ -58,8 +60,23 @@ func (m *Monitor) answerAgain(e *event.Event, at place) {
 		c.values = append(c.values, m.search.evaluator.Parse(raw))
 	}
 	for i, role := range c.typ.Roles {
-		if role.Use == rules.AsAwaited && !role.Rule.AnyOrder && !role.Term.NeedsSure && c.guards[i] == rules.True && !m.isWithdrawn(role.Rule) && !m.search.stopped() {
+		if role.Use == rules.AsAwaited && !role.Term.NeedsSure && c.guards[i] == rules.True && !m.isWithdrawn(role.Rule) && !m.search.stopped() {
 			m.judgeAwaited(role)
+		}
+	}
+}
+
+// countAgain has an event that was too late for an until instance count from an earlier arrival.
+func (m *Monitor) countAgain(at place, arrived time.Duration) {
+	k := slices.IndexFunc(m.instances.late, func(l lateFact) bool { return arrived < l.arrived && m.history.placeOf(l.fact) == at })
+	if k < 0 {
+		return
+	}
+	f := m.instances.late[k].fact
+	m.noteLate(lateFact{f, arrived})
+	for _, role := range m.typeOf(f).KeptUntracked.Roles {
+		if isCounted(role) && m.instances.count > 0 && !m.isWithdrawn(role.Rule) && m.markOf(f, role.Index) == sureMark {
+			m.count(role, f)
 		}
 	}
 }

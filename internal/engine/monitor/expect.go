@@ -17,8 +17,9 @@ type triggerIndex struct {
 	hopeless, answered set
 	// allowed has the times of the events that can count for the instances.
 	allowed periods
-	// tallies is for an until rule, by instance.
+	// tallies is for an until rule, by instance. They hold while revised is that of the instances.
 	tallies map[int]tally
+	revised int
 }
 
 func (x *triggerIndex) reset() {
@@ -113,7 +114,7 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 		if s.exhausted() {
 			return false
 		}
-		if m.tooLateFor(rule, i) {
+		if m.tooLateFor(rule, i) || m.history.placeOf(f) == m.current.at { // a repeat may be the trigger itself
 			continue
 		}
 		m.pickFact(&s.trigger, rule.When, f)

@@ -53,6 +53,7 @@ type instances struct {
 	withdrawn         set        // the rules for which the state lacks events
 	doubts            []int      // the instances of never rules
 	late              []lateFact // by fact
+	revised           int        // how often the arrival of one of those has changed
 
 	nextStated time.Duration // for the next record
 

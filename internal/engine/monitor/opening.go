@@ -49,7 +49,7 @@ func (m *Monitor) followUp() {
 	for _, role := range c.typ.KeptUntracked.Roles {
 		switch guard := c.guards[role.Index]; {
 		case m.instances.count == 0, guard == rules.False, m.search.abandoned, m.isWithdrawn(role.Rule):
-		case role.Use == rules.AsTotal && role.Rule.Kind == rules.Until && guard == rules.True:
+		case isCounted(role) && guard == rules.True:
 			m.judgeCounted(role)
 		case role.Use == rules.AsStep && role.Rule.Unlinked:
 			m.judgeLinkable(role)

@@ -85,7 +85,7 @@ func (m *Monitor) appendLate(l lateFact) []byte {
 func (m *Monitor) decodeLateFact(r *codec.Reader) {
 	s, l := &m.instances, lateFact{index(r, len(m.history.facts)), decodeDeadline(r)}
 	if k, found := s.findLate(l.fact); found {
-		s.late[k] = l
+		s.late[k], s.revised = l, s.revised+1
 	} else {
 		s.late = slices.Insert(s.late, k, l)
 	}

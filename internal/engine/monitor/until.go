@@ -21,6 +21,10 @@ func (m *Monitor) judgeUntilAtOnce(rule *rules.Rule, i int) {
 	}
 }
 
+func isCounted(role *rules.Role) bool {
+	return role.Use == rules.AsTotal && role.Rule.Kind == rules.Until
+}
+
 // judgeCounted satisfies the open instances that the current event completes, which surely matches the term of a total.
 func (m *Monitor) judgeCounted(role *rules.Role) {
 	f := len(m.history.facts) - 1
@@ -57,6 +61,9 @@ func (m *Monitor) count(role *rules.Role, f int) {
 func (m *Monitor) reached(rule *rules.Rule, i, trigger int) bool {
 	s := &m.search
 	x := &s.notesOn(rule.When, guardLayer, true).triggers
+	if x.revised != m.instances.revised {
+		x.tallies, x.revised = nil, m.instances.revised
+	}
 	t, known := x.tallies[i]
 	if !known {
 		t = tally{trigger + 1, make([]rules.Subtotal, len(rule.Assertion.Totals))}

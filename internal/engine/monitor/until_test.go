@@ -29,6 +29,18 @@ func TestALateEventCountsOnlyForInstancesThatAllowIt(t *testing.T) {
 	}
 }
 
+func TestATimelyTryCountsAfterALateOne(t *testing.T) {
+	const s = time.Second
+	m := load(t, compile(t, `when: t; until: count("p") >= 2; within: 2s`, "when: t; expect: p[attrs.ok]; order: any; within: 2s", "when: t; expect: t; order: any; within: 2s"), nil)
+	events := script(`a:1 t; b:1 p a:1 {"ok":true}; c:1 p a:1; a:1 t; b:1 p a:1 {"ok":true}`)
+	for i, arrived := range []time.Duration{100 * s, 105 * s, 101 * s, 100 * s, 101 * s} {
+		wantVerdicts(t, m)
+		events[i].Arrived = arrived
+		m.Fold(&events[i], 100*s+time.Duration(i)*5*s, timeout)
+	}
+	wantVerdicts(t, m, "r0 a:1 satisfied", "r1 a:1 satisfied")
+}
+
 func TestStatedDeadlinesFireEachAtItsTime(t *testing.T) {
 	const s = time.Second
 	m := load(t, compile(t, "when: t; expect: a; within: 4s", "when: t as t; expect: a; within: {expr: t.s, max: 4s}", "when: t; require: a; unlinked: {wait: 3s}"), nil)
