@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -11,7 +10,7 @@ const (
 	// keepPercent of the cache stays filled after a checkpoint.
 	keepPercent = 75
 	// The caller's share of a checkpoint is done in steps of about tidyEntries,
-	// one at each call of WantsCheckpoint and one every writesPerTidy writes.
+	// one at each call of WantsCheckpoint or Fetched, and one every writesPerTidy writes.
 	// That is just enough to outrun the writes. More would slow a busy caller for a while.
 	tidyEntries   = 32
 	writesPerTidy = 16
@@ -21,19 +20,25 @@ const (
 
 // checkpoints is the part of a Store that schedules checkpoints. One goes through
 // three stages: saving, on another goroutine; evicting what it moved into Pebble;
-// and thawing the cache.
+// and thawing the cache. Each lane does the last two by itself.
 type checkpoints struct {
-	last    marker
-	changed bool // since the last one began
-	age     *time.Timer
-	aged    atomic.Bool
-	scans   int // calls of Scan under way
+	logged   bool // since the last one began
+	load     int  // of all caches, when they were last weighed
+	age      *time.Timer
+	aged     atomic.Bool
+	finished atomic.Uint64
+}
+
+// tidying is one lane's part in them.
+type tidying struct {
+	last       marker
+	changed    bool // since the last one began
+	scans      int  // calls of Scan under way
+	othersLoad int
 
 	busy   bool
 	saving chan saved // set during the first stage
 	spills []spill    // still to be evicted
-
-	finished atomic.Uint64
 }
 
 // saved is the outcome of a checkpoint's first stage.
@@ -54,90 +59,101 @@ func (s *Store) resetAge() {
 // WAL is long, changes are old, or an erasure is due. It is cheap, and should be called often,
 // since it also does a small step of tidying up after the last one.
 func (s *Store) WantsCheckpoint() bool {
-	s.tidy()
-	s.adoptFetched()
-	s.scanner.Tidy()
-	if s.busy || s.health.err() != nil {
+	busy, changed := false, s.logged
+	for _, lane := range s.lanes {
+		if lane.busy && (!busy || s.load >= s.opts.CacheBytes) {
+			lane.tidy()
+		}
+		busy, changed = busy || lane.busy, changed || lane.changed
+	}
+	s.weigh()
+	if busy || s.health.err() != nil {
 		return false
 	}
-	return s.cache.load() >= s.opts.CacheBytes || s.eraseDue() ||
-		s.changed && (s.aged.Load() || s.wal.head.Load()-s.last.replayFrom.address >= s.walLimit.Load())
+	return s.load >= s.opts.CacheBytes || s.eraseDue() ||
+		changed && (s.aged.Load() || s.wal.head.Load()-s.last.replayFrom.address >= s.walLimit.Load())
 }
 
 // Checkpoint begins saving the tables as they are now, in the background. They
 // must reflect every record in the WAL so far. It does nothing while an earlier
 // checkpoint is being saved.
 func (s *Store) Checkpoint() {
-	for s.tidy(); s.busy && s.saving == nil; {
-		s.tidy()
+	for _, lane := range s.lanes {
+		for lane.tidy(); lane.busy && lane.saving == nil; {
+			lane.tidy()
+		}
+		if lane.busy {
+			return
+		}
 	}
-	if s.busy || !s.wal.running || s.health.err() != nil {
+	if !s.wal.running || s.health.err() != nil {
 		return
 	}
-	s.busy, s.changed = true, false
+	s.logged = false
 	s.resetAge()
 	erase := s.eraseDue()
 	if erase {
 		s.erasing.Store(true)
 	}
-	snap, mark, previous := s.cache.freeze(), s.wal.mark(), s.last
-	done := make(chan saved, 1)
-	s.saving = done
+	s.weigh()
+	var snaps []*snapshot
+	var done []chan saved
+	for _, lane := range s.lanes {
+		lane.busy, lane.changed, lane.saving = true, false, make(chan saved, 1)
+		snaps, done = append(snaps, lane.cache.freeze()), append(done, lane.saving)
+	}
+	mark, previous := s.wal.mark(), s.last
 	go func() {
-		result, err := s.save(snap, mark, previous, erase)
+		m, err := s.save(snaps, mark, previous, erase)
 		if err != nil {
 			s.health.fail(fmt.Errorf("write a checkpoint: %w", err))
 		}
-		done <- result
+		for i, snap := range snaps {
+			done[i] <- saved{m, snap.spills}
+		}
 	}()
 }
 
-// save writes a snapshot. It takes effect all at once, when Pebble ingests the
-// file that holds both the cold entries and the new marker.
-func (s *Store) save(snap *snapshot, mark <-chan point, m marker, erase bool) (saved, error) {
+// save writes the lanes' snapshots. They take effect all at once, with the
+// batch that holds both the cold entries and the new marker.
+func (s *Store) save(snaps []*snapshot, mark <-chan point, m marker, erase bool) (marker, error) {
 	m.number++
 	if erase { // overwriting would leave the end of a longer file
 		if err := s.dir.fs.RemoveAll(s.dir.file(hotName(m.number))); err != nil {
-			return saved{}, err
+			return m, err
 		}
 	}
-	hot, spills := snap.split(s.opts.CacheBytes / 100 * keepPercent)
-	if err := writeHot(s.dir, &m, &snap.slab, hot); err != nil {
-		return saved{}, err
+	splitAll(snaps, s.opts.CacheBytes/100*keepPercent)
+	if err := writeHot(s.dir, &m, snaps); err != nil {
+		return m, err
 	}
 	select {
 	case m.replayFrom = <-mark:
 	case <-s.health.failed:
-		return saved{}, s.health.cause
+		return m, s.health.cause
 	}
-	if err := s.commit(snap, spills, m); err != nil {
-		return saved{}, err
+	if err := s.commit(snaps, m); err != nil {
+		return m, err
 	}
 	s.wal.release(m.replayFrom)
 	if erase {
 		if err := s.dir.fs.RemoveAll(s.dir.file(hotName(m.number - 1))); err != nil {
-			return saved{}, err
+			return m, err
 		}
 		s.eraser.Go(func() { s.erase(m.replayFrom) })
 	}
 	s.finished.Add(1)
-	return saved{m, spills}, s.measure()
+	return m, s.measure()
 }
 
-// commit applies a snapshot's clears and spills, and the marker, all at once.
-func (s *Store) commit(snap *snapshot, spills []spill, m marker) error {
+// commit applies the snapshots' clears and spills, and the marker, all at once.
+func (s *Store) commit(snaps []*snapshot, m marker) error {
 	batch := s.cold.Begin()
 	batch.Mark("", m.encode())
-	for _, space := range snap.cleared {
+	for _, space := range clearedIn(snaps) {
 		batch.Clear(space)
 	}
-	for _, spill := range spills {
-		for id := range snap.slab.prefetched(slices.Values(spill.ids)) {
-			if e := snap.slab.at(id); !e.clean {
-				batch.Put(spill.space, snap.slab.key(id), snap.slab.value(e.cell))
-			}
-		}
-	}
+	eachSpilled(snaps, batch.Put)
 	s.transfers.awaitCommits()
 	return batch.Commit()
 }
@@ -146,8 +162,10 @@ func (s *Store) commit(snap *snapshot, spills []spill, m marker) error {
 func (s *Store) Checkpoints() uint64 { return s.finished.Load() }
 
 func (s *Store) awaitCheckpoint() {
-	if s.saving != nil {
-		s.adopt(<-s.saving)
+	for _, lane := range s.lanes {
+		if lane.saving != nil {
+			lane.adopt(<-lane.saving)
+		}
 	}
 }
 
@@ -162,7 +180,7 @@ func (s *Store) adopt(result saved) {
 // tidy does one step of whatever a checkpoint has left for this goroutine.
 func (s *Store) tidy() {
 	step := tidyEntries
-	if s.cache.load() > s.opts.CacheBytes/100*hurryPercent {
+	if s.allLoad() > s.opts.CacheBytes/100*hurryPercent {
 		step *= hurryFactor
 	}
 	switch {

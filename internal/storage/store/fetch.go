@@ -75,6 +75,8 @@ func (s *Store) fetchAtOnce(space disk.Space, key string, hash uint64) bool {
 
 // Fetched implements disk.Disk.
 func (s *Store) Fetched() (ended []disk.Read) {
+	s.tidy()
+	s.scanner.Tidy()
 	s.adoptFetched()
 	ended, s.fetches.ended = s.fetches.ended, nil
 	return ended

@@ -16,19 +16,22 @@ import (
 func hotName(checkpoint uint64) string { return fmt.Sprintf("hot.%d", checkpoint%2) }
 
 // writeHot writes the hot file of checkpoint m, and describes it in m.
-func writeHot(dir directory, m *marker, entries *slab, ids bitset[entryID]) error {
+func writeHot(dir directory, m *marker, snaps []*snapshot) error {
 	f, err := openBlockFile(dir, hotName(m.number))
 	if err != nil {
 		return err
 	}
 	w := blockWriter{file: f, buf: make([]byte, 0, blockio.TrickleBytes)}
 	var head []byte
-	for id := range entries.prefetched(ids.all()) {
-		e := entries.at(id)
-		value := entries.value(e.cell)
-		head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space()), entries.key(id)), len(value))
-		w.write(head)
-		w.write(value)
+	for _, snap := range snaps {
+		entries := &snap.slab
+		for id := range entries.prefetched(snap.hot.all()) {
+			e := entries.at(id)
+			value := entries.value(e.cell)
+			head = codec.Uint(codec.Bytes(codec.Uint(head[:0], e.space()), entries.key(id)), len(value))
+			w.write(head)
+			w.write(value)
+		}
 	}
 	w.flush()
 	m.hotBytes, m.hotSum = w.size, w.sum

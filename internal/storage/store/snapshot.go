@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"strings"
@@ -16,6 +17,11 @@ type snapshot struct {
 	slots   slots
 	read    []bool // for each slot: is Get used on it?
 	cleared []disk.Space
+	bytes   int
+
+	// What split has made of it:
+	hot    bitset[entryID]
+	spills []spill
 }
 
 // spill is the entries of one space that leave the cache, in key order.
@@ -31,7 +37,7 @@ func (c *cache) freeze() *snapshot {
 	c.frozen, c.shared, c.frozenAt = true, true, c.clock()
 	s := &snapshot{
 		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
-		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)),
+		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)), bytes: c.bytes,
 	}
 	for space, i := range c.slots.all {
 		t := &c.tables[i]
@@ -68,6 +74,17 @@ const retiredFor = 8192 / writesPerClock
 // a checkpoint makes, the later the next one comes. A large value costs too much to read back.
 func (s *snapshot) unwanted(e *entry) bool {
 	return e.deleted() || e.usage == retired && s.clock-e.written > retiredFor && e.length <= maxCell
+}
+
+// splitAll splits each lane's snapshot. It keeps the same share of each, so a lane that is left alone gives up its room in time.
+func splitAll(snaps []*snapshot, keepBytes int) {
+	total := 0
+	for _, s := range snaps {
+		total += s.bytes
+	}
+	for _, s := range snaps {
+		s.hot, s.spills = s.split(int(float64(keepBytes) * float64(s.bytes) / float64(max(total, 1))))
+	}
 }
 
 // split keeps the best-ranked entries, up to keepBytes, and spills the others
@@ -136,4 +153,58 @@ func (s *snapshot) limit(ids []entryID) string {
 		}
 	}
 	return ""
+}
+
+// clearedIn lists the tables that any lane has cleared, in order.
+func clearedIn(snaps []*snapshot) (spaces []disk.Space) {
+	for _, s := range snaps {
+		spaces = append(spaces, s.cleared...)
+	}
+	slices.Sort(spaces)
+	return slices.Compact(spaces)
+}
+
+// laneSpill is a spill with the entries that it names.
+type laneSpill struct {
+	spill
+	slab *slab
+}
+
+// eachSpilled visits the changed rows that leave the lanes' caches, in order of their spaces and keys.
+func eachSpilled(snaps []*snapshot, visit func(space disk.Space, key string, value []byte)) {
+	var all []laneSpill
+	for _, s := range snaps {
+		for _, spill := range s.spills {
+			all = append(all, laneSpill{spill, &s.slab})
+		}
+	}
+	slices.SortFunc(all, func(a, b laneSpill) int { return cmp.Compare(a.space, b.space) })
+	for len(all) > 0 {
+		lanes := 1
+		for lanes < len(all) && all[lanes].space == all[0].space {
+			lanes++
+		}
+		for _, run := range inKeyOrder(all[:lanes]) {
+			for id := range run.slab.prefetched(slices.Values(run.ids)) {
+				if e := run.slab.at(id); !e.clean {
+					visit(run.space, run.slab.key(id), run.slab.value(e.cell))
+				}
+			}
+		}
+		all = all[lanes:]
+	}
+}
+
+// inKeyOrder merges several lanes' spills of one table. Few tables are shared, and those are small.
+func inKeyOrder(spills []laneSpill) (rows []laneSpill) {
+	if len(spills) == 1 {
+		return spills
+	}
+	for _, s := range spills {
+		for i := range s.ids {
+			rows = append(rows, laneSpill{spill{space: s.space, ids: s.ids[i : i+1]}, s.slab})
+		}
+	}
+	slices.SortFunc(rows, func(a, b laneSpill) int { return strings.Compare(a.slab.key(a.ids[0]), b.slab.key(b.ids[0])) })
+	return rows
 }

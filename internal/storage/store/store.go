@@ -52,7 +52,10 @@ type Options struct {
 	FamilyOf func(disk.Space) disk.Family
 	// TableBytes is the memory for the indexes and filters of the entries on disk: that of the default budget unless set.
 	TableBytes int
-	// CacheBytes is the memory for table entries: 15 MiB unless set. About 75%
+	// Lanes is how many caches there are: one unless set. LaneOf then says which of them a row belongs to.
+	Lanes  int
+	LaneOf func(space disk.Space, key string) int
+	// CacheBytes is the memory for the table entries of all lanes: 15 MiB unless set. About 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
 	// WALBytes of WAL make a checkpoint due: 128 MiB unless set.
@@ -80,6 +83,9 @@ func (o Options) withDefaults() Options {
 	if o.FamilyOf == nil {
 		o.FamilyOf = func(disk.Space) disk.Family { return disk.Named }
 	}
+	if o.Lanes <= 1 {
+		o.Lanes, o.LaneOf = 1, func(disk.Space, string) int { return 0 }
+	}
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, 15<<20)
 	o.TableBytes = cmp.Or(o.TableBytes, memory.Default.Tables())
@@ -101,22 +107,29 @@ type Stats struct {
 	DiskBytes   uint64 // in its files, as of the last checkpoint
 }
 
-// Store is a disk.Disk. Stats may be called from any goroutine, and the other
+// Store is the disk.Disk of one lane: see Lanes. Stats may be called from any goroutine, and the other
 // methods from one at a time.
 type Store struct {
+	*shared
 	opts        Options
-	dir         directory
-	format      int
-	lock        io.Closer
-	health      *health
-	wal         *wal
 	cache       *cache
-	cold        *cold.Tables
 	scanner     *cold.Scanner
-	openWAL     atomic.Pointer[wal] // for merges, which may begin before it is open
 	prefetching prefetching
 	fetches     fetches
-	transfers   transfers
+	tidying
+}
+
+// shared is what the lanes of a directory have in common.
+type shared struct {
+	lanes     []*Store
+	dir       directory
+	format    int
+	lock      io.Closer
+	health    *health
+	wal       *wal
+	cold      *cold.Tables
+	openWAL   atomic.Pointer[wal] // for merges, which may begin before it is open
+	transfers transfers
 	checkpoints
 	erasures
 	sizes
@@ -127,11 +140,10 @@ var _ disk.Disk = (*Store)(nil)
 // Open opens the store in dir, or makes one there. Call Replay next.
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
-	s := &Store{opts: o, health: newHealth(o.Failed), cache: &cache{}}
+	s := newLanes(o)
 	s.dir = directory{&retryingFS{o.fs, o.Log, o.MakeRoom, &s.starved}, dir}
 	s.LimitWAL(o.WALBytes)
 	s.closed, s.stopErase = context.WithCancel(context.Background())
-	s.fetches.begun = map[uint64]struct{}{}
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, errors.Join(err, s.Close()))
 	}
@@ -155,7 +167,9 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.scanner = s.cold.NewScanner()
+	for _, lane := range s.lanes {
+		lane.scanner = s.cold.NewScanner()
+	}
 	if fresh {
 		if err := s.create(); err != nil {
 			return err
@@ -164,7 +178,7 @@ func (s *Store) open() (err error) {
 	if s.last, err = decodeMarker(s.cold.Marker("")); err != nil {
 		return fmt.Errorf("%s is damaged: can't read the last checkpoint: %w", s.dir.file(tablesName), err)
 	}
-	if err := s.cold.Limits(func(space disk.Space, limit string) { s.cache.table(space).limit = limit }); err != nil {
+	if err := s.cold.Limits(s.restoreLimit); err != nil {
 		return err
 	}
 	if err := readHot(s.dir, s.last, s.restore); err != nil {
@@ -192,7 +206,7 @@ func (s *Store) create() error {
 	if err := createSegments(s.dir.sub(walName), s.opts.segmentBytes); err != nil {
 		return err
 	}
-	if err := s.commit(&snapshot{}, nil, firstMarker()); err != nil {
+	if err := s.commit(nil, firstMarker()); err != nil {
 		return err
 	}
 	return s.dir.commitFormat()
@@ -210,7 +224,7 @@ func (s *Store) Replay(apply func(record []byte) error) error {
 
 // AppendWAL implements disk.Disk.
 func (s *Store) AppendWAL(record []byte) disk.Position {
-	s.changed = true
+	s.logged = true
 	return s.wal.append(record)
 }
 
@@ -225,9 +239,9 @@ func (s *Store) Gather() bool { return s.wal.gather() }
 func (s *Store) Sync(synced func(disk.Position)) { s.wal.syncer.sync(synced) }
 
 // Backlog is the number of bytes held in memory that wait for the disk: records
-// not yet synced, and entries past the cache's size.
+// not yet synced, and entries past the caches' size at the last WantsCheckpoint.
 func (s *Store) Backlog() int {
-	return len(s.wal.staged) + int(s.wal.unsynced.Load()) + max(0, s.cache.load()-s.opts.CacheBytes)
+	return len(s.wal.staged) + int(s.wal.unsynced.Load()) + max(0, s.load-s.opts.CacheBytes)
 }
 
 // Failed reports whether the disk has failed. From then on, Get and Scan may miss entries.
@@ -262,9 +276,11 @@ func (s *Store) Close() error {
 	}
 	var err error
 	if s.cold != nil {
-		s.fetches.stop()
+		for _, lane := range s.lanes {
+			lane.fetches.stop()
+			lane.scanner.Refresh()
+		}
 		s.transfers.Wait()
-		s.scanner.Refresh()
 		err = s.cold.Close()
 	}
 	if s.lock != nil {

@@ -19,7 +19,7 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 		return nil
 	}
 	value := s.cold.Get(nil, space, key)
-	if value != nil && c.load() < s.opts.CacheBytes && s.scans == 0 {
+	if value != nil && s.allLoad() < s.opts.CacheBytes && s.scans == 0 {
 		c.addCold(space, key, hash, value)
 	}
 	return value
@@ -83,11 +83,6 @@ func (s *Store) Prefetch(keys []disk.Key) {
 	}
 	w.ids = c.index.Guess(w.ids[:0], w.hashes)
 	c.prefetch(w.ids)
-}
-
-// restore puts back an entry that was hot at the last checkpoint.
-func (s *Store) restore(space disk.Space, key string, value []byte) {
-	s.cache.add(space, key, hashKey(space, key), value)
 }
 
 // Delete implements disk.Disk.
