@@ -30,6 +30,7 @@ type NodeCmd struct {
 	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
+	Lanes          int           `placeholder:"N" help:"How many cores may work on monitors at once. By default it is half of them, and at most 8."`
 	Memory         byteSize      `default:"128MiB" help:"The memory that it sizes its caches for. More makes events for sleeping monitors cheaper."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
 
@@ -77,7 +78,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 		Name: c.ID, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
 		Access: c.access(), Reload: reload, Restart: restart,
 		NoShards: c.NoShards, Stays: c.Stays, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
-		Memory: memory.Budget(c.Memory), TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
+		Lanes: c.Lanes, Memory: memory.Budget(c.Memory), TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
 	})
 	if errors.Is(err, node.ErrNotHandedOver) {
 		return ExitError{Code: ExitFound, Err: err}

@@ -26,6 +26,9 @@ type Internals struct {
 	// events had been stored, and UnsureAnswers made theirs unsure.
 	Questions, LateAnswers, UnsureAnswers uint64
 
+	// Lanes is how many the node has, and SpreadLanes how many now have a goroutine of their own.
+	Lanes, SpreadLanes uint64
+
 	// EventsKept are on their way to a commit, though their senders have been told to try again.
 	EventsKept uint64
 	// Unserved counts the messages that a shard dropped for want of room or of a leader.

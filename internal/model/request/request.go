@@ -39,6 +39,7 @@ type Sink interface {
 	// Dequeued is called once, before the last Done, when none of the batch's events is in the core's queue any more.
 	Dequeued(Quota)
 	// Deferrable reports whether the answers may now come some tens of milliseconds late, since nobody waits for them.
+	// It alone may be called while another method runs.
 	Deferrable() bool
 	// Done is called exactly once for each event, within 4 s. The core does not touch that event again.
 	Done(index int, result Result)
@@ -62,6 +63,8 @@ type Batch struct {
 	Sink   Sink
 	// Age is how long ago the events reached this node, at least.
 	Age time.Duration
+	// PartOf is how many events were submitted together, if these are only one lane's.
+	PartOf int
 }
 
 // Quota is how many events may be submitted and not yet dequeued. An event needs room under only one of them.

@@ -49,6 +49,7 @@ func (e *controlEnv) DeleteText(hash string) { e.disk.save(recordNoText, codec.B
 
 // Texts implements control.Env.
 func (e *controlEnv) Texts() (texts []string) {
+	e.disk.gather()
 	e.disk.Scan(ownSpace, textKey(""), func(key string, value []byte) bool {
 		if key[0] != recordText {
 			return false

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -24,7 +26,7 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/protocol/routing"
-	"rove.example/rove/internal/protocol/shard"
+	"rove.example/rove/internal/protocol/watermark"
 )
 
 // ErrStranger reports a frame that was meant for another cluster or another node.
@@ -39,6 +41,9 @@ type Config struct {
 	cluster.Timeouts // what this node asks for. Those of the view are in force
 
 	Disk disk.Disk
+	// Lanes, unless it is empty, has one for each. More than one need a Runner if they are to be spread.
+	Lanes  []Lane
+	Runner Runner
 	// StoredBytes, if set, returns the size of the disk's tables.
 	StoredBytes func() uint64
 	// UseFormat, if set, is told the active format before anything is stored in it.
@@ -79,12 +84,14 @@ type Core struct {
 	control *control.Control
 	saver   *controlEnv
 	disk    *nodeDisk
-	host    *host.Host
-	shards  *shard.Set
 	calls   *query.Calls
 	notes   *notes.Notes
 	asked   func(rest []byte)
 	router  *routing.Router
+
+	turns
+	splitting
+	notices []notice // of turns that have ended
 
 	gathering   gathering
 	halt        halt
@@ -99,7 +106,9 @@ type Core struct {
 	moving       bool // something that an earlier release stored is on its way to the shards
 	readsWithins bool // this process has begun to read those of all versions
 
-	messages [64][]byte // those of a frame whose memory is prefetched together
+	group [together]routed
+	owed  map[cluster.NodeID]time.Duration
+	owing []cluster.NodeID
 }
 
 // New recovers a node from its disk. now is the process's monotonic time.
@@ -112,8 +121,11 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	if cfg.Aside != nil {
 		c.env.Aside = func(work, done func()) {
 			cfg.Aside(work, func() {
+				lanes := c.visit()
 				done()
-				c.host.RulesCompiled()
+				for l := range lanes {
+					l.host.RulesCompiled()
+				}
 			})
 		}
 	}
@@ -125,14 +137,15 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		node := c.env.View.Node(c.router.NextHop(to))
 		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
 	}
-	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now}
+	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now, gather: c.gather}
 	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Deliver: c.receiveMessages, DeliverFrame: c.receiveDetoured})
-	c.saver, c.host, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl, sendDirect: c.transmit}, host.New(&c.env), query.New(&c.env)
-	c.joinNotes()
-	var err error
-	if c.shards, err = shard.NewSet(&c.env, c.disk, func(r cluster.Report) { c.control.Report(r) }); err != nil {
+	c.saver, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl, sendDirect: c.transmit}, query.New(&c.env)
+	c.env.Watermarks = new(watermark.Node)
+	err := c.openLanes(&cfg)
+	if err != nil {
 		return nil, err
 	}
+	c.joinNotes()
 	if err := cfg.Replay(c.replay); err != nil {
 		return nil, fmt.Errorf("replaying the WAL: %w", err)
 	}
@@ -140,7 +153,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Stays: cfg.Stays, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget,
-		Keeps: len(c.shards.Replicas()) > 0, RefusedPeer: cfg.RefusedPeer, Wall: cfg.Wall,
+		Keeps: slices.ContainsFunc(c.lanes, func(l *lane) bool { return len(l.shards.Replicas()) > 0 }), RefusedPeer: cfg.RefusedPeer, Wall: cfg.Wall,
 	}, c.saver, c.disk.saved(recordControlState), now)
 	return c, err
 }
@@ -158,7 +171,10 @@ func (c *Core) Advance(now time.Duration) {
 // Tick is due every env.TickEvery.
 func (c *Core) Tick() {
 	c.gathering.tick()
-	c.shards.Logs().SetBusy(c.gathering.busy)
+	for l := range c.visit() {
+		l.shards.Logs().SetBusy(c.gathering.busy)
+	}
+	c.shareTraffic()
 	c.control.SetDiskStalled(c.disk.stalled())
 	if c.storedBytes != nil {
 		c.control.SetStored(c.storedBytes())
@@ -167,9 +183,7 @@ func (c *Core) Tick() {
 		c.control.SetUsage(c.usage())
 	}
 	c.control.Tick(c.now)
-	for peer := range c.shards.Logs().Peers() {
-		c.control.NoteOwed(peer.Node, peer.Owed)
-	}
+	c.noteOwed()
 	c.noticeView()
 	c.endHalt()
 	if c.env.View != nil && !c.halted() {
@@ -179,17 +193,48 @@ func (c *Core) Tick() {
 		}
 		c.router.SetLeader(c.control.Leader())
 		c.router.Tick()
-		c.shards.Tick()
-		c.host.Tick()
+		c.shareLeeways()
+		c.tickLanes()
 		c.env.Watermarks.Tick(c.moment())
 		if c.control.InRing() {
-			c.host.Reassure()
+			for l := range c.visit() {
+				l.host.Reassure()
+			}
 		}
 		c.calls.Tick()
 		c.moveInherited()
 		c.notes.Tick()
-		c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats(), c.shards.HasDeadlines)
+		c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.hasDeadlines)
 	}
+}
+
+func (c *Core) tickLanes() {
+	for l := range c.visit() {
+		if c.spread {
+			l.mail.tick = true
+		} else {
+			l.tick()
+		}
+	}
+}
+
+// shareLeeways gives lanes that are spread a copy, since the router changes its own at any time.
+func (c *Core) shareLeeways() {
+	leeways := c.env.Leeways
+	if c.spread {
+		leeways = maps.Clone(leeways)
+	}
+	for _, l := range c.lanes {
+		l.env.Leeways = leeways
+	}
+}
+
+func (c *Core) awaitsSeats() bool {
+	return !slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.env.Stats.Seats > 0 }) && c.lanes[0].shards.AwaitsSeats()
+}
+
+func (c *Core) hasDeadlines() bool {
+	return slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.HasDeadlines() })
 }
 
 // Synced says that the WAL is durable through a position.
@@ -200,29 +245,25 @@ func (c *Core) Synced(through disk.Position) {
 		c.control.Saved(c.now)
 	}
 	c.noticeView()
-	c.shards.Synced(through)
+	for _, l := range c.lanes {
+		l.synced(through)
+	}
 }
-
-// UseShelves gives the core places for the pieces that don't fit its memory.
-func (c *Core) UseShelves(open func() host.Shelf) { c.host.UseShelves(open) }
-
-// UseBackground gives the core a place for slow folds.
-func (c *Core) UseBackground(b host.Background) { c.host.UseBackground(b) }
 
 // Submit takes events in.
 func (c *Core) Submit(b request.Batch) {
 	c.gathering.inputs++
-	c.host.Submit(b)
+	c.deal(b, (*host.Host).Submit)
 }
 
 // Refuse tells the sender of some events to try again. It needs a view.
-func (c *Core) Refuse(b request.Batch) { c.host.Refuse(b) }
+func (c *Core) Refuse(b request.Batch) { c.deal(b, (*host.Host).Refuse) }
 
 // RefuseOld does that for the events that have waited too long, before the next tick would. It needs a view.
-func (c *Core) RefuseOld() { c.host.Tick() }
+func (c *Core) RefuseOld() { c.giveAll(func(l *lane) { l.host.Tick() }) }
 
 // Hurry is due when a sender that was deferrable has begun to wait: see host.Deferrable.
-func (c *Core) Hurry() { c.host.Hurry() }
+func (c *Core) Hurry() { c.giveAll(func(l *lane) { l.host.Hurry() }) }
 
 func (c *Core) transmit(addr string, frame []byte) {
 	c.env.Stats.FramesSent++
@@ -262,8 +303,12 @@ func (c *Core) receiveControl(message []byte) error {
 	defer c.noticeView()
 	err := c.control.Receive(c.now, message)
 	if step := c.control.Now(c.now) - c.env.Now; step > limits.ClockBehind && c.env.View != nil {
+		c.meet()
 		c.Advance(c.now)
-		c.host.ClockCaughtUp(step)
+		c.env.Watermarks.Postpone(step, c.env.Now)
+		for l := range c.visit() {
+			l.host.ClockCaughtUp(step)
+		}
 	}
 	return err
 }
@@ -288,36 +333,17 @@ func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
 	case header.Cluster != c.env.View.Cluster || header.To != c.env.Self():
 		return ErrStranger
 	}
-	defer c.shards.Settle()
+	defer c.settle()
 	if header.From == c.env.Self() && channel == peerproto.Data {
 		return c.receiveMessages(header.From, r.Rest())
 	}
 	return c.router.Receive(channel, header.From, r.Rest())
 }
 
-func (c *Core) receiveMessages(from cluster.NodeID, all []byte) error {
-	for r := codec.NewReader(all); r.Len() > 0; {
-		messages := c.messages[:0]
-		for r.Len() > 0 && len(messages) < cap(messages) {
-			messages = append(messages, r.Bytes())
-			if len(messages[len(messages)-1]) == 0 {
-				return codec.ErrMalformed
-			}
-		}
-		c.shards.Prefetch(messages)
-		c.host.Prefetch(messages)
-		for _, message := range messages {
-			if err := c.receiveMessage(from, message); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // Flush ends an iteration: it sends what the iteration produced, and wakes those who were answered.
 // Before any of that it calls startSync, since the iteration's WAL is then complete.
 func (c *Core) Flush(startSync func()) {
+	c.takeBack()
 	c.noticeView()
 	c.endHalt()
 	if c.halted() {
@@ -325,30 +351,41 @@ func (c *Core) Flush(startSync func()) {
 		c.router.Flush()
 		return
 	}
-	c.shards.ResumeFetched()
+	c.noteDue()
+	if c.spread {
+		c.sendOut()
+	}
+	c.heedNotices()
+	for l := range c.here() {
+		l.enter().shards.ResumeFetched()
+	}
 	c.calls.Start()
 	for more := true; more; {
 		if c.env.TakeRedirected() {
-			c.host.LeadersChanged()
 			c.calls.LeadersChanged()
 		}
-		c.host.Start()
+		for l := range c.here() {
+			l.start()
+		}
 		c.notes.Start()
 		more = c.receiveOwn()
 		if !more {
-			c.shards.Flush()
+			c.flushShards()
 			more = c.receiveOwn()
 		}
 	}
-	if c.gathering.syncIsDue(c.now, c.disk.written, c.shards.Logs().UrgentThrough()) {
+	for l := range c.here() {
+		l.noteUrgent()
+	}
+	if c.gathering.syncIsDue(c.now, c.disk.written, c.urgent) {
 		startSync()
 	}
 	c.gathering.framesAt = c.env.Out.Drain(c.now, c.gathering.frameWait(), c.router.Send)
 	c.router.Flush()
 	c.calls.Flush() // verdicts go before acknowledgements, which are many
 	c.notes.Flush()
-	c.host.Flush()
-	c.shards.CatchUp()
+	c.flushSinks()
+	c.finishHere()
 	c.noticeRules()
 }
 
@@ -362,11 +399,14 @@ func (c *Core) Idle() time.Duration {
 	if c.halted() {
 		return env.TickEvery
 	}
-	return min(min(c.host.Due(), c.shards.Due(), c.router.Due(), c.notes.Due())-c.env.Now, c.gathering.due()-c.now)
+	return min(min(c.lanesDue(), c.router.Due(), c.notes.Due())-c.env.Now, c.gathering.due()-c.now)
 }
 
 // Campaign makes this node try to lead a shard, if it may. That is safe at any time.
-func (c *Core) Campaign(shard int) { c.shards.Campaign(shard) }
+func (c *Core) Campaign(shard int) {
+	l := c.laneOf(shard)
+	l.give(func() { l.shards.Campaign(shard) })
+}
 
 func (c *Core) noticeView() {
 	view := c.control.View()
@@ -376,21 +416,29 @@ func (c *Core) noticeView() {
 	if c.useFormat != nil {
 		c.useFormat(view.Format)
 	}
+	c.meet()
 	c.Advance(c.now)
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()
 	c.env.Timeouts = view.Timeouts
 	c.env.Out.KeepNodes(view)
-	c.shards.ViewChanged()
-	c.host.ViewChanged()
+	for l := range c.visit() {
+		l.env.View, l.env.Timeouts, l.env.Out.Cluster, l.env.Out.Self = view, view.Timeouts, view.Cluster, c.env.Self()
+	}
+	for _, l := range c.lanes {
+		l.shards.ViewChanged()
+		l.host.ViewChanged()
+	}
 	c.notes.ViewChanged()
 	c.calls.LeadersChanged()
 }
 
-// Pace is the least time that should pass between the iterations of a busy node.
-func (c *Core) Pace() time.Duration { return c.host.Pace() }
-
-// PrepareCheckpoint makes the disk's tables reflect the whole WAL.
-func (c *Core) PrepareCheckpoint() { c.shards.Save() }
+// PrepareCheckpoint makes the disk's tables reflect the whole WAL. It begins a meeting.
+func (c *Core) PrepareCheckpoint() {
+	c.meet()
+	for _, l := range c.lanes {
+		l.shards.Save()
+	}
+}
 
 // Control is the node's part in the control group.
 func (c *Core) Control() *control.Control { return c.control }
@@ -406,14 +454,3 @@ func (c *Core) View() *cluster.View { return c.env.View }
 
 // Now is the cluster's time.
 func (c *Core) Now() time.Duration { return c.env.Now }
-
-// Stats returns a copy of the node's counts.
-func (c *Core) Stats() request.Stats {
-	stats := c.env.Snapshot()
-	c.shards.Describe(&stats.Internals)
-	c.router.Describe(&stats.Internals)
-	return stats
-}
-
-// Busy reports whether any event is still on its way to a commit.
-func (c *Core) Busy() bool { return c.env.Stats.EventsWaiting+c.env.Stats.EventsKept > 0 }

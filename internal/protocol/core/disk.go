@@ -37,6 +37,7 @@ const (
 type nodeDisk struct {
 	disk.Disk
 	now             *time.Duration
+	gather          func() // the tables are those of the first lane too
 	written, synced disk.Position
 	waitingSince    time.Duration
 
@@ -61,6 +62,7 @@ func (d *nodeDisk) stalled() bool {
 
 func (d *nodeDisk) save(kind byte, value []byte) disk.Position {
 	record := append([]byte{kind}, value...)
+	d.gather()
 	d.keep(record)
 	return d.AppendWAL(record)
 }

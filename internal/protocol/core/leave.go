@@ -13,7 +13,11 @@ func (c *Core) Handover() control.Handover {
 	if !h.Over || h.Err != nil || h.Restart || h.LastNodes {
 		return h
 	}
-	shards, stalled := c.shards.Strays()
+	shards, stalled := 0, false
+	for l := range c.visit() {
+		own, ownStalled := l.shards.Strays()
+		shards, stalled = shards+own, stalled || own > 0 && ownStalled
+	}
 	switch h.Shards = shards; {
 	case shards == 0:
 	case stalled:

@@ -1,14 +1,55 @@
 package core
 
 import (
+	"strings"
+
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/host"
 	"rove.example/rove/internal/protocol/notes"
 )
 
+var pending = &event.Told{Pending: true}
+
 func (c *Core) joinNotes() {
-	c.notes = notes.New(&c.env, c.host)
-	c.host.UseNotes(c.notes.Ask)
-	c.env.AskAtHome = c.notes.AskAtHome
+	c.notes = notes.New(&c.env, notesHost{c})
+	for _, l := range c.lanes {
+		l.host.UseNotes(l.askNotes)
+		l.env.AskAtHome = func(name string, questions []monitor.Question) {
+			name = strings.Clone(name)
+			l.tell(func() { c.notes.AskAtHome(name, questions) })
+		}
+	}
 }
+
+// askNotes is notes.Notes.Ask. The notes are the loop's, so a lane that is away is told later even of those that are known.
+func (l *lane) askNotes(e *event.Event) *event.Told {
+	c := l.core
+	if !l.env.Away {
+		return c.notes.Ask(e)
+	}
+	named := event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, After: e.After}
+	named = named.Clone()
+	l.tell(func() {
+		if told := c.notes.Ask(&named); !told.Pending {
+			notesHost{c}.Told(named.Entity, named.Key, named.ID, told)
+		}
+	})
+	return pending
+}
+
+// notesHost is the notes.Host that stands for those of all lanes.
+type notesHost struct{ core *Core }
+
+// Told implements notes.Host.
+func (h notesHost) Told(entity, key string, id event.ID, told *event.Told) {
+	l := h.core.laneOfKey(entity, key)
+	l.give(func() { l.host.Told(entity, key, id, told) })
+}
+
+// Submit implements notes.Host.
+func (h notesHost) Submit(b request.Batch) { h.core.deal(b, (*host.Host).Submit) }
 
 // Notes serves the clients that write notes. It needs a View.
 func (c *Core) Notes() *notes.Notes { return c.notes }

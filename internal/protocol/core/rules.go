@@ -89,6 +89,7 @@ func (c *Core) noticeRules() {
 	}
 	if c.env.View != nil && !c.readsWithins && c.control.WantsLongestWithin() {
 		c.readsWithins = true
+		c.meet()
 		c.env.FindLongestWithin(c.control.NoteLongestWithin)
 	}
 	waiters := c.afterRules

@@ -10,15 +10,17 @@ import (
 
 // joinWatermarks is due once the disk has been read.
 func (c *Core) joinWatermarks() {
-	marks, lastAlive := &c.env.Watermarks, c.disk.resumedClock(false)
+	marks, lastAlive := c.env.Watermarks, c.disk.resumedClock(false)
 	marks.Send = c.env.Out.Send
 	marks.Speak = func(w *watermark.Word) {
 		if lastAlive != 0 { // the senders of the disk's last process may have waited for this one
 			marks.AwaitSenders(lastAlive, c.env.Now)
 			lastAlive = 0
 		}
-		c.host.Speak(w)
-		w.Due(c.shards.NextDeadline())
+		for l := range c.visit() {
+			l.host.Speak(w)
+			w.Due(l.shards.NextDeadline())
+		}
 	}
 }
 
@@ -27,7 +29,10 @@ func (c *Core) moment() watermark.Moment {
 }
 
 // NoteWaiting says that events have reached this node, and will be submitted later: see host.Host.NoteWaiting. It needs a view.
-func (c *Core) NoteWaiting(events []event.Event, age time.Duration) { c.host.NoteWaiting(events, age) }
+func (c *Core) NoteWaiting(events []event.Event, age time.Duration) {
+	l, since := c.lanes[0], c.env.Now
+	l.give(func() { l.host.NoteWaiting(events, age+l.env.Now-since) })
+}
 
 // NoteUnready is due every so often while this node turns senders away. It needs a view.
 func (c *Core) NoteUnready() {

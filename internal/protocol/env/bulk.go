@@ -39,13 +39,21 @@ func (e *Env) Admits(to cluster.NodeID, transfer TransferID, bytes int) bool {
 	if bytes < peerproto.BulkBytes || to == e.Self() {
 		return true
 	}
-	e.WatchBulk()
-	return !e.OnItsWay(to, transfer) && !slices.ContainsFunc(e.bulkSends, func(s bulkSend) bool { return s.to == to && !s.left })
+	if !e.Away {
+		e.WatchBulk()
+	}
+	return !e.OnItsWay(to, transfer) && !e.anyBulk(func(s bulkSend) bool { return s.to == to && !s.left })
 }
 
 // OnItsWay reports whether a bulk message with this id was sent, and the node has not had time to answer it.
 func (e *Env) OnItsWay(to cluster.NodeID, transfer TransferID) bool {
-	return slices.ContainsFunc(e.bulkSends, func(s bulkSend) bool { return s.to == to && s.transfer == transfer && e.Now < s.leftAt+s.settle })
+	return e.anyBulk(func(s bulkSend) bool { return s.to == to && s.transfer == transfer && e.Now < s.leftAt+s.settle })
+}
+
+func (e *Env) anyBulk(matches func(bulkSend) bool) bool {
+	node := e.lockShared()
+	defer node.shared.Unlock()
+	return slices.ContainsFunc(node.bulkSends, matches)
 }
 
 // SendLarge is Out.Build, and remembers the message if it is bulk.
@@ -53,17 +61,21 @@ func (e *Env) SendLarge(to cluster.NodeID, transfer TransferID, bytes int, encod
 	e.Out.Build(to, bytes, encode)
 	if bytes >= peerproto.BulkBytes && to != e.Self() {
 		settle := bulkSettle + bulkSettlePerMiB*time.Duration(bytes)>>20
-		e.bulkSends = append(e.bulkSends, bulkSend{to: to, transfer: transfer, settle: settle, leftAt: e.Now})
+		node := e.lockShared()
+		defer node.shared.Unlock()
+		node.bulkSends = append(node.bulkSends, bulkSend{to: to, transfer: transfer, settle: settle, leftAt: e.Now})
 	}
 }
 
 // Congested reports whether a node's answers may be late because of bulk that this one has sent it.
 func (e *Env) Congested(node cluster.NodeID) bool {
-	return slices.ContainsFunc(e.bulkSends, func(s bulkSend) bool { return s.to == node })
+	return e.anyBulk(func(s bulkSend) bool { return s.to == node })
 }
 
-// WatchBulk notes which bulk messages have left. It is due with each tick.
+// WatchBulk notes which bulk messages have left. It is due with each tick, and no lane may be away.
 func (e *Env) WatchBulk() {
+	e = e.lockShared()
+	defer e.shared.Unlock()
 	for i := range e.bulkSends {
 		if s := &e.bulkSends[i]; !s.left {
 			s.leftAt, s.left = e.Now, !e.Out.HoldsBulk(s.to) && !e.SendingBulk(s.to)

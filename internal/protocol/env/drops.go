@@ -12,6 +12,7 @@ import (
 const keepCopy = time.Minute
 
 // KeptCopy is this node's copy of a filter that one shard keeps for all. Homes ask for it, and package query fetches it.
+// It changes only while no lane is away.
 type KeptCopy struct {
 	Name     dropfilter.Name
 	Whole    dropfilter.Whole
@@ -28,6 +29,12 @@ type KeptCopy struct {
 
 // KeptCopy returns nil if no home has wanted the filter lately.
 func (e *Env) KeptCopy(name dropfilter.Name) *KeptCopy {
+	node := e.lockShared()
+	defer node.shared.Unlock()
+	return node.keptCopy(name)
+}
+
+func (e *Env) keptCopy(name dropfilter.Name) *KeptCopy {
 	for _, c := range e.keptCopies {
 		if c.Name == name {
 			return c
@@ -38,16 +45,18 @@ func (e *Env) KeptCopy(name dropfilter.Name) *KeptCopy {
 
 // WantKept is KeptCopy, and has a revision fetched.
 func (e *Env) WantKept(name dropfilter.Name, revision uint64) *KeptCopy {
-	c := e.KeptCopy(name)
+	node := e.lockShared()
+	defer node.shared.Unlock()
+	c := node.keptCopy(name)
 	if c == nil {
 		c = &KeptCopy{Name: name}
-		e.keptCopies = append(e.keptCopies, c)
+		node.keptCopies = append(node.keptCopies, c)
 	}
 	c.Wanted, c.wantedAt = max(c.Wanted, revision), e.Now
 	return c
 }
 
-// KeptCopies forgets the copies that have fallen out of use, and returns the others.
+// KeptCopies forgets the copies that have fallen out of use, and returns the others. It is for the loop, while no lane is away.
 func (e *Env) KeptCopies() []*KeptCopy {
 	e.keptCopies = slices.DeleteFunc(e.keptCopies, func(c *KeptCopy) bool { return e.Now-c.wantedAt > keepCopy })
 	return e.keptCopies

@@ -81,6 +81,9 @@ func (e *Env) AskAgain(node cluster.NodeID) {
 			e.leaders.changed = true
 		}
 	}
+	if e.AskedAgain != nil {
+		e.AskedAgain(node)
+	}
 }
 
 // ShareLeader tells another node who leads a shard, if the view does not.

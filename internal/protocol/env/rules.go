@@ -14,6 +14,8 @@ import (
 const (
 	// keepCompiled is how long an old version of the rules stays compiled, at least, after its last use.
 	keepCompiled = 10 * time.Minute
+	// keepRecent is how long a lane uses a version before it notes that use again.
+	keepRecent = time.Minute
 	// maxOldCompiles is how many old versions compile at once. A node that has just started may need dozens, which would crowd out its loop.
 	maxOldCompiles = 2
 )
@@ -42,18 +44,32 @@ func (e *Env) NewestRules() uint64 { return uint64(len(e.View.Rules)) }
 // Rules returns one version of the rules, or nil if this node does not have it yet, or any more.
 // A large file compiles for longer than a node may be silent, so that goes on aside, and the caller must ask again.
 func (e *Env) Rules(version uint64) *rules.Set {
-	c := e.compiled[version]
+	if c := e.recent[version]; c.set != nil && c.asOf == e.NewestRules() && e.Now-c.usedAt < keepRecent {
+		return c.set
+	}
+	node := e.lockShared()
+	defer node.shared.Unlock()
+	c := node.compiled[version]
 	if c == nil {
 		if version == 0 || version > e.NewestRules() || e.View.RulesFreed(version) {
 			return nil
 		}
-		c = e.compile(version)
+		c = node.compile(version, e.Now)
 	}
 	c.usedAt = e.Now
 	if c.set != nil && c.asOf != e.NewestRules() {
 		c.set, c.asOf = WithWithdrawals(c.set, e.View, version), e.NewestRules()
 	}
+	e.noteRecent(version, c)
 	return c.set
+}
+
+func (e *Env) noteRecent(version uint64, c *compiledRules) {
+	if e.recent == nil {
+		e.recent = map[uint64]compiledRules{}
+	}
+	maps.DeleteFunc(e.recent, func(_ uint64, old compiledRules) bool { return e.Now-old.usedAt >= keepRecent })
+	e.recent[version] = *c
 }
 
 // RulesDigest tells a version from any other text that has had its number. It is 0 if the view lacks the version.
@@ -80,17 +96,19 @@ func WithWithdrawals(set *rules.Set, view *cluster.View, version uint64) *rules.
 
 // Compiling reports whether Rules has been asked for a version, and will soon have it.
 func (e *Env) Compiling(version uint64) bool {
-	c := e.compiled[version]
+	node := e.lockShared()
+	defer node.shared.Unlock()
+	c := node.compiled[version]
 	return c != nil && c.compiling
 }
 
 // compile adds a version to the compiled ones, and forgets those that have fallen out of use.
-func (e *Env) compile(version uint64) *compiledRules {
+func (e *Env) compile(version uint64, now time.Duration) *compiledRules {
 	if e.compiled == nil {
 		e.compiled = map[uint64]*compiledRules{}
 	}
 	maps.DeleteFunc(e.compiled, func(v uint64, old *compiledRules) bool {
-		return v != e.NewestRules() && e.Now-old.usedAt > keepCompiled
+		return v != e.NewestRules() && now-old.usedAt > keepCompiled
 	})
 	c := &compiledRules{compiling: true}
 	e.compiled[version] = c

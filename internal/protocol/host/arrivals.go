@@ -59,7 +59,7 @@ func (h *Host) noteCommitted(s *resident) {
 
 // Speak adds to this node's watermark all events that are here and not committed.
 func (h *Host) Speak(w *watermark.Word) {
-	now, marks := h.env.Now, &h.env.Watermarks
+	now, marks := h.env.Now, h.env.Watermarks
 	if b := h.queue.oldest(now); b != nil {
 		w.Hold(b.since - b.Age)
 		if now-b.since >= crowdedAfter {

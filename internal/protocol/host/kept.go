@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/env"
 )
 
 // keptOverhead is about what a kept event takes beside its bytes, with its part of an operation.
@@ -20,7 +21,9 @@ type kept struct {
 	bytes      int
 }
 
-func (h *Host) keptRoom() int { return cmp.Or(h.env.KeptBytes, h.env.Memory.Events()) }
+func (h *Host) keptRoom() int {
+	return h.env.Room(env.KeptEvents, cmp.Or(h.env.KeptBytes, h.env.Memory.Events()), h.kept.bytes)
+}
 
 // release answers an event that no work depends on yet. It reports whether w now stands for a copy, which must stay in its place.
 func (h *Host) release(key string, w *waiting, room int) (stays bool) {
@@ -75,6 +78,7 @@ func (h *Host) unkeep(b *batch) {
 	h.kept.bytes -= keptOverhead + b.Events[0].Size()
 	if h.env.Stats.EventsKept--; h.kept.bytes == 0 {
 		h.kept = kept{}
+		h.keptRoom()
 	}
 }
 

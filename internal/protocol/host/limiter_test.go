@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/watermark"
 )
 
 // pacedHost is a host of one shard, whose commits the test answers.
@@ -28,7 +29,8 @@ func newPacedHost() *pacedHost {
 
 func hostOfOneShard(text string) *Host {
 	h := New(&env.Env{
-		Rand: rand.New(rand.NewPCG(1, 2)), Compile: rules.Parse,
+		Watermarks: new(watermark.Node),
+		Rand:       rand.New(rand.NewPCG(1, 2)), Compile: rules.Parse,
 		View: &cluster.View{Shards: make([]cluster.Shard, 1), Nodes: []cluster.Node{{ID: 1, Holds: true}}, Rules: []string{text}},
 	})
 	h.env.View.Timeouts.Retain, h.env.View.Timeouts.RetainIdle = time.Hour, time.Hour

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/protocol/env"
 )
 
 const (
@@ -76,7 +77,8 @@ func (h *Host) tidyPieceCaches() {
 	for _, key := range aged {
 		bytes -= h.dropPieceCache(key)
 	}
-	if bytes <= pieceCacheBytes {
+	room := h.env.Room(env.CachedPieces, pieceCacheBytes, bytes)
+	if bytes <= room {
 		return
 	}
 	keys := slices.SortedFunc(maps.Keys(t), func(a, b string) int { return cmp.Or(t[b].Bytes()-t[a].Bytes(), cmp.Compare(a, b)) })
@@ -86,7 +88,7 @@ func (h *Host) tidyPieceCaches() {
 	keys = keys[min(len(keys), freePieceCaches):]
 	slices.SortStableFunc(keys, func(a, b string) int { return cmp.Compare(t[a].usedAt, t[b].usedAt) })
 	for _, key := range keys {
-		if bytes > pieceCacheBytes && !t[key].awaited && !h.isSearching(key) {
+		if bytes > room && !t[key].awaited && !h.isSearching(key) {
 			bytes -= h.dropPieceCache(key)
 		}
 	}

@@ -73,7 +73,7 @@ func (q *queue) backlog(now time.Duration) time.Duration {
 func (q *queue) add(b *batch) {
 	var id request.Sender
 	id, b.backlogged = b.Sink.Sender()
-	b.posted, b.large = id == 0, id == 0 && len(b.Events) > request.SmallBatch
+	b.posted, b.large = id == 0, id == 0 && max(len(b.Events), b.PartOf) > request.SmallBatch
 	q.events += len(b.Events)
 	switch {
 	case id != 0:
@@ -111,7 +111,7 @@ func (q *queue) charge(id request.Sender, b *batch) {
 	maxDebt := max(q.share()*float64(overdueAfter)/float64(roundTime), request.FirstSharedQuota)
 	b.tag = min(max(s.tag, q.virtual-maxCredit), q.virtual+maxDebt)
 	s.tag = b.tag + float64(len(b.Events))*b.cost
-	b.light = !b.backlogged && s.tag <= q.virtual && len(b.Events) <= request.SmallBatch
+	b.light = !b.backlogged && s.tag <= q.virtual && max(len(b.Events), b.PartOf) <= request.SmallBatch
 }
 
 // chargeSmallBody gives one its tag. Together they are a sender that weighs as much as all others.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -104,6 +105,7 @@ type residents struct {
 
 	idle, idleBytes int         // the bytes are without the huge
 	huge            []*resident // those that are idle, oldest first
+	room, hugeRoom  int         // in place of residentBytes and hugeBytes, from the first tick on
 	hand            residentID  // goes round the places, and forgets idle residents
 }
 
@@ -207,7 +209,7 @@ func (t *residents) makeRoom(newest *resident) {
 	if newest.huge() {
 		t.makeHugeRoom()
 	}
-	for t.idleBytes > residentBytes && t.idle-len(t.huge) > 1 {
+	for t.idleBytes > cmp.Or(t.room, residentBytes) && t.idle-len(t.huge) > 1 {
 		switch s := t.advance(); {
 		case !s.idle() || s == newest || s.huge():
 		case s.recent:
@@ -222,11 +224,11 @@ func (t *residents) makeRoom(newest *resident) {
 func (t *residents) makeHugeRoom() {
 	const keptLoaded = 2
 	for _, s := range t.huge[:max(0, len(t.huge)-keptLoaded)] {
-		if weigh(t.huge) > hugeBytes {
+		if weigh(t.huge) > cmp.Or(t.hugeRoom, hugeBytes) {
 			s.loaded = nil
 		}
 	}
-	for len(t.huge) > 1 && weigh(t.huge) > hugeBytes {
+	for len(t.huge) > 1 && weigh(t.huge) > cmp.Or(t.hugeRoom, hugeBytes) {
 		t.forget(t.huge[0])
 	}
 }

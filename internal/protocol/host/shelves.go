@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/protocol/env"
 )
 
 const (
@@ -27,10 +28,11 @@ func (h *Host) UseShelves(open func() Shelf) { h.openShelf = open }
 // shelvePieces brings the pieces in memory down to their bound, beginning with the keys that have most.
 // Those of a running search stay where they are, so at worst all other keys read theirs from the disk.
 func (h *Host) shelvePieces() {
-	t, excess := h.pieceCaches, -pieceMemory
+	t, excess := h.pieceCaches, 0
 	for _, s := range t {
 		excess += s.InMemory()
 	}
+	excess -= h.env.Room(env.PiecesInMemory, pieceMemory, excess)
 	if excess <= 0 || h.openShelf == nil {
 		return
 	}

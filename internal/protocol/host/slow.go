@@ -54,6 +54,9 @@ func (h *Host) UseBackground(b Background) {
 	}
 }
 
+// ShareSearchRoom has the slow folds of this host keep their pieces within the same bound as another's. It follows UseBackground.
+func (h *Host) ShareSearchRoom(other *Host) { h.slow.room = other.slow.room }
+
 // slowFold is a fold in the background. Its work shares only its room, pauses, clock and stopped with the host.
 type slowFold struct {
 	folding

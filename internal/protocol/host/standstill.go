@@ -40,7 +40,6 @@ func allChecked(events []waiting) bool {
 // Any event that is here may have come that much later than its stamp says, so no fold of one is sent again.
 func (h *Host) ClockCaughtUp(by time.Duration) {
 	now := h.env.Now
-	h.env.Watermarks.Postpone(by, now)
 	for _, b := range slices.Concat(h.queue.tagged, h.queue.large.all(), h.queue.kept.all()) {
 		for i := b.taken; i < len(b.Events); i++ {
 			b.Events[i].Arrived += by

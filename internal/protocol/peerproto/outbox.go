@@ -45,6 +45,8 @@ func ReadHeader(r *codec.Reader) Header { return Header{r.Fixed64(), readNode(r)
 type Outbox struct {
 	Cluster uint64
 	Self    cluster.NodeID
+	// Into, if set, gets all messages at once. Otherwise they gather here until Drain or MoveTo.
+	Into *Outbox
 
 	frames  []frame
 	open    map[cluster.NodeID]int    // index into frames
@@ -72,6 +74,10 @@ func (o *Outbox) Scratch() []byte { return o.scratch[:0] }
 
 // Send copies a message into the frame for a node.
 func (o *Outbox) Send(to cluster.NodeID, message []byte) {
+	if o.Into != nil {
+		o.Into.Send(to, message)
+		return
+	}
 	guess := &o.recent[int(to)%len(o.recent)]
 	if *guess >= len(o.frames) || !o.frames[*guess].takes(to) {
 		*guess = o.frameFor(to)
@@ -82,6 +88,10 @@ func (o *Outbox) Send(to cluster.NodeID, message []byte) {
 
 // SendLater is Send for a message that is not worth a frame. It leaves with the node's next other message, or once many such wait.
 func (o *Outbox) SendLater(to cluster.NodeID, message []byte) {
+	if o.Into != nil {
+		o.Into.SendLater(to, message)
+		return
+	}
 	if _, open := o.open[to]; open || to == o.Self || len(o.riders[to])+len(message) > maxRiders {
 		o.Send(to, message)
 		return
@@ -99,6 +109,10 @@ func (o *Outbox) KeepNodes(view *cluster.View) {
 
 // Build sends the message that encode appends, which has about so many bytes. A bulk one is built in its own frame.
 func (o *Outbox) Build(to cluster.NodeID, bytes int, encode func([]byte) []byte) {
+	if o.Into != nil {
+		o.Into.Build(to, bytes, encode)
+		return
+	}
 	if bytes < BulkBytes {
 		o.Send(to, encode(o.Scratch()))
 		return
@@ -108,6 +122,11 @@ func (o *Outbox) Build(to cluster.NodeID, bytes int, encode func([]byte) []byte)
 	head := codec.Uint(Header{o.Cluster, o.Self, to}.Append(o.Scratch(), Data), len(b)-headRoom)
 	b = b[headRoom-len(head):]
 	copy(b, head)
+	o.follow(to, b)
+}
+
+// follow adds a whole frame behind those that there are for a node.
+func (o *Outbox) follow(to cluster.NodeID, b []byte) {
 	if i, ok := o.open[to]; ok {
 		o.frames[i].closed = true // later messages must not pass this one
 	}
@@ -163,6 +182,10 @@ func (o *Outbox) TakeOwn(receive func(frame []byte)) bool {
 
 // Rush says that a verdict waits for what this iteration sends to a node.
 func (o *Outbox) Rush(to cluster.NodeID) {
+	if o.Into != nil {
+		o.Into.Rush(to)
+		return
+	}
 	if last := len(o.rushed) - 1; last < 0 || o.rushed[last] != to {
 		o.rushed = append(o.rushed, to)
 	}
@@ -196,6 +219,40 @@ func (o *Outbox) Drain(now, gather time.Duration, send func(to cluster.NodeID, f
 	clear(o.frames[len(kept):])
 	o.frames = kept
 	return due
+}
+
+// MoveTo gives all messages to another outbox of the same node, where they share frames with its own.
+func (o *Outbox) MoveTo(other *Outbox) {
+	for _, f := range o.frames {
+		switch {
+		case f.bytes == nil:
+		case len(f.bytes) >= FrameTarget:
+			other.follow(f.to, f.bytes)
+		default:
+			r, i := codec.NewReader(f.bytes[1:]), other.frameFor(f.to)
+			ReadHeader(&r)
+			other.frames[i].bytes = append(other.frames[i].bytes, r.Rest()...)
+			o.recycle(f.bytes)
+		}
+	}
+	for _, to := range o.rushed {
+		other.Rush(to)
+	}
+	clear(o.frames)
+	clear(o.open)
+	o.frames, o.rushed = o.frames[:0], o.rushed[:0]
+	if len(o.riders) > 0 {
+		o.moveRiders(other)
+	}
+}
+
+func (o *Outbox) moveRiders(other *Outbox) {
+	for _, to := range slices.Sorted(maps.Keys(o.riders)) {
+		for r := codec.NewReader(o.riders[to]); r.Len() > 0; {
+			other.SendLater(to, r.Bytes())
+		}
+	}
+	clear(o.riders)
 }
 
 func (o *Outbox) recycle(b []byte) {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"strconv"
+
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
 )
@@ -78,6 +80,18 @@ func splitSpace(s disk.Space) (shard int, kind table, ok bool) {
 func ShardOf(space disk.Space) (shard int, ok bool) {
 	shard, _, ok = splitSpace(space)
 	return shard, ok
+}
+
+// ShardOfRow is ShardOf for one row. Unless it is the core's own, a row of a table that the shards share belongs to one too.
+func ShardOfRow(space disk.Space, key string) (shard int, ok bool) {
+	switch space {
+	case PageSpace:
+		return int(key[0])<<8 | int(key[1]), true
+	case format1SavedSpace, format1IndexedSpace, savedSpace, LogSpace, placesSpace:
+		shard, err := strconv.Atoi(key)
+		return shard, err == nil
+	}
+	return ShardOf(space)
 }
 
 // FamilyOf tells the store how a table is used. A birth asks the monitors and the tombstones for a key that they lack.

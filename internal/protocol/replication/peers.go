@@ -177,7 +177,7 @@ func (ps *peers) due() time.Duration {
 
 // hasRoom reports whether a leader may send a member more entries.
 func (g *Group) hasRoom(m *progress) bool {
-	limit, catchingUp := maxInFlight, m.sent < g.log.applied
+	limit, catchingUp := max(g.node.Share(maxInFlight), catchUpInFlight), m.sent < g.log.applied
 	switch {
 	case m.away:
 		limit = catchUpInFlight

@@ -96,6 +96,14 @@ func (g *Group) Record() disk.Position {
 	return g.node.written
 }
 
+// RecordShard returns the shard of a record, or 0 if it has none.
+func RecordShard(record []byte) int {
+	if r := codec.NewReader(record[1:]); r.Byte() != recordUnused {
+		return r.Below(cluster.MaxShards)
+	}
+	return 0
+}
+
 // Replay repeats one record of the write-ahead log. group returns a shard's Group.
 func (n *Node) Replay(record []byte, group func(shard int) *Group) error {
 	r := codec.NewReader(record[1:])

@@ -80,13 +80,19 @@ func (s *Set) choresDue(later time.Duration) time.Duration {
 	return min(s.chores.restUntil, later)
 }
 
+// Rest has the chores rest until a time at least, since another lane's have held the same goroutine. It returns when their rest ends.
+func (s *Set) Rest(until time.Duration) time.Duration {
+	s.chores.restUntil = max(s.chores.restUntil, until)
+	return s.chores.restUntil
+}
+
 // doChores runs a slice, if one is due. Overdue marks, the search for lost states and a new home's search for deadlines go first, and the other chores take turns.
 func (s *Set) doChores() {
 	c, now := &s.chores, s.env.Now
 	if !c.pending || now < c.restUntil {
 		return
 	}
-	if traffic := s.env.Stats.EventsAcked + s.env.Stats.Commits; traffic != c.traffic {
+	if traffic := s.env.Traffic(); traffic != c.traffic {
 		c.traffic, c.busyUntil = traffic, now+quietAfter
 	}
 	length, rests := sliceLength, time.Duration(restFactor)

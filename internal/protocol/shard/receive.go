@@ -109,6 +109,9 @@ func (s *Set) receiveReplication(from cluster.NodeID, message []byte) error {
 		if m.Shard >= len(leaders) {
 			return codec.ErrMalformed
 		}
+		if m.HasShard() && !s.env.Owns(m.Shard) { // its sender has another number of lanes
+			continue
+		}
 		if m.HasShard() && m.Ballot.Epoch > leaders[m.Shard].Epoch {
 			s.keepForView(from, m.Append(nil, peerproto.KindReplication))
 		} else if err := s.logs.Receive(from, m.Head, &m.Fields); err != nil {

@@ -19,7 +19,7 @@ import (
 	"rove.example/rove/internal/protocol/replication"
 )
 
-// Set is all the shards of one node. It is a state machine without I/O.
+// Set is all the shards of one lane. It is a state machine without I/O.
 type Set struct {
 	env     *env.Env
 	disk    *replica.Disk
@@ -61,7 +61,7 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
 		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
-		Witnessed: &e.Witnessed,
+		Witnessed: &e.Witnessed, Share: e.Share,
 	})
 	s.listChores()
 	if err := s.logs.Load(s.group); err != nil {
@@ -71,6 +71,18 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 }
 
 func (s *Set) group(shard int) *replication.Group { return s.seat(shard).log }
+
+// RecordShard returns the shard whose Set replays a record, or 0 if any may.
+func RecordShard(record []byte) (shard int) {
+	switch {
+	case len(record) == 0:
+	case record[0] == peerproto.KindReplication:
+		shard = replication.RecordShard(record)
+	case replica.IsRecord(record[0]):
+		shard, _ = replica.RecordShard(record)
+	}
+	return shard
+}
 
 // Replay repeats one record of the write-ahead log.
 func (s *Set) Replay(record []byte) error {
@@ -104,6 +116,9 @@ func (s *Set) ViewChanged() {
 	maps.DeleteFunc(s.fetches, func(id cluster.NodeID, _ *fetchQueue) bool { return view.Node(id) == nil })
 	s.env.Stats.Seats = 0
 	for i := range view.Shards {
+		if !s.env.Owns(i) {
+			continue
+		}
 		placement := &view.Shards[i]
 		involved := placement.Involves(self)
 		if !involved {

@@ -163,7 +163,7 @@ func (s *Set) HasDeadlines() bool {
 
 // fireTimers settles the monitors whose time has come. A deadline fires only below the watermarks of its shard and its key.
 func (h *home) fireTimers() {
-	t, now, marks := h.timers, h.env.Now, &h.env.Watermarks
+	t, now, marks := h.timers, h.env.Now, h.env.Watermarks
 	if !h.keepingUp() {
 		t.expiryGrace.renew(now)
 		return

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"math"
 	"math/bits"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -47,6 +49,10 @@ func eventDigest(key uint64, e *event.Event) uint64 {
 // longer than that to come round. So it also counts while events come back that were last seen before it.
 // Each of those can come back only once, so the wait ends.
 type arrivals struct {
+	// Lanes may call the exported methods at the same time, but for Postpone. The rest run while no lane does.
+	mu        sync.Mutex
+	remembers atomic.Bool
+
 	events map[uint64]arrival // by eventDigest
 	// These are by the second in which they were last seen, and say when the oldest arrived.
 	overflow map[shardSecond]time.Duration
@@ -67,6 +73,8 @@ func secondOf(t time.Duration) time.Duration { return t.Truncate(time.Second) + 
 
 // Waits notes that an event of a key is at this node, whose answer its sender has by a time that may lie ahead.
 func (s *arrivals) Waits(key string, e *event.Event, now, answered time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	a := arrival{key: keyDigest(key), first: e.Arrived, last: answered}
 	digest := eventDigest(a.key, e)
 	switch known, ok := s.events[digest]; {
@@ -81,10 +89,12 @@ func (s *arrivals) Waits(key string, e *event.Event, now, answered time.Duration
 }
 
 // Remembers reports whether Recall and Committed have any work.
-func (s *arrivals) Remembers() bool { return len(s.events) > 0 }
+func (s *arrivals) Remembers() bool { return s.remembers.Load() }
 
 // Recall moves an event's arrival back to its first, unless it is committed.
 func (s *arrivals) Recall(key string, e *event.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if a, ok := s.events[eventDigest(keyDigest(key), e)]; ok && !a.committed {
 		e.Arrived = min(e.Arrived, a.first)
 	}
@@ -92,6 +102,8 @@ func (s *arrivals) Recall(key string, e *event.Event) {
 
 // Committed notes that an event holds nothing back any more.
 func (s *arrivals) Committed(key string, e *event.Event, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	digest := eventDigest(keyDigest(key), e)
 	if a, ok := s.events[digest]; ok {
 		s.cameBack(a, now)
@@ -110,6 +122,8 @@ func (s *arrivals) Postpone(by, now time.Duration) {
 
 // AwaitSenders says that this node has kept events of any key out, from one time until now. Their senders get limits.DeadlineGrace to come back.
 func (s *arrivals) AwaitSenders(since, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	lower(&s.senders, now.Truncate(quickRound), since)
 }
 
@@ -122,6 +136,7 @@ func (s *arrivals) cameBack(a arrival, now time.Duration) {
 func (s *arrivals) put(digest uint64, a arrival) {
 	if s.events == nil {
 		s.events = map[uint64]arrival{}
+		s.remembers.Store(true)
 	}
 	s.events[digest] = a
 }
@@ -167,6 +182,7 @@ func (s *arrivals) speak(w *Word, now time.Duration, room int) {
 	}
 	if len(s.events) == 0 {
 		s.events = nil
+		s.remembers.Store(false)
 	}
 	maps.DeleteFunc(s.overflow, func(k shardSecond, _ time.Duration) bool { return k.second < horizon })
 	for k, since := range s.overflow {

@@ -29,6 +29,7 @@ type Moment struct {
 }
 
 // Node is one node's part. It is a state machine without I/O. Only Tick and Receive need its functions.
+// All of a node's lanes share it, so none may run during those two.
 type Node struct {
 	// Send copies a message for another node.
 	Send func(to cluster.NodeID, message []byte)

@@ -20,6 +20,8 @@ func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.gauge("rove_events_kept", "Events that this node goes on with, after telling their senders to try again.", float64(in.EventsKept))
 	p.gauge("rove_parked_bytes", "Messages that wait for a newer view, an election or a read from the disk.", float64(in.ParkedBytes))
 	p.gauge("rove_disk_backlog_bytes", "Memory that waits to be written to the disk.", float64(in.DiskBacklog))
+	p.gauge("rove_lanes", "Lanes among which this node divides the shards.", float64(in.Lanes))
+	p.gauge("rove_lanes_spread", "Those that have a thread of their own, since one core is not enough just now.", float64(in.SpreadLanes))
 	p.counter("rove_peer_frames_sent_total", "Frames sent to other nodes.", in.FramesSent)
 	p.counter("rove_peer_frames_received_total", "Frames received from other nodes.", in.FramesReceived)
 	p.counter("rove_forwarded_total", "Frames that this node passed on between two others.", in.Forwarded)

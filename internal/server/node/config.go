@@ -17,6 +17,7 @@ import (
 
 	"rove.example/rove/internal/base/memory"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/server/access"
 )
 
@@ -45,6 +46,8 @@ type Config struct {
 	Stays    bool // and vote as freely as a node that does
 	Shards   int  // counts only when a cluster is founded
 
+	Lanes int // by default, as the cores suggest
+
 	PendingTimeout, Retain, RetainIdle time.Duration
 	Memory                             memory.Budget
 	TraceBytes                         int64
@@ -58,6 +61,7 @@ func (c *Config) fillDefaults() {
 		c.Advertise = nameAmong(c.Seeds, c.Listen)
 	}
 	c.Shards = cmp.Or(c.Shards, cluster.DefaultShards)
+	c.Lanes = cmp.Or(c.Lanes, defaultLanes())
 	c.PendingTimeout = min(cmp.Or(c.PendingTimeout, 30*time.Second), cluster.MaxTimeout)
 	c.Retain = min(cmp.Or(c.Retain, 24*time.Hour), cluster.MaxTimeout)
 	c.RetainIdle = min(cmp.Or(c.RetainIdle, 720*time.Hour), cluster.MaxTimeout)
@@ -93,6 +97,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--seeds needs the peer addresses of %d or more different founding nodes", minSeeds)
 	case c.Shards < 1 || c.Shards > cluster.MaxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", cluster.MaxShards)
+	case c.Lanes < 1 || c.Lanes > env.MaxLanes:
+		return fmt.Errorf("--lanes must be from 1 to %d", env.MaxLanes)
 	case c.PendingTimeout < 0 || c.Retain < 0 || c.RetainIdle < 0:
 		return errors.New("--pending-timeout, --retain and --retain-idle must be positive")
 	case c.Memory != 0 && c.Memory < memory.Least:

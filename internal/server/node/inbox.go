@@ -11,8 +11,9 @@ import (
 
 // inbox carries events and syncs from any goroutine to the core's next iteration.
 type inbox struct {
-	poller *poll.Poller
-	synced atomic.Uint64
+	poller  *poll.Poller
+	synced  atomic.Uint64
+	fetched atomic.Uint64 // has a bit for each lane whose disk has something to report
 
 	mu      sync.Mutex
 	batches []request.Batch

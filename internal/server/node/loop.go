@@ -20,6 +20,8 @@ const maxBacklog = 128 << 20
 // In each iteration the poller gives it frames from peers, events from streams, and posted calls.
 func (n *node) loop(ctx context.Context) error {
 	defer n.inbox.close()
+	n.runner.run(n.cfg.Lanes, n.poller.Wake)
+	defer n.runner.stop()
 	slow := &background{ctx: ctx, core: n.core, poller: n.poller, processor: make(chan struct{}, 1)}
 	n.core.Enter().UseBackground(slow)
 	spilled := spill.New(n.cfg.Dir)
@@ -86,17 +88,31 @@ func (n *node) endIteration(tick bool, waking *waking) error {
 	if tick {
 		n.core.Enter().Tick()
 		n.detours.Store(n.core.Peek().Router().Detours() > 0)
+		n.reviewLanes()
+	}
+	if tick && n.spread { // a tick is a meeting
+		n.checkpoint()
+	}
+	if n.inbox.fetched.Load() != 0 {
+		n.core.Peek().Fetched(n.inbox.fetched.Swap(0))
 	}
 	n.core.Enter().Flush(n.startSync)
-	if n.store.WantsCheckpoint() {
-		n.core.Enter().PrepareCheckpoint()
-		n.store.Checkpoint()
+	if !n.spread {
+		n.checkpoint()
 	}
 	if tick || n.core.Peek().View() != n.Standing().View {
 		n.publishStanding()
 		return n.core.Peek().Control().Fatal()
 	}
 	return nil
+}
+
+// checkpoint begins one if it is due. No lane may be away.
+func (n *node) checkpoint() {
+	if n.store.WantsCheckpoint() {
+		n.core.Enter().PrepareCheckpoint()
+		n.store.Checkpoint()
+	}
 }
 
 // startSync spares two wake-ups, unless the loop is strained: the goroutine that has the records syncs them, and then answers for them.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -17,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/control"
@@ -48,6 +48,10 @@ type node struct {
 	inbox   inbox
 	asks    asks
 	sync    func() // of the WAL, as a task for the poller
+
+	runner    runner
+	spreading spreading
+	spread    bool
 
 	standing atomic.Pointer[httpapi.Standing]
 	usage    atomic.Pointer[cluster.Usage]
@@ -138,8 +142,9 @@ func run(ctx context.Context, cfg Config) error {
 	reserve := room.NewReserve(cfg.Dir)
 	defer reserve.Close()
 	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
-		Synced: n.inbox.addSynced, Fetched: n.poller.Wake, MakeRoom: reserve.Release, Log: cfg.Log, FamilyOf: replica.FamilyOf,
+		Synced: n.inbox.addSynced, MakeRoom: reserve.Release, Log: cfg.Log, FamilyOf: replica.FamilyOf,
 		CacheBytes: cfg.Memory.Rows(), TableBytes: cfg.Memory.Tables(),
+		Lanes: cfg.Lanes, LaneOf: func(space disk.Space, key string) int { return core.LaneOfRow(space, key, cfg.Lanes) },
 		Failed: func(err error) { failed <- fmt.Errorf("the disk has failed: %w", err) },
 	})
 	if err != nil {
@@ -271,8 +276,8 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Stays: cfg.Stays, Shards: cluster.RoundShards(cfg.Shards),
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Aside: n.aside,
-		Sizes: env.Sizes{Memory: cfg.Memory},
+		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside,
+		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner,
 		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {

@@ -20,6 +20,27 @@ const spareCores = 4
 // The heap may grow by its budget for garbage between collections, but within these percentages of what is live.
 const leastGCPercent, mostGCPercent = 15, 400
 
+// mostDefaultLanes is as many as the loop, which serves them all, can keep busy.
+const mostDefaultLanes = 8
+
+// cores is how many the process may use, by its affinity, its cgroup's quota and the environment's GOMAXPROCS.
+var cores = runtime.GOMAXPROCS(0)
+
+// defaultLanes leaves half of the cores to the loop, the streams, the disk and the collector.
+func defaultLanes() int {
+	if spreadAtRandom {
+		return 3
+	}
+	return min(max(cores/2, 1), mostDefaultLanes)
+}
+
+// addProcessors gives each lane one. It waits until they first spread, since idle ones cost a little.
+func addProcessors(lanes int) {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == processors {
+		runtime.GOMAXPROCS(processors + lanes)
+	}
+}
+
 // TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS and GOGC win.
 func TuneRuntime(budget memory.Budget) {
 	if os.Getenv("GOMAXPROCS") == "" {

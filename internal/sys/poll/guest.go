@@ -105,6 +105,8 @@ func (g *guest) wantsThread(host, own time.Duration) bool {
 		g.slowness = max(g.slowness-1, 0)
 	}
 	switch {
+	case g.host.parallel && g.host.Spare:
+		return true
 	case !g.host.Spare || g.slowness >= slowWindows:
 		return false
 	case g.Apart():

@@ -50,7 +50,7 @@ type schedule struct {
 	dueAt, behindUntil           time.Duration
 	worked                       time.Duration // in this window
 	inputs                       int
-	busy, strained               bool
+	busy, strained, parallel     bool
 }
 
 func (s *schedule) noteIteration(now time.Duration) {
@@ -67,7 +67,7 @@ func (s *schedule) isBehind(now time.Duration) bool {
 
 func (s *schedule) endWindow(now time.Duration) {
 	share := 100 * s.worked / (now - s.windowAt + busyWindow)
-	s.busy, s.strained = s.inputs >= busyInputs, share >= strainedShare || s.strained && share >= easedShare
+	s.busy, s.strained = s.inputs >= busyInputs, s.parallel || share >= strainedShare || s.strained && share >= easedShare
 	s.inputs, s.worked, s.windowAt = 0, 0, now+busyWindow
 }
 
@@ -81,6 +81,12 @@ func (s *schedule) pace() time.Duration {
 	}
 	return s.Pace()
 }
+
+// Worked is how long all iterations so far have taken.
+func (p *Poller) Worked() time.Duration { return time.Duration(p.workedInAll.Load()) }
+
+// SetParallel says whether the loop passes its work on to other threads. It then counts as strained, however little it does itself. Only an iteration calls it.
+func (p *Poller) SetParallel(parallel bool) { p.parallel = parallel }
 
 // Run iterates until ctx ends, and then closes all connections.
 // Iterations never overlap, though two goroutines may share them: see StepOut.

@@ -34,6 +34,7 @@ type memDisk struct {
 	flushed         disk.Position // written as of the last iteration
 	cold            func() bool   // says that a key is still being read
 	reading         []disk.Read
+	unheard         int // reads that have ended, for each lane that has yet to ask
 	checkpoints     uint64
 	lastRead        disk.Read
 	lent            [][]byte // what Get has returned since the last change

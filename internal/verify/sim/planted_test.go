@@ -369,7 +369,7 @@ var bugs = []bug{
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{
 		name: "clock-not-saved", file: "protocol/core/core.go",
-		old: "c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats(), c.shards.HasDeadlines)", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.shards.AwaitsSeats(), c.shards.HasDeadlines) }",
+		old: "c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.hasDeadlines)", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.hasDeadlines) }",
 		tests: []string{"TestPowerCutKeepsClusterTime"},
 	},
 	{

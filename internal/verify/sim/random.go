@@ -53,6 +53,9 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 	if seed%7 == 3 {
 		o.KeptBytes = 2000
 	}
+	if seed%11 < 6 {
+		o.Lanes = 4
+	}
 	plot := r.IntN(24)
 	if plot == 14 || plot == 15 {
 		o.Zones = min(o.Nodes, pick(r, 3, 3, 4))
@@ -60,6 +63,7 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 	w := New(o)
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
 	w.LateIterations = pick(r, 0, 0.05, 0.5)
+	w.LongestTurn = time.Duration(seed%7) * 2 * time.Millisecond
 	if seed%4 == 3 {
 		w.ColdReads = 0.4
 	}

@@ -1,0 +1,213 @@
+package core
+
+import (
+	"slices"
+	"sync"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/host"
+)
+
+// pooledEvents is the largest split that is used again.
+const pooledEvents = 2048
+
+// split is a batch that was dealt to the lanes. Its sink is called by the loop alone, but for Deferrable.
+type split struct {
+	core       *Core
+	whole      request.Batch
+	sender     request.Sender
+	backlogged bool
+
+	events  []event.Event // copies, in order of their lanes, unless all have the same
+	indexes []int32       // of each in whole
+	parts   []part
+
+	queued     int // parts
+	quota      request.Quota
+	backedUp   bool
+	unanswered int
+	answered   bool // since the last Flush
+}
+
+// part is the sink of one lane's events.
+type part struct {
+	*split
+	lane  *lane
+	first int // in indexes
+}
+
+// splitting is the part of a Core that deals batches to its lanes.
+type splitting struct {
+	spare       sync.Pool
+	laneOfEvent []uint8
+	answered    []*split
+	flushes     []request.Sink // of detached events
+}
+
+// deal gives each lane its events of a batch.
+func (c *Core) deal(b request.Batch, take func(*host.Host, request.Batch)) {
+	if c.all == 1 || c.env.View == nil {
+		take(c.lanes[0].enter().host, b)
+		return
+	}
+	s, since := c.split(b), c.env.Now
+	events, end := s.events, len(b.Events)
+	if len(s.parts) == 1 {
+		events = b.Events
+	}
+	for i := len(s.parts) - 1; i >= 0; i-- {
+		p := &s.parts[i]
+		l, some := p.lane, request.Batch{Events: events[p.first:end:end], Sink: p, Age: b.Age, PartOf: len(b.Events)}
+		if end = p.first; !c.spread {
+			take(l.enter().host, some)
+			continue
+		}
+		l.give(func() {
+			some := some
+			some.Age += l.env.Now - since
+			take(l.host, some)
+		})
+	}
+}
+
+func (c *Core) split(b request.Batch) *split {
+	s, _ := c.spare.Get().(*split)
+	if s == nil {
+		s = new(split)
+	}
+	n := len(b.Events)
+	*s = split{core: c, whole: b, events: s.events[:0], indexes: slices.Grow(s.indexes[:0], n)[:n], parts: s.parts[:0], unanswered: n}
+	s.sender, s.backlogged = b.Sink.Sender()
+
+	var next [env.MaxLanes]int32
+	c.laneOfEvent = c.laneOfEvent[:0]
+	for i := range b.Events {
+		number := c.laneOfKey(b.Events[i].Entity, b.Events[i].Key).number
+		c.laneOfEvent = append(c.laneOfEvent, uint8(number))
+		next[number]++
+	}
+	var first int32
+	for number, l := range c.lanes {
+		if count := next[number]; count > 0 {
+			s.parts, next[number], first = append(s.parts, part{s, l, int(first)}), first, first+count
+		}
+	}
+	if s.queued = len(s.parts); s.queued > 1 {
+		s.events = slices.Grow(s.events, n)[:n]
+	}
+	for i, number := range c.laneOfEvent {
+		if s.indexes[next[number]] = int32(i); s.queued > 1 {
+			s.events[next[number]] = b.Events[i]
+		}
+		next[number]++
+	}
+	return s
+}
+
+func (s *split) done(index int, result request.Result) {
+	s.whole.Sink.Done(index, result)
+	s.release()
+}
+
+// release notes that one more event is no longer in use.
+func (s *split) release() {
+	if s.unanswered--; !s.answered {
+		s.answered, s.core.answered = true, append(s.core.answered, s)
+	}
+}
+
+// dequeued adds up the lanes' quotas. None is shared while any lane is backed up.
+func (s *split) dequeued(q request.Quota) {
+	s.quota = request.Quota{Own: s.quota.Own + q.Own, Fresh: max(s.quota.Fresh, q.Fresh), Shared: max(s.quota.Shared, q.Shared)}
+	if s.backedUp = s.backedUp || q.Shared == 0; s.backedUp {
+		s.quota.Shared = 0
+	}
+	if s.queued--; s.queued == 0 {
+		s.whole.Sink.Dequeued(s.quota)
+	}
+}
+
+// flushSinks wakes the senders that were answered.
+func (c *Core) flushSinks() {
+	for _, s := range c.answered {
+		s.whole.Sink.Flush()
+		if s.answered = false; s.unanswered+s.queued == 0 && cap(s.events) <= pooledEvents {
+			s.whole = request.Batch{}
+			c.spare.Put(s)
+		}
+	}
+	for _, sink := range c.flushes {
+		sink.Flush()
+	}
+	clear(c.answered)
+	clear(c.flushes)
+	c.answered, c.flushes = c.answered[:0], c.flushes[:0]
+}
+
+// Sender implements request.Sink.
+func (p *part) Sender() (request.Sender, bool) { return p.sender, p.backlogged }
+
+// Dequeued implements request.Sink.
+func (p *part) Dequeued(q request.Quota) {
+	if s := p.split; p.lane.env.Away {
+		p.lane.tell(func() { s.dequeued(q) })
+	} else { // it may pass results
+		s.dequeued(q)
+	}
+}
+
+// Deferrable implements request.Sink.
+func (p *part) Deferrable() bool { return p.whole.Sink.Deferrable() }
+
+// Done implements request.Sink.
+func (p *part) Done(index int, result request.Result) {
+	p.lane.notify(notice{split: p.split, index: p.indexes[p.first+index], result: result})
+}
+
+// Flush implements request.Sink. The loop flushes the whole batch's sink, once for all lanes.
+func (*part) Flush() {}
+
+// Reassure implements request.Reassurer.
+func (p *part) Reassure() { p.lane.tell(func() { reassure(p.whole.Sink) }) }
+
+func reassure(sink request.Sink) {
+	if r, ok := sink.(request.Reassurer); ok {
+		r.Reassure()
+	}
+}
+
+// Detach implements request.Detacher.
+func (p *part) Detach(b request.Batch, index int) request.Batch {
+	d := &detached{lane: p.lane, sink: p.whole.Sink, index: int(p.indexes[p.first+index])}
+	alone := request.Batch{Events: []event.Event{b.Events[index].Clone()}, Sink: d}
+	p.lane.tell(func() {
+		if sink, ok := d.sink.(request.Detacher); ok {
+			d.sink, d.index = sink.Detach(p.whole, d.index).Sink, 0
+		}
+		p.release()
+	})
+	return alone
+}
+
+// detached is the sink of an event that has left its part.
+type detached struct {
+	request.Unpaced
+	lane *lane
+
+	// These belong to the loop.
+	sink  request.Sink
+	index int
+}
+
+// Done implements request.Sink.
+func (d *detached) Done(_ int, result request.Result) {
+	d.lane.tell(func() {
+		d.sink.Done(d.index, result)
+		d.lane.core.flushes = append(d.lane.core.flushes, d.sink)
+	})
+}
+
+// Reassure implements request.Reassurer.
+func (d *detached) Reassure() { d.lane.tell(func() { reassure(d.sink) }) }
