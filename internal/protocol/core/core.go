@@ -104,6 +104,7 @@ type Core struct {
 	rulesVersion uint64
 	afterRules   []rulesWaiter
 	moving       bool // something that an earlier release stored is on its way to the shards
+	handingOver  bool // some strays have gone, and the log has yet to say that all have
 	readsWithins bool // this process has begun to read those of all versions
 
 	group [together]routed
@@ -195,6 +196,7 @@ func (c *Core) Tick() {
 		c.router.Tick()
 		c.shareLeeways()
 		c.tickLanes()
+		c.logHandover()
 		c.env.Watermarks.Tick(c.moment())
 		if c.control.InRing() {
 			for l := range c.visit() {

@@ -62,7 +62,7 @@ func emptied(buffer []byte) []byte {
 }
 
 func (m *mail) makeCalls() {
-	for i := 0; i < len(m.calls); i++ { // one may add another
+	for i := 0; i < len(m.calls); i++ { //nolint:intrange // one may add another
 		m.calls[i]()
 	}
 	clear(m.calls)
@@ -80,7 +80,8 @@ func (l *lane) enter() *lane {
 // give makes a call into the lane, now or in its next turn.
 func (l *lane) give(call func()) {
 	if l.core.spread {
-		l.post().calls = append(l.mail.calls, call)
+		m := l.post()
+		m.calls = append(m.calls, call)
 	} else {
 		l.enter()
 		call()

@@ -84,7 +84,8 @@ func (c *Core) laneOfKey(entity, key string) *lane {
 
 func (c *Core) each(set laneSet) iter.Seq[*lane] {
 	return func(yield func(*lane) bool) {
-		for ; set != 0 && yield(c.lanes[bits.TrailingZeros64(uint64(set))]); set &= set - 1 {
+		for set != 0 && yield(c.lanes[bits.TrailingZeros64(uint64(set))]) {
+			set &= set - 1
 		}
 	}
 }

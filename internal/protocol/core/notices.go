@@ -34,7 +34,7 @@ func (n notice) heed() {
 
 // heedNotices follows those that turns have left. They wait for a Flush, since a meeting may begin in the midst of any call.
 func (c *Core) heedNotices() {
-	for i := 0; i < len(c.notices); i++ { // one may cause another
+	for i := 0; i < len(c.notices); i++ { //nolint:intrange // one may cause another
 		c.notices[i].heed()
 	}
 	clear(c.notices)

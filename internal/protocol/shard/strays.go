@@ -69,15 +69,16 @@ func (s *Set) Strays() (shards int, stalled bool) {
 	return shards, s.env.Now-p.newsAt > strayPatience
 }
 
+// TakeHandedOver reports whether any handover has ended since its last call.
+func (s *Set) TakeHandedOver() bool {
+	ended := s.strayProgress.unlogged
+	s.strayProgress.unlogged = false
+	return ended
+}
+
 // offerStrays sends the offers that are due, as far as the budget goes.
 func (s *Set) offerStrays() {
 	s.reviewAsides()
-	if s.strayProgress.unlogged && len(s.handovers) == 0 {
-		if left, _ := s.Strays(); left == 0 {
-			s.strayProgress.unlogged = false
-			s.env.Log.Info("this node has handed over all monitors and verdicts that its shards had gone on without")
-		}
-	}
 	for i := 0; i < len(s.handovers) && s.strayBudget > 0; i++ {
 		if o := s.handovers[inTurn(i, s.ticks, len(s.handovers))]; s.env.Now >= o.sendAt && s.env.Leaders()[o.shard].Normal {
 			s.offer(o)
