@@ -34,7 +34,7 @@ func TestPickedKeysOutlastTheRestUntilTheirRetentionEnds(t *testing.T) {
 		for seq := range 60 {
 			l.Append([]event.Event{scan("other", seq, 50_000)})
 			time.Sleep(time.Second)
-			if got := find(t, l, "bad"); len(got) != 2 || got[0].ID.Seq != 1 {
+			if got := find(t, l, "bad"); len(got) != 2 || got[0].Seq != 1 {
 				t.Fatalf("after %d others, the picked key has %v", seq, got)
 			}
 		}
