@@ -53,6 +53,9 @@ func main() {
 	flag.Float64Var(&t.Pace.Above, "busy", 3000, "inputs a second from which a node is busy")
 	flag.Float64Var(&t.Deferrable, "deferrable", 1, "the share of events whose senders do not wait for the answer")
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
+	flag.DurationVar(&t.ZoneLoss.For, "zone-loss", 0, "cut one of three zones off for so long, a second into the load")
+	flag.DurationVar(&t.ZoneLoss.Over, "zone-loss-over", 0, "how long that cut takes to reach all its machines")
+	flag.BoolVar(&t.ZoneLoss.WithLeader, "zone-leads", false, "that zone has the control group's leader")
 	flag.DurationVar(&p.send, "send", 21*time.Microsecond, "CPU to send a frame")
 	flag.DurationVar(&p.receive, "receive", 11*time.Microsecond, "CPU to read a frame")
 	flag.DurationVar(&p.iteration, "iteration", 21*time.Microsecond, "CPU to wake for an iteration")
@@ -85,6 +88,16 @@ func main() {
 	printCounts(&figures)
 	printCPU(&figures, p)
 	printStorage(t, &figures, f)
+	if t.ZoneLoss.For > 0 {
+		printSeconds(figures.Seconds, t.Shards)
+	}
+}
+
+func printSeconds(seconds []sim.Second, shards int) {
+	fmt.Println("\n| second | p50 | p99 | nodes down | views | epochs a shard | frames |\n|---|---|---|---|---|---|---|")
+	for i, s := range seconds {
+		fmt.Printf("| %d | %v | %v | %d | %d | %.2f | %d |\n", i, s.Latency(0.5), s.Latency(0.99), s.Down, s.Views, float64(s.Epochs)/float64(shards), s.Frames)
+	}
 }
 
 var counts = []struct {
