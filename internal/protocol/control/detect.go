@@ -86,7 +86,7 @@ func (l *leader) tickPeers() {
 	l.onStatus(l.status(l.term, l.stamp()))
 	l.allowPatience()
 	l.measureDistances()
-	late, working := 0, 0
+	late, working, owing := 0, 0, 0
 	for i := range l.state.Nodes {
 		n := &l.state.Nodes[i]
 		p := l.peer(n)
@@ -95,6 +95,9 @@ func (l *leader) tickPeers() {
 		}
 		if n.Working() {
 			working++
+			if p.deadline != 0 {
+				owing++
+			}
 			if p.deadline != 0 && l.now >= p.deadline-beat || p.stuckAt != 0 {
 				late++
 			}
@@ -105,6 +108,7 @@ func (l *leader) tickPeers() {
 	if late > max(2, working/8) {
 		extra = wariness
 	}
+	l.repeatAfter = min(max(retry, 2*l.lastTrip, time.Duration(owing)*repeatPerNode), (silence+extra)*3/4)
 	// A leader that has gone deaf can still propose, and its successor would commit that.
 	hears := l.hasMajority(l.state.Voters, 2*beat)
 	var overdue []int
@@ -138,13 +142,13 @@ func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	}
 }
 
-// retryAfter is the time between pings to a node that owes an answer. In a large cluster a leader that is behind would
-// repeat each one while its answer waits in the leader's own queue, and the repeats would keep it behind.
+// retryAfter is the time between pings to a node that owes an answer. In a large cluster the repeats share one rate, however
+// many nodes fail. They also slow down while answers wait in the leader's own queue, since they would keep it behind.
 func (l *leader) retryAfter(n *cluster.Node) time.Duration {
 	if n.Voter || len(l.state.Nodes) <= smallCluster {
 		return retry
 	}
-	return min(max(retry, 2*l.lastTrip), silence*3/4)
+	return max(retry, l.repeatAfter)
 }
 
 // probe pings a node now, and gives up on it unless it answers within the timeout.

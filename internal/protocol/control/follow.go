@@ -108,6 +108,7 @@ func (c *Control) onPing(m *message, p ping) error {
 		c.follower.pinged = p.Stamp
 		c.follower.patience, c.strain.allowed = min(p.Patience, mostPatience), min(p.Allowed, mostPatience)
 		c.distances = p.Distances
+		c.notePing()
 	}
 	if p.Through != "" {
 		c.sendThrough(p.Through, kindStatus, c.status(p.Term, p.Stamp), m.From)

@@ -22,14 +22,15 @@ const (
 // works out the next state, and proposes the difference, one at a time.
 type leader struct {
 	*Control
-	lastTrip   time.Duration // of a ping to any other node
-	term       uint64
-	group      *consensus.Group
-	elected    time.Duration
-	graceUntil time.Duration // nodes that have not answered yet may still be starting
-	planner    placement.Planner
-	beatTimer  timer
-	roundTimer timer
+	lastTrip    time.Duration // of a ping to any other node
+	repeatAfter time.Duration // see retryAfter
+	term        uint64
+	group       *consensus.Group
+	elected     time.Duration
+	graceUntil  time.Duration // nodes that have not answered yet may still be starting
+	planner     placement.Planner
+	beatTimer   timer
+	roundTimer  timer
 
 	voterHeard map[uint64]time.Duration // by Raft id
 	peers      map[cluster.NodeID]*peer

@@ -126,8 +126,18 @@ func (c *Control) tickObserver() {
 			c.send(kindBeat, beatMessage{Incarnation: x.node.Incarnation, Sent: c.now}, x.node.Addr)
 		}
 	}
-	if !slices.Equal(unheard, w.unheard) || len(unheard) > 0 && w.repeat.due(c.now, ringBeat) {
-		w.unheard, c.follower.news = unheard, true
+	if !slices.Equal(unheard, w.unheard) {
+		w.unheard, w.repeat, c.follower.news = unheard, timer{}, true
+	}
+	if len(unheard) > 0 && w.repeat.due(c.now, ringBeat) {
+		c.follower.news = true
+	}
+}
+
+// notePing puts the next repeat off, since the answer says whom this node does not hear.
+func (c *Control) notePing() {
+	if nodes := len(c.state.Nodes); nodes > smallCluster {
+		c.observer.repeat = timer{c.now + beatFor(nodes), true}
 	}
 }
 
@@ -210,11 +220,12 @@ func (l *leader) position(n *cluster.Node) int {
 	return at
 }
 
-// askObservers pings those of a node soon. In a large cluster, they may not know of this leader yet.
+// askObservers pings those of a node soon that have yet to miss it. In a large cluster, they may not know of this leader yet.
 func (l *leader) askObservers(n *cluster.Node) {
 	for w := range l.circle().observers(l.position(n)) {
-		p := l.peer(w)
-		p.pingAt = min(p.pingAt, max(l.now, p.answered+beat))
+		if p := l.peer(w); !slices.Contains(p.unheard, n.ID) {
+			p.pingAt = min(p.pingAt, max(l.now, p.answered+beat))
+		}
 	}
 }
 

@@ -31,10 +31,11 @@ const (
 
 // A cluster of more than smallCluster nodes gets slow heartbeats, and each of its nodes has one observer.
 const (
-	smallCluster = 32
-	beatPerNode  = 5 * ms
-	ringBeat     = 200 * ms
-	ringSilence  = 400 * ms
+	smallCluster  = 32
+	beatPerNode   = 5 * ms
+	repeatPerNode = 10 * ms // that owes an answer
+	ringBeat      = 200 * ms
+	ringSilence   = 400 * ms
 )
 
 // Slow nodes.

@@ -109,6 +109,7 @@ func (r *Router) pingRound(l *link) {
 			r.post(p.third, kindPing, l.id, m.append(r.scratch[:0]))
 		}
 		if r.triesLeader(l) {
+			r.spareLeaderUntil = now + leaderGaps*r.env.ReminderGap()
 			r.post(r.leader, kindPing, l.id, m.append(r.scratch[:0]))
 		}
 	}

@@ -14,6 +14,9 @@ import (
 // leaderRound is the first round of a probe that also tries the leader, which would be swamped if all rounds did.
 const leaderRound = 3
 
+// leaderGaps is how many of the cluster's gaps between reminders pass between two such tries of one node. So the leader's load does not grow with the number of silent nodes.
+const leaderGaps = 3
+
 // SetLeader names the control group's leader. With 0 the last one stays, since ways through it may be all that can elect the next.
 func (r *Router) SetLeader(id cluster.NodeID) { r.leader = cmp.Or(id, r.leader) }
 
@@ -21,7 +24,7 @@ func (r *Router) SetLeader(id cluster.NodeID) { r.leader = cmp.Or(id, r.leader) 
 func (r *Router) triesLeader(l *link) bool {
 	p := &l.probe
 	silent := l.detour != 0 || 2*(r.env.Now-l.heardAt) >= r.env.Now-p.began
-	return p.rounds >= leaderRound && !p.reached && silent && r.env.View.Node(r.leader).Working() &&
+	return p.rounds >= leaderRound && r.env.Now >= r.spareLeaderUntil && !p.reached && silent && r.env.View.Node(r.leader).Working() &&
 		r.leader != p.third && r.leader != l.id && r.leader != r.env.Self()
 }
 

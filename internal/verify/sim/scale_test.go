@@ -31,3 +31,26 @@ func TestLargeClusters(t *testing.T) {
 		})
 	}
 }
+
+// Packets are dear here, so that the leader is as busy as among several hundred nodes.
+func TestALostZoneSwampsNeitherTheLeaderNorTheShards(t *testing.T) {
+	t.Parallel()
+	const nodes, shards = 99, 128
+	for _, loss := range []ZoneLoss{{For: 5 * time.Second}, {For: 5 * time.Second, WithLeader: true}, {For: 6 * time.Second, Over: 2 * time.Second}} {
+		f, err := Trial{
+			Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: shards, Rate: 1000, Life: 800 * ms, For: 11 * time.Second,
+			Deferrable: 1, RoundTrip: 2 * ms, Costs: Costs{Frame: 250 * time.Microsecond}, ZoneLoss: loss,
+		}.Run()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var epochs, down int
+		var worst time.Duration
+		for _, s := range f.Seconds {
+			epochs, down, worst = epochs+s.Epochs, max(down, s.Down), max(worst, s.Latency(0.99))
+		}
+		if down != nodes/3 || epochs > 6*shards || worst > time.Second {
+			t.Errorf("%+v: at most %d nodes were down, %d shards began %d epochs, and the worst second's p99 was %v", loss, down, shards, epochs, worst)
+		}
+	}
+}

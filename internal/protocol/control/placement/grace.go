@@ -17,6 +17,8 @@ const (
 	MaxGrace = limits.MaxGrace
 	// RestartGrace is for a node that said that it would be back.
 	RestartGrace = limits.RestartGrace
+	// A zone is shaken while it awaits more than one node for so many that work.
+	shakenShare = 16
 	// copyRate is how many stored bytes a second are copied beside live traffic.
 	copyRate = 32 << 20
 )
@@ -34,6 +36,8 @@ func CopyTime(storedBytes uint64) time.Duration {
 type absences struct {
 	down    map[cluster.NodeID]absence
 	awaited map[cluster.NodeID]bool // their grace has not ended
+	// shaken has the zones of which many nodes are awaited. The rest may be about to go too, or be the first few that are back.
+	shaken map[int]bool
 }
 
 type absence struct {
@@ -50,7 +54,7 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 	maps.DeleteFunc(a.down, func(id cluster.NodeID, _ absence) bool { return v.Node(id) == nil || v.Node(id).Working() })
 	// A departure needs whole shards, and does not wait as long as the longer graces.
 	departure := slices.ContainsFunc(v.Nodes, func(n cluster.Node) bool { return n.State == cluster.Leaving && seated(v, n.ID) })
-	lost := z.lost(v)
+	heads, awaited := z.count(v), map[int]int{}
 	for i := range v.Nodes {
 		n := &v.Nodes[i]
 		if n.State != cluster.Down {
@@ -60,7 +64,7 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 		if !known {
 			absent.since = now
 		}
-		absent.withZone = absent.withZone || lost[z.of(n.ID)]
+		absent.withZone = absent.withZone || heads[z.of(n.ID)].lost()
 		a.down[n.ID] = absent
 		grace := max(MinGrace, n.CopyTime)
 		switch {
@@ -70,7 +74,14 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 		case absent.withZone:
 			grace = MaxGrace
 		}
-		a.awaited[n.ID] = now-absent.since < grace
+		if now-absent.since < grace {
+			a.awaited[n.ID] = true
+			awaited[z.of(n.ID)]++
+		}
+	}
+	a.shaken = map[int]bool{}
+	for zone, nodes := range awaited {
+		a.shaken[zone] = nodes > max(maxPerZone, heads[zone].working/shakenShare)
 	}
 }
 

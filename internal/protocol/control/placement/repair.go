@@ -127,7 +127,7 @@ func (p *Planner) promote(s shard, role cluster.Level) {
 }
 
 // addSpares adds nodes until the shard has enough acceptors. One that would crowd a zone is taken only where no
-// quorum could do without it. So is a former keeper, which would lose its tables as a spare.
+// quorum could do without it. So is a former keeper, which would lose its tables as a spare, and a stranger from a shaken zone.
 func (p *Planner) addSpares(s shard) {
 	if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return m.Away && s.working(m) }) {
 		return // one is catching up
@@ -141,7 +141,8 @@ func (p *Planner) addSpares(s shard) {
 			if missing == 0 {
 				break
 			}
-			suits := !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone
+			suits := !slices.Contains(s.Former, id) && p.zones.beside(s.Members, id, cluster.Nothing) < maxPerZone &&
+				(!p.absences.shaken[p.zones.of(id)] || s.inTeam(id))
 			if s.Member(id) == nil && (suits || wanted == cluster.FullQuorum) {
 				learns := s.commitsAsPair() && (len(s.aside) > 0 || slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return !complete(m) }))
 				s.give(id, cluster.Nothing)
@@ -153,6 +154,15 @@ func (p *Planner) addSpares(s shard) {
 			}
 		}
 	}
+}
+
+func (s shard) inTeam(id cluster.NodeID) bool {
+	home := s.view.Node(s.Home())
+	if home == nil {
+		return false
+	}
+	peers := home.Team.Peers()
+	return slices.Contains(peers[:], id)
 }
 
 // Restarted notes that the nodes that match have a new process, which knows of no promise and whose disk may be old or empty.

@@ -47,19 +47,22 @@ func (z zones) asSpread(before, after []cluster.Member) bool {
 		z.spanned(after, cluster.Keys) >= min(Keepers, z.spanned(before, cluster.Keys))
 }
 
-// lost returns the zones that have several nodes, all of them down.
-func (z zones) lost(v *cluster.View) map[int]bool {
-	down, working := map[int]int{}, map[int]bool{}
+// headcount is how many nodes of a zone work, and how many do not.
+type headcount struct{ working, down int }
+
+func (z zones) count(v *cluster.View) map[int]headcount {
+	counts := map[int]headcount{}
 	for id, zone := range z {
+		h := counts[zone]
 		if v.Node(id).Working() {
-			working[zone] = true
+			h.working++
 		} else {
-			down[zone]++
+			h.down++
 		}
+		counts[zone] = h
 	}
-	lost := map[int]bool{}
-	for zone, nodes := range down {
-		lost[zone] = nodes > 1 && !working[zone]
-	}
-	return lost
+	return counts
 }
+
+// lost reports whether the zone has several nodes, all of them down.
+func (h headcount) lost() bool { return h.down > 1 && h.working == 0 }
