@@ -138,7 +138,7 @@ func (l *leader) pingPeer(n *cluster.Node, p *peer) {
 	}
 	p.pingAt = l.now + l.retryAfter(n)
 	if p.silent && !l.circle().needs(n) {
-		p.pingAt = l.now + max(time.Second, beatFor(len(l.state.Nodes)))
+		p.pingAt = l.now + beatFor(len(l.state.Nodes))
 	}
 }
 

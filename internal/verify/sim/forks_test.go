@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/short"
@@ -89,6 +90,14 @@ func TestAnUndeclaredBackupFromBeforeARestoreStops(t *testing.T) {
 			if !strings.Contains(*cause, "use an empty data directory") {
 				t.Errorf("with %d nodes first, one of the backup ends with %q", first, *cause)
 			}
+		}
+		isLost := func() bool { return s.View().Shards[0].Lost }
+		if s.RunUntil(time.Minute, func() bool { return s.Healthy() || isLost() }); isLost() {
+			gone := slices.DeleteFunc(s.View().Shards[0].Acceptors(), func(id cluster.NodeID) bool { return s.View().Node(id).Working() })
+			if len(gone) < 2 { // with a third that has restarted, that makes three failures
+				t.Fatalf("the shard is lost, though only %v of its acceptors are gone", gone)
+			}
+			s.recoverAt(s.Nodes[3])
 		}
 		s.await(time.Minute, "the others are one cluster", s.Healthy)
 		s.wantMonitor(s.Nodes[3], "k", request.Inconclusive, 2)
