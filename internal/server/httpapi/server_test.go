@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -155,6 +156,16 @@ func TestUnseenTriggerShowsUntilItsTypeArrives(t *testing.T) {
 	h.call(http.MethodPut, "/v1/rules", strings.Replace(testRules, "released", "relaesed", 1), 200)
 	if order().Seen {
 		t.Error("a trigger that was edited into a typing error still counts as seen")
+	}
+}
+
+func TestANodeListsTheHopsFromAFewOthers(t *testing.T) {
+	standing, from := &Standing{Self: 990, View: &cluster.View{}}, map[cluster.NodeID]uint64{}
+	for id := cluster.NodeID(1); id <= 1000; id++ {
+		standing.View.Nodes, from[id] = append(standing.View.Nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id)}), uint64(id)
+	}
+	if sample := sampleHops(standing, from); len(sample) != sampledHosts || sample["n991"] != 991 || sample["n7"] != 7 {
+		t.Errorf("the sample is %v", sample)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ const (
 	statsTopic   = "stats/1"
 	statsMaxAge  = time.Second
 	statsTimeout = 2 * time.Second
+	// sampledHosts bounds the nodes whose hops a node lists, or a reading would grow with the square of the cluster.
+	sampledHosts = 32
 )
 
 // reply is one node's answer, which is nil if it gave none.
@@ -98,12 +101,18 @@ func (s *Server) ownStats(ctx context.Context) (*schema.Stats, error) {
 	return s.describeStats(&in), nil
 }
 
-func (s *Server) describeStats(in *request.Stats) *schema.Stats {
-	view := s.backend.Standing().View
-	hopsFrom := make(map[string]uint64, len(in.HopsFrom))
-	for id, hops := range in.HopsFrom {
-		hopsFrom[nodeName(view, id)] += hops
+// sampleHops names the hops from the nodes that follow this one by id, so that the sample stays the same between readings.
+func sampleHops(standing *Standing, from map[cluster.NodeID]uint64) map[string]uint64 {
+	ids := slices.SortedFunc(maps.Keys(from), func(a, b cluster.NodeID) int { return cmp.Compare(a-standing.Self, b-standing.Self) })
+	sample := map[string]uint64{}
+	for _, id := range ids[:min(len(ids), sampledHosts)] {
+		sample[nodeName(standing.View, id)] += from[id]
 	}
+	return sample
+}
+
+func (s *Server) describeStats(in *request.Stats) *schema.Stats {
+	hopsFrom := sampleHops(s.backend.Standing(), in.HopsFrom)
 	return &schema.Stats{
 		EventsAcked: in.EventsAcked, EventsRetried: in.EventsRetried, EventsDropped: s.drops.total.Load(), BrokenOff: s.ingest.BrokenOff(),
 		Conflicts: in.Conflicts, EventsWaiting: in.EventsWaiting, KeysInFlight: in.KeysInFlight, Resident: in.Resident,
