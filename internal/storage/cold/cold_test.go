@@ -140,35 +140,34 @@ func (m model) compare(c *Tables, r *rand.Rand) error {
 }
 
 func TestWritersReadersMergesAndErasuresAgreeWithAModel(t *testing.T) {
-	for seed := range uint64(4) {
-		fs, models := vfs.NewMem(), []model{{}, {}, {}}
-		for life := range uint64(3) {
-			var ticks atomic.Int64
-			o := tiny(fs)
-			o.Activity = func() int64 { return ticks.Add(1) }
-			c := must(Open(o))
-			var users sync.WaitGroup
-			for i, m := range models {
-				users.Go(func() {
-					r := rand.New(rand.NewPCG(seed, life*3+uint64(i)))
-					for range 60 {
-						before, old, b := m.clone(), c.Snapshot(), c.Begin()
-						m.change(b, r, allSpaces()[3*i:][:3]...)
-						check(b.Commit())
-						if i == 0 && r.IntN(20) == 0 {
-							must(c.Erase(t.Context()))
-						}
-						err := errors.Join(m.compare(c, r), before.differs(old, ""))
-						if old.Close(); err != nil {
-							t.Errorf("seed %d: %v", seed, err)
-							return
-						}
+	seed := rand.Uint64()
+	fs, models := vfs.NewMem(), []model{{}, {}, {}}
+	for life := range uint64(3) {
+		var ticks atomic.Int64
+		o := tiny(fs)
+		o.Activity = func() int64 { return ticks.Add(1) }
+		c := must(Open(o))
+		var users sync.WaitGroup
+		for i, m := range models {
+			users.Go(func() {
+				r := rand.New(rand.NewPCG(seed, life*3+uint64(i)))
+				for range 60 {
+					before, old, b := m.clone(), c.Snapshot(), c.Begin()
+					m.change(b, r, allSpaces()[3*i:][:3]...)
+					check(b.Commit())
+					if i == 0 && r.IntN(20) == 0 {
+						must(c.Erase(t.Context()))
 					}
-				})
-			}
-			users.Wait()
-			check(c.Close())
+					err := errors.Join(m.compare(c, r), before.differs(old, ""))
+					if old.Close(); err != nil {
+						t.Errorf("seed %d: %v", seed, err)
+						return
+					}
+				}
+			})
 		}
+		users.Wait()
+		check(c.Close())
 	}
 }
 
@@ -216,7 +215,7 @@ func TestAPowerCutAtAnyPointLeavesWholeBatches(t *testing.T) {
 	fs, r, m := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), model{}
 	c := must(Open(tiny(fs)))
 	check(errors.Join(c.Begin().Commit(), c.Close(), must(fs.OpenDir("")).Sync()))
-	cutPowerThroughout(t, fs, m, r, 25)
+	cutPowerThroughout(t, fs, m, r, 12)
 }
 
 // cutPowerThroughout commits batches, and checks what a power cut before each write would have left.

@@ -193,7 +193,7 @@ func (c *Tables) load(v *version) error {
 	}
 	switch b, err := c.readFile(contentsName); {
 	case errors.Is(err, fs.ErrNotExist) && slices.ContainsFunc(names, isPebbles) && !slices.Contains(names, hollowName):
-		v.runs = []run{{family: mixed}}
+		v.runs = []run{{family: mixed, from: appendKey(nil, 0, "")}}
 	case err != nil:
 		return err
 	default:
