@@ -34,7 +34,13 @@ func TestPowerCutKeepsClusterTime(t *testing.T) {
 
 // The home alone knows that its last entry is committed. It comes back as a witness, and is sent that entry again.
 func TestReplayKeepsAFormerHomesLastState(t *testing.T) {
-	s := newStage(t, 3, 1)
+	for seed := range uint64(8) { // in some, a checkpoint leaves nothing to replay
+		replayAFormerHome(t, stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 1, Timeouts: Timeouts})))
+	}
+}
+
+func replayAFormerHome(t *testing.T, s *stage) {
+	t.Helper()
 	s.ack(s.home, ev("k", "a", "s", 1))
 	homeID := s.home.Core.Control().Self()
 	s.Net.Blocked = func(_, _ *Node, frame []byte) bool {
