@@ -1,6 +1,7 @@
 package peerproto
 
 import (
+	"math"
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
@@ -8,46 +9,82 @@ import (
 	"rove.example/rove/internal/protocol/replication"
 )
 
-// Chunk is part of a shard's tables, as they stood at log index At.
+// Pull asks for part of a copy of a shard's tables. The first of an ID has the leader take a snapshot.
+type Pull struct {
+	ID      uint64
+	Role    cluster.Level
+	Applied uint64 // the snapshot may be of no earlier index
+	// The receiver has the bytes before From, and has room for so many more.
+	From, Bytes int
+	Over        bool // it needs the snapshot no longer
+}
+
+// Append encodes the message.
+func (m *Pull) Append(b []byte, to Route) []byte {
+	b = codec.Uint(codec.Uint(codec.Fixed64(to.Append(b, KindPull), m.ID), m.Role), m.Applied)
+	return codec.Bool(codec.Uint(codec.Uint(b, m.From), m.Bytes), m.Over)
+}
+
+// Read decodes the fields.
+func (m *Pull) Read(r *codec.Reader) {
+	m.ID, m.Role, m.Applied = r.Fixed64(), readLevel(r), r.Uint()
+	m.From, m.Bytes, m.Over = r.Below(math.MaxInt/2), r.Below(BulkBytes), r.Bool()
+}
+
+// Chunk is some of the bytes that a Pull has asked for, or none yet.
 type Chunk struct {
-	Round uint64 // of the leader's ballot, in the route's epoch
-	At    uint64
-	// Key, if set, names the one monitor that is being copied with its pieces, ahead of the rest.
-	Key                 string
-	From, Next          string // cursors; an empty Next ends the copy
-	LastVerdict, Purged uint64
-	Items               []byte // cursor and value, each behind its length
+	ID       uint64
+	Snapshot uint64 // tells two of one ID apart; 0 says that there is none
+	From     int
+	Rows     []byte // see disk.Transfers
+	Last     bool
+	Head     []byte // with the last: what the copy has besides its rows
 }
 
 // Append encodes the message.
 func (m *Chunk) Append(b []byte, to Route) []byte {
-	b = codec.Bytes(codec.Uint(codec.Uint(to.Append(b, KindChunk), m.Round), m.At), m.Key)
-	b = codec.Bytes(codec.Bytes(b, m.From), m.Next)
-	return codec.Bytes(codec.Uint(codec.Uint(b, m.LastVerdict), m.Purged), m.Items)
+	b = codec.Uint(codec.Fixed64(codec.Fixed64(to.Append(b, KindChunk), m.ID), m.Snapshot), m.From)
+	return codec.Bytes(codec.Bool(codec.Bytes(b, m.Rows), m.Last), m.Head)
 }
 
 // Read decodes the fields.
 func (m *Chunk) Read(r *codec.Reader) {
-	m.Round, m.At, m.Key, m.From, m.Next = r.Uint(), r.Uint(), r.View(), r.View(), r.View()
-	m.LastVerdict, m.Purged, m.Items = r.Uint(), r.Uint(), r.Bytes()
+	m.ID, m.Snapshot, m.From = r.Fixed64(), r.Fixed64(), r.Below(math.MaxInt/2)
+	m.Rows, m.Last, m.Head = r.Bytes(), r.Bool(), r.Bytes()
 }
 
-// Copied answers a Chunk, once it is synced, with where the copy stands. An empty Cursor is the end of a key's copy.
-type Copied struct {
-	Round       uint64
-	Has         cluster.Level
-	Key, Cursor string
+// KeyChunk is some of one monitor's pieces, and at last its record, as they stood at log index At.
+type KeyChunk struct {
+	Round     uint64 // of the leader's ballot, in the route's epoch
+	At        uint64
+	Key, Next string // Next is a cursor, and empty at the end
+	Items     []byte // cursor and value, each behind its length
 }
 
 // Append encodes the message.
-func (m *Copied) Append(b []byte, to Route) []byte {
-	return codec.Bytes(codec.Bytes(codec.Uint(codec.Uint(to.Append(b, KindCopied), m.Round), m.Has), m.Key), m.Cursor)
+func (m *KeyChunk) Append(b []byte, to Route) []byte {
+	b = codec.Uint(codec.Uint(to.Append(b, KindKeyChunk), m.Round), m.At)
+	return codec.Bytes(codec.Bytes(codec.Bytes(b, m.Key), m.Next), m.Items)
 }
 
 // Read decodes the fields.
-func (m *Copied) Read(r *codec.Reader) {
-	m.Round, m.Has, m.Key, m.Cursor = r.Uint(), readLevel(r), r.Text(), r.Text()
+func (m *KeyChunk) Read(r *codec.Reader) {
+	m.Round, m.At, m.Key, m.Next, m.Items = r.Uint(), r.Uint(), r.View(), r.View(), r.Bytes()
 }
+
+// KeyCopied repeats some fields of a KeyChunk, once that is synced.
+type KeyCopied struct {
+	Round     uint64
+	Key, Next string
+}
+
+// Append encodes the message.
+func (m *KeyCopied) Append(b []byte, to Route) []byte {
+	return codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindKeyCopied), m.Round), m.Key), m.Next)
+}
+
+// Read decodes the fields.
+func (m *KeyCopied) Read(r *codec.Reader) { m.Round, m.Key, m.Next = r.Uint(), r.Text(), r.Text() }
 
 // Position answers a probe with how far one disk has come.
 type Position struct {

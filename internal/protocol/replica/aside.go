@@ -21,6 +21,7 @@ func (r *Replica) SetAside() {
 	if r.Wants == cluster.Nothing && !r.logHasVerdicts() {
 		return
 	}
+	r.AbandonCopy()
 	next, _ := r.disk.emptyPlace(r.shard)
 	r.disk.AppendWAL(append(r.beginRecord(recordAside), byte(next)))
 	r.setAside(next)

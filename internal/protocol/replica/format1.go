@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replication"
 )
 
@@ -37,7 +36,7 @@ func (r *Replica) loadFormat1() error {
 	in := codec.NewReader(r.disk.Get(format1SavedSpace, key))
 	r.format1Epoch = in.Uint()
 	log.Restart(in.Uint(), replication.Ballot{Epoch: in.Uint()})
-	r.LastVerdict, r.Purged, r.Wants, r.Has, r.Cursor = in.Uint(), in.Uint(), cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
+	r.LastVerdict, r.Purged, r.Wants, r.Has, _ = in.Uint(), in.Uint(), cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
 	r.pushFormat1(&in, 0)
 
 	index := codec.NewReader(r.disk.Get(format1IndexedSpace, key))
@@ -74,7 +73,7 @@ func (r *Replica) redoFormat1(kind byte, in *codec.Reader) error {
 	case format1Copy:
 		log.Commit(in.Uint())
 		in.Bytes() // where it began
-		r.store(&peerproto.Chunk{Next: in.View(), LastVerdict: in.Uint(), Purged: in.Uint(), Items: in.Bytes()})
+		r.redoOldChunk(true, in)
 	case format1States:
 		in.Uint() // the question that it answered
 		r.fill(readStates(in))

@@ -11,12 +11,16 @@ const RecordTag = 64
 
 // The kinds of those records. Their numbers are stored.
 const (
-	recordChunk byte = 1 + iota
+	recordOldChunk byte = 1 + iota
 	recordStates
 	recordAssume
 	recordRingAside // this and the next are of earlier releases, and name no place
 	recordRingMerge
 	recordAside
+	recordItems
+	recordBeginCopy
+	recordUseCopy
+	recordAbandonCopy
 )
 
 // beginRecord first has the log say how far it is applied, so that a replay makes the change at the same index.
@@ -37,9 +41,16 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 		return r.redoFormat1(tag, in)
 	}
 	switch in.Byte() {
-	case recordChunk:
-		c := peerproto.Chunk{Key: in.View(), Next: in.View(), LastVerdict: in.Uint(), Purged: in.Uint(), Items: in.Bytes()}
-		r.store(&c)
+	case recordOldChunk:
+		r.redoOldChunk(in.View() == "", in)
+	case recordItems:
+		r.store(in.Rest())
+	case recordBeginCopy:
+		r.expectCopy(place(in.Byte()), r.Applied())
+	case recordUseCopy:
+		r.redoUseCopy(in)
+	case recordAbandonCopy:
+		r.dropCopy()
 	case recordStates:
 		r.fill(readStates(in))
 	case recordAssume:
@@ -53,11 +64,6 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 		in.Fail()
 	}
 	return in.Err()
-}
-
-func (r *Replica) logChunk(c *peerproto.Chunk) {
-	b := codec.Bytes(codec.Bytes(r.beginRecord(recordChunk), c.Key), c.Next)
-	r.disk.AppendWAL(codec.Bytes(codec.Uint(codec.Uint(b, c.LastVerdict), c.Purged), c.Items))
 }
 
 func (r *Replica) logStates(states []peerproto.State) {
@@ -82,5 +88,6 @@ func (r *Replica) Assume(origin uint64) {
 }
 
 func (r *Replica) assume(origin uint64) {
-	r.Wants, r.Has, r.Cursor, r.origin, r.unsaved = cluster.States, cluster.States, "", origin, true
+	r.dropCopy()
+	r.Wants, r.Has, r.origin, r.unsaved = cluster.States, cluster.States, origin, true
 }

@@ -24,7 +24,6 @@ type Replica struct {
 	Wants, Has        cluster.Level
 	tail              tail
 
-	Cursor      string // how far a copy towards Wants has come
 	LastVerdict uint64 // index of the newest verdicts
 	Purged      uint64 // index of the newest verdicts that expired
 	// origin changes when states are given up. A holder of another origin may have states that the leader lacks, or lack some.
@@ -34,6 +33,7 @@ type Replica struct {
 	place    place
 	index    index
 	retained *retained
+	incoming *incoming
 	filters  filters
 	// format1Epoch is the last epoch whose start it has, while records of format 1 are replayed.
 	format1Epoch uint64
@@ -69,8 +69,8 @@ func (r *Replica) Join(role cluster.Level, origin uint64, fromStart bool) {
 	if origin != r.origin {
 		r.Has = min(r.Has, cluster.Keys)
 	}
-	if role != r.Wants || origin != r.origin {
-		r.Cursor = ""
+	if role != r.Wants || origin != r.origin || fromStart {
+		r.dropCopy()
 	}
 	r.Wants, r.Has, r.origin, r.unsaved = role, min(r.Has, role), origin, true
 	if fromStart {
@@ -80,13 +80,14 @@ func (r *Replica) Join(role cluster.Level, origin uint64, fromStart bool) {
 
 // Clear implements replication.Machine.
 func (r *Replica) Clear() {
+	r.dropCopy()
 	r.retained, r.filters = nil, filters{}
 	if r.Wants == cluster.Nothing {
 		return
 	}
 	r.disk.vacate(r.shard, r.place, tableCount)
 	r.dropIndex()
-	r.Wants, r.Has, r.Cursor, r.LastVerdict, r.Purged, r.unsaved = cluster.Nothing, cluster.Nothing, "", 0, 0, true
+	r.Wants, r.Has, r.LastVerdict, r.Purged, r.unsaved = cluster.Nothing, cluster.Nothing, 0, 0, true
 }
 
 // ApplyEntry applies the next committed entry. It decodes it into e, and the header that it writes into h.

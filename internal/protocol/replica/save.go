@@ -16,21 +16,31 @@ func (r *Replica) Save() {
 		return
 	}
 	r.unsaved = false
+	r.saveCopy()
 	if r.Wants == cluster.Nothing {
 		r.disk.Delete(savedSpace, strconv.Itoa(r.shard))
 		return
 	}
-	b := codec.Uint(codec.Uint(codec.Uint(r.disk.scratch[:0], r.origin), r.LastVerdict), r.Purged)
-	b = codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), r.Cursor)
-	r.disk.scratch = codec.Bytes(codec.Uint(b, r.index.pages), r.index.open)
+	r.disk.scratch = r.appendFields(r.disk.scratch[:0])
 	r.disk.Put(savedSpace, strconv.Itoa(r.shard), r.disk.scratch)
+}
+
+// appendFields encodes all that describes the tables and is not in them. A checkpoint and a copy both need that.
+func (r *Replica) appendFields(b []byte) []byte {
+	b = codec.Uint(codec.Uint(codec.Uint(b, r.origin), r.LastVerdict), r.Purged)
+	b = codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), "") // earlier releases had a copy's cursor here
+	return codec.Bytes(codec.Uint(b, r.index.pages), r.index.open)
+}
+
+func (r *Replica) readFields(in *codec.Reader) {
+	r.origin, r.LastVerdict, r.Purged = in.Uint(), in.Uint(), in.Uint()
+	r.Wants, r.Has, _ = cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Bytes()
+	r.index.pages, r.index.open = in.Below(maxPages+1), bytes.Clone(in.Bytes())
 }
 
 func (r *Replica) load() error {
 	in := codec.NewReader(r.disk.Get(savedSpace, strconv.Itoa(r.shard)))
-	r.origin, r.LastVerdict, r.Purged = in.Uint(), in.Uint(), in.Uint()
-	r.Wants, r.Has, r.Cursor = cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
-	r.index.pages, r.index.open = in.Below(maxPages+1), bytes.Clone(in.Bytes())
+	r.readFields(&in)
 	return in.Err()
 }
 
@@ -39,7 +49,10 @@ func Load(d *Disk, replica func(shard int) *Replica) error {
 	if err := loadEach(d, format1SavedSpace, func(shard int) error { return replica(shard).loadFormat1() }); err != nil {
 		return err
 	}
-	return loadEach(d, savedSpace, func(shard int) error { return replica(shard).load() })
+	if err := loadEach(d, savedSpace, func(shard int) error { return replica(shard).load() }); err != nil {
+		return err
+	}
+	return loadEach(d, incomingSpace, func(shard int) error { return replica(shard).loadCopy() })
 }
 
 func loadEach(d *Disk, space disk.Space, load func(shard int) error) error {

@@ -36,6 +36,7 @@ const (
 	placesSpace      = PageSpace + 1   // which of its places each shard uses
 	secondShardSpace = placesSpace + 1 // as firstShardSpace, for each further place of the ring
 	endOfRingSpaces  = secondShardSpace + 2*cluster.MaxShards*(ringPlaces-1)
+	incomingSpace    = endOfRingSpaces // the copies that are not in use yet, by shard
 )
 
 // A wide space has a byte for the place, then the shard, and then the kind. So a place's tables lie side by side.
@@ -87,7 +88,7 @@ func ShardOfRow(space disk.Space, key string) (shard int, ok bool) {
 	switch space {
 	case PageSpace:
 		return int(key[0])<<8 | int(key[1]), true
-	case format1SavedSpace, format1IndexedSpace, savedSpace, LogSpace, placesSpace:
+	case format1SavedSpace, format1IndexedSpace, savedSpace, LogSpace, placesSpace, incomingSpace:
 		shard, err := strconv.Atoi(key)
 		return shard, err == nil
 	}

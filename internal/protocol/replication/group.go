@@ -57,21 +57,22 @@ const (
 // Group is one member's part in one shard's log.
 type Group struct {
 	// What every entry needs comes first, to share cache lines.
-	node      *Node
-	machine   Machine
-	leader    *leader // while it leads
-	promised  Ballot  // it refuses earlier ones
-	commit    uint64
-	trimTo    uint64 // every keeper has synced the log through here
-	matched   uint64 // the log is that of the promised ballot's leader through here
-	heardAt   time.Duration
-	following bool  // it has taken entries in the promised ballot
-	proposing bool  // it is in the node's list of that name
-	postponed uint8 // ticks for which the machine has not been ready
-	queued    bool  // in the node's committed
-	unsaved   bool
-	joined    bool
-	log       log
+	node       *Node
+	machine    Machine
+	leader     *leader // while it leads
+	promised   Ballot  // it refuses earlier ones
+	commit     uint64
+	trimTo     uint64 // every keeper has synced the log through here
+	retainFrom uint64 // see Retain
+	matched    uint64 // the log is that of the promised ballot's leader through here
+	heardAt    time.Duration
+	following  bool  // it has taken entries in the promised ballot
+	proposing  bool  // it is in the node's list of that name
+	postponed  uint8 // ticks for which the machine has not been ready
+	queued     bool  // in the node's committed
+	unsaved    bool
+	joined     bool
+	log        log
 
 	placement  *cluster.Shard
 	epochBegan time.Duration
@@ -313,8 +314,8 @@ func (g *Group) enqueue() {
 }
 
 func (g *Group) hasToApply() bool {
-	l := &g.log
-	return l.applied < g.commit || g.trimTo > l.paged || len(l.pages) > 0 && g.trimTo >= l.pages[0]
+	l, trimTo := &g.log, g.trimmable()
+	return l.applied < g.commit || trimTo > l.paged || len(l.pages) > 0 && trimTo >= l.pages[0]
 }
 
 func (g *Group) apply() {
@@ -325,7 +326,7 @@ func (g *Group) apply() {
 		g.unsaved = true
 	}
 	base := l.base
-	l.trim(g.trimTo)
+	l.trim(g.trimmable())
 	g.unsaved = g.unsaved || l.base != base // the saved log may list pages that are gone now
 }
 

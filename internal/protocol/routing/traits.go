@@ -71,11 +71,11 @@ func messageTraits(message []byte, wantUrgent bool) traits {
 		return answers
 	case peerproto.KindMoved, peerproto.KindWatching, peerproto.KindClaim, peerproto.KindWatermark:
 		return 0
-	case peerproto.KindAppeal, peerproto.KindRedirect:
+	case peerproto.KindAppeal, peerproto.KindRedirect, peerproto.KindOffer, peerproto.KindPull:
 		return pinned
-	case peerproto.KindChunk, peerproto.KindProbe, peerproto.KindFetch:
+	case peerproto.KindKeyChunk, peerproto.KindProbe, peerproto.KindFetch:
 		return pinned | asks
-	case peerproto.KindCopied, peerproto.KindPosition, peerproto.KindStates:
+	case peerproto.KindKeyCopied, peerproto.KindChunk, peerproto.KindPosition, peerproto.KindStates:
 		return pinned | answers
 	case peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey:
 		return asks | urgent

@@ -58,7 +58,7 @@ func (s *Set) listChores() {
 	s.chores.deadlines = chore{budget: &s.indexBudget, step: (*home).reviewDeadlines}
 	s.chores.marks = chore{budget: &s.lateMarkBudget, step: (*home).markLate}
 	s.chores.losses = chore{budget: &s.indexBudget, step: (*home).reviewLosses, inOrder: true}
-	s.chores.copies = chore{budget: &s.copyBudget, step: (*home).sendChunks, inOrder: true}
+	s.chores.copies = chore{budget: &s.copyBudget, step: (*home).sendKeyChunks, inOrder: true}
 	s.chores.others = []chore{
 		{budget: &s.indexBudget, step: (*home).checkPieces},
 		{budget: &s.indexBudget, step: (*home).reviewUnfinished},

@@ -38,6 +38,7 @@ type home struct {
 	usualTook  time.Duration // how long the last host took to answer the grant of a lease
 	watchers   []watcher
 	receivers  []*receiver
+	offered    offered
 	catalog    catalog
 	census     census
 	pieceCheck *pieceCheck // from a state recovery until it has ended
@@ -96,6 +97,7 @@ func (h *home) noteProgress() {
 }
 
 func (h *home) tick() {
+	h.offerCopies()
 	h.tickLarge()
 	h.tickLeases()
 	h.closeFullBlock()

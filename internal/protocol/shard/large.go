@@ -148,7 +148,7 @@ func (h *home) tickLarge() {
 	if !huge {
 		return
 	}
-	h.sendChunks() // not left to the chores, since commits wait for it
+	h.sendKeyChunks() // not left to the chores, since commits wait for it
 	present := func(m cluster.Member) bool {
 		return m.Wants == cluster.States && (!m.Away || h.isLearner(m)) && m.Node != h.env.Self()
 	}

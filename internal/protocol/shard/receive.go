@@ -78,14 +78,22 @@ func (s *Set) Receive(from cluster.NodeID, message []byte) error {
 		s.heardAdopted(route.Shard, &r)
 		return r.Err()
 	}
+	if kind == peerproto.KindPull {
+		s.heardPull(from, route, &r)
+		return r.Err()
+	}
 	if route.Shard >= len(s.seats) || s.seats[route.Shard] == nil {
 		return nil
 	}
 	switch st := s.seats[route.Shard]; kind {
+	case peerproto.KindOffer:
+		st.heardOffer(from, replication.Ballot{Epoch: route.Epoch, Round: r.Uint()})
 	case peerproto.KindChunk:
-		st.takeChunk(from, route, &r)
-	case peerproto.KindCopied:
-		st.heardCopied(from, route, &r)
+		st.takeChunk(&r)
+	case peerproto.KindKeyChunk:
+		st.takeKeyChunk(from, route, &r)
+	case peerproto.KindKeyCopied:
+		st.heardKeyCopied(from, route, &r)
 	case peerproto.KindProbe:
 		position := st.position()
 		s.env.Out.Send(from, position.Append(s.env.Out.Scratch(), route))

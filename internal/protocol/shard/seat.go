@@ -32,6 +32,8 @@ type seat struct {
 	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
 	compare   *comparison
 	kept      kept
+	offer     offer
+	pull      *pull
 	reign     reign
 	unsure    *replication.Undecided // from a reset until the home logs its history
 }
@@ -108,6 +110,9 @@ func (st *seat) markChanged() {
 
 // configure takes the shard's placement in a new view.
 func (st *seat) configure(placement *cluster.Shard) {
+	if st.placement == nil {
+		st.replica.AbandonCopy() // an earlier process began it
+	}
 	newEpoch := st.placement == nil || st.Epoch != placement.Epoch
 	copied := !newEpoch && st.placement.OneCopy && !placement.OneCopy
 	st.placement, st.Epoch = placement, placement.Epoch

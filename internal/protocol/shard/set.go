@@ -36,6 +36,9 @@ type Set struct {
 	ticks     int
 	fetches   map[cluster.NodeID]*fetchQueue
 	copies    copies
+	pulls     pulls
+	exports   []*export
+	chunk     []byte // holds one while it is encoded
 	handovers []*handover
 	asides    []int // the shards with tables aside that are not being handed over
 	watching  watching
@@ -182,6 +185,7 @@ func (s *Set) Tick() {
 func (s *Set) Synced(through disk.Position) {
 	s.logs.Synced(through)
 	s.answerChunks(through)
+	s.pulls.synced = through
 	s.Settle()
 }
 
@@ -205,6 +209,7 @@ func (s *Set) Hurry() { s.logs.Hurry() }
 func (s *Set) Flush() {
 	s.serveCrowds()
 	s.doChores()
+	s.advanceCopies()
 	s.logs.Flush()
 	s.Settle()
 }
@@ -216,7 +221,7 @@ func (s *Set) CatchUp() {
 }
 
 // Due is the cluster time by which Flush should be called again.
-func (s *Set) Due() time.Duration { return s.choresDue(s.logs.Due()) }
+func (s *Set) Due() time.Duration { return s.copiesDue(s.choresDue(s.logs.Due())) }
 
 // Logs is the node's part in replication, for its counts.
 func (s *Set) Logs() *replication.Node { return s.logs }

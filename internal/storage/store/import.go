@@ -59,7 +59,11 @@ func (s *Store) Import(spaces []disk.Space) disk.Import {
 	m.ctx, m.cancel = context.WithCancel(s.closed)
 	m.in = partWriter{newPart(), func(part []byte) { m.parts <- part }}
 	for _, space := range spaces {
-		s.cache.table(space).limit = anyKey
+		t := s.cache.table(space)
+		if t.limit != "" { // a damaged WAL has lost the record of an earlier import
+			m.cancel()
+		}
+		t.limit = anyKey
 	}
 	s.transfers.Go(func() {
 		err := m.run()

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -58,4 +60,49 @@ func TestALargeKeysCopyToASlowNodeLetsSmallKeysPass(t *testing.T) {
 			t.Fatalf("at %v: a small key waited %v", l.Now, l.Now-began)
 		}
 	}
+}
+
+func isCopy(kind peerproto.Kind) bool {
+	return kind == peerproto.KindChunk || kind == peerproto.KindKeyChunk
+}
+
+// A keeper comes back empty under load. Soon after some of its chunks it takes a checkpoint or loses power, or the shard's lead changes.
+// In the end it restarts, so its tables are those that its disk gives back.
+func TestRandomCrashesAtEachStageOfACopy(t *testing.T) {
+	eachSeed(t, max(1, *seeds/8), func(seed uint64) error {
+		r := rand.New(rand.NewPCG(seed, 3))
+		w := New(Options{Seed: seed, Nodes: pick(r, 3, 5), Shards: pick(r, 1, 1, 6), Timeouts: Timeouts})
+		w.ColdReads, w.SyncTime = pick(r, 0, 0.5), pick(r, ms, 10*ms)
+		if err := w.Found(Rules); err != nil {
+			return err
+		}
+		l := NewWorkload(w)
+		l.Add(Mix{Keys: 60, MaxEvents: 11, Hot: 0.1, Gaps: 0.15, Padding: pick(r, 0, 4000)}, faultSpan/2)
+		n := w.victims()[r.IntN(3)]
+		restart := func() {
+			n.PowerOff()
+			n.Start()
+		}
+		checkpoint := func() {
+			n.Core.PrepareCheckpoint()
+			n.disk.takeCheckpoint()
+			n.checkAsides()
+		}
+		takeOver := func() { pick(r, w.Nodes...).Campaign(r.IntN(w.Shards)) }
+		faults := 8
+		w.Net.Dropped = func(_, to *Node, message []byte) bool {
+			if to == n && message[0] == peerproto.KindChunk && faults > 0 && w.chance(0.6) {
+				faults--
+				w.After(w.Between(0, pick(r, ms, 30*ms)), pick(r, restart, restart, checkpoint, takeOver))
+			}
+			return message[0] == peerproto.KindChunk && w.chance(0.1)
+		}
+		w.Run(faultSpan / 5)
+		destroy(n)
+		n.Start()
+		w.Run(faultSpan / 2)
+		w.Net.Dropped = nil
+		restart()
+		return l.Check()
+	})
 }

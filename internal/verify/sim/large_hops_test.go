@@ -48,7 +48,7 @@ func TestRestartBesideLargeKeysCopiesNothing(t *testing.T) {
 			for seq := range uint64(4) { // the last ones make pieces
 				s.hopAll(5, seq+1, 60_000, time.Minute)
 			}
-			chunks := s.count(peerproto.KindChunk)
+			chunks := s.count(peerproto.KindChunk, peerproto.KindKeyChunk)
 			s.stopForRestart(s.backup)
 			s.hopAll(5, 5, 60_000, time.Second)
 			s.hopAll(5, 6, 10, time.Second)
@@ -71,7 +71,7 @@ func TestRestartBesideAHugeKeyCopiesOnlyThatKey(t *testing.T) {
 	}
 	copied := 0
 	s.Net.Dropped = func(_, _ *Node, message []byte) bool {
-		if message[0] == peerproto.KindChunk {
+		if isCopy(message[0]) {
 			copied += len(message)
 		}
 		return false

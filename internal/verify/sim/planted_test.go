@@ -117,6 +117,21 @@ var bugs = []bug{
 		tests: []string{"TestRandomProgramsRecordTheirTrueOrder"},
 	},
 	{
+		name: "copy-misses-later-entries", file: "protocol/replica/copy.go",
+		old: "r.noteCopyApplied(in.Uint())", with: "r.noteCopyApplied(in.Uint()); if PLANTED { r.noteCopyApplied(r.Applied()) }",
+		tests: []string{"TestRandomCrashesAtEachStageOfACopy"},
+	},
+	{
+		name: "copy-takes-an-unsettled-place", file: "protocol/replica/places.go",
+		old: "d.Checkpoints() >= p.settledAt[next]", with: "PLANTED || d.Checkpoints() >= p.settledAt[next]",
+		tests: []string{"TestRandomCrashesAtEachStageOfACopy"},
+	},
+	{
+		name: "copy-is-used-before-it-is-stored", file: "protocol/shard/pulls.go",
+		old: "stored && !p.failed", with: "(stored || PLANTED && p.head != nil) && !p.failed",
+		tests: []string{"TestRandomCrashesAtEachStageOfACopy"},
+	},
+	{
 		name: "old-copy-wiped", file: "protocol/replication/keep.go",
 		old: "!g.othersAreWhole())", with: "!g.othersAreWhole() && !PLANTED)",
 		tests: []string{"TestVerdictsOutliveTwoMachinesWhileTheThirdIsCopiedTo", "TestRandomFaults"},

@@ -16,7 +16,7 @@ import (
 
 // stallCopies loses every chunk from now on.
 func (s *stage) stallCopies() {
-	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
+	s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return isCopy(kind) })
 }
 
 // awaitSuccessor waits until a keeper is being copied to, and then until the log could have been trimmed.
@@ -169,7 +169,7 @@ func TestRandomFaultsDuringSlowCopies(t *testing.T) {
 		l := NewWorkload(w)
 		l.Add(Mix{Keys: 40, MaxEvents: 11, Hot: 0.1, Gaps: 0.15}, 2*faultSpan)
 		members, passing := w.victims(), pick(r, 0, 0.02, 0.2)
-		w.Net.Dropped = func(_, _ *Node, message []byte) bool { return message[0] == peerproto.KindChunk && !w.chance(passing) }
+		w.Net.Dropped = func(_, _ *Node, message []byte) bool { return isCopy(message[0]) && !w.chance(passing) }
 		keepers := shuffled(w.Rand, members[:cluster.FullQuorum])
 		for _, n := range keepers[1:][:min(pick(r, 1, 1, 2), (len(w.Nodes)-1)/2)] {
 			pick(w.Rand, n.Kill, n.PowerOff)()

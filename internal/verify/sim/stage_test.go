@@ -220,10 +220,10 @@ func (s *stage) drop(match func(from, to *Node, kind peerproto.Kind) bool) {
 }
 
 // count counts the messages of a kind from now on. It takes the place of drop.
-func (s *stage) count(kind peerproto.Kind) *int {
+func (s *stage) count(kinds ...peerproto.Kind) *int {
 	n := new(int)
 	s.drop(func(_, _ *Node, sent peerproto.Kind) bool {
-		if sent == kind {
+		if slices.Contains(kinds, sent) {
 			*n++
 		}
 		return false

@@ -11,37 +11,35 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/protocol/replication"
 )
 
+// A huge key that hops wait for is copied to a new holder ahead of its shard.
+
 const (
-	// copyBytesPerTick keeps copying, over all of a node's shards, near 25 MB/s.
+	// copyBytesPerTick keeps that, over all of a node's shards, near 25 MB/s.
 	copyBytesPerTick = 512 << 10
 	chunkBytes       = 64 << 10
-	// Among pieces a chunk may double this often, since one key can make a shard a thousand times the others.
+	// A chunk may double this often.
 	maxDoublings = 3
 	// copyOverhead is what opening the tables costs, in the same unit.
 	copyOverhead = 4 << 10
-	copyResend   = 500 * time.Millisecond
 	// chunksUnderWay is how many chunks may be on their way to one node. One that stores
 	// them more slowly than the budget sends them would otherwise fall seconds behind.
 	chunksUnderWay = 4
 )
 
-// copies is a node's part in all copying of tables.
+// copies is a node's part in all copying of keys.
 type copies struct {
 	underWay []*receiver
 	unsynced []unsyncedChunk
 }
 
-// receiver is a keeper that lacks older data. New entries reach it all the while.
+// receiver is a holder that lacks older states. New entries reach it all the while.
 type receiver struct {
 	node   cluster.NodeID
-	cursor string
 	sendAt time.Duration // when the next chunk may be sent
 
-	// A huge key that hops wait for is copied first.
 	key, keyCursor string
 	copiedKeys     map[string]bool
 
@@ -69,10 +67,23 @@ func (h *home) hasCopyOf(node cluster.NodeID, key string) bool {
 	return r != nil && r.copiedKeys[key]
 }
 
-func (h *home) sendChunks() {
+func (h *home) copiesKeyTo(node cluster.NodeID) bool {
+	r := h.receiver(node)
+	return r != nil && r.key != ""
+}
+
+// lacksCopy reports whether a member needs older data, and can take it now.
+func (h *home) lacksCopy(m replication.Member) bool {
+	return m.Current && m.Level < m.Role && h.env.View.Node(m.Node).TakesCopies()
+}
+
+func (h *home) sendKeyChunks() {
+	if len(h.large)+len(h.receivers) == 0 {
+		return
+	}
 	for m := range h.log.Members() {
-		if m.Current && m.Level < m.Role && h.env.View.Node(m.Node).TakesCopies() {
-			h.sendChunk(m)
+		if m.Role == cluster.States && h.lacksCopy(m) {
+			h.sendKeyChunk(m)
 		}
 	}
 }
@@ -89,7 +100,7 @@ func (c *copies) hasRoom(r *receiver, now time.Duration) bool {
 	return n < chunksUnderWay
 }
 
-func (h *home) sendChunk(m replication.Member) {
+func (h *home) sendKeyChunk(m replication.Member) {
 	s, r := h.set, h.receiver(m.Node)
 	if r == nil {
 		r = &receiver{node: m.Node, copiedKeys: map[string]bool{}}
@@ -98,25 +109,20 @@ func (h *home) sendChunk(m replication.Member) {
 	if h.env.Now < r.sendAt || s.copyBudget <= 0 || !s.copies.hasRoom(r, h.env.Now) {
 		return
 	}
-	if i := slices.IndexFunc(h.large, func(w largeHop) bool { return h.isHuge(w.key) && !r.copiedKeys[w.key] }); i >= 0 && r.key == "" && m.Role == cluster.States {
+	if i := slices.IndexFunc(h.large, func(w largeHop) bool { return h.isHuge(w.key) && !r.copiedKeys[w.key] }); i >= 0 && r.key == "" {
 		r.key, r.keyCursor, r.bytes = h.large[i].key, "", 0
 	}
-	if r.key == "" && h.placement.Interim {
+	if r.key == "" {
 		return
 	}
-	transfer := env.TransferID{Kind: peerproto.KindChunk, Route: h.Route, ID: xxhash.Sum64String(r.cursor + r.key + r.keyCursor)}
+	transfer := env.TransferID{Kind: peerproto.KindKeyChunk, Route: h.Route, ID: xxhash.Sum64String(r.key + r.keyCursor)}
 	if !h.env.Admits(m.Node, transfer, r.bytes) {
 		return
 	}
 	if r.sendAt != 0 { // the last one got no answer
 		r.doublings = 0
 	}
-	var chunk peerproto.Chunk
-	if limit := max(chunkBytes, min(chunkBytes<<r.doublings, s.copyBudget)); r.key != "" {
-		chunk = h.replica.ReadKeyChunk(r.key, r.keyCursor, limit)
-	} else {
-		chunk = h.replica.ReadChunk(r.cursor, m.Level, m.Role, r.copiedKeys, limit)
-	}
+	chunk := h.replica.ReadKeyChunk(r.key, r.keyCursor, max(chunkBytes, min(chunkBytes<<r.doublings, s.copyBudget)))
 	chunk.Round, r.bytes = h.ballot.Round, len(chunk.Items)
 	s.copyBudget -= copyOverhead + r.bytes
 	if !h.env.Admits(m.Node, transfer, r.bytes) {
@@ -130,68 +136,44 @@ func (h *home) sendChunk(m replication.Member) {
 	}
 }
 
-// heardCopied goes on with a copy from where its receiver says that it stands.
-func (st *seat) heardCopied(from cluster.NodeID, route peerproto.Route, in *codec.Reader) {
-	var m peerproto.Copied
+// heardKeyCopied goes on with a key from where its receiver says that it stands.
+func (st *seat) heardKeyCopied(from cluster.NodeID, route peerproto.Route, in *codec.Reader) {
+	var m peerproto.KeyCopied
 	m.Read(in)
 	h := st.home
-	if in.Err() != nil || h == nil || h.ballot != (replication.Ballot{Epoch: route.Epoch, Round: m.Round}) || h.receiver(from) == nil {
+	if in.Err() != nil || h == nil || h.ballot != (replication.Ballot{Epoch: route.Epoch, Round: m.Round}) || !h.copiesKeyTo(from) {
 		return
 	}
-	r, advanced := h.receiver(from), false
-	switch {
-	case m.Key == "":
-		advanced, r.cursor = m.Cursor > r.cursor, m.Cursor
-	case m.Key != r.key:
-		return
-	case m.Cursor == "":
-		advanced, r.copiedKeys[r.key], r.key, r.keyCursor = true, true, "", ""
-	default:
-		advanced, r.keyCursor = m.Cursor > r.keyCursor, m.Cursor
-	}
-	if advanced {
-		r.fitChunk(m.Cursor, h.env.Now)
-	}
-	r.sendAt = 0
-	h.log.NoteLevel(from, m.Has)
-	h.answerLarge()
-	if advanced { // waiting for the tick would hold one shard to a chunk for each
-		h.tickLarge()
-		st.set.chores.pending = true
-	}
-}
-
-// fitChunk follows the answer that brings a copy to cursor. A quick one doubles the next chunk, and a slow one halves it.
-func (r *receiver) fitChunk(cursor string, now time.Duration) {
-	r.bytes = 0
+	r := h.receiver(from)
 	switch sentAt := r.sendAt - copyResend; {
-	case !replica.AmongPieces(cursor):
-		r.doublings = 0
-	case now-sentAt < env.QuickAnswer:
+	case m.Key != r.key || m.Next != "" && m.Next <= r.keyCursor:
+		return
+	case m.Next == "":
+		r.copiedKeys[r.key], r.key, r.doublings = true, "", 0
+	case h.env.Now-sentAt < env.QuickAnswer:
 		r.doublings = min(r.doublings+1, maxDoublings)
 	default:
 		r.doublings = max(r.doublings-1, 0)
 	}
+	r.keyCursor, r.bytes, r.sendAt = m.Next, 0, 0
+	h.answerLarge()
+	h.tickLarge() // waiting for the tick would hold the key to a chunk for each
+	st.set.chores.pending = true
 }
 
-// takeChunk stores part of the leader's tables, and answers after the sync. It takes a
-// chunk only at the log index where it was read, so a copy never undoes a newer entry.
-func (st *seat) takeChunk(from cluster.NodeID, route peerproto.Route, in *codec.Reader) {
-	var m peerproto.Chunk
+// takeKeyChunk answers after the sync. It takes a chunk only at the log index where it was read, so it never undoes a newer entry.
+func (st *seat) takeKeyChunk(from cluster.NodeID, route peerproto.Route, in *codec.Reader) {
+	var m peerproto.KeyChunk
 	m.Read(in)
-	r := &st.replica
 	if in.Err() != nil || !st.log.ApplyThrough(replication.Ballot{Epoch: route.Epoch, Round: m.Round}, m.At) {
 		return
 	}
-	st.outage = outage{}
-	answer := peerproto.Copied{Round: m.Round}
-	if r.TakeChunk(&m) && m.Key != "" {
-		answer.Key, answer.Cursor = m.Key, m.Next
-	} else {
-		answer.Cursor = r.Cursor
+	if !st.replica.TakeKeyChunk(&m) {
+		st.log.TellLevel()
+		return
 	}
-	answer.Has = r.Has
-	c := &st.set.copies
+	st.outage = outage{}
+	c, answer := &st.set.copies, peerproto.KeyCopied{Round: m.Round, Key: m.Key, Next: m.Next}
 	c.unsynced = append(c.unsynced, unsyncedChunk{st.log.Record(), from, answer.Append(nil, route)})
 }
 
