@@ -40,7 +40,7 @@ func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 		s.Scan(space+1, "", func(string, []byte) bool { found++; return true })
 	}
 	if read := fs.read.Load() - before; found != spaces || s.Stats().ColdReads < spaces || read > 1<<20 {
-		t.Errorf("%d scans of Pebble found %d entries and read %d bytes", s.Stats().ColdReads, found, read)
+		t.Errorf("%d scans of the cold tables found %d entries and read %d bytes", s.Stats().ColdReads, found, read)
 	}
 	for i := range 3 {
 		if !bytes.Equal(s.Get(spaces+1, fmt.Sprint(i)), large) {

@@ -13,9 +13,9 @@ import (
 type table struct {
 	ids    []entryID // its cached entries; the first sorted are in key order
 	sorted int
-	// limit is above all its keys that only Pebble has. "" says that there are none.
+	// limit is above all its keys that only the cold tables have. "" says that there are none.
 	limit string
-	// cleared says that the next checkpoint must delete what Pebble has of it.
+	// cleared says that the next checkpoint must delete what the cold tables have of it.
 	cleared bool
 	// read says that Get is used on it, so its entries are worth keeping.
 	read bool
@@ -30,7 +30,7 @@ type lateWrite struct {
 	usage usage
 }
 
-// cache holds every entry that Pebble lacks, and some that it has.
+// cache holds every entry that the cold tables lack, and some that it has.
 //
 // A checkpoint freezes it. Writes to existing entries go to late while the checkpoint
 // reads them, and entries are not reused until it has ended and thaw has caught up.
@@ -44,6 +44,8 @@ type cache struct {
 	bytes   int
 	large   int // the part of bytes that is in large cells
 	writes  uint64
+	// reused is the size of the entries from before the last checkpoint that were written since.
+	reused int
 
 	frozen   bool
 	frozenAt uint32 // the first time of the clock that the snapshot lacks
@@ -53,7 +55,7 @@ type cache struct {
 }
 
 // Large cells have room of their own beside the cache's size. Otherwise a value that fills the cache
-// by itself would be written to Pebble, and read back, for each small change to it.
+// by itself would be written to the cold tables, and read back, for each small change to it.
 const (
 	largeCell = 2 << 20
 	largeRoom = 96 << 20
@@ -127,7 +129,7 @@ func (c *cache) add(space disk.Space, key string, hash uint64, value []byte) *en
 	return e
 }
 
-// addCold caches what Pebble has of a key, or that it has nothing.
+// addCold caches what the cold tables have of a key, or that they have nothing.
 func (c *cache) addCold(space disk.Space, key string, hash uint64, value []byte) {
 	e := c.add(space, key, hash, value)
 	e.clean = true
@@ -150,6 +152,9 @@ func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
 	e, at := c.at(id), c.current(id)
 	old, kept := *at, int(e.keyLen)+keep
 	length, room := kept+len(rest), c.room(old)
+	if !c.changedSinceFreeze(e) {
+		c.reused += entryBytes + room
+	}
 	shared := c.shared && e.late == 0 // a checkpoint reads the old cell
 	if shared {
 		c.late = append(c.late, lateWrite{id, old, e.usage})
@@ -202,7 +207,7 @@ func (c *cache) clear(space disk.Space) {
 			c.release(id)
 		}
 	}
-	// A running checkpoint may be moving some of these entries into Pebble.
+	// A running checkpoint may be moving some of these entries into the cold tables.
 	t.cleared = t.cleared || t.limit != "" || c.frozen && len(t.ids) > 0
 	t.ids, t.sorted, t.limit = nil, 0, ""
 	t.departures++
@@ -213,7 +218,7 @@ func (c *cache) changedSinceFreeze(e *entry) bool {
 	return e.late != 0 || e.written-c.frozenAt <= c.clock()-c.frozenAt
 }
 
-// evict drops entries that a finished checkpoint has moved into Pebble, unless they changed since.
+// evict drops entries that a finished checkpoint has moved into the cold tables, unless they changed since.
 func (c *cache) evict(s spill) {
 	t := c.table(s.space)
 	if t.cleared {

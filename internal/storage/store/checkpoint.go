@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// keepPercent of the cache stays filled after a checkpoint.
-	keepPercent = 75
+	// Each checkpoint writes the entries that stay in the cache again. So it keeps only some
+	// times as much as was used of what the last one kept, within these parts of the cache.
+	keptPerReused                     = 6
+	leastKeptPercent, mostKeptPercent = 12, 75
 	// The caller's share of a checkpoint is done in steps of about tidyEntries,
 	// one at each call of WantsCheckpoint or Fetched, and one every writesPerTidy writes.
 	// That is just enough to outrun the writes. More would slow a busy caller for a while.
@@ -19,7 +21,7 @@ const (
 )
 
 // checkpoints is the part of a Store that schedules checkpoints. One goes through
-// three stages: saving, on another goroutine; evicting what it moved into Pebble;
+// three stages: saving, on another goroutine; evicting what it moved into the cold tables;
 // and thawing the cache. Each lane does the last two by itself.
 type checkpoints struct {
 	logged   bool // since the last one began
@@ -123,7 +125,7 @@ func (s *Store) save(snaps []*snapshot, mark <-chan point, m marker, erase bool)
 			return m, err
 		}
 	}
-	splitAll(snaps, s.opts.CacheBytes/100*keepPercent)
+	splitAll(snaps, s.opts.CacheBytes)
 	if err := writeHot(s.dir, &m, snaps); err != nil {
 		return m, err
 	}

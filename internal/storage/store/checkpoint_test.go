@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -132,6 +134,25 @@ func TestALargeValueIsNotReadWithItsNeighbours(t *testing.T) {
 	}
 	read := fs.read.Load() - before
 	if found != spaces || s.Stats().ColdReads < spaces/2 || read > 1<<20 {
-		t.Errorf("%d scans of Pebble found %d entries and read %d bytes", s.Stats().ColdReads, found, read)
+		t.Errorf("%d scans of the cold tables found %d entries and read %d bytes", s.Stats().ColdReads, found, read)
+	}
+}
+
+func TestACheckpointKeepsMuchOnlyWhileThatIsUsed(t *testing.T) {
+	const cacheBytes = 1 << 20
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10, CacheBytes: cacheBytes}))
+	defer s.Close()
+	value, next := noise(100), 0
+	for _, c := range []struct{ keys, leastHot, mostHot int64 }{{math.MaxInt, 1, cacheBytes / 8}, {4000, 4000 * 100, cacheBytes}, {math.MaxInt, 1, cacheBytes / 8}} {
+		for range 4 {
+			for range 5000 {
+				next++
+				s.Put(0, fmt.Sprint(int64(next)%c.keys), value)
+			}
+			checkpointNow(s)
+		}
+		if hot := s.last.hotBytes; hot < c.leastHot || hot > c.mostHot {
+			t.Errorf("%+v: the hot file has %d bytes", c, hot)
+		}
 	}
 }

@@ -93,7 +93,7 @@ func TestFullDiskFailsOnceAndLosesNothingSynced(t *testing.T) {
 		o.Failed = func(err error) { failures.Add(1); failed <- err }
 		w.open("data", o)
 		for w.store.health.err() == nil {
-			if left.Load() < -100 || len(w.history) == 0 { // Pebble gets over some errors
+			if left.Load() < -100 || len(w.history) == 0 { // some errors do no harm
 				left.Store(int64(1 + seed*3))
 			}
 			w.write()

@@ -29,7 +29,7 @@ type entry struct {
 	hash    uint32
 	written uint32 // the cache's clock at the last write
 	late    uint32 // if not 0, the current cell is cache.late[late-1]
-	clean   bool   // Pebble has this value
+	clean   bool   // the cold tables have this value
 	usage   usage
 
 	spaceHigh uint8

@@ -24,7 +24,7 @@ const (
 )
 
 // erasures is the part of a Store that rids its files of deleted entries and old records. An erasure follows
-// a checkpoint, in the background. It clears the WAL's unneeded blocks, and has Pebble merge its files.
+// a checkpoint, in the background. It clears the WAL's unneeded blocks, and has the cold tables merge their files.
 type erasures struct {
 	eraseEvery atomic.Int64
 	// When the last one began, and when the rest after it ends, in Unix nanoseconds.

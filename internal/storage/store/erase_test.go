@@ -39,7 +39,7 @@ func TestDeletedEntriesLeaveEveryFile(t *testing.T) {
 	const secret = "q7Zx-4Kp9-mW2v" // it stays literal in a compressed block
 	dir, o := t.TempDir(), Options{segmentBytes: 64 << 10, CacheBytes: 64 << 10}
 	s := must(reopen(dir, o))
-	for n := range 3000 { // through reused segments, both hot files and Pebble
+	for n := range 3000 { // through reused segments, both hot files and the cold tables
 		value := []byte(rand.Text() + secret + rand.Text())
 		s.AppendWAL(value)
 		s.Put(1, strconv.Itoa(n), value)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Pebble's manifest records the first and last key of each file that it ever had.
+// the cold tables's manifest records the first and last key of each file that it ever had.
 func TestDeletedKeysLeaveTheManifest(t *testing.T) {
 	t.Parallel()
 	const name = "q7Zx-4Kp9-mW2v"

@@ -9,7 +9,7 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
-// coldStore returns a store in which only Pebble has the key "b", and a channel that hears of fetches.
+// coldStore returns a store in which only the cold tables have the key "b", and a channel that hears of fetches.
 func coldStore(t *testing.T) (*Store, <-chan struct{}) {
 	t.Helper()
 	o, fetched := tiny(vfs.NewMem()), make(chan struct{}, 1)

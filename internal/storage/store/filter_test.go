@@ -21,7 +21,7 @@ func randomTombstone(r *rand.Rand, key *[8]byte) (disk.Space, string) {
 	return disk.Space(r.IntN(600)), codec.View(key[:])
 }
 
-// bury stores so many keys of eight random bytes, with values like those of a replica's tombstones, and moves them to Pebble.
+// bury stores so many keys of eight random bytes, with values like those of a replica's tombstones, and moves them to the cold tables.
 func bury(s *Store, count int) {
 	r, key := rand.New(rand.NewPCG(1, 1)), new([8]byte)
 	for n := range count {

@@ -6,7 +6,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 )
 
-// marker describes a checkpoint. Pebble holds the latest.
+// marker describes a checkpoint. The cold tables hold the latest.
 type marker struct {
 	number     uint64
 	salt       uint32 // seeds the WAL's checksums, so that no record can pose as a frame

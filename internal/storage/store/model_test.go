@@ -255,7 +255,7 @@ func TestTablesMatchAModel(t *testing.T) {
 			w.open(dir, o)
 			w.run(3000)
 			if stats := w.store.Stats(); seed%4 == 0 && stats.ColdWrites == 0 || stats.Checkpoints < 2 {
-				t.Fatalf("the test never reached Pebble: %+v", stats)
+				t.Fatalf("the test never reached the cold tables: %+v", stats)
 			}
 			counted := 0
 			w.store.awaitCheckpoint()

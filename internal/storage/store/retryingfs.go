@@ -16,7 +16,7 @@ import (
 const (
 	// retryPause is the time between attempts, while there is no descriptor or no room.
 	retryPause = 50 * time.Millisecond
-	// mergePause is how long a merge that found no room waits before it fails, since Pebble starts the next at once.
+	// mergePause is how long a merge that found no room waits before it fails, since the cold tables starts the next at once.
 	mergePause = time.Second
 )
 

@@ -11,13 +11,13 @@ import (
 
 // snapshot is a frozen cache, as another goroutine may read it.
 type snapshot struct {
-	slab    slab
-	inUse   bitset[entryID]
-	clock   uint32
-	slots   slots
-	read    []bool // for each slot: is Get used on it?
-	cleared []disk.Space
-	bytes   int
+	slab          slab
+	inUse         bitset[entryID]
+	clock         uint32
+	slots         slots
+	read          []bool // for each slot: is Get used on it?
+	cleared       []disk.Space
+	bytes, reused int
 
 	// What split has made of it:
 	hot    bitset[entryID]
@@ -37,8 +37,9 @@ func (c *cache) freeze() *snapshot {
 	c.frozen, c.shared, c.frozenAt = true, true, c.clock()
 	s := &snapshot{
 		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
-		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)), bytes: c.bytes,
+		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)), bytes: c.bytes, reused: c.reused,
 	}
+	c.reused = 0
 	for space, i := range c.slots.all {
 		t := &c.tables[i]
 		s.read[i] = t.read
@@ -77,18 +78,19 @@ func (s *snapshot) unwanted(e *entry) bool {
 }
 
 // splitAll splits each lane's snapshot. It keeps the same share of each, so a lane that is left alone gives up its room in time.
-func splitAll(snaps []*snapshot, keepBytes int) {
-	total := 0
+func splitAll(snaps []*snapshot, cacheBytes int) {
+	total, reused := 0, 0
 	for _, s := range snaps {
-		total += s.bytes
+		total, reused = total+s.bytes, reused+s.reused
 	}
+	keepBytes := min(max(reused*keptPerReused, cacheBytes/100*leastKeptPercent), cacheBytes/100*mostKeptPercent)
 	for _, s := range snaps {
 		s.hot, s.spills = s.split(int(float64(keepBytes) * float64(s.bytes) / float64(max(total, 1))))
 	}
 }
 
 // split keeps the best-ranked entries, up to keepBytes, and spills the others
-// and the unwanted. It returns the kept entries that Pebble lacks.
+// and the unwanted. It returns the kept entries that the cold tables lack.
 func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 	var bytesAt [ranks]int
 	for id := range s.inUse.all() {

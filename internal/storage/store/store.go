@@ -2,15 +2,15 @@
 //
 // Records go to a WAL of recycled, prewritten segments. Table entries live
 // in a cache while they are being rewritten. A checkpoint dumps those hot
-// entries to a flat file and moves only the cold ones into Pebble, so a key
-// that is written a dozen times in a row reaches Pebble about once.
+// entries to a flat file and moves only the others into package cold's tables, so a key
+// that is written a dozen times in a row reaches those about once.
 //
 //	FORMAT        the format's version
 //	ERASED        empty; its time is that of the last erasure
 //	LOCK          held while the store is open
 //	journal/      segments, named by number
 //	hot.0, hot.1  the hot entries at the last two checkpoints
-//	tables/       Pebble: the cold entries, and the marker of the last checkpoint
+//	tables/       the cold entries, and the marker of the last checkpoint
 package store
 
 import (
@@ -55,7 +55,7 @@ type Options struct {
 	// Lanes is how many caches there are: one unless set. LaneOf then says which of them a row belongs to.
 	Lanes  int
 	LaneOf func(space disk.Space, key string) int
-	// CacheBytes is the memory for the table entries of all lanes: 15 MiB unless set. About 75%
+	// CacheBytes is the memory for the table entries of all lanes: 15 MiB unless set. Up to 75%
 	// of it stays filled after a checkpoint. An entry costs about 60 bytes, its key and its value.
 	CacheBytes int
 	// WALBytes of WAL make a checkpoint due: 128 MiB unless set.
@@ -102,8 +102,8 @@ type Stats struct {
 	SyncTime    time.Duration
 	WALBytes    uint64 // with padding
 	Checkpoints uint64
-	ColdReads   uint64 // calls of Get, Fetch and Scan that reached Pebble
-	ColdWrites  uint64 // entries moved into Pebble
+	ColdReads   uint64 // calls of Get, Fetch and Scan that reached the cold tables
+	ColdWrites  uint64 // entries moved into the cold tables
 	DiskBytes   uint64 // in its files, as of the last checkpoint
 }
 

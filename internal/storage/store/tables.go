@@ -25,7 +25,7 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 	return value
 }
 
-// mayBeCold reports whether Pebble has to be asked for a key that is not cached.
+// mayBeCold reports whether the cold tables have to be asked for a key that is not cached.
 func (s *Store) mayBeCold(space disk.Space, key string) bool {
 	return key < s.cache.table(space).limit && s.cold.MayHave(space, key)
 }
@@ -94,7 +94,7 @@ func (s *Store) Clear(space disk.Space) {
 	s.cache.clear(space)
 }
 
-// Scan implements disk.Disk. It does not reach Pebble
+// Scan implements disk.Disk. It does not reach the cold tables
 // when the table has no cold keys from `from` on.
 func (s *Store) Scan(space disk.Space, from string, visit func(key string, value []byte) bool) {
 	s.scans++
