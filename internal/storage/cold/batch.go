@@ -28,7 +28,7 @@ func (c *Tables) Begin() *Batch { return c.begin(vfs.WriteCategoryUnspecified, m
 func (c *Tables) BeginBulk() *Batch { return c.begin(MergeCategory, leastBitsPerKey) }
 
 func (c *Tables) begin(category vfs.DiskWriteCategory, bitsPerKey int) *Batch {
-	return &Batch{writers: c.newWriters(category, bitsPerKey), tables: c, markers: map[string][]byte{}}
+	return &Batch{writers: c.newWriters(category, bitsPerKey, nil), tables: c, markers: map[string][]byte{}}
 }
 
 // Mark sets a marker.

@@ -44,27 +44,34 @@ func searchBlock(block, key []byte) (value []byte, found bool) {
 const (
 	plain byte = iota
 	withS2
+	withDictionary
 )
 
-// pack appends a block as it is stored.
-func pack(out, block []byte) []byte {
-	start := len(out)
+// pack appends a block as it is stored. The dictionary may be nil.
+func pack(out, block []byte, dictionary *s2.Dict) []byte {
+	start, encode, kind := len(out), s2.Encode, withS2
+	if dictionary != nil && len(block) <= s2.MaxDictSrcOffset {
+		encode, kind = dictionary.EncodeBetter, withDictionary
+	}
 	out = slices.Grow(out, s2.MaxEncodedLen(len(block)))
-	if size := len(s2.Encode(out[start:cap(out)], block)); size < len(block)-len(block)/16 {
-		return append(out[:start+size], withS2)
+	if size := len(encode(out[start:cap(out)], block)); size < len(block)-len(block)/16 {
+		return append(out[:start+size], kind)
 	}
 	return append(append(out, block...), plain)
 }
 
 // unpack undoes pack. The block is part of stored, or else in the buffer.
-func unpack(buffer *[]byte, stored []byte) (block []byte, err error) {
+func unpack(buffer *[]byte, stored []byte, dictionary *s2.Dict) (block []byte, err error) {
 	last := len(stored) - 1
-	switch {
+	switch room := (*buffer)[:cap(*buffer)]; {
 	case last >= 0 && stored[last] == plain:
 		return stored[:last], nil
 	case last >= 0 && stored[last] == withS2:
-		*buffer, err = s2.Decode((*buffer)[:cap(*buffer)], stored[:last])
-		return *buffer, err
+		*buffer, err = s2.Decode(room, stored[:last])
+	case last >= 0 && stored[last] == withDictionary && dictionary != nil:
+		*buffer, err = dictionary.Decode(room, stored[:last])
+	default:
+		err = codec.ErrMalformed
 	}
-	return nil, codec.ErrMalformed
+	return *buffer, err
 }

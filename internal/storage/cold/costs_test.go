@@ -1,6 +1,9 @@
 package cold
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -172,5 +175,36 @@ func TestWorkRestsOnlyWhileTheNodeIsActiveAndMergesKeepUp(t *testing.T) {
 			t.Errorf("%+v: the merge rested for %v", c, rested)
 		}
 		check(tables.Close())
+	}
+}
+
+func TestALargeMergeStoresRecurringNamesOnce(t *testing.T) {
+	const rows = 30_000
+	value := func(row int) []byte {
+		return fmt.Appendf(nil, "%d from %x", row, sha256.Sum224(fmt.Append(nil, benchHash(row)%500)))
+	}
+	fs := vfs.NewMem()
+	o := usual(fs, "tables")
+	o.fileBytes = 256 << 10
+	c := must(Open(o))
+	for half := range 2 {
+		b := c.Begin()
+		for row := half; row < rows; row += 2 {
+			b.Put(0, numbered(row), value(row))
+		}
+		check(b.Commit())
+	}
+	before, _ := c.Size()
+	must(c.Erase(t.Context()))
+	check(c.Close())
+	c = must(Open(usual(fs, "tables")))
+	defer c.Close()
+	if after, _ := c.Size(); after > before/2 {
+		t.Errorf("%d bytes have become %d", before, after)
+	}
+	for row := 0; row < rows; row += 7 {
+		if got := c.Get(nil, 0, numbered(row)); !bytes.Equal(got, value(row)) {
+			t.Fatalf("row %d is %q", row, got)
+		}
 	}
 }

@@ -17,17 +17,19 @@ import (
 
 const fileSuffix = ".rows"
 
-// file is the body of a table. It has blocks, the pages of their index, filters, and a summary.
+// file is the body of a table. It has blocks, the pages of their index, perhaps a filter and a dictionary, and a summary.
 // Each of these ends with a checksum, which also covers its place and the file's number.
 type file struct {
 	tables *Tables
 	number uint64
 	handle vfs.File // nil if there are too few descriptors to keep it open
 
-	summary extent
-	filter  extent // empty if it has none
-	sum     uint32 // of all before the summary
-	top     index  // of the pages
+	summary      extent
+	filter       extent                     // empty if it has none
+	dictionaryAt extent                     // likewise
+	dictionary   atomic.Pointer[dictionary] // once it was needed
+	sum          uint32                     // of all before the summary
+	top          index                      // of the pages
 	// pages has those that fit the memory, and pageBytes their size.
 	pages     []atomic.Pointer[index]
 	pageBytes atomic.Int64
@@ -126,10 +128,21 @@ func (f *file) block(b *buffers, offset uint32, stored []byte) (block []byte, er
 	if stored, err = f.unseal(offset, stored); err != nil {
 		return nil, err
 	}
-	if block, err = unpack(&b.block, stored); err != nil {
+	dictionary, err := f.loadDictionary(b.hurried)
+	if err != nil {
+		return nil, err
+	}
+	if block, err = unpack(&b.block, stored, dictionary); err != nil {
 		return nil, f.tables.damaged(f, err)
 	}
 	return block, nil
+}
+
+func (f *file) readBlock(b *buffers, e extent) ([]byte, error) {
+	if err := f.readAt(&b.stored, e, b.hurried); err != nil {
+		return nil, err
+	}
+	return f.block(b, e.start, b.stored)
 }
 
 func (f *file) get(b *buffers, key []byte) (value []byte, found bool, err error) {
@@ -137,11 +150,7 @@ func (f *file) get(b *buffers, key []byte) (value []byte, found bool, err error)
 	if err != nil {
 		return nil, false, err
 	}
-	e := page.extent(page.find(key))
-	if err := f.readAt(&b.stored, e, b.hurried); err != nil {
-		return nil, false, err
-	}
-	block, err := f.block(b, e.start, b.stored)
+	block, err := f.readBlock(b, page.extent(page.find(key)))
 	value, found = searchBlock(block, key)
 	return value, found, err
 }

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"rove.example/rove/internal/base/disk"
 )
 
@@ -29,6 +31,7 @@ type merge struct {
 	// known is the last batch before it began. It may copy rows that a later one clears.
 	known      uint64
 	bitsPerKey int
+	dictionary *s2.Dict
 	work       chunk
 
 	cancel context.CancelFunc
@@ -92,6 +95,7 @@ func (c *Tables) beginMerge(family disk.Family, runs []run) *merge {
 	c.workers.Go(func() {
 		defer close(m.done)
 		defer cancel()
+		m.dictionary, m.err = c.dictionaryFor(m)
 		for more := len(runs) > 0; more && m.err == nil; {
 			more, m.err = c.mergeOneFile(ctx, m)
 		}
@@ -122,7 +126,7 @@ func (c *Tables) awaitMerges(chosen func(*merge) bool) {
 func (c *Tables) mergeOneFile(ctx context.Context, m *merge) (more bool, err error) {
 	v := c.hold()
 	defer c.release(v)
-	older, w := m.lastInput(v)+1, c.newWriters(MergeCategory, m.bitsPerKey)
+	older, w := m.lastInput(v)+1, c.newWriters(MergeCategory, m.bitsPerKey, m.dictionary)
 	rows := v.newCursor(appendKey(nil, 0, ""), disk.EndOfSpaces, m.reads)
 	var kept []*table
 	for at := rows.row(); at != nil && !w.last.full() && w.last.err == nil; at = rows.row() {

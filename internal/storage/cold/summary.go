@@ -10,11 +10,12 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
-// A file's summary has the checksum of the rest, whether any row is a deletion, where the filter is, the index of the pages, the
+// A file's summary has the checksum of the rest, whether any row is a deletion, where filter and dictionary are, the index of the pages, the
 // smallest key, and the sections. Each of those has its last key, its first head and its weight.
 func (f *file) appendSummary(b []byte, t *table, lastKeys [][]byte) []byte {
 	b = codec.Bool(codec.Fixed32(b, f.sum), t.deletions)
 	b = codec.Uint(codec.Uint(b, f.filter.start), f.filter.end)
+	b = codec.Uint(codec.Uint(b, f.dictionaryAt.start), f.dictionaryAt.end)
 	b = codec.Bytes(codec.Bytes(b, []byte(f.top)), t.smallest)
 	b = codec.Uint(b, len(t.sections))
 	for i, s := range t.sections {
@@ -37,6 +38,7 @@ func (f *file) readSummary(t *table, visit func(key []byte)) error {
 	in := codec.NewReader(summary)
 	f.sum, t.deletions = in.Fixed32(), in.Bool()
 	f.filter = extent{uint32(in.Uint()), uint32(in.Uint())}
+	f.dictionaryAt = extent{uint32(in.Uint()), uint32(in.Uint())}
 	f.top, t.smallest = bytes.Clone(in.Bytes()), bytes.Clone(in.Bytes())
 	t.sections = make([]section, in.Count())
 	t.spaces = make([]disk.Space, len(t.sections))

@@ -28,6 +28,7 @@ func TestDamageAnywhereFailsTheDiskAndTheNextStartAndGivesNoWrongRow(t *testing.
 		m.change(b, r, allSpaces()...)
 		check(b.Commit())
 	}
+	must(c.Erase(t.Context()))
 	check(c.Close())
 	for table := range c.current.Load().tables {
 		for offset := int64(0); offset < table.size; offset += 1 + r.Int64N(30) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
@@ -26,6 +27,7 @@ type writer struct {
 	category   vfs.DiskWriteCategory
 	family     disk.Family
 	bitsPerKey int
+	dictionary *s2.Dict
 	done       []*table
 	err        error
 
@@ -120,15 +122,15 @@ func (w *writer) flush() {
 	w.flushed, w.unwritten = w.offset(), w.unwritten[:0]
 }
 
-func (w *writer) writeBlock() extent {
+func (w *writer) writeBlock(dictionary *s2.Dict) extent {
 	start := w.offset()
-	w.unwritten, w.block = pack(w.unwritten, w.block), w.block[:0]
+	w.unwritten, w.block = pack(w.unwritten, w.block, dictionary), w.block[:0]
 	return w.seal(start)
 }
 
 func (w *writer) endBlock() {
 	if len(w.block) > 0 {
-		w.page.add(w.blockKey, w.writeBlock().len())
+		w.page.add(w.blockKey, w.writeBlock(w.dictionary).len())
 	}
 	if w.page.size() >= w.c.options.pageBytes {
 		w.endPage()
@@ -171,9 +173,13 @@ func (w *writer) endFile() {
 		}
 		f.filter = w.seal(start)
 	}
+	if start := w.offset(); w.dictionary != nil {
+		w.unwritten = append(w.unwritten, w.dictionary.Bytes()...)
+		f.dictionaryAt = w.seal(start)
+	}
 	w.flush()
 	w.block = f.appendSummary(w.block, w.table, w.lastKeys)
-	f.summary = w.writeBlock()
+	f.summary = w.writeBlock(nil)
 	w.flush()
 	w.err = cmp.Or(w.err, w.out.Sync(), w.out.Close())
 	if t.body, t.size = f, int64(w.flushed); w.err == nil {

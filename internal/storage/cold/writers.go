@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
 
 	"rove.example/rove/internal/base/disk"
 )
@@ -16,10 +17,10 @@ type writers struct {
 	space disk.Space
 }
 
-func (c *Tables) newWriters(category vfs.DiskWriteCategory, bitsPerKey int) *writers {
+func (c *Tables) newWriters(category vfs.DiskWriteCategory, bitsPerKey int, dictionary *s2.Dict) *writers {
 	ws := new(writers)
 	for family := range disk.Families {
-		ws.of[family] = writer{c: c, category: category, family: family, bitsPerKey: bitsPerKey}
+		ws.of[family] = writer{c: c, category: category, family: family, bitsPerKey: bitsPerKey, dictionary: dictionary}
 	}
 	ws.last = &ws.of[c.options.FamilyOf(ws.space)]
 	return ws
