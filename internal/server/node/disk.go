@@ -81,5 +81,6 @@ func (n *node) followRetention(trace *tracelog.Split, level cluster.Room) {
 	if level >= cluster.Full {
 		erase = min(erase, tightErasures)
 	}
+	n.store.EraseInTurn(uint64(n.Standing().Self))
 	n.store.EraseEvery(erase)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ const (
 // a checkpoint, in the background. It clears the WAL's unneeded blocks, and has the cold tables merge their files.
 type erasures struct {
 	eraseEvery atomic.Int64
+	eraseTurn  atomic.Uint64
 	// When the last one began, and when the rest after it ends, in Unix nanoseconds.
 	lastErase, restUntil atomic.Int64
 	erasing              atomic.Bool
@@ -38,6 +40,16 @@ type erasures struct {
 // EraseEvery sets about how long a deleted entry may stay in the files. Until it is called, that has no bound.
 // Any goroutine may call it.
 func (s *Store) EraseEvery(period time.Duration) { s.eraseEvery.Store(int64(period)) }
+
+// EraseInTurn gives the store a number. Stores with numbers in a row erase at times that are spread evenly over each period.
+// Any goroutine may call it.
+func (s *Store) EraseInTurn(turn uint64) { s.eraseTurn.Store(turn) }
+
+// nextTurn returns the first time after another that is a turn's. Each turn is the golden part of a period after the one before.
+func nextTurn(after, period int64, turn uint64) int64 {
+	offset, _ := bits.Mul64(turn*0x9e3779b97f4a7c15, uint64(period))
+	return after + period - (after+period-int64(offset))%period
+}
 
 func (s *Store) openErasures() error {
 	info, err := s.dir.fs.Stat(s.dir.file(erasedName))
@@ -64,7 +76,7 @@ func (s *Store) eraseDue() bool {
 	if period == 0 || s.erasing.Load() {
 		return false
 	}
-	return time.Now().UnixNano() >= max(s.lastErase.Load()+period, s.restUntil.Load())
+	return time.Now().UnixNano() >= max(nextTurn(s.lastErase.Load(), period, s.eraseTurn.Load()), s.restUntil.Load())
 }
 
 // erase runs after a checkpoint, whose replay begins at the given point.

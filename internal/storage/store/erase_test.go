@@ -86,3 +86,21 @@ func TestOldRecordsLeaveTheWALOfAStoreThatDeletesNothing(t *testing.T) {
 	}
 	s.awaitErasureOf(t, dir, secret)
 }
+
+func TestNodesThatStartTogetherEraseInTurnAndOnceAPeriod(t *testing.T) {
+	const nodes, period = 5, int64(12 * time.Hour)
+	started := time.Now().UnixNano()
+	var firsts []int64
+	for turn := range uint64(nodes) {
+		first := nextTurn(started, period, 1+turn)
+		if first <= started || first > started+period || nextTurn(first+int64(time.Minute), period, 1+turn) != first+period {
+			t.Errorf("turn %d first comes after %v, or not a period after that", turn, time.Duration(first-started))
+		}
+		for _, other := range firsts {
+			if apart := time.Duration(first - other).Abs(); int64(apart) < period/nodes/2 {
+				t.Errorf("two turns are only %v apart", apart)
+			}
+		}
+		firsts = append(firsts, first)
+	}
+}
