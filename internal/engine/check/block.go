@@ -26,7 +26,8 @@ type block struct {
 	lines int
 	// badTime is the first line whose time could count for "within" and cannot be read, or 0.
 	badTime    int
-	lookalikes lookalikes
+	lookalikes []Lookalike
+	strangers  *lookalikes
 	folders    []uint16 // for each event
 	shares     []share  // by folder
 	parsed     chan struct{}
@@ -51,7 +52,7 @@ func (b *block) reset() {
 // empty makes the block ready for parse.
 func (b *block) empty() {
 	b.folders, b.lines, b.badTime = b.folders[:0], 0, 0
-	b.lookalikes.found = nil
+	b.lookalikes = nil
 	for i := range b.shares {
 		b.shares[i].events = b.shares[i].events[:0]
 	}
@@ -78,7 +79,7 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 		if b.badTime == 0 && hasBadTime(entity, &e) {
 			b.badTime = b.lines + n
 		}
-		b.lookalikes.notice(b.lines+n, entity, e.Type)
+		b.lookalikes = b.strangers.notice(b.lookalikes, b.lines+n, entity, e.Type)
 		key := newName(entity, e.Key)
 		folder := key.hash >> 32 * uint64(len(b.shares)) >> 32
 		events := appendEvent(b.shares[folder].events, key, &e)

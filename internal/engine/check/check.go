@@ -83,7 +83,7 @@ func Run(ctx context.Context, set *rules.Set, in io.Reader, o Options) (events i
 			o.BadTime(lines + b.badTime)
 			o.BadTime = nil
 		}
-		for _, l := range b.lookalikes.found {
+		for _, l := range b.lookalikes {
 			if name := (Lookalike{Entity: l.Entity, Type: l.Type}); !told[name] && o.Lookalike != nil {
 				told[name], l.Line = true, lines+l.Line
 				o.Lookalike(l)

@@ -1,7 +1,10 @@
 package check
 
 import (
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
@@ -9,8 +12,8 @@ import (
 	"rove.example/rove/internal/engine/rules"
 )
 
-// maxStrangers bounds the types that one block remembers to have compared.
-const maxStrangers = 4096
+// maxStrangers bounds the types that a run compares.
+const maxStrangers = 1 << 16
 
 // Lookalike is an event's type that no rule names, and that differs from one of theirs only in case, width, spaces or punctuation.
 type Lookalike struct {
@@ -18,28 +21,42 @@ type Lookalike struct {
 	Entity, Type, InRule string
 }
 
-// lookalikes finds them in a block.
+// lookalikes remembers, for all blocks, which type of its entity's rules each other type nearly equals, or "".
 type lookalikes struct {
-	found    []Lookalike
-	compared map[string]*rules.Entity
+	inRule sync.Map // by stranger
+	count  atomic.Int64
 }
 
-func (l *lookalikes) notice(line int, entity *rules.Entity, name string) {
-	if typ := entity.Type(name); typ != nil && typ.Name == name || l.compared[name] == entity || len(l.compared) >= maxStrangers {
-		return
+type stranger struct {
+	entity *rules.Entity
+	name   string
+}
+
+// notice adds an event's type to those found, if it is a new lookalike.
+func (l *lookalikes) notice(found []Lookalike, line int, entity *rules.Entity, name string) []Lookalike {
+	if typ := entity.Type(name); typ != nil && typ.Name == name {
+		return found
 	}
-	if l.compared == nil {
-		l.compared = map[string]*rules.Entity{}
+	inRule := l.resembled(entity, name)
+	if inRule == "" || slices.ContainsFunc(found, func(f Lookalike) bool { return f.Type == name && f.Entity == entity.Name }) {
+		return found
 	}
-	name = strings.Clone(name)
-	l.compared[name] = entity
+	return append(found, Lookalike{line, entity.Name, strings.Clone(name), inRule})
+}
+
+func (l *lookalikes) resembled(entity *rules.Entity, name string) string {
+	known, _ := l.inRule.Load(stranger{entity, name})
+	inRule, compared := known.(string)
+	if compared || l.count.Load() >= maxStrangers {
+		return inRule
+	}
 	own := letters(name)
-	for _, typ := range entity.Types {
-		if own != "" && letters(typ.Name) == own {
-			l.found = append(l.found, Lookalike{line, entity.Name, name, typ.Name})
-			return
-		}
+	if i := slices.IndexFunc(entity.Types, func(typ *rules.Type) bool { return own != "" && letters(typ.Name) == own }); i >= 0 {
+		inRule = entity.Types[i].Name
 	}
+	l.count.Add(1)
+	l.inRule.Store(stranger{entity, strings.Clone(name)}, inRule)
+	return inRule
 }
 
 // letters keeps a name's letters and digits, in one form each.

@@ -10,9 +10,10 @@ import (
 
 // pipeline passes a fixed set of blocks round. Every channel has room for all of them.
 type pipeline struct {
-	set     *rules.Set
-	file    *io.SectionReader // nil if the input is a stream
-	folders []*folder
+	set       *rules.Set
+	file      *io.SectionReader // nil if the input is a stream
+	folders   []*folder
+	strangers lookalikes
 
 	free     chan *block
 	texts    chan []byte // buffers for the blocks of a stream
@@ -34,7 +35,7 @@ func newPipeline(ctx context.Context, set *rules.Set, file *io.SectionReader, wo
 	room := p.partBytes() / 8 / workers &^ 63
 	memory := make([]byte, blocks*workers*room)
 	for range blocks {
-		b := &block{shares: make([]share, workers)}
+		b := &block{strangers: &p.strangers, shares: make([]share, workers)}
 		for i := range b.shares {
 			b.shares[i].events, memory = memory[:0:room], memory[room:]
 		}
