@@ -44,8 +44,8 @@ type cache struct {
 	bytes   int
 	large   int // the part of bytes that is in large cells
 	writes  uint64
-	// reused is the size of the entries from before the last checkpoint that were written since.
-	reused int
+	// wanted is how many bytes have proved worth keeping since the last checkpoint.
+	wanted int
 
 	frozen   bool
 	frozenAt uint32 // the first time of the clock that the snapshot lacks
@@ -153,7 +153,7 @@ func (c *cache) splice(id entryID, keep int, rest []byte, hint usage) {
 	old, kept := *at, int(e.keyLen)+keep
 	length, room := kept+len(rest), c.room(old)
 	if !c.changedSinceFreeze(e) {
-		c.reused += entryBytes + room
+		c.wanted += (entryBytes + room) * worthKeeping(c.frozenAt-e.written)
 	}
 	shared := c.shared && e.late == 0 // a checkpoint reads the old cell
 	if shared {

@@ -7,9 +7,7 @@ import (
 )
 
 const (
-	// Each checkpoint writes the entries that stay in the cache again. So it keeps only some
-	// times as much as was used of what the last one kept, within these parts of the cache.
-	keptPerReused                     = 6
+	// Each checkpoint writes the entries that stay in the cache again. So it keeps only what has proved worth that, within these parts of the cache.
 	leastKeptPercent, mostKeptPercent = 12, 75
 	// The caller's share of a checkpoint is done in steps of about tidyEntries,
 	// one at each call of WantsCheckpoint or Fetched, and one every writesPerTidy writes.

@@ -144,7 +144,7 @@ func TestACheckpointKeepsMuchOnlyWhileThatIsUsed(t *testing.T) {
 	defer s.Close()
 	value, next := noise(100), 0
 	for _, c := range []struct{ keys, leastHot, mostHot int64 }{{math.MaxInt, 1, cacheBytes / 8}, {4000, 4000 * 100, cacheBytes}, {math.MaxInt, 1, cacheBytes / 8}} {
-		for range 4 {
+		for range 9 {
 			for range 5000 {
 				next++
 				s.Put(0, fmt.Sprint(int64(next)%c.keys), value)

@@ -17,7 +17,7 @@ type snapshot struct {
 	slots         slots
 	read          []bool // for each slot: is Get used on it?
 	cleared       []disk.Space
-	bytes, reused int
+	bytes, wanted int
 
 	// What split has made of it:
 	hot    bitset[entryID]
@@ -37,9 +37,9 @@ func (c *cache) freeze() *snapshot {
 	c.frozen, c.shared, c.frozenAt = true, true, c.clock()
 	s := &snapshot{
 		slab: slab{slices.Clone(c.chunks), slices.Clone(c.pages)}, inUse: slices.Clone(c.inUse),
-		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)), bytes: c.bytes, reused: c.reused,
+		clock: c.clock(), slots: slices.Clone(c.slots), read: make([]bool, len(c.tables)), bytes: c.bytes, wanted: c.wanted + c.large,
 	}
-	c.reused = 0
+	c.wanted = 0
 	for space, i := range c.slots.all {
 		t := &c.tables[i]
 		s.read[i] = t.read
@@ -77,13 +77,22 @@ func (s *snapshot) unwanted(e *entry) bool {
 	return e.deleted() || e.usage == retired && s.clock-e.written > retiredFor && e.length <= maxCell
 }
 
+// worthKeeping is how many entries may stay for one that was used again, and had this age at the last checkpoint.
+// Writing six to the hot file costs about as much as reading one back. The use of a young one says nothing of the others.
+func worthKeeping(age uint32) int {
+	if age <= retiredFor {
+		return 1
+	}
+	return 6
+}
+
 // splitAll splits each lane's snapshot. It keeps the same share of each, so a lane that is left alone gives up its room in time.
 func splitAll(snaps []*snapshot, cacheBytes int) {
-	total, reused := 0, 0
+	total, wanted := 0, 0
 	for _, s := range snaps {
-		total, reused = total+s.bytes, reused+s.reused
+		total, wanted = total+s.bytes, wanted+s.wanted
 	}
-	keepBytes := min(max(reused*keptPerReused, cacheBytes/100*leastKeptPercent), cacheBytes/100*mostKeptPercent)
+	keepBytes := min(cacheBytes/100*leastKeptPercent+wanted, cacheBytes/100*mostKeptPercent)
 	for _, s := range snaps {
 		s.hot, s.spills = s.split(int(float64(keepBytes) * float64(s.bytes) / float64(max(total, 1))))
 	}
