@@ -21,6 +21,7 @@ import (
 
 var (
 	benchRows   = flag.Int("rows", 12_000_000, "how many rows the benchmarks store first")
+	benchBlock  = flag.Int("block", 0, "the bytes of a block, in place of the usual")
 	benchMemory = flag.Int("memory", 16, "MiB for indexes and filters")
 )
 
@@ -53,7 +54,7 @@ func benchLookups(b *testing.B, family disk.Family) {
 	const perBatch = 40_000
 	fs := &countingFS{FS: vfs.Default}
 	o := usual(fs, filepath.Join(b.TempDir(), "tables"))
-	o.Memory = *benchMemory << 20
+	o.Memory, o.blockBytes = *benchMemory<<20, *benchBlock
 	c, name, value := must(Open(o)), make([]byte, 64), make([]byte, 128)
 	order := make([][2]uint64, perBatch)
 	for first := 0; first < *benchRows; first += perBatch {

@@ -8,7 +8,8 @@ import (
 )
 
 // mostAhead bounds what a cursor reads at once. It begins with one block, and doubles that with each read.
-const mostAhead = 64 << 10
+// Once it reads that much, it has the kernel fetch the next hintedAhead bytes meanwhile.
+const mostAhead, hintedAhead = 64 << 10, 256 << 10
 
 // fileRows is a place in a file.
 type fileRows struct {
@@ -20,6 +21,7 @@ type fileRows struct {
 	index               index
 	nextPage, nextBlock int
 	window              extent // what buffers.stored has
+	hinted              uint32 // how far
 	unread              codec.Reader
 	err                 error
 }
@@ -72,10 +74,18 @@ func (r *fileRows) readBlock() bool {
 		if r.err = r.file.readAt(&r.stored, r.window, false); r.err != nil {
 			return false
 		}
+		r.hint()
 	}
 	block, err := r.file.block(r.buffers, e.start, r.stored[e.start-r.window.start:][:e.len()])
 	r.unread, r.err = codec.NewReader(block), err
 	return err == nil
+}
+
+func (r *fileRows) hint() {
+	if r.window.len() > mostAhead/2 && r.hinted < r.window.end+hintedAhead/2 && r.file.handle != nil {
+		r.hinted = max(r.hinted, r.window.end) + hintedAhead
+		_ = r.file.handle.Prefetch(int64(r.hinted-hintedAhead), hintedAhead)
+	}
 }
 
 func (r *fileRows) close() error {

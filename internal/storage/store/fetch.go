@@ -13,7 +13,7 @@ const (
 	// maxFetches bounds the reads that wait. Past it, Get does its own.
 	maxFetches = 4096
 	// maxFetchers is how many reads the disk is given at once.
-	maxFetchers = 8
+	maxFetchers = 32
 )
 
 // fetch is a read of one cold entry, on another goroutine.
