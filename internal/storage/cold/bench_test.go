@@ -79,6 +79,9 @@ func benchLookups(b *testing.B, family disk.Family) {
 	live, _ := c.Size()
 	b.Logf("%.1f bytes a row, written %.1f times; opened in %v", float64(live)/float64(*benchRows), float64(fs.written.Load())/float64(live), time.Since(began))
 	c.Settle()
+	for reads := int64(0); reads != fs.reads.Load(); time.Sleep(time.Second) { // until all is verified
+		reads = fs.reads.Load()
+	}
 	for absent, label := range []string{"present", "absent"} {
 		b.Run(label, func(b *testing.B) {
 			b.ReportAllocs()

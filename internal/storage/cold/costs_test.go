@@ -88,6 +88,18 @@ func TestALookupReadsOneSmallBlockAndAnAbsentKeyNone(t *testing.T) {
 	}
 }
 
+func TestAnAbsentHashCostsFewReadsEvenIfTheFiltersDoNotFit(t *testing.T) {
+	const lookups = 10_000
+	c, fs := aged(t, disk.Space(disk.Hashed), func(o *Options) { o.Memory, o.blockBytes = 12<<10, 16<<10 })
+	before := fs.reads.Load()
+	for i := range lookups {
+		c.Get(nil, disk.Space(disk.Hashed), numbered(14*i+1))
+	}
+	if reads := fs.reads.Load() - before; reads < lookups/2 || reads > 2*lookups+100 {
+		t.Errorf("%d lookups took %d reads", lookups, reads)
+	}
+}
+
 func TestFiltersAndPagesKeepToTheMemory(t *testing.T) {
 	const memory = 48 << 10
 	c, _ := aged(t, 0, func(o *Options) { o.Memory, o.blockBytes = memory, 256 })

@@ -3,11 +3,13 @@ package cold
 import (
 	"slices"
 	"unsafe"
+
+	"rove.example/rove/internal/base/disk"
 )
 
-// The pages of indexes get what the filters leave of the memory, and at least one part in pageShare. The kernel
-// keeps those that are used often anyway, while a missing filter costs a read of a block that nobody else wants.
-const pageShare = 4
+// The pages of indexes get what the filters leave of the memory. They are much smaller than those,
+// so they also get what lookups by name may want, between one part in leastPageShare and one in mostPageShare.
+const leastPageShare, mostPageShare = 8, 2
 
 // keepToMemory runs until the tables are closed.
 func (c *Tables) keepToMemory() {
@@ -29,18 +31,20 @@ func (c *Tables) balance() {
 	v := c.hold()
 	defer c.release(v)
 	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r run) bool { return r.family == mixed })
-	filterBytes, room := map[uint64]int{}, c.options.Memory
+	forPages, room := 0, c.options.Memory
 	for _, r := range runs {
 		for _, t := range r.tables {
 			f := t.body.(*file)
-			filterBytes[r.id] += f.filter.len()
+			if r.family != disk.Ordered {
+				forPages += int(f.filter.start - f.top.extent(0).start)
+			}
 			room -= len(f.top) + 8*len(f.pages) + len(t.spaces)*int(4+unsafe.Sizeof(section{}))
 		}
 	}
 	room = max(room, c.options.Memory/2) // the summaries stay in any case
-	slices.SortStableFunc(runs, func(a, b run) int { return filterBytes[a.id] - filterBytes[b.id] })
+	slices.SortStableFunc(runs, func(a, b run) int { return a.filterBytes - b.filterBytes })
 	var files []*file
-	forPages := room / pageShare
+	forPages = min(max(forPages, room/leastPageShare), room/mostPageShare)
 	for _, r := range runs {
 		for _, t := range r.tables {
 			f := t.body.(*file)

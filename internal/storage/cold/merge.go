@@ -67,7 +67,7 @@ func (c *Tables) beginMerges() {
 	for family := range mixed + 1 {
 		runs, _ := c.current.Load().runsOf(family)
 		for !c.withheld[family] && c.closed.Err() == nil && c.check(nil) == nil {
-			some := due(runs, c.busy)
+			some := due(runs, c.options.Memory, c.busy)
 			if some == nil {
 				break
 			}

@@ -7,11 +7,7 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
-// A run is merged with the newer ones before it once they weigh some times as much. So a row is rewritten once for each eightfold
-// growth of its run. Large runs go sooner, since their filters may not fit the memory. The oldest goes when the others weigh as
-// much as it does, which bounds the room that replaced rows take.
 const (
-	smallFactor, largeFactor, oldestFactor = 7, 3, 1
 	// A large run has one part in largeShare of the weight, and at least largeWeight.
 	largeShare, largeWeight = 32, 16 << 20
 	// laggingRuns show that the merges can't afford rests.
@@ -54,21 +50,31 @@ func (v *version) lags() (lags bool) {
 	return lags
 }
 
+// factor is how many times its weight the newer runs before a run may reach, until they are merged with it.
+// A higher one spares rewrites, and a lower one reads and room.
+func (r *run) factor(total int64, oldest bool, memory int) float64 {
+	unfiltered := r.filterBytes > memory/4 // probably, and so each such run costs an absent key a read
+	switch large := r.weight >= max(largeWeight, total/largeShare); {
+	case unfiltered && r.family == disk.Hashed: // a read costs as much as rewriting dozens of these small rows
+		return 0.2
+	case unfiltered, large && oldest && r.family == disk.Named: // replaced rows then take at most half of the room
+		return 1
+	case large && (oldest || r.family == disk.Named):
+		return 3
+	}
+	return 7
+}
+
 // due returns neighbours among a family's runs that should be merged, of which none is busy.
-func due(runs []run, busy func(*run) bool) []run {
+func due(runs []run, memory int, busy func(*run) bool) []run {
 	total := weigh(runs)
 	for i, r := range slices.Backward(runs) {
 		if busy(&r) {
 			continue
 		}
-		factor, newer := int64(smallFactor), int64(0)
-		if large := r.weight >= max(largeWeight, total/largeShare); large && i == len(runs)-1 {
-			factor = oldestFactor
-		} else if large {
-			factor = largeFactor
-		}
+		enough, newer := int64(r.factor(total, i == len(runs)-1, memory)*float64(r.weight)), int64(0)
 		for first := i - 1; first >= 0 && !busy(&runs[first]); first-- {
-			if newer += runs[first].weight; newer >= factor*r.weight {
+			if newer += runs[first].weight; newer >= enough {
 				return runs[first : i+1]
 			}
 		}

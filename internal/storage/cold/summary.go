@@ -69,7 +69,7 @@ func (f *file) open(t *table, family disk.Family) error {
 	if slices.ContainsFunc(t.spaces, func(space disk.Space) bool { return f.tables.options.FamilyOf(space) != family }) {
 		return fmt.Errorf("%s has a table of another family, so another program has written it", f.path())
 	}
-	f.pages = make([]atomic.Pointer[index], f.top.len())
+	f.pages, t.filterBytes = make([]atomic.Pointer[index], f.top.len()), f.filter.len()
 	return nil
 }
 

@@ -16,6 +16,7 @@ type table struct {
 	sections          []section    // for each of those
 	size              int64        // on disk
 	weight            int64        // of its sections
+	filterBytes       int
 	deletions         bool
 	versions          atomic.Int32 // that have it and are in use
 	body

@@ -28,6 +28,7 @@ type run struct {
 
 	// size is that of its tables, and cleared the part of it in cleared spaces. weight leaves those out.
 	size, cleared, weight int64
+	filterBytes           int
 }
 
 // version is the tables at one moment. It never changes.
@@ -65,7 +66,7 @@ func (v *version) tables(yield func(*table) bool) {
 func (r *run) add(tables ...*table) {
 	for _, t := range tables {
 		r.tables, r.ends = append(r.tables, t), append(r.ends, spaceOf(t.largest))
-		r.size, r.weight = r.size+t.size, r.weight+t.weight
+		r.size, r.weight, r.filterBytes = r.size+t.size, r.weight+t.weight, r.filterBytes+t.filterBytes
 	}
 }
 
