@@ -19,7 +19,9 @@ The 0.6 s and an answer's slack of 0.25 s stay within the second that is promise
 **Cost.** One byte in a commit and in a grant. A commit that takes over 0.6 s to arrive, and then finds its deadline passed, is folded twice.
 At first only a refusal carried the time. Over a link of 1.4 s the extra trip outlasted the sender, so a hop's own grant now has it too, if the deadline is under a minute away.
 
-**Still open.** If the suspended machine is the key's home too, no other node sees the answer before it is in the log. Normally the home has been replaced by then. With the control group down it has not, and the answer passes.
-A follower could refuse the entry, but the next leader may adopt it from the old one's log.
+**A second case.** If the suspended machine is the key's home too, no other node sees the answer before it is in the log. Normally the home has been replaced by then, but with the control group down it was not, and the answer passed.
+A follower could refuse the entry, but the next leader may adopt it from the old one's log. So a backup that hears no control group now pings its home five times a second, and takes over if only the other members answer. It keeps the lead until a control group can tell the home the time.
+That was not enough: the woken home confirmed its own stamps, and the new home believed it. So a check now counts only with the home that made it.
+If the shard has no quorum without the suspended machine, that time is an outage, which deadlines leave out.
 
 **Test.** `TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill` suspends a host or the home for 1.5 to 5 s, with and without a cut afterwards.

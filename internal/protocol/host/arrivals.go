@@ -45,7 +45,7 @@ func (h *Host) keyOf(e *event.Event) string {
 // recallArrivals is due before events are judged.
 func (h *Host) recallArrivals(s *resident, events []waiting) {
 	for i := 0; i < len(events) && h.env.Watermarks.Remembers(); i++ {
-		if events[i].arrival != restamped {
+		if !events[i].restamped {
 			h.env.Watermarks.Recall(s.key(), events[i].event())
 		}
 	}

@@ -5,35 +5,33 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // A suspended machine's clock may stand still, so a stamp says only that an event came no earlier. The time at which
 // its commit reaches the home bounds it from above. If that is past a deadline and well past the host's time, the home
 // sends its own time back, which tells a clock that is behind from a slow message. See journal/bugs/clock-that-stood-still.md.
 
-// arrivalCheck is what a home's time has shown of an event's stamp.
-type arrivalCheck uint8
-
-const (
-	unchecked arrivalCheck = iota
-	confirmed
-	restamped
-)
-
 // checkArrivals holds the stamps of a monitor's waiting events against a grant's time, if it has one.
-func (h *Host) checkArrivals(s *resident, homeTime time.Duration) {
-	for i := 0; i < len(s.events) && homeTime != 0; i++ {
+func (h *Host) checkArrivals(s *resident, g *peerproto.Grant) {
+	for i := 0; i < len(s.events) && g.HomeTime != 0; i++ {
 		w := &s.events[i]
-		w.arrival = max(w.arrival, confirmed)
-		if homeTime-h.env.Now > limits.ClockBehind {
-			w.arrival, w.event().Arrived = restamped, homeTime
+		w.checkedBy = g.Home
+		if g.HomeTime-h.env.Now > limits.ClockBehind {
+			w.restamped, w.event().Arrived = true, g.HomeTime
 		}
 	}
 }
 
-// allChecked reports whether a home may trust the stamps of some events. It has checked a delegation's itself.
-func allChecked(events []waiting) bool {
-	return !slices.ContainsFunc(events, func(w waiting) bool { return w.arrival == unchecked && w.batch.delegation == 0 })
+// checkedBy returns the home that may trust the stamps of some events, or 0. A check of the newest covered the others, and a home checks delegations itself.
+func checkedBy(events []waiting) cluster.NodeID {
+	for _, w := range slices.Backward(events) {
+		if w.batch.delegation == 0 {
+			return w.checkedBy
+		}
+	}
+	return 0
 }
 
 // ClockCaughtUp says that cluster time has just stepped forward, by more than limits.ClockBehind.

@@ -96,12 +96,15 @@ func (n *Node) judgeAppeals(now time.Duration) {
 	}
 }
 
+// KeepLeads says that for a while no lead is to be offered back.
+func (n *Node) KeepLeads() { n.keepsLeadUntil = n.Now() + keepLeadFor }
+
 // offerLeadBack asks the shard's home to lead again, once it is prompt and has caught up.
 func (g *Group) offerLeadBack(now time.Duration) {
 	l := g.leader
 	home := &l.members[0]
 	fit := home.level == cluster.States && home.answered && home.acked >= l.first && !home.probing && home.sent >= g.commit
-	if home.peer.id != g.node.self && fit && !home.peer.troubled(now) && now >= l.askAt {
+	if home.peer.id != g.node.self && fit && !home.peer.troubled(now) && now >= max(l.askAt, g.node.keepsLeadUntil) {
 		l.askAt = now + offerEvery
 		g.node.send(home.peer.id, g.begin(KindHandOver, g.promised))
 	}

@@ -57,6 +57,21 @@ func (h *home) logService() {
 	}
 }
 
+// watchLeaders has the backups replace silent homes, while no control group does. Deadlines would otherwise wait for a home that is
+// dead, and one that was suspended would go on by a clock that has stood still.
+func (s *Set) watchLeaders() {
+	const everyTicks = 10
+	if s.env.Clock.Led || s.ticks%everyTicks != 0 {
+		return
+	}
+	s.logs.KeepLeads() // only a leader would tell the home the time
+	for _, st := range s.seats {
+		if st != nil && st.placement != nil {
+			st.log.Appeal()
+		}
+	}
+}
+
 // findLead compares the shard's last logged service with the time of a later term.
 func (h *home) findLead() shardLead {
 	in := codec.NewReader(h.replica.CatalogRecord(serviceKey))

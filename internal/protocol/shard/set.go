@@ -174,6 +174,7 @@ func (s *Set) Tick() {
 			st.tick()
 		}
 	}
+	s.watchLeaders()
 	s.offerStrays()
 	if slices.ContainsFunc(s.homes, (*home).seeksMarks) {
 		s.indexBudget += s.arrears(sweepPerTick)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -237,19 +236,26 @@ func TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill(t *testing.T) {
 	}
 }
 
-// No other node sees the answer before it is in the shard's log.
-func TestALateAnswerDoesNotPassAtASuspendedHomeThatWasNotReplaced(t *testing.T) {
-	s := heldStage(t, 0)
-	s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return frame[0] != peerproto.Data }
-	s.Run(time.Second)
-	s.ack(s.home, askEvent)
-	s.suspend(s.home, 5*time.Second)
-	s.submit(s.home, answerEvent)
-	var broken error
-	if s.noneOverdue(t) == nil {
-		broken = errors.New("an answer that came 2 s late has passed")
+// No other node would see the answer before it is in the shard's log, so the home must have been replaced by then.
+func TestALateAnswerDoesNotPassAtAHomeThatWasSuspendedWithNoControlGroup(t *testing.T) {
+	for _, suspended := range []time.Duration{1200 * ms, 4 * time.Second} {
+		for _, failsEarlier := range []bool{false, true} {
+			t.Run(fmt.Sprint(suspended, " ", failsEarlier), func(t *testing.T) {
+				s, down := heldStage(t, 0), failsEarlier
+				s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return down && frame[0] != peerproto.Data }
+				s.Run(time.Second)
+				s.ack(s.home, askEvent)
+				s.Run(3*time.Second + promisedSlack - suspended)
+				down = true
+				s.suspend(s.home, suspended)
+				s.submit(s.home, answerEvent)
+				s.Run(5 * time.Second)
+				if down = false; s.noneOverdue(t) == nil {
+					t.Error("an answer that came a second late has passed")
+				}
+			})
+		}
 	}
-	known.Bug(t, broken)
 }
 
 // A million may take 5 s, so this many get their share of that. A dead node holds them all back, and they then fall due together.
