@@ -53,6 +53,8 @@ type Disk interface {
 	// Fetch returns 0 if Get would answer without waiting for the disk. If not, it names
 	// the read of the key, which goes on in the background. It changes no table.
 	Fetch(space Space, key string) Read
+	// FetchKeys begins to read up to so many keys, from `from` on. It is done at once, or during a later call of Fetched.
+	FetchKeys(space Space, from string, most int) *Keys
 	// Fetched returns the reads that have ended since its last call. A change may have overtaken one, so Fetch has the last word.
 	Fetched() []Read
 	// Prefetch is a hint that these keys are about to be used. Memory is slow, and many reads of it at once take as long as one.

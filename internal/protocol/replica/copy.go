@@ -25,6 +25,7 @@ type incoming struct {
 	tables  Replica
 	rows    disk.Import // while they arrive
 	head    []byte      // as Export gave it; it is set once all rows are stored
+	reading bool        // the next step waits for the disk
 	applied uint64      // the tables need no entry through here
 }
 
@@ -119,14 +120,15 @@ func (r *Replica) applyToCopy(mayWait bool) {
 			break
 		}
 	}
-	if c.tables.Ready() && mayWait && r.Wants == cluster.States {
+	mayWait, c.reading = mayWait && !c.reading, false
+	if mayWait && r.Wants == cluster.States {
 		for in := codec.NewReader(step); in.Len() > 0; {
 			if e := Decode(in.Bytes()); e.Op == Write && e.Keep > 0 && c.tables.Fetch(e.Key) != 0 {
-				c.tables.reading = true
+				c.reading = true
 			}
 		}
 	}
-	for in := codec.NewReader(step); in.Len() > 0 && !c.tables.reading; {
+	for in := codec.NewReader(step); in.Len() > 0 && !c.reading; {
 		r.noteCopyApplied(c.applied + 1)
 		c.tables.ApplyEntry(c.applied, in.Bytes(), new(Entry), new(Header))
 	}

@@ -29,6 +29,8 @@ type Entry struct {
 	// Verdicts are new with this entry, and Previous is the index of the monitor's batch before.
 	Verdicts []byte
 	Previous uint64
+	// Was is how the monitor was listed before. Propose looks it up unless it is set.
+	Was Listing
 
 	ending []byte // once decoded: Data and Header as they end a stored value
 }
@@ -44,7 +46,7 @@ func (e *Entry) Append(b []byte) []byte {
 	if len(e.Verdicts) > 0 {
 		b = codec.Uint(b, e.Previous)
 	}
-	return b
+	return e.Was.append(b)
 }
 
 func (e *Entry) read(r *codec.Reader) {
@@ -70,6 +72,7 @@ func (e *Entry) decode(encoded []byte) {
 	}
 	r := codec.NewReader(encoded)
 	e.read(&r)
+	e.Was = readListing(&r)
 	if r.Err() != nil {
 		panic("replica: an entry of the log is malformed")
 	}

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"strconv"
 
@@ -30,7 +28,7 @@ func IsRecord(tag byte) bool {
 	return false
 }
 
-// loadFormat1 moves a replica's saved fields and index to their present places.
+// loadFormat1 moves a replica's saved fields to their present places.
 func (r *Replica) loadFormat1() error {
 	key, log := strconv.Itoa(r.shard), r.Log.Import()
 	in := codec.NewReader(r.disk.Get(format1SavedSpace, key))
@@ -39,14 +37,10 @@ func (r *Replica) loadFormat1() error {
 	r.LastVerdict, r.Purged, r.Wants, r.Has, _ = in.Uint(), in.Uint(), cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Text()
 	r.pushFormat1(&in, 0)
 
-	index := codec.NewReader(r.disk.Get(format1IndexedSpace, key))
-	index.Bytes() // the replica's position
-	index.Bool()  // and two fields of an unfinished build
-	index.Bytes()
-	r.index.pages, r.index.open, r.unsaved = index.Below(maxPages+1), bytes.Clone(index.Bytes()), true
+	r.dropIndex(firstName)
 	r.disk.Delete(format1SavedSpace, key)
 	r.disk.Delete(format1IndexedSpace, key)
-	return errors.Join(in.Err(), index.Err())
+	return in.Err()
 }
 
 // pushFormat1 adds entries to the log, but for the first few.

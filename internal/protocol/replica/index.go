@@ -1,68 +1,236 @@
 package replica
 
 import (
+	"bytes"
+	"encoding/binary"
 	"iter"
+	"math"
+	"slices"
+	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// Standing is what a monitor may still be owed with no event to prompt it.
-type Standing uint8
-
-// The standings. Their numbers are stored.
 const (
-	Finished   Standing = iota // nothing
-	Unfinished                 // a "*" verdict, if its state is lost
-	Timed                      // that, and the verdicts of a deadline
+	// A row is a deadline in timeBytes of milliseconds, or else untimed, and then the monitor's name.
+	timeBytes = 6
+	untimed   = "\xff"
+	// youngBytes is the room for the newest rows.
+	youngBytes = 2 << 10
+	// firstName is before that of any monitor.
+	firstName = "\x00"
 )
 
-// Standing returns the monitor's standing.
-func (h *Header) Standing() Standing {
-	switch {
-	case h.Deadline != 0:
-		return Timed
-	case h.Flags&peerproto.Ended == 0 || h.Flags&peerproto.Open != 0:
-		return Unfinished
-	}
-	return Finished
-}
-
-// index lists a replica's unfinished monitors, so that a failover need not read
-// the far more numerous finished ones. It may overstate a standing, and never
-// understates one. Each member derives its own, and it is in no message.
-//
-// A change of standing is first a note. Only a monitor that outlives the room
-// for notes gets an entry.
+// index has a row for each of a replica's unfinished monitors, in the order of their deadlines, and counts all monitors.
+// So nobody need read the monitors to find what is due. It is exact. Each entry says how its monitor was listed before,
+// so no member reads anything to keep it. See journal/index-by-due-time.md.
 type index struct {
-	notes
-	table disk.Space // the pages of notes, and then an entry for each monitor
+	table disk.Space
+	// young has the newest rows, each behind its length. Most are deleted again before they would reach the table.
+	young  []byte
+	counts []Count
+	// touched is the latest time at which a monitor with a deadline was written.
+	touched time.Duration
+	// unbuilt is the first name that the index leaves out, on the disk of an earlier release. It is "" if there is none.
+	unbuilt string
+	front   *Front
 }
 
-// Standings yields, from a key on and in order, at least every committed monitor
-// that is not Finished, with at least its standing.
-// The terms of Monitors apply.
-func (r *Replica) Standings(from string) iter.Seq2[string, Standing] {
-	return func(yield func(string, Standing) bool) {
-		r.compactNotes(0)
-		r.disk.Scan(r.index.table, max(from, firstMonitor), func(key string, value []byte) bool {
-			return yield(key, Standing(value[0]))
-		})
+// Count is how many monitors of an entity have a version of the rules.
+type Count struct {
+	Entity string
+	Rules  uint64
+	by     [revived + 1 - finished]uint64
+}
+
+// Live counts those that are not finished, and stand for no expired one.
+func (c *Count) Live() uint64 { return c.by[live-finished] }
+
+// Finished counts those that are.
+func (c *Count) Finished() uint64 { return c.by[0] }
+
+// All counts them all.
+func (c *Count) All() uint64 { return c.Finished() + c.Live() + c.by[revived-finished] }
+
+// Counts returns those of the committed monitors, if the replica is Indexed. They are valid until it changes.
+func (r *Replica) Counts() []Count { return r.index.counts }
+
+// Indexed reports whether BuildIndex has nothing left to do.
+func (r *Replica) Indexed() bool { return r.index.unbuilt == "" }
+
+// Touched is the latest time that a monitor with a deadline has had in its header, if the replica is Indexed.
+func (r *Replica) Touched() time.Duration { return r.index.touched }
+
+// Unfinished yields the row and the name of each monitor that is not finished, from a row on, under the terms of Monitors.
+func (r *Replica) Unfinished(from string) iter.Seq2[string, string] {
+	return func(yield func(row, name string) bool) {
+		r.storeYoung(0)
+		r.disk.Scan(r.index.table, from, func(row string, _ []byte) bool { return yield(row, nameInRow(row)) })
 	}
 }
 
-// enter sets a monitor's entry.
-func (r *Replica) enter(key string, standing Standing) {
-	if standing == Finished {
-		r.disk.Delete(r.index.table, key)
-	} else {
-		r.disk.Put(r.index.table, key, storedStandings[standing:standing+1])
+func appendRow(b []byte, deadline time.Duration, name string) []byte {
+	if deadline == 0 {
+		return append(append(b, untimed...), name...)
+	}
+	b = binary.BigEndian.AppendUint64(b, uint64(deadline.Milliseconds())<<(64-8*timeBytes))
+	return append(b[:len(b)-8+timeBytes], name...)
+}
+
+func nameInRow(row string) string {
+	if row >= untimed {
+		return row[len(untimed):]
+	}
+	return row[timeBytes:]
+}
+
+// TimeInRow returns a row's deadline, or a time that never comes. It also takes any bound between rows.
+func TimeInRow(row string) time.Duration {
+	if row >= untimed {
+		return math.MaxInt64
+	}
+	var ms [8]byte
+	copy(ms[8-timeBytes:], row)
+	return time.Duration(binary.BigEndian.Uint64(ms[:])) * time.Millisecond
+}
+
+func (x *index) covers(name string) bool {
+	return name < FirstPiece && (x.unbuilt == "" || name < x.unbuilt)
+}
+
+// reindex is due before a monitor's header changes. Tables that are not whole may differ from those that was describes.
+func (r *Replica) reindex(name string, was Listing, h *Header) {
+	if !r.index.covers(name) {
+		return
+	}
+	if was.standing == unknown || r.Has < cluster.Keys {
+		was = new(r.Committed(name)).Listing()
+	}
+	r.relist(name, was, h)
+}
+
+func (r *Replica) relist(name string, was Listing, h *Header) {
+	x, now := &r.index, h.Listing()
+	if h.Deadline != 0 {
+		x.touched = max(x.touched, h.Touched)
+	}
+	if was.standing == unchanged || was == now {
+		return
+	}
+	if was.standing != now.standing || was.rules != now.rules {
+		x.count(name, now, 1)
+		x.count(name, was, -1)
+	}
+	d := r.disk
+	if was.standing >= live {
+		d.row = appendRow(d.row[:0], was.deadline, name)
+		r.removeRow(d.row)
+	}
+	if now.standing >= live {
+		d.row = appendRow(d.row[:0], now.deadline, name)
+		r.addRow(d.row)
 	}
 }
 
-var storedStandings = []byte{byte(Finished), byte(Unfinished), byte(Timed)}
+func (x *index) count(name string, l Listing, change int) {
+	if l.standing == absent {
+		return
+	}
+	entity, _ := cluster.SplitKey(name)
+	i := len(x.counts) - 1 // the newest versions are the likeliest
+	for i >= 0 && (x.counts[i].Rules != l.rules || x.counts[i].Entity != entity) {
+		i--
+	}
+	if i < 0 {
+		i, x.counts = len(x.counts), append(x.counts, Count{Entity: own(entity), Rules: l.rules})
+	}
+	if x.counts[i].by[l.standing-finished] += uint64(change); x.counts[i].All() == 0 {
+		x.counts = slices.Delete(x.counts, i, i+1)
+	}
+}
 
-func (r *Replica) dropIndex() {
+func (r *Replica) addRow(row []byte) {
+	x := &r.index
+	x.front.change(codec.View(row), true)
+	if x.young = codec.Bytes(x.young, row); len(x.young) > youngBytes {
+		r.storeYoung(youngBytes * 3 / 4)
+	}
+}
+
+func (r *Replica) removeRow(row []byte) {
+	x := &r.index
+	x.front.change(codec.View(row), false)
+	for in := codec.NewReader(x.young); in.Len() > 0; {
+		if at := len(x.young) - in.Len(); bytes.Equal(in.Bytes(), row) {
+			x.young = slices.Delete(x.young, at, len(x.young)-in.Len())
+			return
+		}
+	}
+	r.disk.Delete(x.table, codec.View(row))
+}
+
+// rowValue is that of every row, since a value can't be empty.
+var rowValue = []byte{0}
+
+// storeYoung moves the oldest young rows to the table, until at most so many bytes are left.
+func (r *Replica) storeYoung(keep int) {
+	x := &r.index
+	in := codec.NewReader(x.young)
+	for in.Len() > keep {
+		r.disk.Retire(x.table, in.View(), 0, rowValue)
+	}
+	if cap(x.young) > 2*youngBytes {
+		x.young = nil
+	}
+	x.young, r.unsaved = append(x.young[:0], in.Rest()...), true
+}
+
+// BuildIndex adds up to so many monitors to an index that leaves some out.
+func (r *Replica) BuildIndex(most int) {
+	var found Headers
+	next, bytesRead := "", 0
+	for name, rec := range r.Monitors(r.index.unbuilt) {
+		if most--; most < 0 || bytesRead > maxScanBytes {
+			next = own(name)
+			break
+		}
+		found.Push(name, &rec.Header)
+		bytesRead += len(rec.State)
+	}
+	for !found.Empty() {
+		name, rec := found.Pop()
+		r.relist(name, Listing{standing: absent}, &rec.Header)
+	}
+	r.index.unbuilt, r.unsaved = next, true
+}
+
+// dropIndex empties the index, which then leaves out the names from unbuilt on.
+func (r *Replica) dropIndex(unbuilt string) {
 	r.disk.Clear(r.index.table)
-	r.index = index{table: r.index.table}
+	r.index, r.unsaved = index{table: r.index.table, unbuilt: unbuilt}, true
+}
+
+// indexTag begins the saved index. Earlier releases listed their monitors by name, and began with a smaller number.
+const indexTag = 64
+
+func (x *index) append(b []byte) []byte {
+	b = peerproto.AppendTime(codec.Bytes(codec.Bytes(append(b, indexTag), x.young), x.unbuilt), x.touched)
+	return codec.AppendList(b, x.counts, func(b []byte, c Count) []byte {
+		return codec.Uint(codec.Uint(codec.Uint(codec.Uint(codec.Bytes(b, c.Entity), c.Rules), c.by[0]), c.by[1]), c.by[2])
+	})
+}
+
+// loadIndex reads the last of a replica's saved fields.
+func (r *Replica) loadIndex(in *codec.Reader) {
+	if in.Byte() != indexTag {
+		r.dropIndex(firstName)
+		return
+	}
+	r.index = index{table: r.index.table, young: bytes.Clone(in.Bytes()), unbuilt: in.Text(), touched: peerproto.ReadTime(in)}
+	r.index.counts = codec.ReadList(in, func(in *codec.Reader) Count {
+		return Count{in.Text(), in.Uint(), [...]uint64{in.Uint(), in.Uint(), in.Uint()}}
+	})
 }

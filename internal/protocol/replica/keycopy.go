@@ -84,10 +84,10 @@ func (r *Replica) redoOldChunk(ofShard bool, in *codec.Reader) {
 // storeCopied keeps a finished monitor from pushing the live ones out of the disk's cache.
 func (r *Replica) storeCopied(key string, value []byte) {
 	rec := readRecord(value)
-	if rec.Standing() == Finished {
+	r.reindex(key, Listing{standing: unchanged}, &rec.Header)
+	if rec.Finished() {
 		r.disk.Retire(r.monitors, key, 0, value)
 		return
 	}
 	r.disk.Put(r.monitors, key, value)
-	r.enter(key, rec.Standing())
 }

@@ -12,7 +12,11 @@ import (
 func (r *Replica) Committed(key string) Record { return readRecord(r.disk.Get(r.monitors, key)) }
 
 // Latest returns a monitor as of the log's end. Its State is valid until any replica changes.
-func (r *Replica) Latest(key string) Record { return readRecord(r.valueBefore(key, r.TailLen())) }
+func (r *Replica) Latest(key string) Record {
+	rec := readRecord(r.valueBefore(key, r.TailLen()))
+	rec.Listed = rec.Listing()
+	return rec
+}
 
 // Fetch is disk.Disk's, for a monitor.
 func (r *Replica) Fetch(key string) disk.Read { return r.disk.Fetch(r.monitors, key) }

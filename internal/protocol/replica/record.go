@@ -52,6 +52,8 @@ func (h *Header) Append(b []byte) []byte {
 type Record struct {
 	Header
 	State []byte
+	// Listed is the Listing that Latest found, whatever becomes of the Header.
+	Listed Listing
 }
 
 // A stored value is the state, then the encoded header and its length in one
@@ -74,7 +76,7 @@ func readRecord(value []byte) Record {
 		return Record{}
 	}
 	header, state := splitValue(value)
-	return Record{readHeader(header), state}
+	return Record{Header: readHeader(header), State: state}
 }
 
 func readHeader(encoded []byte) (h Header) {

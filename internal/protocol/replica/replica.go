@@ -20,7 +20,8 @@ type Replica struct {
 	Log               *replication.Group
 	disk              *Disk
 	monitors, batches disk.Space
-	unsaved, reading  bool
+	unsaved           bool
+	readyThrough      uint64 // the entries up to this index need nothing from the disk
 	Wants, Has        cluster.Level
 	tail              tail
 
@@ -86,7 +87,7 @@ func (r *Replica) Clear() {
 		return
 	}
 	r.disk.vacate(r.shard, r.place, tableCount)
-	r.dropIndex()
+	r.dropIndex("")
 	r.Wants, r.Has, r.LastVerdict, r.Purged, r.unsaved = cluster.Nothing, cluster.Nothing, 0, 0, true
 }
 
@@ -100,24 +101,24 @@ func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) 
 	e.decode(encoded)
 	switch d := r.disk; e.Op {
 	case Write:
-		keep, rest := r.changeToStore(e)
 		*h = readHeader(e.Header)
-		if h.Standing() == Finished {
+		r.reindex(e.Key, e.Was, h)
+		keep, rest := r.changeToStore(e)
+		if h.Finished() {
 			d.Retire(r.monitors, e.Key, keep, rest)
 		} else {
 			d.Splice(r.monitors, e.Key, keep, rest)
 		}
-		r.noteWrite(e, h)
 		if len(e.Verdicts) > 0 {
 			d.scratch = append(codec.Uint(codec.Bytes(d.scratch[:0], e.Key), e.Previous), e.Verdicts...)
 			d.Retire(r.batches, batchKey(&d.batchKey, index), 0, d.scratch)
 			r.LastVerdict = index
 		}
 	case Expire:
+		r.reindex(e.Key, e.Was, &Header{})
 		d.Delete(r.monitors, e.Key)
 		r.bury(e)
 		r.deletePieces(e.Key, e.Keep)
-		r.noteExpiry(e.Key)
 		for in := codec.NewReader(e.Data); in.Len() > 0; {
 			index := in.Uint()
 			d.Delete(r.batches, batchKey(&d.batchKey, index))

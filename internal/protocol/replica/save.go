@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 
@@ -29,13 +28,13 @@ func (r *Replica) Save() {
 func (r *Replica) appendFields(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(b, r.origin), r.LastVerdict), r.Purged)
 	b = codec.Bytes(append(b, byte(r.Wants), byte(r.Has)), "") // earlier releases had a copy's cursor here
-	return codec.Bytes(codec.Uint(b, r.index.pages), r.index.open)
+	return r.index.append(b)
 }
 
 func (r *Replica) readFields(in *codec.Reader) {
 	r.origin, r.LastVerdict, r.Purged = in.Uint(), in.Uint(), in.Uint()
 	r.Wants, r.Has, _ = cluster.Level(in.Byte()), cluster.Level(in.Byte()), in.Bytes()
-	r.index.pages, r.index.open = in.Below(maxPages+1), bytes.Clone(in.Bytes())
+	r.loadIndex(in)
 }
 
 func (r *Replica) load() error {

@@ -95,12 +95,18 @@ func ShardOfRow(space disk.Space, key string) (shard int, ok bool) {
 	return ShardOf(space)
 }
 
+// HoldsMonitors reports whether a table is one of monitors.
+func HoldsMonitors(space disk.Space) bool {
+	_, kind, ok := splitSpace(space)
+	return ok && kind == monitorsTable
+}
+
 // FamilyOf tells the store how a table is used. A birth asks the monitors and the tombstones for a key that they lack.
 func FamilyOf(space disk.Space) disk.Family {
 	switch _, kind, _ := splitSpace(space); kind {
 	case tombstonesTable:
 		return disk.Hashed
-	case batchesTable:
+	case batchesTable, indexTable:
 		return disk.Ordered
 	default:
 		return disk.Named

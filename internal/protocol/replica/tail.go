@@ -21,12 +21,12 @@ type Disk struct {
 	disk.Disk
 	spare        [][]byte
 	scratch      []byte
+	row          []byte // of an index
 	batchKey     [8]byte
 	fingerprint  Fingerprint
 	places       map[int]places // by shard; nil until it is read
 	asideChanged bool
 	expected
-	compaction
 }
 
 func (d *Disk) buffer() []byte {
@@ -101,6 +101,7 @@ func (r *Replica) Truncated() { r.tail = tail{} }
 // Propose adds a leader's next entry. A deferrable one may wait for others before it is sent.
 func (r *Replica) Propose(e *Entry, deferrable bool) {
 	r.unapplied()
+	r.describeChange(e)
 	encoded := e.Append(r.Log.Buffer())
 	r.tail.push(e, len(encoded))
 	r.Log.Propose(encoded, deferrable)

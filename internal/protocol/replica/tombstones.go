@@ -101,11 +101,8 @@ func (r *Replica) bury(e *Entry) {
 	}
 }
 
-// prune applies a Prune entry. An empty one follows expiries, and rids the index's notes of their keys.
+// prune applies a Prune entry.
 func (r *Replica) prune(e *Entry) {
-	if len(e.Data) == 0 {
-		r.cleanNotes()
-	}
 	for f := range slices.Chunk(e.Data, len(Fingerprint{})) {
 		r.disk.Delete(r.tombstones(), codec.View(f))
 	}

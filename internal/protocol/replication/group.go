@@ -15,7 +15,7 @@ type Machine interface {
 	Apply(index uint64, entry []byte)
 	// Appended says that another member's entry has joined the log.
 	Appended(entry []byte)
-	// Ready reports whether the next entries can be applied without waiting for the disk. If not, a follower tries again at its next tick.
+	// Ready reports whether the next committed entry can be applied without waiting for the disk. If not, a follower tries again at its next tick.
 	Ready() bool
 	// Truncated says that entries which were not applied have been dropped.
 	Truncated()
@@ -319,12 +319,20 @@ func (g *Group) hasToApply() bool {
 }
 
 func (g *Group) apply() {
-	l := &g.log
-	for l.applied < g.commit {
-		entry := l.applyNext()
-		g.machine.Apply(l.applied, entry)
-		g.unsaved = true
+	for g.log.applied < g.commit {
+		g.applyNext()
 	}
+	g.trim()
+}
+
+func (g *Group) applyNext() {
+	entry := g.log.applyNext()
+	g.machine.Apply(g.log.applied, entry)
+	g.unsaved = true
+}
+
+func (g *Group) trim() {
+	l := &g.log
 	base := l.base
 	l.trim(g.trimmable())
 	g.unsaved = g.unsaved || l.base != base // the saved log may list pages that are gone now

@@ -23,6 +23,8 @@ const (
 	checkedOriginKey = "O"
 	// serviceKey has the last service while no leader was heard.
 	serviceKey = "L"
+	// reviewedKey has the causes of the last review that has ended.
+	reviewedKey = "V"
 )
 
 const (

@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
@@ -11,65 +9,62 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// A census that took longer than slowCensus may have outlasted its asker, so its result is kept for keepCensus.
-const slowCensus, keepCensus = 2 * time.Second, time.Minute
-
-// census counts a shard's unfinished monitors by the version of their rules. It walks the
-// index when someone asks, so a commit pays nothing for it, and any home gets the same result.
-type census struct {
-	counts  map[request.EntityVersion]uint64
-	askers  []asker // none unless the walk is under way
-	cursor  string
-	began   time.Duration
-	goodFor time.Duration // the counts answer questions until then
-}
-
 type asker struct {
 	node cluster.NodeID
 	id   uint64
 }
 
-func (h *home) askCensus(a asker) {
-	c := &h.census
-	switch {
-	case h.env.Now < c.goodFor:
-		h.answerCensus(a)
-	case len(c.askers) == 0:
-		*c = census{counts: map[request.EntityVersion]uint64{}, askers: []asker{a}, began: h.env.Now}
-	case !slices.Contains(c.askers, a):
-		c.askers = append(c.askers, a)
+// mostCounters bounds the questions that wait in a shard. The others are asked again.
+const mostCounters = 64
+
+// counter has asked how many monitors each version of the rules has. It waits until the tables hold the log through an index.
+type counter struct {
+	asker
+	after uint64
+	all   bool // or else only the live ones, by entity
+}
+
+// askCensus counts the live monitors.
+func (h *home) askCensus(a asker) { h.addCounter(counter{asker: a}) }
+
+// askUsage counts all monitors, for an asker that means to free versions before newest. One that can't be answered yet asks again.
+//
+// It begins with a barrier. Once that is committed, the tables have every monitor that was born before, and
+// no leader of the shard will take a birth under a version older than the newest that this home had then.
+func (h *home) askUsage(a asker, newest uint64) {
+	if newest <= h.env.NewestRules() && h.addCounter(counter{a, h.replica.End() + 1, true}) {
+		h.propose(&replica.Entry{Op: replica.Barrier})
 	}
 }
 
-// takeCensus goes on with the count, if someone waits for it.
-func (h *home) takeCensus() {
-	c := &h.census
-	if len(c.askers) == 0 || !h.log.AppliedInherited() {
+func (h *home) addCounter(c counter) (added bool) {
+	if len(h.counters) == mostCounters || slices.ContainsFunc(h.counters, func(other counter) bool { return other.asker == c.asker }) {
+		return false
+	}
+	h.counters = append(h.counters, c)
+	return true
+}
+
+// answerCounters is due in each tick.
+func (h *home) answerCounters() {
+	if len(h.counters) == 0 || !h.log.AppliedInherited() || !h.replica.Indexed() {
 		return
 	}
-	unfinished := func(s replica.Standing) bool { return s != replica.Finished }
-	c.cursor = h.set.walkIndex(&h.replica, c.cursor, unfinished, func(key string, rec *replica.Record) {
-		if rec.Version != 0 && unfinished(rec.Standing()) && rec.Flags&peerproto.Expired == 0 {
-			entity, _ := cluster.SplitKey(key)
-			c.counts[request.EntityVersion{Entity: own(entity), Version: rec.Rules}]++
+	h.counters = slices.DeleteFunc(h.counters, func(c counter) bool {
+		if h.replica.Applied() < c.after {
+			return false
 		}
+		answer := peerproto.Surveyed{ID: c.id, Shards: []peerproto.Rest{{Shard: h.Shard}}}
+		for _, count := range h.replica.Counts() {
+			m := peerproto.MonitorCount{EntityVersion: request.EntityVersion{Entity: count.Entity, Version: count.Rules}, N: count.Live()}
+			if c.all {
+				m.Entity, m.N = "", count.All()
+			}
+			if m.N > 0 {
+				answer.Monitors = append(answer.Monitors, m)
+			}
+		}
+		h.env.Out.Send(c.node, answer.Append(h.env.Out.Scratch()))
+		return true
 	})
-	if c.cursor != "" {
-		return
-	}
-	for _, a := range c.askers {
-		h.answerCensus(a)
-	}
-	c.askers = nil
-	if h.env.Now-c.began > slowCensus {
-		c.goodFor = h.env.Now + keepCensus
-	}
-}
-
-func (h *home) answerCensus(a asker) {
-	answer := peerproto.Surveyed{ID: a.id, Shards: []peerproto.Rest{{Shard: h.Shard}}}
-	for _, v := range slices.SortedFunc(maps.Keys(h.census.counts), request.EntityVersion.Compare) {
-		answer.Monitors = append(answer.Monitors, peerproto.MonitorCount{EntityVersion: v, N: h.census.counts[v]})
-	}
-	h.env.Out.Send(a.node, answer.Append(h.env.Out.Scratch()))
 }

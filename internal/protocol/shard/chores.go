@@ -17,8 +17,6 @@ const (
 	stepsPerCheck = 128
 	// stepsPerTurn is how often a home goes on with a chore before the next one does. The store resumes a recent scan cheaply.
 	stepsPerTurn = 16
-	// Once the search for deadlines has used up every slice for reviewAlone, copies go before it in one slice of copyEvery.
-	reviewAlone, copyEvery = time.Second, 4
 )
 
 // A chore is work of the homes that nobody's commit waits for, and that reads much of their tables.
@@ -34,15 +32,10 @@ type chore struct {
 // chores runs them in slices. The budgets bound how much is done in a tick, but what that costs
 // depends on the disk and the caches, so a slice ends by the clock. See journal/yielding-to-live-traffic.md.
 type chores struct {
-	deadlines chore
-	marks     chore
-	losses    chore
-	copies    chore // also among the others
-	others    []chore
-	turn      int
-	// reviewSlices counts the slices in a row that the search for deadlines has used up, since reviewFrom.
-	reviewSlices int
-	reviewFrom   time.Duration
+	marks  chore
+	losses chore
+	others []chore
+	turn   int
 	// surveys are the repairs that late ticks have left behind with theirs, and surveyBudget is what those have taken.
 	surveys      []*repair
 	surveyBudget int
@@ -55,18 +48,14 @@ type chores struct {
 }
 
 func (s *Set) listChores() {
-	s.chores.deadlines = chore{budget: &s.indexBudget, step: (*home).reviewDeadlines}
 	s.chores.marks = chore{budget: &s.lateMarkBudget, step: (*home).markLate}
-	s.chores.losses = chore{budget: &s.indexBudget, step: (*home).reviewLosses, inOrder: true}
-	s.chores.copies = chore{budget: &s.copyBudget, step: (*home).sendKeyChunks, inOrder: true}
+	s.chores.losses = chore{budget: &s.indexBudget, step: (*home).reviewFirst, inOrder: true}
 	s.chores.others = []chore{
 		{budget: &s.indexBudget, step: (*home).checkPieces},
-		{budget: &s.indexBudget, step: (*home).reviewUnfinished},
-		{budget: &s.indexBudget, step: (*home).takeCensus},
-		s.chores.copies,
+		{budget: &s.indexBudget, step: (*home).review},
+		{budget: &s.copyBudget, step: (*home).sendKeyChunks, inOrder: true},
 		{budget: &s.sweepBudget, step: (*home).readCatalog},
 		{budget: &s.sweepBudget, step: (*home).walkSuspects},
-		{budget: &s.sweepBudget, step: (*home).findUsage},
 		{budget: &s.sweepBudget, step: (*home).sweep},
 		{budget: &s.pruneBudget, step: (*home).prune},
 	}
@@ -86,7 +75,7 @@ func (s *Set) Rest(until time.Duration) time.Duration {
 	return s.chores.restUntil
 }
 
-// doChores runs a slice, if one is due. Overdue marks, the search for lost states and a new home's search for deadlines go first, and the other chores take turns.
+// doChores runs a slice, if one is due. Overdue marks, the search for lost states and the building of indexes go first, and the other chores take turns.
 func (s *Set) doChores() {
 	c, now := &s.chores, s.env.Now
 	if !c.pending || now < c.restUntil {
@@ -107,7 +96,7 @@ func (s *Set) doChores() {
 		rests = min(rests, 1)
 	}
 	c.sliceEnd = began.Add(length)
-	over = over || s.sliceOver() || s.seekDeadlines()
+	over = over || s.sliceOver() || s.buildIndexes()
 	s.sweepBudget -= unspent - s.indexBudget
 	for i := 0; i < len(c.others) && !over; i++ {
 		c.turn++
@@ -116,19 +105,6 @@ func (s *Set) doChores() {
 	over = over || s.runChore(&c.marks) // those that the review has just found
 	took := s.env.Wall().Sub(began)
 	c.pending, c.sliceEnd, c.restUntil = over, time.Time{}, now+took+min(rests*took, lateTick)
-}
-
-// seekDeadlines goes on with the search for deadlines, and reports whether the slice is over. A long search leaves room for copies, since a shard may have only one holder.
-func (s *Set) seekDeadlines() (over bool) {
-	c := &s.chores
-	if c.reviewSlices++; c.reviewSlices == 1 {
-		c.reviewFrom = s.env.Now
-	}
-	yields := c.reviewSlices%copyEvery == 0 && s.env.Now-c.reviewFrom >= reviewAlone
-	if over = yields && s.runChore(&c.copies) || s.runChore(&c.deadlines); !over {
-		c.reviewSlices = 0
-	}
-	return over
 }
 
 // surveyLate makes up for what late ticks have taken from the repairs' surveys, and reports whether the slice is over.

@@ -18,7 +18,6 @@ func runEndlessChores(busy bool) (share float64, longest time.Duration, steps []
 	for range 3 {
 		s.homes = append(s.homes, &home{})
 	}
-	s.chores.deadlines = chore{budget: new(int)}
 	s.chores.losses = chore{budget: new(int)}
 	s.chores.marks = chore{budget: new(int)}
 	for kind, budget := range []*int{&s.sweepBudget, &s.copyBudget} {
@@ -60,7 +59,7 @@ func TestTheSearchForLostStatesKeepsItsShareOfLongIterations(t *testing.T) {
 	const stepTakes, others, length = 300 * time.Microsecond, 100 * time.Millisecond, 10 * time.Second
 	var clock, searched time.Duration
 	s := &Set{env: &env.Env{Wall: func() time.Time { return time.Unix(1, 0).Add(clock) }}, homes: []*home{{}}}
-	s.chores.deadlines, s.chores.marks = chore{budget: new(int)}, chore{budget: new(int)}
+	s.chores.marks = chore{budget: new(int)}
 	s.chores.losses = chore{budget: &s.indexBudget, step: func(*home) {
 		s.indexBudget--
 		clock, searched = clock+stepTakes, searched+stepTakes
@@ -72,32 +71,5 @@ func TestTheSearchForLostStatesKeepsItsShareOfLongIterations(t *testing.T) {
 	}
 	if searched < length/4 || searched > length/2 {
 		t.Errorf("it had %v of %v", searched, length)
-	}
-}
-
-// On a slow machine, a large shard's review takes minutes and never spends a tick's budget.
-func TestACopyGoesOnBesideALongSearchForDeadlines(t *testing.T) {
-	const stepTakes, length = 300 * time.Microsecond, 10 * time.Second
-	var clock, reviewed, copied time.Duration
-	s := &Set{env: &env.Env{Wall: func() time.Time { return time.Unix(1, 0).Add(clock) }}, homes: []*home{{}}}
-	endless := func(budget *int, spent *time.Duration) chore {
-		return chore{budget: budget, step: func(*home) {
-			*budget--
-			clock, *spent = clock+stepTakes, *spent+stepTakes
-		}}
-	}
-	s.chores.losses, s.chores.marks = chore{budget: new(int)}, chore{budget: new(int)}
-	s.chores.deadlines = endless(&s.indexBudget, &reviewed)
-	s.chores.copies = endless(&s.copyBudget, &copied)
-	s.chores.others = []chore{s.chores.copies}
-	for ; clock < length; clock += 100 * time.Microsecond {
-		s.env.Stats.Commits++
-		s.env.Now, s.indexBudget, s.copyBudget, s.chores.pending = clock, sweepPerTick, copyBytesPerTick, true
-		if s.doChores(); clock < time.Second && copied > 0 {
-			t.Fatalf("the copy holds the search up after only %v", clock)
-		}
-	}
-	if copied < reviewed/4 || copied > reviewed/2 {
-		t.Errorf("the copy had %v, and the search %v", copied, reviewed)
 	}
 }

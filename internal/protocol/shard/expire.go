@@ -36,14 +36,7 @@ func (h *home) expireAll(expired []expiry) {
 // goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
 func (h *home) goOnExpiring() {
 	t := h.timers
-	if len(t.expiring) == 0 && !t.expired || !h.log.AppliedInherited() || h.full() || !h.catalogIsCurrent() {
-		return
-	}
-	if len(t.expiring) == 0 {
-		if !t.sweeping { // an empty one rids the members' indexes of the expired keys
-			h.propose(&replica.Entry{Op: replica.Prune})
-			t.expired = false
-		}
+	if len(t.expiring) == 0 || !h.log.AppliedInherited() || h.full() || !h.catalogIsCurrent() {
 		return
 	}
 	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.header.Version || h.expire(x) {
@@ -77,6 +70,6 @@ func (h *home) expire(x *expiry) bool {
 	h.propose(&replica.Entry{
 		Op: replica.Expire, Key: x.key, Header: tombstone.Append(nil), Keep: h.replica.CountPieces(x.key), Data: x.listed,
 	})
-	h.timers.expired, h.timers.expiredAt = true, h.env.Now
+	h.timers.expiredAt = h.env.Now
 	return true
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // floodSpacing is the least time between two of a node's portions that go on with a flood.
-const floodSpacing = timerSpacing
+const floodSpacing = retryAfter
 
 // floods paces the keys that have more verdicts due than one portion holds. Each may have millions, and no sender
 // waits for them, so nothing else would keep them from taking the node's loop and disk. They take turns.

@@ -40,7 +40,8 @@ type home struct {
 	receivers  []*receiver
 	offered    offered
 	catalog    catalog
-	census     census
+	counters   []counter
+	fired      fired
 	pieceCheck *pieceCheck // from a state recovery until it has ended
 
 	serviceProbe serviceProbe
@@ -64,6 +65,7 @@ func (h *home) resign() {
 	h.home, h.set.homes = nil, slices.DeleteFunc(h.set.homes, func(other *home) bool { return other == h })
 	h.reign.end = h.replica.End()
 	h.timers.pause()
+	h.replica.CloseFront()
 	h.leaveOrphans()
 	appeal := h.Append(nil, peerproto.KindAppeal)
 	for _, w := range h.large {
@@ -102,7 +104,9 @@ func (h *home) tick() {
 	h.tickLeases()
 	h.closeFullBlock()
 	h.goOnExpiring()
-	h.fireTimers()
+	h.settlePrompted()
+	h.watchDeadlines()
+	h.answerCounters()
 	h.logService()
 	h.reportLapses()
 	h.tendFilters()

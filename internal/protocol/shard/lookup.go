@@ -23,7 +23,7 @@ func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool
 		return found, false
 	}
 	if len(rec.State) < stored { // it is unreadable, and owed a mark
-		h.scheduleAt(key, h.env.Now)
+		h.prompt(key)
 	}
 	summary := h.set.monitor.Summary()
 	found = peerproto.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events, WaitingFor: h.set.monitor.Needs()}

@@ -20,7 +20,7 @@ type losses struct {
 
 // isOwed reports whether a monitor belongs among the losses.
 func isOwed(rec *replica.Record) bool {
-	return rec.Version != 0 && len(rec.State) == 0 && rec.Standing() != replica.Finished
+	return rec.Version != 0 && len(rec.State) == 0 && !rec.Finished()
 }
 
 func (l *losses) noteSettled(key string) {
@@ -75,8 +75,9 @@ func (h *home) markLate() {
 func (h *home) markRun(most int) (n int) {
 	l := &h.timers.losses
 	for ; n < most && !l.owed.Empty() && !h.full(); n++ {
-		if key, rec := l.owed.Pop(); !l.settled[key] && !h.run(key, &rec, 0) {
-			h.scheduleAt(key, h.env.Now)
+		key, rec := l.owed.Pop()
+		if rec.Listed = rec.Listing(); !l.settled[key] && !h.run(key, &rec, 0) {
+			h.prompt(key)
 		}
 	}
 	l.through = h.replica.End()

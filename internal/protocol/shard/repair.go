@@ -73,7 +73,7 @@ func (st *seat) reviewOutage() {
 // survey uses the wait to list the monitors that would be owed a verdict.
 type survey struct {
 	owed     replica.Headers
-	cursor   string
+	cursor   unfinishedCursor
 	done     bool
 	startsAt time.Duration
 }
@@ -150,13 +150,11 @@ func (p *repair) surveyFurther() bool {
 	if v.done || p.set.indexBudget <= 0 || p.set.env.Now < v.startsAt {
 		return false
 	}
-	wanted := func(s replica.Standing) bool { return s != replica.Finished }
-	v.cursor = p.set.walkIndex(r, v.cursor, wanted, func(key string, rec *replica.Record) {
+	v.done = !p.set.walkUnfinished(r, &v.cursor, func(key string, rec *replica.Record) {
 		if isOwed(rec) && !r.InTail(replica.HashKey(key)) {
 			v.owed.Push(key, &rec.Header)
 		}
 	})
-	v.done = v.cursor == ""
 	return true
 }
 

@@ -188,6 +188,9 @@ func (st *seat) tick() {
 		st.set.env.Stats.Unserved += uint64(len(slices.DeleteFunc(st.takeParked(), func(p parkedMessage) bool { return p.message[0] == peerproto.KindAppeal })))
 	}
 	st.noteTrimmed()
+	if !st.replica.Indexed() {
+		st.set.unindexed = append(st.set.unindexed, st)
+	}
 	if st.outage.giveUp != 0 {
 		st.reviewOutage()
 	}

@@ -29,6 +29,7 @@ type Set struct {
 
 	seats     []*seat // by shard; nil where this node has neither a seat nor data
 	homes     []*home
+	unindexed []*seat // as of the last tick
 	changed   []*seat // their groups' states have
 	crowds    []dueCrowd
 	early     parking // messages that wait for a newer view
@@ -50,6 +51,7 @@ type Set struct {
 
 	budgets
 	chores      chores
+	firing      firing
 	prefetching prefetching
 	given       givenSets
 
@@ -151,7 +153,7 @@ func (s *Set) ViewChanged() {
 
 // Tick does what is due: sending again, timeouts, copying and expiry.
 func (s *Set) Tick() {
-	s.ticks++
+	s.ticks, s.unindexed = s.ticks+1, nil
 	s.logs.Tick()
 	s.env.SetLateAfter(s.logs.LateAfter())
 	s.Settle()
@@ -209,6 +211,7 @@ func (s *Set) Hurry() { s.logs.Hurry() }
 // Flush logs and sends the iteration's entries, unless they may all wait for more.
 func (s *Set) Flush() {
 	s.serveCrowds()
+	s.fireDeadlines()
 	s.doChores()
 	s.advanceCopies()
 	s.logs.Flush()
@@ -222,7 +225,7 @@ func (s *Set) CatchUp() {
 }
 
 // Due is the cluster time by which Flush should be called again.
-func (s *Set) Due() time.Duration { return s.copiesDue(s.choresDue(s.logs.Due())) }
+func (s *Set) Due() time.Duration { return s.copiesDue(s.choresDue(s.firingDue(s.logs.Due()))) }
 
 // Logs is the node's part in replication, for its counts.
 func (s *Set) Logs() *replication.Node { return s.logs }

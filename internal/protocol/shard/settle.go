@@ -11,6 +11,9 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
+// wholeStateBytes is the size up to which a home logs a state whole when it has run it itself. The backup then need not read the old one.
+const wholeStateBytes = 512
+
 // forgetful reports whether the record may be older than a commit that an operator gave up. Its time can be later than the reset's,
 // if cluster time has gone back. Only a reset by an earlier release has no epoch to go by.
 func (h *home) forgetful(rec *replica.Record) bool {
@@ -185,6 +188,10 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		rec.Touched = h.env.Now // or a verdict that comes long after the last event would expire at once
 	}
 	env.Describe(&c, m)
+	if c.Keep+len(c.Data) <= wholeStateBytes {
+		c.Keep = 0
+		c.Data, _ = m.State()
+	}
 	if !h.mayWrite(&c, rec) {
 		return false
 	}

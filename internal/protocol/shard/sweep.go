@@ -11,10 +11,10 @@ import (
 const (
 	// sweepPerTick is how many monitors a node's urgent sweeps look at in one tick: 500,000 a second.
 	sweepPerTick = 10_000
-	// A look in a routine sweep, opening a table, setting a timer and expiring a monitor count as this many.
+	// A look in a routine sweep, opening a table, setting a prompt and expiring a monitor count as this many.
 	routineLook   = 10
 	sweepOverhead = 200
-	timerCost     = 10
+	promptCost    = 10
 	expiryCost    = replica.LookupCost
 	// expiriesPerWalk keeps a walk within a slice or two, since each of them reads verdicts from the disk.
 	expiriesPerWalk = 16
@@ -24,13 +24,35 @@ const (
 	overdraft = -2 * sweepOverhead
 
 	longestSweepPeriod = time.Hour
-	// timerReach is how far ahead a home keeps timers. A short retention leaves it alone, since sweeps may not keep that pace.
-	timerReach = 2 * longestSweepPeriod
+	// sweepLength is how long a sweep of one shard is taken to last at most.
+	sweepLength = time.Minute
 )
 
 // sweepPeriod is the time between two sweeps of a shard.
 func (s *Set) sweepPeriod() time.Duration {
 	return max(time.Second, min(s.env.View.ShortestRetention()/4, longestSweepPeriod))
+}
+
+// nextSweep returns the shard's first turn after a time. The turns go by cluster time, so a change of home adds none, and they are spread over the period.
+func (h *home) nextSweep(after time.Duration) time.Duration {
+	period := h.set.sweepPeriod()
+	offset := period / time.Duration(len(h.env.View.Shards)) * time.Duration(h.Shard)
+	return (after + period - offset).Truncate(period) + offset
+}
+
+// planSweep is for a new home. After a reset it sweeps at once. Otherwise it repeats only a turn that the last home may not have finished.
+func (h *home) planSweep() {
+	t, now, length := h.timers, h.env.Now, min(h.set.sweepPeriod()/4, sweepLength)
+	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = now, false, h.replica.End(), h.mayOweFinished()
+	if !t.urgent {
+		t.sweepAt = max(h.nextSweep(now-length), now+length)
+	}
+}
+
+// mayOweFinished reports whether a finished monitor can be owed a mark, which only a sweep finds.
+// A retention after a reset, those from before it have been marked or have expired.
+func (h *home) mayOweFinished() bool {
+	return h.placement.Resets > 0 && h.env.Now < h.placement.ResetAt+h.env.View.LongestTimeouts().Retain
 }
 
 // followRetention brings the next sweeps and prunings forward if the shortest retention has fallen.
@@ -44,8 +66,7 @@ func (s *Set) followRetention() {
 	}
 }
 
-// sweep walks the shard a little further. It finds timers that an earlier home
-// had, lost states, keys in a drop filter, and monitors past their retention.
+// sweep walks the shard a little further. It finds the monitors that are past their retention, and any that is owed a mark.
 func (h *home) sweep() {
 	t := h.timers
 	if !t.sweeping && h.env.Now < t.sweepAt || !h.mayWalk() {
@@ -63,8 +84,7 @@ func (h *home) sweep() {
 	}
 	t.sweepCursor = h.walk(t.sweepCursor, "", look)
 	if t.sweepCursor == "" {
-		t.sweeping, t.urgent, t.sweepAt = false, false, h.env.Now+h.set.sweepPeriod()
-		t.reviewing = replica.Finished
+		t.sweeping, t.urgent, t.sweepAt = false, false, h.nextSweep(h.env.Now)
 		if t.spared {
 			t.spared, t.sweepAt = false, min(t.sweepAt, t.expiryGrace.until)
 		}
@@ -82,7 +102,7 @@ func (h *home) walk(from, prefix string, look int) (next string) {
 	enough := func() bool { return len(expired) == expiriesPerWalk || len(ended) == marksPerWalk }
 	next = h.scan(from, prefix, look, enough, func(key string, rec replica.Record) {
 		expired = h.attend(key, &rec, &h.set.sweepBudget, expired)
-		if rec.Version != 0 && rec.Standing() == replica.Finished && h.forgetful(&rec) {
+		if rec.Version != 0 && rec.Finished() && h.forgetful(&rec) {
 			ended = append(ended, own(key))
 		}
 	})
@@ -120,35 +140,31 @@ func (h *home) markEnded(keys []string) {
 	}
 }
 
-// attend is what a walk does with a committed monitor: it sets its timer, lists it as lost, or adds it to
-// the expired. One in the tail only gets its timer, which it needs if that entry is discarded. The replica does not change.
+// attend is what a walk does with a committed monitor: it prompts it, lists it as lost, or adds it to
+// the expired. One in the tail only gets its prompt, which it needs if that entry is discarded. The replica does not change.
 func (h *home) attend(key string, rec *replica.Record, budget *int, expired []expiry) []expiry {
 	if rec.Version == 0 {
 		return expired
 	}
 	switch doubt, old := h.inDoubt(key, rec), rec.Deadline == 0 && h.pastRetention(key, rec); {
-	case !doubt && !old && rec.Deadline == 0:
 	case isOwed(rec) && !h.replica.InTail(replica.HashKey(key)):
 		h.timers.losses.owed.Push(key, &rec.Header)
-	case doubt, h.mayAwaitWithdrawn(key, rec):
-		*budget -= timerCost
-		h.scheduleAt(key, h.env.Now)
+	case doubt, h.mayAwaitWithdrawn(key, rec), h.leadOf(&rec.Header) > 0:
+		*budget -= promptCost
+		h.prompt(key)
 	case old && h.replica.InTail(replica.HashKey(key)):
 	case old && (h.isHeld(key, rec) || h.awaitsEvents(key, rec)):
 		h.timers.spared = h.timers.spared || h.env.Now < h.timers.expiryGrace.until
 	case old:
 		*budget -= expiryCost
 		return append(expired, expiry{key: own(key), header: rec.Header, next: rec.LastVerdict})
-	default:
-		*budget -= timerCost
-		h.schedule(key, &rec.Header)
 	}
 	return expired
 }
 
 // inDoubt reports whether a monitor is owed its "*" verdict now.
 func (h *home) inDoubt(key string, rec *replica.Record) bool {
-	if h.forgetful(rec) || h.lost(rec) && rec.Standing() != replica.Finished {
+	if h.forgetful(rec) || h.lost(rec) && !rec.Finished() {
 		return true
 	}
 	return h.unmarkedSuspect(key, &rec.Header)

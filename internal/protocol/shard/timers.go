@@ -1,35 +1,21 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/base/limits"
-	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/protocol/replica"
 )
 
-const (
-	// firstSweepAfter spares a sweep to a holder that leads only while the other is away.
-	firstSweepAfter = time.Minute
-	// timerSpacing is the least time between two looks through a shard's timers.
-	timerSpacing = 100 * time.Millisecond
-	// queueGoesFirst is how long a timer that may fire gives way to the hosts in its key's queue.
-	queueGoesFirst = 2 * time.Second
-	// settlesPerLook bounds the work of one look, and settlesPerTick that of all a node's looks.
-	settlesPerLook, settlesPerTick = 256, 1024
-)
+// settlesPerLook bounds the work of one look at a shard's prompts, and settlesPerTick that of all a node's looks.
+const settlesPerLook, settlesPerTick = 256, 1024
 
-// timers is what a home must do to monitors with no event or query to prompt it.
-// A holder that has led keeps it up to date while it follows, since it may soon lead again. A sweep rebuilds it.
+// timers is what a home must do to monitors with no event, query or deadline to cause it.
+// A holder that has led keeps it up to date while it follows, since it may soon lead again.
 type timers struct {
-	due      map[string]timer
-	earliest time.Duration // nothing is due before this
-	next     time.Duration // of the next look
-	farthest time.Duration // the latest deadline that was too distant for a timer; it may have been met since
-	// watermark is the shard's, as of the last look.
-	watermark time.Duration
+	// prompts has the monitors that are owed a mark or the like, and since when.
+	prompts  map[string]time.Duration
+	nextLook time.Duration
 
 	expiryGrace grace
 	lead        shardLead
@@ -49,41 +35,30 @@ type timers struct {
 	interrupted bool
 	resets      uint64 // of the shard, when the sweep began
 
-	// reviewing is the standing that the review looks for now, or Finished once it has ended.
-	reviewing    replica.Standing
-	reviewCursor string
-
+	review  review
 	losses  losses
 	pruning pruning
-	usage   usage
 	// expiring has the expiries that are not done yet.
 	expiring []expiry
-	expired  bool // since the last empty Prune entry
 	// No monitor has expired after expiredAt.
 	expiredAt time.Duration
 }
 
-type timer struct {
-	at     time.Duration
-	atOnce bool // it was set for a mark or the like, and not for a deadline
-}
-
-// resumeTimers readies the timers for a new home. Without a recent sweep, distant deadlines may be missing from them.
+// resumeTimers readies the timers for a new home.
 func (h *home) resumeTimers() {
-	now := h.env.Now
-	if h.timers == nil {
+	now, fresh := h.env.Now, h.timers == nil
+	if fresh {
 		h.timers = &timers{}
-		h.sweepSoon()
 	}
 	t := h.timers
-	slack := h.set.sweepPeriod() / 2
-	if t.urgent || t.sweeping { // it goes on, unless what it has passed may have come within reach since
-		slack = longestSweepPeriod / 2
-	}
 	t.lead = h.findLead()
-	if t.lead.by > 0 || t.interrupted || t.resets != h.placement.Resets || now > t.sweepAt+slack {
+	restarts := fresh || t.lead.by > 0 || t.interrupted || t.resets != h.placement.Resets
+	if restarts || !t.urgent && !t.sweeping && now > t.sweepAt+h.set.sweepPeriod()/2 {
 		t.interrupted, t.resets = false, h.placement.Resets
-		h.sweepSoon()
+		h.planSweep()
+	}
+	if restarts || !t.review.walking && t.review.causes == nil {
+		h.beginReview()
 	}
 	t.expiredAt = now
 	t.expiryGrace.begin(h.Epoch, now)
@@ -93,111 +68,67 @@ func (h *home) resumeTimers() {
 // pause forgets the work whose premises another leader may change.
 func (t *timers) pause() {
 	t.interrupted = t.interrupted || !t.losses.owed.Empty() || t.losses.through > 0
-	t.losses, t.usage, t.endedThrough = losses{}, usage{}, 0
+	t.losses, t.endedThrough = losses{}, 0
 }
 
-// sweepSoon starts the review and the sweep again, for every monitor that the log has now.
-// Unless there is a reset, the review finds all that is owed a verdict, so the sweep can wait.
-func (h *home) sweepSoon() {
-	t := h.timers
-	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = h.env.Now, false, h.replica.End(), true
-	t.reviewing, t.reviewCursor = replica.Timed, ""
-	if !h.mayOweFinished() {
-		t.sweepAt = h.env.Now + min(h.set.sweepPeriod()/4, firstSweepAfter)
-	}
-}
-
-// schedule sets or clears a monitor's timer, as of its committed header. Distant ones are left to a later sweep.
+// schedule sets or clears a monitor's prompt, as of its committed header.
 func (st *seat) schedule(key string, header *replica.Header) {
-	at := header.Deadline
 	if st.unmarkedSuspect(key, header) || st.leadOf(header) > 0 {
-		at = st.set.env.Now
-		if due := st.timers.due[key]; due.atOnce { // or each commit of a busy key would put it off
-			at = min(at, due.at)
-		}
+		st.prompt(key)
+	} else {
+		st.timers.clear(key)
 	}
-	st.scheduleAt(key, at)
 }
 
-func (st *seat) scheduleAt(key string, at time.Duration) {
+// prompt has a monitor settled soon. Further calls don't put that off.
+func (st *seat) prompt(key string) {
 	t := st.timers
-	if at == 0 || at > st.set.env.Now+timerReach {
-		t.farthest = max(t.farthest, at)
-		delete(t.due, key)
-		if len(t.due) == 0 {
-			t.due = nil // every commit comes here, and an empty map would cost it a read of memory
-		}
-		return
+	if t.prompts == nil {
+		t.prompts = map[string]time.Duration{}
 	}
-	if len(t.due) == 0 {
-		t.earliest, t.next = at, at
-	}
-	if t.due == nil {
-		t.due = map[string]timer{}
-	}
-	if t.due[key].at != at {
-		t.due[own(key)], t.earliest, t.next = timer{at, at == st.set.env.Now}, min(t.earliest, at), min(t.next, at)
+	if _, set := t.prompts[key]; !set {
+		t.prompts[own(key)] = st.set.env.Now
 	}
 }
 
-// NextDeadline is a time before which none of this node's homes has a deadline.
-func (s *Set) NextDeadline() time.Duration {
-	next := monitor.Forever
-	for _, h := range s.homes {
-		if len(h.timers.due) > 0 {
-			next = min(next, h.timers.earliest)
-		}
+func (t *timers) clear(key string) {
+	if delete(t.prompts, key); len(t.prompts) == 0 {
+		t.prompts = nil // every commit comes here, and an empty map would cost it a read of memory
 	}
-	return next
 }
 
-// HasDeadlines reports whether one of this node's homes may have a deadline, however distant.
-func (s *Set) HasDeadlines() bool {
-	for _, h := range s.homes {
-		if len(h.timers.due) > 0 || h.timers.farthest > s.env.Now {
-			return true
-		}
-	}
-	return false
-}
-
-// fireTimers settles the monitors whose time has come. A deadline fires only below the watermarks of its shard and its key.
-func (h *home) fireTimers() {
-	t, now, marks := h.timers, h.env.Now, h.env.Watermarks
+// settlePrompted settles the monitors whose prompts are old enough, once they have been fetched.
+func (h *home) settlePrompted() {
+	t, now := h.timers, h.env.Now
 	if !h.keepingUp() {
 		t.expiryGrace.renew(now)
 		return
 	}
 	t.expiryGrace.count(now)
-	if len(t.due) == 0 || h.set.settleBudget <= 0 {
-		return
-	}
-	slack := max(limits.DeadlineSlack, h.set.logs.UsualWait()) // a timeout is owed from the acknowledgement, a commit after the fold
-	passed, watermark := now-h.env.Clock.Lead-slack, marks.OfShard(h.Shard)
-	deadlines := max(0, min(passed, watermark))
-	if now < t.next && (watermark == t.watermark || deadlines < t.earliest) {
+	if len(t.prompts) == 0 || h.set.settleBudget <= 0 || now < t.nextLook {
 		return
 	}
 	var keys []string
-	t.earliest, t.watermark = now+time.Hour, watermark
-	for key, due := range maps.All(t.due) {
-		if due.atOnce && due.at <= passed || due.at <= deadlines && due.at <= marks.OfKey(key) {
+	passed := h.passed()
+	for key, at := range t.prompts {
+		if at <= passed {
 			keys = append(keys, key)
 		}
-		t.earliest = min(t.earliest, due.at)
 	}
-	t.next = max(t.earliest+slack, now+timerSpacing)
+	t.nextLook = now + retryAfter
 	slices.Sort(keys)
 	keys = keys[:min(len(keys), settlesPerLook)]
 	h.set.settleBudget -= len(keys)
 	for _, key := range keys {
-		rec := h.replica.Latest(key)
-		switch {
-		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec): // the index may overstate
-			delete(t.due, key)
-		case h.full():
-		case !h.waitQueue(key).active() || now > t.due[key].at+queueGoesFirst:
-			h.settleInTurn(key, &rec, min(deadlines, marks.OfKey(key)))
+		if h.replica.Fetch(key) != 0 {
+			t.nextLook = now
+			continue
+		}
+		switch rec := h.replica.Latest(key); {
+		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec):
+			t.clear(key)
+		case !h.full() && !h.givesWay(key, t.prompts[key]):
+			h.settleInTurn(key, &rec, min(h.dueThrough(), h.env.Watermarks.OfKey(key)))
 		}
 	}
 }

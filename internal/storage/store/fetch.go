@@ -31,6 +31,7 @@ type fetches struct {
 	fetchers sync.WaitGroup
 	anyDone  atomic.Bool
 	scratch  [4 << 10]byte
+	keys     keysReads
 
 	mu            sync.Mutex
 	waiting, done []fetch
@@ -78,6 +79,7 @@ func (s *Store) Fetched() (ended []disk.Read) {
 	s.tidy()
 	s.scanner.Tidy()
 	s.adoptFetched()
+	s.fetches.keys.deliver()
 	ended, s.fetches.ended = s.fetches.ended, nil
 	return ended
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -120,6 +121,18 @@ func (m model) checkScan(t *testing.T, s *Store, space disk.Space, from string, 
 	})
 	if !slices.Equal(got, want) {
 		t.Fatalf("space %d from %q: keys %q, want %q", space, from, got, want)
+	}
+	for got = nil; len(got) < limit; {
+		keys := s.FetchKeys(space, from, min(limit-len(got), 7))
+		for ; !keys.Done; runtime.Gosched() {
+			s.Fetched()
+		}
+		if got, from = append(got, keys.Found...), keys.Next; from == "" {
+			break
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("space %d: fetched the keys %q, want %q", space, got, want)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -277,9 +276,7 @@ func TestDeadlinesThatFallDueTogetherFireAtAMillionInFiveSeconds(t *testing.T) {
 	s.await(time.Minute, "the first deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 	began := s.Now
 	s.await(time.Minute, "all deadlines fire", func() bool { return len(reader.Verdicts) == keys })
-	var late error
 	if took := s.Now - began; took > keys*5*time.Second/1_000_000 {
-		late = fmt.Errorf("%d deadlines took %v", keys, took)
+		t.Errorf("%d deadlines took %v", keys, took)
 	}
-	known.Bug(t, late)
 }

@@ -36,6 +36,8 @@ type memDisk struct {
 	reading         []disk.Read
 	unheard         int // reads that have ended, for each lane that has yet to ask
 	checkpoints     uint64
+	keys            []*disk.Keys // that are being read
+	warmth          *warmth
 	lastRead        disk.Read
 	lent            [][]byte // what Get has returned since the last change
 	lentBytes       int
@@ -97,6 +99,7 @@ func (d *memDisk) AppendWAL(record []byte) disk.Position {
 const maxLentBytes = 16 << 20
 
 func (d *memDisk) Get(space disk.Space, key string) []byte {
+	d.warmth.need(space, key)
 	value := bytes.Clone(d.live[space][key])
 	if d.lentBytes += len(value); d.lentBytes > maxLentBytes {
 		d.lent, d.lentBytes = nil, len(value)
@@ -116,8 +119,9 @@ func (d *memDisk) spoilLent() {
 	d.lent, d.lentBytes = d.lent[:0], 0
 }
 
-func (d *memDisk) Fetch(disk.Space, string) disk.Read {
+func (d *memDisk) Fetch(space disk.Space, key string) disk.Read {
 	if d.cold == nil || !d.cold() {
+		d.warmth.use(space, key)
 		return 0
 	}
 	d.lastRead++
@@ -125,7 +129,25 @@ func (d *memDisk) Fetch(disk.Space, string) disk.Read {
 	return d.lastRead
 }
 
+func (d *memDisk) FetchKeys(space disk.Space, from string, most int) *disk.Keys {
+	keys := &disk.Keys{Done: d.cold == nil || !d.cold()}
+	d.Scan(space, from, func(key string, _ []byte) bool {
+		if len(keys.Found) == most {
+			keys.Next = key
+		} else {
+			keys.Found = append(keys.Found, key)
+		}
+		return keys.Next == ""
+	})
+	d.keys = append(d.keys, keys)
+	return keys
+}
+
 func (d *memDisk) Fetched() (ended []disk.Read) {
+	d.keys = slices.DeleteFunc(d.keys, func(keys *disk.Keys) bool {
+		keys.Done = keys.Done || !d.cold()
+		return keys.Done
+	})
 	d.reading = slices.DeleteFunc(d.reading, func(read disk.Read) bool {
 		if d.cold() {
 			return false
@@ -145,6 +167,10 @@ func (d *memDisk) Retire(space disk.Space, key string, keep int, rest []byte) {
 }
 
 func (d *memDisk) Splice(space disk.Space, key string, keep int, rest []byte) {
+	if keep > 0 {
+		d.warmth.need(space, key)
+	}
+	d.warmth.use(space, key)
 	if d.live[space] == nil {
 		d.live[space] = map[string][]byte{}
 	}

@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
+	"math"
+	"time"
 
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/protocol/env"
@@ -39,7 +43,7 @@ func (n *Node) replicas() (map[int]*replica.Replica, *countingDisk) {
 	return set.Replicas(), d
 }
 
-// checkIndexes requires that no node's index of unfinished monitors understates one.
+// checkIndexes requires that each node's indexes list exactly its unfinished monitors, by their deadlines, and count all.
 func (w *World) checkIndexes() {
 	for _, n := range w.Nodes {
 		if n.Core == nil {
@@ -47,12 +51,40 @@ func (w *World) checkIndexes() {
 		}
 		replicas, _ := n.replicas()
 		for number, r := range replicas {
-			listed := maps.Collect(r.Standings(""))
-			for key, rec := range r.Monitors("") {
-				if listed[key] < rec.Standing() {
-					w.Failf("%s lists %q of shard %d with standing %d, not %d", n.Name, key, number, listed[key], rec.Standing())
-				}
+			if err := checkIndex(r); err != nil {
+				w.Failf("the index of shard %d at %s %v", number, n.Name, err)
 			}
 		}
 	}
+}
+
+func checkIndex(r *replica.Replica) error {
+	for !r.Indexed() {
+		r.BuildIndex(100)
+	}
+	type row struct {
+		key string
+		at  time.Duration
+	}
+	type count struct {
+		rules    uint64
+		finished bool
+	}
+	surplus := map[any]int{}
+	for at, key := range r.Unfinished("") {
+		surplus[row{key, replica.TimeInRow(at)}]++
+	}
+	for _, c := range r.Counts() {
+		surplus[count{c.Rules, true}] += int(c.Finished())
+		surplus[count{c.Rules, false}] += int(c.All() - c.Finished())
+	}
+	for key, rec := range r.Monitors("") {
+		if surplus[count{rec.Rules, rec.Finished()}]--; !rec.Finished() {
+			surplus[row{key, cmp.Or(rec.Deadline, math.MaxInt64)}]--
+		}
+	}
+	if maps.DeleteFunc(surplus, func(_ any, n int) bool { return n == 0 }); len(surplus) > 0 {
+		return fmt.Errorf("has too many or too few of these: %+v", surplus)
+	}
+	return nil
 }

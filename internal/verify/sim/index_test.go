@@ -10,9 +10,6 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// maxNotePages is how many entries hold the notes of an index, at most.
-const maxNotePages = 32
-
 // ackAll has one event of each of many keys acknowledged, all at once.
 func (s *stage) ackAll(prefix string, keys int, typ string, seq uint64) {
 	s.t.Helper()
@@ -62,7 +59,7 @@ func (s *stage) failOver() {
 func (s *stage) readsToList() int {
 	replicas, d := s.homeNow().replicas()
 	d.reads = 0
-	for range replicas[0].Standings("") {
+	for range replicas[0].Unfinished("") {
 	}
 	return d.reads
 }
@@ -75,7 +72,7 @@ func TestNewHomeReadsOnlyUnfinishedMonitors(t *testing.T) {
 		owed := s.openGaps("")
 		for range 3 {
 			s.failOver()
-			if reads := s.readsToList(); reads > len(owed)+maxNotePages {
+			if reads := s.readsToList(); reads > len(owed) {
 				t.Errorf("with %d,000 retained monitors, listing %d unfinished ones takes %d reads", thousands, len(owed), reads)
 			}
 		}
@@ -134,7 +131,7 @@ func TestExpiredKeysLeaveTheIndex(t *testing.T) {
 		}
 		replicas, _ := n.replicas()
 		for _, r := range replicas {
-			for key := range r.Standings("") {
+			for key := range r.Unfinished("") {
 				t.Fatalf("the index of %s still has %q", n.Name, key)
 			}
 		}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+const (
+	// frontRows is how many deadlines a node's homes read ahead together, and each of them between these bounds.
+	frontRows, leastFrontRows, mostFrontRows = 1 << 15, 32, 2048
+	// A slice fetches or fires firesPerSlice monitors at most, and more if it comes late.
+	firesPerSlice = 128
+	// firesUnderWay bounds those that are not committed yet, so that other keys' entries don't queue behind them.
+	firesUnderWay, firesUnderWayInShard = 4096, 512
+	// retryAfter is how long a timer rests after a try. One that has fired goes when that is committed.
+	retryAfter = 100 * time.Millisecond
+	// queueGoesFirst is how long a timer that may fire gives way to the hosts in its key's queue.
+	queueGoesFirst = 2 * time.Second
+)
+
+// firing runs the deadlines that are due, in slices. It fetches each monitor first, so the loop waits for no disk.
+type firing struct {
+	queue     []*home // that have some
+	restUntil time.Duration
+}
+
+// fired is a home's part in that.
+type fired struct {
+	queued bool
+	// So many timers have fired in the log up to an index that is not applied yet.
+	count   int
+	through uint64
+}
+
+// NextDeadline is a time before which none of this node's homes has a deadline.
+func (s *Set) NextDeadline() time.Duration {
+	next := monitor.Forever
+	for _, h := range s.homes {
+		next = min(next, h.replica.Front().Earliest())
+	}
+	return next
+}
+
+// passed is the time up to which the clock lets timers fire. A timeout is owed from the acknowledgement, a commit after the fold.
+func (h *home) passed() time.Duration {
+	return h.env.Now - h.env.Clock.Lead - max(limits.DeadlineSlack, h.set.logs.UsualWait())
+}
+
+// dueThrough is the time up to which the shard's watermark lets deadlines fire too.
+func (h *home) dueThrough() time.Duration {
+	return max(0, min(h.passed(), h.env.Watermarks.OfShard(h.Shard)))
+}
+
+// watchDeadlines is due in each tick.
+func (h *home) watchDeadlines() {
+	s := h.set
+	h.replica.AdvanceFront(h.env.Now, min(max(frontRows/len(s.homes), leastFrontRows), mostFrontRows))
+	if f := h.replica.Front(); !h.fired.queued && len(f.Timers) > 0 && f.Earliest() <= h.dueThrough() {
+		h.fired.queued, s.firing.queue = true, append(s.firing.queue, h)
+	}
+}
+
+// firingDue is when the next slice should begin, or else later.
+func (s *Set) firingDue(later time.Duration) time.Duration {
+	if len(s.firing.queue) == 0 {
+		return later
+	}
+	return min(s.firing.restUntil, later)
+}
+
+// fireDeadlines runs a slice, if one is due. It leaves half of the loop's time to live traffic.
+func (s *Set) fireDeadlines() {
+	f, now := &s.firing, s.env.Now
+	if len(f.queue) == 0 {
+		f.restUntil = now
+	}
+	if len(f.queue) == 0 || now < f.restUntil {
+		return
+	}
+	length, began := min(max(sliceLength, now-f.restUntil), lateTick), s.env.Wall()
+	room := firesUnderWay
+	for _, h := range s.homes {
+		room -= h.firesWaiting()
+	}
+	room = min(room, int(firesPerSlice*length/sliceLength))
+	left := slice{fires: room, fetches: room, end: began.Add(length)}
+	f.queue = slices.DeleteFunc(f.queue, func(h *home) bool {
+		h.fired.queued = h.home == h && (left.over() || h.keepingUp() && h.fireSome(&left))
+		return !h.fired.queued
+	})
+	f.restUntil = now + max(sliceLength, min(2*s.env.Wall().Sub(began), lateTick))
+}
+
+// slice is what is left of one.
+type slice struct {
+	fires, fetches int
+	end            time.Time
+}
+
+func (s *slice) over() bool { return s.fires <= 0 && s.fetches <= 0 }
+
+func (h *home) firesWaiting() int {
+	h.fired.count = min(h.fired.count, int(max(h.fired.through, h.replica.Applied())-h.replica.Applied()))
+	return h.fired.count
+}
+
+// fireSome fires the deadlines whose monitors are in memory, and fetches the next. It reports whether more are due.
+func (h *home) fireSome(left *slice) (more bool) {
+	now, through, timers := h.env.Now, h.dueThrough(), h.replica.Front().Timers
+	for i := 0; i < len(timers) && timers[i].At() <= through; i++ {
+		t := &timers[i]
+		switch {
+		case now < t.RestUntil || t.At() > h.env.Watermarks.OfKey(t.Key()):
+		case left.over() || h.full() || h.fired.count >= firesUnderWayInShard:
+			return true
+		case h.replica.Fetch(t.Key()) != 0 || left.fires <= 0:
+			if more, left.fetches = true, left.fetches-1; left.fetches <= 0 {
+				left.fires = 0
+			}
+		default:
+			t.RestUntil = now + retryAfter
+			h.fire(t, through)
+			if left.fires--; h.env.Wall().After(left.end) {
+				left.fires = 0
+			}
+		}
+	}
+	return more
+}
+
+func (h *home) fire(t *replica.Timer, through time.Duration) {
+	key := t.Key()
+	if h.givesWay(key, t.At()) {
+		return
+	}
+	rec := h.replica.Latest(key)
+	h.settleInTurn(key, &rec, min(through, h.env.Watermarks.OfKey(key)))
+	h.fired.count, h.fired.through = h.fired.count+1, h.replica.End()
+}
+
+// givesWay reports whether a timer for a time waits for a host that has the key's lease.
+func (h *home) givesWay(key string, at time.Duration) bool {
+	return h.waitQueue(key).active() && h.env.Now <= at+queueGoesFirst
+}
+
+// HasDeadlines reports whether one of this node's homes may have a deadline, however distant.
+func (s *Set) HasDeadlines() bool { return s.NextDeadline() != monitor.Forever }
