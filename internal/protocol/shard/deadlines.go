@@ -12,10 +12,12 @@ import (
 const (
 	// frontRows is how many deadlines a node's homes read ahead together, and each of them between these bounds.
 	frontRows, leastFrontRows, mostFrontRows = 1 << 15, 32, 2048
-	// A slice fetches or fires firesPerSlice monitors at most, and more if it comes late.
-	firesPerSlice = 128
-	// firesUnderWay bounds those that are not committed yet, so that other keys' entries don't queue behind them.
-	firesUnderWay, firesUnderWayInShard = 4096, 512
+	// A slice fires firesPerSlice monitors at most, and more if it comes late.
+	firesPerSlice = 256
+	// Other keys' reads and entries queue behind those of deadlines. So a node fetches only twice as many as it has lately
+	// fired in a slice's length, within these bounds. It leaves firesUnderWay uncommitted, and as many more for each farCommit that a commit takes.
+	leastFetches, mostFetches = 16, firesPerSlice
+	firesUnderWay, farCommit  = 512, 20 * time.Millisecond
 	// retryAfter is how long a timer rests after a try. One that has fired goes when that is committed.
 	retryAfter = 100 * time.Millisecond
 	// queueGoesFirst is how long a timer that may fire gives way to the hosts in its key's queue.
@@ -26,6 +28,9 @@ const (
 type firing struct {
 	queue     []*home // that have some
 	restUntil time.Duration
+	// The last slice was at lastAt, and the next may have so many fetches under way.
+	lastAt  time.Duration
+	fetches int
 }
 
 // fired is a home's part in that.
@@ -76,32 +81,35 @@ func (s *Set) firingDue(later time.Duration) time.Duration {
 func (s *Set) fireDeadlines() {
 	f, now := &s.firing, s.env.Now
 	if len(f.queue) == 0 {
-		f.restUntil = now
+		f.restUntil, f.lastAt = now, now
 	}
 	if len(f.queue) == 0 || now < f.restUntil {
 		return
 	}
 	length, began := min(max(sliceLength, now-f.restUntil), lateTick), s.env.Wall()
-	room := firesUnderWay
+	room := firesUnderWay * int(1+s.logs.UsualWait()/farCommit)
 	for _, h := range s.homes {
 		room -= h.firesWaiting()
 	}
 	room = min(room, int(firesPerSlice*length/sliceLength))
-	left := slice{fires: room, fetches: room, end: began.Add(length)}
+	left := slice{fires: room, fetches: max(leastFetches, f.fetches), end: began.Add(length)}
 	f.queue = slices.DeleteFunc(f.queue, func(h *home) bool {
 		h.fired.queued = h.home == h && (left.over() || h.keepingUp() && h.fireSome(&left))
 		return !h.fired.queued
 	})
+	pace := int(time.Duration(left.fired) * sliceLength / max(sliceLength, now-f.lastAt))
+	f.fetches, f.lastAt = min(f.fetches/2+pace, mostFetches), now
 	f.restUntil = now + max(sliceLength, min(2*s.env.Wall().Sub(began), lateTick))
 }
 
 // slice is what is left of one.
 type slice struct {
 	fires, fetches int
+	fired          int
 	end            time.Time
 }
 
-func (s *slice) over() bool { return s.fires <= 0 && s.fetches <= 0 }
+func (s *slice) over() bool { return s.fetches <= 0 }
 
 func (h *home) firesWaiting() int {
 	h.fired.count = min(h.fired.count, int(max(h.fired.through, h.replica.Applied())-h.replica.Applied()))
@@ -115,16 +123,14 @@ func (h *home) fireSome(left *slice) (more bool) {
 		t := &timers[i]
 		switch {
 		case now < t.RestUntil || t.At() > h.env.Watermarks.OfKey(t.Key()):
-		case left.over() || h.full() || h.fired.count >= firesUnderWayInShard:
+		case left.over() || h.full():
 			return true
 		case h.replica.Fetch(t.Key()) != 0 || left.fires <= 0:
-			if more, left.fetches = true, left.fetches-1; left.fetches <= 0 {
-				left.fires = 0
-			}
+			more, left.fetches = true, left.fetches-1
 		default:
 			t.RestUntil = now + retryAfter
 			h.fire(t, through)
-			if left.fires--; h.env.Wall().After(left.end) {
+			if left.fires, left.fired = left.fires-1, left.fired+1; h.env.Wall().After(left.end) {
 				left.fires = 0
 			}
 		}
