@@ -63,7 +63,7 @@ func (h *home) dueThrough() time.Duration {
 // watchDeadlines is due in each tick.
 func (h *home) watchDeadlines() {
 	s := h.set
-	h.replica.AdvanceFront(h.env.Now, min(max(frontRows/len(s.homes), leastFrontRows), mostFrontRows))
+	h.replica.AdvanceFront(h.env.Now, min(max(s.env.Share(frontRows)/len(s.homes), leastFrontRows), mostFrontRows))
 	if f := h.replica.Front(); !h.fired.queued && len(f.Timers) > 0 && f.Earliest() <= h.dueThrough() {
 		h.fired.queued, s.firing.queue = true, append(s.firing.queue, h)
 	}
@@ -87,7 +87,7 @@ func (s *Set) fireDeadlines() {
 		return
 	}
 	length, began := min(max(sliceLength, now-f.restUntil), lateTick), s.env.Wall()
-	room := firesUnderWay * int(1+s.logs.UsualWait()/farCommit)
+	room := max(s.env.Share(firesUnderWay), firesPerSlice/2) * int(1+s.logs.UsualWait()/farCommit)
 	for _, h := range s.homes {
 		room -= h.firesWaiting()
 	}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/protocol/core"
 )
 
 // latestDeadline sets a deadline every 100 ms while something is done, and returns how late the latest has fired.
@@ -45,9 +43,7 @@ func TestPlannedChangesOfNodesHardlyDelayDeadlines(t *testing.T) {
 			s.await(time.Minute, "it stops", func() bool { return n.Core == nil })
 		}, 1500 * ms},
 		"restarted": {func(s *stage, n *Node) {
-			n.Do(func(c *core.Core) { c.Control().Restart() })
-			s.await(time.Minute, "it stops", func() bool { return n.Core.Control().Left() })
-			n.Kill()
+			s.stopForRestart(n)
 			s.Run(500 * ms)
 			n.Start()
 		}, 4 * time.Second}, // its senders get 2 s
