@@ -88,3 +88,18 @@ On busy one-core machines 0.2 to 0.35% of calls [took over 1 ms](equal-machines.
 
 In every slow call the kernel had taken the core from the thread. So we saw no wait for a lock or for the collector. With idle processors, a lone `Emit` wakes a thread for the sender, and we take that
 wake-up to be where the kernel switches. A kernel timer could wake the sender just after `Emit` has returned, but the caller would probably lose its core all the same. It was not built.
+
+## A thousand rules, beside `bb9736ec`
+
+`bench/interfaces` makes 1,000 rules over 100 uneven entities and a million events, and compares the cluster's 555,550 verdicts with those of `rove check`. These are single runs of five nodes on four crowded cores, soon after lanes had landed.
+Wall times swung by a factor of five with the neighbours, so the table has the nodes' CPU.
+
+| CPU seconds | `bb9736ec` | then |
+|---|---|---|
+| `rove emit` | 42.8 | 27.5 |
+| listing all verdicts; the violations | 3.2; 0.5 | 2.5; 0.3 |
+| the newest 100; those of a rare rule | 0.9; 0.4 | 0.9; 1.0 |
+| 32,000 lookups, 32 at once | 32.4 | 26.8 |
+
+The worst gap is a lookup, which costs as much as 30 events. It commits an empty entry to prove that its home still leads, so we expected syncs to be most of that.
+A profile gave them 13%, frames 21% and HTTP 26%, and most of the rest was waking up. A round of confirmations with no sync would send the same frames, so we left the log's rules alone.
