@@ -42,10 +42,16 @@ type folder struct {
 	// A long fold asks goOn, which says no once cancelled gives an error.
 	goOn      func() bool
 	cancelled func() error
+	// A long key's monitor calls consult for the rows of inHand. failure says why that has failed.
+	consult func(monitor.RowKey) ([]byte, bool)
+	inHand  *slot
+	failure error
 }
 
 func newFolder(ctx context.Context) *folder {
-	return &folder{keys: newTable(), scratch: new(monitor.Monitor), goOn: func() bool { return ctx.Err() == nil }, cancelled: ctx.Err}
+	f := &folder{keys: newTable(), scratch: new(monitor.Monitor), goOn: func() bool { return ctx.Err() == nil }, cancelled: ctx.Err}
+	f.consult = f.readRow
+	return f
 }
 
 func (f *folder) close() { f.archive.close() }
@@ -97,9 +103,16 @@ func (f *folder) fold(n name, e *event.Event) ([]verdict.Verdict, error) {
 		return nil, err
 	}
 	e.Replayed = true
+	f.inHand = s
 	m.Supervise(f.goOn)
+	m.Consult(f.consult)
 	if m.Fold(e, now, pendingTimeout) == monitor.Abandoned {
-		return nil, cmp.Or(f.cancelled(), errors.New("a monitor lacks a part of its state"))
+		return nil, cmp.Or(f.cancelled(), f.failure, errors.New("a monitor lacks a part of its state"))
+	}
+	if m.HasCut() {
+		if err := f.saveRows(s, m); err != nil {
+			return nil, err
+		}
 	}
 	summary := m.Summary()
 	s.waits = summary.Deadline != 0

@@ -12,12 +12,16 @@ const minGarbage = 256
 // tidy compacts the log once enough of it is garbage. The cost is linear in what was
 // appended since the last time.
 func (m *Monitor) tidy() {
+	if m.untidy() && !m.search.abandoned { // which may have left a cut half made
+		m.compact()
+	}
+}
+
+func (m *Monitor) untidy() bool {
 	allowed := len(m.log)/2 - len(m.pieces.filed)*filedBytes // so filing digests does not raise a state's largest size
 	// An event keeps its digest while it waits.
 	garbage := m.garbage - max(0, m.waiting.count-recentDigests)*digestGarbage
-	if garbage > minGarbage && (garbage > allowed || len(m.log) > maxBytes && garbage > len(m.log)/16) {
-		m.compact()
-	}
+	return garbage > minGarbage && (garbage > allowed || len(m.log) > maxBytes && garbage > len(m.log)/16)
 }
 
 // compact replaces the log with one that has no garbage. Pieces, sources, steps and facts keep their numbers.
@@ -27,6 +31,7 @@ func (m *Monitor) compact() {
 	m.log = codec.Uint(m.begin(tagFlags), m.flags)
 	m.compactPieces()
 	m.compactSources()
+	m.compactCut(old)
 	m.compactSteps(old)
 	for _, w := range m.waiting.waiters {
 		if !w.left {
@@ -60,7 +65,7 @@ func (m *Monitor) compact() {
 	m.commit(compacted)
 }
 
-// compactPieces names them in the order of their numbers. The last is never in a folder.
+// compactPieces names them in the order of their numbers.
 func (m *Monitor) compactPieces() {
 	list, filed, events := m.pieces.list, m.pieces.filed, m.history.filed
 	next := 0
@@ -81,6 +86,9 @@ func (m *Monitor) compactPieces() {
 		default:
 			m.log, events = m.appendFiled(take(&filed), events), 0
 		}
+	}
+	if m.pieces.count > next {
+		m.log = codec.Uint(m.begin(tagInFolders), m.pieces.count-next)
 	}
 }
 
@@ -104,14 +112,17 @@ func (m *Monitor) compactSteps(old []byte) {
 	}
 	body := func(s *step) []byte { return old[s.body.start:s.body.end] }
 	previous := none
-	for i := 1; i < len(h.steps); i++ {
+	for i := max(1, m.cut.steps); i < len(h.steps); i++ {
 		s := &h.steps[i]
 		run(int(s.source), s.seq-h.steps[s.previous].seq-1)
+		if s.haze != 0 || s.tag == 0 {
+			m.log = h.hazeOf(int32(i)).append(m.begin(tagHaze))
+		}
 		m.log = append(m.beginReady(s.tag|noDigest, int(s.source), previous, ""), body(s)...)
 		previous = int(s.source)
 		again := 0
 		for _, t := range h.steps[i+1:] {
-			if s.fact == none || s.tag&edgeBits != 0 || t.tag != s.tag || t.source != s.source ||
+			if s.fact == none || s.tag&edgeBits != 0 || t.tag != s.tag || t.haze != 0 || t.source != s.source ||
 				t.seq != s.seq+uint64(again)+1 || !bytes.Equal(body(&t), body(s)) {
 				break
 			}

@@ -95,8 +95,11 @@ func (m *Monitor) decodeReady(r *codec.Reader, tag byte) {
 	if tag&noDigest == 0 {
 		m.remember(at, m.format.readDigest(r))
 	}
-	if tag&stepBits != 0 {
+	if tag&stepBits != 0 || m.nextHaze != nil {
 		m.decodeStep(r, at.source, tag&stepBits)
+	}
+	if m.nextHaze != nil {
+		h.steps[len(h.steps)-1].haze, m.nextHaze = h.addHaze(*m.nextHaze), nil
 	}
 }
 
@@ -129,7 +132,7 @@ func (m *Monitor) decodeStep(r *codec.Reader, source int, tag byte) {
 		h.addBlindStep(r, source)
 		return
 	}
-	if h.full() {
+	if h.overfull() {
 		r.Fail()
 		return
 	}
@@ -278,6 +281,14 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeRun(r)
 	case tagAgain:
 		m.decodeAgain(r)
+	case tagCut:
+		m.decodeCut(r)
+	case tagHaze:
+		m.nextHaze = new(m.readHaze(r))
+	case tagRevive:
+		m.decodeRevive(r)
+	case tagDoubted:
+		m.cut.doubted = m.cut.facts
 	case tagRecent:
 		m.decodeRecent(r)
 	default:
@@ -376,7 +387,7 @@ func (m *Monitor) decodeAgain(r *codec.Reader) {
 	h := &m.history
 	for n := r.Uint(); n > 0; n-- {
 		model := h.steps[len(h.steps)-1]
-		if model.fact == none || model.tag&edgeBits != 0 || h.full() {
+		if model.fact == none || model.tag&edgeBits != 0 || h.overfull() {
 			r.Fail()
 			return
 		}

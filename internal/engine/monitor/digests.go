@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -11,7 +12,7 @@ import (
 )
 
 // Digests tell a repeat from a conflict. A state has those of each source's first event and of the key's latest.
-// All are also filed in pieces, which only the repeat of an old event reads.
+// All are also filed, in pieces before the first cut and in rows after it, which only the repeat of an old event reads.
 // So a state with no other pieces is whole by itself. See journal/bugs/old-identity-passes-as-repeat.md.
 
 // A filed piece has recentDigests entries in ascending order. Each is a place and a digest, of these widths.
@@ -37,12 +38,19 @@ func (m *Monitor) unfiled() int {
 // latestDigests returns those that the state must keep.
 func (m *Monitor) latestDigests() []digest {
 	recent := m.history.recent
+	if m.cut.number > 0 {
+		return recent
+	}
 	return recent[max(0, len(recent)-max(recentDigests, m.unfiled())):]
 }
 
-// fileDigests makes pieces of the digests that are about to leave the state.
+// fileDigests files those that are about to leave the state.
 func (m *Monitor) fileDigests() {
-	for m.encoding > AbridgedValues && m.unfiled() > recentDigests {
+	if m.cut.number > 0 && m.untidy() && !m.search.abandoned && m.findNames() {
+		m.fileBlocks()
+		m.compact()
+	}
+	for m.cut.number == 0 && m.encoding > AbridgedValues && m.unfiled() > recentDigests {
 		unfiled := m.latestDigests()
 		var entries [][]byte
 		for _, d := range unfiled[:recentDigests] {
@@ -51,8 +59,60 @@ func (m *Monitor) fileDigests() {
 		slices.SortFunc(entries, bytes.Compare)
 		filed := piece{hash: m.hold(slices.Concat(entries...))}
 		m.commit(m.appendFiled(filed, m.events-uint64(len(unfiled)-recentDigests)))
-		m.closeFolders()
 	}
+}
+
+// A row has the digests of one block of a source's events.
+const digestsInRow = 16
+
+func blockOf(seq uint64) uint64 { return (seq - 1) / digestsInRow }
+
+// fileBlocks moves to rows the blocks whose events are all ready, and are not among the latest. A compaction must follow.
+func (m *Monitor) fileBlocks() {
+	if !m.ledger.mayFile() {
+		return
+	}
+	h := &m.history
+	block := func(d digest) place { return place{int(d.source), blockOf(d.seq)} }
+	older := h.recent[:max(0, len(h.recent)-min(recentDigests, m.sizes.Recent))]
+	latest, open := h.recent[len(older):], map[place]bool{}
+	for _, d := range latest {
+		open[block(d)] = true
+	}
+	older = slices.DeleteFunc(older, func(d digest) bool { return d.seq == 1 })
+	slices.SortFunc(older, func(a, b digest) int { return cmp.Or(int(a.source-b.source), cmp.Compare(a.seq, b.seq)) })
+	kept := older[:0]
+	for len(older) > 0 {
+		at, n := block(older[0]), 1
+		for n < len(older) && block(older[n]) == at {
+			n++
+		}
+		if s := &h.sources[at.source]; open[at] || blockOf(s.ready+1) <= at.seq {
+			kept = append(kept, older[:n]...)
+		} else {
+			m.ledger.put(m.rowKey(DigestRows, s.name, at.seq), appendDigests(nil, older[:n]))
+		}
+		older = older[n:]
+	}
+	h.recent = append(h.recent[:len(kept)], latest...)
+}
+
+// appendDigests writes some of one source's.
+func appendDigests(b []byte, digests []digest) []byte {
+	var last uint64
+	return codec.AppendList(b, digests, func(b []byte, d digest) []byte {
+		b, last = newestFormat.appendDigest(codec.Uint(b, d.seq-last), d.value), d.seq
+		return b
+	})
+}
+
+func readDigests(r *codec.Reader) (digests []digest) {
+	var seq uint64
+	for range r.Count() {
+		seq += r.Uint()
+		digests = append(digests, digest{seq: seq, value: newestFormat.readDigest(r)})
+	}
+	return digests
 }
 
 func sortable(at place) []byte {
@@ -69,20 +129,46 @@ func (m *Monitor) decodeFiled(r *codec.Reader) {
 	m.history.filed = max(m.history.filed, r.Uint())
 }
 
-// digest returns the digest of an event that has arrived, if it is still known.
-func (m *Monitor) digest(at place) (value uint64, known bool) {
+// digest returns that of an event that has arrived, if it is still known. If its source is none, it is retired.
+func (m *Monitor) digest(id event.ID, at place, retired *retiree) (value uint64, known bool) {
+	h := &m.history
+	first, filedAs, unfiled := retired.first, retired.filedAs, retired.digests
+	if at.source != none {
+		first, filedAs, unfiled = h.sources[at.source].first, m.filedAs(at.source), m.latestDigests()
+	}
 	if w := m.waiting.find(at); w != none {
 		return m.waiting.waiters[w].digest, true
 	}
 	if at.seq == 1 {
-		return m.history.sources[at.source].first, true
+		return first, true
 	}
-	for _, d := range slices.Backward(m.latestDigests()) {
-		if d.seq == at.seq && int(d.source) == at.source {
+	for _, d := range slices.Backward(unfiled) {
+		if d.seq == at.seq && int(d.source) == max(at.source, 0) {
 			return d.value, true
 		}
 	}
-	return m.filedDigest(m.pieces.filed, at)
+	if m.cut.number > 0 {
+		for _, d := range readDigests(new(codec.NewReader(m.row(m.rowKey(DigestRows, id.Source, blockOf(id.Seq)))))) {
+			if d.seq == at.seq {
+				return d.value, true
+			}
+		}
+	}
+	if filedAs == 0 {
+		return 0, false
+	}
+	return m.filedDigest(m.pieces.filed, place{filedAs - 1, at.seq})
+}
+
+// filedAs is that of a source's age.
+func (m *Monitor) filedAs(source int) int {
+	switch {
+	case m.cut.number == 0:
+		return source + 1
+	case source < len(m.cut.ages):
+		return m.cut.ages[source].filedAs
+	}
+	return 0
 }
 
 // readFiled returns one of some filed pieces, or nil if it is not to be had.
@@ -104,11 +190,11 @@ func findDigest(filed []byte, at place) (value uint64, found bool) {
 }
 
 // conflicts reports whether e differs from the event that has arrived at its place, as far as that is known.
-func (m *Monitor) conflicts(e *event.Event, at place) bool {
+func (m *Monitor) conflicts(e *event.Event, at place, retired *retiree) bool {
 	if e.Dropped {
 		return false
 	}
-	first, known := m.digest(at)
+	first, known := m.digest(e.ID, at, retired)
 	if !known || m.Lacks() || first == m.format.digestOf(e.Digest) {
 		return false
 	}

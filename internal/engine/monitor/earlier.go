@@ -22,7 +22,10 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	if typ := m.rules.Type(e.Type); typ == nil || !typ.Timed || e.Replayed {
 		return
 	}
-	if _, known := m.digest(at); !known { // it may be no repeat
+	if at.source == none { // it is retired
+		return
+	}
+	if _, known := m.digest(e.ID, at, &retiree{}); !known { // it may be no repeat
 		return
 	}
 	if i := m.waiting.find(at); i == none {

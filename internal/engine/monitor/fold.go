@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
@@ -33,6 +34,9 @@ type arrival struct {
 
 	// Once it is ready:
 	unsure, unstarted bool
+	givenCutOff       bool // a cut has made the Given in hand unknown
+	haze              haze
+	newHaze           bool    // it is not that of its source's previous event
 	steps             []int32 // the steps that give its past, with its source's previous one
 	links             links
 	values            []rules.Value
@@ -63,14 +67,17 @@ func (m *Monitor) take(e *event.Event, at place) {
 	c.edges = c.edges[:0]
 	after, unsure := pastOfEvent(e)
 	for _, id := range after {
-		edge := place{h.find(id.Source), id.Seq}
+		edge := place{m.findSource(id.Source), id.Seq}
 		if edge.source == none {
 			newSources, newBytes = newSources+1, newBytes+len(id.Source)+recordOverhead
 		}
 		c.edges = append(c.edges, edge)
 	}
 	if e.Resumes {
-		c.edges = h.earlierGenerations(c.edges, e.Source)
+		c.edges = m.followForebears(h.earlierGenerations(c.edges, e.Source), e.Source)
+		if len(c.edges) > len(after) && c.edges[len(c.edges)-1].source == none {
+			newSources++
+		}
 	}
 	for _, edge := range c.edges {
 		ready = ready && h.isReady(edge)
@@ -197,6 +204,7 @@ func (m *Monitor) admit() {
 	m.weighStart()
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})
 	blind := !m.gatherPast(own)
+	m.weighHaze(own)
 	m.search.edges += int64(len(c.edges)) + h.filled/fillsPerEdge
 	h.filled %= fillsPerEdge
 	isFact := false
@@ -207,7 +215,7 @@ func (m *Monitor) admit() {
 		}
 		isFact = m.worthKeeping(own)
 	}
-	if isFact || len(c.steps) > 0 {
+	if isFact || len(c.steps) > 0 || c.newHaze {
 		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.count >= maxOpen && m.opensInstances()
 	}
 
@@ -246,7 +254,7 @@ func (m *Monitor) admitBlind(own int32) {
 	const message = "the key has more history than a monitor can hold"
 	m.mark(verdict.Limit, message)
 	m.endInstances(verdict.Limit, message)
-	m.current.steps = m.current.steps[:0]
+	m.current.steps, m.current.haze, m.current.newHaze = m.current.steps[:0], nil, false
 	if m.history.steps[own].tag == blindStep {
 		m.writeReady(0)
 	} else {
@@ -279,7 +287,7 @@ func (m *Monitor) worthKeeping(own int32) bool {
 		}
 	}
 	enough := m.rules.Copies(c.typ)
-	if enough == 0 || len(c.steps) > 0 {
+	if enough == 0 || len(c.steps) > 0 || c.newHaze {
 		return true
 	}
 	// It adds nothing to a run that already has enough facts just like it.
@@ -290,30 +298,21 @@ func (m *Monitor) worthKeeping(own int32) bool {
 			return true
 		case copies == enough:
 			return false
-		case s.tag&edgeBits != 0:
+		case s.tag&edgeBits != 0 || s.haze != m.history.steps[s.previous].haze:
 			return true
 		}
 		own = s.previous
 	}
 }
 
-// isWanted reports whether the current event may match one of the roles. Once the history is half full, it keeps no
-// trigger just for the sake of forbidden events that may come unlinked. So a long-lived key meets no limit until one comes.
+// isWanted reports whether the current event may match one of the roles.
 func (m *Monitor) isWanted(roles []*rules.Role) bool {
-	tracked := false
-	for _, role := range roles {
-		switch guard := m.current.guards[role.Index]; {
-		case role.Tracked && role.Rule.Kind == rules.Forbid:
-			tracked = tracked || guard == rules.True && m.tracks(role.Rule)
-		case guard != rules.False:
-			return true
+	return slices.ContainsFunc(roles, func(role *rules.Role) bool {
+		if role.Tracked && role.Rule.Kind == rules.Forbid {
+			return m.current.guards[role.Index] == rules.True && m.tracks(role.Rule)
 		}
-	}
-	if tracked && m.history.halfFull() {
-		m.raise(forgotTriggers)
-		return false
-	}
-	return tracked
+		return m.current.guards[role.Index] != rules.False
+	})
 }
 
 // resembles reports whether fact f has the current event's type, guards and values.

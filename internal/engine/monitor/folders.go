@@ -2,23 +2,19 @@ package monitor
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 	"sort"
 
 	"rove.example/rove/internal/base/codec"
 )
 
-// A state can't name a piece for every few hundred events for ever. So it puts the names of its filed pieces in a
-// folder, which is a piece too, and those of folders in a higher one. Making a folder reads no piece.
+// Release bb9736ec filed all digests in pieces. It put the names of those in a folder, which is a piece too, and the names
+// of folders in a higher one. Such folders are still read, and no more are made.
 //
 // A folder has a count, each member's number, size and hash, and then for each source a seq of coverBytes.
 // That source's digests up to this seq are in the folder, or were filed before it.
 
 const (
-	// The first is enough for the promised events.
-	piecesInFolder, foldersInFolder = promisedEvents/recentDigests + 1, 8
-
 	coverBytes = 4
 	// maxLevel is more than 2^64 events need.
 	maxLevel = 20
@@ -31,34 +27,6 @@ func (p *pieces) latestFiled(level uint8) []piece {
 		first--
 	}
 	return p.filed[first:]
-}
-
-// closeFolders makes those that are full.
-func (m *Monitor) closeFolders() {
-	for level, full := uint8(0), piecesInFolder; len(m.pieces.latestFiled(level)) >= full; level, full = level+1, foldersInFolder {
-		members := m.pieces.latestFiled(level)
-		b := codec.Uint(nil, len(members))
-		for _, p := range members {
-			b = codec.Fixed64(codec.Uint(codec.Uint(b, p.number), p.size), p.hash)
-		}
-		b = m.appendCover(b)
-		m.commit(m.appendFolder(piece{size: len(b), hash: m.hold(b), level: level + 1}, 0))
-	}
-}
-
-func (m *Monitor) appendCover(b []byte) []byte {
-	h := &m.history
-	cover := make([]uint64, len(h.sources))
-	for i, s := range h.sources {
-		cover[i] = min(s.ready, math.MaxUint32)
-	}
-	for _, d := range h.recent[len(h.recent)-m.unfiled():] {
-		cover[d.source] = min(cover[d.source], d.seq-1)
-	}
-	for _, seq := range cover {
-		b = binary.BigEndian.AppendUint32(b, uint32(seq))
-	}
-	return b
 }
 
 func (m *Monitor) appendFolder(p piece, events uint64) []byte {

@@ -12,7 +12,8 @@ func (m *Monitor) weighGiven(trigger *rules.Role) rules.Truth {
 		return rules.True
 	}
 	found, _ := m.matchBefore(trigger, given)
-	if m.search.exhausted() || c.unsure && given.MorePastMaySpoil() || found == rules.False && c.mayLackPast() {
+	c.givenCutOff = !m.search.exhausted() && m.cutSpoilsSearch(trigger, given, found)
+	if m.search.exhausted() || c.givenCutOff || c.unsure && given.MorePastMaySpoil() || found == rules.False && c.mayLackPast() {
 		return rules.Unknown
 	}
 	return found

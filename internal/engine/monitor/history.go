@@ -33,8 +33,9 @@ type history struct {
 	recent  []digest      // in order of arrival
 	filed   uint64        // how many events had arrived when the last one did whose digest is in a piece
 	strands []strandPlace // for each step, as far as they have been asked for
-	blind   bool          // some step is
-	unsure  bool          // some event is
+	hazes   []haze
+	blind   bool // some step is
+	unsure  bool // some event is
 
 	// stepsOf has each source's steps, of those before listed.
 	stepsOf [][]int32
@@ -86,7 +87,10 @@ type step struct {
 	previous int32
 	links    span // in history.parents or history.words
 	tag      byte
-	body     span // the record's edges and fact
+	// detached says that it is old, and is not among its source's steps. Nothing can name it.
+	detached bool
+	haze     int32 // its place in history.hazes, counting from 1, or 0
+	body     span  // the record's edges and fact
 }
 
 type fact struct {
@@ -111,6 +115,7 @@ func (h *history) reset() {
 	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
 	h.apartNames, h.named, h.filed = h.apartNames[:0], 0, 0
 	h.stepsOf, h.listed, h.blind, h.unsure = h.stepsOf[:0], 1, false, false
+	h.hazes = h.hazes[:0]
 	h.reach.empty()
 	h.rows.reset()
 	h.walk.reset()
@@ -175,8 +180,9 @@ func (h *history) stepAt(at place) int32 {
 // searchSteps is stepAt for a source that may have many steps.
 func (h *history) searchSteps(at place) int32 {
 	for h.stepsOf = withList(h.stepsOf, len(h.sources)-1); h.listed < len(h.steps); h.listed++ {
-		list := &h.stepsOf[h.steps[h.listed].source]
-		*list = append(*list, int32(h.listed))
+		if s := &h.steps[h.listed]; !s.detached {
+			h.stepsOf[s.source] = append(h.stepsOf[s.source], int32(h.listed))
+		}
 	}
 	// An event is at most one step. So if all are steps, nothing is left to search.
 	list := h.stepsOf[at.source]
@@ -249,7 +255,8 @@ func (h *history) addParent(s *step, parent int) {
 // full reports whether another step would pass a limit.
 func (h *history) full() bool { return len(h.steps) >= maxSteps || h.area >= maxWords }
 
-func (h *history) halfFull() bool { return len(h.steps) >= maxSteps/2 || h.area >= maxWords/2 }
+// overfull allows for the steps that revived sources and a cut may add to a full history.
+func (h *history) overfull() bool { return len(h.steps) >= 3*maxSteps || h.area >= 6*maxWords }
 
 // remember notes the digest of an event that has just arrived.
 func (h *history) remember(at place, value uint64) {
@@ -264,9 +271,13 @@ func (m *Monitor) arrived(at place) bool { return m.history.isReady(at) || m.wai
 
 // intern returns the index of the named source, which it adds if need be.
 func (m *Monitor) intern(name string) int {
-	if i := m.history.find(name); i != none {
+	if i := m.findSource(name); i != none {
 		return i
 	}
+	return m.addSource(name)
+}
+
+func (m *Monitor) addSource(name string) int {
 	if m.goesApart(len(name)) {
 		m.commit(m.appendNameApart(m.setApart([]byte(name)), 0))
 		m.findNames()

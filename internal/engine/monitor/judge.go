@@ -36,6 +36,9 @@ func (m *Monitor) judge() {
 		if k == sureMark && m.tracks(role.Rule) && !m.search.abandoned {
 			m.track(role)
 		}
+		if m.cut.facts > 0 && guard != rules.False && !m.isWithdrawn(role.Rule) && !m.search.abandoned {
+			m.noteCutOff(role)
+		}
 		switch {
 		case i >= span:
 		case role.Kept():
@@ -51,6 +54,8 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) rules.Truth 
 	rule, given := role.Rule, m.weighGiven(role)
 	switch {
 	case given == rules.False || m.current.closed:
+	case given == rules.Unknown && m.current.givenCutOff:
+		m.giveCutOff(rule)
 	case guard == rules.Unknown:
 		m.out.say("the guard of ", rule.When.Label, unknownCause)
 		m.give(rule, m.current.id, verdict.Inconclusive, verdict.RuleError)
@@ -82,6 +87,8 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 	case m.search.exhausted():
 		m.out.say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
+	case m.cutSpoilsSearch(role, rule, found):
+		m.giveCutOff(rule)
 	case found == rules.True:
 		m.sayMatch(rule, plan)
 		m.give(rule, id, onMatch, verdict.Match)
@@ -142,6 +149,8 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 	switch found := m.matchEndingHere(role.Term.Whole, role, bound); {
 	case m.search.exhausted():
 		m.overran(rule)
+	case found == rules.True && m.cutSpoilsMatch(rule):
+		m.cutOff(rule)
 	case found == rules.True:
 		m.sayMatch(rule, role.Term.Whole)
 		m.give(rule, event.ID{}, verdict.Violated, verdict.Match)
@@ -161,6 +170,9 @@ func (m *Monitor) expireInstance(i int) {
 	case m.isWithdrawn(rule):
 	case in.fact == none:
 		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
+	case int(in.fact) < m.cut.doubted && !rule.Unlinked && !rule.AnyOrder, rule.AnyOrder && len(m.lossesOf(rule)) > 0:
+		m.out.say(m.cutOff(rule))
+		m.give(rule, m.history.factID(int(in.fact)), verdict.Inconclusive, verdict.Limit)
 	default:
 		outcome, reason := m.sayExpired(rule, int(in.fact))
 		m.give(rule, m.history.factID(int(in.fact)), outcome, reason)

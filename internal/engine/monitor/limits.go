@@ -8,8 +8,8 @@ const (
 	// maxWaiting bounds unready events and notices of drops together.
 	maxWaiting = 1 << 16
 	maxSteps   = 1 << 17
-	// maxWords bounds the memory for the steps' sets to 32 MiB: about 23,000 facts.
-	maxWords = 1 << 22
+	// maxWords bounds the memory for the steps' sets to 128 MiB: about 46,000 facts, which is more than usualCuts leave.
+	maxWords = 1 << 24
 	// maxOpen bounds the open instances, which take a byte of the state each.
 	maxOpen = 3_000_000
 
@@ -20,7 +20,7 @@ const (
 	maxBytes       = 7 << 20
 	// maxPieceBytes bounds the pieces after the first promisedEvents.
 	maxPieceBytes = 640 << 20
-	// maxPieces bounds their numbers. It is enough for the digests of 500 billion events.
+	// maxPieces bounds their numbers.
 	maxPieces = 1<<31 - 1
 
 	// Once a state has largeState bytes, it keeps of each new value only what the rules need,
@@ -37,6 +37,8 @@ const (
 	// recentDigests is how many of the latest events have their digests in the state.
 	recentDigests = 256
 )
+
+var usualCuts = CutSizes{Recent: promisedEvents, Idle: 1000, Facts: 12_000, Open: 14_000}
 
 // Load gives up buffers of more than largeMemory bytes when it is given a state under smallState.
 const (

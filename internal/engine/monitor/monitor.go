@@ -59,6 +59,7 @@ type Monitor struct {
 	rules    *rules.Entity
 	key      string
 	encoding Encoding
+	sizes    CutSizes
 	portion  int  // 0 for no bound
 	mixed    bool // see AllowForBothReleases
 
@@ -72,9 +73,12 @@ type Monitor struct {
 	// These are for the next record.
 	nextTime time.Time
 	nextLate time.Duration
+	nextHaze *haze
 
 	pieces    pieces
+	ledger    ledger
 	history   history
+	cut       cut
 	waiting   waitingRoom
 	questions questions
 	instances instances
@@ -95,6 +99,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 		*m = Monitor{}
 	}
 	m.rules, m.key, m.encoding, m.portion, m.mixed = r, key, Pieces, 0, false
+	m.sizes, m.ledger.read = usualCuts, nil
 	m.pieces.cache, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
 	m.reset()
@@ -115,6 +120,7 @@ func (m *Monitor) Extend(suffix []byte) error {
 		err = fmt.Errorf("monitor state of key %.80q: %w", m.key, err)
 	}
 	m.pieces.saved, m.pieces.unsavedBytes = m.pieces.count, 0
+	m.NewRows()
 	return err
 }
 
@@ -123,6 +129,7 @@ func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
 	m.format, m.nextTime, m.nextLate = newestFormat, time.Time{}, 0
 	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
+	m.cut, m.nextHaze = cut{}, nil
 	m.history.reset()
 	m.waiting.reset()
 	m.questions.open, m.memos = m.questions.open[:0], nil
@@ -145,7 +152,15 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	m.search.evaluator.Rounded = m.format == untrackedFormat && m.flags&abridged != 0
 	m.search.evaluator.Mixed = m.format == untrackedFormat && m.mixed
 	at, result := place{m.history.find(e.Source), e.Seq}, Taken
-	switch {
+	var retired retiree
+	if at.source == none && m.cut.retired {
+		row := m.rowOf(sourceRows, e.Source)
+		if retired = readRetiree(new(codec.NewReader(row))); e.Seq > retired.ready && !e.IsAnswer() {
+			at.source = m.revive(e.Source, row)
+		}
+	}
+	switch arrived := m.arrived(at) || e.Seq <= retired.ready; {
+	case m.Lacks():
 	case e.IsAnswer():
 		if len(m.log) == 0 { // its event has yet to be stored, and an empty state would pass for a lost one
 			m.commit(codec.Uint(m.begin(tagFlags), m.flags))
@@ -153,10 +168,10 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		if !m.answer(at, e.Told) {
 			result = Repeat
 		}
-	case e.Type == event.ForgottenType && (m.arrived(at) || m.flags&marked != 0): // a marked monitor may have lost the real one
+	case e.Type == event.ForgottenType && (arrived || m.flags&(marked|wasMarked) != 0): // a marked monitor may have lost the real one
 		result = Repeat
-	case m.arrived(at):
-		if m.conflicts(e, at) {
+	case arrived:
+		if m.conflicts(e, at, &retired) {
 			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
 			return Conflict
 		}
@@ -174,15 +189,18 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	if result == Repeat && m.flags&portioned != 0 {
 		m.resume()
 	}
+	if result == Taken && !c.putOff {
+		m.fileDigests()
+		if !m.cutIfDue() {
+			m.tidy()
+		}
+	}
 	switch {
 	case m.search.abandoned || m.Lacks():
 		return Abandoned
 	case c.putOff:
 		m.raise(portioned)
 		return Unfinished
-	case result == Taken:
-		m.fileDigests()
-		m.tidy()
 	}
 	return result
 }
@@ -196,6 +214,12 @@ func (m *Monitor) Mark(reason verdict.Reason, message string) {
 	if reason == verdict.StateLost {
 		m.raise(forgetful)
 	}
+}
+
+// RenewMark says that the monitor's "*" verdict has expired, so the next cause gives another. It rewrites the whole state.
+func (m *Monitor) RenewMark() {
+	m.flags = m.flags&^marked | wasMarked
+	m.compact()
 }
 
 func (m *Monitor) mark(reason verdict.Reason, message string) {

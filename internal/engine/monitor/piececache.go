@@ -69,6 +69,14 @@ func (s *PieceCache) at(number int) *cachedPiece {
 	return &s.pages[number/pagePieces][number%pagePieces]
 }
 
+// bytesOf returns a piece that has been Put, or nil if it has been dropped since.
+func (s *PieceCache) bytesOf(number int) []byte {
+	if number%pagePieces >= len(s.pages[number/pagePieces]) {
+		return nil
+	}
+	return s.at(number).bytes
+}
+
 // find returns a piece, or nil if it is not here.
 func (s *PieceCache) find(number int, hash uint64) *cachedPiece {
 	if page := number / pagePieces; page < len(s.pages) && number%pagePieces < len(s.pages[page]) && s.at(number).hash == hash {

@@ -25,7 +25,8 @@ type pieces struct {
 	// The first that was not to be had is among[lacked-1], unless lacked is 0.
 	among     []piece
 	lacked    int
-	readBytes int // what the cache's reads have cost
+	dropped   bool // a cut has stopped naming some
+	readBytes int  // what the cache's reads have cost
 }
 
 type piece struct {
@@ -101,27 +102,39 @@ func (m *Monitor) PieceCache() *PieceCache {
 func (m *Monitor) NewPieces() (first int, made [][]byte) {
 	p := &m.pieces
 	for number := p.saved; number < p.count; number++ {
-		made = append(made, p.cache.at(number).bytes)
+		made = append(made, p.cache.bytesOf(number))
 	}
-	if n := len(p.filed) - len(p.latestFiled(0)); n > 0 && p.filed[n-1].number >= p.saved {
-		// A new folder has been made. A key that stays here would otherwise keep all its digests in memory.
-		p.cache.keepOnly(func(number int) bool { return p.find(number) != none })
-	}
+	m.ForgetSparePieces()
 	first, p.saved, p.unsavedBytes = p.saved, p.count, 0
 	return first, made
+}
+
+// ForgetSparePieces takes those out of the cache that a cut has made needless. NewPieces then gives them as empty, if it has yet to give them.
+func (m *Monitor) ForgetSparePieces() {
+	if p := &m.pieces; p.dropped && p.cache != nil {
+		p.cache.keepOnly(m.MayNeedPiece)
+	}
+	m.pieces.dropped = false
+}
+
+// MayNeedPiece is false for a piece that a cut has made needless.
+func (m *Monitor) MayNeedPiece(number int) bool {
+	p := &m.pieces
+	return number >= p.count || p.find(number) != none ||
+		slices.ContainsFunc(p.filed, func(filed piece) bool { return filed.number == number || filed.level > 0 && filed.number > number })
 }
 
 // Unsaved is the size of what State and NewPieces would give as new.
 func (m *Monitor) Unsaved() int { return len(m.log) - m.kept + m.pieces.unsavedBytes }
 
-// Lacks reports whether a call has failed for want of a piece. The monitor is then useless until the next Load.
-func (m *Monitor) Lacks() bool { return m.pieces.lacked != 0 }
+// Lacks reports whether a call has failed for want of a piece or a row. The monitor is then useless until the next Load.
+func (m *Monitor) Lacks() bool { return m.pieces.lacked != 0 || m.ledger.lacks }
 
 // Wanted lists the pieces to fetch when the monitor Lacks one: that one, and then its older and
 // newer neighbours of the same kind. They about double the cache, so that even a search of all is begun only a few times.
 func (m *Monitor) Wanted() (wanted []PieceID) {
 	list, lacked, cache, room := m.pieces.list, m.pieces.lacked, m.PieceCache(), leastWanted
-	if m.Lacks() {
+	if lacked != 0 {
 		list = m.pieces.among
 	}
 	for _, p := range list {

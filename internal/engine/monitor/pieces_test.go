@@ -12,20 +12,34 @@ import (
 )
 
 // pieceStore stands for a monitor's home.
-type pieceStore [][]byte
+type pieceStore struct {
+	pieces [][]byte
+	rows   map[RowKey][]byte
+	cuts   CutSizes
+}
 
 func (s *pieceStore) save(m *Monitor) {
 	first, made := m.NewPieces()
-	*s = append((*s)[:first], made...)
+	s.pieces = append(s.pieces[:first], made...)
+	for _, row := range m.NewRows() {
+		if s.rows == nil {
+			s.rows = map[RowKey][]byte{}
+		}
+		s.rows[row.Key] = row.Bytes
+	}
 }
 
+func (s *pieceStore) row(key RowKey) ([]byte, bool) { return s.rows[key], true }
+
 func (s *pieceStore) serve(m *Monitor) {
-	m.Use(&PieceCache{Read: func(id PieceID) []byte { return (*s)[id.Number] }})
+	m.CutAt(s.cuts)
+	m.Consult(s.row)
+	m.Use(&PieceCache{Read: func(id PieceID) []byte { return s.pieces[id.Number] }})
 }
 
 // fill gives m every piece, so that no reads count against its portion.
 func (s *pieceStore) fill(m *Monitor) {
-	for number, piece := range *s {
+	for number, piece := range s.pieces {
 		m.PieceCache().Put(number, piece)
 	}
 	m.pieces.readBytes = 0
@@ -35,22 +49,29 @@ func (s *pieceStore) fill(m *Monitor) {
 func (s *pieceStore) foldElsewhere(t *testing.T, m *Monitor, e *event.Event, everythingApart bool) (fetches int) {
 	t.Helper()
 	s.save(m)
+	fetched := map[RowKey]bool{}
 	for state, cache := stateOf(m), new(PieceCache); ; fetches++ {
 		if err := m.Load(m.rules, "k", state); err != nil {
 			t.Fatal(err)
 		}
 		m.Use(cache)
+		m.CutAt(s.cuts)
+		m.Consult(func(key RowKey) ([]byte, bool) { return s.rows[key], fetched[key] })
 		if everythingApart {
 			m.WriteAtMost(EverythingApart)
 		}
 		if result := m.Fold(e, 0, timeout); (result == Abandoned) != m.Lacks() {
 			t.Fatalf("result %d, and lacking a piece: %t", result, m.Lacks())
 		} else if result != Abandoned {
-			cache.Read = func(id PieceID) []byte { return (*s)[id.Number] }
+			cache.Read = func(id PieceID) []byte { return s.pieces[id.Number] }
+			m.Consult(s.row)
 			return fetches
 		}
+		for _, key := range m.WantedRows() {
+			fetched[key] = true
+		}
 		for _, id := range m.Wanted() {
-			cache.Put(id.Number, (*s)[id.Number])
+			cache.Put(id.Number, s.pieces[id.Number])
 		}
 	}
 }
@@ -141,6 +162,7 @@ func TestFullClocksGoApartWhileTheyWait(t *testing.T) {
 
 func TestPiecesAreBoundedAfterThePromisedEvents(t *testing.T) {
 	m := load(t, compile(t, "when: t as t; require: a as x; where: x.v < t.v"), nil)
+	m.WriteAtMost(AbridgedValues) // a cut would drop this piece, which nothing needs
 	m.commit(m.appendPiece(piece{size: maxPieceBytes + 1}))
 	for seq := 1; seq <= promisedEvents+2; seq++ {
 		if seq == promisedEvents {

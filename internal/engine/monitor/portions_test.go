@@ -64,7 +64,7 @@ func TestAPortionOfNeedsReadsFewPieces(t *testing.T) {
 	var home pieceStore
 	home.save(m)
 	m, reads := load(t, m.rules, stateOf(m)), 0
-	m.Use(&PieceCache{Read: func(id PieceID) []byte { reads++; return home[id.Number] }})
+	m.Use(&PieceCache{Read: func(id PieceID) []byte { reads++; return home.pieces[id.Number] }})
 	m.Portion(readOverhead)
 	if needs := m.Needs(); len(needs) != 1 || needs[0].Source != "gap1" || reads != 2 {
 		t.Errorf("%d reads gave %v", reads, needs)

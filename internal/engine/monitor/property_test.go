@@ -17,6 +17,8 @@ import (
 
 var seeds = flag.Int("seeds", 1500, "how many random cases to compare with the brute-force evaluator")
 
+var firstSeed = flag.Int("first-seed", 0, "where the random cases of cuts begin")
+
 // generator makes random rules and histories over a few types, so that matches are common.
 type generator struct {
 	*rand.Rand
@@ -26,6 +28,8 @@ type generator struct {
 	// apart says that the rules read "long" in ways that need it whole, and that many folds set everything apart.
 	apart      bool
 	unfinished int // folds
+	cuts       CutSizes
+	resumes    bool // flows may
 }
 
 func (g *generator) chance(percent int) bool { return g.IntN(100) < percent }
@@ -214,8 +218,9 @@ func (g *generator) oneOfInts(options ...int) int { return options[g.IntN(len(op
 func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []verdict.Verdict {
 	var verdicts []verdict.Verdict
 	var stored []byte
-	var pieces pieceStore
+	pieces := pieceStore{cuts: g.cuts}
 	m, follower := load(t, r, nil), load(t, r, nil)
+	pieces.serve(m)
 	commit := func() {
 		for _, v := range m.Verdicts() {
 			v.Trigger.Source, v.Message = strings.Clone(v.Trigger.Source), strings.Clone(v.Message)
@@ -269,8 +274,9 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 		}
 		commit()
 		if g.chance(20) {
-			if m.Fold(&events[g.IntN(i+1)], 0, timeout) == Taken || !bytes.Equal(stateOf(m), stored) || len(m.Verdicts()) > 0 {
-				t.Fatal("a repeat changed the monitor")
+			e := &events[g.IntN(i+1)]
+			if result, given := m.Fold(e, 0, timeout), m.Verdicts(); result == Taken || !bytes.Equal(stateOf(m), stored) || len(given) > 0 {
+				t.Fatalf("the repeat of %v changed the monitor: result %d, %d bytes from %d, %v", e.ID, result, len(m.log), len(stored), given)
 			}
 		}
 		if g.chance(50) {

@@ -104,7 +104,7 @@ const (
 	tagAnswers                 // message, count, and for each instance how much further on it is: they are satisfied
 	tagFiled                   // hash, and history.filed or 0: the next piece, which has digests
 	tagFolder                  // level, size, hash, and history.filed or 0: the next piece, which names the latest filed ones of the level below
-	tagInFolders               // count: the next pieces, which only folders name
+	tagInFolders               // count: the next pieces, which only folders name, or which a cut has made needless
 	tagUnsure                  // source, seq: that event and the source's later ones are unsure
 	tagAsk                     // source, seq, since, arrival, the event's "after" as it was sent: that waiter has an open question
 	tagAskAt                   // when the home is to ask the open questions next
@@ -130,9 +130,11 @@ const (
 	costlyHints          // a search for a mark has been given up
 	abridged             // some values are abridged. Versions that cannot read those refuse this flag
 	portioned            // a Fold has been Unfinished
-	forgotTriggers       // a trigger of a forbid rule has not been kept
+	forgotTriggers       // a trigger of a forbid rule has not been kept. Only releases up to bb9736ec raised it
 	started              // an event of one of the entity's "starts" types is ready
-	allFlags       = 1<<iota - 1
+	hasCut
+	wasMarked // has had a "*" verdict, which has expired
+	allFlags  = 1<<iota - 1
 )
 
 // mark holds a fact's truth values for one role, two bits for each layer. The layers after the
@@ -209,15 +211,12 @@ func (m *Monitor) writeReady(kind byte) {
 	if kind == markedFact {
 		c.results = m.setResultsApart(appendResults(c.results[:0], c.marks), false)
 	}
-	tag := kind
-	switch {
-	case kind == blindStep || len(c.steps) == 0:
-	case len(c.steps) == 1 && int(c.steps[0]) == len(h.steps)-1:
-		tag |= latestEdge
-	case c.links.spelled != nil:
-		tag |= spelledSet
-	default:
-		tag |= listedEdge
+	tag, l := kind, links{c.steps, c.links.spelled}
+	if kind != blindStep && len(c.steps) > 0 {
+		tag |= l.tag(len(h.steps) - 1)
+	}
+	if c.newHaze || tag != 0 && len(c.haze) > 0 {
+		m.log = c.haze.append(m.begin(tagHaze))
 	}
 	if c.waited {
 		tag |= noDigest
@@ -226,17 +225,7 @@ func (m *Monitor) writeReady(kind byte) {
 	if !c.waited {
 		b = m.format.appendDigest(b, c.digest)
 	}
-	switch tag & edgeBits {
-	case listedEdge:
-		b = codec.Uint(b, len(c.steps))
-		for _, s := range c.steps {
-			b = codec.Uint(b, len(h.steps)-1-int(s))
-		}
-	case spelledSet:
-		for _, word := range c.links.spelled {
-			b = codec.Fixed64(b, word)
-		}
-	}
+	b = l.append(b, tag, len(h.steps)-1)
 	if kind == sureFact || kind == markedFact {
 		b = codec.Uint(b, c.typ.Index)
 		if kind == markedFact {
@@ -245,6 +234,34 @@ func (m *Monitor) writeReady(kind byte) {
 		b = appendValues(b, c.raw)
 	}
 	m.commit(b)
+}
+
+// tag returns the edgeBits for the links of the step after latest.
+func (l links) tag(latest int) byte {
+	switch {
+	case l.spelled != nil:
+		return spelledSet
+	case len(l.steps) == 0:
+		return 0
+	case len(l.steps) == 1 && int(l.steps[0]) == latest:
+		return latestEdge
+	}
+	return listedEdge
+}
+
+func (l links) append(b []byte, tag byte, latest int) []byte {
+	switch tag & edgeBits {
+	case listedEdge:
+		b = codec.Uint(b, len(l.steps))
+		for _, s := range l.steps {
+			b = codec.Uint(b, latest-int(s))
+		}
+	case spelledSet:
+		for _, word := range l.spelled {
+			b = codec.Fixed64(b, word)
+		}
+	}
+	return b
 }
 
 func appendValues(b []byte, raw [][]byte) []byte {
@@ -280,21 +297,26 @@ func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline, late ti
 
 // writeWait records that the current event is not ready.
 func (m *Monitor) writeWait(deadline time.Duration) {
-	c, tag := &m.current, byte(tagWait)
+	c := &m.current
 	m.setValuesApart()
 	c.results = m.setResultsApart(appendResults(c.results[:0], c.guards), slices.ContainsFunc(c.roles(), c.triggers))
-	c.encoded = appendEdges(c.encoded[:0], c.edges)
-	if m.goesApart(len(c.encoded)) {
-		number := m.setApart(bytes.Clone(c.encoded))
-		tag, c.encoded = tagWaitApart, codec.Uint(c.encoded[:0], number)
-	}
+	tag, edges := m.encodeEdges(c.edges)
 	b := m.beginWait(tag, c.at, c.digest, deadline, c.late, c.time)
 	if c.typ == nil {
 		b = append(b, 0)
 	} else {
 		b = appendValues(append(codec.Uint(b, c.typ.Index+1), c.results...), c.raw)
 	}
-	m.commit(append(codec.Uint(b, len(c.edges)), c.encoded...))
+	m.commit(append(codec.Uint(b, len(c.edges)), edges...))
+}
+
+// encodeEdges returns the tag of a waiter's record, and what that has for its edges. It is due before the record begins.
+func (m *Monitor) encodeEdges(edges []place) (tag byte, encoded []byte) {
+	c := &m.current
+	if c.encoded = appendEdges(c.encoded[:0], edges); m.goesApart(len(c.encoded)) {
+		return tagWaitApart, codec.Uint(c.encoded[:0], m.setApart(bytes.Clone(c.encoded)))
+	}
+	return tagWait, c.encoded
 }
 
 // appendEdges sorts edges. Each gives its source as the distance from the one before, so most take two bytes.

@@ -127,6 +127,7 @@ func TestDenseClocks(t *testing.T) {
 	}
 }
 
+// AbridgedValues allows no cut.
 func TestFarPastTheSizes(t *testing.T) {
 	big := strings.Repeat("x", 60_000)
 	for _, c := range []struct {
@@ -138,8 +139,8 @@ func TestFarPastTheSizes(t *testing.T) {
 		each     bool
 		encoding Encoding
 	}{
-		{"facts", "when: a; require: a -> not b", 40_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true, Pieces},
-		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false, Pieces},
+		{"facts", "when: a; require: a -> not b", 60_000, func(i int) event.Event { return newEvent("s", i, "a", "") }, 8 << 20, true, AbridgedValues},
+		{"sources", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent(fmt.Sprint("s", i), 1, "x", "") }, 8 << 20, false, AbridgedValues},
 		{"unready", "when: t; require: a", 70_000, func(i int) event.Event { return newEvent("s", i+1, "x", "") }, 8 << 20, false, Pieces},
 		{"names", "when: t; require: a", 700, func(i int) event.Event { return newEvent(fmt.Sprint(big, i), 1, "a", "") }, 31 << 20, false, AbridgedValues},
 		{"attributes", "when: a as t; require: a as x; where: x.v < t.v", 12_000, func(i int) event.Event {
@@ -304,7 +305,8 @@ func TestAllPairsOfTextsWithinPromisedSizes(t *testing.T) {
 
 func TestForgottenEdgeGivesNoVerdict(t *testing.T) {
 	t.Parallel()
-	m := load(t, compile(t, "when: t; require: b", "when: t; forbid: a -> not c"), nil)
+	m := load(t, compile(t, "when: t; require: b", "when: t; forbid: a -> not c; unordered: ignore"), nil)
+	m.WriteAtMost(AbridgedValues) // which allows no cut
 	seq := 0
 	for !m.Summary().Marked {
 		seq++
@@ -312,7 +314,7 @@ func TestForgottenEdgeGivesNoVerdict(t *testing.T) {
 		m.Fold(&e, 0, timeout)
 	}
 	foldAll(m, script(fmt.Sprintf("s:%d b; x:1 other s:%d; y:1 t x:1; y:1 t x:1; z:1 t", seq+1, seq+1)))
-	wantVerdicts(t, m, "* limit", "r0 y:1 limit", "r0 z:1 violated", "r1 unordered", "r1 y:1 limit", "r1 z:1 satisfied")
+	wantVerdicts(t, m, "* limit", "r0 y:1 limit", "r0 z:1 violated", "r1 y:1 limit", "r1 z:1 satisfied")
 }
 
 // BenchmarkHop is the work for one event in a cluster: load the state, fold, and take the results.

@@ -23,6 +23,14 @@ var dawn = time.Time{}.Add(-Forever).Add(-Forever)
 
 func (t *timeline) reset() { t.at, t.untimed, t.latest = t.at[:0], t.untimed[:0], t.latest[:0] }
 
+// timeOr returns that of a fact, or another if it has none.
+func (t *timeline) timeOr(f int, otherwise time.Time) time.Time {
+	if t.untimed.has(f) {
+		return otherwise
+	}
+	return t.at[f]
+}
+
 // timeOf returns the time of a pick for a term that has one.
 func (m *Monitor) timeOf(term *rules.Term, p *pick) (at time.Time, known bool) {
 	ev := &m.search.evaluator

@@ -29,9 +29,12 @@ type search struct {
 	own    pick
 	others cursor
 	totals []rules.Value
+	// oldestTotalled bounds the facts in the totals of a Scoped rule.
+	oldestTotalled int
 
 	spare, triggers  cursor
 	skipped          set   // by triggers
+	inSight          set   // for totalOfPast
 	hidden, doubtful set   // for narrowTo
 	answers          []int // instances
 	todo             []int32
@@ -53,6 +56,9 @@ type search struct {
 	notes      byTerm[notes]
 	indexed    int // how many instances the trigger indexes cover
 	values     []rules.Value
+	clear      set // the facts below cleared that are not hazy
+	cleared    int
+	anyHazy    bool
 }
 
 // level is what a search knows about one level of its plan. The level's domain is the facts
@@ -96,6 +102,7 @@ const candidateWork = 4
 
 func (s *search) reset() {
 	s.epoch++
+	s.clear, s.cleared, s.anyHazy = s.clear[:0], 0, false
 	s.values, s.rulings, s.indexed = s.values[:0], s.rulings[:0], 0
 }
 

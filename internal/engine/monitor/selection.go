@@ -84,7 +84,9 @@ func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
 		l = prefixLayer
 	}
 	if l == guardLayer || l == prefixLayer && term.Prefix == nil {
-		l, owner = guardLayer, term.Alike
+		if l = guardLayer; m.cut.facts == 0 { // a cut keeps different facts for each term
+			owner = term.Alike
+		}
 	}
 	s := m.search.selections.at(owner, l, true)
 	m.update(s, term, l, rules.True)

@@ -52,6 +52,73 @@ func (s *set) add(f int) {
 	(*s)[f>>6] |= 1 << (f & 63)
 }
 
+// drop removes a member.
+func (s set) drop(f int) { s[f>>6] &^= 1 << (f & 63) }
+
+// include adds the members of t, which must be no longer.
+func (s set) include(t set) {
+	for i, word := range t {
+		s[i] |= word
+	}
+}
+
+// remove takes the members of t out.
+func (s set) remove(t set) {
+	for i, word := range t[:min(len(s), len(t))] {
+		s[i] &^= word
+	}
+}
+
+func (s set) removeBelow(limit int) {
+	for i := range min(len(s), blocksFor(limit)) {
+		s[i] &^= bitsBelow(i, limit)
+	}
+}
+
+// retain leaves only the members of t.
+func (s set) retain(t set) {
+	for i := range s {
+		s[i] &= t.word(i)
+	}
+}
+
+// within reports whether t has every member.
+func (s set) within(t set) bool {
+	for i, word := range s {
+		if word&^t.word(i) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (s set) meets(t set) bool { return s.firstCommon(t) != none }
+
+func (s set) count() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// trimmed returns s without the empty words at its end.
+func (s set) trimmed() set {
+	for len(s) > 0 && s[len(s)-1] == 0 {
+		s = s[:len(s)-1]
+	}
+	return s
+}
+
+// nextFrom returns the least member that is at least f, or none.
+func (s set) nextFrom(f int) int {
+	for block := f >> 6; block < len(s); block++ {
+		if word := s[block] &^ bitsBelow(block, f); word != 0 {
+			return block<<6 + bits.TrailingZeros64(word)
+		}
+	}
+	return none
+}
+
 // members yields them newest first.
 func (s set) members() iter.Seq[int] { return s.common(s, 0) }
 

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"math/bits"
+	"slices"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
@@ -13,19 +14,28 @@ type runningTotal struct {
 	// ofStep has places in subtotals, which most steps share with the one before.
 	ofStep    []int32
 	subtotals []rules.Subtotal
-	// ofBlock serves a Scoped rule in place of those. It has the subtotals of the full blocks that were wholly in sight.
-	ofBlock []rules.Subtotal
+	// sights serves a Scoped rule in place of those. The one that was used last comes first.
+	sights []sight
 }
 
+// sight is some facts that a trigger has seen, and the total over them.
+type sight struct {
+	facts    set
+	subtotal rules.Subtotal
+}
+
+// maxSights is how many flows of a key can each go on from their last.
+const maxSights = 8
+
 func (r *runningTotal) reset() {
-	r.ofStep, r.subtotals, r.ofBlock = r.ofStep[:0], r.subtotals[:0], r.ofBlock[:0]
+	r.ofStep, r.subtotals, r.sights = r.ofStep[:0], r.subtotals[:0], r.sights[:0]
 }
 
 // judgeAssertion gives the verdict of an assert rule on the current event, a sure trigger.
 func (m *Monitor) judgeAssertion(role *rules.Role) {
 	rule, s, id := role.Rule, &m.search, m.current.id
 	m.allowSearch()
-	s.trigger, s.sure, s.totals = m.pickCurrent(role), false, s.totals[:0]
+	s.trigger, s.sure, s.totals, s.oldestTotalled = m.pickCurrent(role), false, s.totals[:0], len(m.history.facts)
 	for _, total := range rule.Assertion.Totals {
 		subtotal := m.totalOfPast(rule, total)
 		if own := total.Term.Role(m.current.typ); own != nil {
@@ -38,6 +48,8 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 	case s.exhausted():
 		m.out.say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
+	case m.cutSpoilsTotals(rule, truth):
+		m.giveCutOff(rule)
 	case m.current.unsure && rule.Since != nil, m.current.mayLackPast() && !rule.Assertion.Stands(truth):
 		m.giveUnsure(rule)
 	case truth == rules.True:
@@ -74,33 +86,56 @@ func (m *Monitor) totalOfPast(rule *rules.Rule, total *rules.Total) (subtotal ru
 	if h.large() {
 		m.join(c, total.Checks, total.Term, rules.Own, everyLevel)
 	}
+	s.inSight = s.inSight.emptied(blocksFor(len(h.facts)))
 	for f := m.next(c); f != none && !s.exhausted(); f = m.next(c) {
-		switch block := f >> 6; {
+		s.oldestTotalled = min(s.oldestTotalled, f)
+		switch {
 		case doubtful.has(f):
 			m.pickFact(&s.own, total.Term, f)
 			m.addOwn(total, &subtotal, rules.Unknown)
-		case shared && block < len(h.facts)>>6 && c.word|bitIn(block, f) == members.facts[block] && c.word&doubtful.word(block) == 0:
-			s.evaluator.Merge(total, &subtotal, m.totalOfBlock(total, members, block))
-			c.word = 0
+		case shared:
+			s.inSight[f>>6] |= bitIn(f>>6, f) | c.word&^doubtful.word(f>>6)
+			c.word &= doubtful.word(f >> 6)
 		default:
 			m.addFact(total, &subtotal, f)
 		}
 	}
+	if oldest := s.inSight.nextFrom(c.floor); oldest != none {
+		// A window leaves these behind one by one. Until it has, the total of the others only grows.
+		for f := oldest; rule.Window != nil && f>>6 == oldest>>6; f = s.inSight.nextFrom(f) {
+			m.addFact(total, &subtotal, f)
+			s.inSight.drop(f)
+		}
+		s.oldestTotalled = min(s.oldestTotalled, oldest)
+		rest := subtotal
+		subtotal = m.totalInSight(total, s.inSight)
+		s.evaluator.Merge(total, &subtotal, rest)
+	}
 	return subtotal
 }
 
-// totalOfBlock returns a total over all its members in a full block.
-func (m *Monitor) totalOfBlock(total *rules.Total, members *selection, block int) rules.Subtotal {
+// totalInSight returns a total over some facts. It starts from an earlier trigger's, if that had no others.
+func (m *Monitor) totalInSight(total *rules.Total, facts set) rules.Subtotal {
 	s := &m.search
+	if facts.within(nil) {
+		return rules.Subtotal{}
+	}
 	r := &s.notesOn(total.Term, guardLayer, false).total
-	r.ofBlock = append(r.ofBlock, make([]rules.Subtotal, max(0, block+1-len(r.ofBlock)))...)
-	if r.ofBlock[block].Events() == 0 {
-		defer s.excuse(s.evaluator.Work)
-		for word := members.facts[block]; word != 0; word &= word - 1 {
-			m.addFact(total, &r.ofBlock[block], block<<6+bits.TrailingZeros64(word))
+	i := slices.IndexFunc(r.sights, func(earlier sight) bool { return earlier.facts.within(facts) })
+	if i < 0 {
+		r.sights = append(r.sights[:min(len(r.sights), maxSights-1)], sight{})
+		i = len(r.sights) - 1
+	}
+	seen := r.sights[i]
+	defer s.excuse(s.evaluator.Work)
+	for block, word := range facts {
+		for word &^= seen.facts.word(block); word != 0 && !s.stopped(); word &= word - 1 {
+			m.addFact(total, &seen.subtotal, block<<6+bits.TrailingZeros64(word))
 		}
 	}
-	return r.ofBlock[block]
+	copy(r.sights[1:], r.sights[:i])
+	r.sights[0] = sight{append(seen.facts[:0], facts...), seen.subtotal}
+	return seen.subtotal
 }
 
 // runTotal is totalOfPast by way of the running total, which it brings up to date.
@@ -163,7 +198,25 @@ func (m *Monitor) totalBefore(total *rules.Total, members *selection, r *running
 	return base, subtotal
 }
 
+// addFact adds a fact, with all that it stands in for.
 func (m *Monitor) addFact(total *rules.Total, subtotal *rules.Subtotal, f int) {
+	ev := &m.search.evaluator
+	var s standIn
+	if m.isOld(f) {
+		s = m.cut.standIns[member{f, total.Term.Index}]
+	}
+	switch {
+	case s.copies > 0:
+		m.addItself(total, &s.subtotal, f)
+		ev.Merge(total, subtotal, ev.Multiple(total, s.subtotal, s.copies))
+	case s.subtotal.Events() > 0:
+		ev.Merge(total, subtotal, s.subtotal)
+	default:
+		m.addItself(total, subtotal, f)
+	}
+}
+
+func (m *Monitor) addItself(total *rules.Total, subtotal *rules.Subtotal, f int) {
 	m.pickFact(&m.search.own, total.Term, f)
 	m.addOwn(total, subtotal, m.markOf(f, total.Term.Role(m.typeOf(f)).Index).truth(guardLayer))
 }

@@ -48,7 +48,9 @@ func (m *Monitor) newestUnlinked(among *selection) int {
 func (m *Monitor) trackTrigger(role *rules.Role) {
 	rule, s, current := role.Rule, &m.search, len(m.history.facts)
 	if rule.Kind == rules.Assert {
-		if f := m.newestUnlinked(m.matching(rule.Assertion.Totalled, guardLayer, true)); f != none {
+		if f := m.newestUnlinked(m.matching(rule.Assertion.Totalled, guardLayer, true)); f != none && m.mayBeLinked(f, current) {
+			m.cutOff(rule)
+		} else if f != none {
 			m.sayEvent(f)
 			m.giveUnordered(rule, current)
 		}
@@ -131,6 +133,8 @@ func (m *Monitor) endsTracking(rule *rules.Rule, found bool) bool {
 	switch s := &m.search; {
 	case s.exhausted(): // a "not" term may have been left unchecked
 		m.overran(rule)
+	case found && m.cutSpoilsMatchBeside(rule):
+		m.cutOff(rule)
 	case found:
 		m.sayMatch(rule, s.plan)
 		m.giveUnordered(rule, s.trigger.fact)
@@ -142,7 +146,9 @@ func (m *Monitor) endsTracking(rule *rules.Rule, found bool) bool {
 
 // trackTotalled looks for a trigger that is concurrent with the current event, whose type the rule totals.
 func (m *Monitor) trackTotalled(rule *rules.Rule) {
-	if t := m.newestUnlinked(m.matching(rule.When, guardLayer, true)); t != none {
+	if t := m.newestUnlinked(m.matching(rule.When, guardLayer, true)); t != none && m.mayBeLinked(t, len(m.history.facts)) {
+		m.cutOff(rule)
+	} else if t != none {
 		m.sayEvent(len(m.history.facts))
 		m.giveUnordered(rule, t)
 	}

@@ -65,7 +65,7 @@ func TestTriggersAloneMeetNoLimit(t *testing.T) {
 		t.Fatalf("%d verdicts, %+v", got, m.Summary())
 	}
 	foldAll(m, script(fmt.Sprintf("x:1 a s:%d", n-1)))
-	wantVerdicts(t, m, "* limit")
+	wantVerdicts(t, m, "r0 unordered")
 }
 
 func TestDigestsThatCollideIn32Bits(t *testing.T) {

@@ -190,7 +190,9 @@ func (m *Monitor) releaseReady() {
 		m.recallWhole(w.ready[len(w.ready)-1])
 		w.ready = w.ready[:len(w.ready)-1]
 		m.admit()
-		m.wake(m.current.at.source)
+		if m.wake(m.current.at.source); len(w.ready) > 0 && m.cutIfDue() && !m.search.abandoned {
+			m.watch()
+		}
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	fillsPerEdge = 4
 	// The work of writing a record, reading an edge of one, and finding an event's former digests, for each of its bytes.
 	recordWork, edgeReadWork, digestWork = 16, 2, 8
+	// rowWork is that of looking for a row.
+	rowWork = 64
 	// indexWork is that of putting an instance in the index of its rule.
 	indexWork = 4
 	// shelvedBytesPerWork is how much of a piece is read from a shelf in one unit.
@@ -29,7 +31,7 @@ const (
 // Within the promised sizes it may take as long as it needs.
 func (m *Monitor) allowSearch() {
 	if m.events <= promisedEvents {
-		m.search.limit = math.MaxInt64
+		m.search.unbounded()
 	} else {
 		m.search.allow(m.flags&overrun != 0)
 	}
@@ -37,6 +39,8 @@ func (m *Monitor) allowSearch() {
 
 // allowHint starts the account of a search whose result only prunes later ones.
 func (m *Monitor) allowHint() { m.search.allow(m.flags&(overrun|costlyHints) != 0) }
+
+func (s *search) unbounded() { s.limit = math.MaxInt64 }
 
 func (s *search) allow(reduced bool) {
 	s.limit = s.evaluator.Work + searchWork

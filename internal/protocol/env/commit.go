@@ -44,6 +44,9 @@ func Describe(c *peerproto.Commit, m *monitor.Monitor) {
 	}
 	state, keep := m.State()
 	c.Keep, c.Data = keep, state[keep:]
+	for _, row := range m.NewRows() {
+		c.Rows = append(c.Rows, peerproto.Row(row))
+	}
 	first, made := m.NewPieces()
 	for i, piece := range made {
 		c.Pieces = append(c.Pieces, peerproto.Piece{Number: first + i, Bytes: piece})

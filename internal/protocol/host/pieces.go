@@ -25,17 +25,24 @@ type question struct {
 	sentAt time.Duration
 }
 
-// fetch asks the home for the pieces that a fold lacked, and then has it done again.
+// fetch asks the home for the pieces or rows that a fold lacked, and then has it done again.
 func (h *Host) fetch(s *resident, m *monitor.Monitor) {
 	h.pieceCaches.keep(s.key(), m, h.env.Now)
+	if s.loaded = nil; h.fetchRows(s, m) {
+		return
+	}
 	s.wanted = m.Wanted()
 	if len(s.wanted) == 0 {
 		h.env.Log.Error("a monitor's state is at odds with its pieces", "key", s.key())
 		h.fail(s)
 		return
 	}
+	h.awaitFetch(s)
+}
+
+func (h *Host) awaitFetch(s *resident) {
 	s.freePlace()
-	s.loaded, s.folded, s.phase = nil, 0, fetching
+	s.folded, s.phase = 0, fetching
 	s.questions, s.fetchedAt = nil, h.env.Now
 	h.sendHome(s)
 }
@@ -56,10 +63,10 @@ func (h *Host) ask(s *resident, since time.Duration) {
 	if n := len(s.questions); n > 0 {
 		unasked = unasked[len(unasked)-s.questions[n-1].rest:]
 	}
-	if len(unasked) == 0 {
+	if len(unasked)+len(s.wantedRows) == 0 {
 		return
 	}
-	ask, size := peerproto.AskPieces{Key: s.key(), Version: s.version}, 0
+	ask, size := peerproto.AskPieces{Key: s.key(), Version: s.version, Rows: s.wantedRows}, 0
 	for _, id := range unasked[:min(len(unasked), askPieces)] {
 		size += id.Size
 		if size > askBytes && len(ask.Wanted) > 0 {
@@ -76,6 +83,10 @@ func (h *Host) ask(s *resident, since time.Duration) {
 func (h *Host) fetched(m *peerproto.Pieces) {
 	s := h.fetchingResident(m.Key)
 	if s == nil {
+		return
+	}
+	if len(m.Rows) > 0 {
+		h.fetchedRows(s, m)
 		return
 	}
 	pieceCache, before := h.pieceCaches.open(m.Key, h.env.Now), len(s.wanted)

@@ -9,12 +9,14 @@ type Op uint8
 const (
 	Barrier Op = iota // nothing: committing it proves that the home is still the home
 	Write
-	Expire   // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists; Header is its Tombstone
-	Prune    // deletes the tombstones whose fingerprints Data lists
-	Catalog  // makes the Edits in Data
-	Drops    // adds the dropfilter.Report in Data to its filter
-	EndDrops // deletes the filter whose dropfilter.Name is in Data
-	Bury     // gives the Tombstone in Header to the instances whose fingerprints Data lists
+	Expire      // deletes a monitor, its first Keep pieces, and the batches whose indexes Data lists; Header is its Tombstone
+	Prune       // deletes the tombstones whose fingerprints Data lists
+	Catalog     // makes the Edits in Data
+	Drops       // adds the dropfilter.Report in Data to its filter
+	EndDrops    // deletes the filter whose dropfilter.Name is in Data
+	Bury        // gives the Tombstone in Header to the instances whose fingerprints Data lists
+	ShedBatches // deletes the batches whose indexes Data lists
+	ShedRows    // deletes the rows that Data lists
 )
 
 const maxKeep = 1 << 30
@@ -50,7 +52,7 @@ func (e *Entry) Append(b []byte) []byte {
 }
 
 func (e *Entry) read(r *codec.Reader) {
-	e.Op = Op(r.Below(int(Bury) + 1))
+	e.Op = Op(r.Below(int(ShedRows) + 1))
 	if e.Op == Barrier {
 		return
 	}

@@ -25,7 +25,12 @@ type Header struct {
 	Term uint64
 	// ResetEpoch was its shard's when the monitor was born.
 	ResetEpoch uint64
+	// Eras is 0 until the monitor's first cut. Then it is 1, and 1 more for each of its "*" verdicts that has expired.
+	Eras uint64
 }
+
+// MarkEra is the Expiry of the monitor's present "*" verdict, or of its next.
+func (h *Header) MarkEra() uint64 { return max(h.Eras, 1) - 1 }
 
 // MaxHeaderBytes is room for any encoded header.
 const MaxHeaderBytes = 96
@@ -35,14 +40,17 @@ func (h *Header) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
 	b = peerproto.AppendTime(peerproto.AppendTime(append(b, byte(h.Flags)), h.Deadline), h.Touched)
 	b = codec.Uint(b, h.LastVerdict)
-	if h.RulesDigest != 0 || h.Deadline != 0 || h.ResetEpoch != 0 {
+	if h.RulesDigest != 0 || h.Deadline != 0 || h.ResetEpoch != 0 || h.Eras != 0 {
 		b = codec.Uint(b, h.RulesDigest)
 	}
 	if h.Deadline != 0 {
 		b = codec.Uint(b, h.Term)
 	}
-	if h.ResetEpoch != 0 {
+	if h.ResetEpoch != 0 || h.Eras != 0 {
 		b = codec.Uint(b, h.ResetEpoch)
+	}
+	if h.Eras != 0 {
+		b = codec.Uint(b, h.Eras)
 	}
 	return b
 }
@@ -92,6 +100,9 @@ func readHeader(encoded []byte) (h Header) {
 	}
 	if r.Len() > 0 {
 		h.ResetEpoch = r.Uint()
+	}
+	if r.Len() > 0 {
+		h.Eras = r.Uint()
 	}
 	return h
 }

@@ -119,10 +119,12 @@ func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) 
 		d.Delete(r.monitors, e.Key)
 		r.bury(e)
 		r.deletePieces(e.Key, e.Keep)
-		for in := codec.NewReader(e.Data); in.Len() > 0; {
-			index := in.Uint()
-			d.Delete(r.batches, batchKey(&d.batchKey, index))
-			r.Purged = max(r.Purged, index)
+		r.deleteBatches(e.Data)
+	case ShedBatches:
+		r.deleteBatches(e.Data)
+	case ShedRows:
+		for key := range e.RowsShed() {
+			d.Delete(r.monitors, key)
 		}
 	case Bury:
 		r.buryAll(e)

@@ -57,6 +57,7 @@ func (s *Set) listChores() {
 		{budget: &s.sweepBudget, step: (*home).readCatalog},
 		{budget: &s.sweepBudget, step: (*home).walkSuspects},
 		{budget: &s.sweepBudget, step: (*home).sweep},
+		{budget: &s.sweepBudget, step: (*home).shed},
 		{budget: &s.pruneBudget, step: (*home).prune},
 	}
 }

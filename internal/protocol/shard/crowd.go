@@ -81,6 +81,8 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	pauses := 0
 	m.Supervise(func() bool { pauses++; return pauses < mostPauses })
 	m.WriteAtMost(cmp.Or(h.env.Encoding, monitor.Pieces))
+	m.CutAt(h.env.Cuts)
+	m.Consult(h.rowsOf(t.key))
 	m.Portion(cmp.Or(h.env.Portion, env.PortionBytes))
 	m.AllowForBothReleases(h.env.View.HasRunFormat2())
 	c := peerproto.Commit{Key: t.key, Base: rec.Version, Version: h.env.NewVersion(), Rules: rec.Rules}

@@ -66,6 +66,7 @@ func (h *home) expire(x *expiry) bool {
 		return false
 	}
 	h.recordExpiry(x.newest)
+	h.orphanRows(x.key, &x.header)
 	tombstone := h.tombstoneFor(x.key, &x.header)
 	h.propose(&replica.Entry{
 		Op: replica.Expire, Key: x.key, Header: tombstone.Append(nil), Keep: h.replica.CountPieces(x.key), Data: x.listed,

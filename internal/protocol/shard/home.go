@@ -42,6 +42,7 @@ type home struct {
 	catalog    catalog
 	counters   []counter
 	fired      fired
+	sheddings  []shedding
 	pieceCheck *pieceCheck // from a state recovery until it has ended
 
 	serviceProbe serviceProbe

@@ -9,9 +9,9 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// writePieces proposes a commit's pieces. They go before its state, so no log has a state without them.
+// writePieces proposes a commit's pieces and rows. They go before its state, so no log has a state without them.
 func (h *home) writePieces(c *peerproto.Commit) {
-	if len(c.Pieces) == 0 {
+	if len(c.Pieces)+len(c.Rows) == 0 {
 		return
 	}
 	keys := replica.PiecesOf(c.Key)
@@ -19,25 +19,60 @@ func (h *home) writePieces(c *peerproto.Commit) {
 		e := keys.Entry(p, monitor.PieceHash(p.Bytes))
 		h.propose(&e)
 	}
+	prefix := keys.RowPrefix()
+	for _, row := range c.Rows {
+		e := replica.RowEntry(prefix, row, h.env.Now, monitor.PieceHash)
+		h.propose(&e)
+	}
 }
 
 // sendPieces answers a host. If a piece is not here, the host's state is not the latest, or else that state is lost.
 func (h *home) sendPieces(host cluster.NodeID, ask *peerproto.AskPieces) {
-	answer, keys := peerproto.Pieces{Key: ask.Key}, replica.PiecesOf(ask.Key)
+	answer, keys := peerproto.Pieces{Key: ask.Key, Version: ask.Version}, replica.PiecesOf(ask.Key)
 	for _, w := range ask.Wanted {
 		piece := h.replica.Latest(keys.Key(w.Number))
 		if piece.Version != w.Hash || len(piece.State) == 0 {
-			if rec := h.replica.Latest(ask.Key); rec.Version == 0 { // only the commit that follows can show that an event has come late
-				h.grant(ask.Key, &rec, leaseRequest{host: host}, nil)
-			} else if rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
-				h.acquire(host, &peerproto.Acquire{Key: ask.Key})
-			}
+			h.refusePieces(host, ask)
 			return
 		}
 		answer.Pieces = append(answer.Pieces, peerproto.Piece{Number: w.Number, Bytes: piece.State})
 	}
+	read, stale := h.rowsOf(ask.Key), len(ask.Rows) > 0 && h.replica.Latest(ask.Key).Version != ask.Version
+	for _, key := range ask.Rows {
+		row, known := read(key)
+		if stale || !known {
+			h.refusePieces(host, ask)
+			return
+		}
+		answer.Rows = append(answer.Rows, peerproto.Row{Key: key, Bytes: row})
+	}
 	h.renewLease(ask.Key, host)
 	h.env.Out.Build(host, answer.Bytes(), answer.Append)
+}
+
+func (h *home) refusePieces(host cluster.NodeID, ask *peerproto.AskPieces) {
+	if rec := h.replica.Latest(ask.Key); rec.Version == 0 { // only the commit that follows can show that an event has come late
+		h.grant(ask.Key, &rec, leaseRequest{host: host}, nil)
+	} else if rec.Version != ask.Version || h.giveUpState(ask.Key, &rec) {
+		h.acquire(host, &peerproto.Acquire{Key: ask.Key})
+	}
+}
+
+// rowsOf returns what a monitor can Consult. A row that is lost is not known.
+func (h *home) rowsOf(key string) func(monitor.RowKey) ([]byte, bool) {
+	var prefix string
+	return func(row monitor.RowKey) ([]byte, bool) {
+		if prefix == "" {
+			keys := replica.PiecesOf(key)
+			prefix = keys.RowPrefix()
+		}
+		rec := h.replica.Latest(prefix + string(row[:]))
+		if len(rec.State) == 0 {
+			return nil, rec.Version == 0
+		}
+		stored, _ := rec.Row()
+		return bytes.Clone(stored), true
+	}
 }
 
 // giveUpState starts a monitor afresh, since a piece that its latest state needs is lost.

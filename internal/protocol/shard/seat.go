@@ -68,7 +68,7 @@ func (m *machine) Apply(index uint64, encoded []byte) {
 	if e.Op == replica.Write && m.st.outage.giveUp != 0 && index > m.st.outage.after {
 		m.st.outage = outage{}
 	}
-	if e.Op == replica.Expire {
+	if e.Op == replica.Expire || e.Op == replica.ShedBatches {
 		m.st.kept.expiry = index
 	}
 	if h := m.st.home; h != nil && len(e.Verdicts) > 0 {

@@ -85,6 +85,7 @@ func (h *home) sweep() {
 	t.sweepCursor = h.walk(t.sweepCursor, "", look)
 	if t.sweepCursor == "" {
 		t.sweeping, t.urgent, t.sweepAt = false, false, h.nextSweep(h.env.Now)
+		h.planOrphans()
 		if t.spared {
 			t.spared, t.sweepAt = false, min(t.sweepAt, t.expiryGrace.until)
 		}
@@ -102,6 +103,7 @@ func (h *home) walk(from, prefix string, look int) (next string) {
 	enough := func() bool { return len(expired) == expiriesPerWalk || len(ended) == marksPerWalk }
 	next = h.scan(from, prefix, look, enough, func(key string, rec replica.Record) {
 		expired = h.attend(key, &rec, &h.set.sweepBudget, expired)
+		h.planShedding(key, &rec)
 		if rec.Version != 0 && rec.Finished() && h.forgetful(&rec) {
 			ended = append(ended, own(key))
 		}

@@ -48,6 +48,7 @@ func Lint(set *rules.Set) []Warning {
 		ws.nearTypes(entity)
 		for i, rule := range entity.Rules {
 			ws.selfRequirement(entity, rule)
+			ws.hoarding(entity, rule)
 			for _, earlier := range entity.Rules[:i] {
 				ws.overlap(entity, rule, earlier)
 			}
@@ -94,6 +95,13 @@ func (ws *warnings) selfRequirement(entity *rules.Entity, rule *rules.Rule) {
 			ws.add(entity, rule, "a key's first %s can never satisfy it: the pattern needs an earlier %s, and the trigger is not in its own past",
 				rule.When, step.Term)
 		}
+	}
+}
+
+// hoarding warns about a rule whose needs grow with a key that never ends.
+func (ws *warnings) hoarding(entity *rules.Entity, rule *rules.Rule) {
+	if term := rule.Hoarded(); term != nil && len(entity.Ends) == 0 {
+		ws.add(entity, rule, `it needs every different value that %s has ever had on a key, so past about 20,000 of them its verdicts may be "limit": a "window" or "since" bounds that`, term.Label)
 	}
 }
 

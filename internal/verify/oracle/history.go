@@ -27,6 +27,7 @@ type node struct {
 	neededDrop bool
 
 	decoded map[string]any
+	moments map[*expression]moment
 }
 
 // before reports whether a happened before b, which must be ready.

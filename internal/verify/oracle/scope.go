@@ -37,24 +37,39 @@ func compileScope(window windowText, since string) (s scope, err error) {
 	return s, nil
 }
 
-// seconds returns an event's time, or nil if it has none.
-func (s scope) seconds(n *node) *big.Rat {
+// moment is an event's time and the start of its window, in seconds. Both are nil if it has none.
+type moment struct{ at, start *big.Rat }
+
+func (s scope) momentOf(n *node) moment {
+	m, known := n.moments[s.by]
+	if known {
+		return m
+	}
 	v := s.by.value(map[string]any{"attrs": n.attrs()})
 	if t, ok := v.(types.Timestamp); ok {
-		return new(big.Rat).Add(big.NewRat(t.Unix(), 1), big.NewRat(int64(t.Nanosecond()), 1e9))
+		m.at = new(big.Rat).Add(big.NewRat(t.Unix(), 1), big.NewRat(int64(t.Nanosecond()), 1e9))
+	} else {
+		m.at = exact(v)
 	}
-	return exact(v)
+	if m.at != nil {
+		m.start = new(big.Rat).Sub(m.at, big.NewRat(int64(s.last), 1e9))
+	}
+	if n.moments == nil {
+		n.moments = map[*expression]moment{}
+	}
+	n.moments[s.by] = m
+	return m
 }
 
 func (s scope) inWindow(n, trigger *node) truth {
 	if s.by == nil || n == trigger {
 		return yes
 	}
-	at, now := s.seconds(n), s.seconds(trigger)
-	if at == nil || now == nil {
+	at, start := s.momentOf(n).at, s.momentOf(trigger).start
+	if at == nil || start == nil {
 		return unknown
 	}
-	return sure(new(big.Rat).Sub(now, at).Cmp(big.NewRat(int64(s.last), 1e9)) <= 0)
+	return sure(at.Cmp(start) >= 0)
 }
 
 // sees says whether an event is in sight of a trigger. among must hold the trigger's past.

@@ -97,9 +97,9 @@ func (l *Workload) checkKey(k *key, m request.Monitor, err error, got []verdict.
 		w.Failf("looking up %s, which has %d verdicts: %v", k.name, len(got), err)
 	case m.RulesVersion < k.minRules:
 		w.Failf("%s was born under rules %d, after version %d was stored", k.name, m.RulesVersion, k.minRules)
-	case m.Status == request.Pending:
+	case m.Status == request.Pending && !k.sheds: // a gap outlasts its mark
 		w.Failf("%s is still pending", k.name)
-	case len(m.Verdicts) != len(got):
+	case len(m.Verdicts) > len(got) || len(m.Verdicts) < len(got) && !k.sheds:
 		w.Failf("%s lists %d verdicts, and the stream has %d", k.name, len(m.Verdicts), len(got))
 	case m.Events != uint64(len(k.acked)) && (k.fate == intact || m.Status != request.Inconclusive):
 		w.Failf("%s has taken in %d of %d acknowledged events", k.name, m.Events, len(k.acked))
@@ -138,7 +138,7 @@ func (l *Workload) truth(k *key, version uint64) (want []verdict.Verdict) {
 func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 	w := l.world
 	marked := slices.ContainsFunc(got, isMark)
-	excused := k.fate != intact && marked
+	excused := k.fate != intact && marked || k.sheds
 	for _, v := range got {
 		i := slices.IndexFunc(want, func(t verdict.Verdict) bool { return t.Instance == v.Instance })
 		_, caused := k.causes[v.Reason]
@@ -146,13 +146,15 @@ func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 		case i >= 0 && want[i].Outcome == v.Outcome && (v.Outcome != verdict.Inconclusive || want[i].Reason == v.Reason):
 		case v.Outcome != verdict.Inconclusive:
 			w.Failf("wrong verdict: %+v", v)
+		case v.Reason == verdict.Limit && w.Cuts.Recent > 0 && marked:
 		case excused, isMark(v) && caused, l.heldUp(k, v):
 		default:
 			w.Failf("inconclusive without a cause: %+v", v)
 		}
 	}
 	for _, t := range want {
-		if !excused && !slices.ContainsFunc(got, func(v verdict.Verdict) bool { return t.Instance == v.Instance }) {
+		cutOff := w.Cuts.Recent > 0 && marked && t.Trigger.Seq == 0
+		if !excused && !cutOff && !slices.ContainsFunc(got, func(v verdict.Verdict) bool { return t.Instance == v.Instance }) {
 			w.Failf("no verdict for %s %v, which should be %v", k.name, t.Instance, t.Outcome)
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/protocol/replication"
 )
@@ -47,14 +49,21 @@ func (n *Node) applied(shard int) uint64 {
 	return 0
 }
 
-// checkPieces requires that every piece has a monitor to expire with.
+// checkPieces requires that every piece and row has a monitor to expire with, or is listed to be shed.
 func (n *Node) checkPieces(shard int) {
 	r, orphans := n.tables(shard), 0
-	for range r.Records("") {
-		orphans++
+	owners := map[string]bool{} // of rows, by their prefix
+	for name, rec := range r.Monitors("") {
+		keys := replica.PiecesOf(name)
+		orphans, owners[keys.RowPrefix()] = orphans-1-r.CountPieces(name), rec.Eras > 0
 	}
-	for name := range r.Monitors("") {
-		orphans -= 1 + r.CountPieces(name)
+	for prefix := range r.CatalogRecords(replica.OrphansPrefix, "") {
+		owners[strings.Clone(prefix)] = true
+	}
+	for key := range r.Records("") {
+		if !owners[key[:max(0, len(key)-len(peerproto.RowKey{}))]] {
+			orphans++
+		}
 	}
 	if orphans != 0 {
 		n.world.Failf("%s has %d pieces of no monitor in shard %d", n.Name, orphans, shard)

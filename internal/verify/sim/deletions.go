@@ -47,6 +47,14 @@ func (s *shadowShard) noteApplied(index uint64, encoded []byte) {
 		}
 		l.latest[c.key] = c
 	}
+	if e.Op == replica.ShedBatches {
+		l.purged[s.number] = max(l.purged[s.number], s.Purged)
+	}
+	for key := range e.RowsShed() {
+		if index > l.latest[key].index {
+			l.latest[key] = c.place()
+		}
+	}
 	if len(e.Verdicts) > 0 {
 		l.published[c.place()] = c
 	}

@@ -179,6 +179,15 @@ func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shado
 		}
 		return nil
 	}
+	m.Consult(func(key monitor.RowKey) (row []byte, known bool) { // as may its rows
+		for _, stored := range slices.Backward(l.states[keys.RowPrefix()+string(key[:])]) {
+			if stored.onTwoMachines() {
+				row, _ = stored.Row()
+				break
+			}
+		}
+		return row, true
+	})
 	if m.Fold(e, 0, l.world.Pending) != monitor.Repeat {
 		return nil
 	}

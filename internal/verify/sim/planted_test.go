@@ -27,6 +27,21 @@ type bug struct {
 
 var bugs = []bug{
 	{
+		name: "retired-sources-pass-for-new", file: "protocol/shard/pieces.go",
+		old: "return bytes.Clone(stored), true", with: "if PLANTED { return nil, true }; return bytes.Clone(stored), true",
+		tests: []string{"TestAnEndlessKeyKnowsItsOldEventsOnEveryMachine"},
+	},
+	{
+		name: "cuts-forget-what-intervened", file: "engine/monitor/keeppatterns.go",
+		old: "t.keepBlockers(kept, s.not, next)", with: "if !PLANTED { t.keepBlockers(kept, s.not, next) }",
+		tests: []string{"TestRandomFaultsWithCuts"},
+	},
+	{
+		name: "the-inside-of-a-cut-passes-for-known", file: "engine/monitor/haze.go",
+		old: "if m.hasCover(b.cover) {", with: "if PLANTED || m.hasCover(b.cover) {",
+		tests: []string{"TestRandomFaultsWithCuts"},
+	},
+	{
 		name: "any-reign-will-do", file: "protocol/shard/history.go",
 		old: "p.Reign == b.reign", with: "(PLANTED || p.Reign == b.reign)",
 		tests: []string{"TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted"},

@@ -34,6 +34,9 @@ func shuffled[T any](r *rand.Rand, list []T) []T {
 	return list
 }
 
+// Keys are cut after a few events in the runs whose seed leaves this by 7.
+const cutSeeds = 5
+
 // RunSeed runs one random cluster under load and faults, heals it, and checks every promise.
 func RunSeed(seed uint64, log io.Writer) error { return runRules(Rules, seed, log) }
 
@@ -55,6 +58,9 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 	}
 	if seed%11 < 6 {
 		o.Lanes = 4
+	}
+	if seed%7 == cutSeeds {
+		o.Cuts = monitor.CutSizes{Recent: 2 + int(seed%3), Idle: int(seed % 2), Facts: 100, Open: 100}
 	}
 	plot := r.IntN(24)
 	if plot == 14 || plot == 15 {
@@ -330,7 +336,8 @@ func (l *Workload) outliveRetention(mix Mix) error {
 	age := pick(w.Rand, w.Retain, w.RetainIdle)
 	var due []*key
 	for _, k := range l.keys {
-		if age == w.RetainIdle || k.status != request.Live {
+		k.sheds = w.Cuts.Recent > 0 && len(k.acked) > w.Cuts.Recent
+		if age == w.RetainIdle || k.status != request.Live || k.sheds {
 			k.fate = mayExpire
 		}
 		if age == w.RetainIdle || k.status == request.Ended {

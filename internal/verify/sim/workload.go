@@ -47,6 +47,9 @@ const (
 )
 
 type key struct {
+	// sheds says that it may have had a cut, and its verdicts may be past their own retention.
+	sheds bool
+
 	name           string
 	events         []event.Event               // those that are sent, with notices and both sides of a conflict
 	results        map[int]request.Result      // by index in events

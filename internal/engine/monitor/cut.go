@@ -1,0 +1,339 @@
+package monitor
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A key that never ends has its old history folded into a cut. See journal/cuts.md.
+//
+// The old steps that later events are likely to name stay as they are, and are the cut's ports. Whatever is known of a later
+// event's past, its old part is thus the past of some ports. So the old facts that lie before the same ports, a zone, are
+// seen all together or not at all, and a rule needs only a few of each zone (keep.go).
+//
+// The invariant is that an event with no haze (haze.go) gets the verdicts that the whole history would give it,
+// but for a rule that has a loss in its sight. The others are those verdicts, or "limit".
+
+// CutSizes says how much a cut leaves. Tests make it small.
+type CutSizes struct {
+	// Recent is how many of the latest events no cut takes. One is made after each half as many.
+	Recent int
+	// Idle is how many sources with no recent event keep their last step as a port, for each kind that likelySources knows.
+	Idle int
+	// Facts bounds the old facts that rules keep, and Open the old triggers with open instances.
+	Facts, Open int
+}
+
+// CutAt replaces the usual sizes, unless they are zero. That holds until the next Load.
+func (m *Monitor) CutAt(sizes CutSizes) {
+	if sizes != (CutSizes{}) {
+		m.sizes = sizes
+	}
+}
+
+// cut is what a state says about its cuts.
+type cut struct {
+	number int    // of the latest, or 0
+	salt   uint64 // sets this monitor's rows apart from those of any earlier one of its key
+	ready  uint64 // how many events were ready at the latest
+	// The steps and facts below these are old. coming has where the next two cuts will end.
+	steps, facts int
+	coming       [2]int
+	// doubted bounds the facts whose open instances may have been answered by an event that is hazy or given up.
+	doubted int
+
+	ages     []age  // by source, as far as a cut or a row has told
+	retired  bool   // some source has been
+	departed uint64 // the events of those that are
+	anchors  []anchor
+	anchored int // how many there have been
+
+	standIns map[member]standIn
+	losses   [][]loss // by subject
+}
+
+// member is a fact in the role of a term.
+type member struct{ fact, term int }
+
+// HasCut reports whether the monitor has had one.
+func (m *Monitor) HasCut() bool { return m.cut.number > 0 }
+
+// HasCut is that for a state, of which it reads only the start. A cut makes the flags its first record.
+func HasCut(state []byte) bool {
+	return len(state) > 2 && state[1] == tagFlags && flags(new(codec.NewReader(state[2:])).Uint())&hasCut != 0
+}
+
+func (m *Monitor) readyEvents() uint64 { return m.events - uint64(m.waiting.count) }
+
+// cutIfDue makes a cut if it is time, and reports whether it was.
+func (m *Monitor) cutIfDue() bool {
+	if m.events <= uint64(m.sizes.Recent) || m.encoding <= AbridgedValues || m.search.abandoned ||
+		m.cut.number > 0 && 2*(m.readyEvents()-m.cut.ready) < uint64(m.sizes.Recent) {
+		return false
+	}
+	if m.cut.number == 0 {
+		m.cut.salt, m.cut.coming = xxhash.Sum64(m.log)+uint64(m.current.now), [2]int{1, 1}
+	}
+	for i, end := range m.cut.coming { // only a damaged state has fewer
+		m.cut.coming[i] = min(end, len(m.history.steps))
+	}
+	m.findNames()
+	m.endOldestInstances()
+	m.search.unbounded()
+	c := cutter{Monitor: m, steps: m.cut.coming[0], facts: int(m.history.steps[m.cut.coming[0]-1].facts)}
+	for _, stage := range []func(){c.ageSources, c.findParents, c.choosePorts, c.findFutures, c.findZones, c.keepFacts, c.findCovers, c.rewrite} {
+		if m.search.stopped() {
+			return true
+		}
+		stage()
+	}
+	if !m.search.abandoned {
+		m.cut.number, m.cut.ready, m.cut.coming = m.cut.number+1, m.readyEvents(), [2]int{m.cut.coming[1], len(m.history.steps)}
+		m.flags |= hasCut
+		m.compact()
+		m.dropSparePieces()
+		m.findNames() // for the rest of this Fold
+	}
+	return true
+}
+
+// endOldestInstances gives up those for whose triggers the coming cut has no room.
+func (m *Monitor) endOldestInstances() {
+	const message = "the key has too many triggers that wait for an answer"
+	open := m.factsWithInstances(int(m.history.steps[m.cut.coming[0]-1].facts))
+	if len(open) <= m.sizes.Open {
+		return
+	}
+	m.mark(verdict.Limit, message)
+	last := open[len(open)-m.sizes.Open-1]
+	for i, g := range m.instances.openFrom(m.instances.first) {
+		if g.fact != none && int(g.fact) <= last && m.instances.awaits(i) {
+			s := &m.history.steps[m.history.facts[g.fact].step]
+			m.commit(m.appendOwed(owed{int(g.rules[i-g.first]), place{int(s.source), s.seq}, verdict.Inconclusive, verdict.Limit, message}))
+			m.settle(i)
+		}
+	}
+	m.pay()
+}
+
+// factsWithInstances lists, in ascending order, the facts below a limit that have open instances.
+func (m *Monitor) factsWithInstances(limit int) (facts []int) {
+	for _, g := range m.instances.openFrom(m.instances.first) {
+		if f := int(g.fact); f != none && f < limit && (facts == nil || facts[len(facts)-1] != f) {
+			facts = append(facts, f)
+		}
+	}
+	slices.Sort(facts)
+	return slices.Compact(facts)
+}
+
+// cutter makes one cut. All its numbers are those from before that.
+type cutter struct {
+	*Monitor
+	steps, facts int // those below these are old
+
+	parents [][]int32 // for each step, those that it directly follows
+	stays   set       // the sources that are not retired
+	ports   set       // of steps
+	// futures has a row for each old step. That is a set of the ports at or after it, which takes portWords,
+	// and then one of the old facts after it.
+	futures          []uint64
+	portWords, width int
+
+	zones  []zone
+	zoneOf []int32   // by fact
+	covers [][]int32 // for each old step, some zones: whoever sees those has all of its past
+
+	kept     []set // by term
+	standIns map[member]standIn
+	losses   map[lossKey]loss
+	doubted  int
+	markers  *blocking        // the last that markersOf gave
+	numbers  map[string]int32 // see numberOf
+}
+
+type zone struct {
+	ports set
+	// witness is a fact that is kept. It is in an event's past just if the zone is.
+	witness int
+}
+
+func (c *cutter) findParents() {
+	h := &c.history
+	c.parents = make([][]int32, len(h.steps))
+	var last set
+	var latest []int32
+	for i := 1; i < len(h.steps) && !c.search.stopped(); i++ {
+		l := h.linksOf(int32(i))
+		if c.parents[i] = l.steps; l.spelled != nil {
+			if !slices.Equal(l.spelled.trimmed(), last) {
+				last, latest = l.spelled.trimmed(), c.latestOldSteps(l.spelled)
+			}
+			c.parents[i] = latest
+		}
+	}
+}
+
+// latestOldSteps returns the steps of those old facts of a past that no other follows.
+func (c *cutter) latestOldSteps(past set) (steps []int32) {
+	left := slices.Clone(past)
+	for f := range past.members() {
+		if f >= c.facts || !left.has(f) {
+			continue
+		}
+		steps = append(steps, c.history.facts[f].step)
+		for band := 0; band*bandSize < f; band++ {
+			var before row
+			c.pastOf(&before, f, band)
+			left[band*bandBlocks:].remove(before[:])
+			c.search.visits += bandBlocks
+		}
+	}
+	return steps
+}
+
+func (c *cutter) addPort(step int32) {
+	if step != 0 && int(step) < c.steps {
+		c.ports.add(int(step))
+		c.stays.add(int(c.history.steps[step].source))
+	}
+}
+
+// choosePorts takes what recent or waiting events follow, the triggers of open instances, and where sources may go on.
+func (c *cutter) choosePorts() {
+	h := &c.history
+	for i, parents := range c.parents {
+		if i >= c.steps {
+			c.addPort(h.steps[i].previous)
+			for _, p := range parents {
+				c.addPort(p)
+			}
+		} else if c.steps <= c.sizes.Idle && !h.steps[i].detached { // so few cost little
+			c.addPort(int32(i))
+		}
+	}
+	for _, w := range c.waiting.waiters {
+		for edge, ok := w.at, !w.left; ok; edge, ok = w.edges.next(c.Monitor) {
+			c.stays.add(edge.source)
+			c.addPort(h.stepAt(edge))
+		}
+	}
+	for _, f := range c.factsWithInstances(c.facts) {
+		c.addPort(h.facts[f].step)
+	}
+	for _, v := range c.owed {
+		c.stays.add(v.trigger.source)
+	}
+	for _, source := range c.likelySources() {
+		c.stays.add(source)
+		c.addPort(h.sources[source].last)
+	}
+}
+
+func (c *cutter) futureOfStep(step int) set { return c.futures[step*c.width:][:c.width] }
+
+// futureOf returns the row of a fact. In such a row, a fact's bit is its column.
+func (c *cutter) futureOf(f int) set { return c.futureOfStep(int(c.history.facts[f].step)) }
+
+func (c *cutter) portsIn(row set) set { return row[:c.portWords] }
+
+func (c *cutter) factsIn(row set) set { return row[c.portWords:] }
+
+func (c *cutter) findFutures() {
+	port := c.ports.count()
+	c.portWords = blocksFor(port)
+	c.width = c.portWords + blocksFor(c.facts)
+	c.futures = make([]uint64, c.steps*c.width)
+	for i := c.steps - 1; i > 0 && !c.search.stopped(); i-- {
+		row, f := c.futureOfStep(i), int(c.history.steps[i].fact)
+		if c.ports.has(i) {
+			port--
+			row.add(port)
+		}
+		for _, p := range c.parents[i] {
+			earlier := c.futureOfStep(int(p))
+			if earlier.include(row); f != none {
+				earlier.add(c.portWords*blockSize + f)
+			}
+			c.noteRow()
+		}
+	}
+}
+
+// noteRow accounts for a pass over one row.
+func (c *cutter) noteRow() { c.search.visits += int64(1 + c.width/4) }
+
+func (c *cutter) findZones() {
+	c.zoneOf, c.numbers = make([]int32, c.facts), map[string]int32{}
+	for f := range c.facts {
+		ports := c.portsIn(c.futureOf(f))
+		if c.zoneOf[f] = c.numberOfSet(ports); int(c.zoneOf[f]) == len(c.zones) {
+			c.zones = append(c.zones, zone{ports, f})
+		}
+	}
+}
+
+// numberOf numbers texts from 0, so that equal ones have the same number.
+func (c *cutter) numberOf(text []byte) int32 {
+	n, ok := c.numbers[string(text)]
+	if !ok {
+		n = int32(len(c.numbers))
+		c.numbers[string(text)] = n
+	}
+	return n
+}
+
+func (c *cutter) numberOfSet(s set) int32 {
+	b := c.current.encoded[:0]
+	for i, word := range s {
+		if i == 0 || word != s[i-1] {
+			b = codec.Fixed64(codec.Uint(b, i), word)
+		}
+	}
+	c.current.encoded = b
+	return c.numberOf(b)
+}
+
+func (c *cutter) findCovers() {
+	h := &c.history
+	c.covers = make([][]int32, c.steps)
+	for i := 1; i < c.steps; i++ {
+		if f := h.steps[i].fact; f != none {
+			c.covers[i] = c.zoneOf[f : f+1]
+			continue
+		}
+		for _, p := range c.parents[i] {
+			for _, z := range c.covers[p] {
+				c.covers[i] = c.withZone(c.covers[i], z)
+			}
+		}
+		for _, b := range h.hazeOf(int32(i)) {
+			c.covers[i] = c.withZone(c.covers[i], c.zoneOfCover(b.cover))
+		}
+	}
+}
+
+func (c *cutter) zoneOfCover(f int32) int32 {
+	if f == wholeCut {
+		return wholeCut
+	}
+	return c.zoneOf[f]
+}
+
+// withZone adds a zone, or wholeCut, to a list. It leaves out each that is seen whenever another is.
+func (c *cutter) withZone(zones []int32, added int32) []int32 {
+	implies := func(a, b int32) bool {
+		return a == b || a == wholeCut || b != wholeCut && c.zones[a].ports.within(c.zones[b].ports)
+	}
+	if slices.ContainsFunc(zones, func(z int32) bool { return implies(z, added) }) {
+		return zones
+	}
+	if zones = slices.DeleteFunc(zones, func(z int32) bool { return implies(added, z) }); len(zones) == maxBlurs {
+		return []int32{wholeCut}
+	}
+	return append(zones, added)
+}

@@ -1,0 +1,197 @@
+package monitor
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// tenthCuts are a tenth of the usual ones, which still makes a history of several bands.
+var tenthCuts = CutSizes{Recent: 1000, Idle: 100, Facts: 1200, Open: 1400}
+
+// accountRules have verdicts that an account can work out as it goes.
+var accountRules = []string{
+	"when: paid; require: login -> not logout",
+	`when: paid as p; assert: sum("paid", attrs.n) == p.sum; unordered: ignore`,
+	"when: paid; forbid: hold as h -> not release[attrs.id == h.id]; unordered: ignore",
+	`when: paid as p; assert: count("paid") == p.recent; window: {last: 200s, by: attrs.at}; unordered: ignore`,
+	`when: paid as p; assert: count("paid") + distinct("paid", attrs.at % 5) == p.since; since: audit; unordered: ignore`,
+	"when: paid; require: opened -> login",
+	"when: hold as h; expect: release as r; where: r.id == h.id; within: 1h",
+}
+
+// account is one flow of events.
+type account struct {
+	last              event.ID
+	events, sum, paid int
+	in, everIn        bool
+	hold, sinceAudit  int
+}
+
+// next returns an event's type and attributes, and for a payment whether each rule but the last is satisfied.
+func (a *account) next(r *rand.Rand) (typ, attrs string, satisfied []bool) {
+	a.events++
+	switch n := r.IntN(100); {
+	case a.events == 1:
+		return "opened", "", nil
+	case a.events%1500 == 0:
+		a.sinceAudit = 0
+		return "audit", "", nil
+	case n < 20:
+		a.in, a.everIn = true, true
+		return "login", "", nil
+	case n < 30:
+		a.in = false
+		return "logout", "", nil
+	case n < 40 && a.hold == 0:
+		a.hold = a.events
+		return "hold", fmt.Sprintf(`{"id":%d}`, a.hold), nil
+	case n < 50 && a.hold != 0 && a.events/2000%2 == 0: // so some holds outlast several cuts
+		attrs, a.hold = fmt.Sprintf(`{"id":%d}`, a.hold), 0
+		return "release", attrs, nil
+	}
+	n, off := r.IntN(9), r.IntN(50)/49
+	a.sum, a.paid, a.sinceAudit = a.sum+n, a.paid+1, a.sinceAudit+1
+	attrs = fmt.Sprintf(`{"n":%d,"at":%d,"sum":%d,"recent":%d,"since":%d}`, n, a.paid, a.sum+off, min(a.paid, 201)+off, a.sinceAudit+min(a.sinceAudit, 5)+off)
+	return "paid", attrs, []bool{a.in, off == 0, a.hold == 0, off == 0, off == 0, a.everIn}
+}
+
+func TestAnEndlessKeyIsJudgedExactlyInBoundedSpace(t *testing.T) {
+	t.Parallel()
+	const events = 30_000
+	for name, c := range map[string]struct {
+		flow  func(r *rand.Rand) int
+		fresh int // percent of the events have a new source
+	}{
+		"seven sources":                {func(*rand.Rand) int { return 0 }, 0},
+		"ever new sources":             {func(*rand.Rand) int { return 0 }, 100},
+		"flows that never meet":        {func(r *rand.Rand) int { return r.IntN(4) }, 50},
+		"slow flows beside a busy one": {func(r *rand.Rand) int { return max(0, r.IntN(3000)-2994) }, 90},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, home := rand.New(rand.NewPCG(1, 2)), pieceStore{cuts: tenthCuts}
+			m, accounts, seqs := load(t, compile(t, accountRules...), nil), make([]account, 8), map[string]int{}
+			home.serve(m)
+			var sent []event.Event
+			var size, effort [3]int64
+			for i := range events {
+				flow := c.flow(r)
+				a, source := &accounts[flow], fmt.Sprint("web-", flow, "-", i%7)
+				if r.IntN(100) < c.fresh {
+					source = fmt.Sprint("visitor-", i)
+				}
+				typ, attrs, satisfied := a.next(r)
+				seqs[source]++
+				sent = append(sent, newEvent(source, seqs[source], typ, attrs, []event.ID{a.last}[:min(1, a.events-1)]...))
+				before := m.search.effort()
+				m.Fold(&sent[i], 0, timeout)
+				if a.last = sent[i].ID; i%10 == 0 { // a branch that nothing follows
+					m.Fold(new(newEvent(fmt.Sprint("mailer-", i), 1, "logout", "", a.last)), 0, timeout)
+				}
+				verdicts := m.Verdicts()
+				if typ == "release" {
+					satisfied = []bool{true}
+				}
+				for k, v := range verdicts {
+					if len(verdicts) != len(satisfied) || v.Outcome == verdict.Inconclusive || (v.Outcome == verdict.Satisfied) != satisfied[k] {
+						t.Fatalf("event %d, %s, got %q, and these should be satisfied: %v", i, typ, outcomes(verdicts), satisfied)
+					}
+				}
+				if len(verdicts) < len(satisfied) {
+					t.Fatalf("event %d, %s, got no verdict", i, typ)
+				}
+				home.save(m)
+				third := 3 * i / events
+				size[third], effort[third] = max(size[third], int64(len(m.log))), effort[third]+m.search.effort()-before
+			}
+			if 4*size[2] > 5*size[1] || 2*effort[2] > 3*effort[1] {
+				t.Errorf("by thirds, the state had %d bytes, and the work was %d", size, effort)
+			}
+			taken := m.Summary().Events
+			for i, e := range sent {
+				if same, other := m.Fold(&e, 0, timeout), m.Fold(new(newEvent(e.Source, int(e.Seq), "other", "")), 0, timeout); same != Repeat || other != Conflict {
+					t.Fatalf("the repeat of event %d got %d, and a conflict with it %d", i, same, other)
+				}
+			}
+			if wantVerdicts(t, m, "* conflict"); taken != events+events/10 || m.Summary().Events != taken {
+				t.Errorf("it has counted %d events, and %d after their repeats", taken, m.Summary().Events)
+			}
+		})
+	}
+}
+
+// afterCuts returns a monitor that has taken a script, and then so many events of source s that the script is old.
+func afterCuts(t *testing.T, start, typ string, specs ...string) *Monitor {
+	m := load(t, compile(t, specs...), nil)
+	m.CutAt(CutSizes{Recent: 10, Facts: 20, Open: 20})
+	foldAll(m, script(start))
+	for seq := int(m.history.readyCount(m.history.find("s"))) + 1; seq <= 100; seq++ {
+		m.Fold(new(newEvent("s", seq, typ, fmt.Sprintf(`{"n":%d}`, seq))), 0, timeout)
+	}
+	m.Verdicts()
+	return m
+}
+
+func TestAnEventThatNamesTheInsideOfACutIsLimitedUntilItsFlowRejoins(t *testing.T) {
+	m := afterCuts(t, "s:1 a", "a", `when: t as t; assert: count("a") == t.n; unordered: ignore`, "when: t; require: b")
+	foldAll(m, script(`x:1 t s:50 {"n":50}; x:2 t {"n":50}; x:3 t s:100 {"n":100}`))
+	wantVerdicts(t, m, "* limit", "r0 x:1 limit", "r0 x:2 limit", "r0 x:3 satisfied", "r1 x:1 violated", "r1 x:2 violated", "r1 x:3 violated")
+}
+
+func TestAFlowThatNeverRejoinsIsJudgedAgainAfterAMarker(t *testing.T) {
+	m := afterCuts(t, "s:1 a", "a", "when: t; require: a -> not b", `when: t; assert: count("a") == 0; since: b; unordered: ignore`)
+	foldAll(m, script("x:1 t s:50; x:2 b; x:3 t; x:4 a; x:5 t; x:6 b; x:7 t s:60"))
+	wantVerdicts(t, m, "* limit", "r0 x:1 limit", "r0 x:3 violated", "r0 x:5 satisfied", "r0 x:7 limit",
+		"r1 x:1 limit", "r1 x:3 satisfied", "r1 x:5 violated", "r1 x:7 limit")
+}
+
+func TestARuleThatHoardsValuesLimitsOnlyItself(t *testing.T) {
+	m := afterCuts(t, "s:1 opened", "a", "when: t as t; require: a as x; where: x.n == t.n", "when: t; require: opened",
+		"when: t as t; require: a as x; where: x.n == t.n; since: b")
+	foldAll(m, script(`s:101 t {"n":80}; s:102 t {"n":5}; s:103 b; s:104 t {"n":5}`))
+	wantVerdicts(t, m, "* limit", "r0 s:101 satisfied", "r0 s:102 limit", "r0 s:104 limit", "r1 s:101 satisfied", "r1 s:102 satisfied", "r1 s:104 satisfied",
+		"r2 s:101 satisfied", "r2 s:102 limit", "r2 s:104 violated")
+}
+
+func TestAWindowThatReachesDroppedEventsIsLimited(t *testing.T) {
+	m := afterCuts(t, `s:1 a {"n":1}`, "a", `when: t as t; assert: count("a") == 104 - t.n; window: {last: 3s, by: attrs.n}`)
+	foldAll(m, script(`s:101 t {"n":20}; s:102 t {"n":95}`))
+	wantVerdicts(t, m, "* limit", "r0 s:101 limit", "r0 s:102 satisfied")
+}
+
+func TestADenseHistoryIsCutExactly(t *testing.T) {
+	t.Parallel()
+	const sources, rounds = 40, 30
+	m := load(t, compile(t, `when: a as t; assert: count("a") == t.n; unordered: ignore`), nil)
+	m.CutAt(CutSizes{Recent: 150, Facts: 200})
+	var before []event.ID
+	for round := range rounds {
+		var ids []event.ID
+		for s := range sources {
+			e := newEvent(fmt.Sprint("s", round, "-", s), 1, "a", fmt.Sprintf(`{"n":%d}`, round*sources+1), before...)
+			m.Fold(&e, 0, timeout)
+			wantVerdicts(t, m, "r0 "+name(e.ID)+" satisfied")
+			ids = append(ids, e.ID)
+		}
+		before = ids
+	}
+	if len(m.history.words) == 0 || len(m.history.facts) > 350 {
+		t.Errorf("it has %d words of spelled pasts, and %d facts", len(m.history.words), len(m.history.facts))
+	}
+}
+
+func TestALongBacklogIsCutAsItIsReleased(t *testing.T) {
+	t.Parallel()
+	const events = 60_000
+	m := load(t, compile(t, "when: a; require: a -> not b"), nil)
+	for seq := events; seq > 0; seq-- {
+		m.Fold(new(newEvent("s", seq, "a", "")), 0, timeout)
+	}
+	if got := len(m.Verdicts()); got != events || m.Summary().Marked {
+		t.Errorf("%d verdicts, %+v", got, m.Summary())
+	}
+}

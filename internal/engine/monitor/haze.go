@@ -1,0 +1,370 @@
+package monitor
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// An event that names an old one which is no port is hazy: it may follow more old facts than is known. So are those that
+// follow it, until one is known to have all those facts in its past anyway. Which recent facts it follows is always known.
+// This file says when a haze or a loss could change an answer.
+
+// blur is one cause of a haze.
+type blur struct {
+	// cover is a fact, or wholeCut. A past that has it has all that the blur may hide.
+	cover int32
+	// door is a hash of the old event that was named. It is 0 in the step that stands for such events.
+	door uint64
+}
+
+// haze is sorted.
+type haze []blur
+
+const (
+	wholeCut = -1
+	// Past maxBlurs, one with wholeCut stands for all.
+	maxBlurs = 8
+)
+
+func (z haze) with(b blur) haze {
+	i, found := slices.BinarySearchFunc(z, b, func(a, b blur) int { return cmp.Or(cmp.Compare(a.door, b.door), cmp.Compare(a.cover, b.cover)) })
+	if found {
+		return z
+	}
+	return slices.Insert(z, i, b)
+}
+
+// isVague reports whether it is that of a step which stands for old events.
+func (z haze) isVague() bool { return len(z) > 0 && z[0].door == 0 }
+
+func (z haze) append(b []byte) []byte {
+	return codec.AppendList(b, z, func(b []byte, x blur) []byte { return codec.Uint(codec.Uint(b, int(x.cover)+1), x.door) })
+}
+
+func (m *Monitor) readHaze(r *codec.Reader) (z haze) {
+	for range r.Count() {
+		z = append(z, blur{int32(r.Below(m.cut.facts+1) - 1), r.Uint()})
+	}
+	return z
+}
+
+// addHaze returns what a step has for a haze.
+func (h *history) addHaze(z haze) int32 {
+	if len(z) == 0 {
+		return 0
+	}
+	if n := len(h.hazes); n == 0 || !slices.Equal(h.hazes[n-1], z) {
+		h.hazes = append(h.hazes, z)
+	}
+	return int32(len(h.hazes))
+}
+
+func (h *history) hazeOf(step int32) haze {
+	if i := h.steps[step].haze; i > 0 {
+		return h.hazes[i-1]
+	}
+	return nil
+}
+
+// hazeOf returns that of a fact, or of the current event.
+func (m *Monitor) hazeOf(f int) haze {
+	if f == len(m.history.facts) {
+		return m.current.haze
+	}
+	return m.history.hazeOf(m.history.facts[f].step)
+}
+
+func (m *Monitor) isHazy(f int) bool { return len(m.hazeOf(f)) > 0 }
+
+func (m *Monitor) isOld(f int) bool { return f < m.cut.facts }
+
+// weighHaze works out that of the current event, whose links are known. own is the step of its source's previous one.
+func (m *Monitor) weighHaze(own int32) {
+	c, h := &m.current, &m.history
+	if c.haze, c.newHaze = c.haze[:0], false; len(h.hazes) == 0 {
+		return
+	}
+	for _, named := range append(c.edges, place{c.at.source, c.at.seq - 1}) {
+		for _, b := range h.hazeOf(h.stepAt(named)) {
+			if m.hasCover(b.cover) {
+				continue
+			}
+			if b.door == 0 {
+				b.door = doorOf(codec.Uint(codec.Bytes(nil, h.id(named).Source), named.seq))
+			}
+			c.haze = c.haze.with(b)
+		}
+	}
+	if len(c.haze) > maxBlurs {
+		c.haze = haze{{wholeCut, doorOf(codec.Uint(c.haze.append(nil), m.cut.number))}}
+	}
+	c.newHaze = !slices.Equal(c.haze, h.hazeOf(own))
+}
+
+func doorOf(b []byte) uint64 { return xxhash.Sum64(b)>>8 | 1 }
+
+func (m *Monitor) hasCover(cover int32) bool {
+	current := len(m.history.facts)
+	if cover != wholeCut {
+		return m.happenedBefore(int(cover), current)
+	}
+	for band := (m.cut.facts - 1) / bandSize; band >= 0 && m.cut.facts > 0; band-- {
+		var past row
+		m.pastOf(&past, current, band)
+		for i, word := range past {
+			if bitsBelow(band*bandBlocks+i, m.cut.facts)&^word != 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// FoldedHistory is in the message of every verdict that a cut has made inconclusive.
+const FoldedHistory = " needs old history of the key that the monitor no longer has"
+
+// cutOff marks the monitor because a rule needs what a cut has taken, and returns the message.
+func (m *Monitor) cutOff(rule *rules.Rule) string {
+	message := "rule " + clip(rule.Name) + FoldedHistory
+	m.mark(verdict.Limit, message)
+	return message
+}
+
+func (m *Monitor) giveCutOff(rule *rules.Rule) {
+	m.out.say(m.cutOff(rule))
+	m.give(rule, m.current.id, verdict.Inconclusive, verdict.Limit)
+}
+
+func (m *Monitor) lossesOf(rule *rules.Rule) []loss {
+	if subject := m.subjectOf(rule); subject < len(m.cut.losses) {
+		return m.cut.losses[subject]
+	}
+	return nil
+}
+
+// anyLoss reports whether a subject has a loss of some kinds that passes a test, and lies in any window of the search's trigger.
+func (m *Monitor) anyLoss(rule *rules.Rule, kinds lossKind, test func(loss) bool) bool {
+	losses, start := m.lossesOf(rule), dawn
+	if len(losses) > 0 && rule.Scoped() && rule.Window != nil {
+		start, _ = m.windowStart(rule)
+	}
+	m.search.visits += int64(len(losses))
+	return slices.ContainsFunc(losses, func(l loss) bool { return l.kind&kinds != 0 && !l.latest.Before(start) && test(l) })
+}
+
+func anywhere(loss) bool { return true }
+
+// newestInPast returns the newest sure member of a term in the past of the current event, or none.
+func (m *Monitor) newestInPast(term *rules.Term) int {
+	c, current := &m.search.spare, len(m.history.facts)
+	m.open(c, m.matching(term, guardLayer, true), current, current, nil)
+	return m.next(c)
+}
+
+// seesLoss reports whether facts that the current event, a trigger, would see have been given up.
+func (m *Monitor) seesLoss(rule *rules.Rule) bool {
+	return m.anyLoss(rule, lostMatches, func(l loss) bool {
+		if current := len(m.history.facts); !m.happenedBefore(l.fact, current) || l.marker > 0 && m.happenedBefore(l.marker-1, current) {
+			return false
+		}
+		if rule.Since == nil {
+			return true
+		}
+		marker := m.newestInPast(rule.Since)
+		return m.isOld(marker) || !m.happenedBefore(l.fact, marker)
+	})
+}
+
+// mayFollowMore reports whether the current event is hazy, and some old facts of a subject are not known to lie in its past.
+func (m *Monitor) mayFollowMore(rule *rules.Rule) bool {
+	current := len(m.history.facts)
+	if !m.isHazy(current) {
+		return false
+	}
+	return slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
+		slices.ContainsFunc(append(rule.Demanded(), rule.Since), func(term *rules.Term) bool { return term != nil && m.lacksOldMember(term, false) })
+}
+
+// lacksOldMember reports whether a term has an old one that is not known to lie in the current event's past.
+func (m *Monitor) lacksOldMember(term *rules.Term, sure bool) bool {
+	c := &m.search.spare
+	m.openUnlinked(c, m.matching(term, guardLayer, sure))
+	c.limit = min(c.limit, m.cut.facts)
+	return m.next(c) != none
+}
+
+// shields reports whether the current event's past has a sure member of a term that follows all which its haze may hide. term may be nil.
+func (m *Monitor) shields(term *rules.Term) bool {
+	if term == nil || term.Tied() {
+		return false
+	}
+	x := m.newestInPast(term)
+	return x != none && !slices.ContainsFunc(m.current.haze, func(b blur) bool { return !slices.Contains(m.hazeOf(x), b) })
+}
+
+// hasHazy reports whether the past of a fact, or of the current event, has a hazy member of a term that is newer than some fact.
+func (m *Monitor) hasHazy(term *rules.Term, above, anchor int) bool {
+	s := &m.search
+	if len(m.history.hazes) == 0 {
+		return false
+	}
+	for ; s.cleared < len(m.history.facts); s.cleared++ {
+		if s.anyHazy = s.anyHazy || m.isHazy(s.cleared); !m.isHazy(s.cleared) {
+			s.clear.add(s.cleared)
+		}
+	}
+	if !s.anyHazy {
+		return false
+	}
+	m.open(&s.spare, m.matching(term, guardLayer, false), anchor, anchor, nil)
+	s.spare.skip, s.spare.walks = s.clear, 0
+	return m.next(&s.spare) > above
+}
+
+// cutInSight reports whether the search's trigger may see any old event.
+func (m *Monitor) cutInSight(rule *rules.Rule) bool {
+	if m.cut.facts == 0 || rule.Window == nil {
+		return m.cut.facts > 0
+	}
+	if len(m.history.hazes) == 0 || m.anyLoss(rule, allLosses, anywhere) {
+		return true
+	}
+	start, _ := m.windowStart(rule)
+	return slices.ContainsFunc(rule.Demanded(), func(term *rules.Term) bool {
+		t := m.timelineOf(term)
+		return len(t.untimed) > 0 || !t.latest[(m.cut.facts-1)>>6].Before(start)
+	})
+}
+
+// cutSpoilsSearch reports whether the whole history might not give what a search of the current event's past has just found.
+func (m *Monitor) cutSpoilsSearch(trigger *rules.Role, rule *rules.Rule, found rules.Truth) bool {
+	if m.search.trigger = m.pickCurrent(trigger); !m.cutInSight(rule) {
+		return false
+	}
+	if found == rules.True {
+		return m.cutSpoilsMatch(rule)
+	}
+	if m.seesLoss(rule) {
+		return true
+	}
+	more := m.mayFollowMore(rule)
+	exposed := func(chain rules.Chain) bool { return rule.Window != nil || !m.shields(chain[len(chain)-1].Not) }
+	if more && (found == rules.Unknown || !m.shields(rule.Since) && slices.ContainsFunc(rule.Pattern.Chains, exposed)) {
+		return true
+	}
+	hazy, current := false, len(m.history.facts)
+	for _, chain := range rule.Pattern.Chains {
+		for _, step := range chain {
+			if len(m.history.hazes) == 0 || !more && !m.hasEvent(step.Term, guardLayer) {
+				return false
+			}
+			hazy = hazy || step.Term.UsesPast && m.hasHazy(step.Term, none, current) ||
+				found == rules.Unknown && step.Not != nil && m.hasHazy(step.Not, none, current)
+		}
+	}
+	return hazy || found == rules.Unknown && rule.Since != nil && m.hasHazy(rule.Since, none, current)
+}
+
+// cutSpoilsMatch reports whether the match in the search's picks may be none, since one of its old events precedes more than is known.
+func (m *Monitor) cutSpoilsMatch(rule *rules.Rule) bool {
+	s := &m.search
+	mayIntervene := func(term *rules.Term, from, to int) bool {
+		return m.hasHazy(term, from, to) || m.isHazy(to) && (to < len(m.history.facts) || m.mayFollowMore(rule))
+	}
+	for i := range s.plan.Levels {
+		level, f, next := &s.plan.Levels[i], s.picks[i].fact, s.trigger.fact
+		if !m.isOld(f) {
+			continue
+		}
+		if level.Next != rules.None {
+			next = s.picks[level.Next].fact
+		}
+		not := rule.Pattern.NotAfter(level.Term)
+		if not != nil && (mayIntervene(not, f, next) || rule.Window != nil && m.anyLoss(rule, lostMatches, anywhere)) ||
+			rule.Since != nil && mayIntervene(rule.Since, f, s.trigger.fact) ||
+			s.plan.Concurrent && m.isHazy(s.picks[1-i].fact) {
+			return true
+		}
+	}
+	return false
+}
+
+// cutSpoilsTotals reports whether the whole history might not give an assertion the truth that it has just got.
+func (m *Monitor) cutSpoilsTotals(rule *rules.Rule, truth rules.Truth) bool {
+	if !m.cutInSight(rule) {
+		return false
+	}
+	more := m.mayFollowMore(rule)
+	if rule.Since != nil && m.isOld(m.search.oldestTotalled) && (more || m.hasHazy(rule.Since, m.search.oldestTotalled, len(m.history.facts))) {
+		return true
+	}
+	return !rule.Assertion.Stands(truth) && (more && !m.shields(rule.Since) || m.seesLoss(rule))
+}
+
+// noteCutOff is due for each role that the current event may match, once that is judged. It sees to it that no match
+// of a never rule, no unlinked event and no answer goes unseen without a word.
+func (m *Monitor) noteCutOff(role *rules.Role) {
+	rule, missed := role.Rule, false
+	switch {
+	case role.Use == rules.AsAwaited, role.Use == rules.AsTotal && rule.Kind == rules.Until:
+		if m.cut.doubted < m.cut.facts && m.isHazy(len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
+			m.commit(m.begin(tagDoubted))
+		}
+	case m.flags&marked != 0 || m.instances.decided.has(rule.Index):
+	case role.Use == rules.AsStep && rule.Kind == rules.Never:
+		missed = role.Term.UsesPast && m.mayFollowMore(rule) || m.anyLoss(rule, lostMatches, anywhere)
+	case role.Use == rules.AsStep && m.tracks(rule):
+		missed = role.Term.UsesPast && m.mayFollowMore(rule) || m.mayMissUnlinkedTrigger(rule)
+	case role.Use == rules.AsTrigger && m.tracks(rule) && rule.Kind == rules.Forbid:
+		m.search.trigger = m.pickCurrent(role)
+		unlinked := func(term *rules.Term) bool { return m.newestUnlinked(m.matching(term, guardLayer, true)) != none }
+		missed = m.lostBeside(rule) || len(rule.Plans[0].Levels) > 1 && m.anyLoss(rule, lostMatches, anywhere) && slices.ContainsFunc(rule.Demanded(), unlinked)
+	}
+	if missed {
+		m.cutOff(rule)
+	}
+}
+
+// lostBeside reports whether facts that are not in the past of the search's trigger have been given up.
+func (m *Monitor) lostBeside(rule *rules.Rule) bool {
+	return m.anyLoss(rule, lostMatches|lostUnlinked, func(l loss) bool { return !m.happenedBefore(l.fact, m.search.trigger.fact) })
+}
+
+// mayMissUnlinkedTrigger reports whether the current event may end a match beside a trigger, which a cut has hidden.
+func (m *Monitor) mayMissUnlinkedTrigger(rule *rules.Rule) bool {
+	s, current := &m.search, len(m.history.facts)
+	if slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return l.kind&lostTriggers != 0 && !m.happenedBefore(l.fact, current) }) {
+		return true
+	}
+	if len(rule.Plans[0].Levels) == 1 {
+		return false
+	}
+	if m.lacksOldMember(rule.When, true) {
+		return true
+	}
+	m.openUnlinked(&s.triggers, m.matching(rule.When, guardLayer, true))
+	for t := m.next(&s.triggers); t != none && len(m.lossesOf(rule)) > 0 && !s.stopped(); t = m.next(&s.triggers) {
+		if m.pickFact(&s.trigger, rule.When, t); m.lostBeside(rule) || m.anyLoss(rule, lostMatches, anywhere) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeLinked reports whether one of two events that seem concurrent may lie in the past of the other.
+func (m *Monitor) mayBeLinked(a, b int) bool {
+	return m.isOld(min(a, b)) && m.isHazy(max(a, b))
+}
+
+// cutSpoilsMatchBeside is cutSpoilsMatch for a match beside the search's trigger.
+func (m *Monitor) cutSpoilsMatchBeside(rule *rules.Rule) bool {
+	t := m.search.trigger.fact
+	return m.cut.facts > 0 && (slices.ContainsFunc(m.search.picks, func(p pick) bool { return m.mayBeLinked(p.fact, t) || m.isOld(max(p.fact, t)) }) ||
+		m.cutSpoilsMatch(rule))
+}

@@ -1,0 +1,385 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+)
+
+// A cut keeps an old fact only for the terms that need it, and the fact no longer matches any other.
+
+// A subject is a rule, or the Given of one. Each has its own terms.
+func (m *Monitor) subjectOf(rule *rules.Rule) int {
+	if m.rules.Rules[rule.Index].Given == rule {
+		return 2*rule.Index + 1
+	}
+	return 2 * rule.Index
+}
+
+// loss says that a zone had facts of a subject for which nothing stands in.
+type loss struct {
+	fact int // the zone's witness
+	// marker, counting from 1, is the witness of a zone with a marker that follows them all, or else 0.
+	marker int
+	kind   lossKind
+	// latest is the latest time of those facts, if the subject has a window.
+	latest time.Time
+}
+
+type lossKind byte
+
+const (
+	lostTrace    lossKind = 1 << iota // they matter only to a hazy event
+	lostUnlinked                      // they matter only to a trigger that does not see them
+	lostTriggers                      // they were triggers, which a later event may not be linked to
+	lostMatches                       // they may decide anything
+	allLosses    = 1<<iota - 1
+)
+
+// doomsday is the time of lost facts that had none. It lies in every window.
+var doomsday = time.Unix(1<<40, 0)
+
+type lossKey struct{ subject, zone, markerZone int }
+
+func (c *cutter) lose(subject int, l loss) {
+	key := lossKey{subject, int(c.zoneOf[l.fact]), none}
+	if l.marker > 0 {
+		if key.markerZone = int(c.zoneOf[l.marker-1]); c.zones[key.zone].ports.within(c.zones[key.markerZone].ports) {
+			key.markerZone, l.kind = none, lostUnlinked
+		}
+	}
+	if had, ok := c.losses[key]; ok {
+		if l.kind |= had.kind; had.latest.After(l.latest) {
+			l.latest = had.latest
+		}
+	}
+	c.losses[key] = l
+}
+
+// loseMember notes that a fact of a term goes.
+func (c *cutter) loseMember(rule *rules.Rule, term *rules.Term, f int, kind lossKind) {
+	l := loss{fact: f, kind: kind}
+	if kind == lostMatches {
+		l.marker = c.markerAfter(f, c.markersOf(rule))
+	}
+	if term.By != nil {
+		l.latest = c.timelineOf(term).timeOr(f, doomsday)
+	}
+	if rule.Kind == rules.Until { // it counts only for the triggers before it
+		c.doubted = max(c.doubted, f)
+		return
+	}
+	c.lose(c.subjectOf(rule), l)
+}
+
+// standIn says what a fact adds to a total in place of others: a subtotal, or else so many copies of itself.
+type standIn struct {
+	copies   int
+	subtotal rules.Subtotal
+}
+
+// oldMembers returns a new set of the old facts that may match a term, or surely do.
+func (c *cutter) oldMembers(term *rules.Term, sure bool) set {
+	members := make(set, blocksFor(c.facts))
+	copy(members, c.matching(term, guardLayer, sure).facts)
+	if last := len(members) - 1; last >= 0 {
+		members[last] &= bitsBelow(last, c.facts)
+	}
+	return members
+}
+
+func (c *cutter) keepFacts() {
+	c.kept, c.standIns, c.losses = make([]set, c.rules.Terms), map[member]standIn{}, map[lossKey]loss{}
+	for i, g := range c.instances.openFrom(c.instances.first) {
+		if g.fact != none && int(g.fact) < c.facts {
+			c.kept[c.rules.Rules[g.rules[i-g.first]].When.Index].add(int(g.fact))
+		}
+	}
+	var subjects []*rules.Rule
+	for _, rule := range c.rules.Rules {
+		if c.isWithdrawn(rule) {
+			c.noteWithdrawn(rule.Index)
+		} else if rule.Kind != rules.Never || !c.instances.decided.has(rule.Index) {
+			subjects = append(subjects, rule, rule.Given)
+		}
+	}
+	subjects = slices.DeleteFunc(subjects, func(rule *rules.Rule) bool { return rule == nil })
+	for _, rule := range subjects {
+		c.carryLosses(rule)
+		c.keepDemanded(rule)
+	}
+	c.fitFacts(subjects)
+	for _, rule := range subjects {
+		c.keepMarkers(rule)
+		c.keepTracked(rule)
+	}
+	for _, facts := range c.kept {
+		for f := range facts.members() {
+			c.zones[c.zoneOf[f]].witness = f
+		}
+	}
+}
+
+// markersOf returns those of a subject's "since", or nil.
+func (c *cutter) markersOf(rule *rules.Rule) *blocking {
+	if !rule.Scoped() || rule.Since == nil {
+		return nil
+	}
+	if c.markers == nil || c.markers.term != rule.Since {
+		c.markers = c.blockingBy(rule.Since, nil)
+	}
+	return c.markers
+}
+
+// markerAfter returns a sure one that follows a fact, counting from 1, or else 0.
+func (c *cutter) markerAfter(f int, markers *blocking) int {
+	for _, x := range c.blockersOf(f, markers) {
+		if x.sure {
+			return x.fact + 1
+		}
+	}
+	return 0
+}
+
+// carryLosses takes over those of earlier cuts.
+func (c *cutter) carryLosses(rule *rules.Rule) {
+	var markers *blocking
+	if c.markersOf(rule) != nil {
+		// Only one that was not old then follows all of a zone if it follows its witness.
+		markers = c.blockingBy(rule.Since, nil)
+		markers.members.removeBelow(c.cut.facts)
+	}
+	for _, l := range c.lossesOf(rule) {
+		if rest := l; l.marker == 0 && l.kind&lostMatches != 0 {
+			if rest.kind &^= lostMatches; rest.kind != 0 {
+				c.lose(c.subjectOf(rule), rest)
+			}
+			l.kind, l.marker = lostMatches, c.markerAfter(l.fact, markers)
+		}
+		c.lose(c.subjectOf(rule), l)
+	}
+}
+
+// keepDemanded chooses the facts for the terms of a subject's pattern or totals.
+func (c *cutter) keepDemanded(rule *rules.Rule) {
+	if rule.Kind == rules.Expect && !rule.AnyOrder { // its answers are no facts
+		return
+	}
+	markers := c.markersOf(rule)
+	for _, term := range rule.Demanded() {
+		members := c.oldMembers(term, false)
+		for f := range members.members() {
+			if markers != nil && c.fateOf(f, markers).dead {
+				members.drop(f)
+				c.loseMember(rule, term, f, lostUnlinked)
+			}
+		}
+		c.kept[term.Index] = members
+	}
+	switch {
+	case c.search.stopped():
+	case rule.Kind == rules.Expect:
+		c.thinAnswers(rule)
+	case rule.Kind == rules.Until:
+		c.thinAwaitedTotals(rule)
+	case rule.Window != nil:
+		c.thinWindow(rule)
+	case rule.Kind == rules.Assert:
+		for _, total := range rule.Assertion.Totals {
+			c.thinTotal(total, markers)
+		}
+	default:
+		c.thinPattern(rule, markers)
+	}
+}
+
+// thinAnswers keeps the newest of like answers that a later trigger may take.
+func (c *cutter) thinAnswers(rule *rules.Rule) {
+	term := rule.Pattern.Chains[0][0].Term
+	var seen set
+	for f := range c.kept[term.Index].members() {
+		if kind := int(c.kindOf(term, f)); seen.has(kind) {
+			c.kept[term.Index].drop(f)
+		} else {
+			seen.add(kind)
+		}
+	}
+}
+
+// thinAwaitedTotals keeps what follows the triggers of an until rule's open instances.
+func (c *cutter) thinAwaitedTotals(rule *rules.Rule) {
+	following := make(set, blocksFor(c.facts))
+	for f := range c.kept[rule.When.Index].members() {
+		following.include(c.factsIn(c.futureOf(f)))
+	}
+	for _, term := range rule.Demanded() {
+		c.kept[term.Index].retain(following)
+	}
+}
+
+// thinWindow drops each fact that lies outside the window of the newest one that follows it. So flows may have clocks of their own.
+func (c *cutter) thinWindow(rule *rules.Rule) {
+	var timed set
+	times := make([]time.Time, c.facts)
+	for _, term := range rule.Demanded() {
+		t := c.timelineOf(term)
+		for f := range c.kept[term.Index].members() {
+			if times[f] = t.at[f]; !t.untimed.has(f) {
+				timed.add(f)
+			}
+		}
+	}
+	isStale := func(f int) bool {
+		for newest := range c.factsIn(c.futureOf(f)).common(timed, f>>6) {
+			return times[f].Before(times[newest].Add(-rule.Window.Last))
+		}
+		return false
+	}
+	for _, term := range rule.Demanded() {
+		for f := range c.kept[term.Index].members() {
+			if c.noteRow(); timed.has(f) && isStale(f) || c.fateOf(f, nil).dead {
+				c.kept[term.Index].drop(f)
+				c.loseMember(rule, term, f, lostMatches)
+			}
+		}
+	}
+}
+
+// thinTotal leaves few of each group of facts that any trigger sees all or none of.
+func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
+	type key struct {
+		zone, kind int32
+		marked     fate
+	}
+	type group struct {
+		standIn
+		needed []int
+	}
+	term, groups := total.Term, map[key]*group{}
+	for f := range c.kept[term.Index].members() {
+		k := key{zone: c.zoneOf[f], marked: c.fateOf(f, markers)}
+		if total.ReadsTrigger {
+			k.kind = c.kindOf(term, f)
+		}
+		g := groups[k]
+		if g == nil {
+			g = &group{needed: []int{f}}
+			groups[k] = g
+		}
+		if total.ReadsTrigger {
+			g.copies += max(1, c.cut.standIns[member{f, term.Index}].copies)
+			continue
+		}
+		earlier := g.subtotal
+		if c.search.stopped() {
+			return
+		}
+		if c.addFact(total, &g.subtotal, f); !total.Additive() && g.subtotal.Differs(&earlier) {
+			g.needed = append(g.needed, f)
+		}
+	}
+	clear(c.kept[term.Index])
+	for _, g := range groups {
+		switch {
+		case total.Additive() && max(g.copies, g.subtotal.Events()) > 1:
+			c.standIns[member{g.needed[0], term.Index}] = g.standIn
+		case !total.Distinct(): // the extreme, and any element that can't be compared with it
+			g.needed = g.needed[max(0, len(g.needed)-2):]
+		}
+		for _, f := range g.needed {
+			c.kept[term.Index].add(f)
+		}
+	}
+}
+
+// kindOf gives the same number to the facts that a term can tell apart only by their place in the order. It reads no piece.
+func (c *cutter) kindOf(term *rules.Term, f int) int32 {
+	typ, values := c.typeOf(f), c.history.facts[f].values
+	role := term.Role(typ)
+	b := codec.Bool(append(c.current.encoded[:0], byte(c.markOf(f, role.Index).truth(guardLayer))), c.isHazy(f))
+	if number := c.pieceAt(values, typ); number != none && len(role.Slots) > 0 {
+		b = codec.Fixed64(codec.Uint(append(b, apartTag), typ.Index), c.pieces.list[c.pieces.find(number)].hash)
+	} else {
+		b = append(b, 0)
+		for _, slot := range role.Slots {
+			r := codec.NewReader(c.log[values:])
+			for range slot {
+				r.Bytes()
+			}
+			b = codec.Bytes(b, r.Bytes())
+		}
+	}
+	c.current.encoded, c.search.visits = b, c.search.visits+recordWork
+	return c.numberOf(b)
+}
+
+// fitFacts makes the subjects that keep the most give up their oldest facts, until all fit. Whatever rules out
+// a fact is newer than that, so no match appears.
+func (c *cutter) fitFacts(subjects []*rules.Rule) {
+	wanted := make([][]int, len(subjects)) // newest first
+	for i, rule := range subjects {
+		all := make(set, blocksFor(c.facts))
+		for _, term := range rule.Demanded() {
+			all.include(c.kept[term.Index])
+		}
+		wanted[i] = slices.Collect(all.members())
+	}
+	share := c.sizes.Facts
+	for ; ; share = share * 3 / 4 {
+		var all set
+		for _, facts := range wanted {
+			for _, f := range facts[:min(share, len(facts))] {
+				all.add(f)
+			}
+		}
+		if all.count() <= c.sizes.Facts {
+			break
+		}
+	}
+	for i, rule := range subjects {
+		for _, term := range rule.Demanded() {
+			for _, f := range wanted[i][min(share, len(wanted[i])):] {
+				if c.kept[term.Index].has(f) {
+					c.kept[term.Index].drop(f)
+					c.loseMember(rule, term, f, lostMatches)
+				}
+			}
+		}
+	}
+}
+
+// keepMarkers keeps those that hide a kept fact from anyone.
+func (c *cutter) keepMarkers(rule *rules.Rule) {
+	markers := c.markersOf(rule)
+	if markers == nil {
+		return
+	}
+	for _, term := range rule.Demanded() {
+		c.keepBlockers(c.kept[term.Index], markers, nil)
+	}
+	c.keepTraces(rule, markers)
+}
+
+// keepTracked keeps of each zone one fact that shows a later event to be unlinked.
+func (c *cutter) keepTracked(rule *rules.Rule) {
+	if !c.tracks(rule) {
+		return
+	}
+	terms := []*rules.Term{rule.When}
+	if rule.Kind == rules.Assert {
+		terms = append(terms, rule.Assertion.Totalled)
+	}
+	for _, term := range terms {
+		var seen set
+		for f := range c.oldMembers(term, true).members() {
+			if z := int(c.zoneOf[f]); !seen.has(z) {
+				seen.add(z)
+				c.kept[term.Index].add(f)
+			} else if rule.Kind != rules.Assert && len(term.Paths) > 0 {
+				c.lose(c.subjectOf(rule), loss{fact: f, kind: lostTriggers})
+			}
+		}
+	}
+}

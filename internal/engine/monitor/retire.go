@@ -1,0 +1,336 @@
+package monitor
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"math"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+)
+
+// A cut retires the sources that nothing in the state refers to. Each leaves a row, from which it is revived if an event names it.
+
+// age says how long a source has had no event.
+type age struct {
+	ready uint64 // at the latest cut
+	idle  byte   // how many cuts in a row have found that unchanged
+	// filedAs is its number in the pieces of digests, counting from 1, or 0 if it came after the first cut.
+	filedAs int
+}
+
+// anchor gives a zone a number that later cuts leave alone, so that rows can name it. Zones merge, so one may have several.
+type anchor struct{ id, fact int }
+
+// maxAliases bounds the anchors that are not their zone's oldest. A row that names a dropped one needs the whole cut.
+const maxAliases = 4096
+
+// retiree is the row of a source, or of all retired generations of a process.
+type retiree struct {
+	ready, first, unsureFrom, unstartedTo uint64
+	filedAs                               int
+	blind                                 bool
+	// anchors has zones, or 0 for the whole cut. Whoever sees those has the past of all its events.
+	anchors []int
+	digests []digest // those that are in no other row
+}
+
+func (x *retiree) append(b []byte) []byte {
+	b = codec.Uint(codec.Uint(newestFormat.appendDigest(codec.Uint(b, x.ready), x.first), x.unsureFrom), x.unstartedTo)
+	b = codec.AppendList(codec.Bool(codec.Uint(b, x.filedAs), x.blind), x.anchors, codec.Uint)
+	return appendDigests(b, x.digests)
+}
+
+func readRetiree(r *codec.Reader) retiree {
+	x := retiree{ready: r.Uint(), first: newestFormat.readDigest(r), unsureFrom: r.Uint(), unstartedTo: r.Uint(), filedAs: r.Below(maxSources + 1), blind: r.Bool()}
+	for range r.Count() {
+		x.anchors = append(x.anchors, r.Below(math.MaxInt))
+	}
+	x.digests = readDigests(r)
+	return x
+}
+
+// forebears begins the name of a source of one event that stands for the retired generations of a process. It is not UTF-8.
+const forebears = "\xff"
+
+func (c *cutter) ageSources() {
+	c.cut.ages = append(c.cut.ages, make([]age, len(c.history.sources)-len(c.cut.ages))...)
+	for i, s := range c.history.sources {
+		a := &c.cut.ages[i]
+		if c.cut.number == 0 {
+			a.filedAs = i + 1
+		}
+		if a.idle = min(a.idle, math.MaxUint8-1) + 1; a.ready != s.ready {
+			a.ready, a.idle = s.ready, 0
+		}
+	}
+}
+
+// likelySources returns those that may well go on: the ones with recent or unready events, and the latest of the others.
+func (c *cutter) likelySources() (likely []int) {
+	var idle []int
+	followed, branches := c.findEnds()
+	h, processes := &c.history, map[string]bool{}
+	for i, s := range slices.Backward(h.sources) {
+		process := processOf(s.name)
+		switch {
+		case int(c.cut.ages[i].idle) < len(c.cut.coming) || s.top > s.ready || !c.ledger.mayRetire(i):
+			likely = append(likely, i)
+		case !strings.HasPrefix(s.name, forebears) && (!processes[process] || !followed.has(int(s.last))):
+			idle = append(idle, i)
+		}
+		processes[process] = process != ""
+	}
+	slices.SortStableFunc(idle, func(a, b int) int {
+		return cmp.Or(cmp.Compare(c.cut.ages[a].idle, c.cut.ages[b].idle), cmp.Compare(h.sources[b].last, h.sources[a].last))
+	})
+	var flows, twigs, regulars, others int // each kind has room of its own, so that a busy flow does not crowd out a slow one
+	for _, i := range idle {
+		count := &others
+		switch last := int(h.sources[i].last); {
+		case !followed.has(last) && branches.has(last):
+			count = &twigs
+		case !followed.has(last):
+			count = &flows
+		case h.sources[i].ready > 1:
+			count = &regulars
+		}
+		if *count++; *count <= c.sizes.Idle {
+			likely = append(likely, i)
+		}
+	}
+	return likely
+}
+
+// findEnds returns the steps that are not near the end of a flow, and those that lie just beside a flow which has recent steps.
+func (c *cutter) findEnds() (followed, beside set) {
+	const near = 3
+	var live set
+	height := make([]int8, len(c.parents))
+	followed.add(0)
+	for i, parents := range slices.Backward(c.parents) {
+		vague := c.history.hazeOf(int32(i)).isVague()
+		if vague || live.has(i) || height[i] == near {
+			followed.add(i)
+		}
+		for _, p := range parents {
+			if !vague && (i >= c.steps || live.has(i)) {
+				live.add(int(p))
+			} else if !vague {
+				height[p] = max(height[p], min(height[i]+1, near))
+			}
+		}
+	}
+	nearness := make([]int8, c.steps)
+	for i, parents := range c.parents[:c.steps] {
+		if len(parents) > 0 {
+			nearness[i] = near
+		}
+		for _, p := range parents {
+			nearness[i] = min(nearness[i], max(nearness[p]-1, 0))
+		}
+		if live.has(i) {
+			nearness[i] = near + 1
+		} else if nearness[i] > 0 {
+			beside.add(i)
+		}
+	}
+	return followed, beside
+}
+
+// retireSources numbers those that stay, and makes the rows of the others.
+func (r *renumbering) retireSources() {
+	h := &r.history
+	digests := map[int32][]digest{}
+	for _, d := range h.recent {
+		if !r.stays.has(int(d.source)) {
+			digests[d.source] = append(digests[d.source], d)
+		}
+	}
+	a := r.newAnchoring()
+	r.newSource = make([]int32, len(h.sources))
+	var next int32
+	saved := 0
+	for i, s := range h.sources {
+		if r.newSource[i] = none; r.stays.has(i) {
+			if r.newSource[i], next = next, next+1; i < r.ledger.sources {
+				saved++
+			}
+			continue
+		}
+		if r.cut.departed += s.ready; s.ready == 0 || strings.HasPrefix(s.name, forebears) {
+			continue
+		}
+		if r.isUnstarted(place{i, s.ready}) {
+			s.unstartedTo = s.ready
+		}
+		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, h.steps[s.last].tag == blindStep, a.idsOf(r.covers[s.last]), digests[int32(i)]}
+		r.ledger.put(r.rowKey(sourceRows, s.name, 0), x.append(nil))
+		if r.cut.retired = true; processOf(s.name) != "" {
+			a.addToProcess(r.rowKey(processRows, processOf(s.name), 0), &x)
+		}
+	}
+	r.ledger.sources = saved
+	a.finish()
+}
+
+// anchoring is the anchors while a cut is made.
+type anchoring struct {
+	*renumbering
+	zoneByID map[int]int32
+	idByZone map[int32]int // the oldest
+}
+
+func (r *renumbering) newAnchoring() *anchoring {
+	a := &anchoring{r, map[int]int32{}, map[int32]int{wholeCut: 0}}
+	for _, old := range slices.Backward(r.cut.anchors) {
+		a.zoneByID[old.id], a.idByZone[r.zoneOf[old.fact]] = r.zoneOf[old.fact], old.id
+	}
+	return a
+}
+
+func (a *anchoring) idsOf(zones []int32) (ids []int) {
+	for _, z := range zones {
+		if _, ok := a.idByZone[z]; !ok {
+			a.cut.anchored++
+			a.idByZone[z], a.zoneByID[a.cut.anchored] = a.cut.anchored, z
+			a.cut.anchors = append(a.cut.anchors, anchor{a.cut.anchored, a.zones[z].witness})
+		}
+		ids = append(ids, a.idByZone[z])
+	}
+	return ids
+}
+
+// addToProcess makes the row of a process stand for one more generation.
+func (a *anchoring) addToProcess(key RowKey, generation *retiree) {
+	x := readRetiree(new(codec.NewReader(a.row(key))))
+	var zones []int32
+	for _, id := range slices.Concat(x.anchors, generation.anchors) {
+		z, ok := a.zoneByID[id]
+		if !ok {
+			z = wholeCut
+		}
+		zones = a.withZone(zones, z)
+	}
+	unstarted := x.unstartedTo == x.ready && generation.unstartedTo == generation.ready
+	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), blind: x.blind || generation.blind, anchors: a.idsOf(zones)}
+	if unstarted {
+		x.unstartedTo = 1
+	}
+	a.ledger.put(key, x.append(nil))
+}
+
+func (a *anchoring) finish() {
+	var kept []anchor
+	aliases := 0
+	for _, old := range slices.Backward(a.cut.anchors) {
+		z := a.zoneOf[old.fact]
+		if a.idByZone[z] != old.id {
+			if a.zones[z].ports.within(nil) || aliases == maxAliases {
+				continue
+			}
+			aliases++
+		}
+		kept = append(kept, anchor{old.id, int(a.witnessOf(z))})
+	}
+	slices.Reverse(kept)
+	a.cut.anchors = kept
+}
+
+// rowOf returns that of a retired source or process, or nil.
+func (m *Monitor) rowOf(kind byte, name string) []byte {
+	if !m.cut.retired {
+		return nil
+	}
+	return m.row(m.rowKey(kind, name, 0))
+}
+
+// findSource returns the index of the named source, which it revives if there is need and room, or else none.
+func (m *Monitor) findSource(name string) int {
+	if i := m.history.find(name); i != none || !m.cut.retired {
+		return i
+	}
+	return m.revive(name, m.rowOf(sourceRows, name))
+}
+
+func (m *Monitor) revive(name string, row []byte) int {
+	if row == nil || len(m.history.sources) >= maxSources {
+		return none
+	}
+	source := m.addSource(name)
+	m.commit(append(codec.Uint(m.begin(tagRevive), source), row...))
+	return source
+}
+
+// followForebears appends an edge that stands for the retired generations of a source's process, if there are any.
+// Its source is none if there is no room for it.
+func (m *Monitor) followForebears(edges []place, source string) []place {
+	row := m.rowOf(processRows, processOf(source))
+	if row == nil {
+		return edges
+	}
+	sum := sha256.Sum256(row)
+	name := forebears + strings.ReplaceAll(string(sum[:16]), "#", "")
+	i := m.history.find(name)
+	if i == none {
+		i = m.revive(name, row)
+	}
+	return append(edges, place{i, 1})
+}
+
+func (m *Monitor) decodeRevive(r *codec.Reader) {
+	h, c := &m.history, &m.cut
+	i, x := index(r, len(h.sources)), readRetiree(r)
+	if r.Err() != nil || c.number == 0 || x.ready == 0 || h.sources[i].top > 0 || i < len(c.ages) {
+		r.Fail()
+		return
+	}
+	var blurs haze
+	for _, id := range x.anchors {
+		b := blur{cover: wholeCut}
+		if k, found := slices.BinarySearchFunc(c.anchors, id, func(a anchor, id int) int { return a.id - id }); found {
+			b.cover = int32(c.anchors[k].fact)
+		}
+		blurs = blurs.with(b)
+	}
+	s := &h.sources[i]
+	if s.ready = 1; x.blind {
+		h.addStep(i, blindStep)
+	} else if blurs != nil {
+		h.addStep(i, 0).haze = h.addHaze(blurs)
+	}
+	s.ready, s.top, s.first, s.unsureFrom, s.unstartedTo = x.ready, x.ready, x.first, x.unsureFrom, x.unstartedTo
+	h.unsure = h.unsure || x.unsureFrom != 0
+	c.departed, c.ages = c.departed-x.ready, append(append(c.ages, make([]age, i-len(c.ages))...), age{filedAs: x.filedAs})
+	for _, d := range x.digests {
+		h.recent = append(h.recent, digest{d.seq, int32(i), d.value})
+	}
+}
+
+// Foresee makes WantedRows list those that folding an event is likely to need, and reports whether it lists any.
+func (m *Monitor) Foresee(e *event.Event) bool {
+	if h := &m.history; m.cut.number > 0 && h.named == len(h.apartNames) {
+		ready := m.foreseeSource(e.Source)
+		if e.Seq <= ready {
+			m.peek(m.rowKey(DigestRows, e.Source, blockOf(e.Seq)))
+		} else if e.Resumes && m.cut.retired {
+			m.peek(m.rowKey(processRows, processOf(e.Source), 0))
+		}
+		after, _ := pastOfEvent(e)
+		for _, id := range after {
+			m.foreseeSource(id.Source)
+		}
+	}
+	return len(m.ledger.wanted) > 0
+}
+
+// foreseeSource returns how many of a source's events are known to be ready.
+func (m *Monitor) foreseeSource(name string) uint64 {
+	if i := m.history.find(name); i != none || !m.cut.retired {
+		return m.history.readyCount(i)
+	}
+	row, _ := m.peek(m.rowKey(sourceRows, name, 0))
+	return readRetiree(new(codec.NewReader(row))).ready
+}

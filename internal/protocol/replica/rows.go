@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// The rows of a long key lie behind its pieces, and are logged, copied and repaired like those. Each is stored with the time of its writing.
+
+// rowsMark stands where the key of a piece has its number.
+const rowsMark = "\xff\xff\xff\xff"
+
+// OrphansPrefix and a RowPrefix name the catalog's record of the rows that an expired monitor has left. It has the time of that expiry.
+const OrphansPrefix = "o"
+
+// Prefix begins the keys of all the monitor's pieces and rows.
+func (k *PieceKeys) Prefix() string { return string(k[:len(k)-len(rowsMark)]) }
+
+// RowPrefix begins the keys of its rows.
+func (k *PieceKeys) RowPrefix() string { return k.Prefix() + rowsMark }
+
+// RowEntry returns the entry that writes a row behind a RowPrefix.
+func RowEntry(prefix string, row peerproto.Row, now time.Duration, hash func([]byte) uint64) Entry {
+	stored := append(peerproto.AppendTime(make([]byte, 0, 8+len(row.Bytes)), now), row.Bytes...)
+	header := Header{Version: hash(stored), Flags: pieceFlags, Touched: pieceTouched}
+	return Entry{Op: Write, Key: prefix + string(row.Key[:]), Header: header.Append(nil), Data: stored}
+}
+
+// Row returns the bytes of a record that is one, and when it was written.
+func (rec *Record) Row() (row []byte, written time.Duration) {
+	in := codec.NewReader(rec.State)
+	written = peerproto.ReadTime(&in)
+	return in.Rest(), written
+}
+
+// ShedRowsEntry returns the entry that deletes rows behind a RowPrefix. Their keys follow one another.
+func ShedRowsEntry(prefix string, keys []byte) Entry {
+	return Entry{Op: ShedRows, Data: append(codec.Bytes(nil, prefix), keys...)}
+}
+
+// RowsShed yields the keys of those that the entry deletes.
+func (e *Entry) RowsShed() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if e.Op != ShedRows {
+			return
+		}
+		in := codec.NewReader(e.Data)
+		prefix := in.View()
+		for key := range slices.Chunk(in.Rest(), len(peerproto.RowKey{})) {
+			if !yield(prefix + string(key)) {
+				return
+			}
+		}
+	}
+}
+
+// deleteBatches deletes those whose indexes are listed.
+func (r *Replica) deleteBatches(listed []byte) {
+	for in := codec.NewReader(listed); in.Len() > 0; {
+		index := in.Uint()
+		r.disk.Delete(r.batches, batchKey(&r.disk.batchKey, index))
+		r.Purged = max(r.Purged, index)
+	}
+}

@@ -1,0 +1,224 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// A monitor that has had a cut may never expire. So its home sheds its verdicts and digests by their own age,
+// and the pieces that it no longer names. See journal/rows-of-a-long-key.md.
+
+const (
+	// A key's verdicts are found from the newest back, so each is read this often in its life, and once more.
+	shedsPerRetention = 4
+	maxSheddings      = 4096
+	batchesPerStep    = 128
+)
+
+// shedding is the work on one monitor.
+type shedding struct {
+	key    string        // empty if it has expired
+	prefix string        // of its rows
+	before time.Duration // what is older goes
+
+	next   uint64   // the newest batch that has not been looked at
+	old    []uint64 // the batches that follow the last one that must stay, newest first
+	cursor string   // among its pieces and rows, or empty at their end
+}
+
+// planShedding is due when a sweep comes to a monitor. The replica does not change.
+func (h *home) planShedding(key string, rec *replica.Record) {
+	if !monitor.HasCut(rec.State) || rec.Deadline == 0 && h.pastRetention(key, rec) {
+		return
+	}
+	retain, period := h.env.View.TimeoutsOfKey(key).Retain, h.set.sweepPeriod()
+	if turn := uint64(h.env.Now/period) + xxhash.Sum64String(key)>>1; turn%uint64(max(1, retain/shedsPerRetention/period)) != 0 {
+		return
+	}
+	keys := replica.PiecesOf(key)
+	// What came last stays, or an idle key could be kept alive by ever new marks.
+	x := shedding{key: own(key), prefix: keys.RowPrefix(), before: min(h.env.Now-retain, rec.Touched), cursor: keys.Prefix()}
+	if rec.Flags&peerproto.Expired == 0 { // or its one verdict says why it has no others
+		x.next = rec.LastVerdict
+	}
+	h.addShedding(x)
+}
+
+func (h *home) addShedding(x shedding) {
+	if len(h.sheddings) < maxSheddings && !slices.ContainsFunc(h.sheddings, func(y shedding) bool { return y.prefix == x.prefix && y.key == x.key }) {
+		h.sheddings = append(h.sheddings, x)
+	}
+}
+
+// orphanRows is due before a monitor's Expire entry. There may be too many for one entry, and none may go before the monitor.
+func (h *home) orphanRows(key string, header *replica.Header) {
+	if header.Eras > 0 {
+		keys := replica.PiecesOf(key)
+		h.editCatalog(replica.Edits{}.Set(replica.OrphansPrefix+keys.RowPrefix(), codec.Uint(nil, h.env.Now)))
+	}
+}
+
+// planOrphans is due at the end of a sweep.
+func (h *home) planOrphans() {
+	for prefix, record := range h.replica.CatalogRecords(replica.OrphansPrefix, "") {
+		if len(h.sheddings) == maxSheddings {
+			break
+		}
+		h.addShedding(shedding{prefix: own(prefix), before: time.Duration(new(codec.NewReader(record)).Uint()), cursor: own(prefix)})
+	}
+}
+
+// shed takes the oldest shedding a step further.
+func (h *home) shed() {
+	if len(h.sheddings) == 0 || !h.mayWalk() || !h.catalogIsCurrent() {
+		return
+	}
+	h.set.sweepBudget -= sweepOverhead
+	switch x := &h.sheddings[0]; {
+	case x.next != 0:
+		h.findOldBatches(x)
+	case len(x.old) > 0:
+		h.shedBatches(x)
+	case x.cursor != "":
+		h.shedRecords(x)
+	default:
+		if x.key == "" {
+			h.editCatalog(replica.Edits{}.Set(replica.OrphansPrefix+x.prefix, nil))
+		}
+		h.sheddings = slices.Delete(h.sheddings, 0, 1)
+	}
+}
+
+func (h *home) findOldBatches(x *shedding) {
+	read, bytes, from := 0, 0, x.next
+	x.next = 0
+	for b := range h.replica.Chain(from) {
+		if b.Key != x.key {
+			return
+		}
+		if x.old = append(x.old, b.Index); !h.isStale(x, &b) {
+			x.old = x.old[:0] // a chain must have no gap
+		}
+		h.set.sweepBudget -= replica.LookupCost
+		if read, bytes = read+1, bytes+len(b.Verdicts); (read == batchesPerStep || bytes >= env.PortionBytes) && b.Previous < b.Index {
+			x.next = b.Previous
+			return
+		}
+	}
+}
+
+// isStale reports whether a batch is past its retention, and waits for no reader.
+func (h *home) isStale(x *shedding, b *replica.Batch) bool {
+	before, now := x.before, h.env.Now
+	if slices.ContainsFunc(h.catalog.holds, func(x hold) bool { return x.after < b.Index && now < x.until }) {
+		before -= min(h.env.View.TimeoutsOfKey(x.key).Retain, maxHold)
+	}
+	if stamp, ok := peerproto.StampOf(b.Verdicts); ok {
+		return stamp.At < before
+	}
+	histories := h.env.View.Histories // the upgrade from format 1 began the first
+	return len(histories) > 0 && histories[0].At < before
+}
+
+// shedBatches deletes the oldest ones.
+func (h *home) shedBatches(x *shedding) {
+	rec := h.replica.Latest(x.key)
+	var newest newestByOutcome
+	var listed, judged []byte
+	marked, expectsStrays := false, h.expectsStrays()
+	for read, bytes := 0, 0; len(x.old) > 0 && read < batchesPerStep && bytes < env.PortionBytes; read++ {
+		b := h.replica.Batch(x.old[len(x.old)-1])
+		newest.add(b)
+		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+			if marked = marked || v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra(); expectsStrays {
+				judged = replica.AppendJudged(judged, &v)
+			}
+		}
+		x.old, listed, bytes = x.old[:len(x.old)-1], codec.Uint(listed, b.Index), bytes+len(b.Verdicts)
+		h.set.sweepBudget -= replica.LookupCost
+	}
+	if rec.Version == 0 || marked && !h.renewMark(x.key) {
+		x.old = nil
+		return
+	}
+	h.buryJudged(x.key, &rec.Header, judged)
+	h.recordExpiry(newest)
+	h.propose(&replica.Entry{Op: replica.ShedBatches, Data: listed})
+}
+
+// renewMark lets a monitor whose "*" verdict is about to go have another. It fails unless the monitor is fit to run.
+func (h *home) renewMark(key string) bool {
+	rec, ok := h.current(key)
+	if !ok || !h.load(key, &rec) || len(rec.State) == 0 {
+		return false
+	}
+	c := peerproto.Commit{Key: key, Version: h.env.NewVersion()}
+	h.set.monitor.RenewMark()
+	env.Describe(&c, &h.set.monitor)
+	rec.Flags, rec.Eras = rec.Flags&^peerproto.Marked, rec.Eras+1
+	h.write(&c, &rec, rec.Header)
+	return true
+}
+
+// inEra gives the "*" among some verdicts the identity that sets it apart from those that have expired.
+func inEra(key string, verdicts []byte, era uint64) (numbered []byte) {
+	if era == 0 {
+		return verdicts
+	}
+	for v := range peerproto.Verdicts(key, verdicts) {
+		if v.Rule == verdict.Monitor {
+			v.Expiry = era
+		}
+		numbered = verdict.AppendBinary(numbered, &v)
+	}
+	return numbered
+}
+
+// spentPiece takes the place of a piece that its monitor no longer names, since their numbers may have no gaps.
+var spentPiece = []byte{0}
+
+// shedRecords goes on through a monitor's pieces and rows.
+func (h *home) shedRecords(x *shedding) {
+	var rows []byte
+	var pieces []int
+	keys, _ := replica.SplitPieceKey(x.prefix)
+	prefix, from, cost := keys.Prefix(), x.cursor, 0
+	x.cursor = ""
+	for key, rec := range h.replica.Records(from) {
+		if !strings.HasPrefix(key, prefix) {
+			break
+		}
+		if cost >= batchesPerStep*replica.LookupCost {
+			x.cursor = own(key)
+			break
+		}
+		cost += routineLook/2 + len(rec.State)/bytesPerStep
+		if row, isRow := strings.CutPrefix(key, x.prefix); !isRow && len(rec.State) > len(spentPiece) {
+			_, number := replica.SplitPieceKey(key)
+			pieces = append(pieces, number)
+		} else if _, written := rec.Row(); isRow && written <= x.before && (x.key == "" || row[0] == monitor.DigestRows && len(rec.State) > 0) {
+			rows = append(rows, row...)
+		}
+	}
+	if h.set.sweepBudget -= cost; rows != nil {
+		h.propose(new(replica.ShedRowsEntry(x.prefix, rows)))
+	}
+	if pieces == nil || x.key == "" {
+		return
+	}
+	if rec := h.replica.Latest(x.key); !h.lost(&rec) && h.load(x.key, &rec) {
+		for _, number := range slices.DeleteFunc(pieces, h.set.monitor.MayNeedPiece) {
+			h.propose(new(keys.Entry(peerproto.Piece{Number: number, Bytes: spentPiece}, monitor.PieceHash(spentPiece))))
+		}
+	}
+}
