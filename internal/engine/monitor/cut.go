@@ -81,6 +81,9 @@ func (m *Monitor) cutIfDue() bool {
 	for i, end := range m.cut.coming { // only a damaged state has fewer
 		m.cut.coming[i] = min(end, len(m.history.steps))
 	}
+	if m.history.blind {
+		m.regainSight()
+	}
 	m.findNames()
 	m.endOldestInstances()
 	m.search.unbounded()
@@ -99,6 +102,19 @@ func (m *Monitor) cutIfDue() bool {
 		m.findNames() // for the rest of this Fold
 	}
 	return true
+}
+
+// regainSight makes the blind steps hazy, so that what follows them is judged again as far as it can be.
+// They may hide any fact so far, so the coming cut takes all.
+func (m *Monitor) regainSight() {
+	h := &m.history
+	for i := range h.steps {
+		if s := &h.steps[i]; s.tag == blindStep {
+			s.tag, s.links, s.haze = 0, span{uint32(len(h.parents)), uint32(len(h.parents))}, h.addHaze(haze{{cover: lostPast}})
+			h.addParent(s, int(s.previous))
+		}
+	}
+	m.cut.coming = [2]int{len(h.steps), len(h.steps)}
 }
 
 // endOldestInstances gives up those for whose triggers the coming cut has no room.
@@ -318,16 +334,19 @@ func (c *cutter) findCovers() {
 }
 
 func (c *cutter) zoneOfCover(f int32) int32 {
-	if f == wholeCut {
-		return wholeCut
+	if f <= wholeCut {
+		return f
 	}
 	return c.zoneOf[f]
 }
 
-// withZone adds a zone, or wholeCut, to a list. It leaves out each that is seen whenever another is.
+// withZone adds a zone, wholeCut or lostPast to a list. It leaves out each that is seen whenever another is.
 func (c *cutter) withZone(zones []int32, added int32) []int32 {
 	implies := func(a, b int32) bool {
-		return a == b || a == wholeCut || b != wholeCut && c.zones[a].ports.within(c.zones[b].ports)
+		if min(a, b) <= wholeCut {
+			return a <= b
+		}
+		return a == b || c.zones[a].ports.within(c.zones[b].ports)
 	}
 	if slices.ContainsFunc(zones, func(z int32) bool { return implies(z, added) }) {
 		return zones

@@ -56,7 +56,7 @@ func (g *generator) anyRule(maxTerms int) string {
 }
 
 // misjudged says how a monitor's verdicts differ from the oracle's by more than saying "limit", and counts the triggers that got that.
-func misjudged(r *rules.Entity, got, truth []verdict.Verdict) (problem string, limited int) {
+func (g *generator) misjudged(r *rules.Entity, got, truth []verdict.Verdict) (problem string, limited int) {
 	want, seen := map[verdict.Instance]verdict.Verdict{}, map[verdict.Instance]bool{}
 	for _, v := range truth {
 		want[v.Instance] = v
@@ -73,6 +73,7 @@ func misjudged(r *rules.Entity, got, truth []verdict.Verdict) (problem string, l
 			limited++
 		case wanted && w.Reason == verdict.RuleError && (strings.HasSuffix(v.Message, " is true") || strings.HasSuffix(v.Message, " is false")):
 			limited++ // the events at hand have passed a bound, which one that can't be evaluated does not take back
+		case wanted && g.blinds && rule.Waits() && v.Outcome == verdict.Inconclusive: // a full monitor takes no answers
 		case wanted && rule.Unlinked && noMatch(v) && noMatch(w): // missing links are sought only among the events that are left
 		case !wanted || v.Outcome != w.Outcome || v.Reason != w.Reason:
 			return fmt.Sprintf("%v is %v, %v (%s), and should be %v, %v (%t)", v.Instance, v.Outcome, v.Reason, v.Message, w.Outcome, w.Reason, wanted), 0
@@ -104,7 +105,7 @@ func (g *generator) tourWithCuts(t *testing.T, seed int, text []byte, history []
 				t.Fatal(err)
 			}
 		}
-		problem, n := misjudged(r, g.tour(t, r, history), truth)
+		problem, n := g.misjudged(r, g.tour(t, r, history), truth)
 		if problem != "" {
 			t.Fatalf("seed %d, %+v: %s\n%s%s", seed, g.cuts, problem, text, linesOf(history))
 		}
@@ -120,7 +121,7 @@ func TestNoCutFlipsAVerdict(t *testing.T) {
 	t.Parallel()
 	all, limited := 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), values: 3, apart: seed%5 == 0}
+		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), values: 3, apart: seed%5 == 0, blinds: seed%7 == 0}
 		g.cuts = CutSizes{Recent: 1 + g.IntN(12), Idle: g.oneOfInts(0, 1, 3, 20), Facts: g.oneOfInts(2, 8, 1000, 1000), Open: g.oneOfInts(1, 1000)}
 		events, maxTerms := 15+g.IntN(30), 3
 		if seed%100 == 1 { // past one word of a set

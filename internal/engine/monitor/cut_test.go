@@ -2,7 +2,9 @@ package monitor
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"rove.example/rove/internal/model/event"
@@ -193,5 +195,24 @@ func TestALongBacklogIsCutAsItIsReleased(t *testing.T) {
 	}
 	if got := len(m.Verdicts()); got != events || m.Summary().Marked {
 		t.Errorf("%d verdicts, %+v", got, m.Summary())
+	}
+}
+
+// BenchmarkEndlessKey is the work for one event of a key that stays loaded, with its share of the cuts.
+func BenchmarkEndlessKey(b *testing.B) {
+	for name, sources := range map[string]int{"seven sources": 7, "ever new sources": math.MaxInt} {
+		b.Run(name, func(b *testing.B) {
+			m := load(b, compile(b, accountRules[0], `when: paid; assert: sum("paid", attrs.n) > 0`, "when: paid; expect: logout; within: 1h"), nil)
+			m.Consult(func(RowKey) ([]byte, bool) { return nil, true })
+			var after []event.ID
+			for i := 0; b.Loop(); i++ {
+				e := newEvent("web-"+strconv.Itoa(i%sources), 1+i/sources, [...]string{"login", "paid", "logout"}[i%3], `{"n":1}`, after...)
+				m.Fold(&e, 0, timeout)
+				m.Verdicts()
+				m.NewRows()
+				after = append(after[:0], e.ID)
+			}
+			b.ReportMetric(float64(len(m.log)), "state-bytes")
+		})
 	}
 }

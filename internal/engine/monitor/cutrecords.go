@@ -14,7 +14,7 @@ import (
 // The tags of cuts, with what follows each.
 const (
 	tagCut     = 0xb0 + iota // see compactCut. It follows the sources, and comes before any step
-	tagHaze                  // count, and each blur's cover+1 and door: the haze of the next ready event, which is a step
+	tagHaze                  // count, and each blur's cover+2 and door: the haze of the next ready event, which is a step
 	tagRevive                // source, its row: it has been retired, and is back
 	tagDoubted               // nothing: a hazy event may have answered the open instances of old facts
 )
@@ -104,7 +104,7 @@ func (m *Monitor) readLoss(r *codec.Reader) loss {
 func (m *Monitor) decodeOldStep(r *codec.Reader) {
 	h := &m.history
 	at, kind, blurs := place{index(r, len(h.sources)), r.Uint()}, r.Byte(), m.readHaze(r)
-	if r.Err() != nil || h.overfull() || kind&detachedStep == 0 && at.seq <= h.sources[at.source].ready {
+	if r.Err() != nil || h.overfull() || kind&factBits == blindStep || kind&detachedStep == 0 && at.seq <= h.sources[at.source].ready {
 		r.Fail()
 		return
 	}
@@ -122,9 +122,7 @@ func (m *Monitor) decodeOldStep(r *codec.Reader) {
 		h.addParent(s, latest-r.Below(latest))
 	}
 	h.area += blocksFor(len(h.facts) + 1)
-	if s.body.start = m.offset(r); kind&factBits == blindStep {
-		s.tag, h.blind = blindStep, true
-	} else if kind&factBits != 0 {
+	if s.body.start = m.offset(r); kind&factBits != 0 {
 		m.decodeFact(r, s)
 	}
 	s.body.end = m.offset(r)

@@ -17,7 +17,7 @@ import (
 
 // blur is one cause of a haze.
 type blur struct {
-	// cover is a fact, or wholeCut. A past that has it has all that the blur may hide.
+	// cover is a fact, wholeCut or lostPast. A past that has it has all that the blur may hide.
 	cover int32
 	// door is a hash of the old event that was named. It is 0 in the step that stands for such events.
 	door uint64
@@ -28,7 +28,9 @@ type haze []blur
 
 const (
 	wholeCut = -1
-	// Past maxBlurs, one with wholeCut stands for all.
+	// lostPast is in no past. It stands for events that a full monitor did not record.
+	lostPast = -2
+	// Past maxBlurs, one stands for all.
 	maxBlurs = 8
 )
 
@@ -40,16 +42,24 @@ func (z haze) with(b blur) haze {
 	return slices.Insert(z, i, b)
 }
 
+// widest returns the lowest cover, or 0.
+func (z haze) widest() (cover int32) {
+	for _, b := range z {
+		cover = min(cover, b.cover)
+	}
+	return cover
+}
+
 // isVague reports whether it is that of a step which stands for old events.
 func (z haze) isVague() bool { return len(z) > 0 && z[0].door == 0 }
 
 func (z haze) append(b []byte) []byte {
-	return codec.AppendList(b, z, func(b []byte, x blur) []byte { return codec.Uint(codec.Uint(b, int(x.cover)+1), x.door) })
+	return codec.AppendList(b, z, func(b []byte, x blur) []byte { return codec.Uint(codec.Uint(b, int(x.cover)-lostPast), x.door) })
 }
 
 func (m *Monitor) readHaze(r *codec.Reader) (z haze) {
 	for range r.Count() {
-		z = append(z, blur{int32(r.Below(m.cut.facts+1) - 1), r.Uint()})
+		z = append(z, blur{int32(r.Below(m.cut.facts-lostPast) + lostPast), r.Uint()})
 	}
 	return z
 }
@@ -102,7 +112,7 @@ func (m *Monitor) weighHaze(own int32) {
 		}
 	}
 	if len(c.haze) > maxBlurs {
-		c.haze = haze{{wholeCut, doorOf(codec.Uint(c.haze.append(nil), m.cut.number))}}
+		c.haze = haze{{min(wholeCut, c.haze.widest()), doorOf(codec.Uint(c.haze.append(nil), m.cut.number))}}
 	}
 	c.newHaze = !slices.Equal(c.haze, h.hazeOf(own))
 }
@@ -112,7 +122,7 @@ func doorOf(b []byte) uint64 { return xxhash.Sum64(b)>>8 | 1 }
 func (m *Monitor) hasCover(cover int32) bool {
 	current := len(m.history.facts)
 	if cover != wholeCut {
-		return m.happenedBefore(int(cover), current)
+		return cover != lostPast && m.happenedBefore(int(cover), current)
 	}
 	for band := (m.cut.facts - 1) / bandSize; band >= 0 && m.cut.facts > 0; band-- {
 		var past row
@@ -187,7 +197,7 @@ func (m *Monitor) mayFollowMore(rule *rules.Rule) bool {
 	if !m.isHazy(current) {
 		return false
 	}
-	return slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
+	return m.current.haze.widest() == lostPast || slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
 		slices.ContainsFunc(append(rule.Demanded(), rule.Since), func(term *rules.Term) bool { return term != nil && m.lacksOldMember(term, false) })
 }
 
@@ -229,6 +239,9 @@ func (m *Monitor) hasHazy(term *rules.Term, above, anchor int) bool {
 
 // cutInSight reports whether the search's trigger may see any old event.
 func (m *Monitor) cutInSight(rule *rules.Rule) bool {
+	if m.current.haze.widest() == lostPast {
+		return true
+	}
 	if m.cut.facts == 0 || rule.Window == nil {
 		return m.cut.facts > 0
 	}

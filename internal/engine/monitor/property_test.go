@@ -29,6 +29,7 @@ type generator struct {
 	apart      bool
 	unfinished int // folds
 	cuts       CutSizes
+	blinds     bool // the monitor is full now and then
 	resumes    bool // flows may
 }
 
@@ -266,6 +267,10 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 				pieces.fill(m)
 			}
 			m.Portion(0)
+		case g.blinds && g.chance(5):
+			m.history.area = maxWords
+			m.Fold(&events[i], 0, timeout)
+			m.compact()
 		default:
 			m.Fold(&events[i], 0, timeout)
 		}

@@ -31,22 +31,21 @@ const maxAliases = 4096
 type retiree struct {
 	ready, first, unsureFrom, unstartedTo uint64
 	filedAs                               int
-	blind                                 bool
-	// anchors has zones, or 0 for the whole cut. Whoever sees those has the past of all its events.
+	// anchors has zones, or wholeCut or lostPast. Whoever sees those has the past of all its events.
 	anchors []int
 	digests []digest // those that are in no other row
 }
 
 func (x *retiree) append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(newestFormat.appendDigest(codec.Uint(b, x.ready), x.first), x.unsureFrom), x.unstartedTo)
-	b = codec.AppendList(codec.Bool(codec.Uint(b, x.filedAs), x.blind), x.anchors, codec.Uint)
+	b = codec.AppendList(codec.Uint(b, x.filedAs), x.anchors, func(b []byte, id int) []byte { return codec.Uint(b, id-lostPast) })
 	return appendDigests(b, x.digests)
 }
 
 func readRetiree(r *codec.Reader) retiree {
-	x := retiree{ready: r.Uint(), first: newestFormat.readDigest(r), unsureFrom: r.Uint(), unstartedTo: r.Uint(), filedAs: r.Below(maxSources + 1), blind: r.Bool()}
+	x := retiree{ready: r.Uint(), first: newestFormat.readDigest(r), unsureFrom: r.Uint(), unstartedTo: r.Uint(), filedAs: r.Below(maxSources + 1)}
 	for range r.Count() {
-		x.anchors = append(x.anchors, r.Below(math.MaxInt))
+		x.anchors = append(x.anchors, r.Below(math.MaxInt)+lostPast)
 	}
 	x.digests = readDigests(r)
 	return x
@@ -166,7 +165,7 @@ func (r *renumbering) retireSources() {
 		if r.isUnstarted(place{i, s.ready}) {
 			s.unstartedTo = s.ready
 		}
-		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, h.steps[s.last].tag == blindStep, a.idsOf(r.covers[s.last]), digests[int32(i)]}
+		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, a.idsOf(r.covers[s.last]), digests[int32(i)]}
 		r.ledger.put(r.rowKey(sourceRows, s.name, 0), x.append(nil))
 		if r.cut.retired = true; processOf(s.name) != "" {
 			a.addToProcess(r.rowKey(processRows, processOf(s.name), 0), &x)
@@ -184,7 +183,7 @@ type anchoring struct {
 }
 
 func (r *renumbering) newAnchoring() *anchoring {
-	a := &anchoring{r, map[int]int32{}, map[int32]int{wholeCut: 0}}
+	a := &anchoring{r, map[int]int32{lostPast: lostPast}, map[int32]int{wholeCut: wholeCut, lostPast: lostPast}}
 	for _, old := range slices.Backward(r.cut.anchors) {
 		a.zoneByID[old.id], a.idByZone[r.zoneOf[old.fact]] = r.zoneOf[old.fact], old.id
 	}
@@ -215,7 +214,7 @@ func (a *anchoring) addToProcess(key RowKey, generation *retiree) {
 		zones = a.withZone(zones, z)
 	}
 	unstarted := x.unstartedTo == x.ready && generation.unstartedTo == generation.ready
-	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), blind: x.blind || generation.blind, anchors: a.idsOf(zones)}
+	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), anchors: a.idsOf(zones)}
 	if unstarted {
 		x.unstartedTo = 1
 	}
@@ -289,16 +288,14 @@ func (m *Monitor) decodeRevive(r *codec.Reader) {
 	}
 	var blurs haze
 	for _, id := range x.anchors {
-		b := blur{cover: wholeCut}
+		b := blur{cover: int32(min(id, wholeCut))}
 		if k, found := slices.BinarySearchFunc(c.anchors, id, func(a anchor, id int) int { return a.id - id }); found {
 			b.cover = int32(c.anchors[k].fact)
 		}
 		blurs = blurs.with(b)
 	}
 	s := &h.sources[i]
-	if s.ready = 1; x.blind {
-		h.addStep(i, blindStep)
-	} else if blurs != nil {
+	if s.ready = 1; blurs != nil {
 		h.addStep(i, 0).haze = h.addHaze(blurs)
 	}
 	s.ready, s.top, s.first, s.unsureFrom, s.unstartedTo = x.ready, x.ready, x.first, x.unsureFrom, x.unstartedTo

@@ -70,9 +70,6 @@ func (r *renumbering) layOut(facts set) (old []oldStep, ok bool) {
 	for i := int32(1); int(i) < r.steps; i++ {
 		s := &h.steps[i]
 		r.newStep[i] = none
-		if r.stays.has(int(s.source)) && s.tag == blindStep {
-			r.ports.add(int(i))
-		}
 		switch at, begun := vague[s.source]; {
 		case r.ports.has(int(i)) && !s.detached:
 			delete(vague, s.source)
@@ -224,10 +221,10 @@ func (r *renumbering) rewriteWaiters() {
 
 func (r *renumbering) newPlace(at place) place { return place{int(r.newSource[at.source]), at.seq} }
 
-// witnessOf returns the new number of the fact that stands for a zone, or wholeCut for that.
+// witnessOf returns the new number of the fact that stands for a zone. wholeCut and lostPast stand for themselves.
 func (r *renumbering) witnessOf(zone int32) int32 {
-	if zone == wholeCut {
-		return wholeCut
+	if zone <= wholeCut {
+		return zone
 	}
 	return r.newFact[r.zones[zone].witness]
 }
@@ -251,7 +248,7 @@ func (r *renumbering) rewriteSteps(old []oldStep, bodies map[int32]body) {
 			for _, z := range r.covers[o.through] {
 				blurs = append(blurs, blur{cover: r.witnessOf(z)})
 			}
-		} else if s.tag != blindStep {
+		} else {
 			s.tag, s.body = bodies[o.was].tag, r.stash(bodies[o.was].bytes)
 		}
 		s.links = span{uint32(len(made.parents)), uint32(len(made.parents) + len(o.parents))}

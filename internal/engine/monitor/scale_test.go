@@ -315,6 +315,10 @@ func TestForgottenEdgeGivesNoVerdict(t *testing.T) {
 	}
 	foldAll(m, script(fmt.Sprintf("s:%d b; x:1 other s:%d; y:1 t x:1; y:1 t x:1; z:1 t", seq+1, seq+1)))
 	wantVerdicts(t, m, "* limit", "r0 y:1 limit", "r0 z:1 violated", "r1 y:1 limit", "r1 z:1 satisfied")
+
+	m.WriteAtMost(Pieces)
+	foldAll(m, script("y:2 other; y:3 t; y:4 c; y:5 t; y:6 a; y:7 b; y:8 t"))
+	wantVerdicts(t, m, "r0 y:3 limit", "r0 y:5 limit", "r0 y:8 satisfied", "r1 y:3 limit", "r1 y:5 satisfied", "r1 y:8 violated")
 }
 
 // BenchmarkHop is the work for one event in a cluster: load the state, fold, and take the results.
