@@ -10,11 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/base/codec"
@@ -42,7 +40,7 @@ func benchRow(family disk.Family, n int, name, value []byte) (disk.Space, []byte
 }
 
 func benchHash(n int) uint64 {
-	return xxhash.Sum64(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(n)))
+	return hashKey(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(n)))
 }
 
 // BenchmarkLookups fills one family with batches like those of checkpoints, and then looks for keys at random.
@@ -56,7 +54,7 @@ func benchLookups(b *testing.B, family disk.Family) {
 	const perBatch = 40_000
 	fs := &countingFS{FS: vfs.Default}
 	o := usual(fs, filepath.Join(b.TempDir(), "tables"))
-	o.Memory = *benchMemory << 20
+	o.Memory, o.blockBytes = *benchMemory<<20, *benchBlock
 	c, name, value := must(Open(o)), make([]byte, 64), make([]byte, 128)
 	order := make([][2]uint64, perBatch)
 	for first := 0; first < *benchRows; first += perBatch {
@@ -97,63 +95,5 @@ func benchLookups(b *testing.B, family disk.Family) {
 			b.ReportMetric(float64(fs.reads.Load()-reads)/float64(b.N), "reads/op")
 			b.ReportMetric(float64(fs.read.Load()-read)/float64(b.N), "read-B/op")
 		})
-	}
-}
-
-// countingFS counts what is read from files of rows, and written to them.
-type countingFS struct {
-	vfs.FS
-	reads, read, written atomic.Int64
-}
-
-type countedFile struct {
-	vfs.File
-	fs *countingFS
-}
-
-func (fs *countingFS) wrap(name string, f vfs.File) vfs.File {
-	if f == nil {
-		return f
-	}
-	return countedFile{f, fs}
-}
-
-func (fs *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.Open(name, options...)
-	return fs.wrap(name, f), err
-}
-
-func (fs *countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.Create(name, category)
-	return fs.wrap(name, f), err
-}
-
-func (f countedFile) ReadAt(b []byte, offset int64) (int, error) {
-	f.fs.reads.Add(1)
-	f.fs.read.Add(int64(len(b)))
-	return f.File.ReadAt(b, offset)
-}
-
-func (f countedFile) Write(b []byte) (int, error) {
-	f.fs.written.Add(int64(len(b)))
-	return f.File.Write(b)
-}
-
-func usual(fs vfs.FS, dir string) Options {
-	_, missing := fs.Stat(dir)
-	return Options{
-		FS: fs, Dir: dir, Fresh: missing != nil, Failed: func(error) {}, Activity: func() int64 { return 0 }, Memory: 16 << 20,
-		FamilyOf: func(space disk.Space) disk.Family { return disk.Family(space % disk.Space(disk.Families)) },
-	}
-}
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
 	}
 }

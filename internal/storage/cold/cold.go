@@ -1,35 +1,29 @@
 // Package cold keeps the table rows that have left a store's caches. Any number of goroutines may read and write them.
+//
+// The rows of each disk.Family lie in runs, from the newest to the oldest, and each run is a row of sorted files that never change.
+// A batch adds a run, and merges in the background join runs of about one size. A lookup asks each run's
+// filter, and then reads one block of a few kilobytes into memory that is used again.
+//
+//	CONTENTS     the runs and their files, the cleared spaces and the markers
+//	000123.rows  a file of rows
+//	DAMAGED      if there is one, it names a file that was found damaged
 package cold
 
 import (
-	"encoding/binary"
+	"bytes"
+	"cmp"
+	"context"
 	"errors"
-	"fmt"
-	"os"
-	"strconv"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/sys/fdlimit"
 )
-
-const (
-	// prefixBytes of a key in Pebble are its space, big-endian. The marker lies between the narrow spaces and the wide ones.
-	prefixBytes = 3
-	markerSpace = disk.EndOfNarrowSpaces
-)
-
-func appendKey(b []byte, space int, key string) []byte {
-	return append(append(b, byte(space>>16), byte(space>>8), byte(space)), key...)
-}
-
-func splitKey(b []byte) (disk.Space, string) {
-	return disk.Space(b[0])<<16 | disk.Space(binary.BigEndian.Uint16(b[1:])), codec.View(b[prefixBytes:])
-}
 
 // Options configures Tables. Every field is needed.
 type Options struct {
@@ -40,73 +34,107 @@ type Options struct {
 	// Failed is called once, when the disk has failed, and before the call that found that returns. From then on reads may miss rows.
 	Failed   func(error)
 	FamilyOf func(disk.Space) disk.Family
-	Memory   int
+	// Memory is the bytes for indexes and filters. What does not fit costs further reads.
+	Memory int
 	// Activity returns a number that changes while the node has work, to which merges give way.
 	Activity func() int64
+
+	sizes
+}
+
+// sizes lets a test take few rows where only many go. Zero values stand for the usual ones.
+type sizes struct {
+	blockBytes, pageBytes, fileBytes int
+	// checkedAtOnce is how many bytes Open verifies before it returns.
+	checkedAtOnce int64
+	descriptors   int
+}
+
+func (s *sizes) fillDefaults() {
+	s.blockBytes, s.pageBytes, s.fileBytes = cmp.Or(s.blockBytes, 4<<10), cmp.Or(s.pageBytes, 4<<10), cmp.Or(s.fileBytes, 32<<20)
+	s.checkedAtOnce, s.descriptors = cmp.Or(s.checkedAtOnce, 64<<20), cmp.Or(s.descriptors, fdlimit.OfProcess().Tables)
 }
 
 // Tables holds the rows of all spaces, and the markers of checkpoints.
 type Tables struct {
 	options Options
-	db      *pebble.DB
-	opts    *pebble.Options
-	health  *health
-	pacer   pacer
-	filters
+	current atomic.Pointer[version]
+	editor
+	merges
+	pacer pacer
 
-	reads, writes, batches atomic.Uint64
-	manifests              atomic.Uint64 // how many Pebble has begun
+	lastFile    atomic.Uint64
+	descriptors atomic.Int64
+	// pageRoom is how many more bytes of index pages may stay in memory.
+	pageRoom atomic.Int64
+	// changed wakes the goroutine that keeps to Options.Memory.
+	changed   chan struct{}
+	balancing sync.Mutex
+
+	closed  context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	failOnce sync.Once
+	failure  atomic.Pointer[error]
+
+	reads, writes atomic.Uint64
 }
 
-// Open opens the tables.
+// Open opens the tables. It reads little of large ones, and changes nothing that their own release needs.
 func Open(options Options) (*Tables, error) {
-	c := &Tables{options: options, health: newHealth(options.Failed)}
-	o := pebbleOptions(options, c.health)
-	c.opts, c.pacer.activity, o.FS = o, options.Activity, pacedMerges{o.FS, &c.pacer}
-	c.filtering, c.leastWords = options.FamilyOf, leastFilterWords
-	o.EventListener.ManifestCreated = func(pebble.ManifestCreateInfo) { c.manifests.Add(1) }
-	err := c.health.guard(func() (err error) {
-		c.db, err = pebble.Open(options.Dir, o)
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", options.Dir, err)
+	options.fillDefaults()
+	c := &Tables{options: options, changed: make(chan struct{}, 1)}
+	c.pacer.activity = options.Activity
+	c.closed, c.stop = context.WithCancel(context.Background())
+	v := &version{}
+	err := c.load(v)
+	c.install(v)
+	if err == nil {
+		err = c.verify(v)
 	}
-	if err := errors.Join(c.verify(), c.removeBatches()); err != nil {
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	c.beginFilters()
+	c.workers.Go(c.keepToMemory)
 	return c, nil
 }
 
 // Close follows all other calls, and the closing of all snapshots and scanners.
-func (c *Tables) Close() error {
-	if c.closing.Swap(true) {
+func (c *Tables) Close() (err error) {
+	if c.closed.Err() != nil {
 		return nil
 	}
-	return c.health.guardLast(func() error {
-		c.builder.Wait()
-		return c.db.Close()
-	})
+	c.stop()
+	c.workers.Wait()
+	for t := range c.current.Load().tables {
+		err = errors.Join(err, t.close())
+	}
+	return err
 }
 
 // Marker returns what the last batch with a marker of this name has stored, or nil.
-func (c *Tables) Marker(name string) []byte { return c.Get(nil, markerSpace, name) }
+func (c *Tables) Marker(name string) []byte { return c.current.Load().markers[name] }
 
-// Limits reports a key above all others for each space that has any.
+// Limits reports a key above all others for each space that may have any.
 func (c *Tables) Limits(report func(space disk.Space, limit string)) error {
-	it, err := c.db.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	for ok := it.Last(); ok; {
-		space, key := splitKey(it.Key())
-		if space.Valid() {
-			report(space, key+"\x00")
+	v, last := c.hold(), map[disk.Space][]byte{}
+	defer c.release(v)
+	for _, r := range v.runs {
+		for _, t := range r.tables {
+			if err := t.lastKeys(func(key []byte) {
+				if space := spaceOf(key); !v.hides(&r, space) && bytes.Compare(key, last[space]) > 0 {
+					last[space] = append(last[space][:0], key...)
+				}
+			}); err != nil {
+				return err
+			}
 		}
-		ok = it.SeekLT(appendKey(nil, int(space), ""))
 	}
-	return it.Close()
+	for _, space := range slices.Sorted(maps.Keys(last)) {
+		report(space, nameOf(last[space])+"\x00")
+	}
+	return nil
 }
 
 // Counts returns how many calls have read the files, and how many rows batches have written.
@@ -114,72 +142,46 @@ func (c *Tables) Counts() (reads, writes uint64) { return c.reads.Load(), c.writ
 
 // Size returns the bytes that the rows take, and those that merges have yet to give back.
 func (c *Tables) Size() (live, merging uint64) {
-	var metrics *pebble.Metrics
-	if c.health.guard(func() error {
-		metrics = c.db.Metrics()
-		return nil
-	}) != nil {
-		return 0, 0
+	var kept int64
+	for _, r := range c.current.Load().runs {
+		kept += r.size - r.reclaimable()
 	}
-	c.pacer.lagging.Store(metrics.Levels[0].Sublevels >= laggingSublevels)
-	live = uint64(metrics.Total().TablesSize)
-	return live, max(metrics.DiskSpaceUsage(), live) - live
+	return uint64(kept), uint64(max(0, c.onDisk.Load()-kept))
 }
 
-func (c *Tables) check(err error) {
-	if err != nil {
-		c.health.fail(fmt.Errorf("read %s: %w", c.options.Dir, err))
-	}
-}
-
-// Get returns a row's value, in buf if that has room, or nil.
-func (c *Tables) Get(buf []byte, space disk.Space, key string) []byte {
-	if c.health.err() != nil {
-		return nil
-	}
-	c.reads.Add(1)
-	value, closer, err := c.db.Get(appendKey(make([]byte, 0, prefixBytes+len(key)), int(space), key))
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			c.check(err)
+// SizeOf returns about how many bytes the rows of some spaces take.
+func (c *Tables) SizeOf(spaces ...disk.Space) (size uint64) {
+	v := c.current.Load()
+	for _, space := range spaces {
+		for _, r := range v.runs {
+			for _, t := range r.tablesOf(space) {
+				if s := t.section(space); s != nil && !v.hides(&r, space) {
+					size += uint64(t.sizeOf(s))
+				}
+			}
 		}
-		return nil
 	}
-	value = append(buf[:0], value...)
-	c.check(closer.Close())
-	return value
+	return size
 }
 
-// Settle waits for the work that the tables have begun in the background.
+// Settle waits until no merge is due, and the filters that fit are in memory.
 func (c *Tables) Settle() {
-	c.builder.Wait()
-	for c.db.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(100 * time.Millisecond)
-	}
+	c.awaitMerges(func(*merge) bool { return true })
+	c.balance()
 }
 
-// TryGet pretends that no read waits for the disk, which flatters Pebble where the tables fit the page cache.
-func (c *Tables) TryGet(buf []byte, space disk.Space, key string) ([]byte, bool) {
-	if !inline {
-		return nil, false
+func (c *Tables) path(name string) string { return c.options.FS.PathJoin(c.options.Dir, name) }
+
+// check fails the disk if there is an error, and returns the disk's first.
+func (c *Tables) check(err error) error {
+	if err != nil {
+		c.failOnce.Do(func() {
+			c.options.Failed(err)
+			c.failure.Store(new(err))
+		})
 	}
-	return c.Get(buf, space, key), true
-}
-
-var inline = knob("INLINE", 1) == 1
-
-// BeginBulk is Begin.
-func (c *Tables) BeginBulk() *Batch { return c.Begin() }
-
-// Err returns the error that Commit will.
-func (b *Batch) Err() error { return b.err }
-
-// SizeOf is left out of this experiment.
-func (c *Tables) SizeOf(...disk.Space) uint64 { return 0 }
-
-func knob(name string, usual int) int {
-	if n, err := strconv.Atoi(os.Getenv("PEBBLE_" + name)); err == nil {
-		return n
+	if failure := c.failure.Load(); failure != nil {
+		return *failure
 	}
-	return usual
+	return nil
 }

@@ -11,71 +11,47 @@ import (
 const (
 	// restFactor is how many times as long as a chunk of background work took it then rests, but at most longestRest.
 	restFactor, longestRest = 3, 20 * time.Millisecond
-	// mergeChunk is how many bytes a merge writes between two rests.
-	mergeChunk = 64 << 10
-	// laggingSublevels in Pebble's level 0 show that its merges, which begin at 16, can't afford rests.
-	laggingSublevels = 24
-	// MergeCategory is what Pebble calls the files that its merges write.
-	MergeCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// chunkBytes is how many are merged or verified between two rests.
+	chunkBytes = 128 << 10
+	// MergeCategory is that of the writes that may fail with ErrMergePutOff.
+	MergeCategory vfs.DiskWriteCategory = "merge"
 )
+
+// ErrMergePutOff fails only a merge, which then deletes its file. To wait with it would keep its room from the WAL.
+// The next merge begins at once, so a file system should pause before it returns this.
+var ErrMergePutOff = errors.New("the disk has no room for a merge")
 
 // pacer makes work in the background leave most of a processor and of the disk to the WAL, while that is in use.
 type pacer struct {
 	activity func() int64
 	lagging  atomic.Bool
-	// mergesRested is the sum of the merges' rests, in nanoseconds.
-	mergesRested atomic.Int64
 }
 
-// chunk is a piece of work between two rests.
+// chunk is the work since the last rest.
 type chunk struct {
 	pacer    *pacer
 	began    time.Time
 	activity int64
+	bytes    int
+	rested   time.Duration // in all
 }
 
-func (p *pacer) begin() chunk {
-	return chunk{p, time.Now(), p.activity()}
-}
+func (p *pacer) begin() chunk { return chunk{pacer: p, began: time.Now(), activity: p.activity()} }
 
-// rest ends the chunk and begins the next. It returns how long it has rested in between.
-func (s *chunk) rest() (rested time.Duration) {
-	if now := s.pacer.begin(); now.activity != s.activity {
-		rested = min(restFactor*now.began.Sub(s.began), longestRest)
-		time.Sleep(rested)
+// add counts some work. It reports whether that has ended the chunk.
+func (c *chunk) add(bytes int) bool {
+	if c.bytes += bytes; c.bytes < chunkBytes {
+		return false
 	}
-	*s = s.pacer.begin()
-	return rested
+	c.rest()
+	return true
 }
 
-// pacedMerges is a file system on which Pebble's merges rest as they write.
-type pacedMerges struct {
-	vfs.FS
-	pacer *pacer
-}
-
-func (fs pacedMerges) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.Create(name, category)
-	if err != nil || category != MergeCategory {
-		return f, err
+func (c *chunk) rest() {
+	activity := c.pacer.activity()
+	if ended := time.Now(); activity != c.activity && !c.pacer.lagging.Load() {
+		time.Sleep(min(restFactor*ended.Sub(c.began), longestRest))
+		c.rested += time.Since(ended)
 	}
-	return &pacedFile{File: f, chunk: fs.pacer.begin()}, nil
+	c.began, c.activity, c.bytes = time.Now(), activity, 0
 }
-
-type pacedFile struct {
-	vfs.File
-	chunk
-	written int
-}
-
-func (f *pacedFile) Write(b []byte) (int, error) {
-	f.written += len(b)
-	if f.written >= mergeChunk && !f.pacer.lagging.Load() {
-		f.written = 0
-		f.pacer.mergesRested.Add(int64(f.rest()))
-	}
-	return f.File.Write(b)
-}
-
-// ErrMergePutOff fails only a merge, which then deletes its files. To wait with them would keep their room from the WAL.
-var ErrMergePutOff = errors.New("the disk has no room for a merge")

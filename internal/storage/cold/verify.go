@@ -1,42 +1,51 @@
 package cold
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"io/fs"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"weak"
 )
 
-// verify reads every block of the tables against its checksum. A disk with a bad one would otherwise count as a copy until that is needed.
-func (c *Tables) verify() error {
-	levels, err := c.db.SSTables()
-	if err != nil {
-		return err
-	}
-	for _, table := range slices.Concat(levels...) {
-		path := c.options.FS.PathJoin(c.options.Dir, table.BackingSSTNum.String()+".sst")
-		if err := c.verifyFile(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // a merge may have replaced it
-			return fmt.Errorf("%s is corrupt: %w", path, err)
-		}
-	}
-	return nil
+// damagedName is a file with the name of a table that was found damaged. The next start verifies that table first.
+// Otherwise a node would join again after each failure, and its disk would go on counting as a copy.
+const damagedName = "DAMAGED"
+
+// damaged notes that, and returns an error that names the file.
+func (c *Tables) damaged(b body, cause error) error {
+	_ = c.writeFile(damagedName, MergeCategory, []byte(b.name())) // without the note, the damage is found later
+	return fmt.Errorf("%s is corrupt: %w", c.path(b.name()), cause)
 }
 
-func (c *Tables) verifyFile(path string) error {
-	f, err := c.options.FS.Open(path)
-	if err != nil {
-		return err
+// verify reads the first version's tables against their checksums: a few at once, and the others in the background.
+// Every read checks what it uses, so this only keeps a bad disk from counting as a copy until that is needed.
+func (c *Tables) verify(v *version) error {
+	suspect, noNote := c.readFile(damagedName)
+	left := c.options.checkedAtOnce
+	var later []weak.Pointer[table] // a merge may replace them first
+	for t := range v.tables {
+		if left -= t.size; left < 0 && t.name() != string(suspect) {
+			later = append(later, weak.Make(t))
+		} else if err := t.verify(func() bool { return true }); err != nil {
+			return err
+		}
 	}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err != nil {
-		return errors.Join(err, f.Close())
+	c.workers.Go(func() {
+		work := c.pacer.begin()
+		goOn := func() bool {
+			work.rest()
+			return c.closed.Err() == nil && c.check(nil) == nil
+		}
+		for i := 0; i < len(later) && goOn(); i++ {
+			v := c.hold()
+			for t := range v.tables {
+				if t == later[i].Value() {
+					_ = c.check(t.verify(goOn))
+				}
+			}
+			c.release(v)
+		}
+	})
+	if noNote != nil {
+		return nil
 	}
-	r, err := sstable.NewReader(context.Background(), readable, c.opts.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(r.ValidateBlockChecksums(), r.Close())
+	return c.options.FS.Remove(c.path(damagedName))
 }

@@ -1,0 +1,172 @@
+package cold
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"strings"
+	"unique"
+
+	"github.com/klauspost/compress/s2"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// Rows repeat the names of sources and rules, and the words of messages, but seldom within one small block.
+// So a large merge makes a dictionary from a sample of its rows, and each of its files has a copy.
+const (
+	sampleBlocks, trialBlocks = 256, 16
+	// A merge is large from dictionaryFiles of a file's size on, and if it has one part in dictionaryShare of its family.
+	dictionaryFiles, dictionaryShare = 0.25, 8
+	// leastGainPercent is worth compressing at a third of the speed.
+	leastGainPercent = 10
+)
+
+// dictionary is the same in memory for all files that have it.
+type dictionary struct {
+	*s2.Dict
+	stored unique.Handle[string]
+}
+
+// newDictionary returns nil for a malformed one.
+func newDictionary(stored []byte) *dictionary {
+	const slack = 16 // or S2 makes a copy
+	d := &dictionary{stored: unique.Make(string(stored) + strings.Repeat("\x00", slack))}
+	if d.Dict = s2.NewDict(codec.Unview(d.stored.Value())[:len(stored)]); d.Dict == nil {
+		return nil
+	}
+	return d
+}
+
+// loadDictionary returns nil if the file has none.
+func (f *file) loadDictionary(hurried bool) (*s2.Dict, error) {
+	if f.dictionaryAt.len() == 0 {
+		return nil, nil
+	}
+	d := f.dictionary.Load()
+	if d == nil {
+		stored, err := f.readSealed(new([]byte), f.dictionaryAt, hurried)
+		if err != nil {
+			return nil, err
+		}
+		if d = newDictionary(stored); d == nil {
+			return nil, f.tables.damaged(f, codec.ErrMalformed)
+		}
+		f.dictionary.Store(d)
+	}
+	return d.Dict, nil
+}
+
+// dictionaryFor returns one for a merge, or nil if none is worth its time.
+func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
+	v := c.hold()
+	defer c.release(v)
+	all, _ := v.runsOf(m.family)
+	var inputs run
+	for _, r := range all {
+		if m.reads(&r) {
+			inputs.add(r.tables...)
+		}
+	}
+	if m.family == mixed || inputs.weight < max(int64(dictionaryFiles*float64(c.options.fileBytes)), weigh(all)/dictionaryShare) {
+		return nil, nil
+	}
+	blocks, err := inputs.sample(sampleBlocks + trialBlocks)
+	if err != nil {
+		return nil, err
+	}
+	d := s2.MakeDict(repeatedText(blocks[trialBlocks:]), nil)
+	var with, without int
+	for _, block := range blocks[:trialBlocks] {
+		with, without = with+len(pack(nil, block, d)), without+len(pack(nil, block, nil))
+	}
+	if with*100 > without*(100-leastGainPercent) {
+		return nil, nil
+	}
+	return d, nil
+}
+
+// sample returns blocks at random. Those with a large value are empty.
+func (r *run) sample(count int) ([][]byte, error) {
+	b, blocks := newBuffers(), make([][]byte, count)
+	defer b.free()
+	for i := range blocks {
+		tables := r.tables
+		for at := rand.Int64N(r.size); at >= tables[0].size; tables = tables[1:] {
+			at -= tables[0].size
+		}
+		f := tables[0].body.(*file)
+		page, err := f.page(b, rand.IntN(f.top.len()), false)
+		if err != nil {
+			return nil, err
+		}
+		if e := page.extent(rand.IntN(page.len())); e.len() <= 2*f.tables.options.blockBytes {
+			block, err := f.readBlock(b, e)
+			if err != nil {
+				return nil, err
+			}
+			blocks[i] = bytes.Clone(block[:min(len(block), f.tables.options.blockBytes)])
+		}
+	}
+	return blocks, nil
+}
+
+// gramBytes is the length of the pieces of text that are counted.
+const gramBytes = 8
+
+// grams counts those in little room. One that has come twice keeps its place.
+type grams [1 << 19]struct{ tag, count uint8 }
+
+// count returns that of the gram at the start of b. If it has none, and can't claim one, the result is nil.
+func (g *grams) count(b []byte, claim bool) *uint8 {
+	hash := binary.LittleEndian.Uint64(b) * 0x9e3779b97f4a7c15 >> 32
+	place := &g[hash>>8%uint64(len(g))]
+	if place.tag != uint8(hash) {
+		if !claim || place.count > 1 {
+			return nil
+		}
+		place.tag, place.count = uint8(hash), 0
+	}
+	return &place.count
+}
+
+// each visits the counts of a text's grams.
+func (g *grams) each(text []byte, claim bool, visit func(count *uint8)) {
+	for ; len(text) >= gramBytes; text = text[1:] {
+		if count := g.count(text, claim); count != nil {
+			visit(count)
+		}
+	}
+}
+
+// stretch returns the start of a text that is covered by grams with some count or more, and their number.
+func (g *grams) stretch(text []byte, least uint8) (covered []byte, common int) {
+	for at := 0; at+gramBytes <= len(text) && at <= len(covered); at++ {
+		if count := g.count(text[at:], false); count != nil && *count >= least {
+			covered, common = text[:at+gramBytes], common+1
+		}
+	}
+	return covered, common
+}
+
+// repeatedText joins the stretches that recur in some blocks, each about once, and the most common first.
+func repeatedText(blocks [][]byte) (text []byte) {
+	const leastGrams = 8
+	g := new(grams)
+	for _, block := range blocks {
+		g.each(block, true, func(count *uint8) { *count = max(*count, *count+1) })
+	}
+	for _, least := range []uint8{8, 2} {
+		for _, rest := range blocks {
+			for len(rest) > 0 {
+				stretch, common := g.stretch(rest, least)
+				if common >= leastGrams && len(text)+len(stretch) <= s2.MaxDictSize {
+					text = append(text, stretch...)
+					g.each(stretch, false, func(count *uint8) { *count = 0 })
+				}
+				rest = rest[max(1, len(stretch)):]
+			}
+		}
+	}
+	return text
+}

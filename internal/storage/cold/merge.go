@@ -1,0 +1,188 @@
+package cold
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+// merges is the part of Tables that knows which are running. It needs the lock editing.
+type merges struct {
+	running []*merge
+	// withheld has the families in which none may begin.
+	withheld [mixed + 1]bool
+}
+
+// merge joins neighbouring runs, a file at a time. After each file the version is like any other: the new
+// run has the keys below some point, and the old ones the rest. So a merge needs little room, and may stop at any time.
+type merge struct {
+	family disk.Family
+	// inputs and outputs are ids of runs. Only a mixed run needs more than one of the outputs.
+	inputs  []uint64
+	outputs [disk.Families]uint64
+	batch   uint64 // of the outputs
+	// known is the last batch before it began. It may copy rows that a later one clears.
+	known      uint64
+	bitsPerKey int
+	dictionary *s2.Dict
+	work       chunk
+
+	cancel context.CancelFunc
+	done   chan struct{}
+	err    error
+}
+
+func (m *merge) reads(r *run) bool { return slices.Contains(m.inputs, r.id) }
+
+func (m *merge) lastInput(v *version) int {
+	last := len(v.runs) - 1
+	for last >= 0 && !m.reads(&v.runs[last]) {
+		last--
+	}
+	return last
+}
+
+func (ms *merges) busy(r *run) bool {
+	return slices.ContainsFunc(ms.running, func(m *merge) bool { return m.reads(r) || slices.Contains(m.outputs[:], r.id) })
+}
+
+// knownToMerges returns the last batch whose clearings all merges know.
+func (ms *merges) knownToMerges(v *version) uint64 {
+	known := v.lastBatch
+	for _, m := range ms.running {
+		known = min(known, m.known)
+	}
+	return known
+}
+
+// beginMerges starts those that are due. It needs the lock editing.
+func (c *Tables) beginMerges() {
+	for family := range mixed + 1 {
+		runs, _ := c.current.Load().runsOf(family)
+		for !c.withheld[family] && c.closed.Err() == nil && c.check(nil) == nil {
+			some := due(runs, c.options.Memory, c.busy)
+			if some == nil {
+				break
+			}
+			c.beginMerge(family, some)
+		}
+	}
+}
+
+// beginMerge needs the lock editing.
+func (c *Tables) beginMerge(family disk.Family, runs []run) *merge {
+	v := c.current.Load()
+	all, _ := v.runsOf(family)
+	ctx, cancel := context.WithCancel(c.closed)
+	m := &merge{
+		family: family, known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
+		work: c.pacer.begin(), cancel: cancel, done: make(chan struct{}),
+	}
+	for _, r := range runs {
+		m.inputs, m.batch = append(m.inputs, r.id), max(m.batch, r.batch)
+	}
+	for i := range m.outputs {
+		m.outputs[i] = c.newRunID()
+	}
+	c.running = append(c.running, m)
+	c.workers.Go(func() {
+		defer close(m.done)
+		defer cancel()
+		m.dictionary, m.err = c.dictionaryFor(m)
+		for more := len(runs) > 0; more && m.err == nil; {
+			more, m.err = c.mergeOneFile(ctx, m)
+		}
+		if m.err != nil && !errors.Is(m.err, context.Canceled) && !errors.Is(m.err, ErrMergePutOff) {
+			_ = c.check(fmt.Errorf("merge the tables: %w", m.err))
+		}
+		c.editing.Lock()
+		defer c.editing.Unlock()
+		c.running = slices.DeleteFunc(slices.Clone(c.running), func(other *merge) bool { return other == m })
+		c.beginMerges()
+	})
+	return m
+}
+
+func (c *Tables) awaitMerges(chosen func(*merge) bool) {
+	for {
+		c.editing.Lock()
+		running := c.running
+		c.editing.Unlock()
+		i := slices.IndexFunc(running, chosen)
+		if i < 0 {
+			return
+		}
+		<-running[i].done
+	}
+}
+
+func (c *Tables) mergeOneFile(ctx context.Context, m *merge) (more bool, err error) {
+	v := c.hold()
+	defer c.release(v)
+	older, w := m.lastInput(v)+1, c.newWriters(MergeCategory, m.bitsPerKey, m.dictionary)
+	rows := v.newCursor(appendKey(nil, 0, ""), disk.EndOfSpaces, m.reads)
+	var kept []*table
+	for at := rows.row(); at != nil && !w.last.full() && w.last.err == nil; at = rows.row() {
+		if t := at.tables[0]; bytes.Equal(at.key, t.smallest) && c.mayKeep(v, at) && rows.aloneThrough(t.largest) {
+			w.endFiles()
+			kept = append(kept, t)
+			rows.skipTable()
+			continue
+		}
+		if len(w.last.done) > 0 {
+			break
+		}
+		if len(at.value) > 0 || v.mayHave(c.probe(at.key), older) {
+			w.add(at.key, at.value)
+		}
+		if m.work.add(len(at.key) + len(at.value) + rowWeight) {
+			w.fail(ctx.Err())
+		}
+		rows.next()
+	}
+	rest := appendKey(nil, disk.EndOfSpaces, "")
+	if more = rows.row() != nil; more {
+		rest = bytes.Clone(rows.row().key)
+	}
+	w.fail(cmp.Or(c.check(rows.close()), ctx.Err()))
+	return more, w.commit(func(v *version) { m.advance(v, w, kept, rest) })
+}
+
+// mayKeep reports whether nothing but the rows of other runs would be a reason to rewrite a cursor's table.
+func (c *Tables) mayKeep(v *version, at *runCursor) bool {
+	const smallShare = 32
+	t := at.tables[0]
+	return !t.deletions && v.runs[at.age].family != mixed && t.size >= int64(c.options.fileBytes/smallShare) &&
+		!slices.ContainsFunc(t.spaces, func(space disk.Space) bool { return v.hides(&v.runs[at.age], space) })
+}
+
+// advance gives the new run the written and the kept tables, which have all rows of the old runs below a key.
+// A mixed run becomes one for each family.
+func (m *merge) advance(v *version, written *writers, kept []*table, rest []byte) {
+	for family := range disk.Families {
+		at := slices.IndexFunc(v.runs, func(r run) bool { return r.id == m.outputs[family] })
+		if at < 0 {
+			at = m.lastInput(v) + 1
+			v.runs = slices.Insert(v.runs, at, run{family: family, batch: m.batch, id: m.outputs[family]})
+		}
+		tables := written.of[family].done
+		if family == m.family {
+			tables = slices.Concat(tables, kept)
+			slices.SortFunc(tables, func(a, b *table) int { return bytes.Compare(a.smallest, b.smallest) })
+		}
+		v.runs[at].add(tables...)
+	}
+	slices.SortStableFunc(v.runs, func(a, b run) int { return cmp.Compare(a.family, b.family) })
+	for i := range v.runs {
+		if r := &v.runs[i]; m.reads(r) && bytes.Compare(rest, r.from) > 0 {
+			r.from = rest
+		}
+	}
+}

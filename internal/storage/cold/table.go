@@ -1,0 +1,88 @@
+package cold
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+// table is some sorted rows that never change, and what memory holds about them.
+type table struct {
+	filter            atomic.Pointer[filter] // if it has one, and that fits the memory
+	smallest, largest []byte
+	spaces            []disk.Space // in order
+	sections          []section    // for each of those
+	size              int64        // on disk
+	weight            int64        // of its sections
+	filterBytes       int
+	deletions         bool
+	versions          atomic.Int32 // that have it and are in use
+	body
+}
+
+// section describes a table's rows of one space.
+type section struct {
+	firstHead, lastHead uint64
+	// weight stands for the work of merging them: their bytes, and rowWeight for each.
+	weight int64
+}
+
+const rowWeight = 8
+
+// body is where a table's rows are. Its errors name the file.
+type body interface {
+	name() string
+	// get returns a value that is valid as long as the buffers are left alone. It is empty for a deletion.
+	get(b *buffers, key []byte) (value []byte, found bool, err error)
+	// read returns the rows from a key on, that lie below a space.
+	read(from []byte, end disk.Space) rows
+	// lastKeys visits that of each space.
+	lastKeys(visit func(key []byte)) error
+	// verify reads all against its checksums, as long as goOn allows.
+	verify(goOn func() bool) error
+	close() error
+	// remove follows close.
+	remove() error
+}
+
+// rows is a place in a table. Key and value are valid until the next call.
+type rows interface {
+	// next returns a nil key at the end.
+	next() (key, value []byte)
+	close() error
+}
+
+func (t *table) section(space disk.Space) *section {
+	if i, found := slices.BinarySearch(t.spaces, space); found {
+		return &t.sections[i]
+	}
+	return nil
+}
+
+func (t *table) sizeOf(s *section) int64 {
+	return int64(float64(t.size) * float64(s.weight) / float64(t.weight))
+}
+
+// probe is a key that is looked for.
+type probe struct {
+	key    []byte
+	space  disk.Space
+	family disk.Family
+	hash   uint64
+}
+
+func (c *Tables) probe(key []byte) probe {
+	space := spaceOf(key)
+	return probe{key, space, c.options.FamilyOf(space), hashKey(key)}
+}
+
+func (t *table) mayHave(p *probe) bool {
+	if f := t.filter.Load(); f != nil && !f.mayHave(p.hash) {
+		return false
+	}
+	s, head := t.section(p.space), headOf(p.key)
+	return s != nil && s.firstHead <= head && head <= s.lastHead &&
+		bytes.Compare(t.smallest, p.key) <= 0 && bytes.Compare(p.key, t.largest) <= 0
+}

@@ -1,0 +1,66 @@
+package cold
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/base/disk"
+)
+
+func flip(fs vfs.FS, path string, offset int64) {
+	f, b := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)), []byte{0}
+	must(f.ReadAt(b, offset))
+	b[0] ^= 1
+	must(f.WriteAt(b, offset))
+	check(f.Close())
+}
+
+// Nothing is verified at once here, as for most files of large tables.
+func TestDamageAnywhereFailsTheDiskAndTheNextStartAndGivesNoWrongRow(t *testing.T) {
+	fs, r, m := vfs.NewMem(), rand.New(rand.NewPCG(1, 1)), model{}
+	c := must(Open(tiny(fs)))
+	for range 3 {
+		b := c.Begin()
+		m.change(b, r, allSpaces()...)
+		check(b.Commit())
+	}
+	must(c.Erase(t.Context()))
+	check(c.Close())
+	for table := range c.current.Load().tables {
+		for offset := int64(0); offset < table.size; offset += 1 + r.Int64N(30) {
+			flip(fs, c.path(table.name()), offset)
+			o, failed := tiny(fs), make(chan error, 1)
+			o.checkedAtOnce, o.Failed = 1, func(err error) { failed <- err }
+			damaged, err := Open(o)
+			if err == nil {
+				if offset%2 == 0 && m.compare(damaged, r) != nil && len(failed) == 0 {
+					t.Fatalf("damage at %d of %s has changed a row", offset, table.name())
+				}
+				err = errors.Join(<-failed, damaged.Close())
+			}
+			if _, again := Open(o); again == nil || !strings.Contains(err.Error(), table.name()) || !strings.Contains(again.Error(), table.name()) {
+				t.Fatalf("damage at %d of %s gave %v, and then %v", offset, table.name(), err, again)
+			}
+			flip(fs, c.path(table.name()), offset)
+		}
+	}
+	c = must(Open(tiny(fs)))
+	check(errors.Join(m.compare(c, r), c.Close()))
+}
+
+func TestAStartReadsLittleOfLargeTables(t *testing.T) {
+	c, fs := aged(t, disk.Space(disk.Ordered), func(*Options) {})
+	check(c.Close())
+	o, started, before := usual(fs, "tables"), make(chan struct{}), fs.read.Load()
+	o.checkedAtOnce, o.Activity = 1, func() int64 { <-started; return 0 }
+	c = must(Open(o))
+	defer c.Close()
+	defer close(started)
+	if live, _ := c.Size(); uint64(fs.read.Load()-before) > live/200 {
+		t.Errorf("it read %d of %d bytes", fs.read.Load()-before, live)
+	}
+}
