@@ -57,7 +57,7 @@ func (r *run) factor(total int64, oldest bool, memory int) float64 {
 	switch large := r.weight >= max(largeWeight, total/largeShare); {
 	case unfiltered && r.family == disk.Hashed: // a read costs as much as rewriting dozens of these small rows
 		return 0.2
-	case unfiltered, large && oldest && r.family == disk.Named: // replaced rows then take at most half of the room
+	case unfiltered, large && oldest && r.family != disk.Ordered: // replaced rows then take at most half of the room
 		return 1
 	case large && (oldest || r.family == disk.Named):
 		return 3
