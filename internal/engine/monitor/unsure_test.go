@@ -71,7 +71,7 @@ func withoutCauses(verdicts []verdict.Verdict) []string {
 func TestHiddenEdgesChangeNoVerdictUnmarked(t *testing.T) {
 	t.Parallel()
 	decided := map[string]int{}
-	for seed := range 2 * *seeds {
+	for seed := 0; seed < 2**seeds || len(decided) < 4 && seed < 5000; seed++ {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 2)), values: 3, apart: seed%10 == 1}
 		events, maxTerms := 2+g.IntN(15), 4
 		if seed%100 == 0 {

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -66,11 +68,16 @@ func TestAViolationIsExplainedAfterTheTraceLogHasTurnedOver(t *testing.T) {
 		send(node, history("good", 1_000_000)[node])
 	}
 	localtest.Want(t, c.Nodes[0], "bad", "duty-covered", verdict.Violated)
+	noise := func() string { // which the log can't compress
+		b := make([]byte, 48_000)
+		rand.Read(b)
+		return base64.StdEncoding.EncodeToString(b)
+	}
 	seq := 0
 	fill := func(node, events int) {
 		for range events {
 			seq++
-			send(node, fmt.Sprintf(`{"entity":"parcel","key":"filler","type":"noted","source":"s","seq":%d,"attrs":{"note":"%0*d"}}`, seq, 64_000, 0))
+			send(node, fmt.Sprintf(`{"entity":"parcel","key":"filler","type":"noted","source":"s","seq":%d,"attrs":{"note":%q}}`, seq, noise()))
 			traced("bad") // which writes the event out
 		}
 	}
