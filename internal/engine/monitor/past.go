@@ -161,7 +161,7 @@ const spellAfter = 8
 // past, which is worth it while pasts are small, and again when edges or steps become many.
 func (h *history) affords(n int) bool {
 	const smallPast, fewEdges = 4 * blockSize, 4
-	return len(h.facts) > smallPast && len(h.steps) <= promisedEvents && n <= fewEdges
+	return len(h.facts) > smallPast && (n == 1 || len(h.steps) <= promisedEvents && n <= fewEdges)
 }
 
 // dropImplied removes from the current event's steps those that add no fact to own and to
