@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"testing"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -195,6 +197,25 @@ func TestALongBacklogIsCutAsItIsReleased(t *testing.T) {
 	}
 	if got := len(m.Verdicts()); got != events || m.Summary().Marked {
 		t.Errorf("%d verdicts, %+v", got, m.Summary())
+	}
+}
+
+// The file has a state of 25,000 events "a" from one source, and the pieces that the repeat of one of them reads.
+func TestAKeyThatReleaseBb9736ecFoundFullIsJudgedAgain(t *testing.T) {
+	stored, err := os.ReadFile("testdata/full-bb9736ec.pieces")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := codec.NewReader(stored)
+	m := load(t, compile(t, "when: t; require: a -> not b"), r.Bytes())
+	for r.Len() > 0 {
+		m.PieceCache().Put(int(r.Uint()), r.Bytes())
+	}
+	foldAll(m, script("s:25001 other; s:25002 t; s:25003 b; s:25004 t; s:25005 a; s:25006 t"))
+	wantVerdicts(t, m, "r0 s:25002 limit", "r0 s:25004 violated", "r0 s:25006 satisfied")
+	same, other := m.Fold(new(newEvent("s", 10_200, "a", "")), 0, timeout), m.Fold(new(newEvent("s", 10_200, "b", "")), 0, timeout)
+	if same != Repeat || other != Conflict || len(m.history.facts) > 10 {
+		t.Errorf("a repeat from a folder got %d, a conflict with it %d, and %d facts are left", same, other, len(m.history.facts))
 	}
 }
 

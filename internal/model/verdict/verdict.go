@@ -63,6 +63,7 @@ type Instance struct {
 	Trigger event.ID
 	// Expiry is 0 but in a mark for Expired, which it sets apart from the key's other marks: that of the
 	// monitor that has expired, and those for its earlier expiries. Releases before format 4 did not set it.
+	// A key that has outlived some of its marks has their number here in the next.
 	Expiry uint64
 }
 

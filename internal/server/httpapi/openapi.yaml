@@ -501,7 +501,7 @@ components:
           enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired, no_start]
         message: {type: string}
         labels: {type: object, additionalProperties: {type: string}, description: "Those of its rule, if it has any."}
-        expiry: {type: integer, description: "Only in a mark with the reason expired. It is part of the instance, so each expiry of a key has its own id."}
+        expiry: {type: integer, description: "Only in a mark with the reason expired, or one that follows an expired mark of a long key. It is part of the instance, so each has its own id."}
         rules_version: {type: integer, description: The version that the monitor was born under. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
     Newest:
