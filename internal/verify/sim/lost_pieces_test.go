@@ -61,14 +61,20 @@ func TestTheNextHomeMarksALostPiece(t *testing.T) {
 	l.wantVerdicts("k * inconclusive state_lost")
 }
 
-// The second holder goes while its successor has the states, and only some of the pieces.
+// The second holder goes while its successor has been sent the states, and only some of the pieces.
 func TestASecondFailureDuringTheCopyOfPieces(t *testing.T) {
 	t.Parallel()
 	l := newLargeKeys(t, monitor.Pieces, "k")
 	l.WatchDisks()
-	chunks := l.count(peerproto.KindChunk)
+	chunks := 0
+	l.drop(func(_, _ *Node, kind peerproto.Kind) bool {
+		if kind == peerproto.KindChunk {
+			chunks++
+		}
+		return kind == peerproto.KindChunk && chunks > 3
+	})
 	destroy(l.backup)
-	l.await(time.Minute, "a copy is under way", func() bool { return *chunks > 3 })
+	l.await(time.Minute, "a copy is under way", func() bool { return chunks > 3 })
 	destroy(l.home)
 	l.Run(l.Pending + markWithin)
 	l.wantVerdicts("k * inconclusive state_lost")
