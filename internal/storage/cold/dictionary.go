@@ -10,14 +10,17 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
 )
 
 // Rows repeat the names of sources and rules, and the words of messages, but seldom within one small block.
 // So a large merge makes a dictionary from a sample of its rows, and each of its files has a copy.
 const (
 	sampleBlocks, trialBlocks = 256, 16
+	// mostSampled bounds the bytes that sampling passes over, among deletions and large values.
+	mostSampled = 64 << 20
 	// A merge is large from dictionaryFiles of a file's size on, and if it has one part in dictionaryShare of its family.
-	dictionaryFiles, dictionaryShare = 0.25, 8
+	dictionaryFiles, dictionaryShare = 0.5, 8
 	// leastGainPercent is worth compressing at a third of the speed.
 	leastGainPercent = 10
 )
@@ -71,8 +74,8 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 	if m.family == mixed || inputs.weight < max(int64(dictionaryFiles*float64(c.options.fileBytes)), weigh(all)/dictionaryShare) {
 		return nil, nil
 	}
-	blocks, err := inputs.sample(sampleBlocks + trialBlocks)
-	if err != nil {
+	blocks, err := c.sample(v, m, &inputs)
+	if err != nil || len(blocks) <= trialBlocks {
 		return nil, err
 	}
 	d := s2.MakeDict(repeatedText(blocks[trialBlocks:]), nil)
@@ -86,29 +89,50 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 	return d, nil
 }
 
-// sample returns blocks at random. Those with a large value are empty.
-func (r *run) sample(count int) ([][]byte, error) {
-	b, blocks := newBuffers(), make([][]byte, count)
-	defer b.free()
-	for i := range blocks {
-		tables := r.tables
-		for at := rand.Int64N(r.size); at >= tables[0].size; tables = tables[1:] {
-			at -= tables[0].size
-		}
-		f := tables[0].body.(*file)
-		page, err := f.page(b, rand.IntN(f.top.len()), false)
+// sample returns blocks like those that a merge will write, from random places. They have nothing of deleted rows, which must not outlast an erasure.
+func (c *Tables) sample(v *version, m *merge, inputs *run) (blocks [][]byte, err error) {
+	for tries, passed := 0, 0; tries < sampleBlocks+trialBlocks && passed < mostSampled; tries++ {
+		from, err := inputs.randomKey()
 		if err != nil {
 			return nil, err
 		}
-		if e := page.extent(rand.IntN(page.len())); e.len() <= 2*f.tables.options.blockBytes {
-			block, err := f.readBlock(b, e)
-			if err != nil {
-				return nil, err
+		var block, before []byte
+		rows := v.newCursor(from, disk.EndOfSpaces, m.reads)
+		for _, at := range rows.heap {
+			passed += len(at.value)
+		}
+		for at := rows.row(); at != nil && passed < mostSampled; at = rows.row() {
+			if passed += len(at.key) + len(at.value) + rowWeight; len(block)+len(at.value) > c.options.blockBytes {
+				break
 			}
-			blocks[i] = bytes.Clone(block[:min(len(block), f.tables.options.blockBytes)])
+			if len(at.value) > 0 {
+				block, before = appendRow(block, before, at.key, at.value), append(before[:0], at.key...)
+			}
+			rows.next()
+		}
+		if err := rows.close(); err != nil {
+			return nil, err
+		}
+		if len(block) > 0 {
+			blocks = append(blocks, block)
 		}
 	}
 	return blocks, nil
+}
+
+// randomKey returns the start of a block.
+func (r *run) randomKey() ([]byte, error) {
+	tables := r.tables
+	for at := rand.Int64N(r.size); at >= tables[0].size; tables = tables[1:] {
+		at -= tables[0].size
+	}
+	f, b := tables[0].body.(*file), newBuffers()
+	defer b.free()
+	page, err := f.page(b, rand.IntN(f.top.len()), false)
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(page.key(rand.IntN(page.len()))), nil
 }
 
 // gramBytes is the length of the pieces of text that are counted.

@@ -156,10 +156,12 @@ func (c *Tables) mergeOneFile(ctx context.Context, m *merge) (more bool, err err
 }
 
 // mayKeep reports whether nothing but the rows of other runs would be a reason to rewrite a cursor's table.
+// A dictionary is one, since it may have text from rows of other files, which have been deleted.
 func (c *Tables) mayKeep(v *version, at *runCursor) bool {
 	const smallShare = 32
 	t := at.tables[0]
-	return !t.deletions && v.runs[at.age].family != mixed && t.size >= int64(c.options.fileBytes/smallShare) &&
+	f, isFile := t.body.(*file)
+	return isFile && f.dictionaryAt.len() == 0 && !t.deletions && t.size >= int64(c.options.fileBytes/smallShare) &&
 		!slices.ContainsFunc(t.spaces, func(space disk.Space) bool { return v.hides(&v.runs[at.age], space) })
 }
 
