@@ -72,7 +72,18 @@ type Quota struct {
 	Own    int // of one Sender
 	Fresh  int // the least for any Sender that is new, or is not backlogged
 	Shared int // of all Senders together
+	Pace   Pace
 }
+
+// Pace says how much a sender's own wait counts against the cost of its writes.
+type Pace uint8
+
+// The paces.
+const (
+	Usual   Pace = iota
+	Prompt       // it is one of a few that keep within their shares in an overload
+	Lagging      // it has had a backlog for seconds
+)
 
 // The quotas that hold until the core has given others.
 const (

@@ -120,7 +120,7 @@ func (s *split) release() {
 
 // dequeued adds up the lanes' quotas. None is shared while any lane is backed up.
 func (s *split) dequeued(q request.Quota) {
-	s.quota = request.Quota{Own: s.quota.Own + q.Own, Fresh: max(s.quota.Fresh, q.Fresh), Shared: max(s.quota.Shared, q.Shared)}
+	s.quota = request.Quota{Own: s.quota.Own + q.Own, Fresh: max(s.quota.Fresh, q.Fresh), Shared: max(s.quota.Shared, q.Shared), Pace: q.Pace}
 	if s.backedUp = s.backedUp || q.Shared == 0; s.backedUp {
 		s.quota.Shared = 0
 	}

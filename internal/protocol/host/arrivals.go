@@ -66,7 +66,7 @@ func (h *Host) Speak(w *watermark.Word) {
 			w.Crowded()
 		}
 	}
-	w.Backlog(h.queue.backlog(now))
+	w.Backlog(h.queue.backlog(now), h.queue.hasBystanders(now))
 	deaf := !marks.Hears(now) // it can commit nothing, and what it keeps must not hold deadlines back for as long
 	arrival := func(key string, b *batch, e *event.Event) time.Duration {
 		switch {

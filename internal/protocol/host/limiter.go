@@ -26,6 +26,8 @@ const (
 	// and quickestTimes the last round's quickest commit more, which no limit can shorten.
 	queueScale, minQueue = time.Minute, 30 * time.Millisecond
 	quickestTimes        = 2
+	// Beside bystanders the target is yieldingScale over the limit, and the quickest commit more, but at least yieldingTarget.
+	yieldingScale, yieldingTarget = 10 * time.Second, 80 * time.Millisecond
 	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round, unless its commits took longer.
@@ -47,6 +49,7 @@ type limiter struct {
 
 	target   time.Duration
 	weight   float64
+	yields   bool // to bystanders, so it also grows only by small steps
 	quickest time.Duration
 	calmAt   time.Duration
 	heardAt  time.Duration // of the last answer
@@ -141,7 +144,7 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 	case !l.crowded(now):
 		// An operation may also have to send for its monitor, and to commit twice.
 		l.overtakenUntil = max(l.overtakenUntil, sentAt-2*took-min(overtakenTimes*took, overtakenAfter))
-		if took <= l.target/4 {
+		if took <= l.target/4 && !l.yields {
 			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven)
 		}
 	}
@@ -177,7 +180,7 @@ func (l *limiter) endRound(now time.Duration) {
 		l.size += probes
 	case r.all.count == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
 		l.size = l.idle
-	case !l.crowded(now):
+	case !l.crowded(now) && !l.yields:
 		l.size = max(l.size, l.idle+l.proven)
 		fallthrough
 	default:
@@ -196,5 +199,8 @@ func (l *limiter) endRound(now time.Duration) {
 func (l *limiter) targetForSize() time.Duration {
 	target := max(float64(targetScale)/math.Sqrt(float64(l.size)), float64(minTarget))
 	target = min(target, math.Sqrt(target*float64(longTarget)))
+	if l.yields {
+		target = min(target, float64(max(yieldingTarget, yieldingScale/time.Duration(l.size)+l.quickest)))
+	}
 	return min(time.Duration(target), max(queueScale/time.Duration(l.size), minQueue)+quickestTimes*l.quickest)
 }

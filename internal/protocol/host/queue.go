@@ -44,6 +44,7 @@ type queue struct {
 	senders  map[request.Sender]*sender
 	sweepAt  time.Duration
 
+	bystanders
 	weights        float64 // of the senders that have batches waiting; each is 1 over its cost
 	waitingSenders int
 	throughput     float64 // events in a roundTime, lately
@@ -108,6 +109,10 @@ func (q *queue) charge(id request.Sender, b *batch) {
 		q.waitingSenders, q.weights = q.waitingSenders+1, q.weights+s.counted
 	}
 	s.queued++
+	if q.goesByHabit(b) {
+		b.tag, b.cost, b.light, s.lead = q.virtual-maxCredit, 0, true, 0
+		return
+	}
 	maxDebt := max(q.share()*float64(overdueAfter)/float64(roundTime), request.FirstSharedQuota)
 	b.tag = min(max(s.tag, q.virtual-maxCredit), q.virtual+maxDebt)
 	s.tag = b.tag + float64(len(b.Events))*b.cost
@@ -217,7 +222,7 @@ func (q *queue) share() float64 { return float64(q.round()) / (q.weights + 1) }
 
 // quotaAfter returns what may be submitted now that a batch has left.
 func (q *queue) quotaAfter(b *batch, now time.Duration) request.Quota {
-	quota := request.Quota{Fresh: min(request.FirstQuota, max(1, int(q.share())))}
+	quota := request.Quota{Fresh: min(request.FirstQuota, max(1, int(q.share()))), Pace: q.paceAfter(b, now)}
 	calmQuota := max(q.limit, request.FirstSharedQuota)
 	if !q.backedUp(now) {
 		quota.Shared = calmQuota
@@ -237,12 +242,17 @@ func (q *queue) quotaAfter(b *batch, now time.Duration) request.Quota {
 	}
 	s.quota = max(1, min(most, int(math.Round(float64(q.round())*weight/(others+weight)))))
 	quota.Own = max(s.quota, min(int((q.virtual-s.tag)*weight), request.SmallBatch)) // it may spend what it has saved
+	if b.cost == 0 {                                                                 // or its habit
+		quota.Own = max(quota.Own, request.SmallBatch)
+	}
 	return quota
 }
 
 func (q *queue) tick(now time.Duration, limit int) {
 	passed := now - q.tickedAt
-	q.limit, q.tickedAt, q.throughput = limit, now, q.throughput*math.Exp(-float64(passed)/float64(roundTime))
+	left := math.Exp(-float64(passed) / float64(roundTime))
+	q.limit, q.tickedAt = limit, now
+	q.throughput, q.habitual, q.keepingUp = q.throughput*left, q.habitual*left, q.keepingUp*left
 	if !q.backedUp(now) {
 		q.virtual += maxCredit * passed.Seconds()
 	}

@@ -11,7 +11,9 @@ const (
 	// A lead is a mean over about leadOver events that were early or were waited for. It fades over leadFades others.
 	leadOver, leadFades = 16, 1024
 	// A sender is in a flood for floodedFor after it has had a backlog for longBacklog, or one of its events has waited for longWait.
-	floodedFor, longBacklog, longWait = 3 * time.Second, 200 * time.Millisecond, 500 * time.Millisecond
+	floodedFor, longBacklog, longWait = 3 * time.Second, 200 * time.Millisecond, 300 * time.Millisecond
+	// Such a wait gives it firstLead at once, since a quiet sender would take seconds to earn that.
+	firstLead = 0.5
 )
 
 // sender is what the queue knows of one.
@@ -31,6 +33,7 @@ type sender struct {
 	caughtUpAt   time.Duration // when it last had no backlog
 	floodedUntil time.Duration
 	watched      earlyEvent
+	habit        habit
 }
 
 // earlyEvent names the state in which an event was left waiting. It waits as long as no other commit follows.
@@ -50,8 +53,11 @@ func (s *sender) noteBatch(backlogged bool, now time.Duration) {
 	}
 	flooded := now-s.caughtUpAt >= longBacklog
 	if e := s.watched; e.resident != nil && now-e.foldedAt >= longWait {
-		flooded = flooded || e.resident.version == e.version && !e.resident.away
-		s.watched = earlyEvent{}
+		waits := e.resident.version == e.version && !e.resident.away
+		if waits && now >= s.floodedUntil {
+			s.lead = firstLead
+		}
+		flooded, s.watched = flooded || waits, earlyEvent{}
 	}
 	if flooded {
 		s.floodedUntil = now + floodedFor

@@ -63,6 +63,10 @@ func (n *Node) HeldSince(key string) time.Duration {
 // Backlog is since when some node has been holding its senders back, or 0 if none is.
 func (n *Node) Backlog() time.Duration { return n.standing.backlog }
 
+// Bystanders reports whether such a node also has senders that are no part of the overload. All hosts must
+// yield to them alike, or one that did not would take the others' shares, and its senders would run ahead.
+func (n *Node) Bystanders() bool { return n.standing.bystanders }
+
 // Hears reports whether this node has lately had the result of a round.
 func (n *Node) Hears(now time.Duration) bool { return now-n.standing.newest < limits.RefusedLease }
 

@@ -29,11 +29,13 @@ type mark struct {
 	keys       map[uint64]time.Duration // likewise, by keyDigest
 	shardCount int
 	// backlog is since when some node has kept senders waiting, or 0.
-	backlog time.Duration
+	backlog    time.Duration
+	bystanders bool // some such node has senders that are no part of it
 }
 
 // Backlog says that events may be waiting at their senders, which this node has held back since a time. 0 says nothing.
-func (m *mark) Backlog(since time.Duration) {
+func (m *mark) Backlog(since time.Duration, bystanders bool) {
+	m.bystanders = m.bystanders || bystanders
 	m.backlog = min(cmp.Or(m.backlog, since), cmp.Or(since, m.backlog))
 }
 
@@ -57,7 +59,7 @@ func (m *mark) shardOf(key uint64) int          { return int(key % uint64(max(m.
 
 func (m *mark) merge(other *mark) {
 	m.through = min(m.through, other.through)
-	m.Backlog(other.backlog)
+	m.Backlog(other.backlog, other.bystanders)
 	for shard, since := range other.shards {
 		lower(&m.shards, shard, since)
 	}
@@ -179,6 +181,7 @@ func (w *Word) append(b []byte, on leg) []byte {
 	for _, t := range []time.Duration{w.round, w.through, w.due, w.returning, w.backlog} {
 		b = peerproto.AppendTime(b, min(t, w.round+slowRound+mostSkew))
 	}
+	b = codec.Bool(b, w.bystanders)
 	var runs [][2]cluster.NodeID
 	for _, id := range w.nodes {
 		if last := len(runs) - 1; last >= 0 && runs[last][0]+runs[last][1] == id {
@@ -217,7 +220,7 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	crowded, w := r.Bool(), newWord(peerproto.ReadTime(&r), view)
 	w.crowded = crowded
 	w.through, w.due, w.returning = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
-	w.backlog = peerproto.ReadTime(&r)
+	w.backlog, w.bystanders = peerproto.ReadTime(&r), r.Bool()
 	for range r.Count() {
 		first := r.Below(math.MaxInt32)
 		for i := range r.Below(maxNodes - len(w.nodes)) {

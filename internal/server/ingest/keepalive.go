@@ -27,7 +27,7 @@ func (s *Server) startKeepAlive() {
 }
 
 func (s *Server) showLife() {
-	acked, backedUp := s.alive.acked.Swap(false), s.queued.Load() > 0 && s.sharedQuota.Load() == 0
+	acked, backedUp := s.alive.acked.Swap(false), s.backedUp()
 	if acked && backedUp {
 		for st := range s.alive.streams.Range {
 			st.(*Stream).showLife()
@@ -46,8 +46,13 @@ func (s frameSink) Reassure() { s.stream.showLife() }
 func (st *Stream) showLife() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if now := time.Now(); now.Sub(st.lifeShownAt) >= keepAliveEvery/2 && st.held > 0 && st.conn.Unsent() == 0 {
+	if now := time.Now(); now.Sub(st.lifeShownAt) >= keepAliveEvery*5/6 && st.held > 0 && st.conn.Unsent() == 0 {
 		st.lifeShownAt = now
 		st.conn.Write(nil, clientproto.AppendFrame(nil, clientproto.Answers, nil))
 	}
 }
+
+func (s *Server) backedUp() bool { return s.sharedQuota.Load() == 0 && s.queued.Load() > 0 }
+
+// overloaded reports whether events wait for a place while others are being acknowledged.
+func (s *Server) overloaded() bool { return s.backedUp() && s.alive.acked.Load() }

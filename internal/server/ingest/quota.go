@@ -41,7 +41,7 @@ func (st *Stream) dequeued(events int, quota request.Quota) {
 		st.server.startKeepAlive()
 	}
 	st.mu.Lock()
-	st.queued, st.quota = st.queued-events, quota.Own
+	st.queued, st.quota, st.pace = st.queued-events, quota.Own, quota.Pace
 	resume := st.awaitsQuota && st.queued <= st.quota/4
 	st.awaitsQuota = st.awaitsQuota && !resume
 	st.mu.Unlock()

@@ -54,9 +54,9 @@ type Server struct {
 	poller *poll.Poller
 	log    *slog.Logger
 
-	budget, bodyQuota    *budget
-	stragglers, deferred stragglers
-	spacing              spacing
+	budget, bodyQuota             *budget
+	stragglers, deferred, lagging stragglers
+	spacing                       spacing
 
 	seniority seniority
 	skimming  atomic.Int32 // calls of Answers
@@ -78,6 +78,7 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 	}
 	s.stragglers.wait = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) }
 	s.deferred.wait = func() time.Duration { return deferTime }
+	s.lagging.wait = func() time.Duration { return keepAliveEvery * 2 / 3 } // so they need no other sign of life
 	s.sharedQuota.Store(request.FirstSharedQuota)
 	s.freshQuota.Store(request.FirstQuota)
 	return s

@@ -59,6 +59,7 @@ type Stream struct {
 	usesGaps      bool
 	gap           time.Duration // what the client was last told
 	took          time.Duration // about the longest of its latest timed frames
+	pace          request.Pace
 	lifeShownAt   time.Time
 }
 
@@ -107,7 +108,9 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 		st.due = st.due || !deferrable && (st.gap == 0 || st.held == 0 && !st.deferrable || st.unwritten >= worthAWrite)
 	}
 	queue := &st.server.stragglers
-	if deferrable {
+	if st.pace == request.Lagging && st.gap > 0 {
+		queue = &st.server.lagging
+	} else if deferrable {
 		queue = &st.server.deferred
 	}
 	if !st.due && st.waitingIn != queue {
@@ -153,6 +156,12 @@ func (st *Stream) flush() {
 	defer st.mu.Unlock()
 	if st.due && !st.answers.Empty() {
 		st.out, st.unwritten = st.answers.Take(st.out), 0
+		if st.pace == request.Prompt {
+			st.took = quickAnswer + minGap // with no gap at all, its client would take the node for a late one
+		}
+		if st.server.overloaded() { // this spares a write of its own
+			st.out, st.lifeShownAt = clientproto.AppendFrame(st.out, clientproto.Answers, nil), time.Now()
+		}
 		if gap := st.server.spacing.gapAfter(st.took); st.usesGaps && gap != st.gap {
 			st.out, st.gap = clientproto.AppendNumber(st.out, clientproto.Gap, uint64(gap.Milliseconds())), gap
 		}

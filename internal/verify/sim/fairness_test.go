@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -175,14 +174,9 @@ func TestSteadySendersGoAheadOfAFlood(t *testing.T) {
 	if flooded >= floodSenders*each*len(s.Nodes)/2 {
 		t.Fatal("the flood has not lasted")
 	}
-	if waits[len(waits)-1] > 400*ms {
-		t.Error("the flood has delayed them")
-	}
-	var late error
 	if longest := waits[len(waits)-1]; longest > 150*ms {
-		late = fmt.Errorf("a steady sender waited %v, and should wait 150 ms at most", longest)
+		t.Errorf("a steady sender waited %v, and should wait 150 ms at most", longest)
 	}
-	known.Bug(t, late)
 }
 
 // Each key's first event comes from one of five busy senders, and its second from one of 200 quiet ones.
