@@ -32,7 +32,7 @@ const (
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round, unless its commits took longer.
 	crowdedFor = time.Second
-	// An operation gives up its place once a commit that was sent this much later has been answered in time.
+	// An operation gives up its place once a later commit has been answered in time, and it has waited this much longer.
 	// It then waits for a stalled shard, and not in a queue that others share. After a very quick commit, overtakenTimes its time is enough.
 	overtakenAfter, overtakenTimes = 100 * time.Millisecond, 10
 	// probes is how many places are added to a full limit in a round without answers, to find shards that work.
@@ -54,11 +54,11 @@ type limiter struct {
 	calmAt   time.Duration
 	heardAt  time.Duration // of the last answer
 	cutAt    time.Duration
-	// Operations that started before this, and are still in flight, have been overtaken.
-	overtakenUntil time.Duration
-	stallSeenAt    time.Duration // when one of those was last found
-	round          round
-	lag            lag
+	// Operations that started before this, and are still in flight, have been overtaken once they have that age.
+	overtakenUntil, overtakenAge time.Duration
+	stallSeenAt                  time.Duration // when one of those was last found
+	round                        round
+	lag                          lag
 }
 
 // round is what a limiter has seen since it last took stock.
@@ -117,7 +117,7 @@ func (l *limiter) hasRoom(light bool) bool {
 // hasStalled is asked of an operation that holds a place. While others are known to have stalled, it need not be
 // overtaken itself, since few keys may be left that could overtake it.
 func (l *limiter) hasStalled(startedAt, now, commitTime time.Duration) bool {
-	if startedAt < l.overtakenUntil {
+	if startedAt < l.overtakenUntil && now-startedAt >= l.overtakenAge {
 		l.stallSeenAt = now
 		return true
 	}
@@ -143,7 +143,9 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 		}
 	case !l.crowded(now):
 		// An operation may also have to send for its monitor, and to commit twice.
-		l.overtakenUntil = max(l.overtakenUntil, sentAt-2*took-min(overtakenTimes*took, overtakenAfter))
+		if until := sentAt - 2*took; until > l.overtakenUntil {
+			l.overtakenUntil, l.overtakenAge = until, 3*took+min(overtakenTimes*took, overtakenAfter)
+		}
 		if took <= l.target/4 && !l.yields {
 			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven)
 		}
