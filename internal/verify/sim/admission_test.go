@@ -132,18 +132,17 @@ func TestAnEventInASendersBacklogIsNotMissing(t *testing.T) {
 	s.ack(s.home, gap("before"))
 	s.Run(1500 * ms)
 	s.ByteTime = 5 * time.Microsecond
-	acked, began := false, s.Now
+	acked := false
 	for i := range 25_000 {
 		box.add(parcel{ev(fmt.Sprint(i), "scanned", "s", 1), func() {}})
 	}
 	box.add(parcel{causeEvent, func() { acked = true }})
 	s.ack(s.spares[1], effectEvent, gap("during"), ev("unanswered", "ask", "s", 1))
-	s.await(3*time.Second, "a gap from before the overload times out", marked("before"))
-	s.await(3*time.Second, "a trigger is overdue", marked("unanswered"))
-	s.await(time.Minute, "the backlog is through", func() bool { return acked })
-	if s.Now-began < 2*s.Pending {
-		t.Fatalf("the backlog took only %v", s.Now-began)
+	s.await(s.Pending+promisedLateness, "an older gap and a trigger time out", func() bool { return marked("before")() && marked("unanswered")() })
+	if s.Run(s.Pending); acked {
+		t.Fatal("those have waited for the backlog, or it has not lasted")
 	}
+	s.await(time.Minute, "the backlog is through", func() bool { return acked })
 	s.await(5*time.Second, "a real gap times out after it", marked("during"))
 	if marked("k")() {
 		t.Error("the effect has not waited for its cause")

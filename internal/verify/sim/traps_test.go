@@ -107,7 +107,8 @@ func TestIncompleteMemberKnowsOfNoNewKey(t *testing.T) {
 	s.backup.Start()
 	release()
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	s.wantMonitor(newcomer, "k", request.Live, 2)
+	s.await(time.Minute, "the kept event is committed", s.drained)
+	s.wantMonitor(newcomer, "k", request.Live, 3)
 }
 
 func TestLateCopyUndoesNoCommit(t *testing.T) {
