@@ -15,6 +15,7 @@ import (
 type CheckCmd struct {
 	Rules   string `required:"" placeholder:"FILE" help:"The rules."`
 	Outcome string `placeholder:"LIST" help:"Print only these outcomes, such as violated,inconclusive. The exit code still counts all."`
+	Shadow  bool   `help:"Print the verdicts of rules with mode: shadow too. They never count for the exit code."`
 	Events  string `arg:"" help:"Events as JSON lines, which may be gzipped, or - for standard input."`
 }
 
@@ -43,14 +44,19 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	buffer := bufio.NewWriterSize(out.Stdout, 64<<10)
 	printer := out.Verdicts(buffer)
 	var counts [verdict.Inconclusive + 1]int
+	shadows := 0
 	decided := map[ruleName]bool{}
 	events, err := check.Run(ctx, set, in.Contents(), check.Options{
 		Verdict: func(v *verdict.Verdict) error {
 			if !decided[ruleName{v.Entity, v.Rule}] {
 				decided[ruleName{v.Entity, strings.Clone(v.Rule)}] = true
 			}
-			counts[v.Outcome]++
-			if !shown.Has(v.Outcome) {
+			if v.Shadow {
+				shadows++
+			} else {
+				counts[v.Outcome]++
+			}
+			if !shown.Has(v.Outcome) || v.Shadow && !c.Shadow {
 				return nil
 			}
 			return printer.Print(v)
@@ -73,6 +79,9 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 		return in.Wrap(err)
 	}
 	noteSilentRules(out, set, decided)
+	if shadows > 0 && !c.Shadow {
+		out.Notef("--shadow also prints %s of rules on trial", plural(shadows, "verdict"))
+	}
 	out.Notef("checked %s; verdicts: %d satisfied, %d violated, %d inconclusive",
 		plural(events, "event"), counts[verdict.Satisfied], counts[verdict.Violated], counts[verdict.Inconclusive])
 	if counts[verdict.Violated]+counts[verdict.Inconclusive] > 0 {

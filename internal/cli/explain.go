@@ -18,6 +18,7 @@ type ExplainCmd struct {
 	Rules  string `and:"file" placeholder:"FILE" help:"With --events: explain a file, with no cluster."`
 	Events string `and:"file" placeholder:"FILE" help:"Events as JSON lines, which may be gzipped, or - for standard input."`
 	All    bool   `help:"Show every event and verdict of a long history."`
+	Shadow bool   `help:"Explain the rules with mode: shadow too."`
 	Text   bool   `help:"Print text into a pipe too."`
 	Connection
 }
@@ -45,6 +46,9 @@ func (c *ExplainCmd) fromCluster(ctx context.Context, _ *Output) (x schema.Expla
 	if err != nil {
 		return x, err
 	}
+	if c.Shadow {
+		return client.ExplainWithShadows(ctx, c.Entity, c.Key)
+	}
 	return client.Explain(ctx, c.Entity, c.Key)
 }
 
@@ -66,5 +70,6 @@ func (c *ExplainCmd) fromFile(ctx context.Context, out *Output) (x schema.Explan
 	if err != nil {
 		return x, file.Wrap(err)
 	}
+	in.Shadow = c.Shadow
 	return explain.Explain(in), nil
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net/url"
 	"os"
 	"time"
 
@@ -17,6 +19,7 @@ type ForwardCmd struct {
 	Cursor       string        `required:"" type:"path" placeholder:"FILE" help:"Where to remember what was delivered."`
 	Outcome      string        `default:"violated,inconclusive" help:"The outcomes to deliver."`
 	AlertFor     time.Duration `default:"1h" help:"How long an alert stays firing."`
+	Page         string        `placeholder:"URL" help:"The address at which people reach a node's page, for the link in each alert. The default is the first --url."`
 	Logging
 	Connection
 }
@@ -38,12 +41,16 @@ func (c *ForwardCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	page, err := pageAt(cmp.Or(c.Page, client.URL()))
+	if err != nil {
+		return err
+	}
 	var receiver forward.Receiver
 	authorization := os.Getenv("ROVE_FORWARD_AUTHORIZATION")
 	if c.Webhook != "" {
 		receiver, err = forward.NewWebhook(c.Webhook, authorization)
 	} else {
-		receiver, err = forward.NewAlertmanager(c.Alertmanager, authorization, c.AlertFor)
+		receiver, err = forward.NewAlertmanager(c.Alertmanager, authorization, page, c.AlertFor)
 	}
 	if err != nil {
 		return err
@@ -53,4 +60,13 @@ func (c *ForwardCmd) Run(ctx context.Context, out *Output) error {
 		return nil
 	}
 	return err
+}
+
+// pageAt leaves out any password, since many people read alerts.
+func pageAt(address string) (string, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return "", errors.New("--page must be an http or https URL")
+	}
+	return (&url.URL{Scheme: u.Scheme, Host: u.Host, Path: u.Path}).String(), nil
 }

@@ -37,6 +37,7 @@ type NodeCmd struct {
 	TokenFile      string `env:"ROVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that allow everything, one to a line, beside ROVE_TOKEN."`
 	EmitTokenFile  string `env:"ROVE_EMIT_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only send events, beside ROVE_EMIT_TOKEN."`
 	ReadTokenFile  string `env:"ROVE_READ_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read, beside ROVE_READ_TOKEN."`
+	SetTokenFile   string `env:"ROVE_SET_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only read and change one rule set, as lines of NAME TOKEN."`
 	ClusterKeyFile string `env:"ROVE_CLUSTER_KEY_FILE" placeholder:"FILE" help:"Keys for the traffic between nodes, beside ROVE_CLUSTER_KEY."`
 
 	TLSCert   string `name:"tls-cert" type:"path" placeholder:"FILE" help:"A PEM certificate chain, which turns on HTTPS."`
@@ -91,6 +92,7 @@ func (c *NodeCmd) access() access.Config {
 		Token:      access.Source{Value: os.Getenv("ROVE_TOKEN"), File: c.TokenFile},
 		EmitToken:  access.Source{Value: os.Getenv("ROVE_EMIT_TOKEN"), File: c.EmitTokenFile},
 		ReadToken:  access.Source{Value: os.Getenv("ROVE_READ_TOKEN"), File: c.ReadTokenFile},
+		SetToken:   access.Source{File: c.SetTokenFile},
 		ClusterKey: access.Source{Value: os.Getenv("ROVE_CLUSTER_KEY"), File: c.ClusterKeyFile},
 		TLSCert:    c.TLSCert, TLSKey: c.TLSKey, PlainHTTP: c.PlainHTTP,
 	}

@@ -3,17 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/apiclient"
-	"rove.example/rove/internal/tools/ruletest"
 )
 
 // putRulesTimeout is how long a cluster that can't store rules just now is asked again.
@@ -22,8 +17,13 @@ const putRulesTimeout = 20 * time.Second
 // RulesCmd is `rove rules`.
 type RulesCmd struct {
 	List     RulesListCmd     `cmd:"" default:"withargs" help:"List the cluster's rules with their verdict counts. This is the default."`
-	Get      RulesGetCmd      `cmd:"" help:"Print the cluster's rules file."`
-	Put      RulesPutCmd      `cmd:"" help:"Replace the cluster's rules. Monitors that exist keep theirs."`
+	Sets     RulesSetsCmd     `cmd:"" help:"List the rule sets."`
+	Get      RulesGetCmd      `cmd:"" help:"Print the file of a rule set."`
+	Diff     RulesDiffCmd     `cmd:"" help:"Show what a put would add, change and remove."`
+	Put      RulesPutCmd      `cmd:"" help:"Replace one rule set, and leave the others alone."`
+	History  RulesHistoryCmd  `cmd:"" help:"List the latest puts of a rule set."`
+	Rollback RulesRollbackCmd `cmd:"" help:"Put an earlier file of a rule set again."`
+	Delete   RulesDeleteCmd   `cmd:"" help:"Remove a rule set. A rollback brings it back."`
 	Withdraw RulesWithdrawCmd `cmd:"" help:"Stop a rule's verdicts on every monitor, whatever version it was born under."`
 	Check    RulesCheckCmd    `cmd:"" help:"Look for mistakes in a rules file, with no cluster."`
 	Test     RulesTestCmd     `cmd:"" help:"Run the tests written beside rules files, with no cluster."`
@@ -56,15 +56,21 @@ func (c *RulesListCmd) Run(ctx context.Context, out *Output) error {
 	if !out.Terminal {
 		return errors.Join(jsonLines(out, status.Rules), jsonLines(out, old))
 	}
-	table := out.Table("ENTITY", "RULE", "KIND", "SATISFIED", "VIOLATED", "INCONCLUSIVE", "TRIGGER", "NEVER SEEN")
+	table := out.Table("ENTITY", "RULE", "SET", "KIND", "SATISFIED", "VIOLATED", "INCONCLUSIVE", "TRIGGER", "NEVER SEEN")
 	for _, r := range status.Rules {
 		if r.Withdrawn {
 			r.Kind = "withdrawn"
+		} else if r.Shadow {
+			r.Kind += " (shadow)"
 		}
-		table.Row(r.Entity, r.Rule, r.Kind, r.Satisfied, r.Violated, r.Inconclusive, strings.Join(r.Triggers, " | "), strings.Join(r.UnseenTypes, ", "))
+		table.Row(r.Entity, r.Rule, r.Set, r.Kind, r.Satisfied, r.Violated, r.Inconclusive, strings.Join(r.Triggers, " | "), strings.Join(r.UnseenTypes, ", "))
 	}
 	for _, r := range status.Others {
-		table.Row(r.Entity, r.Rule, "", r.Satisfied, r.Violated, r.Inconclusive, "", "")
+		kind := ""
+		if r.Shadow {
+			kind = "(shadow)"
+		}
+		table.Row(r.Entity, r.Rule, "", kind, r.Satisfied, r.Violated, r.Inconclusive, "", "")
 	}
 	err = table.Flush()
 	out.Printf("\nVersion %d. The counts include verdicts that have expired.\n", status.Version)
@@ -114,87 +120,6 @@ func (c *RulesWithdrawCmd) Run(ctx context.Context, out *Output) error {
 	}
 	out.Printf("The rule gives no more verdicts, as of version %d.\n", version)
 	return nil
-}
-
-// RulesGetCmd is `rove rules get`.
-type RulesGetCmd struct{ Connection }
-
-// Run prints the file, byte for byte if piped.
-func (c *RulesGetCmd) Run(ctx context.Context, out *Output) error {
-	client, err := c.Reach(ctx)
-	if err != nil {
-		return err
-	}
-	text, err := client.Rules(ctx)
-	if err == nil && isTerminal(out.Stdout) {
-		out.Printf("%s", strings.ReplaceAll(string(text), "\r\n", "\n"))
-	} else if err == nil {
-		_, err = out.Stdout.Write(text)
-	}
-	return err
-}
-
-// RulesPutCmd is `rove rules put`.
-type RulesPutCmd struct {
-	File           string `arg:"" help:"The rules of all entities, or - for standard input."`
-	RemoveEntities bool   `help:"Go ahead although the file leaves out entities that the cluster has rules for."`
-	Connection
-}
-
-// Run stores the file.
-func (c *RulesPutCmd) Run(ctx context.Context, out *Output) error {
-	text, set, err := readRules(out, c.File)
-	if err != nil {
-		return err
-	}
-	client, err := c.Reach(ctx)
-	if err != nil {
-		return err
-	}
-	if !c.RemoveEntities {
-		if err := keepsEntities(ctx, client, set); err != nil {
-			return err
-		}
-	}
-	version, err := putRules(ctx, client, text)
-	if err != nil {
-		return err
-	}
-	for _, w := range ruletest.Lint(set) {
-		out.Notef("warning: %s", w)
-	}
-	if !out.Terminal {
-		return out.JSON(schema.RulesVersion{Version: version})
-	}
-	out.Printf("New monitors now get these rules, as version %d.\n", version)
-	return nil
-}
-
-// keepsEntities fails if the cluster has rules for an entity that next leaves out.
-func keepsEntities(ctx context.Context, client *apiclient.Client, next *rules.Set) error {
-	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
-	defer cancel()
-	text, err := apiclient.Retry(ctx, func() ([]byte, error) { return client.Rules(ctx) })
-	if apiclient.StatusOf(err) == http.StatusNotFound {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	current, err := rules.Load(text)
-	if err != nil {
-		return fmt.Errorf("reading the cluster's rules: %w", err)
-	}
-	var lost []string
-	for _, entity := range current.Entities() {
-		if next.Entity(entity.Name) == nil {
-			lost = append(lost, strconv.Quote(entity.Name))
-		}
-	}
-	if len(lost) == 0 {
-		return nil
-	}
-	return fmt.Errorf("the file replaces all rules, and leaves out %s, whose events would then be refused\n"+
-		"add to the file what `rove rules get` prints, after a line of ---, or pass --remove-entities", strings.Join(lost, ", "))
 }
 
 func putRules(ctx context.Context, client *apiclient.Client, text []byte) (uint64, error) {

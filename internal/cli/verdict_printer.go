@@ -65,6 +65,9 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	if v.Outcome == verdict.Inconclusive {
 		why = v.ReasonCode() + ": " + why
 	}
+	if v.Shadow {
+		why = "(shadow) " + why
+	}
 	if v.Labels != "" {
 		why += " " + string(v.Labels)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 
 	"rove.example/rove/internal/model/cluster"
@@ -27,6 +28,8 @@ type VerdictsCmd struct {
 	Newest  int          `short:"n" placeholder:"N" help:"Show only the N newest, the newest first."`
 	Rule    string       `help:"Show only this rule's verdicts."`
 	Entity  string       `help:"Show only this entity's verdicts."`
+	Set     string       `placeholder:"NAME" help:"Show only the verdicts of this rule set."`
+	Shadow  bool         `help:"Show the verdicts of rules with mode: shadow too."`
 	Connection
 }
 
@@ -36,22 +39,27 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	if c.Newest != 0 && (c.Follow || c.After != "" || c.Cursors || c.Part.Count() > 1) {
-		return errors.New("--newest can't be used with --follow, --after, --cursors or --part")
+	if c.Newest != 0 && (c.Follow || c.After != "" || c.Cursors || c.Part.Count() > 1 || c.Set != "") {
+		return errors.New("--newest can't be used with --follow, --after, --cursors, --set or --part")
 	}
 	client, err := c.Reach(ctx)
 	if err != nil {
 		return err
 	}
-	filter := request.Filter{Entity: c.Entity, Rule: c.Rule, Outcomes: outcomes}
+	filter := request.Filter{Entity: c.Entity, Rule: c.Rule, Outcomes: outcomes, Shadow: c.Shadow}
 	if err := checkNames(ctx, client, filter); err != nil {
 		return err
+	}
+	if c.Set != "" {
+		if _, err := client.RuleSetHistory(ctx, c.Set); apiclient.StatusOf(err) == http.StatusNotFound {
+			return err
+		}
 	}
 	if c.Newest != 0 {
 		return printNewest(ctx, out, client, filter, c.Newest)
 	}
 	buffered := bufio.NewWriterSize(out.Stdout, 64<<10)
-	query := apiclient.Query{After: c.After, Outcomes: outcomes, Entity: c.Entity, Rule: c.Rule, Part: c.Part, Follow: c.Follow}
+	query := apiclient.Query{After: c.After, Outcomes: outcomes, Entity: c.Entity, Rule: c.Rule, Set: c.Set, Shadow: c.Shadow, Part: c.Part, Follow: c.Follow}
 	query.OnWait = func() { _ = buffered.Flush() } // the next write returns any error
 	broken := false
 	query.OnBreak = func(cause error) {

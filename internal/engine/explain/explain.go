@@ -35,6 +35,8 @@ type Input struct {
 	Arrivals []Arrival
 	// Unread names the nodes whose trace logs could not be read, or not to the end.
 	Unread []string
+	// Shadow asks for the findings of rules on trial too.
+	Shadow bool
 }
 
 // Explain builds the explanation of one key.

@@ -58,9 +58,12 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 	list := []schema.Finding{}
 	decided := map[verdict.Instance]bool{}
 	for _, v := range in.Monitor.Verdicts {
-		decided[v.Instance] = true
+		if decided[v.Instance] = true; v.Shadow && !in.Shadow {
+			continue
+		}
 		list = append(list, schema.Finding{
 			Rule: v.Rule, Trigger: v.Trigger, Outcome: v.Outcome.String(), VerdictID: v.ID(), Reason: v.ReasonCode(), Message: v.Message,
+			Shadow: v.Shadow, Annotations: v.Annotations.Map(),
 		})
 	}
 	byName, definitions := map[string]*rules.Rule{}, map[string]string{}
@@ -70,14 +73,14 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		undecided := in.Reach.Undecided()
 		for _, rule := range in.Rules.Rules {
 			byName[rule.Name], definitions[rule.Name] = rule, clip(rule.Definition(), maxQuoted)
-			if in.Rules.Withdrawn(rule) {
+			if in.Rules.Withdrawn(rule) || rule.Shadow && !in.Shadow {
 				continue
 			}
 			for _, v := range q.open(rule, decided) {
 				if rule.Given != nil && !v.stuck && !undecided(rule, v.ID) {
 					continue // its past gave it no instance
 				}
-				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending})
+				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending, Shadow: rule.Shadow})
 			}
 		}
 	}

@@ -7,7 +7,7 @@ import "rove.example/rove/internal/engine/rules"
 func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 	s, g, plan := &m.search, m.instances.groupOf(i), rule.Plans[0]
 	c, level := &s.spare, &plan.Levels[0]
-	m.allowSearch()
+	m.allowSearch(rule)
 	s.start(plan, true)
 	m.pickFact(&s.trigger, rule.When, int(g.fact))
 	m.open(c, m.matching(level.Term, guardLayer, true), int(g.fact), none, nil)

@@ -41,6 +41,7 @@ func (m *Monitor) compact() {
 	m.compactQuestions(old)
 	m.compactUnsure()
 	m.compactUnstarted()
+	m.compactRuleFlags()
 	for _, at := range m.waiting.drops {
 		if m.waiting.isDropped(at) {
 			m.log = appendPlace(m.begin(tagDrop), at)

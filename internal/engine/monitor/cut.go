@@ -24,7 +24,7 @@ type CutSizes struct {
 	Recent int
 	// Idle is how many sources with no recent event keep their last step as a port, for each kind that likelySources knows.
 	Idle int
-	// Facts bounds the old facts that rules keep, and Open the old triggers with open instances.
+	// Facts bounds the old facts that the rules of one share keep, and Open their old triggers with open instances.
 	Facts, Open int
 }
 
@@ -120,14 +120,21 @@ func (m *Monitor) regainSight() {
 // endOldestInstances gives up those for whose triggers the coming cut has no room.
 func (m *Monitor) endOldestInstances() {
 	const message = "the key has too many triggers that wait for an answer"
-	open := m.factsWithInstances(int(m.history.steps[m.cut.coming[0]-1].facts))
-	if len(open) <= m.sizes.Open {
-		return
-	}
-	m.mark(verdict.Limit, message)
-	last := open[len(open)-m.sizes.Open-1]
+	old, triggers := m.history.steps[m.cut.coming[0]-1].facts, make([]set, len(m.rules.Shares))
 	for i, g := range m.instances.openFrom(m.instances.first) {
-		if g.fact != none && int(g.fact) <= last && m.instances.awaits(i) {
+		if g.fact != none && g.fact < old {
+			triggers[m.rules.Rules[g.rules[i-g.first]].Share].add(int(g.fact))
+		}
+	}
+	claims := make([]claim, len(triggers))
+	for share, facts := range triggers {
+		claims[share] = claim{share: share, facts: slices.Collect(facts.members())}
+	}
+	m.ration(claims, m.sizes.Open)
+	for i, g := range m.instances.openFrom(m.instances.first) {
+		rule := m.rules.Rules[g.rules[i-g.first]]
+		if c := &claims[rule.Share]; c.granted < len(c.facts) && g.fact != none && int(g.fact) <= c.facts[c.granted] && m.instances.awaits(i) {
+			m.markFor(rule, verdict.Limit, message)
 			s := &m.history.steps[m.history.facts[g.fact].step]
 			m.commit(m.appendOwed(owed{int(g.rules[i-g.first]), place{int(s.source), s.seq}, verdict.Inconclusive, verdict.Limit, message}))
 			m.settle(i)

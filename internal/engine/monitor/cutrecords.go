@@ -71,7 +71,7 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 	for range r.Below(len(h.sources) + 1) {
 		c.ages = append(c.ages, age{idle: r.Byte(), ready: r.Uint(), filedAs: r.Below(maxSources + 1)})
 	}
-	c.facts = r.Below(maxSteps)
+	c.facts = r.Below(sharedRoom * maxSteps)
 	for range r.Count() {
 		m.decodeOldStep(r)
 	}

@@ -273,6 +273,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.instances.nextStated = decodeDeadline(r)
 	case tagLateFact:
 		m.decodeLateFact(r)
+	case tagRuleFlags:
+		m.decodeRuleFlags(r)
 	case tagUnstarted:
 		m.decodeUnstarted(r)
 	case tagEarlier:

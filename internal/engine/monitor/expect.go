@@ -62,7 +62,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	if m.instances.count == 0 {
 		return
 	}
-	m.allowSearch()
+	m.allowSearch(rule)
 	s.start(rule.Plans[0], true)
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
 	complete := true

@@ -216,7 +216,7 @@ func (m *Monitor) admit() {
 		isFact = m.worthKeeping(own)
 	}
 	if isFact || len(c.steps) > 0 || c.newHaze {
-		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.count >= maxOpen && m.opensInstances()
+		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.count >= h.room*maxOpen && m.opensInstances()
 	}
 
 	switch {

@@ -142,7 +142,7 @@ const FoldedHistory = " needs old history of the key that the monitor no longer 
 // cutOff marks the monitor because a rule needs what a cut has taken, and returns the message.
 func (m *Monitor) cutOff(rule *rules.Rule) string {
 	message := "rule " + clip(rule.Name) + FoldedHistory
-	m.mark(verdict.Limit, message)
+	m.markFor(rule, verdict.Limit, message)
 	return message
 }
 
@@ -329,7 +329,7 @@ func (m *Monitor) noteCutOff(role *rules.Role) {
 		if m.cut.doubted < m.cut.facts && m.isHazy(len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
 			m.commit(m.begin(tagDoubted))
 		}
-	case m.flags&marked != 0 || m.instances.decided.has(rule.Index):
+	case m.isMarkedFor(rule):
 	case role.Use == rules.AsStep && rule.Kind == rules.Never:
 		missed = role.Term.UsesPast && m.mayFollowMore(rule) || m.anyLoss(rule, lostMatches, anywhere)
 	case role.Use == rules.AsStep && m.tracks(rule):

@@ -36,6 +36,7 @@ type history struct {
 	hazes   []haze
 	blind   bool // some step is
 	unsure  bool // some event is
+	room    int  // multiplies the limits
 
 	// stepsOf has each source's steps, of those before listed.
 	stepsOf [][]int32
@@ -253,10 +254,12 @@ func (h *history) addParent(s *step, parent int) {
 }
 
 // full reports whether another step would pass a limit.
-func (h *history) full() bool { return len(h.steps) >= maxSteps || h.area >= maxWords }
+func (h *history) full() bool { return len(h.steps) >= h.room*maxSteps || h.area >= h.room*maxWords }
 
-// overfull allows for the steps that revived sources and a cut may add to a full history.
-func (h *history) overfull() bool { return len(h.steps) >= 3*maxSteps || h.area >= 6*maxWords }
+// overfull allows for the steps that revived sources and a cut may add to the fullest history.
+func (h *history) overfull() bool {
+	return len(h.steps) >= (sharedRoom+2)*maxSteps || h.area >= (sharedRoom+5)*maxWords
+}
 
 // remember notes the digest of an event that has just arrived.
 func (h *history) remember(at place, value uint64) {

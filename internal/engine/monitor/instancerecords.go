@@ -120,7 +120,7 @@ func (m *Monitor) decodeRuleList(r *codec.Reader, fact int) (list ruleList) {
 func (m *Monitor) mayOpen(index, fact int) bool {
 	rule := m.rules.Rules[index]
 	if fact == none {
-		return rule.Kind == rules.Never
+		return rule.Kind == rules.Never || rule.Unordered
 	}
 	return rule.Waits() && rule.When.Role(m.typeOf(fact)) != nil
 }

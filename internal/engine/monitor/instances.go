@@ -13,7 +13,7 @@ import (
 // two bits. Those of one record form a group, which has all else, and like groups share their list of rules.
 
 // instance is an instance that stays open after its events are ready: a rule that waits with its
-// trigger's fact, or a never rule that hangs on an unknown, with no fact.
+// trigger's fact, or a rule in doubt, with no fact.
 type instance struct {
 	// stated is the "within" that its trigger states, or 0.
 	deadline, stated time.Duration
@@ -51,7 +51,7 @@ type instances struct {
 	answers           answerQueue
 	decided           set        // the rules whose instance with no trigger has its verdict
 	withdrawn         set        // the rules for which the state lacks events
-	doubts            []int      // the instances of never rules
+	doubts            []int      // the instances with no fact
 	late              []lateFact // by fact
 	revised           int        // how often the arrival of one of those has changed
 

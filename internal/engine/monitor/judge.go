@@ -108,8 +108,8 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 // overran marks the monitor because a search ran out of work, and returns the message.
 func (m *Monitor) overran(rule *rules.Rule) string {
 	message := "rule " + clip(rule.Name) + " has too many combinations of events to try"
-	m.mark(verdict.Limit, message)
-	m.raise(overrun)
+	m.markFor(rule, verdict.Limit, message)
+	m.throttle(rule, overrun)
 	return message
 }
 
@@ -135,17 +135,17 @@ func (m *Monitor) narrow(plan *rules.Plan, role *rules.Role, bound rules.Truth) 
 	if plan == nil || bound == rules.False {
 		return bound
 	}
-	m.allowHint()
+	m.allowHint(role.Rule)
 	if found := m.matchEndingHere(plan, role, bound); !m.search.exhausted() {
 		return found
 	}
-	m.raise(costlyHints)
+	m.throttle(role.Rule, costlyHints)
 	return bound
 }
 
 func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
-	rule, c := role.Rule, &m.current
-	m.allowSearch()
+	rule := role.Rule
+	m.allowSearch(rule)
 	switch found := m.matchEndingHere(role.Term.Whole, role, bound); {
 	case m.search.exhausted():
 		m.overran(rule)
@@ -158,9 +158,8 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 		if i := m.instances.doubt(rule); i != none {
 			m.settle(i)
 		}
-	case found == rules.Unknown && m.flags&marked == 0 && m.instances.doubt(rule) == none:
-		doubt := instance{rule: int32(rule.Index), fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}
-		m.commit(m.appendInstances([]instance{doubt}, time.Time{}))
+	case found == rules.Unknown:
+		m.doubt(rule)
 	}
 }
 
@@ -169,7 +168,7 @@ func (m *Monitor) expireInstance(i int) {
 	switch rule := m.rules.Rules[in.rule]; {
 	case m.isWithdrawn(rule):
 	case in.fact == none:
-		m.mark(verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
+		m.expireDoubt(rule)
 	case int(in.fact) < m.cut.doubted && !rule.Unlinked && !rule.AnyOrder, rule.AnyOrder && len(m.lossesOf(rule)) > 0:
 		m.out.say(m.cutOff(rule))
 		m.give(rule, m.history.factID(int(in.fact)), verdict.Inconclusive, verdict.Limit)

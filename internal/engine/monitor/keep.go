@@ -315,32 +315,21 @@ func (c *cutter) kindOf(term *rules.Term, f int) int32 {
 	return c.numberOf(b)
 }
 
-// fitFacts makes the subjects that keep the most give up their oldest facts, until all fit. Whatever rules out
+// fitFacts makes the subjects that keep the most of a share give up their oldest facts, until all fit. Whatever rules out
 // a fact is newer than that, so no match appears.
 func (c *cutter) fitFacts(subjects []*rules.Rule) {
-	wanted := make([][]int, len(subjects)) // newest first
+	claims := make([]claim, len(subjects))
 	for i, rule := range subjects {
 		all := make(set, blocksFor(c.facts))
 		for _, term := range rule.Demanded() {
 			all.include(c.kept[term.Index])
 		}
-		wanted[i] = slices.Collect(all.members())
+		claims[i] = claim{share: rule.Share, facts: slices.Collect(all.members())}
 	}
-	share := c.sizes.Facts
-	for ; ; share = share * 3 / 4 {
-		var all set
-		for _, facts := range wanted {
-			for _, f := range facts[:min(share, len(facts))] {
-				all.add(f)
-			}
-		}
-		if all.count() <= c.sizes.Facts {
-			break
-		}
-	}
+	c.ration(claims, c.sizes.Facts)
 	for i, rule := range subjects {
 		for _, term := range rule.Demanded() {
-			for _, f := range wanted[i][min(share, len(wanted[i])):] {
+			for _, f := range claims[i].facts[claims[i].granted:] {
 				if c.kept[term.Index].has(f) {
 					c.kept[term.Index].drop(f)
 					c.loseMember(rule, term, f, lostMatches)

@@ -52,5 +52,5 @@ const largeLog = 1 << 20
 // fits reports whether the state has room for n more bytes.
 func (m *Monitor) fits(n int) bool {
 	size := len(m.log) - m.garbage + n
-	return size <= maxBytes && m.pieces.bytes <= maxPieceBytes || m.events <= promisedEvents && size <= promisedBytes
+	return size <= m.history.room*maxBytes && m.pieces.bytes/m.history.room <= maxPieceBytes || m.events <= promisedEvents && size <= promisedBytes
 }

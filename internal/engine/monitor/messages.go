@@ -68,21 +68,18 @@ func (m *Monitor) give(rule *rules.Rule, trigger event.ID, outcome verdict.Outco
 // emit adds a verdict to the outbox, which must hold its message.
 func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason, message string) {
 	o := &m.out
-	name, labels := verdict.Monitor, verdict.Labels("")
-	if rule != nil {
-		name, labels = rule.Name, rule.Labels
-	}
 	if n := len(o.verdicts); n > 0 && o.verdicts[n-1].Trigger.Source == trigger.Source {
 		trigger.Source = o.verdicts[n-1].Trigger.Source
 	} else {
 		o.say(trigger.Source)
 		trigger.Source = o.take()
 	}
-	o.bytes += verdictOverhead + len(name) + len(trigger.Source) + len(message) + len(labels)
 	o.verdicts = append(o.verdicts, verdict.Verdict{
-		Entity: m.rules.Name, Key: m.key, Instance: verdict.Instance{Rule: name, Trigger: trigger},
-		Outcome: outcome, Reason: reason, Message: message, Labels: labels,
+		Entity: m.rules.Name, Key: m.key, Instance: verdict.Instance{Trigger: trigger}, Outcome: outcome, Reason: reason, Message: message,
 	})
+	v := &o.verdicts[len(o.verdicts)-1]
+	m.rules.Sign(v, rule)
+	o.bytes += verdictOverhead + len(v.Rule) + len(trigger.Source) + len(message) + len(v.Labels) + len(v.Annotations) + len(v.Set)
 }
 
 func clip(s string) string { return clipTo(s, maxQuoted) }

@@ -63,13 +63,14 @@ type Monitor struct {
 	portion  int  // 0 for no bound
 	mixed    bool // see AllowForBothReleases
 
-	log     []byte // the state
-	decoded int    // how much of log the fields below reflect
-	kept    int    // how much of log the caller already has
-	garbage int    // about how much of log a compaction would save
-	format  format
-	flags   flags
-	events  uint64
+	log       []byte // the state
+	decoded   int    // how much of log the fields below reflect
+	kept      int    // how much of log the caller already has
+	garbage   int    // about how much of log a compaction would save
+	format    format
+	flags     flags
+	ruleFlags []flags // by rule, or nil
+	events    uint64
 	// These are for the next record.
 	nextTime time.Time
 	nextLate time.Duration
@@ -129,7 +130,7 @@ func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
 	m.format, m.nextTime, m.nextLate = newestFormat, time.Time{}, 0
 	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
-	m.cut, m.nextHaze = cut{}, nil
+	m.cut, m.nextHaze, m.ruleFlags, m.history.room = cut{}, nil, nil, roomOf(m.rules)
 	m.history.reset()
 	m.waiting.reset()
 	m.questions.open, m.memos = m.questions.open[:0], nil

@@ -69,7 +69,7 @@ func (m *Monitor) followUp() {
 		case rule.Kind == rules.Until:
 			m.judgeUntilAtOnce(rule, first+k)
 		case rule.Unlinked:
-			m.allowSearch()
+			m.allowSearch(rule)
 			m.seekLinkable(rule, first+k, none)
 		}
 	}

@@ -120,6 +120,10 @@ const (
 	tagUnstarted               // source, seq: that event and the source's earlier ones follow no start
 )
 
+const (
+	tagRuleFlags = 0xe0 + iota // rule, the flags to add for it alone
+)
+
 type flags uint16
 
 const (

@@ -127,7 +127,7 @@ func (m *Monitor) pickFact(p *pick, term *rules.Term, f int) {
 // After a sure one, the picks hold it, in the order of the plan returned.
 func (m *Monitor) matchBefore(trigger *rules.Role, rule *rules.Rule) (rules.Truth, *rules.Plan) {
 	s := &m.search
-	m.allowSearch()
+	m.allowSearch(rule)
 	if rule.Pattern.Concurrent && m.history.large() && m.history.totallyOrdered(m.current.links) {
 		return rules.False, nil
 	}

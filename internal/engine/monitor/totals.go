@@ -34,7 +34,7 @@ func (r *runningTotal) reset() {
 // judgeAssertion gives the verdict of an assert rule on the current event, a sure trigger.
 func (m *Monitor) judgeAssertion(role *rules.Role) {
 	rule, s, id := role.Rule, &m.search, m.current.id
-	m.allowSearch()
+	m.allowSearch(rule)
 	s.trigger, s.sure, s.totals, s.oldestTotalled = m.pickCurrent(role), false, s.totals[:0], len(m.history.facts)
 	for _, total := range rule.Assertion.Totals {
 		subtotal := m.totalOfPast(rule, total)

@@ -22,7 +22,7 @@ func (m *Monitor) judgeLinkable(role *rules.Role) {
 	if plan.Levels[at].Twin != rules.None {
 		return
 	}
-	m.allowSearch()
+	m.allowSearch(rule)
 	s.start(plan, false)
 	x := m.openTriggers(&s.triggers, rule, f, none)
 	if s.triggers.apart = f; m.worthJoining() {

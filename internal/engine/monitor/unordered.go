@@ -56,7 +56,7 @@ func (m *Monitor) trackTrigger(role *rules.Role) {
 		}
 		return
 	}
-	m.allowSearch()
+	m.allowSearch(rule)
 	// If some event of a match is concurrent with the trigger, so is the last of its chain.
 	for _, plan := range rule.Plans {
 		for i := range plan.Levels {
@@ -85,7 +85,7 @@ func (m *Monitor) trackStep(role *rules.Role) {
 	if plan == nil {
 		return
 	}
-	m.allowSearch()
+	m.allowSearch(rule)
 	m.openUnlinked(&s.triggers, m.matching(rule.When, guardLayer, true))
 	for t, tried := m.next(&s.triggers), 0; t != none; t, tried = m.next(&s.triggers), tried+1 {
 		m.pickFact(&s.trigger, rule.When, t)
@@ -104,7 +104,7 @@ func (m *Monitor) trackStep(role *rules.Role) {
 		}
 	}
 	if m.flags&forgotTriggers != 0 {
-		m.mark(verdict.Limit, "the key has too many triggers of rule "+clip(rule.Name)+" to tell whether all are linked to event "+name(m.current.id))
+		m.markFor(rule, verdict.Limit, "the key has too many triggers of rule "+clip(rule.Name)+" to tell whether all are linked to event "+name(m.current.id))
 	}
 }
 

@@ -56,7 +56,11 @@ func (m *Monitor) weighDoubt() {
 			continue
 		}
 		// These rules look for matches among all of the key's events, and no trigger would show that one was missed.
-		if role.Term.UsesPast && (role.Rule.Kind == rules.Never || role.Rule.Unordered) {
+		switch {
+		case !role.Term.UsesPast || role.Rule.Kind != rules.Never && !role.Rule.Unordered:
+		case role.Rule.Shadow: // whose one instance a sure match may yet decide
+			m.doubt(role.Rule)
+		default:
 			m.mark(verdict.MissingEvent, "event "+name(c.id)+MayHaveMorePast+", so a match of rule "+clip(role.Rule.Name)+" may go unseen")
 		}
 		if role.Term.NeedsSure {

@@ -35,7 +35,7 @@ func (m *Monitor) judgeCounted(role *rules.Role) {
 // count satisfies the open instances that a fact completes in the role of a total.
 func (m *Monitor) count(role *rules.Role, f int) {
 	rule, s := role.Rule, &m.search
-	m.allowSearch()
+	m.allowSearch(rule)
 	s.sure, s.answers = true, s.answers[:0]
 	x, at := m.openTriggers(&s.triggers, rule, f, f), periodOf(m.stampOf(f))
 	if m.worthJoining() {

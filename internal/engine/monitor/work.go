@@ -29,16 +29,18 @@ const (
 
 // allowSearch starts the account of a search that a verdict depends on.
 // Within the promised sizes it may take as long as it needs.
-func (m *Monitor) allowSearch() {
+func (m *Monitor) allowSearch(rule *rules.Rule) {
 	if m.events <= promisedEvents {
 		m.search.unbounded()
 	} else {
-		m.search.allow(m.flags&overrun != 0)
+		m.search.allow(m.flagsOf(rule)&overrun != 0)
 	}
 }
 
 // allowHint starts the account of a search whose result only prunes later ones.
-func (m *Monitor) allowHint() { m.search.allow(m.flags&(overrun|costlyHints) != 0) }
+func (m *Monitor) allowHint(rule *rules.Rule) {
+	m.search.allow(m.flagsOf(rule)&(overrun|costlyHints) != 0)
+}
 
 func (s *search) unbounded() { s.limit = math.MaxInt64 }
 

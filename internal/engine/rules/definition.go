@@ -29,3 +29,22 @@ func (r *Rule) demandText() string {
 	}
 	return r.Demand() + " where " + r.Where.Source + r.ScopeText()
 }
+
+// fullDefinition is Definition with the options that it leaves out.
+func (r *Rule) fullDefinition() string {
+	text := r.Definition()
+	if r.Window != nil {
+		text += ", window by " + r.Window.Source
+	}
+	if r.Stated != nil {
+		text += ", at most " + FormatDuration(r.Within)
+	}
+	if !r.Unordered && r.mayBeUnordered() {
+		text += ", unordered ignore"
+	}
+	return text
+}
+
+func (r *Rule) mayBeUnordered() bool {
+	return r.Kind == Forbid || r.Kind == Assert && r.Assertion != nil && len(r.Assertion.Totals) > 0
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/goccy/go-yaml/ast"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // ErrTooLarge refuses a file of over limits.RulesBytes.
@@ -31,11 +32,14 @@ func Parse(text []byte) (*Set, error) { return new(reader).read(text) }
 // Load compiles a version of the rules that a cluster has stored. It takes every file that Parse has taken in any
 // release, and reads it as that release did, since monitor states refer to its terms. Set.Lapses says what it let pass.
 func Load(text []byte) (*Set, error) {
+	if rulebook.IsEncoded(text) {
+		return new(Loader).Load(text)
+	}
 	return (&reader{allowance: allowance{stored: true}}).read(text)
 }
 
 func (r *reader) read(text []byte) (*Set, error) {
-	set := &Set{byName: map[string]*Entity{}}
+	set := &Set{byName: map[string]*Entity{}, putAs: map[string]uint64{rulebook.Default: 0}}
 	for _, document := range r.documents(text) {
 		r.entity(document, set)
 	}
@@ -68,8 +72,8 @@ func (r *reader) entity(document ast.Node, set *Set) {
 		r.report(startOf(document), "a document must be a mapping", `start with "entity: NAME" and a list of rules`)
 		return
 	}
-	fields := r.known(entries, "entity", "starts", "ends", "rules", "retain", "retain-idle")
-	e := &Entity{}
+	fields := r.known(entries, "entity", "starts", "ends", "rules", "retain", "retain-idle", "labels", "annotations")
+	e := &Entity{Sets: []string{cmp.Or(r.set, rulebook.Default)}}
 	if f, ok := fields["entity"]; !ok {
 		r.report(startOf(document), `missing field "entity"`, `add "entity: NAME", as in the events`)
 	} else if e.Name, ok = r.text(f); ok && set.byName[e.Name] != nil {
@@ -77,6 +81,30 @@ func (r *reader) entity(document ast.Node, set *Set) {
 	}
 	set.add(e)
 
+	r.settings(e, fields)
+	f, ok := fields["rules"]
+	if !ok {
+		r.report(startOf(document), `missing field "rules"`, `add a list of rules, or "rules: []" for none`)
+		return
+	}
+	lines := map[string]int{}
+	for _, item := range r.list(f, `start each rule with "- name:"`) {
+		if r.givenUp() {
+			return
+		}
+		if rule := r.readRule(item, lines); rule != nil {
+			rule.Set, e.Rules = e.Sets[0], append(e.Rules, rule)
+		}
+	}
+}
+
+// settings reads the fields that only one rule set can give an entity.
+func (r *reader) settings(e *Entity, fields map[string]field) {
+	for name, f := range fields {
+		if name != "entity" && name != "rules" && (e.Owner == "" || cmp.Or(f.at.line-e.settingsAt.line, f.at.column-e.settingsAt.column) < 0) {
+			e.Owner, e.settingsAt = e.Sets[0], f.at
+		}
+	}
 	if f, ok := fields["ends"]; ok {
 		e.Ends = r.types(f, "write ends: [delivered, returned]")
 	}
@@ -92,20 +120,7 @@ func (r *reader) entity(document ast.Node, set *Set) {
 			r.report(f.at, "retain-idle is shorter than retain", "a key that has not ended must be kept at least as long as one that has")
 		}
 	}
-	f, ok := fields["rules"]
-	if !ok {
-		r.report(startOf(document), `missing field "rules"`, `add a list of rules, or "rules: []" for none`)
-		return
-	}
-	lines := map[string]int{}
-	for _, item := range r.list(f, `start each rule with "- name:"`) {
-		if r.givenUp() {
-			return
-		}
-		if rule := r.readRule(item, lines); rule != nil {
-			e.Rules = append(e.Rules, rule)
-		}
-	}
+	e.Labels, e.Annotations = r.labelsAndAnnotations(fields)
 }
 
 func (r *reader) types(f field, hint string) (types []string) {
@@ -132,7 +147,7 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 	}
 	defer func() { r.rule = "" }()
 	fields := r.known(entries, "name", "when", "given", "require", "forbid", "expect", "never", "assert", "until",
-		"where", "within", "order", "window", "since", "unordered", "unlinked", "labels")
+		"where", "within", "order", "window", "since", "unordered", "unlinked", "mode", "labels", "annotations")
 
 	names := bindings{complete: true}
 	if f, ok := fields["when"]; ok {
@@ -195,13 +210,14 @@ func (r *reader) options(rule *Rule, fields map[string]field) {
 			rule.Unlinked, rule.Within = true, r.duration(wait)
 		}
 	}
-	rule.Unordered = rule.Kind == Forbid || rule.Kind == Assert && rule.Assertion != nil && len(rule.Assertion.Totals) > 0
+	rule.Unordered = rule.mayBeUnordered()
 	if f, ok := fields["unordered"]; ok {
 		rule.Unordered = !r.chooses(f, "ignore", "report") && rule.Unordered
 	}
-	if f, ok := fields["labels"]; ok {
-		rule.Labels = r.labels(f)
+	if f, ok := fields["mode"]; ok {
+		rule.Shadow = r.chooses(f, "shadow", "live")
 	}
+	rule.Labels, rule.Annotations = r.labelsAndAnnotations(fields)
 }
 
 func (r *reader) ruleName(f field, lines map[string]int) string {

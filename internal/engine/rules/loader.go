@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"weak"
+
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // Loader compiles stored versions of the rules. Versions mostly differ in a few lines, so each takes the documents
@@ -22,52 +24,116 @@ type Loader struct {
 func (l *Loader) Load(text []byte) (*Set, error) {
 	l.documents.sweep()
 	l.expressions.sweep()
-	r := &reader{allowance: allowance{stored: true}}
-	set := &Set{byName: map[string]*Entity{}}
-	for _, s := range r.split(text) {
-		for _, e := range l.document(r, s).entities {
-			set.add(new(*e))
+	book, err := rulebook.Decode(text)
+	if err != nil {
+		return nil, err
+	}
+	set := &Set{byName: map[string]*Entity{}, putAs: map[string]uint64{}}
+	var names []string
+	sources := map[string][]source{}
+	for _, part := range book {
+		r := &reader{set: part.Name, allowance: allowance{stored: true}}
+		for _, s := range r.split(part.Text) {
+			for _, e := range l.document(source{r, s, nil}).entities {
+				if sources[e.Name] == nil {
+					names = append(names, e.Name)
+				}
+				sources[e.Name] = append(sources[e.Name], source{r, s, e})
+				if all := sources[e.Name]; len(all) > 1 && all[len(all)-2].reader == r {
+					return Load(part.Text) // which words the mistake
+				}
+			}
 		}
+		if len(r.errors) > 0 {
+			return Load(part.Text)
+		}
+		set.Lapses = append(set.Lapses, r.lapses...)
+		set.putAs[part.Name] = part.Latest().Version
 	}
-	if len(r.errors) > 0 || len(set.entities) == 0 || len(set.byName) < len(set.entities) {
-		return Load(text) // which words the mistakes
+	if len(names) == 0 && !rulebook.IsEncoded(text) {
+		return Load(text)
 	}
-	set.Lapses = r.lapses
+	for _, name := range names {
+		set.add(new(*l.entity(sources[name])))
+	}
 	return set, nil
 }
 
-// sharedDocument is a compiled document. It does not change once a Loader knows it.
-type sharedDocument struct {
-	loader      *Loader
-	entities    []*Entity
-	expressions []*sharedExpression
+// source is a document in the file of a rule set, and an entity that it has.
+type source struct {
+	*reader
+	span
+	alone *Entity
 }
 
-func (l *Loader) document(r *reader, s span) *sharedDocument {
-	key := sha256.Sum256([]byte(strings.Join(r.lines[s.start:s.end], "\n")))
-	if d := l.documents.get(key); d != nil {
-		return d
+// read compiles the document for d, and does not link it.
+func (s source) read(d *sharedDocument) *Set {
+	read := &Set{byName: map[string]*Entity{}}
+	s.allowance.loading = d
+	for _, body := range s.document(s.start, s.end) {
+		s.entity(body, read)
 	}
-	d, alone, lapses := &sharedDocument{loader: l}, &Set{byName: map[string]*Entity{}}, len(r.lapses)
-	r.allowance.loading = d
-	for _, body := range r.document(s.start, s.end) {
-		r.entity(body, alone)
-	}
-	if len(r.errors) > 0 {
-		return d
-	}
-	d.entities = alone.entities
-	for _, e := range d.entities {
-		e.origin = d
-		e.link()
+	for _, e := range read.entities {
 		for _, rule := range e.Rules {
 			rule.Line -= s.start
 		}
 	}
-	if len(r.lapses) == lapses { // each file reports a lapse at its own line
+	return read
+}
+
+// sharedDocument is a compiled document, or those of several sets for one entity. It does not change once a Loader knows it.
+type sharedDocument struct {
+	loader      *Loader
+	key         [sha256.Size]byte
+	entities    []*Entity
+	expressions []*sharedExpression
+	joined      []*sharedDocument
+}
+
+func (d *sharedDocument) link(entities ...*Entity) {
+	d.entities = entities
+	for _, e := range entities {
+		e.origin = d
+		e.link()
+	}
+}
+
+func (l *Loader) document(s source) *sharedDocument {
+	key := sha256.Sum256([]byte(s.set + "\n" + strings.Join(s.lines[s.start:s.end], "\n")))
+	if d := l.documents.get(key); d != nil {
+		return d
+	}
+	d, lapses := &sharedDocument{loader: l, key: key}, len(s.lapses)
+	read := s.read(d)
+	if len(s.errors) > 0 {
+		return d
+	}
+	if d.link(read.entities...); len(s.lapses) == lapses { // each file reports a lapse at its own line
 		l.documents.put(key, d)
 	}
 	return d
+}
+
+// entity returns the one that has the rules of all sources. Linking writes to rules, so those of several are read again.
+func (l *Loader) entity(sources []source) *Entity {
+	if len(sources) == 1 {
+		return sources[0].alone
+	}
+	d, keys := &sharedDocument{loader: l}, []byte{0}
+	for _, s := range sources {
+		d.joined, keys = append(d.joined, s.alone.origin), append(keys, s.alone.origin.key[:]...)
+	}
+	d.key = sha256.Sum256(keys)
+	if known := l.documents.get(d.key); known != nil {
+		return known.entities[0]
+	}
+	var documents []*Entity
+	for _, s := range sources {
+		documents = append(documents, s.read(d).byName[s.alone.Name])
+	}
+	d.link(join(documents))
+	l.documents.put(d.key, d)
+	return d.entities[0]
 }
 
 // sharedExpression is what compileCEL made of an expression. Rules get copies of the parts that linking writes to.

@@ -12,13 +12,14 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// Set holds the rules of every entity in one file.
+// Set holds the rules of every entity in one file, or in one version of all rule sets.
 type Set struct {
 	// Lapses lists the places where a stored file was misread when it was taken, and so still is.
 	Lapses Errors
 
 	entities []*Entity
 	byName   map[string]*Entity
+	putAs    map[string]uint64 // by rule set
 }
 
 func (s *Set) add(e *Entity) {
@@ -58,18 +59,32 @@ func (s *Set) LongestWithins() map[string]time.Duration {
 	return longest
 }
 
-// Entity is one YAML document: the rules for one kind of thing.
-type Entity struct {
-	Name string
-	// Index is the entity's place in Set.Entities.
-	Index int
+// Settings is what a document says of the entity itself.
+type Settings struct {
+	// Owner is the one rule set that gives any of these, or empty.
+	Owner string
 	// Ends lists the event types after which a monitor no longer counts as live.
 	Ends []string
 	// Starts lists those with which a key begins. If there are any, a trigger that follows none may have more past.
 	Starts []string
-	Rules  []*Rule
 	// Retain and RetainIdle replace the cluster's times for this entity's monitors, unless they are 0.
 	Retain, RetainIdle time.Duration
+	// Labels and Annotations go with the "*" verdicts.
+	Labels, Annotations verdict.Labels
+
+	settingsAt place
+}
+
+// Entity is the rules for one kind of thing: one YAML document, or one of each of several rule sets.
+type Entity struct {
+	Name string
+	// Index is the entity's place in Set.Entities.
+	Index int
+	// Sets names the rule sets that have a document for the entity.
+	Sets []string
+	Settings
+	Rules  []*Rule
+	Shares []Share
 
 	// Types lists every event type that the document names. Stored monitor states refer to its indexes.
 	Types []*Type
@@ -79,6 +94,7 @@ type Entity struct {
 	// unnamed is the last of Types if some term is "*". It stands for all types that the document does not name.
 	unnamed    *Type
 	typeByName map[string]*Type
+	ruleByName map[string]*Rule
 	termByKind map[termKind]int
 	// withdrawn is by Rule.Index, or nil if no rule is.
 	withdrawn []bool
@@ -170,11 +186,19 @@ type Rule struct {
 	Assertion *Assertion
 	// Unordered says that a Forbid or Assert rule reports events that nothing links to a trigger.
 	Unordered bool
-	// Labels go with the rule's verdicts to those who route them.
-	Labels verdict.Labels
+	// Labels go with the rule's verdicts to those who route them, and Annotations with those that someone may have to act on.
+	Labels, Annotations verdict.Labels
+	// Set names the rule's set. Shadow says that the rule is on trial.
+	Set    string
+	Shadow bool
+	// Share is the place of those two in Entity.Shares.
+	Share int
 
 	// Plans find a match for a trigger, one for each chain that may hold the match's newest event.
 	Plans []*Plan
+
+	// meaning is the same for two rules only if they give the same outcomes.
+	meaning string
 }
 
 // Waits reports whether an instance can stay open after its trigger is ready.

@@ -92,19 +92,21 @@ func (r *Role) keptUntracked() bool {
 // link derives the plans and the tables by event type from the parsed rules.
 func (e *Entity) link() {
 	e.typeByName, e.termByKind = map[string]*Type{}, map[termKind]int{}
+	e.ruleByName = make(map[string]*Rule, len(e.Rules))
 	projections := 0
 	var roles []Role
 	for i, rule := range e.Rules {
 		rule.Index, projections = i, rule.numberProjections(projections)
+		e.ruleByName[rule.Name], rule.Share = rule, e.shareOf(rule)
 		rule.plan()
 		if g := rule.Given; g != nil {
-			g.Index, g.Window, g.Since = i, rule.Window, rule.Since
+			g.Index, g.Window, g.Since, g.Set, g.Shadow, g.Share = i, rule.Window, rule.Since, rule.Set, rule.Shadow, rule.Share
 			g.plan()
 		}
 		if rule.Window != nil {
 			rule.Window.plan(rule)
 		}
-		roles = append(roles, rule.roles()...)
+		rule.meaning, roles = rule.fullDefinition(), append(roles, rule.roles()...)
 	}
 	e.addTypes(roles)
 	for _, role := range roles {

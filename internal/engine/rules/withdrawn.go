@@ -5,7 +5,7 @@ func (s *Set) Withdraw(chosen func(entity, rule string) bool) *Set {
 	if s == nil {
 		return nil
 	}
-	next := &Set{Lapses: s.Lapses, byName: make(map[string]*Entity, len(s.entities))}
+	next := &Set{Lapses: s.Lapses, putAs: s.putAs, byName: make(map[string]*Entity, len(s.entities))}
 	for _, old := range s.entities {
 		e := *old
 		e.withdrawn = nil

@@ -32,6 +32,7 @@ var documentMarker = regexp.MustCompile(`^(---|\.\.\.)(\s|$)`)
 type reader struct {
 	lines   []string
 	anchors map[string]ast.Node
+	set     string // the rule set being read, or empty for the default one
 	rule    string // the rule being read
 	errors  Errors
 	lapses  Errors

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // A version of the rules is kept until its room is needed and no monitor has it. A monitor may live for ever under the one
@@ -36,7 +38,7 @@ var ErrRulesFull = errors.New("the cluster has no room for another version of th
 // so unpacking takes one step for each bit, and most bases are recent.
 func baseOf(version uint64) uint64 { return version & (version - 1) }
 
-// RulesText returns the rules file of a version. That of version 0, or of a freed one, is empty.
+// RulesText returns a version, which rulebook.Decode reads. That of version 0, or of a freed one, is empty.
 func (v *View) RulesText(version uint64) ([]byte, error) {
 	if version == 0 || v.RulesFreed(version) {
 		return nil, nil
@@ -54,6 +56,26 @@ func (v *View) RulesText(version uint64) ([]byte, error) {
 		return nil, fmt.Errorf("unpacking version %d of the rules: %w", version, err)
 	}
 	return text, nil
+}
+
+// RuleBook returns the rule sets of a version, or none if the view lacks it.
+func (v *View) RuleBook(version uint64) (rulebook.Book, error) {
+	if version > uint64(len(v.Rules)) {
+		return nil, nil
+	}
+	stored, err := v.RulesText(version)
+	if err != nil {
+		return nil, err
+	}
+	book, err := rulebook.Decode(stored)
+	if len(book) > 0 && !rulebook.IsEncoded(stored) { // so every version until then was a put of its one set
+		for ; version > 0 && len(book[0].History) < rulebook.MaxHistory; version-- {
+			if !v.RulesFreed(version) {
+				book[0].History = append(book[0].History, rulebook.Revision{Version: version})
+			}
+		}
+	}
+	return book, err
 }
 
 // AddRules makes text the newest rules of a draft, unless it is already.
@@ -109,10 +131,21 @@ func (v *View) RulesFreed(version uint64) bool {
 	return version != 0 && version <= uint64(len(v.Rules)) && v.Rules[version-1] == freedMark
 }
 
-// UnusedRules lists the versions before the newest that are neither used nor freed.
+// UnusedRules lists the versions before the newest that are neither used, nor freed, nor in the history of a set.
 func (v *View) UnusedRules(used func(version uint64) bool) (unused []uint64) {
+	stored, unpacking := v.RulesText(uint64(len(v.Rules)))
+	book, err := rulebook.Decode(stored)
+	if unpacking != nil || err != nil {
+		return nil
+	}
+	inHistory := map[uint64]bool{}
+	for _, set := range book {
+		for _, put := range set.History {
+			inHistory[put.Version] = true
+		}
+	}
 	for version := uint64(1); version < uint64(len(v.Rules)); version++ {
-		if !used(version) && !v.RulesFreed(version) {
+		if !used(version) && !inHistory[version] && !v.RulesFreed(version) {
 			unused = append(unused, version)
 		}
 	}
@@ -151,10 +184,10 @@ func (v *View) EraseRules(versions []uint64) {
 	}
 }
 
-// isNewest reports whether storing a text would change nothing. After a withdrawal, it would bring the rule back.
+// isNewest reports whether storing a text would change nothing. After a withdrawal, a plain file would bring the rule back.
 func (v *View) isNewest(text []byte) bool {
 	newest, err := v.RulesText(uint64(len(v.Rules)))
-	return len(v.Rules) > 0 && err == nil && string(newest) == string(text) && !v.AnyWithdrawn(uint64(len(v.Rules)))
+	return len(v.Rules) > 0 && err == nil && string(newest) == string(text) && (rulebook.IsEncoded(text) || !v.AnyWithdrawn(uint64(len(v.Rules))))
 }
 
 func (v *View) rulesBytes() (all int) {

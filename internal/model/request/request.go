@@ -165,6 +165,7 @@ type Stats struct {
 type RuleOutcome struct {
 	Entity, Rule string
 	Outcome      verdict.Outcome
+	Shadow       bool
 }
 
 // Selection says which verdicts a subscriber wants.

@@ -12,20 +12,32 @@ import (
 type Filter struct {
 	Entity, Rule string
 	Outcomes     verdict.Outcomes
+	Shadow       bool // the verdicts of rules on trial too
 }
 
 // Has reports whether the filter picks the verdicts of a count.
 func (f Filter) Has(k RuleOutcome) bool {
-	return f.Outcomes.Has(k.Outcome) && (f.Entity == "" || f.Entity == k.Entity) && (f.Rule == "" || f.Rule == k.Rule)
+	return f.Outcomes.Has(k.Outcome) && (f.Shadow || !k.Shadow) && (f.Entity == "" || f.Entity == k.Entity) && (f.Rule == "" || f.Rule == k.Rule)
 }
 
 // Matches reports whether the filter picks a verdict.
-func (f Filter) Matches(v *verdict.Verdict) bool {
-	return f.Has(RuleOutcome{v.Entity, v.Rule, v.Outcome})
+func (f Filter) Matches(v *verdict.Verdict) bool { return f.Has(KindOf(v)) }
+
+// KindOf returns the count that a verdict adds to.
+func KindOf(v *verdict.Verdict) RuleOutcome {
+	return RuleOutcome{v.Entity, v.Rule, v.Outcome, v.Shadow}
+}
+
+// Class numbers the counts of one rule, those of its trial last. The numbers are stored.
+func (k RuleOutcome) Class() int {
+	if k.Shadow {
+		return int(k.Outcome) + verdict.NumOutcomes
+	}
+	return int(k.Outcome)
 }
 
 // Filter returns the filter that picks the verdicts of this count.
-func (k RuleOutcome) Filter() Filter { return Filter{k.Entity, k.Rule, 1 << k.Outcome} }
+func (k RuleOutcome) Filter() Filter { return Filter{k.Entity, k.Rule, 1 << k.Outcome, k.Shadow} }
 
 // MaxNewest is the most verdicts that a survey lists.
 const MaxNewest = 1000

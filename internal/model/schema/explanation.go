@@ -83,7 +83,9 @@ const Pending = "pending"
 
 // Finding is one rule instance, and why it stands as it does.
 type Finding struct {
-	Rule string `json:"rule"`
+	Rule        string            `json:"rule"`
+	Shadow      bool              `json:"shadow,omitempty"`
+	Annotations map[string]string `json:"annotations,omitempty"`
 	// Definition is the rule, in the version that the monitor was born under.
 	Definition string   `json:"definition,omitempty"`
 	Trigger    event.ID `json:"trigger,omitzero"`

@@ -25,6 +25,7 @@ const (
 	NotFound            Code = "not_found"
 	MethodNotAllowed    Code = "method_not_allowed"
 	CursorGone          Code = "cursor_gone"
+	PreconditionFailed  Code = "precondition_failed"
 	TooLarge            Code = "too_large"
 	UnsupportedEncoding Code = "unsupported_encoding"
 	Busy                Code = "busy"
@@ -123,7 +124,7 @@ type VersionInUse struct {
 	Monitors uint64 `json:"monitors"`
 }
 
-// RulesVersion answers PUT /v1/rules and POST /v1/rules/withdraw.
+// RulesVersion answers POST /v1/rules/withdraw, and begins a RulesPut.
 type RulesVersion struct {
 	Version uint64 `json:"version"`
 }
@@ -144,6 +145,8 @@ type RulesStatus struct {
 type RuleStatus struct {
 	Entity   string   `json:"entity"`
 	Rule     string   `json:"rule"`
+	Set      string   `json:"set"`
+	Shadow   bool     `json:"shadow,omitempty"`
 	Kind     string   `json:"kind"`
 	Triggers []string `json:"triggers"`
 	// Seen means that an event with one of the trigger's types has arrived.
@@ -166,6 +169,7 @@ type Counts struct {
 type RuleCounts struct {
 	Entity string `json:"entity"`
 	Rule   string `json:"rule"`
+	Shadow bool   `json:"shadow,omitempty"`
 	Counts
 }
 
@@ -243,27 +247,27 @@ type NodeStats struct {
 
 // Stats is request.Stats with names for ids.
 type Stats struct {
-	EventsAcked   uint64            `json:"events_acked"`
-	EventsRetried uint64            `json:"events_retried"`
-	EventsDropped uint64            `json:"events_dropped"`
-	BrokenOff     uint64            `json:"streams_broken_off"` // with no farewell
-	Conflicts     uint64            `json:"conflicts"`
-	EventsWaiting uint64            `json:"events_waiting"`
-	KeysInFlight  uint64            `json:"keys_in_flight"`
-	Resident      uint64            `json:"resident"`
-	Births        uint64            `json:"births"`
-	Hops          uint64            `json:"hops"`
-	GuessedHops   uint64            `json:"guessed_hops"`
-	HopsFrom      map[string]uint64 `json:"hops_from"`
-	Refolds       uint64            `json:"refolds"`
-	Commits       uint64            `json:"commits"`
-	Homes         uint64            `json:"homes"`
-	Seats         uint64            `json:"seats"`
-	Subscribers   uint64            `json:"subscribers"`
-	Verdicts      []RuleCounts      `json:"verdicts"`
-	BadMessages   uint64            `json:"bad_messages"`
-	PeerSentBytes uint64            `json:"peer_sent_bytes"`
-	Peers         uint64            `json:"peers"`
-	Syncs         uint64            `json:"syncs"`
-	SyncSeconds   float64           `json:"sync_seconds"`
+	EventsAcked       uint64            `json:"events_acked"`
+	EventsRetried     uint64            `json:"events_retried"`
+	EventsDropped     uint64            `json:"events_dropped"`
+	BrokenOff         uint64            `json:"streams_broken_off"` // with no farewell
+	Conflicts         uint64            `json:"conflicts"`
+	EventsWaiting     uint64            `json:"events_waiting"`
+	KeysInFlight      uint64            `json:"keys_in_flight"`
+	Resident          uint64            `json:"resident"`
+	Births            uint64            `json:"births"`
+	Hops              uint64            `json:"hops"`
+	GuessedHops       uint64            `json:"guessed_hops"`
+	HopsFrom          map[string]uint64 `json:"hops_from"`
+	Refolds           uint64            `json:"refolds"`
+	Commits           uint64            `json:"commits"`
+	Homes             uint64            `json:"homes"`
+	Seats             uint64            `json:"seats"`
+	Subscribers       uint64            `json:"subscribers"`
+	VerdictsPublished uint64            `json:"verdicts_published"`
+	BadMessages       uint64            `json:"bad_messages"`
+	PeerSentBytes     uint64            `json:"peer_sent_bytes"`
+	Peers             uint64            `json:"peers"`
+	Syncs             uint64            `json:"syncs"`
+	SyncSeconds       float64           `json:"sync_seconds"`
 }

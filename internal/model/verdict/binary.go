@@ -2,8 +2,15 @@ package verdict
 
 import "rove.example/rove/internal/base/codec"
 
-// These are set in the byte of the outcome if labels follow the message, and if the Expiry does.
-const labelled, withExpiry = 4, 8
+// These are set in the byte of the outcome for what follows the message, and for Shadow.
+const (
+	labelled = 4 << iota
+	withExpiry
+	withSet
+	annotated
+	shadow
+	allFlags = 4<<iota - 4
+)
 
 // AppendBinary appends v without its entity and key, which the container holds once.
 func AppendBinary(b []byte, v *Verdict) []byte {
@@ -13,6 +20,15 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	}
 	if v.Expiry != 0 {
 		first |= withExpiry
+	}
+	if v.Set != "" {
+		first |= withSet
+	}
+	if v.Annotations != "" {
+		first |= annotated
+	}
+	if v.Shadow {
+		first |= shadow
 	}
 	b = append(b, first, byte(v.Reason))
 	b = codec.Bytes(b, v.Rule)
@@ -25,14 +41,20 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	if v.Expiry != 0 {
 		b = codec.Uint(b, v.Expiry)
 	}
+	if v.Set != "" {
+		b = codec.Bytes(b, v.Set)
+	}
+	if v.Annotations != "" {
+		b = codec.Bytes(b, string(v.Annotations))
+	}
 	return b
 }
 
 // ReadBinary reads what AppendBinary wrote. The strings alias the input.
 func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	v := Verdict{Entity: entity, Key: key}
-	first := r.Below(labelled + withExpiry + NumOutcomes)
-	v.Outcome = Outcome(first &^ (labelled | withExpiry))
+	first := r.Below(allFlags + NumOutcomes)
+	v.Outcome, v.Shadow = Outcome(first&^allFlags), first&shadow != 0
 	if v.Outcome > Inconclusive {
 		r.Fail()
 		v.Outcome = Inconclusive
@@ -47,6 +69,12 @@ func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	}
 	if first&withExpiry != 0 {
 		v.Expiry = r.Uint()
+	}
+	if first&withSet != 0 {
+		v.Set = r.View()
+	}
+	if first&annotated != 0 {
+		v.Annotations = Labels(r.View())
 	}
 	return v
 }

@@ -62,6 +62,15 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	if v.Labels != "" {
 		b = append(append(b, `,"labels":`...), v.Labels...)
 	}
+	if v.Annotations != "" {
+		b = append(append(b, `,"annotations":`...), v.Annotations...)
+	}
+	if v.Set != "" {
+		b = event.AppendString(append(b, `,"set":`...), v.Set)
+	}
+	if v.Shadow {
+		b = append(b, `,"shadow":true`...)
+	}
 	if v.RulesVersion != 0 {
 		b = strconv.AppendUint(append(b, `,"rules_version":`...), v.RulesVersion, 10)
 	}
@@ -90,7 +99,9 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		Expiry                     uint64
 		Outcome                    *Outcome
 		Reason                     *string
-		Labels                     map[string]string
+		Labels, Annotations        map[string]string
+		Set                        string
+		Shadow                     bool
 		RulesVersion               uint64 `json:"rules_version"`
 		Time                       time.Time
 	}
@@ -103,6 +114,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger, Expiry: in.Expiry},
 		Outcome: *in.Outcome, Message: in.Message, Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
+		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow,
 	}
 	if !in.Time.IsZero() {
 		v.UnixMilli = in.Time.UnixMilli()

@@ -74,7 +74,11 @@ type Verdict struct {
 	Outcome Outcome
 	Reason  Reason
 	Message string
-	Labels  Labels // those of its rule
+	// Labels are those of its rule, or of its entity for Monitor. So are Annotations, unless it is Satisfied.
+	Labels, Annotations Labels
+	// Set names the rule's set, unless that is the default one. Shadow says that the rule is on trial.
+	Set    string
+	Shadow bool
 	// RulesVersion is the version that the monitor was born under, and UnixMilli the time on its home's clock when
 	// the verdict was committed. Only a cluster sets them, and it did not in format 1.
 	RulesVersion uint64

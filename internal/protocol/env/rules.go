@@ -1,6 +1,7 @@
 package env
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -86,12 +87,18 @@ func (e *Env) RulesDigest(version uint64) uint32 {
 	return e.digests[version-1]
 }
 
-// WithWithdrawals returns a version of the rules as a view has it.
+// WithWithdrawals returns a version of the rules as a view has it. A rule stays withdrawn until its own set is put again.
 func WithWithdrawals(set *rules.Set, view *cluster.View, version uint64) *rules.Set {
-	if !view.AnyWithdrawn(version) {
+	withdrawn := map[[2]string]bool{}
+	for _, w := range view.Withdrawals {
+		if rule := set.Entity(w.Entity).Rule(w.Rule); rule != nil && cmp.Or(set.PutAs(rule.Set), version) <= w.Through {
+			withdrawn[[2]string{w.Entity, w.Rule}] = true
+		}
+	}
+	if len(withdrawn) == 0 {
 		return set
 	}
-	return set.Withdraw(func(entity, rule string) bool { return view.Withdrawn(entity, rule, version) })
+	return set.Withdraw(func(entity, rule string) bool { return withdrawn[[2]string{entity, rule}] })
 }
 
 // Compiling reports whether Rules has been asked for a version, and will soon have it.

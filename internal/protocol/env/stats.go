@@ -10,7 +10,7 @@ import (
 
 // CountVerdict adds a published verdict to the node's counts.
 func (e *Env) CountVerdict(v *verdict.Verdict) {
-	key := request.RuleOutcome{Entity: v.Entity, Rule: v.Rule, Outcome: v.Outcome}
+	key := request.KindOf(v)
 	count := e.verdicts[key]
 	if count == nil {
 		if e.verdicts == nil {

@@ -32,14 +32,14 @@ func (m *Survey) Append(b []byte, to Route) []byte {
 	b = codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindSurvey), m.ID), m.Filter.Entity), m.Filter.Rule)
 	b = codec.Bool(AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since), m.Census)
 	b = AppendTime(codec.Bool(codec.Uint(b, m.Newest), m.Receipt), m.Linger)
-	return codec.Bytes(codec.Bool(b, m.Drops), m.EndDrops)
+	return codec.Bool(codec.Bytes(codec.Bool(b, m.Drops), m.EndDrops), m.Filter.Shadow)
 }
 
 // Read decodes the fields.
 func (m *Survey) Read(r *codec.Reader) {
 	m.ID, m.Filter = r.Uint(), request.Filter{Entity: r.View(), Rule: r.View(), Outcomes: verdict.Outcomes(r.Byte())}
 	m.Limit, m.Before, m.Since, m.Census, m.Newest = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool(), r.Uint()
-	m.Receipt, m.Linger, m.Drops, m.EndDrops = r.Bool(), ReadTime(r), r.Bool(), r.Text()
+	m.Receipt, m.Linger, m.Drops, m.EndDrops, m.Filter.Shadow = r.Bool(), ReadTime(r), r.Bool(), r.Text(), r.Bool()
 }
 
 // Surveyed answers a Survey, for one shard or with the sum of the counts of several.
@@ -86,12 +86,13 @@ func ReadCount(r *codec.Reader) Count { return Count{ReadRuleOutcome(r), r.Uint(
 
 // AppendRuleOutcome encodes the key of a count.
 func AppendRuleOutcome(b []byte, k request.RuleOutcome) []byte {
-	return append(codec.Bytes(codec.Bytes(b, k.Entity), k.Rule), byte(k.Outcome))
+	return codec.Uint(codec.Bytes(codec.Bytes(b, k.Entity), k.Rule), k.Class())
 }
 
 // ReadRuleOutcome reads what AppendRuleOutcome wrote. It does not alias the input.
 func ReadRuleOutcome(r *codec.Reader) request.RuleOutcome {
-	return request.RuleOutcome{Entity: r.Text(), Rule: r.Text(), Outcome: verdict.Outcome(r.Below(verdict.NumOutcomes))}
+	entity, rule, class := r.Text(), r.Text(), r.Below(2*verdict.NumOutcomes)
+	return request.RuleOutcome{Entity: entity, Rule: rule, Outcome: verdict.Outcome(class % verdict.NumOutcomes), Shadow: class >= verdict.NumOutcomes}
 }
 
 // Append encodes the message.

@@ -67,7 +67,7 @@ type block struct {
 }
 
 func (b *block) add(index uint64, at time.Duration, v *verdict.Verdict) {
-	t := b.tallies.of(request.RuleOutcome{Entity: v.Entity, Rule: v.Rule, Outcome: v.Outcome}, index)
+	t := b.tallies.of(request.KindOf(v), index)
 	t.N, t.last, t.newest = t.N+1, index, max(t.newest, at)
 	if v.Outcome != verdict.Satisfied {
 		b.places[v.Outcome] = b.places[v.Outcome].add(index)

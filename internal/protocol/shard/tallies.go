@@ -24,7 +24,7 @@ func compareKinds(a, b request.RuleOutcome) int {
 	if c := strings.Compare(a.Entity, b.Entity); c != 0 {
 		return c
 	}
-	return cmp.Or(strings.Compare(a.Rule, b.Rule), cmp.Compare(a.Outcome, b.Outcome))
+	return cmp.Or(strings.Compare(a.Rule, b.Rule), cmp.Compare(a.Class(), b.Class()))
 }
 
 func (ts tallies) sort() {

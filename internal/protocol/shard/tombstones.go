@@ -111,10 +111,13 @@ const expiredMessage = "an event came after this key's monitor had expired, so t
 // expiryMark is the verdict of an Expired monitor. It is the first that the monitor lists, and takes the place of all that its hosts give.
 func (h *home) expiryMark(key string) verdict.Verdict {
 	until := cmp.Or(h.replica.Tombstone(key).Until, h.env.Now) // a monitor of an earlier release may have outlasted the tombstone with no mark
-	return verdict.Verdict{
-		Instance: verdict.Instance{Rule: verdict.Monitor, Expiry: uint64(until / time.Second)},
+	v := verdict.Verdict{
+		Instance: verdict.Instance{Expiry: uint64(until / time.Second)},
 		Outcome:  verdict.Inconclusive, Reason: verdict.Expired, Message: expiredMessage,
 	}
+	entity, _ := cluster.SplitKey(key)
+	h.env.Rules(h.env.NewestRules()).Entity(entity).Sign(&v, nil)
+	return v
 }
 
 // prune takes the walk a little further.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/server/transport"
 )
 
@@ -20,8 +21,8 @@ func (s Source) given() bool { return s != Source{} }
 
 // Config says where a node's secrets are.
 type Config struct {
-	Token, EmitToken, ReadToken, ClusterKey Source
-	TLSCert, TLSKey                         string // PEM files
+	Token, EmitToken, ReadToken, SetToken, ClusterKey Source
+	TLSCert, TLSKey                                   string // PEM files
 	// PlainHTTP lets tokens come from other machines with no TLS, as behind a service mesh.
 	PlainHTTP bool
 }
@@ -44,8 +45,8 @@ func Load(c Config) (*Secrets, error) {
 	switch {
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return nil, errors.New("--tls-cert and --tls-key go together")
-	case !c.Token.given() && (c.EmitToken.given() || c.ReadToken.given()):
-		return nil, errors.New("tokens to emit or to read need one to administer as well: set ROVE_TOKEN or --token-file")
+	case !c.Token.given() && (c.EmitToken.given() || c.ReadToken.given() || c.SetToken.given()):
+		return nil, errors.New("tokens to emit, to read or for a rule set need one to administer as well: set ROVE_TOKEN or --token-file")
 	}
 	s := &Secrets{}
 	if c.Token.given() {
@@ -54,6 +55,7 @@ func Load(c Config) (*Secrets, error) {
 	s.addList("ROVE_TOKEN or --token-file", c.Token, s.tokenSetter(All))
 	s.addList("ROVE_EMIT_TOKEN or --emit-token-file", c.EmitToken, s.tokenSetter(Emit))
 	s.addList("ROVE_READ_TOKEN or --read-token-file", c.ReadToken, s.tokenSetter(Read))
+	s.addList("--set-token-file", c.SetToken, s.setOwners)
 	s.addList("ROVE_CLUSTER_KEY or --cluster-key-file", c.ClusterKey, s.setClusterKeys)
 	if c.TLSCert != "" {
 		s.watched = append(s.watched, &watched{name: "--tls-cert and --tls-key", files: []string{c.TLSCert, c.TLSKey}, apply: s.setCertificate})
@@ -106,6 +108,20 @@ func (s *Secrets) tokenSetter(rights Rights) func([]string) error {
 		s.Tokens.Set(rights, tokens)
 		return nil
 	}
+}
+
+// setOwners names no part of a bad line, since that may be a token.
+func (s *Secrets) setOwners(lines []string) error {
+	bySet := map[string][]string{}
+	for i, line := range lines {
+		words := strings.Fields(line)
+		if len(words) != 2 || rulebook.CheckName(words[0]) != nil {
+			return fmt.Errorf("entry %d is not the name of a rule set, a space and a token", i+1)
+		}
+		bySet[words[0]] = append(bySet[words[0]], words[1])
+	}
+	s.Tokens.SetOwners(bySet)
+	return nil
 }
 
 func (s *Secrets) setClusterKeys(keys []string) error {

@@ -16,6 +16,8 @@ const (
 	Emit Rights = 1 << iota
 	Read
 	Administer
+	// OwnSet is the right to read and change the rule sets that Owns names.
+	OwnSet
 	All = Emit | Read | Administer
 )
 
@@ -25,12 +27,20 @@ type Tokens struct {
 
 	mu    sync.Mutex
 	lists map[Rights][]string
+	sets  map[ownership]bool
 }
 
 // tokenSet is keyed by hashes, so that the time of a lookup tells nothing of a token.
 type tokenSet struct {
 	rights   map[[sha256.Size]byte]Rights
+	sets     map[ownership]bool
 	replaced chan struct{}
+}
+
+// ownership says that a token is for a rule set.
+type ownership struct {
+	token [sha256.Size]byte
+	set   string
 }
 
 // NewTokens returns a set in which these tokens allow everything.
@@ -45,7 +55,31 @@ func (t *Tokens) Set(rights Rights, tokens []string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.lists[rights] = tokens
-	next := &tokenSet{rights: map[[sha256.Size]byte]Rights{}, replaced: make(chan struct{})}
+	t.publish()
+}
+
+// SetOwners replaces the tokens of all rule sets. It takes them by the sets' names.
+func (t *Tokens) SetOwners(bySet map[string][]string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lists[OwnSet], t.sets = nil, map[ownership]bool{}
+	for set, tokens := range bySet {
+		t.lists[OwnSet] = append(t.lists[OwnSet], tokens...)
+		for _, token := range tokens {
+			t.sets[ownership{sha256.Sum256([]byte(token)), set}] = true
+		}
+	}
+	t.publish()
+}
+
+// Owns reports whether a token is for a rule set.
+func (t *Tokens) Owns(token, set string) bool {
+	return t != nil && t.current.Load().sets[ownership{sha256.Sum256([]byte(token)), set}]
+}
+
+// publish is for a caller that holds mu.
+func (t *Tokens) publish() {
+	next := &tokenSet{sets: t.sets, rights: map[[sha256.Size]byte]Rights{}, replaced: make(chan struct{})}
 	for given, list := range t.lists {
 		for _, token := range list {
 			next.rights[sha256.Sum256([]byte(token))] |= given

@@ -23,7 +23,9 @@ func rightsFor(r *http.Request) (access.Rights, string) {
 	case path == eventsPath, path == clientproto.Path:
 		return access.Emit, "emit"
 	case reads && path == clusterPath: // senders learn there for how long they may repeat an event
-		return access.Emit | access.Read, "emit or to read"
+		return access.Emit | access.Read | access.OwnSet, "emit or to read"
+	case path == withdrawPath && !reads: // which checks whose rule it is
+		return access.Administer | access.OwnSet, "administer"
 	case path == verdictsPath, path == holdPath, reads && (path == "/" || path == "/metrics" || strings.HasPrefix(path, "/v1/")):
 		return access.Read, "read"
 	}
@@ -43,14 +45,24 @@ func bearer(r *http.Request) string {
 func (s *Server) authorize(r *http.Request) error {
 	needed, purpose := rightsFor(r)
 	switch rights := s.options.Tokens.RightsOf(bearer(r)); {
-	case rights&needed != 0, r.URL.Path == readyPath:
+	case rights&needed != 0, r.URL.Path == readyPath, s.options.Tokens.Owns(bearer(r), setIn(r.URL.Path)):
 		return nil
 	case bearer(r) == "":
 		return errNoToken
 	case rights == 0:
 		return errUnknownToken
+	case rights&access.OwnSet != 0 && setIn(r.URL.Path) != "":
+		return notOwner(setIn(r.URL.Path))
 	}
 	return refusal(schema.Forbidden, "this call needs a token to %s, and this token is not one", purpose)
+}
+
+func notOwner(set string) error {
+	return refusal(schema.Forbidden, "this token is for another rule set than %.70q", set)
+}
+
+func (s *Server) administers(r *http.Request) bool {
+	return s.options.Tokens.RightsOf(bearer(r))&access.Administer != 0
 }
 
 // whileAuthorized ends a lasting call when its token is withdrawn.

@@ -34,6 +34,7 @@ var statusOf = map[schema.Code]int{
 	schema.NotFound:            http.StatusNotFound,
 	schema.MethodNotAllowed:    http.StatusMethodNotAllowed,
 	schema.CursorGone:          http.StatusGone,
+	schema.PreconditionFailed:  http.StatusPreconditionFailed,
 	schema.TooLarge:            http.StatusRequestEntityTooLarge,
 	schema.UnsupportedEncoding: http.StatusUnsupportedMediaType,
 	schema.Busy:                http.StatusTooManyRequests,

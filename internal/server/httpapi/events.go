@@ -139,13 +139,17 @@ func takeIn(ctx context.Context, p *ingest.Body, timeout time.Duration) error {
 // confirmed returns a standing that is fit to say that an entity has no rules.
 func (s *Server) confirmed(ctx context.Context, confirm func(context.Context) error) (*Standing, error) {
 	if err := confirm(ctx); err != nil {
-		return nil, fmt.Errorf("this node can't confirm that it has the newest rules: %w", err)
+		return nil, unconfirmed(err)
 	}
 	standing := s.backend.Standing()
 	if !standing.Ready {
 		return nil, notReady(standing)
 	}
 	return standing, nil
+}
+
+func unconfirmed(cause error) error {
+	return fmt.Errorf("this node can't confirm that it has the newest rules: %w", cause)
 }
 
 // firstUnknown returns the index of the first event whose entity has no rules, or -1.

@@ -16,7 +16,7 @@ import (
 var explaining = make(chan struct{}, 2)
 
 // explanation reads the monitor before the trace logs, so that they have whatever it has taken in.
-func (s *Server) explanation(ctx context.Context, entity, key string) (any, error) {
+func (s *Server) explanation(ctx context.Context, entity, key string, shadow bool) (any, error) {
 	select {
 	case explaining <- struct{}{}:
 		defer func() { <-explaining }()
@@ -31,10 +31,12 @@ func (s *Server) explanation(ctx context.Context, entity, key string) (any, erro
 	if err != nil {
 		return nil, err
 	}
-	in := explain.Input{Monitor: s.describeMonitor(entity, key, &m), Reach: m.Reach, Arrivals: make([]explain.Arrival, len(trace.Events))}
-	if in.Rules, err = s.rulesOfVersion(ctx, entity, m.RulesVersion); err != nil {
+	in := explain.Input{Monitor: s.describeMonitor(entity, key, &m, shadow), Reach: m.Reach, Arrivals: make([]explain.Arrival, len(trace.Events))}
+	set, err := s.rulesOfVersion(ctx, m.RulesVersion)
+	if err != nil {
 		return nil, err
 	}
+	in.Rules, in.Shadow = set.Entity(entity), shadow
 	// A node that has left is not coming back. If it took events along, the monitor's count shows it.
 	for _, node := range s.backend.Standing().View.Nodes {
 		if node.State != cluster.Left && (slices.Contains(trace.Unreachable, node.Name) || slices.Contains(trace.Truncated, node.Name)) {
@@ -53,7 +55,7 @@ func (s *Server) explanation(ctx context.Context, entity, key string) (any, erro
 }
 
 // rulesOfVersion returns nil for version 0, which a monitor shows while its state is out of reach, and for a freed one.
-func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint64) (*rules.Entity, error) {
+func (s *Server) rulesOfVersion(ctx context.Context, version uint64) (*rules.Set, error) {
 	if version > uint64(len(s.backend.Standing().View.Rules)) {
 		if err := s.backend.Confirm(ctx); err != nil {
 			return nil, err
@@ -67,6 +69,7 @@ func (s *Server) rulesOfVersion(ctx context.Context, entity string, version uint
 	if err != nil {
 		return nil, err
 	}
-	set, err := rules.Load(text)
-	return env.WithWithdrawals(set, view, version).Entity(entity), err
+	set, err := s.loader.Load(text)
+	s.lastLoaded.Store(set)
+	return env.WithWithdrawals(set, view, version), err
 }

@@ -17,6 +17,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/server/ingest"
 )
 
@@ -225,7 +226,10 @@ func (f *fake) FreeRules(context.Context) error {
 }
 
 func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, entity, rule string) (uint64, error) {
-	f.change(func(s *Standing) { s.View.Withdraw(entity, rule) })
+	f.change(func(s *Standing) {
+		s.View.Withdraw(entity, rule)
+		s.Rules = env.WithWithdrawals(s.Rules, s.View, uint64(len(s.View.Rules)))
+	})
 	return uint64(len(f.Standing().View.Rules)), nil
 }
 
@@ -238,8 +242,12 @@ func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, _ ..
 	if f.locked(func() { overtaken, f.overtaken = f.overtaken > 0, f.overtaken-1 }); overtaken {
 		return 0, request.ErrOvertaken
 	}
-	set, err := rules.Parse([]byte(text))
-	f.change(func(s *Standing) { s.Rules, s.View.Rules = set, append(slices.Clone(s.View.Rules), text) })
+	set, err := rules.Load([]byte(text))
+	f.change(func(s *Standing) {
+		s.View.Rules = slices.Clone(s.View.Rules)
+		s.View.AddRules([]byte(text))
+		s.Rules = env.WithWithdrawals(set, s.View, uint64(len(s.View.Rules)))
+	})
 	return uint64(len(f.Standing().View.Rules)), err
 }
 

@@ -26,7 +26,7 @@ func (crowded) Monitor(context.Context, string, string) (m request.Monitor, _ er
 }
 
 func TestALookupListsNoMoreThanItsBoundOfJSON(t *testing.T) {
-	m, err := (&Server{backend: crowded{newFake()}}).monitor(t.Context(), "parcel", "k")
+	m, err := (&Server{backend: crowded{newFake()}}).monitor(t.Context(), "parcel", "k", false)
 	text, _ := marshal(m)
 	body := string(text)
 	if slack := 2 * len(longKey); err != nil || len(body) > maxLookupBytes+slack || len(body) < maxLookupBytes-slack {

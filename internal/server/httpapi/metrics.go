@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -71,7 +72,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 	}
 	if standing.View != nil {
 		page.cluster(standing)
-		page.triggers(s.seen.refresh(s.ctx, s.backend), s.describeRules(standing))
+		page.triggers(s.seen.refresh(s.ctx, s.backend), slices.DeleteFunc(s.describeRules(standing), func(r schema.RuleStatus) bool { return r.Shadow }))
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, statsTimeout)
 	defer cancel()
@@ -81,7 +82,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 		stats := s.describeStats(&counts)
 		page.stats(stats)
 		page.internals(standing.View, &counts.Internals)
-		page.verdicts(standing, stats.Verdicts)
+		page.verdicts(standing, countsByRule(counts.Verdicts))
 	}
 }
 
@@ -175,15 +176,18 @@ func (p page) stats(s *schema.Stats) {
 func (p page) verdicts(standing *Standing, published []schema.RuleCounts) {
 	counts := map[ruleName]schema.Counts{}
 	for _, entity := range standing.Rules.Entities() {
-		counts[ruleName{entity.Name, verdict.Monitor}] = schema.Counts{}
+		counts[ruleName{entity.Name, verdict.Monitor, false}] = schema.Counts{}
 		for _, rule := range entity.Rules {
-			counts[ruleName{entity.Name, rule.Name}] = schema.Counts{}
+			counts[ruleName{entity.Name, rule.Name, rule.Shadow}] = schema.Counts{}
 		}
 	}
 	for _, c := range published {
-		counts[ruleName{c.Entity, c.Rule}] = c.Counts
+		counts[ruleName{c.Entity, c.Rule, c.Shadow}] = c.Counts
 	}
 	for name, c := range counts {
+		if name.shadow { // no alert may follow from it
+			continue
+		}
 		for outcome, n := range [...]uint64{verdict.Satisfied: c.Satisfied, verdict.Violated: c.Violated, verdict.Inconclusive: c.Inconclusive} {
 			p.counter("rove_verdicts_total", "Verdicts that this node published as a home.", n,
 				"entity", name.entity, "rule", name.rule, "outcome", verdict.Outcome(outcome).String())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"rove.example/rove/internal/model/cluster"
@@ -17,6 +18,10 @@ const monitorsPath = "/v1/monitors/"
 
 // getMonitor splits the path itself, because ServeMux's wildcards can't match the name "/".
 func (s *Server) getMonitor(r *http.Request) (any, error) {
+	shadow, err := flagIn(r.URL.Query(), "shadow")
+	if err != nil {
+		return nil, err
+	}
 	parts := strings.Split(cmp.Or(r.URL.RawPath, r.URL.EscapedPath()), "/")[3:]
 	if len(parts) >= 2 {
 		entity, entityErr := url.PathUnescape(parts[0])
@@ -24,23 +29,23 @@ func (s *Server) getMonitor(r *http.Request) (any, error) {
 		if entityErr == nil && keyErr == nil && entity != "" && key != "" {
 			switch strings.Join(parts[2:], "/") {
 			case "":
-				return s.monitor(r.Context(), entity, key)
+				return s.monitor(r.Context(), entity, key, shadow)
 			case "events":
 				return s.trace(r.Context(), entity, key)
 			case "explanation":
-				return s.explanation(r.Context(), entity, key)
+				return s.explanation(r.Context(), entity, key, shadow)
 			}
 		}
 	}
 	return nil, refusal(schema.BadRequest, "the path must be %sENTITY/KEY, with any slash in a name written as %%2F", monitorsPath)
 }
 
-func (s *Server) monitor(ctx context.Context, entity, key string) (schema.Monitor, error) {
+func (s *Server) monitor(ctx context.Context, entity, key string, shadow bool) (schema.Monitor, error) {
 	m, err := s.backend.Monitor(ctx, entity, key)
 	if err != nil {
 		return schema.Monitor{}, err
 	}
-	described := s.describeMonitor(entity, key, &m)
+	described := s.describeMonitor(entity, key, &m, shadow)
 	keepNewestVerdicts(&described)
 	return described, nil
 }
@@ -60,7 +65,10 @@ func keepNewestVerdicts(m *schema.Monitor) {
 	}
 }
 
-func (s *Server) describeMonitor(entity, key string, m *request.Monitor) schema.Monitor {
+func (s *Server) describeMonitor(entity, key string, m *request.Monitor, shadow bool) schema.Monitor {
+	if !shadow {
+		m.Verdicts = slices.DeleteFunc(slices.Clone(m.Verdicts), func(v verdict.Verdict) bool { return v.Shadow })
+	}
 	view := s.backend.Standing().View
 	return schema.Monitor{
 		Entity: entity, Key: key, Status: m.Status,

@@ -31,6 +31,9 @@ func (s *Server) getNewest(r *http.Request) (any, error) {
 		}
 	}
 	filter := request.Filter{Entity: query.Get("entity"), Rule: query.Get("rule"), Outcomes: outcomes}
+	if filter.Shadow, err = flagIn(query, "shadow"); err != nil {
+		return nil, err
+	}
 	if len(filter.Entity)+len(filter.Rule) > maxFilterBytes {
 		return nil, refusal(schema.BadRequest, "entity and rule may have %d bytes together", maxFilterBytes)
 	}
@@ -55,7 +58,7 @@ func (s *Server) allCounts() (request.Survey, error) {
 	if time.Since(s.counts.at) < statsMaxAge {
 		return s.counts.survey, nil
 	}
-	survey, err := s.backend.Survey(s.ctx, request.Filter{Outcomes: verdict.AllOutcomes}, 0)
+	survey, err := s.backend.Survey(s.ctx, request.Filter{Outcomes: verdict.AllOutcomes, Shadow: true}, 0)
 	if err == nil {
 		s.counts.survey, s.counts.at = survey, time.Now()
 	}

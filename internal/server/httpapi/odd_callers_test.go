@@ -35,7 +35,7 @@ func TestACallerThatHasStoppedWritingIsServed(t *testing.T) {
 		for request, want := range map[string]string{
 			rawCall("GET", "/v1/rules", ""):                                    "200 OK",
 			rawCall("GET", "/v1/verdicts", ""):                                 `"complete":true`,
-			rawCall("PUT", "/v1/rules", testRules+"# changed\n"):               `{"version":2}`,
+			rawCall("PUT", "/v1/rules", testRules+"# changed\n"):               `{"version":2,`,
 			rawCall("POST", "/v1/cluster/stop-marking", ""):                    `"accepted":true`,
 			rawPost(strings.Replace(line("P", "paid"), "parcel", "pallet", 1)): "400 Bad Request",
 		} {

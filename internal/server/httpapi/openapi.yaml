@@ -77,6 +77,8 @@ paths:
           schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
         - {name: entity, in: query, schema: {type: string}}
         - {name: rule, in: query, description: "A rule's name, or `*` for the verdicts on whole monitors.", schema: {type: string}}
+        - {name: set, in: query, description: "A rule set. A `*` verdict belongs to the set that gives its entity's own fields, or else to default.", schema: {type: string}}
+        - {$ref: "#/components/parameters/Shadow"}
         - {name: part, in: query, description: "`I/N`: only the keys in the I-th of N shares, counting from 1.", schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}}
         - {name: after, in: query, description: "A cursor from any node, for the same filters, or `now` to skip all verdicts so far.", schema: {type: string}}
       responses:
@@ -99,7 +101,7 @@ paths:
           application/x-www-form-urlencoded:
             schema:
               type: object
-              properties: {follow: {type: boolean}, outcome: {type: string}, entity: {type: string}, rule: {type: string}, part: {type: string}, after: {type: string}}
+              properties: {follow: {type: boolean}, outcome: {type: string}, entity: {type: string}, rule: {type: string}, set: {type: string}, shadow: {type: boolean}, part: {type: string}, after: {type: string}}
       responses:
         "200":
           description: JSON lines.
@@ -140,6 +142,7 @@ paths:
           in: query
           explode: false
           schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+        - {$ref: "#/components/parameters/Shadow"}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
       responses:
         "200":
@@ -156,6 +159,8 @@ paths:
     get:
       operationId: getMonitor
       summary: Look up one monitor
+      parameters:
+        - {$ref: "#/components/parameters/Shadow"}
       responses:
         "200":
           description: The monitor.
@@ -187,6 +192,8 @@ paths:
     get:
       operationId: getExplanation
       summary: Say why one key's verdicts are what they are
+      parameters:
+        - {$ref: "#/components/parameters/Shadow"}
       responses:
         "200":
           description: The causal graph, the monitor's route, and the causes of each verdict.
@@ -199,13 +206,11 @@ paths:
   /v1/rules:
     get:
       operationId: getRules
-      summary: Read the newest rules file
+      summary: Read the file of the rule set named default
+      parameters:
+        - {$ref: "#/components/parameters/Version"}
       responses:
-        "200":
-          description: The file as it was put.
-          headers:
-            Rove-Rules-Version: {required: true, schema: {type: integer}}
-          content: {application/yaml: {}}
+        "200": {$ref: "#/components/responses/RulesFile"}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -213,22 +218,99 @@ paths:
         "503": {$ref: "#/components/responses/TryAgain"}
     put:
       operationId: putRules
-      summary: Replace the rules of all entities
+      summary: Replace the rule set named default, and leave the others alone
+      parameters:
+        - {$ref: "#/components/parameters/DryRun"}
+        - {$ref: "#/components/parameters/IfMatch"}
+        - {$ref: "#/components/parameters/IfNoneMatch"}
       requestBody:
         required: true
         description: YAML, at most 1 MiB.
         content: {application/yaml: {schema: {type: string}}}
       responses:
-        "200":
-          description: New monitors everywhere get this version.
-          content:
-            application/json:
-              schema: {type: object, required: [version], properties: {version: {$ref: "#/components/schemas/Count"}}}
+        "200": {$ref: "#/components/responses/RulesPut"}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "415": {$ref: "#/components/responses/Bad"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rule-sets:
+    get:
+      operationId: getRuleSets
+      summary: List the rule sets
+      responses:
+        "200":
+          description: The list.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RuleSets"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rule-sets/{set}:
+    parameters:
+      - {$ref: "#/components/parameters/Set"}
+    get:
+      operationId: getRuleSet
+      summary: Read the file of a rule set
+      parameters:
+        - {$ref: "#/components/parameters/Version"}
+      responses:
+        "200": {$ref: "#/components/responses/RulesFile"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+    put:
+      operationId: putRuleSet
+      summary: Replace a rule set, and leave the others alone
+      parameters:
+        - {$ref: "#/components/parameters/DryRun"}
+        - {$ref: "#/components/parameters/IfMatch"}
+        - {$ref: "#/components/parameters/IfNoneMatch"}
+      requestBody:
+        required: true
+        description: YAML, at most 1 MiB.
+        content: {application/yaml: {schema: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/RulesPut"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "415": {$ref: "#/components/responses/Bad"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+    delete:
+      operationId: deleteRuleSet
+      summary: Remove a rule set, and keep its history
+      parameters:
+        - {$ref: "#/components/parameters/DryRun"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      responses:
+        "200": {$ref: "#/components/responses/RulesPut"}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rule-sets/{set}/history:
+    parameters:
+      - {$ref: "#/components/parameters/Set"}
+    get:
+      operationId: getRuleSetHistory
+      summary: List the latest 20 puts of a rule set
+      responses:
+        "200":
+          description: The list.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RuleSetHistory"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/rules/status:
     get:
@@ -416,7 +498,25 @@ components:
   parameters:
     Entity: {name: entity, in: path, required: true, schema: {type: string}}
     Key: {name: key, in: path, required: true, description: "Any text, percent-encoded.", schema: {type: string}}
+    Set: {name: set, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.-]{0,62}$"}}
+    Shadow: {name: shadow, in: query, description: Include the verdicts of shadow rules., schema: {type: boolean, default: false}}
+    Version: {name: version, in: query, description: A version from the set's history., schema: {type: integer}}
+    DryRun: {name: dry_run, in: query, description: Only check and say what would change., schema: {type: boolean, default: false}}
+    IfMatch: {name: If-Match, in: header, description: 'The ETag that the set must have. "0" stands for no set.', schema: {type: string}}
+    IfNoneMatch: {name: If-None-Match, in: header, description: "`*` if the set must not exist.", schema: {type: string}}
   responses:
+    RulesFile:
+      description: The file as it was put.
+      headers:
+        ETag: {required: true, description: "The version in which the set was put, in quotes.", schema: {type: string}}
+        Rove-Rules-Version: {required: true, description: The newest version of all rules., schema: {type: integer}}
+      content: {application/yaml: {}}
+    RulesPut:
+      description: New monitors everywhere get this version, unless it is a dry run.
+      content: {application/json: {schema: {$ref: "#/components/schemas/RulesPut"}}}
+    PreconditionFailed:
+      description: The set is not at the version that the call asks for, and nothing was changed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Bad:
       description: The request is wrong, and nothing was taken.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -500,8 +600,11 @@ components:
           description: A later release may add reasons, so pass on any that you don't know.
           enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired, no_start]
         message: {type: string}
-        labels: {type: object, additionalProperties: {type: string}, description: "Those of its rule, if it has any."}
         expiry: {type: integer, description: "Only in a mark with the reason expired, or one that follows an expired mark of a long key. It is part of the instance, so each has its own id."}
+        labels: {type: object, additionalProperties: {type: string}, description: "Those of its rule, or of its entity for `*`."}
+        annotations: {type: object, additionalProperties: {type: string}, description: "Likewise, unless it is satisfied."}
+        set: {type: string, description: "Its rule set, unless that is default."}
+        shadow: {type: boolean, description: Its rule is on trial.}
         rules_version: {type: integer, description: The version that the monitor was born under. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
     Newest:
@@ -520,6 +623,7 @@ components:
         properties:
           entity: {type: string}
           rule: {type: string}
+          shadow: {type: boolean}
           satisfied: {$ref: "#/components/schemas/Count"}
           violated: {$ref: "#/components/schemas/Count"}
           inconclusive: {$ref: "#/components/schemas/Count"}
@@ -600,6 +704,8 @@ components:
       required: [rule, outcome, causes, marks]
       properties:
         rule: {type: string}
+        shadow: {type: boolean}
+        annotations: {type: object, additionalProperties: {type: string}}
         definition: {type: string}
         trigger: {$ref: "#/components/schemas/EventID"}
         outcome: {type: string, enum: [violated, inconclusive, pending, satisfied]}
@@ -647,6 +753,57 @@ components:
               event: {$ref: "#/components/schemas/Event"}
         unreachable: {$ref: "#/components/schemas/Names"}
         truncated: {$ref: "#/components/schemas/Names"}
+    RulesPut:
+      type: object
+      required: [version, set, set_version, added, changed, removed]
+      properties:
+        version: {type: integer, description: The newest version of all rules.}
+        set: {type: string}
+        set_version: {type: integer, description: "The version in which the set was last put, or 0 if there is no such set."}
+        dry_run: {type: boolean}
+        added: {$ref: "#/components/schemas/RuleChanges"}
+        changed: {$ref: "#/components/schemas/RuleChanges"}
+        removed: {$ref: "#/components/schemas/RuleChanges"}
+        entities_removed: {$ref: "#/components/schemas/Names"}
+    RuleChanges:
+      type: array
+      items:
+        type: object
+        required: [entity]
+        properties:
+          entity: {type: string}
+          rule: {type: string, description: "Without it, the change is in the entity's own fields."}
+          before: {type: string}
+          after: {type: string}
+    RuleSets:
+      type: object
+      required: [sets]
+      properties:
+        sets:
+          type: array
+          items:
+            type: object
+            required: [name, entities, latest]
+            properties:
+              name: {type: string}
+              entities: {$ref: "#/components/schemas/Names"}
+              latest: {$ref: "#/components/schemas/Revision"}
+    RuleSetHistory:
+      type: object
+      required: [revisions]
+      properties:
+        revisions: {type: array, description: The newest first., items: {$ref: "#/components/schemas/Revision"}}
+        deleted: {type: boolean, description: The newest was a deletion.}
+    Revision:
+      type: object
+      required: [version, added, changed, removed]
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        time: {type: string, format: date-time, description: A release without rule sets recorded no time and no counts.}
+        added: {$ref: "#/components/schemas/Count"}
+        changed: {$ref: "#/components/schemas/Count"}
+        removed: {$ref: "#/components/schemas/Count"}
+        existing_keys: {type: boolean}
     RulesVersions:
       type: object
       required: [version, in_use, shards_missing]
@@ -678,6 +835,8 @@ components:
             properties:
               entity: {type: string}
               rule: {type: string}
+              set: {type: string}
+              shadow: {type: boolean}
               kind: {type: string, enum: [require, forbid, expect, never, assert, until]}
               triggers: {$ref: "#/components/schemas/Names"}
               seen: {type: boolean, description: An event with one of the trigger's types has arrived.}
@@ -785,17 +944,7 @@ components:
         peers: {$ref: "#/components/schemas/Count"}
         syncs: {$ref: "#/components/schemas/Count"}
         sync_seconds: {type: number}
-        verdicts:
-          type: array
-          items:
-            type: object
-            required: [entity, rule, satisfied, violated, inconclusive]
-            properties:
-              entity: {type: string}
-              rule: {type: string}
-              satisfied: {$ref: "#/components/schemas/Count"}
-              violated: {$ref: "#/components/schemas/Count"}
-              inconclusive: {$ref: "#/components/schemas/Count"}
+        verdicts_published: {$ref: "#/components/schemas/Count"}
     Error:
       type: object
       required: [code, error]
@@ -803,7 +952,7 @@ components:
         code:
           type: string
           enum: [bad_request, bad_event, unknown_entity, bad_rules, bad_cursor, unauthorized, forbidden, not_found,
-            method_not_allowed, cursor_gone, too_large, unsupported_encoding, busy, not_ready, unavailable]
+            method_not_allowed, cursor_gone, precondition_failed, too_large, unsupported_encoding, busy, not_ready, unavailable]
         error: {type: string, description: The cause in plain words.}
         line: {type: integer, description: "The first bad line of the body, from 1."}
         cursor: {type: string, description: "With cursor_gone: resumes with every unread verdict that the cluster still has."}

@@ -42,6 +42,8 @@ func forbidOtherFields(s *openapi3.SchemaRef) {
 func describedPath(req *http.Request) string {
 	rest, isMonitor := strings.CutPrefix(req.URL.EscapedPath(), monitorsPath)
 	switch {
+	case strings.HasPrefix(req.URL.Path, ruleSetsPath+"/"):
+		return ruleSetPath + strings.TrimPrefix(req.URL.Path, ruleSetsPath+"/"+setIn(req.URL.Path))
 	case !isMonitor:
 		return req.URL.Path
 	case strings.Count(rest, "/") == 2:
@@ -100,8 +102,10 @@ func TestOpenAPIListsEveryRoute(t *testing.T) {
 	var described, served []string
 	for path, item := range doc.Paths.Map() {
 		for method := range item.Operations() {
-			prefix, _, _ := strings.Cut(path, "{")
-			described = append(described, method+" "+prefix)
+			if strings.HasPrefix(path, monitorsPath) {
+				path = monitorsPath
+			}
+			described = append(described, method+" "+path)
 		}
 	}
 	for path, handlers := range h.server.routes() {

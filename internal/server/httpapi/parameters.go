@@ -10,16 +10,16 @@ import (
 	"rove.example/rove/internal/model/schema"
 )
 
-// parameters lists what each call under /v1/ takes in its query or form. Any other takes none.
+// parameters lists what each call with a fixed path under /v1/ takes in its query or form. Any other takes none.
 var parameters = map[string][]string{
-	verdictsPath:           {"after", "entity", "follow", "outcome", "part", "rule"},
-	holdPath:               {"after", "entity", "outcome", "part", "rule"},
-	newestPath:             {"entity", "limit", "outcome", "rule"},
+	verdictsPath:           {"after", "entity", "follow", "outcome", "part", "rule", "set", "shadow"},
+	holdPath:               {"after", "entity", "outcome", "part", "rule", "set", "shadow"},
+	newestPath:             {"entity", "limit", "outcome", "rule", "shadow"},
 	"/v1/drop-filters/end": {"id"},
 	withdrawPath:           {"entity", "rule"},
 }
 
-// conditions are the headers that make a change depend on the present state. No call supports them.
+// conditions are the headers that make a change depend on the present state. Only a change of a rule set supports any.
 var conditions = []string{"If-Match", "If-None-Match", "If-Unmodified-Since"}
 
 // checkCall refuses a call whose query or conditions would be ignored.
@@ -30,19 +30,31 @@ func checkCall(r *http.Request) error {
 	}
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		for _, name := range conditions {
-			if len(r.Header[name]) > 0 {
+			if len(r.Header[name]) > 0 && (setIn(r.URL.Path) == "" || !strings.HasSuffix(name, "Match")) {
 				return refusal(schema.BadRequest, "this call does not support the header %s, so nothing was changed", name)
 			}
 		}
 	}
-	return checkParameters(r.URL.Path, query)
+	return checkParameters(r, query)
 }
 
-func checkParameters(path string, given url.Values) error {
-	if len(given) == 0 || !strings.HasPrefix(path, "/v1/") {
+func parametersOf(r *http.Request) []string {
+	switch path := r.URL.Path; {
+	case strings.HasPrefix(path, monitorsPath):
+		return []string{"shadow"}
+	case setIn(path) == "", path == ruleSetsPath+"/"+setIn(path)+"/history":
+		return parameters[path]
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		return []string{"version"}
+	}
+	return []string{"dry_run"}
+}
+
+func checkParameters(r *http.Request, given url.Values) error {
+	if len(given) == 0 || !strings.HasPrefix(r.URL.Path, "/v1/") {
 		return nil
 	}
-	known := parameters[path]
+	known := parametersOf(r)
 	for _, name := range slices.Sorted(maps.Keys(given)) {
 		switch {
 		case len(known) == 0:

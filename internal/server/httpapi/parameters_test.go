@@ -13,7 +13,7 @@ func TestNoParameterOrConditionIsIgnored(t *testing.T) {
 	for path, handlers := range h.server.routes() {
 		for method := range handlers {
 			if strings.HasPrefix(path, "/v1/") {
-				h.contains(h.call(method, path+"?dry_run=true", "", http.StatusBadRequest), "dry_run")
+				h.contains(h.call(method, path+"?pretend=true", "", http.StatusBadRequest), "pretend")
 			}
 		}
 	}
@@ -24,6 +24,11 @@ func TestNoParameterOrConditionIsIgnored(t *testing.T) {
 	h.contains(h.send(form, http.StatusBadRequest), "key")
 
 	put := h.request(http.MethodPut, "/v1/rules", strings.NewReader("entity: a\nrules: [{name: r, never: b}]"))
-	put.Header.Set("If-Match", `"1"`)
-	h.contains(h.send(put, http.StatusBadRequest), "If-Match")
+	put.Header.Set("If-Unmodified-Since", "Fri, 01 Jan 2027 00:00:00 GMT")
+	h.contains(h.send(put, http.StatusBadRequest), "If-Unmodified-Since")
+
+	h.contains(h.call(http.MethodPost, withdrawPath+"?dry_run=true", "", http.StatusBadRequest), "dry_run")
+	withdrawal := h.request(http.MethodPost, withdrawPath+"?entity=parcel&rule=r", nil)
+	withdrawal.Header.Set("If-Match", `"1"`)
+	h.contains(h.send(withdrawal, http.StatusBadRequest), "If-Match")
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -16,24 +15,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
-
-func (s *Server) putRules(c *change) (any, error) {
-	text, set, err := readRules(c.w, c.r)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.makeRoom(c.r.Context(), text); err != nil {
-		return nil, err
-	}
-	version, err := c.ofRules(func(ctx context.Context, after request.ChangeID) (uint64, error) {
-		return s.backend.PutRules(ctx, after, string(text), retentionsOf(set)...)
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.log.Info("rules stored", "version", version, "from", c.r.RemoteAddr)
-	return schema.RulesVersion{Version: version}, nil
-}
 
 // makeRoom frees unused versions if a file needs their room. A small change fits even if that fails.
 func (s *Server) makeRoom(ctx context.Context, text []byte) error {
@@ -45,13 +26,6 @@ func (s *Server) makeRoom(ctx context.Context, text []byte) error {
 		return cmp.Or(err, refusal(schema.TooLarge, "%v", full))
 	}
 	return nil
-}
-
-func retentionsOf(set *rules.Set) (list []cluster.Retention) {
-	for _, e := range set.Entities() {
-		list = append(list, cluster.Retention{Entity: e.Name, Retain: e.Retain, RetainIdle: e.RetainIdle, Within: e.LongestWithin()})
-	}
-	return list
 }
 
 // readRules returns the request's body if it is a good rules file.
@@ -68,9 +42,13 @@ func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, erro
 		return nil, nil, unreadable(err)
 	}
 	set, err := rules.Parse(text)
-	if err == nil {
-		return text, set, nil
+	if err != nil {
+		return nil, nil, badRules(err)
 	}
+	return text, set, nil
+}
+
+func badRules(err error) error {
 	body := schema.Error{Code: schema.BadRules, Message: err.Error()}
 	if mistakes, ok := errors.AsType[rules.Errors](err); ok && len(mistakes) > 0 {
 		body.Line = mistakes[0].Line
@@ -78,25 +56,7 @@ func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, erro
 			body.Mistakes = append(body.Mistakes, schema.Mistake(m))
 		}
 	}
-	return nil, nil, &answerError{body}
-}
-
-func (s *Server) getRules(w http.ResponseWriter, r *http.Request) {
-	standing, err := s.confirmed(r.Context(), s.backend.Confirm)
-	if err == nil && len(standing.View.Rules) == 0 {
-		err = refusal(schema.NotFound, "the cluster has no rules yet")
-	}
-	var text []byte
-	if err == nil {
-		text, err = standing.View.RulesText(uint64(len(standing.View.Rules)))
-	}
-	if err != nil {
-		s.refuse(w, r, err)
-		return
-	}
-	setType(w, "application/yaml")
-	w.Header().Set("Rove-Rules-Version", strconv.Itoa(len(standing.View.Rules)))
-	_, _ = w.Write(text) // the caller may have gone
+	return &answerError{body}
 }
 
 func (s *Server) getRulesStatus(*http.Request) (any, error) {
@@ -117,10 +77,10 @@ func (s *Server) getRulesStatus(*http.Request) (any, error) {
 	listed := map[ruleName]*schema.Counts{}
 	for i := range status.Rules {
 		rule := &status.Rules[i]
-		listed[ruleName{rule.Entity, rule.Rule}] = &rule.Counts
+		listed[ruleName{rule.Entity, rule.Rule, rule.Shadow}] = &rule.Counts
 	}
 	for _, c := range countsByRule(survey.Counts) {
-		if counts := listed[ruleName{c.Entity, c.Rule}]; counts != nil {
+		if counts := listed[ruleName{c.Entity, c.Rule, c.Shadow}]; counts != nil {
 			*counts = c.Counts
 		} else {
 			status.Others = append(status.Others, c)
@@ -152,7 +112,7 @@ func (s *Server) postWithdraw(c *change) (any, error) {
 	if entity == "" || rule == "" {
 		return nil, refusal(schema.BadRequest, "name the rule with ?entity=ENTITY&rule=RULE")
 	}
-	if err := s.findRule(r.Context(), entity, rule); err != nil {
+	if err := s.mayWithdraw(r, entity, rule); err != nil {
 		return nil, err
 	}
 	version, err := c.ofRules(func(ctx context.Context, after request.ChangeID) (uint64, error) {
@@ -165,22 +125,30 @@ func (s *Server) postWithdraw(c *change) (any, error) {
 	return schema.RulesVersion{Version: version}, nil
 }
 
-// findRule fails unless some version has the rule, so that a typing error does not pass for a withdrawal.
-func (s *Server) findRule(ctx context.Context, entity, name string) error {
+// mayWithdraw fails unless some version has the rule, so that a typing error does not pass for a withdrawal.
+// That stops the name in all versions, so a set's token must own it in each.
+func (s *Server) mayWithdraw(r *http.Request, entity, name string) error {
+	ctx := r.Context()
 	standing, err := s.confirmed(ctx, s.backend.Confirm)
 	if err != nil {
 		return err
 	}
+	missing := refusal(schema.NotFound, "no version of the rules has a rule %.100q for the entity %.100q", name, entity)
 	for version := uint64(len(standing.View.Rules)); version > 0; version-- {
-		e, err := s.rulesOfVersion(ctx, entity, version)
-		if err != nil || ctx.Err() != nil {
+		set, err := s.rulesOfVersion(ctx, version)
+		switch rule := set.Entity(entity).Rule(name); {
+		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
-		}
-		if e != nil && slices.ContainsFunc(e.Rules, func(r *rules.Rule) bool { return r.Name == name }) {
+		case rule == nil:
+		case s.administers(r):
 			return nil
+		case !s.options.Tokens.Owns(bearer(r), rule.Set):
+			return notOwner(rule.Set)
+		default:
+			missing = nil
 		}
 	}
-	return refusal(schema.NotFound, "no version of the rules has a rule %.100q for the entity %.100q", name, entity)
+	return missing
 }
 
 // describeRules lists the newest rules, without counts.
@@ -190,7 +158,7 @@ func (s *Server) describeRules(standing *Standing) []schema.RuleStatus {
 		for _, rule := range entity.Rules {
 			triggers, all := typesOf(rule)
 			list = append(list, schema.RuleStatus{
-				Entity: entity.Name, Rule: rule.Name, Kind: rule.Kind.String(), Triggers: triggers,
+				Entity: entity.Name, Rule: rule.Name, Set: rule.Set, Shadow: rule.Shadow, Kind: rule.Kind.String(), Triggers: triggers,
 				Seen:      s.seen.triggerSeen(entity.Name, triggers),
 				Withdrawn: entity.Withdrawn(rule), Labels: rule.Labels.Map(),
 				UnseenTypes: s.seen.unseen(entity.Name, all),

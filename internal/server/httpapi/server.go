@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
@@ -83,6 +84,9 @@ type Server struct {
 	counts   countsCache
 	flagged  flaggedKeys
 	metrics  *metrics
+	// loader compiles old versions of the rules.
+	loader     rules.Loader
+	lastLoaded atomic.Pointer[rules.Set] // keeps what the next may share
 }
 
 // New returns a server, and registers its topics with the backend.
@@ -142,7 +146,10 @@ func (s *Server) routes() map[string]methods {
 		holdPath:                   {post: s.postHold},
 		newestPath:                 {get: s.asJSON(s.getNewest)},
 		monitorsPath:               {get: s.asJSON(s.getMonitor)},
-		"/v1/rules":                {get: s.getRules, put: s.asChange(s.putRules)},
+		rulesPath:                  {get: s.getRuleSet, put: s.asChange(s.putRuleSet)},
+		ruleSetsPath:               {get: s.asJSON(s.getRuleSets)},
+		ruleSetPath:                {get: s.getRuleSet, put: s.asChange(s.putRuleSet), http.MethodDelete: s.asChange(s.putRuleSet)},
+		ruleSetPath + "/history":   {get: s.asJSON(s.getRuleSetHistory)},
 		"/v1/rules/status":         {get: s.asJSON(s.getRulesStatus)},
 		"/v1/rules/versions":       {get: s.asJSON(s.getRulesVersions)},
 		withdrawPath:               {post: s.asChange(s.postWithdraw)},

@@ -114,7 +114,7 @@ func TestTraceComesFromEveryNodeThatAnswers(t *testing.T) {
 func TestRulesArePutAndRead(t *testing.T) {
 	h := start(t)
 	text := "\xef\xbb\xbf" + strings.ReplaceAll(testRules, "\n", "\r\n")
-	h.contains(h.call(http.MethodPut, "/v1/rules", text, 200), `{"version":2}`)
+	h.contains(h.call(http.MethodPut, "/v1/rules", text, 200), `{"version":2,`)
 	body := h.call(http.MethodPut, "/v1/rules", strings.Replace(testRules, "-> paid", "-> ->", 1), 400)
 	h.refused(body, schema.BadRules, 5)
 	h.contains(body, `"mistakes":[{"line":5`)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -113,33 +114,41 @@ func sampleHops(standing *Standing, from map[cluster.NodeID]uint64) map[string]u
 
 func (s *Server) describeStats(in *request.Stats) *schema.Stats {
 	hopsFrom := sampleHops(s.backend.Standing(), in.HopsFrom)
+	var published uint64
+	for _, n := range in.Verdicts {
+		published += n
+	}
 	return &schema.Stats{
 		EventsAcked: in.EventsAcked, EventsRetried: in.EventsRetried, EventsDropped: s.drops.total.Load(), BrokenOff: s.ingest.BrokenOff(),
 		Conflicts: in.Conflicts, EventsWaiting: in.EventsWaiting, KeysInFlight: in.KeysInFlight, Resident: in.Resident,
 		Births: in.Births, Hops: in.Hops, GuessedHops: in.GuessedHops, HopsFrom: hopsFrom, Refolds: in.Refolds,
-		Commits: in.Commits, Homes: in.Homes, Seats: in.Seats, Subscribers: in.Subscribers, Verdicts: countsByRule(in.Verdicts),
+		Commits: in.Commits, Homes: in.Homes, Seats: in.Seats, Subscribers: in.Subscribers, VerdictsPublished: published,
 		BadMessages: in.BadMessages, PeerSentBytes: in.PeerSentBytes, Peers: in.Peers, Syncs: in.Syncs, SyncSeconds: in.SyncSeconds,
 	}
 }
 
-type ruleName struct{ entity, rule string }
+// ruleName sets the verdicts that a rule gave on trial apart from its others.
+type ruleName struct {
+	entity, rule string
+	shadow       bool
+}
 
 func countsByRule(verdicts map[request.RuleOutcome]uint64) []schema.RuleCounts {
 	list := []schema.RuleCounts{}
 	listed := map[ruleName]bool{}
 	for key := range verdicts {
-		if name := (ruleName{key.Entity, key.Rule}); !listed[name] {
+		if name := (ruleName{key.Entity, key.Rule, key.Shadow}); !listed[name] {
 			listed[name] = true
 			count := func(o verdict.Outcome) uint64 {
-				return verdicts[request.RuleOutcome{Entity: key.Entity, Rule: key.Rule, Outcome: o}]
+				return verdicts[request.RuleOutcome{Entity: key.Entity, Rule: key.Rule, Outcome: o, Shadow: key.Shadow}]
 			}
-			list = append(list, schema.RuleCounts{Entity: key.Entity, Rule: key.Rule, Counts: schema.Counts{
+			list = append(list, schema.RuleCounts{Entity: key.Entity, Rule: key.Rule, Shadow: key.Shadow, Counts: schema.Counts{
 				Satisfied: count(verdict.Satisfied), Violated: count(verdict.Violated), Inconclusive: count(verdict.Inconclusive),
 			}})
 		}
 	}
 	slices.SortFunc(list, func(a, b schema.RuleCounts) int {
-		return cmp.Or(cmp.Compare(a.Entity, b.Entity), cmp.Compare(a.Rule, b.Rule))
+		return cmp.Or(cmp.Compare(a.Entity, b.Entity), cmp.Compare(a.Rule, b.Rule), cmp.Compare(strconv.FormatBool(a.Shadow), strconv.FormatBool(b.Shadow)))
 	})
 	return list
 }

@@ -13,6 +13,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/ingest"
@@ -41,6 +42,7 @@ type verdictWriter struct {
 	sub         Subscription
 	follow      bool
 	filter      request.Filter
+	set         string // or empty for any
 	lines       []byte
 	cursorAt    time.Time
 	sinceCursor int  // bytes of verdicts
@@ -54,7 +56,11 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, err)
 		return
 	}
+	filter := request.Filter{Entity: r.Form.Get("entity"), Rule: r.Form.Get("rule"), Outcomes: verdict.AllOutcomes}
 	wanted, err := selection(r.Form)
+	if err == nil {
+		filter.Shadow, err = flagIn(r.Form, "shadow")
+	}
 	if err == nil && wanted.Follow && !mayLast(r) {
 		err = errCrowded
 	}
@@ -72,7 +78,7 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
-	out := verdictWriter{server: s, w: w, follow: wanted.Follow, filter: request.Filter{Entity: r.Form.Get("entity"), Rule: r.Form.Get("rule"), Outcomes: verdict.AllOutcomes}}
+	out := verdictWriter{server: s, w: w, follow: wanted.Follow, filter: filter, set: r.Form.Get("set")}
 	// If verdicts expire under a listing that has sent nothing, it begins again. It then either owes them no more,
 	// or is refused with a cursor that resumes past them.
 	for range listingAttempts {
@@ -124,7 +130,7 @@ func readForm(w http.ResponseWriter, r *http.Request) error {
 		return refusal(schema.BadRequest, "reading the form: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{}) // or the stream would end with it
-	return checkParameters(r.URL.Path, r.Form)
+	return checkParameters(r, r.Form)
 }
 
 func outcomesIn(query url.Values) (outcomes verdict.Outcomes, err error) {
@@ -201,7 +207,7 @@ func (o *verdictWriter) run(ctx context.Context) error {
 
 func (o *verdictWriter) add(verdicts []verdict.Verdict) error {
 	for i := range verdicts {
-		if !o.filter.Matches(&verdicts[i]) {
+		if !o.filter.Matches(&verdicts[i]) || o.set != "" && o.set != cmp.Or(verdicts[i].Set, rulebook.Default) {
 			continue
 		}
 		if len(o.lines) >= heldBytes {

@@ -14,6 +14,7 @@ interface Verdict {
   trigger?: EventID;
   outcome: string;
   message: string;
+  shadow?: boolean;
 }
 
 interface Newest {
@@ -46,7 +47,7 @@ interface Stats {
   resident: number;
   hops: number;
   hops_from: Record<string, number>;
-  verdicts: Counts[];
+  verdicts_published: number;
 }
 
 interface ClusterStats {
@@ -57,9 +58,11 @@ interface ClusterStats {
 interface RuleCounts extends Counts {
   entity: string;
   rule: string;
+  shadow?: boolean;
 }
 
 interface RuleStatus extends RuleCounts {
+  set: string;
   kind: string;
   seen: boolean;
   unseen_types: string[];
@@ -100,6 +103,9 @@ interface Cause {
 
 interface Finding {
   rule: string;
+  shadow?: boolean;
+  annotations?: Record<string, string>;
+  verdict_id?: string;
   definition?: string;
   trigger?: EventID;
   outcome: string;

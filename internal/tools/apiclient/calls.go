@@ -35,7 +35,7 @@ func (c *Client) SendTimeout(ctx context.Context, most time.Duration) (time.Dura
 	return most, err
 }
 
-// PutRules replaces the rules and returns their version. It tries until it succeeds, is refused, or ctx ends.
+// PutRules replaces the default set and returns the newest version. It tries until it succeeds, is refused, or ctx ends.
 func (c *Client) PutRules(ctx context.Context, yaml []byte) (uint64, error) {
 	answer, err := Retry(ctx, func() (schema.RulesVersion, error) {
 		return call[schema.RulesVersion](ctx, c, http.MethodPut, "/v1/rules", yaml)
@@ -74,7 +74,7 @@ func Retry[T any](ctx context.Context, try func() (T, error)) (T, error) {
 	}
 }
 
-// Rules returns the newest rules file.
+// Rules returns the file of the default set.
 func (c *Client) Rules(ctx context.Context) ([]byte, error) {
 	return c.Do(ctx, http.MethodGet, "/v1/rules", nil)
 }
@@ -87,6 +87,9 @@ func (c *Client) RulesStatus(ctx context.Context) (schema.RulesStatus, error) {
 // Newest lists up to limit of the newest verdicts that match a filter, and counts all of them.
 func (c *Client) Newest(ctx context.Context, f request.Filter, limit int) (schema.Newest, error) {
 	query := url.Values{"entity": {f.Entity}, "rule": {f.Rule}, "outcome": {f.Outcomes.String()}, "limit": {strconv.Itoa(limit)}}
+	if f.Shadow {
+		query.Set("shadow", "true")
+	}
 	return call[schema.Newest](ctx, c, http.MethodGet, verdictsPath+"/newest?"+query.Encode(), nil)
 }
 
@@ -103,6 +106,11 @@ func (c *Client) Trace(ctx context.Context, entity, key string) (schema.Trace, e
 // Explain says why one key's verdicts are what they are. An unknown key gives an *Error with status 404.
 func (c *Client) Explain(ctx context.Context, entity, key string) (schema.Explanation, error) {
 	return call[schema.Explanation](ctx, c, http.MethodGet, monitorPath(entity, key)+"/explanation", nil)
+}
+
+// ExplainWithShadows is Explain with the rules on trial too.
+func (c *Client) ExplainWithShadows(ctx context.Context, entity, key string) (schema.Explanation, error) {
+	return call[schema.Explanation](ctx, c, http.MethodGet, monitorPath(entity, key)+"/explanation?shadow=true", nil)
 }
 
 // monitorPath escapes dots too, so that "." and ".." stay names.

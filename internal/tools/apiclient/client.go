@@ -174,12 +174,12 @@ func Temporary(err error) bool {
 
 // Do makes a call and returns the answer's body. It tries each node at most once.
 // A 409 counts as an answer; other refusals are an *Error.
-func (c *Client) Do(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
+func (c *Client) Do(ctx context.Context, method, path string, body []byte, headers ...Header) (answer []byte, err error) {
 	first := int(c.current.Load())
 	var refusal error // of a node that did answer, which says more than another's silence
 	for i := range c.urls {
 		node := (first + i) % len(c.urls)
-		answer, err = c.doAt(ctx, node, method, path, body)
+		answer, err = c.doAt(ctx, node, method, path, body, headers...)
 		if err == nil && path == eventsPath {
 			c.took.Store(&taking{node: node, at: time.Now()})
 		}
@@ -204,10 +204,10 @@ func (c *Client) isOnlyBusy(node int, err error) bool {
 // leave moves on from a node that failed, unless another call already has.
 func (c *Client) leave(node int) { c.current.CompareAndSwap(int32(node), int32((node+1)%len(c.urls))) }
 
-func (c *Client) doAt(ctx context.Context, node int, method, path string, body []byte) ([]byte, error) {
+func (c *Client) doAt(ctx context.Context, node int, method, path string, body []byte, headers ...Header) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	resp, err := c.open(ctx, node, method, path, body)
+	resp, err := c.open(ctx, node, method, path, body, headers...)
 	if err != nil {
 		return nil, err
 	}
@@ -215,14 +215,20 @@ func (c *Client) doAt(ctx context.Context, node int, method, path string, body [
 	return io.ReadAll(resp.Body)
 }
 
+// Header is one more header of a request.
+type Header struct{ Name, Value string }
+
 // open sends a request to one node. The caller closes the answer's body.
-func (c *Client) open(ctx context.Context, node int, method, path string, body []byte) (*http.Response, error) {
+func (c *Client) open(ctx context.Context, node int, method, path string, body []byte, headers ...Header) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.urls[node]+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	if (path == verdictsPath || path == holdPath) && body != nil {
 		req.Header.Set("Content-Type", schema.FormType)
+	}
+	for _, h := range headers {
+		req.Header.Set(h.Name, h.Value)
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)
@@ -244,8 +250,8 @@ func (c *Client) open(ctx context.Context, node int, method, path string, body [
 }
 
 // call is Do with a JSON answer.
-func call[T any](ctx context.Context, c *Client, method, path string, body []byte) (value T, err error) {
-	answer, err := c.Do(ctx, method, path, body)
+func call[T any](ctx context.Context, c *Client, method, path string, body []byte, headers ...Header) (value T, err error) {
+	answer, err := c.Do(ctx, method, path, body, headers...)
 	if err != nil {
 		return value, err
 	}

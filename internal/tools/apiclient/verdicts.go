@@ -36,11 +36,12 @@ const (
 
 // Query selects verdicts.
 type Query struct {
-	After        string           // a cursor; empty means from the start
-	Outcomes     verdict.Outcomes // zero means all
-	Entity, Rule string           // empty means any
-	Part         cluster.Part
-	Follow       bool
+	After             string           // a cursor; empty means from the start
+	Outcomes          verdict.Outcomes // zero means all
+	Entity, Rule, Set string           // empty means any
+	Shadow            bool             // the verdicts of rules on trial too
+	Part              cluster.Part
+	Follow            bool
 	// OnCursor is called from Next with each cursor, once all verdicts before it were returned.
 	OnCursor func(cursor string)
 	// OnBreak is called from Next each time that the stream has to be resumed.
@@ -91,6 +92,9 @@ type verdictLine struct {
 	Reason       string            `json:"reason"`
 	Message      string            `json:"message"`
 	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	Set          string            `json:"set"`
+	Shadow       bool              `json:"shadow"`
 	RulesVersion uint64            `json:"rules_version"`
 	Time         string            `json:"time"`
 	Cursor       string            `json:"cursor"`
@@ -198,6 +202,12 @@ func (q *Query) parameters() url.Values {
 	if q.Rule != "" {
 		query.Set("rule", q.Rule)
 	}
+	if q.Set != "" {
+		query.Set("set", q.Set)
+	}
+	if q.Shadow {
+		query.Set("shadow", "true")
+	}
 	if q.Part.Count() > 1 {
 		query.Set("part", q.Part.String())
 	}
@@ -281,7 +291,7 @@ func (s *Verdicts) readLine() (found bool, err error) {
 	}
 	v.SetReasonCode(line.Reason)
 	v.Expiry = line.Expiry
-	v.Labels = verdict.LabelsOf(line.Labels)
+	v.Labels, v.Annotations, v.Set, v.Shadow = verdict.LabelsOf(line.Labels), verdict.LabelsOf(line.Annotations), line.Set, line.Shadow
 	v.RulesVersion, v.UnixMilli = line.RulesVersion, 0
 	if line.Time != "" {
 		at, err := time.Parse(time.RFC3339, line.Time)

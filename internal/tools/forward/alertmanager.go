@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -21,24 +22,27 @@ const (
 type alertmanager struct {
 	endpoint
 	alertFor time.Duration
+	page     string
 	firing   firingAlerts
 }
 
 // NewAlertmanager raises one alert for each verdict, firing for alertFor. Its
 // labels depend on the verdict alone, so Alertmanager merges a repeat with the first.
-func NewAlertmanager(address, authorization string, alertFor time.Duration) (Receiver, error) {
+// page is the address of a node's page, to which each alert links.
+func NewAlertmanager(address, authorization, page string, alertFor time.Duration) (Receiver, error) {
 	if alertFor <= 0 {
 		return nil, errors.New("an alert must fire for longer than 0s")
 	}
 	e, err := newEndpoint(strings.TrimSuffix(strings.TrimSuffix(address, "/"), alertsPath)+alertsPath, authorization)
-	return &alertmanager{endpoint: e, alertFor: alertFor}, err
+	return &alertmanager{endpoint: e, alertFor: alertFor, page: strings.TrimSuffix(page, "/")}, err
 }
 
 func (*alertmanager) BatchSize() int { return alertBatch }
 
 type alert struct {
-	Labels      map[string]string `json:"labels"`
-	Annotations map[string]string `json:"annotations"`
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	GeneratorURL string            `json:"generatorURL,omitempty"`
 	// Given only an end, Alertmanager takes that as the start too.
 	StartsAt time.Time `json:"startsAt"`
 	EndsAt   time.Time `json:"endsAt"`
@@ -50,22 +54,28 @@ var alertKinds = [...]struct{ name, severity string }{
 	verdict.Inconclusive: {"RoveInconclusive", "warning"},
 }
 
-// alertOf gives an alert the labels of its rule, which may replace the severity.
-func alertOf(v *verdict.Verdict, start, end time.Time) alert {
+// alertOf gives an alert the labels and annotations of its verdict, which may replace the severity, summary and description.
+func (a *alertmanager) alertOf(v *verdict.Verdict, start, end time.Time) alert {
 	kind := alertKinds[v.Outcome]
 	labels := map[string]string{"severity": kind.severity}
 	maps.Copy(labels, v.Labels.Map())
 	maps.Copy(labels, map[string]string{
 		"alertname": kind.name, "verdict_id": v.ID(), "entity": v.Entity, "key": v.Key, "rule": v.Rule, "reason": v.ReasonCode(),
 	})
-	return alert{
-		Labels: labels,
-		Annotations: map[string]string{
-			"summary":     fmt.Sprintf("%s %s: rule %s is %s", v.Entity, v.Key, v.Rule, v.Outcome),
-			"description": v.Message,
-		},
-		StartsAt: start, EndsAt: end,
+	annotations := map[string]string{
+		"summary":     fmt.Sprintf("%s %s: rule %s is %s", v.Entity, v.Key, v.Rule, v.Outcome),
+		"description": v.Message,
+		"explanation": a.explanationOf(v),
 	}
+	if maps.Copy(annotations, v.Annotations.Map()); annotations["description"] != v.Message {
+		annotations["message"] = v.Message
+	}
+	return alert{Labels: labels, Annotations: annotations, GeneratorURL: annotations["explanation"], StartsAt: start, EndsAt: end}
+}
+
+// explanationOf is the address at which the page explains a verdict.
+func (a *alertmanager) explanationOf(v *verdict.Verdict) string {
+	return a.page + "/#" + url.Values{"entity": {v.Entity}, "key": {v.Key}, "at": {v.ID()}}.Encode()
 }
 
 func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) error {
@@ -73,7 +83,7 @@ func (a *alertmanager) Deliver(ctx context.Context, verdicts []verdict.Verdict) 
 	end := now.Add(a.alertFor)
 	alerts := make([]alert, len(verdicts))
 	for i := range verdicts {
-		alerts[i] = alertOf(&verdicts[i], now, end)
+		alerts[i] = a.alertOf(&verdicts[i], now, end)
 	}
 	return a.raise(ctx, alerts...)
 }

@@ -60,7 +60,7 @@ func TestRestartedAlertmanagerGetsTheFiringAlertsAgain(t *testing.T) {
 		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(map[bool]string{false: first, true: second}[restarted.Load()], "http://")
 	}})
 	defer front.Close()
-	receiver, err := NewAlertmanager(front.URL, "", time.Hour)
+	receiver, err := NewAlertmanager(front.URL, "", "https://rove.example/", time.Hour)
 	must(t, err)
 	const count = 150
 	c := configFor(t, count, receiver)
@@ -83,14 +83,14 @@ func TestRestartedAlertmanagerGetsTheFiringAlertsAgain(t *testing.T) {
 func TestAlertsOutlastARestartOfBothPrograms(t *testing.T) {
 	const count = 150
 	first, second := startAlertmanager(t), startAlertmanager(t)
-	receiver, err := NewAlertmanager(first, "", time.Hour)
+	receiver, err := NewAlertmanager(first, "", "https://rove.example/", time.Hour)
 	must(t, err)
 	c := configFor(t, count, receiver)
 	runUntil(t, c, "all are delivered", func() bool { return storedCursor(c) == count })
 	must(t, receiver.Notify(t.Context(), Notice{ID: "1"}))
 	must(t, writeSynced(c.CursorFile+".firing", os.O_APPEND, []byte("\n{\"labels\":{\"cut sh")))
 
-	c.Receiver, err = NewAlertmanager(second, "", time.Hour)
+	c.Receiver, err = NewAlertmanager(second, "", "https://rove.example/", time.Hour)
 	must(t, err)
 	runUntil(t, c, "the second process has every alert and the notice", func() bool { return len(activeAlerts(t, second)) == count+1 })
 }
@@ -119,7 +119,7 @@ func TestRemindersLeaveOutEndedAlertsAndAreBounded(t *testing.T) {
 
 func TestAlertmanagerShowsEachVerdictOnce(t *testing.T) {
 	url := startAlertmanager(t)
-	receiver, err := NewAlertmanager(url, "", time.Hour)
+	receiver, err := NewAlertmanager(url, "", "https://rove.example/", time.Hour)
 	must(t, err)
 	const count = 150
 	for range 2 { // each run has its own cursor file, so the second repeats everything

@@ -83,7 +83,7 @@ func (f *fleet) Ask(_ context.Context, node cluster.NodeID, _ string, key []byte
 	}
 	stats := schema.Stats{
 		EventsAcked: f.counted(20 + int(node)*37%130), Hops: f.counted(fleetNodes), HopsFrom: map[string]uint64{},
-		Verdicts: []schema.RuleCounts{{Entity: "parcel", Rule: kestrel.ReleaseOrder, Counts: schema.Counts{Satisfied: 1000, Violated: f.counted(12)}}},
+		VerdictsPublished: 1000 + f.counted(12),
 	}
 	for i, peer := range f.standing.View.Nodes {
 		if stats.HopsFrom[peer.Name] = 1; peer.Working() {

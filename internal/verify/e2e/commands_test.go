@@ -52,7 +52,7 @@ func TestFromRulesToAVerdict(t *testing.T) {
 
 	const orders = "entity: order\nrules: []\n"
 	u.contains(u.run(2, orders, "rules", "put", "-"), `leaves out "parcel"`)
-	u.contains(u.run(0, orders, "rules", "put", "-", "--remove-entities"), `{"version":2}`, "it has no rules")
+	u.contains(u.run(0, orders, "rules", "put", "-", "--remove-entities"), `{"version":2,`, "it has no rules")
 }
 
 func TestEmitNamesTheBadLineOfALongFile(t *testing.T) {

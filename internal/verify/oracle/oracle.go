@@ -56,33 +56,21 @@ func (r *Rules) Evaluate(events []event.Event) ([]verdict.Verdict, error) {
 // or a conflict goes first, then a match that doubt may hide, then an unknown in a never rule, then a gap.
 func judge(rules []*rule, h *history) []verdict.Verdict {
 	var out []verdict.Verdict
-	give := func(rule string, trigger event.ID, o verdict.Outcome, why verdict.Reason) {
-		out = append(out, verdict.Verdict{Instance: verdict.Instance{Rule: rule, Trigger: trigger}, Outcome: o, Reason: why})
-	}
-	causes := h.causes
-	if slices.ContainsFunc(rules, func(r *rule) bool { return r.mayMissMatch(h) }) {
-		causes = append(causes, verdict.MissingEvent)
-	}
+	var hidden, unknowns []verdict.Reason
 	for _, r := range rules {
-		if r.kind != never {
-			for _, n := range h.nodes {
-				if guard := r.when.matches(n, nil); guard != no && (!n.ready || n.neededDrop || r.applies(h, n) != no) {
-					outcome, why := r.decide(h, n, guard)
-					give(r.name, n.ID, outcome, why)
-				}
-			}
-			if r.unordered && slices.ContainsFunc(h.nodes, func(n *node) bool { return r.races(h, n) }) {
-				give(r.name, event.ID{}, verdict.Inconclusive, verdict.Unordered)
-			}
+		verdicts, isUnknown := r.judge(h)
+		if r.shadow {
+			out = append(out, r.onTrial(h, verdicts, isUnknown)...)
 			continue
 		}
-		switch r.search(h, nil) {
-		case yes:
-			give(r.name, event.ID{}, verdict.Violated, verdict.Match)
-		case unknown:
-			causes = append(causes, verdict.RuleError)
+		if out = append(out, verdicts...); r.mayMissMatch(h) {
+			hidden = append(hidden, verdict.MissingEvent)
+		}
+		if isUnknown {
+			unknowns = append(unknowns, verdict.RuleError)
 		}
 	}
+	causes := slices.Concat(h.causes, hidden, unknowns)
 	for _, n := range h.nodes {
 		if !n.ready {
 			causes = append(causes, verdict.MissingEvent)
@@ -90,9 +78,46 @@ func judge(rules []*rule, h *history) []verdict.Verdict {
 		}
 	}
 	if len(causes) > 0 {
-		give(verdict.Monitor, event.ID{}, verdict.Inconclusive, causes[0])
+		out = append(out, verdict.Verdict{Instance: verdict.Instance{Rule: verdict.Monitor}, Outcome: verdict.Inconclusive, Reason: causes[0]})
 	}
 	return out
+}
+
+// judge gives a rule's verdicts on one key, and says whether a never rule hangs on an unknown.
+func (r *rule) judge(h *history) (out []verdict.Verdict, isUnknown bool) {
+	if r.kind == never {
+		found := r.search(h, nil)
+		if found == yes {
+			out = append(out, r.verdict(event.ID{}, verdict.Violated, verdict.Match))
+		}
+		return out, found == unknown
+	}
+	for _, n := range h.nodes {
+		if guard := r.when.matches(n, nil); guard != no && (!n.ready || n.neededDrop || r.applies(h, n) != no) {
+			outcome, why := r.decide(h, n, guard)
+			out = append(out, r.verdict(n.ID, outcome, why))
+		}
+	}
+	if r.unordered && slices.ContainsFunc(h.nodes, func(n *node) bool { return r.races(h, n) }) {
+		out = append(out, r.verdict(event.ID{}, verdict.Inconclusive, verdict.Unordered))
+	}
+	return out, false
+}
+
+// onTrial adds what would have marked the key to a shadow rule's verdicts, unless its instance with no trigger has one.
+func (r *rule) onTrial(h *history, out []verdict.Verdict, isUnknown bool) []verdict.Verdict {
+	if !isUnknown && !r.mayMissMatch(h) || slices.ContainsFunc(out, func(v verdict.Verdict) bool { return v.Trigger.Seq == 0 }) {
+		return out
+	}
+	why := verdict.RuleError
+	if slices.ContainsFunc(h.nodes, func(n *node) bool { return n.ready && n.unsure }) {
+		why = verdict.MissingEvent
+	}
+	return append(out, r.verdict(event.ID{}, verdict.Inconclusive, why))
+}
+
+func (r *rule) verdict(trigger event.ID, o verdict.Outcome, why verdict.Reason) verdict.Verdict {
+	return verdict.Verdict{Instance: verdict.Instance{Rule: r.name, Trigger: trigger}, Outcome: o, Reason: why, Shadow: r.shadow}
 }
 
 // races reports whether n is a ready, sure trigger for which the rule is unordered.

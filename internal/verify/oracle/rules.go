@@ -29,6 +29,7 @@ const (
 
 type rule struct {
 	name    string
+	shadow  bool
 	kind    kind
 	when    *term // nil for never
 	pattern *pattern
@@ -48,9 +49,9 @@ type rule struct {
 type ruleText struct {
 	Name, When, Require, Forbid, Expect, Never, Assert, Where, Unordered string
 
-	Given, Until, Order, Since string
-	Window                     windowText
-	Within, Unlinked           any
+	Given, Until, Order, Since, Mode string
+	Window                           windowText
+	Within, Unlinked                 any
 }
 
 // Compile reads a rules file. It refuses what it cannot give a meaning to, but
@@ -82,7 +83,7 @@ func Compile(rulesYAML []byte) (*Rules, error) {
 }
 
 func (t ruleText) compile() (*rule, error) {
-	r := &rule{name: t.Name, anyOrder: t.Order == "any", unlinked: t.Unlinked != nil}
+	r := &rule{name: t.Name, shadow: t.Mode == "shadow", anyOrder: t.Order == "any", unlinked: t.Unlinked != nil}
 	var err error
 	for k, text := range [...]string{require: t.Require, forbid: t.Forbid, expect: t.Expect, never: t.Never} {
 		if text == "" {

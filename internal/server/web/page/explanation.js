@@ -111,8 +111,9 @@ class KeyPanel {
       // A browser would take these two names for steps in the path, however they are escaped.
       if ([entity, key].some((name) => name === "." || name === ".."))
         throw new Error("use rove explain for this name");
+      const query = address().has("shadow") ? "?shadow=true" : "";
       /** @type {Explanation} */
-      const x = await getJSON(`${path}/explanation`, EXPLAIN_TIMEOUT_MS);
+      const x = await getJSON(`${path}/explanation${query}`, EXPLAIN_TIMEOUT_MS);
       if (load !== this.loads) return;
       const text = JSON.stringify(x);
       if (asked || text !== this.shown) keepingFocus(() => showExplanation(x, address().get("at")));
@@ -165,7 +166,7 @@ function showExplanation(x, wanted) {
   fill(part("key-facts"), facts.filter(Boolean).join(" · "));
   const awaited = x.awaited.map((a) => a.text);
   if (awaited.length > 4) awaited.splice(3, Infinity, `It waits for ${count(awaited.length - 3)} more.`);
-  const selected = x.findings.find((f) => instanceName(f) === wanted);
+  const selected = x.findings.find((f) => instanceName(f) === wanted || f.verdict_id === wanted);
   const lacking = wanted && !selected ? [`This key has no finding ${wanted}.`] : [];
   showNotices([...lacking, ...x.gaps, ...(x.hints ?? []), ...awaited]);
   const stops = x.route.slice(-STOPS_SHOWN).map((stop) => stop.node);
@@ -212,6 +213,8 @@ function findingCard(f) {
     "button",
     { class: "finding", "data-name": instanceName(f) },
     html("span", {}, badge(f.outcome), " ", html("b", {}, f.rule), f.rule === "*" && ` ${MARK_MEANING}`),
+    f.shadow && html("span", { class: "quiet" }, "This is a shadow rule, so it raises no alert."),
+    ...Object.entries(f.annotations ?? {}).map(([name, text]) => html("span", { class: "more" }, `${name}: ${text}`)),
     f.definition && html("code", { class: "more" }, f.definition),
     ...f.causes.map((cause) => html("span", { "data-cause": cause.kind }, cause.text)),
     f.message &&

@@ -20,10 +20,11 @@ class Feed {
 
   rule = byID("filter-rule", HTMLSelectElement);
   key = byID("filter-key", HTMLInputElement);
-  outcomes = [...part("filters").querySelectorAll("input")].filter((input) => input.type === "checkbox");
+  shadow = byID("filter-shadow", HTMLInputElement);
+  outcomes = [...part("filters").querySelectorAll("input")].filter((input) => !input.id);
 
   constructor() {
-    for (const input of [...this.outcomes, this.rule, this.key]) input.oninput = () => this.writeFilters();
+    for (const input of [...this.outcomes, this.shadow, this.rule, this.key]) input.oninput = () => this.writeFilters();
     addEventListener("hashchange", () => this.readFilters());
     part("pause").onclick = () => {
       this.paused = !this.paused;
@@ -59,6 +60,7 @@ class Feed {
     const [outcomes, rule] = [(fields.get("outcome") ?? FEED_OUTCOMES).split(","), fields.get("rule")];
     for (const box of this.outcomes) box.checked = outcomes.includes(box.value);
     this.rule.value = rule ? this.offerRule(fields.get("of") ?? "", rule) : "";
+    this.shadow.checked = fields.has("shadow");
     this.key.value = fields.get("contains") ?? "";
     if (this.filters() !== before) this.refilter();
   }
@@ -73,6 +75,7 @@ class Feed {
       outcome: outcome === FEED_OUTCOMES ? undefined : outcome,
       of: entity || undefined,
       rule: rule || undefined,
+      shadow: this.shadow.checked ? "true" : undefined,
       contains: this.key.value || undefined,
     });
     this.refilter();
@@ -82,7 +85,8 @@ class Feed {
     /** @type {[string, string]} */
     const [entity, rule] = JSON.parse(this.rule.value || '["",""]');
     const outcome = this.outcomes.flatMap((box) => (box.checked ? [box.value] : [])).join();
-    return { entity, rule, outcome, limit: String(this.key.value ? FEED_SEARCHED : FEED_ROWS) };
+    const limit = String(this.key.value ? FEED_SEARCHED : FEED_ROWS);
+    return { entity, rule, outcome, limit, ...(this.shadow.checked && { shadow: "true" }) };
   }
 
   refilter() {
@@ -169,7 +173,7 @@ function verdictRow(v) {
     ),
     html("td", {}, badge(v.outcome)),
     html("td", { class: "name" }, html("span", { class: "quiet" }, `${shorten(v.entity, 40)} `), link),
-    html("td", { class: "name", title: v.rule === "*" ? MARK_MEANING : "" }, v.rule),
+    html("td", { class: "name", title: v.rule === "*" ? MARK_MEANING : "" }, v.rule, v.shadow && " (shadow)"),
     html("td", { class: "quiet", title: visible(v.message) }, v.message),
   );
 }

@@ -17,8 +17,6 @@ class Meter {
     if (seconds === 0) return this.rates;
     /** A counter that falls belongs to a node that has restarted. */
     const rate = (now = 0, before = 0) => Math.max(0, now - before) / seconds;
-    /** @param {Stats} stats */
-    const verdicts = (stats) => sum(stats.verdicts, (c) => c.satisfied + c.violated + c.inconclusive);
     /** @type {Map<string, Rates>} */
     const rates = new Map();
     for (const { id, stats } of reading.nodes) {
@@ -30,7 +28,7 @@ class Meter {
       rates.set(id, {
         events: rate(stats.events_acked, before.events_acked),
         hops: rate(stats.hops, before.hops),
-        verdicts: rate(verdicts(stats), verdicts(before)),
+        verdicts: rate(stats.verdicts_published, before.verdicts_published),
         hopsFrom: hopsFrom.filter(([, hops]) => hops > 0),
       });
     }
@@ -146,6 +144,8 @@ function ruleRow(r) {
     `${r.rule} `,
     r.rule === "*" && html("small", { class: "quiet" }, MARK_MEANING),
     r.rule !== "*" && !r.kind && html("small", { class: "quiet" }, "an earlier rule"),
+    !!r.set && r.set !== "default" && html("small", { class: "quiet" }, `set ${r.set}`),
+    r.shadow && html("small", { class: "quiet" }, "shadow"),
     r.withdrawn && html("small", { class: "quiet" }, "withdrawn"),
     r.seen === false && html("span", { class: "badge inconclusive" }, "trigger never seen"),
     !!r.unseen_types?.length &&

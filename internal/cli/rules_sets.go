@@ -1,0 +1,283 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/ruletest"
+)
+
+// SetConnection is the flags of a command about one rule set.
+type SetConnection struct {
+	Set string `default:"default" placeholder:"NAME" help:"The rule set, if it is not the one named default."`
+	Connection
+}
+
+// Reach first checks the set's name.
+func (c *SetConnection) Reach(ctx context.Context) (*apiclient.Client, error) {
+	if err := rulebook.CheckName(c.Set); err != nil {
+		return nil, err
+	}
+	return c.Connection.Reach(ctx)
+}
+
+// SetChange is the flags of a command that changes a set.
+type SetChange struct {
+	IfVersion      *uint64 `placeholder:"N" help:"Change nothing unless the set is at this version, or with 0, does not exist."`
+	RemoveEntities bool    `help:"Go ahead although an entity would be left with no set, so that its events are refused."`
+	SetConnection
+}
+
+// store replaces the set, or deletes it if text is nil, and prints what that changed.
+func (c *SetChange) store(ctx context.Context, out *Output, client *apiclient.Client, text []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
+	defer cancel()
+	put := apiclient.Put{Set: c.Set, Text: text, IfVersion: c.IfVersion}
+	if !c.RemoveEntities {
+		if err := keepsEntities(ctx, client, put); err != nil {
+			return err
+		}
+	}
+	done, err := client.PutRuleSet(ctx, put)
+	if err != nil {
+		return err
+	}
+	if !out.Terminal {
+		return out.JSON(done)
+	}
+	printChanges(out, &done)
+	out.Printf("New monitors now get these rules, as version %d.\n", cmp.Or(done.SetVersion, done.Version))
+	return nil
+}
+
+// keepsEntities fails if a put would leave an entity with no set.
+func keepsEntities(ctx context.Context, client *apiclient.Client, put apiclient.Put) error {
+	put.DryRun = true
+	planned, err := client.PutRuleSet(ctx, put)
+	if err != nil || len(planned.EntitiesRemoved) == 0 {
+		return err
+	}
+	for i, name := range planned.EntitiesRemoved {
+		planned.EntitiesRemoved[i] = strconv.Quote(name)
+	}
+	return fmt.Errorf("this replaces the whole set %q, and leaves out %s, whose events would then be refused\n"+
+		"put other rules in a set of their own with --set NAME, or pass --remove-entities", put.Set, strings.Join(planned.EntitiesRemoved, ", "))
+}
+
+func printChanges(out *Output, put *schema.RulesPut) {
+	for i, list := range [][]schema.RuleChange{put.Added, put.Changed, put.Removed} {
+		for _, c := range list {
+			out.Printf("%s %s\n", [...]string{"added", "changed", "removed"}[i], Text(strings.TrimSuffix(c.Entity+"/"+c.Rule, "/")))
+			if c.Before != "" {
+				out.Printf("  - %s\n", Text(c.Before))
+			}
+			if c.After != "" {
+				out.Printf("  + %s\n", Text(c.After))
+			}
+		}
+	}
+	if !changesRules(put) {
+		out.Printf("No rule changes.\n")
+	}
+}
+
+func changesRules(put *schema.RulesPut) bool {
+	return len(put.Added)+len(put.Changed)+len(put.Removed) > 0
+}
+
+// RulesGetCmd is `rove rules get`.
+type RulesGetCmd struct {
+	Version uint64 `arg:"" optional:"" help:"A version from the set's history, in place of the newest."`
+	SetConnection
+}
+
+// Run prints the file, byte for byte if piped.
+func (c *RulesGetCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := client.RuleSet(ctx, c.Set, c.Version)
+	if err == nil && isTerminal(out.Stdout) {
+		out.Printf("%s", strings.ReplaceAll(string(text), "\r\n", "\n"))
+	} else if err == nil {
+		_, err = out.Stdout.Write(text)
+	}
+	return err
+}
+
+// RulesPutCmd is `rove rules put`.
+type RulesPutCmd struct {
+	File string `arg:"" help:"All rules of the set, or - for standard input."`
+	SetChange
+}
+
+// Run stores the file.
+func (c *RulesPutCmd) Run(ctx context.Context, out *Output) error {
+	text, set, err := readRules(out, c.File)
+	if err != nil {
+		return err
+	}
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.store(ctx, out, client, text); err != nil {
+		return err
+	}
+	for _, w := range ruletest.Lint(set) {
+		out.Notef("warning: %s", w)
+	}
+	return nil
+}
+
+// RulesDiffCmd is `rove rules diff`.
+type RulesDiffCmd struct {
+	File string `arg:"" help:"All rules of the set, or - for standard input."`
+	SetConnection
+}
+
+// Help explains the exit codes.
+func (*RulesDiffCmd) Help() string {
+	return "The exit code is 0 if no rule would change, 1 if some would, and 2 if the put would be refused."
+}
+
+// Run prints what a put would change.
+func (c *RulesDiffCmd) Run(ctx context.Context, out *Output) error {
+	text, _, err := readRules(out, c.File)
+	if err != nil {
+		return err
+	}
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
+	defer cancel()
+	planned, err := client.PutRuleSet(ctx, apiclient.Put{Set: c.Set, Text: text, DryRun: true})
+	if err != nil {
+		return err
+	}
+	if out.Terminal {
+		printChanges(out, &planned)
+	} else {
+		err = out.JSON(planned)
+	}
+	if err != nil || !changesRules(&planned) {
+		return err
+	}
+	out.Notef("To make just these changes, put the file with --if-version %d.", planned.SetVersion)
+	return ExitError{Code: ExitFound}
+}
+
+// RulesDeleteCmd is `rove rules delete`.
+type RulesDeleteCmd struct{ SetChange }
+
+// Run deletes the set.
+func (c *RulesDeleteCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	return c.store(ctx, out, client, nil)
+}
+
+// RulesRollbackCmd is `rove rules rollback`.
+type RulesRollbackCmd struct {
+	Version uint64 `arg:"" optional:"" help:"A version from the set's history. The default is the last one with another file."`
+	SetChange
+}
+
+// Run puts an earlier file again, unless the set changes meanwhile.
+func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	history, err := client.RuleSetHistory(ctx, c.Set)
+	if err != nil {
+		return err
+	}
+	var present []byte
+	var at uint64
+	if !history.Deleted {
+		at = history.Revisions[0].Version
+		if present, err = client.RuleSet(ctx, c.Set, 0); err != nil {
+			return err
+		}
+	}
+	if c.IfVersion = cmp.Or(c.IfVersion, &at); c.Version != 0 {
+		history.Revisions, present = []schema.Revision{{Version: c.Version}}, nil
+	}
+	for _, earlier := range history.Revisions {
+		switch text, err := client.RuleSet(ctx, c.Set, earlier.Version); {
+		case c.Version == 0 && apiclient.StatusOf(err) == http.StatusNotFound: // a deletion
+		case err != nil:
+			return err
+		case !bytes.Equal(text, present):
+			return c.store(ctx, out, client, text)
+		}
+	}
+	return fmt.Errorf("the history of the set %q has no other file", c.Set)
+}
+
+// RulesHistoryCmd is `rove rules history`.
+type RulesHistoryCmd struct{ SetConnection }
+
+// Run lists the set's puts, the newest first.
+func (c *RulesHistoryCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	history, err := client.RuleSetHistory(ctx, c.Set)
+	if err != nil || !out.Terminal {
+		return cmp.Or(err, jsonLines(out, history.Revisions))
+	}
+	table := out.Table("VERSION", "TIME", "ADDED", "CHANGED", "REMOVED", "EXISTING KEYS")
+	for _, r := range history.Revisions {
+		if r.Time.IsZero() {
+			table.Row(append([]any{r.Version}, slices.Repeat([]any{"-"}, 5)...)...)
+		} else {
+			table.Row(r.Version, localTime(r.Time), r.Added, r.Changed, r.Removed, r.ExistingKeys)
+		}
+	}
+	return table.Flush()
+}
+
+// RulesSetsCmd is `rove rules sets`.
+type RulesSetsCmd struct{ Connection }
+
+// Run lists the sets.
+func (c *RulesSetsCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	all, err := client.RuleSets(ctx)
+	if err != nil || !out.Terminal {
+		return cmp.Or(err, jsonLines(out, all.Sets))
+	}
+	table := out.Table("SET", "VERSION", "TIME", "ENTITIES")
+	for _, s := range all.Sets {
+		table.Row(s.Name, s.Latest.Version, localTime(s.Latest.Time), strings.Join(s.Entities, ", "))
+	}
+	return table.Flush()
+}
+
+func localTime(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.Local().Format(time.DateTime)
+}

@@ -1,0 +1,158 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// The live rules of one set are a share of their entity, and so are its shadow rules. Each share has the room on a key
+// that it would have alone. See journal/rule-sets.md.
+
+const (
+	// A key's memory grows with the square of its facts. So if more shares than these fill their room on one key, those that ask the most get less.
+	fullLiveShares, fullShadowShares = 2, 1
+	// sharedRoom multiplies the limits of a key that has several shares.
+	sharedRoom = 4
+)
+
+func roomOf(r *rules.Entity) int {
+	if len(r.Shares) > 1 {
+		return sharedRoom
+	}
+	return 1
+}
+
+// claim is the old facts that a part of a share would keep, the newest first. It gets the first granted.
+type claim struct {
+	share, granted int
+	facts          []int
+}
+
+func grantedTo(claims []*claim) int {
+	var all set
+	for _, c := range claims {
+		for _, f := range c.facts[:c.granted] {
+			all.add(f)
+		}
+	}
+	return all.count()
+}
+
+// ration grants each share so many different facts at most.
+func (m *Monitor) ration(claims []claim, each int) {
+	byShare := make([][]*claim, len(m.rules.Shares))
+	for i, c := range claims {
+		byShare[c.share] = append(byShare[c.share], &claims[i])
+	}
+	var live, shadow [][]*claim
+	for i, share := range m.rules.Shares {
+		if share.Shadow {
+			shadow = append(shadow, byShare[i])
+		} else {
+			live = append(live, byShare[i])
+		}
+	}
+	rationAmong(live, each, fullLiveShares*each)
+	rationAmong(shadow, each, fullShadowShares*each)
+}
+
+func rationAmong(shares [][]*claim, each, all int) {
+	shrink(slices.Concat(shares...), each, all, func(room int) {
+		for _, claims := range shares {
+			shrink(claims, room, room, func(most int) {
+				for _, c := range claims {
+					c.granted = min(most, len(c.facts))
+				}
+			})
+		}
+	})
+}
+
+// shrink calls grant with ever less, until the claims fit a room.
+func shrink(claims []*claim, most, room int, grant func(most int)) {
+	for grant(most); grantedTo(claims) > room; grant(most) {
+		most = most * 3 / 4
+	}
+}
+
+// flagsOf returns those that hold for a rule: the monitor's, and its own.
+func (m *Monitor) flagsOf(rule *rules.Rule) flags {
+	if rule.Index < len(m.ruleFlags) {
+		return m.flags | m.ruleFlags[rule.Index]
+	}
+	return m.flags
+}
+
+// throttle raises a flag that makes searches shorter, for the rules of one share.
+func (m *Monitor) throttle(cause *rules.Rule, f flags) {
+	if len(m.rules.Shares) == 1 {
+		m.raise(f)
+	}
+	if m.flagsOf(cause)&f != 0 {
+		return
+	}
+	for _, rule := range m.rules.Rules {
+		if rule.Share == cause.Share {
+			m.commit(m.appendRuleFlags(rule.Index, f))
+		}
+	}
+}
+
+func (m *Monitor) appendRuleFlags(rule int, f flags) []byte {
+	return codec.Uint(codec.Uint(m.begin(tagRuleFlags), rule), f)
+}
+
+func (m *Monitor) decodeRuleFlags(r *codec.Reader) {
+	if rule := index(r, len(m.rules.Rules)); rule != none {
+		if m.ruleFlags == nil {
+			m.ruleFlags = make([]flags, len(m.rules.Rules))
+		}
+		m.ruleFlags[rule] |= flags(r.Below(int(allFlags) + 1))
+	}
+}
+
+func (m *Monitor) compactRuleFlags() {
+	for rule, f := range m.ruleFlags {
+		if f != 0 {
+			m.log = m.appendRuleFlags(rule, f)
+		}
+	}
+}
+
+// markFor says that a rule may miss something. A shadow rule marks no key: it says so in its own instance with no trigger, if it has one.
+func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message string) {
+	switch {
+	case !rule.Shadow:
+		m.mark(reason, message)
+	case (rule.Kind == rules.Never || rule.Unordered) && !m.isMarkedFor(rule):
+		m.out.say(message)
+		m.give(rule, event.ID{}, verdict.Inconclusive, reason)
+		m.decide(rule)
+	}
+}
+
+// isMarkedFor reports whether markFor would say nothing new.
+func (m *Monitor) isMarkedFor(rule *rules.Rule) bool {
+	return m.flags&marked != 0 && !rule.Shadow || m.instances.decided.has(rule.Index)
+}
+
+// doubt has markFor called for a rule, unless its instance with no trigger is decided soon.
+func (m *Monitor) doubt(rule *rules.Rule) {
+	if c := &m.current; !m.isMarkedFor(rule) && m.instances.doubt(rule) == none {
+		doubt := instance{rule: int32(rule.Index), fact: none, deadline: later(c.now, min(c.timeout, doubtGrace))}
+		m.commit(m.appendInstances([]instance{doubt}, time.Time{}))
+	}
+}
+
+func (m *Monitor) expireDoubt(rule *rules.Rule) {
+	if rule.Shadow && m.history.unsure {
+		m.markFor(rule, verdict.MissingEvent, "an event"+MayHaveMorePast+", so a match may go unseen")
+	} else {
+		m.markFor(rule, verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
+	}
+}

@@ -1,0 +1,139 @@
+package monitor
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/oracle"
+)
+
+const onTrial = "; mode: shadow"
+
+// ruleSet has rules that are named after it.
+func ruleSet(name string, specs ...string) rulebook.Set {
+	text := bytes.Replace(document(specs...), []byte("ends: [end]\n"), nil, 1)
+	return rulebook.Set{Name: name, Text: bytes.ReplaceAll(text, []byte("name: r"), []byte("name: "+name))}
+}
+
+func compileSets(t *testing.T, sets ...rulebook.Set) *rules.Entity {
+	t.Helper()
+	all, err := rules.Load(rulebook.Book(sets).Encode())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return all.Entity("thing")
+}
+
+func TestShadowVerdictsEqualBruteForce(t *testing.T) {
+	t.Parallel()
+	spared := map[verdict.Reason]int{}
+	for seed := range *seeds {
+		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 21)), values: 3}
+		specs := []string{g.anyRule(3) + onTrial, g.anyRule(3) + g.oneOf("", onTrial)}
+		history := g.history(1+g.IntN(14), seed%4 == 0)
+		if seed%4 == 1 {
+			e := &history[g.IntN(len(history))]
+			e.Unsure = true
+			*e = sealed(*e)
+		}
+		for range 2 {
+			truth, err := oracle.Evaluate(document(specs...), history)
+			if err != nil {
+				t.Fatal(err)
+			}
+			verdicts := g.tour(t, compile(t, specs...), history)
+			for _, shadow := range []bool{false, true} {
+				other := func(v verdict.Verdict) bool { return v.Shadow != shadow }
+				got, want := outcomes(slices.DeleteFunc(slices.Clone(verdicts), other)), outcomes(slices.DeleteFunc(slices.Clone(truth), other))
+				if !slices.Equal(got, want) {
+					t.Fatalf("seed %d\n%s%sgot  %q\nwant %q", seed, document(specs...), linesOf(history), got, want)
+				}
+			}
+			for _, v := range verdicts {
+				if v.Shadow && v.Trigger.Seq == 0 {
+					spared[v.Reason]++
+				}
+			}
+			g.Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
+		}
+	}
+	if spared[verdict.RuleError] == 0 || spared[verdict.MissingEvent] == 0 {
+		t.Errorf("that tests too little: %v", spared)
+	}
+}
+
+// shownOf returns the verdicts that keep picks, and what others would learn of the monitor after each event.
+func shownOf(t *testing.T, r *rules.Entity, cuts CutSizes, history []event.Event, keep func(verdict.Verdict) bool) (shown []string, summaries []Summary) {
+	m := load(t, r, nil)
+	m.CutAt(cuts)
+	drain := func() {
+		shown = append(shown, outcomes(slices.DeleteFunc(m.Verdicts(), func(v verdict.Verdict) bool { return !keep(v) }))...)
+		s := m.Summary()
+		s.Deadline, s.Open = 0, false
+		summaries = append(summaries, s)
+	}
+	for i := range history {
+		m.Fold(&history[i], 0, timeout)
+		drain()
+	}
+	m.Expire(Forever)
+	drain()
+	return shown, summaries
+}
+
+// hoarders keep every event of a type, and an open instance for each.
+func hoarders(typ, mode string) []string {
+	return []string{fmt.Sprintf("when: t as t; require: %s as x; where: x.n == t.n%s", typ, mode), fmt.Sprintf("when: %s; expect: t; within: 1h%s", typ, mode)}
+}
+
+func TestASetHasItsRoomWhateverOthersAsk(t *testing.T) {
+	t.Parallel()
+	cuts, types := CutSizes{Recent: 10, Idle: 5, Facts: 30, Open: 30}, []string{"b", "c", "d", "e"}
+	var history []event.Event
+	for n := range 30 {
+		history = append(history, newEvent("s", len(history)+1, "a", fmt.Sprintf(`{"n":%d}`, n)))
+	}
+	for n := range 400 {
+		history = append(history, newEvent("s", len(history)+1, types[n%4], fmt.Sprintf(`{"n":%d}`, n)))
+	}
+	history = append(history, newEvent("s", len(history)+1, "t", `{"n":0}`))
+	ours, isOurs := ruleSet("ours", hoarders("a", "")...), func(v verdict.Verdict) bool { return v.Set == "ours" }
+	trials := []rulebook.Set{ours, ruleSet("c", hoarders("c", onTrial)...), ruleSet("d", hoarders("d", onTrial)...)}
+
+	alone, status := shownOf(t, compileSets(t, ours), cuts, history, isOurs)
+	if !slices.Contains(alone, "ours0 s:431 satisfied") || !slices.Contains(alone, "ours1 s:1 satisfied") {
+		t.Fatalf("alone it gives %q", alone)
+	}
+	beside, statusBeside := shownOf(t, compileSets(t, trials...), cuts, history, func(v verdict.Verdict) bool { return !v.Shadow })
+	if !slices.Equal(beside, alone) || !slices.Equal(statusBeside, status) {
+		t.Errorf("beside shadow rules it gives %q, or has another status", beside)
+	}
+	if beside, _ = shownOf(t, compileSets(t, append(trials, ruleSet("b", hoarders("b", "")...))...), cuts, history, isOurs); !slices.Equal(beside, alone) {
+		t.Errorf("beside another set it gives %q", beside)
+	}
+	together, _ := shownOf(t, compileSets(t, ruleSet("ours", append(hoarders("a", ""), hoarders("b", "")...)...)), cuts, history, isOurs)
+	if !slices.Contains(together, "ours0 s:431 limit") || !slices.Contains(together, "ours1 s:1 limit") {
+		t.Errorf("the same rules in one set were not short of room: %q", together)
+	}
+}
+
+func TestALongSearchShortensThoseOfNoOtherShare(t *testing.T) {
+	r := compile(t, "never: a -> b"+onTrial, "never: a -> c", "never: b -> c"+onTrial)
+	m := load(t, r, nil)
+	m.overran(r.Rules[0])
+	wantVerdicts(t, m, "r0 limit")
+	m.compact()
+	m = load(t, r, stateOf(m))
+	for _, rule := range r.Rules {
+		if throttled := m.flagsOf(rule)&overrun != 0; throttled != rule.Shadow {
+			t.Errorf("%s is throttled: %t", rule.Name, throttled)
+		}
+	}
+}

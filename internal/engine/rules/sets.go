@@ -1,0 +1,145 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Several rule sets may have rules for one entity. A key still has one monitor, which runs under all of them.
+
+// Share is the rules that have one room on a key.
+type Share struct {
+	Set    string
+	Shadow bool
+}
+
+// shareOf returns the place of a rule's share, which it adds if need be.
+func (e *Entity) shareOf(r *Rule) int {
+	share := Share{r.Set, r.Shadow}
+	if !slices.Contains(e.Shares, share) {
+		e.Shares = append(e.Shares, share)
+	}
+	return slices.Index(e.Shares, share)
+}
+
+// join makes one entity, which is not linked yet, of its documents in different sets.
+func join(documents []*Entity) *Entity {
+	e := &Entity{Name: documents[0].Name}
+	for _, d := range documents {
+		if d.Owner != "" {
+			e.Settings = d.Settings
+		}
+		e.Rules, e.Sets = append(e.Rules, d.Rules...), append(e.Sets, d.Sets...)
+	}
+	return e
+}
+
+// Rule returns the named rule, or nil. e may be nil.
+func (e *Entity) Rule(name string) *Rule {
+	if e == nil {
+		return nil
+	}
+	return e.ruleByName[name]
+}
+
+// PutAs returns the version in which a rule set was put, or 0 for a plain file.
+func (s *Set) PutAs(set string) uint64 { return s.putAs[set] }
+
+// Clashes lists why a parsed file cannot become the named set among the rules in force, which may be nil.
+func (s *Set) Clashes(name string, inForce *Set) (mistakes Errors) {
+	for _, e := range s.Entities() {
+		old := inForce.Entity(e.Name)
+		if old == nil {
+			continue
+		}
+		if e.Owner != "" && old.Owner != "" && old.Owner != name {
+			mistakes = append(mistakes, Error{
+				Line: e.settingsAt.line, Column: e.settingsAt.column,
+				Message: fmt.Sprintf("the set %q gives the ends, starts, retention and labels of %.80q", old.Owner, e.Name),
+				Hint:    `only one set can: leave just "entity" and "rules" here`,
+			})
+		}
+		for _, rule := range e.Rules {
+			if other := old.Rule(rule.Name); other != nil && other.Set != name && len(mistakes) < maxMistakes {
+				mistakes = append(mistakes, Error{
+					Line: rule.Line, Column: 1, Rule: rule.Name,
+					Message: fmt.Sprintf("the set %q has a rule of this name for %.80q", other.Set, e.Name),
+					Hint:    "choose another name, or first remove the rule from that set",
+				})
+			}
+		}
+	}
+	return mistakes
+}
+
+// Change is a difference in one rule, or in an entity's own fields if Rule is empty.
+// Before is empty for what is added, and After for what is removed.
+type Change struct{ Entity, Rule, Before, After string }
+
+// Changes lists what a parsed file changes if it becomes the named set. Either may be nil.
+func (s *Set) Changes(name string, inForce *Set) (changes []Change) {
+	note := func(entity, rule, before, after string) {
+		if before != after {
+			changes = append(changes, Change{entity, rule, before, after})
+		}
+	}
+	for _, e := range s.Entities() {
+		old := inForce.Entity(e.Name)
+		note(e.Name, "", old.describeIn(name), e.describeIn(e.Sets[0]))
+		for _, rule := range e.Rules {
+			note(e.Name, rule.Name, old.describeRule(rule.Name), e.describeRule(rule.Name))
+		}
+	}
+	for _, old := range inForce.Entities() {
+		e := s.Entity(old.Name)
+		if e == nil {
+			note(old.Name, "", old.describeIn(name), "")
+		}
+		for _, rule := range old.Rules {
+			if rule.Set == name && e.Rule(rule.Name) == nil {
+				note(old.Name, rule.Name, old.describeRule(rule.Name), "")
+			}
+		}
+	}
+	return changes
+}
+
+// describeIn writes what a set says of the entity itself, or nothing if it has no document for it. e may be nil.
+func (e *Entity) describeIn(set string) string {
+	if e == nil || !slices.Contains(e.Sets, set) {
+		return ""
+	}
+	text := "entity"
+	say := func(given bool, more string) {
+		if given && e.Owner == set {
+			text += ", " + more
+		}
+	}
+	say(len(e.Starts) > 0, "starts "+strings.Join(e.Starts, " | "))
+	say(len(e.Ends) > 0, "ends "+strings.Join(e.Ends, " | "))
+	say(e.Retain != 0, "retain "+FormatDuration(e.Retain))
+	say(e.RetainIdle != 0, "retain-idle "+FormatDuration(e.RetainIdle))
+	say(e.Labels != "", "labels "+string(e.Labels))
+	say(e.Annotations != "", "annotations "+string(e.Annotations))
+	return text
+}
+
+// describeRule writes all that there is to a rule, or nothing if there is none.
+func (e *Entity) describeRule(name string) string {
+	r := e.Rule(name)
+	if r == nil {
+		return ""
+	}
+	text := r.meaning
+	say := func(given bool, more string) {
+		if given {
+			text += ", " + more
+		}
+	}
+	say(r.Shadow, "mode shadow")
+	say(r.Labels != "", "labels "+string(r.Labels))
+	say(r.Annotations != "", "annotations "+string(r.Annotations))
+	say(e.Withdrawn(r), "withdrawn")
+	return text
+}

@@ -1,0 +1,125 @@
+// Package rulebook defines what a cluster stores as one version of the rules: the files of all rule sets.
+package rulebook
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/base/codec"
+)
+
+// Default is the set that a put means if it names none.
+const Default = "default"
+
+const (
+	// MaxHistory is how many of a set's latest files are kept.
+	MaxHistory = 20
+	// Every node compiles all sets.
+	maxSets, maxBytes = 1000, 16 << 20
+	// mark begins an encoded book. No YAML does.
+	mark = "\x02"
+)
+
+// ErrFull refuses a book that is past the limits.
+var ErrFull = fmt.Errorf("a cluster takes at most %d rule sets, of %d MiB together", maxSets, maxBytes>>20)
+
+var validName = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]{0,62}$`)
+
+// CheckName refuses what cannot name a set.
+func CheckName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf(`%.70q cannot name a rule set: use up to 63 small letters, digits, "-", "_" and ".", and start with a letter or digit`, name)
+	}
+	return nil
+}
+
+// Book lists the sets by name.
+type Book []Set
+
+// Set is one rule set.
+type Set struct {
+	Name string
+	// Text is the file as it was put, or empty if the set has been deleted.
+	Text []byte
+	// History begins with the put of Text.
+	History []Revision
+}
+
+// Revision is one put of a set.
+type Revision struct {
+	Version   uint64
+	UnixMilli int64 // 0 if a release without sets stored it
+	// Added, Changed and Removed count rules and entities.
+	Added, Changed, Removed int
+	ExistingKeys            bool
+}
+
+// IsEncoded tells what Encode returns from a plain rules file.
+func IsEncoded(stored []byte) bool { return bytes.HasPrefix(stored, []byte(mark)) }
+
+// Decode reads a stored version, which it aliases. A plain file is the default set, with no history.
+func Decode(stored []byte) (Book, error) {
+	if len(stored) == 0 {
+		return nil, nil
+	}
+	if !IsEncoded(stored) {
+		return Book{{Name: Default, Text: stored}}, nil
+	}
+	r := codec.NewReader(stored[len(mark):])
+	book := codec.ReadList(&r, func(r *codec.Reader) Set {
+		return Set{r.Text(), r.Bytes(), codec.ReadList(r, readRevision)}
+	})
+	return book, r.Err()
+}
+
+func readRevision(r *codec.Reader) Revision {
+	return Revision{r.Uint(), int64(r.Uint()), r.Below(maxBytes), r.Below(maxBytes), r.Below(maxBytes), r.Bool()}
+}
+
+// Encode returns what is stored.
+func (b Book) Encode() []byte {
+	return codec.AppendList([]byte(mark), b, func(out []byte, s Set) []byte {
+		return codec.AppendList(codec.Bytes(codec.Bytes(out, s.Name), s.Text), s.History, appendRevision)
+	})
+}
+
+func appendRevision(b []byte, r Revision) []byte {
+	b = codec.Uint(codec.Uint(b, r.Version), uint64(max(r.UnixMilli, 0)))
+	return codec.Bool(codec.Uint(codec.Uint(codec.Uint(b, r.Added), r.Changed), r.Removed), r.ExistingKeys)
+}
+
+// Set returns the named set, which is empty if the book has none.
+func (b Book) Set(name string) Set {
+	if i := slices.IndexFunc(b, func(s Set) bool { return s.Name == name }); i >= 0 {
+		return b[i]
+	}
+	return Set{Name: name}
+}
+
+// Latest is the put that gave the set its text, or zero if it has none.
+func (s Set) Latest() Revision {
+	if len(s.Text) == 0 || len(s.History) == 0 {
+		return Revision{}
+	}
+	return s.History[0]
+}
+
+// With returns a book in which one set has a new text.
+func (b Book) With(name string, text []byte, put Revision) (Book, error) {
+	history := append([]Revision{put}, b.Set(name).History...)
+	// Deleted sets keep their history until their places are needed.
+	next := slices.DeleteFunc(slices.Clone(b), func(s Set) bool { return s.Name == name || len(s.Text) == 0 && len(b) >= maxSets })
+	next = append(next, Set{Name: name, Text: text, History: history[:min(len(history), MaxHistory)]})
+	slices.SortFunc(next, func(a, b Set) int { return strings.Compare(a.Name, b.Name) })
+	size := 0
+	for _, s := range next {
+		size += len(s.Text)
+	}
+	if len(next) > maxSets || size > maxBytes {
+		return nil, ErrFull
+	}
+	return next, nil
+}

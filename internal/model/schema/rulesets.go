@@ -1,0 +1,60 @@
+package schema
+
+import (
+	"strconv"
+	"time"
+)
+
+// ETag is the entity tag of a rule set that was last put as a version. That of version 0 matches only if there is no such set.
+func ETag(version uint64) string { return strconv.Quote(strconv.FormatUint(version, 10)) }
+
+// RulesPut answers a PUT or DELETE of a rule set.
+type RulesPut struct {
+	// Version is the newest of all rules, and SetVersion the one in which this set last changed. A dry run leaves both as they were.
+	Version    uint64       `json:"version"`
+	Set        string       `json:"set"`
+	SetVersion uint64       `json:"set_version"`
+	DryRun     bool         `json:"dry_run,omitempty"`
+	Added      []RuleChange `json:"added"`
+	Changed    []RuleChange `json:"changed"`
+	Removed    []RuleChange `json:"removed"`
+	// EntitiesRemoved lists those that no set has any more, so that their events are refused.
+	EntitiesRemoved []string `json:"entities_removed,omitempty"`
+}
+
+// RuleChange is a difference in one rule, or in an entity's own fields if Rule is empty.
+type RuleChange struct {
+	Entity string `json:"entity"`
+	Rule   string `json:"rule,omitempty"`
+	Before string `json:"before,omitempty"`
+	After  string `json:"after,omitempty"`
+}
+
+// RuleSets answers GET /v1/rule-sets.
+type RuleSets struct {
+	Sets []RuleSet `json:"sets"`
+}
+
+// RuleSet is one set, with its latest put.
+type RuleSet struct {
+	Name     string   `json:"name"`
+	Entities []string `json:"entities"`
+	Latest   Revision `json:"latest"`
+}
+
+// RuleSetHistory answers GET /v1/rule-sets/{set}/history.
+type RuleSetHistory struct {
+	Revisions []Revision `json:"revisions"` // newest first
+	// Deleted says that the newest was a deletion.
+	Deleted bool `json:"deleted,omitempty"`
+}
+
+// Revision is one put of a set. A release without sets recorded only its version.
+type Revision struct {
+	Version      uint64    `json:"version"`
+	Time         time.Time `json:"time,omitzero"`
+	Added        int       `json:"added"`
+	Changed      int       `json:"changed"`
+	Removed      int       `json:"removed"`
+	ExistingKeys bool      `json:"existing_keys,omitempty"`
+}
