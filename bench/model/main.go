@@ -108,6 +108,7 @@ var counts = []struct {
 	{"senders' packets", func(c sim.Counts) uint64 { return c.SenderPackets }},
 	{"frames sent", func(c sim.Counts) uint64 { return c.Frames }},
 	{"frames read", func(c sim.Counts) uint64 { return c.FramesIn }},
+	{"bare ACKs", func(c sim.Counts) uint64 { return c.Acks / 2 }},
 	{"bytes sent", func(c sim.Counts) uint64 { return c.Bytes }},
 	{"syncs", func(c sim.Counts) uint64 { return c.Syncs }},
 	{"iterations", func(c sim.Counts) uint64 { return c.Iterations }},
@@ -138,6 +139,10 @@ func printCounts(f *sim.Figures) {
 		fmt.Printf("| %s | %.2f | %s | %s | %.0f |\n", count.name, f.Loaded.Sum(count.of)/f.Loaded.Sum(events),
 			spread(f.Loaded, "%.0f", rate(f.Loaded)), spread(f.Idle, "%.0f", rate(f.Idle)), rate(f.Loaded)(f.Loaded.Nodes[f.Subscriber]))
 	}
+	fmt.Print("\nFrames an event, by their first message:")
+	for i, cause := range sim.Causes {
+		fmt.Printf(" %s %.3f;", cause, f.Loaded.Sum(func(c sim.Counts) uint64 { return c.ByCause[i] })/f.Loaded.Sum(events))
+	}
 	fmt.Printf("\nHops: %.2f an event, %.1f%% sent ahead. Refused commits: %.4f an event. Simulated time to a verdict: p50 %v, p99 %v.\n",
 		float64(f.Hops)/float64(f.AllEvents), 100*float64(f.GuessedHops)/float64(f.Hops),
 		float64(f.Refolds)/float64(f.AllEvents), f.Latency(0.5), f.Latency(0.99))
@@ -145,7 +150,7 @@ func printCounts(f *sim.Figures) {
 	seconds := f.Loaded.Length.Seconds()
 	fmt.Printf("The busiest host, each second: %.0f events, %.0f peer frames, %.0f acknowledgements and %.0f senders' packets, with %.2f of its core.\n",
 		float64(busiest.Events)/seconds, float64(busiest.Frames+busiest.FramesIn)/seconds, float64(busiest.Acks)/seconds, float64(busiest.SenderPackets)/seconds, busiest.Busy.Seconds()/seconds)
-	fmt.Printf("Nodes with relays: %d. Late relays: %d. Appeals: %d. Takeovers: %d.\n", f.Hubs, f.RelaysReplaced, f.Appeals, f.Takeovers)
+	fmt.Printf("Hubs: %d. Ferries missed: %d. Ferried requests late: %d. Nudges: %d. Appeals: %d. Takeovers: %d.\n", f.Hubs, f.Missed, f.Late, f.Nudges, f.Appeals, f.Takeovers)
 	if f.Failover.Nodes != nil {
 		fmt.Printf("After the kill: longest wait %v, fully copied in %v, control bytes a node %s.\n", f.LongestWait.Round(time.Millisecond),
 			f.WholeAfter, spread(f.Failover, "%.0f", func(c sim.Counts) float64 { return float64(controlBytes(c)) }))

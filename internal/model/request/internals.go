@@ -41,7 +41,10 @@ type Internals struct {
 	FramesSent, FramesReceived uint64
 	Forwarded                  uint64 // frames that it passed on for other nodes
 	Detours                    uint64 // peers that it reaches only through a third node
-	Relays, RelaysReplaced     uint64 // that carry its frames, and that it left for being late
+	Hubs                       uint64 // 1 if it is one
+	Ferried, FerriesMissed     uint64 // crates of its own, and frames that came after it had left as their carrier
+	EventsFerried              uint64 // among those acknowledged
+	FerriedLate, Nudges        uint64 // requests that it repeated direct for being late, and that it asked others to
 }
 
 // Lag is how far behind one node is with this one's entries. It may be this node, for its own disk.

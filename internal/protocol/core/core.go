@@ -193,7 +193,7 @@ func (c *Core) Tick() {
 			c.router.Missed(node)
 		}
 		c.router.SetLeader(c.control.Leader())
-		c.router.Tick()
+		c.router.Tick(c.lanesPace())
 		c.shareLeeways()
 		c.tickLanes()
 		c.logHandover()

@@ -236,7 +236,9 @@ func (c *Core) lanesDue() time.Duration {
 }
 
 // Pace is the least time that should pass between the iterations of a busy node.
-func (c *Core) Pace() (pace time.Duration) {
+func (c *Core) Pace() time.Duration { return c.router.ShortenRest(c.lanesPace()) }
+
+func (c *Core) lanesPace() (pace time.Duration) {
 	for _, l := range c.lanes {
 		pace += l.pace
 	}

@@ -14,7 +14,7 @@ import (
 func (c *Core) Stats() request.Stats {
 	c.meet()
 	stats := c.env.Snapshot()
-	stats.Commits, stats.EventsAcked, stats.HopsFrom = 0, 0, map[cluster.NodeID]uint64{}
+	stats.Commits, stats.EventsAcked, stats.EventsFerried, stats.HopsFrom = 0, 0, 0, map[cluster.NodeID]uint64{}
 	c.router.Describe(&stats.Internals)
 	for _, l := range c.lanes {
 		own := l.env.Snapshot()
@@ -61,11 +61,15 @@ func addCounts(sum, more reflect.Value) {
 // EventsAcked is that of Stats, as of the last tick.
 func (c *Core) EventsAcked() uint64 { return c.env.Stats.EventsAcked }
 
+// EventsFerried is that of Stats, as of the last tick.
+func (c *Core) EventsFerried() uint64 { return c.env.Stats.EventsFerried }
+
 // shareTraffic tells the loop and each lane of the traffic of all. It needs a meeting.
 func (c *Core) shareTraffic() {
 	all := &c.env.Stats
-	all.Commits, all.EventsAcked = 0, 0
+	all.Commits, all.EventsAcked, all.EventsFerried = 0, 0, 0
 	for _, l := range c.lanes {
+		all.EventsFerried += l.env.Stats.EventsFerried
 		all.Commits, all.EventsAcked = all.Commits+l.env.Stats.Commits, all.EventsAcked+l.env.Stats.EventsAcked
 	}
 	for _, l := range c.lanes {

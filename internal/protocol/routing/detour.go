@@ -82,7 +82,7 @@ func (r *Router) tickWatch(l *link) bool {
 		return false
 	case p.began == 0 && l.askedAt == 0:
 		return false
-	case p.began == 0 && now < max(l.askedAt+max(probeAfter, r.env.ReminderGap()), l.restUntil):
+	case p.began == 0 && now < max(l.askedAt+max(probeAfter+r.expressExcuse(l), r.env.ReminderGap()), l.restUntil):
 		return true
 	case p.began == 0:
 		p.began = now
@@ -169,7 +169,7 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 			r.env.Log.Info("a node answers directly again", "node", r.env.View.Node(l.id).Name)
 			l.healedAt = now
 		}
-		if l.askedAt != 0 && took < probeAfter/cutFactor && r.relayed(l) { // the peer is well, so the relay may not reach it
+		if l.askedAt != 0 && took < probeAfter/cutFactor && r.byExpress(l) { // the peer is well, so the carriers may not reach it
 			l.bypass(now)
 			r.post(l.id, kindBypass, l.id, nil)
 		}

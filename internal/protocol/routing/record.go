@@ -16,10 +16,9 @@ const (
 	kindFrame                    // a whole frame of the channel Control or Ask
 	kindPing
 	kindPong
-	kindPoll
-	kindReceipt
-	kindAdvice
-	kindBypass  // has no fields: the two nodes should leave relays out for a while
+	kindFerry   // a waybill and crates
+	kindBypass  // has no fields: the two nodes should not use the express for a while
+	kindRecall  // has no fields: the sender is no hub for now, and what went by express may be lost
 	kindWrapped // another record, on a detour to or from the control group's leader
 )
 
@@ -63,37 +62,3 @@ func (m pong) append(b []byte) []byte {
 }
 
 func readPong(r *codec.Reader) pong { return pong{readTime(r), readTime(r), r.Bool()} }
-
-// poll asks a relay for a receipt, and for all that it has for the hub.
-type poll struct {
-	serial uint64
-	period time.Duration // until the next
-}
-
-func (m poll) append(b []byte) []byte { return codec.Uint(codec.Uint(b, m.serial), m.period) }
-func readPoll(r *codec.Reader) poll   { return poll{r.Uint(), readTime(r)} }
-
-type receipt struct {
-	serial uint64
-	demand int // the relay's own frames a second
-}
-
-func (m receipt) append(b []byte) []byte  { return codec.Uint(codec.Uint(b, m.serial), m.demand) }
-func readReceipt(r *codec.Reader) receipt { return receipt{r.Uint(), r.Below(math.MaxInt32)} }
-
-// advice tells a peer how to send to a hub.
-type advice struct {
-	way
-	serial   uint64        // rises, since advice comes by different ways
-	confirms bool          // the peer's frames have been coming through
-	repeat   time.Duration // the last relay has failed, and may have swallowed the frames of this long
-}
-
-func (m advice) append(b []byte) []byte {
-	b = codec.Uint(codec.Uint(codec.Uint(b, m.via), m.scope), m.serial)
-	return codec.Uint(codec.Bool(b, m.confirms), m.repeat)
-}
-
-func readAdvice(r *codec.Reader) advice {
-	return advice{way{readNode(r), scope(r.Below(int(allFrames) + 1))}, r.Uint(), r.Bool(), readTime(r)}
-}

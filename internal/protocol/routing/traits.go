@@ -12,32 +12,40 @@ type traits uint8
 const (
 	asks    traits = 1 << iota // its receiver owes its sender an answer
 	answers                    // it shows that its sender hears its receiver
-	urgent                     // a verdict or a reader may be waiting for it
-	pinned                     // it passes no relay
+	pinned                     // it never goes by ferry
+	loose                      // it may
 )
 
-const (
-	// largestRelayed is the largest frame that passes a relay. A larger one costs more in bytes than in packets.
-	largestRelayed = 8 << 10
-	// settled is traits to which further messages can add nothing that matters.
-	settled = asks | answers | pinned
-)
+// largestFerried is the largest frame that goes by express. A larger one costs more in bytes than in packets.
+const largestFerried = 8 << 10
 
 // traitsOf joins the traits of the messages in one frame.
 func traitsOf(messages []byte) (all traits) {
-	if len(messages) > largestRelayed {
-		all = pinned
-	}
-	for r := codec.NewReader(messages); r.Len() > 0 && all&settled != settled; {
-		if message := r.Bytes(); len(message) > 0 {
-			all |= messageTraits(message, all&pinned == 0)
+	large := len(messages) > largestFerried
+	for r := codec.NewReader(messages); r.Len() > 0 && all != asks|answers|pinned|loose; {
+		all |= traitsOfOne(r.Bytes())
+		if large {
+			all |= pinned | loose
 		}
+	}
+	if large {
+		all &^= loose
 	}
 	return all
 }
 
-// messageTraits may leave out urgent unless that is wanted.
-func messageTraits(message []byte, wantUrgent bool) traits {
+func traitsOfOne(message []byte) traits {
+	if len(message) == 0 {
+		return 0
+	}
+	t := messageTraits(message)
+	if t&pinned == 0 {
+		t |= loose
+	}
+	return t
+}
+
+func messageTraits(message []byte) traits {
 	r := codec.NewReader(message[1:])
 	switch message[0] {
 	case peerproto.KindReplication:
@@ -48,39 +56,30 @@ func messageTraits(message []byte, wantUrgent bool) traits {
 			return pinned
 		}
 		return pinned | answers
-	case peerproto.KindCommit:
-		if wantUrgent && !peerproto.IsDeferrable(message) {
-			return asks | urgent
-		}
-		return asks
 	case peerproto.KindAcquire:
 		var m peerproto.Acquire
 		peerproto.ReadRoute(&r)
 		m.Read(&r)
 		if m.Hold {
-			return urgent
+			return 0
 		}
-		return asks | urgent
+		return asks
 	case peerproto.KindPage:
 		var m peerproto.Page
 		m.Read(&r)
 		if m.Answer {
-			return answers | urgent
+			return answers
 		}
-	case peerproto.KindDone:
-		return answers
-	case peerproto.KindMoved, peerproto.KindWatching, peerproto.KindClaim, peerproto.KindWatermark:
-		return 0
 	case peerproto.KindAppeal, peerproto.KindRedirect, peerproto.KindOffer, peerproto.KindPull:
 		return pinned
 	case peerproto.KindKeyChunk, peerproto.KindProbe, peerproto.KindFetch:
 		return pinned | asks
 	case peerproto.KindKeyCopied, peerproto.KindChunk, peerproto.KindPosition, peerproto.KindStates:
 		return pinned | answers
-	case peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey:
-		return asks | urgent
-	case peerproto.KindGrant, peerproto.KindPieces, peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindSurveyed:
-		return answers | urgent
+	case peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey:
+		return asks
+	case peerproto.KindDone, peerproto.KindGrant, peerproto.KindPieces, peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindSurveyed:
+		return answers
 	}
-	return urgent
+	return 0
 }

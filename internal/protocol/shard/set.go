@@ -42,6 +42,7 @@ type Set struct {
 	chunk     []byte // holds one while it is encoded
 	handovers []*handover
 	asides    []int // the shards with tables aside that are not being handed over
+	patience  patience
 	watching  watching
 	surveys   surveys
 	// parkedBytes is the size of the requests that wait in all seats.
@@ -159,6 +160,7 @@ func (s *Set) Tick() {
 	s.Settle()
 	s.renew(s.env.Now)
 	s.tickSurveys()
+	s.tickPatience()
 	s.env.Stats.Homes = uint64(len(s.homes))
 	for _, h := range s.homes {
 		h.noteProgress()

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/short"
 )
@@ -97,8 +98,11 @@ func (r *race) check(w *World, v verdict.Verdict) {
 func raceDeadlines(seed uint64) error { return raceDeadlinesOf(raceRules, seed) }
 
 func raceDeadlinesOf(rules string, seed uint64) error {
-	random := rand.New(rand.NewPCG(seed, 2))
-	w := New(Options{Seed: seed, Nodes: pick(random, 3, 3, 4, 5, 5, 8, 8, 20), Shards: pick(random, 1, 4, 12), Timeouts: Timeouts, Log: seedLog()})
+	random, sizes := rand.New(rand.NewPCG(seed, 2)), env.Sizes{AlwaysFerry: seed%4 == 3, RandomHubs: seed%8 == 7}
+	w := New(Options{Seed: seed, Nodes: pick(random, 3, 3, 4, 5, 5, 8, 8, 20), Shards: pick(random, 1, 4, 12), Timeouts: Timeouts, Log: seedLog(), Sizes: sizes})
+	if sizes.AlwaysFerry {
+		w.Deferrable = 1
+	}
 	if err := w.Found(rules); err != nil {
 		return err
 	}

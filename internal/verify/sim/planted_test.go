@@ -42,6 +42,26 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsWithCuts"},
 	},
 	{
+		name: "ferried-request-takes-a-lease", file: "protocol/shard/leases.go",
+		old: "if w.ferried { //", with: "if w.ferried && !PLANTED { //",
+		tests: []string{"TestRandomFaults", "TestAFerriedRepeatBlocksNoKey"},
+	},
+	{
+		name: "carrier-leaves-again", file: "protocol/routing/ferry.go",
+		old: "w.misses < mostMisses", with: "w.misses < mostMisses && !PLANTED",
+		tests: []string{"TestLatenessDoesNotMultiplyTheFerrysFrames"},
+	},
+	{
+		name: "express-goes-once", file: "protocol/routing/hub.go",
+		old: "if len(fresh) >= fullHold {", with: "if len(fresh) >= fullHold || PLANTED {",
+		tests: []string{"TestNoCarrierHoldsUpAVerdict"},
+	},
+	{
+		name: "nobody-is-nudged", file: "protocol/host/ferry.go",
+		old: "if w.moreWaiting <= 0 ||", with: "if PLANTED || w.moreWaiting <= 0 ||",
+		tests: []string{"TestNobodyWaitsForTheFerry"},
+	},
+	{
 		name: "any-reign-will-do", file: "protocol/shard/history.go",
 		old: "p.Reign == b.reign", with: "(PLANTED || p.Reign == b.reign)",
 		tests: []string{"TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted"},

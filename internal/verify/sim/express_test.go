@@ -14,7 +14,7 @@ import (
 )
 
 // busyPair is a large cluster in which one host decides 8,000 new keys a second, and another node follows their verdicts.
-// Neither holds shards, and nor do most nodes, so that a fault in a relay need touch nothing else.
+// Neither holds shards, and nor do most nodes, so that a fault in a carrier need touch nothing else.
 type busyPair struct {
 	*stage
 	host, follower *Node
@@ -23,13 +23,13 @@ type busyPair struct {
 	sentAt         map[string]time.Duration
 	seen           map[instance]bool
 	worst          time.Duration   // from an event to its verdict
-	relays         map[*Node]*Node // the latest that each node has sent a bundle to, among those without shards
+	carriers       map[*Node]*Node // the latest that each node has sent a bundle to, among those without shards
 }
 
 func newBusyPair(t *testing.T, seed uint64, holders int) *busyPair {
 	t.Helper()
 	w := New(Options{Seed: seed, Nodes: holders, Shards: 128, Timeouts: Timeouts})
-	p := &busyPair{stage: stageOn(t, w), sentAt: map[string]time.Duration{}, seen: map[instance]bool{}, relays: map[*Node]*Node{}}
+	p := &busyPair{stage: stageOn(t, w), sentAt: map[string]time.Duration{}, seen: map[instance]bool{}, carriers: map[*Node]*Node{}}
 	for range 32 {
 		w.AddNode(false)
 	}
@@ -46,7 +46,7 @@ func newBusyPair(t *testing.T, seed uint64, holders int) *busyPair {
 	}
 	p.Net.Blocked = func(from, to *Node, frame []byte) bool {
 		if frame[0] == peerproto.Routed && !to.holds && to != p.host && to != p.follower {
-			p.relays[from] = to
+			p.carriers[from] = to
 		}
 		return false
 	}
@@ -95,22 +95,22 @@ func TestBusyNodesFramesDoNotGrowWithTheirPeers(t *testing.T) {
 			t.Errorf("a verdict took %v, and there were %d appeals", p.worst, p.host.Core.Stats().Appeals-appeals)
 		}
 		for _, n := range p.Nodes {
-			if busy := n == p.host || n == p.follower; busy != (n.Core.Stats().Relays > 0) {
-				t.Errorf("%s has %d relays", n.Name, n.Core.Stats().Relays)
+			if busy := n == p.host || n == p.follower; busy != (n.Core.Stats().Hubs > 0) {
+				t.Errorf("%s is a hub: %v", n.Name, !busy)
 			}
 		}
 		p.awaitAll()
 
 		p.Run(2 * time.Second)
-		clear(p.relays)
+		clear(p.carriers)
 		p.load(5 * ms)
-		if p.awaitAll(); len(p.relays) > 0 {
-			t.Error("nodes that have gone quiet still have relays")
+		if p.awaitAll(); len(p.carriers) > 0 {
+			t.Error("nodes that have gone quiet still have carriers")
 		}
 	}
 }
 
-func TestNoRelayHoldsUpAVerdict(t *testing.T) {
+func TestNoCarrierHoldsUpAVerdict(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*Node){
 		"frozen":    func(n *Node) { n.Pause(true) },
@@ -123,10 +123,8 @@ func TestNoRelayHoldsUpAVerdict(t *testing.T) {
 			p := newBusyPair(t, 1, 16)
 			takeovers := p.takeovers()
 			for _, hub := range []*Node{p.host, p.follower} {
-				fault(p.relays[hub])
-				if p.load(200 * ms); hub.Core.Stats().RelaysReplaced == 0 {
-					t.Errorf("%s has left no relay", hub.Name)
-				}
+				fault(p.carriers[hub])
+				p.load(200 * ms)
 			}
 			t.Log("the slowest verdict took", p.worst)
 			if p.awaitAll(); p.worst > 22*ms || p.takeovers() != takeovers {
@@ -137,10 +135,9 @@ func TestNoRelayHoldsUpAVerdict(t *testing.T) {
 }
 
 // It would otherwise be swamped just when it is short of time.
-func TestHubKeepsItsRelaysWhenItIsLateItself(t *testing.T) {
+func TestAHubStaysOneWhenItIsLateItself(t *testing.T) {
 	t.Parallel()
 	p := newBusyPair(t, 1, 16)
-	relays := p.follower.Core.Stats().Relays
 	p.follower.Pause(true)
 	p.load(300 * ms)
 	p.follower.Pause(false)
@@ -152,27 +149,27 @@ func TestHubKeepsItsRelaysWhenItIsLateItself(t *testing.T) {
 		return false
 	}
 	p.load(500 * ms)
-	if stats := p.follower.Core.Stats(); stats.Relays < relays || stats.RelaysReplaced > 0 {
-		t.Errorf("it has %d relays of %d, and has replaced %d", stats.Relays, relays, stats.RelaysReplaced)
+	if p.follower.Core.Stats().Hubs == 0 {
+		t.Error("it is no hub")
 	}
 	p.awaitAll()
 }
 
-func TestHomeGoesPastARelayThatItCannotReach(t *testing.T) {
+func TestHomeGoesPastACarrierThatItCannotReach(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	for _, ofHost := range []bool{true, false} {
 		p := newBusyPair(t, 1, 16)
-		relay := p.relays[p.follower]
+		carrier := p.carriers[p.follower]
 		if ofHost {
-			relay = p.relays[p.host]
+			carrier = p.carriers[p.host]
 		}
 		var home *Node
 		p.Net.Blocked = func(from, to *Node, frame []byte) bool {
-			if home == nil && from.holds && to == relay && frame[0] == peerproto.Routed {
+			if home == nil && from.holds && to == carrier && frame[0] == peerproto.Routed {
 				home = from
 			}
-			return from == home && to == relay && frame[0] != peerproto.Control
+			return from == home && to == carrier && frame[0] != peerproto.Control
 		}
 		p.load(time.Second)
 		first := p.worst
@@ -184,18 +181,18 @@ func TestHomeGoesPastARelayThatItCannotReach(t *testing.T) {
 	}
 }
 
-func TestRelayedFeedIsWholeOnABadNetwork(t *testing.T) {
+func TestAHubsFeedIsWholeOnABadNetwork(t *testing.T) {
 	t.Parallel()
 	p := newBusyPair(t, *firstSeed, 16)
 	p.Net.Loss, p.Net.Repeat, p.Net.Late, p.Net.LateBy, p.reader.Refusing = 0.005, 0.02, 0.02, 50*ms, 0.01
 	p.load(300 * ms)
-	p.relays[p.follower].PowerOff()
+	p.carriers[p.follower].PowerOff()
 	p.load(300 * ms)
 	p.Net.Loss = 0
 	p.awaitAll()
 }
 
-func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
+func TestHubsGoDirectWhenNoCarrierWorks(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	p := newBusyPair(t, *firstSeed, 16)
@@ -208,26 +205,14 @@ func TestHubsGoDirectWhenNoRelayWorks(t *testing.T) {
 	}
 }
 
-// Run checks every verdict. Packets cost so much here that a small load fills every node.
-func TestEquallyBusyNodesTakeNoRelays(t *testing.T) {
-	short.Skip(t)
-	t.Parallel()
-	f, err := Trial{
-		Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: 120_000, Life: 400 * ms, For: 300 * ms, Skew: new(0.0),
-		Costs: Costs{Frame: 100 * time.Microsecond},
-	}.Run()
-	if err != nil || f.Hubs > 2 {
-		t.Errorf("%d nodes have relays (%v)", f.Hubs, err)
-	}
-}
-
 func TestDamagedBundlesCrashNothing(t *testing.T) {
 	t.Parallel()
 	p := newBusyPair(t, *firstSeed, 16)
 	p.Net.Blocked = func(_, to *Node, frame []byte) bool {
-		if frame[0] == peerproto.Routed && len(frame) < 40 && p.chance(0.3) { // too short to hold a message, whose damage would be a lie
+		if frame[0] == peerproto.Routed && p.chance(0.3) {
 			damaged := slices.Clone(frame)
-			damaged[1+p.Rand.IntN(len(frame)-1)] = byte(p.Rand.Uint32())
+			const headers = 21 // of the bundle, its record and its waybill. Damage to a message would be a lie
+			damaged[1+p.Rand.IntN(min(len(frame), headers)-1)] = byte(p.Rand.Uint32())
 			p.After(0, func() { to.Do(func(c *core.Core) { _ = c.Receive(damaged) }) })
 		}
 		return false

@@ -1,0 +1,42 @@
+package routing
+
+import "rove.example/rove/internal/model/cluster"
+
+// In each round a hub sends itself an echo through its carrier. If two in a row are lost, so may be both
+// copies of a crate. The hub is then stranded: its frames go direct, until that has stopped.
+// The newest freshEchoes may still be on their way. Rounds are counted and not time, so that a pause of the hub is not held against the carriers.
+const freshEchoes = 12
+
+type echoes struct {
+	newest   uint32
+	missing  uint64 // a bit for each from the newest down
+	stranded bool
+}
+
+func (e *echoes) heard(serial uint32) { e.missing &^= 1 << (e.newest - serial) }
+
+// appendEcho adds this round's to the crates for a carrier.
+func (r *Router) appendEcho(crates []byte, carrier cluster.NodeID) []byte {
+	e, self := &r.hub.echoes, r.env.Self()
+	e.newest, e.missing = e.newest+1, e.missing<<1
+	lost, was := e.missing>>freshEchoes, e.stranded
+	if e.stranded = lost&(lost>>1) != 0; e.stranded && !was {
+		r.recallAdvice()
+	}
+	if carrier == self {
+		return crates
+	}
+	e.missing++
+	return appendCrate(crates, self, true, label{from: self, serial: e.newest}, nil)
+}
+
+// recallAdvice has the peers go direct too, and both ends repeat what may be lost.
+func (r *Router) recallAdvice() {
+	for i := range r.env.View.Nodes {
+		if l := r.links[r.env.View.Nodes[i].ID]; l != nil && l.givenAt != 0 && r.env.Now-l.givenAt < adviceFor {
+			l.givenAt = 0
+			r.post(r.thirdFor(l.id), kindRecall, l.id, nil)
+			r.env.AskAgain(l.id)
+		}
+	}
+}

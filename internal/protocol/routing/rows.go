@@ -1,0 +1,61 @@
+package routing
+
+import (
+	"math"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// row is the nodes that may carry for some others, and for themselves.
+type row []cluster.NodeID
+
+// carrier returns the node that has a turn. Turns are counted round an odd number, so that any power of two of them apart also reaches every node.
+func (carriers row) carrier(t turn) cluster.NodeID {
+	n := turn(len(carriers))
+	place := t % (n | 1)
+	if place == n {
+		place = t / (n | 1) % n
+	}
+	return carriers[place]
+}
+
+// dealRows puts each of n working nodes in one of about √n rows. A row lies within a zone, unless that is far too small for one.
+// So a lost zone takes no other's carriers, and a message crosses between zones only once.
+func dealRows(nodes []cluster.Node, put func(cluster.NodeID, *row)) {
+	sizes, working := map[string]int{}, 0
+	for i := range nodes {
+		if n := &nodes[i]; n.Working() {
+			sizes[n.Zone]++
+			working++
+		}
+	}
+	length := math.Sqrt(float64(working))
+	groups := map[string][]*cluster.Node{}
+	for i := range nodes {
+		switch n := &nodes[i]; {
+		case !n.Working():
+			put(n.ID, nil)
+		case 2*float64(sizes[n.Zone]) < length:
+			groups[""] = append(groups[""], n)
+		default:
+			groups[n.Zone] = append(groups[n.Zone], n)
+		}
+	}
+	for _, group := range groups {
+		rows := make([]row, max(1, int(math.Round(float64(len(group))/length))))
+		for i, n := range group {
+			own := &rows[i%len(rows)]
+			if put(n.ID, own); n.Prompt() && n.State == cluster.Up && !n.Restarting {
+				*own = append(*own, n.ID)
+			}
+		}
+	}
+}
+
+// carrierOf returns the node that carries for another in a turn. One whose row has none carries for itself.
+func (l *link) carrierOf(t turn) cluster.NodeID {
+	if l.row == nil || len(*l.row) == 0 {
+		return l.id
+	}
+	return l.row.carrier(t)
+}
