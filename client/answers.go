@@ -3,9 +3,7 @@ package client
 import (
 	"fmt"
 	"slices"
-	"time"
 
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 )
 
@@ -76,15 +74,17 @@ func (l *link) readAnswers() error {
 
 // takeGap follows a node that has become saturated, or has caught up.
 func (l *link) takeGap(payload []byte) error {
-	milliseconds, err := clientproto.ReadNumber(payload)
+	gap, linger, err := clientproto.ReadGap(payload)
 	if err != nil {
 		return fmt.Errorf("read the gap: %w", err)
 	}
 	now := l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.askedGap = time.Duration(min(milliseconds, uint64(limits.BatchGap.Milliseconds()))) * time.Millisecond
-	l.excusedUntil = max(l.excusedUntil, now) // events that waited under the old gap are not late
+	if gap != l.askedGap { // events that waited under the old one are not late
+		l.excusedUntil = max(l.excusedUntil, now)
+	}
+	l.askedGap, l.askedLinger = gap, linger
 	return nil
 }
 

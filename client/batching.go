@@ -15,6 +15,8 @@ const (
 	gapsInAnswer = 8
 	// fullBatch is how many items are worth a write, whatever gap a node has asked for.
 	fullBatch = 64
+	// No event lingers while more than this fraction of the buffer is in use.
+	lingerShare = 8
 	// So many items pay for one look of the sender's that finds none.
 	itemsForAPoll = 2
 )
@@ -88,6 +90,29 @@ func (credit *pollCredit) again(found int, gap time.Duration) bool {
 	return *credit > 0
 }
 
+// allowLinger takes up a node's offer, unless someone waits for answers, or the user has chosen a wait.
+func (s *sender) allowLinger(offered time.Duration, deferrable bool) {
+	if !deferrable || s.options.Linger != 0 {
+		offered = 0
+	}
+	if linger := &s.intake.linger; linger.Load() != int64(offered) {
+		linger.Store(int64(offered))
+	}
+}
+
+// alert has the sender look at a new item in time.
+func (c *Client) alert(decides bool) {
+	in := &c.intake
+	lingers := in.linger.Load() != 0
+	switch urgent := decides || lingers && in.events.used.Load() > in.events.limit/lingerShare; {
+	case urgent && c.rush():
+	case urgent && lingers: // its timer is far off
+		c.wake()
+	default:
+		c.arm()
+	}
+}
+
 // arm sees to it that the sender looks at the intake. Setting its timer may have to wake a thread, which is a system call.
 func (c *Client) arm() {
 	if !c.intake.armed.Load() && !c.intake.armed.Swap(true) {
@@ -136,6 +161,8 @@ func (c *Client) linger() time.Duration {
 		return minGap
 	} else if c.options.Linger != 0 {
 		return c.options.Linger
+	} else if offered := c.intake.linger.Load(); offered != 0 && !c.intake.flushing.Load() {
+		return time.Duration(offered)
 	}
 	wait := time.Duration(c.intake.nextBatch.Load()) - c.now()
 	if wait < -idleAfter {

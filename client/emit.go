@@ -125,9 +125,7 @@ func (c *Client) submit(e *event.Event, key *keyState, it *item, why problem) (d
 		}
 		in.push(it)
 	}
-	if !decides || !c.rush() {
-		c.arm()
-	}
+	c.alert(decides)
 	return dropped
 }
 

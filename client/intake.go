@@ -17,6 +17,7 @@ type intake struct {
 	closed    atomic.Bool
 	problems  atomic.Uint32 // for the sender to report, since Emit runs no hooks
 	nextBatch atomic.Int64  // the earliest time for the sender to take the items again
+	linger    atomic.Int64  // how long events that decide nothing wait for others, or 0 for as long as the gap
 	rushed    atomic.Bool   // the sender was woken for an event that can decide something
 	nextRush  atomic.Int64  // the earliest time to do that again
 	deciding  atomic.Pointer[clientproto.TypeSet]

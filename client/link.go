@@ -15,7 +15,7 @@ const (
 	// batchBytes is the size at which a batch is written without waiting for the rest.
 	batchBytes = 128 << 10
 	// deferrableItems is how many items may be unanswered while the node gathers answers.
-	deferrableItems = 32
+	deferrableItems = 512
 	// Stalled items may fill one of the window's stalledShare parts, so that other keys still have room.
 	stalledShare = 4
 )
@@ -56,6 +56,7 @@ type link struct {
 	acknowledged  bool            // or at any time
 	batchInterval batchInterval
 	askedGap      time.Duration // by a saturated node
+	askedLinger   time.Duration // by one where most events wait for company anyway
 	lateness
 
 	watch      *time.Timer
@@ -175,6 +176,7 @@ func (l *link) requeue() {
 func (l *link) write() error {
 	l.mu.Lock()
 	gap := max(l.batchInterval.gap(), l.sender.fillTime.useOf(l.askedGap, l.sender.now()))
+	l.sender.allowLinger(l.askedLinger, l.deferrable)
 	l.mu.Unlock()
 	unreported := l.sender.collect(gap)
 	buffer := buffers.Get().(*[]byte)

@@ -144,7 +144,7 @@ func (s *sender) collect(gap time.Duration) (unreported bool) {
 	}
 	items, count := in.take()
 	s.fillTime.note(count, s.now())
-	if s.options.Linger == 0 && s.pollCredit.again(count, gap) {
+	if s.options.Linger == 0 && in.linger.Load() == 0 && s.pollCredit.again(count, gap) {
 		in.armed.Store(true)
 		s.timer.Reset(gap)
 	} else {

@@ -13,8 +13,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -38,8 +40,8 @@ const (
 	Answers
 	// Goodbye holds the text of the cause for which the node ends the stream.
 	Goodbye
-	// Deferral holds 1 if the node may from now on gather answers for about
-	// 100 ms, or 0 if it may not, as at the start. It is not an item.
+	// Deferral holds 1 if the node may from now on gather answers until their
+	// events are 170 ms old, or 0 if it may not, as at the start. It is not an item.
 	Deferral
 	// Filter is SplitFilter with a dropfilter.Whole. Today's clients send only the one that claims every key.
 	Filter
@@ -50,7 +52,8 @@ const (
 	// the deferral. It is not an item. A client sends it only after it has had a Deciding frame.
 	Awaited
 	// Gap holds the milliseconds that a saturated node wants between the client's writes, and may leave between
-	// its own, or 0 as at the start. A node sends it when that changes, if the client has asked.
+	// its own, or 0 as at the start. A second number may follow: the milliseconds for which the client may keep back
+	// events that decide nothing. A node sends it when either changes, if the client has asked.
 	Gap
 	// Writer holds a name under which the client answers questions about its notes. It is not an item.
 	// It and the next four kinds are used only if both ends have said so: see Greeting.Notes.
@@ -106,6 +109,27 @@ func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()
 	return n, r.Err()
+}
+
+// AppendGap appends a Gap frame.
+func AppendGap(b []byte, gap, linger time.Duration) []byte {
+	payload := codec.Uint(nil, gap.Milliseconds())
+	if linger > 0 {
+		payload = codec.Uint(payload, linger.Milliseconds())
+	}
+	return AppendFrame(b, Gap, payload)
+}
+
+// ReadGap decodes the payload of a Gap frame, and holds both times to their limits.
+func ReadGap(payload []byte) (gap, linger time.Duration, _ error) {
+	r := codec.NewReader(payload)
+	read := func(limit time.Duration) time.Duration {
+		return time.Duration(min(r.Uint(), uint64(limit.Milliseconds()))) * time.Millisecond
+	}
+	if gap = read(limits.BatchGap); r.Len() > 0 {
+		linger = read(limits.Linger)
+	}
+	return gap, linger, r.Err()
 }
 
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.

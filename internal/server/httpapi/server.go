@@ -263,3 +263,6 @@ func (s *Server) Close() {
 	s.closing.Unlock()
 	s.running.Wait()
 }
+
+// SetLinger is that of ingest.Server.
+func (s *Server) SetLinger(linger time.Duration) { s.ingest.SetLinger(linger) }

@@ -19,12 +19,13 @@ type frame struct {
 	payload    []byte
 	share      share
 	batch      clientproto.Batch
-	items      []uint64  // the item number of each submitted event
-	backlogged bool      // as its stream was
-	awaited    bool      // its client waits for it, however deferrable
-	unanswered int       // guarded by Stream.mu
-	size       int       // its items
-	began      time.Time // zero unless it is timed
+	items      []uint64 // the item number of each submitted event
+	backlogged bool     // as its stream was
+	awaited    bool     // its client waits for it, however deferrable
+	unanswered int      // guarded by Stream.mu
+	size       int      // its items
+	arrived    time.Time
+	timed      bool
 }
 
 // frameSink is a frame's request.Sink. It names the stream itself, since the frame may be in use again by the time of Flush.

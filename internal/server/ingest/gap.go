@@ -27,8 +27,8 @@ const (
 // spacing chooses the gap: the time that streams should leave between their writes, in both directions. A write costs
 // more than several events, so a saturated node catches up sooner with fewer. See journal/spacing-writes.md.
 type spacing struct {
-	gap        atomic.Int64
-	unanswered atomic.Int64 // events
+	gap, linger atomic.Int64
+	unanswered  atomic.Int64 // events
 
 	mu               sync.Mutex
 	median, smoothed time.Duration
@@ -75,3 +75,6 @@ func (st *Stream) UseGaps() {
 	defer st.mu.Unlock()
 	st.usesGaps = true
 }
+
+// SetLinger tells clients how long they may keep events back that can't decide anything, and that nobody waits for.
+func (s *Server) SetLinger(linger time.Duration) { s.spacing.linger.Store(int64(linger)) }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
@@ -54,9 +55,9 @@ type Server struct {
 	poller *poll.Poller
 	log    *slog.Logger
 
-	budget, bodyQuota             *budget
-	stragglers, deferred, lagging stragglers
-	spacing                       spacing
+	budget, bodyQuota    *budget
+	stragglers, deferred stragglers
+	spacing              spacing
 
 	seniority seniority
 	skimming  atomic.Int32 // calls of Answers
@@ -76,9 +77,8 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 		seniority: seniority{seed: maphash.MakeSeed()},
 		bodyQuota: &budget{limit: request.FirstSharedQuota, overdraws: true},
 	}
-	s.stragglers.wait = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) }
-	s.deferred.wait = func() time.Duration { return deferTime }
-	s.lagging.wait = func() time.Duration { return keepAliveEvery * 2 / 3 } // so they need no other sign of life
+	s.stragglers.gap = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) / 2 }
+	s.deferred.gap = func() time.Duration { return limits.GatherAnswers }
 	s.sharedQuota.Store(request.FirstSharedQuota)
 	s.freshQuota.Store(request.FirstQuota)
 	return s

@@ -7,55 +7,67 @@ import (
 	"rove.example/rove/internal/base/limits"
 )
 
-const (
-	// stragglerTime bounds how long an answer waits for the rest of its frame.
-	stragglerTime = 20 * time.Millisecond
-	// deferTime is how long answers gather for a client that is not waiting for them.
-	deferTime = limits.DeferAnswers
-)
+// stragglerTime bounds how long an answer waits for the rest of its frame.
+const stragglerTime = 20 * time.Millisecond
 
-// stragglers is streams whose answers are written after a wait, in the order that they came.
+// stragglers is streams whose answers are written after a wait.
 type stragglers struct {
-	wait    func() time.Duration
+	// gap is the least time between two runs of flush, since each wakes several threads.
+	gap     func() time.Duration
 	mu      sync.Mutex
-	streams []straggler
-}
-
-type straggler struct {
-	stream *Stream
-	due    time.Time
+	streams []*Stream
 }
 
 func (s *stragglers) add(st *Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wait := s.wait()
-	s.streams = append(s.streams, straggler{st, time.Now().Add(wait)})
-	if len(s.streams) == 1 {
-		time.AfterFunc(wait, s.flush)
+	if s.streams = append(s.streams, st); len(s.streams) == 1 {
+		time.AfterFunc(s.gap(), s.flush)
 	}
 }
 
-// flush writes for the streams that are due. It runs at most four times in a wait, since each run wakes several threads.
+// flush writes for the streams that are due.
 func (s *stragglers) flush() {
-	now := time.Now()
 	s.mu.Lock()
-	n := 0
-	for n < len(s.streams) && !s.streams[n].due.After(now) {
-		n++
-	}
-	due := s.streams[:n]
-	s.streams = s.streams[n:]
-	if len(s.streams) > 0 {
-		time.AfterFunc(max(s.wait()/4, s.streams[0].due.Sub(now)), s.flush)
-	}
+	streams := s.streams
+	s.streams = make([]*Stream, 0, len(streams))
 	s.mu.Unlock()
-	for _, entry := range due {
-		st := entry.stream
+	now := time.Now()
+	for _, st := range streams {
 		st.mu.Lock()
-		st.due, st.waitingIn = true, nil
+		listed := st.waitingIn == s
+		waits := listed && !st.answers.Empty() && now.Before(st.writeBy)
+		if listed && !waits {
+			st.due, st.waitingIn = true, nil
+		}
 		st.mu.Unlock()
-		st.flush()
+		if waits {
+			s.add(st)
+		} else if listed {
+			st.flush()
+		}
 	}
-	clear(due)
+}
+
+// writeLater has an answer to a frame written in time. The caller holds mu.
+func (st *Stream) writeLater(f *frame, deferrable bool) {
+	queue, by := &st.server.deferred, f.arrived.Add(limits.DeferAnswers)
+	switch {
+	case st.pace == request.Lagging && st.gap > 0:
+		by = time.Now().Add(keepAliveEvery * 2 / 3) // so it needs no other sign of life
+	case !deferrable && st.waitingIn == &st.server.stragglers && st.unwritten > 1:
+		return
+	case !deferrable:
+		queue = &st.server.stragglers
+		by = time.Now().Add(2 * queue.gap())
+	case time.Now().After(by):
+		st.due = true
+	}
+	if st.unwritten == 1 || by.Before(st.writeBy) {
+		st.writeBy = by
+	}
+	if st.waitingIn == nil || st.waitingIn != queue && queue == &st.server.stragglers {
+		st.waitingIn = queue
+		queue.add(st)
+	}
 }

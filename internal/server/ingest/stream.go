@@ -55,9 +55,10 @@ type Stream struct {
 	due           bool        // a frame is fully answered
 	deferrable    bool        // answers are never due before their time
 	waitingIn     *stragglers // the queue that will have its answers written, or nil
-	unwritten     int         // answers
+	writeBy       time.Time
+	unwritten     int // answers
 	usesGaps      bool
-	gap           time.Duration // what the client was last told
+	gap, linger   time.Duration // what the client was last told
 	took          time.Duration // about the longest of its latest timed frames
 	pace          request.Pace
 	lifeShownAt   time.Time
@@ -79,10 +80,7 @@ func newStream(s *Server, conn *poll.Conn) *Stream {
 // hold counts a frame as held until its items are answered, and returns the first one's number.
 func (st *Stream) hold(f *frame, items int) uint64 {
 	st.server.spacing.unanswered.Add(int64(items))
-	f.size, f.began = items, time.Time{}
-	if st.server.spacing.current() > 0 || rand.N(sampleEvery) == 0 {
-		f.began = time.Now()
-	}
+	f.size, f.arrived, f.timed = items, time.Now(), st.server.spacing.current() > 0 || rand.N(sampleEvery) == 0
 	st.mu.Lock()
 	f.unanswered = items
 	st.held += f.share.amount
@@ -98,24 +96,17 @@ func (st *Stream) answer(f *frame, item uint64, result clientproto.Result, cause
 	f.unanswered--
 	st.unwritten++
 	finished, deferrable := f.unanswered == 0, st.deferrable && !f.awaited
-	if finished && !f.began.IsZero() {
+	if finished && f.timed {
 		now := time.Now()
-		st.took = max(now.Sub(f.began), st.took-st.took/tookDecay)
-		st.server.spacing.sample(f.began, now, deferrable)
+		st.took = max(now.Sub(f.arrived), st.took-st.took/tookDecay)
+		st.server.spacing.sample(f.arrived, now, deferrable)
 	}
 	if finished {
 		st.held -= f.share.amount
 		st.due = st.due || !deferrable && (st.gap == 0 || st.held == 0 && !st.deferrable || st.unwritten >= worthAWrite)
 	}
-	queue := &st.server.stragglers
-	if st.pace == request.Lagging && st.gap > 0 {
-		queue = &st.server.lagging
-	} else if deferrable {
-		queue = &st.server.deferred
-	}
-	if !st.due && st.waitingIn != queue {
-		st.waitingIn = queue
-		queue.add(st)
+	if !st.due {
+		st.writeLater(f, deferrable)
 	}
 	st.mu.Unlock()
 	if !finished {
@@ -162,8 +153,9 @@ func (st *Stream) flush() {
 		if st.server.overloaded() { // this spares a write of its own
 			st.out, st.lifeShownAt = clientproto.AppendFrame(st.out, clientproto.Answers, nil), time.Now()
 		}
-		if gap := st.server.spacing.gapAfter(st.took); st.usesGaps && gap != st.gap {
-			st.out, st.gap = clientproto.AppendNumber(st.out, clientproto.Gap, uint64(gap.Milliseconds())), gap
+		gap, linger := st.server.spacing.gapAfter(st.took), time.Duration(st.server.spacing.linger.Load())
+		if st.usesGaps && (gap != st.gap || linger != st.linger) {
+			st.out, st.gap, st.linger = clientproto.AppendGap(st.out, gap, linger), gap, linger
 		}
 		st.conn.Write(nil, st.out)
 	}

@@ -53,16 +53,17 @@ type node struct {
 	spreading spreading
 	spread    bool
 
-	standing atomic.Pointer[httpapi.Standing]
-	usage    atomic.Pointer[cluster.Usage]
-	closing  atomic.Bool
-	stuck    atomic.Bool  // the loop does not iterate
-	unnoted  atomic.Int64 // the events of NoteWaiting that it has yet to take
-	detours  atomic.Bool  // some peer has one
-	admitted time.Time
-	settled  bool // the shards were in order once, or settleTime has passed
-	health   health
-	complain rate.Sometimes
+	standing  atomic.Pointer[httpapi.Standing]
+	usage     atomic.Pointer[cluster.Usage]
+	closing   atomic.Bool
+	stuck     atomic.Bool  // the loop does not iterate
+	unnoted   atomic.Int64 // the events of NoteWaiting that it has yet to take
+	detours   atomic.Bool  // some peer has one
+	admitted  time.Time
+	settled   bool // the shards were in order once, or settleTime has passed
+	health    health
+	lingering lingering
+	complain  rate.Sometimes
 }
 
 // Run runs a node until ctx ends, then hands its work over and stops.
@@ -181,6 +182,7 @@ func run(ctx context.Context, cfg Config) error {
 		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Usage: n.diskUsage, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting,
 	})
+	n.lingering.tell = handler.SetLinger
 	server := &http.Server{
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 256 << 10,
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
