@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"runtime/debug"
 	"time"
@@ -44,6 +45,10 @@ type LoadCmd struct {
 	SubscribeAt string       `group:"Several load machines" placeholder:"URL" help:"Read verdicts from this node, which need not be one that gets events."`
 	WholeStream bool         `group:"Several load machines" help:"Read the verdicts of all parts, and not only of this one."`
 	Merge       []string     `xor:"mode" group:"Several load machines" placeholder:"FILE" help:"Print the sum of the parts' JSON reports, and send nothing."`
+
+	Conduct string `xor:"mode" group:"Load on each node's machine" placeholder:"ADDRESS" help:"Listen here for --machines machines, give each its timetable, and print the sum of their reports."`
+	Readers int    `default:"64" group:"Load on each node's machine" help:"How many of those read and check a part of the verdicts."`
+	Join    string `xor:"mode" group:"Load on each node's machine" placeholder:"ADDRESS" help:"Emit this machine's events to the node at --url, as the conductor at this address says."`
 
 	Out        string `xor:"mode" group:"Without a cluster" placeholder:"FILE" help:"Write events to a file (- for standard output)."`
 	Parcels    int    `default:"100000" group:"Without a cluster" help:"How many parcels --out writes."`
@@ -108,12 +113,17 @@ func (c *LoadCmd) Run(ctx context.Context, out *Output) error {
 	case c.PrintRules:
 		_, err := io.WriteString(out.Stdout, rules)
 		return err
-	case c.Workload != "kestrel" && (c.Out != "" || len(c.Merge) > 0):
-		return errors.New("--out and --merge are only for the kestrel workload")
+	case c.Workload != "kestrel" && (c.Out != "" || len(c.Merge) > 0 || c.Conduct != "" || c.Join != ""):
+		return errors.New("--out, --merge, --conduct and --join are only for the kestrel workload")
 	case c.Workload != "kestrel":
 		return c.drill(ctx, out)
 	case c.Out != "":
 		return c.writeFile(ctx, out)
+	case c.Join != "":
+		defer out.EndProgress()
+		return adviseOnRules(load.Join(ctx, c.Join, c.runOptions(out, rules)))
+	case c.Conduct != "":
+		report, err = c.conduct(ctx, out, rules)
 	case len(c.Merge) > 0:
 		report, err = mergeLoadReports(out, c.Merge)
 	default:
@@ -142,12 +152,29 @@ func (c *LoadCmd) options() load.Options {
 	}
 }
 
-func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.Report, error) {
+func (c *LoadCmd) runOptions(out *Output, rules string) load.Options {
 	o := c.options()
 	o.Rules, o.OnSecond = rules, func(p load.Progress) {
 		out.Progress("%s: %d events sent, %d acknowledged, %d verdicts", p.Phase, p.Emitted, p.Acked, p.Verdicts)
 	}
-	report, err := load.Run(ctx, o)
+	return o
+}
+
+func (c *LoadCmd) conduct(ctx context.Context, out *Output, rules string) (*load.Report, error) {
+	if c.Machines < 1 {
+		return nil, errors.New("--conduct needs --machines, which says how many will join")
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Conduct)
+	if err != nil {
+		return nil, fmt.Errorf("--conduct: %w", err)
+	}
+	o := c.runOptions(out, rules)
+	o.OnSecond = func(p load.Progress) { out.Progress("%s", p.Phase) }
+	return load.Conduct(ctx, listener, o, c.Readers)
+}
+
+func (c *LoadCmd) drive(ctx context.Context, out *Output, rules string) (*load.Report, error) {
+	report, err := load.Run(ctx, c.runOptions(out, rules))
 	return report, adviseOnRules(err)
 }
 
@@ -219,6 +246,9 @@ func printLoadReport(out *Output, r *load.Report) error {
 	}
 	out.Printf("checking %d releases in arrival order would raise %d false alarms and miss %d violations\n", a.Releases, a.FalseAlarms, a.Missed)
 	out.Printf("%d events never acknowledged; at most %d waiting; longest stall %.1f ms\n", r.Unacknowledged, r.PeakBacklog, r.LongestStall)
+	if r.ClockError != nil {
+		out.Printf("each machine's clock was set to within %.2f ms\n", *r.ClockError)
+	}
 	if r.BurstDrained != nil {
 		out.Printf("the burst was drained %.0f ms after its end\n", *r.BurstDrained)
 	}

@@ -20,7 +20,7 @@ const quietSpell = 300 * time.Millisecond
 
 // check compares what was heard with the truth. While verdicts are missing, it gives them Settle to turn up.
 func (r *run) check(ctx context.Context) (*Report, error) {
-	if r.Via == Dry {
+	if r.Via == Dry || !r.player.reads() {
 		return r.report(r.newTally(), 0), nil
 	}
 	for {
@@ -61,7 +61,7 @@ func (r *run) compare(ctx context.Context, all []heard, names []string) (*tally,
 	for i := range comparers {
 		l, c := r.lanes[i/each], &comparers[i]
 		*c = comparer{run: r, tally: r.newTally(), all: all, names: names}
-		workers.Go(func() { c.err = c.compareSlice(ctx, l.slice.Split(i%each, each), l.end) })
+		workers.Go(func() { c.err = c.compareSlice(ctx, r.parcels.Split(i/each, len(r.lanes)).Split(i%each, each), l.end) })
 	}
 	workers.Wait()
 	total := r.newTally()

@@ -19,7 +19,6 @@ const (
 // lane is one goroutine's share of the parcels.
 type lane struct {
 	*run
-	slice    kestrel.Slice
 	schedule *kestrel.Schedule
 	out      emitter
 	position atomic.Int64  // the workload's time of the last step taken
@@ -30,7 +29,7 @@ type lane struct {
 func newLane(r *run, slice kestrel.Slice) *lane {
 	// The client library can only stamp an event after all that it follows.
 	plan := kestrel.Plan{Slice: slice, LastBirth: kestrel.Forever, End: kestrel.Forever, ByEmission: r.Via == Client}
-	l := &lane{run: r, slice: slice, schedule: r.w.NewSchedule(plan), end: kestrel.Forever}
+	l := &lane{run: r, schedule: r.w.NewSchedule(plan), end: kestrel.Forever}
 	l.position.Store(int64(r.w.Start()))
 	return l
 }
@@ -42,7 +41,7 @@ func (l *lane) send(before time.Duration, due func(*kestrel.Step) time.Duration)
 	for ; emitted < chunk && l.schedule.Peek() < before; l.position.Store(int64(item.At)) {
 		item = l.schedule.Next()
 		step := &item.Parcel.Steps[item.Step]
-		if step.At >= l.end {
+		if step.At >= l.end || l.player != nil && l.w.Fleet[step.Process].Machine != l.player.Machine {
 			continue
 		}
 		l.out.emit(item, due(step))
@@ -70,9 +69,9 @@ func (l *lane) admit(ctx context.Context, limit int) bool {
 	return ctx.Err() == nil
 }
 
-func (l *lane) populate(ctx context.Context) {
+func (l *lane) populate(ctx context.Context, until time.Duration) {
 	for more := true; more && l.admit(ctx, l.Window); {
-		more = l.send(0, never)
+		more = l.send(until, never)
 	}
 }
 

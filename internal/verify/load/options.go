@@ -27,6 +27,7 @@ const (
 	Client Via = "client" // the client library: a Client for each process, and real tokens
 	HTTP   Via = "http"   // POST /v1/events, batched for each machine
 	Stream Via = "stream" // the client library's binary protocol, batched for each machine, with computed clocks and hints
+	Local  Via = "local"  // the same protocol, on a stream for each process of one machine: see Join
 	Dry    Via = "dry"    // nowhere: measures the generator
 )
 
@@ -68,6 +69,8 @@ type Options struct {
 	// window opens and closes. Both are optional, and should return quickly.
 	OnSecond func(Progress)
 	OnWindow func(open bool)
+
+	player *player // nil unless the run is one machine's
 }
 
 // Progress is how far a run has come.

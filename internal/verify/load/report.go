@@ -42,6 +42,9 @@ type Report struct {
 	// of a second's events, or the rest of the window if it never was.
 	BurstDrained *float64 `json:"burst_drained_ms,omitempty"`
 
+	// ClockError bounds how far any machine's clock was set from the conductor's. A time to a verdict spans two such clocks.
+	ClockError *float64 `json:"clock_error_ms,omitempty"`
+
 	LongestStall float64  `json:"longest_stall_ms"` // with no verdict at all
 	StreamBreaks int64    `json:"stream_breaks"`
 	PeakBacklog  int64    `json:"peak_backlog"`
@@ -105,6 +108,9 @@ func (r *run) report(t *tally, stall time.Duration) *Report {
 	}
 	for _, s := range r.samplesFrom(r.opened.at) {
 		report.Live, report.PeakBacklog = min(report.Live, s.live), max(report.PeakBacklog, s.emitted-s.acked)
+	}
+	if r.player != nil { // parcels end on other machines than they begin on, so only a sum at one time means anything
+		report.Live = r.opened.live
 	}
 	if r.w.Burst.For > 0 || r.w.Shared.Writers > 0 {
 		report.Hot, report.Others, report.BeforeBurst = t.hot.summary(), t.others.summary(), t.beforeBurst.summary()
@@ -188,9 +194,7 @@ func (r *Report) Merge(o *Report) error {
 	r.LongestStall = max(r.LongestStall, o.LongestStall)
 	r.Verdicts.add(o.Verdicts)
 	r.ArrivalOrder.add(o.ArrivalOrder)
-	if o.BurstDrained != nil && (r.BurstDrained == nil || *o.BurstDrained > *r.BurstDrained) {
-		r.BurstDrained = o.BurstDrained
-	}
+	r.BurstDrained, r.ClockError = worse(r.BurstDrained, o.BurstDrained), worse(r.ClockError, o.ClockError)
 	r.Series = append(r.Series, make([]Second, len(o.Series)-len(r.Series))...)
 	for i, s := range o.Series {
 		t := r.Series[i]
@@ -200,4 +204,11 @@ func (r *Report) Merge(o *Report) error {
 		mergeLatency(&r.ToVerdict, o.ToVerdict), mergeLatency(&r.ToAck, o.ToAck), mergeLatency(&r.Pacing, o.Pacing),
 		mergeLatency(&r.Hot, o.Hot), mergeLatency(&r.Others, o.Others), mergeLatency(&r.BeforeBurst, o.BeforeBurst),
 		mergeLatency(&r.BeforeSplit, o.BeforeSplit), mergeLatency(&r.AfterSplit, o.AfterSplit))
+}
+
+func worse(a, b *float64) *float64 {
+	if a == nil || b != nil && *b > *a {
+		return b
+	}
+	return a
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,12 @@ type run struct {
 	opened, closed sample // the ends of the measured window
 }
 
-func (r *run) now() time.Duration { return time.Since(r.began) }
+func (r *run) now() time.Duration {
+	if r.player != nil {
+		return time.Since(r.began) + time.Duration(r.player.offset.Load())
+	}
+	return time.Since(r.began)
+}
 
 // Run puts the workload on a cluster. Bad verdicts are in the report, and are no error.
 func Run(ctx context.Context, o Options) (*Report, error) {
@@ -75,8 +81,12 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if r.parcels, err = o.parcels(ctx); err != nil {
 		return nil, err
 	}
+	sent := r.parcels
+	if r.player != nil {
+		sent = r.player.Timetable.parcels(r.w, r.Warmup+r.Duration)
+	}
 	for i := range r.Lanes {
-		r.lanes = append(r.lanes, newLane(r, r.parcels.Split(i, r.Lanes)))
+		r.lanes = append(r.lanes, newLane(r, sent.Split(i, r.Lanes)))
 	}
 	if err := r.connect(ctx); err != nil {
 		return nil, err
@@ -111,11 +121,15 @@ func (r *run) connect(ctx context.Context) (err error) {
 		return err
 	}
 	context.AfterFunc(ctx, cluster.Close)
-	if err := r.installRules(ctx, cluster); err != nil {
-		return err
+	if r.player == nil || r.player.Machine == 0 {
+		if err := r.installRules(ctx, cluster); err != nil {
+			return err
+		}
 	}
-	if err := r.heard.start(ctx, r, cluster); err != nil {
-		return fmt.Errorf("subscribe to verdicts: %w", err)
+	if r.meet(); r.player.reads() {
+		if err := r.heard.start(ctx, r, cluster); err != nil {
+			return fmt.Errorf("subscribe to verdicts: %w", cmp.Or(context.Cause(ctx), err))
+		}
 	}
 	switch r.Via {
 	case Client:
@@ -124,6 +138,8 @@ func (r *run) connect(ctx context.Context) (err error) {
 		r.driver, err = newHTTPDriver(ctx, r)
 	case Stream:
 		r.driver, err = newStreamDriver(ctx, r)
+	case Local:
+		r.driver, err = newLocalDriver(ctx, r)
 	default:
 		err = fmt.Errorf("%q is no way to send events", r.Via)
 	}
@@ -157,15 +173,16 @@ func (o *Options) installRules(ctx context.Context, cluster *apiclient.Client) e
 
 // populate sends all that happens before time 0, and then waits for the start.
 func (r *run) populate(ctx context.Context) error {
+	if r.player != nil {
+		return r.populateTogether(ctx)
+	}
 	var lanes sync.WaitGroup
 	for _, l := range r.lanes {
 		l.out = r.driver.newEmitter()
-		lanes.Go(func() { l.populate(ctx) })
+		lanes.Go(func() { l.populate(ctx, 0) })
 	}
 	lanes.Wait()
-	if left := r.drain(ctx); left > 0 {
-		r.fail(fmt.Errorf("%d events were not acknowledged while populating the cluster", left))
-	}
+	r.drainPast(ctx)
 	if !r.StartAt.IsZero() {
 		r.enter("waiting to start")
 		if late := time.Since(r.StartAt); late > 0 {
@@ -173,13 +190,22 @@ func (r *run) populate(ctx context.Context) error {
 		}
 		wait(ctx, time.Until(r.StartAt))
 	}
+	r.zero = r.now()
 	return context.Cause(ctx)
+}
+
+func (r *run) drainPast(ctx context.Context) {
+	if left := r.drain(ctx); left > 0 {
+		r.fail(fmt.Errorf("%d events were not acknowledged while populating the cluster", left))
+	}
 }
 
 // measure runs the warm-up and the measured window, and waits for the last acknowledgements.
 func (r *run) measure(ctx context.Context) {
-	r.zero = r.now()
 	var lanes sync.WaitGroup
+	if r.player != nil {
+		lanes.Go(func() { r.keepInTune(ctx) })
+	}
 	for _, l := range r.lanes {
 		lanes.Go(func() { l.drive(ctx) })
 	}
@@ -192,6 +218,7 @@ func (r *run) measure(ctx context.Context) {
 	r.enter("draining")
 	lanes.Wait()
 	r.drain(ctx)
+	r.meet()
 }
 
 func (r *run) windowEdge(open bool) sample {

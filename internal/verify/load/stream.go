@@ -40,16 +40,21 @@ func newStreamDriver(ctx context.Context, r *run) (driver, error) {
 	}
 	d.newSender = func(m int) sender { return (&streamSender{route: routes[m]}).send }
 	d.encode = func(body []byte, e *event.Event, item kestrel.Item) []byte {
-		// As a token would, the hint names the node of the latest event that this one is known to follow.
-		steps := item.Parcel.Steps
-		if after := max(steps[item.Step].After[0], steps[item.Step].After[1]); after != kestrel.NoStep {
-			e.Hint = ids[r.w.Fleet[steps[after].Process].Machine]
-		} else if e.Seq > 1 {
-			e.Hint = ids[r.w.Fleet[steps[item.Step].Process].Machine]
-		}
+		e.Hint = hintOf(r.w, ids, e, item)
 		return clientproto.AppendEvent(body, e)
 	}
 	return d, nil
+}
+
+// hintOf returns what a token would: the node of the latest event that this one is known to follow.
+func hintOf(w *kestrel.Workload, nodes []uint32, e *event.Event, item kestrel.Item) uint32 {
+	steps := item.Parcel.Steps
+	if after := max(steps[item.Step].After[0], steps[item.Step].After[1]); after != kestrel.NoStep {
+		return nodes[w.Fleet[steps[after].Process].Machine]
+	} else if e.Seq > 1 {
+		return nodes[w.Fleet[steps[item.Step].Process].Machine]
+	}
+	return 0
 }
 
 // streamSender sends one batch at a time on its own stream. Repeats are
