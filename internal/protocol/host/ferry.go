@@ -20,7 +20,7 @@ const (
 	// A ferried request is late after so many rounds, and a commit after the longest deferral more.
 	lateRounds = 4
 	// A host that is behind finds them all late, and to send all those direct would keep it so. A tick sends so many.
-	latePerTick = 2
+	latePerTick = 1
 	// A home's advice holds for adviceFor.
 	adviceFor = 10 * time.Second
 )
@@ -79,7 +79,7 @@ func (h *Host) missedFerry(s *resident) bool {
 	if s.phase == committing {
 		wait += limits.LongestDeferral / 2
 	}
-	if !s.ferried || h.env.Now-s.sentAt < wait || h.ferrying.late >= max(h.env.Share(latePerTick), 1) {
+	if !s.ferried || h.env.Now-s.sentAt < wait || h.ferrying.late >= latePerTick {
 		return false
 	}
 	h.ferrying.late++

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/request"
 )
 
 // stragglerTime bounds how long an answer waits for the rest of its frame.
