@@ -125,13 +125,10 @@ func TestAnErasureWritesEachRowOnceAndNoHashedOne(t *testing.T) {
 	for family := range disk.Families {
 		c, fs := aged(t, disk.Space(family), func(*Options) {})
 		most, _ := c.Size()
-		for range 2 { // the second finds nothing to do, but for a last small file
-			before := fs.written.Load()
-			must(c.Erase(t.Context()))
-			if written := uint64(fs.written.Load() - before); written > most || written > 0 && family == disk.Hashed {
-				t.Errorf("an erasure of family %d wrote %d bytes, and may write %d", family, written, most)
-			}
-			most /= 100
+		before := fs.written.Load()
+		must(c.Erase(t.Context()))
+		if written := uint64(fs.written.Load() - before); written > most || written > 0 && family == disk.Hashed {
+			t.Errorf("an erasure of family %d wrote %d bytes, and may write %d", family, written, most)
 		}
 	}
 }

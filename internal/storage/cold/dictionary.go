@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"reflect"
+	"slices"
 	"strings"
 	"unique"
 
@@ -91,12 +93,21 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 
 // sample returns blocks like those that a merge will write, from random places. They have nothing of deleted rows, which must not outlast an erasure.
 func (c *Tables) sample(v *version, m *merge, inputs *run) (blocks [][]byte, err error) {
-	for tries, passed := 0, 0; tries < sampleBlocks+trialBlocks && passed < mostSampled; tries++ {
-		from, err := inputs.randomKey()
-		if err != nil {
+	starts := make([][]byte, sampleBlocks+trialBlocks)
+	for i := range starts {
+		if starts[i], err = inputs.randomKey(); err != nil {
 			return nil, err
 		}
-		var block, before []byte
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	var last []byte
+	passed := 0
+	for _, from := range starts {
+		if bytes.Compare(from, last) <= 0 || passed >= mostSampled { // a row that is taken twice would seem to recur
+			continue
+		}
+		var block []byte
+		last = last[:0]
 		rows := v.newCursor(from, disk.EndOfSpaces, m.reads)
 		for _, at := range rows.heap {
 			passed += len(at.value)
@@ -106,7 +117,7 @@ func (c *Tables) sample(v *version, m *merge, inputs *run) (blocks [][]byte, err
 				break
 			}
 			if len(at.value) > 0 {
-				block, before = appendRow(block, before, at.key, at.value), append(before[:0], at.key...)
+				block, last = appendRow(block, last, at.key, at.value), append(last[:0], at.key...)
 			}
 			rows.next()
 		}
@@ -117,6 +128,7 @@ func (c *Tables) sample(v *version, m *merge, inputs *run) (blocks [][]byte, err
 			blocks = append(blocks, block)
 		}
 	}
+	rand.Shuffle(len(blocks), reflect.Swapper(blocks))
 	return blocks, nil
 }
 

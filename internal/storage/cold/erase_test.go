@@ -14,7 +14,7 @@ func TestAnErasureLeavesNoDeletedTextInADictionary(t *testing.T) {
 	const rows, secret = 20_000, "q7Zx-4Kp9-mW2v-Hh3c-8bYt-R5ne"
 	fs := vfs.NewMem()
 	o := usual(fs, "tables")
-	o.fileBytes = 128 << 10
+	o.fileBytes = 32 << 10
 	filesWithSecret := func(change func(b *Batch)) (count int) {
 		c := must(Open(o))
 		b := c.Begin()
