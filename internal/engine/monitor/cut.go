@@ -69,10 +69,15 @@ func HasCut(state []byte) bool {
 
 func (m *Monitor) readyEvents() uint64 { return m.events - uint64(m.waiting.count) }
 
+// CutsWithin reports whether so many more events may bring a cut.
+func (m *Monitor) CutsWithin(events int) bool {
+	more, recent := uint64(events), uint64(m.sizes.Recent)
+	return m.events+more > recent && (m.cut.number == 0 || 2*(m.readyEvents()+more-m.cut.ready) >= recent)
+}
+
 // cutIfDue makes a cut if it is time, and reports whether it was.
 func (m *Monitor) cutIfDue() bool {
-	if m.events <= uint64(m.sizes.Recent) || m.encoding <= AbridgedValues || m.search.abandoned ||
-		m.cut.number > 0 && 2*(m.readyEvents()-m.cut.ready) < uint64(m.sizes.Recent) {
+	if !m.CutsWithin(0) || m.encoding <= AbridgedValues || m.search.abandoned {
 		return false
 	}
 	if m.cut.number == 0 {

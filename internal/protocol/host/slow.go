@@ -67,7 +67,7 @@ type slowFold struct {
 	room       *monitor.Room
 	copies     []event.Event // of the resident's first events
 
-	monitor monitor.Monitor
+	monitor *monitor.Monitor // if it is there from the start, it has the state
 	failed  bool
 
 	resident *resident
@@ -77,11 +77,13 @@ type slowFold struct {
 }
 
 func (f *slowFold) work(goOn func() bool) {
-	m := &f.monitor
-	f.failed = m.Load(f.rules, f.key, f.state) != nil
-	if f.failed {
-		return
+	if f.monitor == nil {
+		f.monitor = new(monitor.Monitor)
+		if f.failed = f.monitor.Load(f.rules, f.key, f.state) != nil; f.failed {
+			return
+		}
 	}
+	m := f.monitor
 	if f.pieceCache != nil {
 		m.Use(f.pieceCache)
 		defer f.pieceCache.Enter(f.room)()
@@ -109,13 +111,32 @@ func (h *Host) putAside(s *resident) {
 	}
 }
 
+// longFold is how many events of a key with a cut take too long for the node's loop.
+const longFold = 64
+
+// goesAsideAtOnce moves a fold to the background that would be abandoned on the loop, and reports whether it has.
+// That spares the monitor, which is dear to load and index again.
+func (h *Host) goesAsideAtOnce(s *resident, m *monitor.Monitor, f *folding) bool {
+	if m != s.loaded || !m.HasCut() || len(f.events) < longFold && !m.CutsWithin(len(f.events)) || h.slow.background == nil || len(h.slow.running) >= maxSlowFolds {
+		return false
+	}
+	s.freePlace()
+	s.folded, s.phase = 0, queued
+	h.sendHome(s)
+	h.startSlowFold(s)
+	return true
+}
+
 func (h *Host) startSlowFold(s *resident) {
 	entity, key := h.rulesOf(s)
 	if entity == nil { // they were out of use, and are being compiled again
 		s.phase, s.sentAt = lackingRules, h.env.Now
 		return
 	}
-	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), state: slices.Clone(s.state()), copies: copyEvents(h.ripe(s))}
+	f := &slowFold{resident: s, rules: entity, key: strings.Clone(key), copies: copyEvents(h.ripe(s))}
+	if f.monitor, s.loaded = s.loaded, nil; f.monitor == nil || f.monitor.Rules() != entity {
+		f.monitor, f.state = nil, slices.Clone(s.state())
+	}
 	s.phase, s.slow, f.pieceCache, f.room = searching, f, h.pieceCaches.lend(s.key()), h.slow.room
 	f.folding = h.folding(s, appendAll(nil, &batch{Batch: request.Batch{Events: f.copies}}))
 	h.slow.running = append(h.slow.running, f)
@@ -193,7 +214,7 @@ func (h *Host) endSlowFold(f *slowFold) {
 func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 	s.phase, s.slow, s.cost = starting, nil, 0
 	if f.monitor.Lacks() {
-		h.fetch(s, &f.monitor)
+		h.fetch(s, f.monitor)
 		return
 	}
 	if f.failed {
@@ -203,9 +224,9 @@ func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 	for i, w := range f.events[:f.folded] {
 		s.events[i].result, s.events[i].moreWaiting = w.result, w.moreWaiting
 	}
-	h.commit(s, &f.monitor, &f.folding)
+	h.commit(s, f.monitor, &f.folding)
 	if s.large() {
-		s.loaded = &f.monitor
+		s.loaded = f.monitor
 	}
 }
 
