@@ -14,6 +14,8 @@ type strandPlace struct {
 	goesOn bool
 	// ordered says that the step's past is known to be totally ordered.
 	ordered bool
+	// whole says that every fact up to the step is known to lie at or before it.
+	whole bool
 }
 
 // findStrands puts each new step on the strand of its newest parent that is the last of one,
@@ -26,6 +28,7 @@ func (h *history) findStrands() {
 			h.steps[i].links.end = h.steps[i].links.start + uint32(len(l.steps))
 		}
 		at, last := strandPlace{strand: i, ordered: h.totallyOrdered(l)}, int32(0)
+		at.whole = i == 0 || h.followsAll(l, int(h.steps[i-1].facts))
 		for _, p := range l.steps {
 			if !h.strands[p].goesOn {
 				last = max(last, p)
@@ -59,4 +62,9 @@ func (h *history) latestOfStrands(steps []int32) []int32 {
 // totallyOrdered reports whether the past that l gives is known to have no concurrent facts.
 func (h *history) totallyOrdered(l links) bool {
 	return l.spelled == nil && (len(l.steps) == 0 || len(l.steps) == 1 && h.strands[l.steps[0]].ordered)
+}
+
+// followsAll reports whether the past that l gives is known to have the first so many facts.
+func (h *history) followsAll(l links, facts int) bool {
+	return facts == 0 || slices.ContainsFunc(l.steps, func(p int32) bool { return h.strands[p].whole && int(h.steps[p].facts) == facts })
 }

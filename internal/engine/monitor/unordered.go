@@ -32,7 +32,10 @@ func (m *Monitor) track(role *rules.Role) {
 // openUnlinked starts c on the members of a selection that are concurrent with the current event.
 func (m *Monitor) openUnlinked(c *cursor, among *selection) {
 	m.open(c, among, len(m.history.facts), none, nil)
-	c.apart = len(m.history.facts)
+	h := &m.history
+	if c.apart = len(h.facts); h.large() && h.followsAll(m.current.links, len(h.facts)) {
+		c.limit = 0
+	}
 }
 
 // newestUnlinked returns the newest of those, or none.
