@@ -136,12 +136,9 @@ func (m *Monitor) hasCover(cover int32) bool {
 	return true
 }
 
-// FoldedHistory is in the message of every verdict that a cut has made inconclusive.
-const FoldedHistory = " needs old history of the key that the monitor no longer has"
-
 // cutOff marks the monitor because a rule needs what a cut has taken, and returns the message.
 func (m *Monitor) cutOff(rule *rules.Rule) string {
-	message := "rule " + clip(rule.Name) + FoldedHistory
+	message := "rule " + clip(rule.Name) + " needs old history of the key that the monitor no longer has"
 	m.markFor(rule, verdict.Limit, message)
 	return message
 }

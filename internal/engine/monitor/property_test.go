@@ -353,6 +353,10 @@ func FuzzState(f *testing.F) {
 		f.Add(stateOf(m))
 		m.compact()
 		f.Add(stateOf(m))
+		m = load(f, r, nil)
+		m.CutAt(CutSizes{Recent: 4, Facts: 9})
+		foldAll(m, events)
+		f.Add(stateOf(m))
 	}
 	f.Fuzz(func(t *testing.T, state []byte) {
 		var m Monitor
@@ -362,7 +366,11 @@ func FuzzState(f *testing.F) {
 			}
 			return
 		}
-		foldAll(&m, more)
+		m.CutAt(CutSizes{Recent: 30, Facts: 9})
+		m.Consult(func(RowKey) ([]byte, bool) { return nil, true })
+		if foldAll(&m, more); m.Lacks() {
+			return
+		}
 		m.Needs()
 		m.compact()
 		m.Expire(Forever)
