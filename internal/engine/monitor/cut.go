@@ -93,7 +93,7 @@ func (m *Monitor) cutIfDue() bool {
 	m.endOldestInstances()
 	m.search.unbounded()
 	c := cutter{Monitor: m, steps: m.cut.coming[0], facts: int(m.history.steps[m.cut.coming[0]-1].facts)}
-	for _, stage := range []func(){c.ageSources, c.findParents, c.choosePorts, c.findFutures, c.findZones, c.keepFacts, c.findCovers, c.rewrite} {
+	for _, stage := range []func(){c.ageSources, c.findParents, c.divide, c.keepFacts, c.findCovers, c.rewrite} {
 		if m.search.stopped() {
 			return true
 		}
@@ -231,8 +231,22 @@ func (c *cutter) addPort(step int32) {
 	}
 }
 
+// divide finds the ports and zones. Where flows mix, each idle port splits many zones, and those would take the
+// room that live flows need. So it does with fewer until the zones that were old before are few.
+func (c *cutter) divide() {
+	const factsPerZone = 6
+	for idle := c.sizes.Idle; !c.search.stopped(); idle /= 4 {
+		c.ports, c.stays, c.zones = nil, nil, nil
+		c.choosePorts(idle)
+		c.findFutures()
+		if c.findZones(); idle < 4 || c.cut.facts == 0 || int(slices.Max(c.zoneOf[:c.cut.facts])) <= c.sizes.Facts/factsPerZone+c.instances.count {
+			return
+		}
+	}
+}
+
 // choosePorts takes what recent or waiting events follow, the triggers of open instances, and where sources may go on.
-func (c *cutter) choosePorts() {
+func (c *cutter) choosePorts(idle int) {
 	h := &c.history
 	for i, parents := range c.parents {
 		if i >= c.steps {
@@ -256,7 +270,7 @@ func (c *cutter) choosePorts() {
 	for _, v := range c.owed {
 		c.stays.add(v.trigger.source)
 	}
-	for _, source := range c.likelySources() {
+	for _, source := range c.likelySources(idle) {
 		c.stays.add(source)
 		c.addPort(h.sources[source].last)
 	}

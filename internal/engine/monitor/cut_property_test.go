@@ -32,7 +32,7 @@ func (g *generator) flows(n int, strays int) (events []event.Event) {
 		source, resumes := fmt.Sprint("f", k, "-", g.IntN(2)), false
 		if g.chance(fresh) {
 			generations++
-			source, resumes = fmt.Sprint("p", g.IntN(4), "#", generations), g.resumes && g.chance(strays)
+			source, resumes = fmt.Sprint("p", g.IntN(4), "#", generations), g.resumes && g.chance(3*strays)
 		}
 		if !g.chance(runs) {
 			typ, attrs = g.oneOf("a", "a", "b", "b", "c", "other"), g.attrs(flaws)

@@ -128,6 +128,26 @@ func TestAnEndlessKeyIsJudgedExactlyInBoundedSpace(t *testing.T) {
 	}
 }
 
+// Processes come and go, forget the key between their requests, and now and then follow one another.
+func TestProcessesThatPartlyMixAreJudgedExactly(t *testing.T) {
+	t.Parallel()
+	r, generations := rand.New(rand.NewPCG(1, 2)), map[int]int{}
+	m := load(t, compile(t, `when: paid; assert: count("paid") == count("login"); unordered: ignore`, accountRules[0]), nil)
+	m.CutAt(tenthCuts)
+	var last []event.ID
+	for i := range 20_000 {
+		process := r.IntN(40) + i/100
+		generations[process]++
+		login := event.Event{Type: "login", ID: event.ID{Source: fmt.Sprint("p", process, "#", generations[process]), Seq: 1}, Resumes: true}
+		if r.IntN(5) == 0 {
+			login.After = last
+		}
+		foldAll(m, []event.Event{sealed(login), newEvent(login.Source, 2, "paid", "")})
+		wantVerdicts(t, m, "r0 "+login.Source+":2 satisfied", "r1 "+login.Source+":2 satisfied")
+		last = []event.ID{{Source: login.Source, Seq: 2}}
+	}
+}
+
 // afterCuts returns a monitor that has taken a script, and then so many events of source s that the script is old.
 func afterCuts(t *testing.T, start, typ string, specs ...string) *Monitor {
 	m := load(t, compile(t, specs...), nil)

@@ -11,13 +11,15 @@ func (h *history) earlierGenerations(edges []place, name string) []place {
 	process := processOf(name)
 	for i := range h.generationsOf(process) {
 		s := &h.sources[i]
-		// Generations are numbers without leading zeros, so a shorter one is lower.
-		if s.top > 0 && (len(s.name) < len(name) || len(s.name) == len(name) && s.name < name) {
+		if s.top > 0 && isEarlier(s.name, name) {
 			edges = append(edges, place{i, s.top})
 		}
 	}
 	return edges
 }
+
+// isEarlier compares two generations of a process. Those are numbers without leading zeros, so a shorter one is lower.
+func isEarlier(a, b string) bool { return len(a) < len(b) || len(a) == len(b) && a < b }
 
 // processOf returns a source's name up to its last "#", or nothing.
 func processOf(name string) string { return name[:strings.LastIndexByte(name, '#')+1] }

@@ -34,12 +34,14 @@ type retiree struct {
 	// anchors has zones, or wholeCut or lostPast. Whoever sees those has the past of all its events.
 	anchors []int
 	digests []digest // those that are in no other row
+	// heir is the latest generation of a process that follows some of the retired ones, whose zones are therefore left out.
+	heir string
 }
 
 func (x *retiree) append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(newestFormat.appendDigest(codec.Uint(b, x.ready), x.first), x.unsureFrom), x.unstartedTo)
 	b = codec.AppendList(codec.Uint(b, x.filedAs), x.anchors, func(b []byte, id int) []byte { return codec.Uint(b, id-lostPast) })
-	return appendDigests(b, x.digests)
+	return codec.Bytes(appendDigests(b, x.digests), x.heir)
 }
 
 func readRetiree(r *codec.Reader) retiree {
@@ -47,7 +49,7 @@ func readRetiree(r *codec.Reader) retiree {
 	for range r.Count() {
 		x.anchors = append(x.anchors, r.Below(math.MaxInt)+lostPast)
 	}
-	x.digests = readDigests(r)
+	x.digests, x.heir = readDigests(r), r.Text()
 	return x
 }
 
@@ -68,7 +70,7 @@ func (c *cutter) ageSources() {
 }
 
 // likelySources returns those that may well go on: the ones with recent or unready events, and the latest of the others.
-func (c *cutter) likelySources() (likely []int) {
+func (c *cutter) likelySources(ofEachKind int) (likely []int) {
 	var idle []int
 	followed, branches := c.findEnds()
 	h, processes := &c.history, map[string]bool{}
@@ -96,7 +98,7 @@ func (c *cutter) likelySources() (likely []int) {
 		case h.sources[i].ready > 1:
 			count = &regulars
 		}
-		if *count++; *count <= c.sizes.Idle {
+		if *count++; *count <= ofEachKind {
 			likely = append(likely, i)
 		}
 	}
@@ -165,10 +167,10 @@ func (r *renumbering) retireSources() {
 		if r.isUnstarted(place{i, s.ready}) {
 			s.unstartedTo = s.ready
 		}
-		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, a.idsOf(r.covers[s.last]), digests[int32(i)]}
+		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, a.idsOf(r.covers[s.last]), digests[int32(i)], ""}
 		r.ledger.put(r.rowKey(sourceRows, s.name, 0), x.append(nil))
 		if r.cut.retired = true; processOf(s.name) != "" {
-			a.addToProcess(r.rowKey(processRows, processOf(s.name), 0), &x)
+			a.addToProcess(processOf(s.name), &x)
 		}
 	}
 	r.ledger.sources = saved
@@ -179,11 +181,18 @@ func (r *renumbering) retireSources() {
 type anchoring struct {
 	*renumbering
 	zoneByID map[int]int32
-	idByZone map[int32]int // the oldest
+	idByZone map[int32]int      // the oldest
+	heirs    map[string]*source // by process, its latest generation with an event
 }
 
 func (r *renumbering) newAnchoring() *anchoring {
-	a := &anchoring{r, map[int]int32{lostPast: lostPast}, map[int32]int{wholeCut: wholeCut, lostPast: lostPast}}
+	a := &anchoring{r, map[int]int32{lostPast: lostPast}, map[int32]int{wholeCut: wholeCut, lostPast: lostPast}, map[string]*source{}}
+	for i := range r.history.sources {
+		s := &r.history.sources[i]
+		if process := processOf(s.name); process != "" && s.ready > 0 && (a.heirs[process] == nil || isEarlier(a.heirs[process].name, s.name)) {
+			a.heirs[process] = s
+		}
+	}
 	for _, old := range slices.Backward(r.cut.anchors) {
 		a.zoneByID[old.id], a.idByZone[r.zoneOf[old.fact]] = r.zoneOf[old.fact], old.id
 	}
@@ -203,7 +212,8 @@ func (a *anchoring) idsOf(zones []int32) (ids []int) {
 }
 
 // addToProcess makes the row of a process stand for one more generation.
-func (a *anchoring) addToProcess(key RowKey, generation *retiree) {
+func (a *anchoring) addToProcess(process string, generation *retiree) {
+	key, heir := a.rowKey(processRows, process, 0), a.heirs[process]
 	x := readRetiree(new(codec.NewReader(a.row(key))))
 	var zones []int32
 	for _, id := range slices.Concat(x.anchors, generation.anchors) {
@@ -211,14 +221,28 @@ func (a *anchoring) addToProcess(key RowKey, generation *retiree) {
 		if !ok {
 			z = wholeCut
 		}
-		zones = a.withZone(zones, z)
+		if !a.sees(heir.last, z) {
+			zones = a.withZone(zones, z)
+		} else if isEarlier(x.heir, heir.name) {
+			x.heir = heir.name
+		}
 	}
 	unstarted := x.unstartedTo == x.ready && generation.unstartedTo == generation.ready
-	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), anchors: a.idsOf(zones)}
+	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), anchors: a.idsOf(zones), heir: x.heir}
 	if unstarted {
 		x.unstartedTo = 1
 	}
 	a.ledger.put(key, x.append(nil))
+}
+
+// sees reports whether a step is recent or a port, and has a zone in its past.
+func (c *cutter) sees(step, zone int32) bool {
+	if zone < 0 || int(step) < c.steps && !c.ports.has(int(step)) {
+		return false
+	}
+	h, witness := &c.history, c.zones[zone].witness
+	id := h.rowAt(h.column(witness/bandSize, nil), step)
+	return set(h.rows[id][:]).has(witness % bandSize)
 }
 
 func (a *anchoring) finish() {
@@ -270,6 +294,12 @@ func (m *Monitor) followForebears(edges []place, source string) []place {
 	if row == nil {
 		return edges
 	}
+	x := readRetiree(new(codec.NewReader(row)))
+	if !isEarlier(x.heir, source) {
+		x.anchors = append(x.anchors, wholeCut)
+	}
+	x.heir = ""
+	row = x.append(nil)
 	sum := sha256.Sum256(row)
 	name := forebears + strings.ReplaceAll(string(sum[:16]), "#", "")
 	i := m.history.find(name)
