@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -232,21 +233,21 @@ func (c *cutter) addPort(step int32) {
 }
 
 // divide finds the ports and zones. Where flows mix, each idle port splits many zones, and those would take the
-// room that live flows need. So it does with fewer until the zones that were old before are few.
+// room that live flows need. So while the zones that were old before are many, it does without those that have been idle longest.
 func (c *cutter) divide() {
-	const factsPerZone = 6
-	for idle := c.sizes.Idle; !c.search.stopped(); idle /= 4 {
+	for _, limit := range [...]struct{ idleCuts, factsPerZone int }{{math.MaxUint8, 6}, {32, 6}, {8, 2}, {3, 1}, {0, 0}} {
 		c.ports, c.stays, c.zones = nil, nil, nil
-		c.choosePorts(idle)
+		c.choosePorts(limit.idleCuts)
 		c.findFutures()
-		if c.findZones(); idle < 4 || c.cut.facts == 0 || int(slices.Max(c.zoneOf[:c.cut.facts])) <= c.sizes.Facts/factsPerZone+c.instances.count {
+		c.findZones()
+		if c.search.stopped() || c.cut.facts == 0 || (int(slices.Max(c.zoneOf[:c.cut.facts]))-c.instances.count)*limit.factsPerZone <= c.sizes.Facts {
 			return
 		}
 	}
 }
 
 // choosePorts takes what recent or waiting events follow, the triggers of open instances, and where sources may go on.
-func (c *cutter) choosePorts(idle int) {
+func (c *cutter) choosePorts(idleCuts int) {
 	h := &c.history
 	for i, parents := range c.parents {
 		if i >= c.steps {
@@ -270,7 +271,7 @@ func (c *cutter) choosePorts(idle int) {
 	for _, v := range c.owed {
 		c.stays.add(v.trigger.source)
 	}
-	for _, source := range c.likelySources(idle) {
+	for _, source := range c.likelySources(idleCuts) {
 		c.stays.add(source)
 		c.addPort(h.sources[source].last)
 	}

@@ -70,7 +70,7 @@ func (c *cutter) ageSources() {
 }
 
 // likelySources returns those that may well go on: the ones with recent or unready events, and the latest of the others.
-func (c *cutter) likelySources(ofEachKind int) (likely []int) {
+func (c *cutter) likelySources(idleCuts int) (likely []int) {
 	var idle []int
 	followed, branches := c.findEnds()
 	h, processes := &c.history, map[string]bool{}
@@ -98,7 +98,7 @@ func (c *cutter) likelySources(ofEachKind int) (likely []int) {
 		case h.sources[i].ready > 1:
 			count = &regulars
 		}
-		if *count++; *count <= ofEachKind {
+		if *count++; *count <= c.sizes.Idle && int(c.cut.ages[i].idle) <= idleCuts {
 			likely = append(likely, i)
 		}
 	}
