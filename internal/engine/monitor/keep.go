@@ -326,8 +326,7 @@ func (c *cutter) fitFacts(subjects []*rules.Rule) {
 		}
 		claims[i] = claim{share: rule.Share, facts: slices.Collect(all.members())}
 	}
-	// Each zone needs a few facts, however few values it has. They may use the room that open triggers leave.
-	c.ration(claims, c.sizes.Facts+max(0, min(4*len(c.zones), c.sizes.Open-len(c.factsWithInstances(c.facts)))))
+	c.ration(claims, c.sizes.Facts)
 	for i, rule := range subjects {
 		for _, term := range rule.Demanded() {
 			for _, f := range claims[i].facts[claims[i].granted:] {
