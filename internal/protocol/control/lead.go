@@ -173,6 +173,7 @@ func (l *leader) settle() {
 		l.answer(r)
 	}
 	l.proposed = nil
+	l.changed = l.changed || len(l.reports) > 0 && l.now-l.planned >= gatherCopies
 	if l.urgent || l.changed && l.now-l.planned >= time.Duration(len(l.state.Nodes))*changePerNode {
 		l.urgent, l.changed, l.planned = false, false, l.now
 		l.propose(mark)

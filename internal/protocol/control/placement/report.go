@@ -11,6 +11,14 @@ func Current(v *cluster.View, r cluster.Report) bool {
 	return r.Shard >= 0 && r.Shard < len(v.Shards) && v.Shards[r.Shard].Epoch == r.Epoch && len(v.Shards[r.Shard].Members) > 0
 }
 
+// CanWait reports whether a current report is only of a finished copy, for which no commit waits.
+func CanWait(v *cluster.View, r cluster.Report) bool {
+	s := &v.Shards[r.Shard]
+	m := s.Member(r.Node)
+	return r.Kind == cluster.Whole ||
+		r.Kind == cluster.Verified && m != nil && isFilling(*m) && r.Has > m.Has && !m.Away && m.Node != s.Home() && !s.OneCopy
+}
+
 // Apply acts on a report, at cluster time now. Plan must follow.
 func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 	if !Current(v, r) {
