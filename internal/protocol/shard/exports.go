@@ -18,8 +18,8 @@ const (
 	copyPatience = 10 * time.Second
 	// maxExports bounds a node's open snapshots. Each holds under a MiB of rows, and those that were cached.
 	maxExports = 128
-	// exportStep is about how many bytes a node sends in one iteration.
-	exportStep = 128 << 10
+	// exportStep is about how many bytes a node sends in one iteration. Larger frames would outgrow the buffers that are used again.
+	exportStep = 64 << 10
 )
 
 // export is a snapshot of a shard that another member is pulling. It is committed data, so it outlasts the home.
@@ -29,7 +29,8 @@ type export struct {
 	chunk   peerproto.Chunk // the next, without its rows
 	head    []byte
 	rows    disk.Export
-	until   int // the offset that the receiver has asked up to
+	owed    bool // an answer, since even an empty one shows that the copy goes on
+	until   int  // the offset that the receiver has asked up to
 	heardAt time.Duration
 }
 
@@ -70,8 +71,7 @@ func (s *Set) heardPull(from cluster.NodeID, route peerproto.Route, in *codec.Re
 	case i >= 0:
 		x := s.exports[i]
 		x.rows.Discard(m.From)
-		x.chunk.From, x.until, x.heardAt = m.From, m.From+m.Bytes, s.env.Now
-		s.sendChunk(x, true) // even an empty one shows that the copy goes on
+		x.chunk.From, x.until, x.heardAt, x.owed = m.From, m.From+m.Bytes, s.env.Now, true
 	case !m.Over:
 		s.env.Out.Send(from, (&peerproto.Chunk{ID: m.ID}).Append(s.env.Out.Scratch(), route))
 	}
@@ -92,13 +92,13 @@ func (s *Set) beginExport(to cluster.NodeID, route peerproto.Route, m *peerproto
 }
 
 // sendChunk sends some of the rows that are asked for and ready, and returns their size.
-func (s *Set) sendChunk(x *export, evenEmpty bool) int {
+func (s *Set) sendChunk(x *export) int {
 	m := x.chunk
 	m.Rows, m.Last = x.rows.Peek(m.From)
 	if asked := x.until - m.From; len(m.Rows) > asked {
 		m.Rows, m.Last = m.Rows[:asked], false
 	}
-	if len(m.Rows) == 0 && !evenEmpty {
+	if len(m.Rows) == 0 && !x.owed {
 		return 0
 	}
 	if m.Last {
@@ -107,16 +107,16 @@ func (s *Set) sendChunk(x *export, evenEmpty bool) int {
 	s.chunk = m.Append(s.chunk[:0], x.route)
 	s.env.Out.Send(x.to, s.chunk)
 	s.env.Stats.CopyBytes += uint64(len(m.Rows))
-	x.chunk.From += len(m.Rows)
+	x.chunk.From, x.owed = m.From+len(m.Rows), false
 	return len(m.Rows)
 }
 
 // serveExports is due in each iteration. It reports whether it has left rows for the next.
 func (s *Set) serveExports() (more bool) {
-	room := exportStep
+	room := s.env.Share(exportStep)
 	s.exports = slices.DeleteFunc(s.exports, func(x *export) bool {
-		for sent := 1; sent > 0 && room > 0 && x.chunk.From < x.until; room -= sent {
-			sent = s.sendChunk(x, false)
+		for sent := 1; sent > 0 && room > 0 && (x.owed || x.chunk.From < x.until); room -= sent {
+			sent = s.sendChunk(x)
 		}
 		lapsed := s.env.Now-x.heardAt > copyPatience
 		if lapsed {
