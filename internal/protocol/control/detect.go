@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
@@ -257,6 +256,6 @@ func (l *leader) onReports(reports []cluster.Report) {
 		if !placement.Current(&l.state.View, r) || l.resetsTooSoon(r) || len(l.reports) >= 16*len(l.state.Shards) {
 			continue
 		}
-		l.reports, l.changed = append(l.reports, r), l.changed || os.Getenv("ROVE_EAGER_VIEWS") != "" || !placement.CanWait(&l.state.View, r)
+		l.reports, l.changed = append(l.reports, r), l.changed || !placement.CanWait(&l.state.View, r)
 	}
 }

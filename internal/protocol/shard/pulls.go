@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -27,8 +25,6 @@ const (
 	catchUpEvery = time.Millisecond
 )
 
-var trialRate, _ = strconv.Atoi(os.Getenv("ROVE_COPY_MBPS"))
-
 // offer is the last word from a leader that has a copy for a seat.
 type offer struct {
 	from   cluster.NodeID
@@ -41,7 +37,6 @@ type pulls struct {
 	// The seats that have offers: those of shards that are short of copies, and the others.
 	repairs, moves []*seat
 	running        []*pull
-	nextAt         time.Duration
 	extra          int // may run beyond largePulls
 	synced         disk.Position
 	due            time.Duration // or 0
@@ -157,9 +152,6 @@ func (p *pull) askForMore(hasTurn bool) {
 	if !hasTurn || p.rows.Room() < ask {
 		ask = 0
 	}
-	if c := &p.set.pulls; now < c.nextAt {
-		ask, c.due = 0, p.set.copiesDue(c.nextAt)
-	}
 	silent := now - p.heardAt
 	if p.failed = silent > copyPatience || silent > 2*copyResend && p.offer.from != p.from; p.failed {
 		return
@@ -195,9 +187,6 @@ func (st *seat) takeChunk(in *codec.Reader) {
 		return
 	}
 	p.rows.Write(m.Rows, m.Last)
-	if c := &st.set.pulls; trialRate > 0 {
-		c.nextAt = max(c.nextAt, now-10*time.Millisecond) + time.Duration(len(m.Rows))*time.Second/time.Duration(st.set.env.Share(trialRate<<20))
-	}
 	switch p.got += len(m.Rows); {
 	case m.Last:
 		p.head = append([]byte{}, m.Head...)
