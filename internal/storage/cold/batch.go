@@ -18,17 +18,19 @@ type Batch struct {
 	markers     map[string][]byte
 	cleared     []disk.Space
 	key, before []byte
+	bulk        bool
 	rows        uint64
 }
 
 // Begin starts a batch, which Commit or Abort ends. Batches that overlap in time must have no space in common.
 func (c *Tables) Begin() *Batch { return c.begin(vfs.WriteCategoryUnspecified, mostBitsPerKey) }
 
-// BeginBulk is Begin for rows that can wait, and will stay as they are for long. On a full disk it fails with ErrMergePutOff.
+// BeginBulk is Begin for rows that can wait, and will stay as they are for long. No other batch has left a row in their spaces, but for bulk ones with other keys.
+// On a full disk it fails with ErrMergePutOff.
 func (c *Tables) BeginBulk() *Batch { return c.begin(MergeCategory, leastBitsPerKey) }
 
 func (c *Tables) begin(category vfs.DiskWriteCategory, bitsPerKey int) *Batch {
-	return &Batch{writers: c.newWriters(category, bitsPerKey, nil), tables: c, markers: map[string][]byte{}}
+	return &Batch{writers: c.newWriters(category, bitsPerKey, nil), tables: c, bulk: category == MergeCategory, markers: map[string][]byte{}}
 }
 
 // Mark sets a marker.
@@ -62,9 +64,11 @@ func (b *Batch) Commit() error {
 			v.cleared[space] = v.lastBatch
 		}
 		for family := range disk.Families {
-			r := run{family: family, batch: v.lastBatch, id: b.tables.newRunID()}
+			r := run{family: family, batch: v.lastBatch, id: b.tables.newRunID(), bulk: b.bulk}
 			r.add(b.of[family].done...)
-			v.insert(r)
+			if !b.bulk || len(r.tables) > 0 && !v.join(r, b.tables.busy) {
+				v.insert(r, 0)
+			}
 		}
 	})
 }

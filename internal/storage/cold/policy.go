@@ -85,10 +85,11 @@ func due(runs []run, memory int, busy func(*run) bool) []run {
 	return nil
 }
 
-// insert adds a batch's run. It passes the lighter runs with which it shares no space,
+// insert adds a batch's run, behind so many newer ones. It passes the lighter runs with which it shares no space,
 // so that the copy of a shard lies among runs of its size, and is not merged with the next few checkpoints.
-func (v *version) insert(r run) {
+func (v *version) insert(r run, newer int) {
 	older, at := v.runsOf(r.family)
+	older, at = older[newer:], at+newer
 	if released, _ := v.runsOf(mixed); len(released) > 0 { // the oldest run may yet get rows of any space
 		older = nil
 	}

@@ -25,6 +25,8 @@ type run struct {
 	batch uint64
 	// id stays the same from version to version.
 	id uint64
+	// bulk says that all its tables are from bulk batches. It is not stored.
+	bulk bool
 
 	// size is that of its tables, and cleared the part of it in cleared spaces. weight leaves those out.
 	size, cleared, weight int64
@@ -109,7 +111,7 @@ func (v *version) tidy(through uint64) {
 	needed := maps.Clone(v.cleared)
 	maps.DeleteFunc(needed, func(_ disk.Space, batch uint64) bool { return batch <= through })
 	for i, old := range v.runs {
-		r := run{family: old.family, from: old.from, batch: old.batch, id: old.id}
+		r := run{family: old.family, from: old.from, batch: old.batch, id: old.id, bulk: old.bulk}
 		for _, t := range old.tables {
 			if bytes.Compare(t.largest, r.from) < 0 {
 				continue
