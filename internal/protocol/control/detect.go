@@ -256,6 +256,8 @@ func (l *leader) onReports(reports []cluster.Report) {
 		if !placement.Current(&l.state.View, r) || l.resetsTooSoon(r) || len(l.reports) >= 16*len(l.state.Shards) {
 			continue
 		}
-		l.reports, l.changed = append(l.reports, r), l.changed || !placement.CanWait(&l.state.View, r)
+		if waits := placement.CanWait(&l.state.View, r); !waits || l.copied.add(r, l.now) {
+			l.reports, l.changed = append(l.reports, r), l.changed || !waits
+		}
 	}
 }

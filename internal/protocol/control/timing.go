@@ -66,9 +66,8 @@ const (
 	callTimeout    = limits.ControlGiveUp
 	callRetry      = 200 * ms
 	lazySave       = 2 * time.Second
-	reportsPerNode = ms       // between the messages with one node's reports, since all go to the leader
-	gatherCopies   = 100 * ms // between changes that only note finished copies, since each is planned and saved whole
-	changePerNode  = ms / 4   // between changes that only move shards, since each goes to every node
+	reportsPerNode = ms     // between the messages with one node's reports, since all go to the leader
+	changePerNode  = ms / 4 // between changes that only move shards, since each goes to every node
 )
 
 // beatFor is the time between the leader's pings to a node that does not vote.
