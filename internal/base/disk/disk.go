@@ -61,6 +61,8 @@ type Disk interface {
 	Prefetch(keys []Key)
 	// Clear deletes a whole table, in a time that does not depend on its size.
 	Clear(space Space)
+	// SizeOf is about how many bytes of the disk some tables take.
+	SizeOf(spaces ...Space) uint64
 	// Checkpoints counts those that have finished since the disk was opened.
 	Checkpoints() uint64
 	// Scan visits the keys from `from` on, in order, until visit returns false.

@@ -20,21 +20,35 @@ func (r Room) String() string { return [...]string{"", "low", "full", "full"}[r]
 type Usage struct {
 	Used     uint64 `proto:"1"`
 	Capacity uint64 `proto:"2"`
+	// Of the used bytes, so many are deleted and will soon be free, and so many are older copies that go once the new ones are whole.
+	Cleared uint64 `proto:"3"`
+	Aside   uint64 `proto:"4"`
 }
 
 // Room returns the level of a node that had another until now. A level begins at a percentage of the capacity, and ends a little below that.
+// Bytes that are about to be given back don't make a disk Full.
 func (u Usage) Room(was Room) Room {
 	const hysteresis = 3
 	room := Ample
-	for _, percent := range [...]uint64{65, 90, 100} {
-		if room < was {
+	lasting := u.Used - min(u.Used, u.Cleared+u.Aside)
+	for i, percent := range [...]uint64{65, 90, 100} {
+		level, used := Low+Room(i), u.Used
+		if level == Full {
+			used = lasting
+		}
+		if level <= was {
 			percent -= hysteresis
 		}
-		if 100*u.Used > percent*u.Capacity {
-			room++
+		if 100*used > percent*u.Capacity {
+			room = level
 		}
 	}
 	return room
+}
+
+// AwaitsErasure reports whether the disk should get no further copy until it has given back what is cleared.
+func (u Usage) AwaitsErasure() bool {
+	return 100*u.Cleared > u.Capacity && Usage{Used: u.Used, Capacity: u.Capacity}.Room(Ample) >= Full
 }
 
 // LacksRoom reports whether a shard takes no events, since a keeper's disk is full. It overlooks one keeper whose seats are

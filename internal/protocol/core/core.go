@@ -181,7 +181,11 @@ func (c *Core) Tick() {
 		c.control.SetStored(c.storedBytes())
 	}
 	if c.usage != nil {
-		c.control.SetUsage(c.usage())
+		usage := c.usage()
+		for l := range c.visit() {
+			l.shards.HeedUsage(&usage)
+		}
+		c.control.SetUsage(usage)
 	}
 	c.control.Tick(c.now)
 	c.noteOwed()

@@ -85,6 +85,20 @@ func (d *Disk) NewAsides() []int {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.places)), func(shard int) bool { return len(d.places[shard].asides) == 0 })
 }
 
+// AsideBytes is about how much of the disk all tables that are aside take.
+func (d *Disk) AsideBytes() uint64 {
+	if d.placesOf(0); d.asideBytes == nil {
+		var size uint64
+		for shard, p := range d.places {
+			for _, a := range p.asides {
+				size += d.SizeOf(a.space(shard, monitorsTable), a.space(shard, batchesTable))
+			}
+		}
+		d.asideBytes = &size
+	}
+	return *d.asideBytes
+}
+
 // Aside is one set of tables that a shard has aside.
 type Aside struct {
 	tables Replica

@@ -56,6 +56,9 @@ func (d *Disk) placesOf(shard int) places {
 }
 
 func (d *Disk) setPlaces(shard int, p places) {
+	if len(p.asides)+len(d.places[shard].asides) > 0 {
+		d.asideBytes = nil
+	}
 	d.places[shard] = p
 	d.Put(placesSpace, strconv.Itoa(shard), codec.AppendList([]byte{ringPlaces, byte(p.used)}, p.asides, func(b []byte, a asidePlace) []byte {
 		return codec.Uint(append(b, byte(a.place)), a.epoch)

@@ -26,6 +26,7 @@ type Disk struct {
 	fingerprint  Fingerprint
 	places       map[int]places // by shard; nil until it is read
 	asideChanged bool
+	asideBytes   *uint64 // nil until it is added up
 	expected
 }
 

@@ -28,6 +28,12 @@ func (s *Set) reviewAsides() {
 	})
 }
 
+// HeedUsage adds the older copies to a disk's usage, and notes whether new ones have to wait for room.
+func (s *Set) HeedUsage(u *cluster.Usage) {
+	u.Aside += s.disk.AsideBytes()
+	s.pulls.awaitsRoom = u.AwaitsErasure()
+}
+
 func (s *Set) isStray(shard int, a *replica.Aside) bool {
 	return a.Epoch == 0 || a.Epoch < s.env.View.Shards[shard].ResetEpoch || s.env.View.GaveUp(a.Epoch)
 }

@@ -37,6 +37,7 @@ type pulls struct {
 	// The seats that have offers: those of shards that are short of copies, and the others.
 	repairs, moves []*seat
 	running        []*pull
+	awaitsRoom     bool
 	extra          int // may run beyond largePulls
 	synced         disk.Position
 	due            time.Duration // or 0
@@ -91,7 +92,7 @@ func (s *Set) advanceCopies() {
 		return p.advance(large <= turns || p.got < firstAsk)
 	})
 	for _, queue := range [...]*[]*seat{&c.repairs, &c.moves} {
-		for ; len(*queue) > 0 && len(c.running) < turns+c.extra; *queue = (*queue)[1:] {
+		for ; len(*queue) > 0 && len(c.running) < turns+c.extra && !c.awaitsRoom; *queue = (*queue)[1:] {
 			(*queue)[0].beginPull()
 		}
 	}

@@ -48,7 +48,7 @@ func (n *node) gauge(reserve *room.Reserve, was cluster.Room) cluster.Room {
 	_ = reserve.Refill(disk) // without it, a write waits for room a little sooner
 	tables, merging := n.store.Size()
 	usage := room.Usage(disk, tables, merging)
-	n.usage.Store(&usage)
+	n.usage.Store(&cluster.Usage{Used: usage.Used - tables, Capacity: usage.Capacity})
 	level, wal := usage.Room(was), room.WALBytes(disk)
 	if level >= cluster.Full {
 		wal = min(wal, tightWAL)
@@ -62,9 +62,11 @@ func (n *node) gauge(reserve *room.Reserve, was cluster.Room) cluster.Room {
 	return level
 }
 
+// diskUsage adds the tables as they are now, since copies can fill a small disk between two gauges.
 func (n *node) diskUsage() cluster.Usage {
 	if usage := n.usage.Load(); usage != nil {
-		return *usage
+		tables, _ := n.store.Size()
+		return cluster.Usage{Used: usage.Used + tables, Capacity: usage.Capacity, Cleared: n.store.Cleared()}
 	}
 	return cluster.Usage{}
 }

@@ -149,6 +149,16 @@ func (c *Tables) Size() (live, merging uint64) {
 	return uint64(kept), uint64(max(0, c.onDisk.Load()-kept))
 }
 
+// Cleared returns how many of the live bytes are in cleared spaces, and would go with an erasure.
+func (c *Tables) Cleared() (size uint64) {
+	for _, r := range c.current.Load().runs {
+		if r.family != disk.Hashed {
+			size += uint64(r.cleared - r.reclaimable())
+		}
+	}
+	return size
+}
+
 // SizeOf returns about how many bytes the rows of some spaces take.
 func (c *Tables) SizeOf(spaces ...disk.Space) (size uint64) {
 	v := c.current.Load()

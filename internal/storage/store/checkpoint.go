@@ -102,12 +102,13 @@ func (s *Store) Checkpoint() {
 		lane.busy, lane.changed, lane.saving = true, false, make(chan saved, 1)
 		snaps, done = append(snaps, lane.cache.freeze()), append(done, lane.saving)
 	}
-	mark, previous := s.wal.mark(), s.last
+	mark, previous, clears := s.wal.mark(), s.last, s.clearing.Load()
 	go func() {
 		m, err := s.save(snaps, mark, previous, erase)
 		if err != nil {
 			s.health.fail(fmt.Errorf("write a checkpoint: %w", err))
 		}
+		s.clearing.Add(-clears)
 		for i, snap := range snaps {
 			done[i] <- saved{m, snap.spills}
 		}

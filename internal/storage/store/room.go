@@ -2,11 +2,14 @@ package store
 
 import (
 	"sync/atomic"
+
+	"rove.example/rove/internal/base/disk"
 )
 
 // sizes is the part of a Store that knows how much of the disk it takes.
 type sizes struct {
 	walBytes, hotBytes, tableBytes atomic.Uint64
+	clearing                       atomic.Uint64 // the size of the tables that the next checkpoint will clear
 	walLimit                       atomic.Int64
 	starved                        atomic.Int32
 }
@@ -19,6 +22,12 @@ func (s *Store) Size() (tables, merging uint64) {
 	live, merging := s.cold.Size()
 	return s.hotBytes.Load() + live, merging
 }
+
+// Cleared returns how many of the tables' bytes the next erasure will give back, since they are cleared. Any goroutine may call it.
+func (s *Store) Cleared() uint64 { return s.clearing.Load() + s.cold.Cleared() }
+
+// SizeOf implements disk.Disk.
+func (s *Store) SizeOf(spaces ...disk.Space) uint64 { return s.cold.SizeOf(spaces...) }
 
 // LimitWAL has a checkpoint follow so many bytes of WAL, if that is under Options.WALBytes. Any goroutine may call it.
 func (s *Store) LimitWAL(bytes int64) { s.walLimit.Store(min(bytes, s.opts.WALBytes)) }

@@ -91,6 +91,9 @@ func (s *Store) Delete(space disk.Space, key string) { s.Put(space, key, nil) }
 // Clear implements disk.Disk. Its time follows the table's cached entries only.
 func (s *Store) Clear(space disk.Space) {
 	s.changed = true
+	if s.cache.table(space).limit != "" {
+		s.clearing.Add(s.cold.SizeOf(space))
+	}
 	s.cache.clear(space)
 }
 

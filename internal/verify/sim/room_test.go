@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,8 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 )
 
 // fillDisks gives each machine room for so many seats as a keeper, and has it report the seats that it has filled.
@@ -150,13 +150,33 @@ func TestANodeThatReturnsToLowDisksStopsNoEvent(t *testing.T) {
 	s := newStage(t, 3, 1)
 	s.ackAll("k", 20, "a", 1)
 	s.returnWithoutACopy(s.witness, (*Node).Kill, func(*Node) {})
-	for _, n := range s.Nodes {
-		n.Usage = cluster.Usage{Used: uint64(70 + 25*n.asides()), Capacity: 100}
+	aside := (&replica.Disk{Disk: s.witness.disk}).AsideBytes()
+	for _, c := range []struct {
+		percent, asidePercent uint64
+		stops                 bool
+	}{{95, 70, false}, {105, 70, true}, {95, 2, true}, {95, 70, false}} {
+		for _, n := range s.Nodes {
+			capacity := 100 * aside / c.asidePercent
+			if n.Usage = (cluster.Usage{Used: capacity * 70 / 100, Capacity: capacity}); n == s.witness {
+				n.Usage.Used = capacity * c.percent / 100
+			}
+		}
+		if s.Run(2 * time.Second); s.shardsLackingRoom() > 0 != c.stops {
+			t.Errorf("with %+v, %d shards take no events", c, s.shardsLackingRoom())
+		}
 	}
-	s.Run(2 * time.Second)
-	var stopped error
-	if s.shardsLackingRoom() > 0 {
-		stopped = errors.New("the shard takes no events")
+}
+
+func TestNoCopyBeginsOnAFullDiskThatIsAboutToBeErased(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.ackAll("k", 20, "a", 1)
+	s.witness.Usage = cluster.Usage{Used: 95, Cleared: 20, Capacity: 100}
+	s.returnWithoutACopy(s.witness, (*Node).Kill, func(*Node) {})
+	chunks := s.count(peerproto.KindChunk)
+	if s.Run(3 * time.Second); *chunks > 0 {
+		t.Errorf("%d chunks were sent", *chunks)
 	}
-	known.Bug(t, stopped)
+	s.witness.Usage, s.Net.Dropped = cluster.Usage{Used: 75, Capacity: 100}, nil
+	s.CheckCopies()
 }

@@ -89,6 +89,15 @@ func (m *memImport) Done() (bool, error) {
 
 func (m *memImport) Cancel() { m.rest = nil }
 
+func (d *memDisk) SizeOf(spaces ...disk.Space) (size uint64) {
+	for _, space := range spaces {
+		for key, value := range d.live[space] {
+			size += uint64(len(key) + len(value))
+		}
+	}
+	return size
+}
+
 // ingest adds rows that no crash takes away.
 func (d *memDisk) ingest(rows tables) {
 	d.checkpoint = maps.Collect(maps.All(d.checkpoint)) // earlier images share it

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -15,6 +16,9 @@ func Current(v *cluster.View, r cluster.Report) bool {
 func CanWait(v *cluster.View, r cluster.Report) bool {
 	s := &v.Shards[r.Shard]
 	m := s.Member(r.Node)
+	if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return v.Node(m.Node) != nil && v.Node(m.Node).Room > cluster.Ample }) {
+		return false // older copies go only once the view shows the new ones
+	}
 	return r.Kind == cluster.Whole ||
 		r.Kind == cluster.Verified && m != nil && isFilling(*m) && r.Has > m.Has && !m.Away && m.Node != s.Home() && !s.OneCopy
 }
