@@ -186,6 +186,7 @@ func (c *Control) checkCluster(m *message) (ours bool, err error) {
 	case m.Kind == kindStatus:
 		c.send(kindForeign, nil, m.From)
 	case m.Kind == kindForeign && !m.Ruled && len(c.state.Rules) > 0 && (c.led() || c.now-c.started < groupLost): // those seeds may be about to yield
+	case m.Kind == kindForeign && m.Ruled && len(c.state.Rules) == 0: // this node yields once those hear their leader
 	case m.Kind == kindForeign && m.Index > roster.FoundingIndex:
 		c.noteForeign(m.From)
 	}
