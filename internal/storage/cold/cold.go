@@ -51,7 +51,7 @@ type sizes struct {
 }
 
 func (s *sizes) fillDefaults() {
-	s.blockBytes, s.pageBytes, s.fileBytes = cmp.Or(s.blockBytes, 4<<10), cmp.Or(s.pageBytes, 4<<10), cmp.Or(s.fileBytes, 32<<20)
+	s.blockBytes, s.pageBytes, s.fileBytes = cmp.Or(s.blockBytes, 4<<10), cmp.Or(s.pageBytes, 4000), cmp.Or(s.fileBytes, 32<<20)
 	s.checkedAtOnce, s.descriptors = cmp.Or(s.checkedAtOnce, 64<<20), cmp.Or(s.descriptors, fdlimit.OfProcess().Tables)
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 // mostAhead bounds what a cursor reads at once. It begins with one block, and doubles that with each read.
-// Once it reads that much, it has the kernel fetch the next hintedAhead bytes meanwhile.
-const mostAhead, hintedAhead = 64 << 10, 256 << 10
+// Once it has read twice that, it has the kernel fetch the next hintedAhead bytes meanwhile.
+const mostAhead, hintedAhead = 16 << 10, 256 << 10
 
 // fileRows is a place in a file.
 type fileRows struct {
@@ -21,6 +21,7 @@ type fileRows struct {
 	index               index
 	nextPage, nextBlock int
 	window              extent // what buffers.stored has
+	passed              int    // bytes in all windows
 	hinted              uint32 // how far
 	unread              codec.Reader
 	err                 error
@@ -82,7 +83,7 @@ func (r *fileRows) readBlock() bool {
 }
 
 func (r *fileRows) hint() {
-	if r.window.len() > mostAhead/2 && r.hinted < r.window.end+hintedAhead/2 && r.file.handle != nil {
+	if r.passed += r.window.len(); r.passed > 2*mostAhead && r.hinted < r.window.end+hintedAhead/2 && r.file.handle != nil {
 		r.hinted = max(r.hinted, r.window.end) + hintedAhead
 		_ = r.file.handle.Prefetch(int64(r.hinted-hintedAhead), hintedAhead)
 	}
