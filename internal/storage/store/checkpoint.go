@@ -9,6 +9,10 @@ import (
 const (
 	// Each checkpoint writes the entries that stay in the cache again. So it keeps only what has proved worth that, within these parts of the cache.
 	leastKeptPercent, mostKeptPercent = 12, 75
+	// A large cache needs no more than this, to find out whether more would pay.
+	enoughKept = 2 << 20
+	// A start replays the work since the last checkpoint. mostWork is about a second's, in writes, of which a cold read costs workOfRead.
+	mostWork, workOfRead = 400_000, 5
 	// The caller's share of a checkpoint is done in steps of about tidyEntries,
 	// one at each call of WantsCheckpoint or Fetched, and one every writesPerTidy writes.
 	// That is just enough to outrun the writes. More would slow a busy caller for a while.
@@ -22,11 +26,12 @@ const (
 // three stages: saving, on another goroutine; evicting what it moved into the cold tables;
 // and thawing the cache. Each lane does the last two by itself.
 type checkpoints struct {
-	logged   bool // since the last one began
-	load     int  // of all caches, when they were last weighed
-	age      *time.Timer
-	aged     atomic.Bool
-	finished atomic.Uint64
+	logged           bool   // since the last one began
+	load             int    // of all caches, when they were last weighed
+	work, workBefore uint64 // likewise, and when the last one began
+	age              *time.Timer
+	aged             atomic.Bool
+	finished         atomic.Uint64
 }
 
 // tidying is one lane's part in them.
@@ -56,7 +61,7 @@ func (s *Store) resetAge() {
 }
 
 // WantsCheckpoint reports whether a checkpoint is due: the cache is full, the
-// WAL is long, changes are old, or an erasure is due. It is cheap, and should be called often,
+// WAL is long or slow to replay, changes are old, or an erasure is due. It is cheap, and should be called often,
 // since it also does a small step of tidying up after the last one.
 func (s *Store) WantsCheckpoint() bool {
 	busy, changed := false, s.logged
@@ -71,7 +76,7 @@ func (s *Store) WantsCheckpoint() bool {
 		return false
 	}
 	return s.load >= s.opts.CacheBytes || s.eraseDue() ||
-		changed && (s.aged.Load() || s.wal.head.Load()-s.last.replayFrom.address >= s.walLimit.Load())
+		changed && (s.aged.Load() || s.work-s.workBefore >= mostWork || s.wal.head.Load()-s.last.replayFrom.address >= s.walLimit.Load())
 }
 
 // Checkpoint begins saving the tables as they are now, in the background. They
@@ -96,6 +101,7 @@ func (s *Store) Checkpoint() {
 		s.erasing.Store(true)
 	}
 	s.weigh()
+	s.workBefore = s.work
 	var snaps []*snapshot
 	var done []chan saved
 	for _, lane := range s.lanes {

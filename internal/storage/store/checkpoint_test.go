@@ -156,3 +156,17 @@ func TestACheckpointKeepsMuchOnlyWhileThatIsUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointIsDueBeforeAReplayWouldTakeLong(t *testing.T) {
+	s := must(reopen("data", Options{fs: vfs.NewMem(), segmentBytes: 256 << 10}))
+	defer s.Close()
+	for range 2 {
+		writes := 0
+		for ; !s.WantsCheckpoint() && writes <= mostWork; writes++ {
+			s.Put(0, "key", []byte("value"))
+		}
+		if checkpointNow(s); writes < mostWork/2 || writes > mostWork {
+			t.Errorf("it was due after %d writes", writes)
+		}
+	}
+}

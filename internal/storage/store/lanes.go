@@ -32,10 +32,13 @@ func (s *Store) restoreLimit(space disk.Space, limit string) {
 	}
 }
 
-// weigh adds up the caches, and tells each lane what the others take.
+// weigh adds up the caches and their work, and tells each lane what the others take.
 func (s *Store) weigh() {
 	var bytes, large int
+	reads, _ := s.cold.Counts()
+	s.work = reads * workOfRead
 	for _, lane := range s.lanes {
+		s.work += lane.cache.writes
 		bytes, large = bytes+lane.cache.bytes, large+lane.cache.large
 	}
 	s.load = bytes - min(large, largeRoom)

@@ -92,7 +92,7 @@ func splitAll(snaps []*snapshot, cacheBytes int) {
 	for _, s := range snaps {
 		total, wanted = total+s.bytes, wanted+s.wanted
 	}
-	keepBytes := min(cacheBytes/100*leastKeptPercent+wanted, cacheBytes/100*mostKeptPercent)
+	keepBytes := min(min(cacheBytes/100*leastKeptPercent, enoughKept)+wanted, cacheBytes/100*mostKeptPercent)
 	for _, s := range snaps {
 		s.hot, s.spills = s.split(int(float64(keepBytes) * float64(s.bytes) / float64(max(total, 1))))
 	}
