@@ -131,9 +131,10 @@ func TestAnEventInASendersBacklogIsNotMissing(t *testing.T) {
 	}
 	s.ack(s.home, gap("before"))
 	s.Run(1500 * ms)
-	s.ByteTime = 5 * time.Microsecond
+	// Commits are slow and never silent for long. A shard that seems stalled has all its events read, and they then hold all its deadlines.
+	box.node.Sick.Delay = 200 * ms
 	acked := false
-	for i := range 25_000 {
+	for i := range 40_000 {
 		box.add(parcel{ev(fmt.Sprint(i), "scanned", "s", 1), func() {}})
 	}
 	box.add(parcel{causeEvent, func() { acked = true }})
