@@ -49,7 +49,6 @@ type limiter struct {
 
 	target   time.Duration
 	weight   float64
-	hoards   bool // its overload is long, and has no bystander
 	yields   bool // to bystanders, so it also grows only by small steps
 	quickest time.Duration
 	calmAt   time.Duration
@@ -164,9 +163,6 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 		l.endRound(now)
 	}
 	l.target = min(time.Duration(float64(l.targetForSize())*math.Sqrt(l.weight))+resting, maxTarget)
-	if l.hoards {
-		l.target = min(3*l.target, maxTarget)
-	}
 	if over {
 		*r = round{ends: now + l.target}
 	}

@@ -121,7 +121,6 @@ func (h *Host) tickAdmission() {
 	h.releaseQueued()
 	h.stalls.tick(now, h.limiter.size)
 	h.limiter.yields = h.queue.backlog(now) != 0 && (h.queue.hasBystanders(now) || h.env.Watermarks.Bystanders())
-	h.limiter.hoards = !h.limiter.yields && h.queue.backlog(now) != 0 && now-h.queue.backlog(now) > 7*backlogFor
 	h.limiter.tick(now, h.waiting(), h.resting())
 }
 
