@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 // tenthCuts are a tenth of the usual ones, which still makes a history of several bands.
@@ -128,24 +129,39 @@ func TestAnEndlessKeyIsJudgedExactlyInBoundedSpace(t *testing.T) {
 	}
 }
 
-// Processes come and go, forget the key between their requests, and now and then follow one another.
 func TestProcessesThatPartlyMixAreJudgedExactly(t *testing.T) {
 	t.Parallel()
+	if err := mixProcesses(t, 40); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestATotalStaysExactWhenVeryManyProcessesPartlyMix(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, mixProcesses(t, 300))
+}
+
+// mixProcesses has processes come and go, forget the key between their requests, and now and then follow one another.
+func mixProcesses(t *testing.T, live int) error {
 	r, generations := rand.New(rand.NewPCG(1, 2)), map[int]int{}
 	m := load(t, compile(t, `when: paid; assert: count("paid") == count("login"); unordered: ignore`, accountRules[0]), nil)
 	m.CutAt(tenthCuts)
 	var last []event.ID
 	for i := range 20_000 {
-		process := r.IntN(40) + i/100
+		process := r.IntN(live) + i/100
 		generations[process]++
 		login := event.Event{Type: "login", ID: event.ID{Source: fmt.Sprint("p", process, "#", generations[process]), Seq: 1}, Resumes: true}
 		if r.IntN(5) == 0 {
 			login.After = last
 		}
 		foldAll(m, []event.Event{sealed(login), newEvent(login.Source, 2, "paid", "")})
+		if m.Summary().Marked {
+			return fmt.Errorf("request %d got %q", i, outcomes(m.Verdicts()))
+		}
 		wantVerdicts(t, m, "r0 "+login.Source+":2 satisfied", "r1 "+login.Source+":2 satisfied")
 		last = []event.ID{{Source: login.Source, Seq: 2}}
 	}
+	return nil
 }
 
 // afterCuts returns a monitor that has taken a script, and then so many events of source s that the script is old.

@@ -31,9 +31,23 @@ type shedding struct {
 	prefix string        // of its rows
 	before time.Duration // what is older goes
 
-	next   uint64   // the newest batch that has not been looked at
-	old    []uint64 // the batches that follow the last one that must stay, newest first
-	cursor string   // among its pieces and rows, or empty at their end
+	next   uint64    // the newest batch that has not been looked at
+	old    []stretch // the batches that follow the last one that must stay, newest first
+	cursor string    // among its pieces and rows, or empty at their end
+}
+
+// stretch is so many batches of a chain, from one on. One entry deletes them.
+type stretch struct {
+	newest         uint64
+	batches, bytes int
+}
+
+func (x *shedding) addOld(b *replica.Batch) {
+	if n := len(x.old); n == 0 || x.old[n-1].batches == batchesPerStep || x.old[n-1].bytes >= env.PortionBytes {
+		x.old = append(x.old, stretch{newest: b.Index})
+	}
+	last := &x.old[len(x.old)-1]
+	last.batches, last.bytes = last.batches+1, last.bytes+len(b.Verdicts)
 }
 
 // planShedding is due when a sweep comes to a monitor. The replica does not change.
@@ -106,7 +120,7 @@ func (h *home) findOldBatches(x *shedding) {
 		if b.Key != x.key {
 			return
 		}
-		if x.old = append(x.old, b.Index); !h.isStale(x, &b) {
+		if x.addOld(&b); !h.isStale(x, &b) {
 			x.old = x.old[:0] // a chain must have no gap
 		}
 		h.set.sweepBudget -= replica.LookupCost
@@ -136,16 +150,20 @@ func (h *home) shedBatches(x *shedding) {
 	var newest newestByOutcome
 	var listed, judged []byte
 	marked, expectsStrays := false, h.expectsStrays()
-	for read, bytes := 0, 0; len(x.old) > 0 && read < batchesPerStep && bytes < env.PortionBytes; read++ {
-		b := h.replica.Batch(x.old[len(x.old)-1])
+	left := x.old[len(x.old)-1]
+	x.old = x.old[:len(x.old)-1]
+	for b := range h.replica.Chain(left.newest) {
 		newest.add(b)
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 			if marked = marked || v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra(); expectsStrays {
 				judged = replica.AppendJudged(judged, &v)
 			}
 		}
-		x.old, listed, bytes = x.old[:len(x.old)-1], codec.Uint(listed, b.Index), bytes+len(b.Verdicts)
+		listed = codec.Uint(listed, b.Index)
 		h.set.sweepBudget -= replica.LookupCost
+		if left.batches--; left.batches == 0 {
+			break
+		}
 	}
 	if rec.Version == 0 || marked && !h.renewMark(x.key) {
 		x.old = nil

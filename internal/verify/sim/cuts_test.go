@@ -115,7 +115,7 @@ func TestAnEndlessKeyKnowsItsOldEventsOnEveryMachine(t *testing.T) {
 func TestAnEndlessKeyShedsWhatIsPastItsRetention(t *testing.T) {
 	t.Parallel()
 	k := newEndlessKey(t, monitor.EverythingApart)
-	k.goOn(150)
+	k.goOn(450) // its verdicts take two entries to shed
 	k.reuse(41, request.Conflict)
 	_, first := k.verdicts()
 	_, sources, pieces := k.stored()
@@ -127,13 +127,13 @@ func TestAnEndlessKeyShedsWhatIsPastItsRetention(t *testing.T) {
 		t.Fatalf("%d rows of digests are left, %d others of %d, and %d pieces of %d", digests, others, sources, left, pieces)
 	}
 	k.ack(k.AnyReady(), k.sent...)
-	k.wantMonitor(k.AnyReady(), "k", request.Live, 153)
+	k.wantMonitor(k.AnyReady(), "k", request.Live, 453)
 
 	k.reuse(40, request.Conflict)
 	if _, marks := k.verdicts(); len(marks) != 1 || marks[0].ID() == first[0].ID() {
 		t.Fatalf("after %v, the marks are %v", first, marks)
 	}
-	k.wantMonitor(k.AnyReady(), "k", request.Inconclusive, 153)
+	k.wantMonitor(k.AnyReady(), "k", request.Inconclusive, 453)
 
 	k.expire()
 	k.JumpClocks(k.Retain)
