@@ -202,7 +202,8 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 			}
 		}
 		word, bit := &names[name>>62], uint64(1)<<(name&63)
-		members, mayRepeat = append(members, member{name, memberHash(name, value)}), mayRepeat || *word&bit != 0
+		mayRepeat = mayRepeat || *word&bit != 0 && mayHaveName(members, name)
+		members = append(members, member{name, memberHash(name, value)})
 		*word |= bit
 		if at(b, next) == ',' && at(b, next+1) == '"' {
 			i = next + 1
@@ -224,6 +225,12 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 type member struct{ name, hash uint64 }
 
 func memberHash(name, value uint64) uint64 { return mix(name*3, value) }
+
+// mayHaveName is exact for a small object. Two of its names may share a bit in every event, and sorting costs as much as reading.
+func mayHaveName(members []member, name uint64) bool {
+	const few = 64
+	return len(members) > few || slices.ContainsFunc(members, func(m member) bool { return m.name == name })
+}
 
 // hashMembers may reorder them.
 func hashMembers(members []member, mayRepeat bool) uint64 {
