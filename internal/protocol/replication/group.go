@@ -94,6 +94,7 @@ func (n *Node) NewGroup(shard int, m Machine) *Group {
 		n.groups = append(n.groups, make([]*Group, shard+1-len(n.groups))...)
 	}
 	n.groups[shard] = &Group{node: n, machine: m, log: log{shard: shard, store: &n.store}}
+	n.present.Changed()
 	return n.groups[shard]
 }
 
@@ -389,6 +390,7 @@ func (g *Group) Drop() {
 		g.save()
 	}
 	n.groups[g.log.shard] = nil
+	n.present.Changed()
 	n.appeals = slices.DeleteFunc(n.appeals, func(other *Group) bool { return other == g })
 }
 

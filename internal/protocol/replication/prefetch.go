@@ -41,15 +41,13 @@ func (n *Node) prefetchOwn(acks []unsyncedAck) {
 	PrefetchGroups(groups)
 }
 
-// prefetchTick fetches groups, some of which may be nil, for a look at their timers.
+// prefetchTick fetches groups for a look at their timers.
 func prefetchTick(groups []*Group) {
 	for _, g := range groups {
-		if g != nil {
-			prefetch.Value(g)
-		}
+		prefetch.Value(g)
 	}
 	for _, g := range groups {
-		if g != nil && g.leader != nil {
+		if g.leader != nil {
 			prefetch.Value(g.leader)
 		}
 	}

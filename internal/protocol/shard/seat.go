@@ -53,6 +53,7 @@ func (s *Set) seat(shard int) *seat {
 		st.machine = machine{&st.replica, st}
 		st.log = s.logs.NewGroup(shard, &st.machine)
 		st.replica.Log, s.seats[shard] = st.log, st
+		s.seated.Changed()
 	}
 	return s.seats[shard]
 }
@@ -217,6 +218,7 @@ func (st *seat) drop() {
 	st.log.Drop()
 	st.replica.Save()
 	st.set.seats[st.Shard], st.repair = nil, nil
+	st.set.seated.Changed()
 }
 
 // DropLogs deletes every shard's log, and its tables too unless they are to be set aside. It is for a node that has yet to take up a view.

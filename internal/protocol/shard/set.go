@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/sparse"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
@@ -28,6 +29,7 @@ type Set struct {
 	report  func(cluster.Report)
 
 	seats     []*seat // by shard; nil where this node has neither a seat nor data
+	seated    sparse.List[seat]
 	homes     []*home
 	unindexed []*seat // as of the last tick
 	changed   []*seat // their groups' states have
@@ -173,10 +175,8 @@ func (s *Set) Tick() {
 	for i := range s.homes {
 		s.homes[inTurn(i, s.ticks, len(s.homes))].tick()
 	}
-	for _, st := range s.seats {
-		if st != nil {
-			st.tick()
-		}
+	for _, st := range s.seated.Of(s.seats) {
+		st.tick()
 	}
 	s.watchLeaders()
 	s.offerStrays()
