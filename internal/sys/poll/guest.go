@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"rove.example/rove/internal/base/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// guestPace is the least time between the iterations of a busy guest that has a thread.
 	guestPace = 300 * time.Microsecond
 )
+
+var gpace = time.Duration(knob.Get("GPACE")) * time.Microsecond
 
 // guest is a second poller, whose handlers need not run on the goroutine of the first. They do so while that has time
 // to spare, since a second thread costs wake-ups. Under strain the guest gets its own. See journal/verdicts-go-first.md.
@@ -44,7 +47,7 @@ func (p *Poller) Guest() (*Poller, error) {
 		return nil, err
 	}
 	second.schedule = schedule{began: time.Now()}
-	second.Tick, second.Dedicated, second.Pace = busyWindow, true, func() time.Duration { return guestPace }
+	second.Tick, second.Dedicated, second.Pace = busyWindow, true, func() time.Duration { return max(guestPace, gpace) }
 	p.guest = &guest{Poller: second, host: p, fd: second.watch.descriptor()}
 	return second, p.guest.moveIn()
 }
