@@ -170,7 +170,7 @@ func scanObject(b []byte, i, depth int) (h uint64, next int) {
 	if at(b, i) == '}' {
 		return emptyObject, i + 1
 	}
-	var room [16]member
+	var room [40]member
 	members, names, mayRepeat := room[:0], [4]uint64{}, false
 	for {
 		if at(b, i) != '"' {

@@ -111,8 +111,8 @@ func (l *lane) open(m *mail) {
 			}
 		}
 		l.shards.Settle()
+		clear(group)
 	}
-	clear(l.group[:])
 	if m.synced != 0 {
 		l.shards.Synced(m.synced)
 	}

@@ -77,11 +77,14 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 			h.takeSurvey(from, &m)
 		}
 	case peerproto.KindDrops, peerproto.KindAskKept, peerproto.KindSeen:
-		h.serveErrand(from, kind, r)
+		rest := *r // these lists would move every message's reader to the heap
+		h.serveErrand(from, kind, &rest)
+		*r = rest
 	case peerproto.KindStrays:
 		var m peerproto.Strays
-		m.Read(r)
-		if r.Err() == nil {
+		rest := *r
+		m.Read(&rest)
+		if *r = rest; r.Err() == nil {
 			h.adoptAll(from, &m)
 		}
 	case peerproto.KindRead:

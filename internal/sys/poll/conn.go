@@ -42,6 +42,7 @@ type Conn struct {
 	// These belong to the poller's goroutine.
 	ration    int
 	unused    []byte
+	borrowed  *[]byte // what unused may lie in
 	expected  int
 	encrypted []byte
 	watched   interest
@@ -189,11 +190,31 @@ func (c *Conn) take(fresh []byte) {
 		if c.paused && len(c.unused) > 0 && used < len(fresh) { // it will soon take more, so a copy would be wasted
 			c.unused = fresh[used:]
 		} else if used > 0 || len(c.unused) == 0 {
-			c.unused = append([]byte(nil), fresh[used:]...)
+			c.keep(fresh[used:], len(fresh))
 		}
 	}
 	if ended != nil {
 		c.end(ended)
+	}
+}
+
+// keep makes the rest of so many bytes the unused ones. A busy connection ends most reads within a frame, so the buffer is used again.
+func (c *Conn) keep(rest []byte, read int) {
+	last := c.borrowed
+	if last != nil && cap(c.unused) > cap(*last) {
+		*last = c.unused
+	}
+	if c.borrowed, c.unused = nil, nil; len(rest) > 0 {
+		c.borrowed = borrow()
+		if cap(*c.borrowed) > 4*read { // a connection that stays silent would hold it for good
+			giveBack(c.borrowed)
+			c.borrowed = new([]byte)
+		}
+		*c.borrowed = append(*c.borrowed, rest...)
+		c.unused = *c.borrowed
+	}
+	if last != nil {
+		giveBack(last)
 	}
 }
 
