@@ -97,6 +97,7 @@ type Core struct {
 	notices []notice // of turns that have ended
 
 	gathering   gathering
+	resting     resting
 	halt        halt
 	unready     unready
 	storedBytes func() uint64
@@ -192,6 +193,7 @@ func (c *Core) Tick() {
 	}
 	c.control.Tick(c.now)
 	c.noteOwed()
+	c.resting.tick(c.now)
 	c.noticeView()
 	c.endHalt()
 	if c.env.View != nil && !c.halted() {
@@ -262,6 +264,7 @@ func (c *Core) Synced(through disk.Position) {
 // Submit takes events in.
 func (c *Core) Submit(b request.Batch) {
 	c.gathering.inputs++
+	c.resting.noteBatch(b)
 	c.deal(b, (*host.Host).Submit)
 }
 
@@ -375,6 +378,7 @@ func (c *Core) Flush(startSync func()) {
 	for more := true; more; {
 		if c.env.TakeRedirected() {
 			c.calls.LeadersChanged()
+			c.resting.noteTrouble(c.now)
 		}
 		for l := range c.here() {
 			l.start()

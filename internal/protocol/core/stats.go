@@ -94,6 +94,9 @@ func (c *Core) noteOwed() {
 	}
 	for _, node := range c.owing {
 		c.control.NoteOwed(node, c.owed[node])
+		if c.owed[node] >= longOwed {
+			c.resting.noteTrouble(c.now)
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ func (n *node) loop(ctx context.Context) error {
 	waking := new(waking)
 	end := func(tick bool) error { return n.endIteration(tick, waking) }
 	return n.poller.Run(ctx, poll.Loop{
-		Begin: begin, End: end, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pace: n.core.Peek().Pace, Idle: n.core.Peek().Idle,
+		Begin: begin, End: end, Tick: env.TickEvery, Dedicated: dedicated, Spare: spare, Pace: n.core.Peek().Pace, Rest: n.core.Peek().Rest, Idle: n.core.Peek().Idle,
 	})
 }
 

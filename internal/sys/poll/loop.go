@@ -41,6 +41,8 @@ type Loop struct {
 	// Pace, if set, gives the least time from the start of a busy poller's iteration to the next.
 	// A strained poller then also keeps to strainedPace.
 	Pace func() time.Duration
+	// Rest, if set, is like Pace, but holds whether or not the poller is busy.
+	Rest func() time.Duration
 	// Idle, if set, gives the longest time to wait for an input. It is asked after End.
 	Idle func() time.Duration
 }
@@ -89,6 +91,13 @@ func (s *schedule) pace() time.Duration {
 	return s.Pace()
 }
 
+func (s *schedule) rest() time.Duration {
+	if s.Rest == nil {
+		return 0
+	}
+	return s.Rest()
+}
+
 // Worked is how long all iterations so far have taken.
 func (p *Poller) Worked() time.Duration { return time.Duration(p.workedInAll.Load()) }
 
@@ -120,7 +129,7 @@ func (p *Poller) iterate() error {
 	if p.Dedicated {
 		thread.Yield()
 	}
-	if rest := p.iteratedAt + p.pace() - time.Since(p.began); rest > 0 {
+	if rest := p.iteratedAt + max(p.pace(), p.rest()) - time.Since(p.began); rest > 0 {
 		nap(rest, p.Dedicated)
 	}
 	return p.handle(p.wait(p.untilDue()))
