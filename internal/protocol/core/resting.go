@@ -8,10 +8,9 @@ import (
 
 const (
 	// A node rests for longestRest between iterations if it gets manyPatient events in a tick, and not at all under fewPatient.
+	// Each event whose sender waits counts against them.
 	longestRest             = 1500 * time.Microsecond
-	fewPatient, manyPatient = 15, 45
-	// An event whose sender waits counts against so many that are patient.
-	awaitedWeight = 8
+	fewPatient, manyPatient = 10, 30
 	// One tick moves the mean by this fraction of the difference.
 	restSteps = 16
 	// There is trouble if a peer has owed an answer for longOwed, or a shard's leader has changed. It ends the rests for troubleLasts.
@@ -32,7 +31,7 @@ func (r *resting) noteBatch(b request.Batch) {
 	if b.Sink.Deferrable() {
 		r.patient += len(b.Events)
 	} else {
-		r.patient -= awaitedWeight * len(b.Events)
+		r.patient -= len(b.Events)
 	}
 }
 
