@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
 
 	"rove.example/rove/internal/base/memory"
 )
@@ -48,14 +49,30 @@ func TuneRuntime(budget memory.Budget) {
 	}
 	askForHugePages()
 	if os.Getenv("GOGC") == "" {
-		paceCollector(budget.Garbage())
+		paceCollector(collection{budget: budget.Garbage()})
 	}
 }
 
-// paceCollector allows so many bytes of garbage, and runs again after each collection.
-func paceCollector(garbage int) {
+// Once collections are less than floodBegins apart, a node allows floodGarbage, until they are floodEnds apart.
+// Each collection also empties the pools of buffers, so frequent ones make most of the garbage themselves.
+const floodBegins, floodEnds, floodGarbage = 500 * time.Millisecond, 3 * time.Second, 36 << 20
+
+// collection is when the last one ended.
+type collection struct {
+	at      time.Time
+	budget  int
+	flooded bool
+}
+
+// paceCollector allows the budget's bytes of garbage, and runs again after each collection.
+func paceCollector(last collection) {
+	next := collection{at: time.Now(), budget: last.budget}
+	garbage, gap := last.budget, next.at.Sub(last.at)
+	if gap < floodBegins || last.flooded && gap < floodEnds {
+		garbage, next.flooded = max(garbage, floodGarbage), true
+	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	debug.SetGCPercent(min(max(100*garbage/int(live[0].Value.Uint64()+1), leastGCPercent), mostGCPercent))
-	runtime.AddCleanup(new(*int), paceCollector, garbage)
+	runtime.AddCleanup(new(*int), paceCollector, next)
 }
