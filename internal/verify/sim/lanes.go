@@ -48,7 +48,7 @@ func (d *laneDisk) Fetched() (ended []disk.Read) {
 }
 
 func (n *Node) reviewLanes() {
-	if w := n.world; w.Lanes > 1 && w.chance(switchChance) {
+	if w := n.world; w.Lanes > 1 && !w.KeepsLanes && w.chance(switchChance) {
 		n.spread = n.Core.Spread(!n.spread)
 	}
 }
@@ -63,7 +63,6 @@ type runner struct {
 func (r *runner) Start(_ int, turn func()) {
 	n, w := r.node, r.node.world
 	r.turns = append(r.turns, &turn)
-	n.Turns++
 	w.After(w.Between(0, pick(w.Rand, 20*time.Microsecond, 200*time.Microsecond, w.LongestTurn)), func() {
 		if n.runner != r {
 			return

@@ -62,6 +62,16 @@ var bugs = []bug{
 		tests: []string{"TestNobodyWaitsForTheFerry"},
 	},
 	{
+		name: "one-lane-speaks-for-all", file: "protocol/core/watermarks.go",
+		old: "l.host.Speak(w)", with: "if l.number == 0 || !PLANTED { l.host.Speak(w) }",
+		tests: []string{"TestNoDeadlineFiresWhileAnyLaneHoldsATimelyEvent"},
+	},
+	{
+		name: "a-turn-takes-an-earlier-sync", file: "protocol/core/lanedisk.go",
+		old: "l, wal := d.lane, d.lane.core.disk", with: "l, wal := d.lane, d.lane.core.disk; if PLANTED { l.marks = append(l.marks, walMark{d.written, wal.written}) }",
+		tests: []string{"TestRandomFaults"},
+	},
+	{
 		name: "any-reign-will-do", file: "protocol/shard/history.go",
 		old: "p.Reign == b.reign", with: "(PLANTED || p.Reign == b.reign)",
 		tests: []string{"TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted"},
