@@ -27,7 +27,7 @@ func (st *Stream) Ask(questions []byte) {
 		return
 	}
 	frame := clientproto.AppendFrame(nil, clientproto.Questions, questions)
-	if poller := st.server.poller; !poller.Apart() || !poller.Post(func() { st.Tell(frame) }) {
+	if poller := st.conn.Poller(); !poller.Apart() || !poller.Post(func() { st.Tell(frame) }) {
 		st.Tell(frame)
 	}
 }

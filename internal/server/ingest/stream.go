@@ -73,7 +73,7 @@ func newStream(s *Server, conn *poll.Conn) *Stream {
 		st.claim = nil
 		st.conn.Resume()
 	}
-	st.granted = func() { s.poller.Post(resume) }
+	st.granted = func() { conn.Poller().Post(resume) }
 	return st
 }
 
@@ -164,7 +164,7 @@ func (st *Stream) flush() {
 
 // flushAside is flush for the core, which leaves the write to the streams' own thread if they have one.
 func (st *Stream) flushAside() {
-	poller := st.server.poller
+	poller := st.conn.Poller()
 	if !poller.Apart() {
 		st.flush()
 		return
@@ -183,7 +183,7 @@ func (st *Stream) Open() context.Context { return st.open }
 // End closes the stream after its last answers and the cause, and returns when that is done.
 func (st *Stream) End(cause error) {
 	if st.open.Err() == nil {
-		st.server.poller.Post(func() { st.end(cause) })
+		st.conn.Poller().Post(func() { st.end(cause) })
 	}
 	<-st.open.Done()
 }

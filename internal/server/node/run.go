@@ -132,7 +132,7 @@ func run(ctx context.Context, cfg Config) error {
 	if n.poller, err = poll.New(); err != nil {
 		return err
 	}
-	streams, err := n.poller.Guest()
+	streams, err := n.poller.Guest(readers(cfg.Lanes))
 	if err != nil {
 		return err
 	}

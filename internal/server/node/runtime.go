@@ -35,10 +35,13 @@ func defaultLanes() int {
 	return min(max(cores/2, 1), mostDefaultLanes)
 }
 
-// addProcessors gives each lane one. It waits until they first spread, since idle ones cost a little.
+// readers is how many threads may read and validate the clients' streams.
+func readers(lanes int) int { return (lanes + 3) / 4 }
+
+// addProcessors gives each lane and each reader one. It waits until they first spread, since idle ones cost a little.
 func addProcessors(lanes int) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == processors {
-		runtime.GOMAXPROCS(processors + lanes)
+		runtime.GOMAXPROCS(processors + lanes + readers(lanes) - 1)
 	}
 }
 

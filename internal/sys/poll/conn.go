@@ -65,6 +65,9 @@ func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
+	if len(p.team) > 0 {
+		p = p.team[p.adopted.Add(1)%uint32(len(p.team))]
+	}
 	c := &Conn{poller: p, secure: secure, ceiling: socket.Ceiling, ration: readBytes}
 	if c.fd, err = socket.detach(); err != nil {
 		return nil, err
@@ -72,6 +75,9 @@ func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
 	socket.conn = c
 	return c, nil
 }
+
+// Poller returns the one that reads the connection.
+func (c *Conn) Poller() *Poller { return c.poller }
 
 // Ration sets how much is read in an iteration, as far as the poller allows, and returns that.
 // Only handlers and posted functions call it, once Serve has been called.

@@ -37,19 +37,27 @@ type guest struct {
 }
 
 // Guest returns a poller that runs and ends with p, on p's goroutine or another. It is called once, before Run.
-// It returns p itself if the system can't do that.
-func (p *Poller) Guest() (*Poller, error) {
+// It deals the connections that it adopts to so many like it, itself included. It is p itself if the system can't do that.
+func (p *Poller) Guest(threads int) (*Poller, error) {
 	if p.watch.descriptor() < 0 {
 		return p, nil
 	}
-	second, err := New()
-	if err != nil {
-		return nil, err
+	var team []*Poller
+	for range threads {
+		second, err := New()
+		if err != nil {
+			return nil, err
+		}
+		second.schedule = schedule{began: time.Now()}
+		second.Tick, second.Dedicated, second.Pace = busyWindow, true, func() time.Duration { return max(guestPace, gpace) }
+		g := &guest{Poller: second, host: p, fd: second.watch.descriptor()}
+		if err := g.moveIn(); err != nil {
+			return nil, err
+		}
+		p.guests, team = append(p.guests, g), append(team, second)
 	}
-	second.schedule = schedule{began: time.Now()}
-	second.Tick, second.Dedicated, second.Pace = busyWindow, true, func() time.Duration { return max(guestPace, gpace) }
-	p.guest = &guest{Poller: second, host: p, fd: second.watch.descriptor()}
-	return second, p.guest.moveIn()
+	team[0].team = team
+	return team[0], nil
 }
 
 // Apart reports whether a guest has a thread of its own just now. Work that is posted to it then relieves the first poller.
@@ -83,7 +91,7 @@ func (g *guest) visit() {
 
 // tick moves the guest out or back, by how the time since the last review was spent.
 func (g *guest) tick(now time.Duration) {
-	if !g.Apart() && g.untilDue() <= 0 {
+	if !g.Apart() && len(g.conns) > 0 && g.untilDue() <= 0 {
 		g.visit()
 	}
 	window := now - g.reviewedAt

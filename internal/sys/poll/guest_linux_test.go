@@ -11,7 +11,7 @@ func TestAGuestServesOnEitherThreadAndEndsWithItsHost(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	second, err := host.Guest()
+	second, err := host.Guest(1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,7 +26,7 @@ func TestAGuestServesOnEitherThreadAndEndsWithItsHost(t *testing.T) {
 		moved, release := make(chan struct{}), make(chan struct{})
 		defer close(release)
 		host.Post(func() {
-			host.guest.moveOut()
+			host.guests[0].moveOut()
 			close(moved)
 			<-release
 		})
@@ -35,7 +35,7 @@ func TestAGuestServesOnEitherThreadAndEndsWithItsHost(t *testing.T) {
 	}
 	for range 20 {
 		moveOut()
-		host.Post(host.guest.recall)
+		host.Post(host.guests[0].recall)
 		for second.Apart() {
 			exchange(t, client, "moving\n", "moving\n")
 		}

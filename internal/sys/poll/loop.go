@@ -153,8 +153,8 @@ func (p *Poller) handle(ready []readiness) error {
 	if tick {
 		p.tickAt = p.iteratedAt + p.Tick
 		p.acks.delayAgain(p.iteratedAt)
-		if p.guest != nil {
-			p.guest.tick(p.iteratedAt)
+		for _, g := range p.guests {
+			g.tick(p.iteratedAt)
 		}
 	}
 	var err error

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,14 +30,17 @@ type Poller struct {
 	apart       atomic.Bool
 	workedInAll atomic.Int64 // nanoseconds, in all iterations
 
+	team    []*Poller // take its connections in turn, if it is a guest
+	adopted atomic.Uint32
+
 	mu      sync.Mutex
 	posted  []func()
 	stopped bool
 
 	// These belong to Run.
 	schedule
-	pair       *pair  // nil if one goroutine runs the loop alone
-	guest      *guest // or nil
+	pair       *pair // nil if one goroutine runs the loop alone
+	guests     []*guest
 	task       func()
 	conns      map[int]*Conn
 	acks       acks
@@ -103,8 +107,8 @@ func (p *Poller) dispatch(ready []readiness) {
 			c.ready(r.interest)
 		} else if r.fd == p.wakeUp[0] {
 			_, _ = readPipe(r.fd, p.raw)
-		} else if p.guest != nil && r.fd == p.guest.fd {
-			p.guest.visit()
+		} else if i := slices.IndexFunc(p.guests, func(g *guest) bool { return g.fd == r.fd }); i >= 0 {
+			p.guests[i].visit()
 		}
 	}
 	p.woken.Store(false) // the rest of this iteration sees whatever the wakers brought
@@ -126,8 +130,8 @@ func (p *Poller) stop() {
 	p.stopped = true
 	p.mu.Unlock()
 	p.runPosted()
-	if p.guest != nil {
-		p.guest.end()
+	for _, g := range p.guests {
+		g.end()
 	}
 	for _, c := range p.conns {
 		c.Close(nil)
