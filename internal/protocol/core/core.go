@@ -111,7 +111,7 @@ type Core struct {
 	handingOver  bool // some strays have gone, and the log has yet to say that all have
 	readsWithins bool // this process has begun to read those of all versions
 
-	group [together]routed
+	group [together][]byte
 	owed  map[cluster.NodeID]time.Duration
 	owing []cluster.NodeID
 }
@@ -221,10 +221,8 @@ func (c *Core) Tick() {
 
 func (c *Core) tickLanes() {
 	for l := range c.visit() {
-		if c.spread {
-			l.mail.tick = true
-		} else {
-			l.tick()
+		if l.mail.tick = true; !c.spread {
+			l.open(&l.mail)
 		}
 	}
 }
@@ -381,6 +379,7 @@ func (c *Core) Flush(startSync func()) {
 			c.resting.noteTrouble(c.now)
 		}
 		for l := range c.here() {
+			l.enter().open(&l.mail)
 			l.start()
 		}
 		c.notes.Start()

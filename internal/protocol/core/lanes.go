@@ -45,11 +45,10 @@ func (s *laneSet) has(lane int) bool { return *s&(1<<lane) != 0 }
 type turns struct {
 	lanes  []*lane
 	runner Runner
-	spread bool // the lanes run on the runner. Otherwise none is away, and none has mail
+	spread bool // the lanes run on the runner. Otherwise none is away, and only messages go by mail
 
 	all, away laneSet
 	active    laneSet // have had an input since their last turn
-	unsettled laneSet // have had a message of the frame that is being read
 	// rested has had the last slice of chores. The others share its rest, and the one after it goes first.
 	rested *lane
 	urgent disk.Position // a verdict waits for the WAL through here
