@@ -34,7 +34,6 @@ import (
 var ErrStranger = errors.New("the sender belongs to another cluster, or takes this address for another node")
 
 var lean, nogather = knob.Get("LEAN") > 0, knob.Get("NOGATHER") > 0
-var turnBytes = knob.Get("TURN")
 var join = knob.Get("JOIN") > 0
 
 // Config describes one node.

@@ -186,17 +186,3 @@ func (l *lane) noteUrgent() {
 		l.urgent, l.core.urgent = urgent, l.core.disk.written
 	}
 }
-
-// shortenTurn leaves the messages past turnBytes to the next turn, so that the answers to the first need not wait for them.
-func (l *lane) shortenTurn() {
-	all := l.opened.messages
-	if turnBytes == 0 || len(all) <= turnBytes*3/2 {
-		return
-	}
-	r := codec.NewReader(all)
-	for len(all)-r.Len() < max(turnBytes, len(all)/4) {
-		r.Uint()
-		r.Bytes()
-	}
-	l.opened.messages, l.mail.messages = all[:len(all)-r.Len()], append(l.mail.messages, r.Rest()...)
-}

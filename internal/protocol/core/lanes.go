@@ -153,16 +153,10 @@ func (c *Core) sendOut() {
 	leaving := c.active &^ c.away
 	for l := range c.each(leaving) {
 		l.enter().opened, l.mail = l.mail, l.opened
-		l.shortenTurn()
 		l.env.Away, l.env.Out.Into = true, nil
 		c.runner.Start(l.number, l.turn)
 	}
 	c.active, c.away = c.active&^leaving, c.away|leaving
-	for l := range c.each(leaving) {
-		if len(l.mail.messages) > 0 {
-			l.post()
-		}
-	}
 }
 
 // takeBack takes what the lanes whose turns have ended have made.

@@ -1,10 +1,8 @@
 package ingest
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
-	"rove.example/rove/internal/base/knob"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -20,8 +18,6 @@ const (
 	// UnsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
 	UnsentLimit = 64 << 10
 )
-
-var mostEvents = cmp.Or(knob.Get("INTAKE"), 1<<30)
 
 // intake is what a stream takes in at once: some events of an Events frame, or a whole frame of another kind.
 type intake struct {
@@ -85,7 +81,7 @@ func (st *Stream) nextIntake(data []byte) (intake, error) {
 			st.conn.Pause()
 			return intake{}, nil
 		}
-		p.size, p.events = st.wholeEvents(data[:min(left, len(data))], min(allowed, mostEvents))
+		p.size, p.events = st.wholeEvents(data[:min(left, len(data))], allowed)
 	}
 	if p.events == 0 {
 		if len(data) < left {
