@@ -33,7 +33,6 @@ import (
 // ErrStranger reports a frame that was meant for another cluster or another node.
 var ErrStranger = errors.New("the sender belongs to another cluster, or takes this address for another node")
 
-var lean, nogather = knob.Get("LEAN") > 0, knob.Get("NOGATHER") > 0
 var join = knob.Get("JOIN") > 0
 
 // Config describes one node.
@@ -177,7 +176,6 @@ func (c *Core) Advance(now time.Duration) {
 // Tick is due every env.TickEvery.
 func (c *Core) Tick() {
 	c.gathering.tick()
-	c.gathering.busy = c.gathering.busy && !(c.spread && nogather)
 	for l := range c.visit() {
 		l.shards.Logs().SetBusy(c.gathering.busy)
 	}

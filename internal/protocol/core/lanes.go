@@ -241,9 +241,6 @@ func (c *Core) lanesPace() (pace time.Duration) {
 	for _, l := range c.lanes {
 		pace += l.pace
 	}
-	if c.spread && lean {
-		pace /= 4
-	}
 	return pace / time.Duration(len(c.lanes))
 }
 
