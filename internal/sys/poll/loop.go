@@ -26,8 +26,6 @@ const longGap, longestBehind = 100 * time.Millisecond, time.Second
 
 var ppace, bpace = time.Duration(knob.Get("PPACE")) * time.Microsecond, time.Duration(knob.Get("BPACE")) * time.Microsecond
 
-var nostep = knob.Get("NOSTEP") > 0
-
 // Loop is what Run does round the handlers.
 type Loop struct {
 	// Begin and End are optional. An error from End ends Run.

@@ -22,7 +22,7 @@ type pair struct {
 }
 
 // MayStepOut reports whether this iteration may call StepOut. A strained poller stays on its thread, whose cache it needs.
-func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.strained && !nostep }
+func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.strained }
 
 // StepOut has the goroutine of this iteration do a task afterwards, so that no thread is woken for it, or by it.
 // The task may block for good, since a second goroutine takes the loop meanwhile. An iteration follows it.
