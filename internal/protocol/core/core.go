@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"rove.example/rove/internal/base/knob"
 	"slices"
 	"time"
 
@@ -32,8 +31,6 @@ import (
 
 // ErrStranger reports a frame that was meant for another cluster or another node.
 var ErrStranger = errors.New("the sender belongs to another cluster, or takes this address for another node")
-
-var join = knob.Get("JOIN") > 0
 
 // Config describes one node.
 type Config struct {
@@ -364,9 +361,6 @@ func (c *Core) Flush(startSync func()) {
 	c.noteDue()
 	if c.spread {
 		c.sendOut()
-		if join {
-			c.gather()
-		}
 	}
 	c.heedNotices()
 	for l := range c.here() {

@@ -2,14 +2,9 @@ package node
 
 import (
 	"math/rand/v2"
-	"rove.example/rove/internal/base/knob"
-	"rove.example/rove/internal/sys/thread"
-	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"rove.example/rove/internal/protocol/core"
 )
@@ -22,13 +17,9 @@ type runner struct {
 	worked  atomic.Int64 // nanoseconds, in all turns
 }
 
-var futex = knob.Get("FUTEX") > 0
-
 type worker struct {
 	turns chan func()
 	began time.Time
-	word  atomic.Uint32
-	_     [128]byte
 }
 
 // run starts the goroutines.
@@ -38,24 +29,12 @@ func (r *runner) run(lanes int, wake func()) {
 		w := &r.workers[i]
 		w.turns = make(chan func(), 1)
 		go func() {
-			if knob.Get("LOCK") > 0 {
-				runtime.LockOSThread()
-			}
 			for turn := range w.turns {
 				w.began = time.Now()
 				turn()
 				r.worked.Add(int64(time.Since(w.began)))
 				r.running.Done()
 				r.wake()
-				if futex {
-					thread.Yield()
-					w.word.Store(1)
-					if len(w.turns) == 0 {
-						limit := syscall.NsecToTimespec(9e6)
-						_, _, _ = syscall.RawSyscall6(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(&w.word)), 128, 1, uintptr(unsafe.Pointer(&limit)), 0, 0)
-					}
-					w.word.Store(0)
-				}
 			}
 		}()
 	}
@@ -73,9 +52,6 @@ func (r *runner) stop() {
 func (r *runner) Start(lane int, turn func()) {
 	r.running.Add(1)
 	r.workers[lane].turns <- turn
-	if w := &r.workers[lane]; w.word.Swap(0) == 1 {
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(&w.word)), 129, 1, 0, 0, 0)
-	}
 }
 
 // Wait implements core.Runner.

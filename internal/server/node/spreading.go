@@ -2,7 +2,6 @@ package node
 
 import (
 	"math/rand/v2"
-	"rove.example/rove/internal/base/knob"
 	"syscall"
 	"time"
 )
@@ -69,7 +68,6 @@ func (n *node) reviewLanes() {
 	if spreadAtRandom {
 		spread = rand.N(4) > 0
 	}
-	spread = spread || knob.Get("FORCE") > 0
 	if spread != n.spread {
 		n.spread = n.core.Enter().Spread(spread)
 		n.poller.SetParallel(n.spread)

@@ -1,7 +1,6 @@
 package poll
 
 import (
-	"rove.example/rove/internal/base/knob"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +17,6 @@ const (
 	// guestPace is the least time between the iterations of a busy guest that has a thread.
 	guestPace = 300 * time.Microsecond
 )
-
-var gpace = time.Duration(knob.Get("GPACE")) * time.Microsecond
 
 // guest is a second poller, whose handlers need not run on the goroutine of the first. They do so while that has time
 // to spare, since a second thread costs wake-ups. Under strain the guest gets its own. See journal/verdicts-go-first.md.
@@ -49,7 +46,7 @@ func (p *Poller) Guest(threads int) (*Poller, error) {
 			return nil, err
 		}
 		second.schedule = schedule{began: time.Now()}
-		second.Tick, second.Dedicated, second.Pace = busyWindow, true, func() time.Duration { return max(guestPace, gpace) }
+		second.Tick, second.Dedicated, second.Pace = busyWindow, true, func() time.Duration { return guestPace }
 		g := &guest{Poller: second, host: p, fd: second.watch.descriptor()}
 		if err := g.moveIn(); err != nil {
 			return nil, err

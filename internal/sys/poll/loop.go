@@ -2,7 +2,6 @@ package poll
 
 import (
 	"context"
-	"rove.example/rove/internal/base/knob"
 	"time"
 
 	"rove.example/rove/internal/sys/thread"
@@ -23,8 +22,6 @@ const (
 
 // A poller is behind after longGap without an iteration, for as long again, up to longestBehind.
 const longGap, longestBehind = 100 * time.Millisecond, time.Second
-
-var ppace, bpace = time.Duration(knob.Get("PPACE")) * time.Microsecond, time.Duration(knob.Get("BPACE")) * time.Microsecond
 
 // Loop is what Run does round the handlers.
 type Loop struct {
@@ -79,10 +76,6 @@ func (s *schedule) endWindow(now time.Duration) {
 // pace is the least time from the start of one iteration to the next.
 func (s *schedule) pace() time.Duration {
 	switch {
-	case s.parallel && ppace > 0:
-		return ppace
-	case s.busy && s.Pace != nil && s.End != nil && bpace > 0:
-		return max(s.Pace(), bpace)
 	case !s.busy || s.Pace == nil:
 		return 0
 	case s.strained:
