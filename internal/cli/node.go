@@ -30,7 +30,7 @@ type NodeCmd struct {
 	PendingTimeout time.Duration `default:"30s" help:"How long a monitor waits for a missing event."`
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
-	Lanes          int           `placeholder:"N" help:"How many cores may work on monitors at once. By default it is half of them, and at most 8."`
+	Lanes          int           `placeholder:"N" help:"How many cores may work on monitors at once. By default it is half of them up to 4, and then a fifth of them up to 8."`
 	Memory         byteSize      `default:"128MiB" help:"The memory that it sizes its caches for. More makes events for sleeping monitors cheaper."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
 

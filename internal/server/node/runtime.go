@@ -21,8 +21,9 @@ const spareCores = 4
 // The heap may grow by its budget for garbage between collections, but within these percentages of what is live.
 const leastGCPercent, mostGCPercent = 15, 400
 
-// mostDefaultLanes is as many as the loop, which serves them all, can keep busy.
-const mostDefaultLanes = 8
+// Each lane costs a little where one core would do, so a node has over usualLanes only with coresForALane for each.
+// The loop, which serves them all, can keep about mostDefaultLanes busy.
+const usualLanes, coresForALane, mostDefaultLanes = 4, 5, 8
 
 // cores is how many the process may use, by its affinity, its cgroup's quota and the environment's GOMAXPROCS.
 var cores = runtime.GOMAXPROCS(0)
@@ -32,7 +33,7 @@ func defaultLanes() int {
 	if spreadAtRandom {
 		return 3
 	}
-	return min(max(cores/2, 1), mostDefaultLanes)
+	return max(1, min(cores/2, usualLanes), min(cores/coresForALane, mostDefaultLanes))
 }
 
 // readers is how many threads may read and validate the clients' streams.
