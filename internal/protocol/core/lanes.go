@@ -35,8 +35,7 @@ type Runner interface {
 // laneSet has a bit for each lane.
 type laneSet uint64
 
-func (s *laneSet) add(lane int)      { *s |= 1 << lane }
-func (s *laneSet) has(lane int) bool { return *s&(1<<lane) != 0 }
+func (s *laneSet) add(lane int) { *s |= 1 << lane }
 
 // turns is the part of a Core that gives its lanes their turns.
 //
