@@ -71,6 +71,10 @@ They are not free on one core, as we had hoped. Each has its own scratch memory,
 Side by side, four lanes on the loop took the same CPU as one at full speed, 14% more at 2,700 events a second and node, and 10 to 14% more at 250.
 Eight took 79 µs against 69 at 6,600, and at first 61 millicores against 37 when idle. That is why the default stops at four up to 24 cores. Since idle lanes doze, four cost no more than one there.
 
+A node with one lane does not doze yet. With it dozing, the short simulator suite passed but for three scripts, which also fail without dozing under other random streams:
+`TestBodyGetsFurtherWithEachTry` (5 streams of 8), `TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack` (4) and `TestACrashLeavesRoomForTheHopsOfLargeKeys` (1).
+The second waits less than a sweep's period, and passes only if a tick falls between a jump of the clocks and the new home that follows. Once those are mended, the exception in `core/doze.go` can go.
+
 ## Wrong guesses
 
 - Dividing every window of replication by the lanes starved a learner whose work lay in one lane: 124 of 500 verdicts came in time. Only the largest window is divided now.

@@ -22,8 +22,11 @@ type dozing struct {
 
 func (l *lane) stir() { l.dozing.stirredAt = l.core.now }
 
-// skipsTick is due in each tick's meeting.
+// skipsTick is due in each tick's meeting. A lane that is alone would gain as much, but has yet to doze: see journal/lanes.md.
 func (l *lane) skipsTick() bool {
+	if l.core.all == 1 {
+		return false
+	}
 	d, stats := &l.dozing, &l.env.Stats
 	if d.written != l.disk.written || stats.EventsWaiting+stats.EventsKept+stats.KeysInFlight > 0 ||
 		d.skipped == 0 && l.core.now-d.stirredAt >= dozeAfter/2 && !l.shards.IsIdle(dozeAfter) {
