@@ -7,12 +7,12 @@ A bystander with 1,000 events/s from 50 processes had a p99 of 2.5 s, and about 
 
 ## Where the bystander waited
 
-| cause | change | the bystander, by itself |
+| cause | change | the bystander |
 |---|---|---|
-| A saturated node asks for up to 100 ms between writes, unless a stream's answers are quick. Nobody's were. | Senders that keep up get 5 ms, while they have under a fifth of the events. | Its median acknowledgement fell from 147 to 95 ms. |
+| A saturated node asks for up to 100 ms between writes, unless a stream's answers are quick. Nobody's were. | Senders that keep up get 5 ms, while they have under a fifth of the events. | Its median acknowledgement fell from 147 to 95 ms, in a run with other small changes, whose commits were 9 ms shorter. |
 | Commits took 70 ms, and up to twice that. | While any node has a bystander, all backed-up hosts aim at 80 ms. The watermarks carry that flag. | In `TestSteadySendersGoAheadOfAFlood` the longest wait fell from between 209 and 238 ms to between 86 and 108, in eight seeds. |
 | The queue takes 4 to 6 s to learn who is early. Until then an equal share was 33 events/s, and every sender of the flood had the same savings. | A sender may send its last ten calm seconds' events again, ahead of all. And one whose event has waited 300 ms pays 32 times at once. | Its worst seconds at the onset fell from between 2.7 and 4.6 s to between 0.4 and 1.5 s. With either half alone they were over 2.6 s. |
-| Clients take the sudden slowness for a sick node, and go to another, where they have no habit. | Each write of an overloaded node says that it is overloaded. | Not measured alone. |
+| Clients take the sudden slowness for a sick node, and go to another, where they have no habit. | Once a backlog has lasted 0.4 s, each write to a bystander says that the node is overloaded. The runs below said so from the start, which would also excuse a node that stutters. | Not measured alone. |
 
 Savings in proportion to a sender's usual rate did nothing. One of the bystander's busy processes waited for a quiet one, was taken for early, and spent 700 events of savings within a second. So a habit is spent at no extra cost.
 

@@ -150,7 +150,8 @@ func (st *Stream) flush() {
 		if st.pace == request.Prompt {
 			st.took = quickAnswer + minGap // with no gap at all, its client would take the node for a late one
 		}
-		if st.server.overloaded() { // this spares a write of its own
+		// This spares a write of its own. A node that has only just been frozen must not say it, or its clients would sit the next freeze out.
+		if st.pace != request.Usual && st.server.overloaded() {
 			st.out, st.lifeShownAt = clientproto.AppendFrame(st.out, clientproto.Answers, nil), time.Now()
 		}
 		gap, linger := st.server.spacing.gapAfter(st.took), time.Duration(st.server.spacing.linger.Load())
