@@ -213,7 +213,7 @@ func (c *Core) Tick() {
 		c.calls.Tick()
 		c.moveInherited()
 		c.notes.Tick()
-		c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.hasDeadlines)
+		c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.owesClock)
 	}
 }
 
@@ -243,8 +243,24 @@ func (c *Core) awaitsSeats() bool {
 	return !slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.env.Stats.Seats > 0 }) && c.lanes[0].shards.AwaitsSeats()
 }
 
-func (c *Core) hasDeadlines() bool {
-	return slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.HasDeadlines() })
+// owesClock reports whether this node must save cluster time now, so that a power cut takes little of it back.
+// Most of the voters are back after one, so they take turns. Without their leader, each home that has a deadline saves it.
+func (c *Core) owesClock() bool {
+	if !c.env.Clock.Led {
+		return slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.HasDeadlines() })
+	}
+	if self := c.env.View.Node(c.env.Self()); self == nil || !self.Voter {
+		return false
+	}
+	var voters, before time.Duration
+	for i := range c.env.View.Nodes {
+		if n := &c.env.View.Nodes[i]; n.Voter && n.Working() {
+			if voters++; n.ID < c.env.Self() {
+				before++
+			}
+		}
+	}
+	return c.env.Now/timedClock%max(voters, 1) == before
 }
 
 // Synced says that the WAL is durable through a position.

@@ -19,7 +19,7 @@ const (
 	// Cluster time is saved this often while there are other writes, and while there are none.
 	// The idle writes also show within seconds that a disk hangs.
 	busyClock, idleClock = 500 * time.Millisecond, control.ClockLag - 500*time.Millisecond
-	// timedClock applies while a deadline runs here. Time that a power cut takes back is time in which a late answer passes.
+	// Some node saves it every timedClock. Time that a power cut takes back is time in which a late answer passes.
 	timedClock = limits.AnswerSlack
 	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
 	probeClock = 100 * time.Millisecond

@@ -15,6 +15,8 @@ const (
 	frontReach = 10 * time.Second
 	// readAhead is how long before they are due it reads them.
 	readAhead = time.Second
+	// firstRead is how many rows it reads while few are within reach.
+	firstRead = 32
 )
 
 // Front is the first rows of a replica's index, which a home keeps in memory. It has exactly the rows before end.
@@ -25,6 +27,7 @@ type Front struct {
 
 	horizon time.Duration
 	most    int
+	kept int // after the last read
 
 	read    *disk.Keys  // of the rows from end on, or nil
 	changes []rowChange // that the read may lack
@@ -67,12 +70,12 @@ func (f *Front) Earliest() time.Duration {
 	return TimeInRow(f.end)
 }
 
-// AdvanceFront reads the deadlines that will soon be due, in the background and so many at a time. The front holds at most twice as many.
+// AdvanceFront reads the deadlines that will soon be due, in the background and up to so many at a time. The front holds at most twice as many.
 func (r *Replica) AdvanceFront(now time.Duration, rows int) {
 	f := r.Front()
 	f.horizon, f.most = now+frontReach, 2*rows
 	if f.read == nil && TimeInRow(f.end) <= now+readAhead && len(f.Timers) <= rows/2 {
-		f.read = r.disk.FetchKeys(r.index.table, f.end, rows)
+		f.read = r.disk.FetchKeys(r.index.table, f.end, min(rows, max(firstRead, 4*f.kept)))
 		for in := codec.NewReader(r.index.young); in.Len() > 0; {
 			f.change(in.View(), true)
 		}
@@ -88,6 +91,7 @@ func (r *Replica) AdvanceFront(now time.Duration, rows int) {
 	for _, c := range changes {
 		f.change(c.row, c.added)
 	}
+	f.kept = len(f.Timers)
 }
 
 // change notes that the index has a row, or no longer has it. f may be nil.

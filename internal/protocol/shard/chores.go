@@ -135,6 +135,7 @@ func (s *Set) runChore(c *chore) (over bool) {
 			continue
 		}
 		idle, c.steps = 0, c.steps+1
+		s.wake()
 		if c.steps == stepsPerTurn {
 			c.next, c.steps = c.next+1, 0
 		}

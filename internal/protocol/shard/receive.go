@@ -55,6 +55,9 @@ func (s *Set) keepForView(from cluster.NodeID, message []byte) {
 
 // Receive handles a message for a shard. Settle is due after a run of these.
 func (s *Set) Receive(from cluster.NodeID, message []byte) error {
+	if kind := message[0]; kind != peerproto.KindRead && kind != peerproto.KindWatching { // an idle feed sends those
+		s.wake()
+	}
 	r := codec.NewReader(message)
 	kind := r.Byte()
 	switch kind {

@@ -56,6 +56,7 @@ type Set struct {
 
 	budgets
 	chores      chores
+	doze        doze
 	firing      firing
 	prefetching prefetching
 	given       givenSets
@@ -119,6 +120,7 @@ func (s *Set) Save() {
 
 // ViewChanged takes up the seats and roles of a new view.
 func (s *Set) ViewChanged() {
+	s.wake()
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
 	s.logs.RaiseWatermark(s.env.NewestRules())
@@ -159,6 +161,9 @@ func (s *Set) ViewChanged() {
 
 // Tick does what is due: sending again, timeouts, copying and expiry.
 func (s *Set) Tick() {
+	if s.skipsTick() {
+		return
+	}
 	s.ticks, s.unindexed = s.ticks+1, nil
 	s.logs.Tick()
 	s.env.SetLateAfter(s.logs.LateAfter())

@@ -428,8 +428,28 @@ var bugs = []bug{
 	},
 	// These undo the fixes of real bugs, to show that their scripts reach them.
 	{
+		name: "deadline-reads-on-the-loop", file: "protocol/shard/deadlines.go",
+		old: "case h.replica.Fetch(t.Key()) != 0", with: "case !PLANTED && h.replica.Fetch(t.Key()) != 0",
+		tests: []string{"TestWakingSleepersWaitsForNoDisk"},
+	},
+	{
+		name: "backup-reads-on-the-loop", file: "protocol/replica/prefetch.go",
+		old: "if applied < r.readyThrough ||", with: "if PLANTED || applied < r.readyThrough ||",
+		tests: []string{"TestWakingSleepersWaitsForNoDisk"},
+	},
+	{
+		name: "index-keeps-an-old-row", file: "protocol/replica/index.go",
+		old: "r.disk.Delete(x.table, codec.View(row))", with: "if !PLANTED { r.disk.Delete(x.table, codec.View(row)) }",
+		tests: []string{"TestWakingSleepersWaitsForNoDisk"},
+	},
+	{
+		name: "home-trusts-a-clock-that-is-behind", file: "protocol/shard/serve.go",
+		old: "if now-hostTime <= limits.ClockBehind ||", with: "if PLANTED || now-hostTime <= limits.ClockBehind ||",
+		tests: []string{"TestALateAnswerDoesNotPassAtAHomeThatWasSuspendedWithNoControlGroup"},
+	},
+	{
 		name: "clock-not-saved", file: "protocol/core/core.go",
-		old: "c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.hasDeadlines)", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.hasDeadlines) }",
+		old: "c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.owesClock)", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.owesClock) }",
 		tests: []string{"TestPowerCutKeepsClusterTime"},
 	},
 	{

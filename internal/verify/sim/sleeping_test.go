@@ -66,3 +66,53 @@ func TestPlannedChangesOfNodesHardlyDelayDeadlines(t *testing.T) {
 		}
 	}
 }
+
+const sleepingRules = "entity: " + Entity + "\nrules:\n  - {name: answered, when: ask, expect: answer, within: 2s}\n  - {name: woken, when: sleep, expect: wake, within: 5m}\n"
+
+// sleepingStage has so many monitors with distant deadlines, in a shard whose sweep is not due for minutes.
+func sleepingStage(t *testing.T, thousands int) *stage {
+	t.Helper()
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ColdReads = 0.3
+	s.putRules(sleepingRules)
+	for i := range thousands {
+		s.ackAll(fmt.Sprint("k", i, "-"), 1000, "sleep", 1)
+	}
+	s.Run(time.Minute)
+	return s
+}
+
+func TestANewHomeReadsNoSleepingMonitors(t *testing.T) {
+	const thousands = 4
+	s := sleepingStage(t, thousands)
+	scanned, read := s.backup.disk.scanned, s.backup.disk.readBytes
+	s.stopForRestart(s.home)
+	s.ack(s.backup, askEvent)
+	s.Run(raceWithin + time.Second)
+	s.wantVerdicts("k answered inconclusive overdue")
+	s.Run(45 * time.Second)
+	if scanned, read = s.backup.disk.scanned-scanned, s.backup.disk.readBytes-read; scanned > thousands*1000/4 || read > thousands*1000 {
+		t.Errorf("the new home went through %d rows, and read %d bytes by their keys", scanned, read)
+	}
+	reader := s.follow(s.backup)
+	s.home.Start()
+	s.await(5*time.Minute, "every sleeper is overdue", func() bool { return len(reader.Verdicts) == thousands*1000+1 })
+}
+
+func TestSleepingMonitorsCostNoSyncs(t *testing.T) {
+	s := sleepingStage(t, 1)
+	before := s.home.Syncs
+	if s.Run(time.Minute); s.home.Syncs-before > 60 {
+		t.Errorf("the home synced %d times in a minute", s.home.Syncs-before)
+	}
+}
+
+// The backup has had the sleepers only in its tables for a minute.
+func TestWakingSleepersWaitsForNoDisk(t *testing.T) {
+	s := sleepingStage(t, 1)
+	s.ackAll("k0-", 500, "wake", 2)
+	reader := s.follow(s.home)
+	s.await(5*time.Minute, "each sleeper has its verdict", func() bool { return len(reader.Verdicts) == 1000 })
+	s.checkIndexes()
+}

@@ -22,12 +22,19 @@ type warmth struct {
 	ticks         int
 }
 
-func (m *warmth) tick() {
-	if m != nil {
-		if m.ticks++; m.ticks%warmTicks == 0 {
-			m.recent, m.older = map[disk.Key]bool{}, m.recent
-		}
+// coolMonitors is due in each tick.
+func (n *Node) coolMonitors() {
+	if n.world.ColdReads == 0 {
+		return
 	}
+	if n.disk.warmth == nil {
+		n.disk.warmth = &warmth{node: n}
+	}
+	m := n.disk.warmth
+	if m.ticks%warmTicks == 0 {
+		m.recent, m.older = map[disk.Key]bool{}, m.recent
+	}
+	m.ticks++
 }
 
 // use notes that a key is in memory from now on, and reports whether it was before.

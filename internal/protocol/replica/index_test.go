@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// slowKeys leaves it to the test when a read of keys is done.
+type slowKeys struct {
+	mapDisk
+	last *disk.Keys
+}
+
+func (d *slowKeys) Retire(space disk.Space, key string, _ int, value []byte) {
+	d.Put(space, key, value)
+}
+
+func (d *slowKeys) Delete(space disk.Space, key string) {
+	delete(d.values, disk.Key{Space: space, Name: key})
+}
+
+func (d *slowKeys) FetchKeys(space disk.Space, from string, most int) *disk.Keys {
+	k := &disk.Keys{}
+	d.Scan(space, from, func(key string, _ []byte) bool {
+		k.Found = append(k.Found, key)
+		return true
+	})
+	if d.last = k; len(k.Found) > most {
+		k.Found, k.Next = k.Found[:most], k.Found[most]
+	}
+	return k
+}
+
+// The disk begins as an earlier release left it, so the index is built while the monitors change.
+func TestTheFrontHasExactlyTheFirstDeadlines(t *testing.T) {
+	const keys = 400
+	random, d := rand.New(rand.NewPCG(1, 1)), &slowKeys{mapDisk: mapDisk{values: map[disk.Key][]byte{}}}
+	r, now := New(&Disk{Disk: d}, 0), time.Second
+	write := func(name string) {
+		h := Header{Version: 1, Rules: 1 + random.Uint64N(3), Flags: peerproto.Ended}
+		if random.IntN(4) > 0 {
+			h.Deadline = now + time.Duration(random.IntN(15_000))*time.Millisecond
+		}
+		r.reindex(name, Listing{}, &h)
+		d.Put(r.monitors, name, appendValue(nil, nil, h.Append(nil)))
+	}
+	anyKey := func() string { return string(cluster.AppendKey(nil, "job", fmt.Sprint(random.IntN(keys)))) }
+	for range keys {
+		write(anyKey())
+	}
+	d.Put(r.index.table, "\x00\x00", []byte("a page of notes"))
+	r.loadIndex(new(codec.NewReader([]byte{1, 0})))
+
+	fired := 0
+	for step := range 2000 {
+		now += 20 * time.Millisecond
+		if !r.Indexed() {
+			r.BuildIndex(2)
+		}
+		if step%97 == 0 {
+			r.loadIndex(new(codec.NewReader(r.index.append(nil))))
+		}
+		r.AdvanceFront(now, 4+step/500*50)
+		d.last.Done = d.last.Done || random.IntN(3) == 0
+		write(anyKey())
+		f := r.Front()
+		for ; len(f.Timers) > 0 && f.Earliest() <= now; fired++ {
+			write(f.Timers[0].Key())
+		}
+		var want, got []string
+		for name, rec := range r.Monitors("") {
+			if row := string(appendRow(nil, rec.Deadline, name)); row < f.end && r.index.covers(name) {
+				want = append(want, row)
+			}
+		}
+		for _, timer := range f.Timers {
+			got = append(got, timer.row)
+		}
+		if slices.Sort(want); !slices.Equal(got, want) || len(got) > f.most {
+			t.Fatalf("at step %d the front has %q, not %q", step, got, want)
+		}
+	}
+	if late := now - r.Front().Earliest(); fired < keys || late > time.Second {
+		t.Errorf("%d deadlines have fired, and the next is %v late", fired, late)
+	}
+}
