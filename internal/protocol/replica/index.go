@@ -163,7 +163,8 @@ func (r *Replica) addRow(row []byte) {
 func (r *Replica) removeRow(row []byte) {
 	x := &r.index
 	x.front.change(codec.View(row), false)
-	for in := codec.NewReader(x.young); in.Len() > 0; {
+	mayBeYoung := bytes.Contains(x.young, row[max(0, len(row)-8):]) // which is quicker than going through them
+	for in := codec.NewReader(x.young); mayBeYoung && in.Len() > 0; {
 		if at := len(x.young) - in.Len(); bytes.Equal(in.Bytes(), row) {
 			x.young = slices.Delete(x.young, at, len(x.young)-in.Len())
 			return

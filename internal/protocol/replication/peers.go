@@ -183,12 +183,25 @@ func (g *Group) hasRoom(m *progress) bool {
 		limit = catchUpInFlight
 	case g.leader.needsAll && (catchingUp || g.node.Now() < m.peer.learnsUntil):
 		limit = awaitedInFlight
+	case m.peer.late() && g.leader.lacksPromptQuorum():
+		limit = awaitedInFlight
 	case m.peer.late():
 		limit = lateInFlight
 	case catchingUp:
 		limit = catchUpInFlight
 	}
 	return m.peer.inFlight < limit
+}
+
+// lacksPromptQuorum reports whether commits must wait for a late member.
+func (l *leader) lacksPromptQuorum() bool {
+	prompt := 0
+	for i := range l.members {
+		if m := &l.members[i]; !m.away && !m.peer.late() {
+			prompt++
+		}
+	}
+	return prompt < l.quorum
 }
 
 func (ps *peers) block(m *progress, g *Group) {

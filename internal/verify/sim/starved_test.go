@@ -56,12 +56,9 @@ func TestAStarvedClusterMarksLostStatesInTime(t *testing.T) {
 	s.Run(20 * time.Second)
 	emptyHolders()
 	s.Run(s.Pending + 15*time.Second)
-	var late error
-	if len(reader.Verdicts) < keys {
-		late = fmt.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
+	if len(reader.Verdicts) != keys {
+		t.Errorf("%d of %d lost monitors were marked in time", len(reader.Verdicts), keys)
 	}
-	known.Bug(t, late)
-	s.await(3*time.Minute, "all lost monitors are marked", func() bool { return len(reader.Verdicts) == keys })
 }
 
 // After each stall of over a second a node doubts its clock, just as it reads the frames that have waited longest.
