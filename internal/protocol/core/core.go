@@ -244,7 +244,7 @@ func (c *Core) awaitsSeats() bool {
 }
 
 // owesClock reports whether this node must save cluster time now, so that a power cut takes little of it back.
-// Most of the voters are back after one, so they take turns. Without their leader, each home that has a deadline saves it.
+// Most of the voters are back after one, so they take turns in which any majority has a part. Without their leader, each home that has a deadline saves it.
 func (c *Core) owesClock() bool {
 	if !c.env.Clock.Led {
 		return slices.ContainsFunc(c.lanes, func(l *lane) bool { return l.shards.HasDeadlines() })
@@ -252,15 +252,19 @@ func (c *Core) owesClock() bool {
 	if self := c.env.View.Node(c.env.Self()); self == nil || !self.Voter {
 		return false
 	}
-	var voters, before time.Duration
+	var voters, working, before time.Duration
 	for i := range c.env.View.Nodes {
-		if n := &c.env.View.Nodes[i]; n.Voter && n.Working() {
-			if voters++; n.ID < c.env.Self() {
+		n := &c.env.View.Nodes[i]
+		if n.Voter {
+			voters++
+		}
+		if n.Voter && n.Working() {
+			if working++; n.ID < c.env.Self() {
 				before++
 			}
 		}
 	}
-	return c.env.Now/timedClock%max(voters, 1) == before
+	return (c.env.Now/timedClock+before)%max(working, 1) < (voters+1)/2
 }
 
 // Synced says that the WAL is durable through a position.

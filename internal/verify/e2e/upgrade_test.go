@@ -149,3 +149,34 @@ func TestReleasesDoNotMix(t *testing.T) {
 	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds),
 		fmt.Sprintf(`says "rove store %d\n", but this version of rove reads only`, cluster.Format))
 }
+
+// Earlier releases listed their monitors by name, so each member builds a new index.
+func TestUpgradeKeepsOpenDeadlines(t *testing.T) {
+	const keys = 5000
+	u := newUpgrade(t)
+	api := u.Nodes[0].Client()
+	_, err := api.PutRules(u.Context(), []byte("entity: job\nrules:\n  - {name: answered, when: ask, expect: answer, within: 15s}\n"))
+	u.must(err)
+	var lines []byte
+	for i := range keys {
+		lines = fmt.Appendf(lines, `{"entity":"job","key":"%d","type":"ask","source":"s","seq":1}`+"\n", i)
+	}
+	_, err = api.Send(u.Context(), lines)
+	u.must(err)
+	for _, n := range u.Nodes {
+		n.Kill()
+	}
+	u.install(u.next)
+	for _, n := range u.Nodes {
+		u.must(n.Start())
+	}
+	u.must(u.WaitHealthy(u.Context()))
+	var times map[string]int
+	for giveUp := time.Now().Add(2 * time.Minute); len(times) < keys && time.Now().Before(giveUp); time.Sleep(time.Second) {
+		times, _ = u.verdictsAfter("")
+	}
+	versions, err := api.RulesVersions(u.Context())
+	if u.must(err); len(times) != keys || len(versions.InUse) != 1 || versions.InUse[0].Monitors != keys {
+		t.Errorf("%d of %d deadlines have fired, and the live monitors are %+v", len(times), keys, versions.InUse)
+	}
+}

@@ -100,11 +100,20 @@ func TestANewHomeReadsNoSleepingMonitors(t *testing.T) {
 	s.await(5*time.Minute, "every sleeper is overdue", func() bool { return len(reader.Verdicts) == thousands*1000+1 })
 }
 
-func TestSleepingMonitorsCostNoSyncs(t *testing.T) {
-	s := sleepingStage(t, 1)
-	before := s.home.Syncs
-	if s.Run(time.Minute); s.home.Syncs-before > 60 {
-		t.Errorf("the home synced %d times in a minute", s.home.Syncs-before)
+func TestSleepingMonitorsCostOnlyTheVotersSyncs(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 8, 16)
+	s.putRules(sleepingRules)
+	s.ackAll("k", 200, "sleep", 1)
+	s.Run(20 * time.Second)
+	for _, n := range s.Nodes {
+		n.Syncs = 0
+	}
+	s.Run(time.Minute)
+	for _, n := range s.Nodes {
+		if n.Syncs > 150 || n.Syncs > 45 && !s.votes(n) {
+			t.Errorf("%s synced %d times in a minute", n.Name, n.Syncs)
+		}
 	}
 }
 
