@@ -183,7 +183,7 @@ func (g *Group) hasRoom(m *progress) bool {
 		limit = catchUpInFlight
 	case g.leader.needsAll && (catchingUp || g.node.Now() < m.peer.learnsUntil):
 		limit = awaitedInFlight
-	case m.peer.late() && g.node.peers.lateAfter() == maxLate && g.leader.lacksPromptQuorum():
+	case m.peer.late() && g.node.peers.lateAfter() == maxLate && g.leader.lacksPromptQuorum(): // so little in a round trip would stall the shard
 		limit = awaitedInFlight
 	case m.peer.late():
 		limit = lateInFlight

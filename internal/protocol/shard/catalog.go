@@ -25,6 +25,8 @@ const (
 	serviceKey = "L"
 	// reviewedKey has the causes of the last review that has ended.
 	reviewedKey = "V"
+	// sweptKey has the time at which the last sweep ended.
+	sweptKey = "W"
 )
 
 const (

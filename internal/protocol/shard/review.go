@@ -83,10 +83,7 @@ type unfinishedCursor struct {
 // It may miss one that is written meanwhile. visit must not change the replica.
 func (s *Set) walkUnfinished(r *replica.Replica, c *unfinishedCursor, visit func(string, *replica.Record)) (more bool) {
 	if c.at == "" {
-		var all, finished uint64
-		for _, count := range r.Counts() {
-			all, finished = all+count.All(), finished+count.Finished()
-		}
+		all, finished := countMonitors(r)
 		c.inIndex = r.Indexed() && (all-finished)*replica.LookupCost < all
 	}
 	if c.inIndex {
@@ -99,6 +96,13 @@ func (s *Set) walkUnfinished(r *replica.Replica, c *unfinishedCursor, visit func
 		})
 	}
 	return c.at != ""
+}
+
+func countMonitors(r *replica.Replica) (all, finished uint64) {
+	for _, count := range r.Counts() {
+		all, finished = all+count.All(), finished+count.Finished()
+	}
+	return all, finished
 }
 
 // walkIndex returns the row to go on from, or "" at the end.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -24,8 +25,8 @@ const (
 	overdraft = -2 * sweepOverhead
 
 	longestSweepPeriod = time.Hour
-	// sweepLength is how long a sweep of one shard is taken to last at most.
-	sweepLength = time.Minute
+	// firstSweepAfter spares a sweep to a holder that leads only while the other is away.
+	firstSweepAfter = time.Minute
 )
 
 // sweepPeriod is the time between two sweeps of a shard.
@@ -40,12 +41,20 @@ func (h *home) nextSweep(after time.Duration) time.Duration {
 	return (after + period - offset).Truncate(period) + offset
 }
 
-// planSweep is for a new home. After a reset it sweeps at once. Otherwise it repeats only a turn that the last home may not have finished.
+// planSweep is for a new home. After a reset it sweeps at once. Otherwise it makes up only for a turn that the catalog does not show.
 func (h *home) planSweep() {
-	t, now, length := h.timers, h.env.Now, min(h.set.sweepPeriod()/4, sweepLength)
+	t, now := h.timers, h.env.Now
 	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = now, false, h.replica.End(), h.mayOweFinished()
 	if !t.urgent {
-		t.sweepAt = max(h.nextSweep(now-length), now+length)
+		last := min(peerproto.ReadTime(new(codec.NewReader(h.replica.CatalogRecord(sweptKey)))), now)
+		t.sweepAt = max(h.nextSweep(last), now+min(h.set.sweepPeriod()/4, firstSweepAfter))
+	}
+}
+
+// noteSwept logs the end of a sweep, unless the shard is so small that another would cost little more.
+func (h *home) noteSwept() {
+	if all, _ := countMonitors(&h.replica); all > indexChunk {
+		h.editCatalog(replica.Edits{}.Set(sweptKey, peerproto.AppendTime(nil, h.env.Now)))
 	}
 }
 
@@ -85,6 +94,7 @@ func (h *home) sweep() {
 	t.sweepCursor = h.walk(t.sweepCursor, "", look)
 	if t.sweepCursor == "" {
 		t.sweeping, t.urgent, t.sweepAt = false, false, h.nextSweep(h.env.Now)
+		h.noteSwept()
 		h.planOrphans()
 		if t.spared {
 			t.spared, t.sweepAt = false, min(t.sweepAt, t.expiryGrace.until)
