@@ -6,7 +6,7 @@ import (
 )
 
 // The keeper's catalog has a record for each event type that has been seen, and one whose value changes with each new type.
-const seenPrefix, seenRevisionKey = "N", "R"
+const seenPrefix, seenRevisionKey = "N", "r"
 
 // takeSeen adds the names of event types. To a node that adds none, it lists them all, unless the node has that revision.
 func (h *home) takeSeen(a asker, known uint64, names []string) {
