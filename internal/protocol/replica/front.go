@@ -27,7 +27,7 @@ type Front struct {
 
 	horizon time.Duration
 	most    int
-	kept int // after the last read
+	kept    int // after the last read
 
 	read    *disk.Keys  // of the rows from end on, or nil
 	changes []rowChange // that the read may lack

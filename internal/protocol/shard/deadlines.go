@@ -31,6 +31,8 @@ type firing struct {
 	// The last slice was at lastAt, and the next may have so many fetches under way.
 	lastAt  time.Duration
 	fetches int
+	// commitTime is the least since the queue was empty. The present one would rise with the window that it sets.
+	commitTime time.Duration
 }
 
 // fired is a home's part in that.
@@ -81,13 +83,14 @@ func (s *Set) firingDue(later time.Duration) time.Duration {
 func (s *Set) fireDeadlines() {
 	f, now := &s.firing, s.env.Now
 	if len(f.queue) == 0 {
-		f.restUntil, f.lastAt = now, now
+		f.restUntil, f.lastAt, f.commitTime = now, now, s.logs.UsualWait()
 	}
 	if len(f.queue) == 0 || now < f.restUntil {
 		return
 	}
 	length, began := min(max(sliceLength, now-f.restUntil), lateTick), s.env.Wall()
-	room := max(s.env.Share(firesUnderWay), firesPerSlice/2) * int(1+s.logs.UsualWait()/farCommit)
+	f.commitTime = min(f.commitTime, s.logs.UsualWait())
+	room := s.env.Share(firesUnderWay) * int(1+f.commitTime/farCommit)
 	for _, h := range s.homes {
 		room -= h.firesWaiting()
 	}
