@@ -56,3 +56,4 @@ Three nodes with a million monitors of `bb9736ec` had counted them all about 3 s
 
 It took 0.04 cores, with 100,000 monitors or 2 million. Visiting every seat 50 times a second was 45% of that, so a lane with no work now takes one tick in ten.
 Every home with a deadline also saved the time four times a second. Now the voters take turns, 2.4 times a second each among five, and other nodes save it every 1.5 s. One voter at a time would do with 0.8, but would lose 0.75 s if two stayed down.
+Together these took a node from 0.045 to 0.029 cores on a busy machine, in the 24 s after a fill. They were not measured apart, and the aim of 0.01 is missed.
