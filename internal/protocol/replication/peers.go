@@ -290,6 +290,3 @@ func (n *Node) KeepPeers(known func(cluster.NodeID) bool) {
 		return !known(p.id)
 	})
 }
-
-// UsualAnswer is how long entries have lately taken to be answered.
-func (n *Node) UsualAnswer() time.Duration { return n.peers.usual }

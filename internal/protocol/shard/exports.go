@@ -98,14 +98,8 @@ func (s *Set) sendChunk(x *export) int {
 	if asked := x.until - m.From; len(m.Rows) > asked {
 		m.Rows, m.Last = m.Rows[:asked], false
 	}
-	if m.From > 0 && s.env.Now < s.copyPace.nextAt {
-		m.Rows, m.Last, s.pulls.due = nil, false, s.copiesDue(s.copyPace.nextAt)
-	}
 	if len(m.Rows) == 0 && !x.owed {
 		return 0
-	}
-	if s.chargeCopy(len(m.Rows)); m.From == firstAsk && len(m.Rows) > 0 {
-		s.chargeCopy(exportOverhead)
 	}
 	if m.Last {
 		m.Head = x.head

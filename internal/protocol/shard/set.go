@@ -41,7 +41,6 @@ type Set struct {
 	inOrder   bool          // so are all shards in which it has a seat
 	fetches   map[cluster.NodeID]*fetchQueue
 	copies    copies
-	copyPace  copyPace
 	pulls     pulls
 	exports   []*export
 	chunk     []byte // holds one while it is encoded
@@ -170,7 +169,6 @@ func (s *Set) Tick() {
 	s.env.SetLateAfter(s.logs.LateAfter())
 	s.Settle()
 	s.renew(s.env.Now)
-	s.copyPace.tick(s.logs.UsualAnswer(), s.env.Now < s.copyPace.nextAt+time.Second)
 	s.tickSurveys()
 	s.tickPatience()
 	s.env.Stats.Homes = uint64(len(s.homes))
