@@ -69,11 +69,9 @@ The mail is within the noise, and stayed because it is less code. A node that co
 
 They are not free on one core, as we had hoped. Each has its own scratch memory, which is cold when its turn comes, and its own tick.
 Side by side, four lanes on the loop took the same CPU as one at full speed, 14% more at 2,700 events a second and node, and 10 to 14% more at 250.
-Eight took 79 µs against 69 at 6,600, and at first 61 millicores against 37 when idle. That is why the default stops at four up to 24 cores. Since idle lanes doze, four cost no more than one there.
+Eight took 79 µs against 69 at 6,600, and at first 61 millicores against 37 when idle. That is why the default stops at four up to 24 cores.
 
-A node with one lane does not doze yet. With it dozing, the short simulator suite passed but for three scripts, which also fail without dozing under other random streams:
-`TestBodyGetsFurtherWithEachTry` (5 streams of 8), `TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack` (4) and `TestACrashLeavesRoomForTheHopsOfLargeKeys` (1).
-The second waits less than a sweep's period, and passes only if a tick falls between a jump of the clocks and the new home that follows. Once those are mended, the exception in `core/doze.go` can go.
+Our dozing ("Let a lane with nothing to do skip nine ticks in ten") was removed again, since `shard/doze.go` does the same more simply.
 
 ## Wrong guesses
 

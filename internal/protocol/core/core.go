@@ -173,8 +173,7 @@ func (c *Core) Advance(now time.Duration) {
 // Tick is due every env.TickEvery.
 func (c *Core) Tick() {
 	c.gathering.tick()
-	c.meet()
-	for _, l := range c.lanes {
+	for l := range c.visit() {
 		l.shards.Logs().SetBusy(c.gathering.busy)
 	}
 	c.shareTraffic()
@@ -206,7 +205,7 @@ func (c *Core) Tick() {
 		c.logHandover()
 		c.env.Watermarks.Tick(c.moment())
 		if c.control.InRing() {
-			for l := range c.each(c.active) {
+			for l := range c.visit() {
 				l.host.Reassure()
 			}
 		}
@@ -218,11 +217,8 @@ func (c *Core) Tick() {
 }
 
 func (c *Core) tickLanes() {
-	for _, l := range c.lanes {
-		if l.env.Now, l.env.Clock = c.env.Now, c.env.Clock; l.skipsTick() {
-			continue
-		}
-		if l.enter().mail.tick = true; !c.spread {
+	for l := range c.visit() {
+		if l.mail.tick = true; !c.spread {
 			l.open(&l.mail)
 		}
 	}
@@ -458,7 +454,6 @@ func (c *Core) noticeView() {
 		l.env.View, l.env.Timeouts, l.env.Out.Cluster, l.env.Out.Self = view, view.Timeouts, view.Cluster, c.env.Self()
 	}
 	for _, l := range c.lanes {
-		l.stir()
 		l.shards.ViewChanged()
 		l.host.ViewChanged()
 	}

@@ -31,7 +31,6 @@ type lane struct {
 	// These belong to the loop even then.
 	mail      mail
 	marks     []walMark
-	dozing    dozing
 	due, pace time.Duration // as of its last turn
 
 	returned atomic.Bool // its turn has ended
@@ -80,7 +79,6 @@ func (l *lane) enter() *lane {
 
 // give makes a call into the lane, now or in its next turn.
 func (l *lane) give(call func()) {
-	l.stir()
 	if l.core.spread {
 		m := l.post()
 		m.calls = append(m.calls, call)

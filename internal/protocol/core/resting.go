@@ -45,4 +45,4 @@ func (r *resting) tick(now time.Duration) {
 }
 
 // Rest is the least time that should pass between iterations, however few inputs they have.
-func (c *Core) Rest() time.Duration { return c.router.ShortenRest(c.resting.rest) }
+func (c *Core) Rest() time.Duration { return c.resting.rest }

@@ -49,7 +49,6 @@ type splitting struct {
 // deal gives each lane its events of a batch.
 func (c *Core) deal(b request.Batch, take func(*host.Host, request.Batch)) {
 	if c.all == 1 || c.env.View == nil {
-		c.lanes[0].stir()
 		take(c.lanes[0].enter().host, b)
 		return
 	}
@@ -62,7 +61,6 @@ func (c *Core) deal(b request.Batch, take func(*host.Host, request.Batch)) {
 		p := &s.parts[i]
 		l, some := p.lane, request.Batch{Events: events[p.first:end:end], Sink: p, Age: b.Age, PartOf: len(b.Events)}
 		if end = p.first; !c.spread {
-			l.stir()
 			take(l.enter().host, some)
 			continue
 		}

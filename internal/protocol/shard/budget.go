@@ -22,7 +22,6 @@ type budgets struct {
 
 	lateMarkBudget int // see arrears
 
-	granted   int // unspent, as of the last renewal
 	missed    int // ticks before this one
 	withheld  int // steps of the full share
 	renewedAt time.Duration
@@ -43,11 +42,6 @@ func (b *budgets) renew(now time.Duration) {
 	b.markBudget, b.pruneBudget = marksPerTick*share/fullShare, prunePerTick*share/fullShare
 	b.strayBudget, b.givenBudget = straysPerTick*share/fullShare, givenPerTick*share/fullShare
 	b.sweepBudget, b.indexBudget = sweepPerTick*share/fullShare, sweepPerTick*share/fullShare
-	b.granted = b.unspent()
-}
-
-func (b *budgets) unspent() int {
-	return b.copyBudget + b.sweepBudget + b.indexBudget + b.pruneBudget + b.settleBudget + b.markBudget + b.strayBudget + b.givenBudget
 }
 
 // arrears is what late ticks have taken from a budget. Marks are promised by a time, so the chores make up for it. Their slices keep the loop going.

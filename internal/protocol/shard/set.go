@@ -37,8 +37,6 @@ type Set struct {
 	early     parking // messages that wait for a newer view
 	cold      coldMessages
 	ticks     int
-	skipped   time.Duration // since the last
-	inOrder   bool          // so are all shards in which it has a seat
 	fetches   map[cluster.NodeID]*fetchQueue
 	copies    copies
 	pulls     pulls
@@ -126,7 +124,7 @@ func (s *Set) ViewChanged() {
 	s.logs.RaiseWatermark(s.env.NewestRules())
 	s.logs.KeepPeers(func(id cluster.NodeID) bool { return view.Node(id) != nil })
 	maps.DeleteFunc(s.fetches, func(id cluster.NodeID, _ *fetchQueue) bool { return view.Node(id) == nil })
-	s.env.Stats.Seats, s.inOrder = 0, true
+	s.env.Stats.Seats = 0
 	for i := range view.Shards {
 		if !s.env.Owns(i) {
 			continue
@@ -141,7 +139,6 @@ func (s *Set) ViewChanged() {
 		}
 		st := s.seat(i)
 		st.configure(placement)
-		s.inOrder = s.inOrder && isInOrder(placement)
 		if m := placement.Member(self); m != nil && m.Wants != cluster.Nothing {
 			s.env.Stats.Seats++
 		}
@@ -174,11 +171,7 @@ func (s *Set) Tick() {
 	s.env.Stats.Homes = uint64(len(s.homes))
 	for _, h := range s.homes {
 		h.noteProgress()
-		if s.skipped > 0 {
-			h.timers.expiryGrace.countedAt = min(h.timers.expiryGrace.countedAt+s.skipped, s.env.Now)
-		}
 	}
-	s.skipped = 0
 	if s.markLosses() {
 		s.copyBudget, s.indexBudget = 0, 0
 	}
