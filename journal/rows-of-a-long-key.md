@@ -45,3 +45,6 @@ Three nodes shared one core. One key had a new source for each event, and posts 
 | An event that follows every fact looks for no unlinked one. That helps only a key with no concurrent facts. | 35 to 39 |
 
 Those runs had 100,000 events. Over ten million, with a node killed and started three times, each million took 55 to 64 µs an event with no trend, and no node passed 130 MiB when sampled. The holders' disks grew by 51 bytes an event.
+A mistake in our script left that run's verdicts unread, so we ran it again. It took 52 to 63 µs. After 25,000 old events had been repeated, it had 3,333 violations, as many as were planted, and nothing `inconclusive`. A reused identity from its start got 409.
+
+Under each of the three releases we also gave one key 15,000 events and another 39,000, which is past their limit, and then upgraded. The first took 33,000 more with no `inconclusive`. The second took 21,000 more, and 3 of its 14,000 new verdicts were `limit`.
