@@ -41,7 +41,7 @@ Three nodes with a million monitors of `bb9736ec` had counted them all about 3 s
 
 - The first slices fetched 128 monitors for each millisecond that had passed ("Index the monitors by due time, and fire deadlines in slices"). Late slices then filled the store's queue, and on four cores other keys waited 42 s at the median.
   Fetching only twice the recent pace gave 37 ms, though with 400,000 deadlines and a third of the events.
-- The bound on uncommitted entries grew with the time that a commit takes, for distant clusters. But the flood lengthens that time, so the bound fed itself: see the fourth row. It now goes by the least time since the flood began. The last row had no such factor at all.
+- The bound on uncommitted entries grew with the time that a commit takes, for distant clusters. But the flood lengthens that time, so the bound fed itself: see the fourth row. It now goes by the least time since the flood began. The last row had no such factor at all. The final form was run only on four cores, where 400,000 on three nodes were 7.2 s late, and other keys had a p99 of 170 ms.
 - Sweeps got fixed turns by cluster time, so that a new home would add none. A turn that fell in an outage was then skipped. A large shard now logs the end of each sweep.
 
 ## Not built
