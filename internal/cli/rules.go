@@ -56,28 +56,33 @@ func (c *RulesListCmd) Run(ctx context.Context, out *Output) error {
 	if !out.Terminal {
 		return errors.Join(jsonLines(out, status.Rules), jsonLines(out, old))
 	}
-	table := out.Table("ENTITY", "RULE", "SET", "KIND", "SATISFIED", "VIOLATED", "INCONCLUSIVE", "TRIGGER", "NEVER SEEN")
+	table := out.Table("ENTITY", "RULE", "SET", "KIND", "SATISFIED", "VIOLATED", "INCONCLUSIVE", "LAST JUDGED", "KEYS NOT COVERED", "TRIGGER", "NEVER SEEN")
 	for _, r := range status.Rules {
 		if r.Withdrawn {
 			r.Kind = "withdrawn"
 		} else if r.Shadow {
 			r.Kind += " (shadow)"
 		}
-		table.Row(r.Entity, r.Rule, r.Set, r.Kind, r.Satisfied, r.Violated, r.Inconclusive, strings.Join(r.Triggers, " | "), strings.Join(r.UnseenTypes, ", "))
+		var uncovered any = "?"
+		if r.KeysNotCovered != nil {
+			uncovered = *r.KeysNotCovered
+		}
+		table.Row(r.Entity, r.Rule, r.Set, r.Kind, r.Satisfied, r.Violated, r.Inconclusive, localTime(r.LastJudged), uncovered,
+			strings.Join(r.Triggers, " | "), strings.Join(r.UnseenTypes, ", "))
 	}
 	for _, r := range status.Others {
 		kind := ""
 		if r.Shadow {
 			kind = "(shadow)"
 		}
-		table.Row(r.Entity, r.Rule, "", kind, r.Satisfied, r.Violated, r.Inconclusive, "", "")
+		table.Row(r.Entity, r.Rule, "", kind, r.Satisfied, r.Violated, r.Inconclusive, "", "", "", "")
 	}
 	err = table.Flush()
 	out.Printf("\nVersion %d. The counts include verdicts that have expired.\n", status.Version)
 	for _, v := range old {
 		out.Printf("Version %d is still used by %s of %q.\n", v.Version, plural(int(v.Monitors), "live monitor"), v.Entity)
 	}
-	for _, r := range slices.DeleteFunc(status.Rules, func(r schema.RuleStatus) bool { return r.Seen || r.Withdrawn }) {
+	for _, r := range slices.DeleteFunc(status.Rules, func(r schema.RuleStatus) bool { return r.TriggerArrived() || r.Withdrawn }) {
 		out.Printf("The trigger of %q has never been seen. Is %q spelled as your services send it?\n", r.Rule, strings.Join(r.Triggers, " | "))
 	}
 	return err
@@ -92,7 +97,7 @@ func oldVersions(ctx context.Context, client *apiclient.Client, out *Output, new
 	if versions.ShardsMissing > 0 {
 		out.Notef("%d shards have not counted their live monitors yet, so old versions may have more. Ask again in a moment.", versions.ShardsMissing)
 	}
-	return slices.DeleteFunc(versions.InUse, func(v schema.VersionInUse) bool { return v.Version >= newest }), err
+	return slices.DeleteFunc(versions.InUse, func(v schema.VersionInUse) bool { return v.Version >= newest && v.Base == 0 }), err
 }
 
 // RulesWithdrawCmd is `rove rules withdraw`.

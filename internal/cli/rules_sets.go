@@ -34,6 +34,7 @@ func (c *SetConnection) Reach(ctx context.Context) (*apiclient.Client, error) {
 // SetChange is the flags of a command that changes a set.
 type SetChange struct {
 	IfVersion      *uint64 `placeholder:"N" help:"Change nothing unless the set is at this version, or with 0, does not exist."`
+	ExistingKeys   bool    `help:"Have live keys take the set too, at their next event."`
 	RemoveEntities bool    `help:"Go ahead although an entity would be left with no set, so that its events are refused."`
 	SetConnection
 }
@@ -42,7 +43,7 @@ type SetChange struct {
 func (c *SetChange) store(ctx context.Context, out *Output, client *apiclient.Client, text []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
 	defer cancel()
-	put := apiclient.Put{Set: c.Set, Text: text, IfVersion: c.IfVersion}
+	put := apiclient.Put{Set: c.Set, Text: text, IfVersion: c.IfVersion, ExistingKeys: c.ExistingKeys}
 	if !c.RemoveEntities {
 		if err := keepsEntities(ctx, client, put); err != nil {
 			return err
@@ -52,12 +53,25 @@ func (c *SetChange) store(ctx context.Context, out *Output, client *apiclient.Cl
 	if err != nil {
 		return err
 	}
+	defer c.noteOlderKeys(out, done.OlderKeys)
 	if !out.Terminal {
 		return out.JSON(done)
 	}
 	printChanges(out, &done)
 	out.Printf("New monitors now get these rules, as version %d.\n", cmp.Or(done.SetVersion, done.Version))
 	return nil
+}
+
+func (c *SetChange) noteOlderKeys(out *Output, keys *uint64) {
+	switch {
+	case keys == nil:
+		out.Notef("The live keys with older rules could not be counted just now. `rove rules` counts them.")
+	case *keys == 0:
+	case c.ExistingKeys:
+		out.Notef("These rules reach %s with their next event.", plural(int(*keys), "live key"))
+	default:
+		out.Notef("Older rules stay on %s. To change that, put the file with --existing-keys.", plural(int(*keys), "live key"))
+	}
 }
 
 // keepsEntities fails if a put would leave an entity with no set.

@@ -27,8 +27,10 @@ type Arrival struct {
 
 // Input is all that is known of one key.
 type Input struct {
-	// Rules are those that the monitor was born under. Without them, verdicts get no causes.
-	Rules   *rules.Entity
+	// Rules are those that the monitor runs under. Without them, verdicts get no causes.
+	Rules *rules.Entity
+	// Former is set if it may have had others, and has those by version.
+	Former  map[uint64]*rules.Entity
 	Monitor schema.Monitor
 	Reach   monitor.Reach // as of Monitor
 	// Arrivals were read after Monitor. They are in the order of arrival, repeats included.

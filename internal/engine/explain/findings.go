@@ -56,10 +56,13 @@ func newInquiry(g *graph, whole bool) *inquiry {
 
 func (q *inquiry) findings(in *Input) []schema.Finding {
 	list := []schema.Finding{}
-	decided := map[verdict.Instance]bool{}
+	decided, former := map[verdict.Instance]bool{}, map[verdict.Instance]*rules.Rule{}
 	for _, v := range in.Monitor.Verdicts {
 		if decided[v.Instance] = true; v.Shadow && !in.Shadow {
 			continue
+		}
+		if in.Former != nil && v.RulesVersion != 0 && v.RulesVersion != in.Monitor.RulesVersion {
+			former[v.Instance] = in.Former[v.RulesVersion].Rule(v.Rule)
 		}
 		list = append(list, schema.Finding{
 			Rule: v.Rule, Trigger: v.Trigger, Outcome: v.Outcome.String(), VerdictID: v.ID(), Reason: v.ReasonCode(), Message: v.Message,
@@ -77,8 +80,8 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 				continue
 			}
 			for _, v := range q.open(rule, decided) {
-				if rule.Given != nil && !v.stuck && !undecided(rule, v.ID) {
-					continue // its past gave it no instance
+				if (rule.Given != nil || in.Former != nil) && !v.stuck && !undecided(rule, v.ID) {
+					continue // its past gave it no instance, or it came before the rule
 				}
 				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending, Shadow: rule.Shadow})
 			}
@@ -89,6 +92,11 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		f := &list[i]
 		f.Definition = definitions[f.Rule]
 		q.finding, q.rule, q.trigger = f, byName[f.Rule], q.byID[f.Trigger]
+		if rule, ok := former[verdict.Instance{Rule: f.Rule, Trigger: f.Trigger}]; ok {
+			if q.rule, f.Definition = rule, ""; rule != nil {
+				f.Definition = clip(rule.Definition(), maxQuoted)
+			}
+		}
 		if q.rule != nil && strings.HasPrefix(f.Message, monitor.UnknownGiven) {
 			q.rule = q.rule.Given
 		}

@@ -42,6 +42,7 @@ func (m *Monitor) compact() {
 	m.compactUnsure()
 	m.compactUnstarted()
 	m.compactRuleFlags()
+	m.compactSpent()
 	for _, at := range m.waiting.drops {
 		if m.waiting.isDropped(at) {
 			m.log = appendPlace(m.begin(tagDrop), at)

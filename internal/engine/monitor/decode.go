@@ -273,6 +273,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.instances.nextStated = decodeDeadline(r)
 	case tagLateFact:
 		m.decodeLateFact(r)
+	case tagSpent:
+		m.spent = append(m.spent, r.View())
 	case tagRuleFlags:
 		m.decodeRuleFlags(r)
 	case tagUnstarted:

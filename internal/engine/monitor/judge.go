@@ -92,7 +92,7 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 	case found == rules.True:
 		m.sayMatch(rule, plan)
 		m.give(rule, id, onMatch, verdict.Match)
-	case m.current.mayLackPast():
+	case m.mayLackPast(rule):
 		m.giveUnsure(rule)
 	case found == rules.Unknown:
 		m.out.say("no match is sure: a guard or where", unknownCause)
@@ -194,9 +194,9 @@ func (m *Monitor) sayExpired(rule *rules.Rule, trigger int) (verdict.Outcome, ve
 	}
 	m.sayOverdue(rule)
 	// Only an answer in any order can lie in a past that was never recorded.
-	if rule.AnyOrder && m.isUnstarted(m.history.placeOf(trigger)) {
+	if rule.AnyOrder && (m.isLate(rule) || m.isUnstarted(m.history.placeOf(trigger))) {
 		m.out.say(", but ")
-		m.sayNoStart()
+		m.sayNoStart(rule)
 		return verdict.Inconclusive, verdict.NoStart
 	}
 	return verdict.Inconclusive, verdict.Overdue

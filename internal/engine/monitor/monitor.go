@@ -69,7 +69,8 @@ type Monitor struct {
 	garbage   int    // about how much of log a compaction would save
 	format    format
 	flags     flags
-	ruleFlags []flags // by rule, or nil
+	ruleFlags []flags  // by rule, or nil
+	spent     []string // see tagSpent
 	events    uint64
 	// These are for the next record.
 	nextTime time.Time
@@ -130,7 +131,7 @@ func (m *Monitor) reset() {
 	m.log, m.decoded, m.kept, m.garbage, m.flags, m.events = m.log[:0], 0, 0, 0, 0, 0
 	m.format, m.nextTime, m.nextLate = newestFormat, time.Time{}, 0
 	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
-	m.cut, m.nextHaze, m.ruleFlags, m.history.room = cut{}, nil, nil, roomOf(m.rules)
+	m.cut, m.nextHaze, m.ruleFlags, m.spent, m.history.room = cut{}, nil, nil, nil, roomOf(m.rules)
 	m.history.reset()
 	m.waiting.reset()
 	m.questions.open, m.memos = m.questions.open[:0], nil

@@ -122,6 +122,7 @@ const (
 
 const (
 	tagRuleFlags = 0xe0 + iota // rule, the flags to add for it alone
+	tagSpent                   // the name of a former rule whose instance with no trigger has its verdict
 )
 
 type flags uint16
@@ -138,6 +139,8 @@ const (
 	started              // an event of one of the entity's "starts" types is ready
 	hasCut
 	wasMarked // has had a "*" verdict, which has expired
+	adopted   // has had other rules
+	late      // of a rule: it may need events from before its adoption that were not kept
 	allFlags  = 1<<iota - 1
 )
 

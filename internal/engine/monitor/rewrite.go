@@ -295,14 +295,19 @@ func (r *renumbering) relinked(i int32) step {
 	}
 	var fact []byte
 	if s.fact != none {
-		f := &h.facts[s.fact]
-		fact = r.log[int(cmp.Or(f.marks, f.values))-len(codec.Uint(r.current.encoded[:0], int(f.typ))) : s.body.end]
+		fact = r.log[r.factStart(int(s.fact)):s.body.end]
 	}
 	latest := int(r.newStep[i]) - 1
 	s.tag = s.tag&factBits | l.tag(latest)
 	r.current.steps, r.current.encoded = l.steps, l.append(r.current.encoded[:0], s.tag, latest)
 	s.body = r.stash(r.current.encoded, fact)
 	return s
+}
+
+// factStart is where a fact's type lies in the log, after the links of its step.
+func (m *Monitor) factStart(number int) int {
+	f := &m.history.facts[number]
+	return int(cmp.Or(f.marks, f.values)) - len(codec.Uint(m.current.encoded[:0], int(f.typ)))
 }
 
 // keptBelow counts the facts below one that stay.

@@ -133,6 +133,7 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 		m.out.say(message)
 		m.give(rule, event.ID{}, verdict.Inconclusive, reason)
 		m.decide(rule)
+		m.commit(m.appendRuleFlags(rule.Index, marked))
 	}
 }
 
@@ -150,7 +151,7 @@ func (m *Monitor) doubt(rule *rules.Rule) {
 }
 
 func (m *Monitor) expireDoubt(rule *rules.Rule) {
-	if rule.Shadow && m.history.unsure {
+	if rule.Shadow && m.history.unsure || rule.Kind != rules.Never {
 		m.markFor(rule, verdict.MissingEvent, "an event"+MayHaveMorePast+", so a match may go unseen")
 	} else {
 		m.markFor(rule, verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
 )
 
 // An event is unstarted if its entity has "starts", and it neither is nor follows such an event. Until the first start
@@ -53,7 +54,11 @@ func (m *Monitor) compactUnstarted() {
 	}
 }
 
-func (m *Monitor) sayNoStart() {
+func (m *Monitor) sayNoStart(rule *rules.Rule) {
+	if m.isLate(rule) {
+		m.out.say(CameLate)
+		return
+	}
 	separator := "it follows no "
 	for _, name := range m.rules.Starts {
 		m.out.say(separator, clip(m.rules.Type(name).Label))

@@ -69,13 +69,15 @@ func (m *Monitor) weighDoubt() {
 	}
 }
 
-// mayLackPast reports whether the past of the event, which is ready, may have events that are not recorded.
-func (c *arrival) mayLackPast() bool { return c.unsure || c.unstarted }
+// mayLackPast reports whether the past of the current event, which is ready, may have events that a rule can't see.
+func (m *Monitor) mayLackPast(rule *rules.Rule) bool {
+	return m.current.unsure || m.current.unstarted || m.isLate(rule)
+}
 
 // giveUnsure gives the verdict of a rule that the recorded past of the current event does not decide.
 func (m *Monitor) giveUnsure(rule *rules.Rule) {
-	if m.current.unstarted {
-		m.sayNoStart()
+	if m.current.unstarted || m.isLate(rule) {
+		m.sayNoStart(rule)
 		m.give(rule, m.current.id, verdict.Inconclusive, verdict.NoStart)
 		return
 	}

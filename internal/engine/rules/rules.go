@@ -197,8 +197,8 @@ type Rule struct {
 	// Plans find a match for a trigger, one for each chain that may hold the match's newest event.
 	Plans []*Plan
 
-	// meaning is the same for two rules only if they give the same outcomes.
-	meaning string
+	// meaning is the same for two rules only if they give the same outcomes. So is course, but for their fixed "within".
+	meaning, course string
 }
 
 // Waits reports whether an instance can stay open after its trigger is ready.

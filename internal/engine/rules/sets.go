@@ -24,12 +24,16 @@ func (e *Entity) shareOf(r *Rule) int {
 }
 
 // join makes one entity, which is not linked yet, of its documents in different sets.
+// Sets of different times may clash in a key's edition, and then the later one counts.
 func join(documents []*Entity) *Entity {
 	e := &Entity{Name: documents[0].Name}
 	for _, d := range documents {
 		if d.Owner != "" {
 			e.Settings = d.Settings
 		}
+		e.Rules = slices.DeleteFunc(e.Rules, func(old *Rule) bool {
+			return slices.ContainsFunc(d.Rules, func(r *Rule) bool { return r.Name == old.Name })
+		})
 		e.Rules, e.Sets = append(e.Rules, d.Rules...), append(e.Sets, d.Sets...)
 	}
 	return e
@@ -42,6 +46,17 @@ func (e *Entity) Rule(name string) *Rule {
 	}
 	return e.ruleByName[name]
 }
+
+// AllRules is Rules for an e that may be nil.
+func (e *Entity) AllRules() []*Rule {
+	if e == nil {
+		return nil
+	}
+	return e.Rules
+}
+
+// Identity is the same for two rules of an entity if they differ at most in their set, labels and annotations.
+func (r *Rule) Identity() string { return fmt.Sprintf("%q %t %s", r.Name, r.Shadow, r.meaning) }
 
 // PutAs returns the version in which a rule set was put, or 0 for a plain file.
 func (s *Set) PutAs(set string) uint64 { return s.putAs[set] }

@@ -106,7 +106,11 @@ func (e *Entity) link() {
 		if rule.Window != nil {
 			rule.Window.plan(rule)
 		}
-		rule.meaning, roles = rule.fullDefinition(), append(roles, rule.roles()...)
+		timeless := *rule
+		if rule.Stated == nil {
+			timeless.Within = 0
+		}
+		rule.meaning, rule.course, roles = rule.fullDefinition(), timeless.fullDefinition(), append(roles, rule.roles()...)
 	}
 	e.addTypes(roles)
 	for _, role := range roles {
@@ -198,14 +202,21 @@ func (t *Type) noteUsage() {
 
 // numberProjections gives the rule's projections the ids from first on, and returns the next.
 func (r *Rule) numberProjections(first int) int {
+	for _, p := range r.projections() {
+		p.id, first = first, first+1
+	}
+	return first
+}
+
+func (r *Rule) projections() (all []*Projection) {
 	for _, c := range slices.Concat(r.conditions(), r.Given.conditions()) {
 		for _, in := range c.inputs {
 			if in.projection != nil {
-				in.projection.id, first = first, first+1
+				all = append(all, in.projection)
 			}
 		}
 	}
-	return first
+	return all
 }
 
 func (e *Entity) addType(name string) *Type {

@@ -38,10 +38,13 @@ var ErrRulesFull = errors.New("the cluster has no room for another version of th
 // so unpacking takes one step for each bit, and most bases are recent.
 func baseOf(version uint64) uint64 { return version & (version - 1) }
 
-// RulesText returns a version, which rulebook.Decode reads. That of version 0, or of a freed one, is empty.
+// RulesText returns a version or an edition, which rulebook.Decode reads. That of version 0, or of a freed one, is empty.
 func (v *View) RulesText(version uint64) ([]byte, error) {
 	if version == 0 || v.RulesFreed(version) {
 		return nil, nil
+	}
+	if version != rulebook.Latest(version) {
+		return v.editionText(version)
 	}
 	stored, packed := strings.CutPrefix(v.Rules[version-1], packedMark)
 	if !packed {
@@ -84,6 +87,7 @@ func (v *View) AddRules(text []byte) {
 		return
 	}
 	v.appendRules(text)
+	v.noteAmendment(text)
 }
 
 func (v *View) appendRules(text []byte) {
@@ -128,24 +132,30 @@ func (v *View) RoomForRules(text []byte) error {
 
 // RulesFreed reports whether a version is gone, since no monitor had it or a recover skipped it.
 func (v *View) RulesFreed(version uint64) bool {
+	if latest := rulebook.Latest(version); latest != version {
+		return v.RulesFreed(latest) || v.RulesFreed(rulebook.Base(version))
+	}
 	return version != 0 && version <= uint64(len(v.Rules)) && v.Rules[version-1] == freedMark
 }
 
-// UnusedRules lists the versions before the newest that are neither used, nor freed, nor in the history of a set.
+// UnusedRules lists the versions before the newest that are neither used, nor freed, nor in the history of a set, nor for existing keys to take.
 func (v *View) UnusedRules(used func(version uint64) bool) (unused []uint64) {
 	stored, unpacking := v.RulesText(uint64(len(v.Rules)))
 	book, err := rulebook.Decode(stored)
 	if unpacking != nil || err != nil {
 		return nil
 	}
-	inHistory := map[uint64]bool{}
+	needed := map[uint64]bool{}
+	for _, a := range v.Amendments {
+		needed[a.Version] = true
+	}
 	for _, set := range book {
 		for _, put := range set.History {
-			inHistory[put.Version] = true
+			needed[put.Version] = true
 		}
 	}
 	for version := uint64(1); version < uint64(len(v.Rules)); version++ {
-		if !used(version) && !inHistory[version] && !v.RulesFreed(version) {
+		if !used(version) && !needed[version] && !v.RulesFreed(version) {
 			unused = append(unused, version)
 		}
 	}

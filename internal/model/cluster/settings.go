@@ -12,6 +12,7 @@ type Settings struct {
 	Branches    []Branch     `proto:"41"`
 	Withdrawals []Withdrawal `proto:"20"`
 	Retentions  []Retention  `proto:"21"`
+	Amendments  []Amendment  `proto:"70"` // by entity
 	// LongestWithin is among all versions of the rules, since monitors keep theirs.
 	LongestWithin time.Duration `proto:"22"`
 	// KnowsWithins says that LongestWithin also counts any versions that an earlier release stored.

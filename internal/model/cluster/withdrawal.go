@@ -1,6 +1,10 @@
 package cluster
 
-import "slices"
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/rulebook"
+)
 
 // Withdrawal stops a rule on the monitors that were born under any version of the rules up to Through.
 type Withdrawal struct {
@@ -40,10 +44,12 @@ func (v *View) extendWithdrawals(repeated uint64) {
 
 // Withdrawn reports whether a rule gives no verdicts on the monitors of a version.
 func (v *View) Withdrawn(entity, rule string, version uint64) bool {
-	return slices.ContainsFunc(v.Withdrawals, func(w Withdrawal) bool { return version <= w.Through && w.Rule == rule && w.Entity == entity })
+	return slices.ContainsFunc(v.Withdrawals, func(w Withdrawal) bool {
+		return rulebook.Latest(version) <= w.Through && w.Rule == rule && w.Entity == entity
+	})
 }
 
 // AnyWithdrawn reports whether some rule is withdrawn from the monitors of a version.
 func (v *View) AnyWithdrawn(version uint64) bool {
-	return slices.ContainsFunc(v.Withdrawals, func(w Withdrawal) bool { return version <= w.Through })
+	return slices.ContainsFunc(v.Withdrawals, func(w Withdrawal) bool { return rulebook.Latest(version) <= w.Through })
 }

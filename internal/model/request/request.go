@@ -127,10 +127,11 @@ type Monitor struct {
 	Holders      []cluster.NodeID
 	Witnesses    []cluster.NodeID
 	Hops, Events uint64
-	RulesVersion uint64
-	WaitingFor   []event.ID
-	Reach        []byte // a monitor.Reach
-	Verdicts     []verdict.Verdict
+	// RulesVersion is the latest version in the Edition that it runs under.
+	RulesVersion, Edition uint64
+	WaitingFor            []event.ID
+	Reach                 []byte // a monitor.Reach
+	Verdicts              []verdict.Verdict
 	// VerdictsTruncated says that the oldest were left out, for their size.
 	VerdictsTruncated bool
 }

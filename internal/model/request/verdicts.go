@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/dropfilter"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -46,6 +47,8 @@ const MaxNewest = 1000
 type Survey struct {
 	// Counts has all that were ever published, the expired ones too.
 	Counts map[RuleOutcome]uint64
+	// Times has when the newest of each count was, by the asking node's clock.
+	Times  map[RuleOutcome]time.Time
 	Newest []verdict.Verdict // newest first
 	// Monitors is what a census gives in place of those: how many have not ended, or have an open instance.
 	Monitors map[EntityVersion]uint64
@@ -69,7 +72,7 @@ type Seen struct {
 	Names    []string
 }
 
-// EntityVersion is an entity's rules in one version.
+// EntityVersion is an entity's rules in one version, or edition.
 type EntityVersion struct {
 	Entity  string
 	Version uint64
@@ -77,7 +80,7 @@ type EntityVersion struct {
 
 // Compare puts newer versions first.
 func (v EntityVersion) Compare(o EntityVersion) int {
-	return cmp.Or(cmp.Compare(o.Version, v.Version), cmp.Compare(v.Entity, o.Entity))
+	return cmp.Or(cmp.Compare(rulebook.Latest(o.Version), rulebook.Latest(v.Version)), cmp.Compare(o.Version, v.Version), cmp.Compare(v.Entity, o.Entity))
 }
 
 // Loss is the ErrGone of a cursor that would skip verdicts.

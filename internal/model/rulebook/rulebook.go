@@ -45,7 +45,8 @@ type Set struct {
 	// Text is the file as it was put, or empty if the set has been deleted.
 	Text []byte
 	// History begins with the put of Text.
-	History []Revision
+	History   []Revision
+	Amendment Amendment
 }
 
 // Revision is one put of a set.
@@ -70,7 +71,11 @@ func Decode(stored []byte) (Book, error) {
 	}
 	r := codec.NewReader(stored[len(mark):])
 	book := codec.ReadList(&r, func(r *codec.Reader) Set {
-		return Set{r.Text(), r.Bytes(), codec.ReadList(r, readRevision)}
+		s := Set{r.Text(), r.Bytes(), codec.ReadList(r, readRevision), Amendment{r.Uint(), r.Bytes(), codec.ReadList(r, (*codec.Reader).Text)}}
+		if s.Latest().ExistingKeys {
+			s.Amendment.Text = s.Text
+		}
+		return s
 	})
 	return book, r.Err()
 }
@@ -82,7 +87,11 @@ func readRevision(r *codec.Reader) Revision {
 // Encode returns what is stored.
 func (b Book) Encode() []byte {
 	return codec.AppendList([]byte(mark), b, func(out []byte, s Set) []byte {
-		return codec.AppendList(codec.Bytes(codec.Bytes(out, s.Name), s.Text), s.History, appendRevision)
+		if s.Latest().ExistingKeys {
+			s.Amendment.Text = nil
+		}
+		out = codec.AppendList(codec.Bytes(codec.Bytes(out, s.Name), s.Text), s.History, appendRevision)
+		return codec.AppendList(codec.Bytes(codec.Uint(out, s.Amendment.Version), s.Amendment.Text), s.Amendment.Entities, codec.Bytes[string])
 	})
 }
 
@@ -107,12 +116,16 @@ func (s Set) Latest() Revision {
 	return s.History[0]
 }
 
-// With returns a book in which one set has a new text.
-func (b Book) With(name string, text []byte, put Revision) (Book, error) {
+// With returns a book in which one set has a new text. entities lists those of its old text and its new one.
+func (b Book) With(name string, text []byte, put Revision, entities []string) (Book, error) {
 	history := append([]Revision{put}, b.Set(name).History...)
+	amendment := b.Set(name).Amendment
+	if put.ExistingKeys {
+		amendment = Amendment{put.Version, text, entities}
+	}
 	// Deleted sets keep their history until their places are needed.
 	next := slices.DeleteFunc(slices.Clone(b), func(s Set) bool { return s.Name == name || len(s.Text) == 0 && len(b) >= maxSets })
-	next = append(next, Set{Name: name, Text: text, History: history[:min(len(history), MaxHistory)]})
+	next = append(next, Set{Name: name, Text: text, History: history[:min(len(history), MaxHistory)], Amendment: amendment})
 	slices.SortFunc(next, func(a, b Set) int { return strings.Compare(a.Name, b.Name) })
 	size := 0
 	for _, s := range next {

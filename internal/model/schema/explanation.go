@@ -86,7 +86,7 @@ type Finding struct {
 	Rule        string            `json:"rule"`
 	Shadow      bool              `json:"shadow,omitempty"`
 	Annotations map[string]string `json:"annotations,omitempty"`
-	// Definition is the rule, in the version that the monitor was born under.
+	// Definition is the rule, as the monitor had it.
 	Definition string   `json:"definition,omitempty"`
 	Trigger    event.ID `json:"trigger,omitzero"`
 	Outcome    string   `json:"outcome"`

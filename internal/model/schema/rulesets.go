@@ -20,6 +20,8 @@ type RulesPut struct {
 	Removed    []RuleChange `json:"removed"`
 	// EntitiesRemoved lists those that no set has any more, so that their events are refused.
 	EntitiesRemoved []string `json:"entities_removed,omitempty"`
+	// OlderKeys counts the live keys that have other rules of the set, if they can be counted.
+	OlderKeys *uint64 `json:"older_keys,omitempty"`
 }
 
 // RuleChange is a difference in one rule, or in an entity's own fields if Rule is empty.

@@ -3,6 +3,7 @@ package schema
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/event"
@@ -117,10 +118,12 @@ type RulesVersions struct {
 	ShardsMissing int `json:"shards_missing"`
 }
 
-// VersionInUse counts an entity's monitors that were born under a version, and have not ended or have an open instance.
+// VersionInUse counts an entity's monitors that run under a version, and have not ended or have an open instance.
 type VersionInUse struct {
-	Entity   string `json:"entity"`
-	Version  uint64 `json:"version"`
+	Entity  string `json:"entity"`
+	Version uint64 `json:"version"`
+	// Base, if set, is the version that they have but for the later puts for existing keys.
+	Base     uint64 `json:"base,omitempty"`
 	Monitors uint64 `json:"monitors"`
 }
 
@@ -149,13 +152,23 @@ type RuleStatus struct {
 	Shadow   bool     `json:"shadow,omitempty"`
 	Kind     string   `json:"kind"`
 	Triggers []string `json:"triggers"`
-	// Seen means that an event with one of the trigger's types has arrived.
+	// Seen means that an event with one of the trigger's types has arrived, unless all may have gone to keys that lack the rule.
 	Seen bool `json:"seen"`
 	// UnseenTypes lists the types, anywhere in the rule, of which no event has arrived.
 	UnseenTypes []string          `json:"unseen_types"`
 	Labels      map[string]string `json:"labels,omitempty"`
 	Withdrawn   bool              `json:"withdrawn,omitempty"`
+	// Judged counts the verdicts that are satisfied or violated, and LastJudged is the time of the newest.
+	Judged     uint64    `json:"judged"`
+	LastJudged time.Time `json:"last_judged,omitzero"`
+	// KeysNotCovered counts the live keys that lack the rule as it is now. It is nil if some can't be counted.
+	KeysNotCovered *uint64 `json:"keys_not_covered,omitempty"`
 	Counts
+}
+
+// TriggerArrived reports whether an event with one of the trigger's types has come to any key.
+func (r *RuleStatus) TriggerArrived() bool {
+	return slices.ContainsFunc(r.Triggers, func(t string) bool { return !slices.Contains(r.UnseenTypes, t) })
 }
 
 // Counts are numbers of published verdicts.

@@ -79,7 +79,7 @@ type Verdict struct {
 	// Set names the rule's set, unless that is the default one. Shadow says that the rule is on trial.
 	Set    string
 	Shadow bool
-	// RulesVersion is the version that the monitor was born under, and UnixMilli the time on its home's clock when
+	// RulesVersion is the latest version that the monitor had taken, and UnixMilli the time on its home's clock when
 	// the verdict was committed. Only a cluster sets them, and it did not in format 1.
 	RulesVersion uint64
 	UnixMilli    int64

@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // putWaitsFor is how long the answer to stored rules waits for this node to compile them. They are in force either way.
@@ -46,7 +47,11 @@ func (c *Core) FreeRules(done func(error)) {
 			done(request.ErrUnavailable)
 			return
 		}
-		c.control.FreeRules(view.UnusedRules(func(version uint64) bool { return s.Monitors[request.EntityVersion{Version: version}] > 0 }), done)
+		used := map[uint64]bool{}
+		for k := range s.Monitors {
+			used[rulebook.Base(k.Version)], used[rulebook.Latest(k.Version)] = true, true
+		}
+		c.control.FreeRules(view.UnusedRules(func(version uint64) bool { return used[version] }), done)
 	})
 }
 

@@ -1,14 +1,12 @@
 package core
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // outcome is the Sink of one event.
@@ -90,16 +88,10 @@ func TestAnOldKeyWaitsForNoCompile(t *testing.T) {
 		t.Fatal("the key was not born, or the node is not back")
 	}
 
-	compiles := 0
-	node.Peek().env.Aside = func(_, _ func()) { compiles++ }
-	var broken error
+	node.Peek().env.Aside = func(_, _ func()) {}
 	if !submit(node, 2, c.nodes) {
-		if compiles == 0 {
-			t.Fatal("the event waits for something else")
-		}
-		broken = errors.New("the key's event waits while the node compiles its version")
+		t.Error("the key's event waits while the node compiles its version")
 	}
-	known.Bug(t, broken)
 }
 
 func TestADeadlineWaitsForEventsWhoseEntityANodeStillCompiles(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	keepRecent = time.Minute
 	// maxOldCompiles is how many old versions compile at once. A node that has just started may need dozens, which would crowd out its loop.
 	maxOldCompiles = 2
+	// maxWarm is up to how many versions are compiled that no event has needed.
+	maxWarm = 256
 )
 
 // compileJob is the work of compiling one version, and what follows it on the loop.
@@ -42,7 +45,7 @@ type compiledRules struct {
 // NewestRules is the version of the rules under which monitors are born.
 func (e *Env) NewestRules() uint64 { return uint64(len(e.View.Rules)) }
 
-// Rules returns one version of the rules, or nil if this node does not have it yet, or any more.
+// Rules returns one version or edition of the rules, or nil if this node does not have it yet, or any more.
 // A large file compiles for longer than a node may be silent, so that goes on aside, and the caller must ask again.
 func (e *Env) Rules(version uint64) *rules.Set {
 	if c := e.recent[version]; c.set != nil && c.asOf == e.NewestRules() && e.Now-c.usedAt < keepRecent {
@@ -52,7 +55,7 @@ func (e *Env) Rules(version uint64) *rules.Set {
 	defer node.shared.Unlock()
 	c := node.compiled[version]
 	if c == nil {
-		if version == 0 || version > e.NewestRules() || e.View.RulesFreed(version) {
+		if version == 0 || rulebook.Latest(version) > e.NewestRules() || e.View.RulesFreed(version) {
 			return nil
 		}
 		c = node.compile(version, e.Now)
@@ -65,6 +68,22 @@ func (e *Env) Rules(version uint64) *rules.Set {
 	return c.set
 }
 
+// WarmRules keeps a version compiled that an event may need, if there is room and few others wait for their turn.
+func (e *Env) WarmRules(version uint64) {
+	if c, ok := e.recent[version]; ok && e.Now-c.usedAt < keepRecent {
+		return
+	}
+	node := e.lockShared()
+	c, idle := node.compiled[version], len(node.compiled) < maxWarm && len(node.oldCompiles.waiting) < maxOldCompiles
+	if c != nil && len(node.compiled) <= maxWarm {
+		c.usedAt = e.Now
+	}
+	node.shared.Unlock()
+	if c == nil && idle {
+		e.Rules(version)
+	}
+}
+
 func (e *Env) noteRecent(version uint64, c *compiledRules) {
 	if e.recent == nil {
 		e.recent = map[uint64]compiledRules{}
@@ -75,7 +94,7 @@ func (e *Env) noteRecent(version uint64, c *compiledRules) {
 
 // RulesDigest tells a version from any other text that has had its number. It is 0 if the view lacks the version.
 func (e *Env) RulesDigest(version uint64) uint32 {
-	if version == 0 || version > e.NewestRules() {
+	if version = rulebook.Latest(version); version == 0 || version > e.NewestRules() {
 		return 0
 	}
 	if lack := int(version) - len(e.digests); lack > 0 {

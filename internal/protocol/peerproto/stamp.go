@@ -13,7 +13,7 @@ const stampMark = 0xff
 
 // Stamp is what a home stores before the verdicts of one commit. Those of format 1 have none.
 type Stamp struct {
-	Rules uint64        // the version that the monitor was born under
+	Rules uint64        // the latest version that the monitor had taken
 	At    time.Duration // cluster time, by which verdicts are listed
 	Wall  int64         // Unix milliseconds, for display
 }

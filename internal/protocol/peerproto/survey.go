@@ -62,7 +62,8 @@ type Rest struct {
 // Count is how many verdicts a rule has given with one outcome.
 type Count struct {
 	request.RuleOutcome
-	N uint64
+	N      uint64
+	Newest time.Duration // only in a Surveyed
 }
 
 // MonitorCount is how many unfinished monitors have one version of an entity's rules.
@@ -82,7 +83,7 @@ type Listed struct {
 func (c Count) Append(b []byte) []byte { return codec.Uint(AppendRuleOutcome(b, c.RuleOutcome), c.N) }
 
 // ReadCount reads what Count.Append wrote. It does not alias the input.
-func ReadCount(r *codec.Reader) Count { return Count{ReadRuleOutcome(r), r.Uint()} }
+func ReadCount(r *codec.Reader) Count { return Count{RuleOutcome: ReadRuleOutcome(r), N: r.Uint()} }
 
 // AppendRuleOutcome encodes the key of a count.
 func AppendRuleOutcome(b []byte, k request.RuleOutcome) []byte {
@@ -100,7 +101,7 @@ func (m *Surveyed) Append(b []byte) []byte {
 	b = codec.AppendList(codec.Uint(append(b, KindSurveyed), m.ID), m.Shards, func(b []byte, r Rest) []byte {
 		return AppendTime(codec.Uint(codec.Uint(b, r.Shard), r.Before), r.Newest)
 	})
-	b = codec.AppendList(b, m.Counts, func(b []byte, c Count) []byte { return c.Append(b) })
+	b = codec.AppendList(b, m.Counts, func(b []byte, c Count) []byte { return AppendTime(c.Append(b), c.Newest) })
 	b = codec.AppendList(b, m.Batches, func(b []byte, l Listed) []byte {
 		return codec.Bytes(codec.Bytes(AppendTime(b, l.At), l.Key), l.Verdicts)
 	})
@@ -114,7 +115,7 @@ func (m *Surveyed) Append(b []byte) []byte {
 func (m *Surveyed) Read(r *codec.Reader) {
 	m.ID = r.Uint()
 	m.Shards = codec.ReadList(r, func(r *codec.Reader) Rest { return Rest{r.Below(cluster.MaxShards), r.Uint(), ReadTime(r)} })
-	m.Counts = codec.ReadList(r, ReadCount)
+	m.Counts = codec.ReadList(r, func(r *codec.Reader) Count { return Count{ReadRuleOutcome(r), r.Uint(), ReadTime(r)} })
 	m.Batches = codec.ReadList(r, func(r *codec.Reader) Listed { return Listed{ReadTime(r), r.View(), r.Bytes()} })
 	m.Filters = codec.ReadList(r, readFilterCount)
 	m.Monitors = codec.ReadList(r, func(r *codec.Reader) MonitorCount {

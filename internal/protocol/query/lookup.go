@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -45,7 +46,7 @@ func (c *Calls) found(m *peerproto.Found) {
 	}
 	l := c.lookups[i]
 	if l.from == 0 {
-		l.answer = request.Monitor{Status: m.Status, Host: m.Host, Hops: m.Hops, Events: m.Events, RulesVersion: m.Rules, WaitingFor: m.WaitingFor}
+		l.answer = request.Monitor{Status: m.Status, Host: m.Host, Hops: m.Hops, Events: m.Events, RulesVersion: rulebook.Latest(m.Rules), Edition: m.Rules, WaitingFor: m.WaitingFor}
 		l.answer.Reach = bytes.Clone(m.Reach)
 	}
 	l.portions, l.bytes, l.from = append(l.portions, bytes.Clone(m.Verdicts)), l.bytes+len(m.Verdicts), m.Earlier

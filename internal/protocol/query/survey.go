@@ -74,7 +74,9 @@ func (c *Calls) beginSurvey(question *peerproto.Survey, limit int, timeout time.
 	s := &survey{
 		call: c.newCall(timeout), filter: question.Filter, limit: limit, done: done, roundAt: c.env.Now, endAt: c.env.Now + giveUpAfter,
 		shards: make([]surveyShard, len(c.env.View.Shards)),
-		result: request.Survey{Counts: map[request.RuleOutcome]uint64{}, Monitors: map[request.EntityVersion]uint64{}},
+		result: request.Survey{
+			Times: map[request.RuleOutcome]time.Time{}, Counts: map[request.RuleOutcome]uint64{}, Monitors: map[request.EntityVersion]uint64{},
+		},
 	}
 	question.ID = s.id
 	for i := range s.shards {
@@ -111,6 +113,9 @@ func (c *Calls) surveyed(m *peerproto.Surveyed) {
 	}
 	for _, count := range m.Counts {
 		s.result.Counts[count.RuleOutcome] += count.N
+		if at := c.env.Wall().Add(min(0, count.Newest-c.env.Now)); count.Newest != 0 && at.After(s.result.Times[count.RuleOutcome]) {
+			s.result.Times[count.RuleOutcome] = at
+		}
 	}
 	for _, count := range m.Monitors {
 		s.result.Monitors[count.EntityVersion] += count.N

@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -37,7 +38,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		case r.Err() != nil:
 		case m.Deadline != 0 && m.HostTime > h.env.Now+maxHostLead, h.mayBeAheadOf(&m), h.mayHaveOutwaited(m.Key, m.Since):
 			h.env.Stats.Unserved++
-		case m.Rules > h.env.NewestRules(): // its record needs the digest of that version
+		case rulebook.Latest(m.Rules) > h.env.NewestRules(): // its record needs the digest of that version
 			h.set.keepForView(from, message)
 		default:
 			h.commit(from, &m)

@@ -22,6 +22,7 @@ import (
 
 // Set is all the shards of one lane. It is a state machine without I/O.
 type Set struct {
+	warming warming
 	env     *env.Env
 	disk    *replica.Disk
 	logs    *replication.Node
@@ -161,6 +162,7 @@ func (s *Set) Tick() {
 	if s.skipsTick() {
 		return
 	}
+	s.warmRules()
 	s.ticks, s.unindexed = s.ticks+1, nil
 	s.logs.Tick()
 	s.env.SetLateAfter(s.logs.LateAfter())

@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -46,8 +47,8 @@ func (h *home) lost(rec *replica.Record) bool {
 // rulesGone reports whether the cluster no longer has the rules that a monitor was born under. Their number may be free, or another text's,
 // or beyond all that any leader of this node's shards has had.
 func (h *home) rulesGone(rec *replica.Record) bool {
-	if rec.Rules > h.env.NewestRules() {
-		return rec.Rules > h.set.birthRules()
+	if latest := rulebook.Latest(rec.Rules); latest > h.env.NewestRules() {
+		return latest > h.set.birthRules()
 	}
 	return h.env.View.RulesFreed(rec.Rules) || rec.RulesDigest != 0 && rec.RulesDigest != h.env.RulesDigest(rec.Rules)
 }

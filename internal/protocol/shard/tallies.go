@@ -70,6 +70,7 @@ func (ts tallies) counts() []peerproto.Count {
 	counts := make([]peerproto.Count, len(ts))
 	for i := range ts {
 		counts[i] = ts[i].Count
+		counts[i].Newest = ts[i].newest
 	}
 	return counts
 }

@@ -9,6 +9,8 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 )
 
@@ -32,11 +34,14 @@ func (s *Server) explanation(ctx context.Context, entity, key string, shadow boo
 		return nil, err
 	}
 	in := explain.Input{Monitor: s.describeMonitor(entity, key, &m, shadow), Reach: m.Reach, Arrivals: make([]explain.Arrival, len(trace.Events))}
-	set, err := s.rulesOfVersion(ctx, m.RulesVersion)
+	set, err := s.rulesOfVersion(ctx, m.Edition)
 	if err != nil {
 		return nil, err
 	}
 	in.Rules, in.Shadow = set.Entity(entity), shadow
+	if s.backend.Standing().View.AmendedIn(entity) != 0 {
+		in.Former = s.formerRules(ctx, entity, m.Edition, in.Monitor.Verdicts)
+	}
 	// A node that has left is not coming back. If it took events along, the monitor's count shows it.
 	for _, node := range s.backend.Standing().View.Nodes {
 		if node.State != cluster.Left && (slices.Contains(trace.Unreachable, node.Name) || slices.Contains(trace.Truncated, node.Name)) {
@@ -54,22 +59,39 @@ func (s *Server) explanation(ctx context.Context, entity, key string, shadow boo
 	return explain.Explain(&in), nil
 }
 
+// formerRules returns, by version, the last few under which a monitor gave verdicts before it took its present ones.
+func (s *Server) formerRules(ctx context.Context, entity string, edition uint64, verdicts []verdict.Verdict) map[uint64]*rules.Entity {
+	const most = 8
+	former := map[uint64]*rules.Entity{}
+	for _, v := range slices.Backward(verdicts) {
+		if _, known := former[v.RulesVersion]; known || v.RulesVersion == rulebook.Latest(edition) || len(former) == most {
+			continue
+		}
+		then := v.RulesVersion
+		if base := rulebook.Base(edition); base < then {
+			then = rulebook.Edition(base, then)
+		}
+		set, _ := s.rulesOfVersion(ctx, then) // without them, a verdict has only its message
+		former[v.RulesVersion] = set.Entity(entity)
+	}
+	return former
+}
+
 // rulesOfVersion returns nil for version 0, which a monitor shows while its state is out of reach, and for a freed one.
 func (s *Server) rulesOfVersion(ctx context.Context, version uint64) (*rules.Set, error) {
-	if version > uint64(len(s.backend.Standing().View.Rules)) {
+	if rulebook.Latest(version) > uint64(len(s.backend.Standing().View.Rules)) {
 		if err := s.backend.Confirm(ctx); err != nil {
 			return nil, err
 		}
 	}
 	view := s.backend.Standing().View
-	if version == 0 || version > uint64(len(view.Rules)) || view.RulesFreed(version) {
+	if version == 0 || rulebook.Latest(version) > uint64(len(view.Rules)) || view.RulesFreed(version) {
 		return nil, nil
 	}
 	text, err := view.RulesText(version)
 	if err != nil {
 		return nil, err
 	}
-	set, err := s.loader.Load(text)
-	s.lastLoaded.Store(set)
+	set, err := s.compile(text)
 	return env.WithWithdrawals(set, view, version), err
 }

@@ -221,6 +221,7 @@ paths:
       summary: Replace the rule set named default, and leave the others alone
       parameters:
         - {$ref: "#/components/parameters/DryRun"}
+        - {$ref: "#/components/parameters/ExistingKeys"}
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
       requestBody:
@@ -268,6 +269,7 @@ paths:
       summary: Replace a rule set, and leave the others alone
       parameters:
         - {$ref: "#/components/parameters/DryRun"}
+        - {$ref: "#/components/parameters/ExistingKeys"}
         - {$ref: "#/components/parameters/IfMatch"}
         - {$ref: "#/components/parameters/IfNoneMatch"}
       requestBody:
@@ -288,6 +290,7 @@ paths:
       summary: Remove a rule set, and keep its history
       parameters:
         - {$ref: "#/components/parameters/DryRun"}
+        - {$ref: "#/components/parameters/ExistingKeys"}
         - {$ref: "#/components/parameters/IfMatch"}
       responses:
         "200": {$ref: "#/components/responses/RulesPut"}
@@ -502,6 +505,7 @@ components:
     Shadow: {name: shadow, in: query, description: Include the verdicts of shadow rules., schema: {type: boolean, default: false}}
     Version: {name: version, in: query, description: A version from the set's history., schema: {type: integer}}
     DryRun: {name: dry_run, in: query, description: Only check and say what would change., schema: {type: boolean, default: false}}
+    ExistingKeys: {name: existing_keys, in: query, description: Live keys take the set at their next event., schema: {type: boolean, default: false}}
     IfMatch: {name: If-Match, in: header, description: 'The ETag that the set must have. "0" stands for no set.', schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "`*` if the set must not exist.", schema: {type: string}}
   responses:
@@ -605,7 +609,7 @@ components:
         annotations: {type: object, additionalProperties: {type: string}, description: "Likewise, unless it is satisfied."}
         set: {type: string, description: "Its rule set, unless that is default."}
         shadow: {type: boolean, description: Its rule is on trial.}
-        rules_version: {type: integer, description: The version that the monitor was born under. Verdicts stored in format 1 have none.}
+        rules_version: {type: integer, description: The latest version that the monitor had taken. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
     Newest:
       type: object
@@ -764,6 +768,7 @@ components:
         added: {$ref: "#/components/schemas/RuleChanges"}
         changed: {$ref: "#/components/schemas/RuleChanges"}
         removed: {$ref: "#/components/schemas/RuleChanges"}
+        older_keys: {type: integer, description: "The live keys that have other rules of this set, if they could be counted."}
         entities_removed: {$ref: "#/components/schemas/Names"}
     RuleChanges:
       type: array
@@ -818,6 +823,7 @@ components:
             properties:
               entity: {type: string}
               version: {$ref: "#/components/schemas/Count"}
+              base: {type: integer, description: The version that they have but for the later puts for existing keys.}
               monitors: {$ref: "#/components/schemas/Count"}
     RulesStatus:
       type: object
@@ -839,9 +845,12 @@ components:
               shadow: {type: boolean}
               kind: {type: string, enum: [require, forbid, expect, never, assert, until]}
               triggers: {$ref: "#/components/schemas/Names"}
-              seen: {type: boolean, description: An event with one of the trigger's types has arrived.}
+              seen: {type: boolean, description: "An event with one of the trigger's types has arrived, unless all may have gone to keys that lack the rule."}
               unseen_types: {$ref: "#/components/schemas/Names"}
               labels: {type: object, additionalProperties: {type: string}}
+              judged: {type: integer, description: The verdicts that are satisfied or violated.}
+              last_judged: {type: string, format: date-time}
+              keys_not_covered: {type: integer, description: "The live keys that lack the rule as it is now, if they could be counted."}
               withdrawn: {type: boolean}
               satisfied: {$ref: "#/components/schemas/Count"}
               violated: {$ref: "#/components/schemas/Count"}

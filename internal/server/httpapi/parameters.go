@@ -47,7 +47,7 @@ func parametersOf(r *http.Request) []string {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		return []string{"version"}
 	}
-	return []string{"dry_run"}
+	return []string{"dry_run", "existing_keys"}
 }
 
 func checkParameters(r *http.Request, given url.Values) error {

@@ -13,7 +13,9 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/model/verdict"
 )
 
 // makeRoom frees unused versions if a file needs their room. A small change fits even if that fails.
@@ -66,6 +68,8 @@ func (s *Server) getRulesStatus(*http.Request) (any, error) {
 	}
 	var refreshing sync.WaitGroup
 	refreshing.Go(func() { s.seen.refresh(s.ctx, s.backend) }) // if that fails, so does a shard's count
+	var covered coverage
+	refreshing.Go(func() { covered = s.coverage() })
 	survey, err := s.allCounts()
 	if refreshing.Wait(); err != nil {
 		return nil, err
@@ -86,12 +90,31 @@ func (s *Server) getRulesStatus(*http.Request) (any, error) {
 			status.Others = append(status.Others, c)
 		}
 	}
+	for i := range status.Rules {
+		r := &status.Rules[i]
+		describeWork(r, standing.Rules.Entity(r.Entity).Rule(r.Rule), &survey, &covered)
+	}
 	for _, node := range standing.View.Nodes {
 		if node.State == cluster.Down {
 			status.Unreachable = append(status.Unreachable, node.Name)
 		}
 	}
 	return status, nil
+}
+
+// describeWork says how much a rule that has its counts has really checked.
+func describeWork(r *schema.RuleStatus, rule *rules.Rule, survey *request.Survey, covered *coverage) {
+	r.Judged = r.Satisfied + r.Violated
+	for _, outcome := range []verdict.Outcome{verdict.Satisfied, verdict.Violated} {
+		if at := survey.Times[request.RuleOutcome{Entity: r.Entity, Rule: r.Rule, Outcome: outcome, Shadow: r.Shadow}]; at.After(r.LastJudged) {
+			r.LastJudged = at.UTC().Truncate(time.Second)
+		}
+	}
+	lacking := covered.lacking(r.Entity, []uint64{identityOf(rule)}, nil)
+	if covered.whole {
+		r.KeysNotCovered = &lacking
+	}
+	r.Seen = r.Seen && (lacking == 0 || r.Counts != schema.Counts{})
 }
 
 func (s *Server) getRulesVersions(r *http.Request) (any, error) {
@@ -101,7 +124,11 @@ func (s *Server) getRulesVersions(r *http.Request) (any, error) {
 	}
 	answer := schema.RulesVersions{Version: uint64(len(s.backend.Standing().View.Rules)), InUse: []schema.VersionInUse{}, ShardsMissing: census.Missing}
 	for _, v := range slices.SortedFunc(maps.Keys(census.Monitors), request.EntityVersion.Compare) {
-		answer.InUse = append(answer.InUse, schema.VersionInUse{Entity: v.Entity, Version: v.Version, Monitors: census.Monitors[v]})
+		used := schema.VersionInUse{Entity: v.Entity, Version: rulebook.Latest(v.Version), Monitors: census.Monitors[v]}
+		if used.Version != v.Version {
+			used.Base = rulebook.Base(v.Version)
+		}
+		answer.InUse = append(answer.InUse, used)
 	}
 	return answer, nil
 }

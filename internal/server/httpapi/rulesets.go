@@ -136,11 +136,12 @@ func (s *Server) ruleSet(r *http.Request) (set rulebook.Set, newest uint64, err 
 // put is a call that replaces or deletes a set.
 type put struct {
 	*change
-	name   string
-	text   []byte
-	file   *rules.Set // nil for a deletion
-	dryRun bool
-	answer schema.RulesPut
+	name                 string
+	text                 []byte
+	file                 *rules.Set // nil for a deletion
+	dryRun, existingKeys bool
+	before               *rules.Set
+	answer               schema.RulesPut
 }
 
 func (s *Server) putRuleSet(c *change) (_ any, err error) {
@@ -151,16 +152,22 @@ func (s *Server) putRuleSet(c *change) (_ any, err error) {
 	if p.dryRun, err = flagIn(c.r.URL.Query(), "dry_run"); err != nil {
 		return nil, err
 	}
+	if p.existingKeys, err = flagIn(c.r.URL.Query(), "existing_keys"); err != nil {
+		return nil, err
+	}
 	if c.r.Method != http.MethodDelete {
 		if p.text, p.file, err = readRules(c.w, c.r); err != nil {
 			return nil, err
 		}
 	}
+	if !p.dryRun {
+		p.prepare()
+	}
 	version, err := c.ofRules(p.try)
 	if err != nil {
 		return nil, err
 	}
-	if p.answer.Version = version; !p.dryRun {
+	if p.answer.Version, p.answer.OlderKeys = version, p.olderKeys(p.before); !p.dryRun {
 		s.log.Info("rules stored", "set", p.name, "version", version, "from", c.r.RemoteAddr)
 	}
 	return p.answer, nil
@@ -173,19 +180,20 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 		return 0, err
 	}
 	old, newest := book.Set(p.name), uint64(len(standing.View.Rules))
+	p.before = standing.Rules
 	p.describe(standing.Rules)
 	revision := rulebook.Revision{
-		Version: newest + 1, UnixMilli: time.Now().UnixMilli(),
+		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), ExistingKeys: p.existingKeys,
 		Added: len(p.answer.Added), Changed: len(p.answer.Changed), Removed: len(p.answer.Removed),
 	}
 	// A repeat of a put that has taken effect succeeds, whatever its condition.
-	repeats := bytes.Equal(old.Text, p.text) && len(old.History) > 0 && revision.Changed == 0
+	repeats := bytes.Equal(old.Text, p.text) && len(old.History) > 0 && revision.Changed == 0 && (old.History[0].ExistingKeys || !p.existingKeys)
 	stored, err := standing.View.RulesText(newest)
 	if p.answer.SetVersion = old.Latest().Version; !repeats {
 		if err = p.check(old, book, standing.Rules); err != nil {
 			return 0, err
 		}
-		if book, err = book.With(p.name, p.text, revision); err != nil {
+		if book, err = book.With(p.name, p.text, revision, p.entities(p.before)); err != nil {
 			return 0, refusal(schema.TooLarge, "%v", err)
 		}
 		stored = book.Encode()
@@ -211,7 +219,7 @@ func (p *put) check(old rulebook.Set, book rulebook.Book, inForce *rules.Set) er
 		}
 		return refusal(schema.PreconditionFailed, "the set %q is at version %d (ETag %s), so nothing was changed", p.name, version, schema.ETag(version))
 	}
-	if p.file == nil && version == 0 {
+	if p.file == nil && len(old.History) == 0 {
 		return noSuchSet(p.name, book)
 	}
 	if clashes := p.file.Clashes(p.name, inForce); len(clashes) > 0 {
@@ -223,6 +231,19 @@ func (p *put) check(old rulebook.Set, book rulebook.Book, inForce *rules.Set) er
 		}
 	}
 	return nil
+}
+
+// entities lists those that the set has before or after the put.
+func (p *put) entities(before *rules.Set) (names []string) {
+	for _, e := range p.file.Entities() {
+		names = append(names, e.Name)
+	}
+	for _, e := range before.Entities() {
+		if slices.Contains(e.Sets, p.name) && p.file.Entity(e.Name) == nil {
+			names = append(names, e.Name)
+		}
+	}
+	return names
 }
 
 // aloneHas reports whether no other set has an entity.

@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -46,6 +47,8 @@ type Options struct {
 	Secrets *access.Secrets
 	Trace   *tracelog.Split
 	Store   *store.Store // only for its metrics
+	// Loader is the one with which the node compiles its rules.
+	Loader *rules.Loader
 	// Usage, if set, says how full the disk is.
 	Usage   func() cluster.Usage
 	Log     *slog.Logger
@@ -84,9 +87,8 @@ type Server struct {
 	counts   countsCache
 	flagged  flaggedKeys
 	metrics  *metrics
-	// loader compiles old versions of the rules.
-	loader     rules.Loader
-	lastLoaded atomic.Pointer[rules.Set] // keeps what the next may share
+	compiled recentRules
+	covered  coverageCache
 }
 
 // New returns a server, and registers its topics with the backend.
@@ -98,11 +100,13 @@ func New(b Backend, o Options) *Server {
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
+	s.options.Loader = cmp.Or(o.Loader, new(rules.Loader))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ingest = ingest.New(s.ctx, streamNode{b, s}, o.Poller, s.log)
 	s.metrics = newMetrics(s)
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)
+	b.Handle(prepareTopic, s.answerPrepare)
 	b.Handle(traceTopic, s.answerTrace)
 	b.Handle(flaggedTopic, s.answerFlagged)
 	if o.Trace != nil {

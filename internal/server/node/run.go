@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/control"
@@ -41,6 +42,7 @@ type node struct {
 	cfg     Config
 	secrets *access.Secrets
 	began   time.Time
+	loader  rules.Loader
 	core    core.Timed // used on the loop's goroutine only
 	store   *store.Store
 	peers   *transport.Transport
@@ -180,7 +182,7 @@ func run(ctx context.Context, cfg Config) error {
 	})
 	handler := httpapi.New(n, httpapi.Options{
 		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Usage: n.diskUsage, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
-		Lasting: descriptors.Lasting,
+		Lasting: descriptors.Lasting, Loader: &n.loader,
 	})
 	n.lingering.tell = handler.SetLinger
 	server := &http.Server{
@@ -278,7 +280,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Stays: cfg.Stays, Shards: cluster.RoundShards(cfg.Shards),
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside,
+		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner,
 		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })

@@ -64,7 +64,10 @@ interface RuleCounts extends Counts {
 interface RuleStatus extends RuleCounts {
   set: string;
   kind: string;
-  seen: boolean;
+  triggers: string[];
+  judged: number;
+  last_judged?: string;
+  keys_not_covered?: number;
   unseen_types: string[];
   withdrawn?: boolean;
 }

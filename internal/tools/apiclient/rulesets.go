@@ -11,9 +11,9 @@ import (
 
 // Put replaces a rule set, or deletes it if Text is nil.
 type Put struct {
-	Set    string
-	Text   []byte
-	DryRun bool
+	Set                  string
+	Text                 []byte
+	DryRun, ExistingKeys bool
 	// IfVersion, if set, is the version that the set must be at, or 0 if it must not exist.
 	IfVersion *uint64
 }
@@ -22,7 +22,7 @@ func setPath(name string) string { return "/v1/rule-sets/" + url.PathEscape(name
 
 // PutRuleSet tries until it succeeds, is refused, or ctx ends.
 func (c *Client) PutRuleSet(ctx context.Context, p Put) (schema.RulesPut, error) {
-	method, query := http.MethodPut, url.Values{"dry_run": {strconv.FormatBool(p.DryRun)}}
+	method, query := http.MethodPut, url.Values{"dry_run": {strconv.FormatBool(p.DryRun)}, "existing_keys": {strconv.FormatBool(p.ExistingKeys)}}
 	if p.Text == nil {
 		method = http.MethodDelete
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/tools/local"
 )
@@ -93,4 +95,50 @@ func TestCheckCountsNoShadowVerdict(t *testing.T) {
 		t.Errorf("it printed %s", shown)
 	}
 	u.contains(u.run(0, histories("P", 1), "check", "--shadow", "--rules", file, "-"), `"outcome":"violated"`, `"reason":"rule_error"`, `"shadow":true`)
+}
+
+func TestExistingKeysTakeOneSetAndNoOther(t *testing.T) {
+	u := newUser(t)
+	cluster := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "16"}})
+	old, idle := history("old", 12), history("idle", 12)
+	u.run(0, old[0]+old[1]+old[2]+idle[0], "emit", "-")
+	const ours = "entity: parcel\nrules: [{name: was-paid, when: released, require: paid}, {name: not-seized, when: released, forbid: seized}]\n"
+	u.contains(u.run(0, riskRules, "rules", "put", "--set", "risk", "-"), `"older_keys":2`, "--existing-keys")
+	u.run(0, ours, "rules", "put", "--set", "ours", "-")
+	u.contains(u.run(0, ours, "rules", "put", "--set", "ours", "--existing-keys", "-"), `"version":4`, "2 live keys with their next event")
+	cluster.Nodes[0].Kill()
+
+	release := func(seq string) { u.run(0, strings.Replace(old[2], `"seq":1`, `"seq":`+seq, 1), "emit", "-") }
+	release("2")
+	u.run(0, "", "rules", "withdraw", "parcel", "was-paid")
+	release("3")
+	u.run(0, strings.Replace(ours, "require: paid", "require: paid -> cleared", 1), "rules", "put", "--set", "ours", "--existing-keys", "-")
+	release("4")
+
+	client := cluster.Nodes[1].Client()
+	x, err := client.Explain(t.Context(), "parcel", "old")
+	u.must(err)
+	var got []string
+	for _, f := range x.Findings {
+		if f.Rule != "duty-covered" || f.Outcome != "satisfied" {
+			got = append(got, fmt.Sprint(f.Trigger.Seq, " ", f.Definition, ": ", f.Reason))
+		}
+	}
+	want := []string{
+		"2 when released, forbid seized: no_start", "2 when released, require paid: match", "3 when released, forbid seized: no_start",
+		"4 when released, forbid seized: no_start", "4 when released, require paid -> cleared: no_match",
+	}
+	if slices.Sort(got); !slices.Equal(got, want) || len(x.Findings) != len(want)+4 || x.RulesVersion != 6 {
+		t.Errorf("version %d has %d findings, among them %q", x.RulesVersion, len(x.Findings), got)
+	}
+	u.eventually("the rules show what they have judged and cover", func() bool {
+		status, err := client.RulesStatus(t.Context())
+		shown := map[string]string{}
+		for _, r := range status.Rules {
+			if r.KeysNotCovered != nil {
+				shown[r.Rule] = fmt.Sprint(r.Judged, time.Since(r.LastJudged) < time.Hour, *r.KeysNotCovered, r.Seen)
+			}
+		}
+		return err == nil && shown["duty-covered"] == "4 true 0 true" && shown["was-paid"] == "2 true 1 true" && shown["scanned"] == "0 false 2 false"
+	})
 }

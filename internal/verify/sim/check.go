@@ -103,13 +103,15 @@ func (l *Workload) checkKey(k *key, m request.Monitor, err error, got []verdict.
 		w.Failf("%s lists %d verdicts, and the stream has %d", k.name, len(m.Verdicts), len(got))
 	case m.Events != uint64(len(k.acked)) && (k.fate == intact || m.Status != request.Inconclusive):
 		w.Failf("%s has taken in %d of %d acknowledged events", k.name, m.Events, len(k.acked))
+	case l.amends:
+		l.checkAmendedKey(k, m, got)
 	default:
-		l.checkVerdicts(k, l.truth(k, m.RulesVersion), got)
+		l.checkVerdicts(k, l.truth(k, w.View().Rules[m.RulesVersion-1]), got)
 	}
 }
 
 // truth is what the oracle makes of the events that were acknowledged.
-func (l *Workload) truth(k *key, version uint64) (want []verdict.Verdict) {
+func (l *Workload) truth(k *key, text string) (want []verdict.Verdict) {
 	w := l.world
 	var events []event.Event
 	taken := map[event.ID]bool{}
@@ -125,7 +127,7 @@ func (l *Workload) truth(k *key, version uint64) (want []verdict.Verdict) {
 	if i := slices.IndexFunc(k.events, func(e event.Event) bool { return !taken[e.ID] }); i >= 0 {
 		w.Failf("%s %v was refused, and no other event has its identity", k.name, k.events[i].ID)
 	}
-	rules, err := compileOracle([]byte(w.View().Rules[version-1]))
+	rules, err := compileOracle([]byte(text))
 	if err == nil {
 		want, err = rules.Evaluate(events)
 	}

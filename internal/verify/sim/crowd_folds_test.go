@@ -63,7 +63,7 @@ func TestRandomFaultsWithCrowdsOnLargeKeys(t *testing.T) {
 		if seed%2 == 0 {
 			sizes.Encoding = monitor.EverythingApart
 		}
-		return playCrowds(Options{Seed: seed, Sizes: sizes})
+		return playCrowds(Rules, Options{Seed: seed, Sizes: sizes})
 	})
 }
 

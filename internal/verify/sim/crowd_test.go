@@ -422,17 +422,18 @@ func TestDelegationsKeepThePromisesOfAHop(t *testing.T) {
 
 // Every key here has a long history that arrives at many nodes, on a network slow enough for queues to form.
 func TestRandomFaultsWithCrowds(t *testing.T) {
-	eachSeed(t, max(1, *seeds/10), func(seed uint64) error { return playCrowds(Options{Seed: seed}) })
+	eachSeed(t, max(1, *seeds/10), func(seed uint64) error { return playCrowds(Rules, Options{Seed: seed}) })
 }
 
-func playCrowds(o Options) error {
+func playCrowds(rules string, o Options) error {
 	o.Nodes, o.Shards, o.Timeouts = 6+int(o.Seed%7), 2, Timeouts
 	w := New(o)
-	if err := w.Found(Rules); err != nil {
+	if err := w.Found(rules); err != nil {
 		return err
 	}
 	w.Net.Delay, w.LateIterations = pick(w.Rand, 2*ms, 15*ms, 60*ms), 0.2
 	l := NewWorkload(w)
+	l.amends = rules == amendedRules()
 	l.weather(Mix{Keys: 12, MaxEvents: 2, Hot: 1, Gaps: 0.15})
 	return l.Check()
 }

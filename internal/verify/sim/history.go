@@ -37,7 +37,7 @@ func edition(n int) string {
 
 // Compiled rules never change, so all worlds share them.
 var (
-	compileRules  = memoize(rules.Parse)
+	compileRules  = memoize(rules.Load)
 	compileOracle = memoize(oracle.Compile)
 )
 

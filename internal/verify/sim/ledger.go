@@ -157,7 +157,8 @@ func (l *ledger) checkAcknowledged(e *event.Event) {
 // disksWith returns the disks that had a state and all its pieces, if that state has the event.
 func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shadow {
 	var m monitor.Monitor
-	rules, err := compileRules([]byte(l.world.View().Rules[s.Rules-1]))
+	text, _ := l.world.View().RulesText(s.Rules) // no text compiles to no rules
+	rules, err := compileRules(text)
 	if err != nil || m.Load(rules.Entity(e.Entity), e.Key, s.State) != nil {
 		return nil
 	}

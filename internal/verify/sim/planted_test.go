@@ -27,6 +27,16 @@ type bug struct {
 
 var bugs = []bug{
 	{
+		name: "an-adopted-rule-trusts-what-was-kept", file: "engine/monitor/adopt.go",
+		old: "ruleFlags[rule.Index] = late", with: "if !PLANTED { ruleFlags[rule.Index] = late }",
+		tests: []string{"TestRandomFaultsWithAdoptions"},
+	},
+	{
+		name: "an-adoption-forgets-what-is-decided", file: "engine/monitor/adopt.go",
+		old: "a.instances.decided.add(rule.Index)", with: "if !PLANTED { a.instances.decided.add(rule.Index) }",
+		tests: []string{"TestRandomFaultsWithAdoptions"},
+	},
+	{
 		name: "retired-sources-pass-for-new", file: "protocol/shard/pieces.go",
 		old: "return bytes.Clone(stored), true", with: "if PLANTED { return nil, true }; return bytes.Clone(stored), true",
 		tests: []string{"TestAnEndlessKeyKnowsItsOldEventsOnEveryMachine"},

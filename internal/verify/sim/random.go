@@ -83,9 +83,11 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 		return err
 	}
 	l := NewWorkload(w)
+	l.amends = rules == amendedRules()
 	switch {
 	case (plot < 4 || plot >= 18) && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
+		l.amend()
 		l.loseTwo(plot != 2 && plot != 3)
 	case (plot == 4 || plot == 16) && o.Nodes >= 5:
 		l.Add(mix, faultSpan)
@@ -122,8 +124,11 @@ func (l *Workload) weather(mix Mix) {
 	w := l.world
 	mix.Conflicts = 0.1
 	l.Add(mix, faultSpan)
+	l.amend()
 	for n := range pick(w.Rand, 0, 0, 1, 4) {
-		w.After(w.Between(0, faultSpan), func() { l.ChangeRules(n) })
+		if !l.amends {
+			w.After(w.Between(0, faultSpan), func() { l.ChangeRules(n) })
+		}
 	}
 	for range pick(w.Rand, 0, 0, 0, 0, 0, 0, 1, 2) {
 		w.After(w.Between(0, faultSpan), func() { l.ReportDrops(0.3) })

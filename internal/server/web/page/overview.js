@@ -147,7 +147,17 @@ function ruleRow(r) {
     !!r.set && r.set !== "default" && html("small", { class: "quiet" }, `set ${r.set}`),
     r.shadow && html("small", { class: "quiet" }, "shadow"),
     r.withdrawn && html("small", { class: "quiet" }, "withdrawn"),
-    r.seen === false && html("span", { class: "badge inconclusive" }, "trigger never seen"),
+    !!r.last_judged &&
+      html(
+        "small",
+        { class: "quiet" },
+        `judged ${count(r.judged ?? 0)}, last ${new Date(r.last_judged).toLocaleString()}`,
+      ),
+    !!r.keys_not_covered &&
+      !r.withdrawn &&
+      html("small", { class: "inconclusive" }, `does not cover ${plural(r.keys_not_covered, "live key")}`),
+    r.triggers?.every((type) => r.unseen_types?.includes(type)) &&
+      html("span", { class: "badge inconclusive" }, "trigger never seen"),
     !!r.unseen_types?.length &&
       html("small", { class: "inconclusive" }, `no event yet of type ${r.unseen_types.join(", ")}`),
   );

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+)
+
+// A world that is founded with rule sets has them put again and again for existing keys. Rules always stay, in any order,
+// and passingRules come and go. Another set, which is put only for new keys, has othersRule.
+const (
+	passingRules = laterRules + `  - {name: paired, never: a || b}
+  - {name: lower, when: d as t, require: a as x, where: x.n < t.n}
+`
+	othersRule = "  - {name: of-others, when: a, require: b}\n"
+	amendments = 8
+)
+
+// amendedRules founds such a world.
+func amendedRules() string {
+	return string(rulebook.Book{{Name: rulebook.Default, Text: []byte(Rules), History: []rulebook.Revision{{Version: 1}}}}.Encode())
+}
+
+// amend schedules the puts, if the world is one for them.
+func (l *Workload) amend() {
+	if !l.amends {
+		return
+	}
+	w := l.world
+	head, steady, _ := strings.Cut(Rules, "rules:\n")
+	for range amendments {
+		passing := slices.DeleteFunc(slices.Collect(strings.Lines(passingRules)), func(string) bool { return w.chance(0.4) })
+		text := head + "rules:\n" + strings.Join(shuffled(w.Rand, slices.AppendSeq(passing, strings.Lines(steady))), "")
+		w.After(w.Between(0, faultSpan), func() { l.putSet(rulebook.Default, text, true) })
+	}
+	w.After(w.Between(0, faultSpan), func() { l.putSet("others", fmt.Sprintf("entity: %s\nrules:\n%s", Entity, othersRule), false) })
+}
+
+func (l *Workload) putSet(name, text string, existingKeys bool) {
+	l.insist(func(c *core.Core, done func(error)) {
+		newest := uint64(len(c.View().Rules))
+		book, err := c.View().RuleBook(newest)
+		if err == nil {
+			book, err = book.With(name, []byte(text), rulebook.Revision{Version: newest + 1, ExistingKeys: existingKeys}, []string{Entity})
+		}
+		if err != nil {
+			l.world.Failf("putting a set: %v", err)
+		}
+		c.PutRules(string(book.Encode()), func(_ uint64, err error) { done(err) })
+	})
+}
+
+// checkAmendedKey wants of Rules what it would with no put. Any other verdict is the one that the whole history gives, or no_start.
+func (l *Workload) checkAmendedKey(k *key, m request.Monitor, got []verdict.Verdict) {
+	isSteady := func(v verdict.Verdict) bool { return isMark(v) || strings.Contains(Rules, "name: "+v.Rule+",") }
+	got = slices.DeleteFunc(slices.Clone(got), func(v verdict.Verdict) bool {
+		return !isSteady(v) && v.Set == "" && v.Reason == verdict.NoStart
+	})
+	want := slices.DeleteFunc(l.truth(k, Rules+passingRules+othersRule), func(v verdict.Verdict) bool {
+		return !isSteady(v) && !slices.ContainsFunc(got, func(given verdict.Verdict) bool { return given.Instance == v.Instance })
+	})
+	l.checkVerdicts(k, want, got)
+	if m.Edition != m.RulesVersion && slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Set != "" }) {
+		l.world.Failf("%s has taken a set that was put only for new keys", k.name)
+	}
+}
