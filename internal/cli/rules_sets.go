@@ -230,15 +230,18 @@ func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
+	candidates := history.Revisions
 	if c.IfVersion = cmp.Or(c.IfVersion, &at); c.Version != 0 {
-		history.Revisions, present = []schema.Revision{{Version: c.Version}}, nil
+		candidates, present = []schema.Revision{{Version: c.Version}}, nil
 	}
-	for _, earlier := range history.Revisions {
+	for _, earlier := range candidates {
 		switch text, err := client.RuleSet(ctx, c.Set, earlier.Version); {
 		case c.Version == 0 && apiclient.StatusOf(err) == http.StatusNotFound: // a deletion
 		case err != nil:
 			return err
 		case !bytes.Equal(text, present):
+			reachedThem := func(r schema.Revision) bool { return r.Version > earlier.Version && r.ExistingKeys }
+			c.ExistingKeys = c.ExistingKeys || slices.ContainsFunc(history.Revisions, reachedThem)
 			return c.store(ctx, out, client, text)
 		}
 	}

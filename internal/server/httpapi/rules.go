@@ -114,7 +114,7 @@ func describeWork(r *schema.RuleStatus, rule *rules.Rule, survey *request.Survey
 	if covered.whole {
 		r.KeysNotCovered = &lacking
 	}
-	r.Seen = r.Seen && (lacking == 0 || r.Counts != schema.Counts{})
+	r.Seen = r.Seen && (lacking == 0 || r.Counts != schema.Counts{} || slices.Contains(r.Triggers, anyTrigger))
 }
 
 func (s *Server) getRulesVersions(r *http.Request) (any, error) {

@@ -141,4 +141,8 @@ func TestExistingKeysTakeOneSetAndNoOther(t *testing.T) {
 		}
 		return err == nil && shown["duty-covered"] == "4 true 0 true" && shown["was-paid"] == "2 true 1 true" && shown["scanned"] == "0 false 2 false"
 	})
+
+	u.run(0, "", "rules", "rollback", "--set", "ours")
+	release("5")
+	u.contains(u.run(0, "", "verdicts", "--rule", "was-paid"), `"seq":5},"outcome":"satisfied"`)
 }

@@ -369,7 +369,7 @@ var bugs = []bug{
 	},
 	{
 		name: "given-takes-no-start-for-no-past", file: "engine/monitor/given.go",
-		old: "found == rules.False && c.mayLackPast()", with: "found == rules.False && c.mayLackPast() && !PLANTED",
+		old: "found == rules.False && m.mayLackPast(given)", with: "found == rules.False && m.mayLackPast(given) && !PLANTED",
 		tests: []string{"TestRandomFaultsWithEveryForm"},
 	},
 	{
