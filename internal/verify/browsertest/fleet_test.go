@@ -107,7 +107,7 @@ func historyEvent(i int) event.Event {
 }
 
 func (f *fleet) Monitor(context.Context, string, string) (request.Monitor, error) {
-	return request.Monitor{Status: request.Live, Host: 4, Events: longHistory, RulesVersion: 1, Verdicts: []verdict.Verdict{{
+	return request.Monitor{Status: request.Live, Host: 4, Events: longHistory, RulesVersion: 1, Edition: 1, Verdicts: []verdict.Verdict{{
 		Instance: verdict.Instance{Rule: kestrel.ReleaseOrder, Trigger: historyEvent(longHistory / 2).ID},
 		Outcome:  verdict.Violated, Reason: verdict.NoMatch, Message: "no paid in its past",
 	}}}, nil

@@ -91,3 +91,10 @@ const secondsSince = (then) => Math.round((performance.now() - then) / 1000);
 
 /** @param {unknown} error */
 const messageOf = (error) => (error instanceof Error ? error.message : String(error));
+
+/** @param {string} [time] */
+function timeOrDate(time) {
+  if (!time) return "–";
+  const at = new Date(time);
+  return at.toDateString() === new Date().toDateString() ? at.toLocaleTimeString() : at.toLocaleString();
+}

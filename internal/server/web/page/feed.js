@@ -161,16 +161,10 @@ function verdictRow(v) {
     { href: keyLink(v.entity, v.key, v), title: visible(v.key), "data-verdict": v.id },
     shorten(v.key, 200),
   );
-  const at = v.time ? new Date(v.time) : undefined;
-  const today = at?.toDateString() === new Date().toDateString();
   return html(
     "tr",
     {},
-    html(
-      "td",
-      { class: "quiet", title: v.time ?? "" },
-      at ? (today ? at.toLocaleTimeString() : at.toLocaleString()) : "–",
-    ),
+    html("td", { class: "quiet", title: v.time ?? "" }, timeOrDate(v.time)),
     html("td", {}, badge(v.outcome)),
     html("td", { class: "name" }, html("span", { class: "quiet" }, `${shorten(v.entity, 40)} `), link),
     html("td", { class: "name", title: v.rule === "*" ? MARK_MEANING : "" }, v.rule, v.shadow && " (shadow)"),

@@ -147,12 +147,6 @@ function ruleRow(r) {
     !!r.set && r.set !== "default" && html("small", { class: "quiet" }, `set ${r.set}`),
     r.shadow && html("small", { class: "quiet" }, "shadow"),
     r.withdrawn && html("small", { class: "quiet" }, "withdrawn"),
-    !!r.last_judged &&
-      html(
-        "small",
-        { class: "quiet" },
-        `judged ${count(r.judged ?? 0)}, last ${new Date(r.last_judged).toLocaleString()}`,
-      ),
     !!r.keys_not_covered &&
       !r.withdrawn &&
       html("small", { class: "inconclusive" }, `does not cover ${plural(r.keys_not_covered, "live key")}`),
@@ -161,5 +155,6 @@ function ruleRow(r) {
     !!r.unseen_types?.length &&
       html("small", { class: "inconclusive" }, `no event yet of type ${r.unseen_types.join(", ")}`),
   );
-  return html("tr", {}, name, cell("satisfied"), cell("violated"), cell("inconclusive"));
+  const last = html("td", { class: "quiet", title: r.last_judged ?? "" }, timeOrDate(r.last_judged));
+  return html("tr", {}, name, cell("satisfied"), cell("violated"), cell("inconclusive"), last);
 }
