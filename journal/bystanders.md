@@ -41,4 +41,4 @@ Six clusters ran side by side on a quiet machine with 32 cores, in two rounds. A
 
 - A bystander with only a few calm seconds behind it still waited up to 1.9 s, for the flood's first 12 s.
 - A sender that starts during an overload goes ahead of the backlog, but gets no shorter commits.
-- We did not measure floods through HTTP again, nor more than five nodes.
+- Two short floods through HTTP carried 40 to 82%, and their bystanders had a p99 of 169 and 250 ms. We did not run the old code beside them, nor more than five nodes.

@@ -20,7 +20,7 @@ There are two exceptions. A copy goes half a retention after its last try, since
 That mended the cut and the thousands. A lone node now also keeps the bodies that it refuses at once. Two cases have no copy to keep:
 
 - **A restart.** A round now says by when a waiting event's sender will be answered, so the others' 6 s count from then.
-- **A 429.** The node skims the body for lines whose type can meet a deadline, and notes their stamps. To admit them would store part of a body that may yet get 400.
+- **A 429.** The node skims the body for lines whose type can meet a deadline, and notes their stamps. To admit them would store part of a body that may yet get 400. Skimming took 6% of a profile in a flood through HTTP.
 
 ## What failed
 
