@@ -13,10 +13,6 @@ const (
 	busyWindow = 20 * time.Millisecond
 )
 
-// One that has had at most quietInputs in each of the last quietWindows is quiet, and gives its processor up while it waits.
-// The runtime would otherwise interrupt each wait after 10 ms, and wake a thread to look for work.
-const quietInputs, quietWindows = 2, 2
-
 // A poller that has worked for strainedShare percent of a window is strained, until that falls below easedShare.
 // Its inputs queue anyway, so a short rest adds little to their wait, and fewer iterations leave more time for them.
 const (
@@ -55,7 +51,6 @@ type schedule struct {
 	tickAt, windowAt, iteratedAt time.Duration
 	dueAt, behindUntil           time.Duration
 	worked                       time.Duration // in this window
-	quiet                        int           // windows in a row
 	inputs                       int
 	busy, strained, parallel     bool
 }
@@ -75,9 +70,6 @@ func (s *schedule) isBehind(now time.Duration) bool {
 func (s *schedule) endWindow(now time.Duration) {
 	share := 100 * s.worked / (now - s.windowAt + busyWindow)
 	s.busy, s.strained = s.inputs >= busyInputs, s.parallel || share >= strainedShare || s.strained && share >= easedShare
-	if s.quiet++; s.inputs > quietInputs {
-		s.quiet = 0
-	}
 	s.inputs, s.worked, s.windowAt = 0, 0, now+busyWindow
 }
 
@@ -175,7 +167,7 @@ func (p *Poller) wait(limit time.Duration) []readiness {
 	if p.woken.Load() {
 		limit = 0
 	}
-	ready := p.watch.wait(milliseconds(limit), p.Dedicated && p.quiet < quietWindows)
+	ready := p.watch.wait(milliseconds(limit), p.Dedicated)
 	p.sleeping.Store(false)
 	return ready
 }

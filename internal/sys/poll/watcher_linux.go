@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"rove.example/rove/internal/sys/thread"
 )
 
 // watcher is an epoll set.
@@ -59,15 +57,6 @@ func (w *watcher) rawWait(milliseconds int) int {
 	return int(count)
 }
 
-// blockingWait gives the processor up first.
-func (w *watcher) blockingWait(milliseconds int) int {
-	count, errno := thread.Block(unix.SYS_EPOLL_PWAIT, uintptr(w.fd), uintptr(unsafe.Pointer(&w.events)), uintptr(len(w.events)), uintptr(milliseconds))
-	if errno != 0 {
-		return 0
-	}
-	return int(count)
-}
-
 func (w *watcher) park(milliseconds int) (n int) {
 	// Each error means that the time is up.
 	_ = w.file.SetReadDeadline(time.Now().Add(time.Duration(milliseconds) * time.Millisecond))
@@ -106,7 +95,7 @@ func (w *watcher) wait(milliseconds int, dedicated bool) []readiness {
 	case w.file != nil:
 		n = w.park(milliseconds)
 	default:
-		n = w.blockingWait(milliseconds)
+		n, _ = unix.EpollWait(w.fd, w.events[:], milliseconds) // an interrupted wait is an empty iteration
 	}
 	w.ready = w.ready[:0]
 	for _, e := range w.events[:max(n, 0)] {
