@@ -13,6 +13,10 @@ const (
 	busyWindow = 20 * time.Millisecond
 )
 
+// longestHold is the most milliseconds for which a wait keeps its processor at a time.
+// After 10 the runtime would interrupt it, and wake another thread to look for work.
+const longestHold = 9
+
 // A poller that has worked for strainedShare percent of a window is strained, until that falls below easedShare.
 // Its inputs queue anyway, so a short rest adds little to their wait, and fewer iterations leave more time for them.
 const (
@@ -167,7 +171,15 @@ func (p *Poller) wait(limit time.Duration) []readiness {
 	if p.woken.Load() {
 		limit = 0
 	}
-	ready := p.watch.wait(milliseconds(limit), p.Dedicated)
+	var ready []readiness
+	left := milliseconds(limit)
+	for end := time.Since(p.began) + limit; p.Dedicated && left > longestHold && len(ready) == 0; left = milliseconds(end - time.Since(p.began)) {
+		ready = p.watch.wait(longestHold, true)
+		thread.Yield()
+	}
+	if len(ready) == 0 {
+		ready = p.watch.wait(left, p.Dedicated)
+	}
 	p.sleeping.Store(false)
 	return ready
 }
