@@ -108,14 +108,14 @@ func (n *node) publishStanding() {
 	}
 }
 
-// predial connects to the working nodes, so that no event waits for a handshake.
+// predial connects hosts with the nodes that hold shards, so that no event waits for a handshake. Others connect when they first talk.
 func (n *node) predial(view, last *cluster.View) {
 	if last != nil && slices.Equal(view.Nodes, last.Nodes) {
 		return
 	}
 	var addrs []string
 	for _, peer := range view.Nodes {
-		if peer.Working() {
+		if peer.Working() && (peer.Lasts() || peer.Voter || !n.cfg.NoShards) {
 			addrs = append(addrs, peer.Addr)
 		}
 	}

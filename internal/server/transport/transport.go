@@ -35,7 +35,8 @@ const (
 	// ackTimeout ends a connection whose data goes unacknowledged. A new one is
 	// quicker than TCP's backoff, whose gaps pass a second from here on.
 	ackTimeout = 2 * time.Second
-	keepAlive  = 30 * time.Second
+	// keepAlive is under the four minutes after which some networks forget a connection. Each costs two packets.
+	keepAlive  = 2 * time.Minute
 	predialGap = 10 * time.Millisecond
 )
 
