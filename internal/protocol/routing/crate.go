@@ -16,7 +16,7 @@ type turn uint64
 type pace uint8
 
 const (
-	quickestPace, patientPace pace = 1, 4
+	quickestPace, slowestExpress, patientPace pace = 1, 3, 4
 
 	slot = limits.FerryRound >> patientPace
 )
@@ -95,5 +95,5 @@ func appendCrate(b []byte, to cluster.NodeID, gathered bool, l label, messages [
 
 func readLabel(r *codec.Reader) label {
 	from, rest := readNode(r), r.Uint()
-	return label{from, uint32(rest >> paceBits), min(pace(rest%(1<<paceBits)), patientPace)}
+	return label{from, uint32(rest >> paceBits), min(pace(rest%(1<<paceBits)), slowestExpress)}
 }

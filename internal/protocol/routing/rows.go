@@ -6,6 +6,9 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
+// A carrier of patient crates stays for so many rounds. TCP's acknowledgements of one round then ride on the frames of the next.
+const patientShift = 4
+
 // row is the nodes that may carry for some others, and for themselves.
 type row []cluster.NodeID
 
@@ -53,9 +56,12 @@ func dealRows(nodes []cluster.Node, put func(cluster.NodeID, *row)) {
 }
 
 // carrierOf returns the node that carries for another in a turn. One whose row has none carries for itself.
-func (l *link) carrierOf(t turn) cluster.NodeID {
+func (l *link) carrierOf(t turn, p pace) cluster.NodeID {
 	if l.row == nil || len(*l.row) == 0 {
 		return l.id
+	}
+	if p == patientPace {
+		t = t >> patientPace / patientShift
 	}
 	return l.row.carrier(t)
 }
