@@ -33,31 +33,7 @@ func (p *Planner) ringOf(v *cluster.View) (r ring) {
 		}
 	}
 	slices.SortFunc(r, func(a, b site) int { return byPosition(a.id, b.id) })
-	return r.few()
-}
-
-// From manyNodes on, one node in holderShare of each zone gets seats, so that replication and syncs batch.
-const manyNodes, holderShare = 32, 8
-
-// few keeps the first nodes of each zone. Positions follow from ids alone, so a node that joins displaces at most one.
-func (r ring) few() ring {
-	if len(r) < manyNodes {
-		return r
-	}
-	room := map[int]int{} // further zones, and nodes without one, are dealt to the first three
-	for _, s := range r {
-		room[s.zone%Keepers]++
-	}
-	for zone, nodes := range room {
-		room[zone] = max(nodes/holderShare, Acceptors/len(room)+1)
-	}
-	return slices.DeleteFunc(r, func(s site) bool {
-		if s.avoided {
-			return true
-		}
-		room[s.zone%Keepers]--
-		return room[s.zone%Keepers] < 0
-	})
+	return r
 }
 
 func (r ring) find(id cluster.NodeID) (position int, found bool) {
