@@ -12,15 +12,8 @@ const patientShift = 4
 // row is the nodes that may carry for some others, and for themselves.
 type row []cluster.NodeID
 
-// carrier returns the node that has a turn. Turns are counted round an odd number, so that any power of two of them apart also reaches every node.
-func (carriers row) carrier(t turn) cluster.NodeID {
-	n := turn(len(carriers))
-	place := t % (n | 1)
-	if place == n {
-		place = t / (n | 1) % n
-	}
-	return carriers[place]
-}
+// carrier returns the node that has a turn. Turns go round an odd number of nodes, so that those a power of two apart also reach each in turn.
+func (carriers row) carrier(t turn) cluster.NodeID { return carriers[t%turn((len(carriers)-1)|1)] }
 
 // dealRows puts each of n working nodes in one of about √n rows. A row lies within a zone, unless that is far too small for one.
 // So a lost zone takes no other's carriers, and a message crosses between zones only once.
