@@ -99,11 +99,12 @@ func TestTheFerryRunsOnlyWhereItPays(t *testing.T) {
 		change func(*Trial)
 		runs   bool
 	}{
-		"events far apart":  {func(*Trial) {}, true},
-		"chains of calls":   {func(c *Trial) { c.Life, c.For = 60*ms, 2*time.Second }, false},
-		"a quiet cluster":   {func(c *Trial) { c.Rate /= 10 }, false},
-		"a small cluster":   {func(c *Trial) { c.Nodes, c.Holders, c.Rate = 9, 9, c.Rate/4 }, false},
-		"senders that wait": {func(c *Trial) { c.Deferrable, c.Rate = 0, c.Rate/3 }, false},
+		"events far apart":   {func(*Trial) {}, true},
+		"chains of calls":    {func(c *Trial) { c.Life, c.For = 60*ms, 2*time.Second }, false},
+		"a quiet cluster":    {func(c *Trial) { c.Rate /= 10 }, false},
+		"a few busy holders": {func(c *Trial) { c.Holders, c.Life = 5, 60*ms }, false},
+		"a small cluster":    {func(c *Trial) { c.Nodes, c.Holders, c.Rate = 9, 9, c.Rate/4 }, false},
+		"senders that wait":  {func(c *Trial) { c.Deferrable, c.Rate = 0, c.Rate/3 }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -150,9 +151,13 @@ func TestASickCarrierLeavesVerdictsPrompt(t *testing.T) {
 			t.Parallel()
 			trial := ferryTrial()
 			trial.Prepare = func(w *World) {
-				for range 2 {
-					n := w.AddNode(false)
-					w.After(trial.Life*5/4+100*ms, func() { fault(n) })
+				well, from := map[*Node]bool{w.AddNode(false): true, w.AddNode(false): true}, w.Now+trial.Life*5/4
+				w.Net.Blocked = func(_, to *Node, frame []byte) bool {
+					if well[to] && w.Now >= from && frame[0] == peerproto.Routed { // its turn begins
+						well[to] = false
+						w.After(0, func() { fault(to) })
+					}
+					return false
 				}
 			}
 			if f, frames := runTrial(t, trial); f.Latency(0.99) > 10*ms || f.Latency(1) > 300*ms || frames > 2.5 || f.Late+f.Missed == 0 {
