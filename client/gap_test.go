@@ -53,7 +53,7 @@ func TestEventsLingerIfTheNodeOffersThat(t *testing.T) {
 	}
 	flush(c)
 	most := int(time.Since(began)/limits.Linger) + 4
-	if frames := node.Frames() - before; frames > most || len(node.Events()) != events+1 {
-		t.Errorf("%d events came in %d frames, want at most %d", len(node.Events())-1, frames, most)
+	if frames := node.Frames() - before; frames > most || len(node.Events()) != events+2 {
+		t.Errorf("%d events came in %d frames, want at most %d", len(node.Events())-2, frames, most)
 	}
 }

@@ -5,22 +5,29 @@ import "rove.example/rove/internal/model/cluster"
 // In each round a hub sends itself an echo through its carrier. If two in a row are lost, so may be both
 // copies of a crate. The hub is then stranded: its frames go direct, until that has stopped.
 // The newest freshEchoes may still be on their way. Rounds are counted and not time, so that a pause of the hub is not held against the carriers.
-const freshEchoes = 12
+// While any takes slowEchoes rounds, the missing ones are more likely late than lost, and direct frames would make that worse.
+const freshEchoes, slowEchoes = 12, 5
 
 type echoes struct {
 	newest   uint32
 	missing  uint64 // a bit for each from the newest down
+	slow     uint64 // and for each round in which a slow one came
 	stranded bool
 }
 
-func (e *echoes) heard(serial uint32) { e.missing &^= 1 << (e.newest - serial) }
+func (e *echoes) heard(serial uint32) {
+	age := e.newest - serial
+	if e.missing &^= 1 << age; age >= slowEchoes {
+		e.slow |= 1
+	}
+}
 
 // appendEcho adds this round's to the crates for a carrier.
 func (r *Router) appendEcho(crates []byte, carrier cluster.NodeID) []byte {
 	e, self := &r.hub.echoes, r.env.Self()
-	e.newest, e.missing = e.newest+1, e.missing<<1
+	e.newest, e.missing, e.slow = e.newest+1, e.missing<<1, e.slow<<1
 	lost, was := e.missing>>freshEchoes, e.stranded
-	if e.stranded = lost&(lost>>1) != 0; e.stranded && !was {
+	if e.stranded = lost&(lost>>1) != 0 && e.slow == 0; e.stranded && !was {
 		r.recallAdvice()
 	}
 	if carrier == self {

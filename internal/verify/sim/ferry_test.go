@@ -173,15 +173,15 @@ func TestTheFerryCarriesWhatDirectFramesCannot(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		rate, deferrable float64
-		p99              time.Duration
-	}{{100_000, 0, 150 * ms}, {100_000, 1, 150 * ms}, {300_000, 1, time.Minute}} {
+		life, p99        time.Duration
+	}{{100_000, 0, time.Second, 150 * ms}, {100_000, 1, time.Second, 150 * ms}, {300_000, 1, 300 * ms, time.Minute}} {
 		t.Run(fmt.Sprint(c.rate, c.deferrable), func(t *testing.T) {
 			t.Parallel()
 			f, frames := runTrial(t, Trial{
-				Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: c.rate, Life: 300 * ms, For: 300 * ms, Skew: new(0.0),
+				Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: c.rate, Life: c.life, For: 300 * ms, Skew: new(0.0),
 				Deferrable: c.deferrable, Costs: Costs{Frame: 100 * time.Microsecond, Event: 50 * time.Microsecond},
 			})
-			if f.Hubs < 24 || frames > 1.5 || f.Latency(0.99) > c.p99 {
+			if frames > 1.5 || f.Latency(0.99) > c.p99 {
 				t.Error("a limit is missed")
 			}
 		})

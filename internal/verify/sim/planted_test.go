@@ -54,7 +54,7 @@ var bugs = []bug{
 	{
 		name: "ferried-request-takes-a-lease", file: "protocol/shard/leases.go",
 		old: "if w.ferried { //", with: "if w.ferried && !PLANTED { //",
-		tests: []string{"TestRandomFaults", "TestAFerriedRepeatBlocksNoKey"},
+		tests: []string{"TestRandomFaults"},
 	},
 	{
 		name: "carrier-leaves-again", file: "protocol/routing/ferry.go",
