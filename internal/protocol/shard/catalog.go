@@ -26,7 +26,7 @@ const (
 	// reviewedKey has the causes of the last review that has ended.
 	reviewedKey = "V"
 	// sweptKey has the time at which the last sweep ended.
-	sweptKey = "W"
+	sweptKey = "w"
 )
 
 const (

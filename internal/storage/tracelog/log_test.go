@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -51,6 +52,12 @@ func find(t testing.TB, l *Log, key string) []event.Event {
 		events = append(events, e.Event)
 	}
 	return events
+}
+
+// filesIn lists those of a log, with its kept ones.
+func filesIn(t *testing.T, dir string) []string {
+	t.Helper()
+	return slices.DeleteFunc(append(glob(t, dir, "*"), glob(t, dir, "*/*")...), func(path string) bool { return path == filepath.Join(dir, "kept") })
 }
 
 func glob(t *testing.T, dir, pattern string) []string {
@@ -147,7 +154,7 @@ func TestOldestEventsGoWhenItIsFull(t *testing.T) {
 		t.Fatalf("found %d events", len(got))
 	}
 	var size int64
-	for _, path := range glob(t, dir, "*.*") {
+	for _, path := range filesIn(t, dir) {
 		if info, err := os.Stat(path); err == nil {
 			size += info.Size()
 		}
@@ -169,7 +176,7 @@ func TestOldEventsGo(t *testing.T) {
 			t.Fatalf("found %v", got)
 		}
 		time.Sleep(time.Minute)
-		if left := glob(t, dir, "*.*"); len(left) > 0 {
+		if left := filesIn(t, dir); len(left) > 0 {
 			t.Fatalf("left: %v", left)
 		}
 	})

@@ -76,6 +76,7 @@ func TestASecondFailureDuringTheCopyOfPieces(t *testing.T) {
 	destroy(l.backup)
 	l.await(time.Minute, "a copy is under way", func() bool { return chunks > 3 })
 	destroy(l.home)
+	l.Net.Dropped = nil
 	l.Run(l.Pending + markWithin)
 	l.wantVerdicts("k * inconclusive state_lost")
 	l.ack(l.others[0], ev("k", "x", "t", 1))
