@@ -39,6 +39,18 @@ A `never` rule that is removed and comes back would repeat its verdict's id, so 
 
 A put sends its file to every node, which compiles the book that would follow and holds it. The real version then finds its documents compiled. Proposing a version and activating it in a second round of consensus was weighed on paper: it needs a rule for slow nodes all the same, and a new state in the view.
 
+**Measured,** with 3,000 rules over 100 entities in 30 sets, and `rove load --rate 1000 --live 2000` on another entity. Each put changed all 100 rules of one set, with `existing_keys`. Three nodes and the load shared **one core** of a busy machine.
+
+| run | p99 to a verdict with no put | with puts |
+|---|---|---|
+| 60 s, one put | 75 ms | 123 ms |
+| again | 24 ms | 71 ms |
+| again | 21 ms | 81 ms |
+| 30 s, a put every 5 s | 144 ms | 246 ms |
+
+The median stayed at 3 to 4 ms, and every verdict was right. The aim was to move the p99 by at most half, and these runs miss it. A put took about 0.4 s on the idle core and 1 s under load, which is over 1% of a minute, since all three nodes compiled on that core.
+We expect far less where each node has its own cores, but have not measured it. Compiling at a lower priority is untried.
+
 Old versions compiled on demand, which took 7 s for 60 of them after a restart. Asking all shards which are in use would grow with nodes times shards. Keys hash to shards, so a node's own shards are a fair sample, and it keeps up to 256 of their versions compiled.
 
 The cluster's statistics listed every rule for every node, only for the page to add them up. They now have the sum.
