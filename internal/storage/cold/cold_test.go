@@ -198,7 +198,7 @@ func TestASpaceThatIsClearedDuringAMergeStaysEmpty(t *testing.T) {
 		if isRowWrite(op) && armed.Swap(false) {
 			b := c.Begin()
 			b.Clear(0)
-			return b.Commit()
+			return errors.Join(b.Commit(), c.Begin().Commit()) // the second finds no run that needs the clearing
 		}
 		return nil
 	}), "tables")))
