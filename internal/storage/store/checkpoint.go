@@ -129,6 +129,9 @@ func (s *Store) save(snaps []*snapshot, mark <-chan point, m marker, erase bool)
 		if err := s.dir.fs.RemoveAll(s.dir.file(hotName(m.number))); err != nil {
 			return m, err
 		}
+		for _, snap := range snaps {
+			snap.mayBeCold = s.cold.MayHave
+		}
 	}
 	splitAll(snaps, s.opts.CacheBytes)
 	if err := writeHot(s.dir, &m, snaps); err != nil {

@@ -72,6 +72,24 @@ func TestDeletedEntriesLeaveEveryFile(t *testing.T) {
 	}
 }
 
+func TestAValueThatACachedOneReplacesLeavesEveryFile(t *testing.T) {
+	const secret = "q7Zx-4Kp9-mW2v"
+	dir := t.TempDir()
+	s := must(reopen(dir, Options{segmentBytes: 64 << 10, CacheBytes: 64 << 10}))
+	defer s.Close()
+	s.Put(1, "key", append([]byte(secret), make([]byte, 64<<10)...))
+	s.Checkpoint()
+	s.awaitCheckpoint()
+	if len(filesWith(filepath.Join(dir, tablesName), secret)) == 0 {
+		t.Fatal("the value has not reached the cold tables")
+	}
+	s.Put(1, "key", []byte("small enough to stay"))
+	s.awaitErasureOf(t, dir, secret)
+	if got := string(s.Get(1, "key")); got != "small enough to stay" {
+		t.Errorf("the value is %q", got)
+	}
+}
+
 // A spare has entries only in its WAL, and deletes nothing.
 func TestOldRecordsLeaveTheWALOfAStoreThatDeletesNothing(t *testing.T) {
 	const secret = "q7Zx-4Kp9-mW2v"

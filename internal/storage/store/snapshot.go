@@ -18,6 +18,8 @@ type snapshot struct {
 	read          []bool // for each slot: is Get used on it?
 	cleared       []disk.Space
 	bytes, wanted int
+	// mayBeCold is set before an erasure, which drops a replaced row only if the cold tables have the newer one.
+	mayBeCold func(disk.Space, string) bool
 
 	// What split has made of it:
 	hot    bitset[entryID]
@@ -118,6 +120,9 @@ func (s *snapshot) split(keepBytes int) (hot bitset[entryID], spills []spill) {
 		e := s.slab.at(id)
 		rank := s.rank(e)
 		keep := !s.unwanted(e) && (rank < edge || rank == edge && s.slab.size(id) <= keepBytes)
+		if keep && s.mayBeCold != nil && !e.clean {
+			keep = !s.mayBeCold(e.space(), s.slab.key(id))
+		}
 		if keep && rank == edge {
 			keepBytes -= s.slab.size(id)
 		}
