@@ -25,7 +25,7 @@ type Batch struct {
 // Begin starts a batch, which Commit or Abort ends. Batches that overlap in time must have no space in common.
 func (c *Tables) Begin() *Batch { return c.begin(vfs.WriteCategoryUnspecified, mostBitsPerKey) }
 
-// BeginBulk is Begin for rows that can wait, and will stay as they are for long. No other batch has left a row in their spaces, but for bulk ones with other keys.
+// BeginBulk is Begin for rows that can wait, and will stay as they are for long. Their spaces have no other rows, but for deleted ones and bulk ones with other keys.
 // On a full disk it fails with ErrMergePutOff.
 func (c *Tables) BeginBulk() *Batch { return c.begin(MergeCategory, leastBitsPerKey) }
 

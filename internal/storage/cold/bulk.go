@@ -6,12 +6,12 @@ import (
 )
 
 // join adds a bulk batch's tables to an earlier one's run, if none of them overlaps that. So the copies of many shards make one run,
-// and no merge has to rewrite them. The run keeps its age, since later batches may have changed its rows, and none has any of the new ones.
+// and no merge has to rewrite them. The run keeps its age, since later batches may have changed its rows. None of those may have a row of the new spaces, not even a deletion.
 func (v *version) join(r run, busy func(*run) bool) bool {
 	at := slices.IndexFunc(v.runs, func(other run) bool {
 		return other.bulk && other.family == r.family && len(other.from) == 0 && !busy(&other) && !v.hidesAny(&other) && !other.overlaps(r.tables)
 	})
-	if at < 0 {
+	if at < 0 || slices.ContainsFunc(v.runs[:at], func(newer run) bool { return v.share(&r, &newer) }) {
 		return false
 	}
 	tables := slices.Concat(v.runs[at].tables, r.tables)

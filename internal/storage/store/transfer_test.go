@@ -146,3 +146,32 @@ func BenchmarkTransfer(b *testing.B) {
 		}
 	}
 }
+
+// A scan that finds a table empty lets Clear skip it, so the cold tables still have its deletions when a copy arrives.
+func TestOldDeletionsHideNoImportedRow(t *testing.T) {
+	t.Parallel()
+	s, spaces := filledStore(Options{fs: vfs.NewMem()}, "data", 1000, 100), freshSpaces(0, 2)
+	defer s.Close()
+	const key = "parcel-000000007"
+	copyTo := func(space disk.Space) {
+		if err := transfer(s.Export([]disk.Space{1}, whole), s.Import([]disk.Space{space}), math.MaxInt, doze); err != nil {
+			t.Fatal(err)
+		}
+	}
+	copyTo(spaces[0])
+	for _, value := range []string{"old", ""} {
+		b := s.cold.Begin()
+		b.Put(spaces[1], key, []byte(value))
+		if err := b.Commit(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.restoreLimit(spaces[1], anyKey)
+	model{}.checkScan(t, s, spaces[1], "", 1)
+	s.Clear(spaces[1])
+	s.Checkpoint()
+	s.awaitCheckpoint()
+	if copyTo(spaces[1]); s.Get(spaces[1], key) == nil {
+		t.Error("the copy lacks the row that its table once deleted")
+	}
+}
