@@ -216,8 +216,13 @@ func (s *Store) create() error {
 // checkpoint began. It is called once, before AppendWAL. apply may use the tables
 // and keep the record.
 func (s *Store) Replay(apply func(record []byte) error) error {
-	if err := s.wal.replay(apply); err != nil {
-		return fmt.Errorf("replay the WAL: %w", err)
+	if err := s.wal.replay(func(record []byte) error {
+		if s.Failed() { // rows that the record builds on may seem absent
+			return s.health.err()
+		}
+		return apply(record)
+	}); err != nil {
+		return cmp.Or(s.health.err(), fmt.Errorf("replay the WAL: %w", err))
 	}
 	return s.health.err()
 }

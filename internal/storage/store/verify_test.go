@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -42,5 +43,26 @@ func TestCorruptBlockInAnyTableStopsTheStart(t *testing.T) {
 	}
 	if tried == 0 {
 		t.Fatal("the store has no tables")
+	}
+}
+
+func TestAReplayStopsAtADamagedTableAndDoesNotBlameTheWAL(t *testing.T) {
+	o := tiny(vfs.NewMem())
+	s := must(reopen("data", o))
+	s.AppendWAL([]byte("first"))
+	s.AppendWAL([]byte("second"))
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	s = must(Open("data", o))
+	defer s.Close()
+	damage, applied := errors.New("a table is corrupt"), 0
+	err := s.Replay(func([]byte) error {
+		applied++
+		s.health.fail(damage)
+		return nil
+	})
+	if applied != 1 || !errors.Is(err, damage) || strings.Contains(err.Error(), walName) {
+		t.Errorf("the replay applied %d records, and gave: %v", applied, err)
 	}
 }
