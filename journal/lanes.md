@@ -43,6 +43,21 @@ The futex gained nothing over a channel.
 
 The first version had eight lanes and carried 274,000 to 286,000 events a second at 47 to 52 µs, against 184,000 to 202,000 at 26 to 29 for `bb9736ec`.
 
+## The result
+
+Three alternating runs of 5 s each on a quiet 32-core machine, Kestrel with 20,000 live parcels, default settings and all verdicts checked. The new build has other changes too. One old run at 33,000 was lost, since it was not populated by its start time.
+
+| nodes on 20 of 32 cores | `bb9736ec` | with lanes and rests |
+|---|---|---|
+| 5 at full speed, thousand events/s | 190, 199, 196 | 334, 328, 322 |
+| the same, µs an event; MiB a node | 27 to 29; 116 to 120 | 34 to 36; 170 to 174 |
+| 20 at full speed, thousand events/s | 399, 440, 426 | 431, 419, 412 |
+| the same, µs an event; MiB a node | 35 to 39; 96 to 98 | 35 to 36; 136 to 143 |
+| 5 at 33,000 events/s, µs an event | 119, 116 | 81, 82, 79 |
+| the same, p50; p99, ms | 3.0 to 3.3; 6.5 to 6.8 | 9.8 to 9.9; 15.8 to 16.3 |
+
+The aims were three times, twice and half. All three were missed: 1.7 times, no gain, and 0.69. Twenty nodes have a core each, so lanes can give them nothing.
+
 ## What gives out next
 
 The five nodes use 11 or 12 of their 20 cores. The load has three batches of about 800 events in flight for each node, and a batch ends with its slowest event. So at full speed it measures a latency: 550,000 events a second would need every batch done in 22 ms.
@@ -72,6 +87,7 @@ Side by side, four lanes on the loop took the same CPU as one at full speed, 14%
 Eight took 79 µs against 69 at 6,600, and at first 61 millicores against 37 when idle. That is why the default stops at four up to 24 cores.
 
 Our dozing ("Let a lane with nothing to do skip nine ticks in ten") was removed again, since `shard/doze.go` does the same more simply.
+With that, side by side on a busy machine, an idle node among five took 27 millicores with four lanes, 26 with one and 37 at `bb9736ec`. At 250 events a second it took 711, 653 and 654 µs an event.
 
 ## Wrong guesses
 
