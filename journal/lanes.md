@@ -89,6 +89,10 @@ Eight took 79 µs against 69 at 6,600, and at first 61 millicores against 37 whe
 Our dozing ("Let a lane with nothing to do skip nine ticks in ten") was removed again, since `shard/doze.go` does the same more simply.
 With that, side by side on a busy machine, an idle node among five took 27 millicores with four lanes, 26 with one and 37 at `bb9736ec`. At 250 events a second it took 711, 653 and 654 µs an event.
 
+Ours shifted the moments of ticks, and so failed three scripts, which also failed without it under other random streams:
+`TestBodyGetsFurtherWithEachTry` (5 streams of 8), `TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack` (4) and `TestACrashLeavesRoomForTheHopsOfLargeKeys` (1).
+The second waits less than a sweep's period, and passes only if a tick falls between a jump of the clocks and the new home that follows.
+
 ## Wrong guesses
 
 - Dividing every window of replication by the lanes starved a learner whose work lay in one lane: 124 of 500 verdicts came in time. Only the largest window is divided now.
