@@ -41,20 +41,30 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [what-a-verdict-means](what-a-verdict-means.md) | Which order a verdict follows, and when it may be given. | current |
 | [matching](matching.md) | How patterns are matched without trying every combination. | current |
 | [totals](totals.md) | Totals over a trigger's past, and `not` terms that read the match. | current |
-| [unordered](unordered.md) | Why unlinked events get a verdict of their own. | current |
+| [unordered](unordered.md) | Why unlinked events get a verdict of their own. | in part superseded by [cuts](cuts.md) |
 | [exact-values](exact-values.md) | Why no value is rounded or merged. | current |
 | [events-about-several-keys](events-about-several-keys.md) | How a rule can span two keys. | current |
 | [monitor-state](monitor-state.md) | How a monitor's state is encoded. | condensed values superseded by [large-states](large-states.md) |
 | [large-states](large-states.md) | Pieces, portions and bulk, for keys of hundreds of megabytes. | current |
 | [lost-pieces](lost-pieces.md) | How a monitor whose state was recovered without a piece is found and marked. | current |
 | [sharing-the-background](sharing-the-background.md) | How long searches share a processor. | current |
-| [rule-life](rule-life.md) | Withdrawals, labels, versions in use and retention. | current |
+| [rule-life](rule-life.md) | Withdrawals, labels, versions in use and retention. | in part superseded by [rules-for-existing-keys](rules-for-existing-keys.md) |
 | [versions-of-the-rules](versions-of-the-rules.md) | Why old rules are packed and never dropped. | release tags superseded by [one-format-number](one-format-number.md) |
 | [noticing-unseen-triggers](noticing-unseen-triggers.md) | How a misspelled trigger is noticed. | current |
 | [explaining-a-verdict](explaining-a-verdict.md) | How `rove explain` says more than a monitor can. | current |
 | [unsure-events](unsure-events.md) | How an event with a missing edge is still judged. | current |
 | [rounded-values-are-unknown](rounded-values-are-unknown.md) | Why values that the first release rounded are not guessed at. | current |
 | [rules-by-hash](rules-by-hash.md) | Why the view holds only the hashes of the rules. | current |
+| [cuts](cuts.md) | How a key that never ends is judged in bounded space. | current |
+| [rows-of-a-long-key](rows-of-a-long-key.md) | What a long key keeps outside its state, and how that expires. | current |
+| [windows-and-markers](windows-and-markers.md) | `window`, `since` and `distinct`. | current |
+| [order-any](order-any.md) | Answers in any order, and deadlines that a trigger states. | current |
+| [given](given.md) | Choosing triggers by their past. | current |
+| [until](until.md) | Waiting for a total. | current |
+| [starts](starts.md) | Keys that are older than their record. | current |
+| [unlinked](unlinked.md) | A match that only lacks links. | current |
+| [rule-sets](rule-sets.md) | Rule sets, shadow rules and their room on a key. | current |
+| [rules-for-existing-keys](rules-for-existing-keys.md) | How live keys take new rules. | current |
 
 ## Clients and context
 
@@ -93,10 +103,13 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [overdue-turns](overdue-turns.md) | A key with many writers. | partly superseded by [crowds-of-waiting-hosts](crowds-of-waiting-hosts.md) |
 | [crowds-of-waiting-hosts](crowds-of-waiting-hosts.md) | Why a short stall of one shard lasted, how stalled keys held up others, and folding at the home. | current |
 | [taking-events-in](taking-events-in.md) | How a node bounds the memory of events that it has read. | admission superseded by [overload](overload.md) |
-| [overload](overload.md) | Limits, quotas and fair shares past capacity. | current |
+| [overload](overload.md) | Limits, quotas and fair shares past capacity. | giving up superseded by [refusing-only-at-admission](refusing-only-at-admission.md) |
 | [patient-commits](patient-commits.md) | Deferring the commits that nobody waits for. | current |
-| [relays](relays.md) | Bundling the frames of busy nodes, and what else was tried on full machines. | current |
+| [relays](relays.md) | Bundling the frames of busy nodes, and what else was tried on full machines. | superseded by [ferry](ferry.md) |
 | [detours](detours.md) | Going round a cut link. | current |
+| [ferry](ferry.md) | How messages that nobody waits for share their packets, and what few holders would do instead. | current |
+| [refusing-only-at-admission](refusing-only-at-admission.md) | Why a host keeps an event after it has told the sender to try again. | current |
+| [bystanders](bystanders.md) | How steady senders are shielded from a flood, and at what cost. | current |
 
 ## Replication
 
@@ -112,13 +125,15 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [a-hundred-thousand-seeds](a-hundred-thousand-seeds.md) | The rare faults that only many seeds found. | history |
 | [porting-the-scripts](porting-the-scripts.md) | What became of the simulator's scripts when the protocol changed. | history |
 | [slow-holders](slow-holders.md) | Why state recovery waits for a holder that is only slow. | current |
-| [finding-deadlines](finding-deadlines.md) | The index by which a new home finds its deadlines. | current |
+| [finding-deadlines](finding-deadlines.md) | The index by which a new home finds its deadlines. | superseded by [index-by-due-time](index-by-due-time.md) |
 | [remembering-expired-keys](remembering-expired-keys.md) | Tombstones for expired keys. | current |
-| [older-copies](older-copies.md) | Why a member keeps its tables until it has a whole newer copy. | current |
-| [first-arrivals](first-arrivals.md) | Why an answer is judged by when it first reached a node. | current |
+| [older-copies](older-copies.md) | Why a member keeps its tables until it has a whole newer copy. | copying superseded by [moving-a-shard](moving-a-shard.md) |
+| [first-arrivals](first-arrivals.md) | Why an answer is judged by when it first reached a node. | in part superseded by [refusing-only-at-admission](refusing-only-at-admission.md) |
 | [late-timeouts-of-a-crowded-key](late-timeouts-of-a-crowded-key.md) | Why the timeouts of a key with 300 writers came late. | superseded by [watermarks](watermarks.md) |
 | [watermarks](watermarks.md) | When a deadline may fire. | current |
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
+| [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | current |
+| [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | current |
 
 ## The control group
 
@@ -139,19 +154,24 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [who-votes](who-votes.md) | Which nodes vote, and how votes move. | current |
 | [the-later-restore-goes-on](the-later-restore-goes-on.md) | Why a restore ends as one cluster. | current |
 | [releases-that-mix](releases-that-mix.md) | An active format, so that adjacent releases work together. | current |
+| [forked-histories](forked-histories.md) | Which side goes on after an undeclared restore. | current |
+| [a-lost-zone](a-lost-zone.md) | Why a zone's loss swamped the leader. | current |
 
 ## Storage
 
 | entry | subject | status |
 |---|---|---|
 | [journal-on-disk](journal-on-disk.md) | How the write-ahead log reaches the disk. | current |
-| [hot-and-cold-entries](hot-and-cold-entries.md) | Why only cold entries go to Pebble. | current |
-| [reading-cold-monitors](reading-cold-monitors.md) | Reading from disk without holding up other keys. | current |
-| [yielding-to-live-traffic](yielding-to-live-traffic.md) | How background work on an aged cluster gives way to events. | current |
-| [erasing-expired-data](erasing-expired-data.md) | How deleted data leaves the files. | current |
+| [hot-and-cold-entries](hot-and-cold-entries.md) | Why only cold entries go to Pebble. | Pebble superseded by [cold-rows-in-runs](cold-rows-in-runs.md) |
+| [reading-cold-monitors](reading-cold-monitors.md) | Reading from disk without holding up other keys. | Pebble superseded by [cold-rows-in-runs](cold-rows-in-runs.md) |
+| [yielding-to-live-traffic](yielding-to-live-traffic.md) | How background work on an aged cluster gives way to events. | copying superseded by [moving-a-shard](moving-a-shard.md) |
+| [erasing-expired-data](erasing-expired-data.md) | How deleted data leaves the files. | Pebble superseded by [cold-rows-in-runs](cold-rows-in-runs.md) |
 | [trace-log-layout](trace-log-layout.md) | The trace log's layout. | current |
-| [node-memory](node-memory.md) | Where a node's memory goes. | current |
+| [node-memory](node-memory.md) | Where a node's memory goes. | fixed sizes superseded by [cold-rows-in-runs](cold-rows-in-runs.md) |
 | [full-disks](full-disks.md) | What a node and its cluster do as disks fill. | current |
+| [cold-rows-in-runs](cold-rows-in-runs.md) | Why cold rows left Pebble for sorted runs, and how tuned Pebble compares. | current |
+| [compressing-parcels](compressing-parcels.md) | What a parcel takes on disk, and what a dictionary saves. | current |
+| [sifting-the-trace-log](sifting-the-trace-log.md) | How a violated key's events outlast the others. | current |
 
 ## A node's speed
 
@@ -165,9 +185,11 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [spacing-writes](spacing-writes.md) | Why a saturated node asks for a gap between writes, and what an event still costs. | current |
 | [other-interfaces](other-interfaces.md) | Listings, lookups, Node.js, `check`, `replay` and `Emit` on a busy core, beside `fd5eef8`. Why rare violations are looked up singly, and XES is read with `gosax`. | current |
 | [the-slowest-verdicts](the-slowest-verdicts.md) | Where the slowest verdicts waited. | history |
-| [verdicts-go-first](verdicts-go-first.md) | Sending and syncing what a verdict waits for at once, and a thread for the streams under strain. | current |
+| [verdicts-go-first](verdicts-go-first.md) | Sending and syncing what a verdict waits for at once, and a thread for the streams under strain. | in part superseded by [resting](resting.md) |
 | [special-mechanisms-of-a-node](special-mechanisms-of-a-node.md) | Which ways round the standard library pay, each measured alone. | current |
 | [delays-and-windows](delays-and-windows.md) | Which delays and windows remain and why, and the size of one event's path. | current |
+| [lanes](lanes.md) | How a node uses several cores. | current |
+| [resting](resting.md) | Why a busy node rests between iterations. | current |
 
 ## Reading verdicts
 
@@ -177,7 +199,8 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [cursors-and-histories](cursors-and-histories.md) | Cursors that notice expiry and restores. | current |
 | [listing-the-newest-verdicts](listing-the-newest-verdicts.md) | The catalog behind totals and the list of the newest verdicts. | current |
 | [the-page](the-page.md) | The page that every node serves. | current |
-| [reigns](reigns.md) | How a cursor knows which verdicts a reset has kept. | current |
+| [reigns](reigns.md) | How a cursor knows which verdicts a reset has kept. | in part superseded by [verdicts-that-come-twice](verdicts-that-come-twice.md) |
+| [verdicts-that-come-twice](verdicts-that-come-twice.md) | Which verdicts can come twice after a recover. | current |
 
 ## Files and logs
 
@@ -189,6 +212,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [order-in-traces](order-in-traces.md) | What order a trace really shows. | current |
 | [real-input](real-input.md) | Other people's logs, on a cluster and in `rove check`. | history |
 | [times-with-a-precision](times-with-a-precision.md) | Why a date stands for its whole day. | current |
+| [many-rules-in-a-file](many-rules-in-a-file.md) | What a thousand rules cost in `rove check`. | current |
 
 ## Measuring and checking
 
