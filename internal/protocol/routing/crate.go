@@ -77,16 +77,20 @@ func readCrate(r *codec.Reader) (c crate) {
 type label struct {
 	from cluster.NodeID
 	// An express crate is sent twice, under one serial. A patient one has none.
-	serial uint32
-	hub    pace // the sender's, if it is a hub
+	serial  uint32
+	hub     pace // the sender's, if it is a hub
+	swamped bool // it gets more frames than one carrier can take
 }
 
-const paceBits = 3
+const paceBits, swampedBit = 3, 4
 
 func appendCrate(b []byte, to cluster.NodeID, gathered bool, l label, messages []byte) []byte {
 	head := to << 1
 	if gathered {
 		head++
+	}
+	if l.swamped {
+		l.hub += swampedBit
 	}
 	var room [16]byte
 	encoded := codec.Uint(codec.Uint(room[:0], l.from), uint64(l.serial)<<paceBits|uint64(l.hub))
@@ -95,5 +99,5 @@ func appendCrate(b []byte, to cluster.NodeID, gathered bool, l label, messages [
 
 func readLabel(r *codec.Reader) label {
 	from, rest := readNode(r), r.Uint()
-	return label{from, uint32(rest >> paceBits), min(pace(rest%(1<<paceBits)), slowestExpress)}
+	return label{from, uint32(rest >> paceBits), pace(rest % swampedBit), rest&swampedBit != 0}
 }
