@@ -19,7 +19,8 @@ func (h *Host) checkArrivals(s *resident, g *peerproto.Grant) {
 		w := &s.events[i]
 		w.checkedBy = g.Home
 		if g.HomeTime-h.env.Now > limits.ClockBehind {
-			w.restamped, w.event().Arrived = true, g.HomeTime
+			// The home may be the one that is ahead, so the stamp is as early as one that it would have trusted.
+			w.restamped, w.event().Arrived = true, g.HomeTime-limits.ClockBehind
 		}
 	}
 }
