@@ -25,3 +25,5 @@ That was not enough: the woken home confirmed its own stamps, and the new home b
 If the shard has no quorum without the suspended machine, that time is an outage, which deadlines leave out.
 
 **Test.** `TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill` suspends a host or the home for 1.5 to 5 s, with and without a cut afterwards.
+
+A random run later found the reverse case: a home whose clock had jumped 0.77 s ahead gave a timely answer its own time, which made it `overdue`. The new stamp is now the home's time less 0.6 s, which is what a host that is never doubted may be behind.
