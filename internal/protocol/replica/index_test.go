@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // slowKeys leaves it to the test when a read of keys is done.
@@ -90,5 +91,34 @@ func TestTheFrontHasExactlyTheFirstDeadlines(t *testing.T) {
 	}
 	if late := now - r.Front().Earliest(); fired < keys || late > time.Second {
 		t.Errorf("%d deadlines have fired, and the next is %v late", fired, late)
+	}
+}
+
+// An earlier release has copied the shard since its last checkpoint, so no saved field asks for an index to be built.
+func TestTheReplayOfAnOldCopyIndexesEveryMonitorOnce(t *testing.T) {
+	for _, chunks := range []int{1, 3} {
+		r := New(&Disk{Disk: &slowKeys{mapDisk: mapDisk{values: map[disk.Key][]byte{}}}}, 0)
+		r.Log = &replication.Group{}
+		for _, role := range []cluster.Level{cluster.Keys, cluster.States} {
+			r.Join(role, 0, false)
+			var want, got []string
+			for i := range chunks {
+				name, next := string(cluster.AppendKey(nil, "job", fmt.Sprint(i))), "more"
+				if want = append(want, name); i == chunks-1 {
+					next = ""
+				}
+				value := appendValue(nil, nil, (&Header{Version: 1, Deadline: time.Hour}).Append(nil))
+				record := append(codec.Bytes(codec.Bytes([]byte{recordOldChunk}, ""), next), 0, 0)
+				if err := r.Redo(RecordTag, new(codec.NewReader(codec.Bytes(record, appendItem(nil, monitorsLetter, name, value))))); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, name := range r.Unfinished("") {
+				got = append(got, name)
+			}
+			if r.Has != role || !slices.Equal(got, want) || r.Counts()[0].All() != uint64(chunks) {
+				t.Errorf("a copy of %v leaves %v, with %q in the index, not %q, and the counts %v", role, r.Has, got, want, r.Counts())
+			}
+		}
 	}
 }

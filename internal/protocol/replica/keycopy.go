@@ -74,11 +74,12 @@ func (r *Replica) store(items []byte) {
 
 // redoOldChunk repeats a record of an earlier release. A copy that those leave unfinished begins again.
 func (r *Replica) redoOldChunk(ofShard bool, in *codec.Reader) {
-	if next := in.View(); next == "" && ofShard {
-		r.Has = r.Wants
-	}
+	last := in.View() == "" && ofShard
 	r.LastVerdict, r.Purged, r.filters, r.unsaved = in.Uint(), in.Uint(), filters{}, true
 	r.store(in.Bytes())
+	if last { // and no sooner, since the index takes whole tables to have every monitor already
+		r.Has = r.Wants
+	}
 }
 
 // storeCopied keeps a finished monitor from pushing the live ones out of the disk's cache.
