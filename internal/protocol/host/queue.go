@@ -136,6 +136,9 @@ func (b *batch) payForNext() { b.tag += float64(min(prefetchEvents, len(b.Events
 // lightIsNext reports whether the least tag is that of a small batch within its sender's share.
 func (q *queue) lightIsNext() bool { return len(q.tagged) > 0 && q.tagged[0].light }
 
+// backlogIsNext reports whether the least tag is that of a sender with a backlog.
+func (q *queue) backlogIsNext() bool { return len(q.tagged) > 0 && q.tagged[0].backlogged }
+
 // oldest returns the batch that has waited longest, of those that are large or came by a time, or nil.
 func (q *queue) oldest(cameBy time.Duration) (b *batch) {
 	if q.large.len() > 0 {

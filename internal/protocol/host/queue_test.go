@@ -106,7 +106,7 @@ func TestDearSenderYieldsUntilItIsOverdue(t *testing.T) {
 	if dear.startedAfter != nil {
 		t.Fatal("it went ahead of cheaper senders")
 	}
-	h.stalls.served(0, overdueAfter, h.env.Now) // the shard is known to be slow
+	h.stalls.served(0, 1, overdueAfter, h.env.Now) // the shard is known to be slow
 	h.answerAfter(overdueAfter, h.inFlight())
 	if dear.startedAfter == nil || dear.quota.Own != 1 || len(dear.results) > 0 {
 		t.Errorf("it left the queue %d times, with the quota %+v and the results %v", len(dear.startedAfter), dear.quota, dear.results)

@@ -36,7 +36,7 @@ func (h *Host) Start() {
 	h.unpark()
 	for light := h.queue.lightIsNext(); h.startReady(light) && h.queue.events > 0; h.admit() {
 		light = h.queue.lightIsNext()
-		if !h.limiter.hasRoom(light) || h.asking >= max(maxAsking, h.limiter.size) {
+		if !h.limiter.hasRoom(light) || h.asking >= max(maxAsking, h.limiter.size) || h.holdsBacklog() {
 			break
 		}
 	}
@@ -49,7 +49,7 @@ func (h *Host) Start() {
 // so that events of one key that came together share a commit.
 func (h *Host) admit() {
 	most := max(h.limiter.size-h.limiter.used, 1)
-	for h.queue.events > 0 && h.ready.len() < most {
+	for h.queue.events > 0 && h.ready.len() < most && !h.holdsBacklog() {
 		b, from, to := h.queue.take(h.env.Now)
 		if to == len(b.Events) && b.Sink != nil { // first, since its last answer ends the use of its sink
 			h.dequeued(b)
@@ -73,6 +73,9 @@ func (h *Host) enqueue(n name, w waiting) {
 		h.beginOperation(s)
 	}
 	s.events = append(s.events, w)
+	if w.batch.backlogged {
+		h.stalls.tookBacklog(s.shard, h.env.Now)
+	}
 	if b := &h.residents.busy[s.place]; b.sleeps(h.env.Now) {
 		b.since = h.env.Now
 	}

@@ -121,6 +121,15 @@ func TestRetriesJoinTheKeptEventsWhichStayWithinTheirRoom(t *testing.T) {
 
 // The cause is at the end of a sender's backlog, which takes several pending timeouts. The effect comes from a sender with none.
 func TestAnEventInASendersBacklogIsNotMissing(t *testing.T) {
+	t.Run("slow link", func(t *testing.T) {
+		causeBehindABacklog(t, 25_000, func(s *stage) { s.ByteTime = 5 * time.Microsecond })
+	})
+	t.Run("slow commits", func(t *testing.T) {
+		causeBehindABacklog(t, 40_000, func(s *stage) { s.spares[0].Sick.Delay = 200 * ms })
+	})
+}
+
+func causeBehindABacklog(t *testing.T, backlog int, slowDown func(*stage)) {
 	s := heldStage(t, 0)
 	reader, box := s.follow(s.home), &outbox{node: s.spares[0], sender: 1}
 	gap := func(key string) event.Event { return ev(key, "x", "s", 2) }
@@ -131,19 +140,22 @@ func TestAnEventInASendersBacklogIsNotMissing(t *testing.T) {
 	}
 	s.ack(s.home, gap("before"))
 	s.Run(1500 * ms)
-	// Commits are slow and never silent for long. A shard that seems stalled has all its events read, and they then hold all its deadlines.
-	box.node.Sick.Delay = 200 * ms
-	acked := false
-	for i := range 40_000 {
+	slowDown(s)
+	acked, began := false, s.Now
+	for i := range backlog {
 		box.add(parcel{ev(fmt.Sprint(i), "scanned", "s", 1), func() {}})
 	}
 	box.add(parcel{causeEvent, func() { acked = true }})
 	s.ack(s.spares[1], effectEvent, gap("during"), ev("unanswered", "ask", "s", 1))
-	s.await(s.Pending+promisedLateness, "an older gap and a trigger time out", func() bool { return marked("before")() && marked("unanswered")() })
+	s.await(3*time.Second, "a gap from before the overload times out", marked("before"))
+	s.await(3*time.Second, "a trigger is overdue", marked("unanswered"))
 	if s.Run(s.Pending); acked {
 		t.Fatal("those have waited for the backlog, or it has not lasted")
 	}
 	s.await(time.Minute, "the backlog is through", func() bool { return acked })
+	if s.Now-began < 2*s.Pending {
+		t.Fatalf("the backlog took only %v", s.Now-began)
+	}
 	s.await(5*time.Second, "a real gap times out after it", marked("during"))
 	if marked("k")() {
 		t.Error("the effect has not waited for its cause")

@@ -416,6 +416,11 @@ var bugs = []bug{
 		tests: []string{"TestAnEventInASendersBacklogIsNotMissing"},
 	},
 	{
+		name: "slow-shard-draws-a-whole-backlog", file: "protocol/host/stalls.go",
+		old: "return h.stalls.lead ==", with: "return !PLANTED && h.stalls.lead ==",
+		tests: []string{"TestABacklogForSilentShardsStaysWithItsSenderUntilTheyHaveLongStalled"},
+	},
+	{
 		name: "earlier-try-is-a-mere-repeat", file: "engine/monitor/earlier.go",
 		old: "if e.Arrived == 0 ||", with: "if PLANTED || e.Arrived == 0 ||",
 		tests: []string{"TestThousandsOfTimelyAnswersCountAfterTheirLateRetries", "TestARetryRightAfterACutKeepsItsFirstArrival"},

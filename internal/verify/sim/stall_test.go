@@ -66,3 +66,49 @@ func TestLastingStallDelaysNoHealthyKey(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogForSilentShardsStaysWithItsSenderUntilTheyHaveLongStalled(t *testing.T) {
+	t.Parallel()
+	const backlog, mostRead = 20_000, 8000
+	for _, shards := range []int{5, 64} {
+		t.Run(fmt.Sprint(shards), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, shards)
+			s.Run(10 * time.Second)
+			s.stallFifth()
+			n, acked := s.Nodes[0], false
+			box := &outbox{node: n, sender: 1}
+			for _, e := range s.firstEvents("a", backlog, true) {
+				box.add(parcel{e, func() {}})
+			}
+			box.add(parcel{s.firstEvents("b", 1, false)[0], func() { acked = true }})
+			s.Run(time.Second)
+			if read := backlog - len(box.backlog); read > mostRead {
+				t.Errorf("the node has read %d events", read)
+			}
+			for _, sender := range []request.Sender{0, 2} {
+				if p := s.post(n, sender, s.firstEvents(fmt.Sprint("c", sender), 10, false)); p.acked() != 10 || slices.Max(p.took) > 30*ms {
+					t.Errorf("sender %d got %d acknowledgements, within %v", sender, p.acked(), slices.Max(p.took))
+				}
+			}
+			s.await(2*time.Second, "the healthy key behind the backlog is acknowledged", func() bool { return acked })
+		})
+	}
+}
+
+func TestABacklogWaitsForNoStallOfAFewOfItsKeys(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 5)
+	s.Run(10 * time.Second)
+	s.stallFifth()
+	box, acked := &outbox{node: s.Nodes[0], sender: 1}, 0
+	stalled, healthy := s.firstEvents("a", 4000, true), s.firstEvents("b", 8000, false)
+	box.add(parcel{stalled[0], func() {}})
+	s.Run(300 * ms)
+	for i, e := range healthy {
+		if box.add(parcel{e, func() { acked++ }}); i%2 == 0 {
+			box.add(parcel{stalled[i/2], func() {}})
+		}
+	}
+	s.await(500*ms, "the healthy keys are acknowledged", func() bool { return acked == len(healthy) })
+}
