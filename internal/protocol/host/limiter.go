@@ -50,6 +50,7 @@ type limiter struct {
 	target   time.Duration
 	weight   float64
 	yields   bool // to bystanders, so it also grows only by small steps
+	backlog  bool // senders are being held back
 	quickest time.Duration
 	calmAt   time.Duration
 	heardAt  time.Duration // of the last answer
@@ -183,7 +184,7 @@ func (l *limiter) endRound(now time.Duration) {
 	case r.all.count == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
 		l.size = l.idle
 	case !l.crowded(now) && !l.yields:
-		l.size = max(l.size, l.idle+l.proven)
+		l.size = max(l.size, l.roomForBursts())
 		fallthrough
 	default:
 		if r.filled && l.proven > 0 {
@@ -194,6 +195,14 @@ func (l *limiter) endRound(now time.Duration) {
 	if r.all.count > 0 {
 		l.quickest = r.quickest
 	}
+}
+
+// roomForBursts is the least size in a cluster that is not crowded. A backlog would fill a round's worth of places at once, and make them all late.
+func (l *limiter) roomForBursts() int {
+	if l.backlog && l.round.filled {
+		return l.idle
+	}
+	return l.idle + l.proven
 }
 
 // targetForSize is longer for a smaller limit. So among hosts that meet the same delay, none is squeezed out.

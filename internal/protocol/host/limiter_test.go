@@ -215,3 +215,27 @@ func TestBatchThatNeverGetsAPlaceIsStartedBeforeItsLastAnswer(t *testing.T) {
 		t.Errorf("started after %v of %d answers", sink.startedAfter, len(sink.results))
 	}
 }
+
+func TestABacklogMakesNoLimitLeapUnlessCommitsArePrompt(t *testing.T) {
+	h := newPacedHost()
+	commit := func(took time.Duration) {
+		h.submit(max(1, 4*h.limiter.size-h.queue.events))
+		h.answerAfter(took, h.inFlight())
+	}
+	for range 2 {
+		commit(2 * longTarget)
+	}
+	for range 40 {
+		before := max(h.limiter.size, firstLimit)
+		if commit(h.limiter.target / 2); h.limiter.size > before+before/4 {
+			t.Fatalf("the limit went from %d to %d", before, h.limiter.size)
+		}
+	}
+	before := h.limiter.size
+	for range 2 {
+		commit(time.Millisecond)
+	}
+	if h.limiter.size < 2*before {
+		t.Errorf("prompt commits took the limit only from %d to %d", before, h.limiter.size)
+	}
+}

@@ -123,7 +123,8 @@ func (h *Host) tickAdmission() {
 	h.queue.tick(now, h.limiter.size)
 	h.releaseQueued()
 	h.stalls.tick(now, h.limiter.size)
-	h.limiter.yields = h.queue.backlog(now) != 0 && (h.queue.hasBystanders(now) || h.env.Watermarks.Bystanders())
+	h.limiter.backlog = h.queue.backlog(now) != 0
+	h.limiter.yields = h.limiter.backlog && (h.queue.hasBystanders(now) || h.env.Watermarks.Bystanders())
 	h.limiter.tick(now, h.waiting(), h.resting())
 }
 
