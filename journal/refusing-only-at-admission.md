@@ -63,6 +63,6 @@ Planted bugs drop a copy, ignore an earlier try and ignore a backlog.
 ## Open
 
 - An answer with no copy keeps its stamp at other nodes only within the limits of a round.
-- An overloaded shard that is silent for 250 ms counts as stalled. Its parked events leave the queue, so a node can read a sender's whole backlog and refuse it 3.5 s later. We saw 16,000 such refusals on one simulated shard, and none in real floods.
+- An overloaded shard that is silent for 250 ms counts as stalled. Its parked events leave the queue, so a node can read a sender's whole backlog and refuse it 3.5 s later. We saw 16,000 such refusals on one simulated shard, and none in real floods. [A later entry](a-slow-shard-and-a-backlog.md) bounds that.
 
 This supersedes the fix in [large-body-never-acknowledged](bugs/large-body-never-acknowledged.md).
