@@ -110,6 +110,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [ferry](ferry.md) | How messages that nobody waits for share their packets, and what few holders would do instead. | current |
 | [refusing-only-at-admission](refusing-only-at-admission.md) | Why a host keeps an event after it has told the sender to try again. | current |
 | [bystanders](bystanders.md) | How steady senders are shielded from a flood, and at what cost. | current |
+| [a-slow-shard-and-a-backlog](a-slow-shard-and-a-backlog.md) | Why a host takes in a stalled shard's backlog slowly. | current |
 
 ## Replication
 
