@@ -83,6 +83,12 @@ func TestAnOldKeyWaitsForNoCompile(t *testing.T) {
 	born := submit(others[0], 1, others)
 	put("third")
 	node.inbox = nil
+	c.run(time.Second, c.nodes)
+	for began := time.Now(); node.Peek().View().UnderReplicated() > 0; c.run(10*time.Millisecond, c.nodes) {
+		if time.Sleep(time.Millisecond); time.Since(began) > time.Minute { // copies are written in real time
+			t.Fatal("the node gets no copies")
+		}
+	}
 	c.run(20*time.Second, c.nodes)
 	if !born || node.Peek().Rules().Entity("parcel").Rules[0].Name != "third" {
 		t.Fatal("the key was not born, or the node is not back")
