@@ -29,7 +29,7 @@ Blind steps, which a full monitor writes, become a haze that never resolves. Tha
 Two meanings are weaker than "an event with the whole cut in its past is exact":
 
 - Nothing can name a dead end exactly once about 1,000 newer ones have ended. A late join of all of them has the whole cut, but bounded space can't show that.
-- `unlinked` seeks missing links only among the facts that are left. `violated` is still true of the recorded order, but the whole history might have said `unordered`.
+- `unlinked` seeks missing links only among the facts that are left. `violated` is still true of the recorded order, but the whole history might have said `unordered`. That false alarm has since been [fixed](bugs/missing-links-in-a-cut.md).
 
 ## Which idle steps to keep, and what went wrong
 

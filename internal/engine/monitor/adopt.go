@@ -208,6 +208,7 @@ func (a *adoption) renumberRules() {
 
 func (a *adoption) renumberCut() {
 	terms, standIns, losses := map[int]int{}, map[member]standIn{}, make([][]loss, 2*len(a.New.Rules))
+	doubted := make([]int, len(a.New.Rules))
 	for i, heir := range a.Heirs {
 		if heir == nil {
 			continue
@@ -217,13 +218,16 @@ func (a *adoption) renumberCut() {
 			terms[term.Index] = theirs[k].Index
 		}
 		copy(losses[2*heir.Index:][:2], a.cut.losses[min(2*i, len(a.cut.losses)):])
+		if i < len(a.cut.doubted) {
+			doubted[heir.Index] = a.cut.doubted[i]
+		}
 	}
 	for at, s := range a.cut.standIns {
 		if term, ok := terms[at.term]; ok {
 			standIns[member{at.fact, term}] = s
 		}
 	}
-	a.cut.standIns, a.cut.losses = standIns, losses
+	a.cut.standIns, a.cut.losses, a.cut.doubted = standIns, losses, doubted
 }
 
 func (m *Monitor) compactSpent() {

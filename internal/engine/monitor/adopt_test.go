@@ -85,7 +85,6 @@ func (a *adopter) step(t *testing.T, work func(m *Monitor)) (problem string) {
 	work(m)
 	for _, v := range m.Verdicts() {
 		w, wanted := a.now.truth[v.Instance]
-		noMatch := func(v verdict.Verdict) bool { return v.Reason == verdict.NoMatch || v.Reason == verdict.Unordered }
 		isNew, cut := a.steady[v.Rule] == "", a.store.cuts.Recent > 0
 		switch {
 		case a.given[v.Instance]:
@@ -95,7 +94,6 @@ func (a *adopter) step(t *testing.T, work func(m *Monitor)) (problem string) {
 			a.seen["no_start"]++
 		case (isNew || cut) && w.Reason == verdict.RuleError && strings.Contains(a.now.specs[v.Rule], "assert"): // a bound that is passed stays so
 		case isNew && !wanted && v.Reason == verdict.RuleError && strings.Contains(a.now.specs[v.Rule], "given"): // it may have an instance
-		case cut && wanted && strings.Contains(a.now.specs[v.Rule], "unlinked") && noMatch(v) && noMatch(w):
 		case !wanted || v.Outcome != w.Outcome || v.Reason != w.Reason:
 			return fmt.Sprintf("%v is %v, %v (%s), and should be %v, %v (%t)", v.Instance, v.Outcome, v.Reason, v.Message, w.Outcome, w.Reason, wanted)
 		case isNew:

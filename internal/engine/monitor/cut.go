@@ -44,8 +44,8 @@ type cut struct {
 	// The steps and facts below these are old. coming has where the next two cuts will end.
 	steps, facts int
 	coming       [2]int
-	// doubted bounds the facts whose open instances may have been answered by an event that is hazy or given up.
-	doubted int
+	// doubted bounds, by rule, the facts whose open instances may have been answered by an event that is hazy or given up.
+	doubted []int
 
 	ages     []age  // by source, as far as a cut or a row has told
 	retired  bool   // some source has been
@@ -121,6 +121,7 @@ func (m *Monitor) regainSight() {
 		}
 	}
 	m.cut.coming = [2]int{len(h.steps), len(h.steps)}
+	m.flags |= wasBlind
 }
 
 // endOldestInstances gives up those for whose triggers the coming cut has no room.
@@ -180,7 +181,7 @@ type cutter struct {
 	kept     []set // by term
 	standIns map[member]standIn
 	losses   map[lossKey]loss
-	doubted  int
+	doubted  []int
 	markers  *blocking        // the last that markersOf gave
 	numbers  map[string]int32 // see numberOf
 }

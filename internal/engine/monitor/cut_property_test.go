@@ -15,8 +15,12 @@ import (
 
 // flows makes n events in a few flows, which pass from source to source, and whose clocks keep stale entries.
 // With strays, the flows also meet, branch off at old events, and resume the processes of others.
-func (g *generator) flows(n int, strays int) (events []event.Event) {
-	flows, seqs, generations := make([][]event.ID, 1+g.IntN(3)), map[string]int{}, 0
+func (g *generator) flows(n int, strays int) []event.Event {
+	return g.soManyFlows(1+g.IntN(3), n, strays)
+}
+
+func (g *generator) soManyFlows(count, n, strays int) (events []event.Event) {
+	flows, seqs, generations := make([][]event.ID, count), map[string]int{}, 0
 	flaws, fresh, runs := g.IntN(2)*g.IntN(8), g.IntN(100), g.IntN(2)*g.IntN(80)
 	typ, attrs := "a", g.attrs(0)
 	for range n {
@@ -64,7 +68,6 @@ func (g *generator) misjudged(r *rules.Entity, got, truth []verdict.Verdict) (pr
 	for _, v := range got {
 		w, wanted := want[v.Instance]
 		rule := r.Rules[max(0, slices.IndexFunc(r.Rules, func(rule *rules.Rule) bool { return rule.Name == v.Rule }))]
-		noMatch := func(v verdict.Verdict) bool { return v.Reason == verdict.NoMatch || v.Reason == verdict.Unordered }
 		switch {
 		case seen[v.Instance]:
 			return fmt.Sprint(v.Instance, " has two verdicts"), 0
@@ -74,7 +77,6 @@ func (g *generator) misjudged(r *rules.Entity, got, truth []verdict.Verdict) (pr
 		case wanted && w.Reason == verdict.RuleError && (strings.HasSuffix(v.Message, " is true") || strings.HasSuffix(v.Message, " is false")):
 			limited++ // the events at hand have passed a bound, which one that can't be evaluated does not take back
 		case wanted && g.blinds && rule.Waits() && v.Outcome == verdict.Inconclusive: // a full monitor takes no answers
-		case wanted && rule.Unlinked && noMatch(v) && noMatch(w): // missing links are sought only among the events that are left
 		case !wanted || v.Outcome != w.Outcome || v.Reason != w.Reason:
 			return fmt.Sprintf("%v is %v, %v (%s), and should be %v, %v (%t)", v.Instance, v.Outcome, v.Reason, v.Message, w.Outcome, w.Reason, wanted), 0
 		}
@@ -119,6 +121,15 @@ func (g *generator) tourWithCuts(t *testing.T, seed int, text []byte, history []
 
 func TestNoCutFlipsAVerdict(t *testing.T) {
 	t.Parallel()
+	flipNoVerdict(t, (*generator).anyRule)
+}
+
+func TestNoCutHidesOrInventsAMissingLink(t *testing.T) {
+	t.Parallel()
+	flipNoVerdict(t, func(g *generator, maxTerms int) string { return g.ruleWith("unlinked", maxTerms) })
+}
+
+func flipNoVerdict(t *testing.T, rule func(g *generator, maxTerms int) string) {
 	all, limited := 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), values: 3, apart: seed%5 == 0, blinds: seed%7 == 0}
@@ -127,7 +138,7 @@ func TestNoCutFlipsAVerdict(t *testing.T) {
 		if seed%100 == 1 { // past one word of a set
 			events, maxTerms, g.values, g.cuts.Recent = 130, 2, 3+g.IntN(2)*20, 10+g.IntN(50)
 		}
-		text := document([]string{g.anyRule(maxTerms), g.anyRule(maxTerms)}[:1+g.IntN(2)]...)
+		text := document([]string{rule(g, maxTerms), rule(g, maxTerms)}[:1+g.IntN(2)]...)
 		if g.chance(10) {
 			text = append(text, "starts: [c]\n"...)
 		}
@@ -155,7 +166,12 @@ func TestCutsLimitNoEventThatHasItsFlowsPast(t *testing.T) {
 		for strings.Contains(spec, "window") { // these times jump back and forth
 			spec = g.anyRule(3)
 		}
-		if _, limited := g.tourWithCuts(t, seed, document(spec), g.flows(20+g.IntN(40), 0), false); limited > 0 {
+		n := 20 + g.IntN(40)
+		history := g.flows(n, 0)
+		if strings.Contains(spec, "unlinked") && (strings.Contains(spec, "->") || strings.Contains(spec, "since")) { // it may need the order in other flows
+			history = g.soManyFlows(1, n, 0)
+		}
+		if _, limited := g.tourWithCuts(t, seed, document(spec), history, false); limited > 0 {
 			t.Fatalf("seed %d, %+v: %d verdicts of %s were limited", seed, g.cuts, limited, spec)
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	tagCut     = 0xb0 + iota // see compactCut. It follows the sources, and comes before any step
 	tagHaze                  // count, and each blur's cover+2 and door: the haze of the next ready event, which is a step
 	tagRevive                // source, its row: it has been retired, and is back
-	tagDoubted               // nothing: a hazy event may have answered the open instances of old facts
+	tagDoubted               // rule: a hazy event may have answered its open instances of old facts
 )
 
 // detachedStep is added to the factBits of an old step that is not among its source's.
@@ -44,7 +44,7 @@ func (m *Monitor) compactCut(old []byte) {
 		b = codec.AppendList(b, h.parents[s.links.start:s.links.end], func(b []byte, p int32) []byte { return codec.Uint(b, i-1-int(p)) })
 		b = append(b, old[s.body.start:s.body.end]...)
 	}
-	b = codec.Uint(codec.Uint(b, c.doubted), c.anchored)
+	b = codec.Uint(codec.AppendList(b, c.doubted, codec.Uint), c.anchored)
 	b = codec.AppendList(b, c.anchors, func(b []byte, a anchor) []byte { return codec.Uint(codec.Uint(b, a.id), a.fact) })
 	members := slices.SortedFunc(maps.Keys(c.standIns), func(a, b member) int { return cmp.Or(a.fact-b.fact, a.term-b.term) })
 	b = codec.AppendList(b, members, func(b []byte, at member) []byte {
@@ -78,7 +78,11 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 	if c.steps = len(h.steps); c.facts != len(h.facts) || c.coming[0] < c.steps || c.coming[1] < c.coming[0] {
 		r.Fail()
 	}
-	c.doubted, c.anchored = r.Below(c.facts+1), r.Below(math.MaxInt)
+	c.doubted = make([]int, len(m.rules.Rules))
+	for rule := range r.Below(len(c.doubted) + 1) {
+		c.doubted[rule] = r.Below(c.facts + 1)
+	}
+	c.anchored = r.Below(math.MaxInt)
 	for range r.Count() {
 		c.anchors = append(c.anchors, anchor{r.Below(c.anchored + 1), r.Below(c.facts)})
 	}
@@ -92,6 +96,12 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 		for range r.Count() {
 			c.losses[subject] = append(c.losses[subject], m.readLoss(r))
 		}
+	}
+}
+
+func (m *Monitor) decodeDoubted(r *codec.Reader) {
+	if rule := index(r, len(m.cut.doubted)); rule != none {
+		m.cut.doubted[rule] = m.cut.facts
 	}
 }
 

@@ -292,7 +292,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 	case tagRevive:
 		m.decodeRevive(r)
 	case tagDoubted:
-		m.cut.doubted = m.cut.facts
+		m.decodeDoubted(r)
 	case tagRecent:
 		m.decodeRecent(r)
 	default:

@@ -167,26 +167,34 @@ func (m *Monitor) anyLoss(rule *rules.Rule, kinds lossKind, test func(loss) bool
 
 func anywhere(loss) bool { return true }
 
-// newestInPast returns the newest sure member of a term in the past of the current event, or none.
-func (m *Monitor) newestInPast(term *rules.Term) int {
-	c, current := &m.search.spare, len(m.history.facts)
-	m.open(c, m.matching(term, guardLayer, true), current, current, nil)
+// newestInPast returns the newest sure member of a term in the past of a fact or the current event, or none.
+func (m *Monitor) newestInPast(term *rules.Term, f int) int {
+	c := &m.search.spare
+	m.open(c, m.matching(term, guardLayer, true), f, f, nil)
 	return m.next(c)
 }
 
 // seesLoss reports whether facts that the current event, a trigger, would see have been given up.
 func (m *Monitor) seesLoss(rule *rules.Rule) bool {
-	return m.anyLoss(rule, lostMatches, func(l loss) bool {
-		if current := len(m.history.facts); !m.happenedBefore(l.fact, current) || l.marker > 0 && m.happenedBefore(l.marker-1, current) {
+	return m.lossInSight(rule, lostMatches, len(m.history.facts))
+}
+
+// lossInSight is that for some kinds of loss, and any trigger.
+func (m *Monitor) lossInSight(rule *rules.Rule, kinds lossKind, trigger int) bool {
+	return m.anyLoss(rule, kinds, func(l loss) bool {
+		if !m.seesZone(l.fact, trigger) || l.marker > 0 && m.happenedBefore(l.marker-1, trigger) {
 			return false
 		}
 		if rule.Since == nil {
 			return true
 		}
-		marker := m.newestInPast(rule.Since)
+		marker := m.newestInPast(rule.Since, trigger)
 		return m.isOld(marker) || !m.happenedBefore(l.fact, marker)
 	})
 }
+
+// seesZone reports whether a port or a recent event has the zone of a witness in its past.
+func (m *Monitor) seesZone(witness, f int) bool { return witness == f || m.happenedBefore(witness, f) }
 
 // mayFollowMore reports whether the current event is hazy, and some old facts of a subject are not known to lie in its past.
 func (m *Monitor) mayFollowMore(rule *rules.Rule) bool {
@@ -211,7 +219,7 @@ func (m *Monitor) shields(term *rules.Term) bool {
 	if term == nil || term.Tied() {
 		return false
 	}
-	x := m.newestInPast(term)
+	x := m.newestInPast(term, len(m.history.facts))
 	return x != none && !slices.ContainsFunc(m.current.haze, func(b blur) bool { return !slices.Contains(m.hazeOf(x), b) })
 }
 
@@ -323,8 +331,8 @@ func (m *Monitor) noteCutOff(role *rules.Role) {
 	rule, missed := role.Rule, false
 	switch {
 	case role.Use == rules.AsAwaited, role.Use == rules.AsTotal && rule.Kind == rules.Until:
-		if m.cut.doubted < m.cut.facts && m.isHazy(len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
-			m.commit(m.begin(tagDoubted))
+		if m.cut.doubted[rule.Index] < m.cut.facts && m.isHazy(len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
+			m.commit(codec.Uint(m.begin(tagDoubted), rule.Index))
 		}
 	case m.isMarkedFor(rule):
 	case role.Use == rules.AsStep && rule.Kind == rules.Never:

@@ -35,7 +35,11 @@ const (
 	lostUnlinked                      // they matter only to a trigger that does not see them
 	lostTriggers                      // they were triggers, which a later event may not be linked to
 	lostMatches                       // they may decide anything
+	lostLinked                        // they matter only to "unlinked", and only once an arrow is loose
+	lostLoose                         // they matter only to "unlinked"
 	allLosses    = 1<<iota - 1
+	// A marker that follows the facts hides these.
+	lostInSight = lostMatches | lostLinked | lostLoose
 )
 
 // doomsday is the time of lost facts that had none. It lies in every window.
@@ -61,14 +65,14 @@ func (c *cutter) lose(subject int, l loss) {
 // loseMember notes that a fact of a term goes.
 func (c *cutter) loseMember(rule *rules.Rule, term *rules.Term, f int, kind lossKind) {
 	l := loss{fact: f, kind: kind}
-	if kind == lostMatches {
+	if kind&lostInSight != 0 {
 		l.marker = c.markerAfter(f, c.markersOf(rule))
 	}
 	if term.By != nil {
 		l.latest = c.timelineOf(term).timeOr(f, doomsday)
 	}
 	if rule.Kind == rules.Until { // it counts only for the triggers before it
-		c.doubted = max(c.doubted, f)
+		c.doubted[rule.Index] = max(c.doubted[rule.Index], f)
 		return
 	}
 	c.lose(c.subjectOf(rule), l)
@@ -92,6 +96,8 @@ func (c *cutter) oldMembers(term *rules.Term, sure bool) set {
 
 func (c *cutter) keepFacts() {
 	c.kept, c.standIns, c.losses = make([]set, c.rules.Terms), map[member]standIn{}, map[lossKey]loss{}
+	c.doubted = make([]int, len(c.rules.Rules))
+	copy(c.doubted, c.cut.doubted)
 	for i, g := range c.instances.openFrom(c.instances.first) {
 		if g.fact != none && int(g.fact) < c.facts {
 			c.kept[c.rules.Rules[g.rules[i-g.first]].When.Index].add(int(g.fact))
@@ -151,12 +157,16 @@ func (c *cutter) carryLosses(rule *rules.Rule) {
 		markers = c.blockingBy(rule.Since, nil)
 		markers.members.removeBelow(c.cut.facts)
 	}
+	loose := rule.Unlinked && c.hasLooseArrow(rule)
 	for _, l := range c.lossesOf(rule) {
-		if rest := l; l.marker == 0 && l.kind&lostMatches != 0 {
-			if rest.kind &^= lostMatches; rest.kind != 0 {
+		if loose && l.kind&lostLinked != 0 { // the facts that show it may go now
+			l.kind |= lostLoose
+		}
+		if rest := l; l.marker == 0 && l.kind&lostInSight != 0 {
+			if rest.kind &^= lostInSight; rest.kind != 0 {
 				c.lose(c.subjectOf(rule), rest)
 			}
-			l.kind, l.marker = lostMatches, c.markerAfter(l.fact, markers)
+			l.kind, l.marker = l.kind&lostInSight, c.markerAfter(l.fact, markers)
 		}
 		c.lose(c.subjectOf(rule), l)
 	}

@@ -179,6 +179,8 @@ type thinning struct {
 	markers *blocking
 	// copies is how many like facts a chain needs, since the other chains may take some.
 	copies int
+	// These are for a rule with "unlinked". See hasLooseArrow and mayBeBarred.
+	loose, barred bool
 }
 
 // thinPattern leaves all facts if some "not" term reads more than the event before it.
@@ -187,6 +189,7 @@ func (c *cutter) thinPattern(rule *rules.Rule, markers *blocking) {
 	if !plan.TiesAreLocal() {
 		return
 	}
+	loose := rule.Unlinked && c.hasLooseArrow(rule)
 	c.search.start(plan, false)
 	for i, chain := range rule.Pattern.Chains {
 		for _, step := range chain {
@@ -203,7 +206,7 @@ func (c *cutter) thinPattern(rule *rules.Rule, markers *blocking) {
 		chains = [][]*stage{{chains[0][0], chains[1][0]}, {chains[1][0], chains[0][0]}}
 	}
 	for _, chain := range chains {
-		t := thinning{c, rule, markers, 1 + len(plan.Levels) - len(chain)}
+		t := thinning{c, rule, markers, 1 + len(plan.Levels) - len(chain), loose, rule.Unlinked && mayBeBarred(rule)}
 		t.thin(chain)
 	}
 }
@@ -369,6 +372,8 @@ func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept set) {
 			}
 			groups[k] = g
 			kept.add(f)
+		case t.rule.Unlinked:
+			t.loseLinkable(s, f, alike, endsChain, k.blocked.dead)
 		case !alike && endsChain && t.tracks(t.rule):
 			t.loseMember(t.rule, s.term, f, lostUnlinked)
 		}

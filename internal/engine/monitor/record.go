@@ -141,6 +141,7 @@ const (
 	wasMarked // has had a "*" verdict, which has expired
 	adopted   // has had other rules
 	late      // of a rule: it may need events from before its adoption that were not kept
+	wasBlind  // a cut has made its blind steps hazy
 	allFlags  = 1<<iota - 1
 )
 

@@ -359,7 +359,10 @@ func (r *renumbering) renumberFacts() {
 		r.instances.late[i].fact = int(r.newFact[r.instances.late[i].fact])
 	}
 	cut := &r.cut
-	cut.doubted, cut.standIns, cut.losses = r.keptBelow(max(cut.doubted, r.doubted)), map[member]standIn{}, nil
+	cut.doubted, cut.standIns, cut.losses = r.doubted, map[member]standIn{}, nil
+	for rule, f := range cut.doubted {
+		cut.doubted[rule] = r.keptBelow(f)
+	}
 	for at, s := range r.standIns {
 		if r.kept[at.term].has(at.fact) {
 			cut.standIns[member{int(r.newFact[at.fact]), at.term}] = s

@@ -137,3 +137,17 @@ func TestALongSearchShortensThoseOfNoOtherShare(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleThatLosesAnswersSpoilsNoOthersTimeout(t *testing.T) {
+	history := script("s:1 t")
+	for n := range 100 {
+		history = append(history, newEvent("s", n+2, "a", fmt.Sprintf(`{"n":%d}`, n)))
+	}
+	for _, mode := range []string{"", onTrial} {
+		r := compileSets(t, ruleSet("ours", "when: t; expect: b; within: 1h"), ruleSet("theirs", `when: t; until: distinct("a", attrs.n) > 99; within: 1h`+mode))
+		shown, _ := shownOf(t, r, CutSizes{Recent: 10, Idle: 5, Facts: 30, Open: 30}, history, func(verdict.Verdict) bool { return true })
+		if !slices.Contains(shown, "ours0 s:1 overdue") || !slices.Contains(shown, "theirs0 s:1 limit") || slices.Contains(shown, "* limit") != (mode == "") {
+			t.Errorf("with %q it gives %q", mode, shown)
+		}
+	}
+}

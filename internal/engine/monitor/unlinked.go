@@ -1,6 +1,9 @@
 package monitor
 
-import "rove.example/rove/internal/engine/rules"
+import (
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
 
 // A match is linkable if none of its events follows the trigger, and it would be a match once the links that the pattern
 // asks for were added to the recorded order. Further events can't spoil one, since none lies before an event that is ready.
@@ -51,6 +54,9 @@ func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
 	switch found := m.fillLinkable(0); {
 	case s.exhausted():
 		m.giveUp(rule, i)
+	case found && m.cutSpoilsLinkable(rule):
+		m.out.say(m.cutOff(rule))
+		m.end(rule, i, verdict.Inconclusive, verdict.Limit)
 	case found:
 		m.conclude(rule, func() {
 			m.sayMatch(rule, plan)

@@ -1,0 +1,87 @@
+package monitor
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/engine/rules"
+)
+
+// A cut keeps what a search of the recorded order needs. A linkable match (unlinked.go) is one in another order, so it
+// may need more. This file says when. See journal/bugs/missing-links-in-a-cut.md.
+
+// mayBeBarred reports whether an event in between can rule out a match of a rule.
+func mayBeBarred(rule *rules.Rule) bool {
+	return rule.Since != nil || len(rule.Demanded()) > len(rule.Plans[0].Levels)
+}
+
+// hasLooseArrow reports whether the two ends of an arrow have concurrent facts. If none has, only links to the trigger can be missing.
+func (m *Monitor) hasLooseArrow(rule *rules.Rule) bool {
+	m.search.start(rule.Plans[0], false)
+	for i := range rule.Plans[0].Levels {
+		if l := m.looseInto(i); l != nil && len(l.to) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// loseLinkable notes that a fact of a stage goes. alike says that those which stay in its place have its class.
+func (t *thinning) loseLinkable(s *stage, f int, alike, endsChain, dead bool) {
+	plan := t.rule.Plans[0]
+	if endsChain && (!alike || len(t.rule.Pattern.Chains) > 1 && t.barred) {
+		t.loseMember(t.rule, s.term, f, lostUnlinked)
+	}
+	switch {
+	case len(plan.Levels) == len(t.rule.Pattern.Chains):
+	case endsChain && dead:
+		t.loseMember(t.rule, s.term, f, lostUnlinked)
+	case t.loose:
+		t.loseMember(t.rule, s.term, f, lostLoose)
+	default:
+		t.loseMember(t.rule, s.term, f, lostLinked)
+	}
+}
+
+// cutHidesLinkable reports whether the whole history might have a linkable match for a trigger that has waited for one in vain.
+func (m *Monitor) cutHidesLinkable(rule *rules.Rule, trigger int) bool {
+	if m.flags&wasBlind != 0 {
+		return true
+	}
+	if len(m.lossesOf(rule)) == 0 {
+		return false
+	}
+	inSight := lostMatches | lostLoose
+	if m.allowSearch(rule); m.hasLooseArrow(rule) {
+		inSight |= lostLinked
+	}
+	m.pickFact(&m.search.trigger, rule.When, trigger)
+	return m.anyLoss(rule, inSight|lostUnlinked, func(l loss) bool { return !m.seesZone(l.fact, trigger) }) || m.lossInSight(rule, inSight, trigger)
+}
+
+// cutSpoilsLinkable reports whether the linkable match in the search's picks may be none in the whole history.
+func (m *Monitor) cutSpoilsLinkable(rule *rules.Rule) bool {
+	s := &m.search
+	if m.cut.facts == 0 {
+		return false
+	}
+	facts, old := []int{s.trigger.fact}, 0
+	for _, p := range s.picks {
+		if facts = append(facts, p.fact); m.isOld(p.fact) {
+			old++
+		}
+	}
+	oldest := slices.Min(facts)
+	if m.isOld(oldest) && slices.ContainsFunc(facts, m.isHazy) {
+		return true
+	}
+	if old == 0 || !mayBeBarred(rule) {
+		return false
+	}
+	mayIntervene := func(term *rules.Term) bool {
+		return term != nil && slices.ContainsFunc(facts, func(f int) bool { return m.hasHazy(term, oldest, f) })
+	}
+	// The cut kept only what stands between an old pick and later events in the recorded order.
+	leadsToOld := func(l rules.Level) bool { return l.Next != rules.Trigger && m.isOld(s.picks[l.Next].fact) }
+	return old > 1 || slices.ContainsFunc(s.plan.Levels, leadsToOld) ||
+		m.anyLoss(rule, lostMatches, anywhere) || slices.ContainsFunc(append(rule.Demanded(), rule.Since), mayIntervene)
+}
