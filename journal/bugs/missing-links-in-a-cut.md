@@ -15,7 +15,11 @@ The oracle tests allowed the two to be swapped after a cut, and [cuts.md](../cut
 
 A match that is found is `limit` too if a dropped `not` event or marker might bar it, or a haze might order its events.
 
-**What the oracle added.** With the allowance gone, the usual 1,500 mixed seeds passed the first draft. Seeds with only `unlinked` rules found two holes in it.
+**What the oracle added.** With the allowance gone, the usual 1,500 mixed seeds passed the first draft. Seeds with only `unlinked` rules found three holes.
 A link *into* an old event puts that event's dropped followers between the steps. And the events that a full monitor did not record may be the match, even after a cut has ended its blindness.
+While a trigger waits across a cut, a fact that follows it may come to stand in for one that does not.
+
+The first draft weighed the losses when the wait ended. In a file that is the end of the log, so losses that came long after the trigger made even a single flow `limit`. They are now weighed whenever a search fails.
 
 **Left.** The third row is coarse: one concurrent pair makes later timeouts of a chain `limit`, until a `window` or `since` hides the loss.
+A trigger that is still waiting when a cut takes it is `limit` as soon as another flow brings a possible step of a pattern that has several.

@@ -208,7 +208,7 @@ func (a *adoption) renumberRules() {
 
 func (a *adoption) renumberCut() {
 	terms, standIns, losses := map[int]int{}, map[member]standIn{}, make([][]loss, 2*len(a.New.Rules))
-	doubted := make([]int, len(a.New.Rules))
+	doubted := make([]doubts, len(a.New.Rules))
 	for i, heir := range a.Heirs {
 		if heir == nil {
 			continue

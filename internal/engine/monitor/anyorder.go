@@ -31,6 +31,9 @@ func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 			return
 		}
 	}
+	if m.anyLoss(rule, allLosses, func(l loss) bool { return l.latest.Unix() >= allowed.from }) {
+		m.doubtTrigger(rule, int(g.fact))
+	}
 }
 
 // stamps has the times of a term's facts below seen.

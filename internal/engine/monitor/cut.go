@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -44,8 +45,8 @@ type cut struct {
 	// The steps and facts below these are old. coming has where the next two cuts will end.
 	steps, facts int
 	coming       [2]int
-	// doubted bounds, by rule, the facts whose open instances may have been answered by an event that is hazy or given up.
-	doubted []int
+	// doubted has, by rule, the facts whose open instances may have been answered by an event that is hazy or given up.
+	doubted []doubts
 
 	ages     []age  // by source, as far as a cut or a row has told
 	retired  bool   // some source has been
@@ -55,6 +56,21 @@ type cut struct {
 
 	standIns map[member]standIn
 	losses   [][]loss // by subject
+}
+
+// doubts is all facts below some, and a few others.
+type doubts struct {
+	below  int
+	others set
+}
+
+func (m *Monitor) isDoubted(rule *rules.Rule, f int) bool {
+	return m.cut.number > 0 && (f < m.cut.doubted[rule.Index].below || m.cut.doubted[rule.Index].others.has(f))
+}
+
+// doubtTrigger is due when a search for what it waits for has failed, and might not have in the whole history.
+func (m *Monitor) doubtTrigger(rule *rules.Rule, f int) {
+	m.commit(codec.Uint(codec.Uint(m.begin(tagDoubted), rule.Index), f+1))
 }
 
 // member is a fact in the role of a term.
@@ -181,7 +197,7 @@ type cutter struct {
 	kept     []set // by term
 	standIns map[member]standIn
 	losses   map[lossKey]loss
-	doubted  []int
+	doubted  []doubts
 	markers  *blocking        // the last that markersOf gave
 	numbers  map[string]int32 // see numberOf
 }

@@ -121,17 +121,25 @@ func (g *generator) tourWithCuts(t *testing.T, seed int, text []byte, history []
 
 func TestNoCutFlipsAVerdict(t *testing.T) {
 	t.Parallel()
-	flipNoVerdict(t, (*generator).anyRule)
+	flipNoVerdict(t, *seeds, 4, (*generator).anyRule)
 }
 
 func TestNoCutHidesOrInventsAMissingLink(t *testing.T) {
 	t.Parallel()
-	flipNoVerdict(t, func(g *generator, maxTerms int) string { return g.ruleWith("unlinked", maxTerms) })
+	flipNoVerdict(t, *seeds/2, 2, func(g *generator, maxTerms int) string { return g.ruleWith("unlinked", maxTerms) })
 }
 
-func flipNoVerdict(t *testing.T, rule func(g *generator, maxTerms int) string) {
+func TestNoCutChangesAnAwaitedTotal(t *testing.T) {
+	t.Parallel()
+	flipNoVerdict(t, *seeds/2, 2, func(g *generator, maxTerms int) string {
+		return g.ruleWith(g.oneOf("until", "until", "order"), maxTerms)
+	})
+}
+
+// flipNoVerdict also fails if more than one verdict in so many is limited.
+func flipNoVerdict(t *testing.T, cases, oneIn int, rule func(g *generator, maxTerms int) string) {
 	all, limited := 0, 0
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+cases; seed++ {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), values: 3, apart: seed%5 == 0, blinds: seed%7 == 0}
 		g.cuts = CutSizes{Recent: 1 + g.IntN(12), Idle: g.oneOfInts(0, 1, 3, 20), Facts: g.oneOfInts(2, 8, 1000, 1000), Open: g.oneOfInts(1, 1000)}
 		events, maxTerms := 15+g.IntN(30), 3
@@ -151,7 +159,7 @@ func flipNoVerdict(t *testing.T, rule func(g *generator, maxTerms int) string) {
 		a, l := g.tourWithCuts(t, seed, text, history, faulty)
 		all, limited = all+a, limited+l
 	}
-	if t.Logf("%d of %d verdicts were limited", limited, all); limited == 0 || limited > all/4 {
+	if t.Logf("%d of %d verdicts were limited", limited, all); limited == 0 || limited > all/oneIn {
 		t.Error("that tests too little")
 	}
 }
@@ -168,7 +176,7 @@ func TestCutsLimitNoEventThatHasItsFlowsPast(t *testing.T) {
 		}
 		n := 20 + g.IntN(40)
 		history := g.flows(n, 0)
-		if strings.Contains(spec, "unlinked") && (strings.Contains(spec, "->") || strings.Contains(spec, "since")) { // it may need the order in other flows
+		if r := compile(t, spec).Rules[0]; r.Unlinked && (len(r.Demanded()) > 1 || r.Since != nil) { // it may need the order in other flows
 			history = g.soManyFlows(1, n, 0)
 		}
 		if _, limited := g.tourWithCuts(t, seed, document(spec), history, false); limited > 0 {

@@ -42,19 +42,22 @@ func (t *thinning) loseLinkable(s *stage, f int, alike, endsChain, dead bool) {
 	}
 }
 
-// cutHidesLinkable reports whether the whole history might have a linkable match for a trigger that has waited for one in vain.
-func (m *Monitor) cutHidesLinkable(rule *rules.Rule, trigger int) bool {
-	if m.flags&wasBlind != 0 {
+// cutHidesLinkable reports whether the whole history might have the match that seekLinkable has not found for the search's trigger.
+func (m *Monitor) cutHidesLinkable(rule *rules.Rule, newest int) bool {
+	trigger, levels := m.search.trigger.fact, rule.Plans[0].Levels
+	isEmpty := func(l rules.Level) bool { return m.matching(l.Term, guardLayer, false).facts.within(nil) }
+	switch {
+	case newest != none && len(levels) == 1:
+		return false
+	case m.isOld(trigger) && !slices.ContainsFunc(levels, isEmpty): // a fact that follows it may stand in for one that does not
 		return true
-	}
-	if len(m.lossesOf(rule)) == 0 {
+	case len(m.lossesOf(rule)) == 0:
 		return false
 	}
 	inSight := lostMatches | lostLoose
-	if m.allowSearch(rule); m.hasLooseArrow(rule) {
+	if m.hasLooseArrow(rule) {
 		inSight |= lostLinked
 	}
-	m.pickFact(&m.search.trigger, rule.When, trigger)
 	return m.anyLoss(rule, inSight|lostUnlinked, func(l loss) bool { return !m.seesZone(l.fact, trigger) }) || m.lossInSight(rule, inSight, trigger)
 }
 

@@ -16,7 +16,7 @@ const (
 	tagCut     = 0xb0 + iota // see compactCut. It follows the sources, and comes before any step
 	tagHaze                  // count, and each blur's cover+2 and door: the haze of the next ready event, which is a step
 	tagRevive                // source, its row: it has been retired, and is back
-	tagDoubted               // rule: a hazy event may have answered its open instances of old facts
+	tagDoubted               // rule, and a fact counting from 1, or 0 for all old ones: see cut.doubted
 )
 
 // detachedStep is added to the factBits of an old step that is not among its source's.
@@ -44,7 +44,7 @@ func (m *Monitor) compactCut(old []byte) {
 		b = codec.AppendList(b, h.parents[s.links.start:s.links.end], func(b []byte, p int32) []byte { return codec.Uint(b, i-1-int(p)) })
 		b = append(b, old[s.body.start:s.body.end]...)
 	}
-	b = codec.Uint(codec.AppendList(b, c.doubted, codec.Uint), c.anchored)
+	b = codec.Uint(codec.AppendList(b, c.doubted, appendDoubts), c.anchored)
 	b = codec.AppendList(b, c.anchors, func(b []byte, a anchor) []byte { return codec.Uint(codec.Uint(b, a.id), a.fact) })
 	members := slices.SortedFunc(maps.Keys(c.standIns), func(a, b member) int { return cmp.Or(a.fact-b.fact, a.term-b.term) })
 	b = codec.AppendList(b, members, func(b []byte, at member) []byte {
@@ -52,6 +52,10 @@ func (m *Monitor) compactCut(old []byte) {
 		return s.subtotal.Append(codec.Uint(codec.Uint(codec.Uint(b, at.fact), at.term), s.copies))
 	})
 	m.log = codec.AppendList(b, c.losses, func(b []byte, losses []loss) []byte { return codec.AppendList(b, losses, appendLoss) })
+}
+
+func appendDoubts(b []byte, d doubts) []byte {
+	return codec.AppendList(codec.Uint(b, d.below), slices.Collect(d.others.members()), codec.Uint)
 }
 
 func appendLoss(b []byte, l loss) []byte {
@@ -78,9 +82,12 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 	if c.steps = len(h.steps); c.facts != len(h.facts) || c.coming[0] < c.steps || c.coming[1] < c.coming[0] {
 		r.Fail()
 	}
-	c.doubted = make([]int, len(m.rules.Rules))
+	c.doubted = make([]doubts, len(m.rules.Rules))
 	for rule := range r.Below(len(c.doubted) + 1) {
-		c.doubted[rule] = r.Below(c.facts + 1)
+		c.doubted[rule].below = r.Below(c.facts + 1)
+		for range r.Count() {
+			c.doubted[rule].others.add(r.Below(sharedRoom * maxSteps))
+		}
 	}
 	c.anchored = r.Below(math.MaxInt)
 	for range r.Count() {
@@ -100,8 +107,12 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 }
 
 func (m *Monitor) decodeDoubted(r *codec.Reader) {
-	if rule := index(r, len(m.cut.doubted)); rule != none {
-		m.cut.doubted[rule] = m.cut.facts
+	switch rule, f := index(r, len(m.cut.doubted)), r.Below(len(m.history.facts)+1)-1; {
+	case rule == none:
+	case f == none:
+		m.cut.doubted[rule].below = m.cut.facts
+	default:
+		m.cut.doubted[rule].others.add(f)
 	}
 }
 

@@ -331,8 +331,8 @@ func (m *Monitor) noteCutOff(role *rules.Role) {
 	rule, missed := role.Rule, false
 	switch {
 	case role.Use == rules.AsAwaited, role.Use == rules.AsTotal && rule.Kind == rules.Until:
-		if m.cut.doubted[rule.Index] < m.cut.facts && m.isHazy(len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
-			m.commit(codec.Uint(m.begin(tagDoubted), rule.Index))
+		if !rule.AnyOrder && m.cut.doubted[rule.Index].below < m.cut.facts && m.isHazy(len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
+			m.commit(append(codec.Uint(m.begin(tagDoubted), rule.Index), 0))
 		}
 	case m.isMarkedFor(rule):
 	case role.Use == rules.AsStep && rule.Kind == rules.Never:

@@ -169,7 +169,7 @@ func (m *Monitor) expireInstance(i int) {
 	case m.isWithdrawn(rule):
 	case in.fact == none:
 		m.expireDoubt(rule)
-	case m.cutHidesAnswer(rule, int(in.fact)):
+	case m.isDoubted(rule, int(in.fact)), rule.Unlinked && m.flags&wasBlind != 0:
 		m.out.say(m.cutOff(rule))
 		m.give(rule, m.history.factID(int(in.fact)), verdict.Inconclusive, verdict.Limit)
 	default:
@@ -177,17 +177,6 @@ func (m *Monitor) expireInstance(i int) {
 		m.give(rule, m.history.factID(int(in.fact)), outcome, reason)
 	}
 	m.settle(i)
-}
-
-// cutHidesAnswer reports whether the whole history might have what a trigger has waited for in vain.
-func (m *Monitor) cutHidesAnswer(rule *rules.Rule, trigger int) bool {
-	switch {
-	case rule.Unlinked:
-		return m.cutHidesLinkable(rule, trigger)
-	case rule.AnyOrder:
-		return len(m.lossesOf(rule)) > 0
-	}
-	return m.isOld(trigger) && trigger < m.cut.doubted[rule.Index]
 }
 
 // sayExpired writes the message for a trigger that has waited in vain, and returns the rest of its verdict.

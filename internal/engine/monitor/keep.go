@@ -71,8 +71,14 @@ func (c *cutter) loseMember(rule *rules.Rule, term *rules.Term, f int, kind loss
 	if term.By != nil {
 		l.latest = c.timelineOf(term).timeOr(f, doomsday)
 	}
+	if rule.AnyOrder {
+		l.latest = doomsday
+		if c.pieceAt(c.history.facts[f].values, c.typeOf(f)) == none && !c.stampOf(f).IsZero() {
+			l.latest = c.stampOf(f)
+		}
+	}
 	if rule.Kind == rules.Until { // it counts only for the triggers before it
-		c.doubted[rule.Index] = max(c.doubted[rule.Index], f)
+		c.doubted[rule.Index].below = max(c.doubted[rule.Index].below, f)
 		return
 	}
 	c.lose(c.subjectOf(rule), l)
@@ -96,7 +102,7 @@ func (c *cutter) oldMembers(term *rules.Term, sure bool) set {
 
 func (c *cutter) keepFacts() {
 	c.kept, c.standIns, c.losses = make([]set, c.rules.Terms), map[member]standIn{}, map[lossKey]loss{}
-	c.doubted = make([]int, len(c.rules.Rules))
+	c.doubted = make([]doubts, len(c.rules.Rules))
 	copy(c.doubted, c.cut.doubted)
 	for i, g := range c.instances.openFrom(c.instances.first) {
 		if g.fact != none && int(g.fact) < c.facts {
@@ -215,17 +221,6 @@ func (c *cutter) thinAnswers(rule *rules.Rule) {
 		} else {
 			seen.add(kind)
 		}
-	}
-}
-
-// thinAwaitedTotals keeps what follows the triggers of an until rule's open instances.
-func (c *cutter) thinAwaitedTotals(rule *rules.Rule) {
-	following := make(set, blocksFor(c.facts))
-	for f := range c.kept[rule.When.Index].members() {
-		following.include(c.factsIn(c.futureOf(f)))
-	}
-	for _, term := range rule.Demanded() {
-		c.kept[term.Index].retain(following)
 	}
 }
 

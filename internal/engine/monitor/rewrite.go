@@ -360,8 +360,13 @@ func (r *renumbering) renumberFacts() {
 	}
 	cut := &r.cut
 	cut.doubted, cut.standIns, cut.losses = r.doubted, map[member]standIn{}, nil
-	for rule, f := range cut.doubted {
-		cut.doubted[rule] = r.keptBelow(f)
+	for rule, d := range cut.doubted {
+		cut.doubted[rule] = doubts{below: r.keptBelow(d.below)}
+		for f := range d.others.members() {
+			if f < len(r.newFact) && r.newFact[f] != none {
+				cut.doubted[rule].others.add(int(r.newFact[f]))
+			}
+		}
 	}
 	for at, s := range r.standIns {
 		if r.kept[at.term].has(at.fact) {

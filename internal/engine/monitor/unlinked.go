@@ -46,13 +46,12 @@ func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
 		s.fixed = 1 << newest
 		m.pickFact(&s.picks[newest], plan.Levels[newest].Term, len(m.history.facts)-1)
 	}
-	for k := 1; k < len(plan.Levels); k++ {
-		if k != newest && m.next(m.openLinkable(k, s.fixed)) == none {
-			return
-		}
+	possible := true
+	for k := 1; k < len(plan.Levels) && possible; k++ {
+		possible = k == newest || m.next(m.openLinkable(k, s.fixed)) != none
 	}
-	switch found := m.fillLinkable(0); {
-	case s.exhausted():
+	switch found := possible && m.fillLinkable(0); {
+	case possible && s.exhausted():
 		m.giveUp(rule, i)
 	case found && m.cutSpoilsLinkable(rule):
 		m.out.say(m.cutOff(rule))
@@ -62,6 +61,8 @@ func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
 			m.sayMatch(rule, plan)
 			m.out.say(ButForLinks)
 		}, i)
+	case !m.isDoubted(rule, s.trigger.fact) && m.cutHidesLinkable(rule, newest):
+		m.doubtTrigger(rule, s.trigger.fact)
 	}
 }
 

@@ -1,6 +1,10 @@
 package monitor
 
-import "rove.example/rove/internal/engine/rules"
+import (
+	"iter"
+
+	"rove.example/rove/internal/engine/rules"
+)
 
 // The state has nothing for an until rule but its facts and its open instances. Each instance's totals are
 // worked out when an event first needs them, and then only added to. See journal/until.md.
@@ -91,26 +95,48 @@ func (m *Monitor) reached(rule *rules.Rule, i, trigger int) bool {
 
 // addFollowers adds the facts from floor on that count for an instance, whose trigger is the search's.
 func (m *Monitor) addFollowers(rule *rules.Rule, i int, total *rules.Total, subtotal *rules.Subtotal, floor int) {
-	s, facts := &m.search, len(m.history.facts)
-	if floor == facts {
+	for f := range m.candidatesFor(total, floor, len(m.history.facts)) {
+		if m.countsFor(rule, i, total, f) {
+			m.addCounted(total, subtotal)
+		}
+	}
+}
+
+// candidatesFor yields the facts from floor on and below limit that may count for the search's trigger.
+func (m *Monitor) candidatesFor(total *rules.Total, floor, limit int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if floor == limit {
+			return
+		}
+		s, c := &m.search, &m.search.others
+		m.open(c, m.matching(total.Term, guardLayer, true), limit, none, nil)
+		if c.floor = floor; limit-floor > blockSize {
+			m.join(c, total.Checks, total.Term, rules.Own, everyLevel)
+		}
+		for f := m.next(c); f >= floor && !s.stopped() && yield(f); f = m.next(c) {
+			s.evaluator.Work += candidateWork
+		}
+	}
+}
+
+// countsFor reports whether such a fact counts for an instance. It is then the search's own pick.
+func (m *Monitor) countsFor(rule *rules.Rule, i int, total *rules.Total, f int) bool {
+	if !m.happenedBefore(m.search.trigger.fact, f) || m.missed(rule, i, f) {
+		return false
+	}
+	m.pickFact(&m.search.own, total.Term, f)
+	return m.truthOf(total.Checks) == rules.True
+}
+
+// addCounted adds the search's own pick, with all that it stands in for.
+func (m *Monitor) addCounted(total *rules.Total, subtotal *rules.Subtotal) {
+	s := &m.search
+	if others, ok := m.cut.standIns[member{s.own.fact, total.Term.Index}]; ok {
+		s.evaluator.Merge(total, subtotal, others.subtotal)
 		return
 	}
-	c := &s.others
-	m.open(c, m.matching(total.Term, guardLayer, true), facts, none, nil)
-	if c.floor = floor; facts-floor > blockSize {
-		m.join(c, total.Checks, total.Term, rules.Own, everyLevel)
+	if total.Element != nil {
+		s.loadArgs(total.Element, none)
 	}
-	for f := m.next(c); f >= floor && !s.stopped(); f = m.next(c) {
-		s.evaluator.Work += candidateWork
-		if !m.happenedBefore(s.trigger.fact, f) || m.missed(rule, i, f) {
-			continue
-		}
-		if m.pickFact(&s.own, total.Term, f); m.truthOf(total.Checks) != rules.True {
-			continue
-		}
-		if total.Element != nil {
-			s.loadArgs(total.Element, none)
-		}
-		s.evaluator.AddKnown(total, subtotal)
-	}
+	s.evaluator.AddKnown(total, subtotal)
 }

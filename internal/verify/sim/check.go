@@ -139,8 +139,9 @@ func (l *Workload) truth(k *key, text string) (want []verdict.Verdict) {
 
 func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 	w := l.world
-	marked := slices.ContainsFunc(got, isMark)
-	excused := k.fate != intact && marked || k.sheds
+	marked := slices.ContainsFunc(got, isMark) || k.sheds && k.wasMarked
+	excused := k.fate != intact && marked
+	k.wasMarked = marked
 	for _, v := range got {
 		i := slices.IndexFunc(want, func(t verdict.Verdict) bool { return t.Instance == v.Instance })
 		_, caused := k.causes[v.Reason]
@@ -156,7 +157,7 @@ func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 	}
 	for _, t := range want {
 		cutOff := w.Cuts.Recent > 0 && marked && t.Trigger.Seq == 0
-		if !excused && !cutOff && !slices.ContainsFunc(got, func(v verdict.Verdict) bool { return t.Instance == v.Instance }) {
+		if !excused && !k.sheds && !cutOff && !slices.ContainsFunc(got, func(v verdict.Verdict) bool { return t.Instance == v.Instance }) {
 			w.Failf("no verdict for %s %v, which should be %v", k.name, t.Instance, t.Outcome)
 		}
 	}

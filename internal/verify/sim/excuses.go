@@ -19,10 +19,10 @@ var awaitedBy = map[string][]string{"answered": {"end"}, "chosen": {"end"}, "sta
 func (l *Workload) heldUp(k *key, v verdict.Verdict) bool {
 	// What a "within" waits for is judged once its own past has come.
 	timeout, awaited := min(l.world.Pending, within), map[event.ID]bool{}
-	switch v.Reason {
-	case verdict.MissingEvent:
+	switch {
+	case v.Reason == verdict.MissingEvent:
 		k.addPast(v.Trigger, awaited)
-	case verdict.Overdue, verdict.NoStart:
+	case v.Reason == verdict.Overdue, v.Reason == verdict.NoStart && v.Rule == "paired": // only "order: any" times out that way
 		for _, e := range k.events {
 			if slices.Contains(awaitedBy[v.Rule], e.Type) {
 				k.addPast(e.ID, awaited)

@@ -50,6 +50,8 @@ const (
 type key struct {
 	// sheds says that it may have had a cut, and its verdicts may be past their own retention.
 	sheds bool
+	// wasMarked says that the latest check found its "*", which it may have shed since.
+	wasMarked bool
 
 	name           string
 	events         []event.Event               // those that are sent, with notices and both sides of a conflict

@@ -1,0 +1,38 @@
+package monitor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// One flow has an event each second, far more than a cut has room for. The first and the last but one are triggers.
+func TestRulesThatWaitAreJudgedExactlyOnALongFlow(t *testing.T) {
+	var history []event.Event
+	for seq := 1; seq <= 300; seq++ {
+		e := newEvent("s", seq, "a", fmt.Sprintf(`{"n":%d}`, seq))
+		if e.Replayed, e.Time = true, fmt.Append(nil, seq); seq == 1 || seq == 299 {
+			e.Type = "t"
+		}
+		history = append(history, sealed(e))
+	}
+	for spec, want := range map[string][2]string{
+		`until: count("a") >= 298; within: 1h`:                       {"satisfied", "overdue"},
+		`until: count("a") >= 299; within: 1h`:                       {"overdue", "overdue"},
+		`until: count("a") >= 101; within: 100s`:                     {"overdue", "overdue"},
+		`until: count("a", attrs.n == t.n) > 0; within: 1h`:          {"overdue", "overdue"},
+		`until: distinct("a", attrs.n >= 300) > 1; within: 1h`:       {"satisfied", "overdue"},
+		"expect: a as a; where: a.n == t.n; order: any; within: 10s": {"overdue", "overdue"},
+		"expect: a as a; where: a.n == t.n; order: any; within: 1h":  {"overdue", "limit"},
+		"require: a -> b; unlinked: {wait: 1s}":                      {"violated", "violated"},
+	} {
+		r, cuts := compile(t, "when: t as t; "+spec), CutSizes{Recent: 10, Idle: 5, Facts: 30, Open: 30}
+		got, _ := shownOf(t, r, cuts, history, func(v verdict.Verdict) bool { return v.Rule != verdict.Monitor })
+		if !slices.Equal(got, []string{"r0 s:1 " + want[0], "r0 s:299 " + want[1]}) {
+			t.Errorf("%s gives %q, and should give %q", spec, got, want)
+		}
+	}
+}
