@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/oracle"
 )
 
@@ -150,4 +151,30 @@ func TestARuleThatLosesAnswersSpoilsNoOthersTimeout(t *testing.T) {
 			t.Errorf("with %q it gives %q", mode, shown)
 		}
 	}
+}
+
+// The zones of a cut are made of all rules' facts. Without the shadow rule, the old event has none in its past.
+func TestAShadowRuleMakesNoEventHazy(t *testing.T) {
+	history := script("first:1 a")
+	for n := range 100 {
+		e := newEvent(fmt.Sprint("s", n), 1, "b", "")
+		e.After = []event.ID{history[n].ID}
+		history = append(history, sealed(e))
+	}
+	last := newEvent("late", 1, "t", "")
+	last.After = []event.ID{history[0].ID}
+	history = append(history, sealed(last))
+	shown := func(specs ...string) []string {
+		got, _ := shownOf(t, compile(t, specs...), CutSizes{Recent: 10, Idle: 5, Facts: 30, Open: 30}, history, func(v verdict.Verdict) bool { return !v.Shadow })
+		return got
+	}
+	alone, beside := shown("when: t; require: b"), shown("when: t; require: b", "when: t; require: a"+onTrial)
+	if !slices.Equal(alone, []string{"r0 late:1 violated"}) {
+		t.Fatalf("alone it gives %q", alone)
+	}
+	var err error
+	if !slices.Equal(beside, alone) {
+		err = fmt.Errorf("beside a shadow rule it gives %q", beside)
+	}
+	known.Bug(t, err)
 }
