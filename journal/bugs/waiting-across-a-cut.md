@@ -15,3 +15,6 @@ A sum or extreme whose element reads the trigger is not summed up.
 
 **`order: any`.** A timeout was `limit` if the rule had any loss by then, and in a file all timeouts come at the end. But an answer that comes after the trigger is tried as it arrives, so only the losses before the trigger matter.
 The doubt is now recorded for one trigger, when its search fails. A loss has the latest time of its facts, so a trigger whose `within` does not reach back to that has no doubt.
+
+**One more, from the oracle.** One of 30,000 further seeds lost a verdict with no word, and did so before these changes too. A trigger named an old fact that followed events which a full monitor had not recorded.
+Its haze named only that fact's zone, so `given` took the match for absent. Once a monitor has been blind, any haze may now hide such events.

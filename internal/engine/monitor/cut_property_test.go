@@ -121,25 +121,32 @@ func (g *generator) tourWithCuts(t *testing.T, seed int, text []byte, history []
 
 func TestNoCutFlipsAVerdict(t *testing.T) {
 	t.Parallel()
-	flipNoVerdict(t, *seeds, 4, (*generator).anyRule)
+	flipNoVerdict(t, *firstSeed, *seeds, 4, (*generator).anyRule)
 }
 
 func TestNoCutHidesOrInventsAMissingLink(t *testing.T) {
 	t.Parallel()
-	flipNoVerdict(t, *seeds/2, 2, func(g *generator, maxTerms int) string { return g.ruleWith("unlinked", maxTerms) })
+	flipNoVerdict(t, *firstSeed, *seeds/2, 2, func(g *generator, maxTerms int) string { return g.ruleWith("unlinked", maxTerms) })
+}
+
+func (g *generator) waitingRule(maxTerms int) string {
+	return g.ruleWith(g.oneOf("until", "until", "order"), maxTerms)
 }
 
 func TestNoCutChangesAnAwaitedTotal(t *testing.T) {
 	t.Parallel()
-	flipNoVerdict(t, *seeds/2, 2, func(g *generator, maxTerms int) string {
-		return g.ruleWith(g.oneOf("until", "until", "order"), maxTerms)
-	})
+	flipNoVerdict(t, *firstSeed, *seeds/2, 2, (*generator).waitingRule)
+}
+
+// In this case a trigger names an old fact that follows a match which a full monitor did not record.
+func TestAHazeMayHideUnrecordedEvents(t *testing.T) {
+	flipNoVerdict(t, 20426, 1, 1, (*generator).waitingRule)
 }
 
 // flipNoVerdict also fails if more than one verdict in so many is limited.
-func flipNoVerdict(t *testing.T, cases, oneIn int, rule func(g *generator, maxTerms int) string) {
+func flipNoVerdict(t *testing.T, first, cases, oneIn int, rule func(g *generator, maxTerms int) string) {
 	all, limited := 0, 0
-	for seed := *firstSeed; seed < *firstSeed+cases; seed++ {
+	for seed := first; seed < first+cases; seed++ {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), values: 3, apart: seed%5 == 0, blinds: seed%7 == 0}
 		g.cuts = CutSizes{Recent: 1 + g.IntN(12), Idle: g.oneOfInts(0, 1, 3, 20), Facts: g.oneOfInts(2, 8, 1000, 1000), Open: g.oneOfInts(1, 1000)}
 		events, maxTerms := 15+g.IntN(30), 3
@@ -159,7 +166,7 @@ func flipNoVerdict(t *testing.T, cases, oneIn int, rule func(g *generator, maxTe
 		a, l := g.tourWithCuts(t, seed, text, history, faulty)
 		all, limited = all+a, limited+l
 	}
-	if t.Logf("%d of %d verdicts were limited", limited, all); limited == 0 || limited > all/oneIn {
+	if t.Logf("%d of %d verdicts were limited", limited, all); cases > 1 && (limited == 0 || limited > all/oneIn) {
 		t.Error("that tests too little")
 	}
 }

@@ -196,13 +196,18 @@ func (m *Monitor) lossInSight(rule *rules.Rule, kinds lossKind, trigger int) boo
 // seesZone reports whether a port or a recent event has the zone of a witness in its past.
 func (m *Monitor) seesZone(witness, f int) bool { return witness == f || m.happenedBefore(witness, f) }
 
+// mayFollowUnrecorded reports whether the current event's haze may hide events that a full monitor did not record. Any blur may, since zones follow those too.
+func (m *Monitor) mayFollowUnrecorded() bool {
+	return m.current.haze.widest() == lostPast || len(m.current.haze) > 0 && m.flags&wasBlind != 0
+}
+
 // mayFollowMore reports whether the current event is hazy, and some old facts of a subject are not known to lie in its past.
 func (m *Monitor) mayFollowMore(rule *rules.Rule) bool {
 	current := len(m.history.facts)
 	if !m.isHazy(current) {
 		return false
 	}
-	return m.current.haze.widest() == lostPast || slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
+	return m.mayFollowUnrecorded() || slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
 		slices.ContainsFunc(append(rule.Demanded(), rule.Since), func(term *rules.Term) bool { return term != nil && m.lacksOldMember(term, false) })
 }
 
@@ -244,7 +249,7 @@ func (m *Monitor) hasHazy(term *rules.Term, above, anchor int) bool {
 
 // cutInSight reports whether the search's trigger may see any old event.
 func (m *Monitor) cutInSight(rule *rules.Rule) bool {
-	if m.current.haze.widest() == lostPast {
+	if m.mayFollowUnrecorded() {
 		return true
 	}
 	if m.cut.facts == 0 || rule.Window == nil {
