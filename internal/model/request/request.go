@@ -61,8 +61,9 @@ type Sender uint64
 type Batch struct {
 	Events []event.Event
 	Sink   Sink
-	// Age is how long ago the events reached this node, at least.
-	Age time.Duration
+	// Arrived is when the events reached this node. The loop turns it into Age as it submits them, since the process may freeze on the way.
+	Arrived time.Time
+	Age     time.Duration
 	// PartOf is how many events were submitted together, if these are only one lane's.
 	PartOf int
 }

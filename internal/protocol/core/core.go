@@ -170,6 +170,9 @@ func (c *Core) Advance(now time.Duration) {
 	c.env.Now, c.env.Clock = max(c.env.Now, c.control.Now(now)), c.control.Clock(now)
 }
 
+// ProcessTime is what Advance was last given.
+func (c *Core) ProcessTime() time.Duration { return c.now }
+
 // Tick is due every env.TickEvery.
 func (c *Core) Tick() {
 	c.gathering.tick()

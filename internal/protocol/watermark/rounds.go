@@ -46,6 +46,7 @@ func turnOf(round time.Duration) int {
 func (n *Node) Tick(m Moment) {
 	r := &n.rounds
 	r.tree.study(m.View)
+	n.ticks.note(m.Now)
 	round := m.Now.Truncate(slowRound)
 	if quick := m.Now.Truncate(quickRound); round <= r.latest && r.tree.rows == 1 && r.due < quick {
 		round = quick
@@ -97,7 +98,7 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 	if g.parent == m.Self && r.tree.rows > 1 {
 		g.until = round + rootWait
 	}
-	g.word.nodes, g.word.through = []cluster.NodeID{m.Self}, m.Now
+	g.word.nodes, g.word.through = []cluster.NodeID{m.Self}, n.ticks.readThrough(m.Now)
 	n.Speak(g.word)
 	events := 0
 	if round%slowRound == 0 {

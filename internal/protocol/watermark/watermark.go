@@ -37,6 +37,7 @@ type Node struct {
 	Speak func(*Word)
 
 	arrivals
+	ticks    ticks
 	rounds   rounds
 	standing standing
 }

@@ -187,7 +187,7 @@ func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *S
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(postTimeout)) // not every ResponseWriter has deadlines
 	answers := s.ingest.Answers(standing.Rules, p, r.Body)
 	if arrived.IsZero() { // it had not all been read
-		arrived = time.Now().Add(-connectionOf(r).quiet())
+		arrived = connectionOf(r).lastArrival()
 	}
 	s.backend.NoteWaiting(answers, time.Since(arrived))
 }

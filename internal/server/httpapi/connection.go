@@ -37,15 +37,15 @@ func connectionOf(r *http.Request) *connection {
 	return &connection{}
 }
 
-// quiet is how long ago the last byte of the request arrived, or 0 if that is not known.
-func (c *connection) quiet() time.Duration {
+// lastArrival is when the last byte of the request arrived, or now if that is not known.
+func (c *connection) lastArrival() time.Time {
 	switch {
 	case c.express != nil:
-		return c.express.Quiet()
+		return c.express.LastArrival()
 	case c.socket != nil:
-		return poll.Quiet(c.socket)
+		return poll.LastArrival(c.socket)
 	}
-	return 0
+	return time.Now()
 }
 
 // serveOnce answers a call on a connection that may not stay open. So probes, operators and posts get through a crowd.

@@ -88,8 +88,9 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	}
 	var place ingest.Place
 	if err = s.readBody(w, r, p, &place); err == nil {
-		now, waited := time.Now(), connectionOf(r).quiet()
-		arrived, deadline = now.Add(-waited), now.Add(timeLeft(waited))
+		arrived = connectionOf(r).lastArrival()
+		now := time.Now()
+		deadline = now.Add(timeLeft(now.Sub(arrived)))
 		err = takeIn(r.Context(), p, min(quotaTimeout, time.Until(deadline)))
 	}
 	if standing.Alone && err == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0 {
@@ -164,7 +165,7 @@ func firstUnknown(standing *Standing, events []event.Event) int {
 
 // submitAndWait reports whether every event was answered before the deadline.
 func (s *Server) submitAndWait(standing *Standing, p *ingest.Body, arrived, deadline time.Time) bool {
-	s.submit(standing, request.Batch{Events: p.Events, Sink: p, Age: time.Since(arrived)})
+	s.submit(standing, request.Batch{Events: p.Events, Sink: p, Arrived: arrived})
 	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
 	select {

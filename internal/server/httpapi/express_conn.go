@@ -156,8 +156,8 @@ func (c *expressConn) release(unused []byte) error {
 func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p := s.ingest.NewBody()
-	if standing, age := s.backend.Standing(), c.conn.Waited(); standing.Ready && age < answerTimeout && s.prepareAtOnce(standing, p, body) {
-		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Age: age})
+	if standing, arrived := s.backend.Standing(), c.conn.Arrived(); standing.Ready && time.Since(arrived) < answerTimeout && s.prepareAtOnce(standing, p, body) {
+		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Arrived: arrived})
 		return
 	}
 	p.Recycle()
@@ -288,7 +288,7 @@ func (c *expressConn) expire() {
 // date replaces the first deadline of a check with the one that counts from the body's arrival.
 func (c *expressConn) date() {
 	sinceRead := lastChance - time.Until(c.deadline)
-	left := max(answerTimeout-max(c.conn.Quiet(), sinceRead), lastChance-sinceRead)
+	left := max(answerTimeout-max(time.Since(c.conn.LastArrival()), sinceRead), lastChance-sinceRead)
 	c.dated, c.deadline = true, time.Now().Add(left)
 	c.timer.Reset(left)
 }

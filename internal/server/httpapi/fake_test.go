@@ -107,7 +107,7 @@ func (f *fake) Submit(batch request.Batch) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.age = batch.Age
+	f.age = time.Since(batch.Arrived)
 	switch {
 	case f.behind && batch.Events[0].Type == "stall":
 		f.queued = append(f.queued, batch)

@@ -68,7 +68,7 @@ func (n *node) NoteWaiting(events []event.Event, age time.Duration) {
 	if len(events) == 0 || n.unnoted.Load() > maxUnnoted {
 		return
 	}
-	names := make([]event.Event, len(events))
+	arrived, names := time.Now().Add(-age), make([]event.Event, len(events))
 	for i := range events {
 		names[i] = events[i].Name()
 	}
@@ -76,7 +76,7 @@ func (n *node) NoteWaiting(events []event.Event, age time.Duration) {
 	n.poller.Post(func() {
 		n.unnoted.Add(int64(-len(names)))
 		if core := n.core.Enter(); core.View() != nil {
-			core.NoteWaiting(names, age)
+			core.NoteWaiting(names, n.ageOf(arrived))
 		}
 	})
 }

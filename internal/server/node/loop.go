@@ -71,12 +71,21 @@ func (n *node) submitWaiting(w *waking) {
 		n.core.Enter().RefuseOld()
 	}
 	for _, b := range batches {
-		if view != nil && w.stale(b.Events, &view.Settings) {
-			n.core.Enter().Refuse(b)
+		core := n.core.Enter()
+		if b.Age = n.ageOf(b.Arrived); view != nil && w.stale(b.Events, &view.Settings) {
+			core.Refuse(b)
 		} else {
-			n.core.Enter().Submit(b)
+			core.Submit(b)
 		}
 	}
+}
+
+// ageOf goes by the core's own reading of the clock, since a pause could come between that and any other.
+func (n *node) ageOf(arrived time.Time) time.Duration {
+	if arrived.IsZero() {
+		return 0
+	}
+	return n.core.Peek().ProcessTime() - arrived.Sub(n.began)
 }
 
 func (n *node) endIteration(tick bool, waking *waking) error {

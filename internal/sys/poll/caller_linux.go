@@ -59,14 +59,27 @@ func BoundUnsent(stream net.Conn, bytes int) {
 	control(stream, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) }) // every kernel since 3.12 has it
 }
 
-// Quiet returns for how long no data has arrived on a stream, whether or not it was read. It is 0 if that is not known.
-func Quiet(stream net.Conn) (quiet time.Duration) {
-	control(stream, func(fd int) { quiet = quietOn(fd) })
-	return quiet
+// LastArrival returns when data last arrived on a stream, whether or not it was read. It is now if that is not known.
+func LastArrival(stream net.Conn) time.Time {
+	at := time.Now()
+	control(stream, func(fd int) { at = lastArrivalOn(fd) })
+	return at
 }
 
-// Quiet is as for a stream. It may be called from any goroutine, and means nothing once the connection is closed.
-func (c *Conn) Quiet() time.Duration { return quietOn(c.fd) }
+// LastArrival is as for a stream. It may be called from any goroutine, and means nothing once the connection is closed.
+func (c *Conn) LastArrival() time.Time { return lastArrivalOn(c.fd) }
+
+// lastArrivalOn asks again if the process was held up while it asked, since the kernel answers with an age.
+func lastArrivalOn(fd int) (at time.Time) {
+	const tries, prompt = 3, 10 * time.Millisecond
+	for range tries {
+		before, quiet, after := time.Now(), quietOn(fd), time.Now()
+		if at = after.Add(-quiet); after.Sub(before) < prompt {
+			break
+		}
+	}
+	return at
+}
 
 func quietOn(fd int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)

@@ -16,8 +16,8 @@ func Delivered(net.Conn, time.Duration) bool { return false }
 // BoundUnsent does nothing on this system.
 func BoundUnsent(net.Conn, int) {}
 
-// Quiet can't tell on this system.
-func Quiet(net.Conn) time.Duration { return 0 }
+// LastArrival can't tell on this system.
+func LastArrival(net.Conn) time.Time { return time.Now() }
 
-// Quiet can't tell on this system.
-func (*Conn) Quiet() time.Duration { return 0 }
+// LastArrival can't tell on this system.
+func (*Conn) LastArrival() time.Time { return time.Now() }

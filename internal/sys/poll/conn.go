@@ -90,13 +90,14 @@ func (c *Conn) Ration(bytes int) int {
 // a long message is not copied again and again as it grows. Only Data calls it.
 func (c *Conn) Expect(bytes int) { c.expected = bytes }
 
-// Waited is how long ago the bytes that Data is given arrived, at least. It asks the kernel
-// only if the process has just been paused or starved, and is otherwise 0. Only Data calls it.
-func (c *Conn) Waited() time.Duration {
-	if p := c.poller; p.isBehind(time.Since(p.began)) {
-		return c.Quiet()
+// Arrived is when the bytes that Data is given arrived, at the latest. It asks the kernel
+// only if the process has just been paused or starved, and is otherwise now. Only Data calls it.
+func (c *Conn) Arrived() time.Time {
+	now := time.Now()
+	if p := c.poller; p.isBehind(now.Sub(p.began)) {
+		return c.LastArrival()
 	}
-	return 0
+	return now
 }
 
 // Serve starts reading, after bytes that were read before the adoption. It must be called once.

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/short"
@@ -151,6 +152,58 @@ func TestALateAnswerDoesNotPassWhileItsTimeoutIsHeldBack(t *testing.T) {
 				s.wantVerdicts("k answered " + want)
 			})
 		}
+	}
+}
+
+// A node that wakes gets ticks and its peers' frames before other goroutines have read its senders' sockets.
+func TestADeadlineWaitsForAnAnswerInAPausedNodesSocket(t *testing.T) {
+	const early = 100 * ms
+	for _, pause := range []time.Duration{350 * ms, 700 * ms, 2500 * ms} {
+		for _, pauses := range []int{1, 2} {
+			t.Run(fmt.Sprint(pauses, " of ", pause), func(t *testing.T) {
+				t.Parallel()
+				s := newStage(t, 5, 1)
+				s.putRules(raceRules)
+				s.Run(5 * time.Second)
+				n, due, answer := s.followingSpare(), s.Now+raceWithin, answerEvent
+				if err := answer.Seal(); err != nil {
+					t.Fatal(err)
+				}
+				s.ack(s.home, askEvent)
+				s.Run(due - early - s.Now)
+				for range pauses {
+					n.Pause(true)
+					s.Run(pause)
+					n.Pause(false)
+					s.Run(80 * ms)
+				}
+				b := request.Batch{Events: []event.Event{answer}, Sink: eventSink{answer: func(request.Result) {}}, Age: s.Now - due + early}
+				n.Do(func(c *core.Core) { c.Submit(b) })
+				s.Run(promisedLateness)
+				s.wantVerdicts("k answered satisfied")
+			})
+		}
+	}
+}
+
+func TestANodeThatHardlyRunsHoldsDeadlinesBriefly(t *testing.T) {
+	for _, pause := range []time.Duration{100 * ms, time.Second, 3 * time.Second} {
+		t.Run(fmt.Sprint(pause), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 1)
+			s.putRules(raceRules)
+			n, reader, limit := s.followingSpare(), s.follow(s.home), s.Now+raceWithin+promisedLateness
+			s.ack(s.home, askEvent)
+			for s.Now+pause < limit {
+				n.Pause(true)
+				s.Run(pause)
+				n.Pause(false)
+				s.Run(limits.Tick)
+			}
+			if len(reader.Verdicts) != 1 {
+				t.Errorf("the verdicts are %v", reader.Verdicts)
+			}
+		})
 	}
 }
 

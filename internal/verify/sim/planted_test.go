@@ -400,6 +400,12 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsPassNoLateAnswer"},
 	},
 	{
+		name: "woken-node-vouches-for-its-sockets", file: "protocol/watermark/pauses.go",
+		old:   "if next-at > clockDrift {",
+		with:  "if next-at > clockDrift && !PLANTED {",
+		tests: []string{"TestADeadlineWaitsForAnAnswerInAPausedNodesSocket"},
+	},
+	{
 		name: "retry-counts-as-new", file: "protocol/watermark/arrivals.go",
 		old:   "e.Arrived = min(e.Arrived, a.first)",
 		with:  "if !PLANTED { e.Arrived = min(e.Arrived, a.first) }",
