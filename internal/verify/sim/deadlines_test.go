@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -157,33 +158,59 @@ func TestALateAnswerDoesNotPassWhileItsTimeoutIsHeldBack(t *testing.T) {
 
 // A node that wakes gets ticks and its peers' frames before other goroutines have read its senders' sockets.
 func TestADeadlineWaitsForAnAnswerInAPausedNodesSocket(t *testing.T) {
-	const early = 100 * ms
 	for _, pause := range []time.Duration{350 * ms, 700 * ms, 2500 * ms} {
 		for _, pauses := range []int{1, 2} {
 			t.Run(fmt.Sprint(pauses, " of ", pause), func(t *testing.T) {
 				t.Parallel()
-				s := newStage(t, 5, 1)
-				s.putRules(raceRules)
-				s.Run(5 * time.Second)
-				n, due, answer := s.followingSpare(), s.Now+raceWithin, answerEvent
-				if err := answer.Seal(); err != nil {
-					t.Fatal(err)
-				}
-				s.ack(s.home, askEvent)
-				s.Run(due - early - s.Now)
-				for range pauses {
-					n.Pause(true)
-					s.Run(pause)
-					n.Pause(false)
-					s.Run(80 * ms)
-				}
-				b := request.Batch{Events: []event.Event{answer}, Sink: eventSink{answer: func(request.Result) {}}, Age: s.Now - due + early}
-				n.Do(func(c *core.Core) { c.Submit(b) })
-				s.Run(promisedLateness)
-				s.wantVerdicts("k answered satisfied")
+				answerDuringPauses(t, pause, 0, pauses).wantVerdicts("k answered satisfied")
 			})
 		}
 	}
+}
+
+func TestATimelyAnswerCountsAtANodeThatHasLongKeptPausing(t *testing.T) {
+	t.Parallel()
+	s := answerDuringPauses(t, 1500*ms, 4, 1)
+	got := s.verdictsAt(s.home)
+	if len(got) != 1 {
+		t.Fatalf("the verdicts are %v", got)
+	}
+	var broken error
+	if got[0].Outcome != verdict.Satisfied {
+		broken = fmt.Errorf("the verdict is %v", got[0].Reason)
+	}
+	known.Bug(t, broken)
+}
+
+// answerDuringPauses has a timely answer reach a node that has paused so many times before its trigger, and pauses so many times before it reads it.
+func answerDuringPauses(t *testing.T, pause time.Duration, before, after int) *stage {
+	t.Helper()
+	const early = 100 * ms
+	s := newStage(t, 5, 1)
+	s.putRules(raceRules)
+	s.Run(5 * time.Second)
+	n, answer := s.followingSpare(), answerEvent
+	if err := answer.Seal(); err != nil {
+		t.Fatal(err)
+	}
+	stutter := func(pauses int, pause, between time.Duration) {
+		for range pauses {
+			n.Pause(true)
+			s.Run(pause)
+			n.Pause(false)
+			s.Run(between)
+		}
+	}
+	stutter(before, pause, limits.Tick)
+	due := s.Now + raceWithin
+	s.ack(s.home, askEvent)
+	stutter(min(before, 1), due-early-s.Now, 0)
+	s.Run(due - early - s.Now)
+	stutter(after, pause, 80*ms)
+	b := request.Batch{Events: []event.Event{answer}, Sink: eventSink{answer: func(request.Result) {}}, Age: s.Now - due + early}
+	n.Do(func(c *core.Core) { c.Submit(b) })
+	s.Run(promisedLateness)
+	return s
 }
 
 func TestANodeThatHardlyRunsHoldsDeadlinesBriefly(t *testing.T) {
