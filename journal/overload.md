@@ -325,7 +325,7 @@ The library's hedges were no part of the problem. Streams grew from 1,080 to bet
 
 ### Whole runs
 
-[The manual](../docs/operating/performance.md#past-capacity) has the runs of 60 s. The one that carried 75% had measured its capacity at 54,700 events/s, where the other two found 25,700 and 34,000.
+[A later entry](figures-with-lanes-and-the-ferry.md#past-capacity) has the runs of 60 s. The one that carried 75% had measured its capacity at 54,700 events/s, where the other two found 25,700 and 34,000.
 
 These are short alternate runs at full speed, with nodes and load on four cores, in thousands of events/s. The shorter queues seem to cost HTTP about 8%, and the library less than the noise.
 

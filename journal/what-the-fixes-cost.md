@@ -1,6 +1,6 @@
 # What the fixes cost
 
-We timed `160ee38` and the fixed code alternately, three runs each, on 16 cores of a machine that ran nothing else. [The manual](../docs/operating/performance.md#beside-the-previous-release) has the command and the runs at `f500719`. Nothing was tuned afterwards.
+We timed `160ee38` and the fixed code alternately, three runs each, on 16 cores of a machine that ran nothing else. [A later entry](figures-with-lanes-and-the-ferry.md#beside-the-previous-release) has the command and the runs at `f500719`. Nothing was tuned afterwards.
 
 The difference is not the fixes' alone. The code also has the work on the tail that followed `160ee38`, which [was measured](figures-of-the-second-release.md) to cost 15% more CPU at 33,000 events/s and 30% at 100,000 than `fd5eef8`. We did not time the fixes one by one.
 
