@@ -220,6 +220,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | entry | subject | status |
 |---|---|---|
 | [an-hour-of-churn](an-hour-of-churn.md) | An hour among five million sleeping monitors, while nodes are replaced. | history |
+| [figures-with-lanes-and-the-ferry](figures-with-lanes-and-the-ferry.md) | The single runs beside `bb9736ec`, and the figures that they replaced in the manual. | history |
 | [judging-a-load](judging-a-load.md) | Timing and judging a load without disturbing it. | current |
 | [measuring-a-sick-fleet](measuring-a-sick-fleet.md) | Benchmarks with slow, lossy and aged nodes. | current |
 | [outside-audit](outside-audit.md) | How the audit checks real processes. | current |
