@@ -62,7 +62,7 @@ func TestListIsTheNewestAndItsAddressKeepsTheFilters(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.shows("#health", "healthy")
-	b.until(`all("#rule-rows tr").some((row) => /^parcel paid-first.*06200$/.test(row.textContent))`)
+	b.until(`all("#rule-rows tr").some((row) => /^parcel paid-first[^|]*\|0\|620\|0\|.*\d:\d\d/.test([...row.cells].map((cell) => cell.textContent).join("|")))`)
 }
 
 // lowestContrast is that of the badges' text against their tinted backgrounds, on a card and on the page.
