@@ -12,33 +12,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/localtest"
 )
 
 // patience bounds a step. Only a wrapper that holds something back makes one wait so long.
 const patience = 40 * time.Second
-
-// language is a client, and the way to its agent. To test another, add it here.
-type language struct {
-	name    string
-	command func(*testing.T) []string
-}
-
-var languages = []language{
-	{"Go", func(*testing.T) []string { return []string{os.Args[0], "agent"} }},
-	{"Node.js", func(t *testing.T) []string { return []string{"node", localtest.BuildNodeService(t, "agent")} }},
-}
-
-func inEachLanguage(t *testing.T, test func(t *testing.T, command []string)) {
-	t.Parallel()
-	for _, l := range languages {
-		t.Run(l.name, func(t *testing.T) {
-			t.Parallel()
-			test(t, l.command(t))
-		})
-	}
-}
 
 type step struct {
 	Do     string      `json:"do"`

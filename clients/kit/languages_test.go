@@ -1,0 +1,46 @@
+package kit
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/verify/localtest"
+)
+
+// language is a client, and the way to its agent. To test another, add it here.
+type language struct {
+	name    string
+	command func(*testing.T) []string
+}
+
+var languages = chosen([]language{
+	{"Go", func(*testing.T) []string { return []string{os.Args[0], "agent"} }},
+	{"Node.js", func(t *testing.T) []string { return []string{"node", localtest.BuildNodeService(t, "agent")} }},
+})
+
+// chosen keeps the languages that KIT_LANGUAGES lists, or all if it is not set.
+func chosen(all []language) (some []language) {
+	if os.Getenv("KIT_LANGUAGES") == "" {
+		return all
+	}
+	for name := range strings.SplitSeq(os.Getenv("KIT_LANGUAGES"), ",") {
+		i := slices.IndexFunc(all, func(l language) bool { return l.name == name })
+		if i < 0 {
+			panic("KIT_LANGUAGES has the unknown language " + name)
+		}
+		some = append(some, all[i])
+	}
+	return some
+}
+
+func inEachLanguage(t *testing.T, test func(t *testing.T, command []string)) {
+	t.Parallel()
+	for _, l := range languages {
+		t.Run(l.name, func(t *testing.T) {
+			t.Parallel()
+			test(t, l.command(t))
+		})
+	}
+}
