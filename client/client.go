@@ -72,6 +72,7 @@ type Client struct {
 	intake           intake
 	problems         problemLog
 	strays           strays
+	routes           routes
 	seals            *causal.Sealer
 	unopened         unopened
 	notes            noteTable

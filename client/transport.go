@@ -56,8 +56,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if library == "open" {
 		c.Lose(ctx, errTrailer)
 	}
-	// A mark on no flow would reach all the process's later work, as after one failed health check.
-	if f != nil && response.StatusCode == http.StatusServiceUnavailable && library == "" && reply.empty() {
+	if c != nil && c.routes.mayBeReplaced(r, response, reply) {
 		c.Lose(ctx, errOuterAnswer)
 	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
@@ -179,8 +178,8 @@ func (c *Client) putBack(header http.Header, sent Token, r *http.Request) {
 
 var errTrailer = errors.New("a service with an earlier release of the client has streamed its response, and only a trailer has its later events")
 
-var errOuterAnswer = errors.New("a 503 has passed no middleware, so a handler's events may be missing; " +
-	"if it is from http.TimeoutHandler, put rove's Middleware outside that")
+var errOuterAnswer = errors.New("an answer has passed no middleware, so a handler's events may be missing; " +
+	"if it is from a layer such as http.TimeoutHandler, put rove's Middleware outside that")
 
 var errHiddenAnswers = errors.New("the transport below rove's has retried a request or followed a redirect, and kept an answer to itself; " +
 	"put rove's Transport below that one")

@@ -12,6 +12,7 @@ import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { Notes, type OpenNote } from "./notes.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { OtherSecret, type Sealer } from "./seal.js";
+import { Routes } from "./routes.js";
 import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Strays } from "./strays.js";
@@ -37,6 +38,8 @@ const bodies = new WeakMap<object, Body & { own: EventID | undefined; counts?: (
 
 /** One process's writer of events. It does not keep the process alive, and sends its last events as that exits. */
 export class Client {
+  /** @internal */
+  readonly routes = new Routes();
   readonly #settings: Settings;
   readonly #notes: Notes;
   readonly #ledger: Ledger;

@@ -5,6 +5,7 @@ import type { Call } from "./call.js";
 import type { Client } from "./client.js";
 import { type Fields, fieldsOf, HEADER, KEEPS, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
 import { flows, inFlow } from "./flow.js";
+import { Token } from "./token.js";
 
 /** The methods that read a whole body, beside `arrayBuffer`. */
 const READERS = ["blob", "bytes", "formData", "json", "text"];
@@ -29,6 +30,7 @@ export class Exchange {
 
   constructor(
     private readonly rove: Client,
+    private readonly route: string,
     private readonly upload: Call | undefined,
   ) {
     if (!Exchange.#watching) subscribe("undici:request:headers", (message) => Exchange.#onAttempt(message));
@@ -43,18 +45,19 @@ export class Exchange {
     if (exchange) exchange.#take(fieldsOf(response.headers), response.statusCode);
   }
 
-  #take(field: Fields, status: number | undefined): void {
+  #take(field: Fields, status = 0): void {
     const { rove, upload } = this;
     const [text, note] = [field(HEADER), field(NOTE_HEADER)];
     if (this.#body) this.#body.resumed = true;
-    // A mark on no flow would reach all the process's later work, as after one failed health check.
-    if (this.#flow && status === 503 && !text && !field(STREAM_HEADER) && !this.#lost) {
+    const isNew = !!text && text !== this.#text;
+    let token = isNew ? rove.receive(text) : Token.empty;
+    const answer = { status, stamped: !!field(STREAM_HEADER), hasToken: !!text, listsKeys: token.clocks.size > 0 };
+    if (status >= 200 && rove.routes.mayBeReplaced(this.route, answer, !!this.#flow) && !this.#lost) {
       this.#lost = true;
-      inFlow(this.#flow, () => rove.lose("a 503 has passed no middleware, so a handler's events may be missing"));
+      inFlow(this.#flow, () => rove.lose("an answer has passed no middleware, so a handler's events may be missing"));
     }
-    if (!text || text === this.#text) return;
+    if (!isNew) return;
     this.#text = text;
-    let token = rove.receive(text);
     if (upload) token = token.map((ids) => ids.filter(({ source }) => source !== upload.source));
     inFlow(this.#flow, () => {
       rove.follow(token);

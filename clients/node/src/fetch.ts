@@ -3,6 +3,7 @@ import { type Audience, audienceAt, forwardedHosts } from "./audience.js";
 import type { Client } from "./client.js";
 import { Exchange } from "./exchange.js";
 import { digestOf, HEADER, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
+import { routeOf } from "./routes.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
 const MAX_REDIRECTS = 20;
@@ -119,7 +120,8 @@ async function send(
   const headers = new Headers(init.headers);
   const given = rove.receive(headers.get(HEADER));
   const upload = streamed ? rove.openCall() : undefined;
-  const exchange = new Exchange(rove, upload);
+  const { method, url } = isRequest(input) ? input : { method: "GET", url: String(input) };
+  const exchange = new Exchange(rove, routeOf(init.method ?? method, new URL(url)), upload);
   try {
     const sent = given.join(rove.past());
     const text = rove.requestHeader(sent, to, upload);

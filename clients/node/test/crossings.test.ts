@@ -265,17 +265,24 @@ test("a reply's head fits a proxy's 4 KiB", async (t) => {
   assert.ok(!token.lossy && token.refs.length === 1);
 });
 
-test("a 503 that has passed no middleware makes its caller unsure", async (t) => {
-  const plain = await serve(t, (request, response) => response.writeHead(Number(request.url!.slice(1))).end());
-  for (const [type, address, past] of [
-    ["outer", `${plain}/503`, "missing"],
-    ["own", undefined, "paid"],
-    ["other", `${plain}/500`, ""],
-  ] as const) {
-    const { caller, url, call, pastOf } = await pair(t, (response, pay) => [pay(), response.writeHead(503).end()]);
-    await (await call(`${plain}/503`)).text(); // with no flow, which must leave later work alone
-    await fork(async () => [await (await call(address ?? url)).text(), caller.emit("parcel", "P1", type)]);
-    assert.equal(await pastOf(type), past, type);
+test("an answer in place of a handler's makes its caller unsure, also with no flow", async (t) => {
+  for (const inFork of [true, false]) {
+    const { caller, callee, call, pastOf } = await pair(t, () => {});
+    const paying = handler(callee, (request, response) => {
+      if (request.url === "/pay") callee.emit("parcel", "P0", "paid");
+      response.end();
+    });
+    const url = await serve(t, (request, response) => {
+      const status = Number(request.url!.split("?")[1]);
+      return status ? response.writeHead(status).end() : paying(request, response);
+    });
+    const get = async (path: string): Promise<string> => (await call(url + path)).text();
+    for (const path of ["/health?503", "/health", "/health?503"]) await get(path);
+    await fork(async () => [await get("/pay"), caller.emit("parcel", "P1", "sure")]);
+    assert.equal(await pastOf("sure"), "");
+    const work = async (): Promise<unknown> => [await get("/pay?200"), caller.emit("parcel", "P1", "released")];
+    await (inFork ? fork(work) : work());
+    assert.match(await pastOf("released"), /missing/);
   }
 });
 
