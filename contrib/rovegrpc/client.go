@@ -59,7 +59,7 @@ type replies struct {
 	take func(texts ...string)
 	lose func(cause error)
 
-	wireBytes atomic.Int64 // the size of the latest message, uncompressed
+	wireBytes atomic.Int64 // the size of the latest message, uncompressed and with its frame; 0 without DialOptions
 
 	mu   sync.Mutex
 	last string
@@ -93,7 +93,7 @@ func (attempts) HandleConn(context.Context, stats.ConnStats)                    
 func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	call, ours := ctx.Value(repliesKey{}).(*replies)
 	if message, received := event.(*stats.InPayload); ours && received {
-		call.wireBytes.Store(int64(message.Length))
+		call.wireBytes.Store(int64(frameHeaderBytes + message.Length))
 	}
 	if end, ended := event.(*stats.End); ours && ended && !abandoned(ctx, end.Error) {
 		call.absorb(end.Trailer)

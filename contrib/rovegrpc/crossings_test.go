@@ -168,10 +168,9 @@ func TestCrossings(t *testing.T) {
 
 	for key, c := range map[string]struct {
 		request, reply any
-		want           verdict.Outcome
 	}{
-		"old":  {&oldMessage{Request: &pb.Payload{Body: []byte("old")}}, &oldMessage{}, verdict.Satisfied},
-		"bare": {&bareMessage{Request: &pb.Payload{Body: []byte("bare")}}, &bareMessage{}, verdict.Inconclusive},
+		"old":  {&oldMessage{Request: &pb.Payload{Body: []byte("old")}}, &oldMessage{}},
+		"bare": {&bareMessage{Request: &pb.Payload{Body: []byte("bare")}}, &bareMessage{}},
 	} {
 		t.Run(key+" generated code", func(t *testing.T) {
 			ctx := client.Fork(t.Context())
@@ -181,8 +180,7 @@ func TestCrossings(t *testing.T) {
 				t.Fatal(err)
 			}
 			caller.Emit(ctx, "parcel", key, "released")
-			fleet.Want(key, verdict.Satisfied, "there") // the server's type keeps the field
-			fleet.Want(key, c.want, "back")
+			fleet.Want(key, verdict.Satisfied, "there", "back")
 		})
 	}
 

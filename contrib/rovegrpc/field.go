@@ -80,7 +80,10 @@ func takeTokens(message any) (texts []string, kept bool) {
 
 // droppedToken reports whether a message that keeps no unknown fields has shed enough of its size on the wire to have had a token.
 func droppedToken(message any, wireBytes int) (dropped bool) {
-	room := wireBytes - len(appendField(nil, ""))
+	if wireBytes == 0 { // unknown
+		return true
+	}
+	room := wireBytes - frameHeaderBytes - len(appendField(nil, ""))
 	switch m := message.(type) {
 	case interface{ Size() int }:
 		return m.Size() < room

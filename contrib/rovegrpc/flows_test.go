@@ -236,7 +236,7 @@ func TestAHeaderThatIsSentByItsContextCarriesOrder(t *testing.T) {
 func TestAHeaderThatPassesTheInterceptorByMakesItsReaderUnsureForNow(t *testing.T) {
 	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
-		return errors.Join(grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil), stream.RecvMsg(&wrapperspb.StringValue{}))
+		return errors.Join(sendBareHeader(stream), stream.RecvMsg(&wrapperspb.StringValue{}))
 	})
 	stream := c.open()
 	must(stream.Header())

@@ -14,7 +14,7 @@ import (
 var (
 	errNoField     = errors.New("a stream's messages are not protobuf or keep no unknown fields, and the other side has an earlier release of the client")
 	errNoReference = errors.New("a stream's caller has an earlier release of the client, whose half-close or messages bring no token")
-	errDropped     = errors.New("a stream's header has no reference, and a message's type has dropped a field that may have been a token")
+	errDropped     = errors.New("a stream's header has no reference, and a message's type may have dropped a token; put rove's interceptor last")
 )
 
 // messages carries tokens in the messages of one stream, since gRPC has no metadata for a single message.
@@ -24,7 +24,8 @@ type messages struct {
 	flows     *client.Stream
 	to        client.Audience
 	protobuf  bool
-	wireBytes *atomic.Int64 // the size of the latest message received, or nil at a server
+	tap       *tap
+	wireBytes *atomic.Int64 // that of replies, for want of a tap; nil at a server
 
 	mu     sync.Mutex
 	untold client.Token // what no message has carried yet
@@ -71,6 +72,9 @@ func (m *messages) stamp(message any, next outlet) any {
 func (m *messages) take(message any, header metadata.MD) {
 	m.received++
 	texts, kept := takeTokens(message)
+	if !kept && m.tap != nil {
+		texts, kept = m.tap.texts, true
+	}
 	m.flows.Expected(texts...)
 	switch reference := referenceIn(header); {
 	case texts != nil:

@@ -1,7 +1,9 @@
 package rovegrpc_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -15,10 +17,25 @@ import (
 	"rove.example/rove/internal/verify/known"
 )
 
+// keySpy learns the key of a look-up.
+type keySpy struct {
+	context.Context
+	key any
+}
+
+func (s *keySpy) Value(key any) any { s.key = key; return nil }
+
+// sendBareHeader sends the header on gRPC's own stream, as an outer interceptor would.
+func sendBareHeader(stream grpc.ServerStream) error {
+	var spy keySpy
+	grpc.ServerTransportStreamFromContext(&spy)
+	return stream.Context().Value(spy.key).(grpc.ServerTransportStream).SendHeader(nil)
+}
+
 // paysAfterABareHeader sends a header that passes the interceptor by, pays, and sends a message.
 func paysAfterABareHeader(message func(grpc.ServerStream) any) func(*conversation, grpc.ServerStream) error {
 	return func(c *conversation, stream grpc.ServerStream) error {
-		err := grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil)
+		err := sendBareHeader(stream)
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
 		return errors.Join(err, stream.SendMsg(message(stream)), stream.RecvMsg(&wrapperspb.StringValue{}))
 	}
@@ -51,8 +68,8 @@ func TestATypeWithNoUnknownFieldsAfterAHeaderThatPassesTheInterceptorBy(t *testi
 		past          string
 	}{
 		"sent":                         {&bareMessage{}, &wrapperspb.StringValue{}, false, "paid"},
-		"received":                     {&wrapperspb.StringValue{}, &bareMessage{}, false, "missing"},
-		"both":                         {&bareMessage{}, &bareMessage{}, false, "missing"},
+		"received":                     {&wrapperspb.StringValue{}, &bareMessage{}, false, "paid"},
+		"both":                         {&bareMessage{}, &bareMessage{}, false, "paid"},
 		"received from a plain server": {&bareMessage{}, &bareMessage{}, true, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -102,31 +119,88 @@ func TestAReleasedCallersUploadWithNoTokensMakesItsHandlerUnsure(t *testing.T) {
 	}
 }
 
-func TestATypeWithNoUnknownFieldsKeepsItsEdgeThroughAnotherInterceptor(t *testing.T) {
-	handle := paysAfterABareHeader(func(grpc.ServerStream) any { return &bareMessage{} })
-	c := converse(t, handle)
+// pastBehindAnInterceptor returns the past of a release after a header, a payment, and a message that can get no token.
+func pastBehindAnInterceptor(t *testing.T, sendHeader func(grpc.ServerStream) error) string {
+	c := converse(t, nil)
 	wrapping := func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 		return next(service, struct{ grpc.ServerStream }{stream})
 	}
-	c.reconnect(handle, grpc.ChainStreamInterceptor(wrapping, rovegrpc.StreamServer(c.callee)))
+	c.reconnect(func(c *conversation, stream grpc.ServerStream) error {
+		err := sendHeader(stream)
+		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		return errors.Join(err, stream.SendMsg(&bareMessage{}), stream.RecvMsg(&wrapperspb.StringValue{}))
+	}, grpc.ChainStreamInterceptor(wrapping, rovegrpc.StreamServer(c.callee)))
 	c.receive(c.open(), 1)
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	return c.pastOfRelease()
+}
+
+func TestATypeWithNoUnknownFieldsKeepsItsEdgeThroughAnotherInterceptor(t *testing.T) {
+	if past := pastBehindAnInterceptor(t, func(stream grpc.ServerStream) error {
+		return grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil)
+	}); past != "missing" {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestAMessageWithNoTokenKeepsItsEdgeAfterAnOuterInterceptorsHeader(t *testing.T) {
 	var broken error
-	if c.pastOfRelease() == "" {
+	if pastBehindAnInterceptor(t, sendBareHeader) == "" {
 		broken = errors.New("the release does not follow the payment, and is not unsure")
 	}
 	known.Bug(t, broken)
 }
 
-func TestAPlainServersNewerFieldLeavesATypeWithNoUnknownFieldsSure(t *testing.T) {
+var laterInterceptor = grpc.WithChainStreamInterceptor(
+	func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		return open(ctx, desc, conn, method, options...)
+	})
+
+func TestATokenThatItsTypeDropsIsNoticedHoweverTheCallerIsSetUp(t *testing.T) {
+	for _, alone := range []bool{false, true} {
+		for past, later := range map[string]grpc.DialOption{"paid": grpc.EmptyDialOption{}, "missing": laterInterceptor} {
+			t.Run(fmt.Sprint(past, alone), func(t *testing.T) {
+				c := converse(t, paysAfterABareHeader(func(stream grpc.ServerStream) any {
+					if kind := metadata.ValueFromIncomingContext(stream.Context(), "content-type"); kind[0] != "application/grpc" {
+						t.Errorf("the content type is %q", kind)
+					}
+					return &wrapperspb.StringValue{}
+				}))
+				options := rovegrpc.DialOptions(c.caller)
+				if alone {
+					options = []grpc.DialOption{grpc.WithStreamInterceptor(rovegrpc.StreamClient(c.caller))}
+				}
+				c.conn.Close()
+				c.conn = c.dial(append(options, later), c.conn.Target())
+				must(0, c.open().RecvMsg(&bareMessage{}))
+				c.caller.Emit(c.ctx, "parcel", "P1", "released")
+				c.wantReleaseAfter(past)
+			})
+		}
+	}
+}
+
+func pastAfterANewerField(t *testing.T, more ...grpc.DialOption) string {
 	c := converse(t, nil)
 	c.reconnect(func(_ *conversation, stream grpc.ServerStream) error {
 		return stream.SendMsg(&apipb.Api{Version: "a field that the caller's type lacks"})
 	})
+	c.conn.Close()
+	c.conn = c.dial(append(rovegrpc.DialOptions(c.caller), more...), c.conn.Target())
 	must(0, c.open().RecvMsg(&bareMessage{}))
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	return c.pastOfRelease()
+}
+
+func TestAPlainServersNewerFieldLeavesATypeWithNoUnknownFieldsSure(t *testing.T) {
+	if past := pastAfterANewerField(t); past != "" {
+		t.Errorf("the release follows %q", past)
+	}
+}
+
+func TestAPlainServersNewerFieldLeavesACallerWithALaterInterceptorSure(t *testing.T) {
 	var broken error
-	if c.pastOfRelease() != "" {
+	if pastAfterANewerField(t, laterInterceptor) != "" {
 		broken = errors.New("the release is unsure, though no token was sent")
 	}
 	known.Bug(t, broken)

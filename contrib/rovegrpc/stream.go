@@ -28,6 +28,7 @@ func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 		} else {
 			flows.CloseSend()
 		}
+		options, s.messages.tap = withTap(options, open)
 		var err error
 		if s.ClientStream, err = open(s.replies.sending(ctx, request), desc, conn, method, options...); err != nil {
 			flows.Close()

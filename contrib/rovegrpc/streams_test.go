@@ -225,7 +225,7 @@ func TestAPreparedMessageAfterAHeaderSentByItsContextKeepsItsEdge(t *testing.T) 
 	}{
 		"prepared":                  {func(s grpc.ServerStream) any { return prepared(s) }, &wrapperspb.StringValue{}, "paid"},
 		"sent with no unknowns":     {func(grpc.ServerStream) any { return &bareMessage{} }, &wrapperspb.StringValue{}, "paid"},
-		"received with no unknowns": {func(grpc.ServerStream) any { return wrapperspb.String("news") }, &bareMessage{}, "missing"},
+		"received with no unknowns": {func(grpc.ServerStream) any { return wrapperspb.String("news") }, &bareMessage{}, "paid"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
