@@ -3,6 +3,7 @@ package client
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
@@ -16,8 +17,8 @@ import (
 type call struct {
 	client *Client
 	number uint64
-	// applies, if set, says whether the note holds yet. An event that is asked about before then gains nothing from it.
-	applies func() bool
+	// look is set if the note holds only once a transaction is over. An event that is asked about before then gains nothing from it.
+	look func(time.Duration) txState
 
 	written flow                              // what was gained before the last write, which a reader of the whole body follows
 	later   flow                              // what has been gained since
@@ -144,11 +145,24 @@ func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
 	return k.client.appendPart(parts, 0, k.withStrays(later), clientproto.MaxNoteBytes/2)
 }
 
+// answer replies to a question while the call is open.
+func (k *call) answer(q *clientproto.Question) clientproto.Reply {
+	state := txOver
+	if k.look != nil {
+		state = k.look(glance)
+	}
+	switch state {
+	case txOpen:
+		return clientproto.Reply{ID: q.ID, State: clientproto.SoFar}
+	case txBusy:
+		return clientproto.Reply{ID: q.ID} // the node asks again
+	default:
+		return clientproto.Reply{ID: q.ID, State: clientproto.SoFar, Parts: k.soFar(q.Entity, q.Key)}
+	}
+}
+
 // soFar returns what the note says of a key now.
 func (k *call) soFar(entity, key string) []clientproto.Part {
-	if k.applies != nil && !k.applies() {
-		return nil
-	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if excess := k.excess.Load(); excess != nil && excess.Has(dropfilter.MarkOf(entity, key)) {

@@ -111,7 +111,7 @@ func (t *noteTable) answer(q *clientproto.Question) clientproto.Reply {
 	t.mu.Unlock()
 	switch {
 	case k != nil:
-		return clientproto.Reply{ID: q.ID, State: clientproto.SoFar, Parts: k.soFar(q.Entity, q.Key)}
+		return k.answer(q)
 	case known:
 		return clientproto.Reply{ID: q.ID, State: clientproto.Final, Parts: parts}
 	}

@@ -16,20 +16,15 @@ import (
 type enterFunc func(tx *sql.Tx, database, proof string) error
 
 // beginNamed is [sql.DB.BeginTx], which also tries other connections while they turn out to be stale.
-// The channel is closed once the connection is back in its pool.
-func beginNamed(ctx context.Context, db *sql.DB, options *sql.TxOptions, enter enterFunc) (_ <-chan struct{}, err error) {
+func beginNamed(ctx context.Context, db *sql.DB, options *sql.TxOptions, enter enterFunc) (_ *endWatch, err error) {
 	for tries := db.Stats().Idle + 3; tries > 0; tries-- {
 		var conn *sql.Conn
 		if conn, err = db.Conn(ctx); err != nil {
 			break
 		}
-		if err = beginOn(ctx, conn, options, enter); err == nil {
-			released := make(chan struct{})
-			go func() {
-				_ = conn.Close() // which waits for the transaction's end, however that comes
-				close(released)
-			}()
-			return released, nil
+		var tx *sql.Tx
+		if tx, err = beginOn(ctx, conn, options, enter); err == nil {
+			return newEndWatch(conn, tx), nil
 		}
 		if _ = conn.Close(); !errors.Is(err, driver.ErrBadConn) {
 			break
@@ -54,11 +49,10 @@ func proofOf(database string) string {
 const maxVainTries = 8
 
 // beginOn begins a transaction in a session that has the mark. Behind a pooler, each try may get another.
-func beginOn(ctx context.Context, conn *sql.Conn, options *sql.TxOptions, enter enterFunc) error {
+func beginOn(ctx context.Context, conn *sql.Conn, options *sql.TxOptions, enter enterFunc) (tx *sql.Tx, _ error) {
 	start := time.Now()
 	name, err := likelyName(ctx, conn)
 	for vain := 0; err == nil; {
-		var tx *sql.Tx
 		if tx, err = conn.BeginTx(ctx, options); err != nil {
 			break
 		}
@@ -81,7 +75,7 @@ func beginOn(ctx context.Context, conn *sql.Conn, options *sql.TxOptions, enter 
 		}
 		_ = tx.Rollback()
 	}
-	return err
+	return tx, err
 }
 
 func markSession(ctx context.Context, session Querier) (name string, age float64, err error) {

@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/event"
@@ -13,8 +14,9 @@ import (
 type reading struct {
 	unread []ID // or just Lost
 	ticket bool // it stands for an open transaction
-	// isOver is that of the transaction's TxEvents. A token that is taken before then follows nothing of it.
-	isOver func() bool
+	// look is that of the transaction's TxEvents. A token that is taken while that is open follows nothing of it.
+	look func(time.Duration) txState
+	used atomic.Bool // an event or a token has had the references since the transaction was last known to be open
 
 	count atomic.Uint64        // the bytes that have been read
 	whole atomic.Bool          // those are all, though the reader may have yet to see the end
@@ -41,6 +43,9 @@ type heldReading struct {
 }
 
 func (h heldReading) references() []ID {
+	if h.ticket {
+		h.used.Store(true)
+	}
 	if final := h.final.Load(); final != nil && h.sure {
 		return *final
 	}
@@ -64,7 +69,7 @@ func tokenOfReadings(readings []heldReading) (all Token) {
 		switch {
 		case h.stream != nil:
 			all = all.Join(h.known.Doubts(*h.stream.heard.Load()))
-		case h.isOver != nil && h.final.Load() == nil && !h.isOver():
+		case h.look != nil && h.final.Load() == nil && h.look(glance) == txOpen:
 		case slices.Contains(h.references(), causal.Lost):
 			all = all.Join(lostToken)
 		default:

@@ -25,7 +25,7 @@ func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
 type Tx struct {
 	*sql.Tx
 	*TxEvents
-	released <-chan struct{} // see beginNamed
+	watch atomic.Pointer[endWatch] // nil if it has no ticket
 }
 
 // Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
@@ -40,7 +40,7 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 		return events.ctx, &Tx{Tx: tx, TxEvents: events}, nil
 	}
 	var wrapped *Tx
-	released, err := beginNamed(ctx, db, options, func(tx *sql.Tx, database, proof string) error {
+	watch, err := beginNamed(ctx, db, options, func(tx *sql.Tx, database, proof string) error {
 		wrapped = c.wrap(ctx, tx, database, proof)
 		err := wrapped.enter(ctx)
 		if err != nil {
@@ -52,14 +52,15 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 	if err != nil {
 		return ctx, nil, err
 	}
-	wrapped.released = released
+	wrapped.watch.Store(watch)
 	return wrapped.ctx, wrapped, nil
 }
 
 // wrap takes the arguments of an [enterFunc].
 func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *Tx {
 	t := c.newTxEvents(ctx, SQL(tx))
-	t.database, t.isOver = database, watchEnd(tx)
+	wrapped := &Tx{Tx: tx, TxEvents: t}
+	t.database, t.look = database, func(patience time.Duration) txState { return wrapped.watch.Load().look(patience) }
 	var first uint64 // the ticket of the transaction that gave the name
 	// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
 	t.announce = func(ctx context.Context, k *ticket) error {
@@ -78,29 +79,7 @@ func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *
 		_, err := tx.ExecContext(ctx, set)
 		return err
 	}
-	return &Tx{Tx: tx, TxEvents: t}
-}
-
-// watchEnd returns a function that reports whether tx's Commit or Rollback may have been called. It sends nothing to the database.
-func watchEnd(tx *sql.Tx) func() bool {
-	var over atomic.Bool
-	return func() bool {
-		if over.Load() {
-			return true
-		}
-		// Stmt refuses another database's statement, and first says whether the transaction is done. It waits only while one is ending.
-		refusal := make(chan error, 1)
-		go func() { refusal <- tx.StmtContext(context.Background(), new(sql.Stmt)).Close() }()
-		select {
-		case err := <-refusal:
-			if !errors.Is(err, sql.ErrTxDone) {
-				return false
-			}
-		case <-time.After(time.Second):
-		}
-		over.Store(true)
-		return true
-	}
+	return wrapped
 }
 
 var (
@@ -137,7 +116,7 @@ func (tx *Tx) run(ctx context.Context, query string, run func() error) {
 	if ends {
 		_ = tx.commit(run)
 	} else {
-		_ = run()
+		tx.watch.Load().during(run)
 	}
 }
 
@@ -186,21 +165,13 @@ func (tx *Tx) QueryRow(query string, args ...any) *sql.Row {
 // Commit is that of [sql.Tx]. The flow then follows whatever was committed.
 func (tx *Tx) Commit() error {
 	defer tx.end()
-	return tx.commit(func() error { return tx.awaitRelease(tx.Tx.Commit()) })
-}
-
-// awaitRelease follows a commit or a rollback, and returns its error. After one that passed, the pool has the connection again.
-func (tx *Tx) awaitRelease(err error) error {
-	if err == nil && tx.released != nil {
-		<-tx.released
-	}
-	return err
+	return tx.commit(func() error { return tx.watch.Load().release(tx.Tx.Commit()) })
 }
 
 // Rollback is that of [sql.Tx].
 func (tx *Tx) Rollback() error {
 	defer tx.end()
-	err := tx.awaitRelease(tx.Tx.Rollback())
+	err := tx.watch.Load().release(tx.Tx.Rollback())
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	if k := tx.ticket; k != nil && errors.Is(err, sql.ErrTxDone) { // the inner one may have been committed

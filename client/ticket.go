@@ -1,14 +1,14 @@
 package client
 
 import (
+	"context"
 	"crypto/rand"
-	"database/sql"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -42,7 +42,7 @@ type ticket struct {
 
 	// The program has the driver's own commit, and may use it unseen.
 	unseen *reading // what the flows hold meanwhile
-	gate   *call    // a note that has the ticket, unless Commit was called
+	gate   *call    // a note that has the ticket, unless Commit found the transaction open
 }
 
 // newTicket has no sources yet.
@@ -67,7 +67,7 @@ func (k *ticket) include(c *Client, f *flow) {
 }
 
 func (t *TxEvents) openGate(k *ticket) {
-	k.gate = &call{client: t.client, applies: t.isOver}
+	k.gate = &call{client: t.client, look: t.look}
 	t.client.notes.open(k.gate)
 	runtime.AddCleanup(k, (*call).end, k.gate)
 	k.gate.later.join(refer(k.references(event.Unread)...))
@@ -102,7 +102,7 @@ func (t *TxEvents) watch(k *ticket) {
 // hold replaces what the flows hold of an open transaction.
 func (t *TxEvents) hold(k *ticket, references []ID) {
 	old := k.unseen
-	k.unseen = &reading{unread: references, ticket: true, isOver: t.isOver}
+	k.unseen = &reading{unread: references, ticket: true, look: t.look}
 	for _, f := range t.flows {
 		k.warn(t.client, f)
 	}
@@ -162,6 +162,31 @@ func withoutReferences(past Token, unwanted func(ID) bool) Token {
 	return tokenOf(past.many.Without(unwanted))
 }
 
+// prove runs a statement that passes only within the ticket's transaction. All that the flows did before it then precedes the commit.
+func (k *ticket) prove(statement func() error) error {
+	used := k != nil && k.unseen != nil && k.unseen.used.Swap(false)
+	err := statement()
+	if used && err != nil {
+		k.unseen.used.Store(true)
+	}
+	return err
+}
+
+// commitIsAhead reports whether no event or token that has the gate can have followed the commit. The caller holds mu.
+func (t *TxEvents) commitIsAhead(k *ticket) bool {
+	if t.look != nil {
+		return t.look(time.Second) == txOpen
+	}
+	if !k.unseen.used.Load() {
+		return true
+	}
+	ctx := t.ctx
+	if ctx.Err() != nil { // the commit has another
+		ctx = context.WithoutCancel(ctx)
+	}
+	return t.scan.hasTicket(ctx, k.sources[len(k.sources)-1]) // the last is not a savepoint's
+}
+
 // commit runs the function that ends the ticket's transaction, and then gives the ticket to the flows.
 func (t *TxEvents) commit(commit func() error) error {
 	t.mu.Lock()
@@ -171,13 +196,11 @@ func (t *TxEvents) commit(commit func() error) error {
 		k.note.omit = t.needless()
 		k.note.mu.Unlock()
 		k.note.wrote(1)
-		switch {
-		case k.gate == nil:
-		case t.isOver == nil: // an ORM's hooks may emit in the function, before the commit or after it
+		if k.gate != nil && t.commitIsAhead(k) {
+			k.gate.later.drain()
+		}
+		if k.gate != nil && t.look == nil { // an ORM's hooks may emit in the function, before the commit or after it
 			t.hold(k, k.references(event.Unread))
-			k.gate.later.drain()
-		case !t.isOver():
-			k.gate.later.drain()
 		}
 	}
 	t.mu.Unlock()
@@ -191,7 +214,7 @@ func (t *TxEvents) commit(commit func() error) error {
 		t.handOver(k, markCommitted)
 		return nil
 	}
-	if k.gate != nil && (t.isOver == nil || errors.Is(err, sql.ErrTxDone)) { // perhaps since the transaction was over
+	if k.gate != nil { // perhaps since the transaction was over
 		k.gate.later.join(refer(k.references(event.Unread)...))
 	}
 	t.handOver(k, markEnded)

@@ -28,26 +28,21 @@ func (s shop) shipping(key string, right ...string) error {
 	return nil
 }
 
-// The cluster asks about the event only once the second commit has passed, since no relay runs until then.
-func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.do(s.till(s.URL), plain(attached(nil, write("paid", order("O1")), query("COMMIT"), emit("shipped", order("O1")))))
-		s.Relay(s.cluster.URLs()...)
-		known.Bug(s.T, s.shipping("O1", "satisfied", "inconclusive"))
-	})
-}
-
-func TestAnEventAfterACommitStatementOnTheInnerTransactionIsNotMisjudged(t *testing.T) {
+// lib/pq does not show its session's state, and a new transaction hides the commit from pgx's.
+func TestAnEventAfterACommitStatementThatTheDriverDoesNotShowIsNotMisjudged(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
 	s.Relay(s.cluster.URLs()...)
-	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
-	s.must(nil, err)
-	s.must(nil, tx.Emit(ctx, "order", "O1", "paid"))
-	s.must(tx.Tx.Exec("COMMIT"))
-	s.caller.Emit(ctx, "order", "O1", "shipped")
-	s.must(nil, tx.Commit())
-	known.Bug(t, s.shipping("O1", "satisfied", "inconclusive"))
+	for driver, statement := range map[string]string{"postgres": "COMMIT", "pgx": "COMMIT AND CHAIN"} {
+		ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.openWith(driver, ""), nil)
+		s.must(nil, err)
+		s.must(nil, tx.Emit(ctx, "order", driver, "paid"))
+		s.must(tx.Tx.Exec(statement))
+		s.caller.Emit(ctx, "order", driver, "shipped")
+		broken := s.shipping(driver, "satisfied", "inconclusive")
+		_ = tx.Commit()
+		t.Run(driver, func(t *testing.T) { known.Bug(t, broken) })
+	}
 }
 
 func TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart(t *testing.T) {

@@ -2,6 +2,7 @@ package clients_test
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"testing"
 
@@ -164,5 +165,84 @@ func TestATokenThatLeavesAnOpenTransactionHasNoReference(t *testing.T) {
 		if got := s.caller.Past(s.caller.Import(t.Context(), s.caller.Export(sender))).String(); got != before {
 			t.Errorf("the token is %q, and was %q before the transaction", got, before)
 		}
+	}
+}
+
+// The cluster asks about the events only once the second commit has passed, since no relay runs until then.
+func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		till, statements := s.till(s.URL), []string{"COMMIT", "COMMIT AND CHAIN"}
+		for _, key := range statements {
+			s.do(till, plain(attached(nil, write("paid", order(key)), query("%s", key), emit("shipped", order(key)))))
+		}
+		s.Relay(s.cluster.URLs()...)
+		for _, key := range statements {
+			s.must(nil, s.shipping(key, "inconclusive"))
+		}
+	})
+}
+
+func TestAnEventAfterACommitStatementOnTheInnerTransactionIsNotMisjudged(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	for statement, outcome := range map[string]string{"COMMIT": "inconclusive", "SELECT 1": "violated"} {
+		for _, then := range []string{"commits", "waits", "exports", "is busy", "is busy inside"} {
+			key := statement + " " + then
+			ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
+			s.must(nil, err)
+			s.must(nil, tx.Emit(ctx, "order", key, "paid"))
+			if s.must(tx.Tx.Exec(statement)); then == "exports" {
+				ctx = s.caller.Import(t.Context(), s.caller.Export(ctx))
+			}
+			switch s.caller.Emit(ctx, "order", key, "shipped"); then {
+			case "waits":
+				s.must(nil, s.shipping(key, outcome))
+			case "is busy":
+				s.must(tx.Exec("SELECT pg_sleep(0.3)"))
+			case "is busy inside":
+				s.must(tx.Tx.Exec("SELECT pg_sleep(0.3)"))
+			}
+			s.must(nil, tx.Commit())
+			s.must(nil, s.shipping(key, outcome))
+		}
+	}
+}
+
+// openWith opens the database with a driver, and more parameters for its URL.
+func (s shop) openWith(driver, parameters string) *sql.DB {
+	db, err := sql.Open(driver, s.URL+parameters)
+	s.must(nil, err)
+	s.Cleanup(func() { _ = db.Close() })
+	return db
+}
+
+func TestTheQuestionBeforeAnAttachedCommitHarmsNoDriver(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	want := map[string]string{}
+	for _, driver := range [][2]string{{"postgres"}, {"pgx"}, {"pgx", "&default_query_exec_mode=exec"}, {"pgx", "&default_query_exec_mode=simple_protocol"}} {
+		db := s.openWith(driver[0], driver[1])
+		for _, openRows := range []bool{true, false} {
+			key := fmt.Sprint(driver, openRows)
+			tx, err := db.BeginTx(t.Context(), nil)
+			s.must(nil, err)
+			ctx, events := s.caller.Attach(t.Context(), client.SQL(tx), nil)
+			s.must(nil, events.Emit(ctx, "order", key, "paid"))
+			s.caller.Emit(ctx, "order", key, "shipped")
+			if want[key] = "violated"; openRows {
+				s.must(tx.Query("SELECT generate_series(1, 100000)"))
+			}
+			if s.must(nil, events.Commit(tx.Commit)); openRows && driver[0] == "pgx" {
+				want[key] = "inconclusive"
+			}
+		}
+	}
+	if stored := s.Count("rove.outbox"); stored != len(want) {
+		t.Errorf("%d of %d transactions have committed", stored, len(want))
+	}
+	s.Relay(s.cluster.URLs()...)
+	for key, outcome := range want {
+		s.must(nil, s.shipping(key, outcome))
 	}
 }
