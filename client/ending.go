@@ -56,7 +56,7 @@ func statusOf(driverConn any) func() byte {
 
 func (w *endWatch) serve() {
 	defer close(w.released)
-	defer w.conn.Close() //nolint:errcheck // it fails only if the connection is gone
+	defer w.conn.Close()
 	tick := time.NewTicker(releaseEvery)
 	defer tick.Stop()
 	for !w.isDone() {
