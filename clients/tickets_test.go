@@ -99,3 +99,22 @@ func TestAFlowIsUnsureOfACommitThatAFailoverLost(t *testing.T) {
 	s.caller.Emit(s.commit(s.DB), "order", "unpaid", "shipped")
 	s.want(append(paidAndShipped("kept"), "lost paid-first inconclusive", "unpaid paid-first violated")...)
 }
+
+func TestEveryTicketIsJudgedAfterCleanRestarts(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	relay := s.Relay(s.cluster.URLs()...)
+	stored, empty := s.commit(s.DB, "stored"), s.commit(s.DB)
+	s.Await("rove.notes", 0)
+	_ = relay.Kill()
+	waiting := s.commit(s.DB, "waiting")
+	for range 2 {
+		s.Stop()
+		s.Restart()
+	}
+	for key, ctx := range map[string]context.Context{"stored": stored, "empty": empty, "waiting": waiting} {
+		s.caller.Emit(ctx, "order", key, "shipped")
+	}
+	s.Relay(s.cluster.URLs()...)
+	s.want(append(paidAndShipped("stored", "waiting"), "empty paid-first violated")...)
+}

@@ -70,12 +70,27 @@ END $$;
 
 -- The name under which this database's relays answer for its tickets. It changes at each start of the server and at a failover, since a relay
 -- could then take a transaction that happened elsewhere for one with no events. From inside, the start of a disk's copy looks like a restart.
-CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION rove.name_of(started timestamptz) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN 'db.' || left(encode(sha256(convert_to(concat_ws(' ',
         rove.id(), (SELECT oid FROM pg_database WHERE datname = current_database()),
-        (pg_control_system()).system_identifier, encode(timestamptz_send(pg_postmaster_start_time()), 'hex'),
+        (pg_control_system()).system_identifier, encode(timestamptz_send(started), 'hex'),
         greatest((pg_control_checkpoint()).timeline_id, (pg_control_recovery()).min_recovery_end_timeline)), 'UTF8')), 'hex'), 12);
+END $$;
+
+CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE sql AS $$
+    SELECT rove.name_of(pg_postmaster_start_time())
+$$;
+
+-- The names whose transactions are all here: this run's, and those of the last few that ended cleanly. It records this run.
+CREATE OR REPLACE FUNCTION rove.names() RETURNS text[] LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('transaction_read_only')::boolean THEN -- as on a standby
+        RETURN ARRAY[rove.database()];
+    END IF;
+    INSERT INTO rove.runs (started) SELECT pg_postmaster_start_time() EXCEPT SELECT started FROM rove.runs WHERE writer = xmin;
+    RETURN ARRAY(SELECT rove.name_of(started) FROM (
+        SELECT started FROM rove.runs WHERE writer = xmin GROUP BY 1 ORDER BY started <> pg_postmaster_start_time(), started DESC LIMIT 8) latest);
 END $$;
 
 -- A ticket names a client library's transaction, and is the source of a reference. The local setting rove.flow has words: the tokens

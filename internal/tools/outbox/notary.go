@@ -103,9 +103,9 @@ func isPrintable(name string) bool {
 	return !slices.ContainsFunc([]byte(name), func(c byte) bool { return c < ' ' || c > unicode.MaxASCII })
 }
 
-// store claims the database's name, and sends the notes that are not under way.
+// store claims the database's names, and sends the notes that are not under way.
 func (n *notary) store(ctx context.Context) error {
-	name, rows, err := n.table.unstored(ctx, n.after)
+	names, rows, err := n.table.unstored(ctx, n.after)
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,10 @@ func (n *notary) store(ctx context.Context) error {
 			underWay[ticket] = true
 		}
 	}
-	frames := clientproto.AppendFrame(nil, clientproto.Writer, []byte(name))
+	var frames []byte
+	for _, name := range names {
+		frames = clientproto.AppendFrame(frames, clientproto.Writer, []byte(name))
+	}
 	var empty []answer[[]string]
 	for _, s := range ship(slices.DeleteFunc(rows, func(r noted) bool { return underWay[r.Ticket] }), cut) {
 		if s.items == 0 {

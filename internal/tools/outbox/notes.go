@@ -55,7 +55,7 @@ func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]sta
 	err := t.run(ctx,
 		into(&free, `SELECT pg_try_advisory_xact_lock(rove.lock_of(ticket)) FROM unnest($1::text[]) ticket`, sources),
 		into(&all, `
-			SELECT pg_is_in_recovery() OR split_part(q.writer, '/', 1) <> (SELECT rove.database()) OR strpos(q.writer, '#') > 0
+			SELECT pg_is_in_recovery() OR split_part(q.writer, '/', 1) NOT IN (SELECT unnest(rove.names())) OR strpos(q.writer, '#') > 0
 					OR EXISTS (SELECT FROM rove.stored s WHERE s.writer = q.writer AND block = call / 1024 AND get_bit(calls, (call % 1024)::int) = 1),
 				(SELECT coalesce(json_agg(n), '[]') FROM (
 					SELECT entity, key, source, seq, mark FROM rove.notes WHERE ticket = q.ticket LIMIT $4) n)
@@ -126,18 +126,18 @@ func columns(tickets []event.Reference) (sources, writers []string, calls []int6
 	return sources, writers, calls
 }
 
-// unstored returns the database's name, and the rows of the tickets after one, in order. If there are more, its last ticket may lack some.
-func (t *table) unstored(ctx context.Context, after string) (name string, rows []noted, err error) {
-	var names []struct{ Name string }
-	err = t.run(ctx, into(&names, `SELECT rove.database()`), into(&rows, `
+// unstored returns the database's names, and the rows of the tickets after one, in order. If there are more, its last ticket may lack some.
+func (t *table) unstored(ctx context.Context, after string) (_ []string, rows []noted, err error) {
+	var names []struct{ All []string }
+	err = t.run(ctx, into(&names, `SELECT rove.names()`), into(&rows, `
 		SELECT ticket, entity, key, source, seq, mark FROM (
 			SELECT *, sum(octet_length(entity) + octet_length(key)) OVER (ORDER BY ticket ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
 			FROM rove.notes WHERE ticket > $1 ORDER BY ticket LIMIT $2
 		) batch WHERE coalesce(before, 0) < $3 ORDER BY ticket`, after, storedRows, storedBytes))
 	if err != nil {
-		return "", nil, err
+		return nil, nil, err
 	}
-	return names[0].Name, rows, nil
+	return names[0].All, rows, nil
 }
 
 // isFull reports whether unstored may have left rows out. A character takes up to four times as many bytes in the database.

@@ -174,3 +174,23 @@ func TestAnEventFromSQLGivesATokenAndTakesOne(t *testing.T) {
 		t.Errorf("they follow %v and %v", e[0].After, e[1].After)
 	}
 }
+
+func TestOnlyARunThatEndedCleanlyHereKeepsItsName(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "")
+	want := func(when string, server *pgtest.Server, names int) {
+		t.Helper()
+		if got := server.Count("unnest(rove.names())"); got != names {
+			t.Errorf("%s, the database has %d names, and not %d", when, got, names)
+		}
+	}
+	want("at first", db, 1)
+	db.Exec("INSERT INTO rove.runs SELECT started - interval '1 day', writer FROM rove.runs")
+	want("after a restore", db, 1)
+	db.Stop()
+	db.Restart()
+	want("after a clean restart", db, 2)
+	want("in a copy", db.Clone(), 1)
+	db.Restart()
+	want("after a crash", db, 1)
+}

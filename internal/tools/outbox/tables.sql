@@ -183,3 +183,9 @@ IF to_regclass('rove.notes') IS NULL THEN
     PERFORM rove.grant_like('INSERT', 'INSERT ON rove.notes'), rove.grant_like('DELETE', 'SELECT, DELETE ON rove.notes'),
         rove.grant_like('DELETE', 'SELECT, INSERT, UPDATE ON rove.stored');
 END IF;
+
+-- The server's runs. Any recovery empties an unlogged table, so a crash or a copy of a running server leaves none whose commits may be elsewhere.
+CREATE UNLOGGED TABLE IF NOT EXISTS rove.runs (
+    started timestamptz,
+    writer  xid DEFAULT xid(pg_current_xact_id()) -- a restored row has another xmin, and does not count
+);

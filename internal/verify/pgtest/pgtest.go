@@ -105,9 +105,14 @@ func (s *Server) command(program string, args ...string) *exec.Cmd {
 }
 
 // Crash stops the server with no checkpoint, so that it must recover from its log.
-func (s *Server) Crash() {
+func (s *Server) Crash() { s.end(syscall.SIGQUIT) }
+
+// Stop shuts the server down cleanly.
+func (s *Server) Stop() { s.end(syscall.SIGINT) }
+
+func (s *Server) end(signal syscall.Signal) {
 	if s.process != nil {
-		_ = s.process.Process.Signal(syscall.SIGQUIT)
+		_ = s.process.Process.Signal(signal)
 		_ = s.process.Wait()
 		s.process = nil
 	}
