@@ -23,6 +23,7 @@ A route's first answer stays ambiguous. Below 500 we take it as plain, which can
 An outer layer's 401 or 429 on an instrumented route is doubted too, although no handler ran. An id with no digit makes each call a first one.
 
 Doubt that comes to no flow reaches all the process's later work. So it needs a route that has told of an event, or one failed health check at the start would leave the process unsure for good.
+The same doubt after a damaged token stays, since nothing tells a later `Fork` by the caller from one by other work.
 
 ## A commit that the library did not see
 
