@@ -15,15 +15,9 @@ type Query func(ctx context.Context, sql, parameter string) (string, error)
 
 // QueryOf returns the Query that calls a driver's method for reading one row, such as pgx's QueryRow.
 func QueryOf[Row interface{ Scan(...any) error }](queryRow func(context.Context, string, ...any) Row) Query {
-	scan := func(ctx context.Context, sql string, arguments ...any) (result string, err error) {
-		err = queryRow(ctx, sql, arguments...).Scan(&result)
+	return func(ctx context.Context, sql, parameter string) (result string, err error) {
+		err = queryRow(ctx, sql, parameter).Scan(&result)
 		return result, err
-	}
-	return func(ctx context.Context, sql, parameter string) (string, error) {
-		if wanted, ok := ctx.Value(scannerKey{}).(*scanner); ok {
-			*wanted = scan
-		}
-		return scan(ctx, sql, parameter)
 	}
 }
 

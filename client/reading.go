@@ -16,7 +16,6 @@ type reading struct {
 	ticket bool // it stands for an open transaction
 	// look is that of the transaction's TxEvents. A token that is taken while that is open follows nothing of it.
 	look func(time.Duration) txState
-	used atomic.Bool // an event or a token has had the references since the transaction was last known to be open
 
 	count atomic.Uint64        // the bytes that have been read
 	whole atomic.Bool          // those are all, though the reader may have yet to see the end
@@ -43,9 +42,6 @@ type heldReading struct {
 }
 
 func (h heldReading) references() []ID {
-	if h.ticket {
-		h.used.Store(true)
-	}
 	if final := h.final.Load(); final != nil && h.sure {
 		return *final
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"runtime"
@@ -42,7 +41,7 @@ type ticket struct {
 
 	// The program has the driver's own commit, and may use it unseen.
 	unseen *reading // what the flows hold meanwhile
-	gate   *call    // a note that has the ticket, unless Commit found the transaction open
+	gate   *call    // a note that has the ticket, unless Commit took the transaction for open
 }
 
 // newTicket has no sources yet.
@@ -162,31 +161,6 @@ func withoutReferences(past Token, unwanted func(ID) bool) Token {
 	return tokenOf(past.many.Without(unwanted))
 }
 
-// prove runs a statement that passes only within the ticket's transaction. All that the flows did before it then precedes the commit.
-func (k *ticket) prove(statement func() error) error {
-	used := k != nil && k.unseen != nil && k.unseen.used.Swap(false)
-	err := statement()
-	if used && err != nil {
-		k.unseen.used.Store(true)
-	}
-	return err
-}
-
-// commitIsAhead reports whether no event or token that has the gate can have followed the commit. The caller holds mu.
-func (t *TxEvents) commitIsAhead(k *ticket) bool {
-	if t.look != nil {
-		return t.look(time.Second) == txOpen
-	}
-	if !k.unseen.used.Load() {
-		return true
-	}
-	ctx := t.ctx
-	if ctx.Err() != nil { // the commit has another
-		ctx = context.WithoutCancel(ctx)
-	}
-	return t.scan.hasTicket(ctx, k.sources[len(k.sources)-1]) // the last is not a savepoint's
-}
-
 // commit runs the function that ends the ticket's transaction, and then gives the ticket to the flows.
 func (t *TxEvents) commit(commit func() error) error {
 	t.mu.Lock()
@@ -196,7 +170,7 @@ func (t *TxEvents) commit(commit func() error) error {
 		k.note.omit = t.needless()
 		k.note.mu.Unlock()
 		k.note.wrote(1)
-		if k.gate != nil && t.commitIsAhead(k) {
+		if k.gate != nil && (t.look == nil || t.look(time.Second) == txOpen) {
 			k.gate.later.drain()
 		}
 		if k.gate != nil && t.look == nil { // an ORM's hooks may emit in the function, before the commit or after it

@@ -22,15 +22,14 @@ type TxEvents struct {
 	ctx    context.Context
 	// announce tells the database of a ticket, and gives that its sources.
 	announce func(context.Context, *ticket) error
-	// look tells whether the driver's transaction has ended. Under Attach only the database can, and it is nil.
+	// look tells whether the driver's transaction has ended. Under Attach nothing tells, and it is nil.
 	look func(patience time.Duration) txState
 
 	mu       sync.Mutex
 	flows    []*flow // that of ctx, and any other that emitted or ran a statement
 	database string  // its name, once that is known
 	ticket   *ticket
-	scan     scanner // nil unless QueryOf has made inside
-	entered  bool    // the database has the ticket
+	entered  bool // the database has the ticket
 	ended    bool
 }
 
@@ -41,8 +40,7 @@ type TxEvents struct {
 func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, *TxEvents) {
 	t := c.newTxEvents(ctx, inside)
 	t.announce = func(ctx context.Context, k *ticket) (err error) {
-		k.sources, err = callSQL[[]string](context.WithValue(ctx, scannerKey{}, &t.scan), inside, "enter",
-			map[string]any{"process": ticketProcess, "call": k.number, "token": k.token})
+		k.sources, err = callSQL[[]string](ctx, inside, "enter", map[string]any{"process": ticketProcess, "call": k.number, "token": k.token})
 		if len(k.sources) > 0 {
 			t.database, _, _ = strings.Cut(k.sources[0][1:], "/")
 			t.watch(k)
@@ -114,10 +112,8 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 	for i, k := range keys {
 		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: t.after(k, t.flows[0], own), Entered: t.entered}
 	}
-	return t.ticket.prove(func() error {
-		_, err := callSQL[string](ctx, t.inside, "emit_all", events)
-		return err
-	})
+	_, err := callSQL[string](ctx, t.inside, "emit_all", events)
+	return err
 }
 
 // after returns what an event for the key follows in the flows.
@@ -176,8 +172,7 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 // Commit calls commit, which must commit the transaction, and returns its error. The flow then follows
 // whatever was committed, also by an ORM's flush in that function or by a deferred trigger.
 //
-// If the flow has emitted or given out a token since the last call here, Commit first asks pgx whether the transaction is still open, and goes on
-// whatever comes of that. It also repeats the query of Attach if that has failed. If it fails again, the transaction is left for the caller to roll back.
+// Commit runs no statement of its own, unless that of Attach has failed. If it fails again, the transaction is left for the caller to roll back.
 func (t *TxEvents) Commit(commit func() error) error {
 	t.mu.Lock()
 	err := t.enter(t.ctx)

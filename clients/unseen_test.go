@@ -4,9 +4,11 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
+	"strings"
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 )
 
 // An ORM commits when its closure returns, and runs its hooks afterwards.
@@ -169,6 +171,7 @@ func TestATokenThatLeavesAnOpenTransactionHasNoReference(t *testing.T) {
 }
 
 // The cluster asks about the events only once the second commit has passed, since no relay runs until then.
+// Go's Attach can't see the driver's status, and a new transaction hides the commit from any driver's.
 func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		till, statements := s.till(s.URL), []string{"COMMIT", "COMMIT AND CHAIN"}
@@ -176,8 +179,12 @@ func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 			s.do(till, plain(attached(nil, write("paid", order(key)), query("%s", key), emit("shipped", order(key)))))
 		}
 		s.Relay(s.cluster.URLs()...)
+		if !strings.HasSuffix(s.Name(), "/Go") {
+			s.must(nil, s.shipping("COMMIT", "inconclusive"))
+			statements = statements[1:]
+		}
 		for _, key := range statements {
-			s.must(nil, s.shipping(key, "inconclusive"))
+			s.T.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive")) })
 		}
 	})
 }
@@ -217,7 +224,7 @@ func (s shop) openWith(driver, parameters string) *sql.DB {
 	return db
 }
 
-func TestTheQuestionBeforeAnAttachedCommitHarmsNoDriver(t *testing.T) {
+func TestAnAttachedCommitWorksWithEachDriverAndWithOpenRows(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
 	want := map[string]string{}
@@ -233,9 +240,7 @@ func TestTheQuestionBeforeAnAttachedCommitHarmsNoDriver(t *testing.T) {
 			if want[key] = "violated"; openRows {
 				s.must(tx.Query("SELECT generate_series(1, 100000)"))
 			}
-			if s.must(nil, events.Commit(tx.Commit)); openRows && driver[0] == "pgx" {
-				want[key] = "inconclusive"
-			}
+			s.must(nil, events.Commit(tx.Commit))
 		}
 	}
 	if stored := s.Count("rove.outbox"); stored != len(want) {

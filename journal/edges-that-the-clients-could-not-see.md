@@ -44,7 +44,11 @@ These steps depend on the drivers' error texts. If one changes, the result is do
 | Compare the commit's time with the client's | The bound on the clocks is a round trip, and so is the gap to be measured. |
 | Give the program a `*sql.Tx` of a forwarding driver | It sees every statement, but `tx.Stmt` would refuse the pool's prepared statements. |
 
-A `COMMIT` statement still passes unseen where Go's driver shows no status, and under `Begin` where a new transaction hides it.
+**We took the question out again.** Its code is in the commit "Empty a transaction's gate only if it is still open at the commit".
+It broke the clients' first rule, that the commit is the driver's own: it added two round trips to correct programs' commits, could hold one back for a second in Node.js, and rested on error texts.
+All that it bought was to narrow a bug that takes two commits of one transaction. What stays is the driver's own status, which costs nothing: pgx's under `Begin`, and `getTransactionStatus` in Node.js.
+
+So a commit still passes unseen under Go's `Attach`, where a driver shows no status, and where a new transaction hides it.
 
 ## gRPC
 

@@ -25,15 +25,8 @@ const abandoned = new FinalizationRegistry<Call | OpenNote>((note) => note.end()
 /** What the flows hold while a transaction is attached, since the program has the driver's own commit. */
 class Unseen implements Body {
   over = false;
-  /** An event or a token has had the references since the transaction was last known to be open. */
-  used = false;
 
-  constructor(public held: readonly EventID[]) {}
-
-  get refs(): readonly EventID[] {
-    this.used = true;
-    return this.held;
-  }
+  constructor(public refs: readonly EventID[]) {}
 
   isOver(): boolean {
     return this.over;
@@ -51,8 +44,8 @@ export class Ticket {
   sources: readonly string[] = [];
   /** The transaction may run in another database than the sources name. */
   astray = false;
-  /** The program may have committed it unseen, so the gate keeps the ticket. */
-  mayHaveEnded = false;
+  /** The program has ended it unseen, so the gate keeps the ticket. */
+  endedUnseen = false;
   readonly #first: Token;
   readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
   readonly #note: Call;
@@ -97,24 +90,7 @@ export class Ticket {
   }
 
   isProbe({ source }: EventID): boolean {
-    return !!this.#unseen?.held.some((probe) => probe.source === source);
-  }
-
-  /** Whether an event or a token that has a probe may have followed an unseen commit. */
-  get isExposed(): boolean {
-    return !!this.#unseen?.used;
-  }
-
-  /** Runs a statement that passes only within the transaction. All that the flows did before it then precedes the commit. */
-  async prove(statement: () => Promise<unknown>): Promise<void> {
-    const used = this.isExposed;
-    if (used) this.#unseen!.used = false;
-    try {
-      await statement();
-    } catch (error) {
-      if (used) this.#unseen!.used = true;
-      throw error;
-    }
+    return !!this.#unseen?.refs.some((probe) => probe.source === source);
   }
 
   /** Has a flow hold the probes. */
@@ -138,8 +114,8 @@ export class Ticket {
     this.#catchUp();
     this.#note.wrote(1);
     // An ORM's hooks may emit in the function that commits, before the commit or after it.
-    if (this.#unseen) this.#unseen.held = this.#references(UNREAD).refs;
-    if (!this.mayHaveEnded) this.#doubt.token = Token.empty;
+    if (this.#unseen) this.#unseen.refs = this.#references(UNREAD).refs;
+    if (!this.endedUnseen) this.#doubt.token = Token.empty;
   }
 
   /** Follows the commit or a rollback, and returns what the flows must hold. */

@@ -1,7 +1,7 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
 import { type Flow, flows, inFlow } from "./flow.js";
-import { call, hasTicket, type Queryable, type StoredEvent } from "./outbox.js";
+import { call, type Queryable, type StoredEvent } from "./outbox.js";
 import { mayHaveMoved } from "./session.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Ticket, TICKET_PROCESS, withoutTickets } from "./ticket.js";
@@ -121,8 +121,7 @@ export class TxEvents {
       const after = Object.fromEntries(latest.map((id) => [id.source, id.seq]));
       return { entity, key, type: asName(type), attrs: attrs.trim(), after, entered: true };
     });
-    const write = (): Promise<unknown> => call(this.inside, "emit_all", events);
-    await (this.#ticket?.prove(write) ?? write());
+    await call(this.inside, "emit_all", events);
   }
 
   /**
@@ -140,14 +139,12 @@ export class TxEvents {
    * Calls `commit`, which must commit the transaction, and throws its error. The flow then follows whatever was
    * committed, also by an ORM's flush in that function or by a deferred trigger.
    *
-   * If the flow has emitted or given out a token since the last call here, this first asks whether the transaction is
-   * still open, and goes on whatever comes of that. It also repeats the constructor's query if that has failed. If it
-   * fails again, the transaction is left for the caller to roll back.
+   * This runs no statement of its own, unless the constructor's has failed. If that fails again, the transaction is left
+   * for the caller to roll back.
    */
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     await this.enter();
-    const ticket = this.#ticket;
-    if (ticket?.isExposed) ticket.mayHaveEnded = !(await hasTicket(this.inside, ticket.sources.at(-1)!)); // not a savepoint's
+    if (this.#ticket) this.#ticket.endedUnseen = this.inside.getTransactionStatus?.() === "I";
     const settle = this.seal(false);
     try {
       await commit();
