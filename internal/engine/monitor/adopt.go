@@ -48,6 +48,7 @@ func (m *Monitor) Adopt(next *rules.Entity) bool {
 	a.renumberInstances()
 	a.renumberRules()
 	a.renumberCut()
+	a.renumberShares()
 	if len(m.rules.Starts) == 0 { // nothing has shown that a start is missing
 		m.flags |= started
 	}
@@ -228,6 +229,37 @@ func (a *adoption) renumberCut() {
 		}
 	}
 	a.cut.standIns, a.cut.losses, a.cut.doubted = standIns, losses, doubted
+}
+
+// renumberShares gives each share the hazes that its rules had. A new rule may have borrowed the facts of any.
+func (a *adoption) renumberShares() {
+	var from [shareBits]shareSet
+	for _, rule := range a.New.Rules {
+		if was := a.Old.Rule(rule.Name); was != nil && a.Heirs[was.Index] != nil {
+			from[rule.Share%shareBits] |= shareOf(was)
+		} else {
+			from[rule.Share%shareBits] = a.allShares()
+		}
+	}
+	if len(a.New.Rules) == 0 {
+		from[0] = a.allShares()
+	}
+	for _, z := range a.history.hazes {
+		for k, b := range z {
+			z[k].shares = 0
+			for i, old := range from {
+				if b.shares&old != 0 {
+					z[k].shares |= shareAt(i)
+				}
+			}
+		}
+	}
+	for i, old := range from {
+		if old&^shareAt(i) != 0 {
+			a.cut.lineup++
+			return
+		}
+	}
 }
 
 func (m *Monitor) compactSpent() {

@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -53,6 +52,8 @@ type cut struct {
 	departed uint64 // the events of those that are
 	anchors  []anchor
 	anchored int // how many there have been
+	// lineup counts the adoptions that have changed what a shareSet means.
+	lineup int
 
 	standIns map[member]standIn
 	losses   [][]loss // by subject
@@ -110,7 +111,7 @@ func (m *Monitor) cutIfDue() bool {
 	m.endOldestInstances()
 	m.search.unbounded()
 	c := cutter{Monitor: m, steps: m.cut.coming[0], facts: int(m.history.steps[m.cut.coming[0]-1].facts)}
-	for _, stage := range []func(){c.ageSources, c.findParents, c.divide, c.keepFacts, c.findCovers, c.rewrite} {
+	for _, stage := range []func(){c.ageSources, c.findParents, c.findViews, c.divideAndKeep, c.findCovers, c.rewrite} {
 		if m.search.stopped() {
 			return true
 		}
@@ -132,7 +133,7 @@ func (m *Monitor) regainSight() {
 	h := &m.history
 	for i := range h.steps {
 		if s := &h.steps[i]; s.tag == blindStep {
-			s.tag, s.links, s.haze = 0, span{uint32(len(h.parents)), uint32(len(h.parents))}, h.addHaze(haze{{cover: lostPast}})
+			s.tag, s.links, s.haze = 0, span{uint32(len(h.parents)), uint32(len(h.parents))}, h.addHaze(haze{{cover: lostPast, shares: m.allShares()}})
 			h.addParent(s, int(s.previous))
 		}
 	}
@@ -142,7 +143,6 @@ func (m *Monitor) regainSight() {
 
 // endOldestInstances gives up those for whose triggers the coming cut has no room.
 func (m *Monitor) endOldestInstances() {
-	const message = "the key has too many triggers that wait for an answer"
 	old, triggers := m.history.steps[m.cut.coming[0]-1].facts, make([]set, len(m.rules.Shares))
 	for i, g := range m.instances.openFrom(m.instances.first) {
 		if g.fact != none && g.fact < old {
@@ -157,24 +157,18 @@ func (m *Monitor) endOldestInstances() {
 	for i, g := range m.instances.openFrom(m.instances.first) {
 		rule := m.rules.Rules[g.rules[i-g.first]]
 		if c := &claims[rule.Share]; c.granted < len(c.facts) && g.fact != none && int(g.fact) <= c.facts[c.granted] && m.instances.awaits(i) {
-			m.markFor(rule, verdict.Limit, message)
-			s := &m.history.steps[m.history.facts[g.fact].step]
-			m.commit(m.appendOwed(owed{int(g.rules[i-g.first]), place{int(s.source), s.seq}, verdict.Inconclusive, verdict.Limit, message}))
-			m.settle(i)
+			m.evict(rule, i, int(g.fact))
 		}
 	}
 	m.pay()
 }
 
-// factsWithInstances lists, in ascending order, the facts below a limit that have open instances.
-func (m *Monitor) factsWithInstances(limit int) (facts []int) {
-	for _, g := range m.instances.openFrom(m.instances.first) {
-		if f := int(g.fact); f != none && f < limit && (facts == nil || facts[len(facts)-1] != f) {
-			facts = append(facts, f)
-		}
-	}
-	slices.Sort(facts)
-	return slices.Compact(facts)
+// evict ends an open instance for lack of room. Its verdict is owed.
+func (m *Monitor) evict(rule *rules.Rule, i, trigger int) {
+	const message = "the key has too many triggers that wait for an answer"
+	m.markFor(rule, verdict.Limit, message)
+	m.commit(m.appendOwed(owed{rule.Index, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit, message}))
+	m.settle(i)
 }
 
 // cutter makes one cut. All its numbers are those from before that.
@@ -183,8 +177,13 @@ type cutter struct {
 	steps, facts int // those below these are old
 
 	parents [][]int32 // for each step, those that it directly follows
-	stays   set       // the sources that are not retired
-	ports   set       // of steps
+	owners  owners
+	changes []shareSet // for each step, the shares that can tell it from its source's previous one
+	// pinning has the shares whose open triggers are ports, unpinned those whose may not be, and crowded those that are short of room.
+	pinning, unpinned, crowded shareSet
+
+	stays set // the sources that are not retired
+	ports set // of steps
 	// futures has a row for each old step. That is a set of the ports at or after it, which takes portWords,
 	// and then one of the old facts after it.
 	futures          []uint64
@@ -192,7 +191,7 @@ type cutter struct {
 
 	zones  []zone
 	zoneOf []int32   // by fact
-	covers [][]int32 // for each old step, some zones: whoever sees those has all of its past
+	covers [][]cover // for each old step
 
 	kept     []set // by term
 	standIns map[member]standIn
@@ -240,58 +239,6 @@ func (c *cutter) latestOldSteps(past set) (steps []int32) {
 		}
 	}
 	return steps
-}
-
-func (c *cutter) addPort(step int32) {
-	if step != 0 && int(step) < c.steps {
-		c.ports.add(int(step))
-		c.stays.add(int(c.history.steps[step].source))
-	}
-}
-
-// divide finds the ports and zones. Where flows mix, each idle port splits many zones, and those would take the
-// room that live flows need. So while the zones that were old before are many, it does without those that have been idle longest.
-func (c *cutter) divide() {
-	for _, limit := range [...]struct{ idleCuts, factsPerZone int }{{math.MaxUint8, 6}, {32, 6}, {8, 2}, {3, 1}, {0, 0}} {
-		c.ports, c.stays, c.zones = nil, nil, nil
-		c.choosePorts(limit.idleCuts)
-		c.findFutures()
-		c.findZones()
-		if c.search.stopped() || c.cut.facts == 0 || (int(slices.Max(c.zoneOf[:c.cut.facts]))-c.instances.count)*limit.factsPerZone <= c.sizes.Facts {
-			return
-		}
-	}
-}
-
-// choosePorts takes what recent or waiting events follow, the triggers of open instances, and where sources may go on.
-func (c *cutter) choosePorts(idleCuts int) {
-	h := &c.history
-	for i, parents := range c.parents {
-		if i >= c.steps {
-			c.addPort(h.steps[i].previous)
-			for _, p := range parents {
-				c.addPort(p)
-			}
-		} else if c.steps <= c.sizes.Idle && !h.steps[i].detached { // so few cost little
-			c.addPort(int32(i))
-		}
-	}
-	for _, w := range c.waiting.waiters {
-		for edge, ok := w.at, !w.left; ok; edge, ok = w.edges.next(c.Monitor) {
-			c.stays.add(edge.source)
-			c.addPort(h.stepAt(edge))
-		}
-	}
-	for _, f := range c.factsWithInstances(c.facts) {
-		c.addPort(h.facts[f].step)
-	}
-	for _, v := range c.owed {
-		c.stays.add(v.trigger.source)
-	}
-	for _, source := range c.likelySources(idleCuts) {
-		c.stays.add(source)
-		c.addPort(h.sources[source].last)
-	}
 }
 
 func (c *cutter) futureOfStep(step int) set { return c.futures[step*c.width:][:c.width] }
@@ -358,21 +305,28 @@ func (c *cutter) numberOfSet(s set) int32 {
 	return c.numberOf(b)
 }
 
+// cover is a zone, wholeCut or lostPast. Whoever sees all of a step's covers for a share has that share's part of its past.
+type cover struct {
+	zone   int32
+	shares shareSet
+}
+
 func (c *cutter) findCovers() {
 	h := &c.history
-	c.covers = make([][]int32, c.steps)
+	c.covers = make([][]cover, c.steps)
 	for i := 1; i < c.steps; i++ {
+		others := c.allShares()
 		if f := h.steps[i].fact; f != none {
-			c.covers[i] = c.zoneOf[f : f+1]
-			continue
+			own := c.owners.of(int(f))
+			c.covers[i], others = c.withCover(nil, cover{c.zoneOf[f], own}), others&^own
 		}
 		for _, p := range c.parents[i] {
 			for _, z := range c.covers[p] {
-				c.covers[i] = c.withZone(c.covers[i], z)
+				c.covers[i] = c.withCover(c.covers[i], cover{z.zone, z.shares & others})
 			}
 		}
 		for _, b := range h.hazeOf(int32(i)) {
-			c.covers[i] = c.withZone(c.covers[i], c.zoneOfCover(b.cover))
+			c.covers[i] = c.withCover(c.covers[i], cover{c.zoneOfCover(b.cover), b.shares & others})
 		}
 	}
 }
@@ -384,19 +338,39 @@ func (c *cutter) zoneOfCover(f int32) int32 {
 	return c.zoneOf[f]
 }
 
-// withZone adds a zone, wholeCut or lostPast to a list. It leaves out each that is seen whenever another is.
-func (c *cutter) withZone(zones []int32, added int32) []int32 {
-	implies := func(a, b int32) bool {
-		if min(a, b) <= wholeCut {
-			return a <= b
+// implies reports whether whoever sees one zone sees another.
+func (c *cutter) implies(a, b int32) bool {
+	if min(a, b) <= wholeCut {
+		return a <= b
+	}
+	return a == b || c.zones[a].ports.within(c.zones[b].ports)
+}
+
+// withCover adds one to a list. For each share, it leaves out the zones that another implies.
+func (c *cutter) withCover(covers []cover, added cover) []cover {
+	for _, z := range covers {
+		if z.shares&added.shares != 0 && c.implies(z.zone, added.zone) {
+			added.shares &^= z.shares
 		}
-		return a == b || c.zones[a].ports.within(c.zones[b].ports)
 	}
-	if slices.ContainsFunc(zones, func(z int32) bool { return implies(z, added) }) {
-		return zones
+	if added.shares == 0 {
+		return covers
 	}
-	if zones = slices.DeleteFunc(zones, func(z int32) bool { return implies(added, z) }); len(zones) == maxBlurs {
-		return []int32{wholeCut}
+	var atLeast [maxBlurs]shareSet // those that have one cover left, two, and so on
+	for i := range covers {
+		z := &covers[i]
+		if z.shares&added.shares != 0 && c.implies(added.zone, z.zone) {
+			z.shares &^= added.shares
+		}
+		for k, carry := 0, z.shares; k < maxBlurs; k++ {
+			atLeast[k], carry = atLeast[k]|carry, atLeast[k]&carry
+		}
 	}
-	return append(zones, added)
+	full := added.shares & atLeast[maxBlurs-1]
+	if i := slices.IndexFunc(covers, func(z cover) bool { return z.zone == added.zone }); i >= 0 {
+		covers[i].shares |= added.shares &^ full
+	} else {
+		covers = append(covers, cover{added.zone, added.shares &^ full})
+	}
+	return c.withCover(slices.DeleteFunc(covers, func(z cover) bool { return z.shares == 0 }), cover{wholeCut, full})
 }

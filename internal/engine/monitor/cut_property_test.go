@@ -72,6 +72,7 @@ func (g *generator) misjudged(r *rules.Entity, got, truth []verdict.Verdict) (pr
 		case seen[v.Instance]:
 			return fmt.Sprint(v.Instance, " has two verdicts"), 0
 		case v.Rule == verdict.Monitor && (wanted || v.Reason == verdict.Limit):
+		case v.Shadow && v.Trigger.Seq == 0 && v.Reason == verdict.Limit: // that is its "*"
 		case (wanted || rule.Given != nil) && v.Reason == verdict.Limit && v.Trigger.Seq > 0:
 			limited++
 		case wanted && w.Reason == verdict.RuleError && (strings.HasSuffix(v.Message, " is true") || strings.HasSuffix(v.Message, " is false")):
@@ -124,6 +125,13 @@ func TestNoCutFlipsAVerdict(t *testing.T) {
 	flipNoVerdict(t, *firstSeed, *seeds, 4, (*generator).anyRule)
 }
 
+func TestNoCutFlipsAVerdictOfEitherShare(t *testing.T) {
+	t.Parallel()
+	flipNoVerdictOf(t, *firstSeed, *seeds/2, 4, func(g *generator, maxTerms int) []string {
+		return []string{g.anyRule(maxTerms), g.anyRule(maxTerms) + onTrial}
+	})
+}
+
 func TestNoCutHidesOrInventsAMissingLink(t *testing.T) {
 	t.Parallel()
 	flipNoVerdict(t, *firstSeed, *seeds/2, 2, func(g *generator, maxTerms int) string { return g.ruleWith("unlinked", maxTerms) })
@@ -145,6 +153,12 @@ func TestAHazeMayHideUnrecordedEvents(t *testing.T) {
 
 // flipNoVerdict also fails if more than one verdict in so many is limited.
 func flipNoVerdict(t *testing.T, first, cases, oneIn int, rule func(g *generator, maxTerms int) string) {
+	flipNoVerdictOf(t, first, cases, oneIn, func(g *generator, maxTerms int) []string {
+		return []string{rule(g, maxTerms), rule(g, maxTerms)}[:1+g.IntN(2)]
+	})
+}
+
+func flipNoVerdictOf(t *testing.T, first, cases, oneIn int, specs func(g *generator, maxTerms int) []string) {
 	all, limited := 0, 0
 	for seed := first; seed < first+cases; seed++ {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), values: 3, apart: seed%5 == 0, blinds: seed%7 == 0}
@@ -153,7 +167,7 @@ func flipNoVerdict(t *testing.T, first, cases, oneIn int, rule func(g *generator
 		if seed%100 == 1 { // past one word of a set
 			events, maxTerms, g.values, g.cuts.Recent = 130, 2, 3+g.IntN(2)*20, 10+g.IntN(50)
 		}
-		text := document([]string{rule(g, maxTerms), rule(g, maxTerms)}[:1+g.IntN(2)]...)
+		text := document(specs(g, maxTerms)...)
 		if g.chance(10) {
 			text = append(text, "starts: [c]\n"...)
 		}

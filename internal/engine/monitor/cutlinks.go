@@ -74,14 +74,14 @@ func (m *Monitor) cutSpoilsLinkable(rule *rules.Rule) bool {
 		}
 	}
 	oldest := slices.Min(facts)
-	if m.isOld(oldest) && slices.ContainsFunc(facts, m.isHazy) {
+	if m.isOld(oldest) && slices.ContainsFunc(facts, func(f int) bool { return m.isHazy(rule, f) }) {
 		return true
 	}
 	if old == 0 || !mayBeBarred(rule) {
 		return false
 	}
 	mayIntervene := func(term *rules.Term) bool {
-		return term != nil && slices.ContainsFunc(facts, func(f int) bool { return m.hasHazy(term, oldest, f) })
+		return term != nil && slices.ContainsFunc(facts, func(f int) bool { return m.hasHazy(rule, term, oldest, f) })
 	}
 	// The cut kept only what stands between an old pick and later events in the recorded order.
 	leadsToOld := func(l rules.Level) bool { return l.Next != rules.Trigger && m.isOld(s.picks[l.Next].fact) }

@@ -44,7 +44,7 @@ func (m *Monitor) compactCut(old []byte) {
 		b = codec.AppendList(b, h.parents[s.links.start:s.links.end], func(b []byte, p int32) []byte { return codec.Uint(b, i-1-int(p)) })
 		b = append(b, old[s.body.start:s.body.end]...)
 	}
-	b = codec.Uint(codec.AppendList(b, c.doubted, appendDoubts), c.anchored)
+	b = codec.Uint(codec.Uint(codec.AppendList(b, c.doubted, appendDoubts), c.anchored), c.lineup)
 	b = codec.AppendList(b, c.anchors, func(b []byte, a anchor) []byte { return codec.Uint(codec.Uint(b, a.id), a.fact) })
 	members := slices.SortedFunc(maps.Keys(c.standIns), func(a, b member) int { return cmp.Or(a.fact-b.fact, a.term-b.term) })
 	b = codec.AppendList(b, members, func(b []byte, at member) []byte {
@@ -89,7 +89,7 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 			c.doubted[rule].others.add(r.Below(sharedRoom * maxSteps))
 		}
 	}
-	c.anchored = r.Below(math.MaxInt)
+	c.anchored, c.lineup = r.Below(math.MaxInt), r.Below(math.MaxInt)
 	for range r.Count() {
 		c.anchors = append(c.anchors, anchor{r.Below(c.anchored + 1), r.Below(c.facts)})
 	}

@@ -13,6 +13,7 @@ import (
 
 // An event that names an old one which is no port is hazy: it may follow more old facts than is known. So are those that
 // follow it, until one is known to have all those facts in its past anyway. Which recent facts it follows is always known.
+// Each share of the rules has a haze of its own, which only its own facts cause.
 // This file says when a haze or a loss could change an answer.
 
 // blur is one cause of a haze.
@@ -21,6 +22,8 @@ type blur struct {
 	cover int32
 	// door is a hash of the old event that was named. It is 0 in the step that stands for such events.
 	door uint64
+	// shares has those whose facts it may hide.
+	shares shareSet
 }
 
 // haze is sorted.
@@ -30,16 +33,45 @@ const (
 	wholeCut = -1
 	// lostPast is in no past. It stands for events that a full monitor did not record.
 	lostPast = -2
-	// Past maxBlurs, one stands for all.
+	// Past maxBlurs for one share, one stands for all.
 	maxBlurs = 8
 )
 
 func (z haze) with(b blur) haze {
 	i, found := slices.BinarySearchFunc(z, b, func(a, b blur) int { return cmp.Or(cmp.Compare(a.door, b.door), cmp.Compare(a.cover, b.cover)) })
 	if found {
+		z[i].shares |= b.shares
 		return z
 	}
 	return slices.Insert(z, i, b)
+}
+
+// shares returns those for which it is a haze.
+func (z haze) shares() (all shareSet) {
+	for _, b := range z {
+		all |= b.shares
+	}
+	return all
+}
+
+// of returns a copy that has only what concerns some shares.
+func (z haze) of(shares shareSet) (part haze) {
+	for _, b := range z {
+		if b.shares &= shares; b.shares != 0 {
+			part = append(part, b)
+		}
+	}
+	return part
+}
+
+// differences returns the shares for which another haze is not the same.
+func (z haze) differences(other haze) (shares shareSet) {
+	for share := range (z.shares() | other.shares()).each() {
+		if !slices.Equal(z.of(share), other.of(share)) {
+			shares |= share
+		}
+	}
+	return shares
 }
 
 // widest returns the lowest cover, or 0.
@@ -54,12 +86,14 @@ func (z haze) widest() (cover int32) {
 func (z haze) isVague() bool { return len(z) > 0 && z[0].door == 0 }
 
 func (z haze) append(b []byte) []byte {
-	return codec.AppendList(b, z, func(b []byte, x blur) []byte { return codec.Uint(codec.Uint(b, int(x.cover)-lostPast), x.door) })
+	return codec.AppendList(b, z, func(b []byte, x blur) []byte {
+		return codec.Uint(codec.Uint(codec.Uint(b, int(x.cover)-lostPast), x.door), x.shares)
+	})
 }
 
 func (m *Monitor) readHaze(r *codec.Reader) (z haze) {
 	for range r.Count() {
-		z = append(z, blur{int32(r.Below(m.cut.facts-lostPast) + lostPast), r.Uint()})
+		z = append(z, blur{int32(r.Below(m.cut.facts-lostPast) + lostPast), r.Uint(), shareSet(r.Uint())})
 	}
 	return z
 }
@@ -70,7 +104,7 @@ func (h *history) addHaze(z haze) int32 {
 		return 0
 	}
 	if n := len(h.hazes); n == 0 || !slices.Equal(h.hazes[n-1], z) {
-		h.hazes = append(h.hazes, z)
+		h.hazes, h.hazy = append(h.hazes, z), h.hazy|z.shares()
 	}
 	return int32(len(h.hazes))
 }
@@ -90,7 +124,7 @@ func (m *Monitor) hazeOf(f int) haze {
 	return m.history.hazeOf(m.history.facts[f].step)
 }
 
-func (m *Monitor) isHazy(f int) bool { return len(m.hazeOf(f)) > 0 }
+func (m *Monitor) isHazy(rule *rules.Rule, f int) bool { return m.hazeOf(f).shares().has(rule) }
 
 func (m *Monitor) isOld(f int) bool { return f < m.cut.facts }
 
@@ -102,7 +136,7 @@ func (m *Monitor) weighHaze(own int32) {
 	}
 	for _, named := range append(c.edges, place{c.at.source, c.at.seq - 1}) {
 		for _, b := range h.hazeOf(h.stepAt(named)) {
-			if m.hasCover(b.cover) {
+			if b.shares = m.uncovered(b); b.shares == 0 {
 				continue
 			}
 			if b.door == 0 {
@@ -111,29 +145,41 @@ func (m *Monitor) weighHaze(own int32) {
 			c.haze = c.haze.with(b)
 		}
 	}
-	if len(c.haze) > maxBlurs {
-		c.haze = haze{{min(wholeCut, c.haze.widest()), doorOf(codec.Uint(c.haze.append(nil), m.cut.number))}}
+	for share := range c.haze.shares().each() {
+		if len(c.haze) <= maxBlurs {
+			break
+		}
+		if part := c.haze.of(share); len(part) > maxBlurs {
+			c.haze = c.haze.of(^share).with(blur{min(wholeCut, part.widest()), doorOf(codec.Uint(part.append(nil), m.cut.number)), share})
+		}
 	}
 	c.newHaze = !slices.Equal(c.haze, h.hazeOf(own))
 }
 
 func doorOf(b []byte) uint64 { return xxhash.Sum64(b)>>8 | 1 }
 
-func (m *Monitor) hasCover(cover int32) bool {
+// uncovered returns the shares of a blur from which it may still hide something, given the current event's known past.
+func (m *Monitor) uncovered(b blur) (shares shareSet) {
 	current := len(m.history.facts)
-	if cover != wholeCut {
-		return cover != lostPast && m.happenedBefore(int(cover), current)
-	}
-	for band := (m.cut.facts - 1) / bandSize; band >= 0 && m.cut.facts > 0; band-- {
-		var past row
-		m.pastOf(&past, current, band)
-		for i, word := range past {
-			if bitsBelow(band*bandBlocks+i, m.cut.facts)&^word != 0 {
-				return false
-			}
+	if b.cover != wholeCut {
+		if b.cover != lostPast && m.happenedBefore(int(b.cover), current) {
+			return 0
 		}
+		return b.shares
 	}
-	return true
+	owners := m.ownersOfFacts(m.cut.facts)
+	for band := (m.cut.facts - 1) / bandSize; band >= 0 && shares != b.shares; band-- {
+		var unseen row
+		m.pastOf(&unseen, current, band)
+		for i, word := range unseen {
+			unseen[i] = bitsBelow(band*bandBlocks+i, m.cut.facts) &^ word
+		}
+		if m.flags&wasBlind != 0 && unseen != (row{}) { // any zone may follow events that were not recorded
+			return b.shares
+		}
+		shares |= owners.ofAny(&unseen, band, b.shares&^shares)
+	}
+	return shares
 }
 
 // cutOff marks the monitor because a rule needs what a cut has taken, and returns the message.
@@ -197,17 +243,17 @@ func (m *Monitor) lossInSight(rule *rules.Rule, kinds lossKind, trigger int) boo
 func (m *Monitor) seesZone(witness, f int) bool { return witness == f || m.happenedBefore(witness, f) }
 
 // mayFollowUnrecorded reports whether the current event's haze may hide events that a full monitor did not record. Any blur may, since zones follow those too.
-func (m *Monitor) mayFollowUnrecorded() bool {
-	return m.current.haze.widest() == lostPast || len(m.current.haze) > 0 && m.flags&wasBlind != 0
+func (m *Monitor) mayFollowUnrecorded(rule *rules.Rule) bool {
+	return m.current.haze.widest() == lostPast || m.current.haze.shares().has(rule) && m.flags&wasBlind != 0
 }
 
 // mayFollowMore reports whether the current event is hazy, and some old facts of a subject are not known to lie in its past.
 func (m *Monitor) mayFollowMore(rule *rules.Rule) bool {
 	current := len(m.history.facts)
-	if !m.isHazy(current) {
+	if !m.isHazy(rule, current) {
 		return false
 	}
-	return m.mayFollowUnrecorded() || slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
+	return m.mayFollowUnrecorded(rule) || slices.ContainsFunc(m.lossesOf(rule), func(l loss) bool { return !m.happenedBefore(l.fact, current) }) ||
 		slices.ContainsFunc(append(rule.Demanded(), rule.Since), func(term *rules.Term) bool { return term != nil && m.lacksOldMember(term, false) })
 }
 
@@ -220,42 +266,56 @@ func (m *Monitor) lacksOldMember(term *rules.Term, sure bool) bool {
 }
 
 // shields reports whether the current event's past has a sure member of a term that follows all which its haze may hide. term may be nil.
-func (m *Monitor) shields(term *rules.Term) bool {
+func (m *Monitor) shields(rule *rules.Rule, term *rules.Term) bool {
 	if term == nil || term.Tied() {
 		return false
 	}
 	x := m.newestInPast(term, len(m.history.facts))
-	return x != none && !slices.ContainsFunc(m.current.haze, func(b blur) bool { return !slices.Contains(m.hazeOf(x), b) })
+	if x == none {
+		return false
+	}
+	followed := m.hazeOf(x).of(shareOf(rule))
+	return !slices.ContainsFunc(m.current.haze.of(shareOf(rule)), func(b blur) bool { return !slices.Contains(followed, b) })
+}
+
+// clarity has the facts below seen that are not hazy for a rule.
+type clarity struct {
+	clear   set
+	seen    int
+	anyHazy bool
 }
 
 // hasHazy reports whether the past of a fact, or of the current event, has a hazy member of a term that is newer than some fact.
-func (m *Monitor) hasHazy(term *rules.Term, above, anchor int) bool {
+func (m *Monitor) hasHazy(rule *rules.Rule, term *rules.Term, above, anchor int) bool {
 	s := &m.search
-	if len(m.history.hazes) == 0 {
+	if !m.history.hazy.has(rule) {
 		return false
 	}
-	for ; s.cleared < len(m.history.facts); s.cleared++ {
-		if s.anyHazy = s.anyHazy || m.isHazy(s.cleared); !m.isHazy(s.cleared) {
-			s.clear.add(s.cleared)
+	x := &s.notesOn(term, guardLayer, false).clarity
+	for ; x.seen < len(m.history.facts); x.seen++ {
+		if m.isHazy(rule, x.seen) {
+			x.anyHazy = true
+		} else {
+			x.clear.add(x.seen)
 		}
 	}
-	if !s.anyHazy {
+	if !x.anyHazy {
 		return false
 	}
 	m.open(&s.spare, m.matching(term, guardLayer, false), anchor, anchor, nil)
-	s.spare.skip, s.spare.walks = s.clear, 0
+	s.spare.skip, s.spare.walks = x.clear, 0
 	return m.next(&s.spare) > above
 }
 
 // cutInSight reports whether the search's trigger may see any old event.
 func (m *Monitor) cutInSight(rule *rules.Rule) bool {
-	if m.mayFollowUnrecorded() {
+	if m.mayFollowUnrecorded(rule) {
 		return true
 	}
 	if m.cut.facts == 0 || rule.Window == nil {
 		return m.cut.facts > 0
 	}
-	if len(m.history.hazes) == 0 || m.anyLoss(rule, allLosses, anywhere) {
+	if !m.history.hazy.has(rule) || m.anyLoss(rule, allLosses, anywhere) {
 		return true
 	}
 	start, _ := m.windowStart(rule)
@@ -277,28 +337,28 @@ func (m *Monitor) cutSpoilsSearch(trigger *rules.Role, rule *rules.Rule, found r
 		return true
 	}
 	more := m.mayFollowMore(rule)
-	exposed := func(chain rules.Chain) bool { return rule.Window != nil || !m.shields(chain[len(chain)-1].Not) }
-	if more && (found == rules.Unknown || !m.shields(rule.Since) && slices.ContainsFunc(rule.Pattern.Chains, exposed)) {
+	exposed := func(chain rules.Chain) bool { return rule.Window != nil || !m.shields(rule, chain[len(chain)-1].Not) }
+	if more && (found == rules.Unknown || !m.shields(rule, rule.Since) && slices.ContainsFunc(rule.Pattern.Chains, exposed)) {
 		return true
 	}
 	hazy, current := false, len(m.history.facts)
 	for _, chain := range rule.Pattern.Chains {
 		for _, step := range chain {
-			if len(m.history.hazes) == 0 || !more && !m.hasEvent(step.Term, guardLayer) {
+			if !m.history.hazy.has(rule) || !more && !m.hasEvent(step.Term, guardLayer) {
 				return false
 			}
-			hazy = hazy || step.Term.UsesPast && m.hasHazy(step.Term, none, current) ||
-				found == rules.Unknown && step.Not != nil && m.hasHazy(step.Not, none, current)
+			hazy = hazy || step.Term.UsesPast && m.hasHazy(rule, step.Term, none, current) ||
+				found == rules.Unknown && step.Not != nil && m.hasHazy(rule, step.Not, none, current)
 		}
 	}
-	return hazy || found == rules.Unknown && rule.Since != nil && m.hasHazy(rule.Since, none, current)
+	return hazy || found == rules.Unknown && rule.Since != nil && m.hasHazy(rule, rule.Since, none, current)
 }
 
 // cutSpoilsMatch reports whether the match in the search's picks may be none, since one of its old events precedes more than is known.
 func (m *Monitor) cutSpoilsMatch(rule *rules.Rule) bool {
 	s := &m.search
 	mayIntervene := func(term *rules.Term, from, to int) bool {
-		return m.hasHazy(term, from, to) || m.isHazy(to) && (to < len(m.history.facts) || m.mayFollowMore(rule))
+		return m.hasHazy(rule, term, from, to) || m.isHazy(rule, to) && (to < len(m.history.facts) || m.mayFollowMore(rule))
 	}
 	for i := range s.plan.Levels {
 		level, f, next := &s.plan.Levels[i], s.picks[i].fact, s.trigger.fact
@@ -311,7 +371,7 @@ func (m *Monitor) cutSpoilsMatch(rule *rules.Rule) bool {
 		not := rule.Pattern.NotAfter(level.Term)
 		if not != nil && (mayIntervene(not, f, next) || rule.Window != nil && m.anyLoss(rule, lostMatches, anywhere)) ||
 			rule.Since != nil && mayIntervene(rule.Since, f, s.trigger.fact) ||
-			s.plan.Concurrent && m.isHazy(s.picks[1-i].fact) {
+			s.plan.Concurrent && m.isHazy(rule, s.picks[1-i].fact) {
 			return true
 		}
 	}
@@ -324,10 +384,10 @@ func (m *Monitor) cutSpoilsTotals(rule *rules.Rule, truth rules.Truth) bool {
 		return false
 	}
 	more := m.mayFollowMore(rule)
-	if rule.Since != nil && m.isOld(m.search.oldestTotalled) && (more || m.hasHazy(rule.Since, m.search.oldestTotalled, len(m.history.facts))) {
+	if rule.Since != nil && m.isOld(m.search.oldestTotalled) && (more || m.hasHazy(rule, rule.Since, m.search.oldestTotalled, len(m.history.facts))) {
 		return true
 	}
-	return !rule.Assertion.Stands(truth) && (more && !m.shields(rule.Since) || m.seesLoss(rule))
+	return !rule.Assertion.Stands(truth) && (more && !m.shields(rule, rule.Since) || m.seesLoss(rule))
 }
 
 // noteCutOff is due for each role that the current event may match, once that is judged. It sees to it that no match
@@ -336,7 +396,7 @@ func (m *Monitor) noteCutOff(role *rules.Role) {
 	rule, missed := role.Rule, false
 	switch {
 	case role.Use == rules.AsAwaited, role.Use == rules.AsTotal && rule.Kind == rules.Until:
-		if !rule.AnyOrder && m.cut.doubted[rule.Index].below < m.cut.facts && m.isHazy(len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
+		if !rule.AnyOrder && m.cut.doubted[rule.Index].below < m.cut.facts && m.isHazy(rule, len(m.history.facts)) && m.lacksOldMember(rule.When, true) {
 			m.commit(append(codec.Uint(m.begin(tagDoubted), rule.Index), 0))
 		}
 	case m.isMarkedFor(rule):
@@ -381,13 +441,13 @@ func (m *Monitor) mayMissUnlinkedTrigger(rule *rules.Rule) bool {
 }
 
 // mayBeLinked reports whether one of two events that seem concurrent may lie in the past of the other.
-func (m *Monitor) mayBeLinked(a, b int) bool {
-	return m.isOld(min(a, b)) && m.isHazy(max(a, b))
+func (m *Monitor) mayBeLinked(rule *rules.Rule, a, b int) bool {
+	return m.isOld(min(a, b)) && m.isHazy(rule, max(a, b))
 }
 
 // cutSpoilsMatchBeside is cutSpoilsMatch for a match beside the search's trigger.
 func (m *Monitor) cutSpoilsMatchBeside(rule *rules.Rule) bool {
 	t := m.search.trigger.fact
-	return m.cut.facts > 0 && (slices.ContainsFunc(m.search.picks, func(p pick) bool { return m.mayBeLinked(p.fact, t) || m.isOld(max(p.fact, t)) }) ||
+	return m.cut.facts > 0 && (slices.ContainsFunc(m.search.picks, func(p pick) bool { return m.mayBeLinked(rule, p.fact, t) || m.isOld(max(p.fact, t)) }) ||
 		m.cutSpoilsMatch(rule))
 }

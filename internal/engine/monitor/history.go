@@ -34,9 +34,10 @@ type history struct {
 	filed   uint64        // how many events had arrived when the last one did whose digest is in a piece
 	strands []strandPlace // for each step, as far as they have been asked for
 	hazes   []haze
-	blind   bool // some step is
-	unsure  bool // some event is
-	room    int  // multiplies the limits
+	hazy    shareSet // the shares of those
+	blind   bool     // some step is
+	unsure  bool     // some event is
+	room    int      // multiplies the limits
 
 	// stepsOf has each source's steps, of those before listed.
 	stepsOf [][]int32
@@ -116,7 +117,7 @@ func (h *history) reset() {
 	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
 	h.apartNames, h.named, h.filed = h.apartNames[:0], 0, 0
 	h.stepsOf, h.listed, h.blind, h.unsure = h.stepsOf[:0], 1, false, false
-	h.hazes = h.hazes[:0]
+	h.hazes, h.hazy = h.hazes[:0], 0
 	h.reach.empty()
 	h.rows.reset()
 	h.walk.reset()

@@ -94,6 +94,11 @@ type standIn struct {
 func (c *cutter) oldMembers(term *rules.Term, sure bool) set {
 	members := make(set, blocksFor(c.facts))
 	copy(members, c.matching(term, guardLayer, sure).facts)
+	for f := range members.members() {
+		if !c.owners.factsOf(shareOf(term.Role(c.typeOf(f)).Rule)).has(f) { // see repeats
+			members.drop(f)
+		}
+	}
 	if last := len(members) - 1; last >= 0 {
 		members[last] &= bitsBelow(last, c.facts)
 	}
@@ -303,7 +308,7 @@ func (c *cutter) thinTotal(total *rules.Total, markers *blocking) {
 func (c *cutter) kindOf(term *rules.Term, f int) int32 {
 	typ, values := c.typeOf(f), c.history.facts[f].values
 	role := term.Role(typ)
-	b := codec.Bool(append(c.current.encoded[:0], byte(c.markOf(f, role.Index).truth(guardLayer))), c.isHazy(f))
+	b := codec.Bool(append(c.current.encoded[:0], byte(c.markOf(f, role.Index).truth(guardLayer))), c.isHazy(role.Rule, f))
 	if number := c.pieceAt(values, typ); number != none && len(role.Slots) > 0 {
 		b = codec.Fixed64(codec.Uint(append(b, apartTag), typ.Index), c.pieces.list[c.pieces.find(number)].hash)
 	} else {
@@ -332,7 +337,12 @@ func (c *cutter) fitFacts(subjects []*rules.Rule) {
 		claims[i] = claim{share: rule.Share, facts: slices.Collect(all.members())}
 	}
 	c.ration(claims, c.sizes.Facts)
+	c.makeUpForPorts(claims)
+	c.crowded = 0
 	for i, rule := range subjects {
+		if claims[i].granted < len(claims[i].facts) {
+			c.crowded |= shareOf(rule)
+		}
 		for _, term := range rule.Demanded() {
 			for _, f := range claims[i].facts[claims[i].granted:] {
 				if c.kept[term.Index].has(f) {
@@ -340,6 +350,31 @@ func (c *cutter) fitFacts(subjects []*rules.Rule) {
 					c.loseMember(rule, term, f, lostMatches)
 				}
 			}
+		}
+	}
+}
+
+// makeUpForPorts lets a live share whose zones another's triggers have split use the room that the live ones leave.
+func (c *cutter) makeUpForPorts(claims []claim) {
+	var live []*claim
+	for i := range claims {
+		if !c.rules.Shares[claims[i].share].Shadow {
+			live = append(live, &claims[i])
+		}
+	}
+	for share := range c.rules.Shares {
+		short := func(x *claim) bool { return x.share == share && x.granted < len(x.facts) }
+		if c.pinning&^c.shadowShares()&^shareAt(share) == 0 || !slices.ContainsFunc(live, short) {
+			continue
+		}
+		before := slices.Clone(claims)
+		for _, x := range live {
+			if short(x) {
+				x.granted = len(x.facts)
+			}
+		}
+		if grantedTo(live) > fullLiveShares*c.sizes.Facts {
+			copy(claims, before)
 		}
 	}
 }

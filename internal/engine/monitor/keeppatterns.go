@@ -147,7 +147,7 @@ func (c *cutter) keepBlockers(facts set, b *blocking, viewers set) {
 func (c *cutter) keepTraces(rule *rules.Rule, b *blocking) {
 	var shown, hazy set
 	for x := range b.members.members() {
-		if z := int(c.zoneOf[x]); c.isHazy(x) && !hazy.has(z) {
+		if z := int(c.zoneOf[x]); c.isHazy(rule, x) && !hazy.has(z) {
 			hazy.add(z)
 			c.kept[b.term.Index].add(x)
 		}
@@ -362,7 +362,7 @@ func (t *thinning) chooseForViewers(s *stage, endsChain bool) (kept set) {
 	for f := range s.members.members() {
 		k := key{zone: t.zoneOf[f], class: s.classOf[f], blocked: t.fateOf(f, s.not)}
 		if k.blocked.dead && (!anywhere || s.not != nil) {
-			k.class, k.prefix, k.hazy = none, t.markOf(f, s.term.Role(t.typeOf(f)).Index).truth(prefixLayer), t.isHazy(f)
+			k.class, k.prefix, k.hazy = none, t.markOf(f, s.term.Role(t.typeOf(f)).Index).truth(prefixLayer), t.isHazy(t.rule, f)
 		}
 		g := groups[k]
 		switch alike := g.count == 0 || g.class == s.classOf[f]; {

@@ -157,7 +157,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	var retired retiree
 	if at.source == none && m.cut.retired {
 		row := m.rowOf(sourceRows, e.Source)
-		if retired = readRetiree(new(codec.NewReader(row))); e.Seq > retired.ready && !e.IsAnswer() {
+		if retired = m.readRetiree(new(codec.NewReader(row))); e.Seq > retired.ready && !e.IsAnswer() {
 			at.source = m.revive(e.Source, row)
 		}
 	}

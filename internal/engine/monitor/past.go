@@ -73,6 +73,12 @@ func (h *history) gather(r *row, c *column, l links) {
 	}
 }
 
+// reaches reports whether a fact lies at or before a step.
+func (h *history) reaches(step int32, f int) bool {
+	id := h.rowAt(h.column(f/bandSize, nil), step)
+	return set(h.rows[id][:]).has(f % bandSize)
+}
+
 // linksTo returns the links of an anchor: a fact, or len(facts) for the current event.
 func (m *Monitor) linksTo(anchor int) links {
 	if anchor == len(m.history.facts) {

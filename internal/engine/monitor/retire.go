@@ -27,12 +27,19 @@ type anchor struct{ id, fact int }
 // maxAliases bounds the anchors that are not their zone's oldest. A row that names a dropped one needs the whole cut.
 const maxAliases = 4096
 
+// anchoredCover is a cover whose zone is given by an anchor, unless it is wholeCut or lostPast.
+type anchoredCover struct {
+	id     int
+	shares shareSet
+}
+
 // retiree is the row of a source, or of all retired generations of a process.
 type retiree struct {
 	ready, first, unsureFrom, unstartedTo uint64
 	filedAs                               int
-	// anchors has zones, or wholeCut or lostPast. Whoever sees those has the past of all its events.
-	anchors []int
+	// covers are those of its last event, and lineup says what their shares mean.
+	covers  []anchoredCover
+	lineup  int
 	digests []digest // those that are in no other row
 	// heir is the latest generation of a process that follows some of the retired ones, whose zones are therefore left out.
 	heir string
@@ -40,15 +47,24 @@ type retiree struct {
 
 func (x *retiree) append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(newestFormat.appendDigest(codec.Uint(b, x.ready), x.first), x.unsureFrom), x.unstartedTo)
-	b = codec.AppendList(codec.Uint(b, x.filedAs), x.anchors, func(b []byte, id int) []byte { return codec.Uint(b, id-lostPast) })
+	b = codec.AppendList(codec.Uint(codec.Uint(b, x.filedAs), x.lineup), x.covers, func(b []byte, c anchoredCover) []byte {
+		return codec.Uint(codec.Uint(b, c.id-lostPast), c.shares)
+	})
 	return codec.Bytes(appendDigests(b, x.digests), x.heir)
 }
 
-func readRetiree(r *codec.Reader) retiree {
+// readRetiree takes the covers of an earlier lineup to be for all shares.
+func (m *Monitor) readRetiree(r *codec.Reader) retiree {
 	x := retiree{ready: r.Uint(), first: newestFormat.readDigest(r), unsureFrom: r.Uint(), unstartedTo: r.Uint(), filedAs: r.Below(maxSources + 1)}
+	lineup := r.Below(math.MaxInt)
 	for range r.Count() {
-		x.anchors = append(x.anchors, r.Below(math.MaxInt)+lostPast)
+		c := anchoredCover{r.Below(math.MaxInt) + lostPast, shareSet(r.Uint())}
+		if lineup != m.cut.lineup {
+			c.shares = m.allShares()
+		}
+		x.covers = append(x.covers, c)
 	}
+	x.lineup = m.cut.lineup
 	x.digests, x.heir = readDigests(r), r.Text()
 	return x
 }
@@ -70,27 +86,28 @@ func (c *cutter) ageSources() {
 }
 
 // likelySources returns those that may well go on: the ones with recent or unready events, and the latest of the others.
-func (c *cutter) likelySources(idleCuts int) (likely []int) {
+// first is from seenBy.
+func (c *cutter) likelySources(share shareSet, first []int32, idleCuts int) (likely []int) {
 	var idle []int
-	followed, branches := c.findEnds()
+	followed, branches := c.findEnds(share, first)
 	h, processes := &c.history, map[string]bool{}
 	for i, s := range slices.Backward(h.sources) {
 		process := processOf(s.name)
 		switch {
 		case int(c.cut.ages[i].idle) < len(c.cut.coming) || s.top > s.ready || !c.ledger.mayRetire(i):
 			likely = append(likely, i)
-		case !strings.HasPrefix(s.name, forebears) && (!processes[process] || !followed.has(int(s.last))):
+		case !strings.HasPrefix(s.name, forebears) && (!processes[process] || !followed.has(int(first[s.last]))):
 			idle = append(idle, i)
 		}
 		processes[process] = process != ""
 	}
 	slices.SortStableFunc(idle, func(a, b int) int {
-		return cmp.Or(cmp.Compare(c.cut.ages[a].idle, c.cut.ages[b].idle), cmp.Compare(h.sources[b].last, h.sources[a].last))
+		return cmp.Or(cmp.Compare(c.cut.ages[a].idle, c.cut.ages[b].idle), cmp.Compare(first[h.sources[b].last], first[h.sources[a].last]))
 	})
 	var flows, twigs, regulars, others int // each kind has room of its own, so that a busy flow does not crowd out a slow one
 	for _, i := range idle {
 		count := &others
-		switch last := int(h.sources[i].last); {
+		switch last := int(first[h.sources[i].last]); {
 		case !followed.has(last) && branches.has(last):
 			count = &twigs
 		case !followed.has(last):
@@ -106,18 +123,21 @@ func (c *cutter) likelySources(idleCuts int) (likely []int) {
 }
 
 // findEnds returns the steps that are not near the end of a flow, and those that lie just beside a flow which has recent steps.
-func (c *cutter) findEnds() (followed, beside set) {
+func (c *cutter) findEnds(share shareSet, first []int32) (followed, beside set) {
 	const near = 3
 	var live set
 	height := make([]int8, len(c.parents))
 	followed.add(0)
 	for i, parents := range slices.Backward(c.parents) {
-		vague := c.history.hazeOf(int32(i)).isVague()
+		if int(first[i]) != i {
+			continue
+		}
+		vague := c.history.hazeOf(int32(i)).of(share).isVague()
 		if vague || live.has(i) || height[i] == near {
 			followed.add(i)
 		}
 		for _, p := range parents {
-			if !vague && (i >= c.steps || live.has(i)) {
+			if p = first[p]; !vague && (i >= c.steps || live.has(i)) {
 				live.add(int(p))
 			} else if !vague {
 				height[p] = max(height[p], min(height[i]+1, near))
@@ -126,11 +146,12 @@ func (c *cutter) findEnds() (followed, beside set) {
 	}
 	nearness := make([]int8, c.steps)
 	for i, parents := range c.parents[:c.steps] {
-		if len(parents) > 0 {
-			nearness[i] = near
-		}
+		least := int8(near)
 		for _, p := range parents {
-			nearness[i] = min(nearness[i], max(nearness[p]-1, 0))
+			if p = first[p]; p != 0 {
+				least = min(least, max(nearness[p]-1, 0))
+				nearness[i] = least
+			}
 		}
 		if live.has(i) {
 			nearness[i] = near + 1
@@ -167,7 +188,7 @@ func (r *renumbering) retireSources() {
 		if r.isUnstarted(place{i, s.ready}) {
 			s.unstartedTo = s.ready
 		}
-		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, a.idsOf(r.covers[s.last]), digests[int32(i)], ""}
+		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, a.anchor(r.covers[s.last]), r.cut.lineup, digests[int32(i)], ""}
 		r.ledger.put(r.rowKey(sourceRows, s.name, 0), x.append(nil))
 		if r.cut.retired = true; processOf(s.name) != "" {
 			a.addToProcess(processOf(s.name), &x)
@@ -199,50 +220,55 @@ func (r *renumbering) newAnchoring() *anchoring {
 	return a
 }
 
-func (a *anchoring) idsOf(zones []int32) (ids []int) {
-	for _, z := range zones {
+func (a *anchoring) anchor(covers []cover) (anchored []anchoredCover) {
+	for _, c := range covers {
+		z := c.zone
 		if _, ok := a.idByZone[z]; !ok {
 			a.cut.anchored++
 			a.idByZone[z], a.zoneByID[a.cut.anchored] = a.cut.anchored, z
 			a.cut.anchors = append(a.cut.anchors, anchor{a.cut.anchored, a.zones[z].witness})
 		}
-		ids = append(ids, a.idByZone[z])
+		anchored = append(anchored, anchoredCover{a.idByZone[z], c.shares})
 	}
-	return ids
+	return anchored
 }
 
 // addToProcess makes the row of a process stand for one more generation.
 func (a *anchoring) addToProcess(process string, generation *retiree) {
 	key, heir := a.rowKey(processRows, process, 0), a.heirs[process]
-	x := readRetiree(new(codec.NewReader(a.row(key))))
-	var zones []int32
-	for _, id := range slices.Concat(x.anchors, generation.anchors) {
-		z, ok := a.zoneByID[id]
+	x := a.readRetiree(new(codec.NewReader(a.row(key))))
+	var covers []cover
+	for _, c := range slices.Concat(x.covers, generation.covers) {
+		z, ok := a.zoneByID[c.id]
 		if !ok {
 			z = wholeCut
 		}
-		if !a.sees(heir.last, z) {
-			zones = a.withZone(zones, z)
+		if !a.sees(a.lastExact(heir), z) {
+			covers = a.withCover(covers, cover{z, c.shares})
 		} else if isEarlier(x.heir, heir.name) {
 			x.heir = heir.name
 		}
 	}
 	unstarted := x.unstartedTo == x.ready && generation.unstartedTo == generation.ready
-	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), anchors: a.idsOf(zones), heir: x.heir}
+	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), covers: a.anchor(covers), lineup: a.cut.lineup, heir: x.heir}
 	if unstarted {
 		x.unstartedTo = 1
 	}
 	a.ledger.put(key, x.append(nil))
 }
 
-// sees reports whether a step is recent or a port, and has a zone in its past.
-func (c *cutter) sees(step, zone int32) bool {
-	if zone < 0 || int(step) < c.steps && !c.ports.has(int(step)) {
-		return false
+// lastExact returns a source's latest step that is recent or a port, or 0.
+func (c *cutter) lastExact(s *source) int32 {
+	step := s.last
+	for step != 0 && int(step) < c.steps && !c.ports.has(int(step)) {
+		step = c.history.steps[step].previous
 	}
-	h, witness := &c.history, c.zones[zone].witness
-	id := h.rowAt(h.column(witness/bandSize, nil), step)
-	return set(h.rows[id][:]).has(witness % bandSize)
+	return step
+}
+
+// sees reports whether such a step has a zone in its past.
+func (c *cutter) sees(step, zone int32) bool {
+	return zone >= 0 && c.history.reaches(step, c.zones[zone].witness)
 }
 
 func (a *anchoring) finish() {
@@ -294,9 +320,9 @@ func (m *Monitor) followForebears(edges []place, source string) []place {
 	if row == nil {
 		return edges
 	}
-	x := readRetiree(new(codec.NewReader(row)))
+	x := m.readRetiree(new(codec.NewReader(row)))
 	if !isEarlier(x.heir, source) {
-		x.anchors = append(x.anchors, wholeCut)
+		x.covers = append(x.covers, anchoredCover{wholeCut, m.allShares()})
 	}
 	x.heir = ""
 	row = x.append(nil)
@@ -311,15 +337,15 @@ func (m *Monitor) followForebears(edges []place, source string) []place {
 
 func (m *Monitor) decodeRevive(r *codec.Reader) {
 	h, c := &m.history, &m.cut
-	i, x := index(r, len(h.sources)), readRetiree(r)
+	i, x := index(r, len(h.sources)), m.readRetiree(r)
 	if r.Err() != nil || c.number == 0 || x.ready == 0 || h.sources[i].top > 0 || i < len(c.ages) {
 		r.Fail()
 		return
 	}
 	var blurs haze
-	for _, id := range x.anchors {
-		b := blur{cover: int32(min(id, wholeCut))}
-		if k, found := slices.BinarySearchFunc(c.anchors, id, func(a anchor, id int) int { return a.id - id }); found {
+	for _, z := range x.covers {
+		b := blur{cover: int32(min(z.id, wholeCut)), shares: z.shares}
+		if k, found := slices.BinarySearchFunc(c.anchors, z.id, func(a anchor, id int) int { return a.id - id }); found {
 			b.cover = int32(c.anchors[k].fact)
 		}
 		blurs = blurs.with(b)
@@ -359,5 +385,5 @@ func (m *Monitor) foreseeSource(name string) uint64 {
 		return m.history.readyCount(i)
 	}
 	row, _ := m.peek(m.rowKey(sourceRows, name, 0))
-	return readRetiree(new(codec.NewReader(row))).ready
+	return m.readRetiree(new(codec.NewReader(row))).ready
 }

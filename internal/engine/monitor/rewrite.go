@@ -67,17 +67,21 @@ func (r *renumbering) layOut(facts set) (old []oldStep, ok bool) {
 	h := &r.history
 	r.newStep, r.newFact = make([]int32, len(h.steps)), make([]int32, len(h.facts))
 	vague := map[int32]int{} // by source, its latest step if that is vague
+	// A share's haze begins at the first step since a port that it can tell apart.
+	changed := make([]shareSet, len(h.sources))
 	for i := int32(1); int(i) < r.steps; i++ {
 		s := &h.steps[i]
 		r.newStep[i] = none
 		switch at, begun := vague[s.source]; {
 		case r.ports.has(int(i)) && !s.detached:
 			delete(vague, s.source)
+			changed[s.source] = 0
 		case s.detached || !r.stays.has(int(s.source)):
-		case begun:
+		case begun && (r.changes[i]&^changed[s.source] == 0 || len(old) > maxSteps/4):
 			old[at].through = i
 		default:
 			vague[s.source], old = len(old), append(old, oldStep{was: i, vague: true, through: i})
+			changed[s.source] |= r.changes[i]
 		}
 		if r.ports.has(int(i)) || facts.has(int(s.fact)) {
 			old = append(old, oldStep{was: i})
@@ -246,7 +250,7 @@ func (r *renumbering) rewriteSteps(old []oldStep, bodies map[int32]body) {
 		if o.vague {
 			s.tag, s.body, blurs = 0, span{}, nil
 			for _, z := range r.covers[o.through] {
-				blurs = append(blurs, blur{cover: r.witnessOf(z)})
+				blurs = append(blurs, blur{cover: r.witnessOf(z.zone), shares: z.shares})
 			}
 		} else {
 			s.tag, s.body = bodies[o.was].tag, r.stash(bodies[o.was].bytes)
@@ -266,7 +270,7 @@ func (r *renumbering) rewriteSteps(old []oldStep, bodies map[int32]body) {
 
 func (r *renumbering) newHaze(step int32) (blurs haze) {
 	for _, b := range r.history.hazeOf(step) {
-		blurs = blurs.with(blur{r.witnessOf(r.zoneOfCover(b.cover)), b.door})
+		blurs = blurs.with(blur{r.witnessOf(r.zoneOfCover(b.cover)), b.door, b.shares})
 	}
 	return blurs
 }

@@ -56,9 +56,7 @@ type search struct {
 	notes      byTerm[notes]
 	indexed    int // how many instances the trigger indexes cover
 	values     []rules.Value
-	clear      set // the facts below cleared that are not hazy
-	cleared    int
-	anyHazy    bool
+	owners     owners
 }
 
 // level is what a search knows about one level of its plan. The level's domain is the facts
@@ -102,7 +100,7 @@ const candidateWork = 4
 
 func (s *search) reset() {
 	s.epoch++
-	s.clear, s.cleared, s.anyHazy = s.clear[:0], 0, false
+	s.owners = owners{}
 	s.values, s.rulings, s.indexed = s.values[:0], s.rulings[:0], 0
 }
 

@@ -45,6 +45,7 @@ type notes struct {
 	loose    looseEnds
 	stamps   stamps
 	timeline timeline
+	clarity  clarity
 }
 
 // byTerm holds a value for each term and layer, for sure matches and for possible ones.
@@ -68,6 +69,7 @@ func (s *search) notesOn(term *rules.Term, l layer, sure bool) *notes {
 	n := s.notes.at(term.Index, l, sure)
 	if n.epoch != s.epoch {
 		n.epoch, n.kinds, n.stamps, n.loose = s.epoch, kinds{}, stamps{}, looseEnds{}
+		n.clarity = clarity{}
 		n.triggers.reset()
 		n.precedents.reset()
 		n.total.reset()

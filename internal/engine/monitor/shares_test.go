@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/oracle"
 )
 
@@ -153,7 +153,7 @@ func TestARuleThatLosesAnswersSpoilsNoOthersTimeout(t *testing.T) {
 	}
 }
 
-// The zones of a cut are made of all rules' facts. Without the shadow rule, the old event has none in its past.
+// Only the shadow rule has a fact in the old event's past.
 func TestAShadowRuleMakesNoEventHazy(t *testing.T) {
 	history := script("first:1 a")
 	for n := range 100 {
@@ -172,9 +172,40 @@ func TestAShadowRuleMakesNoEventHazy(t *testing.T) {
 	if !slices.Equal(alone, []string{"r0 late:1 violated"}) {
 		t.Fatalf("alone it gives %q", alone)
 	}
-	var err error
 	if !slices.Equal(beside, alone) {
-		err = fmt.Errorf("beside a shadow rule it gives %q", beside)
+		t.Errorf("beside a shadow rule it gives %q", beside)
 	}
-	known.Bug(t, err)
+}
+
+// limitedByOthers checks a random case of several shares against the oracle. It returns the verdicts of one set that are "limit" only beside the others.
+func limitedByOthers(t *testing.T, seed int, idle ...int) (limited []string) {
+	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 22)), values: 3}
+	g.cuts = CutSizes{Recent: 1 + g.IntN(12), Idle: g.oneOfInts(idle...), Facts: 1000, Open: 1000}
+	spec := g.anyRule(3)
+	ours, theirs := ruleSet("ours", spec), ruleSet("theirs", g.anyRule(3)+g.oneOf("", onTrial), g.anyRule(3)+onTrial)
+	history, isOurs := g.flows(20+g.IntN(40), 1+g.IntN(30)), func(v verdict.Verdict) bool { return v.Set == "ours" }
+	alone, _ := shownOf(t, compileSets(t, ours), g.cuts, history, isOurs)
+	beside, _ := shownOf(t, compileSets(t, ours, theirs), g.cuts, history, isOurs)
+	limited = slices.DeleteFunc(beside, func(v string) bool { return !strings.HasSuffix(v, " limit") || slices.Contains(alone, v) })
+	if len(limited) > 0 {
+		t.Logf("seed %d, %+v, %s: %q", seed, g.cuts, spec, limited)
+	}
+	return limited
+}
+
+// Each open trigger of the others is a port, and splits the zones of our totals.
+func TestTheOpenTriggersOfOthersTakeNoRoomFromATotal(t *testing.T) {
+	var history []event.Event
+	for n := range 200 {
+		history = append(history, newEvent("s", n+1, "ab"[n%2:][:1], ""))
+	}
+	history = append(history, newEvent("s", 201, "t", ""))
+	ours := ruleSet("ours", `when: t; assert: count("a") == 100; unordered: ignore`)
+	for _, mode := range []string{"", onTrial} {
+		r := compileSets(t, ours, ruleSet("theirs", "when: b; expect: c; within: 1h"+mode, "when: b; require: c; unlinked: {wait: 1h}"+mode))
+		got, _ := shownOf(t, r, CutSizes{Recent: 10, Idle: 5, Facts: 30, Open: 35}, history, func(v verdict.Verdict) bool { return v.Set == "ours" })
+		if !slices.Equal(got, []string{"ours0 s:201 satisfied"}) {
+			t.Errorf("with %q it gives %q", mode, got)
+		}
+	}
 }

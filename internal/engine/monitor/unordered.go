@@ -51,7 +51,7 @@ func (m *Monitor) newestUnlinked(among *selection) int {
 func (m *Monitor) trackTrigger(role *rules.Role) {
 	rule, s, current := role.Rule, &m.search, len(m.history.facts)
 	if rule.Kind == rules.Assert {
-		if f := m.newestUnlinked(m.matching(rule.Assertion.Totalled, guardLayer, true)); f != none && m.mayBeLinked(f, current) {
+		if f := m.newestUnlinked(m.matching(rule.Assertion.Totalled, guardLayer, true)); f != none && m.mayBeLinked(rule, f, current) {
 			m.cutOff(rule)
 		} else if f != none {
 			m.sayEvent(f)
@@ -149,7 +149,7 @@ func (m *Monitor) endsTracking(rule *rules.Rule, found bool) bool {
 
 // trackTotalled looks for a trigger that is concurrent with the current event, whose type the rule totals.
 func (m *Monitor) trackTotalled(rule *rules.Rule) {
-	if t := m.newestUnlinked(m.matching(rule.When, guardLayer, true)); t != none && m.mayBeLinked(t, len(m.history.facts)) {
+	if t := m.newestUnlinked(m.matching(rule.When, guardLayer, true)); t != none && m.mayBeLinked(rule, t, len(m.history.facts)) {
 		m.cutOff(rule)
 	} else if t != none {
 		m.sayEvent(len(m.history.facts))

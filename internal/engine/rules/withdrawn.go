@@ -53,3 +53,6 @@ func (e *Entity) Copies(t *Type) int {
 	}
 	return t.copies
 }
+
+// CopiesOf is Copies for some of a type's kept roles.
+func (e *Entity) CopiesOf(roles []*Role) int { return copiesFor(roles, e.Withdrawn) }

@@ -1,0 +1,105 @@
+package monitor
+
+import (
+	"iter"
+	"math/bits"
+
+	"rove.example/rove/internal/engine/rules"
+)
+
+// shareSet has a bit for each share. If an entity has over shareBits, some have the same.
+type shareSet uint64
+
+const shareBits = 64
+
+func shareAt(index int) shareSet { return 1 << (index % shareBits) }
+
+func shareOf(rule *rules.Rule) shareSet { return shareAt(rule.Share) }
+
+func (s shareSet) has(rule *rules.Rule) bool { return s&shareOf(rule) != 0 }
+
+// each yields sets of one.
+func (s shareSet) each() iter.Seq[shareSet] {
+	return func(yield func(shareSet) bool) {
+		for left := s; left != 0 && yield(left&-left); {
+			left &= left - 1
+		}
+	}
+}
+
+func (m *Monitor) allShares() shareSet { return 1<<max(len(m.rules.Shares), 1) - 1 }
+
+// shadowShares returns those that yield to the live ones, if there are any of both.
+func (m *Monitor) shadowShares() shareSet {
+	var live shareSet
+	for i, share := range m.rules.Shares {
+		if !share.Shadow {
+			live |= shareAt(i)
+		}
+	}
+	if live == 0 {
+		return 0
+	}
+	return m.allShares() &^ live
+}
+
+// owners has for each share the facts that concern it: those that may match its terms, and the witnesses of its losses.
+type owners struct {
+	facts []set
+	any   shareSet // those that have some
+	seen  int      // it has all below this
+}
+
+// ownersOfFacts returns those of at least so many.
+func (m *Monitor) ownersOfFacts(limit int) *owners {
+	o := &m.search.owners
+	if o.facts == nil {
+		o.facts = make([]set, bits.Len64(uint64(m.allShares())))
+		for subject, losses := range m.cut.losses[:min(len(m.cut.losses), 2*len(m.rules.Rules))] {
+			for _, l := range losses {
+				if o.add(m.rules.Rules[subject/2], l.fact); l.marker > 0 {
+					o.add(m.rules.Rules[subject/2], l.marker-1)
+				}
+			}
+		}
+	}
+	for ; o.seen < limit; o.seen++ {
+		roles := m.format.keptOf(m.typeOf(o.seen)).Roles
+		for _, role := range roles {
+			if m.markOf(o.seen, role.Index).truth(guardLayer) != rules.False {
+				o.add(role.Rule, o.seen)
+			}
+		}
+		m.search.visits += int64(len(roles))
+		if m.search.stopped() {
+			break
+		}
+	}
+	return o
+}
+
+func (o *owners) add(rule *rules.Rule, f int) {
+	o.facts[rule.Share%shareBits].add(f)
+	o.any |= shareOf(rule)
+}
+
+func (o *owners) factsOf(share shareSet) set { return o.facts[bits.TrailingZeros64(uint64(share))] }
+
+func (o *owners) of(f int) (shares shareSet) {
+	for share := range o.any.each() {
+		if o.factsOf(share).has(f) {
+			shares |= share
+		}
+	}
+	return shares
+}
+
+// ofAny returns those of some shares that own one of some facts of a band.
+func (o *owners) ofAny(facts *row, band int, among shareSet) (shares shareSet) {
+	for share := range (among & o.any).each() {
+		if own := o.factsOf(share).row(band); set(own[:]).meets(facts[:]) {
+			shares |= share
+		}
+	}
+	return shares
+}

@@ -1,0 +1,211 @@
+package monitor
+
+import (
+	"math"
+	"slices"
+
+	"rove.example/rove/internal/engine/rules"
+)
+
+// Each share chooses the ports that it would choose alone, from the steps that it can tell apart. A cut has those of all.
+// See journal/a-haze-for-each-share.md.
+
+// findViews works out which shares can tell each step from the one before it.
+func (c *cutter) findViews() {
+	h := &c.history
+	c.owners, c.changes, c.numbers = *c.ownersOfFacts(len(h.facts)), make([]shareSet, len(h.steps)), map[string]int32{}
+	c.search.owners = owners{} // the cut's will lack the repeats
+	runs := map[runKey]run{}
+	for i := range int32(len(h.steps)) {
+		s := &h.steps[i]
+		if c.changes[i] = c.allShares(); i == 0 || len(c.rules.Shares) <= 1 || c.search.stopped() {
+			continue
+		}
+		c.changes[i] = c.changedPasts(i)
+		for share := range c.changes[i].each() {
+			delete(runs, runKey{s.source, share})
+		}
+		for share := range c.owners.of(int(s.fact)).each() {
+			switch {
+			case s.detached || !c.repeats(runs, runKey{s.source, share}, int(s.fact)):
+				c.changes[i] |= share
+			case int(i) < c.steps:
+				c.owners.factsOf(share).drop(int(s.fact))
+			}
+		}
+	}
+}
+
+// changedPasts returns the shares for which a step follows more than its source's previous one, or has another haze.
+func (c *cutter) changedPasts(i int32) shareSet {
+	h, s := &c.history, &c.history.steps[i]
+	changed := c.unresolved(i).differences(c.unresolved(s.previous))
+	for band := int(s.facts-1) / bandSize; s.tag&edgeBits != 0 && band >= 0 && c.owners.any&^changed != 0; band-- {
+		var added row
+		column := h.column(band, nil)
+		h.gather(&added, column, h.linksOf(i))
+		before := h.rowAt(column, s.previous)
+		set(added[:]).remove(h.rows[before][:])
+		changed |= c.owners.ofAny(&added, band, c.owners.any&^changed)
+		c.search.visits += bandBlocks
+	}
+	return changed
+}
+
+// unresolved returns a step's haze, without the covers that a vague one has in its own past.
+func (c *cutter) unresolved(step int32) haze {
+	return slices.DeleteFunc(slices.Clone(c.history.hazeOf(step)), func(b blur) bool { return b.cover >= 0 && c.history.reaches(step, int(b.cover)) })
+}
+
+// run is the latest facts of a source that are all alike to a share.
+type run struct{ first, length int }
+
+type runKey struct {
+	source int32
+	share  shareSet
+}
+
+// repeats adds a fact to its run, and reports whether the share would not have found it worthKeeping.
+func (c *cutter) repeats(runs map[runKey]run, key runKey, f int) bool {
+	roles := slices.DeleteFunc(slices.Clone(c.format.keptOf(c.typeOf(f)).Roles), func(role *rules.Role) bool { return !key.share.has(role.Rule) })
+	r, enough := runs[key], c.rules.CopiesOf(roles)
+	differs := func(role *rules.Role) bool {
+		matches := max(c.markOf(f, role.Index).truth(guardLayer), c.markOf(r.first, role.Index).truth(guardLayer)) != rules.False
+		return matches && c.kindOf(role.Term, f) != c.kindOf(role.Term, r.first)
+	}
+	if enough == 0 || r.length == 0 || c.isOld(f) || c.typeOf(f) != c.typeOf(r.first) || slices.ContainsFunc(roles, differs) {
+		r = run{first: f}
+	}
+	runs[key] = run{r.first, r.length + 1}
+	return enough > 0 && r.length >= enough
+}
+
+// seenBy returns the first step of a source that a share can't tell from a given one.
+func (c *cutter) seenBy(share shareSet) []int32 {
+	first := make([]int32, len(c.changes))
+	for i, changes := range c.changes {
+		if first[i] = int32(i); changes&share == 0 {
+			first[i] = first[c.history.steps[i].previous]
+		}
+	}
+	return first
+}
+
+func (c *cutter) addPort(step int32) {
+	if step != 0 && int(step) < c.steps {
+		c.ports.add(int(step))
+		c.stays.add(int(c.history.steps[step].source))
+	}
+}
+
+// divideAndKeep chooses the ports and the facts. Each port may cost every share some facts, so if a live one is short of
+// room, it chooses again without the open triggers of shadow rules.
+func (c *cutter) divideAndKeep() {
+	for !c.search.stopped() {
+		if c.divide(); c.search.stopped() {
+			return
+		}
+		c.keepFacts()
+		var yielding shareSet
+		if shadows := c.shadowShares(); c.crowded&^shadows != 0 {
+			yielding = c.pinning & shadows
+		}
+		if yielding == 0 {
+			return
+		}
+		c.unpinned |= yielding
+	}
+}
+
+// divide finds the ports and zones. Where flows mix, each idle port splits many zones, and those would take the
+// room that live flows need. So while the zones that were old before are many, it does without those that have been idle longest.
+func (c *cutter) divide() {
+	for _, limit := range [...]struct{ idleCuts, factsPerZone int }{{math.MaxUint8, 6}, {32, 6}, {8, 2}, {3, 1}, {0, 0}} {
+		if c.divideWith(limit.idleCuts, limit.idleCuts, limit.factsPerZone) ||
+			c.shadowShares() != 0 && c.divideWith(limit.idleCuts, 0, limit.factsPerZone) {
+			return
+		}
+	}
+}
+
+// divideWith takes how long the sources of live shares may have been idle, and those of shadow ones. It reports whether the zones are few enough.
+func (c *cutter) divideWith(liveCuts, shadowCuts, factsPerZone int) bool {
+	c.ports, c.stays, c.zones = nil, nil, nil
+	c.pinTriggers()
+	for share := range c.allShares().each() {
+		if share&c.shadowShares() != 0 {
+			c.choosePorts(share, shadowCuts)
+		} else {
+			c.choosePorts(share, liveCuts)
+		}
+	}
+	c.findFutures()
+	c.findZones()
+	if c.search.stopped() || c.cut.facts == 0 || factsPerZone == 0 {
+		return true
+	}
+	for share := range (c.allShares() &^ c.shadowShares()).each() {
+		var zones set
+		for f := range c.owners.factsOf(share).members() {
+			if f < c.cut.facts {
+				zones.add(int(c.zoneOf[f]))
+			}
+		}
+		if (zones.count()-c.instances.count)*factsPerZone > c.sizes.Facts {
+			return false
+		}
+	}
+	return int(slices.Max(c.zoneOf[:c.cut.facts]))-c.instances.count <= c.sizes.Facts && c.stays.count() <= maxSources*3/4
+}
+
+// pinTriggers makes ports of those of open instances. Without that an answer may be hazy, and "unlinked" can't tell the trigger's past.
+func (c *cutter) pinTriggers() {
+	c.pinning = 0
+	for i, g := range c.instances.openFrom(c.instances.first) {
+		if g.fact == none || int(g.fact) >= c.facts {
+			continue
+		}
+		switch rule, step := c.rules.Rules[g.rules[i-g.first]], c.history.facts[g.fact].step; {
+		case !c.unpinned.has(rule) && !c.history.steps[step].detached:
+			c.addPort(step)
+			c.pinning |= shareOf(rule)
+		case rule.Unlinked && c.instances.awaits(i):
+			c.evict(rule, i, int(g.fact))
+		}
+	}
+	c.pay()
+	for _, v := range c.owed {
+		c.stays.add(v.trigger.source)
+	}
+}
+
+// choosePorts takes what recent or waiting events follow, and where sources may go on.
+func (c *cutter) choosePorts(share shareSet, idleCuts int) {
+	h, first, old := &c.history, c.seenBy(share), 0
+	for i := range c.steps {
+		if int(first[i]) == i && (!h.steps[i].detached || c.owners.factsOf(share).has(int(h.steps[i].fact))) {
+			old++
+		}
+	}
+	for i, parents := range c.parents {
+		if i >= c.steps {
+			// A recent step keeps its links, whichever share needs them.
+			for _, p := range append(slices.Clip(parents), h.steps[i].previous) {
+				c.addPort(p)
+				c.addPort(first[p])
+			}
+		} else if old <= c.sizes.Idle && !h.steps[i].detached { // so few cost little
+			c.addPort(first[i])
+		}
+	}
+	for _, w := range c.waiting.waiters {
+		for edge, ok := w.at, !w.left; ok; edge, ok = w.edges.next(c.Monitor) {
+			c.stays.add(edge.source)
+			c.addPort(first[h.stepAt(edge)])
+		}
+	}
+	for _, source := range c.likelySources(share, first, idleCuts) {
+		c.stays.add(source)
+		c.addPort(first[h.sources[source].last])
+	}
+}
