@@ -10,7 +10,7 @@ import (
 func (q *inquiry) pickMatch(chains []rules.Chain) bool {
 	for _, chain := range chains { // one that fails by itself would be tried with every choice for the others
 		last := chain[len(chain)-1]
-		if q.latest(q.eventsOf(last.Term).possible, in(q.clearBefore(q.trigger, last.Not)), in(q.prefix(chain))) == nil {
+		if q.latest(q.eventsOf(last.Term).possible, in(q.clearBefore(q.trigger, last.Not)), q.prefix(chain)) == nil {
 			return false
 		}
 	}
@@ -24,7 +24,7 @@ func (q *inquiry) assign(chains []rules.Chain, steps int, target *vertex) bool {
 		return len(chains) == 1 || q.assign(chains[1:], len(chains[1]), q.trigger)
 	}
 	step := chains[0][steps-1]
-	fits := []func(*vertex) bool{in(q.clearBefore(target, step.Not)), in(q.prefix(chains[0][:steps]))}
+	fits := []func(*vertex) bool{in(q.clearBefore(target, step.Not)), q.prefix(chains[0][:steps])}
 	for _, v := range slices.Backward(q.eventsOf(step.Term).possible) {
 		if !q.passes(v, fits) {
 			continue

@@ -45,7 +45,7 @@ func (q *inquiry) walkBack(chain rules.Chain) {
 	target := q.trigger
 	for k, step := range slices.Backward(chain) {
 		candidates, reaches := q.spareFor(step.Term), in(q.clearBefore(target, step.Not))
-		v := cmp.Or(q.latest(candidates, reaches, in(q.prefix(chain[:k+1]))), q.latest(candidates, reaches))
+		v := cmp.Or(q.latest(candidates, reaches, q.prefix(chain[:k+1])), q.latest(candidates, reaches))
 		switch {
 		case v == nil:
 			v = q.blameStep(step, candidates, target)
@@ -100,7 +100,7 @@ func (q *inquiry) blameBarrier(not *rules.Term, from, to *vertex, bound map[stri
 
 // blameStep says why no event of a step leads to target, and returns the one that comes nearest, if any.
 func (q *inquiry) blameStep(step rules.Step, candidates []*vertex, target *vertex) *vertex {
-	if v := q.latest(candidates, in(target.past)); v != nil {
+	if v := q.latest(candidates, in(target.past())); v != nil {
 		x := q.eventsOf(step.Not).sure
 		between := x[slices.IndexFunc(x, func(x *vertex) bool { return v.before(x) && x.before(target) })]
 		q.mark(v, schema.AsStep)

@@ -48,12 +48,14 @@ func Explain(in *Input) schema.Explanation {
 		Entity: m.Entity, Key: m.Key, Status: m.Status, RulesVersion: m.RulesVersion,
 		Host: m.Host, Holders: m.Holders, Hops: m.Hops, Taken: m.Events,
 		Route: route(in.Arrivals), Gaps: gaps(in, g), Awaited: awaited(in, g), Hints: misspellings(in.Rules, g),
-		Events: make([]schema.GraphEvent, len(g.order)),
-	}
-	for i, v := range g.order {
-		x.Events[i] = v.GraphEvent
 	}
 	x.Findings = newInquiry(g, len(x.Gaps) == 0).findings(in)
+	if g.show(&x); len(x.Events) < len(g.order) {
+		x.Gaps = append(x.Gaps, fmt.Sprintf("Of the %d events that were searched, %d are shown: the latest, and those of the most urgent findings.", len(g.order), len(x.Events)))
+	}
+	if m.VerdictsTruncated {
+		x.Gaps = append(x.Gaps, "The key has too many verdicts: only the newest are shown.")
+	}
 	return x
 }
 
@@ -83,8 +85,7 @@ func gaps(in *Input, g *graph) []string {
 		return slices.ContainsFunc(g.order, func(v *vertex) bool { return v.State == state })
 	}
 	add(len(in.Unread) > 0, "The trace logs of %s could not be read, or not to the end.", some(in.Unread))
-	add(g.cut, "The key has too many events: only the first %d to arrive are shown.", maxEvents)
-	if g.unseen > 0 && !g.cut {
+	if g.unseen > 0 {
 		why := "have expired from the trace logs, or were lost with one"
 		if len(in.Unread) > 0 {
 			why = "are unreachable or have expired"

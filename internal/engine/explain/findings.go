@@ -2,7 +2,6 @@ package explain
 
 import (
 	"fmt"
-	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,6 +17,8 @@ import (
 // maxWork bounds one explanation, in units of a few nanoseconds. Findings past it keep their verdict's message.
 const maxWork = 500_000_000
 
+const tooLong = "Looking into this finding as well would take too long."
+
 // inquiry finds the causes of one key's findings.
 type inquiry struct {
 	*graph
@@ -26,7 +27,7 @@ type inquiry struct {
 	evaluator rules.Evaluator
 	cut       bool // the budget ran out within an evaluation, whose result means nothing
 	terms     map[*rules.Term]*termEvents
-	prefixes  map[*rules.Term]*big.Int
+	prefixes  map[*rules.Term]func(*vertex) bool
 	messages  map[*rules.Rule]*regexp.Regexp
 	starts    []string
 
@@ -48,7 +49,7 @@ type pick struct {
 func newInquiry(g *graph, whole bool) *inquiry {
 	q := &inquiry{
 		graph: g, whole: whole,
-		terms: map[*rules.Term]*termEvents{}, prefixes: map[*rules.Term]*big.Int{}, messages: map[*rules.Rule]*regexp.Regexp{},
+		terms: map[*rules.Term]*termEvents{}, prefixes: map[*rules.Term]func(*vertex) bool{}, messages: map[*rules.Rule]*regexp.Regexp{},
 	}
 	q.evaluator.Stopped = func() bool { q.cut = q.spent(); return q.cut }
 	return q
@@ -74,22 +75,22 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 	if in.Rules != nil && judged {
 		q.starts = in.Rules.Starts
 		undecided := in.Reach.Undecided()
+		lacksVerdicts := in.Former != nil || in.Monitor.VerdictsTruncated || in.Reach.HasCut()
 		for _, rule := range in.Rules.Rules {
 			byName[rule.Name], definitions[rule.Name] = rule, clip(rule.Definition(), maxQuoted)
 			if in.Rules.Withdrawn(rule) || rule.Shadow && !in.Shadow {
 				continue
 			}
 			for _, v := range q.open(rule, decided) {
-				if (rule.Given != nil || in.Former != nil) && !v.stuck && !undecided(rule, v.ID) {
-					continue // its past gave it no instance, or it came before the rule
+				if (rule.Given != nil || lacksVerdicts) && !v.stuck && !undecided(rule, v.ID) {
+					continue // its past gave it no instance, it came before the rule, or its verdict is no longer listed
 				}
 				list = append(list, schema.Finding{Rule: rule.Name, Trigger: v.ID, Outcome: schema.Pending, Shadow: rule.Shadow})
 			}
 		}
 	}
 	slices.SortStableFunc(list, byUrgency)
-	for i := range list {
-		f := &list[i]
+	for _, f := range newestFirst(list) {
 		f.Definition = definitions[f.Rule]
 		q.finding, q.rule, q.trigger = f, byName[f.Rule], q.byID[f.Trigger]
 		if rule, ok := former[verdict.Instance{Rule: f.Rule, Trigger: f.Trigger}]; ok {
@@ -106,6 +107,16 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		}
 	}
 	return list
+}
+
+// newestFirst orders findings by their claim on work and room: by urgency, and then the latest first.
+func newestFirst(list []schema.Finding) []*schema.Finding {
+	order := make([]*schema.Finding, len(list))
+	for i := range list {
+		order[len(list)-1-i] = &list[i]
+	}
+	slices.SortStableFunc(order, func(a, b *schema.Finding) int { return byUrgency(*a, *b) })
+	return order
 }
 
 // open lists the triggers of a rule that have no verdict.
@@ -130,6 +141,8 @@ func (q *inquiry) investigate() {
 	is := func(r verdict.Reason) bool { return f.Reason == r.String() }
 	switch {
 	case q.rule == nil:
+	case is(verdict.Unordered) && q.work > maxWork:
+		q.blame(schema.Undetermined, tooLong)
 	case is(verdict.Unordered) && q.rule.Unlinked:
 		q.showMissingLinks()
 	case is(verdict.Unordered):
@@ -140,7 +153,7 @@ func (q *inquiry) investigate() {
 		q.showMatch()
 	case q.trigger == nil || f.Outcome == verdict.Satisfied.String():
 	case q.spent():
-		q.blame(schema.Undetermined, "Looking into this finding as well would take too long.")
+		q.blame(schema.Undetermined, tooLong)
 	case is(verdict.NoStart):
 		q.showNoStart()
 	case is(verdict.MissingEvent) && strings.Contains(f.Message, monitor.MayHaveMorePast):
@@ -155,7 +168,7 @@ func (q *inquiry) investigate() {
 	case q.trigger.hazy && q.firstUnsure() != nil:
 		q.showDoubt()
 	case q.trigger.hazy:
-		q.blame(schema.Undetermined, "%v or part of its past has expired or is unreachable, so only the monitor's message is known.", q.trigger)
+		q.seekInPart()
 	case is(verdict.RuleError) && q.blameUnknownSight():
 	case is(verdict.RuleError):
 		q.showUnknown()
@@ -172,7 +185,31 @@ func (q *inquiry) investigate() {
 	}
 }
 
-func (q *inquiry) spent() bool { return q.evaluator.Work+q.evaluator.Read > maxWork }
+// seekInPart is for a trigger whose past is partly absent, as that of any late one in an endless key is.
+// It gives only causes that the events at hand prove.
+func (q *inquiry) seekInPart() {
+	f := q.finding
+	switch {
+	case q.trigger.event == nil || f.Reason == verdict.RuleError.String():
+	case q.rule.Kind == rules.Expect:
+		q.seekAnswer()
+	case q.rule.Kind == rules.Require && f.Outcome != schema.Pending:
+		q.seekMatch()
+	}
+	unproven := func(c schema.Cause) bool {
+		if c.Kind == schema.WhereFailed { // that is by elimination, and an absent event may have come between
+			return q.rule.Scoped() || len(q.rule.Demanded()) > len(q.rule.Plans[0].Levels)
+		}
+		return !slices.Contains([]schema.CauseKind{schema.Intervened, schema.OutOfSight, schema.Late, schema.Awaiting}, c.Kind)
+	}
+	if len(f.Causes) == 0 || slices.ContainsFunc(f.Causes, unproven) {
+		f.Causes, f.Marks = f.Causes[:0], f.Marks[:0]
+		q.mark(q.trigger, schema.AsTrigger)
+		q.blame(schema.Undetermined, "%v or part of its past has expired or is unreachable, so only the monitor's message is known.", q.trigger)
+	}
+}
+
+func (q *inquiry) spent() bool { return q.evaluator.Work+q.evaluator.Read+q.work > maxWork }
 
 func (q *inquiry) blame(kind schema.CauseKind, format string, args ...any) *schema.Cause {
 	q.finding.Causes = append(q.finding.Causes, schema.Cause{Kind: kind, Text: fmt.Sprintf(format, args...)})

@@ -3,7 +3,6 @@ package explain
 import (
 	"cmp"
 	"fmt"
-	"math/big"
 	"slices"
 	"strings"
 
@@ -12,9 +11,6 @@ import (
 )
 
 const (
-	// maxEvents and maxVertices bound the pasts, which take a bit for each pair of vertices.
-	maxEvents   = 20_000
-	maxVertices = 30_000
 	// An explanation's sentences repeat maxName bytes of a name or a value, and maxQuoted of attributes or a rule.
 	maxName   = 120
 	maxQuoted = 600
@@ -28,8 +24,10 @@ type vertex struct {
 	event  *event.Event // nil for a stand-in
 	after  []event.ID   // the events that it names, and those that notes told of
 	direct []*vertex
-	index  int      // in graph.order
-	past   *big.Int // a bit for each index. It is nil until the vertex is placed
+	index  int    // in graph.order
+	graph  *graph // nil until the vertex is placed
+	// knownPast and knownFuture have a bit for each index, or are nil.
+	knownPast, knownFuture bitSet
 	// hazy means that its past may hold more than the graph shows, and stuck that the past has not all arrived.
 	hazy, stuck bool
 	visited     bool
@@ -47,15 +45,14 @@ func (v *vertex) String() string {
 
 func (v *vertex) source() string { return clip(v.Source, maxName) }
 
-func (v *vertex) before(w *vertex) bool { return w.past.Bit(v.index) == 1 }
-
 // graph is the recorded order of one key's events.
 type graph struct {
 	byID  map[event.ID]*vertex
 	order []*vertex // each after its past
 	// unseen counts the events that the monitor took in and the graph lacks.
-	unseen uint64
-	cut    bool // a limit was passed
+	unseen     uint64
+	knownBytes int
+	work       int64 // that of finding pasts and futures
 }
 
 func newGraph(in *Input) *graph {
@@ -75,6 +72,7 @@ func newGraph(in *Input) *graph {
 	for _, v := range all {
 		g.place(v)
 	}
+	g.learnPasts()
 	return g
 }
 
@@ -92,10 +90,7 @@ func (g *graph) addArrivals(arrivals []Arrival) (added []*vertex) {
 			continue
 		}
 		v := g.byID[a.ID]
-		if v == nil && len(added) == maxEvents {
-			g.cut = true
-			continue
-		} else if v == nil {
+		if v == nil {
 			v = g.add(a.ID)
 			v.State, added = schema.EventDropped, append(added, v)
 		}
@@ -133,11 +128,7 @@ func (g *graph) addAnswers(all []*vertex, in *Input) {
 // addStandIns adds a vertex for each absent event that the monitor or another event names.
 func (g *graph) addStandIns(known []*vertex, m *schema.Monitor) (added []*vertex) {
 	need := func(id event.ID) {
-		if id.Seq == 0 || g.byID[id] != nil {
-			return
-		}
-		g.cut = g.cut || len(g.byID) >= maxVertices
-		if len(g.byID) < maxVertices {
+		if id.Seq != 0 && g.byID[id] == nil {
 			added = append(added, g.add(id))
 		}
 	}
@@ -193,7 +184,7 @@ func (g *graph) classify(all []*vertex, in *Input) {
 		case v.State == schema.EventDropped:
 		case slices.Contains(seqs, v.Seq) || len(seqs) > listedInFull && v.Seq > seqs[0]:
 			v.State = schema.EventMissing
-		case len(in.Unread) > 0 || g.cut:
+		case len(in.Unread) > 0:
 			v.State, gone = schema.EventUnreachable, gone+1
 		default:
 			v.State, gone = schema.EventExpired, gone+1
@@ -205,12 +196,6 @@ func (g *graph) classify(all []*vertex, in *Input) {
 
 // linkSources adds the edges of "after", and those that "resumes" implies.
 func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
-	lastOfGenerations := map[string][]*vertex{}
-	for _, v := range all {
-		if ofSource := bySource[v.Source]; v == ofSource[len(ofSource)-1] && process(v.Source) != v.Source {
-			lastOfGenerations[process(v.Source)] = append(lastOfGenerations[process(v.Source)], v)
-		}
-	}
 	for _, v := range all {
 		if v.event == nil {
 			continue
@@ -220,16 +205,24 @@ func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
 				v.direct = append(v.direct, before)
 			}
 		}
-		v.hazy = v.Unsure || len(g.byID) >= maxVertices
-		if !v.event.Resumes {
-			continue
-		}
 		// Nothing names an earlier generation's events, so absent ones leave no stand-in.
-		v.hazy = v.hazy || g.unseen > 0
-		for _, last := range lastOfGenerations[process(v.Source)] {
-			if cmp.Or(cmp.Compare(len(last.Source), len(v.Source)), cmp.Compare(last.Source, v.Source)) < 0 {
-				v.direct = append(v.direct, last)
+		v.hazy = v.Unsure || v.event.Resumes && g.unseen > 0
+	}
+	generations := map[string][]string{}
+	for source := range bySource {
+		if process(source) != source {
+			generations[process(source)] = append(generations[process(source)], source)
+		}
+	}
+	for _, sources := range generations {
+		slices.SortFunc(sources, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
+		var ends []*vertex // of the generations that no later one has resumed
+		for _, source := range sources {
+			own := bySource[source]
+			if i := slices.IndexFunc(own, func(v *vertex) bool { return v.event != nil && v.event.Resumes }); i >= 0 {
+				own[i].direct, ends = append(own[i].direct, ends...), nil
 			}
+			ends = append(ends, own[len(own)-1])
 		}
 	}
 }
@@ -242,31 +235,43 @@ func process(source string) string {
 	return source
 }
 
-// place appends v to the order after its whole past.
+// place appends v to the order after its whole past, which may be too deep for recursion.
 func (g *graph) place(v *vertex) {
+	type visit struct {
+		*vertex
+		next int // of its direct ones
+	}
 	if v.visited {
 		return
 	}
 	v.visited = true
-	for _, before := range v.direct {
-		g.place(before)
-	}
-	v.hazy = v.hazy || v.event == nil
-	v.stuck = v.State == schema.EventMissing || v.State == schema.EventDropped
-	past := new(big.Int)
-	slices.SortFunc(v.direct, func(a, b *vertex) int { return b.index - a.index })
-	for _, before := range v.direct {
-		inCycle := before.past == nil
-		v.hazy, v.stuck = v.hazy || before.hazy || inCycle, v.stuck || before.stuck || inCycle
-		if !inCycle && past.Bit(before.index) == 0 {
-			past.SetBit(past.Or(past, before.past), before.index, 1)
-			v.Follows = append(v.Follows, before.index)
+	for path := []visit{{v, 0}}; len(path) > 0; {
+		top := &path[len(path)-1]
+		if top.next == len(top.direct) {
+			g.append(top.vertex)
+			path = path[:len(path)-1]
+			continue
+		}
+		before := top.direct[top.next]
+		if top.next++; !before.visited {
+			before.visited, path = true, append(path, visit{before, 0})
 		}
 	}
-	slices.Reverse(v.Follows)
+}
+
+// append drops the edges that close a cycle.
+func (g *graph) append(v *vertex) {
+	named := len(v.direct)
+	v.direct = slices.DeleteFunc(v.direct, func(before *vertex) bool { return before.graph == nil })
+	inCycle := len(v.direct) < named
+	v.hazy = v.hazy || v.event == nil || inCycle
+	v.stuck = v.State == schema.EventMissing || v.State == schema.EventDropped || inCycle
+	for _, before := range v.direct {
+		v.hazy, v.stuck = v.hazy || before.hazy, v.stuck || before.stuck
+	}
 	if v.stuck && v.event != nil {
 		v.State = schema.EventWaiting
 	}
-	v.index, v.past = len(g.order), past
+	v.index, v.graph = len(g.order), g
 	g.order = append(g.order, v)
 }

@@ -1,7 +1,6 @@
 package explain
 
 import (
-	"math/big"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ type sight struct {
 	start time.Time
 	timed bool
 	// unmarked has the events of its past that no sure marker there follows.
-	unmarked *big.Int
+	unmarked bitSet
 	// hidden has each term's latest event of that past that is out of sight.
 	hidden map[*rules.Term]*vertex
 }

@@ -2,7 +2,6 @@ package explain
 
 import (
 	"cmp"
-	"math/big"
 	"slices"
 	"strings"
 
@@ -72,41 +71,98 @@ func (q *inquiry) inTriggersPast(v *vertex) bool { return v.before(q.trigger) }
 
 func (q *inquiry) notTrigger(v *vertex) bool { return v != q.trigger }
 
-func in(set *big.Int) func(*vertex) bool {
-	return func(v *vertex) bool { return set.Bit(v.index) == 1 }
+func in(set bitSet) func(*vertex) bool {
+	return func(v *vertex) bool { return set.has(v.index) }
 }
 
 // clearBefore returns the events in the past of target that no event of a "not" term separates from it.
 // A term that reads other events is left to seekBarrier.
-func (q *inquiry) clearBefore(target *vertex, not *rules.Term) *big.Int {
+func (q *inquiry) clearBefore(target *vertex, not *rules.Term) bitSet {
+	past := target.past()
 	if not == nil || not.Tied() {
-		return target.past
+		return past
 	}
-	shadow := new(big.Int)
+	shadow := make(bitSet, len(past))
 	for _, x := range slices.Backward(q.eventsOf(not).sure) {
 		q.evaluator.Work++
-		if x.before(target) && shadow.Bit(x.index) == 0 {
-			shadow.Or(shadow, x.past)
-			q.evaluator.Work += int64(x.index / 64)
+		if past.has(x.index) && !shadow.has(x.index) {
+			x.addPastTo(shadow)
 		}
 	}
-	return shadow.AndNot(target.past, shadow)
+	for i, word := range past {
+		shadow[i] = word &^ shadow[i]
+	}
+	q.evaluator.Work += int64(len(past))
+	return shadow
 }
 
-// prefix returns the events at which a match of the chain ends, whatever "where" says.
-func (q *inquiry) prefix(chain rules.Chain) *big.Int {
+// prefix returns a test for the events at which a match of the chain ends, whatever "where" says.
+func (q *inquiry) prefix(chain rules.Chain) func(*vertex) bool {
 	last := len(chain) - 1
 	term := chain[last].Term
 	if q.prefixes[term] == nil {
-		ends, common := new(big.Int), new(big.Int)
-		for _, v := range q.eventsOf(term).possible {
-			if last == 0 || !q.spent() && common.And(q.clearBefore(v, chain[last-1].Not), q.prefix(chain[:last])).Sign() != 0 {
-				ends.SetBit(ends, v.index, 1)
-			}
+		q.prefixes[term] = in(q.setOf(q.eventsOf(term).possible))
+		if matches := q.prefixes[term]; last > 0 {
+			follows := q.follows(chain[:last])
+			q.prefixes[term] = func(v *vertex) bool { return matches(v) && follows(v) }
 		}
-		q.prefixes[term] = ends
 	}
 	return q.prefixes[term]
+}
+
+// follows returns a test for the events that could take the step after a chain. One pass finds those with a path from
+// its end that has no "not" event. Another path may still have one, which is looked for only on demand.
+func (q *inquiry) follows(chain rules.Chain) func(*vertex) bool {
+	step, ends := chain[len(chain)-1], q.prefix(chain)
+	candidates := q.eventsOf(step.Term).possible
+	led, exact := q.pathsFrom(chain)
+	if exact {
+		return in(led)
+	}
+	known := map[*vertex]bool{}
+	return func(v *vertex) bool {
+		if _, ok := known[v]; !ok && led.has(v.index) && !q.spent() {
+			open := q.clearBefore(v, step.Not)
+			known[v] = false
+			for _, u := range slices.Backward(candidates) {
+				if q.evaluator.Work++; open.has(u.index) && ends(u) {
+					known[v] = true
+					break
+				}
+			}
+		}
+		return known[v]
+	}
+}
+
+// pathsFrom makes that pass for each step. The result is exact if there is no "not" event.
+func (q *inquiry) pathsFrom(chain rules.Chain) (led bitSet, exact bool) {
+	exact = true
+	for k, step := range chain {
+		var bars bitSet
+		if step.Not != nil && !step.Not.Tied() && len(q.eventsOf(step.Not).sure) > 0 {
+			bars, exact = q.setOf(q.eventsOf(step.Not).sure), false
+		}
+		members, next := q.setOf(q.eventsOf(step.Term).possible), newBitSet(len(q.order))
+		leads := func(u *vertex) bool {
+			return members.has(u.index) && (k == 0 || led.has(u.index)) || next.has(u.index) && !bars.has(u.index)
+		}
+		for _, v := range q.order {
+			if q.evaluator.Work += int64(1 + len(v.direct)); slices.ContainsFunc(v.direct, leads) {
+				next.add(v.index)
+			}
+		}
+		led = next
+	}
+	return led, exact
+}
+
+func (q *inquiry) setOf(list []*vertex) bitSet {
+	s := newBitSet(len(q.order))
+	for _, v := range list {
+		s.add(v.index)
+	}
+	return s
 }
 
 // guardWithTies evaluates all of a term's guard for an event, given the attributes of the bound names.

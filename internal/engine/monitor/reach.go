@@ -12,6 +12,7 @@ import (
 
 // Reach says how far each source had come in a monitor. It has hashes for names, which may be long.
 // It also has a hash, with the seq 0, for each open instance of a rule with a Given, which no event shows by itself.
+// After a cut, when verdicts may have expired, it has cutHash and those of all rules.
 type Reach []byte
 
 // Reach leaves out a source whose name is not at hand. The result is the caller's to keep.
@@ -21,11 +22,14 @@ func (m *Monitor) Reach() (r Reach) {
 			r = codec.Uint(codec.Fixed64(r, xxhash.Sum64String(s.name)), s.top)
 		}
 	}
-	if !slices.ContainsFunc(m.rules.Rules, func(rule *rules.Rule) bool { return rule.Given != nil }) {
+	sources := len(r)
+	if m.HasCut() {
+		r = append(codec.Fixed64(r, cutHash), 0)
+	} else if !slices.ContainsFunc(m.rules.Rules, func(rule *rules.Rule) bool { return rule.Given != nil }) {
 		return r
 	}
 	for i, g := range m.instances.openFrom(m.instances.first) {
-		if rule := m.rules.Rules[g.rules[i-g.first]]; rule.Given != nil && len(r) < maxReach {
+		if rule := m.rules.Rules[g.rules[i-g.first]]; (rule.Given != nil || m.HasCut()) && g.fact != none && len(r) < sources+maxReach {
 			at := m.history.placeOf(int(g.fact))
 			r = append(codec.Fixed64(r, hashOfInstance(rule, event.ID{Source: m.history.sources[at.source].name, Seq: at.seq})), 0)
 		}
@@ -33,23 +37,39 @@ func (m *Monitor) Reach() (r Reach) {
 	return r
 }
 
-// maxReach is the size from which a Reach takes no more instances.
+// maxReach bounds the bytes of instances in a Reach.
 const maxReach = 256 << 10
 
-func hashOfInstance(rule *rules.Rule, trigger event.ID) uint64 {
-	return xxhash.Sum64(append(codec.Uint(codec.Uint(nil, rule.Index), trigger.Seq), trigger.Source...))
+const cutHash = 0
+
+// HasCut reports whether the monitor has had one.
+func (r Reach) HasCut() bool {
+	_, cut := r.tops()[cutHash]
+	return cut
 }
 
-// Undecided returns a test for whether a trigger of a rule with a Given had an open instance, or had yet to arrive.
-func (r Reach) Undecided() func(rule *rules.Rule, trigger event.ID) bool {
+func (r Reach) tops() map[uint64]uint64 {
 	tops := map[uint64]uint64{}
 	for in := codec.NewReader(r); in.Len() > 0 && in.Err() == nil; {
 		hash := in.Fixed64()
 		tops[hash] = in.Uint()
 	}
+	return tops
+}
+
+func hashOfInstance(rule *rules.Rule, trigger event.ID) uint64 {
+	return xxhash.Sum64(append(codec.Uint(codec.Uint(nil, rule.Index), trigger.Seq), trigger.Source...))
+}
+
+// Undecided returns a test for whether the trigger of such a rule had an open instance, or had yet to arrive.
+// After a cut, an unknown source is taken to be retired.
+func (r Reach) Undecided() func(rule *rules.Rule, trigger event.ID) bool {
+	tops := r.tops()
+	_, cut := tops[cutHash]
 	return func(rule *rules.Rule, trigger event.ID) bool {
 		_, open := tops[hashOfInstance(rule, trigger)]
-		return open || trigger.Seq > tops[xxhash.Sum64String(trigger.Source)]
+		top, known := tops[xxhash.Sum64String(trigger.Source)]
+		return open || trigger.Seq > top && (known || !cut)
 	}
 }
 

@@ -111,6 +111,28 @@ func TestTraceComesFromEveryNodeThatAnswers(t *testing.T) {
 	}
 }
 
+func TestATraceThatIsCutShortHasTheNewestEvents(t *testing.T) {
+	log, err := tracelog.OpenSplit(t.TempDir(), tracelog.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { log.Close() })
+	h := startWith(t, Options{Trace: log}, (*httptest.Server).Start)
+	const size = 60_000
+	var last string
+	for seq := range traceBytes/size + 2 {
+		last = fmt.Sprintf(`{"entity":"parcel","key":"k","type":"paid","source":"s","seq":%d,"attrs":{"v":"%s"}}`, seq+1, strings.Repeat("x", size))
+		h.post(last, 200)
+	}
+	text, err := (&Server{options: Options{Trace: log}}).answerTrace(t.Context(), cluster.AppendKey(nil, "parcel", "k"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := decode[nodeTrace](h, string(text)); !got.Truncated || string(got.Events[len(got.Events)-1].Event) != last {
+		t.Errorf("it has %d events, and is not cut short or lacks the last", len(got.Events))
+	}
+}
+
 func TestRulesArePutAndRead(t *testing.T) {
 	h := start(t)
 	text := "\xef\xbb\xbf" + strings.ReplaceAll(testRules, "\n", "\r\n")

@@ -59,7 +59,7 @@ func (s *Server) answerTrace(_ context.Context, question []byte) ([]byte, error)
 	}
 	var answer nodeTrace
 	size := 0
-	for i := range entries {
+	for i := range slices.Backward(entries) { // the newest matter most
 		line := traceLine(entries[i].Event)
 		size += len(line)
 		if size > traceBytes {
@@ -68,6 +68,7 @@ func (s *Server) answerTrace(_ context.Context, question []byte) ([]byte, error)
 		}
 		answer.Events = append(answer.Events, schema.Arrival{At: entries[i].At.UTC(), Event: line})
 	}
+	slices.Reverse(answer.Events)
 	return marshal(answer)
 }
 
