@@ -181,6 +181,8 @@ type cutter struct {
 	changes []shareSet // for each step, the shares that can tell it from its source's previous one
 	// pinning has the shares whose open triggers are ports, unpinned those whose may not be, and crowded those that are short of room.
 	pinning, unpinned, crowded shareSet
+	// lavish has those with a rule that keepsWhole, and frugal those that have no room for that.
+	lavish, frugal shareSet
 
 	stays set // the sources that are not retired
 	ports set // of steps

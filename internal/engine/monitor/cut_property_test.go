@@ -137,6 +137,14 @@ func TestNoCutHidesOrInventsAMissingLink(t *testing.T) {
 	flipNoVerdict(t, *firstSeed, *seeds/2, 2, func(g *generator, maxTerms int) string { return g.ruleWith("unlinked", maxTerms) })
 }
 
+func TestNoCutThatLacksRoomHidesOrInventsAMissingLink(t *testing.T) {
+	t.Parallel()
+	flipNoVerdict(t, *firstSeed, *seeds/2, 2, func(g *generator, maxTerms int) string {
+		g.thin = true
+		return g.ruleWith("unlinked", maxTerms)
+	})
+}
+
 func (g *generator) waitingRule(maxTerms int) string {
 	return g.ruleWith(g.oneOf("until", "until", "order"), maxTerms)
 }
@@ -195,12 +203,7 @@ func TestCutsLimitNoEventThatHasItsFlowsPast(t *testing.T) {
 		for strings.Contains(spec, "window") { // these times jump back and forth
 			spec = g.anyRule(3)
 		}
-		n := 20 + g.IntN(40)
-		history := g.flows(n, 0)
-		if r := compile(t, spec).Rules[0]; r.Unlinked && (len(r.Demanded()) > 1 || r.Since != nil) { // it may need the order in other flows
-			history = g.soManyFlows(1, n, 0)
-		}
-		if _, limited := g.tourWithCuts(t, seed, document(spec), history, false); limited > 0 {
+		if _, limited := g.tourWithCuts(t, seed, document(spec), g.flows(20+g.IntN(40), 0), false); limited > 0 {
 			t.Fatalf("seed %d, %+v: %d verdicts of %s were limited", seed, g.cuts, limited, spec)
 		}
 	}

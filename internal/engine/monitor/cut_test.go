@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -272,4 +273,28 @@ func BenchmarkEndlessKey(b *testing.B) {
 			b.ReportMetric(float64(len(m.log)), "state-bytes")
 		})
 	}
+}
+
+// unlinkedAfter returns the verdicts of a trigger with no match, beside a flow of so many events.
+func unlinkedAfter(t *testing.T, events int) []string {
+	history := script("x:1 t")
+	for seq := events; seq > 0; seq-- {
+		history = append(history, newEvent("s", seq, "ba"[seq%2:][:1], ""))
+	}
+	slices.Reverse(history)
+	got, _ := shownOf(t, compile(t, "when: t; require: a -> not b -> a -> not b; unlinked: {wait: 1s}"), CutSizes{Recent: 10, Idle: 5, Facts: 100, Open: 100}, history,
+		func(verdict.Verdict) bool { return true })
+	return got
+}
+
+func TestUnlinkedJudgesBesideAFlowThatHasOutgrownItsRoom(t *testing.T) {
+	want := unlinkedAfter(t, 6)
+	if got := unlinkedAfter(t, 100); !slices.Equal(got, want) {
+		t.Fatalf("with room it gives %q, and with no cut %q", got, want)
+	}
+	var err error
+	if got := unlinkedAfter(t, 200); !slices.Equal(got, want) {
+		err = fmt.Errorf("it gives %q, and with no cut %q", got, want)
+	}
+	known.Bug(t, err)
 }

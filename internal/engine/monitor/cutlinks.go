@@ -9,6 +9,23 @@ import (
 // A cut keeps what a search of the recorded order needs. A linkable match (unlinked.go) is one in another order, so it
 // may need more. This file says when. See journal/bugs/missing-links-in-a-cut.md.
 
+// isWhole reports whether cuts have left a rule all its facts. They try to if its linkable matches depend on the order of
+// events that the trigger does not see, since no few of those can stand for the rest.
+func (m *Monitor) isWhole(rule *rules.Rule) bool {
+	return rule.Unlinked && rule.Window == nil && m.flagsOf(rule)&(thinned|late) == 0 && (len(rule.Demanded()) > 1 || rule.Since != nil)
+}
+
+// keepsWhole reports whether this cut does so too.
+func (c *cutter) keepsWhole(rule *rules.Rule) bool { return c.isWhole(rule) && !c.frugal.has(rule) }
+
+// wholeTerms returns those whose facts it then keeps.
+func wholeTerms(rule *rules.Rule) []*rules.Term {
+	if rule.Since == nil {
+		return rule.Demanded()
+	}
+	return append(rule.Demanded(), rule.Since)
+}
+
 // mayBeBarred reports whether an event in between can rule out a match of a rule.
 func mayBeBarred(rule *rules.Rule) bool {
 	return rule.Since != nil || len(rule.Demanded()) > len(rule.Plans[0].Levels)
@@ -47,7 +64,7 @@ func (m *Monitor) cutHidesLinkable(rule *rules.Rule, newest int) bool {
 	trigger, levels := m.search.trigger.fact, rule.Plans[0].Levels
 	isEmpty := func(l rules.Level) bool { return m.matching(l.Term, guardLayer, false).facts.within(nil) }
 	switch {
-	case newest != none && len(levels) == 1:
+	case m.cut.number == 0, m.isWhole(rule), newest != none && len(levels) == 1:
 		return false
 	case m.isOld(trigger) && !slices.ContainsFunc(levels, isEmpty): // a fact that follows it may stand in for one that does not
 		return true
@@ -85,6 +102,6 @@ func (m *Monitor) cutSpoilsLinkable(rule *rules.Rule) bool {
 	}
 	// The cut kept only what stands between an old pick and later events in the recorded order.
 	leadsToOld := func(l rules.Level) bool { return l.Next != rules.Trigger && m.isOld(s.picks[l.Next].fact) }
-	return old > 1 || slices.ContainsFunc(s.plan.Levels, leadsToOld) ||
+	return !m.isWhole(rule) && (old > 1 || slices.ContainsFunc(s.plan.Levels, leadsToOld)) ||
 		m.anyLoss(rule, lostMatches, anywhere) || slices.ContainsFunc(append(rule.Demanded(), rule.Since), mayIntervene)
 }

@@ -107,7 +107,7 @@ func (c *cutter) oldMembers(term *rules.Term, sure bool) set {
 
 func (c *cutter) keepFacts() {
 	c.kept, c.standIns, c.losses = make([]set, c.rules.Terms), map[member]standIn{}, map[lossKey]loss{}
-	c.doubted = make([]doubts, len(c.rules.Rules))
+	c.doubted, c.lavish = make([]doubts, len(c.rules.Rules)), 0
 	copy(c.doubted, c.cut.doubted)
 	for i, g := range c.instances.openFrom(c.instances.first) {
 		if g.fact != none && int(g.fact) < c.facts {
@@ -186,6 +186,13 @@ func (c *cutter) carryLosses(rule *rules.Rule) {
 // keepDemanded chooses the facts for the terms of a subject's pattern or totals.
 func (c *cutter) keepDemanded(rule *rules.Rule) {
 	if rule.Kind == rules.Expect && !rule.AnyOrder { // its answers are no facts
+		return
+	}
+	if c.keepsWhole(rule) {
+		for _, term := range wholeTerms(rule) {
+			c.kept[term.Index] = c.oldMembers(term, false)
+		}
+		c.lavish |= shareOf(rule)
 		return
 	}
 	markers := c.markersOf(rule)
@@ -330,8 +337,11 @@ func (c *cutter) kindOf(term *rules.Term, f int) int32 {
 func (c *cutter) fitFacts(subjects []*rules.Rule) {
 	claims := make([]claim, len(subjects))
 	for i, rule := range subjects {
-		all := make(set, blocksFor(c.facts))
-		for _, term := range rule.Demanded() {
+		all, terms := make(set, blocksFor(c.facts)), rule.Demanded()
+		if c.keepsWhole(rule) {
+			terms = wholeTerms(rule)
+		}
+		for _, term := range terms {
 			all.include(c.kept[term.Index])
 		}
 		claims[i] = claim{share: rule.Share, facts: slices.Collect(all.members())}
@@ -382,7 +392,7 @@ func (c *cutter) makeUpForPorts(claims []claim) {
 // keepMarkers keeps those that hide a kept fact from anyone.
 func (c *cutter) keepMarkers(rule *rules.Rule) {
 	markers := c.markersOf(rule)
-	if markers == nil {
+	if markers == nil || c.keepsWhole(rule) {
 		return
 	}
 	for _, term := range rule.Demanded() {

@@ -98,22 +98,29 @@ func (c *cutter) addPort(step int32) {
 	}
 }
 
-// divideAndKeep chooses the ports and the facts. Each port may cost every share some facts, so if a live one is short of
-// room, it chooses again without the open triggers of shadow rules.
+// divideAndKeep chooses the ports and the facts. If a share is short of room, it chooses again with none of its rules
+// kept whole. Each port may cost every share some facts, so the open triggers of shadow rules yield to a live share too.
 func (c *cutter) divideAndKeep() {
-	for !c.search.stopped() {
+	for again := true; again; {
 		if c.divide(); c.search.stopped() {
 			return
 		}
 		c.keepFacts()
-		var yielding shareSet
-		if shadows := c.shadowShares(); c.crowded&^shadows != 0 {
-			yielding = c.pinning & shadows
-		}
-		if yielding == 0 {
+		switch shadows := c.shadowShares(); {
+		case c.search.stopped():
 			return
+		case c.crowded&c.lavish != 0:
+			c.frugal |= c.crowded & c.lavish
+		case c.crowded&^shadows != 0 && c.pinning&shadows != 0:
+			c.unpinned = shadows
+		default:
+			again = false
 		}
-		c.unpinned |= yielding
+	}
+	for _, rule := range c.rules.Rules {
+		if c.isWhole(rule) && !c.keepsWhole(rule) {
+			c.commit(c.appendRuleFlags(rule.Index, thinned))
+		}
 	}
 }
 

@@ -22,7 +22,8 @@ var firstSeed = flag.Int("first-seed", 0, "where the random cases of cuts begin"
 // generator makes random rules and histories over a few types, so that matches are common.
 type generator struct {
 	*rand.Rand
-	values int // attributes lie below this
+	thin   bool // cuts keep no rule whole
+	values int  // attributes lie below this
 	names  []string
 	big    bool // the rules read the attribute "big"
 	// apart says that the rules read "long" in ways that need it whole, and that many folds set everything apart.
@@ -221,7 +222,9 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 	var stored []byte
 	pieces := pieceStore{cuts: g.cuts}
 	m, follower := load(t, r, nil), load(t, r, nil)
-	pieces.serve(m)
+	if pieces.serve(m); g.thin {
+		m.raise(thinned)
+	}
 	commit := func() {
 		for _, v := range m.Verdicts() {
 			v.Trigger.Source, v.Message = strings.Clone(v.Trigger.Source), strings.Clone(v.Message)

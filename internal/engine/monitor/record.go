@@ -142,6 +142,7 @@ const (
 	adopted   // has had other rules
 	late      // of a rule: it may need events from before its adoption that were not kept
 	wasBlind  // a cut has made its blind steps hazy
+	thinned   // of a rule with "unlinked": a cut has had no room for all its facts
 	allFlags  = 1<<iota - 1
 )
 
