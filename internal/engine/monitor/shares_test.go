@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/oracle"
 )
 
@@ -177,20 +178,72 @@ func TestAShadowRuleMakesNoEventHazy(t *testing.T) {
 	}
 }
 
-// limitedByOthers checks a random case of several shares against the oracle. It returns the verdicts of one set that are "limit" only beside the others.
-func limitedByOthers(t *testing.T, seed int, idle ...int) (limited []string) {
+// limitedByOthers returns an error if one set's random rule has a verdict that is "limit" only beside other rules.
+func limitedByOthers(t *testing.T, seed, idle int) error {
 	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 22)), values: 3}
-	g.cuts = CutSizes{Recent: 1 + g.IntN(12), Idle: g.oneOfInts(idle...), Facts: 1000, Open: 1000}
+	g.cuts = CutSizes{Recent: 1 + g.IntN(12), Idle: g.oneOfInts(idle), Facts: 1000, Open: 1000}
 	spec := g.anyRule(3)
 	ours, theirs := ruleSet("ours", spec), ruleSet("theirs", g.anyRule(3)+g.oneOf("", onTrial), g.anyRule(3)+onTrial)
 	history, isOurs := g.flows(20+g.IntN(40), 1+g.IntN(30)), func(v verdict.Verdict) bool { return v.Set == "ours" }
 	alone, _ := shownOf(t, compileSets(t, ours), g.cuts, history, isOurs)
 	beside, _ := shownOf(t, compileSets(t, ours, theirs), g.cuts, history, isOurs)
-	limited = slices.DeleteFunc(beside, func(v string) bool { return !strings.HasSuffix(v, " limit") || slices.Contains(alone, v) })
-	if len(limited) > 0 {
-		t.Logf("seed %d, %+v, %s: %q", seed, g.cuts, spec, limited)
+	if limited := slices.DeleteFunc(beside, func(v string) bool { return !strings.HasSuffix(v, " limit") || slices.Contains(alone, v) }); len(limited) > 0 {
+		return fmt.Errorf("seed %d, %+v, %s: %q", seed, g.cuts, spec, limited)
 	}
-	return limited
+	return nil
+}
+
+// All shares have one list of sources, so the others decide when a source is retired.
+func TestOtherSharesNeverCostARuleAnExactVerdict(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := 0; seed < 1500 && err == nil; seed++ {
+		err = limitedByOthers(t, seed, 1)
+	}
+	known.Bug(t, err)
+}
+
+func TestWhatOnlyOthersCanTellApartCostsARuleNothing(t *testing.T) {
+	filler := func(format string) (events string) {
+		for n := range 60 {
+			events += fmt.Sprintf(format, n+2) + "; "
+		}
+		return events
+	}
+	for name, events := range map[string]string{
+		"their events after ours":  "s:1 b; " + filler("s:%d a") + "x:1 t s:20",
+		"their events before ours": "s:1 a; " + filler("s:%d b") + "x:1 t s:1",
+		"repeats of our event":     "s:1 b; " + filler("s:%d b") + "x:1 t s:20",
+		"their idle flows":         "s:1 b; " + filler("f%d:1 a") + "x:1 t s:1",
+	} {
+		cuts, isOurs := CutSizes{Recent: 10, Idle: 2, Facts: 100, Open: 100}, func(v verdict.Verdict) bool { return v.Set == "ours" }
+		ours := ruleSet("ours", "when: t; require: b")
+		alone, _ := shownOf(t, compileSets(t, ours), cuts, script(events), isOurs)
+		for _, mode := range []string{"", onTrial} {
+			r := compileSets(t, ours, ruleSet("theirs", `when: u; assert: count("*") > 0`+mode))
+			if beside, _ := shownOf(t, r, cuts, script(events), isOurs); !slices.Equal(beside, alone) || strings.HasSuffix(alone[0], "limit") {
+				t.Errorf("%s%s: alone it gives %q, and beside them %q", name, mode, alone, beside)
+			}
+		}
+	}
+}
+
+// The sources are retired under one order of the shares, and named under another.
+func TestAHazeOutlastsAChangeOfTheShares(t *testing.T) {
+	ours, theirs := ruleSet("ours", "when: t; require: b"), ruleSet("a", "when: u; require: a")
+	for _, before := range []string{"", "; x:1 other old:1"} {
+		m := load(t, compileSets(t, theirs, ours), nil)
+		m.CutAt(CutSizes{Recent: 10, Facts: 100, Open: 100})
+		foldAll(m, script("old:1 b"))
+		for seq := range 60 {
+			m.Fold(new(newEvent("s", seq+1, "a", "")), 0, timeout)
+		}
+		if foldAll(m, script("s:61 a"+before)); !m.Adopt(compileSets(t, ours)) {
+			t.Fatal("it can't adopt the rules")
+		}
+		foldAll(m, script("x:1 other old:1; x:2 t"))
+		wantVerdicts(t, m, "* limit", "ours0 x:2 limit")
+	}
 }
 
 // Each open trigger of the others is a port, and splits the zones of our totals.
