@@ -20,11 +20,12 @@ type triggerIndex struct {
 	// tallies is for an until rule, by instance. They hold while revised is that of the instances.
 	tallies map[int]tally
 	revised int
+	ceiling ceiling
 }
 
 func (x *triggerIndex) reset() {
 	x.instances, x.hopeless, x.answered = x.instances[:0], x.hopeless[:0], x.answered[:0]
-	x.allowed, x.tallies = x.allowed[:0], nil
+	x.allowed, x.tallies, x.ceiling = x.allowed[:0], nil, ceiling{}
 }
 
 // triggersOf returns the index of such a rule, up to date.

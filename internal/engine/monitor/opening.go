@@ -99,6 +99,7 @@ func (m *Monitor) nextOpen(c *cursor, x *triggerIndex, at period) (f, i int) {
 			return f, i
 		}
 		x.hopeless.add(f)
+		x.ceiling.short.add(f)
 	}
 	return none, none
 }

@@ -39,19 +39,18 @@ func (m *Monitor) judgeCounted(role *rules.Role) {
 // count satisfies the open instances that a fact completes in the role of a total.
 func (m *Monitor) count(role *rules.Role, f int) {
 	rule, s := role.Rule, &m.search
-	m.allowSearch(rule)
+	s.unbounded() // the work depends on when the monitor was loaded, which must not change a verdict
 	s.sure, s.answers = true, s.answers[:0]
 	x, at := m.openTriggers(&s.triggers, rule, f, f), periodOf(m.stampOf(f))
+	if m.raiseCeiling(rule, x); x.ceiling.usable {
+		s.triggers.skip = x.ceiling.short
+	}
 	if m.worthJoining() {
 		m.pickFact(&s.own, role.Term, f)
 		m.join(&s.triggers, rule.Assertion.TotalOf(role.Term).Checks, rule.When, rules.Trigger, everyLevel)
 	}
-	for t, i := m.nextOpen(&s.triggers, x, at); t != none; t, i = m.nextOpen(&s.triggers, x, at) {
-		if s.exhausted() {
-			m.overran(rule)
-			break
-		}
-		if !m.missed(rule, i, f) && m.reached(rule, i, t) {
+	for t, i := m.nextOpen(&s.triggers, x, at); t != none && !s.stopped(); t, i = m.nextOpen(&s.triggers, x, at) {
+		if !m.missed(rule, i, f) && !m.fallsShort(rule, &x.ceiling, t) && m.reached(rule, i, t) {
 			s.answers = append(s.answers, i)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 // The late part is folded first, so the state must still know of its lateness when a timely one completes the count.
@@ -92,4 +93,43 @@ func TestWaitingRulesDoNotTakeQuadraticWork(t *testing.T) {
 			t.Errorf("%s: eight times the events take %d times the work", spec, large/small)
 		}
 	}
+}
+
+// untilGrowth returns an error if a rule's work grows much faster than a log in which every other event is its trigger.
+// t.need grows with the log, and one trigger in ten has a t.few of 1.
+func untilGrowth(t *testing.T, until string) error {
+	effort := func(events int) int64 {
+		m := load(t, compile(t, "when: t as t; within: 9d; until: '"+until+"'"), nil)
+		for i := range events {
+			attrs := fmt.Sprintf(`{"n":%d,"box":%d,"need":%d,"few":%d}`, i, i%7, events/8, 1+min(i%20, 1)*(events+i))
+			m.Fold(new(newEvent("s", i+1, "ta"[i%2:][:1], attrs)), 0, timeout)
+		}
+		return m.search.effort()
+	}
+	small, large := effort(500), effort(4000)
+	if t.Logf("%s: %d and %d", until, small, large); large > 24*small {
+		return fmt.Errorf("%s: eight times the events take %d times the work", until, large/small)
+	}
+	return nil
+}
+
+func TestInstancesThatStayOpenDoNotMakeUntilQuadratic(t *testing.T) {
+	for _, until := range []string{
+		`count("a") > 99999`, `count("a") >= t.few`, `sum("a", attrs.n > 0 ? 0.5 : 0) >= t.few`,
+		`distinct("a", attrs.box) > 7`, `distinct("a", attrs.n) >= t.few`, `max("a", attrs.box) > 6`, `max("a", attrs.n) >= t.few`, `min("a", attrs.n) < 0`,
+		`count("a") > 0 && count("b") > 0`, `count("a") >= t.few || max("b", attrs.n) > 0`, `count("a") > t.absent`,
+		`count("a", attrs.n == t.n + 1) > 1`, `count("a", attrs.n - t.n == 1) > 1`,
+	} {
+		if err := untilGrowth(t, until); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestInstancesThatEachNeedManyEventsDoNotMakeUntilQuadratic(t *testing.T) {
+	known.Bug(t, untilGrowth(t, `count("a") >= t.need`))
+}
+
+func TestAnElementThatReadsItsTriggerDoesNotMakeUntilQuadratic(t *testing.T) {
+	known.Bug(t, untilGrowth(t, `max("a", attrs.n - t.n) > 99999`))
 }

@@ -19,6 +19,9 @@ const byValue = "@value"
 // withinLimit is the function that the compiler puts around each result of arithmetic in "assert".
 const withinLimit = "withinLimit"
 
+// withinLimitInUntil is that in "until", where unknown counts as false. So an index may skip a value that would pass the limit.
+const withinLimitInUntil = "withinLimitInUntil"
+
 // maxConcatenation is the longest string or list that "+" builds.
 const maxConcatenation = 1 << 20
 
@@ -53,6 +56,7 @@ func valueFunctions() []cel.EnvOption {
 	}
 	unary(operators.Negate, negate)
 	unary(withinLimit, limitDigits)
+	unary(withinLimitInUntil, limitDigits)
 	binary(inZone, wallClock)
 	for name, convert := range conversions {
 		unary(name, convert)

@@ -265,6 +265,8 @@ func (c *celCompiler) replaceFunction(e ast.Expr) {
 	case len(args) == 2 && slices.Contains(zonedFunctions, name):
 		e.SetKindCase(factory.NewMemberCall(id, name, ours(inZone, args...)))
 	case accumulates(call):
+	case isArithmetic(name) && c.awaited:
+		e.SetKindCase(ours(withinLimitInUntil, ours(name, args...)))
 	case isArithmetic(name) && c.bounded:
 		e.SetKindCase(ours(withinLimit, ours(name, args...)))
 	case isArithmetic(name) || slices.Contains(orderings, name) || conversions[name] != nil && len(args) == 1 || c.equates(call):

@@ -21,6 +21,7 @@ type shortcut struct {
 	textTest textTest
 	a, b     *shortcut
 	work     int64
+	bounded  bool // see withinLimit
 }
 
 type form uint8
@@ -84,6 +85,13 @@ func asShortcut(e ast.Expr) *shortcut {
 		return &shortcut{form: constantForm, constant: constant}
 	}
 	function, args := e.AsCall().FunctionName(), e.AsCall().Args()
+	if function == byValue+withinLimitInUntil {
+		s := asShortcut(args[0])
+		if s != nil {
+			s.bounded = true
+		}
+		return s
+	}
 	s := &shortcut{form: logicForms[function], relation: relations[strings.TrimPrefix(function, byValue)], work: operatorWork}
 	switch op := slices.Index(binaryOperators, strings.TrimPrefix(function, byValue)); {
 	case op >= 0:
@@ -204,7 +212,8 @@ func (s *shortcut) number(args []*Value) (n number, ok bool) {
 		if !okA || !okB || !a.isNumber() || !b.isNumber() {
 			return number{}, okA && okB
 		}
-		return calculateShort(s.operator, a, b)
+		n, ok = calculateShort(s.operator, a, b)
+		return n, ok && (!s.bounded || !(&Value{number: n}).pastAssertLimit())
 	default:
 		return n, false
 	}

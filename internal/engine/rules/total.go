@@ -196,7 +196,7 @@ func (c *celCompiler) compileTotal(e ast.Expr, typ string) *Total {
 	function, args := e.AsCall().FunctionName(), e.AsCall().Args()
 	total := &Total{Source: c.spell(e), Term: &Term{}, function: function}
 	total.Term.addType(typ, typ == anyType)
-	inner := &celCompiler{env: c.env, text: c.text, info: c.info, offsets: c.offsets, scope: scope{allowance: c.allowance, names: append(slices.Clone(c.names), ownName), bounded: true}}
+	inner := &celCompiler{env: c.env, text: c.text, info: c.info, offsets: c.offsets, scope: scope{allowance: c.allowance, names: append(slices.Clone(c.names), ownName), bounded: true, awaited: c.awaited}}
 	switch {
 	case function != countOf:
 		total.element = inner.compile(args[1])
