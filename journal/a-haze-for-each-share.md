@@ -1,0 +1,38 @@
+# A haze for each share
+
+This amends [cuts.md](cuts.md) and [rule-sets.md](rule-sets.md), which gave each share its own room but one cut.
+
+**Problem.** A shadow rule could make a live trigger `limit`. We knew one case: the trigger named an old event whose past had only the shadow rule's facts.
+To find others, we ran one random rule alone and beside two more, on 1,500 histories with cuts after 1 to 12 events, and with room for 0, 1, 3 and 20 idle sources. The table counts the cases, of 6,000, with a `limit` only beside the others.
+
+| design | cases |
+|---|---|
+| One haze for all | 262 |
+| Each blur names its shares, and each share chooses ports among the steps that it can tell apart | 55 |
+| A share also ignores the repeats that it would not have kept alone | 55. It fixes a scripted case, which the random histories lack. |
+| A share's haze begins at its own first step after a port | 33 |
+
+We read three of the 33. In one, a source was retired at another time beside the others, and a row blurs all of its source's events. In the others, the monitor that ran alone had an exact step where the shared one had a vague one.
+Four more differed with no extra haze, and we did not find their cause. So isolation is not complete (`TestOtherSharesNeverCostARuleAnExactVerdict`). Nor is the reverse prevented: another share's ports can make a verdict exact that would be `limit` alone.
+
+## Designs that would isolate fully, weighed on paper
+
+| option | why not |
+|---|---|
+| A monitor for each share | As before: thirty sets would cost thirty times as much on every event. |
+| Zones by a share's own ports only | An event that names another share's port would see part of a zone, and a stand-in for facts outside its past. Each share would need its own copy of the old facts, and memory grows with their square. |
+| A haze that ignores all rules | It is isolated because it is always `limit`. |
+
+## Room that ports take
+
+Each open trigger is a port, and splits every share's zones. So a shadow rule with 14,000 unanswered triggers needed 14,000 stand-ins from a live sum that has room for 12,000. We found that by reading, since the random cases have ample room.
+
+- If a live share is short of room, the cut is chosen again without the shadow rules' triggers as ports. Their answers may then be hazy, and their old `unlinked` instances end as `limit`.
+- Another live set can't be asked to yield. The share may use what the two full rooms leave, which covers one stand-in for each such trigger.
+- When zones are many, the shadow rules' idle ports go first.
+
+## What else it took
+
+- A set of shares is one word, so past 64 shares of an entity some have the same bit.
+- An adoption renumbers the shares of each haze. Rows can't be rewritten, so they carry a count of such changes, and an older row blurs all shares.
+- The first draft gave the haze of a blind step no shares. The oracle showed flipped verdicts within 200 seeds.

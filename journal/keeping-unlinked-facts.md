@@ -1,0 +1,16 @@
+# Keeping the facts of an `unlinked` rule
+
+This amends [missing-links-in-a-cut.md](bugs/missing-links-in-a-cut.md).
+
+**Problem.** That fix made `unlinked` say `limit` when a cut had dropped a possible match. `TestCutsLimitNoEventThatHasItsFlowsPast` then failed, and was changed to give such rules one flow. So two flows that never met got `limit` from the first cut on, with nearly all room unused.
+
+| option | finding |
+|---|---|
+| Keep the oldest and newest fact of each class in a zone | On paper. It serves `a -> b`, but not three steps, or a `not`. |
+| Keep one fact for each way to take part in a match | On paper. A link into an old event puts its followers between the steps, so a class depends on both past and future, in every combination of flows. We found no bound. |
+| **Keep all of the rule's facts while its share has room** | Chosen. The test has its first body again. |
+
+When a share is short of room, the cut is chosen again with such rules thinned as before, so they take nothing from the share's other rules. A flag in the state records that for good.
+
+This puts the limit off until the share has 12,000 old facts. It does not remove it, and the restored test passes because its histories fit their room. `TestUnlinkedJudgesBesideAFlowThatHasOutgrownItsRoom` shows what is left.
+The price is a larger state until then. Since most random cases now thin nothing, a second run of them sets the flag from the start.
