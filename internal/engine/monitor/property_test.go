@@ -222,9 +222,7 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 	var stored []byte
 	pieces := pieceStore{cuts: g.cuts}
 	m, follower := load(t, r, nil), load(t, r, nil)
-	if pieces.serve(m); g.thin {
-		m.raise(thinned)
-	}
+	pieces.serve(m)
 	commit := func() {
 		for _, v := range m.Verdicts() {
 			v.Trigger.Source, v.Message = strings.Clone(v.Trigger.Source), strings.Clone(v.Message)
@@ -247,6 +245,10 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 		if err != nil || follower.Summary() != m.Summary() || !slices.Equal(follower.Needs(), m.Needs()) {
 			t.Fatalf("the copy differs: %v, %+v and %+v", err, follower.Summary(), m.Summary())
 		}
+	}
+	if g.thin {
+		m.raise(thinned)
+		commit()
 	}
 	for i := range events {
 		if g.big && g.chance(20) {
