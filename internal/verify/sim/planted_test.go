@@ -48,7 +48,7 @@ var bugs = []bug{
 	},
 	{
 		name: "the-inside-of-a-cut-passes-for-known", file: "engine/monitor/haze.go",
-		old: "if m.hasCover(b.cover) {", with: "if PLANTED || m.hasCover(b.cover) {",
+		old: "m.uncovered(b); b.shares == 0 {", with: "m.uncovered(b); PLANTED || b.shares == 0 {",
 		tests: []string{"TestRandomFaultsWithCuts"},
 	},
 	{
@@ -360,6 +360,11 @@ var bugs = []bug{
 	{
 		name: "earlier-answer-is-overlooked", file: "engine/monitor/opening.go",
 		old: "case rule.AnyOrder:", with: "case rule.AnyOrder && !PLANTED:",
+		tests: []string{"TestRandomFaultsWithEveryForm"},
+	},
+	{
+		name: "a-ceiling-is-never-raised", file: "engine/monitor/ceiling.go",
+		old: "if c.seen = facts; holds {", with: "if c.seen = facts; holds || PLANTED && c.usable {",
 		tests: []string{"TestRandomFaultsWithEveryForm"},
 	},
 	{
