@@ -36,3 +36,9 @@ Each open trigger is a port, and splits every share's zones. So a shadow rule wi
 - A set of shares is one word, so past 64 shares of an entity some have the same bit.
 - An adoption renumbers the shares of each haze. Rows can't be rewritten, so they carry a count of such changes, and an older row blurs all shares.
 - The first draft gave the haze of a blind step no shares. The oracle showed flipped verdicts within 200 seeds.
+
+## Processes that partly mix, again
+
+We looked for the cause of `TestATotalStaysExactWhenVeryManyProcessesPartlyMix` by giving it more room. Ten times the idle sources changed nothing: it failed at request 2,001, with 653 zones and 538 ports.
+Room for 2,600 facts in place of 1,200 took it to 5,750, and room for 12,000 to 9,545. So the bound on zones, which drops the ports of processes that later return, is the likely cause.
+Lifting it would not do, since 779 zones with two counts each already pass the room for facts. It needs a stand-in that is smaller than a fact, which is not built.

@@ -10,7 +10,7 @@ This supersedes the last paragraph of [until.md](until.md).
 | `count("a") > 0 && count("b") > 0`, with no b | 201 | 0.62 | the ceiling |
 | `distinct("a", attrs.box) > 7`, with seven boxes | 117 | 0.65 | the ceiling |
 | `count("a", attrs.n == t.n + 1) > 1` | 425 | 0.83 | the index |
-| `count("a") >= t.need`, where each needs 500 | | 44 | still quadratic |
+| `count("a") >= t.need`, where each needs 500 | 42 | 44 | still quadratic |
 | `max("a", attrs.n - t.n) > 99999` | | 409 | still quadratic |
 
 **The ceiling.** More events never make the rule false. So one tally of all events since the oldest open trigger, with some headroom, bounds every instance. Those that are false under it are skipped until the tally passes it. That needs no analysis of the expression.

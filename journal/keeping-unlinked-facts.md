@@ -14,3 +14,5 @@ When a share is short of room, the cut is chosen again with such rules thinned a
 
 This puts the limit off until the share has 12,000 old facts. It does not remove it, and the restored test passes because its histories fit their room. `TestUnlinkedJudgesBesideAFlowThatHasOutgrownItsRoom` shows what is left.
 The price is a larger state until then. Since most random cases now thin nothing, a second run of them sets the flag from the start.
+
+Of 1,500 further seeds of the restored test, 6517 fails, as it did before this change. It has no `unlinked`. A flow's next event arrives so late that its end is no port any more, probably since the test has room for six idle sources and three flows can have nine ends.
