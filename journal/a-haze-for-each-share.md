@@ -37,6 +37,17 @@ Each open trigger is a port, and splits every share's zones. So a shadow rule wi
 - An adoption renumbers the shares of each haze. Rows can't be rewritten, so they carry a count of such changes, and an older row blurs all shares.
 - The first draft gave the haze of a blind step no shares. The oracle showed flipped verdicts within 200 seeds.
 
+## Cost
+
+One chain of 80,000 events had a new source for each, and one rule in each set. These are single runs on a busy machine, in µs of CPU time for an event. The state's size did not change.
+
+| sets | 1 | 2 | 30 |
+|---|---|---|---|
+| before | 5.9 | 6.9 | 9.4 |
+| now | 7.6 | 9.0 | 25.3 |
+
+Most of the rise is in `choosePorts` and `findViews`, which go through all steps for each share. That is not yet improved.
+
 ## Processes that partly mix, again
 
 We looked for the cause of `TestATotalStaysExactWhenVeryManyProcessesPartlyMix` by giving it more room. Ten times the idle sources changed nothing: it failed at request 2,001, with 653 zones and 538 ports.
