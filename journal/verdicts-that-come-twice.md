@@ -17,6 +17,8 @@ A handover looks up each verdict that it is offered. A row takes about 14 bytes 
 
 ## Readers with a cursor
 
+[cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) supersedes this section.
+
 A cursor should give exactly the verdicts that did not come before it. The promises called one exception a limit, and were silent on a second. Both are bugs, and both stay open.
 Each needs three machines lost and a reader that had read further than the surviving disks. That reader gets 410 first, and the repeats have the same id and bytes.
 

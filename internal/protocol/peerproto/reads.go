@@ -8,7 +8,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/replication"
 )
 
 // Lookup asks a home about one monitor.
@@ -75,18 +74,6 @@ func (m *Found) Read(r *codec.Reader) {
 	m.Reach, m.Verdicts, m.Earlier = r.Bytes(), r.Bytes(), readIfSet(r)
 }
 
-// Provenance says which log a reader has read, so that a reset can tell whether it has had the entries that were undecided.
-type Provenance struct {
-	Ballot replication.Ballot // of a home that knew the log to be committed so far
-	Reign  replication.Ballot // names the reign that logged that home's latest verdicts, or is zero
-}
-
-func (p Provenance) append(b []byte) []byte { return p.Reign.Append(p.Ballot.Append(b)) }
-
-func readProvenance(r *codec.Reader) Provenance {
-	return Provenance{replication.ReadBallot(r), replication.ReadBallot(r)}
-}
-
 // Bookmark is a reader's place in one shard, with what decides whether it has missed verdicts.
 type Bookmark struct {
 	History, After uint64     // it has read the log of this history through this index
@@ -131,18 +118,20 @@ type BarrierReply struct {
 	Shared uint64
 	// ExpiredAt is when a verdict that the bookmark is owed last expired, or 0.
 	ExpiredAt time.Duration
+	// Adopts says that the log may have, or yet get, verdicts of one that was lost.
+	Adopts bool
 }
 
 // Append encodes the message.
 func (m *BarrierReply) Append(b []byte) []byte {
 	b = m.Provenance.append(codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard))
-	return AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt)
+	return codec.Bool(AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt), m.Adopts)
 }
 
 // Read decodes the fields.
 func (m *BarrierReply) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.Provenance = r.Uint(), r.Below(cluster.MaxShards), readProvenance(r)
-	m.History, m.LastVerdict, m.Shared, m.ExpiredAt = r.Uint(), r.Uint(), r.Uint(), ReadTime(r)
+	m.History, m.LastVerdict, m.Shared, m.ExpiredAt, m.Adopts = r.Uint(), r.Uint(), r.Uint(), ReadTime(r), r.Bool()
 }
 
 // SmallPage is the Limit of a first Read. Only with a larger one must the home's Page make progress.

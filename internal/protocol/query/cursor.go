@@ -15,7 +15,7 @@ import (
 
 const (
 	// A cursor of format 1 names no history. It was given in history 0, since the upgrade restarts every node.
-	// One of format 2 names no ballots, and one of format 3 no reigns.
+	// One of format 2 names no ballots, and one of format 3 no reigns or spots.
 	cursorFormat1, cursorFormat2, cursorFormat3, cursorFormat4 = 1, 2, 3, 4
 	// ancestors is how many of the newest histories a cursor names, so that a restored cluster finds one that it shares.
 	ancestors = 8
@@ -29,6 +29,7 @@ type Cursor struct {
 	// Histories are the view's, through the newest that a place is in.
 	Histories []cluster.History
 	Places    []Place // by shard
+	Lost      Lost
 }
 
 // Place is how far a reader has come in one shard: through a log index, in a history.
@@ -55,7 +56,7 @@ func (c *Cursor) String() string {
 		}
 		body = codec.Uint(codec.Fixed64(body, h.ID), h.Extent)
 	}
-	body = appendProvenances(body, c.Places)
+	body = appendSpots(appendEnds(appendProvenances(body, c.Places), c.Places), len(c.Places), c.Lost.of)
 	usual := Place{History: c.median(func(p Place) uint64 { return p.History }), After: c.median(func(p Place) uint64 { return p.After })}
 	body = codec.Uint(codec.Uint(body, usual.History), usual.After)
 	for _, p := range c.Places {
@@ -116,6 +117,10 @@ func decodeCursor(text string, view *cluster.View) (Cursor, lineage, error) {
 		}
 		if format >= cursorFormat3 {
 			readProvenances(&r, c.Places, format == cursorFormat4)
+		}
+		if format == cursorFormat4 {
+			readEnds(&r, c.Places)
+			c.Lost = readSpots(&r, len(c.Places))
 		}
 		readPlaces(&r, c.Places)
 	default:
@@ -178,6 +183,9 @@ func parseCursor(text string, view *cluster.View) (c Cursor, rewound bool, err e
 		safe = view.Histories[shared].Extent <= theirs.history(later).Extent
 	}
 	for i := range c.Places {
+		if p := c.Places[i]; p.History > shared && theirs.history(p.History) != nil {
+			c.leave(i, peerproto.TagOfID(theirs.history(p.History).ID))
+		}
 		switch p := &c.Places[i]; {
 		case p.History <= shared:
 		case safe:

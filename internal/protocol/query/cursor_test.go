@@ -1,6 +1,7 @@
 package query
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -48,5 +49,28 @@ func TestAPlaceInALostHistoryLosesItsBallot(t *testing.T) {
 	c := Cursor{Cluster: 7, Histories: []cluster.History{{ID: 2}}, Places: []Place{{1, 40, peerproto.Provenance{Ballot: replication.Ballot{Epoch: 3, Round: 16}}}}}
 	if got, _, err := parseCursor(c.String(), view); err != nil || got.Places[0] != (Place{After: 40}) {
 		t.Errorf("the places are %+v (%v)", got.Places, err)
+	}
+}
+
+func TestACursorKeepsItsSpotsInFewBytes(t *testing.T) {
+	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 1000)}
+	c := startCursor(view, 0)
+	plain := len(c.String())
+	for i := range c.Places {
+		spot := peerproto.Spot{Index: 1e6 + uint64(i), Reign: replication.Ballot{Epoch: uint64(i % 9), Round: 16}}
+		if i%2 == 0 {
+			c.Places[i].Provenance.Ends = peerproto.Spots("").With(spot)
+			continue
+		}
+		c.Places[i] = Place{After: spot.Index, Provenance: peerproto.Provenance{Reign: spot.Reign}}
+		c.leave(i, 1<<31+1)
+		c.Places[i] = Place{}
+	}
+	text := c.String()
+	if got, _, err := parseCursor(text, view); err != nil || !reflect.DeepEqual(got, c) {
+		t.Errorf("the cursor comes back changed (%v)", err)
+	}
+	if each := float64(len(text)-plain) / 1000; each > 7 {
+		t.Errorf("a spot takes %.1f characters", each)
 	}
 }

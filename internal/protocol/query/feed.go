@@ -39,6 +39,7 @@ type Feed struct {
 	// As in Cursor:
 	since     time.Duration
 	histories []cluster.History
+	lost      Lost
 
 	// beginBy is until when a reading from the start may still count as just beginning, and so as not owed what has expired.
 	beginBy time.Duration
@@ -80,7 +81,7 @@ const (
 // Subscribe feeds a reader the verdicts after an opening: all that were final then, or with Follow also all to come.
 func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f := &Feed{
-		Selection: from.wanted, calls: c, id: from.id, reader: reader, since: from.Since, histories: from.Histories,
+		Selection: from.wanted, calls: c, id: from.id, reader: reader, since: from.Since, histories: from.Histories, lost: from.Lost,
 		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter, holdAt: c.env.Now + holdEvery,
 	}
 	if from.fromStart {
@@ -193,6 +194,7 @@ func (f *Feed) offer(p *peerproto.Page) bool {
 			break
 		}
 	}
+	items = withoutPassed(items, f.lost.of(p.Shard))
 	if !f.reader.Offer(p.Shard, Place{p.History, p.Through, p.Provenance}, items) {
 		return false
 	}

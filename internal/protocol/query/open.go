@@ -74,10 +74,7 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			loss.Restored = loss.Restored || f.Shared < o.Places[i].After
 			loss.Expired, since = loss.Expired || f.ExpiredAt != 0, max(since, f.ExpiredAt)
 			o.targets[i] = f.LastVerdict
-			// A place that stays keeps its provenance, since the earlier that is, the more a reset can tell from it.
-			if p := &o.Places[i]; p.History != f.History || p.After != f.Shared || p.Provenance == (peerproto.Provenance{}) {
-				*p = Place{f.History, f.Shared, f.Provenance}
-			}
+			o.moveTo(&f)
 		}
 		if o.fromStart {
 			o.Since, loss = since, request.Loss{}
@@ -95,6 +92,23 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			done(o, nil)
 		}
 	})
+}
+
+// moveTo puts a shard's place in the log that its home has now.
+func (o *Opening) moveTo(f *peerproto.BarrierReply) {
+	p := &o.Places[f.Shard]
+	switch {
+	case f.Adopts && f.Shared < p.After:
+		o.leave(f.Shard, peerproto.TagOf(o.Histories, p.History))
+	case !f.Adopts && o.Lost != nil:
+		o.Lost[f.Shard] = nil
+	}
+	// A place that stays keeps its provenance, since the earlier that is, the more a reset can tell from it.
+	if p.History != f.History || p.After != f.Shared || p.Provenance == (peerproto.Provenance{}) {
+		*p = Place{f.History, f.Shared, f.Provenance}
+	} else if p.Provenance.Reign == f.Provenance.Reign {
+		p.Provenance.Ends = f.Provenance.Ends // which only get fewer
+	}
 }
 
 func (o *Opening) bookmark(shard int) peerproto.Bookmark {

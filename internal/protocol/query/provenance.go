@@ -19,7 +19,7 @@ func compareProvenances(a, b peerproto.Provenance) int {
 func appendProvenances(b []byte, places []Place) []byte {
 	provenances := make([]peerproto.Provenance, len(places))
 	for i, p := range places {
-		provenances[i] = p.Provenance
+		provenances[i] = peerproto.Provenance{Ballot: p.Provenance.Ballot, Reign: p.Provenance.Reign}
 	}
 	slices.SortFunc(provenances, compareProvenances)
 	provenances = slices.Compact(provenances)
@@ -73,5 +73,18 @@ func readProvenances(r *codec.Reader, places []Place, hasReigns bool) {
 			return
 		}
 		places[i].Provenance = provenances[pick]
+	}
+}
+
+// appendEnds writes the rest of the provenances.
+func appendEnds(b []byte, places []Place) []byte {
+	return appendSpots(b, len(places), func(shard int) []peerproto.Spot { return slices.Collect(places[shard].Provenance.Ends.All) })
+}
+
+func readEnds(r *codec.Reader, places []Place) {
+	for shard, ends := range readSpots(r, len(places)) {
+		for _, end := range ends {
+			places[shard].Provenance.Ends = places[shard].Provenance.Ends.With(end)
+		}
 	}
 }

@@ -95,6 +95,16 @@ func (r *Replica) Batch(index uint64) Batch {
 	return readBatch(index, r.disk.Get(r.batches, batchKey(&r.disk.batchKey, index)))
 }
 
+// LastLoggedVerdict is LastVerdict as of the log's end.
+func (r *Replica) LastLoggedVerdict() uint64 {
+	for i := r.TailLen() - 1; i >= 0; i-- {
+		if len(r.Entry(i).Verdicts) > 0 {
+			return r.Applied() + uint64(i) + 1
+		}
+	}
+	return r.LastVerdict
+}
+
 // Chain yields one monitor's batches, from the one at index back to its first.
 func (r *Replica) Chain(index uint64) iter.Seq[Batch] {
 	return func(yield func(Batch) bool) {

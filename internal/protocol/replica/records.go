@@ -57,9 +57,9 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 		r.assume(in.Uint())
 	case recordRingAside, recordRingMerge:
 		next, _ := r.disk.emptyPlace(r.shard)
-		r.setAside(next)
+		r.setAside(next, 0)
 	case recordAside:
-		r.setAside(place(in.Byte()))
+		r.setAside(place(in.Byte()), in.Uint())
 	default:
 		in.Fail()
 	}

@@ -54,12 +54,16 @@ func (g *Group) EndReset() (blank bool) {
 	return true
 }
 
+// Decided returns the index through which the tables have only entries that a quorum has committed.
+func (g *Group) Decided() uint64 { return min(g.log.applied, g.log.end()-g.assumed) }
+
 // jump applies the whole log, sets aside what it holds, and goes on from a far index. So no other log matches this one,
 // and the other members are copied to afresh.
 func (g *Group) jump(index uint64) {
-	g.commit = g.log.end()
+	g.assumed, g.commit = g.log.end()-g.log.applied, g.log.end()
 	g.apply()
 	g.keepCopy()
+	g.assumed = 0
 	g.write(g.promised.Append(codec.Uint(g.beginRecord(recordJump), index)))
 	g.redoRestartLog(index, g.promised)
 }

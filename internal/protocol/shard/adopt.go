@@ -23,6 +23,11 @@ func (h *home) straysUntil() time.Duration {
 // expectsStrays reports whether machines may still return with monitors and verdicts that the shard went on without.
 func (h *home) expectsStrays() bool { return h.placement.Resets > 0 && h.env.Now < h.straysUntil() }
 
+// mayHaveAdopted reports whether the log may have such verdicts, now or later.
+func (h *home) mayHaveAdopted() bool {
+	return h.placement.Resets > 0 && h.env.Now-h.env.View.Memory() < h.straysUntil()
+}
+
 // adoptAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
 func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
 	all := true
@@ -189,8 +194,8 @@ func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
 func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, verdicts []byte) {
 	stamp.At = h.env.Now
 	rec.Flags &^= peerproto.Intact // its state does not know them
-	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Verdicts: append(stamp.Append(nil), verdicts...), Previous: rec.LastVerdict}
-	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.placeVerdicts()
-	e.Header = rec.Append(nil)
+	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Previous: rec.LastVerdict}
+	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.placeVerdicts(&stamp)
+	e.Header, e.Verdicts = rec.Append(nil), append(stamp.Append(nil), verdicts...)
 	h.propose(&e)
 }

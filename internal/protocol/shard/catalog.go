@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
-	"rove.example/rove/internal/protocol/replication"
 )
 
 // The catalog's records, besides its spans.
@@ -44,7 +43,7 @@ type catalog struct {
 	// inherited is the log's end when this home began. Verdicts up to there may be published already.
 	inherited uint64
 	branches  []branch
-	reign     *replication.Ballot // the last in the log, once it has been read
+	reigns    reignReview
 
 	loaded   bool // the fields below are read from the replica
 	expiries expiries

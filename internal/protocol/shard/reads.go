@@ -83,6 +83,7 @@ func (h *home) push(w *watcher, index uint64, items []byte) {
 func (h *home) answerBarrier(id uint64, mark *peerproto.Bookmark) peerproto.BarrierReply {
 	answer := peerproto.BarrierReply{ID: id, Shard: h.Shard, History: h.history(), Provenance: h.provenance(), LastVerdict: h.replica.LastVerdict}
 	answer.Shared, answer.ExpiredAt = h.check(mark)
+	answer.Adopts = h.mayHaveAdopted()
 	if mark.Outcomes != 0 { // its feed comes next, or else its return with a cursor past a loss
 		h.holdFor(id, answer.Shared, answer.Shared < answer.LastVerdict)
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -103,6 +102,7 @@ func (s *Set) offer(o *handover) {
 // read returns the offer at the cursor, which is the same each time, and notes where the next begins.
 func (o *handover) read() (m peerproto.Strays, batches, size int) {
 	m.ID = o.id
+	log := lostLogOf(o.tables)
 	monitors, more := o.tables.Monitors(o.at.key, straysPerOffer)
 	for !monitors.Empty() {
 		key, rec := monitors.Pop()
@@ -114,7 +114,7 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 		seeks := key == o.at.key && o.at.seeks
 		for index != 0 && batches < batchesPerOffer && size < offerBytes {
 			b := o.tables.Batch(index)
-			stray.Batches = append(stray.Batches, bytes.Clone(b.Verdicts))
+			stray.Batches = append(stray.Batches, log.withOrigins(b))
 			index, batches, size = b.Previous, batches+1, size+len(b.Verdicts)
 		}
 		if index != 0 && len(m.Monitors) > 0 { // a monitor should come in one offer with its mark

@@ -81,6 +81,9 @@ func (l *Workload) checkFollower(r *Reader) {
 	if !w.RunUntil(20*time.Second, func() bool { return lacking() == 0 }) {
 		w.Failf("a follower lacks %d verdicts", lacking())
 	}
+	if len(r.repeats) > 0 && !l.restored {
+		w.Failf("a follower was given one judgement twice: %+v", r.repeats[0])
+	}
 	for _, v := range r.Verdicts {
 		if final := l.final[instanceOf(v)]; final != v && l.byName[v.Key].fate != forsaken {
 			w.Failf("a follower got %+v, and the cluster now has %+v", v, final)

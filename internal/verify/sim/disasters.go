@@ -67,7 +67,9 @@ func (l *Workload) loseThree() {
 	l.expectLoss(lost)
 	for _, n := range lost {
 		n.PowerOff()
-		n.Disk = pick(w.Rand, Image{}, old[n])
+		if n.Disk = (Image{}); pick(w.Rand, false, true) {
+			n.Disk, l.restored = old[n], true
+		}
 		w.After(w.Between(0, 5*time.Second), n.Start)
 	}
 	l.acceptLoss()
@@ -87,7 +89,7 @@ func (l *Workload) restore(backup map[*Node]Image, versions int) {
 	for _, k := range l.keys {
 		k.fate = forsaken
 	}
-	l.lostLogs = true
+	l.lostLogs, l.restored = true, true
 	for _, n := range nodes {
 		n.PowerOff()
 	}

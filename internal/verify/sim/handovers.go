@@ -16,6 +16,7 @@ const handoverRules = Rules + "  - {name: released, when: held, expect: released
 
 // RunHandover recovers two nodes of five, perhaps lets their monitors expire, and brings the others back. Besides the ledger's checks,
 // every verdict that was published must be listed after the recover or the return, and every late event must have a verdict or a mark.
+// The followers must skip none, and get none twice.
 func RunHandover(seed uint64, log io.Writer) error {
 	r := rand.New(rand.NewPCG(seed, 3))
 	o := Options{Seed: seed, Nodes: 5, Shards: pick(r, 1, 2, 4), Log: log, Timeouts: Timeouts}
@@ -48,7 +49,14 @@ func RunHandover(seed uint64, log io.Writer) error {
 		w.After(w.Between(0, 5*time.Second), n.Start)
 	}
 	w.Run(10 * time.Second)
-	listed = append(listed, l.checkLateTriggers("after")...)
+	last := l.checkLateTriggers("after")
+	for _, v := range last {
+		l.final[instanceOf(v)] = v
+	}
+	for _, r := range l.followers {
+		l.checkFollower(r)
+	}
+	listed = append(listed, last...)
 	for _, v := range published {
 		if (pause == 0 || held[v.Key]) && !slices.ContainsFunc(listed, func(other verdict.Verdict) bool { return instanceOf(other) == instanceOf(v) }) {
 			w.Failf("the handover has left out %+v", v)

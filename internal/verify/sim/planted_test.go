@@ -83,8 +83,18 @@ var bugs = []bug{
 	},
 	{
 		name: "any-reign-will-do", file: "protocol/shard/history.go",
-		old: "p.Reign == b.reign", with: "(PLANTED || p.Reign == b.reign)",
+		old: "theirs.Reign == ours.Reign", with: "(PLANTED || theirs.Reign == ours.Reign)",
 		tests: []string{"TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted"},
+	},
+	{
+		name: "handover-forgets-origins", file: "protocol/shard/origins.go",
+		old: "if b.Index <= l.End &&", with: "if !PLANTED && b.Index <= l.End &&",
+		tests: []string{"TestRandomHandovers"},
+	},
+	{
+		name: "lost-log-is-all-decided", file: "protocol/shard/origins.go",
+		old: "committed := index <= l.Decided", with: "committed := PLANTED || index <= l.Decided",
+		tests: []string{"TestAHandoverOfAnUndecidedCommitIsNotSkipped"},
 	},
 	{
 		name: "earlier-restore-goes-on", file: "protocol/control/restore.go",

@@ -6,9 +6,11 @@ import (
 	"io"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/query"
 )
 
@@ -26,6 +28,8 @@ type Reader struct {
 	wanted  request.Selection
 	cursor  string
 	current *connection
+	stamps  map[verdict.Verdict]peerproto.Stamp
+	repeats []verdict.Verdict
 }
 
 // connection is one read, on one node.
@@ -39,7 +43,7 @@ type connection struct {
 
 // NewReader returns a subscriber at the start of the verdicts, not yet connected.
 func (w *World) NewReader(outcomes verdict.Outcomes, follow bool) *Reader {
-	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}}
+	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}, stamps: map[verdict.Verdict]peerproto.Stamp{}}
 }
 
 // Begin takes the cursor that a follower from the start is given first, and reads nothing.
@@ -98,7 +102,9 @@ func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 		return false
 	}
 	c.cursor.Places[shard], c.cursor.Histories = through, c.feed.Histories()
-	for _, v := range query.ReadItems(nil, bytes.Clone(items), c.wanted.Outcomes) {
+	items = bytes.Clone(items)
+	c.noteRepeats(items)
+	for _, v := range query.ReadItems(nil, items, c.wanted.Outcomes) {
 		c.node.Verdicts++
 		if c.world.ledger != nil {
 			c.world.ledger.checkPublished(v)
@@ -110,6 +116,21 @@ func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 		}
 	}
 	return true
+}
+
+// noteRepeats finds the verdicts that have come before, down to their time. Two homes that each judge an instance at the same moment make none.
+func (r *Reader) noteRepeats(items []byte) {
+	for in := codec.NewReader(items); in.Len() > 0; {
+		_, key, batch := peerproto.ReadItem(&in)
+		stamp, _ := peerproto.StampOf(batch)
+		for v := range peerproto.Verdicts(key, batch) {
+			first, had := r.stamps[v]
+			if had && (first.Reign == stamp.Reign || (first.At-stamp.At).Abs() > 100*time.Millisecond) {
+				r.repeats = append(r.repeats, v)
+			}
+			r.stamps[v] = stamp
+		}
+	}
 }
 
 // End implements query.Reader.

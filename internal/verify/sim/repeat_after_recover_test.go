@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // followFirstCommit returns a follower at the moment when the home has published a commit to it.
@@ -100,17 +100,17 @@ func followAnUnknownHome(t *testing.T) (repeats []verdict.Verdict, refusals int)
 	return s.recoverAndResume(r, false)
 }
 
-func noRepeats(repeats []verdict.Verdict) error {
+func wantNoRepeats(t *testing.T, repeats []verdict.Verdict) {
+	t.Helper()
 	if len(repeats) > 0 {
-		return fmt.Errorf("the follower gets these twice: %+v", repeats)
+		t.Errorf("the follower gets these twice: %+v", repeats)
 	}
-	return nil
 }
 
 func TestACursorFromAnUnknownHomeRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	repeats, _ := followAnUnknownHome(t)
-	known.Bug(t, noRepeats(repeats))
+	wantNoRepeats(t, repeats)
 }
 
 // The follower has had verdicts that the recover gives up, and the missing machines then bring those back.
@@ -128,7 +128,7 @@ func TestAHandoverRepeatsNothingToACursorThatHasReadIt(t *testing.T) {
 	if _, losses := s.readOn(r); len(losses) != 1 {
 		t.Errorf("the follower is told of these losses: %v", losses)
 	}
-	known.Bug(t, noRepeats(slices.DeleteFunc(r.Verdicts, func(v verdict.Verdict) bool { return !slices.Contains(seen, v) })))
+	wantNoRepeats(t, slices.DeleteFunc(r.Verdicts, func(v verdict.Verdict) bool { return !slices.Contains(seen, v) }))
 }
 
 func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
@@ -169,5 +169,79 @@ func TestACursorFromAHomeThatHasJustTakenOverRepeatsNothing(t *testing.T) {
 	destroy(s.home, s.backup, s.spares[1])
 	if repeats, _ := s.recoverAndResume(r, false); len(repeats) > 0 {
 		t.Errorf("the follower gets these twice: %+v", repeats)
+	}
+}
+
+// The first home logs a verdict alone, and the next has others at that index, which the follower gets. Both logs are then given up, and handed over.
+func TestAHandoverOfAnUndecidedCommitIsNotSkipped(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.After(ms, func() { s.submit(s.home, ev("undecided", "c", "s", 1)) })
+	s.After(200*ms, s.home.PowerOff)
+	s.cutOff(s.home)
+	for i := range 20 {
+		s.ack(s.backup, ev(fmt.Sprint("kept", i), "c", "s", 1))
+	}
+	s.cutOff(s.witness)
+	s.ack(s.backup, ev("lost", "c", "s", 1))
+	r := s.NewReader(verdict.AllOutcomes, false)
+	r.Connect(s.backup)
+	s.Run(clientTimeout)
+	seen := r.Verdicts
+	for _, n := range []*Node{s.backup, s.spares[0], s.spares[1]} {
+		n.PowerOff()
+	}
+	s.Net.Blocked = nil
+	s.AddNode(true)
+	s.Run(clientTimeout)
+	s.recoverAt(s.witness)
+	s.bringAllBack()
+	s.readOn(r)
+	all, _ := s.ReadAll()
+	for _, key := range []string{"undecided", "lost"} {
+		if !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Key == key && !isMark(v) }) {
+			t.Errorf("%s was not handed over", key)
+		}
+	}
+	if got := slices.Concat(seen, r.Verdicts); len(got) != len(all) || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return !slices.Contains(got, v) }) {
+		t.Errorf("the reader got %d verdicts, and there are %d", len(got), len(all))
+	}
+}
+
+// The follower goes past the loss first, and reads on, before the missing machines return.
+func TestACursorRemembersALostLogUntilItIsHandedOver(t *testing.T) {
+	t.Parallel()
+	s := recoverAcrossACut(t)
+	r := s.NewReader(verdict.AllOutcomes, false)
+	r.Connect(s.home)
+	s.Run(clientTimeout)
+	seen := r.Verdicts
+	s.rejoin(withoutOffers)
+	s.readOn(r)
+	s.restartAll(nil, false)
+	s.readOn(r)
+	s.rejoin(nil)
+	s.wantHandedOver(seen)
+	s.readOn(r)
+	wantNoRepeats(t, slices.DeleteFunc(r.Verdicts, func(v verdict.Verdict) bool { return !slices.Contains(seen, v) }))
+}
+
+func TestACursorNamesAReignsEndOnlyWhileAMemberMayNotKnowIt(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	r := s.NewReader(verdict.AllOutcomes, false)
+	namesAnEnd := func() bool {
+		s.readOn(r)
+		return r.current.cursor.Places[0].Provenance.Ends != ""
+	}
+	s.violate("first", 1)
+	s.home.Kill()
+	s.Run(3 * time.Second)
+	if s.violate("second", 1); !namesAnEnd() {
+		t.Error("it names none while the first home is down")
+	}
+	s.home.Start()
+	if s.Run(10 * time.Second); namesAnEnd() {
+		t.Error("it names one although all members are back")
 	}
 }

@@ -55,7 +55,5 @@ func TestANewTypeMakesNoCursorRepeatAfterARecover(t *testing.T) {
 	s.Net.Blocked = nil
 	s.home.Start()
 	repeats, _ := s.recoverAndResume(r, false)
-	if err := noRepeats(repeats); err != nil {
-		t.Error(err)
-	}
+	wantNoRepeats(t, repeats)
 }

@@ -31,6 +31,7 @@ type Workload struct {
 	byName    map[string]*key
 	open      int  // events and requests that have no answer yet
 	lostLogs  bool // committed entries were lost, so cursors may be refused
+	restored  bool // a disk was put back from a backup
 	amends    bool // see amendments.go
 	followers []*Reader
 	rules     uint64                       // the newest version whose PUT has returned
