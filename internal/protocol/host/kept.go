@@ -40,6 +40,7 @@ func (h *Host) release(key string, w *waiting, room int) (stays bool) {
 // retry tells an event's sender to try again, and has its key's deadlines wait for that. It puts a copy in w if that fits the room.
 func (h *Host) retry(key string, w *waiting, room int) (kept bool) {
 	try := *w
+	h.rememberQuickResults(w.batch)
 	if kept = h.kept.bytes < room; kept {
 		w.batch, w.index = h.keep(w), 0
 	}

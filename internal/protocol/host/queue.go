@@ -80,6 +80,7 @@ func (q *queue) add(b *batch) {
 	case id != 0:
 		q.charge(id, b)
 	case b.large:
+		b.quick = new([]quickResult)
 		q.large.push(b)
 		return
 	default:

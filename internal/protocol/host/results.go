@@ -25,6 +25,12 @@ type slowResult struct {
 	result request.Result
 }
 
+// quickResult stays with a large body, in case another of its events is slow.
+type quickResult struct {
+	identity uint64
+	slowResult
+}
+
 // identity hashes what tells an event from all others. It is never 0.
 func identity(e *event.Event) uint64 {
 	type content struct {
@@ -47,14 +53,35 @@ func (h *Host) eraOf(key string) uint32 {
 }
 
 func (h *Host) rememberResult(key string, w *waiting) {
-	r, b := &h.results, w.batch
-	if !b.posted || b.keptAs == 0 && h.env.Now-b.since < rememberAfter {
+	b := w.batch
+	slow := b.keptAs != 0 || h.env.Now-b.since >= rememberAfter
+	if !b.posted || !slow && b.quick == nil {
 		return
 	}
-	if r.age(h.env.Now); r.recent == nil {
+	known := quickResult{identity(w.event()), slowResult{h.env.Now, h.eraOf(key), w.result}}
+	if slow {
+		h.results.add(known, h.env.Now)
+	} else {
+		*b.quick = append(*b.quick, known)
+	}
+}
+
+// rememberQuickResults is due when a body must be sent again. Its next try waits behind the rest of this one, and might not even get as far.
+func (h *Host) rememberQuickResults(b *batch) {
+	if b.quick == nil {
+		return
+	}
+	for _, known := range *b.quick {
+		h.results.add(known, h.env.Now)
+	}
+	*b.quick = nil
+}
+
+func (r *slowResults) add(known quickResult, now time.Duration) {
+	if r.age(now); r.recent == nil {
 		r.recent = map[uint64]slowResult{}
 	}
-	r.recent[identity(w.event())] = slowResult{h.env.Now, h.eraOf(key), w.result}
+	r.recent[known.identity] = known.slowResult
 }
 
 // recallResult returns Retry unless an earlier try of the event has had a result that still holds.
