@@ -43,6 +43,7 @@ type Internals struct {
 	Detours                    uint64 // peers that it reaches only through a third node
 	Hubs                       uint64 // 1 if it is one
 	Ferried, FerriesMissed     uint64 // crates of its own, and frames that came after it had left as their carrier
+	CarriersLeft               uint64 // since they lost its echoes
 	EventsFerried              uint64 // among those acknowledged
 	FerriedLate, Nudges        uint64 // requests that it repeated direct for being late, and that it asked others to
 }

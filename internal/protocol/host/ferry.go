@@ -68,7 +68,7 @@ func (h *Host) chooseWay(s *resident) {
 		s.commit.Deferrable, h.deferredAt = true, h.env.Now+lateRounds*limits.FerryRound
 		s.freePlace()
 	}
-	if s.direct && s.phase == committing && h.env.Now >= h.ferrying.idleUntil && h.env.HasFerry() {
+	if s.phase == committing && h.env.Now >= h.ferrying.idleUntil && h.env.HasFerry() {
 		h.nudgePast(s)
 	}
 }

@@ -16,7 +16,7 @@ type turn uint64
 type pace uint8
 
 const (
-	quickestPace, slowestExpress, patientPace pace = 1, 3, 4
+	quickestPace, slowestExpress, patientPace pace = 1, 4, 4
 
 	slot = limits.FerryRound >> patientPace
 )
@@ -82,7 +82,7 @@ type label struct {
 	swamped bool // it gets more frames than one carrier can take
 }
 
-const paceBits, swampedBit = 3, 4
+const paceBits, swampedBit = 4, 8
 
 func appendCrate(b []byte, to cluster.NodeID, gathered bool, l label, messages []byte) []byte {
 	head := to << 1

@@ -2,7 +2,8 @@ package routing
 
 import "rove.example/rove/internal/model/cluster"
 
-// In each round a hub sends itself an echo through its carrier. If two in a row are lost, so may be both
+// In each round a hub sends itself an echo through its carrier. One that loses it gets nothing but echoes, until it returns one in time.
+// If two in a row are lost, so may be both
 // copies of a crate. The hub is then stranded: its frames go direct, until that has stopped.
 // The newest freshEchoes may still be on their way. Rounds are counted and not time, so that a pause of the hub is not held against the carriers.
 // While any takes slowEchoes rounds, the missing ones are more likely late than lost, and direct frames would make that worse.
@@ -10,15 +11,20 @@ const freshEchoes, slowEchoes = 12, 5
 
 type echoes struct {
 	newest   uint32
-	missing  uint64 // a bit for each from the newest down
-	slow     uint64 // and for each round in which a slow one came
+	missing  uint64    // a bit for each from the newest down
+	slow     uint64    // and for each round in which a slow one came
+	carriers [32]*link // by serial
 	stranded bool
 }
+
+func (e *echoes) carrierOf(serial uint32) **link { return &e.carriers[int(serial)%len(e.carriers)] }
 
 func (e *echoes) heard(serial uint32) {
 	age := e.newest - serial
 	if e.missing &^= 1 << age; age >= slowEchoes {
 		e.slow |= 1
+	} else if carrier := *e.carrierOf(serial); carrier != nil {
+		carrier.shunned = false
 	}
 }
 
@@ -30,10 +36,15 @@ func (r *Router) appendEcho(crates []byte, carrier cluster.NodeID) []byte {
 	if e.stranded = lost&(lost>>1) != 0 && e.slow == 0; e.stranded && !was {
 		r.recallAdvice()
 	}
+	if l := *e.carrierOf(e.newest - freshEchoes); lost&1 != 0 && e.slow == 0 && !l.shunned {
+		l.shunned = true
+		r.env.Stats.CarriersLeft++
+	}
 	if carrier == self {
 		return crates
 	}
 	e.missing++
+	*e.carrierOf(e.newest) = r.link(carrier)
 	return appendCrate(crates, self, true, label{from: self, serial: e.newest}, nil)
 }
 

@@ -29,6 +29,7 @@ func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.counter("rove_ferried_total", "Frames of this node that went by ferry or express.", in.Ferried)
 	p.counter("rove_events_ferried_total", "Events of this node whose commits went by ferry.", in.EventsFerried)
 	p.counter("rove_ferries_missed_total", "Bundles that reached this node too late for its turn as a carrier.", in.FerriesMissed)
+	p.counter("rove_carriers_left_total", "Times that this node stopped using a carrier which had lost its frames.", in.CarriersLeft)
 	p.counter("rove_ferried_late_total", "Ferried requests that this node sent again direct, since no answer came.", in.FerriedLate)
 	p.counter("rove_nudges_total", "Times that this node told another that an event waits for one of its own.", in.Nudges)
 	p.gauge("rove_detours", "Nodes that this one reaches only through a third.", float64(in.Detours))

@@ -124,7 +124,9 @@ func TestNoCarrierHoldsUpAVerdict(t *testing.T) {
 			takeovers := p.takeovers()
 			for _, hub := range []*Node{p.host, p.follower} {
 				fault(p.carriers[hub])
-				p.load(200 * ms)
+				if p.load(200 * ms); hub.Core.Stats().CarriersLeft == 0 {
+					t.Errorf("%s has left no carrier", hub.Name)
+				}
 			}
 			t.Log("the slowest verdict took", p.worst)
 			if p.awaitAll(); p.worst > 22*ms || p.takeovers() != takeovers {
@@ -149,8 +151,8 @@ func TestAHubStaysOneWhenItIsLateItself(t *testing.T) {
 		return false
 	}
 	p.load(500 * ms)
-	if p.follower.Core.Stats().Hubs == 0 {
-		t.Error("it is no hub")
+	if stats := p.follower.Core.Stats(); stats.Hubs == 0 || stats.CarriersLeft > 0 {
+		t.Errorf("it is a hub: %v, and has left %d carriers", stats.Hubs > 0, stats.CarriersLeft)
 	}
 	p.awaitAll()
 }

@@ -160,7 +160,7 @@ func TestASickCarrierLeavesVerdictsPrompt(t *testing.T) {
 					return false
 				}
 			}
-			if f, frames := runTrial(t, trial); f.Latency(0.99) > 10*ms || f.Latency(1) > 300*ms || frames > 2.5 || f.Late+f.Missed == 0 {
+			if f, frames := runTrial(t, trial); f.Latency(0.99) > 10*ms || f.Latency(1) > 20*ms || frames > 2.5 || f.Late+f.Missed == 0 {
 				t.Error("a limit is missed, or the ferry met no fault")
 			}
 		})
@@ -173,15 +173,15 @@ func TestTheFerryCarriesWhatDirectFramesCannot(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		rate, deferrable float64
-		life, p99        time.Duration
-	}{{100_000, 0, time.Second, 150 * ms}, {100_000, 1, time.Second, 150 * ms}, {300_000, 1, 300 * ms, time.Minute}} {
+		p99              time.Duration
+	}{{100_000, 0, 150 * ms}, {100_000, 1, 150 * ms}, {300_000, 1, time.Minute}} {
 		t.Run(fmt.Sprint(c.rate, c.deferrable), func(t *testing.T) {
 			t.Parallel()
 			f, frames := runTrial(t, Trial{
-				Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: c.rate, Life: c.life, For: 300 * ms, Skew: new(0.0),
+				Seed: *firstSeed, Nodes: 48, Holders: 48, Shards: 192, Rate: c.rate, Life: 300 * ms, For: 300 * ms, Skew: new(0.0),
 				Deferrable: c.deferrable, Costs: Costs{Frame: 100 * time.Microsecond, Event: 50 * time.Microsecond},
 			})
-			if frames > 1.5 || f.Latency(0.99) > c.p99 {
+			if f.Hubs < 24 || frames > 1.5 || len(f.Latencies) == 0 || f.Latency(0.99) > c.p99 {
 				t.Error("a limit is missed")
 			}
 		})
