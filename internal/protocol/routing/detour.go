@@ -170,8 +170,7 @@ func (r *Router) receivePong(l *link, via cluster.NodeID, m pong) {
 			l.healedAt = now
 		}
 		if l.askedAt != 0 && took < probeAfter/cutFactor && r.byExpress(l) { // the peer is well, so the carriers may not reach it
-			l.bypass(now)
-			r.post(l.id, kindBypass, l.id, nil)
+			r.doubtExpress(l)
 		}
 		l.askedAt, l.detour, l.probe, l.restUntil = 0, 0, probe{}, now+r.restAfter(took)
 	case l.detour != 0:

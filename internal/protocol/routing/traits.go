@@ -64,6 +64,12 @@ func messageTraits(message []byte) traits {
 			return 0
 		}
 		return asks
+	case peerproto.KindRead:
+		var m peerproto.Read
+		peerproto.ReadRoute(&r)
+		if m.Read(&r); m.Limit > 0 { // otherwise it only holds verdicts
+			return asks
+		}
 	case peerproto.KindPage:
 		var m peerproto.Page
 		m.Read(&r)
@@ -76,7 +82,7 @@ func messageTraits(message []byte) traits {
 		return pinned | asks
 	case peerproto.KindKeyCopied, peerproto.KindChunk, peerproto.KindPosition, peerproto.KindStates:
 		return pinned | answers
-	case peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindRead, peerproto.KindSurvey:
+	case peerproto.KindCommit, peerproto.KindAskPieces, peerproto.KindLookup, peerproto.KindBarrier, peerproto.KindSurvey:
 		return asks
 	case peerproto.KindDone, peerproto.KindGrant, peerproto.KindPieces, peerproto.KindFound, peerproto.KindBarrierReply, peerproto.KindSurveyed:
 		return answers
