@@ -58,17 +58,16 @@ func readWaybill(r *codec.Reader) waybill {
 	return waybill{leg(r.Below(int(legs) + 1)), pace(r.Below(int(patientPace) + 1)), r.Byte(), turn(r.Below(int(math.MaxInt64 / 2 / slot)))}
 }
 
-// crate is some messages of one node for another. Carriers read only its first three fields.
+// crate is some messages of one node for another. Carriers read only its receiver.
 type crate struct {
 	to       cluster.NodeID
-	gathered bool // it passes the receiver's carrier
 	whole    []byte
 	contents []byte
 }
 
 func readCrate(r *codec.Reader) (c crate) {
-	rest, head := r.Rest(), r.Below(math.MaxInt32)
-	c.to, c.gathered, c.contents = cluster.NodeID(head>>1), head&1 != 0, r.Bytes()
+	rest := r.Rest()
+	c.to, c.contents = readNode(r), r.Bytes()
 	c.whole = rest[:len(rest)-r.Len()]
 	return c
 }
@@ -77,27 +76,19 @@ func readCrate(r *codec.Reader) (c crate) {
 type label struct {
 	from cluster.NodeID
 	// An express crate is sent twice, under one serial. A patient one has none.
-	serial  uint32
-	hub     pace // the sender's, if it is a hub
-	swamped bool // it gets more frames than one carrier can take
+	serial uint32
+	hub    pace // the sender's, if it is a hub
 }
 
-const paceBits, swampedBit = 4, 8
+const paceBits = 3
 
-func appendCrate(b []byte, to cluster.NodeID, gathered bool, l label, messages []byte) []byte {
-	head := to << 1
-	if gathered {
-		head++
-	}
-	if l.swamped {
-		l.hub += swampedBit
-	}
+func appendCrate(b []byte, to cluster.NodeID, l label, messages []byte) []byte {
 	var room [16]byte
 	encoded := codec.Uint(codec.Uint(room[:0], l.from), uint64(l.serial)<<paceBits|uint64(l.hub))
-	return append(append(codec.Uint(codec.Uint(b, head), len(encoded)+len(messages)), encoded...), messages...)
+	return append(append(codec.Uint(codec.Uint(b, to), len(encoded)+len(messages)), encoded...), messages...)
 }
 
 func readLabel(r *codec.Reader) label {
 	from, rest := readNode(r), r.Uint()
-	return label{from, uint32(rest >> paceBits), pace(rest % swampedBit), rest&swampedBit != 0}
+	return label{from, uint32(rest >> paceBits), min(pace(rest%(1<<paceBits)), slowestExpress)}
 }

@@ -45,7 +45,7 @@ func (r *Router) appendEcho(crates []byte, carrier cluster.NodeID) []byte {
 	}
 	e.missing++
 	*e.carrierOf(e.newest) = r.link(carrier)
-	return appendCrate(crates, self, true, label{from: self, serial: e.newest}, nil)
+	return appendCrate(crates, self, label{from: self, serial: e.newest}, nil)
 }
 
 // recallAdvice has the peers go direct too, and both ends repeat what may be lost.

@@ -16,7 +16,7 @@ func (h *home) sendAhead(c *peerproto.Commit, host cluster.NodeID, old *replica.
 		return
 	}
 	next := h.env.Returns.Observe(&forecast.Step{
-		Key: c.Key, Type: forecast.Type(c.LastType), Host: host, LastHost: old.Host, Soon: c.Since-old.Touched < followsSoon,
+		Key: c.Key, Type: forecast.Type(c.LastType), Host: host, LastHost: old.Host, Soon: h.env.Now-old.Touched < followsSoon,
 		Decided: len(c.Verdicts) > 0, Ended: c.Flags&peerproto.Ended != 0, Guessed: c.Guessed,
 	})
 	if next != 0 && h.env.View.Node(next).Prompt() {

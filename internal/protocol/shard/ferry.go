@@ -11,7 +11,7 @@ import (
 const (
 	// A round of the ferry costs its frames however little it carries. That pays once the mean node has so many commits a second for it.
 	worthFerrying = 60
-	// A commit follows another soon if its event came within this time of that one's acceptance.
+	// A commit follows another soon if it is accepted within this time of that one. How long each took to come then cancels out.
 	followsSoon = 60 * time.Millisecond
 	// Each tick takes this fraction off the count of patient commits, which is therefore about a second's.
 	ticksInASecond = float64(time.Second / env.TickEvery)
