@@ -18,6 +18,8 @@ type language struct {
 var languages = chosen([]language{
 	{"Go", func(*testing.T) []string { return []string{os.Args[0], "agent"} }},
 	{"Node.js", func(t *testing.T) []string { return []string{"node", localtest.BuildNodeService(t, "agent")} }},
+	{"Python", func(t *testing.T) []string { return localtest.PythonService(t, "agent_threads") }},
+	{"asyncio", func(t *testing.T) []string { return localtest.PythonService(t, "agent_asyncio") }},
 })
 
 // chosen keeps the languages that KIT_LANGUAGES lists, or all if it is not set.

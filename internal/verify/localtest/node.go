@@ -14,11 +14,7 @@ func BuildNodeService(t *testing.T, name string) string {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("Node.js is not installed")
 	}
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "rove.example/rove").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	project := filepath.Join(strings.TrimSpace(string(root)), "clients", "node")
+	project := clientDir(t, "node")
 	modules := filepath.Join(project, "node_modules")
 	if _, err := os.Stat(filepath.Join(modules, "pg")); err != nil {
 		t.Skip("the Node.js packages are missing: run `npm ci` in clients/node")
@@ -34,4 +30,14 @@ func BuildNodeService(t *testing.T, name string) string {
 		t.Fatal(err)
 	}
 	return filepath.Join(dir, "test", name+".js")
+}
+
+// clientDir returns the folder of a client under clients/.
+func clientDir(t *testing.T, name string) string {
+	t.Helper()
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "rove.example/rove").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(strings.TrimSpace(string(root)), "clients", name)
 }

@@ -1,0 +1,16 @@
+# What the checks and tests need. The client itself needs only Python.
+channels: [conda-forge]
+dependencies:
+  - fastapi
+  - flask
+  - gunicorn=25
+  - httpx
+  - mypy=1.20
+  - opentelemetry-sdk
+  - pip
+  - psycopg
+  - pytest
+  - requests>=2.34
+  - ruff=0.16
+  - setuptools
+  - uvicorn

@@ -1,0 +1,11 @@
+"""Sends events to a rove cluster, and carries their causal order between services.
+
+The adapters are in `rove.wsgi`, `rove.asgi`, `rove.requests`, `rove.httpx` and `rove.psycopg`.
+"""
+
+from ._client import Branch, Client
+from ._flow import carry
+from ._ledger import Stats
+from ._reports import RoveError
+
+__all__ = ["Branch", "Client", "RoveError", "Stats", "carry"]

@@ -1,0 +1,51 @@
+"""Wakes the sender's thread, which waits on sockets."""
+
+import contextlib
+import socket
+import threading
+import time
+
+_LINGER = 0.001
+"""How long the first event of a batch waits for others."""
+
+
+class Bell:
+    """A thread that writes to a socket gives the interpreter up, and can wait 5 ms to get it back.
+
+    So `ring_soon` only releases a lock, and the bell's own thread does the writing.
+    """
+
+    def __init__(self) -> None:
+        self.socket, self._clapper = socket.socketpair()
+        self.socket.setblocking(False)
+        self._clapper.setblocking(False)
+        self._rope = threading.Lock()
+        self._pulled = True
+        self._closed = False
+
+    def ring_soon(self) -> None:
+        """The caller holds the clients' lock."""
+        if not self._pulled:
+            self._pulled = True
+            self._rope.release()
+
+    def ring(self) -> None:
+        with contextlib.suppress(OSError):  # it is ringing already, or closed
+            self._clapper.send(b"!")
+
+    def hush(self) -> None:
+        with contextlib.suppress(OSError):
+            self.socket.recv(4096)
+
+    def run(self) -> None:
+        while not self._closed:
+            self._rope.acquire()
+            time.sleep(_LINGER)
+            self._pulled = False
+            self.ring()
+
+    def close(self) -> None:
+        self._closed = True
+        self.ring_soon()
+        self._clapper.close()
+        self.socket.close()

@@ -1,0 +1,182 @@
+"""Moves causal pasts between flows and text, for the client and its adapters. Whoever calls it holds the lock."""
+
+import itertools
+import secrets
+import sys
+import threading
+import weakref
+from collections.abc import Iterator
+
+from ._bytes import Malformed
+from ._call import Call
+from ._flow import NO_ORIGIN, Flow, Origin
+from ._gains import MAX_FLOW_KEYS, shed
+from ._process import LOCK
+from ._routes import Routes
+from ._seal import OtherSecret
+from ._sender import Sender
+from ._settings import Settings
+from ._strays import COUNT, Strays
+from ._text import KEY_BUDGET, fit, parse
+from ._token import EMPTY, LOST, Entries, Name, Token, beyond, counted
+
+_MAX_UNOPENED_BYTES = 4 << 20
+"""Bounds the sealed tokens that wait for the cluster's secret."""
+_NO_FLOW = "there is no flow to hold it; use the middleware, `with client.flow()` or rove.carry"
+
+
+def _new_tickets() -> Iterator[tuple[str, int]]:
+    """A process names its transactions at random, and numbers them. Its own name may not be fit for SQL."""
+    return zip(itertools.repeat(secrets.token_hex(8)), itertools.count(1))
+
+
+class Carrier:
+    def __init__(self, settings: Settings) -> None:
+        self.settings = settings
+        self.sender = Sender(settings)
+        self.tickets = _new_tickets()
+        self.routes = Routes()
+        self._strays = Strays(lambda: self.sender.notes, self.spill)
+        self._has_had_flows = False
+        self._unopened_bytes = 0
+        # What each flow last had to put in a note, and the reference to it, so that a later header needs only the news.
+        self._spilled: weakref.WeakKeyDictionary[Flow, tuple[Token, Token]] = weakref.WeakKeyDictionary()
+
+    def renew(self) -> None:
+        self.sender.abandon()
+        self.sender = Sender(self.settings)
+        self.tickets = _new_tickets()
+        self._strays.inherit()
+
+    def leave(self, timeout: float) -> None:
+        """Sends what is left as the process exits. Only this is called without the lock."""
+        sender = self.sender
+        with LOCK:
+            sender.notes.end_all()
+        if not sender.flush(timeout):
+            sender.reports.add("dropped", f"the process ends, and {sender.ledger.describe_unanswered()}")
+        sender.hang_up(for_good=False)
+        sender.reports.deliver()
+
+    def spill(self, token: Token) -> Entries:
+        return self.sender.notes.spill(token)
+
+    def begin(self, outer: Flow | None, message: Token | None) -> Flow:
+        """Work that begins with a message owes nothing to what the process has done outside any flow."""
+        self._has_had_flows = True
+        flow = outer.inner() if outer else Flow(Origin(False, 0 if message is None else COUNT.value), self.spill)
+        flow.absorb(message or EMPTY)
+        return flow
+
+    def branch(self, flow: Flow | None) -> Flow:
+        branch = flow.branch() if flow else Flow(NO_ORIGIN, self.spill, self._past_of_no_flow())
+        self._has_had_flows = True
+        return branch
+
+    def join(self, flow: Flow | None, branch: Flow) -> None:
+        self.follow(flow, branch.token())
+        for body in branch.bodies:
+            self.holder(flow).hold(body)
+
+    def holder(self, flow: Flow | None) -> Flow:
+        """What keeps the bodies that some work is reading."""
+        return flow or self._strays.rest
+
+    def _past_of_no_flow(self) -> Token:
+        """A new thread inherits no flow, so any but the main one may be working for a flow that it can't see."""
+        if not self._has_had_flows or threading.current_thread() is threading.main_thread():
+            return EMPTY
+        self.forgot("a thread has no flow; give it one with rove.carry or `with client.flow()`")
+        return LOST
+
+    def emit(self, flow: Flow | None, name: Name, type: str, attrs: str | Exception) -> None:
+        past = flow.clock(name) if flow else self._past_of_no_flow().clock(name)
+        past = self._strays.add_to_clock(name, past, flow.origin if flow else NO_ORIGIN)
+        clock = self.sender.ledger.emit(name, past, type, attrs)
+        if not flow:
+            self._strays.events.add(name, clock)
+        elif not flow.advance(name, clock):
+            self.forgot(f"one flow holds {MAX_FLOW_KEYS} keys; give each unit of work its own")
+        self.sender.wake()
+
+    def past(self, flow: Flow | None) -> Token:
+        """A flow's token, narrowed, and with what work outside any flow may add to it."""
+        origin = flow.origin if flow else NO_ORIGIN
+        if origin.follows and self._strays.events.changed_at:
+            self.forgot(f"an event was emitted, but {_NO_FLOW}")
+        if flow:
+            flow.shorten(self._narrow)
+        return self._narrow(self._strays.add_to_token(flow.token() if flow else self._past_of_no_flow(), origin))
+
+    def _narrow(self, given: Token) -> Token:
+        """The same past, in which a reference stands for each key's clock that would pass its budget."""
+        token = shed(given, self.spill)
+
+        def is_wide(name: Name, entries: Entries, hint: int) -> bool:
+            own = beyond(entries, token.refs)
+            return len(own) > 1 and not fit(Token.of({name: (own, hint)}), KEY_BUDGET)[1]
+
+        wide = {name: clock for name, clock in token.clocks.items() if len(clock[0]) > 1 and is_wide(name, *clock)}
+        if not wide:
+            return token
+        reference = self.spill(Token.of(wide))
+        return Token({**token.clocks, **{n: (reference, c[1]) for n, c in wide.items()}}, token.lossy, token.refs)
+
+    def write(
+        self, flow: Flow | None, token: Token, sealed: bool, budget: int = sys.maxsize, beside: Token = EMPTY
+    ) -> str:
+        """A flow's token as text within a budget. What does not fit is put in a note, but for `beside`."""
+
+        def attempt(part: Token) -> tuple[str, bool]:
+            return fit(part.join(beside), budget, self.settings.sealer if sealed else None)
+
+        text, whole = attempt(token)
+        if not whole and flow and flow in self._spilled:
+            earlier, reference = self._spilled[flow]
+            if token.covers(earlier):
+                text, whole = attempt(token.since(earlier).join(reference))
+        if whole:
+            return text
+        reference = Token.refer(self.spill(token))
+        if flow:
+            self._spilled[flow] = token, reference
+        return attempt(reference)[0]
+
+    def open_call(self, flow: Flow | None) -> Call:
+        writer, origin = flow or Flow(NO_ORIGIN, self.spill), Origin(False, COUNT.value)
+
+        def unseen() -> Token:
+            return self._strays.add_to_token(Token.refer(writer.arriving()), origin)
+
+        return Call(self.sender.notes, self.spill, writer, unseen)
+
+    def follow(self, flow: Flow | None, token: Token) -> None:
+        if flow:
+            flow.absorb(token)
+        elif token:
+            self._strays.absorb(token)
+            self.forgot(f"a token came back, but {_NO_FLOW}")
+
+    def lose(self, flow: Flow | None, cause: str) -> None:
+        """Records that some work has heard from another process, but did not get its token."""
+        self.forgot(cause)
+        self.follow(flow, LOST)
+
+    def read(self, text: str) -> Token:
+        """Damage makes whatever follows unsure. What the cluster's secret may yet open becomes a reference."""
+        try:
+            return parse(text, self.settings.sealer) if text else EMPTY
+        except Malformed as damage:
+            may_wait = self.settings.sealer.awaits_secret and self._unopened_bytes + len(text) <= _MAX_UNOPENED_BYTES
+            if not (may_wait and isinstance(damage, OtherSecret)):
+                self.forgot(f"damaged token: {damage}")
+                return LOST
+        note = self.sender.notes.open(lambda _: [(counted(0), self.read(text))])
+        self._unopened_bytes += len(text)
+        self.sender.unopened.append(note)
+        return Token.refer({note.source: counted(0)})
+
+    def forgot(self, cause: str) -> None:
+        self.sender.ledger.counts.forgotten += 1
+        self.sender.reports.add("forgotten", f"causal context was lost: {cause}")
+        self.sender.wake()

@@ -1,0 +1,71 @@
+"""Encrypts the tokens that may reach outsiders, so that only clients with the same secret can read them."""
+
+import contextlib
+import hmac
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from ._bytes import Malformed
+from ._gcm import AESGCM, TAG_BYTES, InvalidTag
+
+if not TYPE_CHECKING:
+    with contextlib.suppress(ImportError):
+        from cryptography import exceptions
+        from cryptography.hazmat.primitives.ciphers import aead
+
+        AESGCM, InvalidTag = aead.AESGCM, exceptions.InvalidTag
+
+_NONCE_BYTES = 12
+SEAL_BYTES = _NONCE_BYTES + TAG_BYTES
+
+
+class OtherSecret(Malformed):
+    """Damage that another secret might mend."""
+
+
+class Sealer:
+    def __init__(self, secret: str, extra_secret: str, bearer: str) -> None:
+        """It never seals with the bearer token, which an outsider could then guess offline. Earlier releases did."""
+        self._ciphers: dict[str, AESGCM] = {}
+        self._own = self._add(secret or _machine_secret())
+        for other in filter(None, (bearer, extra_secret)):
+            self._add(other)
+        self._prefers_cluster = bool(bearer) and not secret
+        self.awaits_secret = bool(bearer)
+        """The client has a bearer token, and no node has answered yet."""
+
+    def take_cluster_secret(self, secret: str) -> None:
+        self.awaits_secret = False
+        if secret:
+            cipher = self._add(secret)
+            if self._prefers_cluster:
+                self._own = cipher
+
+    def _add(self, secret: str) -> AESGCM:
+        extracted = hmac.digest(bytes(32), secret.encode(), "sha256")  # HKDF with no salt, for one block
+        cipher = self._ciphers[secret] = AESGCM(hmac.digest(extracted, b"rove sealed token 1\x01", "sha256"))
+        return cipher
+
+    def seal(self, data: bytes) -> bytes:
+        nonce = os.urandom(_NONCE_BYTES)
+        return nonce + self._own.encrypt(nonce, data, None)
+
+    def open(self, sealed: bytes) -> bytes:
+        if len(sealed) < SEAL_BYTES:
+            raise Malformed
+        for cipher in reversed(self._ciphers.values()):
+            with contextlib.suppress(InvalidTag):
+                return cipher.decrypt(sealed[:_NONCE_BYTES], sealed[_NONCE_BYTES:], None)
+        raise OtherSecret(
+            "it is sealed, and was changed on the way or made with a secret that this client lacks, "
+            "as before it has reached a node; give all services the same ROVE_CONTEXT_SECRET"
+        )
+
+
+def _machine_secret() -> str:
+    """Serves until a client has the cluster's. Linux draws it at boot, and elsewhere it is the client's own."""
+    try:
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    except OSError:
+        return os.urandom(16).hex()

@@ -1,0 +1,167 @@
+"""Joins flows to a PostgreSQL transaction. It does no I/O: it gives queries, and takes their results.
+
+Only the database knows a transaction's events, because of triggers and savepoints. So the flows get a ticket,
+which is a reference that a relay answers for. In turn, the events that SQL writes refer to a note of the flows.
+"""
+
+import json
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+from ._attrs import as_name, to_json
+from ._carrier import Carrier
+from ._flow import CURRENT, NO_ORIGIN, Body, Flow
+from ._notes import OpenNote
+from ._process import LOCK
+from ._text import encode
+from ._token import EMPTY, UNREAD, Name, Token, counted, join_all
+
+_ENDED, _COMMITTED = 2, 3
+"""The marks of a ticket. A commit can fail and yet take effect."""
+_TOKEN_BYTES = 4 << 10
+"""Bounds the token that each event from SQL has in its row."""
+_MAX_WRITER_BYTES = 200
+
+Query = tuple[str, list[str] | None]
+
+# A query in a transaction would take its snapshot, and SHOW takes none. So this marks its session with a setting
+# that is named after the database. No rollback or reset makes a setting unknown again.
+MARK: Query = ("SELECT name, set_config(replace(name, 'db.', 'rove.db_'), '', true) FROM rove.database() name", None)
+
+
+def _call(function: str, argument: object) -> Query:
+    return f"SELECT rove.{function}(%s)", [json.dumps(argument, ensure_ascii=False)]
+
+
+PENDING = _call("pending", "")
+
+
+def ask_latest(names: Iterable[Name]) -> Query:
+    return _call("latest", [{"entity": entity, "key": key} for entity, key in names])
+
+
+def take_latest(carrier: Carrier, result: str) -> None:
+    with LOCK:
+        carrier.follow(CURRENT.get(), _token_after(json.loads(result)))
+
+
+def _token_after(events: list[dict[str, Any]]) -> Token:
+    """A key's events come in order, and the last stands for the others."""
+    return Token.of({(event["entity"], event["key"]): ({event["source"]: event["seq"]}, 0) for event in events})
+
+
+class Ticket:
+    def __init__(self, carrier: Carrier, database: str = "") -> None:
+        """Only the wrapper that begins a transaction knows its database's name."""
+        self._carrier = carrier
+        self._database = database
+        self._flows = [CURRENT.get()]
+        self._sources: list[str] = []
+        self._ended = self._sealed = False
+        self._probes = Body({}, lambda: self._ended)
+        self._gate: OpenNote | None = None
+        self._gained = Flow(NO_ORIGIN, carrier.spill)
+        with LOCK:
+            self._note = carrier.open_call(self._gained)
+            self._first = self._past()
+            reference = Token.refer({self._note.source: counted(1)})
+            self._token = carrier.write(None, self._first, False, _TOKEN_BYTES, reference)
+            self._process, self._number = next(carrier.tickets)
+
+    def _references(self, mark: int) -> Token:
+        return Token.refer(dict.fromkeys(self._sources, mark))
+
+    def _without_tickets(self, token: Token) -> Token:
+        """An event follows all that its database has for its key. By a ticket it could even come to follow itself."""
+        return token.without(lambda source: source.startswith(f"?{self._database}/")) if self._database else token
+
+    def _past(self) -> Token:
+        return self._without_tickets(join_all([self._carrier.past(flow) for flow in self._flows]))
+
+    def announce(self, marked: bool) -> Query:
+        """For a new transaction. Unless that has just `marked` its session, this fails in any other database.
+
+        Unlike a query it takes no snapshot, so the program may still choose an isolation level.
+        """
+        self._sources = [f"?{self._database}/{self._process}?{self._number}"]
+        start = "COMMIT AND CHAIN" if marked else "SHOW " + self._database.replace("db.", "rove.db_")
+        return f"{start}; SET LOCAL rove.flow = '{self._token} {self._sources[0]}'", None
+
+    def enter(self) -> Query:
+        """For a transaction that is already open."""
+        return _call("enter", {"process": self._process, "call": self._number, "token": self._token})
+
+    def entered(self, result: str) -> None:
+        """The program could commit unseen, so the flows hold probes, which a relay then answers with the gate."""
+        self._sources = json.loads(result)
+        if not self._sources:  # it is read-only
+            return
+        self._database = self._sources[0][1:].partition("/")[0]
+        with LOCK:
+            notes = self._carrier.sender.notes
+            gate = self._gate = notes.open(lambda _: [(0, EMPTY if self._sealed else self._references(UNREAD))], ())
+
+            def probe(source: str) -> str:
+                writer = f"{source[1:].replace('?', '~')}~{notes.process}"
+                return source if len(writer) > _MAX_WRITER_BYTES else f"?{writer}?{gate.call}"
+
+            self._probes.refs = dict.fromkeys(map(probe, self._sources), UNREAD)
+            self.include()
+
+    def include(self) -> None:
+        if self._ended:
+            raise RuntimeError("rove: the transaction has ended")
+        flow = CURRENT.get()
+        with LOCK:
+            if flow not in self._flows:
+                self._flows.append(flow)
+            if flow and self._gate:
+                flow.hold(self._probes)
+
+    def write(self, names: Iterable[Name], type: str, attrs: Mapping[str, object]) -> Query:
+        self.include()
+        with LOCK:
+            past = self._carrier.past(CURRENT.get())
+        shared = {"type": as_name(type), "attrs": to_json(attrs), "entered": True}
+        afters = {name: self._without_tickets(past.only(name)).clock(name)[0] for name in names}
+        return _call(
+            "emit_all", [{"entity": e, "key": k, "after": after, **shared} for (e, k), after in afters.items()]
+        )
+
+    def export(self, pending: str) -> str:
+        with LOCK:
+            past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._probes.refs)
+        return encode(past.join(_token_after(json.loads(pending)["events"])))
+
+    def ask_if_open(self) -> Query | None:
+        """Gives "true" in the ticket's own transaction."""
+        words = "regexp_split_to_array(current_setting('rove.flow', true), '[ :]')"
+        return (f"SELECT (%s = ANY ({words}))::text", self._sources[-1:]) if self._sources else None
+
+    def lose(self, cause: str) -> None:
+        with LOCK:
+            for flow in self._flows:
+                self._carrier.lose(flow, cause)
+
+    def _catch_up(self) -> None:
+        self._gained.absorb(self._past().since(self._first))
+
+    def seal(self) -> None:
+        """Precedes the commit. The events exist only from then, so they follow all that the flows have by now."""
+        with LOCK:
+            self._catch_up()
+            self._note.wrote(1)
+            # An ORM's hooks may emit in the function that commits, before the commit or after it.
+            self._sealed, self._probes.refs = True, self._references(UNREAD).refs
+
+    def end(self, committed: bool, may_have_committed: bool) -> None:
+        """Unless it was sealed first, the commit's place among the flows' events is unknown."""
+        with LOCK:
+            self._catch_up()
+            self._note.end()
+            self._ended, self._sealed = True, self._sealed and committed
+            if self._gate:
+                self._gate.end()
+            if committed or may_have_committed:
+                for flow in self._flows:
+                    self._carrier.follow(flow, self._references(_COMMITTED if committed else _ENDED))

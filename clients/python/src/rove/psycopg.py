@@ -1,0 +1,236 @@
+"""Events in PostgreSQL transactions, with psycopg 3. They exist exactly if their transaction commits."""
+
+import contextlib
+import time
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from typing import Any
+
+import psycopg
+from psycopg import AsyncConnection, Connection
+from psycopg.pq import TransactionStatus
+from psycopg.rows import tuple_row
+
+from ._attrs import Key, distinct, name_each_other
+from ._client import Client
+from ._ticket import MARK, PENDING, Query, Ticket, ask_latest, take_latest
+
+__all__ = [
+    "AsyncEvents",
+    "Events",
+    "async_attach",
+    "async_follow",
+    "async_transaction",
+    "attach",
+    "follow",
+    "transaction",
+]
+
+_AnyConnection = Connection[Any] | AsyncConnection[Any]
+
+_databases: weakref.WeakKeyDictionary[object, tuple[str, float]] = weakref.WeakKeyDictionary()
+"""The names that connections have given, and until when each is used. A name changes when a standby is promoted."""
+
+
+class Events:
+    """Writes the events of one transaction."""
+
+    def __init__(self, connection: Connection[Any], ticket: Ticket) -> None:
+        self._connection = connection
+        self._ticket = ticket
+
+    def emit(self, entity: str, key: Key, type: str, /, **attrs: object) -> None:
+        """Writes an event that follows the current flow, and all that this database has for the key.
+
+        It locks the key until the transaction ends. So like an UPDATE it may wait, or fail with a deadlock.
+        """
+        _run(self._connection, self._ticket.write(distinct([(entity, key)]), type, attrs))
+
+    def emit_all(self, keys: Iterable[tuple[str, Key]], type: str, /, **attrs: object) -> None:
+        """`emit` for several keys, whose events name each other."""
+        names = distinct(keys)
+        _run(self._connection, self._ticket.write(names, type, name_each_other(names, attrs)))
+
+    def export(self) -> str:
+        """`Client.export` with this transaction's events so far. Store the text only in the same transaction."""
+        return self._ticket.export(_run(self._connection, PENDING))
+
+    def include(self) -> None:
+        """Makes the events that triggers write follow the current flow too, and that flow follow the commit."""
+        self._ticket.include()
+
+
+class AsyncEvents:
+    """`Events` on an `AsyncConnection`."""
+
+    def __init__(self, connection: AsyncConnection[Any], ticket: Ticket) -> None:
+        self._connection = connection
+        self._ticket = ticket
+
+    async def emit(self, entity: str, key: Key, type: str, /, **attrs: object) -> None:
+        await _await(self._connection, self._ticket.write(distinct([(entity, key)]), type, attrs))
+
+    async def emit_all(self, keys: Iterable[tuple[str, Key]], type: str, /, **attrs: object) -> None:
+        names = distinct(keys)
+        await _await(self._connection, self._ticket.write(names, type, name_each_other(names, attrs)))
+
+    async def export(self) -> str:
+        return self._ticket.export(await _await(self._connection, PENDING))
+
+    def include(self) -> None:
+        self._ticket.include()
+
+
+@contextlib.contextmanager
+def transaction(connection: Connection[Any], client: Client) -> Iterator[Events]:
+    """`connection.transaction()` that can also hold events. The current flow follows them once they are committed."""
+    if not _is_idle(connection):
+        with connection.transaction(), attach(connection, client) as events:
+            yield events
+        return
+    for known in _names_to_try(connection):
+        with _Attempt(connection, client, known) as attempt, connection.transaction():
+            _run(connection, attempt.announce(known or _run(connection, MARK)))
+            with attempt.work() as ticket:
+                yield Events(connection, ticket)
+        if attempt.worked:
+            return
+
+
+@contextlib.asynccontextmanager
+async def async_transaction(connection: AsyncConnection[Any], client: Client) -> AsyncIterator[AsyncEvents]:
+    """`transaction` on an `AsyncConnection`."""
+    if not _is_idle(connection):
+        async with connection.transaction(), async_attach(connection, client) as events:
+            yield events
+        return
+    for known in _names_to_try(connection):
+        with _Attempt(connection, client, known) as attempt:
+            async with connection.transaction():
+                await _await(connection, attempt.announce(known or await _await(connection, MARK)))
+                with attempt.work() as ticket:
+                    yield AsyncEvents(connection, ticket)
+        if attempt.worked:
+            return
+
+
+@contextlib.contextmanager
+def attach(connection: Connection[Any], client: Client, commit: Callable[[], object] | None = None) -> Iterator[Events]:
+    """Adds events to a transaction that something else commits, such as an ORM.
+
+    The end of the block counts as the commit. It calls `commit`, or else the commit must come next.
+    """
+    ticket, committed = Ticket(client._carrier), False
+    try:
+        ticket.entered(_run(connection, ticket.enter()))
+        yield Events(connection, ticket)
+        if _is_sound(connection) and (question := ticket.ask_if_open()) and _run(connection, question) == "true":
+            ticket.seal()
+        if commit:
+            commit()
+        committed = True
+    finally:
+        ticket.end(committed, may_have_committed=True)
+
+
+@contextlib.asynccontextmanager
+async def async_attach(
+    connection: AsyncConnection[Any], client: Client, commit: Callable[[], Awaitable[object]] | None = None
+) -> AsyncIterator[AsyncEvents]:
+    """`attach` on an `AsyncConnection`."""
+    ticket, committed = Ticket(client._carrier), False
+    try:
+        ticket.entered(await _await(connection, ticket.enter()))
+        yield AsyncEvents(connection, ticket)
+        question = ticket.ask_if_open()
+        if _is_sound(connection) and question and await _await(connection, question) == "true":
+            ticket.seal()
+        if commit:
+            await commit()
+        committed = True
+    finally:
+        ticket.end(committed, may_have_committed=True)
+
+
+def follow(connection: Connection[Any], client: Client, *keys: tuple[str, Key]) -> None:
+    """Makes the current flow follow the events that transactions have committed for some entities and keys.
+
+    Call it after reading their rows, if what was read leads to an event outside a transaction, or to an answer.
+    """
+    take_latest(client._carrier, _run(connection, ask_latest(distinct(keys))))
+
+
+async def async_follow(connection: AsyncConnection[Any], client: Client, *keys: tuple[str, Key]) -> None:
+    """`follow` on an `AsyncConnection`."""
+    take_latest(client._carrier, await _await(connection, ask_latest(distinct(keys))))
+
+
+def _names_to_try(connection: _AnyConnection) -> list[str]:
+    """An empty name has to be asked for. Behind a pooler, each transaction may have another session."""
+    name, until = _databases.get(connection, ("", 0))
+    return [name, ""] if time.monotonic() < until else [""]
+
+
+class _Attempt:
+    """Stands around a transaction that the wrapper begins. It hides the failure of a name that was only remembered."""
+
+    def __init__(self, connection: _AnyConnection, client: Client, known: str) -> None:
+        self.worked = False
+        self._connection = connection
+        self._client = client
+        self._known = known
+        self._ticket: Ticket | None = None
+        self._commits = False
+
+    def __enter__(self) -> "_Attempt":
+        return self
+
+    def announce(self, database: str) -> Query:
+        if not self._known:
+            _databases[self._connection] = database, time.monotonic() + 1
+        self._ticket = Ticket(self._client._carrier, database)
+        return self._ticket.announce(marked=not self._known)
+
+    @contextlib.contextmanager
+    def work(self) -> Iterator[Ticket]:
+        assert self._ticket
+        self.worked = True
+        try:
+            yield self._ticket
+        finally:
+            if _is_idle(self._connection):
+                self._ticket.lose("a statement of the program's has ended a transaction that rove began")
+        self._commits = _is_sound(self._connection)
+        self._ticket.seal()
+
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> bool:
+        if self._ticket:
+            self._ticket.end(self._commits and not error, may_have_committed=self._commits)
+        return bool(self._known) and not self.worked and isinstance(error, psycopg.errors.UndefinedObject)
+
+
+def _is_idle(connection: _AnyConnection) -> bool:
+    return connection.info.transaction_status == TransactionStatus.IDLE
+
+
+def _is_sound(connection: _AnyConnection) -> bool:
+    """Whether a transaction is open, and has not failed."""
+    return connection.info.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.ACTIVE)
+
+
+def _run(connection: Connection[Any], query: Query) -> str:
+    with psycopg.Cursor(connection, row_factory=tuple_row) as cursor:
+        cursor.execute(query[0].encode(), query[1], prepare=False)
+        return _first(cursor.fetchone() if cursor.description else None)
+
+
+async def _await(connection: AsyncConnection[Any], query: Query) -> str:
+    async with psycopg.AsyncCursor(connection, row_factory=tuple_row) as cursor:
+        await cursor.execute(query[0].encode(), query[1], prepare=False)
+        return _first(await cursor.fetchone() if cursor.description else None)
+
+
+def _first(row: tuple[Any, ...] | None) -> str:
+    """A database with the encoding SQL_ASCII gives bytes."""
+    value = row[0] if row else ""
+    return value.decode() if isinstance(value, bytes) else str(value)

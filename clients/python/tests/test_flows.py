@@ -1,0 +1,135 @@
+"""Order crosses queues, threads and tasks, and what may be lost is marked."""
+
+import asyncio
+import datetime
+import decimal
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import rove
+from support import events, outcome
+
+
+def pay(bank, *keys, **options):
+    with bank.flow():
+        for key in keys:
+            bank.emit("parcel", key, "paid")
+        return bank.headers(**options)["rove-context"]
+
+
+def release(depot, key, *tokens):
+    with depot.flow(*tokens):
+        depot.emit("parcel", key, "released")
+    return outcome(key)
+
+
+@pytest.mark.parametrize(
+    ("carry", "want"),
+    [
+        (str, "satisfied"),
+        (str.encode, "satisfied"),
+        (lambda text: {"Rove-Context": text, "retries": 3}, "satisfied"),
+        (lambda text: [("other", None), ("ROVE-CONTEXT", text.encode())], "satisfied"),
+        (lambda text: {"baggage": f"a=1, rove = {text};p=1,strove=2"}, "satisfied"),
+        (lambda text: text[:-2], "inconclusive"),
+        (lambda text: str(text.encode()), "inconclusive"),
+        (lambda _: None, "violated"),
+    ],
+)
+@pytest.mark.parametrize("sealed", [False, True])
+def test_a_message_carries_order(bank, depot, key, carry, want, sealed):
+    assert release(depot, key, carry(pay(bank, key, sealed=sealed))) == want
+
+
+def test_a_sealed_token_waits_for_the_secret(bank, new_client, proxy, key):
+    proxy.state = "down"
+    depot = new_client(nodes=[proxy.url])
+    with depot.flow(pay(bank, key, sealed=True)):
+        depot.emit("parcel", key, "released")
+    proxy.state = "open"
+    depot.close()
+    assert outcome(key) == "satisfied"
+
+
+def test_a_long_token_goes_through_the_nodes(bank, depot, key):
+    text = pay(bank, *(f"{key}-{i}" for i in range(6000)))
+    bank.close()
+    assert len(text) < 200
+    assert [release(depot, f"{key}-{i}", text) for i in (0, 5999, 6000)] == ["satisfied", "satisfied", "violated"]
+
+
+def test_a_wide_clock_goes_through_the_nodes(new_client, bank, depot, key):
+    tokens = [pay(bank, key)]
+    for _ in range(10):
+        scanner = new_client()
+        with scanner.flow():
+            scanner.emit("parcel", key, "scanned")
+            tokens.append(scanner.export())
+    with scanner.flow(*tokens):
+        text = scanner.export()
+    assert len(text) <= 128
+    assert release(depot, key, text) == "satisfied"
+
+
+def test_a_flow_follows_the_blocks_inside_it_which_stay_concurrent(bank, depot, key):
+    text = pay(bank, key, key + "b")
+    with depot.flow():
+        with depot.flow(text):
+            pass
+        assert release(depot, key) == "violated"
+        depot.emit("parcel", key + "b", "released")
+    assert outcome(key + "b") == "satisfied"
+
+
+@pytest.mark.parametrize(("tie", "want"), [(rove.carry, "satisfied"), (lambda work: work, "inconclusive")])
+def test_a_thread_that_lacks_its_flow_causes_no_violation(bank, depot, key, tie, want):
+    with ThreadPoolExecutor() as pool:
+        with depot.flow(pay(bank, key)):
+            pool.submit(tie(depot.emit), "parcel", key, "released").result()
+        with bank.flow(None):
+            pool.submit(tie(bank.emit), "parcel", key + "b", "paid").result()
+            text = bank.export()
+    assert outcome(key) == want
+    assert release(depot, key + "b", text) == want
+    assert bool(depot.stats().forgotten) == (want == "inconclusive")
+
+
+def test_tasks_keep_their_own_flows(bank, depot, key):
+    async def handle(key, text):
+        with depot.flow(text):
+            await asyncio.sleep(0.01)
+            await asyncio.to_thread(depot.emit, "parcel", key, "released")
+
+    async def main():
+        text = pay(bank, key + "a", key + "b")
+        await asyncio.gather(handle(key + "a", None), handle(key + "b", text))
+
+    asyncio.run(main())
+    assert [outcome(key + "a"), outcome(key + "b")] == ["violated", "satisfied"]
+
+
+def test_a_branch_is_concurrent_until_it_is_joined(bank, depot, key):
+    async def hear(text):
+        await asyncio.sleep(0)
+        depot.absorb(text)
+
+    text = pay(bank, key + "a", key + "b")
+    with depot.flow():
+        branch = depot.branch()
+        asyncio.run(branch.run(hear, text))
+        depot.emit("parcel", key + "a", "released")
+        branch.join()
+        depot.emit("parcel", key + "b", "released")
+    assert [outcome(key + "a"), outcome(key + "b")] == ["violated", "satisfied"]
+
+
+def test_keys_and_attributes_have_their_usual_forms(bank):
+    first, second = uuid.uuid4(), uuid.uuid4().int
+    attrs = {"type": "📦", "price": decimal.Decimal("1.50"), "day": datetime.date(2027, 1, 8), "id": first}
+    bank.emit_all([("parcel", first), ("parcel", second), ("parcel", str(first))], "paid", **attrs)
+    bank.close()
+    keys = {"parcel": [str(first), str(second)]}
+    want = {"keys": keys, "type": "📦", "price": 1.5, "day": "2027-01-08", "id": str(first)}
+    assert [event["attrs"] for event in events(first) + events(second)] == [want, want]

@@ -1,0 +1,70 @@
+"""Flask under gunicorn, and FastAPI under uvicorn."""
+
+import contextlib
+import os
+import socket
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import pytest
+import requests
+
+import rove.httpx
+import rove.requests
+from support import PATIENCE, monitor, outcome, running
+
+GUNICORN = "gunicorn services:wsgi --no-control-socket --bind fd://{fd} --workers 2"
+UVICORN = "uvicorn --no-access-log --fd {fd} services:asgi"
+SERVERS = [
+    GUNICORN,
+    f"{GUNICORN} --preload --threads 4",
+    f"{GUNICORN} --preload --max-requests 5",
+    f"{UVICORN} --workers 2",
+    f"{UVICORN}_without_lifespan --http h11 --loop asyncio",
+]
+
+
+@contextlib.contextmanager
+def server(command, **env):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        arguments = command.format(fd=listener.fileno()).split()
+        with running(sys.executable, "-m", *arguments, pass_fds=[listener.fileno()], env=os.environ | env):
+            yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("command", SERVERS)
+def test_order_crosses_both_ways_and_no_further(depot, key, command):
+    def check(number):
+        if number % 2:
+            http = rove.requests.instrument(requests.Session(), depot)
+        else:
+            http = httpx.Client(transport=rove.httpx.Transport(depot), timeout=PATIENCE)
+        name = f"{key}-{number}-"
+        with http:
+            with depot.flow():
+                depot.emit("parcel", name + "told", "paid")
+                depot.emit("parcel", name + "untold", "paid")
+                http.get(f"{url}/release/{name}told")
+            with depot.flow():
+                http.get(f"{url}/release/{name}untold")
+            for path in "pay", "stream", "fail":
+                with depot.flow():
+                    response = http.get(f"{url}/{path}/{name}{path}")
+                    depot.emit("parcel", name + path, "released")
+                assert ("rove-note" in response.headers) == (path == "stream")
+        return [outcome(name + case) for case in ("told", "pay", "stream", "fail", "untold")]
+
+    with server(command) as url, ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(check, range(8))) == [["satisfied"] * 4 + ["violated"]] * 8
+
+
+@pytest.mark.parametrize("command", SERVERS)
+def test_a_stopping_server_sends_what_it_has(proxy, key, command):
+    proxy.state = "down"
+    with server(command, ROVE_URL=proxy.url) as url:
+        for i in range(4):
+            requests.get(f"{url}/pay/{key}-{i}").raise_for_status()
+        threading.Timer(1.5, setattr, [proxy, "state", "open"]).start()
+    assert [monitor(f"{key}-{i}").get("events") for i in range(4)] == [1] * 4
