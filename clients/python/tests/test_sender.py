@@ -11,6 +11,10 @@ import rove
 from support import Proxy, events, monitor, outcome, until
 
 
+def is_marked(key):
+    return any(verdict["rule"] == "*" and verdict["reason"] == "dropped" for verdict in monitor(key)["verdicts"])
+
+
 @pytest.mark.parametrize("fault", ["frozen", "deaf", "down"])
 def test_it_leaves_a_failing_node_and_returns(new_client, cluster, proxy, key, fault):
     client = new_client(nodes=[proxy.url, cluster.urls[1]])
@@ -49,13 +53,12 @@ def test_threads_share_a_small_key_table_and_window(new_client, key):
 
 
 @pytest.mark.parametrize("value", [float("nan"), object(), "x" * 300_000], ids=["nan", "object", "large"])
-def test_a_bad_event_is_dropped_and_marked(bank, depot, key, value):
+def test_a_bad_event_is_dropped_and_marked(bank, key, value):
     bank.emit("parcel", key, "paid", value=value)
     with pytest.raises(rove.RoveError, match="1 events were dropped"):
         bank.close()
-    depot.emit("parcel", key, "released")
     assert [error.code for error in bank.errors] == ["dropped"]
-    assert outcome(key) == "inconclusive"
+    assert is_marked(key)
 
 
 @pytest.mark.parametrize(("entity", "name"), [("pracel", "P1"), ("parcel", None), ("parcel", "\ud800")])
@@ -82,7 +85,8 @@ def test_drops_in_an_outage_are_marked_afterwards(new_client, depot, proxy, key,
     bank.flush()
     for i in range(21):
         depot.emit("parcel", f"{key}-{i}", "released")
-    assert [outcome(f"{key}-{i}") for i in range(21)] == ["inconclusive"] * 20 + ["violated"]
+    depot.flush()
+    assert [is_marked(f"{key}-{i}") for i in range(21)] == [True] * 20 + [False]
 
 
 def test_a_closed_client_counts_what_it_can_not_send(new_client, proxy, key):

@@ -72,6 +72,17 @@ def test_an_event_after_an_unseen_commit_is_not_misjudged(db, bank, key, begins_
     assert outcome(key) == "inconclusive"
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue: the driver's status does not tell one transaction from the next")
+def test_an_event_in_the_transaction_after_an_unseen_commit_is_not_misjudged(db, bank, key):
+    with bank.flow(), attach(db, bank, db.commit) as events:
+        events.emit("parcel", key, "paid")
+        db.commit()
+        db.execute("SELECT 1")
+        text = bank.export()
+    with bank.flow(text):
+        assert release(bank, key) != "violated"
+
+
 def test_an_event_after_a_commit_statement_is_not_misjudged(db, bank, key):
     with bank.flow(), transaction(db, bank) as events:
         events.emit("parcel", key, "paid")

@@ -97,7 +97,9 @@ class Client:
         with LOCK:
             for name in names:
                 self._carrier.emit(CURRENT.get(), name, as_name(type), text)
-        if PROCESS.leaver:
+        if self._carrier.sender.ledger.closed:  # no thread is left to do this
+            self._carrier.sender.reports.deliver()
+        elif PROCESS.leaver:
             PROCESS.leave_again()
 
     def flow(self, *tokens: TokenSource) -> AbstractContextManager[None]:

@@ -5,7 +5,7 @@ which is a reference that a relay answers for. In turn, the events that SQL writ
 """
 
 import json
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from ._attrs import as_name, to_json
@@ -51,14 +51,15 @@ def _token_after(events: list[dict[str, Any]]) -> Token:
 
 
 class Ticket:
-    def __init__(self, carrier: Carrier, database: str = "") -> None:
+    def __init__(self, carrier: Carrier, is_idle: Callable[[], bool], database: str = "") -> None:
         """Only the wrapper that begins a transaction knows its database's name."""
         self._carrier = carrier
+        self._is_idle = is_idle
         self._database = database
         self._flows = [CURRENT.get()]
         self._sources: list[str] = []
-        self._ended = self._sealed = False
-        self._probes = Body({}, lambda: self._ended)
+        self._ended = self._sealed = self._escaped = False
+        self._probes = Body({}, self._is_over)
         self._gate: OpenNote | None = None
         self._gained = Flow(NO_ORIGIN, carrier.spill)
         with LOCK:
@@ -115,7 +116,7 @@ class Ticket:
         with LOCK:
             if flow not in self._flows:
                 self._flows.append(flow)
-            if flow and self._gate:
+            if flow:
                 flow.hold(self._probes)
 
     def write(self, names: Iterable[Name], type: str, attrs: Mapping[str, object]) -> Query:
@@ -133,15 +134,11 @@ class Ticket:
             past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._probes.refs)
         return encode(past.join(_token_after(json.loads(pending)["events"])))
 
-    def ask_if_open(self) -> Query | None:
-        """Gives "true" in the ticket's own transaction."""
-        words = "regexp_split_to_array(current_setting('rove.flow', true), '[ :]')"
-        return (f"SELECT (%s = ANY ({words}))::text", self._sources[-1:]) if self._sources else None
-
-    def lose(self, cause: str) -> None:
-        with LOCK:
-            for flow in self._flows:
-                self._carrier.lose(flow, cause)
+    def _is_over(self) -> bool:
+        """Runs before each of the flows' events and tokens, and so notices a commit of the program's own."""
+        if not (self._ended or self._sealed or self._escaped) and self._is_idle():
+            self._escaped, self._probes.refs = True, self._references(UNREAD).refs
+        return self._ended
 
     def _catch_up(self) -> None:
         self._gained.absorb(self._past().since(self._first))
@@ -149,6 +146,8 @@ class Ticket:
     def seal(self) -> None:
         """Precedes the commit. The events exist only from then, so they follow all that the flows have by now."""
         with LOCK:
+            if self._is_over() or self._escaped:
+                return
             self._catch_up()
             self._note.wrote(1)
             # An ORM's hooks may emit in the function that commits, before the commit or after it.
@@ -157,11 +156,11 @@ class Ticket:
     def end(self, committed: bool, may_have_committed: bool) -> None:
         """Unless it was sealed first, the commit's place among the flows' events is unknown."""
         with LOCK:
+            self._ended, self._sealed = True, self._sealed and committed
             self._catch_up()
             self._note.end()
-            self._ended, self._sealed = True, self._sealed and committed
             if self._gate:
                 self._gate.end()
-            if committed or may_have_committed:
+            if may_have_committed or self._escaped:
                 for flow in self._flows:
                     self._carrier.follow(flow, self._references(_COMMITTED if committed else _ENDED))

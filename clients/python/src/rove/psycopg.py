@@ -120,12 +120,11 @@ def attach(connection: Connection[Any], client: Client, commit: Callable[[], obj
 
     The end of the block counts as the commit. It calls `commit`, or else the commit must come next.
     """
-    ticket, committed = Ticket(client._carrier), False
+    ticket, committed = Ticket(client._carrier, lambda: _is_idle(connection)), False
     try:
         ticket.entered(_run(connection, ticket.enter()))
         yield Events(connection, ticket)
-        if _is_sound(connection) and (question := ticket.ask_if_open()) and _run(connection, question) == "true":
-            ticket.seal()
+        ticket.seal()
         if commit:
             commit()
         committed = True
@@ -138,13 +137,11 @@ async def async_attach(
     connection: AsyncConnection[Any], client: Client, commit: Callable[[], Awaitable[object]] | None = None
 ) -> AsyncIterator[AsyncEvents]:
     """`attach` on an `AsyncConnection`."""
-    ticket, committed = Ticket(client._carrier), False
+    ticket, committed = Ticket(client._carrier, lambda: _is_idle(connection)), False
     try:
         ticket.entered(await _await(connection, ticket.enter()))
         yield AsyncEvents(connection, ticket)
-        question = ticket.ask_if_open()
-        if _is_sound(connection) and question and await _await(connection, question) == "true":
-            ticket.seal()
+        ticket.seal()
         if commit:
             await commit()
         committed = True
@@ -188,19 +185,16 @@ class _Attempt:
     def announce(self, database: str) -> Query:
         if not self._known:
             _databases[self._connection] = database, time.monotonic() + 1
-        self._ticket = Ticket(self._client._carrier, database)
+        self._ticket = Ticket(self._client._carrier, lambda: _is_idle(self._connection), database)
         return self._ticket.announce(marked=not self._known)
 
     @contextlib.contextmanager
     def work(self) -> Iterator[Ticket]:
         assert self._ticket
         self.worked = True
-        try:
-            yield self._ticket
-        finally:
-            if _is_idle(self._connection):
-                self._ticket.lose("a statement of the program's has ended a transaction that rove began")
-        self._commits = _is_sound(self._connection)
+        self._ticket.include()
+        yield self._ticket
+        self._commits = self._connection.pgconn.transaction_status != TransactionStatus.INERROR
         self._ticket.seal()
 
     def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> bool:
@@ -210,12 +204,7 @@ class _Attempt:
 
 
 def _is_idle(connection: _AnyConnection) -> bool:
-    return connection.info.transaction_status == TransactionStatus.IDLE
-
-
-def _is_sound(connection: _AnyConnection) -> bool:
-    """Whether a transaction is open, and has not failed."""
-    return connection.info.transaction_status in (TransactionStatus.INTRANS, TransactionStatus.ACTIVE)
+    return connection.pgconn.transaction_status == TransactionStatus.IDLE
 
 
 def _run(connection: Connection[Any], query: Query) -> str:

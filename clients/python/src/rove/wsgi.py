@@ -95,7 +95,7 @@ class _Response:
         """A body that is already made stays as it is, so that the server can still count it or send it as a file."""
         self._body = body
         is_file = isinstance(file_wrapper, type) and isinstance(body, file_wrapper) and self._stated_length()
-        if not is_file and not isinstance(body, list | tuple):
+        if self._write or not (is_file or isinstance(body, list | tuple)):
             return self
         self._release(whole=True)
         self._serving.close()
