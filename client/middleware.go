@@ -13,7 +13,7 @@ import (
 // flow back. It changes nothing else. Put it outermost: it then sees every answer, and a small one needs no reference.
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		x := &exchange{client: c, request: r, received: lostIf(c.receive(r.Header[HeaderName]...), isReleasedUpload(r))}
+		x := &exchange{client: c, request: r, received: lostIf(c.receive(TokensIn(r.Header.Values)...), isReleasedUpload(r))}
 		x.flow = importToken(context.WithValue(r.Context(), exchangeKey{}, x), x.received)
 		inner := r.WithContext(x.flow)
 		if body := c.countBody(x.flow, r.Header, x.received, r.Body, r.ContentLength); body != nil && !isForm(r) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,6 +60,9 @@ type Options struct {
 	ExtraSecret string
 	// AlwaysSeal also seals the headers that go to private hosts, for a network where those may be outsiders.
 	AlwaysSeal bool
+	// BaggageHosts names the services that have only OpenTelemetry and call others that use rove. A request to one has its token in
+	// W3C baggage too. Each is a host's name, or * and a suffix. The default is the comma-separated list in ROVE_BAGGAGE_HOSTS.
+	BaggageHosts []string
 
 	// OnError hears of drops, refusals, lost context and failed connections. It is
 	// never called from Emit. Hooks may be called concurrently, must return
@@ -100,8 +104,9 @@ func (o *Options) complete() ([]*url.URL, error) {
 	case strings.ContainsFunc(o.Name, unfitForName):
 		return nil, fmt.Errorf("rove: the name %q may hold only letters, digits, '.', '_' and '-'", o.Name)
 	}
-	if len(o.Nodes) == 0 {
-		o.Nodes = strings.Fields(strings.ReplaceAll(os.Getenv("ROVE_URL"), ",", " "))
+	o.Nodes, o.BaggageHosts = listOr(o.Nodes, "ROVE_URL"), listOr(o.BaggageHosts, "ROVE_BAGGAGE_HOSTS")
+	if i := slices.IndexFunc(o.BaggageHosts, isBadBaggageHost); i >= 0 {
+		return nil, fmt.Errorf("rove: the baggage host %q is neither a name with no port, nor * and a suffix", o.BaggageHosts[i])
 	}
 	if len(o.Nodes) == 0 {
 		return nil, errors.New("rove: no nodes: set Options.Nodes or ROVE_URL")
@@ -115,6 +120,13 @@ func (o *Options) complete() ([]*url.URL, error) {
 		nodes[i] = node
 	}
 	return nodes, nil
+}
+
+func listOr(given []string, variable string) []string {
+	if len(given) > 0 {
+		return given
+	}
+	return strings.Fields(strings.ReplaceAll(os.Getenv(variable), ",", " "))
 }
 
 func unfitForName(r rune) bool {

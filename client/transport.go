@@ -56,7 +56,9 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if library == "open" {
 		c.Lose(ctx, errTrailer)
 	}
-	if c != nil && c.routes.mayBeReplaced(r, response, reply) {
+	if f != nil && library == "" && c.sendsBaggage(r) {
+		c.absorb(f, lostToken, nil) // baggage does not come back
+	} else if c != nil && c.routes.mayBeReplaced(r, response, reply) {
 		c.Lose(ctx, errOuterAnswer)
 	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
@@ -87,6 +89,9 @@ func (c *Client) stampRequest(r *http.Request, given Token) Token {
 	sent := given.Join(c.ShortPast(r.Context()))
 	if text := c.textWith(sent, k, receiverOf(r), c.headerBytes(requestHeaderBytes)); text != "" {
 		r.Header.Set(HeaderName, text)
+	}
+	if c.sendsBaggage(r) {
+		c.putInBaggage(r.Header, sent)
 	}
 	return sent
 }

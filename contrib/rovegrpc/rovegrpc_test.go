@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	pb "google.golang.org/grpc/interop/grpc_testing"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"rove.example/rove/client"
@@ -104,6 +105,17 @@ func TestCallsWithOneReply(t *testing.T) {
 			fleet.Want("P1", verdict.Satisfied, "there", "back")
 		})
 	}
+}
+
+func TestAServerReadsAPlainCallersBaggage(t *testing.T) {
+	fleet := localtest.NewFleet(t, rules)
+	first, callee := fleet.Client(), fleet.Client()
+	request := metadata.Pairs("baggage", "tenant=7,rove="+first.Export(first.Emit(t.Context(), "parcel", "P1", "cleared")))
+	handle := func(ctx context.Context, _ any) (any, error) { return service{rove: callee}.EmptyCall(ctx, nil) }
+	if _, err := rovegrpc.UnaryServer(callee)(metadata.NewIncomingContext(t.Context(), request), nil, nil, handle); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Want("P1", verdict.Satisfied, "there")
 }
 
 func TestServerStream(t *testing.T) {

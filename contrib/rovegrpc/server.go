@@ -27,7 +27,7 @@ type served struct {
 
 func serve(ctx context.Context, rove *client.Client) served {
 	values := func(name string) []string { return metadata.ValueFromIncomingContext(ctx, name) }
-	call := served{rove: rove, ctx: rove.Import(ctx, values(MetadataKey)...), caller: client.Anyone}
+	call := served{rove: rove, ctx: rove.Import(ctx, client.TokensIn(values)...), caller: client.Anyone}
 	if from, ok := peer.FromContext(ctx); ok && from.Addr != nil {
 		call.caller = client.AudienceBehind(from.Addr.String(), values)
 	}

@@ -39,18 +39,18 @@ type propagator struct {
 // extractedKey gives the text that a context was extracted from, and so follows already.
 type extractedKey struct{}
 
-func textOf(carrier propagation.TextMapCarrier) string {
+func valuesOf(carrier propagation.TextMapCarrier, name string) []string {
 	if many, ok := carrier.(propagation.ValuesGetter); ok {
-		return strings.Join(many.Values(field), ",")
+		return many.Values(name)
 	}
-	return carrier.Get(field)
+	return []string{carrier.Get(name)}
 }
 
 // Inject writes ctx's past in place of any token that the carrier has. That one may be a stored
 // message's, or be left over from an earlier message. So the keys for which it has news become unsure.
 func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarrier) {
 	past := p.rove.ShortPast(ctx)
-	if text := textOf(carrier); text != "" && ctx.Value(extractedKey{}) != text {
+	if text := strings.Join(valuesOf(carrier, field), ","); text != "" && ctx.Value(extractedKey{}) != text {
 		past = past.Join(past.Doubts(client.TokenOf(p.rove.Import(context.Background(), text))))
 	}
 	if text := p.rove.RequestHeader(past, p.to); text != "" {
@@ -59,7 +59,7 @@ func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarri
 }
 
 func (p propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
-	text := textOf(carrier)
+	text := strings.Join(client.TokensIn(func(name string) []string { return valuesOf(carrier, strings.ToLower(name)) }), ",")
 	if text == "" {
 		return ctx
 	}

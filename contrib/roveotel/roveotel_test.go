@@ -40,6 +40,31 @@ func TestMessagesCarryOrder(t *testing.T) {
 	}
 }
 
+func TestATokenPassesOpenTelemetrysOwnBaggage(t *testing.T) {
+	t.Setenv("ROVE_BAGGAGE_HOSTS", "*")
+	fleet := localtest.NewFleet(t, rules)
+	caller, consumer, message := fleet.Client(), fleet.Client(), propagation.MapCarrier{}
+	between := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		propagation.Baggage{}.Inject(propagation.Baggage{}.Extract(r.Context(), propagation.HeaderCarrier(r.Header)), message)
+	}))
+	defer between.Close()
+	ctx := caller.Emit(t.Context(), "parcel", "P1", "cleared")
+	request := httptest.NewRequestWithContext(ctx, http.MethodGet, between.URL, nil)
+	request.Header["Baggage"] = []string{"rove=stale", "tenant=7"}
+	response, err := caller.Transport(nil).RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	if got := message["baggage"]; !strings.Contains(got, "tenant=7") || strings.Contains(got, "=stale") {
+		t.Errorf("the baggage is %q", got)
+	}
+	consumer.Emit(roveotel.Propagator(consumer).Extract(t.Context(), message), "parcel", "P1", "paid")
+	caller.Emit(ctx, "parcel", "P1", "released")
+	fleet.Want("P1", verdict.Satisfied, "there")
+	fleet.Want("P1", verdict.Inconclusive, "back")
+}
+
 // Tracing middleware often sits inside rove's, and must not cut the way back.
 func TestInsideTheMiddleware(t *testing.T) {
 	fleet := localtest.NewFleet(t, rules)

@@ -2,6 +2,7 @@ import type { IncomingMessage } from "node:http";
 import { MessageChannel } from "node:worker_threads";
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
+import { BAGGAGE_BYTES, isNamed } from "./baggage.js";
 import { Call } from "./call.js";
 import { beyond, type Clock, counted, type EventID } from "./clock.js";
 import { leaveAtExit, skipAtExit } from "./exit.js";
@@ -171,6 +172,14 @@ export class Client {
     const sealed = alwaysSeal || to === "anyone" || (text && !isPlain(text));
     headers.delete(HEADER);
     headers.set(HEADER, whole.fit(headerBytes ?? replyBytes(sizeOf([...headers])), sealed ? sealer : undefined).text);
+  }
+
+  /**
+   * @internal A token as text for the baggage of a request, or "" if its host gets none. It is lossy, since the service
+   * may hear more before it passes it on, and sealed, since that may be to anyone.
+   */
+  baggageFor(url: URL, token: Token): string {
+    return isNamed(url, this.#settings.baggageHosts) ? this.#text(token.join(Token.lost), "anyone", BAGGAGE_BYTES) : "";
   }
 
   #text(token: Token, to: Audience, budget: number, call?: Call): string {
@@ -368,6 +377,7 @@ function replyBytes(otherBytes: number): number {
 function covers(token: Token, other: Token): boolean {
   const isKnown = ({ entity, key, latest }: Clock): boolean =>
     beyond(latest, token.clock(entity, key).latest).length === 0;
+  if (other.lossy && !token.lossy) return false;
   return beyond(other.refs, token.refs).length === 0 && [...other.clocks.values()].every(isKnown);
 }
 

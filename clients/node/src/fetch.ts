@@ -1,9 +1,12 @@
 import { finished, Readable } from "node:stream";
 import { type Audience, audienceAt, forwardedHosts } from "./audience.js";
+import { BAGGAGE_HEADER, withMember } from "./baggage.js";
 import type { Client } from "./client.js";
 import { Exchange } from "./exchange.js";
 import { digestOf, HEADER, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
+import { flows } from "./flow.js";
 import { routeOf } from "./routes.js";
+import { Token } from "./token.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
 const MAX_REDIRECTS = 20;
@@ -126,11 +129,14 @@ async function send(
     const sent = given.join(rove.past());
     const text = rove.requestHeader(sent, to, upload);
     if (text) headers.set(HEADER, text);
+    const baggage = rove.baggageFor(new URL(url), sent);
+    if (baggage) headers.set(BAGGAGE_HEADER, withMember(headers.get(BAGGAGE_HEADER) ?? "", baggage));
     if (upload) headers.set(NOTE_HEADER, digestOf(upload.source));
     else headers.delete(NOTE_HEADER);
     headers.set(STREAM_HEADER, exchange.name);
     const body = upload && atEnd(streamed as AsyncIterable<Uint8Array>, () => upload.end());
     const response = exchange.answered(await base(input, { ...init, ...(body && { body }), headers }));
+    if (baggage && !response.headers.has(STREAM_HEADER)) flows.getStore()?.absorb(Token.lost, rove); // none comes back
     if (!response.headers.has(STREAM_HEADER) || sent.isEmpty) return response;
     rove.follow(given); // which the response has left out
     const copiedTo = to === "anyone" ? to : audienceAt(...forwardedHosts((name) => headers.get(name)));

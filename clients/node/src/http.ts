@@ -1,6 +1,7 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
+import { tokenIn } from "./baggage.js";
 import type { Client } from "./client.js";
-import { HEADER, KEEPS, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
+import { KEEPS, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
 import { Flow, flows } from "./flow.js";
 import { Reply } from "./reply.js";
 import { Token } from "./token.js";
@@ -17,7 +18,8 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
   handle: (request: Req, response: Res, ...rest: Rest) => T,
 ): (request: Req, response: Res, ...rest: Rest) => T {
   return (request, response, ...rest) => {
-    const received = rove.receive(request.headers[HEADER]).join(isReleasedUpload(request) ? Token.lost : Token.empty);
+    const text = tokenIn((name) => String(request.headers[name] ?? ""));
+    const received = rove.receive(text).join(isReleasedUpload(request) ? Token.lost : Token.empty);
     const outer = served.get(response);
     const flow = Flow.import(flows.getStore() ?? outer, received, rove);
     return flows.run(flow, () => {

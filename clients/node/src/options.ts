@@ -1,5 +1,6 @@
 import { randomBytes } from "node:crypto";
 import type { SecureContextOptions } from "node:tls";
+import { parseHost } from "./baggage.js";
 import { deferred, warn } from "./exit.js";
 import type { StampedEvent } from "./frames.js";
 import { Sealer } from "./seal.js";
@@ -44,6 +45,8 @@ export interface Options {
   extraSecret?: string;
   /** Also seals the headers that go to private hosts, for a network where those may be outsiders. */
   alwaysSeal?: boolean;
+  /** Services with only OpenTelemetry, which get tokens in baggage: names, or * and a suffix. Default: `ROVE_BAGGAGE_HOSTS`. */
+  baggageHosts?: readonly string[];
   /** Hears of drops, refusals, lost context and failed connections. Default: a process warning. */
   onError?: (error: RoveError) => void;
   /** Hears of each event and each drop notice that the cluster has acknowledged. */
@@ -66,7 +69,7 @@ export function complete(options: Options): Settings {
   const { name = "" } = options;
   if (/[^\w.-]/.test(name))
     throw new TypeError(`rove: the name "${name}" may hold only letters, digits, '.', '_' and '-'`);
-  const nodes = options.nodes ?? process.env["ROVE_URL"]?.match(/[^,\s]+/g) ?? [];
+  const nodes = options.nodes ?? listIn("ROVE_URL");
   if (nodes.length === 0) throw new TypeError("rove: no nodes: set options.nodes or ROVE_URL");
   const number = <K extends keyof Options>(option: K, fallback: number, least = 1): number => {
     const value = options[option] ?? fallback;
@@ -84,6 +87,7 @@ export function complete(options: Options): Settings {
       token,
     ),
     alwaysSeal: options.alwaysSeal ?? false,
+    baggageHosts: (options.baggageHosts ?? listIn("ROVE_BAGGAGE_HOSTS")).map(parseHost),
     tls: options.tls ?? {},
     lingerMs: number("lingerMs", 1, 0),
     bufferBytes: number("bufferBytes", 32 << 20),
@@ -95,6 +99,10 @@ export function complete(options: Options): Settings {
     onError: deferred(options.onError ?? warner()),
     onAck: options.onAck && deferred(options.onAck),
   };
+}
+
+function listIn(variable: string): string[] {
+  return process.env[variable]?.match(/[^,\s]+/g) ?? [];
 }
 
 /** Makes a hook that warns of each kind of error at most once a minute. */

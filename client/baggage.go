@@ -1,0 +1,56 @@
+package client
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// A service that has only OpenTelemetry passes W3C baggage on, and drops rove's own headers.
+const (
+	baggageHeader = "Baggage"
+	baggageMember = "rove"
+	baggageBytes  = 2000
+)
+
+// TokensIn returns the tokens among a request's or a message's headers, for [Client.Import].
+// One in the baggage counts only if the sender is no client library, whose own token is the later.
+func TokensIn(header func(name string) []string) []string {
+	if own := header(HeaderName); strings.Join(own, "") != "" || strings.Join(header(libraryHeader), "") != "" {
+		return own
+	}
+	tokens, _ := splitBaggage(header(baggageHeader))
+	return tokens
+}
+
+func splitBaggage(lines []string) (tokens, others []string) {
+	for member := range strings.SplitSeq(strings.Join(lines, ","), ",") {
+		if name, value, _ := strings.Cut(member, "="); strings.TrimSpace(name) == baggageMember {
+			value, _, _ = strings.Cut(value, ";")
+			tokens = append(tokens, strings.TrimSpace(value))
+		} else if member = strings.TrimSpace(member); member != "" {
+			others = append(others, member)
+		}
+	}
+	return tokens, others
+}
+
+func (c *Client) sendsBaggage(r *http.Request) bool {
+	return c != nil && slices.ContainsFunc(c.options.BaggageHosts, func(pattern string) bool {
+		host := strings.ToLower(r.URL.Hostname())
+		suffix, isSuffix := strings.CutPrefix(strings.ToLower(pattern), "*")
+		return host == suffix || isSuffix && strings.HasSuffix(host, suffix)
+	})
+}
+
+func isBadBaggageHost(pattern string) bool {
+	return strings.ContainsAny(strings.TrimPrefix(pattern, "*"), "*/") || strings.Count(pattern, ":") == 1
+}
+
+// putInBaggage makes the token lossy, since the service may hear more before it passes it on, and seals it,
+// since that may be to anyone. It comes first, since a propagator that has no room drops the last members.
+func (c *Client) putInBaggage(header http.Header, t Token) {
+	_, others := splitBaggage(header[baggageHeader])
+	own := baggageMember + "=" + c.textWith(t.Join(lostToken), nil, Anyone, baggageBytes)
+	header.Set(baggageHeader, strings.Join(append([]string{own}, others...), ","))
+}
