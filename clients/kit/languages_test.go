@@ -37,6 +37,20 @@ func chosen(all []language) (some []language) {
 	return some
 }
 
+// installed leaves out the languages whose agents this machine can't run, so that the others are still tested together.
+func installed(t *testing.T) (some []language) {
+	for _, l := range languages {
+		t.Run(l.name, func(t *testing.T) {
+			l.command(t)
+			some = append(some, l)
+		})
+	}
+	if len(some) == 0 {
+		t.SkipNow()
+	}
+	return some
+}
+
 func inEachLanguage(t *testing.T, test func(t *testing.T, command []string)) {
 	t.Parallel()
 	for _, l := range languages {

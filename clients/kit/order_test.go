@@ -64,7 +64,7 @@ func startFleet(t *testing.T, withDatabase bool) *fleet {
 		db.Relay(urls...)
 		env = append(env, "KIT_DATABASE="+db.URL)
 	}
-	for _, l := range languages {
+	for _, l := range installed(t) {
 		command := l.command(t)
 		start := func(more ...string) *agent {
 			urls = append(urls[1:], urls[0])
@@ -79,7 +79,7 @@ func startFleet(t *testing.T, withDatabase bool) *fleet {
 // startGateway serves /HOST/PATH over TLS and HTTP/2, for a caller that it names as an outsider, so that responses' tokens are sealed.
 // With ?cut=N it ends the response by itself after N bytes. It also returns the settings by which agents trust it.
 func startGateway(t *testing.T) (url string, env []string) {
-	server := httptest.NewUnstartedServer(&httputil.ReverseProxy{
+	server := httptest.NewUnstartedServer(flushingHeaders(&httputil.ReverseProxy{
 		FlushInterval: -1,
 		ErrorLog:      log.New(io.Discard, "", 0),
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -98,7 +98,7 @@ func startGateway(t *testing.T) (url string, env []string) {
 			}
 			return nil
 		},
-	})
+	}))
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(func() { server.CloseClientConnections(); server.Close() })
@@ -107,6 +107,18 @@ func startGateway(t *testing.T) (url string, env []string) {
 		t.Fatal(err)
 	}
 	return server.URL, []string{"SSL_CERT_FILE=" + authority, "NODE_EXTRA_CA_CERTS=" + authority}
+}
+
+// flushingHeaders sends each header at once. A ReverseProxy leaves that to a timer, so an empty body gets a length only at times.
+func flushingHeaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { next.ServeHTTP(headerFlusher{layer{w}}, r) })
+}
+
+type headerFlusher struct{ layer }
+
+func (h headerFlusher) WriteHeader(status int) {
+	h.layer.WriteHeader(status)
+	_ = http.NewResponseController(h.layer).Flush() // the next write fails too
 }
 
 func (a *agent) behind(gateway string) string { return gateway + strings.TrimPrefix(a.url, "http:/") }
@@ -252,29 +264,29 @@ func (f *fleet) check(name string, count int, s style, halfway func()) {
 }
 
 // programs is how many run in each style. Set KIT_PROGRAMS for more.
-func programs() int {
+func (f *fleet) programs() int {
 	if count, err := strconv.Atoi(os.Getenv("KIT_PROGRAMS")); err == nil {
 		return count
 	}
-	return 25 * len(languages) * len(languages)
+	return 25 * len(f.wrapped) * len(f.wrapped)
 }
 
 func TestRandomProgramsAreJudgedByTheirTrueOrder(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, false)
-	f.check("wild", programs(), style{}, nil)
+	f.check("wild", f.programs(), style{}, nil)
 	if found := f.judge(f.runAll("deaf", 16, style{orderly: true, deaf: true}, nil)); len(found.lost) == 0 {
 		t.Error("programs that drop tokens were not found out")
 	}
 	if found := f.judge(f.runAll("sneaky", 16, style{orderly: true, sneaky: true}, nil)); len(found.invented) == 0 {
 		t.Error("programs that take tokens which they never got were not found out")
 	}
-	f.check("orderly", programs(), style{orderly: true}, f.nodes[2].Kill)
+	f.check("orderly", f.programs(), style{orderly: true}, f.nodes[2].Kill)
 }
 
 func TestRandomTransactionsAreJudgedByTheirTrueOrder(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, true)
-	f.check("wild", programs()/2, style{transactions: true}, nil)
-	f.check("orderly", programs()/2, style{orderly: true, transactions: true}, nil)
+	f.check("wild", f.programs()/2, style{transactions: true}, nil)
+	f.check("orderly", f.programs()/2, style{orderly: true, transactions: true}, nil)
 }
