@@ -10,6 +10,12 @@ releases="fd5eef8 160ee38 bb9736ec"
 # The oldest release line that the Node.js client supports, and the newest, whose fetch speaks HTTP/2.
 node_versions="20 26"
 
+# The oldest Python that its client supports. It lacks the package cryptography, so the client uses its own cipher.
+old_python=$tools/python-3.11
+
+# install_python DIR PACKAGE... makes an environment for the Python client's checks and tests.
+install_python() { [ -x "$1/bin/python" ] || micromamba create -q -y -p "$1" -f clients/python/environment.yml "${@:2}"; }
+
 install_tools() {
 	[ -x "$lint" ] || GOBIN=$(dirname "$lint") go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$lint_version"
 
@@ -28,9 +34,13 @@ install_tools() {
 	for package in $packages; do
 		(cd "$package" && npm ci --no-audit --no-fund)
 	done
+	install_python "$old_python" python=3.11
 }
 
 stage_lint() {
+	"$old_python/bin/ruff" check
+	"$old_python/bin/ruff" format --check
+	(cd clients/python && "$old_python/bin/mypy" --strict)
 	for package in $packages; do
 		(cd "$package" && npm run check)
 	done
@@ -43,6 +53,7 @@ stage_lint() {
 stage_gate() { go test -exec "$PWD/.ci/niced" -count=1 -short ./...; }
 
 stage_tests() {
+	export ROVE_PYTHON=$old_python/bin/python
 	for module in $modules; do
 		go test -C "$module" -exec "$PWD/.ci/niced" -count=1 -timeout 1h ./...
 	done
@@ -52,8 +63,16 @@ stage_nodejs() {
 	for version in $node_versions; do
 		local node=$tools/node-$version
 		[ -x "$node/bin/node" ] || micromamba create -q -y -p "$node" -c conda-forge "nodejs=$version"
-		(export PATH=$node/bin:$PATH && cd clients/node && npm test && go test -count=1 ../kit)
+		(export PATH=$node/bin:$PATH && cd clients/node && npm test && KIT_LANGUAGES=Go,Node.js go test -count=1 ../kit)
 	done
+}
+
+# The suite has run the Python client on the oldest Python, against every other language. This is the newest.
+stage_python() {
+	install_python "$tools/python-3.14" python=3.14 cryptography
+	export ROVE_PYTHON=$tools/python-3.14/bin/python
+	go test -count=1 ./clients -run ThePythonClient
+	KIT_LANGUAGES=Go,Python,asyncio go test -count=1 -timeout 30m ./clients/kit
 }
 
 # The race detector, on the packages that start goroutines. The protocol and the engine's other packages have none.

@@ -36,9 +36,13 @@ async def request_body(receive):
             return
 
 
-async def upload_body(chunks):
-    while chunk := await chunks.get():
-        yield chunk
+class Upload(asyncio.Queue):
+    """It is empty when a redirect reads it again. At a spent generator, httpx would leave half a request behind."""
+
+    async def __aiter__(self):
+        while chunk := await self.get():
+            yield chunk
+        self.put_nowait(None)
 
 
 class Steps(agent.Steps):
@@ -57,9 +61,8 @@ class Steps(agent.Steps):
     def do_call(self, step):
         method, body = "GET", None
         if step.bytes:
-            upload = self.uploads[step.name] = asyncio.Queue()
+            method, body = "POST", self.uploads.setdefault(step.name, Upload())
             self.do_send(step)
-            method, body = "POST", upload_body(upload)
         request = self.http.build_request(method, step.text, content=body)
         self.calls[step.name] = asyncio.create_task(self.http.send(request, stream=True))
 
