@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/nodestream"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 
 // link is the stream on which rows are sent.
 type link struct {
-	*stream[row]
+	*nodestream.Stream[row]
 	// load is what the open rows add up to, and probes what those of stalled keys do.
 	load, probes load
 }
@@ -65,21 +66,21 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 		}
 		add(&e)
 		r.Line = nil
-		l.add(r, r.items())
+		l.Add(r, r.items())
 		l.count(r, 1)
 	}
 	clientproto.End(frames[start:])
 	if err := mayWrite(); err != nil {
 		return err
 	}
-	return l.write(frames)
+	return l.Write(frames)
 }
 
 // checkFresh fails if another relay may have sent the rows so long ago that a repeat would meet an expired key.
 func (l *link) checkFresh(rows []row, readAt time.Time) error {
 	age := max(time.Since(readAt), time.Since(readAt.Round(0))) // only the wall clock runs while a machine is suspended
 	for _, r := range rows {
-		if retain := l.conn.RetainOf(r.Entity); retain > 0 && age > retain/2 {
+		if retain := l.Conn.RetainOf(r.Entity); retain > 0 && age > retain/2 {
 			return fmt.Errorf("the rows were read %v ago, which is over half the retention of %q, so they are read again", age, r.Entity)
 		}
 	}
@@ -87,21 +88,21 @@ func (l *link) checkFresh(rows []row, readAt time.Time) error {
 }
 
 // receive returns the answers that have come, and waits a while for the first.
-func (l *link) receive(wait time.Duration) (received []answer[row], err error) {
+func (l *link) receive(wait time.Duration) (received []nodestream.Answer[row], err error) {
 	timeout := time.After(wait)
-	for len(received) == 0 || len(l.answers) > 0 {
+	for len(received) == 0 || len(l.Answers) > 0 {
 		select {
-		case answers, ok := <-l.answers:
+		case answers, ok := <-l.Answers:
 			if !ok {
-				return received, l.failure()
+				return received, l.Failure()
 			}
-			for _, a := range l.match(answers) {
-				l.count(a.item, -1)
+			for _, a := range l.Match(answers) {
+				l.count(a.Item, -1)
 				received = append(received, a)
 			}
 		case <-timeout:
-			return received, l.checkProgress()
+			return received, l.CheckProgress()
 		}
 	}
-	return received, l.checkProgress()
+	return received, l.CheckProgress()
 }

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/nodestream"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // notary is the loop that tells the cluster which events each transaction had. It has its own connections, so no backlog delays it.
 type notary struct {
 	worker
-	stream *stream[[]string] // of tickets
+	stream *nodestream.Stream[[]string] // of tickets
 	// after is the ticket at which a backlog of notes goes on.
 	after string
 }
@@ -38,25 +39,25 @@ func (n *notary) serve(ctx context.Context) {
 }
 
 func (n *notary) serveNode(ctx context.Context) error {
-	conn, host, err := n.dial(ctx)
+	stream, err := nodestream.Dial[[]string](ctx, n.nodes)
 	if err != nil {
 		return err
 	}
-	n.stream = newStream[[]string](conn, host)
-	defer n.stream.close()
+	n.stream = stream
+	defer n.stream.Close()
 	tick := time.NewTicker(storeInterval)
 	defer tick.Stop()
 	for err = n.store(ctx); err == nil; {
 		select {
-		case questions := <-n.stream.questions:
+		case questions := <-n.stream.Questions:
 			err = n.answer(ctx, questions)
-		case answers, ok := <-n.stream.answers:
+		case answers, ok := <-n.stream.Answers:
 			if !ok {
-				return n.stream.failure()
+				return n.stream.Failure()
 			}
-			err = n.settle(ctx, n.stream.match(answers))
+			err = n.settle(ctx, n.stream.Match(answers))
 		case <-tick.C:
-			err = errors.Join(n.stream.checkProgress(), n.store(ctx))
+			err = errors.Join(n.stream.CheckProgress(), n.store(ctx))
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -66,8 +67,8 @@ func (n *notary) serveNode(ctx context.Context) error {
 
 // answer replies to these questions, and to others that wait.
 func (n *notary) answer(ctx context.Context, questions []clientproto.Question) error {
-	for len(n.stream.questions) > 0 && len(questions) < window {
-		questions = append(questions, <-n.stream.questions...)
+	for len(n.stream.Questions) > 0 && len(questions) < window {
+		questions = append(questions, <-n.stream.Questions...)
 	}
 	var tickets []event.Reference
 	asked := map[event.Reference][]clientproto.Question{}
@@ -92,7 +93,7 @@ func (n *notary) answer(ctx context.Context, questions []clientproto.Question) e
 				}
 			}
 		}
-		if err := n.stream.write(frames); err != nil {
+		if err := n.stream.Write(frames); err != nil {
 			return err
 		}
 	}
@@ -119,7 +120,7 @@ func (n *notary) store(ctx context.Context) error {
 		n.after = rows[len(rows)-1].Ticket
 	}
 	underWay := map[string]bool{}
-	for tickets := range n.stream.unanswered {
+	for tickets := range n.stream.Unanswered {
 		for _, ticket := range tickets {
 			underWay[ticket] = true
 		}
@@ -128,26 +129,26 @@ func (n *notary) store(ctx context.Context) error {
 	for _, name := range names {
 		frames = clientproto.AppendFrame(frames, clientproto.Writer, []byte(name))
 	}
-	var empty []answer[[]string]
+	var empty []nodestream.Answer[[]string]
 	for _, s := range ship(slices.DeleteFunc(rows, func(r noted) bool { return underWay[r.Ticket] }), cut) {
 		if s.items == 0 {
-			empty = append(empty, answer[[]string]{item: s.tickets})
+			empty = append(empty, nodestream.Answer[[]string]{Item: s.tickets})
 		}
 		frames = append(frames, s.frames...)
-		n.stream.add(s.tickets, s.items)
+		n.stream.Add(s.tickets, s.items)
 	}
-	return errors.Join(n.stream.write(frames), n.settle(ctx, empty))
+	return errors.Join(n.stream.Write(frames), n.settle(ctx, empty))
 }
 
 // settle deletes the notes that the cluster has stored. Others are sent again.
-func (n *notary) settle(ctx context.Context, answers []answer[[]string]) error {
+func (n *notary) settle(ctx context.Context, answers []nodestream.Answer[[]string]) error {
 	var stored []string
 	for _, a := range answers {
-		switch a.result {
+		switch a.Result {
 		case clientproto.Acked:
-			stored = append(stored, a.item...)
+			stored = append(stored, a.Item...)
 		case clientproto.Refused:
-			n.warn("notes wait in rove.notes", "cause", a.cause)
+			n.warn("notes wait in rove.notes", "cause", a.Cause)
 		default:
 		}
 	}

@@ -2,15 +2,14 @@ package outbox
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net/url"
 	"sync"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/nodestream"
 )
 
 const (
@@ -36,29 +35,16 @@ type Config struct {
 type worker struct {
 	Config
 	table  *table
-	nodes  []*url.URL
-	secure *tls.Config
-	dials  int
+	nodes  *nodestream.Nodes
 	warned map[string]time.Time
 }
 
 func newWorker(config Config) (worker, error) {
 	w := worker{Config: config, warned: map[string]time.Time{}}
-	var errs [3]error
+	var errs [2]error
 	w.table, errs[0] = openTable(config.Database)
-	w.nodes, errs[1] = config.Cluster.ParseURLs()
-	w.secure, errs[2] = config.Cluster.TLS()
+	w.nodes, errs[1] = nodestream.NewNodes(config.Cluster)
 	return w, errors.Join(errs[:]...)
-}
-
-// dial connects to the next node.
-func (w *worker) dial(ctx context.Context) (*clientproto.Conn, string, error) {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
-	node := w.nodes[w.dials%len(w.nodes)]
-	w.dials++
-	conn, err := clientproto.DialNotes(ctx, node, w.Cluster.Token, w.secure)
-	return conn, node.Host, err
 }
 
 func (w *worker) warn(message string, args ...any) {
@@ -80,9 +66,7 @@ func rest(ctx context.Context) {
 type relay struct {
 	worker
 	steps int
-	// refusals counts the latest failures in a row that waiting won't mend.
-	refusals int
-	link     *link // nil between two nodes
+	link  *link // nil between two nodes
 	// wasOld says that the latest batch had grown old before it could be written.
 	wasOld bool
 	// forgotAt is when old rows of rove.late were last deleted.
@@ -122,7 +106,7 @@ func Relay(ctx context.Context, config Config) error {
 			startNotary()
 		}
 		if err == nil || ctx.Err() != nil {
-			r.refusals = 0
+			r.nodes.Worked()
 			r.forgetLate(ctx)
 			continue
 		}
@@ -166,7 +150,7 @@ func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
 	if r.link == nil || r.link.hasRoom() {
 		var ids []int64
 		if r.link != nil {
-			for open := range r.link.unanswered {
+			for open := range r.link.Unanswered {
 				ids = append(ids, open.ID)
 			}
 		}
@@ -181,15 +165,15 @@ func (r *relay) nextBatch(ctx context.Context) (rows []row, err error) {
 	return append(rows, probes...), err
 }
 
-func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (answers []answer[row], err error) {
+func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (answers []nodestream.Answer[row], err error) {
 	if r.link == nil {
-		conn, host, err := r.dial(ctx)
+		stream, err := nodestream.Dial[row](ctx, r.nodes)
 		if err != nil {
 			return nil, err
 		}
-		r.link = &link{stream: newStream[row](conn, host)}
+		r.link = &link{Stream: stream}
 	}
-	if err := findForgotten(ctx, r.table, rows, r.link.conn.RetainIdle); err != nil {
+	if err := findForgotten(ctx, r.table, rows, r.link.Conn.RetainIdle); err != nil {
 		return nil, err
 	}
 	if len(rows) == 0 {
@@ -216,44 +200,44 @@ func (r *relay) checkAge(rows []row, readAt time.Time) error {
 
 func (r *relay) leaveNode() {
 	if r.link != nil {
-		for unanswered := range r.link.unanswered {
+		for unanswered := range r.link.Unanswered {
 			r.stalled.add(unanswered)
 			if r.ruleless.has(unanswered) {
 				r.ruleless.add(unanswered)
 			}
 		}
-		r.link.close()
+		r.link.Close()
 		r.link = nil
 	}
 }
 
 // settle deletes the acknowledged rows. If it fails, they are sent again.
-func (r *relay) settle(ctx context.Context, answers []answer[row]) error {
+func (r *relay) settle(ctx context.Context, answers []nodestream.Answer[row]) error {
 	for _, a := range answers {
-		if a.result == clientproto.Retry {
-			r.stalled.add(a.item)
+		if a.Result == clientproto.Retry {
+			r.stalled.add(a.Item)
 		} else {
-			r.stalled.remove(a.item)
+			r.stalled.remove(a.Item)
 		}
-		if a.result == clientproto.Refused {
-			r.ruleless.add(a.item)
-		} else if a.item.Probe {
-			r.ruleless.remove(a.item)
+		if a.Result == clientproto.Refused {
+			r.ruleless.add(a.Item)
+		} else if a.Item.Probe {
+			r.ruleless.remove(a.Item)
 		}
 	}
 	var acknowledged []row
 	for _, a := range answers {
 		var err error
 		switch {
-		case a.result == clientproto.Retry:
-		case a.result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
-			r.warn("an entity's events wait in the outbox", "entity", a.item.Entity, "cause", a.cause)
-		case a.result == clientproto.Conflict:
-			err = r.setAside(ctx, a.item, "its identity was used with other content")
-		case a.item.Flaw != "":
-			err = r.setAside(ctx, a.item, a.item.Flaw)
-		case a.result == clientproto.Acked:
-			acknowledged = append(acknowledged, a.item)
+		case a.Result == clientproto.Retry:
+		case a.Result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
+			r.warn("an entity's events wait in the outbox", "entity", a.Item.Entity, "cause", a.Cause)
+		case a.Result == clientproto.Conflict:
+			err = r.setAside(ctx, a.Item, "its identity was used with other content")
+		case a.Item.Flaw != "":
+			err = r.setAside(ctx, a.Item, a.Item.Flaw)
+		case a.Result == clientproto.Acked:
+			acknowledged = append(acknowledged, a.Item)
 		}
 		if err != nil {
 			return err
@@ -275,13 +259,5 @@ func (r *relay) isFinal(err error) bool {
 	if failure, ok := errors.AsType[databaseError](err); ok {
 		return failure.lasting
 	}
-	if refusal, ok := errors.AsType[*clientproto.StatusError](err); ok {
-		err = &apiclient.Error{Status: refusal.Status}
-	}
-	if apiclient.Temporary(err) {
-		r.refusals = 0
-		return false
-	}
-	r.refusals++
-	return !apiclient.OfOneNode(err) || r.refusals >= len(r.nodes)
+	return r.nodes.IsFinal(err)
 }
