@@ -23,6 +23,7 @@ install_tools() {
 	local missing=()
 	command -v prometheus-alertmanager >/dev/null || missing+=(prometheus-alertmanager)
 	command -v promtool >/dev/null || missing+=(prometheus)
+	command -v kcat >/dev/null || missing+=(kcat)
 	command -v chromium >/dev/null || missing+=(chromium)
 	command -v npm >/dev/null || missing+=(npm)
 	ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null || missing+=(postgresql)

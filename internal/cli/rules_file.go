@@ -8,25 +8,30 @@ import (
 	"rove.example/rove/internal/engine/rules"
 )
 
-// readRules returns a rules file's text and its compiled form. The error has a line for each mistake.
+// readRules returns a rules file's text and its compiled form.
 func readRules(out *Output, path string) ([]byte, *rules.Set, error) {
+	return compileFile(out, path, rules.Parse)
+}
+
+// compileFile reads a file of YAML and CEL. The error has a line for each mistake.
+func compileFile[T any](out *Output, path string, parse func([]byte) (T, error)) (text []byte, compiled T, err error) {
 	file, err := out.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return nil, compiled, err
 	}
 	defer file.Close()
-	text, err := rules.Read(file)
+	text, err = rules.Read(file)
 	if errors.Is(err, rules.ErrTooLarge) {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return nil, compiled, fmt.Errorf("%s: %w", path, err)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, compiled, err
 	}
-	set, err := rules.Parse(text)
+	compiled, err = parse(text)
 	if mistakes, ok := errors.AsType[rules.Errors](err); ok {
 		err = fmt.Errorf("%s has %s:\n  %s", path, plural(len(mistakes), "mistake"), strings.ReplaceAll(err.Error(), "\n", "\n  "))
 	}
-	return text, set, err
+	return text, compiled, err
 }
 
 // readRulesFor is readRules for a command that reads a file of events too.

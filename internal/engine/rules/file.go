@@ -52,10 +52,7 @@ func (r *reader) read(text []byte) (*Set, error) {
 		}
 	}
 	if len(r.errors) > 0 {
-		slices.SortStableFunc(r.errors, func(a, b Error) int {
-			return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.Column, b.Column))
-		})
-		return nil, r.errors
+		return nil, r.errors.sorted()
 	}
 	for _, e := range set.entities {
 		e.link()

@@ -61,3 +61,12 @@ func Members(object []byte) iter.Seq2[string, []byte] {
 		}
 	}
 }
+
+// CheckJSON returns the one JSON value that text holds, without the space around it, or else nil.
+func CheckJSON(text []byte) []byte {
+	start := skipSpace(text, 0)
+	if _, end := scanValue(text, start, 0); end >= 0 && skipSpace(text, end) == len(text) {
+		return text[start:end]
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+// Package connect sends a cluster the events of systems that have no client library.
+package connect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/connect/delivery"
+)
+
+// Config says where the sources' events go.
+type Config struct {
+	Cluster apiclient.Config
+	// Rejects is the path of the file for what can't be mapped.
+	Rejects string
+	// Metrics, if set, is the address at which to serve them.
+	Metrics string
+	Log     *slog.Logger
+}
+
+// Run returns when ctx ends, or at an error that needs an operator.
+func Run(ctx context.Context, sources []Source, config Config) error {
+	rejects, err := delivery.OpenRejects(config.Rejects)
+	if err != nil {
+		return fmt.Errorf("--rejects: %w", err)
+	}
+	defer rejects.Close()
+	registry := prometheus.NewRegistry()
+	if config.Metrics != "" {
+		server, err := serveMetrics(config.Metrics, registry)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		defer server.Close()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, source := range sources {
+		group.Go(func() error {
+			log, counters := config.Log.With("source", source.Name()), delivery.NewCounters(registry, source.Name())
+			sender, err := delivery.NewSender(config.Cluster, log, counters)
+			if err != nil {
+				return err
+			}
+			writer, _ := source.(delivery.Writer)
+			group.Go(func() error { return sender.Run(ctx, writer) })
+			return source.Run(ctx, delivery.NewOutlet(sender, counters, log, rejects))
+		})
+	}
+	return group.Wait()
+}
+
+// Preview prints the events of each source's first records. It needs no cluster, and stores no position.
+func Preview(ctx context.Context, sources []Source, records int, to io.Writer, log *slog.Logger) error {
+	if records < 1 {
+		return errors.New("--limit must be at least 1")
+	}
+	sink := &delivery.Preview{Out: to}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, source := range sources {
+		out := delivery.NewOutlet(sink, delivery.NewCounters(prometheus.NewRegistry(), source.Name()), log.With("source", source.Name()), nil)
+		out.Preview = records
+		group.Go(func() error { return source.Run(ctx, out) })
+	}
+	return group.Wait()
+}
+
+func serveMetrics(address string, registry *prometheus.Registry) (io.Closer, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(listener) }() // until it is closed
+	return server, nil
+}

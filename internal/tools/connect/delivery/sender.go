@@ -1,0 +1,259 @@
+// Package delivery takes a source's events to the cluster, and keeps account of what could not be mapped.
+package delivery
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/tools/apiclient"
+	"rove.example/rove/internal/tools/nodestream"
+)
+
+const (
+	// heldBytes bounds the memory of the batches that are not wholly acknowledged.
+	heldBytes = 32 << 20
+	// A stream has at most about so much unanswered.
+	openEvents = 1 << 13
+	openBytes  = 4 << 20
+	// retryInterval is the rest after a failure, and before an event that a node did not take is sent again.
+	retryInterval = 250 * time.Millisecond
+)
+
+// Sink takes a source's events.
+type Sink interface {
+	// Send waits until there is room for the batch.
+	Send(ctx context.Context, b *Batch) error
+	// Sealer waits until sealed tokens can be read.
+	Sealer(ctx context.Context) (*causal.Sealer, error)
+}
+
+// Writer answers the nodes' questions about the references in a source's events.
+type Writer interface {
+	Names() []string
+	// Reply reports false for a question that the node should ask again later.
+	Reply(q *clientproto.Question) (clientproto.Reply, bool)
+}
+
+// Sender is the Sink that sends each event again and again, to one node after another, until it is acknowledged.
+type Sender struct {
+	nodes    *nodestream.Nodes
+	log      *slog.Logger
+	counters *Counters
+	sealer   *causal.Sealer
+	greeted  chan struct{}
+	batches  chan *Batch
+
+	// An event that is held is ready, resting, open on the stream, or behind one of those in its lane.
+	ready, resting []*item
+	lanes          map[uint64]*item // the last of each
+	held, open     load
+	frames         []byte
+
+	failures, refusals, conflicts rate.Sometimes
+}
+
+type load struct{ events, bytes int }
+
+func (l *load) add(it *item, sign int) {
+	l.events += sign
+	l.bytes += sign * (it.end - it.start)
+}
+
+// NewSender returns a sender that waits for Run.
+func NewSender(cluster apiclient.Config, log *slog.Logger, counters *Counters) (*Sender, error) {
+	nodes, badNodes := nodestream.NewNodes(cluster)
+	sealer, badSecret := newSealer()
+	s := &Sender{nodes: nodes, log: log, counters: counters, sealer: sealer, greeted: make(chan struct{}), batches: make(chan *Batch), lanes: map[uint64]*item{}}
+	s.failures.Interval, s.refusals.Interval, s.conflicts.Interval = WarnInterval, WarnInterval, WarnInterval
+	return s, errors.Join(badNodes, badSecret)
+}
+
+// newSealer reads the tokens of clients that have secrets of their own.
+func newSealer() (*causal.Sealer, error) {
+	sealer, err := causal.NewSealer(strings.TrimSpace(os.Getenv("ROVE_CONTEXT_SECRET")))
+	return sealer, errors.Join(err, sealer.Add(strings.TrimSpace(os.Getenv("ROVE_CONTEXT_EXTRA_SECRET")), false))
+}
+
+// Send implements Sink.
+func (s *Sender) Send(ctx context.Context, b *Batch) error {
+	select {
+	case s.batches <- b:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Sealer implements Sink.
+func (s *Sender) Sealer(ctx context.Context) (*causal.Sealer, error) {
+	select {
+	case <-s.greeted:
+		return s.sealer, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Run returns when ctx ends, or at an error that needs an operator. The writer may be nil.
+func (s *Sender) Run(ctx context.Context, writer Writer) error {
+	tick := time.NewTicker(retryInterval)
+	defer tick.Stop()
+	for {
+		stream, err := nodestream.Dial[*item](ctx, s.nodes)
+		if err == nil {
+			s.nodes.Worked()
+			err = s.serve(ctx, stream, writer, tick.C)
+			s.ready, s.open = slices.AppendSeq(s.ready, stream.Unanswered), load{}
+			stream.Close()
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if s.nodes.IsFinal(err) {
+			return err
+		}
+		s.failures.Do(func() { s.log.Warn("events wait for a node", "cause", err) })
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// serve works with one node until that fails.
+func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], writer Writer, tick <-chan time.Time) error {
+	err := s.sealer.Add(stream.Conn.Secret, false)
+	select {
+	case <-s.greeted:
+	default:
+		close(s.greeted)
+	}
+	var claimed []string
+	for err == nil {
+		batches := s.batches
+		if s.held.bytes >= heldBytes {
+			batches = nil
+		}
+		s.frames = s.frames[:0]
+		select {
+		case b := <-batches:
+			s.hold(b)
+		case answers, ok := <-stream.Answers:
+			if !ok {
+				return stream.Failure()
+			}
+			for _, a := range stream.Match(answers) {
+				s.settle(a)
+			}
+		case questions := <-stream.Questions:
+			s.reply(writer, questions)
+		case <-tick:
+			s.ready, s.resting = append(s.ready, s.resting...), nil
+			claimed = s.claim(writer, claimed)
+			err = stream.CheckProgress()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		s.counters.held.Set(float64(s.held.events))
+		if s.frameReady(stream); err == nil && len(s.frames) > 0 {
+			err = stream.Write(s.frames)
+		}
+	}
+	return err
+}
+
+func (s *Sender) hold(b *Batch) {
+	if b.left = len(b.items); b.left == 0 {
+		close(b.done)
+	}
+	s.held.events, s.held.bytes = s.held.events+b.left, s.held.bytes+b.size()
+	for i := range b.items {
+		it := &b.items[i]
+		if last := s.lanes[it.lane]; last != nil {
+			last.next = it
+		} else {
+			s.ready = append(s.ready, it)
+		}
+		if it.lane != 0 {
+			s.lanes[it.lane] = it
+		}
+	}
+}
+
+// frameReady moves as many events to the stream as it has room for.
+func (s *Sender) frameReady(stream *nodestream.Stream[*item]) {
+	for len(s.ready) > 0 && s.open.events < openEvents && s.open.bytes < openBytes {
+		start := len(s.frames)
+		s.frames = clientproto.Begin(s.frames, clientproto.Events)
+		for n := 0; len(s.ready) > 0 && n < batchEvents && len(s.frames)-start < batchBytes; n++ {
+			it := s.ready[0]
+			s.ready[0], s.ready = nil, s.ready[1:]
+			s.frames = append(s.frames, it.batch.wire[it.start:it.end]...)
+			s.open.add(it, 1)
+			stream.Add(it, 1)
+		}
+		clientproto.End(s.frames[start:])
+	}
+}
+
+func (s *Sender) settle(a nodestream.Answer[*item]) {
+	s.open.add(a.Item, -1)
+	switch a.Result {
+	case clientproto.Refused: // the event itself is valid, so its entity has no rules yet
+		s.refusals.Do(func() { s.log.Warn("events wait, since the cluster refuses them", "cause", a.Cause) })
+		fallthrough
+	case clientproto.Retry:
+		s.resting = append(s.resting, a.Item)
+	case clientproto.Conflict:
+		s.counters.conflicts.Inc()
+		s.conflicts.Do(func() {
+			s.log.Error("an event was sent before with other content, as after a change of the mapping, so its monitor is inconclusive")
+		})
+		fallthrough
+	case clientproto.Acked:
+		s.release(a.Item)
+	}
+}
+
+func (s *Sender) release(it *item) {
+	s.held.events--
+	s.counters.events.Inc()
+	if it.next != nil {
+		s.ready, it.next = append(s.ready, it.next), nil
+	} else if it.lane != 0 {
+		delete(s.lanes, it.lane)
+	}
+	if it.batch.left--; it.batch.left == 0 {
+		s.held.bytes -= it.batch.size()
+		close(it.batch.done)
+	}
+}
+
+func (s *Sender) claim(writer Writer, claimed []string) []string {
+	if writer == nil {
+		return nil
+	}
+	for _, name := range writer.Names() {
+		if !slices.Contains(claimed, name) {
+			s.frames, claimed = clientproto.AppendFrame(s.frames, clientproto.Writer, []byte(name)), append(claimed, name)
+		}
+	}
+	return claimed
+}
+
+// reply needs a writer, but only a stream that has claimed a name is asked.
+func (s *Sender) reply(writer Writer, questions []clientproto.Question) {
+	for i := range questions {
+		if reply, ok := writer.Reply(&questions[i]); ok {
+			s.frames = clientproto.AppendFrame(s.frames, clientproto.Replies, clientproto.AppendReply(nil, &reply))
+		}
+	}
+}

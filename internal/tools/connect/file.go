@@ -1,0 +1,34 @@
+package connect
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/tools/connect/delivery"
+	"rove.example/rove/internal/tools/connect/kafka"
+)
+
+// Source is one item of a mapping file. One whose events have references is a delivery.Writer too.
+type Source interface {
+	Name() string
+	// Run returns when ctx ends, when a preview is over, or at an error that needs an operator.
+	Run(ctx context.Context, out *delivery.Outlet) error
+}
+
+// Parse compiles a mapping file. Its error is of type rules.Errors.
+func Parse(text []byte) (sources []Source, err error) {
+	const hint = `start each source with "- kafka:", and give it a list of events`
+	err = rules.ReadFile(text, hint, func(document rules.Field) {
+		for _, item := range document.List("the source", hint) {
+			f := item.Mapping(hint, []string{"events", "kafka"})
+			var source Source = kafka.Read(f["kafka"], f["events"])
+			if slices.ContainsFunc(sources, func(earlier Source) bool { return earlier.Name() == source.Name() }) {
+				item.Report(fmt.Sprintf("the source %s appears twice", source.Name()), "put all its events in one list")
+			}
+			sources = append(sources, source)
+		}
+	})
+	return sources, err
+}

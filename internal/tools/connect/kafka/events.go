@@ -1,0 +1,103 @@
+package kafka
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/connect/delivery"
+	"rove.example/rove/internal/tools/connect/mapping"
+)
+
+// translator makes the events of records. An event's identity and digest follow from its record alone,
+// so whoever reads the record again sends a repeat. Doubt depends on the reader, and is in neither.
+type translator struct {
+	*Source
+	sealer *causal.Sealer
+
+	mapper  mapping.Mapper
+	inputs  inputs
+	started keySet
+	source  []byte
+	keys    []uint64 // of the record's events so far
+}
+
+// translate adds a record's events to a batch. With an error, it says whether some key may lack an event without a drop notice.
+func (t *translator) translate(r *kgo.Record, p *partition, inDoubt bool, to *delivery.Batch) (unmarked bool, failure error) {
+	t.inputs.reset(r)
+	t.source, t.keys = strconv.AppendInt(append(t.source[:0], p.process...), r.Offset, 10), t.keys[:0]
+	text, hasToken := tokensOf(r)
+	token, _ := t.sealer.Parse(text) // a damaged one is lossy, which makes its events unsure
+	for _, entry := range t.entries {
+		var e event.Event
+		found, err := t.mapper.Apply(entry, t.inputs.get, &e)
+		if found {
+			key := delivery.HashKey(&e)
+			e.ID = t.nextID(key)
+			if !e.Dropped {
+				clock := token.Clock(e.Entity, e.Key)
+				e.After, e.Hint, e.Unsure = clock.Latest, clock.Hint, !hasToken
+			}
+			if !e.Dropped && t.byLog {
+				scattered := r.Key == nil && p.shape.Partitions > 1
+				e.Resumes, e.Unsure = e.Seq == 1, scattered || inDoubt && !t.seenWhole(key^p.era, e.Type)
+			}
+			var invalid error
+			found, invalid = mapping.Seal(&e)
+			err = cmp.Or(err, invalid)
+		}
+		if found {
+			to.Add(&e, t.byLog)
+		}
+		if err != nil {
+			unmarked, failure = unmarked || !found, cmp.Or(failure, t.inputs.explain(err))
+		}
+	}
+	return unmarked, failure
+}
+
+// nextID numbers the events that one record gives one key.
+func (t *translator) nextID(key uint64) event.ID {
+	id := event.ID{Source: codec.View(t.source)}
+	t.keys = append(t.keys, key)
+	for _, earlier := range t.keys {
+		if earlier == key {
+			id.Seq++
+		}
+	}
+	return id
+}
+
+// seenWhole reports whether a key has been read without a break from its start on.
+func (t *translator) seenWhole(key uint64, eventType string) bool {
+	whole := slices.Contains(t.starts, eventType) || t.started.has(key)
+	if whole {
+		t.started.add(key)
+	}
+	return whole
+}
+
+// keySet remembers at least the latest so many keys.
+type keySet struct{ newer, older map[uint64]struct{} }
+
+const rememberedKeys = 1 << 20
+
+func (s *keySet) has(key uint64) bool {
+	if _, ok := s.newer[key]; ok {
+		return true
+	}
+	_, ok := s.older[key]
+	return ok
+}
+
+func (s *keySet) add(key uint64) {
+	if s.newer == nil || len(s.newer) >= rememberedKeys {
+		s.newer, s.older = map[uint64]struct{}{}, s.newer
+	}
+	s.newer[key] = struct{}{}
+}

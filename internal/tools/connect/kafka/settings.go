@@ -1,0 +1,92 @@
+// Package kafka reads events from a Kafka topic.
+package kafka
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/tools/connect/mapping"
+)
+
+const (
+	defaultGroup    = "rove"
+	defaultDoubtFor = 30 * 24 * time.Hour
+
+	settingsHint = "write kafka: {brokers: 'HOST:PORT', topic: NAME, order: tokens}, or order: log if a partition's order is the truth"
+)
+
+var topicName = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
+
+// Source is a topic, and how to read it.
+type Source struct {
+	topic, group string
+	connection   []kgo.Opt
+	entries      []*mapping.Entry
+
+	// byLog says that an event follows its key's earlier ones in the partition.
+	byLog bool
+	// starts has the types with which a key begins, and doubtFor is how long a key lives. See partition.brokeAt.
+	starts   []string
+	doubtFor time.Duration
+}
+
+// Read reads a source's settings and events. It reports mistakes to the fields.
+func Read(settings, events rules.Field) *Source {
+	f := settings.Mapping(settingsHint, []string{"brokers", "topic", "order"}, "group", "starts", "doubt-for", "tls", "sasl")
+	s := &Source{
+		topic: f["topic"].Text(), group: cmp.Or(f["group"].Text(), defaultGroup), entries: mapping.Read(events, inputNames),
+		byLog:  f["order"].Choice("tokens", "log") == "log",
+		starts: f["starts"].Texts("write starts: [placed]"), doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
+	}
+	if s.topic != "" && !topicName.MatchString(s.topic) {
+		f["topic"].Report(fmt.Sprintf("%.40q is not a topic's name", s.topic), "give each topic a source of its own")
+	}
+	if !s.byLog {
+		for _, name := range []string{"starts", "doubt-for"} {
+			f[name].Report(name+" has no effect here", "it goes with order: log")
+		}
+	}
+	s.connection = []kgo.Opt{kgo.SeedBrokers(readBrokers(f["brokers"])...), kgo.ClientID("rove")}
+	if config := mapping.ReadTLS(f["tls"]); config != nil {
+		s.connection = append(s.connection, kgo.DialTLSConfig(config))
+	}
+	if f["sasl"].Given() {
+		s.connection = append(s.connection, kgo.SASL(readSASL(f["sasl"])))
+	}
+	return s
+}
+
+// Name tells the source from the others in a file.
+func (s *Source) Name() string { return s.group + "/" + s.topic }
+
+func readBrokers(field rules.Field) []string {
+	brokers := strings.Fields(strings.ReplaceAll(field.Text(), ",", " "))
+	for _, address := range brokers {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			field.Report(fmt.Sprintf("%.60q is not HOST:PORT", address), `write brokers: "kafka-1:9092,kafka-2:9092"`)
+		}
+	}
+	return brokers
+}
+
+func readSASL(field rules.Field) sasl.Mechanism {
+	f := field.Mapping("write sasl: {mechanism: scram-sha-512, user: NAME, password-env: VARIABLE}", []string{"mechanism", "user", "password-env"})
+	user, password := f["user"].Text(), mapping.ReadSecret(f["password-env"])
+	switch f["mechanism"].Choice("plain", "scram-sha-256", "scram-sha-512") {
+	case "plain":
+		return plain.Auth{User: user, Pass: password}.AsMechanism()
+	case "scram-sha-256":
+		return scram.Auth{User: user, Pass: password}.AsSha256Mechanism()
+	}
+	return scram.Auth{User: user, Pass: password}.AsSha512Mechanism()
+}

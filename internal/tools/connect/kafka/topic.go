@@ -1,0 +1,80 @@
+package kafka
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// shape is what decides where a key's records are.
+type shape struct {
+	// Topic is the start of the topic's id, which tells it from others of its name.
+	Topic      string `json:"topic"`
+	Partitions int    `json:"partitions"`
+}
+
+// fetchShape asks a broker, and no cache.
+func fetchShape(ctx context.Context, client *kgo.Client, topic string) (shape, error) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
+	response, err := request.RequestWith(ctx, client)
+	if err != nil {
+		return shape{}, err
+	}
+	if len(response.Topics) != 1 {
+		return shape{}, kerr.UnknownTopicOrPartition
+	}
+	t := &response.Topics[0]
+	return shape{hex.EncodeToString(t.TopicID[:4]), len(t.Partitions)}, kerr.ErrorForCode(t.ErrorCode)
+}
+
+// checkNotCompacted refuses a topic from the middle of which records can vanish unseen.
+func checkNotCompacted(ctx context.Context, client *kgo.Client, topic string) error {
+	const policy = "cleanup.policy"
+	request := kmsg.NewPtrDescribeConfigsRequest()
+	request.Resources = []kmsg.DescribeConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topic, ConfigNames: []string{policy}}}
+	response, err := request.RequestWith(ctx, client)
+	if err != nil {
+		return err
+	}
+	for _, resource := range response.Resources {
+		if err := kerr.ErrorForCode(resource.ErrorCode); err != nil {
+			return fmt.Errorf("order: log needs the right to read its %s (DescribeConfigs): %w", policy, err)
+		}
+		for _, config := range resource.Configs {
+			if config.Name == policy && config.Value != nil && strings.Contains(*config.Value, "compact") {
+				return errors.New("it is compacted, so its log is not each key's whole history: use order: tokens, or a topic with cleanup.policy=delete")
+			}
+		}
+	}
+	return nil
+}
+
+// fetchCommitted returns a spell for each partition at whose offset a group stands.
+func fetchCommitted(ctx context.Context, client *kgo.Client, group, topic string) (map[int32]*partition, error) {
+	request := kmsg.NewPtrOffsetFetchRequest()
+	request.Group = group
+	response, err := request.RequestWith(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	return committedIn(response, topic), kerr.ErrorForCode(response.ErrorCode)
+}
+
+func committedIn(response *kmsg.OffsetFetchResponse, topic string) map[int32]*partition {
+	spells := map[int32]*partition{}
+	for _, t := range response.Topics {
+		for _, p := range t.Partitions {
+			if t.Topic == topic {
+				spells[p.Partition] = resume(p.Offset, p.Metadata)
+			}
+		}
+	}
+	return spells
+}

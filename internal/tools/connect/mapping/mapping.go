@@ -1,0 +1,124 @@
+// Package mapping turns records and spans into events, as a file of YAML and CEL says.
+package mapping
+
+import (
+	"errors"
+	"fmt"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+)
+
+const entryHint = `write an item such as "- {entity: order, key: value.id, type: value.status}"`
+
+// Entry is one item of a source's events.
+type Entry struct {
+	Entity string
+	// Fields has the item's fields, among them those that only its kind of source knows.
+	Fields map[string]rules.Field
+
+	match, key, typ *rules.Expression
+	// attrs gives all attributes at once. Otherwise there are members.
+	attrs   *rules.Expression
+	members []member
+}
+
+type member struct {
+	name  string
+	value *rules.Expression
+}
+
+// Read compiles a list of entries, whose CEL may read the given names, and which may have some more fields.
+func Read(list rules.Field, names []string, more ...string) (entries []*Entry) {
+	for _, item := range list.List("the event", entryHint) {
+		f := item.Mapping(entryHint, []string{"entity", "key", "type"}, append([]string{"match", "attrs"}, more...)...)
+		e := &Entry{
+			Entity: f["entity"].Text(), Fields: f,
+			match: f["match"].Expression(names...), key: f["key"].Expression(names...), typ: f["type"].Expression(names...),
+		}
+		members, isMapping := f["attrs"].Entries()
+		for _, m := range members {
+			e.members = append(e.members, member{m.Name(), m.Expression(names...)})
+		}
+		if !isMapping {
+			e.attrs = f["attrs"].Expression(names...)
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+// Mapper applies entries. It holds scratch memory, so it serves one goroutine.
+type Mapper struct {
+	evaluator rules.Evaluator
+	attrs     []byte
+}
+
+// Apply sets e to what an entry makes of some inputs, with no identity yet, and reports whether there is such an event.
+// It is valid until the next call. After an error, the event is a drop notice if its key is known.
+func (m *Mapper) Apply(entry *Entry, inputs rules.Inputs, e *event.Event) (found bool, err error) {
+	if entry.match != nil {
+		matches, failure := m.evaluator.Holds(entry.match, inputs)
+		if err = in("match", failure); err == nil && !matches {
+			return false, nil
+		}
+	}
+	key, failure := m.evaluator.Name(entry.key, inputs)
+	if failure != nil {
+		return false, in("key", failure)
+	}
+	*e = event.Event{Entity: entry.Entity, Key: key}
+	if err == nil {
+		err = m.fill(entry, inputs, e)
+	}
+	if err != nil {
+		*e = noticeOf(e)
+	}
+	return true, err
+}
+
+func (m *Mapper) fill(entry *Entry, inputs rules.Inputs, e *event.Event) (err error) {
+	if e.Type, err = m.evaluator.Name(entry.typ, inputs); err != nil {
+		return in("type", err)
+	}
+	b := m.attrs[:0]
+	if entry.attrs != nil {
+		if b, err = m.evaluator.AppendJSON(b, entry.attrs, inputs); err != nil {
+			return in("attrs", err)
+		} else if b[0] != '{' {
+			return errors.New("attrs: the result must be a map")
+		}
+	}
+	for _, member := range entry.members {
+		b = append(event.AppendString(append(b, ','), member.name), ':')
+		if b, err = m.evaluator.AppendJSON(b, member.value, inputs); err != nil {
+			return in("attrs."+member.name, err)
+		}
+	}
+	if len(entry.members) > 0 {
+		b[0] = '{'
+		b = append(b, '}')
+	}
+	m.attrs, e.Attrs = b, b
+	return nil
+}
+
+// Seal checks an event that has been given its identity. One that no node would take becomes a drop notice, if that is valid.
+func Seal(e *event.Event) (found bool, err error) {
+	if err = e.Seal(); err == nil {
+		return true, nil
+	}
+	*e = noticeOf(e)
+	return e.Seal() == nil, err
+}
+
+func noticeOf(e *event.Event) event.Event {
+	return event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true}
+}
+
+func in(field string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", field, err)
+}
