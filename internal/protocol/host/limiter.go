@@ -44,7 +44,7 @@ const (
 // offered too much thus has short queues, and the excess waits with its senders. See journal/overload.md.
 type limiter struct {
 	size, used int
-	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round.
+	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round, or in overtakenAfter of it.
 	idle, proven int
 
 	target   time.Duration
@@ -64,11 +64,11 @@ type limiter struct {
 
 // round is what a limiter has seen since it last took stock.
 type round struct {
-	ends      time.Duration
-	all, late timings
-	quickest  time.Duration
-	afterCut  int  // late commits that were sent since the limit last shrank
-	filled    bool // an operation had to wait
+	began, ends time.Duration
+	all, late   timings
+	quickest    time.Duration
+	afterCut    int  // late commits that were sent since the limit last shrank
+	filled      bool // an operation had to wait
 }
 
 type timings struct {
@@ -165,13 +165,14 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 	}
 	l.target = min(time.Duration(float64(l.targetForSize())*math.Sqrt(l.weight))+resting, maxTarget)
 	if over {
-		*r = round{ends: now + l.target}
+		*r = round{began: now, ends: now + l.target}
 	}
 }
 
 func (l *limiter) endRound(now time.Duration) {
 	r := &l.round
-	l.proven = r.all.count - r.late.count
+	inTime := r.all.count - r.late.count
+	l.proven = int(time.Duration(inTime) * overtakenAfter / max(now-r.began, overtakenAfter))
 	switch {
 	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
 		l.calmAt = now + max(crowdedFor, min(r.late.mean(), answerAfter))
@@ -183,11 +184,11 @@ func (l *limiter) endRound(now time.Duration) {
 		l.size += probes
 	case r.all.count == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
 		l.size = l.idle
-	case !l.crowded(now) && !l.yields:
-		l.size = max(l.size, l.roomForBursts())
+	case !l.crowded(now) && !l.yields && !(l.backlog && r.filled): // a backlog would fill the room for bursts at once
+		l.size = max(l.size, l.idle+l.proven)
 		fallthrough
 	default:
-		if r.filled && l.proven > 0 {
+		if r.filled && inTime > 0 {
 			l.size += max(1, l.size/8)
 		}
 	}
@@ -195,14 +196,6 @@ func (l *limiter) endRound(now time.Duration) {
 	if r.all.count > 0 {
 		l.quickest = r.quickest
 	}
-}
-
-// roomForBursts is the least size in a cluster that is not crowded. A backlog would fill a round's worth of places at once, and make them all late.
-func (l *limiter) roomForBursts() int {
-	if l.backlog && l.round.filled {
-		return l.idle
-	}
-	return l.idle + l.proven
 }
 
 // targetForSize is longer for a smaller limit. So among hosts that meet the same delay, none is squeezed out.
