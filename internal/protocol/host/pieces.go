@@ -17,6 +17,8 @@ const (
 	askPieces = 256
 	// One fetch at a host may have this many questions in flight, while their answers are quick.
 	maxQuestions = 4
+	// fetchRest is the time between the tries of a fetch that gets nothing, and that no sender waits for. Each may cost its home askBytes.
+	fetchRest = 30 * time.Second
 )
 
 // question is one that is in flight. rest is how many wanted pieces come after its own.
@@ -45,6 +47,18 @@ func (h *Host) awaitFetch(s *resident) {
 	s.folded, s.phase = 0, fetching
 	s.questions, s.fetchedAt = nil, h.env.Now
 	h.sendHome(s)
+}
+
+func (v *operation) fetchRests(now time.Duration) bool {
+	return now-v.fetchedAt >= answerAfter && now-v.sentAt < fetchRest
+}
+
+// hearHome ends such a rest if the home had been out of reach. It is asked for the state every answerAfter.
+func (v *operation) hearHome(now time.Duration) {
+	if now-max(v.heardAt, v.fetchedAt) > 3*answerAfter/2 {
+		v.fetchedAt = now
+	}
+	v.heardAt = now
 }
 
 // askAfresh asks for the first wanted pieces, and takes the questions in flight to be lost.

@@ -237,6 +237,36 @@ func TestAFetchOverASlowLinkLetsSmallKeysPass(t *testing.T) {
 	}
 }
 
+func TestAFetchThatGetsNothingEnds(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, 120*ms)
+	a := l.submit(l.others[1], l.trigger())
+	l.expect(a, request.Retry)
+	asked := l.Now
+	l.Net.Blocked = func(_, _ *Node, frame []byte) bool {
+		if carries(frame, peerproto.KindAskPieces) {
+			asked = l.Now
+		}
+		return carries(frame, peerproto.KindPieces)
+	}
+	if l.Run(15 * time.Second); l.Now-asked < 7*time.Second {
+		t.Errorf("the host still asked %v ago", l.Now-asked)
+	}
+}
+
+func TestAFetchWithNoSenderGoesOnSoonAfterACut(t *testing.T) {
+	t.Parallel()
+	l := farKey(t, 120*ms)
+	l.expect(l.submit(l.others[1], l.trigger()), request.Retry)
+	l.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return from == l.others[1] && (kind == peerproto.KindAskPieces || kind == peerproto.KindAcquire)
+	})
+	l.Run(10 * time.Second)
+	l.Net.Dropped, l.Net.Blocked = nil, nil
+	asked := l.count(peerproto.KindAskPieces)
+	l.await(5*time.Second, "the host asks again", func() bool { return *asked > 0 })
+}
+
 func TestAFetchThatGetsNothingForAWhileEndsWithNoSender(t *testing.T) {
 	t.Parallel()
 	l := farKey(t, 120*ms)
