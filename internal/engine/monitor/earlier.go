@@ -16,7 +16,7 @@ import (
 // takeEarlier is due for a repeat, which may have reached its node before the event that it repeats.
 func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	c := &m.current
-	if e.Arrived == 0 || e.Dropped || !m.mayBeLate(c.now+limits.AnswerSlack) || m.flags&portioned != 0 {
+	if e.Arrived == 0 || e.Dropped || !m.MayBeLate(c.now+limits.AnswerSlack) || m.flags&portioned != 0 {
 		return
 	}
 	if typ := m.rules.Type(e.Type); typ == nil || !typ.Timed || e.Replayed {

@@ -134,8 +134,8 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 // isLate reports whether an event that arrived at a time has missed a deadline.
 func isLate(arrived, deadline time.Duration) bool { return arrived-limits.AnswerSlack > deadline }
 
-// mayBeLate reports whether an event that arrived at a time can be too late for an instance. Those that open later have later deadlines.
-func (m *Monitor) mayBeLate(arrived time.Duration) bool {
+// MayBeLate reports whether an event that arrived at a time can be too late for an instance. Those that open later have later deadlines.
+func (m *Monitor) MayBeLate(arrived time.Duration) bool {
 	if m.instances.count == 0 {
 		return false
 	}

@@ -130,7 +130,7 @@ func (m *Monitor) classify(e *event.Event) {
 	if e.Replayed && c.typ.Timed && len(e.Time) > 0 {
 		c.time = e.Instant()
 	}
-	if c.typ.Timed && m.mayBeLate(e.Arrived) {
+	if c.typ.Timed && m.MayBeLate(e.Arrived) {
 		c.late = e.Arrived
 	}
 	m.learnWithdrawals(e)

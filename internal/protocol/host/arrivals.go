@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/watermark"
 )
 
@@ -32,8 +34,19 @@ func (h *Host) NoteWaiting(events []event.Event, age time.Duration) {
 
 func (h *Host) noteWaiting(events []event.Event) {
 	for i := range events {
-		h.env.Watermarks.Waits(h.keyOf(&events[i]), &events[i], h.env.Now, h.env.Now)
+		h.remember(h.keyOf(&events[i]), &events[i], h.env.Now, false)
 	}
+}
+
+// remember notes an event whose sender has an answer by a time, and may then try another node.
+func (h *Host) remember(key string, e *event.Event, answered time.Duration, hasCopy bool) {
+	h.env.Watermarks.Waits(key, e, h.env.Now, answered, h.isWorthTelling(e) || !hasCopy && h.mayAnswer(e))
+}
+
+// isWorthTelling reports whether other nodes should hear of an event, when that matters only if this node dies.
+// An overload can afford that only for possible answers, and only while the links are not what is overloaded.
+func (h *Host) isWorthTelling(e *event.Event) bool {
+	return !h.env.Watermarks.Crowded(h.env.Now) && !h.overloaded() || h.commitTime() < longTarget && h.mayAnswer(e)
 }
 
 // keyOf returns the name of an event's monitor, valid until the next call.
@@ -51,15 +64,25 @@ func (h *Host) recallArrivals(s *resident, events []waiting) {
 	}
 }
 
+// lateArrivals returns those of a commit's events that their home may know to have come in time.
+func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (late []peerproto.Arrival) {
+	for i := range folded {
+		if e := folded[i].event(); m.MayBeLate(e.Arrived) && !s.events[i].restamped {
+			late = h.env.Watermarks.Late(late, s.key(), e)
+		}
+	}
+	return late
+}
+
 func (h *Host) noteCommitted(s *resident) {
-	for i := 0; i < s.folded && h.env.Watermarks.Remembers(); i++ {
-		h.env.Watermarks.Committed(s.key(), s.events[i].event(), h.env.Now)
+	for i := range s.folded {
+		h.env.Watermarks.Committed(s.key(), s.events[i].event(), h.env.Now, h.isWorthTelling)
 	}
 }
 
 // Speak adds to this node's watermark all events that are here and not committed.
 func (h *Host) Speak(w *watermark.Word) {
-	now, marks := h.env.Now, h.env.Watermarks
+	now := h.env.Now
 	if b := h.queue.oldest(now); b != nil {
 		w.Hold(b.since - b.Age)
 		if now-b.since >= crowdedAfter {
@@ -67,20 +90,19 @@ func (h *Host) Speak(w *watermark.Word) {
 		}
 	}
 	w.Backlog(h.queue.backlog(now), h.queue.hasBystanders(now))
-	deaf := !marks.Hears(now) // it can commit nothing, and what it keeps must not hold deadlines back for as long
+	deaf := !h.env.Watermarks.Hears(now) // it can commit nothing, and what it keeps must not hold deadlines back for as long
 	arrival := func(key string, b *batch, e *event.Event) time.Duration {
 		switch {
 		case b.keptAs != 0 && deaf:
 			return now
-		case b.keptAs != 0:
-			marks.Waits(key, e, now, now)
-		case now-e.Arrived >= rememberAfter: // this node may die before it can say that it has answered
-			marks.Waits(key, e, now, max(now, b.since+answerAfter))
+		case b.keptAs == 0 && now-e.Arrived >= rememberAfter: // this node may die before it can say that it has answered
+			h.remember(key, e, max(now, b.since+answerAfter), true)
 		}
 		return e.Arrived
 	}
 	for _, b := range h.queue.kept.all() {
-		arrival(h.keyOf(&b.Events[0]), b, &b.Events[0])
+		key := h.keyOf(&b.Events[0])
+		w.HoldKey(key, arrival(key, b, &b.Events[0]))
 	}
 	for _, s := range h.residents.busy {
 		since := now

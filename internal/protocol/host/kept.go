@@ -44,7 +44,7 @@ func (h *Host) retry(key string, w *waiting, room int) (kept bool) {
 	if kept = h.kept.bytes < room; kept {
 		w.batch, w.index = h.keep(w), 0
 	}
-	h.env.Watermarks.Waits(key, w.event(), h.env.Now, h.env.Now)
+	h.remember(key, w.event(), h.env.Now, kept)
 	h.answer(&try, request.Retry) // last, since the sender then uses its buffers again
 	return kept
 }

@@ -117,5 +117,17 @@ func (h *home) doubtsArrivals(hostTime time.Duration, key string, rec replica.Re
 	return rec.Deadline <= now || !h.load(key, &rec) || h.set.monitor.AwaitsNotes()
 }
 
+// correctsArrivals reports whether a commit takes an event for late that had reached another node earlier. It then tells the host when.
+func (h *home) correctsArrivals(host cluster.NodeID, c *peerproto.Commit) bool {
+	if len(c.Late) == 0 {
+		return false
+	}
+	message, earlier := h.env.Watermarks.Correct(h.env.Out.Scratch(), c.Late, h.env.Now)
+	if earlier && host != h.env.Self() {
+		h.env.Out.Send(host, message)
+	}
+	return earlier
+}
+
 // own copies a string that aliases a message or a table.
 func own(s string) string { return strings.Clone(s) }

@@ -1,8 +1,8 @@
 package watermark
 
 import (
+	"cmp"
 	"maps"
-	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -11,11 +11,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// maxArrivals bounds the events that a node remembers, in about 6 MB. Further ones hold their shards back, and count from their next try.
-const maxArrivals = 1 << 16
+// maxArrivals bounds the events that a node remembers, in about 10 MB. Further ones hold their shards back, and count from their next try.
+// A home's corrections have some more room, since it refuses a commit until its host has taken them.
+const maxArrivals, maxCorrections = 1 << 17, 1 << 14
 
 // manyArrivals is how many are worth the exact names of their keys.
 const manyArrivals = 2048
@@ -25,12 +28,21 @@ type arrival struct {
 	key         uint64
 	first, last time.Duration // when it was at some node
 	committed   bool          // so its repeats hold nothing back
-	// awaited says that the latest result to name it took it for waiting. It does not travel.
-	awaited bool
+	own         bool          // this node has had it, and tells of it
+	corrected   bool          // its home has said when it first arrived
+	toldBy      cluster.NodeID
 }
 
 func (a arrival) merge(b arrival) arrival {
-	return arrival{a.key, min(a.first, b.first), max(a.last, b.last), a.committed || b.committed, a.awaited}
+	return arrival{a.key, min(a.first, b.first), max(a.last, b.last), a.committed, a.own || b.own, a.corrected || b.corrected, cmp.Or(b.toldBy, a.toldBy)}
+}
+
+func (a arrival) shared() bool { return a.own || a.toldBy != 0 }
+
+// news is what an event's registrars have yet to be told.
+type news struct {
+	digest, key uint64
+	committed   bool
 }
 
 // eventDigest tells an event from all others, at every node alike.
@@ -43,7 +55,7 @@ func eventDigest(key uint64, e *event.Event) uint64 {
 	return digest
 }
 
-// arrivals remembers such events, whichever node had them. The rounds spread them, so a sender may try again anywhere.
+// arrivals remembers such events, those that this node had and those of the shards whose registrar it is.
 //
 // One counts as waiting for limits.RefusedLease after it was last at a node. A sender with a backlog takes
 // longer than that to come round. So it also counts while events come back that were last seen before it.
@@ -54,6 +66,7 @@ type arrivals struct {
 	remembers atomic.Bool
 
 	events map[uint64]arrival // by eventDigest
+	news   []news
 	// These are by the second in which they were last seen, and say when the oldest arrived.
 	overflow map[shardSecond]time.Duration
 	senders  map[time.Duration]time.Duration // stands for events that no node has read
@@ -72,23 +85,40 @@ type shardSecond struct {
 func secondOf(t time.Duration) time.Duration { return t.Truncate(time.Second) + time.Second }
 
 // Waits notes that an event of a key is at this node, whose answer its sender has by a time that may lie ahead.
-func (s *arrivals) Waits(key string, e *event.Event, now, answered time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	a := arrival{key: keyDigest(key), first: e.Arrived, last: answered}
-	digest := eventDigest(a.key, e)
-	switch known, ok := s.events[digest]; {
-	case ok:
-		s.cameBack(known, now)
-		s.put(digest, known.merge(a))
-	case len(s.events) < maxArrivals:
-		s.put(digest, a)
-	default:
-		lower(&s.overflow, shardSecond{int(a.key % uint64(max(s.shardCount, 1))), secondOf(now)}, a.first)
+// Unless its registrars are told, its first arrival counts only here.
+func (n *Node) Waits(key string, e *event.Event, now, answered time.Duration, tell bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	k := keyDigest(key)
+	digest := eventDigest(k, e)
+	if _, isNews := n.note(digest, arrival{key: k, first: e.Arrived, last: answered, own: tell}, now); isNews && tell {
+		n.news = append(n.news, news{digest: digest, key: k})
 	}
 }
 
-// Remembers reports whether Recall and Committed have any work.
+// note returns all that is now known of an event, and whether that is enough more than before to be worth a letter.
+func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival, isNews bool) {
+	known, ok := s.events[digest]
+	switch {
+	case ok:
+		if a.last-known.last < quickRound {
+			a.last = known.last
+		} else {
+			s.cameBack(known, now)
+		}
+		a = known.merge(a)
+	case len(s.events) >= maxArrivals+maxCorrections || len(s.events) >= maxArrivals && !a.corrected:
+		lower(&s.overflow, shardSecond{int(a.key % uint64(max(s.shardCount, 1))), secondOf(now)}, a.first)
+		return a, false
+	case s.events == nil:
+		s.events = map[uint64]arrival{}
+		s.remembers.Store(true)
+	}
+	s.events[digest] = a
+	return a, !ok || a.last > known.last || a.first < known.first-quickRound
+}
+
+// Remembers reports whether Recall has any work.
 func (s *arrivals) Remembers() bool { return s.remembers.Load() }
 
 // Recall moves an event's arrival back to its first, unless it is committed.
@@ -100,19 +130,48 @@ func (s *arrivals) Recall(key string, e *event.Event) {
 	}
 }
 
-// Committed notes that an event holds nothing back any more.
-func (s *arrivals) Committed(key string, e *event.Event, now time.Duration) {
+// Late names an event that a commit takes for late, unless its home has had its say.
+func (s *arrivals) Late(late []peerproto.Arrival, key string, e *event.Event) []peerproto.Arrival {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	digest := eventDigest(keyDigest(key), e)
-	if a, ok := s.events[digest]; ok {
-		s.cameBack(a, now)
-		a.last, a.committed = now, true
-		s.events[digest] = a
+	if digest := eventDigest(keyDigest(key), e); !s.events[digest].corrected {
+		late = append(late, peerproto.Arrival{Event: digest, At: e.Arrived})
+	}
+	return late
+}
+
+// Committed notes that an event holds nothing back any more. If something had waited for its key before it came, that may have been another try of it.
+func (n *Node) Committed(key string, e *event.Event, now time.Duration, tell func(*event.Event) bool) {
+	mayBeRetry := n.HeldSince(key) < e.Arrived-slowRound && tell(e)
+	if !mayBeRetry && !n.Remembers() {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	k := keyDigest(key)
+	digest := eventDigest(k, e)
+	if mayBeRetry || n.awaits(digest) && n.events[digest].shared() {
+		n.news = append(n.news, news{digest, k, true})
+	}
+	if _, known := n.events[digest]; known {
+		n.letters.tell(n.settle(digest, now).toldBy, digest, true)
 	}
 }
 
-// Postpone moves all first arrivals, since the clock that stamped them may have been behind. Rounds bring back those of other nodes.
+func (s *arrivals) awaits(digest uint64) bool {
+	a, known := s.events[digest]
+	return known && !a.committed
+}
+
+func (s *arrivals) settle(digest uint64, now time.Duration) arrival {
+	a := s.events[digest]
+	s.cameBack(a, now)
+	a.last, a.committed = now, true
+	s.events[digest] = a
+	return a
+}
+
+// Postpone moves all first arrivals, since the clock that stamped them may have been behind.
 func (s *arrivals) Postpone(by, now time.Duration) {
 	for digest, a := range s.events {
 		a.first, a.last = min(a.first+by, now), min(a.last+by, now)
@@ -133,29 +192,8 @@ func (s *arrivals) cameBack(a arrival, now time.Duration) {
 	}
 }
 
-func (s *arrivals) put(digest uint64, a arrival) {
-	if s.events == nil {
-		s.events = map[uint64]arrival{}
-		s.remembers.Store(true)
-	}
-	s.events[digest] = a
-}
-
-// learn takes in the result of a round. What finds no room is in the word of the node that had it.
-func (s *arrivals) learn(w *Word, now time.Duration) {
-	for digest, a := range w.events {
-		if own, known := s.events[digest]; known || len(s.events)+len(w.events) <= maxArrivals {
-			a.last, a.awaited = min(a.last, now+limits.HostGiveUp), !a.committed
-			if known {
-				a = a.merge(own)
-			}
-			s.put(digest, a)
-		}
-	}
-}
-
-// speak forgets what has lapsed, and adds the rest to this node's word, which has room for about so many events.
-func (s *arrivals) speak(w *Word, now time.Duration, room int) {
+// speak forgets what has lapsed, and adds the rest to this node's word.
+func (s *arrivals) speak(w *Word, now time.Duration) {
 	s.shardCount = w.shardCount
 	maps.DeleteFunc(s.returns, func(second, _ time.Duration) bool { return now-second > limits.RefusedLease })
 	for _, last := range s.returns {
@@ -164,10 +202,6 @@ func (s *arrivals) speak(w *Word, now time.Duration, room int) {
 	horizon := min(now-limits.RefusedLease, w.returning, s.returning)
 	hold, flush := s.holder(w)
 	defer flush()
-	sampled := uint64(math.MaxUint64) // the highest digest that is named
-	if len(s.events) > room {
-		sampled = sampled / uint64(len(s.events)) * uint64(room)
-	}
 	for digest, a := range s.events {
 		if a.last < horizon {
 			delete(s.events, digest)
@@ -175,9 +209,6 @@ func (s *arrivals) speak(w *Word, now time.Duration, room int) {
 		}
 		if !a.committed {
 			hold(a)
-		}
-		if digest < sampled && (!a.committed || a.awaited) {
-			w.events[digest] = a
 		}
 	}
 	if len(s.events) == 0 {

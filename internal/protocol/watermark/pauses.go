@@ -1,10 +1,6 @@
 package watermark
 
-import (
-	"time"
-
-	"rove.example/rove/internal/base/limits"
-)
+import "time"
 
 // readingTicks is for how many ticks a node must run to read what has gathered in its sockets.
 const readingTicks = 12
@@ -19,7 +15,6 @@ func (t *ticks) note(now time.Duration) {
 }
 
 // readThrough is the start of the earliest recent gap, or else now. The slack for clocks covers the short ones.
-// It goes back by at most limits.RefusedLease, or a node that hardly runs would hold all deadlines for minutes.
 func (t *ticks) readThrough(now time.Duration) time.Duration {
 	through, next := now, now
 	for _, at := range t {
@@ -31,5 +26,5 @@ func (t *ticks) readThrough(now time.Duration) time.Duration {
 		}
 		next = at
 	}
-	return max(through, now-limits.RefusedLease)
+	return through
 }

@@ -24,7 +24,10 @@ type rounds struct {
 	due          time.Duration // of the last result
 	crowdedUntil time.Duration
 	open         []*gathering
-	buffer       []byte
+	// belated has the words of single nodes that came after their round had been passed on. They join the next, and so go on only once.
+	// No round waits for a node that is down or has lapsed, so it would otherwise stay unheard for as long as it keeps pausing.
+	belated *Word
+	buffer  []byte
 }
 
 // gathering is the words that a node has had in one round.
@@ -59,6 +62,7 @@ func (n *Node) Tick(m Moment) {
 		n.passOn(m, g)
 	}
 	r.open = slices.DeleteFunc(r.open, func(g *gathering) bool { return m.Now-g.round > limits.RefusedLease })
+	n.post(m)
 }
 
 // Receive takes the fields of a peerproto.KindWatermark.
@@ -67,9 +71,7 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 	if err != nil || w.round > m.Now+mostSkew || m.Now-w.round > limits.RefusedLease {
 		return err
 	}
-	if len(w.nodes) == 1 && m.Now-w.round > limits.ClockBehind { // its clock may have stood still
-		clear(w.events)
-	}
+	n.letters.speaker, n.letters.spokeAt = from, m.Now
 	n.rounds.tree.study(m.View)
 	g := n.join(m, w.round)
 	switch {
@@ -81,6 +83,11 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 	case g.word != nil:
 		g.word.merge(w)
 		g.awaited = slices.DeleteFunc(g.awaited, func(id cluster.NodeID) bool { return id == from })
+	case len(w.nodes) == 1 && m.Now-w.round <= longestGap:
+		if n.rounds.belated != nil {
+			w.merge(n.rounds.belated)
+		}
+		n.rounds.belated = w
 	}
 	n.passOn(m, g)
 	return nil
@@ -98,13 +105,15 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 	if g.parent == m.Self && r.tree.rows > 1 {
 		g.until = round + rootWait
 	}
-	g.word.nodes, g.word.through = []cluster.NodeID{m.Self}, n.ticks.readThrough(m.Now)
-	n.Speak(g.word)
-	events := 0
-	if round%slowRound == 0 {
-		events = r.room(g.word, m.Now).events
+	g.word.nodes, g.word.through, g.word.unread = []cluster.NodeID{m.Self}, m.Now, n.ticks.readThrough(m.Now)
+	if n.Speak(g.word); g.word.crowded {
+		r.crowdedUntil = m.Now + limits.RefusedLease
 	}
-	n.speak(g.word, m.Now, events)
+	n.speak(g.word, m.Now)
+	if r.belated != nil {
+		g.word.merge(r.belated)
+		r.belated = nil
+	}
 	r.open = append(r.open, g)
 	return g
 }
@@ -126,13 +135,10 @@ func (n *Node) passOn(m Moment, g *gathering) {
 }
 
 func (r *rounds) room(w *Word, now time.Duration) room {
-	switch {
-	case w.crowded || now < r.crowdedUntil:
+	if w.crowded || now < r.crowdedUntil {
 		return crowdedRoom
-	case r.tree.rows > 1:
-		return roomInRows
 	}
-	return roomInOneRow
+	return usualRoom
 }
 
 func (n *Node) send(w *Word, on leg, to ...cluster.NodeID) {
@@ -158,6 +164,5 @@ func (n *Node) conclude(m Moment, w *Word) {
 	if w.crowded {
 		n.rounds.crowdedUntil = m.Now + limits.RefusedLease
 	}
-	n.learn(w, m.Now)
 	n.standing.take(w, m.View)
 }

@@ -53,7 +53,7 @@ func (s *standing) take(w *Word, view *cluster.View) {
 		s.merge(&w.mark)
 	default:
 		s.results = slices.DeleteFunc(s.results, func(r *result) bool { return r.round < oldest })
-		s.oldest, s.mark = oldest, mark{through: never, shardCount: len(view.Shards)}
+		s.oldest, s.mark = oldest, mark{through: never, unread: never, shardCount: len(view.Shards)}
 		for _, r := range s.results {
 			s.merge(&r.mark)
 		}

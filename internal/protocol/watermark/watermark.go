@@ -37,6 +37,7 @@ type Node struct {
 	Speak func(*Word)
 
 	arrivals
+	letters  letters
 	ticks    ticks
 	rounds   rounds
 	standing standing
@@ -44,7 +45,9 @@ type Node struct {
 
 // OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.
 func (n *Node) OfShard(shard int) time.Duration {
-	return min(n.standing.through, n.standing.ofShard(shard)) - clockDrift
+	s := &n.standing
+	unread := max(s.unread, s.newest-limits.RefusedLease) // or a node that hardly runs would hold all deadlines for minutes
+	return min(s.through, unread, s.ofShard(shard)) - clockDrift
 }
 
 // OfKey is the time up to which a key's waiting events let its deadlines fire.
@@ -57,6 +60,9 @@ func (n *Node) OfKey(key string) time.Duration {
 
 // HeldSince is when the oldest event arrived that is known to wait for a key or its shard, or a time that never comes.
 func (n *Node) HeldSince(key string) time.Duration {
+	if len(n.standing.keys)+len(n.standing.shards) == 0 {
+		return never
+	}
 	digest := keyDigest(key)
 	return min(n.standing.ofKey(digest), n.standing.ofShard(n.standing.shardOf(digest)))
 }
@@ -67,6 +73,9 @@ func (n *Node) Backlog() time.Duration { return n.standing.backlog }
 // Bystanders reports whether such a node also has senders that are no part of the overload. All hosts must
 // yield to them alike, or one that did not would take the others' shares, and its senders would run ahead.
 func (n *Node) Bystanders() bool { return n.standing.bystanders }
+
+// Crowded reports whether some node is overloaded, or its refusals have yet to lapse.
+func (n *Node) Crowded(now time.Duration) bool { return now < n.rounds.crowdedUntil }
 
 // Hears reports whether this node has lately had the result of a round.
 func (n *Node) Hears(now time.Duration) bool { return now-n.standing.newest < limits.RefusedLease }

@@ -10,7 +10,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 const testShards = 8
@@ -69,11 +69,31 @@ func (f *fleet) run(d time.Duration, each func()) {
 		for _, m := range all {
 			if m.at > f.now {
 				f.inFlight = append(f.inFlight, m)
-			} else if err := f.nodes[m.to-1].Receive(f.moment(m.to), m.from, m.message[1:]); err != nil {
+			} else if err := f.deliver(m); err != nil {
 				f.t.Fatal(err)
 			}
 		}
 	}
+}
+
+func (f *fleet) deliver(m delivery) error {
+	if m.message[0] == peerproto.KindArrivals {
+		return f.nodes[m.to-1].ReceiveLetter(f.moment(m.to), m.from, m.message[1:])
+	}
+	return f.nodes[m.to-1].Receive(f.moment(m.to), m.from, m.message[1:])
+}
+
+// arrivalAt returns the time from which a retry at a node counts, once the key's home has seen its commit.
+func (f *fleet) arrivalAt(host cluster.NodeID, key string, e event.Event) time.Duration {
+	e.Arrived = f.now
+	n, home := f.nodes[host-1], registrarsOf(f.view, cluster.ShardOf(key, testShards))[0].id
+	if message, found := f.nodes[home-1].Correct(nil, n.Late(nil, key, &e), f.now); found {
+		if err := f.deliver(delivery{from: home, to: host, message: message}); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	n.Recall(key, &e)
+	return e.Arrived
 }
 
 func bound(n *Node, key string) time.Duration {
@@ -152,16 +172,15 @@ func TestARefusedEventKeepsItsArrivalAtEveryNodeUntilItIsCommitted(t *testing.T)
 	f := newFleet(t, 40)
 	first := f.now
 	e := event.Event{Type: "answer", ID: event.ID{Source: "s", Seq: 1}, Arrived: first}
-	f.nodes[0].Waits("k", &e, f.now, f.now)
+	f.nodes[0].Waits("k", &e, f.now, f.now, true)
 	f.run(3*time.Second, func() {})
 	other, again, next := f.nodes[29], e, e
-	again.Arrived, next.Arrived, next.Seq = f.now, f.now, 2
-	other.Recall("k", &again)
-	other.Recall("k", &next)
+	next.Seq = 2
+	again.Arrived, next.Arrived = f.arrivalAt(30, "k", again), f.arrivalAt(30, "k", next)
 	if again.Arrived != first || next.Arrived != f.now || bound(f.nodes[7], "k") > first {
 		t.Fatalf("the retry arrived at %v and the next event at %v, and the key's watermark is %v", again.Arrived, next.Arrived, bound(f.nodes[7], "k"))
 	}
-	other.Committed("k", &again, f.now)
+	other.Committed("k", &again, f.now, func(*event.Event) bool { return true })
 	f.run(1500*time.Millisecond, func() {})
 	if bound(f.nodes[7], "k") <= first {
 		t.Error("the committed event still holds its key back")
@@ -177,9 +196,9 @@ func TestRefusalsPastTheMemoryStillHoldTheirShards(t *testing.T) {
 	f.run(time.Second, func() {})
 	e, n := event.Event{ID: event.ID{Source: "s"}, Arrived: f.now}, f.nodes[0]
 	for e.Seq = range maxArrivals {
-		n.Waits("flood", &e, f.now, f.now)
+		n.Waits("flood", &e, f.now, f.now, true)
 	}
-	n.Waits("k", &e, f.now, f.now)
+	n.Waits("k", &e, f.now, f.now, true)
 	f.run(limits.RefusedLease-time.Second, func() {})
 	if len(n.events) > maxArrivals || bound(f.nodes[1], "k") > e.Arrived {
 		t.Errorf("%d events are remembered, and the key's watermark is %v past its event", len(n.events), bound(f.nodes[1], "k")-e.Arrived)
@@ -204,26 +223,36 @@ func TestStalledShardsHoldNoOtherForLongInAnOverload(t *testing.T) {
 	}
 }
 
-func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
+func TestEveryArrivalReachesItsHomeOverLossyLinks(t *testing.T) {
 	const refused = 3000
-	f := newFleet(t, 3)
-	f.run(time.Second, func() {})
-	first := f.now
-	e := event.Event{Type: "answer", ID: event.ID{Source: "s"}, Arrived: first}
-	for e.Seq = range uint64(refused) {
-		f.nodes[0].Waits("k", &e, f.now, f.now)
-	}
-	f.run(3*time.Second, func() {})
-	late := 0
-	for e.Seq = range uint64(refused) {
-		e.Arrived = f.now
-		if f.nodes[1].Recall("k", &e); e.Arrived != first {
-			late++
+	for _, size := range []int{3, 40} {
+		f, random := newFleet(t, size), rand.New(rand.NewPCG(1, 1))
+		f.delay = func(_, _ cluster.NodeID) time.Duration { return time.Duration(random.IntN(10)-1) * time.Millisecond }
+		f.run(time.Second, func() {})
+		e := event.Event{Type: "answer", ID: event.ID{Source: "s"}, Arrived: f.now}
+		for e.Seq = range uint64(refused) {
+			f.nodes[0].Waits(fmt.Sprint(e.Seq%2), &e, f.now, f.now, true)
+		}
+		f.run(3*time.Second, func() {})
+		for e.Seq = range uint64(refused) {
+			if at := f.arrivalAt(2, fmt.Sprint(e.Seq%2), e); at != e.Arrived {
+				t.Fatalf("among %d nodes, retry %d counts from %v after its first arrival", size, e.Seq, at-e.Arrived)
+			}
 		}
 	}
-	var broken error
-	if late > 0 {
-		broken = fmt.Errorf("%d of %d retries count as new arrivals", late, refused)
+}
+
+func TestALetterFromAClockThatStoodStillMakesNoArrivalEarlier(t *testing.T) {
+	f := newFleet(t, 3)
+	f.run(time.Second, func() {})
+	stood := f.now - 4*time.Second
+	e, sleeper := event.Event{Type: "answer", Arrived: stood}, new(Node)
+	sleeper.Waits("k", &e, stood, stood, true)
+	message := sleeper.appendLetter(nil, 1, &letter{waiting: []uint64{sleeper.news[0].digest}}, stood)
+	if err := f.deliver(delivery{from: 1, to: 2, message: message}); err != nil {
+		t.Fatal(err)
 	}
-	known.Bug(t, broken)
+	if early := f.now - f.arrivalAt(2, "k", e); early != limits.ClockBehind {
+		t.Errorf("the event counts from %v ago", early)
+	}
 }

@@ -14,17 +14,18 @@ import (
 )
 
 // room is how many of each a word may name.
-type room struct{ shards, keys, events int }
+type room struct{ shards, keys int }
 
 var (
-	roomInOneRow, roomInRows = room{cluster.MaxShards, 256, 1024}, room{cluster.MaxShards, 256, 512}
+	usualRoom = room{cluster.MaxShards, 256}
 	// crowdedRoom holds while some node is overloaded, and until its refusals have lapsed, so that the words don't add to that.
-	crowdedRoom = room{32, 16, 16}
+	crowdedRoom = room{32, 16}
 )
 
 // mark is a watermark: every event that arrived before through is committed, but for those of some shards and keys. Two merge into their least.
 type mark struct {
 	through    time.Duration
+	unread     time.Duration            // events since then may be in the sockets of a node that has paused
 	shards     map[int]time.Duration    // when the oldest waiting event of each arrived
 	keys       map[uint64]time.Duration // likewise, by keyDigest
 	shardCount int
@@ -58,7 +59,7 @@ func (m *mark) ofKey(key uint64) time.Duration  { return lookUp(m.keys, key) }
 func (m *mark) shardOf(key uint64) int          { return int(key % uint64(max(m.shardCount, 1))) }
 
 func (m *mark) merge(other *mark) {
-	m.through = min(m.through, other.through)
+	m.through, m.unread = min(m.through, other.through), min(m.unread, other.unread)
 	m.Backlog(other.backlog, other.bystanders)
 	for shard, since := range other.shards {
 		lower(&m.shards, shard, since)
@@ -112,12 +113,10 @@ type Word struct {
 	crowded bool
 	// returning is when the events that have lately come back to them were last seen before, at the earliest.
 	returning time.Duration
-	// events has those that wait for long, or a sample of them, by eventDigest.
-	events map[uint64]arrival
 }
 
 func newWord(round time.Duration, view *cluster.View) *Word {
-	return &Word{mark: mark{through: never, shardCount: len(view.Shards)}, round: round, due: never, returning: never, events: map[uint64]arrival{}}
+	return &Word{mark: mark{through: never, unread: never, shardCount: len(view.Shards)}, round: round, due: never, returning: never}
 }
 
 // Hold says that events of any key may have waited since a time.
@@ -142,21 +141,11 @@ func (w *Word) merge(other *Word) {
 	w.mark.merge(&other.mark)
 	w.crowded = w.crowded || other.crowded
 	w.nodes, w.due, w.returning = append(w.nodes, other.nodes...), min(w.due, other.due), min(w.returning, other.returning)
-	for digest, a := range other.events {
-		if known, ok := w.events[digest]; ok {
-			a = a.merge(known)
-		}
-		w.events[digest] = a
-	}
 }
 
-// shorten bounds the word's size. It keeps the events with the least digests, which are an even sample, and much the same at every node.
+// shorten bounds the word's size.
 func (w *Word) shorten(r room) {
 	w.mark.shorten(r, w.round-limits.RefusedLease)
-	for highest := uint64(math.MaxUint64); len(w.events) > r.events; {
-		highest -= highest / 4
-		maps.DeleteFunc(w.events, func(digest uint64, _ arrival) bool { return digest > highest })
-	}
 	slices.Sort(w.nodes)
 	w.nodes = slices.Compact(w.nodes)
 }
@@ -178,7 +167,7 @@ const (
 // append encodes a word that has been shortened. Its nodes go as runs of ids.
 func (w *Word) append(b []byte, on leg) []byte {
 	b = codec.Bool(append(b, peerproto.KindWatermark, byte(on)), w.crowded)
-	for _, t := range []time.Duration{w.round, w.through, w.due, w.returning, w.backlog} {
+	for _, t := range []time.Duration{w.round, w.through, w.unread, w.due, w.returning, w.backlog} {
 		b = peerproto.AppendTime(b, min(t, w.round+slowRound+mostSkew))
 	}
 	b = codec.Bool(b, w.bystanders)
@@ -194,12 +183,8 @@ func (w *Word) append(b []byte, on leg) []byte {
 	b = appendMap(b, w.shards, func(b []byte, shard int, since time.Duration) []byte {
 		return peerproto.AppendTime(codec.Uint(b, shard), since)
 	})
-	b = appendMap(b, w.keys, func(b []byte, key uint64, since time.Duration) []byte {
+	return appendMap(b, w.keys, func(b []byte, key uint64, since time.Duration) []byte {
 		return peerproto.AppendTime(codec.Fixed64(b, key), since)
-	})
-	return appendMap(b, w.events, func(b []byte, digest uint64, a arrival) []byte {
-		b = codec.Bool(codec.Fixed64(codec.Fixed64(b, digest), a.key), a.committed)
-		return peerproto.AppendTime(peerproto.AppendTime(b, a.first), a.last)
 	})
 }
 
@@ -219,7 +204,7 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	on := leg(r.Below(int(fromCarrier) + 1))
 	crowded, w := r.Bool(), newWord(peerproto.ReadTime(&r), view)
 	w.crowded = crowded
-	w.through, w.due, w.returning = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
+	w.through, w.unread, w.due, w.returning = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
 	w.backlog, w.bystanders = peerproto.ReadTime(&r), r.Bool()
 	for range r.Count() {
 		first := r.Below(math.MaxInt32)
@@ -232,12 +217,6 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	}
 	for range r.Count() {
 		lower(&w.keys, r.Fixed64(), peerproto.ReadTime(&r))
-	}
-	count := r.Count()
-	w.events = make(map[uint64]arrival, min(count, roomInOneRow.events))
-	for range count {
-		digest := r.Fixed64()
-		w.events[digest] = arrival{key: r.Fixed64(), committed: r.Bool(), first: peerproto.ReadTime(&r), last: peerproto.ReadTime(&r)}
 	}
 	return w, on, r.Err()
 }

@@ -64,7 +64,7 @@ func TestRandomFaultsLoseNoAdmittedEvent(t *testing.T) {
 	eachSeed(t, max(1, *seeds/6), sendOnlyOnce)
 }
 
-// The retries are folded first, and are too many for a round to have told their node of the first arrivals.
+// The retries are folded first, at a node that has not had the first tries.
 func TestThousandsOfTimelyAnswersCountAfterTheirLateRetries(t *testing.T) {
 	const keys = 3000
 	for _, unready := range []bool{false, true} {

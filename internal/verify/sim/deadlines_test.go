@@ -14,7 +14,6 @@ import (
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -50,6 +49,11 @@ func (r *errand) run(w *World, e event.Event, done func()) {
 	first, process, sentAt := r.arrived == never, n.Core, w.Now
 	up := w.View().Node(process.Control().Self()).Working()
 	r.arrived = min(r.arrived, n.clusterTime())
+	if first && e.Type == "answer" && w.chance(0.2) { // as a body that gets 429
+		n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{e}, 0) })
+		w.After(w.Between(0, 2*raceWithin), again)
+		return
+	}
 	n.Submit(e, func(result request.Result) {
 		if result != request.Acked || n.Core != process {
 			again()
@@ -169,17 +173,14 @@ func TestADeadlineWaitsForAnAnswerInAPausedNodesSocket(t *testing.T) {
 }
 
 func TestATimelyAnswerCountsAtANodeThatHasLongKeptPausing(t *testing.T) {
-	t.Parallel()
-	s := answerDuringPauses(t, 1500*ms, 4, 1)
-	got := s.verdictsAt(s.home)
-	if len(got) != 1 {
-		t.Fatalf("the verdicts are %v", got)
+	for _, pause := range []time.Duration{700 * ms, 1500 * ms, 3 * time.Second} {
+		for _, before := range []int{4, 5, 12} {
+			t.Run(fmt.Sprint(before, " of ", pause), func(t *testing.T) {
+				t.Parallel()
+				answerDuringPauses(t, pause, before, 1).wantVerdicts("k answered satisfied")
+			})
+		}
 	}
-	var broken error
-	if got[0].Outcome != verdict.Satisfied {
-		broken = fmt.Errorf("the verdict is %v", got[0].Reason)
-	}
-	known.Bug(t, broken)
 }
 
 // answerDuringPauses has a timely answer reach a node that has paused so many times before its trigger, and pauses so many times before it reads it.

@@ -427,6 +427,16 @@ var bugs = []bug{
 		tests: []string{"TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted"},
 	},
 	{
+		name: "home-corrects-no-arrival", file: "protocol/shard/serve.go",
+		old: "if len(c.Late) == 0 {", with: "if len(c.Late) == 0 || PLANTED {",
+		tests: []string{"TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode"},
+	},
+	{
+		name: "belated-word-is-dropped", file: "protocol/watermark/rounds.go",
+		old: "case len(w.nodes) == 1 &&", with: "case !PLANTED && len(w.nodes) == 1 &&",
+		tests: []string{"TestATimelyAnswerCountsAtANodeThatHasLongKeptPausing"},
+	},
+	{
 		name: "admitted-event-is-dropped", file: "protocol/host/kept.go",
 		old: "age < h.repeatsFor(w.event())", with: "age < h.repeatsFor(w.event()) && !(PLANTED && age > 2*answerAfter)",
 		tests: []string{"TestRandomFaultsLoseNoAdmittedEvent"},

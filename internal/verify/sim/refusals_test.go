@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -93,7 +95,7 @@ func TestADeadlineWaitsForADistantNodesReportOfARefusal(t *testing.T) {
 	s.Run(2550 * ms)
 	lossEnds := s.Now + limits.HostGiveUp - 50*ms
 	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
-		return from == far && (kind == peerproto.KindWatermark && s.Now < lossEnds || kind == peerproto.KindCommit && s.Now < lossEnds+time.Second)
+		return from == far && ((kind == peerproto.KindWatermark || kind == peerproto.KindArrivals) && s.Now < lossEnds || kind == peerproto.KindCommit && s.Now < lossEnds+time.Second)
 	})
 	answer()
 	if err := s.noneOverdue(t); err != nil {
@@ -156,7 +158,7 @@ func retryAfterUnheardRefusal(t *testing.T, pause time.Duration) error {
 	s.Run(2500 * ms)
 	unheardFrom := s.Now + 2*time.Second
 	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
-		return from == host && (kind == peerproto.KindCommit || kind == peerproto.KindWatermark && s.Now >= unheardFrom)
+		return from == host && (kind == peerproto.KindCommit || (kind == peerproto.KindWatermark || kind == peerproto.KindArrivals) && s.Now >= unheardFrom)
 	})
 	s.expect(s.submit(host, answerEvent), request.Retry)
 	host.PowerOff()
@@ -196,6 +198,64 @@ func TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted(t *testing.T) {
 	s.ack(host, answerEvent)
 	if err := s.noneOverdue(t); err != nil {
 		t.Error(err)
+	}
+}
+
+// No node has a copy of these answers. Those of even keys are refused in time, and the others late.
+func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
+	const keys = 3000
+	restart := func(n *Node) { n.PowerOff(); n.Start() }
+	for name, c := range map[string]struct {
+		nodes         int
+		atHome, flood bool
+		fault         func(s *stage, first *Node)
+	}{
+		"five nodes":               {nodes: 5},
+		"twenty nodes":             {nodes: 20},
+		"in an overload":           {nodes: 5, flood: true},
+		"the first node restarts":  {nodes: 5, fault: func(_ *stage, first *Node) { restart(first) }},
+		"the home had them first":  {nodes: 5, atHome: true, fault: func(_ *stage, first *Node) { restart(first) }},
+		"the home dies":            {nodes: 5, fault: func(s *stage, _ *Node) { s.home.PowerOff() }},
+		"both holders start again": {nodes: 5, fault: func(s *stage, _ *Node) { restart(s.home); restart(s.backup) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, c.nodes, 1)
+			s.putRules(heldRules)
+			first, second := s.others[0], s.others[1]
+			if c.atHome {
+				first = s.home
+			}
+			s.Run(5 * time.Second)
+			s.askAndAnswer(keys, first, 0)
+			var answers [2][]event.Event
+			for i := range keys {
+				answers[i%2] = append(answers[i%2], ev(fmt.Sprint("k", i), "answer", "asker", 2))
+			}
+			if c.flood {
+				first.Sick.Delay = 200 * ms
+				s.flood("flood", []*Node{first}, 5000, 15_000)
+			}
+			for _, half := range answers {
+				s.Run(2100 * ms)
+				first.Do(func(c *core.Core) { c.NoteWaiting(slices.Clone(half), 0) })
+			}
+			if s.Run(100 * ms); c.fault != nil {
+				c.fault(s, first)
+			}
+			s.Run(2 * time.Second)
+			s.await(time.Minute, "the retries are acknowledged", s.insist([]*Node{second}, slices.Concat(answers[:]...)...))
+			s.Run(2 * promisedLateness)
+			all, err := s.ReadAll()
+			if err != nil || len(all) != keys {
+				t.Fatalf("there are %d verdicts: %v", len(all), err)
+			}
+			for _, v := range all {
+				if timely := v.Key[len(v.Key)-1]%2 == 0; timely != (v.Outcome == verdict.Satisfied) {
+					t.Fatalf("%s is %v", v.Key, v.Outcome)
+				}
+			}
+		})
 	}
 }
 
