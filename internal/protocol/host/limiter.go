@@ -184,7 +184,7 @@ func (l *limiter) endRound(now time.Duration) {
 		l.size += probes
 	case r.all.count == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
 		l.size = l.idle
-	case !l.crowded(now) && !l.yields && !(l.backlog && r.filled): // a backlog would fill the room for bursts at once
+	case !l.crowded(now) && !l.yields && (!l.backlog || !r.filled): // a backlog would fill the room for bursts at once
 		l.size = max(l.size, l.idle+l.proven)
 		fallthrough
 	default:
