@@ -25,7 +25,7 @@ The code grew by about 250 lines. We had hoped to shrink it.
 ## What failed
 
 These are simulated times for an event in the flood of `TestOverloadedClusterRunsAtItsCapacity`, in µs. Its links carry 100 or 500 KB/s, and half of its events are refused once or more.
-For the last five rows we made every event a possible answer, which the test itself does not.
+For the last six rows we made every event a possible answer, which the test itself does not.
 
 | | 5 nodes | 80 nodes |
 |---|---|---|
@@ -35,9 +35,10 @@ For the last five rows we made every event a possible answer, which the test its
 | answers, letters of 1,024 | not done in a minute | 472 to over 1,300 |
 | letters that shrink as their round trip grows | 1,279 | 481 |
 | and kept copies go last, and are dropped once their retry is committed | 949 to 1,105 | 254 to 454 |
-| in place of that, slow commits stop the letters of events that have a copy (chosen) | 1,034 to 1,101 | 178 to 250 |
+| in place of that, slow commits stop the letters of events that have a copy | 1,034 to 1,101 | 178 to 250 |
+| the same with letters of 1,024 (chosen) | 1,092 to 1,219 | 208 to 284 |
 
-We guessed that stand-ins caused the 481, but without them it was the same to the byte. A flood of answers that are retried at random nodes thus still does its work nearly twice, as it did before.
+Shrinking letters took a distant node for a congested one, and made 1,500 timely answers wait for too long. We guessed that stand-ins caused the 481, but without them it was the same to the byte. A flood of answers that are retried at random nodes thus still does its work nearly twice, as it did before, and takes up to a third longer on such links.
 
 ## A node that keeps pausing
 

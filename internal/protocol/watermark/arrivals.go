@@ -142,7 +142,7 @@ func (s *arrivals) Late(late []peerproto.Arrival, key string, e *event.Event) []
 
 // Committed notes that an event holds nothing back any more. If something had waited for its key before it came, that may have been another try of it.
 func (n *Node) Committed(key string, e *event.Event, now time.Duration, tell func(*event.Event) bool) {
-	mayBeRetry := n.HeldSince(key) < e.Arrived-slowRound && tell(e)
+	mayBeRetry := n.standing.retries && n.HeldSince(key) < e.Arrived-slowRound && tell(e)
 	if !mayBeRetry && !n.Remembers() {
 		return
 	}
@@ -209,6 +209,7 @@ func (s *arrivals) speak(w *Word, now time.Duration) {
 		}
 		if !a.committed {
 			hold(a)
+			w.retries = w.retries || a.shared()
 		}
 	}
 	if len(s.events) == 0 {

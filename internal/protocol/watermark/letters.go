@@ -13,8 +13,7 @@ import (
 
 const (
 	// letterEvents keeps a letter to about 20 KB.
-	// In an overload it has fewer, by as much as the last one took longer than quickLetter, but at least leastEvents.
-	letterEvents, leastEvents, quickLetter = 1024, 8, 5 * time.Millisecond
+	letterEvents = 1024
 	// resendAfter is how long a registrar may take to confirm a letter.
 	resendAfter = time.Second
 )
@@ -72,7 +71,6 @@ type outbox struct {
 	sent   int // that letter has so many of the first that are waiting
 	number uint64
 	sentAt time.Duration
-	room   int // for the next letter in an overload
 }
 
 func (l *letters) tell(id cluster.NodeID, digest uint64, committed bool) {
@@ -131,9 +129,6 @@ func (n *Node) write(m Moment, id cluster.NodeID) {
 			o.waiting = slices.DeleteFunc(o.waiting, func(digest uint64) bool { return !n.awaits(digest) })
 			l.number++
 			o.sent, o.number = min(len(o.waiting), letterEvents), l.number
-			if n.Crowded(m.Now) {
-				o.sent = min(o.sent, max(o.room, leastEvents))
-			}
 		}
 		next.waiting, o.sentAt = o.waiting[:o.sent], m.Now
 	}
@@ -217,7 +212,6 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 	sentAt := max(peerproto.ReadTime(&r), m.Now-limits.ClockBehind) // the sender's clock may have stood still
 	if o, confirmed := l.outbox[from], r.Uint(); o != nil && o.sent > 0 && o.number == confirmed {
 		o.waiting, o.sent = o.waiting[o.sent:], 0
-		o.room = int(letterEvents * quickLetter / max(m.Now-o.sentAt, quickLetter))
 		n.write(m, from)
 	}
 	for range r.Count() {

@@ -29,6 +29,7 @@ type mark struct {
 	shards     map[int]time.Duration    // when the oldest waiting event of each arrived
 	keys       map[uint64]time.Duration // likewise, by keyDigest
 	shardCount int
+	retries    bool // some registrar waits for an event that its sender may try anywhere
 	// backlog is since when some node has kept senders waiting, or 0.
 	backlog    time.Duration
 	bystanders bool // some such node has senders that are no part of it
@@ -60,6 +61,7 @@ func (m *mark) shardOf(key uint64) int          { return int(key % uint64(max(m.
 
 func (m *mark) merge(other *mark) {
 	m.through, m.unread = min(m.through, other.through), min(m.unread, other.unread)
+	m.retries = m.retries || other.retries
 	m.Backlog(other.backlog, other.bystanders)
 	for shard, since := range other.shards {
 		lower(&m.shards, shard, since)
@@ -170,7 +172,7 @@ func (w *Word) append(b []byte, on leg) []byte {
 	for _, t := range []time.Duration{w.round, w.through, w.unread, w.due, w.returning, w.backlog} {
 		b = peerproto.AppendTime(b, min(t, w.round+slowRound+mostSkew))
 	}
-	b = codec.Bool(b, w.bystanders)
+	b = codec.Bool(codec.Bool(b, w.bystanders), w.retries)
 	var runs [][2]cluster.NodeID
 	for _, id := range w.nodes {
 		if last := len(runs) - 1; last >= 0 && runs[last][0]+runs[last][1] == id {
@@ -205,7 +207,7 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	crowded, w := r.Bool(), newWord(peerproto.ReadTime(&r), view)
 	w.crowded = crowded
 	w.through, w.unread, w.due, w.returning = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
-	w.backlog, w.bystanders = peerproto.ReadTime(&r), r.Bool()
+	w.backlog, w.bystanders, w.retries = peerproto.ReadTime(&r), r.Bool(), r.Bool()
 	for range r.Count() {
 		first := r.Below(math.MaxInt32)
 		for i := range r.Below(maxNodes - len(w.nodes)) {
