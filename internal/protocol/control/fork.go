@@ -71,7 +71,7 @@ func (c *Control) examineBranch(m *message, list changeList) error {
 	case s.Succeeds(c.state.Branch(), c.state.Index):
 		c.hearTime(m)
 		return c.onChanges(m, list)
-	case !c.hasForked() && !c.runsBeside(s):
+	case !c.hasForked() && !c.runsBeside(m, s):
 		c.log.Error("another node has a second history of this cluster, so some disks are from a backup, and the restore will be declared", "peer", m.From)
 		c.fork = fork{branch: m.Branch.ID, index: s.Index, known: c.LastRestore(), longer: c.isLongerThan(m), foundAt: c.now}
 	}

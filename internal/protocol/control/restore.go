@@ -180,7 +180,7 @@ func (c *Control) examine(m *message) (examined bool, err error) {
 	switch { // a copy of the cluster that is being tried out at other addresses is ignored
 	case c.restore.Apart:
 		c.examineFromBackup(m, s, list.Living)
-	case slices.Contains(c.cfg.Seeds, m.From), c.knowsAddr(m.From), (list.Seed || s.Absorbs(&c.state.View)) && !c.runsBeside(s):
+	case slices.Contains(c.cfg.Seeds, m.From), c.knowsAddr(m.From), (list.Seed || s.Absorbs(&c.state.View)) && !c.runsBeside(m, s):
 		c.examineRestored(m, s, list.Living)
 	}
 	return true, nil
@@ -253,7 +253,7 @@ func (c *Control) examineRestored(m *message, s *state.State, living bool) {
 	switch {
 	case s.Continues(&c.state.View) && (c.self == 0 || me != nil && me.Incarnation == c.incarnation):
 		c.follow(m, s)
-	case living && lineOf(s).after(c.line()) && !c.runsBeside(s),
+	case living && lineOf(s).after(c.line()) && !c.runsBeside(m, s),
 		living && !c.led() && c.now-c.follower.heard > groupLost: // a wrong clock must not keep a node in a line that has ended
 		c.giveUpHistory(m, s)
 	}
@@ -261,13 +261,15 @@ func (c *Control) examineRestored(m *message, s *state.State, living bool) {
 
 // runsBeside reports whether a state is of a copy, one of whose machines merely has an address that this cluster knows.
 // None of its nodes has then taken its own place here, and some work in both at once.
-func (c *Control) runsBeside(s *state.State) (doubled bool) {
+// A copy lists its nodes at their old addresses until it has admitted them, so one that still works here must speak for itself.
+func (c *Control) runsBeside(m *message, s *state.State) (doubled bool) {
 	for _, theirs := range s.Nodes {
 		if ours := c.state.Named(theirs.Name); ours != nil && theirs.Working() {
-			if ours.Addr == theirs.Addr {
+			moved := ours.Addr != theirs.Addr
+			if !moved && (!ours.Working() || ours.Addr == m.From) {
 				return false
 			}
-			doubled = doubled || ours.Working()
+			doubled = doubled || moved && ours.Working()
 		}
 	}
 	return doubled
