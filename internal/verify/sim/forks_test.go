@@ -43,6 +43,7 @@ func TestAShorterHistoryHandsItsVerdictsOver(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, old, versions := outgrowUndeclared(t, seed, false)
+			s.Run(ms) // a frame that is still under way would give the backup the newer time, and make its history the longer one
 			if seed%2 == 0 {
 				s.startAllBut(s.Nodes[len(old):]...)
 			} else {
