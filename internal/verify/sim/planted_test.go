@@ -98,7 +98,7 @@ var bugs = []bug{
 	},
 	{
 		name: "earlier-restore-goes-on", file: "protocol/control/restore.go",
-		old: "!c.runsBeside(s),", with: "!c.runsBeside(s) && !PLANTED,",
+		old: "!c.runsBeside(m, s),", with: "!c.runsBeside(m, s) && !PLANTED,",
 		tests: []string{"TestARestoreWhoseBackupLacksMostVoters"},
 	},
 	{
