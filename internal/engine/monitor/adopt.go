@@ -176,7 +176,9 @@ func (a *adoption) renumberInstances() {
 			in.deadline = later(in.deadline, heir.Within-was.Within)
 		}
 		list := ruleList{rules: []int32{int32(heir.Index)}}
-		s.groups = append(s.groups, instanceGroup{ruleList: list, first: s.size, fact: in.fact, start: in.deadline, triggered: g.triggered, stated: in.stated})
+		s.groups = append(s.groups, instanceGroup{
+			ruleList: list, first: s.size, fact: in.fact, start: in.deadline, triggered: g.triggered, stated: in.stated, record: in.record,
+		})
 		s.size++
 	}
 	a.instances = s

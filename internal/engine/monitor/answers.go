@@ -52,7 +52,7 @@ func (m *Monitor) giveAnswers() {
 		if rule := m.rules.Rules[in.rule]; m.isWithdrawn(rule) {
 			m.settle(a.next)
 		} else {
-			m.out.say(a.message)
+			m.out.resume(a.message)
 			m.giveAnswer(rule, a.next)
 		}
 	}

@@ -167,7 +167,9 @@ func (m *Monitor) endOldestInstances() {
 func (m *Monitor) evict(rule *rules.Rule, i, trigger int) {
 	const message = "the key has too many triggers that wait for an answer"
 	m.markFor(rule, verdict.Limit, message)
-	m.commit(m.appendOwed(owed{rule.Index, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit, message}))
+	m.out.say(message)
+	m.out.finding.Record = m.instances.groupOf(i).record
+	m.commit(m.appendOwed(owed{rule.Index, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit, m.out.putAside()}))
 	m.settle(i)
 }
 

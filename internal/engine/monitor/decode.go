@@ -236,7 +236,9 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 	case tagSettle:
 		if i := index(r, m.instances.size); i != none {
 			m.instances.settle(i)
-			m.garbage += 6
+			if m.garbage += 6; m.instances.recording {
+				m.garbage += len(m.instances.groupOf(i).record)
+			}
 		}
 	case tagDecided:
 		if i := index(r, len(m.rules.Rules)); i != none {
@@ -271,6 +273,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.nextLate = decodeDeadline(r)
 	case tagStated:
 		m.instances.nextStated = decodeDeadline(r)
+	case tagRecorded:
+		m.instances.nextRecord, m.instances.recording = r.View(), true
 	case tagLateFact:
 		m.decodeLateFact(r)
 	case tagSpent:

@@ -143,7 +143,7 @@ func (m *Monitor) classify(e *event.Event) {
 	}
 	m.search.evaluator.EndEvent()
 	m.search.visits += int64(len(c.guards))
-	c.findRead(c.typ.Roles)
+	c.findRead(c.typ.Roles, true)
 	for slot, path := range c.typ.Paths {
 		var raw []byte
 		if c.read.has(slot) {
@@ -156,14 +156,18 @@ func (m *Monitor) classify(e *event.Event) {
 	}
 }
 
-// findRead sets c.read to the slots of those of roles that the event may match.
-func (c *arrival) findRead(roles []*rules.Role) {
+// findRead sets c.read to the slots of those of roles that the event may match, and perhaps to those that they record.
+func (c *arrival) findRead(roles []*rules.Role, recorded bool) {
 	c.read = c.read[:0]
 	for _, role := range roles {
+		if c.guards[role.Index] == rules.False {
+			continue
+		}
 		for _, slot := range role.Slots {
-			if c.guards[role.Index] != rules.False {
-				c.read.add(slot)
-			}
+			c.read.add(slot)
+		}
+		for i := 0; recorded && i < len(role.Recorded); i++ {
+			c.read.add(role.Recorded[i])
 		}
 	}
 }
@@ -280,7 +284,7 @@ func (m *Monitor) worthKeeping(own int32) bool {
 	if !m.isWanted(kept) {
 		return false
 	}
-	c.findRead(kept)
+	c.findRead(kept, false)
 	for slot := range c.raw {
 		if !c.read.has(slot) {
 			c.raw[slot] = nil

@@ -16,9 +16,9 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 		list = list[1:]
 		start, count, last := first.deadline-m.within(first.rule, triggered), 1, first.rule
 		steps := codec.Uint(room[:0], int(first.rule))
-		for ; len(list) > 0 && start >= 0 && first.stated == 0; list = list[1:] {
+		for ; len(list) > 0 && start >= 0 && first.stated == 0 && first.record == ""; list = list[1:] {
 			in := list[0]
-			if in.rule <= last || in.stated != 0 || in.deadline != later(start, m.within(in.rule, triggered)) {
+			if in.rule <= last || in.stated != 0 || in.record != "" || in.deadline != later(start, m.within(in.rule, triggered)) {
 				break
 			}
 			steps, count, last = codec.Uint(steps, int(in.rule-last)), count+1, in.rule
@@ -26,6 +26,9 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 		m.noteTime(triggered)
 		if first.stated != 0 {
 			m.log = codec.Uint(m.begin(tagStated), first.stated)
+		}
+		if first.record != "" {
+			m.log = codec.Bytes(m.begin(tagRecorded), first.record)
 		}
 		if count == 1 {
 			m.log = codec.Uint(codec.Uint(codec.Uint(m.begin(tagOpen), int(first.rule)), int(first.fact+1)), first.deadline)
@@ -131,6 +134,7 @@ func (m *Monitor) addGroup(list ruleList, fact int, start time.Duration) {
 	s.size, s.count = s.size+len(list.rules), s.count+len(list.rules)
 	g := &s.groups[len(s.groups)-1]
 	g.stated, s.nextStated = s.nextStated, 0
+	g.record, s.nextRecord = s.nextRecord, ""
 	if !g.triggered.IsZero() {
 		g.soonest = 0
 	}

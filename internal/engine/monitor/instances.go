@@ -18,6 +18,7 @@ type instance struct {
 	// stated is the "within" that its trigger states, or 0.
 	deadline, stated time.Duration
 	rule, fact       int32
+	record           string // what its rule records of the trigger
 }
 
 // ruleList is the rules of a group's instances, in their order.
@@ -36,8 +37,9 @@ type instanceGroup struct {
 	start time.Duration
 	// triggered is the trigger's own time, if it has one that counts.
 	triggered time.Time
-	// stated is that of a lone instance. Those of several have none.
+	// stated and record are those of a lone instance. Those of several have none.
 	stated time.Duration
+	record string // aliases the log
 }
 
 func (g *instanceGroup) end() int { return g.first + len(g.rules) }
@@ -56,6 +58,8 @@ type instances struct {
 	revised           int        // how often the arrival of one of those has changed
 
 	nextStated time.Duration // for the next record
+	nextRecord string
+	recording  bool // some group has a record
 
 	lists  []int32 // the memory of the groups' rules
 	latest decodedList
@@ -114,7 +118,7 @@ func (s *instances) openFrom(from int) iter.Seq2[int, *instanceGroup] {
 
 // instanceIn returns instance i, which g has.
 func (m *Monitor) instanceIn(g *instanceGroup, i int) instance {
-	in := instance{deadline: g.start, stated: g.stated, rule: g.rules[i-g.first], fact: g.fact}
+	in := instance{deadline: g.start, stated: g.stated, record: g.record, rule: g.rules[i-g.first], fact: g.fact}
 	if len(g.rules) > 1 {
 		in.deadline = later(g.start, m.within(in.rule, g.triggered))
 	}

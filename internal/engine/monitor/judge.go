@@ -26,7 +26,9 @@ func (m *Monitor) judge() {
 		switch {
 		case guard == rules.False, m.isWithdrawn(role.Rule), m.search.stopped():
 		case role.Use == rules.AsTrigger:
+			m.out.judged = role
 			guard = m.judgeTrigger(role, guard)
+			m.out.judged = nil
 			k = newMark(guard, guard, guard)
 		case role.Use == rules.AsStep:
 			k = m.judgeStep(role, guard)
@@ -90,7 +92,9 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 	case m.cutSpoilsSearch(role, rule, found):
 		m.giveCutOff(rule)
 	case found == rules.True:
-		m.sayMatch(rule, plan)
+		if m.sayMatch(rule, plan); rule.Kind == rules.Forbid {
+			m.blameMatch(rule, plan)
+		}
 		m.give(rule, id, onMatch, verdict.Match)
 	case m.mayLackPast(rule):
 		m.giveUnsure(rule)
@@ -153,6 +157,7 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 		m.cutOff(rule)
 	case found == rules.True:
 		m.sayMatch(rule, role.Term.Whole)
+		m.blameMatch(rule, role.Term.Whole)
 		m.give(rule, event.ID{}, verdict.Violated, verdict.Match)
 		m.decide(rule)
 		if i := m.instances.doubt(rule); i != none {
@@ -171,10 +176,10 @@ func (m *Monitor) expireInstance(i int) {
 		m.expireDoubt(rule)
 	case m.isDoubted(rule, int(in.fact)), rule.Unlinked && m.flags&wasBlind != 0:
 		m.out.say(m.cutOff(rule))
-		m.give(rule, m.history.factID(int(in.fact)), verdict.Inconclusive, verdict.Limit)
+		m.giveOpen(rule, i, verdict.Inconclusive, verdict.Limit)
 	default:
 		outcome, reason := m.sayExpired(rule, int(in.fact))
-		m.give(rule, m.history.factID(int(in.fact)), outcome, reason)
+		m.giveOpen(rule, i, outcome, reason)
 	}
 	m.settle(i)
 }
@@ -198,6 +203,11 @@ func (m *Monitor) sayExpired(rule *rules.Rule, trigger int) (verdict.Outcome, ve
 		m.out.say(", but ")
 		m.sayNoStart(rule)
 		return verdict.Inconclusive, verdict.NoStart
+	}
+	if rule.Kind == rules.Until {
+		m.out.blame(verdict.Absent, rule.Assertion.Source)
+	} else {
+		m.out.blame(verdict.Absent, rule.Pattern.Chains[0][0].Term.Label)
 	}
 	return verdict.Inconclusive, verdict.Overdue
 }

@@ -30,13 +30,17 @@ type outbox struct {
 	verdicts []verdict.Verdict
 	text     []byte
 	// start is where the message being written starts in text.
-	start int
-	bytes int  // about what the verdicts take when they are stored
-	asks  bool // the open questions are due
+	start   int
+	finding verdict.Finding // of that message
+	// judged is the role in which the current event is being judged as a trigger, or nil.
+	judged *rules.Role
+	bytes  int  // about what the verdicts take when they are stored
+	asks   bool // the open questions are due
 }
 
 func (o *outbox) discard() {
 	o.verdicts, o.text, o.start, o.bytes, o.asks = o.verdicts[:0], o.text[:0], 0, 0, false
+	o.finding = verdict.Finding{}
 }
 
 // say adds to the message being written.
@@ -56,18 +60,23 @@ func (o *outbox) take() string {
 // give makes a verdict with the message being written. rule is nil for the "*" verdict.
 func (m *Monitor) give(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason) {
 	full := m.portion > 0 && m.out.bytes >= m.portion
-	switch message := clipTo(m.out.take(), maxMessage); {
+	if outcome != verdict.Satisfied && trigger.Seq > 0 && m.out.judged != nil {
+		m.out.finding.Record = m.out.judged.Record(m.current.values)
+	}
+	switch {
 	case rule != nil && m.isWithdrawn(rule):
+		m.out.putAside()
 	case full && trigger.Seq > 0:
-		m.owe(rule, trigger, outcome, reason, message)
+		m.owe(rule, trigger, outcome, reason, m.out.putAside())
 	default:
-		m.emit(rule, trigger, outcome, reason, message)
+		m.emit(rule, trigger, outcome, reason)
 	}
 }
 
-// emit adds a verdict to the outbox, which must hold its message.
-func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason, message string) {
+// emit adds a verdict with the message being written to the outbox.
+func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason) {
 	o := &m.out
+	message := clipTo(o.take(), maxMessage)
 	if n := len(o.verdicts); n > 0 && o.verdicts[n-1].Trigger.Source == trigger.Source {
 		trigger.Source = o.verdicts[n-1].Trigger.Source
 	} else {
@@ -76,10 +85,11 @@ func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outco
 	}
 	o.verdicts = append(o.verdicts, verdict.Verdict{
 		Entity: m.rules.Name, Key: m.key, Instance: verdict.Instance{Trigger: trigger}, Outcome: outcome, Reason: reason, Message: message,
+		Finding: o.takeFinding(trigger, outcome),
 	})
 	v := &o.verdicts[len(o.verdicts)-1]
 	m.rules.Sign(v, rule)
-	o.bytes += verdictOverhead + len(v.Rule) + len(trigger.Source) + len(message) + len(v.Labels) + len(v.Annotations) + len(v.Set)
+	o.bytes += verdictOverhead + len(v.Rule) + len(trigger.Source) + len(message) + len(v.Finding) + len(v.Labels) + len(v.Annotations) + len(v.Set)
 }
 
 func clip(s string) string { return clipTo(s, maxQuoted) }
@@ -108,13 +118,17 @@ func (m *Monitor) idOf(f int) event.ID {
 	return m.current.id
 }
 
+// labelOf names the type of a fact, or of the current event.
+func (m *Monitor) labelOf(f int) string {
+	if f < len(m.history.facts) {
+		return m.typeOf(f).Label
+	}
+	return m.current.typ.Label
+}
+
 // sayEvent names a fact, or the current event.
 func (m *Monitor) sayEvent(f int) {
-	typ := m.current.typ
-	if f < len(m.history.facts) {
-		typ = m.typeOf(f)
-	}
-	m.out.say(clip(typ.Label), " (")
+	m.out.say(clip(m.labelOf(f)), " (")
 	m.out.text = append(appendName(m.out.text, m.idOf(f)), ')')
 }
 
@@ -128,12 +142,8 @@ func (m *Monitor) sayMatch(rule *rules.Rule, plan *rules.Plan) {
 	separator := "matched "
 	for _, chain := range rule.Pattern.Chains {
 		for _, step := range chain {
-			level := 0
-			for plan.Levels[level].Term != step.Term {
-				level++
-			}
 			o.say(separator)
-			m.sayEvent(m.search.picks[level].fact)
+			m.sayEvent(m.pickOf(plan, step.Term))
 			separator = " -> "
 			if step.Not != nil {
 				o.say(" -> not ", clip(step.Not.Label))
@@ -162,7 +172,7 @@ func (m *Monitor) sayTwins() {
 // It looks at nothing else, so the words do not depend on the order of arrival.
 func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 	o, chains := &m.out, rule.Pattern.Chains
-	if rule.Scoped() {
+	if o.blame(verdict.Absent, rule.Wanted); rule.Scoped() {
 		o.say("its past has no match of ", clip(rule.Pattern.String()), clip(rule.ScopeText()))
 		m.sayWhere(rule)
 		return
@@ -170,6 +180,7 @@ func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 	for _, chain := range chains {
 		for _, step := range chain {
 			if !m.hasEvent(step.Term, guardLayer) {
+				o.blame(verdict.Absent, step.Term.Label)
 				o.say("no ", clip(step.Term.Label), " in its past")
 				return
 			}
@@ -246,8 +257,10 @@ func (m *Monitor) sayBrokenLink(rule *rules.Rule, chain rules.Chain, k int) {
 	case first.Label == second.Label:
 		o.say("no ", b, " in its past follows another")
 	case m.hasPair(second, guardLayer, first):
+		m.blameArrow(verdict.Reversed, first, second)
 		o.say(b, " happened before ", a, ", not after it")
 	default:
+		m.blameArrow(verdict.Unlinked, first, second)
 		o.say(a, " and ", b, " both happened, but no context links them")
 	}
 }

@@ -34,6 +34,9 @@ func (m *Monitor) await(trigger *rules.Role) {
 		wait = c.timeout
 	}
 	in.deadline = later(c.now, wait)
+	if len(trigger.Recorded) > 0 && len(m.log)-m.garbage < maxBytes/2 { // records must not take the room that verdicts depend on
+		in.record = trigger.Record(c.values)
+	}
 	c.opened = append(c.opened, in)
 }
 
@@ -114,7 +117,7 @@ func (m *Monitor) conclude(rule *rules.Rule, say func(), answered ...int) {
 	for k, i := range answered {
 		say()
 		if m.putsOff() {
-			m.commit(m.appendAnswers(answered[k:], m.out.take()))
+			m.commit(m.appendAnswers(answered[k:], m.out.putAside()))
 			return
 		}
 		m.giveAnswer(rule, i)
@@ -132,8 +135,15 @@ func (m *Monitor) giveAnswer(rule *rules.Rule, i int) {
 
 // end gives the open instance of a trigger its verdict, with the message being written.
 func (m *Monitor) end(rule *rules.Rule, i int, outcome verdict.Outcome, reason verdict.Reason) {
-	m.give(rule, m.history.factID(int(m.instances.groupOf(i).fact)), outcome, reason)
+	m.giveOpen(rule, i, outcome, reason)
 	m.settle(i)
+}
+
+// giveOpen is end, but leaves the instance to be settled.
+func (m *Monitor) giveOpen(rule *rules.Rule, i int, outcome verdict.Outcome, reason verdict.Reason) {
+	g := m.instances.groupOf(i)
+	m.out.finding.Record = g.record
+	m.give(rule, m.history.factID(int(g.fact)), outcome, reason)
 }
 
 // giveUp ends an open instance whose search has run out of work.

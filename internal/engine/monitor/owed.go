@@ -35,8 +35,8 @@ func (m *Monitor) pay() {
 	for len(m.owed) > 0 && !m.putsOff() {
 		v := m.owed[0]
 		if rule := m.rules.Rules[v.rule]; !m.isWithdrawn(rule) {
-			m.out.say(v.message)
-			m.emit(rule, m.history.id(v.trigger), v.outcome, v.reason, m.out.take())
+			m.out.resume(v.message)
+			m.emit(rule, m.history.id(v.trigger), v.outcome, v.reason)
 		}
 		m.commit(m.begin(tagPaid))
 	}

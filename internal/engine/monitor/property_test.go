@@ -226,6 +226,7 @@ func (g *generator) tour(t *testing.T, r *rules.Entity, events []event.Event) []
 	commit := func() {
 		for _, v := range m.Verdicts() {
 			v.Trigger.Source, v.Message = strings.Clone(v.Trigger.Source), strings.Clone(v.Message)
+			v.Finding = verdict.PackedFinding(strings.Clone(string(v.Finding)))
 			verdicts = append(verdicts, v)
 		}
 		pieces.save(m)

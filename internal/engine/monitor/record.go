@@ -125,6 +125,8 @@ const (
 	tagSpent                   // the name of a former rule whose instance with no trigger has its verdict
 )
 
+const tagRecorded = 0xd8 // the attributes that the rule of the next instance records of its trigger
+
 type flags uint16
 
 const (

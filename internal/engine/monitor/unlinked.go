@@ -60,6 +60,7 @@ func (m *Monitor) seekLinkable(rule *rules.Rule, i, newest int) {
 		m.conclude(rule, func() {
 			m.sayMatch(rule, plan)
 			m.out.say(ButForLinks)
+			m.blameMissingLink()
 		}, i)
 	case !m.isDoubted(rule, s.trigger.fact) && m.cutHidesLinkable(rule, newest):
 		m.doubtTrigger(rule, s.trigger.fact)

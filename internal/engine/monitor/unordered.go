@@ -55,7 +55,7 @@ func (m *Monitor) trackTrigger(role *rules.Role) {
 			m.cutOff(rule)
 		} else if f != none {
 			m.sayEvent(f)
-			m.giveUnordered(rule, current)
+			m.giveUnordered(rule, f, current)
 		}
 		return
 	}
@@ -140,7 +140,7 @@ func (m *Monitor) endsTracking(rule *rules.Rule, found bool) bool {
 		m.cutOff(rule)
 	case found:
 		m.sayMatch(rule, s.plan)
-		m.giveUnordered(rule, s.trigger.fact)
+		m.giveUnordered(rule, s.picks[s.unlinked].fact, s.trigger.fact)
 	default:
 		return false
 	}
@@ -153,15 +153,16 @@ func (m *Monitor) trackTotalled(rule *rules.Rule) {
 		m.cutOff(rule)
 	} else if t != none {
 		m.sayEvent(len(m.history.facts))
-		m.giveUnordered(rule, t)
+		m.giveUnordered(rule, len(m.history.facts), t)
 	}
 }
 
 // UnlinkedTo stands before the trigger in the message of an "unordered" verdict.
 const UnlinkedTo = ", which no context links to "
 
-// giveUnordered ends the message that names the unlinked events. The trigger is a fact or the current event.
-func (m *Monitor) giveUnordered(rule *rules.Rule, trigger int) {
+// giveUnordered ends the message that names the unlinked events. One of those and the trigger are each a fact or the current event.
+func (m *Monitor) giveUnordered(rule *rules.Rule, unlinked, trigger int) {
+	m.blameUnlinked(unlinked, trigger)
 	m.out.say(UnlinkedTo)
 	m.sayEvent(trigger)
 	m.give(rule, event.ID{}, verdict.Inconclusive, verdict.Unordered)

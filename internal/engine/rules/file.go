@@ -144,7 +144,7 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 	}
 	defer func() { r.rule = "" }()
 	fields := r.known(entries, "name", "when", "given", "require", "forbid", "expect", "never", "assert", "until",
-		"where", "within", "order", "window", "since", "unordered", "unlinked", "mode", "labels", "annotations")
+		"where", "within", "order", "window", "since", "unordered", "unlinked", "mode", "labels", "annotations", "record")
 
 	names := bindings{complete: true}
 	if f, ok := fields["when"]; ok {
@@ -181,6 +181,9 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 	}
 	if f, ok := fields["within"]; ok {
 		r.within(f, rule, trigger)
+	}
+	if f, ok := fields["record"]; ok {
+		r.record(f, rule, trigger)
 	}
 	if f, ok := fields["where"]; ok && rule.Given != nil {
 		r.shareWhere(f, rule, names)

@@ -168,6 +168,8 @@ type Rule struct {
 	// When is the trigger's term. It is nil for Never.
 	When    *Term
 	Pattern Pattern
+	// Wanted is Demand with its "where" and its scope.
+	Wanted string
 	// Where is the condition on a whole match, or nil.
 	Where *Where
 	// Given, if set, is a Require rule that a trigger must satisfy to have an instance. It has this one's Name, Index, When, Window and Since.
@@ -188,6 +190,7 @@ type Rule struct {
 	Unordered bool
 	// Labels go with the rule's verdicts to those who route them, and Annotations with those that someone may have to act on.
 	Labels, Annotations verdict.Labels
+	Record              []Recorded
 	// Set names the rule's set. Shadow says that the rule is on trial.
 	Set    string
 	Shadow bool

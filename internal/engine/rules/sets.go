@@ -155,6 +155,9 @@ func (e *Entity) describeRule(name string) string {
 	say(r.Shadow, "mode shadow")
 	say(r.Labels != "", "labels "+string(r.Labels))
 	say(r.Annotations != "", "annotations "+string(r.Annotations))
+	for _, recorded := range r.Record {
+		text += fmt.Sprintf(", record %s %q", recorded.Name, recorded.Path.Keys)
+	}
 	say(e.Withdrawn(r), "withdrawn")
 	return text
 }

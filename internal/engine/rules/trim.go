@@ -16,6 +16,7 @@ func (e *Entity) Trim(b []byte, t *Type, attrs []byte) []byte {
 	for _, role := range t.Roles {
 		if !e.Withdrawn(role.Rule) {
 			paths, guarded = append(paths, role.Term.Paths...), append(guarded, role.Term.Guard.Paths()...)
+			paths = append(paths, role.RecordedPaths()...)
 		}
 	}
 	if len(paths)+len(guarded) == 0 {

@@ -75,6 +75,8 @@ type Role struct {
 	Index int
 	// Slots gives the place in Type.Paths of each of Term.Paths.
 	Slots []int
+	// Recorded gives that of each of Rule.Record, for a trigger. No fact keeps those for it.
+	Recorded []int
 	// Tracked says that this is the trigger of an Unordered rule, which is kept only to notice unlinked events.
 	Tracked bool
 
@@ -106,6 +108,7 @@ func (e *Entity) link() {
 		if rule.Window != nil {
 			rule.Window.plan(rule)
 		}
+		rule.Wanted = rule.demandText()
 		timeless := *rule
 		if rule.Stated == nil {
 			timeless.Within = 0
@@ -186,7 +189,10 @@ func (e *Entity) addTypes(roles []Role) {
 func (t *Type) noteUsage() {
 	t.usage = make([]usage, len(t.Paths))
 	for _, role := range t.Roles {
-		t.ReadsAttrs = t.ReadsAttrs || len(role.Term.Paths) > 0 || role.Term.Guard != nil
+		t.ReadsAttrs = t.ReadsAttrs || len(role.Term.Paths)+len(role.Recorded) > 0 || role.Term.Guard != nil
+		for _, slot := range role.Recorded {
+			t.usage[slot].whole = true
+		}
 		t.Timed = t.Timed || role.Rule.Waits()
 		for _, in := range role.Rule.inputsFrom(role.Term) {
 			switch slot := slices.IndexFunc(t.Paths, in.path.Equal); {
@@ -258,6 +264,11 @@ func (e *Entity) addTerm(role Role) {
 		r.Type = e.typeByName[name]
 		for _, path := range term.Paths {
 			r.Slots = append(r.Slots, addPath(&r.Type.Paths, path))
+		}
+		if role.Use == AsTrigger {
+			for _, recorded := range role.Rule.Record {
+				r.Recorded = append(r.Recorded, addPath(&r.Type.Paths, recorded.Path))
+			}
 		}
 		if role.Use != AsTrigger && role.Use != AsMarker && (role.Rule.AnyOrder || role.Rule.Kind == Until) {
 			r.Type.Stamp = addPath(&r.Type.Paths, Path{Keys: []string{unnamedType, "seconds"}})

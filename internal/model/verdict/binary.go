@@ -12,6 +12,9 @@ const (
 	allFlags = 4<<iota - 4
 )
 
+// withFinding is set in the byte of the reason, if a finding comes last.
+const withFinding = 0x80
+
 // AppendBinary appends v without its entity and key, which the container holds once.
 func AppendBinary(b []byte, v *Verdict) []byte {
 	first := byte(v.Outcome)
@@ -30,7 +33,11 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	if v.Shadow {
 		first |= shadow
 	}
-	b = append(b, first, byte(v.Reason))
+	second := byte(v.Reason)
+	if v.Finding != "" {
+		second |= withFinding
+	}
+	b = append(b, first, second)
 	b = codec.Bytes(b, v.Rule)
 	b = codec.Bytes(b, v.Trigger.Source)
 	b = codec.Uint(b, v.Trigger.Seq)
@@ -47,6 +54,9 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	if v.Annotations != "" {
 		b = codec.Bytes(b, string(v.Annotations))
 	}
+	if v.Finding != "" {
+		b = codec.Bytes(b, v.Finding)
+	}
 	return b
 }
 
@@ -59,7 +69,11 @@ func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 		r.Fail()
 		v.Outcome = Inconclusive
 	}
-	v.Reason = Reason(r.Below(len(reasonNames)))
+	second := r.Byte()
+	if v.Reason = Reason(second &^ withFinding); int(v.Reason) >= NumReasons {
+		r.Fail()
+		v.Reason = Match
+	}
 	v.Rule = r.View()
 	v.Trigger.Source = r.View()
 	v.Trigger.Seq = r.Uint()
@@ -75,6 +89,9 @@ func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 	}
 	if first&annotated != 0 {
 		v.Annotations = Labels(r.View())
+	}
+	if second&withFinding != 0 {
+		v.Finding = PackedFinding(r.View())
 	}
 	return v
 }

@@ -59,6 +59,9 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	b = append(append(b, `,"outcome":"`...), v.Outcome.String()...)
 	b = event.AppendString(append(b, `","reason":`...), v.ReasonCode())
 	b = event.AppendString(append(b, `,"message":`...), v.Message)
+	if v.Finding != "" {
+		b = new(v.Finding.Unpack()).appendJSON(b)
+	}
 	if v.Labels != "" {
 		b = append(append(b, `,"labels":`...), v.Labels...)
 	}
@@ -100,10 +103,11 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		Outcome                    *Outcome
 		Reason                     *string
 		Labels, Annotations        map[string]string
-		Set                        string
-		Shadow                     bool
-		RulesVersion               uint64 `json:"rules_version"`
-		Time                       time.Time
+		FindingJSON
+		Set          string
+		Shadow       bool
+		RulesVersion uint64 `json:"rules_version"`
+		Time         time.Time
 	}
 	if err := json.Unmarshal(data, &in); err != nil {
 		return err
@@ -116,6 +120,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		Outcome: *in.Outcome, Message: in.Message, Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
 		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow,
 	}
+	v.Finding = in.Pack()
 	if !in.Time.IsZero() {
 		v.UnixMilli = in.Time.UnixMilli()
 	}

@@ -8,6 +8,7 @@ import (
 
 var (
 	outcomeNames = []string{"satisfied", "violated", "inconclusive"}
+	causeNames   = []string{"none", "absent", "reversed", "unlinked"}
 	reasonNames  = []string{
 		"match", "no_match", "missing_event", "dropped", "conflict", "state_lost", "overdue", "rule_error", "limit",
 		"unordered", "expired", "no_start",
@@ -58,6 +59,11 @@ func (r *Reason) UnmarshalText(text []byte) (err error) {
 	*r, err = ParseReason(string(text))
 	return err
 }
+
+func (c Cause) String() string { return nameOf(causeNames, c) }
+
+// ParseCause reads a cause's name.
+func ParseCause(name string) (Cause, error) { return lookUp[Cause](causeNames, "cause", name) }
 
 // String lists the outcomes with commas between them.
 func (s Outcomes) String() string {

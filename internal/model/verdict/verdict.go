@@ -74,6 +74,8 @@ type Verdict struct {
 	Outcome Outcome
 	Reason  Reason
 	Message string
+	// Finding is empty if it is Satisfied, and if a release before format 4 gave it.
+	Finding PackedFinding
 	// Labels are those of its rule, or of its entity for Monitor. So are Annotations, unless it is Satisfied.
 	Labels, Annotations Labels
 	// Set names the rule's set, unless that is the default one. Shadow says that the rule is on trial.

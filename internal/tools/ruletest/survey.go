@@ -63,7 +63,7 @@ func usesOf(entity *rules.Entity, name string) (uses []use) {
 		return nil
 	}
 	for _, role := range entity.Type(name).Roles {
-		for _, path := range slices.Concat(role.Term.Paths, role.Term.Guard.Paths()) {
+		for _, path := range slices.Concat(role.Term.Paths, role.Term.Guard.Paths(), role.RecordedPaths()) {
 			uses = append(uses, use{role.Rule, path})
 		}
 	}

@@ -1,0 +1,119 @@
+package verdict
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
+)
+
+// Cause is what the recorded order shows of a step that a rule asks for.
+type Cause uint8
+
+// The causes. Their numbers are stored.
+const (
+	NoCause Cause = iota
+	Absent
+	Reversed
+	Unlinked
+)
+
+// Finding is what a verdict that is not satisfied tells whoever must act on it.
+type Finding struct {
+	Cause Cause
+	Step  string // the part of the rule that the cause is about
+	// To is the trigger's service. From is that of the other event concerned, if there is one.
+	// For a step that is reversed or unlinked, they are the services at its two ends, in the rule's order.
+	From, To string
+	Record   string // the attributes that the rule records, as a JSON object
+}
+
+// PackedFinding is an encoded Finding, or "" for none. Most verdicts have none, and are copied often.
+type PackedFinding string
+
+// Append encodes the finding.
+func (f *Finding) Append(b []byte) []byte {
+	return append(codec.Bytes(codec.Bytes(codec.Bytes(append(b, byte(f.Cause)), f.Step), f.From), f.To), f.Record...)
+}
+
+// Pack encodes the finding in new memory.
+func (f *Finding) Pack() PackedFinding {
+	if *f == (Finding{}) {
+		return ""
+	}
+	var room [128]byte
+	return PackedFinding(f.Append(room[:0]))
+}
+
+// Unpack decodes a finding, whose strings alias p.
+func (p PackedFinding) Unpack() Finding {
+	r := codec.NewReader(codec.Unview(string(p)))
+	return Finding{Cause(r.Below(len(causeNames))), r.View(), r.View(), r.View(), codec.View(r.Rest())}
+}
+
+func (f *Finding) appendJSON(b []byte) []byte {
+	if f.Cause != NoCause {
+		b = append(append(b, `,"cause":"`...), f.Cause.String()...)
+		b = event.AppendString(append(b, `","step":`...), f.Step)
+	}
+	if f.To != "" {
+		if b = append(b, `,"services":[`...); f.From != "" {
+			b = append(event.AppendString(b, f.From), ',')
+		}
+		b = append(event.AppendString(b, f.To), ']')
+	}
+	if f.Record != "" {
+		b = append(append(b, `,"record":`...), f.Record...)
+	}
+	return b
+}
+
+// FindingJSON has the fields of a verdict's JSON that make up its finding.
+type FindingJSON struct {
+	Cause, Step string
+	Services    []string
+	Record      json.RawMessage
+}
+
+// Pack leaves out a cause that this program doesn't know.
+func (in *FindingJSON) Pack() PackedFinding {
+	f := Finding{Cause: Cause(max(0, slices.Index(causeNames, in.Cause))), Step: in.Step, Record: string(in.Record)}
+	for _, service := range in.Services {
+		f.From, f.To = f.To, service
+	}
+	return f.Pack()
+}
+
+const linkArrow = " -> "
+
+// Link names two services, or the second alone if there is no first.
+func Link(from, to string) string {
+	if from == "" {
+		return to
+	}
+	return from + linkArrow + to
+}
+
+// maxService bounds the name of a service, since a source may be as long as an event.
+const maxService = 120
+
+// ServiceOf returns the NAME in a source of the form NAME.INSTANCE#GENERATION or NAME#GENERATION, and "db" for a database's.
+// Any other source is its own service.
+func ServiceOf(source string) string {
+	if hash := strings.LastIndexByte(source, '#'); hash > 0 {
+		source = source[:hash]
+		if dot := strings.LastIndexByte(source, '.'); dot > 0 {
+			source = source[:dot]
+		}
+	} else if strings.HasPrefix(source, "db.") {
+		return "db"
+	}
+	end := min(len(source), maxService)
+	for end > 0 && end < len(source) && !utf8.RuneStart(source[end]) {
+		end--
+	}
+	return source[:end]
+}
