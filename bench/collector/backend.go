@@ -97,6 +97,14 @@ func (*backend) Survey(context.Context, request.Filter, int) (request.Survey, er
 	return request.Survey{}, errors.ErrUnsupported
 }
 
+func (*backend) Search(context.Context, request.Filter, request.Rank, int) (request.Found, error) {
+	return request.Found{}, errors.ErrUnsupported
+}
+
+func (*backend) Summary(context.Context, request.Filter, request.Grouping, int) (request.Summary, error) {
+	return request.Summary{}, errors.ErrUnsupported
+}
+
 func (*backend) Monitor(context.Context, string, string) (request.Monitor, error) {
 	return request.Monitor{}, errors.ErrUnsupported
 }

@@ -68,6 +68,9 @@ func (p *VerdictPrinter) appendRow(v *verdict.Verdict) {
 	if v.Shadow {
 		why = "(shadow) " + why
 	}
+	if record := v.Finding.Unpack().Record; record != "" {
+		why += " " + record
+	}
 	if v.Labels != "" {
 		why += " " + string(v.Labels)
 	}

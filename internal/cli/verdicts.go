@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -20,33 +22,47 @@ import (
 
 // VerdictsCmd is `rove verdicts`.
 type VerdictsCmd struct {
-	Follow  bool         `short:"f" help:"Go on with new verdicts, also when a node fails."`
-	Outcome string       `default:"satisfied,violated,inconclusive" help:"The outcomes to show."`
-	Part    cluster.Part `default:"1/1" placeholder:"I/N" help:"Show only the keys in part I of N, so that N readers can share the work."`
-	After   string       `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
-	Cursors bool         `help:"Print cursor lines too, for --after."`
-	Newest  int          `short:"n" placeholder:"N" help:"Show only the N newest, the newest first."`
-	Rule    string       `help:"Show only this rule's verdicts."`
-	Entity  string       `help:"Show only this entity's verdicts."`
-	Set     string       `placeholder:"NAME" help:"Show only the verdicts of this rule set."`
-	Shadow  bool         `help:"Show the verdicts of rules with mode: shadow too."`
+	Follow        bool         `short:"f" help:"Go on with new verdicts, also when a node fails."`
+	Part          cluster.Part `default:"1/1" placeholder:"I/N" help:"Show only the keys in part I of N, so that N readers can share the work."`
+	After         string       `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
+	Cursors       bool         `help:"Print cursor lines too, for --after."`
+	Newest        int          `short:"n" placeholder:"N" help:"Show only the N newest, the newest first."`
+	GroupBy       string       `placeholder:"LIST" help:"Count the verdicts by any of rule, reason, cause, link and minute."`
+	Minutes       int          `placeholder:"N" help:"With --group-by minute, put N minutes in a row."`
+	VerdictFilter `group:"Filters"`
 	Connection
+}
+
+// Help is the long part of the command's help.
+func (*VerdictsCmd) Help() string {
+	return "To see when trouble began and which services it concerns:\n\n" +
+		"    rove verdicts --outcome violated,inconclusive --since 6h --group-by rule,cause,link\n" +
+		"    rove verdicts --rule NAME --since 1h --group-by minute"
+}
+
+// needsStream reports whether a flag is given that only the stream of verdicts serves.
+func (c *VerdictsCmd) needsStream() bool {
+	return c.Follow || c.After != "" || c.Cursors || c.Part.Count() > 1
 }
 
 // Run prints the verdicts.
 func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
-	outcomes, err := verdict.ParseOutcomes(c.Outcome)
-	if err != nil {
-		return err
-	}
-	if c.Newest != 0 && (c.Follow || c.After != "" || c.Cursors || c.Part.Count() > 1 || c.Set != "") {
-		return errors.New("--newest can't be used with --follow, --after, --cursors, --set or --part")
+	filter, err := c.parse(time.Now())
+	by, errOfGrouping := request.ParseGrouping(c.GroupBy)
+	switch {
+	case err != nil || errOfGrouping != nil:
+		return cmp.Or(err, errOfGrouping)
+	case (c.Newest != 0 || by != 0) && c.needsStream():
+		return errors.New("--newest and --group-by can't be used with --follow, --after, --cursors or --part")
+	case c.Newest < 0 || c.Newest > 0 && by != 0:
+		return errors.New("--newest must be positive, and can't be used with --group-by")
+	case c.Minutes != 0 && by&request.ByMinute == 0:
+		return errors.New("--minutes needs --group-by minute")
 	}
 	client, err := c.Reach(ctx)
 	if err != nil {
 		return err
 	}
-	filter := request.Filter{Entity: c.Entity, Rule: c.Rule, Outcomes: outcomes, Shadow: c.Shadow}
 	if err := checkNames(ctx, client, filter); err != nil {
 		return err
 	}
@@ -55,11 +71,22 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 			return err
 		}
 	}
-	if c.Newest != 0 {
-		return printNewest(ctx, out, client, filter, c.Newest)
+	if by != 0 {
+		summary, err := client.Summary(ctx, filter, by, c.Minutes)
+		if err != nil {
+			return err
+		}
+		return printSummary(out, &summary, by)
 	}
+	if c.Newest != 0 || !c.needsStream() && (c.Since != "" || c.Until != "" || len(c.Record) > 0) {
+		return printNewest(ctx, out, client, filter, cmp.Or(c.Newest, math.MaxInt))
+	}
+	return c.printStream(ctx, out, client, filter)
+}
+
+func (c *VerdictsCmd) printStream(ctx context.Context, out *Output, client *apiclient.Client, filter request.Filter) error {
 	buffered := bufio.NewWriterSize(out.Stdout, 64<<10)
-	query := apiclient.Query{After: c.After, Outcomes: outcomes, Entity: c.Entity, Rule: c.Rule, Set: c.Set, Shadow: c.Shadow, Part: c.Part, Follow: c.Follow}
+	query := apiclient.Query{After: c.After, Outcomes: filter.Outcomes, Filter: filter, Part: c.Part, Follow: c.Follow}
 	query.OnWait = func() { _ = buffered.Flush() } // the next write returns any error
 	broken := false
 	query.OnBreak = func(cause error) {
@@ -102,22 +129,21 @@ func withWayOn(err error) error {
 }
 
 func printNewest(ctx context.Context, out *Output, client *apiclient.Client, filter request.Filter, limit int) error {
-	newest, err := client.Newest(ctx, filter, limit)
-	if err != nil {
-		return err
-	}
 	printer := out.Verdicts(out.Stdout)
-	for i := range newest.Verdicts {
-		if err := printer.Print(&newest.Verdicts[i]); err != nil {
+	for left, next := limit, ""; left > 0; {
+		page, err := client.Search(ctx, filter, next, min(left, request.MaxNewest))
+		for i := 0; i < len(page.Verdicts) && err == nil; i++ {
+			err = printer.Print(&page.Verdicts[i])
+		}
+		if err == nil && page.ShardsMissing > 0 {
+			err = fmt.Errorf("the list is partial: %d shards did not answer", page.ShardsMissing)
+		}
+		if err != nil || !page.More {
 			return err
 		}
+		left, next = left-len(page.Verdicts), page.Next
 	}
-	if newest.ShardsMissing > 0 {
-		return fmt.Errorf("the list is partial: %d shards did not answer", newest.ShardsMissing)
-	}
-	if len(newest.Verdicts) == limit {
-		out.Notef("These are the newest %d. Without --newest, all are listed.", limit)
-	}
+	out.Notef("These are the newest %d. Without --newest, all are listed.", limit)
 	return nil
 }
 

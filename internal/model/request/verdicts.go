@@ -9,21 +9,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// Filter picks verdicts by entity, rule and outcome. An empty name stands for any.
-type Filter struct {
-	Entity, Rule string
-	Outcomes     verdict.Outcomes
-	Shadow       bool // the verdicts of rules on trial too
-}
-
-// Has reports whether the filter picks the verdicts of a count.
-func (f Filter) Has(k RuleOutcome) bool {
-	return f.Outcomes.Has(k.Outcome) && (f.Shadow || !k.Shadow) && (f.Entity == "" || f.Entity == k.Entity) && (f.Rule == "" || f.Rule == k.Rule)
-}
-
-// Matches reports whether the filter picks a verdict.
-func (f Filter) Matches(v *verdict.Verdict) bool { return f.Has(KindOf(v)) }
-
 // KindOf returns the count that a verdict adds to.
 func KindOf(v *verdict.Verdict) RuleOutcome {
 	return RuleOutcome{v.Entity, v.Rule, v.Outcome, v.Shadow}
@@ -38,9 +23,11 @@ func (k RuleOutcome) Class() int {
 }
 
 // Filter returns the filter that picks the verdicts of this count.
-func (k RuleOutcome) Filter() Filter { return Filter{k.Entity, k.Rule, 1 << k.Outcome, k.Shadow} }
+func (k RuleOutcome) Filter() Filter {
+	return Filter{Entity: k.Entity, Rule: k.Rule, Outcomes: 1 << k.Outcome, Shadow: k.Shadow}
+}
 
-// MaxNewest is the most verdicts that a survey lists.
+// MaxNewest is the most verdicts that a survey or a page of a search lists.
 const MaxNewest = 1000
 
 // Survey is what the cluster has of the verdicts that match a filter.
@@ -50,6 +37,7 @@ type Survey struct {
 	// Times has when the newest of each count was, by the asking node's clock.
 	Times  map[RuleOutcome]time.Time
 	Newest []verdict.Verdict // newest first
+	More   bool              // than those match
 	// Monitors is what a census gives in place of those: how many have not ended, or have an open instance.
 	Monitors map[EntityVersion]uint64
 	// Filters is what a survey of the drop filters gives, in order.

@@ -9,54 +9,68 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// Survey asks a home for its counts of the verdicts that match a filter or, with a Limit, for the newest of them.
-type Survey struct {
-	ID     uint64
-	Filter request.Filter
-	Limit  int
-	Before uint64        // a log index
-	Since  time.Duration // older verdicts are of no use
-	Census bool          // asks only for the counts of monitors
-	// Unless Newest is 0, those include ended monitors, and the answer promises no birth under an older version of the rules.
-	Newest uint64
-	// Drops asks only for the drop filters, after the one with the ID in EndDrops has ended.
-	Drops    bool
-	EndDrops string
+// Topic is what a Survey asks for.
+type Topic uint8
 
-	Receipt bool          // asks for an answer with no shards at once, since the real one waits for a barrier
-	Linger  time.Duration // how long the home may go on reading for a list, to spare a distant node further rounds
+// The topics.
+const (
+	OfCounts   Topic = iota // of all verdicts that were published
+	OfMonitors              // their counts
+	OfDrops                 // the drop filters
+	OfVerdicts              // the newest that match
+	OfSummary               // the counts of those that match, by group
+)
+
+// Survey is a question that goes to the home of every shard.
+type Survey struct {
+	ID      uint64
+	Topic   Topic
+	Receipt bool // asks for an answer with no shards at once, since the real one waits for a barrier
+	Filter  request.Filter
+
+	// OfVerdicts lists up to Limit that follow After, and are no older than Floor. Through is that of an earlier answer, or 0.
+	After   request.Rank
+	Limit   int
+	Floor   int64
+	Through uint64
+
+	GroupBy request.Grouping
+	Minutes int // in a bucket
+
+	// Unless Newest is 0, OfMonitors includes the ended ones, and the answer promises no birth under an older version of the rules.
+	Newest uint64
+	// OfDrops first ends the filter with this ID.
+	EndDrops string
 }
 
 // Append encodes the message.
 func (m *Survey) Append(b []byte, to Route) []byte {
-	b = codec.Bytes(codec.Bytes(codec.Uint(to.Append(b, KindSurvey), m.ID), m.Filter.Entity), m.Filter.Rule)
-	b = codec.Bool(AppendTime(codec.Uint(codec.Uint(append(b, byte(m.Filter.Outcomes)), m.Limit), m.Before), m.Since), m.Census)
-	b = AppendTime(codec.Bool(codec.Uint(b, m.Newest), m.Receipt), m.Linger)
-	return codec.Bool(codec.Bytes(codec.Bool(b, m.Drops), m.EndDrops), m.Filter.Shadow)
+	b = m.Filter.Append(codec.Bool(append(codec.Uint(to.Append(b, KindSurvey), m.ID), byte(m.Topic)), m.Receipt))
+	b = codec.Uint(codec.Uint(codec.Uint(m.After.Append(b), m.Limit), m.Floor), m.Through)
+	return codec.Bytes(codec.Uint(codec.Uint(append(b, byte(m.GroupBy)), m.Minutes), m.Newest), m.EndDrops)
 }
 
-// Read decodes the fields.
+// Read decodes the fields, and aliases nothing.
 func (m *Survey) Read(r *codec.Reader) {
-	m.ID, m.Filter = r.Uint(), request.Filter{Entity: r.View(), Rule: r.View(), Outcomes: verdict.Outcomes(r.Byte())}
-	m.Limit, m.Before, m.Since, m.Census, m.Newest = r.Below(maxLength), r.Uint(), ReadTime(r), r.Bool(), r.Uint()
-	m.Receipt, m.Linger, m.Drops, m.EndDrops, m.Filter.Shadow = r.Bool(), ReadTime(r), r.Bool(), r.Text(), r.Bool()
+	m.ID, m.Topic, m.Receipt, m.Filter = r.Uint(), Topic(r.Below(int(OfSummary)+1)), r.Bool(), request.ReadFilter(r)
+	m.After, m.Limit, m.Floor, m.Through = request.ReadRank(r), r.Below(maxLength), int64(r.Uint()), r.Uint()
+	m.GroupBy, m.Minutes, m.Newest, m.EndDrops = request.Grouping(r.Byte()), r.Below(maxLength), r.Uint(), r.Text()
 }
 
 // Surveyed answers a Survey, for one shard or with the sum of the counts of several.
 type Surveyed struct {
 	ID       uint64
-	Shards   []Rest
+	Shards   []int
 	Counts   []Count
 	Monitors []MonitorCount
-	Batches  []Listed // newest first
 	Filters  []request.DropFilter
-}
+	Summary  []byte // an encoded request.Summary
 
-// Rest says that a shard's remaining matches lie below the log index Before, and are no newer than Newest. If Before is 0, none remain.
-type Rest struct {
-	Shard  int
-	Before uint64
-	Newest time.Duration
+	Listed []Listed // newest first
+	// More says that further verdicts may match, of which none is newer than Newest.
+	More    bool
+	Newest  int64
+	Through uint64 // the index of the shard's last verdicts
 }
 
 // Count is how many verdicts a rule has given with one outcome.
@@ -72,11 +86,24 @@ type MonitorCount struct {
 	N uint64
 }
 
-// Listed is the matching verdicts of one commit.
+// Listed is a verdict that a search has found.
 type Listed struct {
-	At       time.Duration
-	Key      string
-	Verdicts []byte
+	request.Rank
+	Encoded []byte
+}
+
+// Set copies a verdict of the monitor with a name into l's own memory.
+func (l *Listed) Set(rank request.Rank, name string, v *verdict.Verdict) {
+	l.Rank, l.Encoded = rank, verdict.AppendBinary(codec.Uint(codec.Bytes(l.Encoded[:0], name), v.RulesVersion), v)
+}
+
+// Verdict aliases l.
+func (l *Listed) Verdict() verdict.Verdict {
+	r := codec.NewReader(l.Encoded)
+	entity, key := cluster.SplitKey(r.View())
+	version, v := r.Uint(), verdict.ReadBinary(&r, entity, key)
+	v.RulesVersion, v.UnixMilli = version, l.Time
+	return v
 }
 
 // Append encodes the count.
@@ -98,13 +125,10 @@ func ReadRuleOutcome(r *codec.Reader) request.RuleOutcome {
 
 // Append encodes the message.
 func (m *Surveyed) Append(b []byte) []byte {
-	b = codec.AppendList(codec.Uint(append(b, KindSurveyed), m.ID), m.Shards, func(b []byte, r Rest) []byte {
-		return AppendTime(codec.Uint(codec.Uint(b, r.Shard), r.Before), r.Newest)
-	})
+	b = codec.AppendList(codec.Uint(append(b, KindSurveyed), m.ID), m.Shards, codec.Uint)
 	b = codec.AppendList(b, m.Counts, func(b []byte, c Count) []byte { return AppendTime(c.Append(b), c.Newest) })
-	b = codec.AppendList(b, m.Batches, func(b []byte, l Listed) []byte {
-		return codec.Bytes(codec.Bytes(AppendTime(b, l.At), l.Key), l.Verdicts)
-	})
+	b = codec.AppendList(b, m.Listed, func(b []byte, l Listed) []byte { return codec.Bytes(l.Append(b), l.Encoded) })
+	b = codec.Bytes(codec.Uint(codec.Uint(codec.Bool(b, m.More), m.Newest), m.Through), m.Summary)
 	b = codec.AppendList(b, m.Filters, appendFilterCount)
 	return codec.AppendList(b, m.Monitors, func(b []byte, c MonitorCount) []byte {
 		return codec.Uint(codec.Uint(codec.Bytes(b, c.Entity), c.Version), c.N)
@@ -114,9 +138,10 @@ func (m *Surveyed) Append(b []byte) []byte {
 // Read decodes the fields.
 func (m *Surveyed) Read(r *codec.Reader) {
 	m.ID = r.Uint()
-	m.Shards = codec.ReadList(r, func(r *codec.Reader) Rest { return Rest{r.Below(cluster.MaxShards), r.Uint(), ReadTime(r)} })
+	m.Shards = codec.ReadList(r, func(r *codec.Reader) int { return r.Below(cluster.MaxShards) })
 	m.Counts = codec.ReadList(r, func(r *codec.Reader) Count { return Count{ReadRuleOutcome(r), r.Uint(), ReadTime(r)} })
-	m.Batches = codec.ReadList(r, func(r *codec.Reader) Listed { return Listed{ReadTime(r), r.View(), r.Bytes()} })
+	m.Listed = codec.ReadList(r, func(r *codec.Reader) Listed { return Listed{request.ReadRank(r), r.Bytes()} })
+	m.More, m.Newest, m.Through, m.Summary = r.Bool(), int64(r.Uint()), r.Uint(), r.Bytes()
 	m.Filters = codec.ReadList(r, readFilterCount)
 	m.Monitors = codec.ReadList(r, func(r *codec.Reader) MonitorCount {
 		return MonitorCount{request.EntityVersion{Entity: r.Text(), Version: r.Uint()}, r.Uint()}

@@ -180,7 +180,7 @@ func (c *Calls) DropFilters(end string, done func(request.Survey)) {
 	if end != "" {
 		timeout = giveUpAfter
 	}
-	c.beginSurvey(&peerproto.Survey{Drops: true, EndDrops: end}, 0, timeout, done)
+	c.count(&peerproto.Survey{Topic: peerproto.OfDrops, EndDrops: end}, timeout, done)
 }
 
 // addFilter adds one shard's share to a list in order.

@@ -33,6 +33,8 @@ type Entry struct {
 	Previous uint64
 	// Was is how the monitor was listed before. Propose looks it up unless it is set.
 	Was Listing
+	// Edits of the catalog go with the batches that an Expire or a ShedBatches deletes.
+	Edits Edits
 
 	ending []byte // once decoded: Data and Header as they end a stored value
 }
@@ -48,7 +50,10 @@ func (e *Entry) Append(b []byte) []byte {
 	if len(e.Verdicts) > 0 {
 		b = codec.Uint(b, e.Previous)
 	}
-	return e.Was.append(b)
+	if len(e.Edits) > 0 && e.Was.standing == unknown { // which otherwise takes no byte
+		b = append(b, byte(unknown))
+	}
+	return append(e.Was.append(b), e.Edits...)
 }
 
 func (e *Entry) read(r *codec.Reader) {
@@ -75,6 +80,7 @@ func (e *Entry) decode(encoded []byte) {
 	r := codec.NewReader(encoded)
 	e.read(&r)
 	e.Was = readListing(&r)
+	e.Edits = r.Rest()
 	if r.Err() != nil {
 		panic("replica: an entry of the log is malformed")
 	}

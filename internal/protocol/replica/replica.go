@@ -119,9 +119,10 @@ func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) 
 		d.Delete(r.monitors, e.Key)
 		r.bury(e)
 		r.deletePieces(e.Key, e.Keep)
-		r.deleteBatches(e.Data)
+		fallthrough
 	case ShedBatches:
 		r.deleteBatches(e.Data)
+		r.editCatalog(e.Edits)
 	case ShedRows:
 		for key := range e.RowsShed() {
 			d.Delete(r.monitors, key)

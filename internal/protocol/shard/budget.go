@@ -18,7 +18,7 @@ const (
 // budgets is the background work that a tick may still spend, shared by all homes. What that work costs
 // depends on the disk and on the machine's load, so a late tick halves it, and each punctual one adds a step.
 type budgets struct {
-	copyBudget, sweepBudget, indexBudget, pruneBudget, settleBudget, markBudget, strayBudget, givenBudget int
+	copyBudget, sweepBudget, indexBudget, pruneBudget, settleBudget, markBudget, strayBudget, givenBudget, findBudget int
 
 	lateMarkBudget int // see arrears
 
@@ -41,6 +41,7 @@ func (b *budgets) renew(now time.Duration) {
 	b.copyBudget, b.settleBudget = copyBytesPerTick*share/fullShare, settlesPerTick*share/fullShare
 	b.markBudget, b.pruneBudget = marksPerTick*share/fullShare, prunePerTick*share/fullShare
 	b.strayBudget, b.givenBudget = straysPerTick*share/fullShare, givenPerTick*share/fullShare
+	b.findBudget = findPerTick * share / fullShare
 	b.sweepBudget, b.indexBudget = sweepPerTick*share/fullShare, sweepPerTick*share/fullShare
 }
 

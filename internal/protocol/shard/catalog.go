@@ -68,7 +68,7 @@ type block struct {
 }
 
 func (b *block) add(index uint64, at time.Duration, v *verdict.Verdict) {
-	t := b.tallies.of(request.KindOf(v), index)
+	t := b.tallies.of(request.KindOf(v))
 	t.N, t.last, t.newest = t.N+1, index, max(t.newest, at)
 	if v.Outcome != verdict.Satisfied {
 		b.places[v.Outcome] = b.places[v.Outcome].add(index)

@@ -54,7 +54,7 @@ func (h *home) answerCounters() {
 		if h.replica.Applied() < c.after {
 			return false
 		}
-		answer := peerproto.Surveyed{ID: c.id, Shards: []peerproto.Rest{{Shard: h.Shard}}}
+		answer := peerproto.Surveyed{ID: c.id, Shards: []int{h.Shard}}
 		for _, count := range h.replica.Counts() {
 			m := peerproto.MonitorCount{EntityVersion: request.EntityVersion{Entity: count.Entity, Version: count.Rules}, N: count.Live()}
 			if c.all {

@@ -130,7 +130,7 @@ func (h *home) surveyFilters(a asker, end string) {
 		}
 	}
 	h.afterBarrier(waiter{kind: peerproto.KindErrandDone, node: a.node, then: func() {
-		answer := peerproto.Surveyed{ID: a.id, Shards: []peerproto.Rest{{Shard: h.Shard}}}
+		answer := peerproto.Surveyed{ID: a.id, Shards: []int{h.Shard}}
 		for _, f := range h.replica.Filters() {
 			answer.Filters = append(answer.Filters, request.DropFilter{Period: f.Period, Wait: f.Wait, Load: h.shareOf(f)})
 		}

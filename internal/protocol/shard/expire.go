@@ -17,17 +17,21 @@ type expiry struct {
 	next   uint64 // the newest batch that is not listed yet
 	listed []byte
 	newest newestByOutcome
+	gone   sheet
 }
+
+// mostRunsInExpiry bounds an Expire entry. A monitor with more sheds its older verdicts first, and expires in the next sweep.
+const mostRunsInExpiry = 1 << 17
 
 // expireAll is for monitors that are not in the tail.
 func (h *home) expireAll(expired []expiry) {
-	if len(expired) == 0 || !h.catalogIsCurrent() {
+	if len(expired) == 0 || !h.timeline.current || !h.catalogIsCurrent() {
 		return
 	}
 	t := h.timers
 	for _, x := range expired {
 		begun := slices.ContainsFunc(t.expiring, func(other expiry) bool { return other.key == x.key })
-		if !begun && h.knowsSuspects(x.key) && !h.expire(&x) {
+		if !begun && !h.isDeleting(x.key) && h.knowsSuspects(x.key) && !h.expire(&x) {
 			t.expiring = append(t.expiring, x)
 		}
 	}
@@ -44,13 +48,14 @@ func (h *home) goOnExpiring() {
 	}
 }
 
-// expire lists a portion of the batches. If those are the last, it proposes the entry and reports true.
+// expire lists a portion of the batches. If those are the last, it proposes the entry. It reports whether the expiry is over.
 func (h *home) expire(x *expiry) bool {
 	var judged []byte
 	bytes, more, expectsStrays := 0, false, h.expectsStrays()
 	for b := range h.replica.Chain(x.next) {
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
 		x.newest.add(b)
+		x.gone.addApart(b)
 		if expectsStrays {
 			for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 				judged = replica.AppendJudged(judged, &v)
@@ -62,15 +67,18 @@ func (h *home) expire(x *expiry) bool {
 		}
 	}
 	h.buryJudged(x.key, &x.header, judged)
+	if more && x.gone.runs >= mostRunsInExpiry && len(h.replica.Batch(x.next).Verdicts) > 0 {
+		h.addShedding(shedding{key: x.key, before: h.env.Now, next: h.replica.Batch(x.header.LastVerdict).Previous})
+		return true
+	}
 	if more {
 		return false
 	}
-	h.recordExpiry(x.newest)
 	h.orphanRows(x.key, &x.header)
 	tombstone := h.tombstoneFor(x.key, &x.header)
-	h.propose(&replica.Entry{
+	h.proposeDeletion(x.key, &replica.Entry{
 		Op: replica.Expire, Key: x.key, Header: tombstone.Append(nil), Keep: h.replica.CountPieces(x.key), Data: x.listed,
-	})
+	}, x.newest, &x.gone)
 	h.timers.expiredAt = h.env.Now
 	return true
 }

@@ -101,16 +101,6 @@ func readBranches(record []byte) []branch {
 	return branches
 }
 
-// notAfterRestarts bounds the time of a log entry by the restarts that followed it, since cluster time may have gone back in one.
-func (h *home) notAfterRestarts(index uint64, at time.Duration) time.Duration {
-	for _, b := range h.catalog.branches {
-		if index <= b.after && b.at != 0 {
-			at = min(at, b.at)
-		}
-	}
-	return at
-}
-
 // hasLoggedHistory reports whether the tables show the shard's present history.
 func (st *seat) hasLoggedHistory() bool {
 	if st.placement.History == 0 {

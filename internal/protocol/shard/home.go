@@ -40,6 +40,7 @@ type home struct {
 	receivers  []*receiver
 	offered    offered
 	catalog    catalog
+	timeline   timeline
 	counters   []counter
 	fired      fired
 	sheddings  []shedding
@@ -104,6 +105,7 @@ func (h *home) tick() {
 	h.tickLarge()
 	h.tickLeases()
 	h.closeFullBlock()
+	h.closeFullSheet()
 	h.goOnExpiring()
 	h.settlePrompted()
 	h.watchDeadlines()

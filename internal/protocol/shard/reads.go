@@ -43,7 +43,7 @@ func (h *home) dropLapsedWatchers() {
 // publish counts a commit's verdicts and sends them to the followers.
 func (h *home) publish(b replica.Batch) {
 	var outcomes verdict.Outcomes
-	c := &h.catalog
+	c, t := &h.catalog, &h.timeline
 	stamp, _ := peerproto.StampOf(b.Verdicts)
 	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 		outcomes |= 1 << v.Outcome
@@ -51,6 +51,12 @@ func (h *home) publish(b replica.Batch) {
 		if c.current {
 			c.open.add(b.Index, stamp.At, &v)
 		}
+		if t.current {
+			t.open.add(b.Index, &v, true)
+		}
+	}
+	if t.current {
+		t.batches, t.through = t.batches+1, b.Index
 	}
 	if c.current {
 		c.open.batches, c.open.through = c.open.batches+1, b.Index

@@ -74,7 +74,6 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		var m peerproto.Survey
 		m.Read(r)
 		if r.Err() == nil {
-			m.Filter.Entity, m.Filter.Rule = own(m.Filter.Entity), own(m.Filter.Rule)
 			h.takeSurvey(from, &m)
 		}
 	case peerproto.KindDrops, peerproto.KindAskKept, peerproto.KindSeen:

@@ -94,7 +94,7 @@ func (h *home) planOrphans() {
 
 // shed takes the oldest shedding a step further.
 func (h *home) shed() {
-	if len(h.sheddings) == 0 || !h.mayWalk() || !h.catalogIsCurrent() {
+	if len(h.sheddings) == 0 || !h.mayWalk() || !h.mayRemove() || h.isDeleting(h.sheddings[0].key) || !h.catalogIsCurrent() {
 		return
 	}
 	h.set.sweepBudget -= sweepOverhead
@@ -148,12 +148,14 @@ func (h *home) isStale(x *shedding, b *replica.Batch) bool {
 func (h *home) shedBatches(x *shedding) {
 	rec := h.replica.Latest(x.key)
 	var newest newestByOutcome
+	var gone sheet
 	var listed, judged []byte
 	marked, expectsStrays := false, h.expectsStrays()
 	left := x.old[len(x.old)-1]
 	x.old = x.old[:len(x.old)-1]
 	for b := range h.replica.Chain(left.newest) {
 		newest.add(b)
+		gone.addApart(b)
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 			if marked = marked || v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra(); expectsStrays {
 				judged = replica.AppendJudged(judged, &v)
@@ -170,8 +172,8 @@ func (h *home) shedBatches(x *shedding) {
 		return
 	}
 	h.buryJudged(x.key, &rec.Header, judged)
-	h.recordExpiry(newest)
-	h.propose(&replica.Entry{Op: replica.ShedBatches, Data: listed})
+	h.timers.expiring = slices.DeleteFunc(h.timers.expiring, func(e expiry) bool { return e.key == x.key }) // it may have listed these
+	h.proposeDeletion(x.key, &replica.Entry{Op: replica.ShedBatches, Data: listed}, newest, &gone)
 }
 
 // renewMark lets a monitor whose "*" verdict is about to go have another. It fails unless the monitor is fit to run.

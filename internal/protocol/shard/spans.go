@@ -19,16 +19,12 @@ import (
 // The catalog lists spans, so that a reader who wants a rare kind need not scan the rest.
 type span struct{ first, last uint64 }
 
-// A span's key is spansPrefix, a direction, the kind of verdict, and an index that sorts it in that direction.
-// The kind is a rule and an outcome, or only an outcome.
-const (
-	spansPrefix = "s"
-	backward    = 'b' // for listing the newest
-	forward     = 'f' // for feeds, and only of outcomes besides satisfied
-)
+// A span's key is spansPrefix, a letter, the kind of verdict, and its last index. The kind is an outcome besides satisfied.
+// Formats 2 and 3 had more lists, under another letter. Those go as their verdicts expire.
+const spansPrefix = "s"
 
-func listOf(direction byte, kind request.RuleOutcome) string {
-	return string(peerproto.AppendRuleOutcome(append([]byte(spansPrefix), direction), kind))
+func listOf(outcome verdict.Outcome) string {
+	return string(peerproto.AppendRuleOutcome([]byte(spansPrefix+"f"), request.RuleOutcome{Outcome: outcome}))
 }
 
 func sortable(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
@@ -85,20 +81,9 @@ func appendPlaces(spans []span, value []byte, index uint64) []span {
 
 // spanEdits stores the spans of a block.
 func spanEdits(b *block) (edits replica.Edits) {
-	var byOutcome [verdict.NumOutcomes]span
-	for _, t := range b.tallies {
-		edits = edits.Set(listOf(backward, t.RuleOutcome)+sortable(^t.first), t.encode())
-		s := &byOutcome[t.Outcome]
-		s.first, s.last = min(cmp.Or(s.first, t.first), t.first), max(s.last, t.last)
-	}
-	for outcome, s := range byOutcome {
-		kind := request.RuleOutcome{Outcome: verdict.Outcome(outcome)}
-		if s.first == 0 {
-			continue
-		}
-		edits = edits.Set(listOf(backward, kind)+sortable(^s.first), s.encode())
-		if kind.Outcome != verdict.Satisfied {
-			edits = edits.Set(listOf(forward, kind)+sortable(s.last), b.places[outcome].encode())
+	for outcome, p := range b.places {
+		if len(p) > 0 {
+			edits = edits.Set(listOf(verdict.Outcome(outcome))+sortable(p[len(p)-1].last), p.encode())
 		}
 	}
 	return edits
@@ -126,7 +111,7 @@ func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span
 			continue
 		}
 		enough := len(spans) + n
-		for _, value := range h.replica.CatalogRecords(listOf(forward, request.RuleOutcome{Outcome: outcome}), sortable(index+1)) {
+		for _, value := range h.replica.CatalogRecords(listOf(outcome), sortable(index+1)) {
 			spans = appendPlaces(spans, value, index)
 			if len(spans) >= enough {
 				break
@@ -136,32 +121,6 @@ func (h *home) spansAfter(index uint64, outcomes verdict.Outcomes, n int) []span
 	spans = slices.DeleteFunc(spans, func(s span) bool { return s.last <= index })
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
 	return spans[:min(n, len(spans))]
-}
-
-// spanBefore returns a span that ends no earlier than the last batch before an index with a verdict that a filter picks, which are of these kinds.
-// If there is no such batch, it may be empty. The catalog must be current.
-func (h *home) spanBefore(index uint64, f request.Filter, kinds []request.RuleOutcome) (previous span) {
-	if s := h.unspanned(); s.first < index && h.catalog.spanned != h.catalog.closed {
-		return span{s.first, index - 1}
-	}
-	for _, t := range h.catalog.open.tallies {
-		if f.Has(t.RuleOutcome) && t.first < index && t.last > previous.last {
-			previous = t.span
-		}
-	}
-	if previous.first != 0 {
-		return span{previous.first, min(previous.last, index-1)}
-	}
-	h.set.surveys.spent += len(kinds) * sweepOverhead
-	for _, kind := range kinds {
-		for _, value := range h.replica.CatalogRecords(listOf(backward, kind), sortable(^(index - 1))) {
-			if s := readSpan(value); s.last > previous.last {
-				previous = s
-			}
-			break
-		}
-	}
-	return span{previous.first, min(previous.last, index-1)}
 }
 
 // batchesIn yields the batches of a span, under the terms of replica.Monitors.

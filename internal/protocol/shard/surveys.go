@@ -35,13 +35,12 @@ type question struct {
 	home    *home
 	survey  *peerproto.Survey
 	askedAt time.Duration
-	list    *newestList // what has been read for it, if it lingers
 }
 
 // sum is the counts of several shards. It is sent at the next tick.
 type sum struct {
 	asker
-	shards  []peerproto.Rest
+	shards  []int
 	tallies tallies
 }
 
@@ -50,7 +49,7 @@ func (ss *surveys) ask(q question) {
 	switch {
 	case ss.open[questionID{q.asker, q.home.Shard}]:
 	case ss.spent < surveyPerTick:
-		q.home.answerSurvey(q)
+		q.home.answerCounts(q)
 	default:
 		ss.putOff(q)
 	}
@@ -68,14 +67,14 @@ func (ss *surveys) keepOpen(id questionID) {
 	ss.open[id] = true
 }
 
-func (ss *surveys) addToSum(a asker, rest peerproto.Rest, counts tallies) {
+func (ss *surveys) addToSum(a asker, shard int, counts tallies) {
 	i := slices.IndexFunc(ss.sums, func(s sum) bool { return s.asker == a })
 	if i < 0 {
 		i, ss.sums = len(ss.sums), append(ss.sums, sum{asker: a})
 	}
 	s := &ss.sums[i]
-	s.shards, s.tallies = append(s.shards, rest), s.tallies.plus(counts)
-	ss.keepOpen(questionID{a, rest.Shard})
+	s.shards, s.tallies = append(s.shards, shard), s.tallies.plus(counts)
+	ss.keepOpen(questionID{a, shard})
 }
 
 // tickSurveys goes on with the questions that wait, and sends the sums.
@@ -86,15 +85,15 @@ func (s *Set) tickSurveys() {
 		q := ss.waiting[0]
 		ss.waiting[0], ss.waiting = question{}, ss.waiting[1:]
 		delete(ss.open, questionID{q.asker, q.home.Shard})
-		if stillHome := q.home.home == q.home; stillHome && s.env.Now < q.askedAt+q.survey.Linger+surveyPatience {
-			q.home.answerSurvey(q)
+		if stillHome := q.home.home == q.home; stillHome && s.env.Now < q.askedAt+surveyPatience {
+			q.home.answerCounts(q)
 		}
 	}
 	for _, sum := range ss.sums {
 		answer := peerproto.Surveyed{ID: sum.id, Shards: sum.shards, Counts: sum.tallies.counts()}
 		out.Send(sum.node, answer.Append(out.Scratch()))
-		for _, rest := range sum.shards {
-			delete(ss.open, questionID{sum.asker, rest.Shard})
+		for _, shard := range sum.shards {
+			delete(ss.open, questionID{sum.asker, shard})
 		}
 	}
 	ss.sums = nil

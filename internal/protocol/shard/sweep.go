@@ -84,7 +84,7 @@ func (h *home) sweep() {
 	if !t.sweeping && h.env.Now >= t.sweepAt && h.replica.Applied() >= t.sweepAfter {
 		t.sweeping, t.sweepCursor = true, ""
 	}
-	if !t.sweeping || h.replica.Applied() < t.endedThrough {
+	if !t.sweeping || h.replica.Applied() < t.endedThrough || !t.urgent && !h.mayRemove() {
 		return
 	}
 	look := routineLook

@@ -13,7 +13,7 @@ import (
 // tally sums up one rule's verdicts of one outcome.
 type tally struct {
 	peerproto.Count
-	span
+	last   uint64 // the index of the newest in the open block
 	newest time.Duration
 }
 
@@ -31,12 +31,12 @@ func (ts tallies) sort() {
 	slices.SortFunc(ts, func(a, b tally) int { return compareKinds(a.RuleOutcome, b.RuleOutcome) })
 }
 
-// of returns the tally of a kind. If there is none, it adds one that begins at an index.
-func (ts *tallies) of(kind request.RuleOutcome, index uint64) *tally {
+// of returns the tally of a kind, which it adds if need be.
+func (ts *tallies) of(kind request.RuleOutcome) *tally {
 	i, found := slices.BinarySearchFunc(*ts, kind, func(t tally, k request.RuleOutcome) int { return compareKinds(t.RuleOutcome, k) })
 	if !found {
 		kind.Entity, kind.Rule = own(kind.Entity), own(kind.Rule)
-		*ts = slices.Insert(*ts, i, tally{Count: peerproto.Count{RuleOutcome: kind}, span: span{first: index}})
+		*ts = slices.Insert(*ts, i, tally{Count: peerproto.Count{RuleOutcome: kind}})
 	}
 	return &(*ts)[i]
 }

@@ -46,6 +46,10 @@ type Backend interface {
 	Hold(ctx context.Context, after string, part cluster.Part) error
 	// Survey counts the verdicts that match a filter, and lists up to limit of the newest.
 	Survey(ctx context.Context, filter request.Filter, limit int) (request.Survey, error)
+	// Search lists up to limit of the newest verdicts that match a filter and follow a rank.
+	Search(ctx context.Context, filter request.Filter, after request.Rank, limit int) (request.Found, error)
+	// Summary counts the same verdicts by group. One by minute has buckets of so many minutes.
+	Summary(ctx context.Context, filter request.Filter, by request.Grouping, minutes int) (request.Summary, error)
 
 	// LastChange names the last change of the rules that was made before the call, or a later one.
 	// PutRules and Withdraw return request.ErrOvertaken unless theirs directly follows the one that they are given.

@@ -71,13 +71,19 @@ paths:
         error's code in the trailer Rove-Error.
       parameters:
         - {name: follow, in: query, description: Go on with new verdicts., schema: {type: boolean, default: false}}
-        - name: outcome
-          in: query
-          explode: false
-          schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
-        - {name: entity, in: query, schema: {type: string}}
-        - {name: rule, in: query, description: "A rule's name, or `*` for the verdicts on whole monitors.", schema: {type: string}}
-        - {name: set, in: query, description: "A rule set. A `*` verdict belongs to the set that gives its entity's own fields, or else to default.", schema: {type: string}}
+        - {$ref: "#/components/parameters/Since"}
+        - {$ref: "#/components/parameters/Until"}
+        - {$ref: "#/components/parameters/OfEntity"}
+        - {$ref: "#/components/parameters/OfRule"}
+        - {$ref: "#/components/parameters/OfSet"}
+        - {$ref: "#/components/parameters/Outcomes"}
+        - {$ref: "#/components/parameters/Label"}
+        - {$ref: "#/components/parameters/Record"}
+        - {$ref: "#/components/parameters/Reasons"}
+        - {$ref: "#/components/parameters/Causes"}
+        - {$ref: "#/components/parameters/Step"}
+        - {$ref: "#/components/parameters/Link"}
+        - {$ref: "#/components/parameters/Service"}
         - {$ref: "#/components/parameters/Shadow"}
         - {name: part, in: query, description: "`I/N`: only the keys in the I-th of N shares, counting from 1.", schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}}
         - {name: after, in: query, description: "A cursor from any node, for the same filters, or `now` to skip all verdicts so far.", schema: {type: string}}
@@ -102,6 +108,7 @@ paths:
             schema:
               type: object
               properties: {follow: {type: boolean}, outcome: {type: string}, entity: {type: string}, rule: {type: string}, set: {type: string}, shadow: {type: boolean}, part: {type: string}, after: {type: string}}
+              additionalProperties: {type: string, description: The other filters of GET.}
       responses:
         "200":
           description: JSON lines.
@@ -136,12 +143,9 @@ paths:
       operationId: getNewest
       summary: List and count the newest verdicts, by entity, rule and outcome
       parameters:
-        - {name: entity, in: query, schema: {type: string}}
-        - {name: rule, in: query, description: "A rule's name, or `*` for the verdicts on whole monitors.", schema: {type: string}}
-        - name: outcome
-          in: query
-          explode: false
-          schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+        - {$ref: "#/components/parameters/OfEntity"}
+        - {$ref: "#/components/parameters/OfRule"}
+        - {$ref: "#/components/parameters/Outcomes"}
         - {$ref: "#/components/parameters/Shadow"}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
       responses:
@@ -151,6 +155,68 @@ paths:
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/TryAgain"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/verdicts/search:
+    get:
+      operationId: searchVerdicts
+      summary: Page through the verdicts that match, the newest first
+      parameters:
+        - {$ref: "#/components/parameters/Since"}
+        - {$ref: "#/components/parameters/Until"}
+        - {$ref: "#/components/parameters/OfEntity"}
+        - {$ref: "#/components/parameters/OfRule"}
+        - {$ref: "#/components/parameters/OfSet"}
+        - {$ref: "#/components/parameters/Outcomes"}
+        - {$ref: "#/components/parameters/Label"}
+        - {$ref: "#/components/parameters/Record"}
+        - {$ref: "#/components/parameters/Reasons"}
+        - {$ref: "#/components/parameters/Causes"}
+        - {$ref: "#/components/parameters/Step"}
+        - {$ref: "#/components/parameters/Link"}
+        - {$ref: "#/components/parameters/Service"}
+        - {$ref: "#/components/parameters/Shadow"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: page, in: query, description: The `next` of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: What the shards that answered have.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Found"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/TryAgain"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/verdicts/summary:
+    get:
+      operationId: summarizeVerdicts
+      summary: Count the verdicts that a search would list
+      parameters:
+        - {$ref: "#/components/parameters/Since"}
+        - {$ref: "#/components/parameters/Until"}
+        - {$ref: "#/components/parameters/OfEntity"}
+        - {$ref: "#/components/parameters/OfRule"}
+        - {$ref: "#/components/parameters/OfSet"}
+        - {$ref: "#/components/parameters/Outcomes"}
+        - {$ref: "#/components/parameters/Label"}
+        - {$ref: "#/components/parameters/Record"}
+        - {$ref: "#/components/parameters/Reasons"}
+        - {$ref: "#/components/parameters/Causes"}
+        - {$ref: "#/components/parameters/Step"}
+        - {$ref: "#/components/parameters/Link"}
+        - {$ref: "#/components/parameters/Service"}
+        - {$ref: "#/components/parameters/Shadow"}
+        - {name: group_by, in: query, explode: false, schema: {type: array, items: {type: string, enum: [rule, reason, cause, link, minute]}}}
+        - {name: minutes, in: query, description: How many are in a group by minute., schema: {type: integer, minimum: 1, maximum: 44640, default: 1}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100000, default: 10000}}
+      responses:
+        "200":
+          description: What the shards that answered have.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Summary"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "429": {$ref: "#/components/responses/TryAgain"}
         "503": {$ref: "#/components/responses/TryAgain"}
   /v1/monitors/{entity}/{key}:
     parameters:
@@ -503,6 +569,19 @@ components:
     Key: {name: key, in: path, required: true, description: "Any text, percent-encoded.", schema: {type: string}}
     Set: {name: set, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9_.-]{0,62}$"}}
     Shadow: {name: shadow, in: query, description: Include the verdicts of shadow rules., schema: {type: boolean, default: false}}
+    Since: {name: since, in: query, description: "The earliest `time`: RFC 3339, or an age such as 90m or 2d.", schema: {type: string}}
+    Until: {name: until, in: query, description: The first time that is left out., schema: {type: string}}
+    OfEntity: {name: entity, in: query, schema: {type: string}}
+    OfRule: {name: rule, in: query, description: "A rule's name, or `*` for the verdicts on whole monitors.", schema: {type: string}}
+    OfSet: {name: set, in: query, description: "A rule set. A `*` verdict belongs to the set that gives its entity's own fields, or else to default.", schema: {type: string}}
+    Outcomes: {name: outcome, in: query, explode: false, schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}}
+    Label: {name: label, in: query, description: NAME=VALUE. A verdict must have all., schema: {type: array, items: {type: string}}}
+    Record: {name: record, in: query, description: NAME=VALUE of a recorded attribute. A verdict must have all., schema: {type: array, items: {type: string}}}
+    Reasons: {name: reason, in: query, explode: false, schema: {type: array, items: {type: string}}}
+    Causes: {name: cause, in: query, explode: false, schema: {type: array, items: {type: string, enum: [none, absent, reversed, unlinked]}}}
+    Step: {name: step, in: query, schema: {type: string}}
+    Link: {name: link, in: query, description: "As a summary names it: `payments -> shipping`, or one service.", schema: {type: string}}
+    Service: {name: service, in: query, description: A service at either end of the link., schema: {type: string}}
     Version: {name: version, in: query, description: A version from the set's history., schema: {type: integer}}
     DryRun: {name: dry_run, in: query, description: Only check and say what would change., schema: {type: boolean, default: false}}
     ExistingKeys: {name: existing_keys, in: query, description: Live keys take the set at their next event., schema: {type: boolean, default: false}}
@@ -604,6 +683,10 @@ components:
           description: A later release may add reasons, so pass on any that you don't know.
           enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired, no_start]
         message: {type: string}
+        cause: {type: string, description: What the recorded order shows of step. A later release may add causes., enum: [absent, reversed, unlinked]}
+        step: {type: string, description: The part of the rule that the cause is about.}
+        services: {type: array, maxItems: 2, items: {type: string}, description: "The two services concerned, or the trigger's alone. A satisfied verdict has none."}
+        record: {type: object, description: "The attributes of the trigger that its rule records, unless it is satisfied."}
         expiry: {type: integer, description: "Only in a mark with the reason expired, or one that follows an expired mark of a long key. It is part of the instance, so each has its own id."}
         labels: {type: object, additionalProperties: {type: string}, description: "Those of its rule, or of its entity for `*`."}
         annotations: {type: object, additionalProperties: {type: string}, description: "Likewise, unless it is satisfied."}
@@ -611,10 +694,47 @@ components:
         shadow: {type: boolean, description: Its rule is on trial.}
         rules_version: {type: integer, description: The latest version that the monitor had taken. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
+    Found:
+      type: object
+      required: [verdicts, more, shards_missing]
+      properties:
+        verdicts: {type: array, description: The newest first., items: {$ref: "#/components/schemas/Verdict"}}
+        more: {type: boolean, description: Older verdicts match too.}
+        next: {type: string, description: The page that has those.}
+        shards_missing: {type: integer, description: The page leaves out this many shards.}
+    Summary:
+      type: object
+      required: [groups, more, total, shards_missing]
+      properties:
+        groups:
+          type: array
+          description: The earliest minute first, and then those with the most verdicts that are not satisfied.
+          items: {$ref: "#/components/schemas/Group"}
+        more: {type: boolean, description: The limit has left groups out. The total counts those too.}
+        total: {$ref: "#/components/schemas/Group"}
+        shards_missing: {type: integer, description: The counts leave out this many shards.}
+    Group:
+      type: object
+      required: [satisfied, violated, inconclusive]
+      properties:
+        minute: {type: string, format: date-time}
+        entity: {type: string}
+        rule: {type: string}
+        shadow: {type: boolean}
+        reason: {type: string}
+        cause: {type: string}
+        step: {type: string}
+        link: {type: string}
+        satisfied: {$ref: "#/components/schemas/Count"}
+        violated: {$ref: "#/components/schemas/Count"}
+        inconclusive: {$ref: "#/components/schemas/Count"}
+        first: {type: string, format: date-time, description: The minute of its oldest verdict.}
+        last: {type: string, format: date-time, description: The minute of its newest verdict.}
     Newest:
       type: object
-      required: [verdicts, counts, shards_missing]
+      required: [verdicts, more, counts, shards_missing]
       properties:
+        more: {type: boolean, description: "Older verdicts match too. With a limit of 0, it is false."}
         verdicts: {type: array, description: The newest first., items: {$ref: "#/components/schemas/Verdict"}}
         counts: {$ref: "#/components/schemas/RuleCounts"}
         shards_missing: {type: integer, description: The list and the counts leave out this many shards.}

@@ -7,16 +7,23 @@ import (
 	"slices"
 	"strings"
 
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 )
 
 // parameters lists what each call with a fixed path under /v1/ takes in its query or form. Any other takes none.
 var parameters = map[string][]string{
-	verdictsPath:           {"after", "entity", "follow", "outcome", "part", "rule", "set", "shadow"},
-	holdPath:               {"after", "entity", "outcome", "part", "rule", "set", "shadow"},
+	verdictsPath:           withFilter("after", "follow", "part"),
+	holdPath:               withFilter("after", "part"),
+	searchPath:             withFilter("limit", "page"),
+	summaryPath:            withFilter("group_by", "limit", "minutes"),
 	newestPath:             {"entity", "limit", "outcome", "rule", "shadow"},
 	"/v1/drop-filters/end": {"id"},
 	withdrawPath:           {"entity", "rule"},
+}
+
+func withFilter(names ...string) []string {
+	return slices.Sorted(slices.Values(append(names, request.FilterParameters...)))
 }
 
 // conditions are the headers that make a change depend on the present state. Only a change of a rule set supports any.
@@ -61,7 +68,7 @@ func checkParameters(r *http.Request, given url.Values) error {
 			return refusal(schema.BadRequest, "this call takes no parameters, and got %.40q", name)
 		case !slices.Contains(known, name):
 			return refusal(schema.BadRequest, "this call takes no parameter %.40q, only %s", name, strings.Join(known, ", "))
-		case len(given[name]) > 1 && name != "outcome":
+		case len(given[name]) > 1 && !slices.Contains(request.RepeatedParameters, name):
 			return refusal(schema.BadRequest, "the parameter %s may be given only once", name)
 		}
 	}

@@ -33,6 +33,8 @@ const (
 	verdictsPath = "/v1/verdicts"
 	holdPath     = "/v1/verdicts/hold"
 	newestPath   = "/v1/verdicts/newest"
+	searchPath   = "/v1/verdicts/search"
+	summaryPath  = "/v1/verdicts/summary"
 	withdrawPath = "/v1/rules/withdraw"
 	clusterPath  = "/v1/cluster"
 )
@@ -75,6 +77,7 @@ type Server struct {
 	closing sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
+	finding   atomic.Int32
 	followers atomic.Int64
 	overdue   atomic.Int64 // see admitOverdue
 
@@ -148,7 +151,9 @@ func (s *Server) routes() map[string]methods {
 		clientproto.Path:           {get: s.getStream},
 		verdictsPath:               {get: s.whileAuthorized(s.getVerdicts), post: s.whileAuthorized(s.getVerdicts)},
 		holdPath:                   {post: s.postHold},
-		newestPath:                 {get: s.asJSON(s.getNewest)},
+		newestPath:                 {get: s.asFinding(s.getNewest)},
+		searchPath:                 {get: s.asFinding(s.getSearch)},
+		summaryPath:                {get: s.asFinding(s.getSummary)},
 		monitorsPath:               {get: s.asJSON(s.getMonitor)},
 		rulesPath:                  {get: s.getRuleSet, put: s.asChange(s.putRuleSet)},
 		ruleSetsPath:               {get: s.asJSON(s.getRuleSets)},

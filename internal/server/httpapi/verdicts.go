@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -13,7 +12,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/ingest"
@@ -42,7 +40,6 @@ type verdictWriter struct {
 	sub         Subscription
 	follow      bool
 	filter      request.Filter
-	set         string // or empty for any
 	lines       []byte
 	cursorAt    time.Time
 	sinceCursor int  // bytes of verdicts
@@ -56,11 +53,7 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, err)
 		return
 	}
-	filter := request.Filter{Entity: r.Form.Get("entity"), Rule: r.Form.Get("rule"), Outcomes: verdict.AllOutcomes}
-	wanted, err := selection(r.Form)
-	if err == nil {
-		filter.Shadow, err = flagIn(r.Form, "shadow")
-	}
+	wanted, filter, err := selection(r.Form)
 	if err == nil && wanted.Follow && !mayLast(r) {
 		err = errCrowded
 	}
@@ -78,7 +71,7 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
-	out := verdictWriter{server: s, w: w, follow: wanted.Follow, filter: filter, set: r.Form.Get("set")}
+	out := verdictWriter{server: s, w: w, follow: wanted.Follow, filter: filter}
 	// If verdicts expire under a listing that has sent nothing, it begins again. It then either owes them no more,
 	// or is refused with a cursor that resumes past them.
 	for range listingAttempts {
@@ -103,7 +96,7 @@ func (s *Server) postHold(w http.ResponseWriter, r *http.Request) {
 	var wanted request.Selection
 	err := readForm(w, r)
 	if err == nil {
-		wanted, err = selection(r.Form)
+		wanted, _, err = selection(r.Form)
 	}
 	if err == nil {
 		err = s.backend.Hold(r.Context(), r.Form.Get("after"), wanted.Part)
@@ -133,35 +126,22 @@ func readForm(w http.ResponseWriter, r *http.Request) error {
 	return checkParameters(r, r.Form)
 }
 
-func outcomesIn(query url.Values) (outcomes verdict.Outcomes, err error) {
-	for _, list := range query["outcome"] {
-		if list == "" {
-			continue
-		}
-		more, err := verdict.ParseOutcomes(list)
-		if err != nil {
-			return 0, refusal(schema.BadRequest, "outcome: %v", err)
-		}
-		outcomes |= more
+func selection(query url.Values) (wanted request.Selection, filter request.Filter, err error) {
+	if filter, err = filterIn(query); err != nil {
+		return wanted, filter, err
 	}
-	return cmp.Or(outcomes, verdict.AllOutcomes), nil
-}
-
-func selection(query url.Values) (wanted request.Selection, err error) {
-	if wanted.Outcomes, err = outcomesIn(query); err != nil {
-		return wanted, err
-	}
+	wanted.Outcomes = filter.Outcomes
 	if text := query.Get("part"); text != "" {
 		if err := wanted.Part.UnmarshalText([]byte(text)); err != nil {
-			return wanted, refusal(schema.BadRequest, "part %v", err)
+			return wanted, filter, refusal(schema.BadRequest, "part %v", err)
 		}
 	}
 	if text := query.Get("follow"); text != "" {
 		if wanted.Follow, err = strconv.ParseBool(text); err != nil {
-			return wanted, refusal(schema.BadRequest, "follow must be true or false, not %.40q", text)
+			return wanted, filter, refusal(schema.BadRequest, "follow must be true or false, not %.40q", text)
 		}
 	}
-	return wanted, nil
+	return wanted, filter, nil
 }
 
 // read answers from a new subscription.
@@ -207,7 +187,7 @@ func (o *verdictWriter) run(ctx context.Context) error {
 
 func (o *verdictWriter) add(verdicts []verdict.Verdict) error {
 	for i := range verdicts {
-		if !o.filter.Matches(&verdicts[i]) || o.set != "" && o.set != cmp.Or(verdicts[i].Set, rulebook.Default) {
+		if !o.filter.Matches(&verdicts[i]) {
 			continue
 		}
 		if len(o.lines) >= heldBytes {

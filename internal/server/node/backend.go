@@ -125,6 +125,26 @@ func (n *node) Survey(ctx context.Context, filter request.Filter, limit int) (re
 	})
 }
 
+// Search implements httpapi.Backend.
+func (n *node) Search(ctx context.Context, filter request.Filter, after request.Rank, limit int) (request.Found, error) {
+	if n.Standing().View == nil {
+		return request.Found{}, request.ErrUnavailable
+	}
+	return call(ctx, n, func(done func(request.Found, error)) {
+		n.core.Enter().Calls().Search(filter, after, limit, func(f request.Found) { done(f, nil) })
+	})
+}
+
+// Summary implements httpapi.Backend.
+func (n *node) Summary(ctx context.Context, filter request.Filter, by request.Grouping, minutes int) (request.Summary, error) {
+	if n.Standing().View == nil {
+		return request.Summary{}, request.ErrUnavailable
+	}
+	return call(ctx, n, func(done func(request.Summary, error)) {
+		n.core.Enter().Calls().Summary(filter, by, minutes, func(s request.Summary) { done(s, nil) })
+	})
+}
+
 // Census implements httpapi.Backend.
 func (n *node) Census(ctx context.Context) (request.Survey, error) {
 	if n.Standing().View == nil {

@@ -36,12 +36,11 @@ const (
 
 // Query selects verdicts.
 type Query struct {
-	After             string           // a cursor; empty means from the start
-	Outcomes          verdict.Outcomes // zero means all
-	Entity, Rule, Set string           // empty means any
-	Shadow            bool             // the verdicts of rules on trial too
-	Part              cluster.Part
-	Follow            bool
+	After    string           // a cursor; empty means from the start
+	Outcomes verdict.Outcomes // zero means all
+	Filter   request.Filter   // its own Outcomes don't count
+	Part     cluster.Part
+	Follow   bool
 	// OnCursor is called from Next with each cursor, once all verdicts before it were returned.
 	OnCursor func(cursor string)
 	// OnBreak is called from Next each time that the stream has to be resumed.
@@ -100,6 +99,7 @@ type verdictLine struct {
 	Cursor       string            `json:"cursor"`
 	Complete     bool              `json:"complete"`
 	Ready        *bool             `json:"ready"`
+	verdict.FindingJSON
 }
 
 // Verdicts opens a stream on the first node that answers. Ending ctx ends a waiting Next.
@@ -189,24 +189,11 @@ func (s *Verdicts) disconnect() {
 }
 
 func (q *Query) parameters() url.Values {
-	query := url.Values{}
+	filter := q.Filter
+	filter.Outcomes = q.Outcomes
+	query := filter.Parameters()
 	if q.After != "" {
 		query.Set("after", q.After)
-	}
-	if q.Outcomes != 0 {
-		query.Set("outcome", q.Outcomes.String())
-	}
-	if q.Entity != "" {
-		query.Set("entity", q.Entity)
-	}
-	if q.Rule != "" {
-		query.Set("rule", q.Rule)
-	}
-	if q.Set != "" {
-		query.Set("set", q.Set)
-	}
-	if q.Shadow {
-		query.Set("shadow", "true")
 	}
 	if q.Part.Count() > 1 {
 		query.Set("part", q.Part.String())
@@ -290,7 +277,7 @@ func (s *Verdicts) readLine() (found bool, err error) {
 		return false, err
 	}
 	v.SetReasonCode(line.Reason)
-	v.Expiry = line.Expiry
+	v.Expiry, v.Finding = line.Expiry, line.Pack()
 	v.Labels, v.Annotations, v.Set, v.Shadow = verdict.LabelsOf(line.Labels), verdict.LabelsOf(line.Annotations), line.Set, line.Shadow
 	v.RulesVersion, v.UnixMilli = line.RulesVersion, 0
 	if line.Time != "" {

@@ -142,6 +142,11 @@ func (f fleet) checkNewest() {
 	if !slices.Equal(listed, want) || counted != uint64(len(want)) {
 		f.Errorf("of %d verdicts, %d are listed and %d counted, without %d shards", len(want), len(listed), counted, newest.ShardsMissing)
 	}
+	summary, err := f.Nodes[0].Client().Summary(f.Context(), request.Filter{Outcomes: verdict.AllOutcomes}, request.ByLink|request.ByMinute, 0)
+	must(f.T, err)
+	if c := summary.Total; c.Satisfied+c.Violated+c.Inconclusive != uint64(len(want)) {
+		f.Errorf("of %d verdicts, a summary counts %+v", len(want), c)
+	}
 }
 
 func allKeys(c contents) []string {

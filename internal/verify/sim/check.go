@@ -47,6 +47,7 @@ func (l *Workload) Check() error {
 		})
 	}
 	w.RunUntil(clientTimeout, l.Done)
+	w.CheckFinding()
 	w.CheckCopies()
 	w.Notef("the digest of all frames is %08x", w.digest)
 	return w.Err()

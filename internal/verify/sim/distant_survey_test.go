@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -107,5 +106,7 @@ func TestVeryDistantShardsAreNotMissing(t *testing.T) {
 func TestAShardAlmostASecondAwayIsNotMissing(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	known.Bug(t, listRareFromAfar(t, 100, 490*ms))
+	if err := listRareFromAfar(t, 100, 490*ms); err != nil {
+		t.Error(err)
+	}
 }

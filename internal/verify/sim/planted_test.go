@@ -27,6 +27,21 @@ type bug struct {
 
 var bugs = []bug{
 	{
+		name: "a-new-home-forgets-what-expired", file: "protocol/shard/timeline.go",
+		old: "h.loadRemovals()", with: "if !PLANTED { h.loadRemovals() }",
+		tests: []string{"TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry"},
+	},
+	{
+		name: "a-new-home-counts-a-batch-again", file: "protocol/shard/timeline.go",
+		old: "t.through = t.sheeted", with: "if t.through = t.sheeted; PLANTED && t.through > 0 { t.through-- }",
+		tests: []string{"TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry"},
+	},
+	{
+		name: "a-summary-counts-what-expired", file: "protocol/shard/summing.go",
+		old: "*count -= r.n", with: "if !PLANTED { *count -= r.n }",
+		tests: []string{"TestASummaryBesideASweepCountsEachRemainingVerdictOnce"},
+	},
+	{
 		name: "an-adopted-rule-trusts-what-was-kept", file: "engine/monitor/adopt.go",
 		old: "ruleFlags[rule.Index] = late", with: "if !PLANTED { ruleFlags[rule.Index] = late }",
 		tests: []string{"TestRandomFaultsWithAdoptions"},

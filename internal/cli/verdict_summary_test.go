@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
+)
+
+func TestTimesOfAFilter(t *testing.T) {
+	now := time.Date(2027, 1, 8, 0, 30, 0, 0, time.FixedZone("", 5*3600))
+	for text, want := range map[string]string{
+		"90m": "2027-01-07T18:00:00Z", "2d": "2027-01-05T19:30:00Z", "00:10": "2027-01-07T19:10:00Z", "00:10:05": "2027-01-07T19:10:05Z",
+		"2027-01-02": "2027-01-01T19:00:00Z", "2027-01-02 10:30": "2027-01-02T05:30:00Z", "2027-01-02T10:30:00.25+01:00": "2027-01-02T09:30:00.25Z",
+	} {
+		filter, err := (&VerdictFilter{Since: text}).parse(now)
+		if got := filter.Parameters().Get("since"); err != nil || got != want {
+			t.Errorf("%s is read as %s, %v", text, got, err)
+		}
+	}
+}
+
+func TestASummaryOnATerminal(t *testing.T) {
+	var text strings.Builder
+	out, at := NewOutput(nil, &text, &text), time.Date(2027, 1, 8, 10, 30, 0, 0, time.Local)
+	out.Terminal = true
+	err := printSummary(out, &schema.Summary{More: true, ShardsMissing: 3, Groups: []schema.Group{
+		{GroupName: schema.GroupName{Link: "a -> b\x1b"}, Counts: schema.Counts{Violated: 240}, First: at, Last: at},
+		{Counts: schema.Counts{Inconclusive: 1, Satisfied: 9}},
+	}}, request.ByLink)
+	const want = `LINK        VIOLATED  INCONCLUSIVE  SATISFIED  FIRST             LAST              
+a -> b\x1b  240       0             0          2027-01-08 10:30  2027-01-08 10:30  ########################
+-           0         1             9          -                 -                 #
+These are the first 2 groups, and there are more.
+`
+	if text.String() != want || err == nil || !strings.Contains(err.Error(), "3 shards") {
+		t.Errorf("the error is %v, after:\n%s", err, &text)
+	}
+}

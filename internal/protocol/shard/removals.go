@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// removalsPrefix and a number are the key of the runs that one entry has deleted. The numbers are used again, or scans would wade through deleted keys.
+const removalsPrefix = "x"
+
+const (
+	// A sweep's removals are taken out of the leaves once they have subtractAt runs. It waits while they have mostGone.
+	subtractAt, mostGone = 1024, 4096
+	// hoursAtOnce is how many hours' leaves one entry rewrites.
+	hoursAtOnce = 16
+)
+
+// removals is the verdicts that have expired, and are still in the leaves. An entry that deletes batches also stores
+// their runs, so no crash can part the two. Monitors expire in the order of their keys, so to rewrite a leaf for each would cost far more.
+type removals struct {
+	gone    sheet // as of the log's end
+	records int
+	// deleting has the entries that delete batches, and may not be applied yet.
+	deleting []deletion
+}
+
+type deletion struct {
+	key   string
+	index uint64
+}
+
+func (h *home) loadRemovals() {
+	for _, value := range h.replica.CatalogRecords(removalsPrefix, "") {
+		h.timeline.gone.addEncoded(value)
+		h.timeline.records++
+	}
+}
+
+// mayRemove reports whether the timeline is ready for batches to be deleted.
+func (h *home) mayRemove() bool { return h.timeline.current && h.timeline.gone.runs < mostGone }
+
+// isDeleting reports whether the tables may still have batches of a monitor that the log has deleted. They must not be removed twice.
+func (h *home) isDeleting(key string) bool {
+	t := &h.timeline
+	for len(t.deleting) > 0 && t.deleting[0].index <= h.replica.Applied() {
+		t.deleting = t.deleting[1:]
+	}
+	return slices.ContainsFunc(t.deleting, func(d deletion) bool { return d.key == key })
+}
+
+// proposeDeletion proposes an entry that deletes the batches of a monitor that gone describes.
+func (h *home) proposeDeletion(key string, e *replica.Entry, newest newestByOutcome, gone *sheet) {
+	t := &h.timeline
+	if h.recordExpiry(newest); slices.Max(newest[:]) > t.sheeted {
+		h.closeSheet()
+	}
+	if gone.runs > 0 {
+		e.Edits = t.store(nil, encodeSeries(gone.series))
+	}
+	h.propose(e)
+	t.deleting = append(t.deleting, deletion{key, h.replica.End()})
+}
+
+func (r *removals) store(edits replica.Edits, value []byte) replica.Edits {
+	r.gone.addEncoded(value)
+	r.records++
+	return edits.Set(removalKey(r.records-1), value)
+}
+
+func removalKey(number int) string { return removalsPrefix + sortable(uint64(number))[4:] }
+
+func (h *home) maySubtract() bool {
+	t := &h.timeline
+	due := t.gone.runs >= subtractAt || t.gone.runs > 0 && !h.timers.sweeping && len(h.sheddings) == 0
+	return due && len(h.unappliedLeaves()) == 0 && !h.full()
+}
+
+// subtractRemovals takes some of them out of the leaves, and stores the rest anew.
+func (h *home) subtractRemovals() {
+	t, s := &h.timeline, subtraction{}
+	var left []byte
+	for i, gone := range t.gone.leaves(0) {
+		if i < hoursAtOnce && s.bytes < env.PortionBytes {
+			gone.value = s.fromHour(h, gone)
+		}
+		left = append(left, gone.value...)
+	}
+	h.set.findBudget -= seekCost + t.gone.runs
+	var edits replica.Edits
+	records := t.records
+	if t.gone, t.records = (sheet{}), 0; len(left) > 0 {
+		edits = t.store(edits, left)
+	}
+	for number := t.records; number < records; number++ {
+		edits = edits.Set(removalKey(number), nil)
+	}
+	h.editLeaves(s.changed, edits)
+}
+
+type subtraction struct {
+	changed []leaf
+	bytes   int
+}
+
+// fromHour subtracts a leaf of removals from the stored leaves of its hour. It returns those for which the entry has no room.
+func (s *subtraction) fromHour(h *home, removed leaf) (left []byte) {
+	var gone sheet
+	gone.addEncoded(removed.value)
+	for _, of := range gone.series {
+		slices.SortFunc(of.runs, func(a, b run) int { return cmp.Compare(a.first, b.first) })
+	}
+	for l := range h.storedLeaves(leavesThrough(removed.outcome(), removed.newest())) {
+		if s.bytes >= env.PortionBytes {
+			return encodeSeries(gone.series)
+		}
+		var stored sheet
+		stored.addEncoded(l.value)
+		if h.set.findBudget -= len(l.value); stored.subtract(&gone) {
+			s.changed, s.bytes = append(s.changed, leaf{key: own(l.key), value: encodeSeries(stored.series)}), s.bytes+len(l.value)
+		}
+		if gone.runs == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// subtract takes out of both sheets the runs of gone that lie in those of s, and reports whether there were any.
+func (s *sheet) subtract(gone *sheet) bool {
+	before := gone.runs
+	for _, of := range s.series {
+		place, ok := gone.places[of.facets]
+		for i := 0; ok && i < len(of.runs); i++ {
+			r, removed := &of.runs[i], gone.series[place].runs
+			k, _ := slices.BinarySearchFunc(removed, r.first, func(x run, index uint64) int { return cmp.Compare(x.first, index) })
+			for ; k < len(removed) && removed[k].first <= r.last; k++ {
+				r.n, removed[k].n, gone.runs = r.n-removed[k].n, 0, gone.runs-1
+			}
+		}
+	}
+	return gone.runs < before
+}

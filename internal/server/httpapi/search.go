@@ -1,0 +1,107 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/schema"
+)
+
+const (
+	defaultPage              = 100
+	defaultGroups, maxGroups = 10_000, 100_000
+	maxBucketMinutes         = 31 * 24 * 60
+	// maxFinding bounds the searches and summaries that a node has open, since each gathers from every shard.
+	maxFinding = 32
+)
+
+var errFinding = refusal(schema.Busy, "this node is already answering %d searches and summaries", maxFinding)
+
+func filterIn(query url.Values) (request.Filter, error) {
+	filter, err := request.ParseFilter(query, time.Now())
+	if err != nil {
+		err = refusal(schema.BadRequest, "%v", err)
+	}
+	return filter, err
+}
+
+// numberIn reads a parameter that has a default.
+func numberIn(query url.Values, name string, usual, least, most int) (int, error) {
+	text := query.Get(name)
+	if text == "" {
+		return usual, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < least || n > most {
+		return 0, refusal(schema.BadRequest, "%s must be a number from %d to %d, not %.40q", name, least, most, text)
+	}
+	return n, nil
+}
+
+// asFinding serves a call that sends its filter to every shard.
+func (s *Server) asFinding(answer func(*http.Request, request.Filter) (any, error)) http.HandlerFunc {
+	return s.asJSON(func(r *http.Request) (any, error) {
+		filter, err := filterIn(r.URL.Query())
+		if err != nil {
+			return nil, err
+		}
+		if err := filter.CheckSize(); err != nil {
+			return nil, refusal(schema.BadRequest, "%v", err)
+		}
+		if standing := s.backend.Standing(); standing.View == nil {
+			return nil, notReady(standing)
+		}
+		defer s.finding.Add(-1)
+		if s.finding.Add(1) > maxFinding {
+			return nil, errFinding
+		}
+		return answer(r, filter)
+	})
+}
+
+func (s *Server) getSearch(r *http.Request, filter request.Filter) (any, error) {
+	query := r.URL.Query()
+	limit, err := numberIn(query, "limit", defaultPage, 1, request.MaxNewest)
+	if err != nil {
+		return nil, err
+	}
+	var after request.Rank
+	if page := query.Get("page"); page != "" {
+		if after, err = request.ParsePage(page); err != nil {
+			return nil, refusal(schema.BadRequest, "page: %v", err)
+		}
+	}
+	found, err := s.backend.Search(r.Context(), filter, after, limit)
+	answer := schema.Found{Verdicts: orEmpty(found.Verdicts), More: found.Last.Index != 0, ShardsMissing: found.Missing}
+	if answer.More {
+		answer.Next = found.Last.Page()
+	}
+	return answer, err
+}
+
+func (s *Server) getSummary(r *http.Request, filter request.Filter) (any, error) {
+	query := r.URL.Query()
+	by, err := request.ParseGrouping(query.Get("group_by"))
+	if err != nil {
+		return nil, refusal(schema.BadRequest, "group_by: %v", err)
+	}
+	if query.Has("minutes") && by&request.ByMinute == 0 {
+		return nil, refusal(schema.BadRequest, "minutes goes only with a grouping by minute")
+	}
+	minutes, err := numberIn(query, "minutes", 1, 1, maxBucketMinutes)
+	if err != nil {
+		return nil, err
+	}
+	limit, err := numberIn(query, "limit", defaultGroups, 0, maxGroups)
+	if err != nil {
+		return nil, err
+	}
+	counted, err := s.backend.Summary(r.Context(), filter, by, minutes)
+	if counted.TooLarge {
+		return nil, refusal(schema.BadRequest, "this summary has too many groups to count: narrow the filter, group by less, or put more minutes in a group")
+	}
+	return schema.SummaryOf(&counted, by, limit), err
+}

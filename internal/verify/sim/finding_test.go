@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/short"
+)
+
+func (s *stage) wantFinding() {
+	s.t.Helper()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	for range 20 {
+		checked := s.CheckFinding()
+		if err := s.Err(); err != nil {
+			s.t.Fatal(err)
+		} else if checked {
+			return
+		}
+		s.Run(time.Second)
+	}
+	s.t.Fatal("the verdicts never stand still")
+}
+
+func (s *stage) storedBatches() (n uint64) {
+	for range s.homeNow().tables(0).Batches(0) {
+		n++
+	}
+	return n
+}
+
+// awaitSweep runs until the first shard has fewer verdicts.
+func (s *stage) awaitSweep() {
+	s.t.Helper()
+	for had, end := s.storedBatches(), s.Now+s.Retain; s.storedBatches() >= had; s.Run(100 * ms) {
+		if s.Now > end {
+			s.t.Fatal("nothing expires")
+		}
+	}
+}
+
+func (s *stage) wantNoTimeline() {
+	s.t.Helper()
+	if all, err := s.ReadAll(); len(all) != 0 || err != nil {
+		s.t.Fatalf("%d verdicts are left: %v", len(all), err)
+	}
+	for _, prefix := range []string{"t", "x"} {
+		for key := range s.homeNow().tables(0).CatalogRecords(prefix, "") {
+			s.t.Errorf("the record %q has outlived every verdict", prefix+key)
+		}
+	}
+}
+
+// The machines' wall clocks are hours apart, so times in a log go back and forth. Each look at
+// one takes a while, so all work on a timeline is cut into the smallest steps.
+func TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 2)
+	for i, n := range s.Nodes {
+		n.WallAhead, n.WallStep = time.Duration(i*i)*23*time.Minute, 400*time.Microsecond
+	}
+	for round := range 9 {
+		for burst := range 4 {
+			var events []event.Event
+			for i := range 150 {
+				key, source := fmt.Sprint(i, "-", burst, "-", round), fmt.Sprint("s", i%40)
+				events = append(events, ev(key, "a", "s", 1), ev(key, []string{"c", "d", "d"}[i%3], source, 1), ev(key, "end", "s", 2))
+			}
+			s.ack(s.AnyReady(), events...)
+			s.JumpClocks(s.Retain / 11)
+		}
+		if round >= 3 {
+			s.awaitSweep()
+		}
+		switch n := s.homeNow(); round % 3 {
+		case 0:
+			s.restartAll(nil, false)
+		default:
+			if n.Kill(); round%3 == 1 {
+				n.Disk = Image{}
+			}
+			s.Run(3 * time.Second)
+			n.Start()
+		}
+		s.Run(3 * time.Second)
+		s.wantFinding()
+	}
+	s.Run(2 * s.Retain)
+	s.wantFinding()
+	s.wantNoTimeline()
+}
+
+func TestASummaryBesideASweepCountsEachRemainingVerdictOnce(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.home.WallStep = 400 * time.Microsecond
+	const keys = 3000
+	var events []event.Event
+	for i := range keys {
+		if events = append(events, ev(fmt.Sprint(i), "c", "s", 1)); i%2 == 0 {
+			events = append(events, ev(fmt.Sprint(i), "end", "s", 2))
+		}
+	}
+	for part := range slices.Chunk(events, 150) {
+		s.ack(s.home, part...)
+		s.home.WallAhead += 41 * time.Minute
+	}
+	s.JumpClocks(s.Retain * 3 / 2)
+	s.awaitSweep()
+	stored := s.storedBatches
+	for last := uint64(keys); last > keys/2; {
+		var sum *request.Summary
+		most := min(last, stored())
+		s.home.Do(func(c *core.Core) {
+			c.Calls().Summary(request.Filter{Rule: "in-order", Outcomes: violations}, 0, 1, func(got request.Summary) { sum = &got })
+		})
+		s.await(clientTimeout, "the summary ends", func() bool { return sum != nil })
+		s.Run(20 * ms)
+		if last = sum.Groups[0].Buckets[0].N; last > most || last < stored() {
+			t.Fatalf("%d are counted, while the verdicts went from %d to %d", last, most, stored())
+		}
+	}
+}
+
+func TestAKeyWithTooManyVerdictsForOneEntryExpires(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	text := strings.Builder{}
+	text.WriteString("entity: " + Entity + "\nends: [end]\nrules:\n")
+	for i := range 200 {
+		fmt.Fprintf(&text, "  - {name: r%d, when: b, require: a}\n", i)
+	}
+	s.putRules(text.String())
+	for i := range uint64(800) {
+		s.ack(s.home, ev("k", "b", "s", i+1))
+	}
+	s.ack(s.home, ev("k", "end", "e", 1))
+	s.JumpClocks(s.Retain)
+	s.Run(s.Retain)
+	s.wantNoTimeline()
+}
+
+func TestASearchAndASummarySayHowManyShardsTheyLack(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.ack(s.home, ev("old", "c", "s", 1))
+	s.home.Cut(true, true)
+	s.await(5*time.Second, "another node is the home", func() bool { return s.homeNow() != s.home })
+	s.ack(s.backup, ev("new", "c", "s", 1))
+	var missing []int
+	s.home.Do(func(c *core.Core) {
+		all := request.Filter{Outcomes: verdict.AllOutcomes}
+		c.Calls().Search(all, request.Rank{}, 10, func(f request.Found) { missing = append(missing, f.Missing) })
+		c.Calls().Summary(all, request.ByRule, 1, func(s request.Summary) { missing = append(missing, s.Missing) })
+	})
+	s.await(clientTimeout, "both end", func() bool { return len(missing) == 2 })
+	if !slices.Equal(missing, []int{1, 1}) {
+		t.Errorf("a deposed home says that it lacks %v shards", missing)
+	}
+}
