@@ -44,7 +44,8 @@ func (q *inquiry) seekAnswer() {
 		wanted = "to come"
 	}
 	if q.finding.Outcome == schema.Pending {
-		q.blame(schema.Awaiting, "%v waits for %s %s within %s.", q.trigger, term.Label, wanted, q.withinText())
+		cause := q.blame(schema.Awaiting, "%v waits for %s %s within %s.", q.trigger, term.Label, wanted, q.withinText())
+		cause.Step, cause.After, cause.Within = term.Label, new(q.trigger.index), q.withinText()
 	}
 	v := q.nearestAnswer(term)
 	if v == nil {
@@ -56,7 +57,7 @@ func (q *inquiry) seekAnswer() {
 	case slices.Contains(q.eventsOf(term).unknown, v):
 		q.blame(schema.GuardFailed, "%v happened, but %s can't be evaluated for it: %s.", v, term.Label, guardValues(term, v))
 	case !q.rule.AnyOrder && v.before(q.trigger):
-		q.blame(schema.WrongOrder, "%v happened before %v, and the rule wants it after.", v, q.trigger)
+		q.blame(schema.WrongOrder, "%v happened before %v, and the rule wants it after.", v, q.trigger).Link = &schema.Link{From: q.trigger.index, To: v.index}
 	case !q.rule.AnyOrder && !q.trigger.before(v):
 		q.blameLink(q.trigger, v)
 	case v.stuck:

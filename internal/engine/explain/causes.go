@@ -122,7 +122,7 @@ func (q *inquiry) blameStep(step rules.Step, candidates []*vertex, target *verte
 	case q.trigger.before(v):
 		q.blameLateness(v)
 	case target.before(v):
-		q.blame(schema.WrongOrder, "%v happened after %v, and the rule wants it before.", v, target)
+		q.blame(schema.WrongOrder, "%v happened after %v, and the rule wants it before.", v, target).Link = &schema.Link{From: v.index, To: target.index}
 	default:
 		q.blameLink(v, target)
 	}

@@ -123,10 +123,11 @@ const (
 type Cause struct {
 	Kind CauseKind `json:"kind"`
 	Text string    `json:"text"`
-	// Link is the causal link that an Unlinked cause lacks.
+	// Link is the causal link that an Unlinked cause lacks, or that a WrongOrder cause has the other way round.
 	Link *Link `json:"link,omitempty"`
-	// Step is the term of the rule that a NeverHappened cause is about.
-	Step string `json:"step,omitempty"`
+	// Step is the term of the rule that a NeverHappened cause is about, or that an Awaiting cause expects Within some time.
+	Step   string `json:"step,omitempty"`
+	Within string `json:"within,omitempty"`
 	// The rule wants that step just Before one event, or After one. Both are places in Explanation.Events.
 	Before *int `json:"before,omitempty"`
 	After  *int `json:"after,omitempty"`

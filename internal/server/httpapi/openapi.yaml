@@ -846,9 +846,10 @@ components:
                 type: string
                 enum: [never_happened, afterwards, unlinked, wrong_order, guard, where, assert, intervened, out_of_sight, matched, late, awaiting, no_start, undetermined]
               text: {type: string}
-              step: {type: string, description: "With never_happened: the term of the rule that no event fits."}
+              step: {type: string, description: "With never_happened: the term of the rule that no event fits. With awaiting: the one that is expected."}
+              within: {type: string, description: "With awaiting: the time that the rule allows."}
               before: {type: integer, description: "With never_happened: the place in events of the one that the step should precede."}
-              after: {type: integer, description: "With never_happened in an expect rule: the place of the trigger, which the step should follow."}
+              after: {type: integer, description: "With never_happened or awaiting in an expect rule: the place of the trigger, which the step should follow."}
               link:
                 type: object
                 required: [from, to]

@@ -14,12 +14,35 @@ interface Verdict {
   trigger?: EventID;
   outcome: string;
   message: string;
+  services?: string[];
+  record?: Record<string, string | number | boolean>;
   shadow?: boolean;
 }
 
-interface Newest {
+interface Found {
   verdicts: Verdict[];
-  counts: RuleCounts[];
+  more: boolean;
+  next?: string;
+  shards_missing: number;
+}
+
+interface Group extends Counts {
+  minute?: string;
+  entity?: string;
+  rule?: string;
+  shadow?: boolean;
+  reason?: string;
+  cause?: string;
+  step?: string;
+  link?: string;
+  first?: string;
+  last?: string;
+}
+
+interface Summary {
+  groups: Group[];
+  more: boolean;
+  total: Counts;
   shards_missing: number;
 }
 
@@ -102,6 +125,7 @@ interface Cause {
   step?: string;
   before?: number;
   after?: number;
+  within?: string;
 }
 
 interface Finding {
@@ -142,6 +166,20 @@ interface Rates {
   hops: number;
   verdicts: number;
   hopsFrom: [string, number][];
+}
+
+/** The bars of the chart, each of so many minutes. `start` is in milliseconds since 1970. */
+interface Bars {
+  start: number;
+  minutes: number;
+  length: number;
+}
+
+/** A row of counts, and the filters that a click on it sets. */
+interface GroupRow {
+  filter: Record<string, string | undefined>;
+  name: string;
+  note?: string | undefined;
 }
 
 interface Point {

@@ -19,7 +19,9 @@ import (
 var files embed.FS
 
 // scripts are joined in this order, and share one scope.
-var scripts = []string{"dom.js", "address.js", "api.js", "feed.js", "map.js", "overview.js", "diagram.js", "explanation.js", "main.js"}
+var scripts = []string{
+	"dom.js", "address.js", "api.js", "filters.js", "chart.js", "trend.js", "feed.js", "map.js", "overview.js", "diagram.js", "explanation.js", "main.js",
+}
 
 type document struct{ html, policy string }
 

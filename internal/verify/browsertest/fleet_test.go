@@ -21,6 +21,7 @@ import (
 
 const (
 	token           = "sésame, ouvre-toi"
+	emitToken       = "only to emit"
 	fleetNodes      = 400
 	verdictsASecond = 5000
 	longHistory     = 10_000
@@ -33,7 +34,7 @@ type fleet struct {
 	start           time.Time
 }
 
-func serveFleet(t *testing.T) *httptest.Server {
+func newFleet(t *testing.T) *fleet {
 	text := kestrel.Rules + "  - {name: mistyped, when: relaesed, require: paid}\n"
 	set, err := rules.Parse([]byte(text))
 	if err != nil {
@@ -49,11 +50,13 @@ func serveFleet(t *testing.T) *httptest.Server {
 		}
 	}
 	view.Nodes[76].State = cluster.Down
-	var options httpapi.Options
-	if token != "" {
-		options.Tokens = access.NewTokens(token)
-	}
-	handler := httpapi.New(&fleet{standing: httpapi.Standing{Self: 1, Leader: 2, Ready: true, View: view, Rules: set}, start: time.Now()}, options)
+	return &fleet{standing: httpapi.Standing{Self: 1, Leader: 2, Ready: true, View: view, Rules: set}, start: time.Now()}
+}
+
+func serveFleet(t *testing.T) *httptest.Server {
+	tokens := access.NewTokens(token)
+	tokens.Set(access.Emit, []string{emitToken})
+	handler := httpapi.New(newFleet(t), httpapi.Options{Tokens: tokens})
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	t.Cleanup(handler.Close)
@@ -113,16 +116,29 @@ func (f *fleet) Monitor(context.Context, string, string) (request.Monitor, error
 	}}}, nil
 }
 
-// Survey lists from a flood of verdicts, which are numbered in their keys.
-func (f *fleet) Survey(_ context.Context, filter request.Filter, limit int) (s request.Survey, _ error) {
-	end := f.counted(verdictsASecond) + 1_000_000
-	s.Counts = map[request.RuleOutcome]uint64{{Entity: "parcel", Rule: kestrel.ReleaseOrder, Outcome: verdict.Violated}: end}
-	for n := end; n > 0 && len(s.Newest) < limit; n-- {
-		v := verdict.Verdict{Entity: "parcel", Key: fmt.Sprint("P", n), Outcome: verdict.Outcome(n % 3), Message: "no paid in its past"}
-		v.Rule = kestrel.RuleNames[n%4]
+// newest is the number of the latest in a flood of verdicts, which have their numbers in their keys.
+func (f *fleet) newest() uint64 { return f.counted(verdictsASecond) + 1_000_000 }
+
+var flooded = request.RuleOutcome{Entity: "parcel", Rule: kestrel.ReleaseOrder, Outcome: verdict.Violated}
+
+func (f *fleet) Survey(context.Context, request.Filter, int) (request.Survey, error) {
+	return request.Survey{Counts: map[request.RuleOutcome]uint64{flooded: f.newest()}}, nil
+}
+
+func (f *fleet) Summary(_ context.Context, _ request.Filter, by request.Grouping, _ int) (s request.Summary, _ error) {
+	s.Add(string(new(by.Narrow(&request.Facets{RuleOutcome: flooded})).Append(nil)), request.Bucket{N: f.newest()})
+	return s, nil
+}
+
+// Search gives each verdict of a page the number of the flood's latest in its message.
+func (f *fleet) Search(_ context.Context, filter request.Filter, _ request.Rank, limit int) (page request.Found, _ error) {
+	end := f.newest()
+	for n := end; n > 0 && len(page.Verdicts) < limit; n-- {
+		v := verdict.Verdict{Entity: "parcel", Key: fmt.Sprint("P", n), Outcome: verdict.Outcome(n % 3), Message: fmt.Sprint(end)}
+		v.Rule, v.UnixMilli = kestrel.RuleNames[n%4], f.start.UnixMilli()
 		if filter.Matches(&v) {
-			s.Newest = append(s.Newest, v)
+			page.Verdicts = append(page.Verdicts, v)
 		}
 	}
-	return s, nil
+	return page, nil
 }

@@ -2,8 +2,6 @@ package browsertest
 
 import (
 	"fmt"
-	"os/exec"
-	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -13,7 +11,7 @@ import (
 	"rove.example/rove/internal/verify/localtest"
 )
 
-const counted = `Number(all("#feed-state")[0].textContent.replace(/\D/g, ""))`
+const counted = `Number(all("#total")[0]?.textContent.replace(/\D/g, ""))`
 
 func TestTokenIsAskedForAndStaysOutOfTheAddress(t *testing.T) {
 	b := openTab(t, serveFleet(t).URL)
@@ -41,7 +39,8 @@ func TestLargeBusyCluster(t *testing.T) {
 	b.until(counted + ` > 1050000`)
 	b.until(`all("#feed-rows tr").length == 100 && all("*").length < 2000`)
 	// The keys count up, so a verdict that was lost, doubled or out of place would show here.
-	b.until(`all("#feed-rows a").every((link, i) => link.textContent == "P" + (` + counted + ` - i))`)
+	b.until(`all("#feed-rows a").every((link, i) => link.textContent == "P" + (link.closest("tr").lastChild.textContent - i)) &&
+		all("#feed-rows a")[0].textContent.slice(1) > 1050000`)
 	t.Log(evaluate[string](b, "`tasks over 50 ms in ${Math.round(performance.now() - since)} ms: ${stalls}`"))
 
 	b.click("#pause")
@@ -116,29 +115,4 @@ func TestFromAVerdictToItsCauseWithMarkupForNames(t *testing.T) {
 		t.Error("the page's policy lets a string become markup")
 	}
 	b.until(`mishaps.pop()?.includes("trusted-types")`)
-}
-
-// TestScreenshot makes docs/page.png, from a real cluster under the Kestrel workload.
-func TestScreenshot(t *testing.T) {
-	if *screenshots == "" {
-		t.Skip("it runs with -screenshots DIR")
-	}
-	prepareCluster(t)
-	cluster := local.StartTest(t, local.Options{Nodes: 7})
-	var urls []string
-	for _, node := range cluster.Nodes {
-		urls = append(urls, node.URL)
-	}
-	load := exec.CommandContext(t.Context(), local.Build(t), "load", "--url", strings.Join(urls, ","), "--rate=2000", "--live=500", "--busy-keys=0")
-	if err := load.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = load.Wait() })
-	b := openTab(t, urls[0])
-	b.until(`all("#feed-rows tr").length > 20`)
-	sendParcel(t, cluster, "P123", "pay-3")
-	b.write("#lookup-key", "P123\r")
-	b.click(".event.offender .dot")
-	b.shows("#event-detail", "amount")
-	b.photograph("page")
 }

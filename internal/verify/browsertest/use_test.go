@@ -44,7 +44,7 @@ func TestListIsTheNewestAndItsAddressKeepsTheFilters(t *testing.T) {
 	}
 	send(t, cluster, "crate", "container-hamburg-2027-000017-refrigerated", "released", "s", 1)
 	b := openTab(t, cluster.Nodes[1].URL)
-	b.shows("#feed-state", "621 in all")
+	b.shows("#total", "621 in all")
 	b.until(`all("#feed-rows a").slice(0, 30).filter((a) => a.innerText.startsWith("new  ")).length == 20`)
 	b.until(`all("#feed-rows td:first-child").every((cell) => /\d:\d\d/.test(cell.textContent))`)
 	b.until(`all("#feed-rows td.name").every((cell) => cell.scrollWidth <= cell.clientWidth)`)
@@ -161,6 +161,7 @@ func TestOutagesLookLikeOutages(t *testing.T) {
 	b.shows("#feed-notice", "s old")
 	b.shows("#key-age", "s ago")
 	b.until(`all("#tiles dd").every((value) => value.textContent == "?")`)
+	b.shows("#trend-notice", "The counts are old")
 	signal(syscall.SIGCONT)
 	b.shows("#health", "healthy")
 
@@ -172,5 +173,6 @@ func TestOutagesLookLikeOutages(t *testing.T) {
 	b.shows("#tiles", "unknown")
 	b.shows("#feed-notice", "partial")
 	b.shows("#rules-note", "partial")
+	b.shows("#total", "in the shards that answered")
 	b.photograph("outage")
 }

@@ -43,14 +43,28 @@ async function call(path, signal) {
  * @returns {Promise<T>}
  */
 async function getJSON(path, timeoutMs = CALL_TIMEOUT_MS) {
-  return (await call(path, AbortSignal.timeout(timeoutMs))).json();
+  return JSON.parse(
+    await (await call(path, AbortSignal.timeout(timeoutMs))).text(),
+    path.includes("/search") ? keepDigits : undefined,
+  );
 }
 
-/** Asks for the token, and resolves once one has been entered. */
-function askForToken() {
+/**
+ * Leaves as text an integer that a number would round, such as a recorded id.
+ * @type {(name: string, value: unknown, context?: {source?: string}) => unknown}
+ */
+const keepDigits = (_, value, context) =>
+  Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+
+/**
+ * Asks for the token, and resolves once one has been entered.
+ * @param {boolean} known whether the node knew the last one
+ */
+function askForToken(known) {
   const form = part("login");
   const input = byID("token", HTMLInputElement);
-  fill(part("login-error"), sessionStorage.getItem(TOKEN_ITEM) !== null && "The node refused that token.");
+  const why = known ? "The node knows that token, but it may not read." : "The node refused that token.";
+  fill(part("login-error"), sessionStorage.getItem(TOKEN_ITEM) !== null && why);
   sessionStorage.removeItem(TOKEN_ITEM);
   form.hidden = false;
   input.focus();

@@ -5,6 +5,7 @@ const LANE_HEIGHT = 42;
 const NAME_HEIGHT = 14;
 const NAME_LETTERS = 48;
 const LETTER_WIDTH = 7.3;
+const HIDDEN_MARKS_NAMED = 4;
 
 /** @typedef {Point & {event: GraphEvent}} Spot */
 
@@ -18,7 +19,9 @@ const eventName = (e) => `${e.source}:${e.run ? `${e.seq - e.run + 1}..` : ""}${
  */
 function drawDiagram(events, inWindow, finding) {
   const box = part("diagram");
-  const roles = new Map(finding?.marks.map((mark) => [mark.event, mark.role]));
+  // The events that a false assertion has read are at fault together.
+  const together = finding?.outcome === "violated" && finding.causes.some((cause) => cause.kind === "assert");
+  const roles = new Map(finding?.marks.map((mark) => [mark.event, together ? "offender" : mark.role]));
   /** @param {number} place */
   const shown = (place) => roles.has(place) || inWindow(place);
   const letters = Math.max(...events.filter((_, place) => shown(place)).map((e) => e.source.length), 7);
@@ -66,6 +69,27 @@ function drawDiagram(events, inWindow, finding) {
   fill(box, sources, plot);
   const focus = spots.get(finding?.marks[0]?.event ?? 0);
   box.scrollTo((focus?.x ?? 0) - (box.clientWidth - margin) * 0.75, (focus?.y ?? 0) - box.clientHeight / 2);
+  box.onscroll = onresize = showHiddenMarks;
+  showHiddenMarks();
+}
+
+/** Offers a button for each mark that lies outside the visible part of the diagram. */
+function showHiddenMarks() {
+  const box = part("diagram");
+  const view = box.getBoundingClientRect();
+  const left = view.left + (box.firstElementChild?.clientWidth ?? 0);
+  const hidden = [...box.querySelectorAll(".event:not(.plain), .mark")].filter((mark) => {
+    const { x, y, width, height } = mark.getBoundingClientRect();
+    return x + width / 2 < left || x + width / 2 > view.right || y + height / 2 < view.top || y + height > view.bottom;
+  });
+  const buttons = hidden.slice(0, HIDDEN_MARKS_NAMED).map((mark) => {
+    const name = shorten(mark.querySelector("text")?.textContent ?? "", 30);
+    const button = html("button", { class: mark.matches(".offender") ? "offender" : "" }, name);
+    button.onclick = () => mark.scrollIntoView({ block: "nearest", inline: "center" });
+    return button;
+  });
+  fill(part("hidden-marks"), quiet(`${plural(hidden.length, "mark")} out of view:`), ...buttons).hidden =
+    !hidden.length;
 }
 
 /**
@@ -90,7 +114,7 @@ function depthsOf(events, missing) {
 }
 
 /**
- * Puts events in columns by depth, each as wide as its labels. A missing link or step gets a column of its own.
+ * Puts events in columns by depth, each as wide as its labels. A missing link or step gets a column and a lane of its own.
  * @param {GraphEvent[]} events
  * @param {(place: number) => boolean} shown
  * @param {Finding | undefined} finding
@@ -98,14 +122,21 @@ function depthsOf(events, missing) {
  * @param {number} laneHeight
  */
 function layOut(events, shown, finding, room, laneHeight) {
-  const links = finding?.causes.flatMap((cause) => cause.link ?? []) ?? [];
+  // A reversed link is drawn the way that it really runs.
+  const links = (finding?.causes ?? []).flatMap(({ link, kind }) => {
+    if (!link) return [];
+    return [
+      kind === "wrong_order" ? { from: link.to, to: link.from, label: "wrong order" } : { ...link, label: "no link" },
+    ];
+  });
   const depths = depthsOf(events, links);
   /** @param {number | undefined} place */
   const justBefore = (place) => (depths[place ?? -1] ?? 0) - 0.5;
   // The causes list a chain's steps from the last to the first.
-  const steps = (finding?.causes ?? []).flatMap(({ step, before, after }, i) => {
+  const steps = (finding?.causes ?? []).flatMap(({ step, before, after, within }, i) => {
     const depth = after === undefined ? justBefore(before) - 0.25 : (depths[after] ?? 0) + 0.2;
-    return step ? [{ step, depth: depth - i / 1000 }] : [];
+    const label = `${shorten(step ?? "", NAME_LETTERS)} ${within ? `awaited within ${within}` : "never happened"}`;
+    return step ? [{ label, awaited: !!within, depth: depth - i / 1000 }] : [];
   });
 
   /** @type {Map<number, number>} */
@@ -114,8 +145,8 @@ function layOut(events, shown, finding, room, laneHeight) {
   const reserve = (depth, label) =>
     void widths.set(depth, Math.max(widths.get(depth) ?? 56, label.length * LETTER_WIDTH + 14));
   events.forEach((e, place) => shown(place) && reserve(depths[place] ?? 0, eventLabel(e)));
-  for (const { to } of links) reserve(justBefore(to), GAP_LABEL);
-  for (const { step, depth } of steps) reserve(depth, absentLabel(step));
+  for (const { to, label } of links) reserve(justBefore(to), label);
+  for (const { label, depth } of steps) reserve(depth, label);
   const slack = Math.max(0, Math.min(70, (room - 24 - sum(widths.values(), (w) => w)) / widths.size));
   /** @type {Map<number, number>} */
   const columns = new Map();
@@ -125,60 +156,57 @@ function layOut(events, shown, finding, room, laneHeight) {
     right += width + slack;
   }
 
-  /** @type {Map<string, number>} */
-  const lanes = new Map();
+  const sources = [...new Set(events.filter((_, place) => shown(place)).map((e) => e.source))];
+  /** @param {number} place */
+  const laneOf = (place) => sources.indexOf(events[place]?.source ?? "");
+  const linksAbove = Map.groupBy(links, (link) => Math.max(laneOf(link.from), laneOf(link.to)));
+  /** @type {unknown[]} */
+  const rows = [...sources.flatMap((source, lane) => [...(linksAbove.get(lane) ?? []), source]), ...steps];
+  /** @param {unknown} row */
+  const yOf = (row) => rows.indexOf(row) * laneHeight + 36;
+  const lanes = new Map(sources.map((source) => [source, yOf(source)]));
   /** @type {Map<number, Spot>} */
   const spots = new Map();
-  /** @param {number} lane */
-  const laneY = (lane) => lane * laneHeight + 36;
   events.forEach((event, place) => {
-    if (!shown(place)) return;
-    const y = lanes.get(event.source) ?? laneY(lanes.size);
-    lanes.set(event.source, y);
-    spots.set(place, { event, y, x: columns.get(depths[place] ?? 0) ?? 0 });
+    if (shown(place)) spots.set(place, { event, y: yOf(event.source), x: columns.get(depths[place] ?? 0) ?? 0 });
   });
   const gaps = links.flatMap((link) => {
-    const [from, to] = [spots.get(link.from), spots.get(link.to)];
-    return from && to ? [{ from, to, x: columns.get(justBefore(link.to)) ?? 0, y: (from.y + to.y) / 2 }] : [];
+    const [from, to, x] = [spots.get(link.from), spots.get(link.to), columns.get(justBefore(link.to)) ?? 0];
+    return from && to ? [{ from, to, x, y: yOf(link), label: link.label }] : [];
   });
-  const absent = steps.map(({ step, depth }, i) => ({ step, x: columns.get(depth) ?? 0, y: laneY(lanes.size + i) }));
-  const [width, height] = [Math.floor(Math.max(room - 1, right + 16)), (lanes.size + steps.length) * laneHeight + 16];
+  const absent = steps.map((step) => ({ ...step, x: columns.get(step.depth) ?? 0, y: yOf(step) }));
+  const [width, height] = [Math.floor(Math.max(room - 1, right + 16)), rows.length * laneHeight + 16];
   return { spots, lanes, gaps, absent, width, height };
 }
 
-const GAP_LABEL = "no link";
-
 /** @param {GraphEvent} e */
 const eventLabel = (e) => shorten(e.type ?? e.state, NAME_LETTERS);
-
-/** @param {string} step */
-const absentLabel = (step) => `${shorten(step, NAME_LETTERS)} never happened`;
 
 /** @param {Point} at */
 const cross = ({ x, y }) => svg("path", { class: "cross", d: `M${x - 5} ${y - 5}l10 10m0 -10l-10 10` });
 
 /**
  * A missing link is broken in the middle and has no arrowhead, so that nobody takes it for a real one.
- * @param {Point & {from: Point, to: Point}} gap
+ * @param {Point & {from: Point, to: Point, label: string}} gap
  */
-function gapMark({ from, to, x, y }) {
+function gapMark({ from, to, x, y, label }) {
   return svg(
     "g",
     { class: "mark offender" },
     svg("path", { class: "gap", d: `M${from.x} ${from.y}L${x - 14} ${y}M${x + 14} ${y}L${to.x} ${to.y}` }),
     cross({ x, y }),
-    svg("text", { x, y: y - 12 }, GAP_LABEL),
+    svg("text", { x, y: y - 12 }, label),
   );
 }
 
-/** @param {Point & {step: string}} absent */
-function absentMark({ step, x, y }) {
+/** @param {Point & {label: string, awaited: boolean}} absent */
+function absentMark({ label, awaited, x, y }) {
   return svg(
     "g",
-    { class: "mark offender never" },
+    { class: awaited ? "mark awaited" : "mark offender never" },
     svg("circle", { class: "gap", cx: x, cy: y, r: 11 }),
-    cross({ x, y }),
-    svg("text", { x, y: y - 17 }, absentLabel(step)),
+    !awaited && cross({ x, y }),
+    svg("text", { x, y: y - 17 }, label),
   );
 }
 

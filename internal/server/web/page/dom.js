@@ -38,6 +38,28 @@ function fill(element, ...children) {
 }
 
 /**
+ * Is fill for children with no handlers. It changes only what differs, so a selection, the focus and a scroll position stay.
+ * @param {Element} element
+ * @param {Child[]} children
+ */
+function refill(element, ...children) {
+  const wanted = [...fill(document.createElement("div"), ...children).childNodes];
+  wanted.forEach((node, i) => {
+    const old = element.childNodes[i];
+    if (!old) element.append(node);
+    else if (old.isEqualNode(node)) return;
+    else if (!(old instanceof Element && node instanceof Element) || old.tagName !== node.tagName)
+      old.replaceWith(node);
+    else {
+      for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+      for (const { name, value } of node.attributes) old.setAttribute(name, value);
+      refill(old, ...node.childNodes);
+    }
+  });
+  while (element.childNodes.length > wanted.length) element.lastChild?.remove();
+}
+
+/**
  * Sets an element's text, unless it has that already. So a selection in it stays, and a screen reader is not told twice.
  * @type {(element: HTMLElement, text: string) => HTMLElement}
  */
@@ -60,6 +82,9 @@ const html = (tag, attributes, ...children) =>
 /** @type {(tag: string, attributes: Attributes, ...children: Child[]) => SVGElement} */
 const svg = (tag, attributes, ...children) =>
   fill(withAttributes(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes), ...children);
+
+/** @param {string | false | undefined} text */
+const quiet = (text) => text && html("span", { class: "quiet" }, text);
 
 /** @param {string} outcome */
 const badge = (outcome) => html("span", { class: `badge ${outcome}` }, outcome);
@@ -91,6 +116,16 @@ const secondsSince = (then) => Math.round((performance.now() - then) / 1000);
 
 /** @param {unknown} error */
 const messageOf = (error) => (error instanceof Error ? error.message : String(error));
+
+/** @param {number} ms since 1970, or NaN */
+function minuteOrDate(ms) {
+  if (Number.isNaN(ms)) return "–";
+  const today = new Date(ms).toDateString() === new Date().toDateString();
+  return (today ? MINUTE_FORMAT : DATE_FORMAT).format(ms).replace(/(?<!,) /g, "\u00a0");
+}
+
+const MINUTE_FORMAT = new Intl.DateTimeFormat([], { hour: "numeric", minute: "2-digit" });
+const DATE_FORMAT = new Intl.DateTimeFormat([], { month: "short", day: "numeric", hour: "numeric", minute: "2-digit" });
 
 /** @param {string} [time] */
 function timeOrDate(time) {

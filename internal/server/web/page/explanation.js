@@ -34,9 +34,20 @@ class KeyPanel {
   byKeyboard = false;
 
   constructor() {
-    addEventListener("hashchange", () => void this.open());
+    addEventListener("hashchange", ({ oldURL }) => {
+      const old = new URLSearchParams(new URL(oldURL).hash.slice(1));
+      if (["entity", "key", "at"].some((name) => old.get(name) !== address().get(name))) void this.open();
+    });
+    part("feed-rows").onclick = ({ target }) => {
+      if (target instanceof HTMLAnchorElement && target.hash === location.hash) void this.open();
+    };
     addEventListener("keydown", (event) => {
-      if (event.key === "Escape" && !part("explanation").hidden && event.target !== part("filter-key")) this.close();
+      if (
+        event.key === "Escape" &&
+        !part("explanation").hidden &&
+        !(event.target instanceof Element && event.target.matches("input:not([type=range]), select"))
+      )
+        this.close();
     });
     part("key-refresh").onclick = () => this.load(true);
     part("key-close").onclick = () => this.close();
@@ -80,16 +91,16 @@ class KeyPanel {
     location.hash = addressWith({ entity: undefined, key: undefined, at: undefined });
   }
 
-  /** The row that opened the panel may have been drawn anew, or have left the list. */
+  /** The row that opened the panel may have been drawn anew, or have left the list. For a mouse's user, a focused row would only hold the list. */
   returnFocus() {
     const id = this.opener?.getAttribute("data-verdict");
     const row = [...part("feed-rows").querySelectorAll("a")].find((link) => link.dataset["verdict"] === id);
-    (row ?? part(id ? "pause" : "lookup-key")).focus();
+    ((this.byKeyboard && row) || part(id ? "pause" : "lookup-key")).focus();
   }
 
   async poll() {
     for (let took = 0; ;) {
-      await sleep(Math.max(RECHECK_MS, 2 * took));
+      await sleep(Math.max(RECHECK_MS, 2 * Math.min(took, RECHECK_MS)));
       const began = performance.now();
       if (!document.hidden && !part("explanation").hidden && !this.loading) await this.load(false);
       took = performance.now() - began;
@@ -116,7 +127,9 @@ class KeyPanel {
       const x = await getJSON(`${path}/explanation${query}`, EXPLAIN_TIMEOUT_MS);
       if (load !== this.loads) return;
       const text = JSON.stringify(x);
-      if (asked || text !== this.shown) keepingFocus(() => showExplanation(x, address().get("at")));
+      const draw = () => keepingFocus(() => showExplanation(x, address().get("at")));
+      if (!this.shown) draw();
+      else if (asked || text !== this.shown) keepingScroll(draw);
       [this.shown, this.checkedAt] = [text, performance.now()];
     } catch (error) {
       const unknown = refusedWith(error, 404);
@@ -124,7 +137,7 @@ class KeyPanel {
       [this.shown, this.checkedAt] = ["", unknown ? performance.now() : 0];
       part("key-body").hidden = true;
       fill(part("key-facts"));
-      showNotices([`No explanation: ${messageOf(error)}.`]);
+      showNotices([`No explanation: ${messageOf(error)}.`, ...(unknown ? lookupHints(entity, key) : [])]);
     } finally {
       this.loading--;
       this.showAge();
@@ -143,6 +156,26 @@ function keepingFocus(draw) {
     const focusable = element instanceof HTMLElement || element instanceof SVGElement;
     if (focusable && element.dataset["name"] === name) element.focus({ preventScroll: true });
   }
+}
+
+/** @param {() => void} draw */
+function keepingScroll(draw) {
+  const places = [part("findings"), part("diagram")].map((box) => ({ box, left: box.scrollLeft, top: box.scrollTop }));
+  draw();
+  for (const place of places) place.box.scrollTo(place);
+  showHiddenMarks();
+}
+
+/**
+ * Says why a name may have found no monitor.
+ * @type {(entity: string, key: string) => string[]}
+ */
+function lookupHints(entity, key) {
+  const entities = [...byID("entities", HTMLDataListElement).options].map((option) => option.value);
+  if (entities.length > 0 && !entities.includes(entity))
+    return [`No rules are for the entity "${shorten(entity, 80)}", only for ${shorten(entities.join(", "), 200)}.`];
+  if (key !== key.trim()) return ["The key begins or ends with a space, which counts."];
+  return ["Either this key has had no event, or it has expired."];
 }
 
 /** @param {string[]} texts */
@@ -172,7 +205,9 @@ function showExplanation(x, wanted) {
   const stops = x.route.slice(-STOPS_SHOWN).map((stop) => stop.node);
   fill(part("route"), stops.length > 0 && `route ${x.route.length > STOPS_SHOWN ? "… → " : ""}${stops.join(" → ")}`);
   part("key-body").hidden = false;
-  showFindings(x, selected ?? x.findings[0]);
+  // A "*" comes first and marks no event.
+  const marked = x.findings.find((f) => f.marks.length > 0 && f.outcome === x.findings[0]?.outcome);
+  showFindings(x, selected ?? marked ?? x.findings[0]);
 }
 
 /**

@@ -1,15 +1,18 @@
-// The list of the newest verdicts. It asks for them afresh, so its work does not grow with their rate.
+// The list of the verdicts that pass the filters, a page at a time. It asks for them afresh, so its work does not grow with their rate.
 
 const FEED_ROWS = 100;
-/** How many of the newest verdicts a search by key looks through. */
+/** How many verdicts a page has while it is searched by key. */
 const FEED_SEARCHED = 1000;
 const FEED_EVERY_MS = 1500;
-const FEED_OUTCOMES = "violated,inconclusive";
 
 class Feed {
-  /** @type {Newest | undefined} */
+  /** @type {Found | undefined} */
   answer;
   answeredAt = 0;
+  /** When the list last went on after a pause, in which no answer was due. */
+  resumedAt = 0;
+  /** @type {Found | undefined} an older answer, while the list is held */
+  shown;
   /** The question that is asked, and the rows that are drawn. */
   asked = "";
   drawn = "";
@@ -18,80 +21,31 @@ class Feed {
   hovered = false;
   trouble = "";
 
-  rule = byID("filter-rule", HTMLSelectElement);
-  key = byID("filter-key", HTMLInputElement);
-  shadow = byID("filter-shadow", HTMLInputElement);
-  outcomes = [...part("filters").querySelectorAll("input")].filter((input) => !input.id);
-
   constructor() {
-    for (const input of [...this.outcomes, this.shadow, this.rule, this.key]) input.oninput = () => this.writeFilters();
-    addEventListener("hashchange", () => this.readFilters());
     part("pause").onclick = () => {
       this.paused = !this.paused;
       part("pause").ariaPressed = String(this.paused);
+      this.resumedAt = performance.now();
       this.draw();
     };
+    addEventListener("visibilitychange", () => (this.resumedAt = performance.now()));
     // A finger leaves no pointer behind, so only a mouse holds the rows.
     part("feed-rows").onpointerenter = (event) => (this.hovered = event.pointerType === "mouse");
     part("feed-rows").onpointerleave = () => (this.hovered = false);
-    this.readFilters();
     setInterval(() => this.draw(), 250);
     void this.poll();
   }
 
-  /** @param {RulesStatus} status */
-  noteRules(status) {
-    for (const r of allRules(status)) this.offerRule(r.entity, r.rule);
-  }
-
-  /**
-   * Returns the value of a rule's option, which it adds if need be.
-   * @type {(entity: string, rule: string) => string}
-   */
-  offerRule(entity, rule) {
-    const value = JSON.stringify([entity, rule]);
-    if (![...this.rule.options].some((option) => option.value === value))
-      this.rule.append(html("option", { value }, `${entity} ${rule}`));
-    return value;
-  }
-
-  readFilters() {
-    const [fields, before] = [address(), this.filters()];
-    const [outcomes, rule] = [(fields.get("outcome") ?? FEED_OUTCOMES).split(","), fields.get("rule")];
-    for (const box of this.outcomes) box.checked = outcomes.includes(box.value);
-    this.rule.value = rule ? this.offerRule(fields.get("of") ?? "", rule) : "";
-    this.shadow.checked = fields.has("shadow");
-    this.key.value = fields.get("contains") ?? "";
-    if (this.filters() !== before) this.refilter();
-  }
-
-  filters() {
-    return JSON.stringify([this.question(), this.key.value]);
-  }
-
-  writeFilters() {
-    const { entity, rule, outcome } = this.question();
-    amendAddress({
-      outcome: outcome === FEED_OUTCOMES ? undefined : outcome,
-      of: entity || undefined,
-      rule: rule || undefined,
-      shadow: this.shadow.checked ? "true" : undefined,
-      contains: this.key.value || undefined,
-    });
-    this.refilter();
-  }
-
   question() {
-    /** @type {[string, string]} */
-    const [entity, rule] = JSON.parse(this.rule.value || '["",""]');
-    const outcome = this.outcomes.flatMap((box) => (box.checked ? [box.value] : [])).join();
-    const limit = String(this.key.value ? FEED_SEARCHED : FEED_ROWS);
-    return { entity, rule, outcome, limit, ...(this.shadow.checked && { shadow: "true" }) };
+    const query = filterQuery();
+    query.set("limit", String(address().has("contains") ? FEED_SEARCHED : FEED_ROWS));
+    query.set("page", address().get("page") ?? "");
+    return query;
   }
 
   refilter() {
-    if (this.asked === String(new URLSearchParams(this.question()))) this.drawRows();
-    else void this.load();
+    if (this.asked !== String(this.question())) void this.load();
+    else this.drawRows(this.shown);
   }
 
   async poll() {
@@ -104,13 +58,14 @@ class Feed {
   async load() {
     if (part("app").hidden) return;
     const question = this.question();
-    const [asked, load] = [String(new URLSearchParams(question)), ++this.loads];
-    if (asked !== this.asked) [this.asked, this.answer] = [asked, undefined];
+    const [asked, load] = [String(question), ++this.loads];
+    if (asked !== this.asked)
+      [this.asked, this.answer, this.shown, part("feed").scrollTop] = [asked, undefined, undefined, 0];
     try {
-      /** @type {Newest} */
-      const answer = question.outcome
-        ? await getJSON(`v1/verdicts/newest?${asked}`)
-        : { verdicts: [], counts: [], shards_missing: 0 };
+      /** @type {Found} */
+      const answer = question.get("outcome")
+        ? await findVerdicts("search", question)
+        : { verdicts: [], more: false, shards_missing: 0 };
       if (load !== this.loads) return;
       const first = !this.answer;
       [this.answer, this.answeredAt, this.trouble] = [answer, performance.now(), ""];
@@ -125,13 +80,7 @@ class Feed {
   draw() {
     // Rows hold still under the pointer and the keyboard, or nobody could pick one.
     const held = this.paused || this.hovered || part("feed-rows").matches(":has(:focus-visible), [data-held]");
-    const total = sum(this.answer?.counts ?? [], (c) => c.satisfied + c.violated + c.inconclusive);
-    const state = [
-      this.answer && `${count(total)} in all`,
-      this.answer && this.key.value && `keys searched among the newest ${count(this.answer.verdicts.length)}`,
-      held && "list held",
-    ];
-    say(part("feed-state"), state.filter(Boolean).join(" · "));
+    say(part("feed-state"), held ? "list held" : "");
     const warning = this.warning();
     say(part("feed-notice"), warning).hidden = !warning;
     if (!held) this.drawRows();
@@ -139,18 +88,30 @@ class Feed {
 
   warning() {
     if (!this.answer) return this.trouble && `The list can't be read: ${this.trouble}.`;
-    if (!this.paused && performance.now() - this.answeredAt > SILENCE_MS)
+    if (!this.paused && performance.now() - Math.max(this.answeredAt, this.resumedAt) > SILENCE_MS)
       return `This list is ${secondsSince(this.answeredAt)} s old: ${this.trouble || "the node is not answering"}.`;
     const missing = this.answer.shards_missing;
     return missing ? `This list is partial: ${plural(missing, "shard")} did not answer.` : "";
   }
 
-  drawRows() {
-    const rows = (this.answer?.verdicts ?? []).filter((v) => v.key.includes(this.key.value)).slice(0, FEED_ROWS);
-    part("feed-empty").hidden = rows.length > 0 || !this.answer || this.answer.shards_missing > 0;
-    const drawn = `${keyLink("", "")} ${rows.map((v) => v.id)}`;
-    if (drawn !== this.drawn) fill(part("feed-rows"), ...rows.map(verdictRow));
-    this.drawn = drawn;
+  drawRows(page = this.answer) {
+    const [all, wanted] = [page?.verdicts ?? [], address().get("contains") ?? ""];
+    const rows = all.filter((v) => v.key.includes(wanted));
+    part("feed-empty").hidden = rows.length > 0 || !page || page.more || page.shards_missing > 0;
+    const drawn = `${keyLink("", "")} ${page?.next} ${all.length} ${rows.map((v) => v.id)}`;
+    if (drawn !== this.drawn) {
+      fill(part("feed-rows"), ...rows.map(verdictRow));
+      const later = address().has("page");
+      const which = later ? `${count(all.length)} older verdicts` : `the newest ${count(all.length)}`;
+      refill(
+        part("pages"),
+        quiet(wanted ? `Keys were searched among ${which}.` : (later || page?.more) && `These are ${which}.`),
+        later && html("a", { id: "newest", href: filterLink({}) }, "Newest"),
+        page?.more && html("a", { id: "older", href: addressWith({ page: page.next }) }, "Older"),
+        later && page?.more === false && quiet("No older one matches."),
+      );
+    }
+    [this.drawn, this.shown] = [drawn, page];
   }
 }
 
@@ -168,6 +129,12 @@ function verdictRow(v) {
     html("td", {}, badge(v.outcome)),
     html("td", { class: "name" }, html("span", { class: "quiet" }, `${shorten(v.entity, 40)} `), link),
     html("td", { class: "name", title: v.rule === "*" ? MARK_MEANING : "" }, v.rule, v.shadow && " (shadow)"),
-    html("td", { class: "quiet", title: visible(v.message) }, v.message),
+    html(
+      "td",
+      { class: "name" },
+      v.services && html("b", {}, `${v.services.join(" -> ")}: `),
+      quiet(v.message),
+      ...Object.entries(v.record ?? {}).map(([name, value]) => html("code", {}, ` ${name}=${value}`)),
+    ),
   );
 }

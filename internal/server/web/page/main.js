@@ -1,6 +1,11 @@
 // Keeps the page up to date while it is in view.
 
 const feed = new Feed();
+const trend = new Trend();
+const filters = new Filters(() => {
+  feed.refilter();
+  trend.refilter();
+});
 const nodeMap = new NodeMap();
 const keyPanel = new KeyPanel();
 const meter = new Meter();
@@ -12,7 +17,7 @@ let heard = { at: performance.now(), withinMs: SILENCE_MS };
 function showApp(open) {
   const opens = open && part("app").hidden;
   part("app").hidden = part("lookup").hidden = part("health").hidden = !open;
-  if (opens) void Promise.all([keyPanel.open(), feed.load()]);
+  if (opens) void Promise.all([keyPanel.open(), feed.load(), trend.load()]);
 }
 
 /** Reads the cluster once, and returns the seconds until the next reading. */
@@ -31,7 +36,7 @@ async function refresh() {
   showCluster(observed, rates);
   showRules(rules);
   nodeMap.update(observed, rates, seconds);
-  feed.noteRules(rules);
+  filters.noteRules(rules);
   return seconds;
 }
 
@@ -58,7 +63,7 @@ async function main() {
       const locked = refusedWith(error, 401, 403);
       showApp(!locked);
       if (locked) {
-        await askForToken();
+        await askForToken(refusedWith(error, 403));
         continue;
       }
       heard.at = performance.now();

@@ -124,7 +124,7 @@ function showRules(status) {
   const { version, rules, shards_missing: missing } = status;
   const partial = missing ? `, partial: without ${plural(missing, "shard")}` : "";
   say(part("rules-note"), version ? `version ${version}${partial}` : "none yet: rove rules put FILE");
-  fill(part("rule-rows"), ...allRules(status).map(ruleRow));
+  refill(part("rule-rows"), ...allRules(status).map(ruleRow));
 
   const entities = [...new Set(rules.map((r) => r.entity))];
   const list = part("entities");

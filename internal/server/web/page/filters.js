@@ -1,0 +1,137 @@
+// The filters that the chart, the counts and the list share. The address is their only store.
+
+const USUAL_OUTCOMES = "violated,inconclusive";
+const USUAL_SINCE = "24h";
+const MINUTE_MS = 60_000;
+/** These have no control of their own, and go to the node as they are. */
+const CHIP_FIELDS = ["cause", "step", "reason", "link", "service", "label", "record", "set"];
+
+/**
+ * Returns the address with other filters, which begins again at the newest verdicts.
+ * @param {Record<string, string | undefined>} changes
+ */
+const filterLink = (changes) => addressWith({ ...changes, page: undefined });
+
+/** Returns the filters as a node takes them, but with `since` as the address has it. */
+function filterQuery() {
+  const fields = address();
+  const query = new URLSearchParams({
+    outcome: fields.get("outcome") ?? USUAL_OUTCOMES,
+    entity: fields.get("of") ?? "",
+    since: fields.get("since") ?? USUAL_SINCE,
+    shadow: String(fields.has("shadow")),
+  });
+  for (const [name, value] of fields) if (["rule", "until", ...CHIP_FIELDS].includes(name)) query.append(name, value);
+  return query;
+}
+
+/**
+ * Asks for a search or a summary. An age goes back to a whole minute, which a node can count without reading its verdicts.
+ * @template T
+ * @param {string} call
+ * @param {URLSearchParams} filters
+ * @param {Record<string, string>} [more]
+ * @returns {Promise<T>}
+ */
+function findVerdicts(call, filters, more = {}) {
+  const query = new URLSearchParams([...filters, ...Object.entries(more)]);
+  const since = sinceOf(filters);
+  if (since) query.set("since", new Date(since).toISOString());
+  return getJSON(`v1/verdicts/${call}?${query}`);
+}
+
+/**
+ * Returns the start of the range in milliseconds, or NaN.
+ * @param {URLSearchParams} filters
+ */
+function sinceOf(filters) {
+  const since = filters.get("since") ?? "";
+  const [, n, unit] = since.match(/^(\d{1,4})([mhd])$/) ?? [];
+  if (!n) return since.includes("T") ? Date.parse(since) : NaN;
+  return (Math.floor(Date.now() / MINUTE_MS) - Number(n) * (unit === "m" ? 1 : unit === "h" ? 60 : 1440)) * MINUTE_MS;
+}
+
+class Filters {
+  rule = byID("filter-rule", HTMLSelectElement);
+  range = byID("filter-range", HTMLSelectElement);
+  key = byID("filter-key", HTMLInputElement);
+  shadow = byID("filter-shadow", HTMLInputElement);
+  outcomes = [...part("filters").querySelectorAll("input")].filter((input) => !input.id);
+
+  /** @param {() => void} changed */
+  constructor(changed) {
+    this.changed = changed;
+    for (const box of this.outcomes)
+      box.oninput = () => {
+        const outcome = this.outcomes.flatMap((box) => (box.checked ? [box.value] : [])).join();
+        this.amend({ outcome: outcome === USUAL_OUTCOMES ? undefined : outcome });
+      };
+    this.shadow.oninput = () => this.amend({ shadow: this.shadow.checked ? "true" : undefined });
+    this.key.oninput = () => this.amend({ contains: this.key.value || undefined });
+    this.range.oninput = () => this.amend({ since: this.range.value, until: undefined });
+    this.rule.oninput = () => {
+      const [entity, rule] = JSON.parse(this.rule.value || "[]");
+      this.amend({ of: entity, rule });
+    };
+    part("filter-more").onsubmit = (event) => {
+      event.preventDefault();
+      this.add(byID("filter-name", HTMLSelectElement).value, byID("filter-value", HTMLInputElement));
+    };
+    addEventListener("hashchange", () => {
+      this.show();
+      changed();
+    });
+    this.show();
+  }
+
+  /** @param {Record<string, string | undefined>} changes */
+  amend(changes) {
+    amendAddress({ ...changes, page: undefined });
+    this.show();
+    this.changed();
+  }
+
+  /** @type {(name: string, input: HTMLInputElement) => void} */
+  add(name, input) {
+    const fields = new URLSearchParams(filterLink({}).slice(1));
+    fields[name === "label" || name === "record" ? "append" : "set"](name, input.value.trim());
+    [location.hash, input.value] = [String(fields), ""];
+  }
+
+  /** @param {RulesStatus} status */
+  noteRules(status) {
+    for (const r of allRules(status)) this.offerRule(r.entity, r.rule);
+  }
+
+  /**
+   * Returns the value of a rule's option, which it adds if need be.
+   * @type {(entity: string, rule: string) => string}
+   */
+  offerRule(entity, rule) {
+    const value = JSON.stringify([entity, rule]);
+    if (![...this.rule.options].some((option) => option.value === value))
+      this.rule.append(html("option", { value }, `${entity} ${rule}`));
+    return value;
+  }
+
+  show() {
+    const [fields, query] = [address(), filterQuery()];
+    const [entity, rule, since, until] = ["entity", "rule", "since", "until"].map((name) => query.get(name) ?? "");
+    for (const box of this.outcomes) box.checked = !!query.get("outcome")?.split(",").includes(box.value);
+    this.rule.value = rule || entity ? this.offerRule(entity ?? "", rule ?? "") : "";
+    this.shadow.checked = fields.has("shadow");
+    this.key.value = fields.get("contains") ?? "";
+    const preset = !until && [...this.range.options].some((option) => option.value === since);
+    this.range.value = preset ? (since ?? "") : "chosen";
+
+    /** @type {(text: string, href: string) => HTMLElement} */
+    const chip = (text, href) => html("a", { class: "chip", href, title: "Remove this filter" }, `${text} ×`);
+    const chips = [...fields].flatMap(([name, value]) => {
+      const others = new URLSearchParams(filterLink({}).slice(1));
+      others.delete(name, value);
+      return CHIP_FIELDS.includes(name) ? [chip(`${name}: ${shorten(value, 80)}`, `#${others}`)] : [];
+    });
+    const range = `${minuteOrDate(sinceOf(query))} to ${until ? minuteOrDate(Date.parse(until)) : "now"}`;
+    refill(part("chips"), !preset && chip(range, filterLink({ since: undefined, until: undefined })), ...chips);
+  }
+}

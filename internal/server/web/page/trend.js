@@ -1,0 +1,154 @@
+// The counts of the verdicts that pass the filters: over time, and by rule, cause and link.
+
+const TREND_EVERY_MS = 3000;
+const GROUPS_SHOWN = 50;
+
+class Trend {
+  asked = "";
+  loads = 0;
+  loading = 0;
+  chart = new Chart();
+
+  constructor() {
+    void this.poll();
+  }
+
+  async poll() {
+    for (let took = 0; ;) {
+      await sleep(Math.min(TREND_EVERY_MS + 10 * took, 4 * TREND_EVERY_MS));
+      const began = performance.now();
+      if (!document.hidden && !feed.paused && !this.loading) await this.load();
+      took = performance.now() - began;
+    }
+  }
+
+  refilter() {
+    if (this.asked !== String(filterQuery())) void this.load();
+  }
+
+  async load() {
+    if (part("app").hidden) return;
+    const [filters, load] = [filterQuery(), ++this.loads];
+    if (this.asked !== String(filters)) part("trend").ariaBusy = "true";
+    this.asked = String(filters);
+    this.loading++;
+    try {
+      const counts = filters.get("outcome") ? await countGroups(filters) : undefined;
+      const bars = counts && barsFor(filters, counts.groups);
+      /** @type {Summary | undefined} */
+      const times =
+        bars && (await findVerdicts("summary", filters, { group_by: "minute", minutes: String(bars.minutes) }));
+      if (load !== this.loads) return;
+      this.chart.show(bars, times?.groups ?? []);
+      showCounts(counts, Math.max(counts?.shards_missing ?? 0, times?.shards_missing ?? 0), bars);
+    } catch (error) {
+      if (load !== this.loads) return;
+      const old = !part("trend").ariaBusy;
+      if (!old) {
+        this.chart.show(undefined, []);
+        showCounts(undefined, 0);
+      }
+      say(part("trend-notice"), `The counts ${old ? "are old" : "can't be read"}: ${messageOf(error)}.`).hidden = false;
+      return;
+    } finally {
+      this.loading--;
+    }
+    part("trend").ariaBusy = null;
+  }
+}
+
+/**
+ * If each request has a source of its own, there are too many links to count.
+ * @param {URLSearchParams} filters
+ * @returns {Promise<Summary & {linkless?: boolean}>}
+ */
+async function countGroups(filters) {
+  try {
+    /** @type {Summary} */
+    const all = await findVerdicts("summary", filters, { group_by: "rule,reason,cause,link" });
+    if (!all.more) return all;
+  } catch (error) {
+    if (!refusedWith(error, 400)) throw error;
+  }
+  /** @type {Summary} */
+  const some = await findVerdicts("summary", filters, { group_by: "rule,reason,cause" });
+  return { ...some, linkless: true };
+}
+
+/**
+ * A range with no end begins a little before its first verdict, so that a short incident fills the chart.
+ * @type {(filters: URLSearchParams, groups: Group[]) => Bars}
+ */
+function barsFor(filters, groups) {
+  const [since, until] = [sinceOf(filters) || 0, Date.parse(filters.get("until") ?? "")];
+  const times = groups.flatMap((g) => [g.first, g.last]).flatMap((time) => (time ? [Date.parse(time)] : []));
+  const end = until || Math.max(Date.now(), ...times.map((time) => time + 1));
+  const first = Math.min(end, ...times);
+  const start = Math.min(first - (end - first) / 8, end - FEWEST_BARS * MINUTE_MS);
+  return barsOver(until && since ? since : Math.max(since, start), end);
+}
+
+/**
+ * @param {(Summary & {linkless?: boolean}) | undefined} counts
+ * @param {number} missing shards
+ * @param {Bars} [bars]
+ */
+function showCounts(counts, missing, bars) {
+  const [groups, total] = [counts?.groups ?? [], count(totalOf(counts?.total))];
+  say(part("total"), !counts ? "" : missing ? `${total} in the shards that answered` : `${total} in all`);
+  say(part("chart-note"), bars ? `a bar is ${plural(bars.minutes, "minute")} · drag to choose a time` : "");
+  const notices = [
+    missing > 0 && `These counts are partial: ${plural(missing, "shard")} did not answer.`,
+    counts?.more && "There are too many groups, so the tables lack the smallest.",
+    counts?.linkless && "There are too many links to count. Choose a rule or a shorter time.",
+  ].filter(Boolean);
+  say(part("trend-notice"), notices.join(" ")).hidden = notices.length === 0;
+  showGroups("by-rule", groups, (g) => ({
+    filter: { of: g.entity, rule: g.rule },
+    name: `${g.rule}${g.shadow ? " (shadow)" : ""}`,
+    note: g.entity,
+  }));
+  showGroups("by-cause", groups, (g) => ({
+    filter: { cause: g.cause, step: g.step, reason: g.reason },
+    name: causeName(g),
+    note: g.step,
+  }));
+  const linked = groups.filter((g) => g.link);
+  showGroups("by-link", linked, (g) => ({ filter: { link: g.link }, name: g.link ?? "" }));
+}
+
+/** @param {{cause?: string, reason?: string}} of */
+function causeName({ cause, reason = "" }) {
+  if (!cause || cause === "none") return reason;
+  return reason === "no_match" ? cause : `${cause}, ${reason}`;
+}
+
+/**
+ * Fills a table with the sums of the groups that share a row.
+ * @param {string} id
+ * @param {Group[]} groups
+ * @param {(group: Group) => GroupRow} rowOf
+ */
+function showGroups(id, groups, rowOf) {
+  const rows = [...Map.groupBy(groups, (g) => JSON.stringify(rowOf(g)))].map(([row, members]) => ({
+    .../** @type {GroupRow} */ (JSON.parse(row)),
+    members,
+    failed: sum(members, (g) => g.violated + g.inconclusive),
+    all: sum(members, totalOf),
+  }));
+  rows.sort((a, b) => b.failed - a.failed || b.all - a.all);
+  const lines = rows.slice(0, GROUPS_SHOWN).map(({ filter, name, note, members, all }) => {
+    const times = members.flatMap((g) => [g.first ?? "", g.last ?? ""]).sort();
+    const unlinked = sum(members, (g) => (g.cause === "unlinked" ? totalOf(g) : 0));
+    return html(
+      "tr",
+      {},
+      html("td", { class: "name" }, html("a", { href: filterLink(filter) }, name), " ", quiet(note)),
+      html("td", { class: "number" }, count(all)),
+      id === "by-link" && html("td", { class: `number ${unlinked ? "violated" : "quiet"}` }, count(unlinked)),
+      ...[times[0], times.at(-1)].map((time) => html("td", { class: "quiet" }, minuteOrDate(Date.parse(time ?? "")))),
+    );
+  });
+  const left = rows.length - lines.length;
+  refill(part(id), ...lines, left > 0 && html("tr", {}, html("td", { class: "quiet" }, `and ${count(left)} more`)));
+}
