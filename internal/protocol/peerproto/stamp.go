@@ -19,8 +19,8 @@ const (
 // Stamp is what a home stores before the verdicts of one commit. Those of format 1 have none.
 type Stamp struct {
 	Rules uint64        // the latest version that the monitor had taken
-	At    time.Duration // cluster time, by which verdicts are listed
-	Wall  int64         // Unix milliseconds, for display
+	At    time.Duration // cluster time
+	Wall  int64         // Unix milliseconds, by which verdicts are searched
 	// History and Reign are those in which the batch was logged.
 	History HistoryTag
 	Reign   replication.Ballot
