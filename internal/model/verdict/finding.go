@@ -101,7 +101,7 @@ func Link(from, to string) string {
 const maxService = 120
 
 // ServiceOf returns the NAME in a source of the form NAME.INSTANCE#GENERATION or NAME#GENERATION, and "db" for a database's.
-// Any other source is its own service.
+// Any other source is its own service. Either way, numbers at the end name an instance, as in depot-4.
 func ServiceOf(source string) string {
 	if hash := strings.LastIndexByte(source, '#'); hash > 0 {
 		source = source[:hash]
@@ -110,6 +110,11 @@ func ServiceOf(source string) string {
 		}
 	} else if strings.HasPrefix(source, "db.") {
 		return "db"
+	}
+	if name := strings.TrimRight(source, "0123456789-_."); name != "" {
+		if separator := strings.IndexAny(source[len(name):], "-_."); separator >= 0 {
+			source = source[:len(name)+separator]
+		}
 	}
 	end := min(len(source), maxService)
 	for end > 0 && end < len(source) && !utf8.RuneStart(source[end]) {
