@@ -109,7 +109,9 @@ func TestEveryQueryOfTheDashboardHasDataInARealPrometheus(t *testing.T) {
 		}
 	}
 
-	shows := func(panel, label, pattern string) { await(queries[panel], label, regexp.MustCompile(pattern).MatchString) }
+	shows := func(panel, label, pattern string) {
+		await(queries[panel], label, regexp.MustCompile(pattern).MatchString)
+	}
 	shows("Violated a minute", "rule", `^duty-covered .*[1-9]`)
 	shows("Triggers never seen", "", `^1$`)
 	shows("Nodes down", "", `^0$`)
