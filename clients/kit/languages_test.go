@@ -20,6 +20,8 @@ var languages = chosen([]language{
 	{"Node.js", func(t *testing.T) []string { return []string{"node", localtest.BuildNodeService(t, "agent")} }},
 	{"Python", func(t *testing.T) []string { return localtest.PythonService(t, "agent_threads") }},
 	{"asyncio", func(t *testing.T) []string { return localtest.PythonService(t, "agent_asyncio") }},
+	{"Java", func(t *testing.T) []string { return localtest.BuildJavaService(t, "Agent", "JDK") }},
+	{"OkHttp", func(t *testing.T) []string { return localtest.BuildJavaService(t, "Agent", "OkHttp") }},
 })
 
 // chosen keeps the languages that KIT_LANGUAGES lists, or all if it is not set.

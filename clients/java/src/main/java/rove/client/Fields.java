@@ -1,0 +1,37 @@
+package rove.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HexFormat;
+import java.util.List;
+
+/** The header of an HTTP message, whichever library has it. */
+interface Fields {
+  /** Carries a token, in requests and in responses. */
+  String CONTEXT = "Rove-Context";
+  /** Says that the body may tell more than the token, and which of its references stands for that. */
+  String NOTE = "Rove-Note";
+  /** Is {@link #KEEPS} in a library's request, and "whole" in the answer. */
+  String STREAM = "Rove-Stream";
+  String KEEPS = "keeps";
+  /** An earlier release answers so if only a trailer has its later events. */
+  String OPEN = "open";
+
+  /** The lines of a field, whose name may be in any case. */
+  List<String> lines(String name);
+
+  /** Those lines as one, which is empty if there are none. */
+  default String get(String name) {
+    return String.join(",", lines(name));
+  }
+
+  /** Names a reference in {@link #NOTE}, and tells an outsider nothing. */
+  static String digest(Entry reference) {
+    byte[] source = reference.source().getBytes(UTF_8);
+    return HexFormat.of().toHexDigits(TokenWriter.checksum(source, source.length));
+  }
+
+  static boolean isOwn(String name) {
+    return CONTEXT.equalsIgnoreCase(name) || NOTE.equalsIgnoreCase(name) || STREAM.equalsIgnoreCase(name);
+  }
+}

@@ -1,0 +1,137 @@
+package rove.client;
+
+import jakarta.servlet.http.HttpServletResponse;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Keeps rove's fields in a servlet's response. A container may send the header at any moment, so while the servlet can
+ * still write, the header always has the reference of an open call. Until it has left, it is replaced with a newer one
+ * before a write, and at the end with one that has the whole flow and needs no reference.
+ */
+final class Reply {
+  private final Tokens tokens;
+  private final Flow flow;
+  private final HttpServletResponse response;
+  private final Caller caller;
+  /** What a gateway has copied of its origin's fields. */
+  private final Map<String, String> copied = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<Body> relayed = new ArrayList<>();
+  private boolean open;
+  /** The call that the header refers to, or null. */
+  private Call call;
+  private long bytes;
+  /** The flow's changes as the header has them, or -1 if the next write must stamp it anyway. */
+  private long stamped = -1;
+
+  /** What a request says of its sender: its {@link Fields#STREAM}, its token, and who may be behind it. */
+  record Caller(String library, Token token, Audience audience) {
+    /** Whether it has the release that would lose a whole token over one reference. */
+    boolean isEarlier() {
+      return library.contains("@");
+    }
+
+    /** What it must be told of a flow. A cache would give others what it has sent, so that is left out. */
+    Token needs(Token past, boolean goesOn) {
+      boolean keeps = (library.startsWith(Fields.KEEPS) || isEarlier()) && !token.lossy();
+      Token news = keeps ? past.since(token) : past;
+      return isEarlier() ? news.withReferencesLost().join(goesOn ? Token.LOST : Token.EMPTY) : news;
+    }
+  }
+
+  Reply(Tokens tokens, Flow flow, HttpServletResponse response, Caller caller) {
+    this.tokens = tokens;
+    this.flow = flow;
+    this.response = response;
+    this.caller = caller;
+  }
+
+  /** Precedes a dispatch. That of an error page may follow the end. */
+  synchronized void open() {
+    if (open) return;
+    open = true;
+    stamp();
+    stamped = -1; // the servlet's own headers will take some of the token's room
+  }
+
+  /** Takes one of rove's fields that the servlet has set. */
+  synchronized void copy(String name, String value) {
+    if (value == null || value.isEmpty()) return;
+    copied.merge(name, value, (earlier, later) -> earlier + "," + later);
+    stamp();
+  }
+
+  /** Precedes a write of so many bytes, or anything else that may send the header. */
+  synchronized void write(long count) {
+    if (!open) return;
+    if (stamped != flow.changes()) stamp();
+    bytes += count;
+    if (call != null && count > 0) call.wrote(count);
+  }
+
+  /** Follows the loss of the buffer, and perhaps of the header. */
+  synchronized void reset() {
+    bytes = 0;
+    stamp();
+  }
+
+  /** Precedes the end of the response. */
+  synchronized void end() {
+    if (!open) return;
+    open = false;
+    relayed.forEach(Body::end);
+    try {
+      stamp();
+    } finally {
+      if (call != null) call.end();
+    }
+  }
+
+  private void stamp() {
+    if (response.isCommitted()) return;
+    takeCopied();
+    stamped = flow.changes();
+    Call fresh = open && !caller.isEarlier() ? new Call(tokens, flow, bytes) : null;
+    Token news = caller.needs(tokens.past(flow), open);
+    String text = tokens.text(flow, news, fresh, caller.audience, tokens.responseBudget(otherBytes()));
+    set(Fields.CONTEXT, text);
+    set(Fields.NOTE, fresh == null ? "" : Fields.digest(fresh.reference()));
+    set(Fields.STREAM, caller.library.isEmpty() ? "" : "whole");
+    boolean taken = text.equals(Objects.requireNonNullElse(response.getHeader(Fields.CONTEXT), "")); // not in an include
+    Call unused = taken ? call : fresh;
+    if (unused != null) unused.withdraw();
+    if (taken) call = fresh;
+  }
+
+  /** The flow may not be the one that asked for the response that it relays. */
+  private void takeCopied() {
+    if (copied.isEmpty()) return;
+    Token origin = tokens.receive(copied.get(Fields.CONTEXT));
+    flow.absorb(Fields.OPEN.equals(copied.get(Fields.STREAM)) ? origin.join(Token.LOST) : origin, tokens);
+    List<Entry> unread = Entry.without(origin.refs(), reference -> !flow.raise(reference).isUnread());
+    if (!copied.containsKey(Fields.NOTE) || unread.isEmpty()) return;
+    Body body = new Body(unread);
+    relayed.add(body);
+    flow.hold(body, tokens);
+    copied.clear();
+  }
+
+  /** Before Servlet 6.1 a container need not let a field be removed, and it then stays empty. */
+  private void set(String name, String value) {
+    if (value.isEmpty() && response.containsHeader(name)) response.setHeader(name, null);
+    if (!value.isEmpty() || response.containsHeader(name)) response.setHeader(name, value);
+  }
+
+  private int otherBytes() {
+    int size = 0;
+    for (String name : new HashSet<>(response.getHeaderNames())) {
+      if (Fields.isOwn(name)) continue;
+      for (String value : response.getHeaders(name)) size += name.length() + value.length() + ": \r\n".length();
+    }
+    return size;
+  }
+}

@@ -1,0 +1,139 @@
+package rove.client;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The transactions of one connection, which one thread uses at a time. Each gets a ticket before its first statement
+ * that may write. No flow hears of an event before its commit, so nothing ever waits for one that was rolled back.
+ */
+final class Session {
+  private static final String EVENTS = " AS e(entity text, key text, source text, seq bigint)";
+
+  private final Tokens tokens;
+  private final Connection db;
+  private Ticket ticket;
+  /** The program has begun a transaction with SQL, which it can do under auto-commit too. */
+  private boolean begun;
+
+  private interface Row<T> {
+    T read(ResultSet row) throws SQLException;
+  }
+
+  Session(Tokens tokens, Connection db) {
+    this.tokens = tokens;
+    this.db = db;
+  }
+
+  private boolean inTransaction() throws SQLException {
+    return begun || !db.getAutoCommit();
+  }
+
+  /** Makes sure that the database has a ticket, and that the current flow is among its flows. */
+  private Ticket enter() throws SQLException {
+    if (!inTransaction()) throw new SQLException("rove: this needs a transaction, so turn auto-commit off", "25P01");
+    if (ticket == null) {
+      Ticket fresh = new Ticket(tokens);
+      try {
+        fresh.entered(query("json_array_elements_text(rove.enter(?)::json)", fresh.request(), row -> row.getString(1)));
+        ticket = fresh;
+      } finally {
+        if (ticket == null) fresh.discard();
+      }
+    }
+    ticket.include(Flow.current());
+    return ticket;
+  }
+
+  Object run(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
+    if (text.works() && inTransaction() || ticket != null) enter();
+    if (text.hides() && (ticket == null || text.ends())) {
+      tokens.lose(Flow.current(), "one text of SQL begins or ends a transaction and then goes on; send it in parts");
+    }
+    begun = text.begins() || begun && !text.ends();
+    return text.ends() ? commit(statement) : statement.call();
+  }
+
+  Object commit(Flow.Work<Object, Exception> commit) throws Exception {
+    Ticket ending = takeTicket();
+    if (ending == null) return commit.call();
+    ending.include(Flow.current());
+    ending.seal();
+    boolean committed = false;
+    try {
+      Object result = commit.call();
+      committed = true;
+      return result;
+    } finally {
+      ending.end(committed);
+    }
+  }
+
+  Object rollBack(Flow.Work<Object, Exception> rollback) throws Exception {
+    Ticket ending = takeTicket();
+    if (ending != null) ending.discard();
+    return rollback.call();
+  }
+
+  /** A pool may commit what is open when it gets a connection back, so that counts as a commit which failed. */
+  Object abandon(Flow.Work<Object, Exception> close) throws Exception {
+    Ticket ending = takeTicket();
+    try {
+      return close.call();
+    } finally {
+      if (ending != null) ending.end(false);
+    }
+  }
+
+  private Ticket takeTicket() {
+    Ticket taken = ticket;
+    ticket = null;
+    return taken;
+  }
+
+  void emit(Collection<Key> keys, String type, String attrs) throws SQLException {
+    Token past = enter().withoutOwn(tokens.past(Flow.current()));
+    List<Map<String, Object>> events = new ArrayList<>();
+    for (Key key : keys) {
+      Map<String, Long> after = past.clock(key).latest().stream().collect(Collectors.toMap(Entry::source, Entry::seq));
+      events.add(Map.of("entity", key.entity(), "key", key.key(), "type", Texts.asName(type), "attrs", attrs,
+          "after", after, "entered", true));
+    }
+    query("rove.emit_all(?)", events, row -> row.getString(1));
+  }
+
+  void follow(Collection<Key> keys) throws SQLException {
+    List<?> wanted = keys.stream().map(key -> Map.of("entity", key.entity(), "key", key.key())).toList();
+    tokens.follow(Flow.current(), tokenAfter("json_to_recordset(rove.latest(?)::json)", wanted));
+  }
+
+  String export() throws SQLException {
+    enter();
+    Token pending = tokenAfter("json_to_recordset(rove.pending(?)::json -> 'events')", "");
+    return tokens.past(Flow.current()).join(pending).text();
+  }
+
+  /** A key's events come in order, and the last stands for the others. */
+  private Token tokenAfter(String events, Object argument) throws SQLException {
+    return Token.of(query(events + EVENTS, argument, row ->
+        new Clock(new Key(row.getString(1), row.getString(2)), List.of(new Entry(row.getString(3), row.getLong(4))), 0)));
+  }
+
+  /** Calls one of the outbox's functions, which take and return JSON. The database reads that, so no parser is needed. */
+  private <T> List<T> query(String from, Object argument, Row<T> reader) throws SQLException {
+    try (PreparedStatement statement = db.prepareStatement("SELECT * FROM " + from)) {
+      statement.setString(1, Json.of(argument));
+      List<T> all = new ArrayList<>();
+      ResultSet rows = statement.executeQuery();
+      while (rows.next()) all.add(reader.read(rows));
+      return all;
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package rove.client;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What a text of SQL does to its transaction.
+ *
+ * @param works it may write events, and a query may precede it
+ * @param ends it commits or rolls back
+ * @param begins it leaves a transaction of its own open
+ * @param hides it may write events where no ticket can be entered first: after a statement that must come before any
+ *     query, or after a commit
+ */
+record SqlText(boolean works, boolean ends, boolean begins, boolean hides) {
+  static final SqlText WORK = new SqlText(true, false, false, false);
+
+  private static final Pattern QUOTED = Pattern.compile(
+      "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|--[^\\n]*+|/\\*.*?\\*/|(\\$(?:[a-z_]\\w*)?\\$).*?\\1");
+  private static final Pattern BEGINS = Pattern.compile("(?is)(begin|start)\\b.*");
+  private static final Pattern ENDS = Pattern.compile(
+      "(?i)(commit|end|rollback|abort|prepare)(\\s+(work|transaction))?(\\s+and\\s+(no\\s+chain|(?<chain>chain)))?");
+  /** These take no snapshot, which a query before them would. */
+  private static final Pattern SETS_UP =
+      Pattern.compile("(?is)(begin|start|lock|show|reset|set(?!\\s+constraints\\b.*\\bimmediate))\\b.*");
+  /** Of those, the ones that would fail or mean something else after a query. */
+  private static final Pattern MUST_LEAD = Pattern.compile("(?is)(begin|start|lock|set\\s+(local\\s+)?transaction).*");
+
+  static SqlText of(String sql) {
+    SqlText text = new SqlText(false, false, false, false);
+    boolean barred = false;
+    for (String part : QUOTED.matcher(sql).replaceAll(" ").split(";")) {
+      String statement = part.strip();
+      Matcher end = ENDS.matcher(statement);
+      if (end.matches()) {
+        text = new SqlText(text.works, true, end.group("chain") != null, text.hides);
+        barred = true;
+      } else if (statement.isEmpty() || SETS_UP.matcher(statement).matches()) {
+        text = new SqlText(text.works, text.ends, text.begins || BEGINS.matcher(statement).matches(), text.hides);
+        barred |= !text.works && MUST_LEAD.matcher(statement).matches();
+      } else {
+        text = new SqlText(text.works || !barred, text.ends, text.begins, barred);
+      }
+    }
+    return text;
+  }
+}

@@ -1,0 +1,155 @@
+package rove.client;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
+
+/**
+ * What a process has heard and emitted outside any flow, where nothing says which unit of work did. Work with no flow
+ * counts as one, and follows the replies. Any flow that may go on from that work is unsure of them.
+ *
+ * <p>In turn, such work may have come from a flow, by way of a thread pool that was not wrapped. So it is unsure of
+ * the keys that the process's flows have lately heard of.
+ */
+final class Strays {
+  /** Numbers the replies and events for all clients, since a flow belongs to none of them. */
+  private static final AtomicLong COUNT = new AtomicLong();
+  private static final int HEARD_SLOTS = 1 << 16;
+
+  /** What the replies said of all keys, and their bodies. */
+  final Flow rest = new Flow(Origin.NONE);
+
+  private final History replies = new History();
+  private final History events = new History();
+  /** The hashes of the keys that flows have heard of. A later one takes an earlier one's slot. */
+  private final AtomicLongArray heard = new AtomicLongArray(HEARD_SLOTS);
+  private final Notes notes;
+  private volatile boolean anyHeard;
+  /** Until there is something to know, flows need not take this monitor. */
+  private volatile boolean used;
+  private long restAt;
+  private long restChanges;
+  private Notes.Note endless;
+  private Notes.Note hearsay;
+
+  /**
+   * How a unit of work began: whether it is itself work with no flow, and the counts before the first reply and the
+   * first event that may be its own.
+   */
+  record Origin(boolean isStray, long replies, long events) {
+    static final Origin NONE = new Origin(true, 0, 0);
+    static final Origin FORKED = new Origin(false, 0, 0);
+    static final Origin APART = new Origin(false, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /** That of work which begins with a message. */
+    static Origin now() {
+      return APART.fromNow();
+    }
+
+    Origin fromNow() {
+      return new Origin(false, COUNT.get(), Math.max(events, COUNT.get()));
+    }
+  }
+
+  Strays(Notes notes) {
+    this.notes = notes;
+  }
+
+  void flowHeard(Token token) {
+    for (Key key : token.clocks().keySet()) {
+      long hash = key.wideHash();
+      heard.lazySet((int) hash & HEARD_SLOTS - 1, hash);
+      if (!anyHeard) anyHeard = true;
+    }
+  }
+
+  boolean hasFlowHeard(Key key) {
+    long hash = key.wideHash();
+    return anyHeard && heard.get((int) hash & HEARD_SLOTS - 1) == hash;
+  }
+
+  synchronized void addReply(Token token, Tokens keeper) {
+    used = true;
+    for (Clock clock : token.clocks().values()) replies.add(clock, COUNT.incrementAndGet());
+    rest.absorb(token.rest(), keeper);
+    restGrewSince(0);
+  }
+
+  synchronized void addEvent(Clock clock) {
+    used = true;
+    events.add(clock, COUNT.incrementAndGet());
+  }
+
+  synchronized boolean hasEvents() {
+    return events.changedSince(0);
+  }
+
+  /** What holds for all keys grows all the time while a body arrives. */
+  private boolean restGrewSince(long time) {
+    if (!rest.arriving().isEmpty() || rest.changes() > restChanges) {
+      restAt = COUNT.incrementAndGet();
+      restChanges = rest.changes();
+    }
+    return restAt > time;
+  }
+
+  /** What a unit of work adds to all its keys. */
+  private Token restFor(Origin origin) {
+    if (!restGrewSince(origin.replies)) return Token.EMPTY;
+    return origin.isStray ? rest.token() : referToAll();
+  }
+
+  /** The doubt of all that work with no flow has had. */
+  private Token referToAll() {
+    if (endless == null) endless = notes.open(this::describe, false);
+    return endless.isOpen() ? Token.refer(endless.reference) : Token.LOST;
+  }
+
+  private synchronized List<Notes.Part> describe(Key about) {
+    Token all = about == null
+        ? replies.token().join(events.token()).join(rest.token())
+        : Token.of(events.join(replies.join(rest.clock(about), 0), 0));
+    return List.of(new Notes.Part(0, all));
+  }
+
+  /** The doubt of the keys that flows have heard of. */
+  private synchronized Token referToHeard() {
+    if (hearsay == null) {
+      hearsay = notes.open(
+          about -> List.of(new Notes.Part(0, about == null || hasFlowHeard(about) ? Token.LOST : Token.EMPTY)), false);
+    }
+    return Token.refer(hearsay.reference);
+  }
+
+  private Clock withReplies(Clock clock, Origin origin) {
+    return origin.isStray ? replies.join(clock, origin.replies) : replies.doubt(clock, origin.replies);
+  }
+
+  /** What an event of a unit of work follows. It follows the process's own events anyway. */
+  Clock addToClock(Clock given, Origin origin) {
+    Clock clock = origin.isStray && hasFlowHeard(given.key()) ? given.unsure() : given;
+    if (!used) return clock;
+    synchronized (this) {
+      return withReplies(clock.join(restFor(origin).clock(clock.key())), origin);
+    }
+  }
+
+  /** What another process follows if a unit of work calls it. */
+  Token addToToken(Token given, Origin origin) {
+    Token token = origin.isStray && anyHeard ? given.join(referToHeard()) : given;
+    return used ? withHistories(token, origin) : token;
+  }
+
+  private synchronized Token withHistories(Token given, Origin origin) {
+    Token token = given.join(restFor(origin));
+    List<Key> replied = replies.latestSince(origin.replies);
+    List<Key> emitted = events.latestSince(origin.events);
+    if (replied.isEmpty() && emitted.isEmpty()) return token;
+    boolean allNamed = Math.max(replied.size(), emitted.size()) <= History.MAX_NAMED;
+    return token.rest().join(allNamed ? Token.EMPTY : referToAll()).with(
+        Stream.of(token.clocks().keySet(), replied, emitted).flatMap(Collection::stream)
+            .map(key -> events.doubt(withReplies(token.clock(key), origin), origin.events)).toList());
+  }
+}

@@ -1,0 +1,88 @@
+package rove.client;
+
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Stands for a transaction, whose events only the database knows, because of triggers and savepoints. Its flows get it
+ * as a reference, for which a relay answers. In turn, the events that SQL writes refer to a note of those flows.
+ */
+final class Ticket {
+  /** The marks of a reference to a transaction. A commit can fail and yet take effect. */
+  private static final long ENDED = 2;
+  private static final long COMMITTED = 3;
+  /** Bounds the token that each event from SQL has in its row. */
+  private static final int TOKEN_BYTES = 4 << 10;
+  /** A process names its tickets at random, and numbers them. Its own name may not be fit for SQL. */
+  private static final String PROCESS = HexFormat.of().formatHex(Sealer.random(8));
+  private static final AtomicLong COUNT = new AtomicLong();
+
+  private final Tokens tokens;
+  /** The flows that have used the transaction, among which null stands for none. */
+  private final Set<Flow> flows = new HashSet<>();
+  private final Flow gained = new Flow(Strays.Origin.APART);
+  private final Call note;
+  private final Token first;
+  private List<String> sources = List.of();
+
+  Ticket(Tokens tokens) {
+    this.tokens = tokens;
+    note = new Call(tokens, gained, 0);
+    first = tokens.past(Flow.current());
+  }
+
+  /** The argument of {@code rove.enter}. */
+  Map<String, Object> request() {
+    Token reference = Token.refer(note.reference().withMark(Entry.counted(1)));
+    TokenWriter.Fitted fitted = TokenWriter.fit(first.join(reference), TOKEN_BYTES, null);
+    String token = fitted.whole() ? fitted.text() : Token.refer(tokens.notes.spill(first)).join(reference).text();
+    return Map.of("process", PROCESS, "call", COUNT.incrementAndGet(), "token", token);
+  }
+
+  /** Takes the result of {@code rove.enter}, which is empty in a read-only transaction. */
+  void entered(List<String> tickets) {
+    sources = tickets;
+  }
+
+  void include(Flow flow) {
+    flows.add(flow);
+  }
+
+  /**
+   * Leaves out the references to transactions of this database. An event there needs none, since it follows all that
+   * the database has for its key. It could even come to follow itself.
+   */
+  Token withoutOwn(Token past) {
+    if (sources.isEmpty()) return past;
+    String database = sources.get(0).substring(0, sources.get(0).indexOf('/') + 1);
+    return past.without(entry -> entry.source().startsWith(database));
+  }
+
+  private void catchUp() {
+    for (Flow flow : flows) gained.absorb(withoutOwn(tokens.past(flow)).since(first), tokens);
+  }
+
+  /** Precedes the commit. The events exist only from then, so they follow all that the flows have by now. */
+  void seal() {
+    catchUp();
+    note.wrote(1);
+  }
+
+  /** Follows the commit, or whatever may have been one. */
+  void end(boolean committed) {
+    catchUp();
+    note.end();
+    Token references = Token.joinAll(
+        sources.stream().map(source -> Token.refer(new Entry(source, committed ? COMMITTED : ENDED))).toList());
+    for (Flow flow : flows) tokens.follow(flow, references);
+  }
+
+  /** Ends the ticket of a transaction that surely has no events. */
+  void discard() {
+    note.end();
+  }
+}

@@ -1,0 +1,83 @@
+package rove.client;
+
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
+import java.util.Collections;
+
+/** One request to a servlet container, over all its dispatches. */
+final class Visit implements AsyncListener {
+  final Flow flow;
+  final Reply reply;
+  /** The request's body if that must be counted, or else null. */
+  final Body upload;
+
+  private int depth;
+  private volatile boolean asynchronous;
+
+  Visit(Tokens tokens, HttpServletRequest request, HttpServletResponse response) {
+    Fields fields = name -> Collections.list(request.getHeaders(name));
+    String library = fields.get(Fields.STREAM);
+    boolean direct = !library.isEmpty() || !fields.lines(Fields.CONTEXT).isEmpty();
+    Token received = tokens.receive(direct ? fields.get(Fields.CONTEXT) : Baggage.tokenIn(fields.get(Baggage.FIELD)));
+    // A client of an earlier release tells nothing of what it gains while it streams a body.
+    if (!library.isEmpty() && !library.startsWith(Fields.KEEPS) && isStreamed(request)) {
+      received = received.join(Token.LOST);
+    }
+    flow = Flow.imported(received, tokens);
+    upload = Body.expect(tokens, flow, received, fields);
+    reply = new Reply(tokens, flow, response,
+        new Reply.Caller(library, received, Audience.behind(request.getRemoteAddr(), fields)));
+  }
+
+  private static boolean isStreamed(HttpServletRequest request) {
+    return request.getHeader("Transfer-Encoding") != null || request.getContentLengthLong() < 0
+        && !request.getProtocol().startsWith("HTTP/1") && !request.getMethod().matches("GET|HEAD");
+  }
+
+  synchronized void beginDispatch() {
+    if (depth++ > 0) return;
+    asynchronous = false;
+    reply.open();
+  }
+
+  synchronized void endDispatch() {
+    if (--depth == 0 && !asynchronous) end();
+  }
+
+  /** Keeps the visit going after its dispatch. Returns a context that carries the flow, and that shows the end in time. */
+  AsyncContext outlast(AsyncContext context) {
+    asynchronous = true;
+    context.addListener(this);
+    return Proxies.around(AsyncContext.class, context, (method, args, proceed) -> {
+      switch (method.getName()) {
+        case "start" -> args.set(0, Flow.bindTo(flow, Runnable.class, (Runnable) args.get(0)));
+        case "addListener" -> args.set(0, Flow.bindTo(flow, AsyncListener.class, (AsyncListener) args.get(0)));
+        case "complete" -> end();
+        default -> { }
+      }
+      return proceed.call();
+    });
+  }
+
+  private void end() {
+    if (upload != null) upload.end();
+    reply.end();
+  }
+
+  @Override
+  public void onComplete(AsyncEvent event) {
+    end();
+  }
+
+  @Override
+  public void onTimeout(AsyncEvent event) {}
+
+  @Override
+  public void onError(AsyncEvent event) {}
+
+  @Override
+  public void onStartAsync(AsyncEvent event) {}
+}

@@ -1,0 +1,65 @@
+package rove.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Scanner;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExitTest extends WithNode {
+  /** A program that never closes its client, and whose own shutdown hook emits once the client's has ended. */
+  public static void main(String[] args) throws InterruptedException {
+    Rove rove = new Rove(new Options().nodes(args[0]));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+      new Scanner(System.in).nextLine();
+      rove.emit("parcel", "P1", "late");
+    }));
+    for (int i = 0; i < 5000; i++) rove.emit("parcel", "P" + i, "paid");
+    System.out.println();
+    switch (args[1]) {
+      case "exits" -> System.exit(3);
+      case "throws" -> throw new IllegalStateException();
+      case "is terminated" -> Thread.currentThread().join();
+      default -> { }
+    }
+  }
+
+  private Process start(String ending) throws IOException {
+    Process program = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
+        System.getProperty("java.class.path"), getClass().getName(), node.url, ending).start();
+    assertEquals('\n', program.getInputStream().read());
+    return program;
+  }
+
+  private static void release(Process program) throws Exception {
+    program.getOutputStream().write('\n');
+    program.getOutputStream().close();
+    program.waitFor();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"returns", "exits", "throws", "is terminated"})
+  void nothingIsLostWhenAProgram(String ending) throws Exception {
+    node.stop();
+    Process program = start(ending);
+    if (ending.equals("is terminated")) program.toHandle().destroy();
+    node.greeting = "Rove-Notes: 1\r\n";
+    FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 1);
+    release(program);
+    assertEquals(5001, new HashSet<>(node.events).size());
+    FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 2);
+  }
+
+  @Test
+  void aProgramWithNoNodeEndsAndSaysWhatItLost() throws Exception {
+    node.stop();
+    Process program = start("returns");
+    release(program);
+    assertTrue(new String(program.getErrorStream().readAllBytes(), UTF_8).contains("with 5001 events"));
+  }
+}

@@ -1,0 +1,138 @@
+package rove.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FlowTest extends WithNode {
+  private final ExecutorService pool = Executors.newSingleThreadExecutor();
+
+  @AfterEach
+  void stopPool() {
+    pool.shutdown();
+  }
+
+  @Test
+  void anExecutorCarriesTheFlowBothWaysAndLeavesNoneBehind() throws Exception {
+    Rove rove = node.client();
+    String packed = tokenOf("packed");
+    rove.importFlow(tokenOf("paid")).run(() -> {
+      CompletableFuture.runAsync(() -> rove.emit("parcel", "P1", "weighed"), Flow.carrying(pool))
+          .thenRunAsync(() -> rove.absorb(packed), Flow.carrying((Executor) pool)).join();
+      rove.emit("parcel", "P1", "released");
+    });
+    assertEquals("paid", node.past("weighed"));
+    assertEquals("packed paid weighed", node.past("released"));
+    assertNull(pool.submit(Flow::current).get());
+  }
+
+  @Test
+  void aPoolThatIsNotWrappedGivesDoubtAndAReport() throws Exception {
+    Rove rove = node.client();
+    Rove depot = node.client();
+    String packed = tokenOf("packed");
+    Flow request = rove.importFlow(tokenOf("paid"));
+    String sent = request.call(() -> pool.submit(rove::export).get());
+    depot.importFlow(sent).run(() -> {
+      depot.emit("parcel", "P1", "loaded");
+      depot.emit("parcel", "P2", "unrelated");
+    });
+    assertEquals("?", node.past("loaded"));
+    assertEquals("", node.past("unrelated"));
+
+    request.call(() -> pool.submit(() -> rove.emit("parcel", "P1", "weighed")).get());
+    assertEquals("?", node.past("weighed"));
+    node.awaitError("Flow.carrying");
+
+    Rove other = node.client();
+    other.importFlow("").run(() -> {
+      pool.submit(() -> other.absorb(packed)).get();
+      other.emit("parcel", "P1", "released");
+    });
+    assertEquals("?", node.past("released"));
+  }
+
+  @Test
+  void branchesAndMessagesStayConcurrent() throws Exception {
+    Rove rove = node.client();
+    String paid = tokenOf("paid");
+    String packed = tokenOf("packed");
+    rove.importFlow("").run(() -> {
+      Flow branch = Flow.fork();
+      branch.run(() -> rove.absorb(packed));
+      rove.importFlow(paid);
+      rove.importFlow("").run(() -> node.client().emit("parcel", "P1", "second"));
+      node.client().emit("parcel", "P1", "unjoined");
+      branch.join();
+      rove.emit("parcel", "P1", "joined");
+    });
+    assertEquals("", node.past("second"));
+    assertEquals("paid second", node.past("unjoined"));
+    assertEquals("packed paid second unjoined", node.past("joined"));
+  }
+
+  @Test
+  void aMissingOrDamagedTokenGivesDoubt() throws Exception {
+    for (String token : Arrays.asList(null, tokenOf("paid").substring(0, 20), "s1.AAAA", "[B@1b6d3586")) {
+      Rove rove = node.client();
+      rove.importFlow(token).run(() -> rove.emit("parcel", "P1", "released"));
+      assertEquals("?", node.past("released"));
+      assertEquals(1, rove.stats().forgotten());
+    }
+  }
+
+  @Test
+  void aFlowThatOutgrowsItsHeaderLosesOnlyTheKeysPastItsLimit() throws Exception {
+    Rove rove = node.client(options -> options.headerBytes(200));
+    String header = Flow.fork().call(() -> {
+      for (int i = 0; i <= Flow.MAX_KEYS; i++) rove.emit("parcel", "a long name for parcel " + i, "loaded");
+      return rove.header();
+    });
+    assertTrue(header.length() <= 200);
+    Rove depot = node.client();
+    for (int i : List.of(0, Flow.MAX_KEYS - 1, Flow.MAX_KEYS)) {
+      depot.importFlow(header).run(() -> depot.emit("parcel", "a long name for parcel " + i, "released"));
+      assertTrue(node.past("released").endsWith(i < Flow.MAX_KEYS ? "loaded" : "?"));
+    }
+  }
+
+  @Test
+  void aWideClockGoesIntoANote() throws Exception {
+    Rove rove = node.client();
+    List<String> types = List.of("a b c d e f g h i j k l".split(" "));
+    String token = rove.importFlow(types.stream().map(this::tokenOf).collect(Collectors.joining(","))).call(rove::export);
+    assertTrue(token.length() <= Tokens.KEY_BYTES);
+    rove.importFlow(token).run(() -> rove.emit("parcel", "P1", "released"));
+    assertEquals(String.join(" ", types), node.past("released"));
+  }
+
+  @Test
+  void aSealedTokenWaitsForTheSecretOfTheCluster() throws Exception {
+    String sealed = TokenWriter.fit(TokenReader.parse(tokenOf("paid"), null), 500, new Sealer("cluster's", "", "")).text();
+    node.stop();
+    Rove rove = node.client(options -> options.token("bearer"));
+    rove.importFlow(sealed).run(() -> rove.emit("parcel", "P1", "released"));
+    node.greeting = "Rove-Notes: 1\r\nRove-Context-Secret: cluster's\r\n";
+    assertEquals("paid", node.past("released"));
+  }
+
+  @Test
+  void aNoteThatHasLeftMemoryIsUnknownAndNotEmpty() {
+    Notes notes = new Notes("bank", () -> { });
+    Key key = new Key("parcel", "P".repeat(1000));
+    for (int i = 0; i < 5000; i++) notes.spill(Token.of(new Clock(key, List.of(new Entry("bank#0", 1)), 0)));
+    assertEquals(List.of(Notes.State.UNKNOWN, Notes.State.FINAL, Notes.State.UNKNOWN), Stream.of(0, 4999, 5000)
+        .map(call -> Notes.State.values()[notes.reply(new Frame.Question(0, "bank", call, 2, key))[1]]).toList());
+  }
+}

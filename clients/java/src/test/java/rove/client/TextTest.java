@@ -1,0 +1,53 @@
+package rove.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TextTest {
+  @Test
+  void onlyPrivateHostsAreInsiders() {
+    for (String host : List.of("bank", "bank:80", "Bank.Prod.SVC.", "10.1.2.3:80", "172.31.0.1", "[::1]:80", "0:0:0:0:0:0:0:1",
+        "fd00::7")) {
+      assertEquals(Audience.INSIDERS, Audience.at(host), host);
+    }
+    for (String host : List.of("risk.prod", "10.1.2.3.example.com", "172.32.0.1", "[2001:db8::1]:80", "fd::1", "::11",
+        "svc.example")) {
+      assertEquals(Audience.ANYONE, Audience.at(host), host);
+    }
+  }
+
+  private static Audience behind(Map<String, String> fields) {
+    return Audience.behind("10.0.0.1", name -> Stream.ofNullable(fields.get(name)).toList());
+  }
+
+  @Test
+  void aCallerIsAnInsiderOnlyWithAClientAndNoPublicProxy() {
+    assertEquals(Audience.INSIDERS, behind(Map.of(Fields.STREAM, "keeps", "Forwarded", "For=\"[::1]\";proto=https")));
+    assertEquals(Audience.ANYONE, behind(Map.of(Fields.STREAM, "keeps", "X-Forwarded-For", "192.0.2.1, 10.0.0.2")));
+    assertEquals(Audience.ANYONE, behind(Map.of()));
+  }
+
+  @Test
+  void baggageKeepsItsOtherMembers() {
+    assertEquals("rove=new,a=1;p,prove=2", Baggage.with("a=1;p, rove = old;q,prove=2", "new"));
+  }
+
+  @Test
+  void theEndsOfTransactionsAreFoundOutsideQuotes() {
+    for (String sql : List.of("SELECT 'a; commit'", "DO $x$ BEGIN PERFORM $$;$$; END $x$", "SELECT E'\\'; commit; '",
+        "SELECT 1 -- ; commit", "ROLLBACK TO a", "SET ROLE a; SELECT 1", "SET CONSTRAINTS ALL IMMEDIATE",
+        "SELECT '" + "a''".repeat(100_000) + "'")) {
+      assertEquals(SqlText.WORK, SqlText.of(sql), sql);
+    }
+    assertEquals(new SqlText(true, true, false, false), SqlText.of("DELETE FROM a; /* now */ Commit Work;"));
+    assertEquals(new SqlText(false, true, true, false), SqlText.of("COMMIT AND CHAIN"));
+    assertEquals(new SqlText(false, false, true, false), SqlText.of("BEGIN; LOCK TABLE a"));
+    assertTrue(SqlText.of("COMMIT; DELETE FROM a").hides());
+    assertTrue(SqlText.of("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM a").hides());
+  }
+}

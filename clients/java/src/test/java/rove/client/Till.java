@@ -1,0 +1,78 @@
+package rove.client;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.List;
+import java.util.Map;
+import javax.sql.DataSource;
+
+/** Pays for parcels over JDBC, each in the way that it is named after, and releases them. A Go test has the verdicts. */
+final class Till {
+  private final Rove rove = new Rove(new Options());
+  private final DataSource pool = Outbox.wrap(rove, Database.at(System.getenv("DATABASE")));
+
+  private Till() {}
+
+  public static void main(String[] parcels) throws SQLException {
+    Till till = new Till();
+    for (String parcel : parcels) {
+      Flow.fork().run(() -> {
+        till.rove.emit("parcel", parcel, "ordered");
+        try (Connection db = till.pool.getConnection()) {
+          db.setAutoCommit(false);
+          till.pay(db, parcel);
+        }
+        till.rove.emit("parcel", parcel, "released");
+      });
+    }
+  }
+
+  private void pay(Connection db, String parcel) throws SQLException {
+    switch (parcel) {
+      case "prepared-batch" -> {
+        try (PreparedStatement insert = db.prepareStatement("INSERT INTO payments VALUES (?)")) {
+          insert.setString(1, parcel);
+          insert.addBatch();
+          insert.executeBatch();
+          insert.getConnection().commit();
+        }
+      }
+      case "sql" -> {
+        db.setAutoCommit(true);
+        for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
+      }
+      case "no-transaction" -> {
+        db.setAutoCommit(true);
+        assertThrows(SQLException.class, () -> Outbox.emit(db, "parcel", parcel, "paid"));
+      }
+      case "savepoint" -> {
+        Savepoint before = db.setSavepoint();
+        Outbox.emit(db, "parcel", parcel, "paid");
+        db.rollback(before);
+        Database.execute(db, "INSERT INTO payments VALUES ('savepoint')");
+        db.commit();
+      }
+      case "followed", "not-followed", "exported" -> payApart(db, parcel);
+      default -> {
+        Outbox.emitAll(db, List.of(new Key("parcel", parcel)), "paid", Map.of("note", "é📦"));
+        if (parcel.equals("rolled-back")) db.rollback();
+        if (!parcel.equals("closed")) db.setAutoCommit(true);
+      }
+    }
+  }
+
+  private void payApart(Connection db, String parcel) throws SQLException {
+    String token = Flow.fork().call(() -> {
+      Outbox.emit(db, "parcel", parcel, "paid");
+      String exported = Outbox.export(db);
+      db.commit();
+      return exported;
+    });
+    if (parcel.equals("followed")) Outbox.follow(db, new Key("parcel", parcel));
+    if (parcel.equals("exported")) rove.absorb(token);
+  }
+}
