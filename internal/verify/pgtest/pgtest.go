@@ -23,7 +23,9 @@ import (
 // Server is a PostgreSQL server that ends with the test.
 type Server struct {
 	URL string
-	DB  *sql.DB
+	// RelayEnv has further variables for the relays that start afterwards.
+	RelayEnv []string
+	DB       *sql.DB
 
 	t             testing.TB
 	programs, dir string
@@ -188,7 +190,7 @@ func (s *Server) Relay(nodes ...string) *os.Process {
 		s.rove = local.Build(s.t)
 	}
 	cmd := exec.CommandContext(s.t.Context(), s.rove, "outbox", "relay", "--url", strings.Join(nodes, ","))
-	cmd.Env, cmd.Stderr, cmd.SysProcAttr = []string{"ROVE_OUTBOX_DATABASE=" + s.URL}, s.t.Output(), &syscall.SysProcAttr{}
+	cmd.Env, cmd.Stderr, cmd.SysProcAttr = append([]string{"ROVE_OUTBOX_DATABASE=" + s.URL}, s.RelayEnv...), s.t.Output(), &syscall.SysProcAttr{}
 	endWithTest(cmd.SysProcAttr)
 	s.check(cmd.Start())
 	s.t.Cleanup(func() { _ = cmd.Wait() })

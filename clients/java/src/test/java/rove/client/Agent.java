@@ -11,9 +11,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -26,8 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 import javax.sql.DataSource;
 import okhttp3.OkHttpClient;
 
@@ -54,11 +49,10 @@ final class Agent {
   }
 
   private Agent(String library) throws Exception {
-    X509TrustManager trust = trust(System.getenv("SSL_CERT_FILE"));
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(null, new X509TrustManager[] {trust}, null);
+    Trust trust = Trust.fromEnvironment();
+    SSLContext tls = trust.context();
     caller = library.equals("OkHttp")
-        ? Caller.okHttp(BARE ? null : rove, new OkHttpClient.Builder().sslSocketFactory(tls.getSocketFactory(), trust))
+        ? Caller.okHttp(BARE ? null : rove, new OkHttpClient.Builder().sslSocketFactory(tls.getSocketFactory(), trust.manager()))
         : Caller.jdk(BARE ? null : rove, HttpClient.newBuilder().sslContext(tls));
   }
 
@@ -73,19 +67,6 @@ final class Agent {
     }
     System.out.println(server.start());
     Thread.currentThread().join();
-  }
-
-  private static X509TrustManager trust(String authority) throws Exception {
-    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-    store.load(null);
-    if (authority != null) {
-      try (InputStream pem = Files.newInputStream(Path.of(authority))) {
-        store.setCertificateEntry("kit", CertificateFactory.getInstance("X.509").generateCertificate(pem));
-      }
-    }
-    TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init(store);
-    return (X509TrustManager) factory.getTrustManagers()[0];
   }
 
   private Named get(String name) {
@@ -115,7 +96,7 @@ final class Agent {
     return switch (step.action) {
       case "export" -> rove.export();
       case "answer" -> answer(named);
-      case "read" -> summary(named.body.readNBytes(step.bytes));
+      case "read" -> summary(read(named.body, step.bytes));
       case "drain" -> summary(named.body.readAllBytes());
       case "stats" -> rove.stats().emitted() + " " + rove.stats().acked() + " " + rove.stats().dropped();
       default -> {
@@ -189,6 +170,12 @@ final class Agent {
         db.rollback();
       }
     }
+  }
+
+  /** Unlike {@code readNBytes(int)}, it does not end with a read of no bytes, at which some streams wait for more. */
+  private static byte[] read(InputStream body, int size) throws IOException {
+    byte[] data = new byte[size];
+    return Arrays.copyOf(data, body.readNBytes(data, 0, size));
   }
 
   private static byte[] content(int size) {

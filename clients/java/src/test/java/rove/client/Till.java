@@ -12,12 +12,12 @@ import javax.sql.DataSource;
 
 /** Pays for parcels over JDBC, each in the way that it is named after, and releases them. A Go test has the verdicts. */
 final class Till {
-  private final Rove rove = new Rove(new Options());
+  private final Rove rove = new Rove(new Options().tls(Trust.fromEnvironment().context()));
   private final DataSource pool = Outbox.wrap(rove, Database.at(System.getenv("DATABASE")));
 
-  private Till() {}
+  private Till() throws Exception {}
 
-  public static void main(String[] parcels) throws SQLException {
+  public static void main(String[] parcels) throws Exception {
     Till till = new Till();
     for (String parcel : parcels) {
       Flow.fork().run(() -> {

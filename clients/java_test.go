@@ -1,0 +1,75 @@
+package clients_test
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/localtest"
+	"rove.example/rove/internal/verify/pgtest"
+)
+
+const javaRules = `
+entity: parcel
+rules:
+  - {name: ordered-first, when: paid, require: ordered}
+  - {name: paid-first, when: released, require: paid}
+`
+
+const javaSchema = `
+CREATE TABLE payments (parcel text);
+CREATE FUNCTION paid() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM rove.emit('parcel', NEW.parcel, 'paid'); RETURN NULL; END $$;
+CREATE TRIGGER paid AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION paid();`
+
+// loopbackCertificate writes httptest's certificate and its key to one file.
+func loopbackCertificate(t *testing.T) string {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "node.pem")
+	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	if err := os.WriteFile(path, append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// The program reaches its node with TLS and a token, and ends without closing its client.
+func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
+	t.Parallel()
+	command, db := localtest.BuildJavaService(t, "Till"), pgtest.Start(t, javaSchema)
+	const token = "a-token-that-is-long-enough-for-a-cluster"
+	certificate := loopbackCertificate(t)
+	node := local.StartTest(t, local.Options{Nodes: 3, Token: token, TLSCert: certificate, TLSKey: certificate}).Nodes[0]
+	if _, err := node.Client().PutRules(t.Context(), []byte(javaRules)); err != nil {
+		t.Fatal(err)
+	}
+	access := []string{"ROVE_TOKEN=" + token, "SSL_CERT_FILE=" + certificate}
+	db.RelayEnv = access
+	db.Relay(node.URL)
+
+	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported"}
+	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
+	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid)...)
+	till.Env = append([]string{"ROVE_URL="+node.URL, "DATABASE="+db.URL}, access...)
+	if out, err := till.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for _, parcel := range paid {
+		localtest.Want(t, node, parcel, "ordered-first", verdict.Satisfied)
+		localtest.Want(t, node, parcel, "paid-first", verdict.Satisfied)
+	}
+	for _, parcel := range unpaid {
+		localtest.Want(t, node, parcel, "paid-first", verdict.Violated)
+	}
+}
