@@ -56,19 +56,19 @@ final class CountedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void sendError(int status) throws IOException {
-    reply.end();
+    reply.write(0);
     super.sendError(status);
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
-    reply.end();
+    reply.write(0);
     super.sendError(status, message);
   }
 
   @Override
   public void sendRedirect(String location) throws IOException {
-    reply.end();
+    reply.write(0);
     super.sendRedirect(location);
   }
 

@@ -159,7 +159,7 @@ public final class Flow {
   static Flow imported(Token message, Tokens keeper) {
     Flow outer = current();
     Flow flow = outer == null ? new Flow(Token.EMPTY, Strays.Origin.now(), true, List.of()) : outer.importee();
-    flow.absorb(message, keeper);
+    keeper.follow(flow, message);
     return flow;
   }
 
@@ -259,7 +259,6 @@ public final class Flow {
     synchronized (lock) {
       tokens = keeper;
       if (given.isEmpty()) return;
-      if (!origin.isStray()) keeper.strays.flowHeard(given);
       Token before = settle();
       Token token = before.refs().isEmpty() ? given : given.map(entries -> entries.stream().map(this::raise).toList());
       base = keeper.notes.shed(before.join(token));

@@ -23,7 +23,7 @@ public record Key(String entity, String key) {
     return hash;
   }
 
-  // A record's own methods are linked at their first call, which would cost the first event tens of milliseconds.
+  // A record's own methods are linked at their first call, which would hold the first event up.
   @Override
   public boolean equals(Object other) {
     return other instanceof Key that && key.equals(that.key) && entity.equals(that.entity);

@@ -292,6 +292,7 @@ final class Link implements NodeStream.Listener {
   private void settle(long number, Frame.Answer answer, long now) throws ProtocolException {
     if (!sent.containsKey(number)) throw new ProtocolException("it answered item " + number + ", which is not awaited");
     Item item = sent.remove(number);
+    front = Math.max(front, number + 1);
     if (item == null) return;
     awaited.remove(number);
     if (item.stalled) stalledInFlight--;

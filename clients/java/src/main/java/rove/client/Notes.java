@@ -21,6 +21,8 @@ final class Notes {
   /** So many ended calls, or so many bytes of their notes, fill a frame. */
   private static final int FRAME_CALLS = 1000;
   private static final int FRAME_BYTES = 1 << 20;
+  /** Bounds the frames that nobody takes, as after the client has closed. */
+  private static final int MAX_FRAMES = 64;
   private static final int MAX_OPEN = 1 << 17;
   /** More references than this are put in a note. */
   private static final int MAX_REFS = 8;
@@ -204,7 +206,7 @@ final class Notes {
       while (first.getValue() == NO_PARTS && unstored.remove(first.getKey() + count, NO_PARTS)) count++;
       frame.uint(first.getKey()).uint(count).raw(first.getValue());
     }
-    frames.add(frame.bytes());
+    if (frames.size() < MAX_FRAMES) frames.add(frame.bytes());
     unstoredBytes = 0;
   }
 

@@ -111,7 +111,7 @@ final class Reply {
   private void takeCopied() {
     if (copied.isEmpty()) return;
     Token origin = tokens.receive(copied.get(Fields.CONTEXT));
-    flow.absorb(Fields.OPEN.equals(copied.get(Fields.STREAM)) ? origin.join(Token.LOST) : origin, tokens);
+    tokens.follow(flow, Fields.OPEN.equals(copied.get(Fields.STREAM)) ? origin.join(Token.LOST) : origin);
     List<Entry> unread = Entry.without(origin.refs(), reference -> !flow.raise(reference).isUnread());
     if (!copied.containsKey(Fields.NOTE) || unread.isEmpty()) return;
     Body body = new Body(unread);

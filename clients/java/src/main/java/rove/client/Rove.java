@@ -58,7 +58,11 @@ public final class Rove implements AutoCloseable {
   private Receipt stamp(Key key, String type, String json, String flaw) {
     Flow current = Flow.current();
     Flow flow = current == null ? new Flow(Strays.Origin.NONE) : current;
-    if (current == null && tokens.strays.hasFlowHeard(key)) errors.forgot("an event was emitted, but " + Tokens.NO_FLOW);
+    if (current != null) {
+      tokens.strays.emittedByFlows.add(key);
+    } else if (tokens.strays.heardByFlows.has(key)) {
+      errors.forgot("an event was emitted, but " + Tokens.NO_FLOW);
+    }
     synchronized (flow.lock) {
       Receipt receipt = sender.ledger.emit(tokens.strays.addToClock(flow.clock(key), flow.origin), type, json, flaw);
       Clock clock = new Clock(key, List.of(new Entry(receipt.source(), receipt.seq())), sender.ledger.node());

@@ -52,9 +52,11 @@ final class Session {
     return ticket;
   }
 
+  /** Work with no flow, such as a migration or a poll, gets a ticket only when it emits. Flows would have to doubt each. */
   Object run(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
-    if (text.works() && inTransaction() || ticket != null) enter();
-    if (text.hides() && (ticket == null || text.ends())) {
+    boolean hasFlow = Flow.current() != null;
+    if (hasFlow && text.works() && inTransaction() || ticket != null) enter();
+    if (hasFlow && text.hides() && (ticket == null || text.ends())) {
       tokens.lose(Flow.current(), "one text of SQL begins or ends a transaction and then goes on; send it in parts");
     }
     begun = text.begins() || begun && !text.ends();

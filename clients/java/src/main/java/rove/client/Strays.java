@@ -3,7 +3,6 @@ package rove.client;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 
 /**
@@ -11,22 +10,20 @@ import java.util.stream.Stream;
  * counts as one, and follows the replies. Any flow that may go on from that work is unsure of them.
  *
  * <p>In turn, such work may have come from a flow, by way of a thread pool that was not wrapped. So it is unsure of
- * the keys that the process's flows have lately heard of.
+ * the keys that the process's flows have lately heard of, and its callees also of those that they have emitted for.
  */
 final class Strays {
   /** Numbers the replies and events for all clients, since a flow belongs to none of them. */
   private static final AtomicLong COUNT = new AtomicLong();
-  private static final int HEARD_SLOTS = 1 << 16;
 
   /** What the replies said of all keys, and their bodies. */
   final Flow rest = new Flow(Origin.NONE);
+  final RecentKeys heardByFlows = new RecentKeys();
+  final RecentKeys emittedByFlows = new RecentKeys();
 
   private final History replies = new History();
   private final History events = new History();
-  /** The hashes of the keys that flows have heard of. A later one takes an earlier one's slot. */
-  private final AtomicLongArray heard = new AtomicLongArray(HEARD_SLOTS);
   private final Notes notes;
-  private volatile boolean anyHeard;
   /** Until there is something to know, flows need not take this monitor. */
   private volatile boolean used;
   private long restAt;
@@ -57,24 +54,15 @@ final class Strays {
     this.notes = notes;
   }
 
-  void flowHeard(Token token) {
-    for (Key key : token.clocks().keySet()) {
-      long hash = key.wideHash();
-      heard.lazySet((int) hash & HEARD_SLOTS - 1, hash);
-      if (!anyHeard) anyHeard = true;
-    }
-  }
-
-  boolean hasFlowHeard(Key key) {
-    long hash = key.wideHash();
-    return anyHeard && heard.get((int) hash & HEARD_SLOTS - 1) == hash;
-  }
-
-  synchronized void addReply(Token token, Tokens keeper) {
+  /** Returns whether it had any news. A callee gives back the doubt that it was sent, which must not reach flows. */
+  synchronized boolean addReply(Token reply, Tokens keeper) {
+    Token token = hearsay == null ? reply : reply.without(hearsay.reference::equals);
+    if (token.isEmpty()) return false;
     used = true;
     for (Clock clock : token.clocks().values()) replies.add(clock, COUNT.incrementAndGet());
     rest.absorb(token.rest(), keeper);
     restGrewSince(0);
+    return true;
   }
 
   synchronized void addEvent(Clock clock) {
@@ -114,11 +102,11 @@ final class Strays {
     return List.of(new Notes.Part(0, all));
   }
 
-  /** The doubt of the keys that flows have heard of. */
-  private synchronized Token referToHeard() {
+  /** The doubt of the keys that flows have lately had. */
+  private synchronized Token referToFlows() {
     if (hearsay == null) {
-      hearsay = notes.open(
-          about -> List.of(new Notes.Part(0, about == null || hasFlowHeard(about) ? Token.LOST : Token.EMPTY)), false);
+      hearsay = notes.open(about -> about == null || heardByFlows.has(about) || emittedByFlows.has(about)
+          ? List.of(new Notes.Part(0, Token.LOST)) : List.of(), false);
     }
     return Token.refer(hearsay.reference);
   }
@@ -129,7 +117,7 @@ final class Strays {
 
   /** What an event of a unit of work follows. It follows the process's own events anyway. */
   Clock addToClock(Clock given, Origin origin) {
-    Clock clock = origin.isStray && hasFlowHeard(given.key()) ? given.unsure() : given;
+    Clock clock = origin.isStray && heardByFlows.has(given.key()) ? given.unsure() : given;
     if (!used) return clock;
     synchronized (this) {
       return withReplies(clock.join(restFor(origin).clock(clock.key())), origin);
@@ -138,7 +126,8 @@ final class Strays {
 
   /** What another process follows if a unit of work calls it. */
   Token addToToken(Token given, Origin origin) {
-    Token token = origin.isStray && anyHeard ? given.join(referToHeard()) : given;
+    boolean mayBeLost = origin.isStray && !(heardByFlows.isEmpty() && emittedByFlows.isEmpty());
+    Token token = mayBeLost ? given.join(referToFlows()) : given;
     return used ? withHistories(token, origin) : token;
   }
 

@@ -118,9 +118,9 @@ final class Tokens {
 
   void follow(Flow flow, Token token) {
     if (flow != null) {
+      token.clocks().keySet().forEach(strays.heardByFlows::add);
       flow.absorb(token, this);
-    } else if (!token.isEmpty()) {
-      strays.addReply(token, this);
+    } else if (strays.addReply(token, this)) {
       settings.errors().forgot("a token came back, but " + NO_FLOW);
     }
   }

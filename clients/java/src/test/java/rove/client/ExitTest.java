@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Scanner;
 import org.junit.jupiter.api.Test;
@@ -29,9 +29,11 @@ class ExitTest extends WithNode {
     }
   }
 
-  private Process start(String ending) throws IOException {
+  /** Runs that program with no library on its class path. */
+  private Process start(String ending) throws Exception {
+    Path classes = Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
     Process program = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
-        System.getProperty("java.class.path"), getClass().getName(), node.url, ending).start();
+        classes.toString(), getClass().getName(), node.url, ending).start();
     assertEquals('\n', program.getInputStream().read());
     return program;
   }

@@ -64,6 +64,20 @@ class FlowTest extends WithNode {
   }
 
   @Test
+  void aCallWithNoFlowDoubtsWhatFlowsHaveEmittedAndLeavesThemSure() throws Exception {
+    Rove rove = node.client();
+    Rove depot = node.client();
+    Flow request = rove.importFlow("");
+    request.run(() -> rove.emit("parcel", "P1", "paid"));
+    Flow callee = depot.importFlow(rove.export());
+    rove.absorb(callee.call(depot::export));
+    callee.run(() -> depot.emit("parcel", "P1", "loaded"));
+    request.run(() -> rove.emit("parcel", "P1", "released"));
+    assertEquals("?", node.past("loaded"));
+    assertEquals("paid", node.past("released"));
+  }
+
+  @Test
   void branchesAndMessagesStayConcurrent() throws Exception {
     Rove rove = node.client();
     String paid = tokenOf("paid");

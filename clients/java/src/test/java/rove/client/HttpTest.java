@@ -152,6 +152,15 @@ class HttpTest extends WithNode {
   }
 
   @Test
+  void anEventAfterSendErrorGivesDoubt() throws Exception {
+    String url = server.serve("/bank/pay", (request, response) -> {
+      response.sendError(402);
+      pay();
+    }).start();
+    assertEquals("?", pastAfter(() -> get(url + "/bank/pay")));
+  }
+
+  @Test
   void aWriteThatBypassesTheFilterGivesDoubt() throws Exception {
     String url = server.serve("/bank/pay", (request, response) -> {
       pay();

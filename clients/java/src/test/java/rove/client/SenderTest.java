@@ -2,11 +2,13 @@ package rove.client;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -123,6 +125,24 @@ class SenderTest extends WithNode {
       FakeNode.eventually(() -> !rove.emit("parcel", "P1", "scanned").dropped()
           && List.copyOf(node.events).stream().anyMatch(event -> event.type().equals("scanned")));
     }
+  }
+
+  @Test
+  void aNodeIsLateWithItsNewestItemButNotWithOneThatWasOvertaken() throws Exception {
+    Settings settings = new Options().nodes(node.url).settle();
+    Sender sender = new Sender(settings);
+    Link link = new Link(URI.create(node.url), settings, sender);
+    link.receive(new Frame(Frame.HELLO, new Encoder().uint(1).uint(0).bytes()));
+    Clock past = Token.EMPTY.clock(new Key("parcel", "P1"));
+    long now = Time.now();
+    for (String type : List.of("stuck", "paid")) sender.ledger.emit(past, type, "", null);
+    link.send(now);
+    link.receive(new Frame(Frame.ANSWERS, new Encoder().uint(1).uint(1).uint(0).bytes()));
+    assertFalse(link.isLate(now + 600));
+    sender.ledger.emit(past, "released", "", null);
+    link.send(now);
+    assertFalse(link.isLate(now + 5));
+    assertTrue(link.isLate(now + 600));
   }
 
   @Test

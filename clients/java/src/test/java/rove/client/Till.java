@@ -19,6 +19,10 @@ final class Till {
 
   public static void main(String[] parcels) throws Exception {
     Till till = new Till();
+    try (Connection db = till.pool.getConnection()) { // a migration, which has no flow
+      db.setAutoCommit(false);
+      Database.execute(db, "DO $$ BEGIN ASSERT current_setting('rove.flow', true) IS NULL; END $$");
+    }
     for (String parcel : parcels) {
       Flow.fork().run(() -> {
         till.rove.emit("parcel", parcel, "ordered");
