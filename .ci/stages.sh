@@ -28,6 +28,9 @@ install_tools() {
 	command -v npm >/dev/null || missing+=(npm)
 	ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null || missing+=(postgresql)
 	[ -x /usr/sbin/pgbouncer ] || command -v pgbouncer >/dev/null || missing+=(pgbouncer)
+	for package in $(clients/java/build.sh packages); do
+		dpkg -s "$package" >/dev/null 2>&1 || missing+=("$package")
+	done
 	if [ ${#missing[@]} -gt 0 ]; then
 		apt-get update -qq
 		DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}" >/dev/null
@@ -75,6 +78,8 @@ stage_python() {
 	go test -count=1 ./clients -run ThePythonClient
 	KIT_LANGUAGES=Go,Python,asyncio go test -count=1 -timeout 30m ./clients/kit
 }
+
+stage_java() { clients/java/build.sh check; }
 
 # The race detector, on the packages that start goroutines. The protocol and the engine's other packages have none.
 stage_races() {

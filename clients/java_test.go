@@ -61,7 +61,7 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
 	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid)...)
-	till.Env = append([]string{"ROVE_URL="+node.URL, "DATABASE="+db.URL}, access...)
+	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}

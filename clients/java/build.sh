@@ -8,7 +8,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-packages=(default-jdk-headless checkstyle junit5 libgoogle-gson-java libjakarta-annotation-api-java libjakarta-servlet-api-java
+packages=(openjdk-17-jdk-headless checkstyle junit5 libgoogle-gson-java libjakarta-annotation-api-java libjakarta-servlet-api-java
 	libjsr305-java libokhttp-java libpostgresql-jdbc-java libtomcat10-embed-java
 	maven libmaven-{compiler,jar,resources}-plugin-java libsurefire-java)
 

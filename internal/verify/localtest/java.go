@@ -13,14 +13,10 @@ func BuildJavaService(t *testing.T, class string, args ...string) []string {
 	if _, err := exec.LookPath("javac"); err != nil {
 		t.Skip("no JDK is installed")
 	}
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "rove.example/rove").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
 	const missingPackages = 3
 	var complaints strings.Builder
 	dir := t.TempDir()
-	build := exec.Command(filepath.Join(strings.TrimSpace(string(root)), "clients", "java", "build.sh"), "compile", dir)
+	build := exec.Command(filepath.Join(clientDir(t, "java"), "build.sh"), "compile", dir)
 	build.Stderr = &complaints
 	classPath, err := build.Output()
 	if build.ProcessState.ExitCode() == missingPackages {
