@@ -28,6 +28,15 @@ public final class Rove implements AutoCloseable {
     tokens = new Tokens(settings, sender.notes, new Exit(sender, errors));
     sender.start();
     tokens.exit.register();
+    rehearse(settings);
+  }
+
+  /** Emits into a ledger that nobody sends, so that the first real event need not wait for classes to be loaded. */
+  private static void rehearse(Settings settings) {
+    Clock past = new Flow(Strays.Origin.NONE).clock(new Key("", "")).unsure();
+    String attrs = Json.of(Map.of("", List.of(0, "")));
+    Ledger ledger = new Ledger(settings.forRehearsal());
+    for (int i = 0; i < 2; i++) ledger.emit(past, "", attrs, null);
   }
 
   /** Records an event that has no attributes. */
