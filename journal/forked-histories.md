@@ -30,6 +30,18 @@ And the newer voters never elected, since they waited for the leader that the ba
 
 **Not done.** Frames of the shards name no branch or line. Only their epochs keep them apart until the fork ends.
 
+## Three races that other random streams showed
+
+Two scripts failed under 10 of the first 127 streams. Each cause now has a script that forces it.
+
+| what happened | cause | now |
+|---|---|---|
+| The backup won, and a key had one of its two events. | One frame of the newer side gave a starting node its time, but not its view. The backup then counted on from there. | A starting node takes a later time from a newer view only once it has that view. |
+| Two histories went on. | Only the shorter side had got the other's view. It then fell silent, so the longer one never asked again. | A node that knows of a fork goes on answering. |
+| A trial copy stopped a live node. | A copy's first view lists the nodes that it has not admitted at their old addresses, as if they had taken their own places. | Such entries are marked, and prove nothing. A node that works in the live cluster must also speak for itself, which covers copies that nobody declared. |
+
+For the first we also weighed measuring each side from the start of its branch. On paper, a cluster that has been calm for a month and has then restarted would count only the time since.
+
 ## A planned restart beside a silent voter
 
 A voter could tell the others where its log ends before it stops, and they could vouch for its disk. On paper that loses a commit with one old disk: the next process commits with one of them, its disk goes back, and the other still vouches.

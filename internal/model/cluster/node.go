@@ -54,6 +54,8 @@ type Node struct {
 	Cramped bool `proto:"51"`
 	// Format is the newest that the process can work in.
 	Format uint64 `proto:"52"`
+	// Presumed means that this entry is a restored backup's, and that no process has been admitted under it since.
+	Presumed bool `proto:"60"`
 }
 
 // HasReplaced reports whether a working node has joined since this one went down, and one more for each that was there then and went down no earlier.

@@ -48,6 +48,14 @@ type clock struct {
 	disputedIn uint64
 	// From slowedAt, when it showed slowedFrom, the clock runs at half speed until the agreed time has caught up.
 	slowedAt, slowedFrom time.Duration
+	// offers are later times that came from newer views than this starting process has, one for each sender. It takes such a time only
+	// with the view, since a backup that had the time alone would pass for the longer of two histories.
+	offers []offeredTime
+}
+
+type offeredTime struct {
+	message
+	at time.Duration
 }
 
 // clockCheck is a question for a node's time, or the answer to one.
@@ -117,6 +125,12 @@ func (c *Control) hearTime(m *message) {
 	case ahead.Abs() <= maxDrift:
 		c.offset, k.term = max(c.offset, m.Time-c.now), max(k.term, m.Term)
 	case ahead > 0 && (defers || c.resumesFrom(m, ahead)):
+		if c.self == 0 && c.state.Index > 0 && m.Index > c.state.Index {
+			o := offeredTime{*m, c.now}
+			o.Body = nil
+			k.offers = append(slices.DeleteFunc(k.offers, func(old offeredTime) bool { return old.From == m.From }), o)
+			return
+		}
 		c.offset, k.term, k.doubtUntil = m.Time-c.now, m.Term, 0
 	case ahead < 0 && defers && m.Kind != kindClock:
 		switch { // the answer may come after a commit, or after this process is admitted or elected
@@ -128,6 +142,17 @@ func (c *Control) hearTime(m *message) {
 		}
 		if (!near || m.Term > k.term || k.lateTimer.due(c.now, checkLateEvery)) && k.askTimer.due(c.now, retry) {
 			c.send(kindClock, clockCheck{Asker: c.incarnation, Stamp: c.now}, m.From)
+		}
+	}
+}
+
+// takeOfferedTimes is due with each new state, before the process works under it.
+func (c *Control) takeOfferedTimes() {
+	offers := c.clock.offers
+	c.clock.offers = nil
+	for _, o := range offers {
+		if o.Time += c.now - o.at; o.Index > c.state.Index && c.self == 0 || c.sharesHistory(&o.message) {
+			c.hearTime(&o.message)
 		}
 	}
 }

@@ -293,7 +293,10 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 			c.noteTimeouts(next.Timeouts)
 		}
 		c.self = me.ID
+		c.takeOfferedTimes()
 		c.showView()
+	case c.self == 0:
+		c.takeOfferedTimes()
 	case !c.admitted || me == nil || broken(old.Mark.Term, next.Mark.Term):
 	case change == nil && me.Addr == c.cfg.Addr && me.Displaced != c.incarnation: // the state names an earlier process of this machine
 		c.fail(fmt.Errorf("this node was admitted by voters with old disks, whose cluster had gone on without them: %w", ErrStartAgain))

@@ -38,7 +38,11 @@ func (c *Control) hasForked() bool { return c.fork.index != 0 && c.fork.known ==
 // screenBranch handles a message that does not show that.
 func (c *Control) screenBranch(m *message) error {
 	forked := m.Index <= c.state.Index || c.hasForked() && c.fork.branch == m.Branch.ID
-	if m.Kind != kindChanges && (!forked || !c.hasForked()) && c.restore.branchTimer.due(c.now, callRetry) {
+	switch {
+	case m.Kind == kindChanges || !c.restore.branchTimer.due(c.now, callRetry):
+	case forked && c.hasForked(): // the sender may not know, and may be the one to declare
+		c.send(kindForeign, nil, m.From)
+	default:
 		c.send(kindFetch, nil, m.From)
 	}
 	switch m.Kind {

@@ -70,6 +70,18 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		l.log.Warn(cause + ": every shard marks the monitors that may have lost events")
 		l.beginHistory(next, h)
 		placement.Restored(next)
+		if l.restore.Apart {
+			presumeNodes(old, next)
+		}
+	}
+}
+
+// presumeNodes marks the entries that the first change after a restore takes over from the backup.
+func presumeNodes(backup, next *cluster.View) {
+	for i := range next.Nodes {
+		n := &next.Nodes[i]
+		was := backup.Node(n.ID)
+		n.Presumed = was != nil && was.Incarnation == n.Incarnation
 	}
 }
 

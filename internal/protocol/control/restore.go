@@ -266,7 +266,7 @@ func (c *Control) runsBeside(m *message, s *state.State) (doubled bool) {
 	for _, theirs := range s.Nodes {
 		if ours := c.state.Named(theirs.Name); ours != nil && theirs.Working() {
 			moved := ours.Addr != theirs.Addr
-			if !moved && (!ours.Working() || ours.Addr == m.From) {
+			if !moved && !theirs.Presumed && (!ours.Working() || ours.Addr == m.From) {
 				return false
 			}
 			doubled = doubled || moved && ours.Working()

@@ -20,7 +20,7 @@ const (
 	kindStatus               // node to leader, as an answer to a ping; or to anyone, in search of the leader
 	kindRefer                // names the leader
 	kindBlank                // founder to first founder: "I know of no cluster"
-	kindForeign              // "you belong to another cluster"
+	kindForeign              // "you belong to another cluster or history"
 	kindFetch                // asks for what follows the header's index
 	kindChanges              // committed changes of the state
 	kindRaft                 // voter to voter

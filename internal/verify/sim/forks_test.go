@@ -43,7 +43,6 @@ func TestAShorterHistoryHandsItsVerdictsOver(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, old, versions := outgrowUndeclared(t, seed, false)
-			s.Run(ms) // a frame that is still under way would give the backup the newer time, and make its history the longer one
 			if seed%2 == 0 {
 				s.startAllBut(s.Nodes[len(old):]...)
 			} else {
@@ -145,4 +144,48 @@ func TestALongerHistoryKeepsItsDisksIfANodeThatWasAwaySpeaksForIt(t *testing.T) 
 	if s.Run(3 * time.Second); !strings.Contains(*cause, "has shards from after that backup") {
 		t.Errorf("the node with the newer shards ends with %q", *cause)
 	}
+}
+
+// lessThanAView is a size of frames that lets heartbeats through.
+const lessThanAView = 300
+
+func TestABackupThatHasOnlyHeardTheNewerTimeStaysTheShorterHistory(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	backup, old := s.backUpStopped(), slices.Clone(s.Nodes)
+	newer := s.AddNode(true)
+	s.Run(time.Minute)
+	for _, n := range old {
+		n.PowerOff()
+	}
+	putBack(backup, old...)
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		return to != newer && (from != newer || len(frame) > lessThanAView)
+	}
+	s.startAllBut()
+	s.Run(300 * ms)
+	newer.PowerOff()
+	s.Net.Blocked = nil
+	s.Run(8 * time.Second)
+	cause := exitOf(newer)
+	newer.Start()
+	if s.Run(10 * time.Second); !strings.Contains(*cause, "has shards from after that backup") {
+		t.Errorf("the node with the newer shards ends with %q", *cause)
+	}
+}
+
+func TestAForkEndsThoughOnlyTheShorterHistoryHasSeenIt(t *testing.T) {
+	t.Parallel()
+	s, old, _ := outgrowUndeclared(t, 1, false)
+	s.startAllBut()
+	s.cutOff(old...)
+	s.Net.Blocked = func(from, to *Node, frame []byte) bool {
+		return slices.Contains(old, from) && !slices.Contains(old, to) && len(frame) > lessThanAView
+	}
+	s.Run(time.Second)
+	s.Net.Blocked = nil
+	s.Run(10 * time.Second)
+	s.await(time.Minute, "all nodes are one cluster", s.Healthy)
+	s.Run(markWithin)
+	s.wantMonitor(old[0], "k", request.Inconclusive, 2)
 }

@@ -233,6 +233,21 @@ func TestACopyAtAnAddressThatTheLiveClusterKnowsStopsNobody(t *testing.T) {
 	}
 }
 
+// For its first seconds, the copy lists the node that was not copied at that node's own address.
+func TestACopyThatLacksANodeWhichIsDownStopsNobody(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 4)
+	backup, gone := s.backUpStopped(), s.Nodes[3]
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	gone.Kill()
+	delete(backup, gone)
+	s.Run(20 * time.Second)
+	s.ack(s.Nodes[0], ev("k", "a", "s", 1))
+	s.serveBehindACut(s.startCopiesAt(backup, map[string]string{s.Nodes[4].addr: gone.addr}))
+	s.Run(markWithin)
+	s.wantMonitor(s.Nodes[0], "k", request.Live, 1)
+}
+
 // The operator could stop only two machines. The others' copies run on new ones, and the originals still have a leader.
 func TestARestoreThatMovedMostNodesStopsTheirOriginals(t *testing.T) {
 	t.Parallel()
