@@ -26,7 +26,7 @@ type root struct {
 	Rules     RulesCmd     `cmd:"" help:"List, store, withdraw and test rules."`
 	Emit      EmitCmd      `cmd:"" help:"Send events to a cluster."`
 	Outbox    OutboxCmd    `cmd:"" help:"Send the events that PostgreSQL transactions commit."`
-	Connect   ConnectCmd   `cmd:"" help:"Send events that are read from Kafka."`
+	Connect   ConnectCmd   `cmd:"" help:"Make events of Kafka's records or OpenTelemetry's spans."`
 	Verdicts  VerdictsCmd  `cmd:"" help:"Print a cluster's verdicts."`
 	Status    StatusCmd    `cmd:"" help:"Show a cluster, or one monitor."`
 	Explain   ExplainCmd   `cmd:"" help:"Say why a key got its verdicts, on a cluster or in a file."`

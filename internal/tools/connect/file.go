@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/tools/connect/delivery"
 	"rove.example/rove/internal/tools/connect/kafka"
+	"rove.example/rove/internal/tools/connect/otlp"
 )
 
 // Source is one item of a mapping file. One whose events have references is a delivery.Writer too.
@@ -19,11 +20,22 @@ type Source interface {
 
 // Parse compiles a mapping file. Its error is of type rules.Errors.
 func Parse(text []byte) (sources []Source, err error) {
-	const hint = `start each source with "- kafka:", and give it a list of events`
+	const hint = `start each source with "- kafka:" or "- otlp:", and give it a list of events`
 	err = rules.ReadFile(text, hint, func(document rules.Field) {
 		for _, item := range document.List("the source", hint) {
-			f := item.Mapping(hint, []string{"events", "kafka"})
-			var source Source = kafka.Read(f["kafka"], f["events"])
+			f := item.Mapping(hint, []string{"events"}, "kafka", "otlp")
+			var source Source
+			switch all, isMapping := item.Entries(); {
+			case f["kafka"].Given() == f["otlp"].Given():
+				if isMapping && len(all) == len(f) { // otherwise that is reported already
+					item.Report("a source needs exactly one of kafka and otlp", hint)
+				}
+				continue
+			case f["kafka"].Given():
+				source = kafka.Read(f["kafka"], f["events"])
+			default:
+				source = otlp.Read(f["otlp"], f["events"])
+			}
 			if slices.ContainsFunc(sources, func(earlier Source) bool { return earlier.Name() == source.Name() }) {
 				item.Report(fmt.Sprintf("the source %s appears twice", source.Name()), "put all its events in one list")
 			}

@@ -9,10 +9,12 @@ import (
 	"rove.example/rove/internal/tools/connect"
 )
 
-const goodFile = `- kafka:
+const kafkaPart = `- kafka:
     brokers: 127.0.0.1:9092
     topic: orders
-    order: log
+    order: log`
+
+const goodFile = kafkaPart + `
   events:
     - entity: order
       key: value.id
@@ -30,6 +32,11 @@ func TestEachMistakeHasItsLineCauseAndHint(t *testing.T) {
 	}{
 		{goodFile, "# nothing", 1, "the file is empty", "- kafka:"},
 		{goodFile, "kafka: {}", 1, "the file must be a list", "- kafka:"},
+		{kafkaPart, "-", 2, "exactly one of kafka and otlp", "- otlp:"},
+		{kafkaPart, "- otlp: {listen: '4318'}", 1, "is not HOST:PORT", "127.0.0.1:4318"},
+		{kafkaPart, "- otlp: {listen: ':4318'}", 1, "anyone could send", "token-env"},
+		{kafkaPart, "- otlp: {listen: ':4318', token-env: PATH}", 1, "in the clear", "add tls"},
+		{kafkaPart, "- otlp: {listen: 'localhost:4318', peers: ['ftp://a']}", 1, "not an http or https URL", "write peers"},
 		{"- kafka:", "- kafak:", 1, `unknown field "kafak"`, `did you mean "kafka"?`},
 		{"value.status", "{a: b}", 8, "type must be text", "single quotes"},
 		{":9092", "", 2, "is not HOST:PORT", "write brokers"},
@@ -49,7 +56,11 @@ func TestEachMistakeHasItsLineCauseAndHint(t *testing.T) {
 		{"value.status", `value.ok ? "a" : "b"`, 8, "bad YAML", "single quotes"},
 		{"value.status\n", "value.status\n- {kafka: {brokers: 'a:1', topic: orders, order: log}, events: [{entity: e, key: key, type: key}]}\n", 9, "appears twice", "one list"},
 	} {
-		_, err := connect.Parse([]byte(strings.Replace(goodFile, c.good, c.bad, 1)))
+		text := strings.Replace(goodFile, c.good, c.bad, 1)
+		if c.good == kafkaPart {
+			text = strings.ReplaceAll(text, "value.", "attrs.")
+		}
+		_, err := connect.Parse([]byte(text))
 		got, _ := errors.AsType[rules.Errors](err)
 		if len(got) != 1 || got[0].Line != c.line || !strings.Contains(got[0].Message, c.cause) || !strings.Contains(got[0].Hint, c.hint) {
 			t.Errorf("%q gave %v", c.bad, err)

@@ -87,7 +87,7 @@ func TestKillsAndRebalancesLoseAndDoubleNothing(t *testing.T) {
 	check(t, cluster.Nodes[0].Signal(syscall.SIGSTOP))
 	await(t, "events to wait", func() bool { return a.Metric("waiting_events") > 0 })
 	time.Sleep(1500 * time.Millisecond) // past a commit
-	check(t, a.Kill())
+	a.Crash()
 	working(b, c)
 	check(t, cluster.Nodes[0].Signal(syscall.SIGCONT))
 	check(t, cluster.WaitHealthy(t.Context()))

@@ -91,7 +91,7 @@ func (g *spanGraph) orderByClock(n *spanNode, local []interval) {
 func (g *spanGraph) orderEnd(n *spanNode, s interval) {
 	switch {
 	case n.last == nil:
-	case !s.last.latest().After(n.end), s.last.at.Equal(n.end), s.isMark() && s.last.at.Before(n.end):
+	case !s.last.latest().After(n.end), s.last.at.Equal(n.end) && !g.strict, s.isMark() && s.last.at.Before(n.end):
 		n.last.follow(s.last)
 	case !s.isMark() && s.last.mayPrecede(n.last):
 		g.followIfAwaited(n.last, s.last)

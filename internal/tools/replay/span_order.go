@@ -276,7 +276,7 @@ func (g *spanGraph) orderCall(caller, callee *spanNode) {
 			g.doubtCall(caller, callee)
 		}
 	}
-	if !isCall || caller.last == nil {
+	if !isCall || caller.last == nil || callee.mayAnswerEarly {
 		return
 	}
 	// Durations need no common clock. A server that took longer than its caller went on after the answer.

@@ -20,6 +20,9 @@ type Spans struct {
 	Calls string
 	// Awaited takes spans that are closer than their clock can tell apart to have followed each other, where only one order is possible.
 	Awaited bool
+
+	// strict takes no order from equal times.
+	strict bool
 }
 
 // endSuffix follows a span's name in the type of its end. Its start has the name alone.
@@ -33,6 +36,8 @@ type span struct {
 	name       string
 	kind       spanKind
 	failed     bool
+	// mayAnswerEarly says that this server's call may have ended before it, or with the answer of one that is missing.
+	mayAnswerEarly bool
 	// statusMessage is OTLP's. Other formats have it among the attributes.
 	statusMessage string
 	// statusColumn is the HTTP status in a table's column of statuses, or 0.
@@ -67,7 +72,7 @@ func textValue(text string) json.RawMessage { return event.AppendString(nil, tex
 // text returns a string or a number as text, and "" for anything else.
 func (v values) text(name string) string {
 	var text string
-	if json.Unmarshal(v[name], &text) != nil && isJSONNumber(string(v[name])) {
+	if v[name] != nil && json.Unmarshal(v[name], &text) != nil && isJSONNumber(string(v[name])) {
 		return string(v[name])
 	}
 	return text

@@ -50,6 +50,13 @@ func (c *Connector) Stop() time.Duration {
 	return c.cmd.ProcessState.UserTime() + c.cmd.ProcessState.SystemTime()
 }
 
+// Crash kills the connector, and waits until it is gone.
+func (c *Connector) Crash() {
+	c.t.Helper()
+	Check(c.t, c.Kill())
+	_ = c.cmd.Wait() // it says that it was killed
+}
+
 // Metric returns the sum over all sources of rove_connect_NAME, or 0 while the connector starts.
 func (c *Connector) Metric(name string) (sum float64) {
 	all, _ := c.metrics.Metrics(c.t.Context())

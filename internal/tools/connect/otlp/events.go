@@ -1,0 +1,87 @@
+package otlp
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/connect/mapping"
+	"rove.example/rove/internal/tools/replay"
+)
+
+// maxLinks is as many as SDKs keep of a span.
+const maxLinks = 128
+
+// skeleton is all of a span that leaves its connector for another.
+type skeleton struct {
+	replay.Skeleton
+	Events []placed `json:"events,omitempty"`
+}
+
+// placed says that a span has an event.
+type placed struct {
+	Entity string `json:"entity"`
+	Key    string `json:"key"`
+	End    bool   `json:"end,omitempty"`
+}
+
+// count returns how many such events the span has, which is the latest one's seq.
+func (k *skeleton) count(p placed) (n uint64) {
+	for _, other := range k.Events {
+		if other == p {
+			n++
+		}
+	}
+	return n
+}
+
+func sourceOf(m replay.Moment) string {
+	if m.End {
+		return m.Trace + "/" + m.Span + ".end"
+	}
+	return m.Trace + "/" + m.Span
+}
+
+// translate gives a span's events to add. All of an event follows from its span alone, so a span that is exported again gives repeats.
+func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*event.Event)) (k *skeleton, failure error) {
+	k = &skeleton{Skeleton: span.Skeleton()}
+	if !k.Valid() {
+		return nil, errors.New("the trace's id must have 32 hexadecimal digits, and the span's 16")
+	}
+	k.Sync, k.Links = slices.Contains(s.sync, span.Service()), k.Links[:min(len(k.Links), maxLinks)]
+	inputs := inputsOf(span)
+	for i, entries := range s.entries {
+		at := replay.Moment{Trace: k.Trace, Span: k.Span, End: i == 1}
+		for _, entry := range entries {
+			var e event.Event
+			found, err := m.Apply(entry, inputs, &e)
+			if failure = cmp.Or(failure, err); !found {
+				continue
+			}
+			p := placed{e.Entity, strings.Clone(e.Key), at.End}
+			if e.ID = (event.ID{Source: sourceOf(at), Seq: k.count(p) + 1}); !e.Dropped {
+				e.After, e.Unsure = []event.ID{s.peers.reference(at, markBefore)}, true
+			}
+			if found, err = mapping.Seal(&e); found {
+				k.Events = append(k.Events, p)
+				add(&e)
+			}
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return k, failure
+}
+
+func inputsOf(span replay.LiveSpan) rules.Inputs {
+	fields, attrs := sync.OnceValue(span.Fields), sync.OnceValue(span.Attrs)
+	return func(name string) []byte {
+		if name == "span" {
+			return fields()
+		}
+		return attrs()
+	}
+}
