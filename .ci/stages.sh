@@ -81,6 +81,20 @@ stage_python() {
 
 stage_java() { clients/java/build.sh check; }
 
+# The tests of `rove connect` that need a real SDK, Collector or consumer, and the example in four languages.
+stage_connect() {
+	local python=$tools/connect-python collector=$tools/collector-v0.165.0
+	[ -x "$python/bin/python" ] || micromamba create -q -y -p "$python" -c conda-forge python=3.12 \
+		opentelemetry-sdk opentelemetry-exporter-otlp-proto-http psycopg python-confluent-kafka
+	if [ ! -x "$collector/build/otelcol" ]; then
+		GOBIN=$collector go install go.opentelemetry.io/collector/cmd/builder@v0.165.0
+		env -C "$collector" ./builder --config "$PWD/.ci/collector.yaml"
+	fi
+	export ROVE_CONNECT_PYTHON=$python/bin/python ROVE_COLLECTOR=$collector/build/otelcol
+	go test -count=1 ./internal/tools/connect -run Collector
+	go test -count=1 ./examples/checkout
+}
+
 # The race detector, on the packages that start goroutines. The protocol and the engine's other packages have none.
 stage_races() {
 	for module in contrib/*/; do
