@@ -76,7 +76,7 @@ groups:
           description: Services that send only to this node fill their buffers, and then drop events.
 
       - alert: RoveNodeExcluded
-        expr: max by (job) (rove_cluster_nodes{state="down"}) > 0
+        expr: max by (job) (rove_cluster_nodes_missed) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

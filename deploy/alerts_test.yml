@@ -21,7 +21,7 @@ tests:
       - {series: 'up{job="rove",instance="b"}', values: 0x1500}
       - {series: 'rove_ready{job="rove",instance="a"}', values: 0x1500}
       - {series: 'rove_has_leader{job="rove",instance="a"}', values: 0x1500}
-      - {series: 'rove_cluster_nodes{job="rove",instance="a",state="down"}', values: 1x1500}
+      - {series: 'rove_cluster_nodes_missed{job="rove",instance="a"}', values: 1x1500}
       - {series: 'rove_node_slow{job="rove",instance="a",node="a",cause="disk"}', values: 1x1500}
       - {series: 'rove_shards_full{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_store_fill_ratio{job="rove",instance="a"}', values: 0.7x1500}

@@ -25,3 +25,13 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 	*s = byteSize(size)
 	return nil
 }
+
+func (s byteSize) String() string {
+	size, unit := float64(s)/(1<<20), "MiB"
+	for _, larger := range []string{"GiB", "TiB"} {
+		if math.Abs(size) >= 1<<10 {
+			size, unit = size/(1<<10), larger
+		}
+	}
+	return fmt.Sprintf("%.1f %s", size, unit)
+}

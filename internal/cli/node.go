@@ -84,6 +84,9 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	if errors.Is(err, node.ErrNotHandedOver) {
 		return ExitError{Code: ExitFound, Err: err}
 	}
+	if errors.Is(err, node.ErrRemoved) {
+		return ExitError{Code: ExitRemoved, Err: err}
+	}
 	return err
 }
 

@@ -21,6 +21,7 @@ type root struct {
 
 	Up        UpCmd        `cmd:"" help:"Start a cluster on this machine."`
 	Node      NodeCmd      `cmd:"" help:"Run one node."`
+	Remove    RemoveCmd    `cmd:"" name:"node remove" help:"Take nodes out of a cluster, running or not."`
 	Restart   RestartCmd   `cmd:"" help:"Stop a node for a restart, with nothing copied."`
 	Upgrade   UpgradeCmd   `cmd:"" help:"End an upgrade."`
 	Rules     RulesCmd     `cmd:"" help:"List, store, withdraw and test rules."`
@@ -49,6 +50,7 @@ var flagDefaults = kong.Vars{"default_url": DefaultURL, "default_shards": strcon
 const (
 	ExitFound   = 1 // the command worked, and what it found is bad news
 	ExitFailure = 2 // bad input, or the command could not do its job
+	ExitRemoved = 3 // the node was removed, so its supervisor should not start it again
 )
 
 // ExitError ends the process with Code. Err, if there is one, is printed first.
@@ -104,7 +106,7 @@ func run(ctx context.Context, args []string, out *Output) error {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := parser.Parse(args)
+	command, err := parser.Parse(joinRemove(args))
 	if helped {
 		return nil
 	}

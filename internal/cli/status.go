@@ -51,14 +51,15 @@ func showCluster(ctx context.Context, out *Output, client *apiclient.Client) err
 			out.Notef("The drop filters' figures leave out %d shards that did not answer.", drops.ShardsMissing)
 		}
 	}
+	stats, _ := client.Stats(ctx) // without them the table has dashes
 	if out.Terminal {
-		stats, _ := client.Stats(ctx) // without them the table has dashes
 		err = errors.Join(printCluster(out, &state, stats), printDropFilters(out, drops.Filters))
 	} else {
 		err = out.JSON(struct {
 			schema.Cluster
-			DropFilters []schema.DropFilter `json:"drop_filters,omitempty"`
-		}{state, drops.Filters})
+			DropFilters []schema.DropFilter     `json:"drop_filters,omitempty"`
+			Disks       map[string]*schema.Disk `json:"disks,omitempty"`
+		}{state, drops.Filters, disksOf(&state, stats)})
 	}
 	if err == nil && state.Problem != "" {
 		return ExitError{Code: ExitFound}
@@ -88,7 +89,7 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 		}
 		table.Row(append([]any{n.ID, describeState(n), cmp.Or(n.Zone, "-"), role, n.Addr, n.Homes, n.Seats}, counters...)...)
 	}
-	err := table.Flush()
+	err := errors.Join(table.Flush(), printDisks(out, state.Nodes, disksOf(state, all)))
 	out.Printf("\n%s\n", cmp.Or(state.Problem, fmt.Sprintf("All %d shards are fully copied.", state.Shards)))
 	if state.Marking > 0 {
 		out.Printf("%d shards may have lost keys. %s\n", state.Marking, markingAdvice)

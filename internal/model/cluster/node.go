@@ -56,6 +56,8 @@ type Node struct {
 	Format uint64 `proto:"52"`
 	// Presumed means that this entry is a restored backup's, and that no process has been admitted under it since.
 	Presumed bool `proto:"60"`
+	// Removed means that an operator has said that the node is not coming back. If it runs it leaves, and otherwise it is not awaited.
+	Removed bool `proto:"70"`
 }
 
 // HasReplaced reports whether a working node has joined since this one went down, and one more for each that was there then and went down no earlier.

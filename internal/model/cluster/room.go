@@ -25,13 +25,18 @@ type Usage struct {
 	Aside   uint64 `proto:"4"`
 }
 
+const fullPercent = 90
+
+// UntilFull is how many more bytes may be used before the disk is Full.
+func (u Usage) UntilFull() uint64 { return max(u.Capacity/100*fullPercent, u.Used) - u.Used }
+
 // Room returns the level of a node that had another until now. A level begins at a percentage of the capacity, and ends a little below that.
 // Bytes that are about to be given back don't make a disk Full.
 func (u Usage) Room(was Room) Room {
 	const hysteresis = 3
 	room := Ample
 	lasting := u.Used - min(u.Used, u.Cleared+u.Aside)
-	for i, percent := range [...]uint64{65, 90, 100} {
+	for i, percent := range [...]uint64{65, fullPercent, 100} {
 		level, used := Low+Room(i), u.Used
 		if level == Full {
 			used = lasting

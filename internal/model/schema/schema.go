@@ -238,6 +238,8 @@ type Node struct {
 	Format uint64 `json:"format,omitempty"`
 	// Cramped means that its seats move to nodes with larger disks.
 	Cramped bool `json:"cramped,omitempty"`
+	// Removed means that an operator has said that it is not coming back.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // RoomAdvice says what to do about a disk that is short of room.
@@ -283,4 +285,5 @@ type Stats struct {
 	Peers             uint64            `json:"peers"`
 	Syncs             uint64            `json:"syncs"`
 	SyncSeconds       float64           `json:"sync_seconds"`
+	Disk              *Disk             `json:"disk,omitempty"`
 }

@@ -104,6 +104,8 @@ type request struct {
 	Twin    uint64        `proto:"40"` // the cluster for whose sake a restore is declared, or 0
 	Absorbs uint64        `proto:"41"` // the index of the shorter history for whose sake it is, or 0
 
+	Incarnation uint64 `proto:"60"` // of the node that is to be removed
+
 	Retentions []cluster.Retention `proto:"20"` // of the rules
 	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow
 	Unused     []uint64            `proto:"25"` // versions of the rules, or IDs of StoredDrops

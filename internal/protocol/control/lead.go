@@ -238,6 +238,8 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 		s.Seen = nil
 	case opFinalize:
 		s.Format = s.CommonFormat()
+	case opRemove:
+		remove(&s.View, r.Incarnation)
 	case opStopMarking:
 		s.MarkingStoppedAt = now
 	case opForce:

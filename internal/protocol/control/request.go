@@ -26,6 +26,7 @@ const (
 	opWithdraw
 	opFreeRules
 	opFinalize
+	opRemove
 	ops
 )
 

@@ -74,6 +74,8 @@ type Backend interface {
 	StopMarking(ctx context.Context) error
 	// FinalizeUpgrade makes the newest format that every working node has the active one.
 	FinalizeUpgrade(ctx context.Context) error
+	// RemoveNode says that the node of a process is not coming back, if the cluster can do without it.
+	RemoveNode(ctx context.Context, incarnation uint64) error
 
 	Stats(ctx context.Context) (request.Stats, error)
 	// Ask runs, on a node (this one too), the handler that Handle gave for the topic.

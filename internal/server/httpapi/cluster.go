@@ -103,9 +103,12 @@ func describeCluster(standing *Standing) schema.Cluster {
 		}
 	}
 	for _, n := range view.Nodes {
+		if n.State == cluster.Down && n.Removed && seats[n.ID] == 0 && !n.Voter && state.ShardsBehind() == 0 {
+			n.State, n.Restarting = cluster.Left, false
+		}
 		state.Nodes = append(state.Nodes, schema.Node{
 			ID: n.Name, State: stateNames[n.State], Addr: n.Addr, Voter: n.Voter, HoldsShards: n.Holds, Homes: homes[n.ID], Seats: seats[n.ID],
-			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped, Format: n.Format,
+			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped, Format: n.Format, Removed: n.Removed,
 		})
 		if n.Voter {
 			state.Voters = append(state.Voters, n.Name)
@@ -117,6 +120,9 @@ func describeCluster(standing *Standing) schema.Cluster {
 	}
 	return state
 }
+
+// isCountedOn is false for a short-lived node, which may die at any time.
+func isCountedOn(n *cluster.Node) bool { return n.Lasts() || n.Voter }
 
 // someNames lists the first few of many nodes.
 func someNames(names []string) string {
@@ -142,7 +148,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 			holders++
 		}
 		missed := n.Seats > 0 || n.Voter || n.Restarting || state.UnderReplicated > 0
-		if n.State == stateNames[cluster.Down] && (missed || !standing.View.HasReplaced(&standing.View.Nodes[i])) {
+		if n.State == stateNames[cluster.Down] && isCountedOn(&standing.View.Nodes[i]) && (missed || !standing.View.HasReplaced(&standing.View.Nodes[i])) {
 			down = append(down, n.ID)
 		}
 	}

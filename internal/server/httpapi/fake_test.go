@@ -352,4 +352,6 @@ func (s *fakeFeed) Next(context.Context) (verdicts []verdict.Verdict, err error)
 func (s *fakeFeed) Cursor() string { return strconv.Itoa(s.next) }
 func (s *fakeFeed) Close()         { s.fake.locked(func() { s.fake.feedsClosed++ }) }
 
+func (*fake) RemoveNode(context.Context, uint64) error { return nil }
+
 func (*fake) FinalizeUpgrade(context.Context) error { return nil }

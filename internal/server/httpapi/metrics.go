@@ -129,9 +129,11 @@ func (p page) triggers(read bool, rules []schema.RuleStatus) {
 
 func (p page) cluster(standing *Standing) {
 	state := describeCluster(standing)
-	nodes := map[string]float64{}
-	for _, n := range state.Nodes {
-		nodes[n.State]++
+	nodes, missed := map[string]float64{}, 0.0
+	for i, n := range state.Nodes {
+		if nodes[n.State]++; n.State == stateNames[cluster.Down] && isCountedOn(&standing.View.Nodes[i]) {
+			missed++
+		}
 		if n.ID == state.Self {
 			for cause := cluster.SlowDisk; cause <= cluster.SlowLink; cause++ {
 				p.gauge("rove_node_slow", "1 if the cluster works around this node, because it is far slower than the others.",
@@ -142,6 +144,7 @@ func (p page) cluster(standing *Standing) {
 	for _, name := range stateNames {
 		p.gauge("rove_cluster_nodes", "The cluster's nodes.", nodes[name], "state", name)
 	}
+	p.gauge("rove_cluster_nodes_missed", "The nodes that are down, without the short-lived ones.", missed)
 	p.gauge("rove_shards_under_replicated", "The cluster's shards that are not fully copied.", float64(state.ShardsBehind()))
 	p.gauge("rove_voters_behind", "The control group's voters that are down, catching up or in the wrong zone.", float64(state.VotersBehind))
 	p.gauge("rove_shards_unavailable", "The cluster's shards that are not serving.", float64(state.Unavailable))

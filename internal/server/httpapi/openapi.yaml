@@ -506,6 +506,23 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/cluster/remove:
+    post:
+      operationId: removeNode
+      summary: Take a node out of the cluster, running or not
+      parameters:
+        - {name: node, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The removal has begun. It has ended once the node's state is left.
+          content:
+            application/json:
+              schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster/finalize:
     post:
       operationId: finalizeUpgrade
@@ -1005,6 +1022,7 @@ components:
               room: {type: string, enum: [low, full], description: Set if its disk is short of room.}
               format: {type: integer, description: The newest that its release can work in.}
               cramped: {type: boolean, description: Its seats move to nodes with larger disks.}
+              removed: {type: boolean, description: An operator has said that it is not coming back.}
         shards: {$ref: "#/components/schemas/Count"}
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}
@@ -1074,6 +1092,21 @@ components:
         peers: {$ref: "#/components/schemas/Count"}
         syncs: {$ref: "#/components/schemas/Count"}
         sync_seconds: {type: number}
+        disk:
+          type: object
+          description: In bytes, for a node with shards.
+          required: [used, room]
+          properties:
+            used: {$ref: "#/components/schemas/Count"}
+            room: {$ref: "#/components/schemas/Count"}
+            growth:
+              type: object
+              description: Absent until the node has had the same seats for a minute.
+              required: [per_day, levels_off_from, levels_off_by]
+              properties:
+                per_day: {type: integer}
+                levels_off_from: {$ref: "#/components/schemas/Count"}
+                levels_off_by: {$ref: "#/components/schemas/Count"}
         verdicts_published: {$ref: "#/components/schemas/Count"}
     Error:
       type: object

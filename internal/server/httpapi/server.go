@@ -35,6 +35,7 @@ const (
 	newestPath   = "/v1/verdicts/newest"
 	searchPath   = "/v1/verdicts/search"
 	summaryPath  = "/v1/verdicts/summary"
+	removePath   = "/v1/cluster/remove"
 	withdrawPath = "/v1/rules/withdraw"
 	clusterPath  = "/v1/cluster"
 )
@@ -52,7 +53,9 @@ type Options struct {
 	// Loader is the one with which the node compiles its rules.
 	Loader *rules.Loader
 	// Usage, if set, says how full the disk is.
-	Usage   func() cluster.Usage
+	Usage func() cluster.Usage
+	// Disk, if set, says the same for an operator.
+	Disk    func() *schema.Disk
 	Log     *slog.Logger
 	Version string
 	// Lasting bounds the connections that may stay open. Any other gets one call that is no stream.
@@ -169,6 +172,7 @@ func (s *Server) routes() map[string]methods {
 		"/v1/cluster/stop-marking": {post: s.asChange(s.postStopMarking)},
 		"/v1/drop-filters":         {get: s.asJSON(s.getDropFilters)},
 		"/v1/drop-filters/end":     {post: s.asChange(s.postEndDropFilter)},
+		removePath:                 {post: s.asChange(s.postRemove)},
 		"/v1/cluster/finalize":     {post: s.asChange(s.postFinalize)},
 		"/v1/openapi.yaml":         {get: getOpenAPI},
 		"/metrics":                 {get: s.metrics.handler.ServeHTTP},

@@ -99,7 +99,11 @@ func (s *Server) ownStats(ctx context.Context) (*schema.Stats, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.describeStats(&in), nil
+	stats := s.describeStats(&in)
+	if s.options.Disk != nil {
+		stats.Disk = s.options.Disk()
+	}
+	return stats, nil
 }
 
 // sampleHops names the hops from the nodes that follow this one by id, so that the sample stays the same between readings.

@@ -25,9 +25,12 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 		defer close(stopped)
 		tick := time.NewTicker(gaugeEvery)
 		defer tick.Stop()
+		var sizes growth
 		for level := cluster.Ample; ctx.Err() == nil; {
 			level = n.gauge(reserve, level)
 			n.followRetention(trace, level)
+			tables, _ := n.store.Size()
+			n.growth.Store(sizes.measure(n.Standing().View, n.Standing().Self, time.Since(n.began), tables))
 			select {
 			case <-ctx.Done():
 			case <-tick.C:

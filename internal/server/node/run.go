@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/tls"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
@@ -55,17 +58,19 @@ type node struct {
 	spreading spreading
 	spread    bool
 
-	standing  atomic.Pointer[httpapi.Standing]
-	usage     atomic.Pointer[cluster.Usage]
-	closing   atomic.Bool
-	stuck     atomic.Bool  // the loop does not iterate
-	unnoted   atomic.Int64 // the events of NoteWaiting that it has yet to take
-	detours   atomic.Bool  // some peer has one
-	admitted  time.Time
-	settled   bool // the shards were in order once, or settleTime has passed
-	health    health
-	lingering lingering
-	complain  rate.Sometimes
+	standing    atomic.Pointer[httpapi.Standing]
+	usage       atomic.Pointer[cluster.Usage]
+	growth      atomic.Pointer[schema.Growth]
+	noteRemoval func() // makes the node leave
+	closing     atomic.Bool
+	stuck       atomic.Bool  // the loop does not iterate
+	unnoted     atomic.Int64 // the events of NoteWaiting that it has yet to take
+	detours     atomic.Bool  // some peer has one
+	admitted    time.Time
+	settled     bool // the shards were in order once, or settleTime has passed
+	health      health
+	lingering   lingering
+	complain    rate.Sometimes
 }
 
 // Run runs a node until ctx ends, then hands its work over and stops.
@@ -131,6 +136,8 @@ func run(ctx context.Context, cfg Config) error {
 	}
 
 	n := &node{cfg: cfg, secrets: secrets, began: time.Now(), complain: rate.Sometimes{Interval: 5 * time.Second}}
+	removed := make(chan struct{})
+	n.noteRemoval = sync.OnceFunc(func() { close(removed) })
 	if n.poller, err = poll.New(); err != nil {
 		return err
 	}
@@ -181,7 +188,8 @@ func run(ctx context.Context, cfg Config) error {
 		}
 	})
 	handler := httpapi.New(n, httpapi.Options{
-		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Usage: n.diskUsage, Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
+		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
+		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
 		Lasting: descriptors.Lasting, Loader: &n.loader,
 	})
 	n.lingering.tell = handler.SetLinger
@@ -206,6 +214,7 @@ func run(ctx context.Context, cfg Config) error {
 	cfg.Log.Info("node started", "id", cfg.Name, "peer", cfg.Advertise, "http", listener.Addr().String())
 
 	begin := (*control.Control).Restart
+	var reason error
 	select {
 	case err := <-failed:
 		if startsAgain(err) {
@@ -213,6 +222,8 @@ func run(ctx context.Context, cfg Config) error {
 			return errors.Join(err, closeStore())
 		}
 		return err
+	case <-removed:
+		begin, reason = (*control.Control).Leave, ErrRemoved
 	case <-cfg.Restart:
 	case <-ctx.Done():
 		if len(cfg.Restart) == 0 { // a supervisor may send both, one right after the other
@@ -231,7 +242,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	n.stopServing(server, handler)
 	stopLoop()
-	return errors.Join(err, <-failed, closeStore())
+	return cmp.Or(errors.Join(err, <-failed, closeStore()), reason)
 }
 
 func listenHTTP(cfg *Config, secrets *access.Secrets, ceiling fdlimit.Ceiling) (net.Listener, error) {

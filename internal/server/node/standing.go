@@ -88,6 +88,9 @@ func (n *node) publishStanding() {
 		if s.View != last.View {
 			n.predial(s.View, last.View)
 		}
+		if self := s.View.Node(s.Self); self != nil && self.Removed {
+			n.noteRemoval()
+		}
 		if s.View != last.View || last.Marking > 0 {
 			s.Marking = s.View.Marking(n.core.Peek().Now())
 		}

@@ -180,6 +180,14 @@ func (c *Client) Metrics(ctx context.Context) (map[string]float64, error) {
 	return metrics, nil
 }
 
+// RemoveNode says that a node is not coming back. It tries until it succeeds, is refused, or ctx ends.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	_, err := Retry(ctx, func() ([]byte, error) {
+		return c.Do(ctx, http.MethodPost, "/v1/cluster/remove?"+url.Values{"node": {name}}.Encode(), nil)
+	})
+	return err
+}
+
 // FinalizeUpgrade makes the newest format that every running node has the active one.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (schema.Cluster, error) {
 	return call[schema.Cluster](ctx, c, http.MethodPost, "/v1/cluster/finalize", nil)

@@ -68,6 +68,8 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 		a.down[n.ID] = absent
 		grace := max(MinGrace, n.CopyTime)
 		switch {
+		case n.Removed:
+			grace = 0
 		case departure:
 		case n.Restarting:
 			grace = RestartGrace

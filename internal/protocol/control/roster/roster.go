@@ -137,7 +137,7 @@ func (l Leader) awaitsAbsent(s *state.State) (awaited bool) {
 		switch {
 		case n.State == cluster.Up: // one that has just restarted has yet to compare disks
 			awaited = awaited || l.Quiet(v) >= Grace && h.For < Grace
-		case n.State != cluster.Down || !n.Lasts():
+		case n.State != cluster.Down || !n.Lasts() || n.Removed:
 			return false
 		case sturdy:
 			awaited = awaited || gone < ForgetAfter
