@@ -25,7 +25,10 @@ answers and no known address answers with another.
 
 ## What is proved so far
 
-`TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized` builds this code with the next number, and rolls five nodes forward, back and forward by SIGKILL under a checked load.
-That build changes the control group's messages and saved state and the disk's mark, but no message of the shards and no monitor's state. There are no golden bytes yet, and the rules pin no semantics.
+`TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized` builds this code with the next number, and rolls five nodes forward, back and forward under a checked load, by SIGKILL and by planned restarts in turn.
+Once its format is active, that build also changes every message to a shard, every entry of a log and every monitor's state, in ways that this one can't read. The changes are edits in an overlay, so the product holds no pretended format.
+In one run on a crowded machine the slowest verdict took 474 ms. The test logs that time and does not bound it. A build that writes its messages too soon is noticed, and one that wrote its entries too soon stopped an old node.
+
+Our first overlay hung the cluster after the finalize, since the lanes' router reads a message's shard a second time. A real change of that field would have to mind both places.
 
 A node whose own view is behind can log an entry in the new format a moment before it raises its mark. By then the upgrade is final, and the old binary can't join.

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -14,30 +13,16 @@ import (
 	"rove.example/rove/internal/verify/load"
 )
 
-// buildNextRelease builds this code with the next format's number.
-func (u *user) buildNextRelease() (binary string) {
-	source, err := filepath.Abs("../../model/cluster/format.go")
-	u.must(err)
-	text, err := os.ReadFile(source)
-	u.must(err)
-	dir := u.TempDir()
-	next := strings.Replace(string(text), fmt.Sprint("\tFormat = ", cluster.Format), fmt.Sprint("\tFormat = ", cluster.Format+1), 1)
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{source: filepath.Join(dir, "format.go")}})
-	u.must(err)
-	u.must(os.WriteFile(filepath.Join(dir, "format.go"), []byte(next), 0o600))
-	u.must(os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600))
-	binary = filepath.Join(dir, "rove")
-	build := exec.CommandContext(u.Context(), "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary, "../../../cmd/rove")
-	if output, err := build.CombinedOutput(); err != nil {
-		u.Fatalf("%v: %s", err, output)
-	}
-	return binary
-}
-
 // roll restarts nodes in turn with a binary.
 func (u *upgrade) roll(binary string, nodes ...*local.Node) {
 	u.install(binary)
-	for _, n := range nodes {
+	for i, n := range nodes {
+		if bad := u.badMessages(); bad > 0 {
+			u.Errorf("the nodes could not read %d messages", bad)
+		}
+		if i%2 == 1 {
+			u.must(n.StopForRestart(u.Context()))
+		}
 		n.Kill()
 		u.must(n.Restart(u.Context()))
 		u.must(u.WaitHealthy(u.Context()))
@@ -56,9 +41,6 @@ func (u *upgrade) wantFormat(want int) {
 }
 
 func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it builds a second binary")
-	}
 	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
 	this, next := u.binary, u.buildNextRelease()
 	u.start(this)
@@ -73,12 +55,14 @@ func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
 	u.run(0, "", "upgrade", "finalize")
 	u.wantFormat(cluster.Format + 1)
 	u.roll(next, u.Nodes[0])
+	u.run(0, "", "load", "--rate=500", "--live=500", "--processes=10", "--warmup=0s", "--duration=2s", "--settle=60s") // in case the first has ended by now
 
 	err := loader.Wait()
 	var report load.Report
 	if json.Unmarshal([]byte(output()), &report) != nil || err != nil || report.Faults() > 0 || report.Unacknowledged > 0 || report.Verdicts.Inconclusive > 0 {
 		t.Fatalf("the load ended with %v:\n%.2000s", err, output())
 	}
+	t.Logf("the slowest verdict took %.0f ms", report.ToVerdict.Max)
 
 	// The older release now refuses its disk, and with an empty one it says why it can't join.
 	late := u.Nodes[4]
