@@ -103,3 +103,31 @@ func TestRecordsNeverCostAKeyItsVerdicts(t *testing.T) {
 		t.Errorf("there are %d verdicts, or not all are satisfied", len(got))
 	}
 }
+
+func TestTheFindingsOfRandomHistoriesDoNotDependOnArrival(t *testing.T) {
+	r := compile(t, "when: c; require: a -> b", "when: c; require: b -> a -> d; record: {n: attrs.n}", "when: d; require: a -> not b")
+	random, causes := rand.New(rand.NewPCG(2, 2)), map[string]bool{}
+	for range 500 {
+		var events []event.Event
+		for i := range 10 {
+			var after []event.ID
+			for _, earlier := range events {
+				if random.IntN(4) == 0 {
+					after = append(after, earlier.ID)
+				}
+			}
+			events = append(events, newEvent(fmt.Sprint("s", i), 1, string("abcd"[random.IntN(4)]), fmt.Sprintf(`{"n":%d}`, i), after...))
+		}
+		want := slices.Sorted(slices.Values(findingsAfterHops(t, r, events, 0)))
+		random.Shuffle(len(events), func(i, j int) { events[i], events[j] = events[j], events[i] })
+		if got := slices.Sorted(slices.Values(findingsAfterHops(t, r, events, 0))); !slices.Equal(got, want) {
+			t.Fatalf("in order: %q\nshuffled: %q", want, got)
+		}
+		for _, line := range want {
+			causes[strings.Split(line, ";")[0]] = true
+		}
+	}
+	if len(causes) != 3 {
+		t.Errorf("the histories have these causes: %v", causes)
+	}
+}

@@ -98,6 +98,21 @@ func TestCountsFilterWhenClickedAndPagesHaveEveryVerdict(t *testing.T) {
 	b.until(`all("#by-rule tr, #feed-rows tr").length == 0`)
 }
 
+func TestTooManyLinksLeaveTheOtherCounts(t *testing.T) {
+	prepareCluster(t)
+	cluster := localtest.Start(t, incidentRules)
+	var lines []byte
+	for i := range 10_001 {
+		lines = fmt.Appendf(lines, `{"entity":"order","key":"%d","type":"shipped","source":"r%[1]d","seq":1}`+"\n", i)
+	}
+	if _, err := cluster.Nodes[0].Client().Send(t.Context(), lines); err != nil {
+		t.Fatal(err)
+	}
+	b := openTab(t, cluster.Nodes[1].URL)
+	b.shows("#trend-notice", "too many links")
+	b.hasRow("#by-cause", "absent placed", "10,001")
+}
+
 // pastIncident is a fleet whose verdicts lie around a midnight in India. In the tenth minute after it, they rise from 1 to 50 a minute.
 type pastIncident struct{ *fleet }
 

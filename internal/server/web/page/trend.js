@@ -7,6 +7,8 @@ class Trend {
   asked = "";
   loads = 0;
   loading = 0;
+  /** The filters for which the links were too many. */
+  linkless = "";
   chart = new Chart();
 
   constructor() {
@@ -33,7 +35,8 @@ class Trend {
     this.asked = String(filters);
     this.loading++;
     try {
-      const counts = filters.get("outcome") ? await countGroups(filters) : undefined;
+      const counts = filters.get("outcome") ? await countGroups(filters, this.linkless !== this.asked) : undefined;
+      if (counts?.linkless) this.linkless = String(filters);
       const bars = counts && barsFor(filters, counts.groups);
       /** @type {Summary | undefined} */
       const times =
@@ -60,13 +63,14 @@ class Trend {
 /**
  * If each request has a source of its own, there are too many links to count.
  * @param {URLSearchParams} filters
+ * @param {boolean} tryLinks
  * @returns {Promise<Summary & {linkless?: boolean}>}
  */
-async function countGroups(filters) {
+async function countGroups(filters, tryLinks) {
   try {
-    /** @type {Summary} */
-    const all = await findVerdicts("summary", filters, { group_by: "rule,reason,cause,link" });
-    if (!all.more) return all;
+    /** @type {Summary | false} */
+    const all = tryLinks && (await findVerdicts("summary", filters, { group_by: "rule,reason,cause,link" }));
+    if (all && !all.more) return all;
   } catch (error) {
     if (!refusedWith(error, 400)) throw error;
   }
