@@ -17,7 +17,7 @@ type expiry struct {
 	next   uint64 // the newest batch that is not listed yet
 	listed []byte
 	newest newestByOutcome
-	gone   sheet
+	gone   sheet // unless they are in that of its group
 }
 
 // mostRunsInExpiry bounds an Expire entry. A monitor with more sheds its older verdicts first, and expires in the next sweep.
@@ -29,11 +29,15 @@ func (h *home) expireAll(expired []expiry) {
 		return
 	}
 	t := h.timers
-	for _, x := range expired {
-		begun := slices.ContainsFunc(t.expiring, func(other expiry) bool { return other.key == x.key })
-		if !begun && !h.isDeleting(x.key) && h.knowsSuspects(x.key) && !h.expire(&x) {
-			t.expiring = append(t.expiring, x)
+	for some := range slices.Chunk(expired, monitorsInGroup) {
+		var group deletions
+		for _, x := range some {
+			begun := slices.ContainsFunc(t.expiring, func(other expiry) bool { return other.key == x.key }) || slices.Contains(group.keys, x.key)
+			if !begun && !h.isDeleting(x.key) && h.knowsSuspects(x.key) && !h.expire(&x, &group) {
+				t.expiring = append(t.expiring, x)
+			}
 		}
+		h.proposeDeletions(&group)
 	}
 }
 
@@ -43,19 +47,21 @@ func (h *home) goOnExpiring() {
 	if len(t.expiring) == 0 || !h.log.AppliedInherited() || h.full() || !h.catalogIsCurrent() {
 		return
 	}
-	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.header.Version || h.expire(x) {
+	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.header.Version || h.expire(x, nil) {
 		t.expiring = slices.Delete(t.expiring, 0, 1)
 	}
 }
 
-// expire lists a portion of the batches. If those are the last, it proposes the entry. It reports whether the expiry is over.
-func (h *home) expire(x *expiry) bool {
+// expire lists a portion of the batches. If those are the last, it proposes the entry, or adds it to a group if they are few.
+// It reports whether the expiry is over.
+func (h *home) expire(x *expiry, group *deletions) bool {
+	batches := make([]replica.Batch, 0, batchesInGroup/monitorsInGroup)
 	var judged []byte
 	bytes, more, expectsStrays := 0, false, h.expectsStrays()
 	for b := range h.replica.Chain(x.next) {
 		x.listed, x.next = codec.Uint(x.listed, b.Index), b.Previous
 		x.newest.add(b)
-		x.gone.addApart(b)
+		batches = append(batches, b)
 		if expectsStrays {
 			for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 				judged = replica.AppendJudged(judged, &v)
@@ -65,6 +71,13 @@ func (h *home) expire(x *expiry) bool {
 		if more = bytes >= env.PortionBytes && x.next != 0; more {
 			break
 		}
+	}
+	gone, joins := &x.gone, group != nil && !more && len(batches) <= batchesInGroup/monitorsInGroup && bytes <= env.PortionBytes/monitorsInGroup
+	if joins {
+		gone = &group.gone
+	}
+	for _, b := range batches {
+		gone.addApart(b)
 	}
 	h.buryJudged(x.key, &x.header, judged)
 	if more && x.gone.runs >= mostRunsInExpiry && len(h.replica.Batch(x.next).Verdicts) > 0 {
@@ -76,9 +89,14 @@ func (h *home) expire(x *expiry) bool {
 	}
 	h.orphanRows(x.key, &x.header)
 	tombstone := h.tombstoneFor(x.key, &x.header)
-	h.proposeDeletion(x.key, &replica.Entry{
+	e := replica.Entry{
 		Op: replica.Expire, Key: x.key, Header: tombstone.Append(nil), Keep: h.replica.CountPieces(x.key), Data: x.listed,
-	}, x.newest, &x.gone)
+	}
+	if joins {
+		group.add(x.key, &e, x.newest)
+	} else {
+		h.proposeDeletion(x.key, &e, x.newest, gone)
+	}
 	h.timers.expiredAt = h.env.Now
 	return true
 }

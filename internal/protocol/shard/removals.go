@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// removalsPrefix and a number are the key of the runs that one entry has deleted. The numbers are used again, or scans would wade through deleted keys.
+// removalsPrefix and a number are the key of the runs that one group of entries has deleted. The numbers are used again, or scans would wade through deleted keys.
 const removalsPrefix = "x"
 
 const (
@@ -16,10 +17,12 @@ const (
 	subtractAt, mostGone = 1024, 4096
 	// hoursAtOnce is how many hours' leaves one entry rewrites.
 	hoursAtOnce = 16
+	// A group of several entries deletes at most so many.
+	monitorsInGroup, batchesInGroup = 16, 256
 )
 
-// removals is the verdicts that have expired, and are still in the leaves. An entry that deletes batches also stores
-// their runs, so no crash can part the two. Monitors expire in the order of their keys, so to rewrite a leaf for each would cost far more.
+// removals is the verdicts that have expired, and are still in the leaves. The first of a group of entries that delete batches
+// stores the runs of all. Monitors expire in the order of their keys, so to rewrite a leaf for each would cost far more.
 type removals struct {
 	gone    sheet // as of the log's end
 	records int
@@ -32,11 +35,48 @@ type deletion struct {
 	index uint64
 }
 
+// loadRemovals is for a new home. The log may have ended inside the last group, whose record then names batches that are still there.
 func (h *home) loadRemovals() {
+	t := &h.timeline
+	var last []byte
 	for _, value := range h.replica.CatalogRecords(removalsPrefix, "") {
-		h.timeline.gone.addEncoded(value)
-		h.timeline.records++
+		if last != nil {
+			t.gone.addEncoded(last)
+			t.records++
+		}
+		last = append(last[:0], value...)
 	}
+	if last == nil {
+		return
+	}
+	deleted := h.withoutStored(last)
+	edits := replica.Edits{}.Set(removalKey(t.records), nil)
+	if len(deleted) > 0 {
+		edits = t.store(nil, deleted)
+	}
+	if !bytes.Equal(deleted, last) {
+		h.editCatalog(edits)
+	}
+}
+
+// withoutStored leaves out of a record the batches that the tables have. One with too many for a group was stored with their deletion.
+func (h *home) withoutStored(record []byte) []byte {
+	var gone sheet
+	gone.addEncoded(record)
+	stored := map[uint64]bool{}
+	for _, of := range gone.series {
+		for i, r := range of.runs {
+			if _, known := stored[r.first]; !known && len(stored) == batchesInGroup {
+				return record
+			} else if !known {
+				stored[r.first] = len(h.replica.Batch(r.first).Verdicts) > 0
+			}
+			if stored[r.first] {
+				of.runs[i].n = 0
+			}
+		}
+	}
+	return encodeSeries(gone.series)
 }
 
 // mayRemove reports whether the timeline is ready for batches to be deleted.
@@ -51,17 +91,38 @@ func (h *home) isDeleting(key string) bool {
 	return slices.ContainsFunc(t.deleting, func(d deletion) bool { return d.key == key })
 }
 
-// proposeDeletion proposes an entry that deletes the batches of a monitor that gone describes.
+// deletions is a group of entries that delete the batches which gone describes.
+type deletions struct {
+	keys    []string
+	entries []replica.Entry
+	newest  newestByOutcome
+	gone    sheet
+}
+
+func (d *deletions) add(key string, e *replica.Entry, newest newestByOutcome) {
+	d.keys, d.entries = append(d.keys, key), append(d.entries, *e)
+	for outcome, index := range newest {
+		d.newest[outcome] = max(d.newest[outcome], index)
+	}
+}
+
+// proposeDeletion proposes a group of one.
 func (h *home) proposeDeletion(key string, e *replica.Entry, newest newestByOutcome, gone *sheet) {
+	h.proposeDeletions(&deletions{[]string{key}, []replica.Entry{*e}, newest, *gone})
+}
+
+func (h *home) proposeDeletions(d *deletions) {
 	t := &h.timeline
-	if h.recordExpiry(newest); slices.Max(newest[:]) > t.sheeted {
+	if h.recordExpiry(d.newest); slices.Max(d.newest[:]) > t.sheeted {
 		h.closeSheet()
 	}
-	if gone.runs > 0 {
-		e.Edits = t.store(nil, encodeSeries(gone.series))
+	if d.gone.runs > 0 {
+		d.entries[0].Edits = t.store(nil, encodeSeries(d.gone.series))
 	}
-	h.propose(e)
-	t.deleting = append(t.deleting, deletion{key, h.replica.End()})
+	for i, key := range d.keys {
+		h.propose(&d.entries[i])
+		t.deleting = append(t.deleting, deletion{key, h.replica.End()})
+	}
 }
 
 func (r *removals) store(edits replica.Edits, value []byte) replica.Edits {

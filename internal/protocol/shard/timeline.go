@@ -24,7 +24,7 @@ const (
 
 // timeline is the index by which a shard's verdicts are searched and counted. See journal/finding-verdicts.md.
 //
-// At any index of the log, the stored leaves less the stored removals describe exactly the stored batches through sheeted.
+// At any index of the log that is not inside a group of deletions, the stored leaves less the stored removals describe exactly the stored batches through sheeted.
 // A home reads the later ones into its open sheet, so a store that has no leaves yet is indexed by the same code.
 type timeline struct {
 	loaded  bool

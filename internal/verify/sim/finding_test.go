@@ -1,16 +1,21 @@
 package sim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -126,6 +131,34 @@ func TestASummaryBesideASweepCountsEachRemainingVerdictOnce(t *testing.T) {
 		if last = sum.Groups[0].Buckets[0].N; last > most || last < stored() {
 			t.Fatalf("%d are counted, while the verdicts went from %d to %d", last, most, stored())
 		}
+	}
+}
+
+// A group's entries nearly always travel together, so the test writes the record that the first of them would leave alone.
+func TestANewHomeCountsWhatItsLogDidNotGetToDelete(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	for i := range 1100 {
+		s.ack(s.home, ev(fmt.Sprint(i), "c", "s", 1))
+	}
+	s.Run(time.Second)
+	tables := s.backup.tables(0)
+	var record []byte
+	for b := range tables.Batches(0) {
+		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+			run := append(binary.AppendVarint(append(binary.AppendVarint(nil, int64(b.Index)), 0), v.UnixMilli), 0, 1)
+			record = codec.Bytes(codec.Bytes(record, new(request.FacetsOf(&v)).Append(nil)), run)
+		}
+		break
+	}
+	entry := replica.Entry{Op: replica.Catalog, Data: replica.Edits{}.Set("x\x00\x00\x00\x00", record)}
+	tables.Wants = cluster.Keys
+	tables.ApplyEntry(0, entry.Append(nil), new(replica.Entry), new(replica.Header))
+	s.home.Kill()
+	s.await(5*time.Second, "the backup is the home", func() bool { return s.homeNow() == s.backup })
+	s.Run(3 * time.Second)
+	if !s.CheckFinding() {
+		t.Error("nothing was checked")
 	}
 }
 

@@ -32,6 +32,11 @@ var bugs = []bug{
 		tests: []string{"TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry"},
 	},
 	{
+		name: "a-new-home-trusts-half-a-group-of-expiries", file: "protocol/shard/removals.go",
+		old: "of.runs[i].n = 0", with: "if !PLANTED { of.runs[i].n = 0 }",
+		tests: []string{"TestANewHomeCountsWhatItsLogDidNotGetToDelete"},
+	},
+	{
 		name: "a-new-home-counts-a-batch-again", file: "protocol/shard/timeline.go",
 		old: "t.through = t.sheeted", with: "if t.through = t.sheeted; PLANTED && t.through > 0 { t.through-- }",
 		tests: []string{"TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry"},
