@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 )
 
@@ -76,8 +75,8 @@ func (r *Replica) AdvanceFront(now time.Duration, rows int) {
 	f.horizon, f.most = now+frontReach, 2*rows
 	if f.read == nil && TimeInRow(f.end) <= now+readAhead && len(f.Timers) <= rows/2 {
 		f.read = r.disk.FetchKeys(r.index.table, f.end, min(rows, max(firstRead, 4*f.kept)))
-		for in := codec.NewReader(r.index.young); in.Len() > 0; {
-			f.change(in.View(), true)
+		for row := range r.index.young.all {
+			f.change(row, true)
 		}
 	}
 	if f.read == nil || !f.read.Done {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -15,22 +14,19 @@ import (
 )
 
 const (
-	// A row is a deadline in timeBytes of milliseconds, or else untimed, and then the monitor's name.
+	// A row is a deadline in timeBytes of milliseconds, and then the monitor's name. One of a Queue begins with untimed.
 	timeBytes = 6
 	untimed   = "\xff"
-	// youngBytes is the room for the newest rows.
-	youngBytes = 2 << 10
 	// firstName is before that of any monitor.
 	firstName = "\x00"
 )
 
-// index has a row for each of a replica's unfinished monitors, in the order of their deadlines, and counts all monitors.
+// index has a row for each of a replica's monitors, in the order of their deadlines or else their last events, and counts them.
 // So nobody need read the monitors to find what is due. It is exact. Each entry says how its monitor was listed before,
 // so no member reads anything to keep it. See journal/index-by-due-time.md.
 type index struct {
-	table disk.Space
-	// young has the newest rows, each behind its length. Most are deleted again before they would reach the table.
-	young  []byte
+	table  disk.Space
+	young  young
 	counts []Count
 	// touched is the latest time at which a monitor with a deadline was written.
 	touched time.Duration
@@ -67,22 +63,34 @@ func (r *Replica) Touched() time.Duration { return r.index.touched }
 // Unfinished yields the row and the name of each monitor that is not finished, from a row on, under the terms of Monitors.
 func (r *Replica) Unfinished(from string) iter.Seq2[string, string] {
 	return func(yield func(row, name string) bool) {
+		end := FinishedQueue.Start()
+		r.IndexRows(from)(func(row, name string) bool { return row < end && yield(row, name) })
+	}
+}
+
+// IndexRows is Unfinished, and goes on through the rest of the index.
+func (r *Replica) IndexRows(from string) iter.Seq2[string, string] {
+	return func(yield func(row, name string) bool) {
 		r.storeYoung(0)
 		r.disk.Scan(r.index.table, from, func(row string, _ []byte) bool { return yield(row, nameInRow(row)) })
 	}
 }
 
-func appendRow(b []byte, deadline time.Duration, name string) []byte {
-	if deadline == 0 {
-		return append(append(b, untimed...), name...)
+func (l *Listing) appendRow(b []byte, name string) []byte {
+	if l.queue != 0 {
+		return appendQueued(b, l.queue, l.period, name)
 	}
+	return appendRow(b, l.deadline, name)
+}
+
+func appendRow(b []byte, deadline time.Duration, name string) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(deadline.Milliseconds())<<(64-8*timeBytes))
 	return append(b[:len(b)-8+timeBytes], name...)
 }
 
 func nameInRow(row string) string {
 	if row >= untimed {
-		return row[len(untimed):]
+		return new(ReadQueued(row)).Name()
 	}
 	return row[timeBytes:]
 }
@@ -125,13 +133,18 @@ func (r *Replica) relist(name string, was Listing, h *Header) {
 		x.count(name, was, -1)
 	}
 	d := r.disk
-	if was.standing >= live {
-		d.row = appendRow(d.row[:0], was.deadline, name)
+	if was.standing >= finished {
+		d.row = was.appendRow(d.row[:0], name)
 		r.removeRow(d.row)
 	}
-	if now.standing >= live {
-		d.row = appendRow(d.row[:0], now.deadline, name)
-		r.addRow(d.row)
+	if now.standing >= finished {
+		d.row = now.appendRow(d.row[:0], name)
+		r.addRow(codec.View(d.row), now.standing == finished)
+	}
+	if was.cut && !now.cut {
+		r.removeRow(appendQueued(nil, CutQueue, 0, name))
+	} else if now.cut && !was.cut {
+		r.storeRow(codec.View(appendQueued(nil, CutQueue, 0, name)))
 	}
 }
 
@@ -152,41 +165,38 @@ func (x *index) count(name string, l Listing, change int) {
 	}
 }
 
-func (r *Replica) addRow(row []byte) {
+func (r *Replica) addRow(row string, lasting bool) {
 	x := &r.index
-	x.front.change(codec.View(row), true)
-	if x.young = codec.Bytes(x.young, row); len(x.young) > youngBytes {
+	if lasting {
+		r.storeRow(row)
+		return
+	}
+	x.front.change(row, true)
+	if !x.young.fits(row) {
 		r.storeYoung(youngBytes * 3 / 4)
 	}
+	x.young.add(row)
 }
 
 func (r *Replica) removeRow(row []byte) {
 	x := &r.index
 	x.front.change(codec.View(row), false)
-	mayBeYoung := bytes.Contains(x.young, row[max(0, len(row)-8):]) // which is quicker than going through them
-	for in := codec.NewReader(x.young); mayBeYoung && in.Len() > 0; {
-		if at := len(x.young) - in.Len(); bytes.Equal(in.Bytes(), row) {
-			x.young = slices.Delete(x.young, at, len(x.young)-in.Len())
-			return
-		}
+	if !x.young.remove(codec.View(row)) {
+		r.disk.Delete(x.table, codec.View(row))
 	}
-	r.disk.Delete(x.table, codec.View(row))
 }
 
 // rowValue is that of every row, since a value can't be empty.
 var rowValue = []byte{0}
 
+func (r *Replica) storeRow(row string) { r.disk.Retire(r.index.table, row, 0, rowValue) }
+
 // storeYoung moves the oldest young rows to the table, until at most so many bytes are left.
 func (r *Replica) storeYoung(keep int) {
-	x := &r.index
-	in := codec.NewReader(x.young)
-	for in.Len() > keep {
-		r.disk.Retire(x.table, in.View(), 0, rowValue)
-	}
-	if cap(x.young) > 2*youngBytes {
-		x.young = nil
-	}
-	x.young, r.unsaved = append(x.young[:0], in.Rest()...), true
+	r.index.young.shrink(keep, func(row string) {
+		r.storeRow(row)
+		r.unsaved = true
+	})
 }
 
 // BuildIndex adds up to so many monitors to an index that leaves some out.
@@ -215,10 +225,13 @@ func (r *Replica) dropIndex(unbuilt string) {
 }
 
 // indexTag begins the saved index. Earlier releases listed their monitors by name, and began with a smaller number.
-const indexTag = 64
+const indexTag = 65
 
 func (x *index) append(b []byte) []byte {
-	b = peerproto.AppendTime(codec.Bytes(codec.Bytes(append(b, indexTag), x.young), x.unbuilt), x.touched)
+	b = codec.Uint(peerproto.AppendTime(codec.Bytes(append(b, indexTag), x.unbuilt), x.touched), len(x.young.slots))
+	for row := range x.young.all {
+		b = codec.Bytes(b, row)
+	}
 	return codec.AppendList(b, x.counts, func(b []byte, c Count) []byte {
 		return codec.Uint(codec.Uint(codec.Uint(codec.Uint(codec.Bytes(b, c.Entity), c.Rules), c.by[0]), c.by[1]), c.by[2])
 	})
@@ -230,7 +243,10 @@ func (r *Replica) loadIndex(in *codec.Reader) {
 		r.dropIndex(firstName)
 		return
 	}
-	r.index = index{table: r.index.table, young: bytes.Clone(in.Bytes()), unbuilt: in.Text(), touched: peerproto.ReadTime(in)}
+	r.index = index{table: r.index.table, unbuilt: in.Text(), touched: peerproto.ReadTime(in)}
+	for range in.Count() {
+		r.index.young.add(in.View())
+	}
 	r.index.counts = codec.ReadList(in, func(in *codec.Reader) Count {
 		return Count{in.Text(), in.Uint(), [...]uint64{in.Uint(), in.Uint(), in.Uint()}}
 	})

@@ -78,7 +78,7 @@ func TestTheFrontHasExactlyTheFirstDeadlines(t *testing.T) {
 		}
 		var want, got []string
 		for name, rec := range r.Monitors("") {
-			if row := string(appendRow(nil, rec.Deadline, name)); row < f.end && r.index.covers(name) {
+			if row := string(appendRow(nil, rec.Deadline, name)); rec.Deadline != 0 && row < f.end && r.index.covers(name) {
 				want = append(want, row)
 			}
 		}

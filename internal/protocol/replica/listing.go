@@ -27,38 +27,65 @@ const (
 // Listing is all that the index takes from a monitor's header. The zero value says nothing.
 type Listing struct {
 	standing standing
+	cut      bool
+	queue    Queue // and period, if it has no deadline
+	period   uint32
 	rules    uint64
 	deadline time.Duration
 }
 
 // Listing returns that of a header that was read from its encoding.
 func (h *Header) Listing() Listing {
+	l := Listing{standing: live, cut: h.Eras > 0, rules: h.Rules, deadline: h.Deadline}
+	if h.Flags&peerproto.Expired != 0 {
+		l.standing = revived
+	}
 	switch {
 	case h.Version == 0:
 		return Listing{standing: absent}
+	case h.Deadline != 0:
+		return l
 	case h.Finished():
-		return Listing{finished, h.Rules, 0}
-	case h.Flags&peerproto.Expired != 0:
-		return Listing{revived, h.Rules, h.Deadline}
+		l.standing, l.queue = finished, FinishedQueue
+	case h.Flags&peerproto.Ended != 0:
+		l.queue = EndedQueue
+	default:
+		l.queue = IdleQueue
 	}
-	return Listing{live, h.Rules, h.Deadline}
+	l.period = uint32(h.Touched / l.queue.period())
+	return l
 }
 
+// The first byte of a listing has its standing, and above that its queue and whether it has had a cut.
+const queueShift, cutBit = 3, 1 << 6
+
 func (l Listing) append(b []byte) []byte {
+	first := byte(l.standing) | byte(l.queue)<<queueShift
+	if l.cut {
+		first |= cutBit
+	}
 	switch {
 	case l.standing == unknown:
 		return b
 	case l.standing < finished:
-		return append(b, byte(l.standing))
+		return append(b, first)
+	case l.queue != 0:
+		return codec.Uint(codec.Uint(append(b, first), l.rules), l.period)
 	}
-	return peerproto.AppendTime(codec.Uint(append(b, byte(l.standing)), l.rules), l.deadline)
+	return peerproto.AppendTime(codec.Uint(append(b, first), l.rules), l.deadline)
 }
 
 func readListing(in *codec.Reader) (l Listing) {
 	if in.Len() > 0 {
-		l.standing = standing(in.Below(int(revived) + 1))
+		first := in.Byte()
+		l.standing, l.queue, l.cut = standing(first%(1<<queueShift)), Queue(first%cutBit>>queueShift), first&cutBit != 0
 	}
-	if l.standing >= finished {
+	switch {
+	case l.standing > revived || l.queue > FinishedQueue:
+		in.Fail()
+	case l.queue != 0:
+		l.rules, l.period = in.Uint(), uint32(in.Uint())
+	case l.standing >= finished:
 		l.rules, l.deadline = in.Uint(), peerproto.ReadTime(in)
 	}
 	return l

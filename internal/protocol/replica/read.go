@@ -95,6 +95,11 @@ func (r *Replica) Batch(index uint64) Batch {
 	return readBatch(index, r.disk.Get(r.batches, batchKey(&r.disk.batchKey, index)))
 }
 
+// FetchBatch is Fetch, for the verdicts at an index.
+func (r *Replica) FetchBatch(index uint64) disk.Read {
+	return r.disk.Fetch(r.batches, batchKey(&r.disk.batchKey, index))
+}
+
 // LastLoggedVerdict is LastVerdict as of the log's end.
 func (r *Replica) LastLoggedVerdict() uint64 {
 	for i := r.TailLen() - 1; i >= 0; i-- {

@@ -192,6 +192,7 @@ func (h *home) adoptVerdicts(key string, batches [][]byte) (ok bool) {
 
 // logAgain adds verdicts to a monitor. They are listed as new, and show their own time and version of the rules.
 func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, verdicts []byte) {
+	h.beforeWriting(key, &rec.Header)
 	stamp.At = h.env.Now
 	rec.Flags &^= peerproto.Intact // its state does not know them
 	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Previous: rec.LastVerdict}

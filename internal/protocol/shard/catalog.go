@@ -26,6 +26,10 @@ const (
 	reviewedKey = "V"
 	// sweptKey has the time at which the last sweep ended.
 	sweptKey = "w"
+	// prunedKey has when the walk over the tombstones goes on, and from where.
+	prunedKey = "p"
+	// walkedKey is there while no monitor is owed a mark by the drop filters.
+	walkedKey = "f"
 )
 
 const (

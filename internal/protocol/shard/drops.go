@@ -84,6 +84,7 @@ func (h *home) takeDrops(a asker, r dropfilter.Report) {
 }
 
 func (h *home) changeFilter(op replica.Op, data []byte) {
+	h.mayOweMarks()
 	h.propose(&replica.Entry{Op: op, Data: data})
 	h.suspicion.changedAt = h.replica.End()
 }

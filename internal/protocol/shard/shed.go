@@ -52,13 +52,10 @@ func (x *shedding) addOld(b *replica.Batch) {
 
 // planShedding is due when a sweep comes to a monitor. The replica does not change.
 func (h *home) planShedding(key string, rec *replica.Record) {
-	if !monitor.HasCut(rec.State) || rec.Deadline == 0 && h.pastRetention(key, rec) {
+	if !monitor.HasCut(rec.State) || rec.Deadline == 0 && h.pastRetention(key, rec) || !h.isSheddingTurn(key) {
 		return
 	}
-	retain, period := h.env.View.TimeoutsOfKey(key).Retain, h.set.sweepPeriod()
-	if turn := uint64(h.env.Now/period) + xxhash.Sum64String(key)>>1; turn%uint64(max(1, retain/shedsPerRetention/period)) != 0 {
-		return
-	}
+	retain := h.env.View.TimeoutsOfKey(key).Retain
 	keys := replica.PiecesOf(key)
 	// What came last stays, or an idle key could be kept alive by ever new marks.
 	x := shedding{key: own(key), prefix: keys.RowPrefix(), before: min(h.env.Now-retain, rec.Touched), cursor: keys.Prefix()}
@@ -66,6 +63,13 @@ func (h *home) planShedding(key string, rec *replica.Record) {
 		x.next = rec.LastVerdict
 	}
 	h.addShedding(x)
+}
+
+// isSheddingTurn reports whether the present sweep is one in which a key sheds.
+func (h *home) isSheddingTurn(key string) bool {
+	retain, period := h.env.View.TimeoutsOfKey(key).Retain, h.set.sweepPeriod()
+	turn := uint64(h.env.Now/period) + xxhash.Sum64String(key)>>1
+	return turn%uint64(max(1, retain/shedsPerRetention/period)) == 0
 }
 
 func (h *home) addShedding(x shedding) {

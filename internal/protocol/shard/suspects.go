@@ -15,7 +15,7 @@ import (
 const firstWalkRests, mostWalkRests, longestWalkRest = 4, 32, time.Minute
 
 // suspicion is a home's walks, which mark the monitors in its drop filters. A monitor that is born later gets its mark from a timer.
-// A filter is walked by each new home, after it has got keys, and once more when its time is over. Only that last walk ends it.
+// A filter is walked after it has got keys, by a new home unless the log says that no mark is owed, and once more when its time is over. Only that last walk ends it.
 type suspicion struct {
 	walked map[dropfilter.Name]contents // as each was when a round began that left no mark owing
 	round  *round
@@ -25,7 +25,21 @@ type suspicion struct {
 
 	changedAt uint64 // the index of this home's last change of a filter
 	tendAt    time.Duration
+
+	recall  recall
+	owingAt uint64 // the index of the last write that may have left a mark owing
+	owedAt  time.Duration
 }
+
+// recall is what a home knows of the log's record that no mark is owed.
+type recall uint8
+
+const (
+	unread recall = iota
+	unrecorded
+	inherited // it is there, and walked does not show that yet
+	recorded
+)
 
 // round has a walk for each entity whose filters were due as it began. It is finished whatever comes, or a steady overflow would starve its end.
 type round struct {
@@ -58,17 +72,64 @@ func (h *home) walkSuspects() {
 	if h.env.Now < s.restUntil || !h.mayWalk() {
 		return
 	}
+	if h.recall() == inherited {
+		s.recall, s.walked = recorded, map[dropfilter.Name]contents{}
+		for _, f := range h.replica.Filters() {
+			s.walked[f.Name] = h.contentsOf(f)
+		}
+	}
 	if s.round == nil {
 		s.round = h.newRound()
 	}
 	switch r := s.round; {
-	case r == nil, h.replica.Applied() < r.after:
+	case r == nil:
+		h.recordWalked()
+	case h.replica.Applied() < r.after:
 	case len(r.entities) > 0:
 		began := h.env.Wall()
 		h.markSuspects(r)
 		r.took += max(0, h.env.Wall().Sub(began))
 	default:
 		h.endRound(r)
+	}
+}
+
+func (h *home) recall() recall {
+	s := &h.suspicion
+	if s.recall == unread {
+		if s.recall = unrecorded; len(h.replica.CatalogRecord(walkedKey)) > 0 {
+			s.recall = inherited
+		}
+	}
+	return s.recall
+}
+
+// recordWalked is for a home that has walked all filters. Those that shard 0 keeps can get keys with no entry here, so they are never recorded.
+func (h *home) recordWalked() {
+	s, filters := &h.suspicion, h.replica.Filters()
+	if s.recall != unrecorded || len(filters) == 0 || len(h.timers.prompts) > 0 || h.env.Now < s.owedAt+tendEvery ||
+		h.replica.Applied() < s.owingAt || !h.filtersSettled() || slices.ContainsFunc(filters, func(f *replica.Filter) bool { return f.Form != dropfilter.Split }) {
+		return
+	}
+	s.recall = recorded
+	h.editCatalog(replica.Edits{}.Set(walkedKey, []byte{1}))
+}
+
+// mayOweMarks is due before an entry that may make a filter owe one.
+func (h *home) mayOweMarks() {
+	s := &h.suspicion
+	if h.recall() != unrecorded {
+		s.recall = unrecorded
+		h.editCatalog(replica.Edits{}.Set(walkedKey, nil))
+	}
+	s.owingAt, s.owedAt = h.replica.End()+1, h.env.Now
+}
+
+// beforeWriting is due before a monitor's entry.
+func (h *home) beforeWriting(key string, header *replica.Header) {
+	if !h.log.AppliedInherited() && h.recall() == inherited && h.replica.InheritsFilter() || h.unmarkedSuspect(key, header) {
+		h.mayOweMarks()
+		h.suspicion.owingAt++ // its reign may be logged first
 	}
 }
 

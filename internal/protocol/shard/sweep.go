@@ -30,8 +30,10 @@ const (
 )
 
 // sweepPeriod is the time between two sweeps of a shard.
-func (s *Set) sweepPeriod() time.Duration {
-	return max(time.Second, min(s.env.View.ShortestRetention()/4, longestSweepPeriod))
+func (s *Set) sweepPeriod() time.Duration { return sweepPeriodFor(s.env.View.ShortestRetention()) }
+
+func sweepPeriodFor(retention time.Duration) time.Duration {
+	return max(time.Second, min(retention/4, longestSweepPeriod))
 }
 
 // nextSweep returns the shard's first turn after a time. The turns go by cluster time, so a change of home adds none, and they are spread over the period.
@@ -46,15 +48,18 @@ func (h *home) planSweep() {
 	t, now := h.timers, h.env.Now
 	t.sweepAt, t.sweeping, t.sweepAfter, t.urgent = now, false, h.replica.End(), h.mayOweFinished()
 	if !t.urgent {
-		last := min(peerproto.ReadTime(new(codec.NewReader(h.replica.CatalogRecord(sweptKey)))), now)
+		swept := codec.NewReader(h.replica.CatalogRecord(sweptKey))
+		last := min(peerproto.ReadTime(&swept), now)
+		t.sweptWithdrawals = string(swept.Rest())
 		t.sweepAt = max(h.nextSweep(last), now+min(h.set.sweepPeriod()/4, firstSweepAfter))
 	}
 }
 
 // noteSwept logs the end of a sweep, unless the shard is so small that another would cost little more.
 func (h *home) noteSwept() {
+	h.timers.sweptWithdrawals = h.timers.withdrawals
 	if all, _ := countMonitors(&h.replica); all > indexChunk {
-		h.editCatalog(replica.Edits{}.Set(sweptKey, peerproto.AppendTime(nil, h.env.Now)))
+		h.editCatalog(replica.Edits{}.Set(sweptKey, append(peerproto.AppendTime(nil, h.env.Now), h.timers.withdrawals...)))
 	}
 }
 
@@ -82,24 +87,46 @@ func (h *home) sweep() {
 		return
 	}
 	if !t.sweeping && h.env.Now >= t.sweepAt && h.replica.Applied() >= t.sweepAfter {
-		t.sweeping, t.sweepCursor = true, ""
+		h.beginSweep()
 	}
 	if !t.sweeping || h.replica.Applied() < t.endedThrough || !t.urgent && !h.mayRemove() {
 		return
+	}
+	if h.sweepFurther() {
+		t.sweeping, t.urgent, t.sweepAt = false, false, h.nextSweep(h.env.Now)
+		h.noteSwept()
+		h.planOrphans()
+		if t.spared {
+			t.spared, t.sweepAt, t.linesSwept = false, min(t.sweepAt, t.expiryGrace.until), nil
+		}
+	}
+}
+
+// beginSweep goes by the index, unless a reset or a withdrawn rule may have left work that the index does not show.
+func (h *home) beginSweep() {
+	t := h.timers
+	t.sweeping, t.sweepCursor, t.byIndex, t.withdrawals = true, "", nil, h.withdrawals()
+	if !t.urgent && h.replica.Indexed() && (t.withdrawals == "" || t.withdrawals == t.sweptWithdrawals) {
+		t.byIndex = &dueWalk{cursor: replica.IdleQueue.Start()}
+	}
+}
+
+// sweepFurther reports whether the sweep has ended.
+func (h *home) sweepFurther() (done bool) {
+	t := h.timers
+	if w := t.byIndex; w != nil {
+		// A retention that is far shorter than the index's periods makes reading all monitors the cheaper way.
+		if all, _ := countMonitors(&h.replica); w.early <= fetchedAhead+all/replica.LookupCost {
+			return h.walkDue(w)
+		}
+		t.byIndex = nil
 	}
 	look := routineLook
 	if t.urgent {
 		look = 1
 	}
 	t.sweepCursor = h.walk(t.sweepCursor, "", look)
-	if t.sweepCursor == "" {
-		t.sweeping, t.urgent, t.sweepAt = false, false, h.nextSweep(h.env.Now)
-		h.noteSwept()
-		h.planOrphans()
-		if t.spared {
-			t.spared, t.sweepAt = false, min(t.sweepAt, t.expiryGrace.until)
-		}
-	}
+	return t.sweepCursor == ""
 }
 
 // mayWalk reports whether the tables show what a walk should act on, and the log has room for that.

@@ -23,6 +23,11 @@ type timers struct {
 	sweepAt     time.Duration // when the next sweep begins, or the present one was due
 	sweepCursor string
 	sweeping    bool
+	// byIndex is the present sweep, unless that reads all monitors.
+	byIndex    *dueWalk
+	linesSwept map[string]time.Duration
+	// withdrawals is as of the last sweep of all monitors, or of the present one.
+	withdrawals, sweptWithdrawals string
 	// A sweep sees only the tables, so it waits until they hold the log through this index.
 	sweepAfter uint64
 	// endedThrough is the index of the last mark that a walk gave an ended monitor. The sweep waits for it.
@@ -60,7 +65,7 @@ func (h *home) resumeTimers() {
 	if restarts || !t.review.walking && t.review.causes == nil {
 		h.beginReview()
 	}
-	t.expiredAt = now
+	t.expiredAt, t.pruning.planned = now, false
 	t.expiryGrace.begin(h.Epoch, now)
 	t.sweepAfter = min(t.sweepAfter, h.replica.End())
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
@@ -19,6 +20,7 @@ const (
 	prunesPerRetention = 8
 	// prunePerTick is how many a node looks at in one tick: 50,000 a second.
 	prunePerTick = 1024
+	stepsPerNote = 256
 )
 
 // pruning is a home's walk over its tombstones, which deletes those past their time.
@@ -26,7 +28,9 @@ type pruning struct {
 	at   time.Duration // when the next walk begins
 	from replica.Fingerprint
 	// spared says that this walk has passed an old tombstone during a grace, so the next follows when that ends.
-	spared bool
+	spared  bool
+	planned bool
+	steps   int
 }
 
 // tombstoneFor returns the tombstone of a monitor that expires now.
@@ -123,6 +127,9 @@ func (h *home) expiryMark(key string) verdict.Verdict {
 // prune takes the walk a little further.
 func (h *home) prune() {
 	p := &h.timers.pruning
+	if !p.planned {
+		h.planPruning()
+	}
 	if h.env.Now < p.at || !h.log.AppliedInherited() || h.full() {
 		return
 	}
@@ -150,6 +157,28 @@ func (h *home) prune() {
 		if p.spared {
 			p.spared, p.at = false, min(p.at, h.timers.expiryGrace.until)
 		}
+	}
+	h.notePruned()
+}
+
+// planPruning goes on where the last home has left off.
+func (h *home) planPruning() {
+	p, in := &h.timers.pruning, codec.NewReader(h.replica.CatalogRecord(prunedKey))
+	if p.planned = true; in.Len() > 0 {
+		p.at = min(peerproto.ReadTime(&in), h.env.Now+h.set.prunePeriod())
+		copy(p.from[:], in.Rest())
+	}
+}
+
+// notePruned follows each step. It logs how far a long walk has come.
+func (h *home) notePruned() {
+	p := &h.timers.pruning
+	ended := p.from == replica.Fingerprint{}
+	if p.steps++; p.steps%stepsPerNote == 0 || ended && p.steps > 1 {
+		h.editCatalog(replica.Edits{}.Set(prunedKey, append(peerproto.AppendTime(nil, p.at), p.from[:]...)))
+	}
+	if ended {
+		p.steps = 0
 	}
 }
 

@@ -43,7 +43,20 @@ func (h *home) withoutWithdrawn(key string, version uint64, verdicts []byte) (ke
 	return kept
 }
 
-// mayAwaitWithdrawn reports whether only a deadline keeps a monitor from expiring, and that may be a withdrawn rule's.
+// mayAwaitWithdrawn reports whether a deadline keeps a monitor beyond its retention, and that may be a withdrawn rule's.
 func (h *home) mayAwaitWithdrawn(key string, rec *replica.Record) bool {
-	return rec.Deadline != 0 && h.env.View.AnyWithdrawn(rec.Rules) && h.pastRetention(key, rec)
+	return rec.Deadline != 0 && h.env.View.AnyWithdrawn(rec.Rules) && rec.Deadline-rec.Touched > h.retention(key, rec)
+}
+
+// withdrawals changes whenever that can have become true of a monitor that was not written. It is empty while it is true of none.
+func (h *home) withdrawals() string {
+	var b []byte
+	view := h.env.View
+	for _, c := range h.replica.Counts() {
+		if c.All() > c.Finished() && view.AnyWithdrawn(c.Rules) {
+			b = codec.Uint(codec.Uint(codec.Uint(nil, h.env.NewestRules()), view.Timeouts.Retain), view.Timeouts.RetainIdle)
+			break
+		}
+	}
+	return string(b)
 }

@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/protocol/shard"
 )
@@ -43,7 +44,7 @@ func (n *Node) replicas() (map[int]*replica.Replica, *countingDisk) {
 	return set.Replicas(), d
 }
 
-// checkIndexes requires that each node's indexes list exactly its unfinished monitors, by their deadlines, and count all.
+// checkIndexes requires that each node's indexes list exactly its monitors, by their deadlines or last events, and count them.
 func (w *World) checkIndexes() {
 	for _, n := range w.Nodes {
 		if n.Core == nil {
@@ -66,6 +67,10 @@ func checkIndex(r *replica.Replica) error {
 		key string
 		at  time.Duration
 	}
+	type queued struct {
+		key string
+		in  replica.Queue
+	}
 	type count struct {
 		rules    uint64
 		finished bool
@@ -73,6 +78,12 @@ func checkIndex(r *replica.Replica) error {
 	surplus := map[any]int{}
 	for at, key := range r.Unfinished("") {
 		surplus[row{key, replica.TimeInRow(at)}]++
+	}
+	for at, key := range r.IndexRows(replica.IdleQueue.Start()) {
+		q, touched := replica.ReadQueued(at), r.Committed(key).Touched
+		if surplus[queued{key, q.Queue}]++; q.Queue != replica.CutQueue && (touched < q.Since || touched >= q.Since+4*time.Hour) {
+			return fmt.Errorf("has %q since %v, not %v", key, q.Since, touched)
+		}
 	}
 	for _, c := range r.Counts() {
 		surplus[count{c.Rules, true}] += int(c.Finished())
@@ -82,9 +93,27 @@ func checkIndex(r *replica.Replica) error {
 		if surplus[count{rec.Rules, rec.Finished()}]--; !rec.Finished() {
 			surplus[row{key, cmp.Or(rec.Deadline, math.MaxInt64)}]--
 		}
+		for _, in := range queuesOf(&rec.Header) {
+			surplus[queued{key, in}]--
+		}
 	}
 	if maps.DeleteFunc(surplus, func(_ any, n int) bool { return n == 0 }); len(surplus) > 0 {
 		return fmt.Errorf("has too many or too few of these: %+v", surplus)
 	}
 	return nil
+}
+
+func queuesOf(h *replica.Header) (queues []replica.Queue) {
+	if h.Eras > 0 {
+		queues = append(queues, replica.CutQueue)
+	}
+	switch {
+	case h.Deadline != 0:
+		return queues
+	case h.Finished():
+		return append(queues, replica.FinishedQueue)
+	case h.Flags&peerproto.Ended != 0:
+		return append(queues, replica.EndedQueue)
+	}
+	return append(queues, replica.IdleQueue)
 }

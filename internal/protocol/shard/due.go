@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+const (
+	// A walk reads the index's rows in portions, which grow from the least while all are due.
+	leastDueRows, mostDueRows = 16, 1024
+	// fetchedAhead is how many monitors it has the disk read at once, and fetchedBatches how many batches of each.
+	fetchedAhead, fetchedBatches = 64, 16
+)
+
+// dueWalk is a sweep by the index. It reads only the monitors that may be past their retention, and never waits for the disk.
+type dueWalk struct {
+	cursor string // among the rows, or "" at their end
+	read   *disk.Keys
+	rows   int
+	line   string // that is being read
+	found  []dueMonitor
+	// early counts the monitors that were read before their time, since the index knows that only roughly.
+	early uint64
+}
+
+// dueMonitor is one that is being fetched, and then its verdicts.
+type dueMonitor struct {
+	key     string
+	fetched int
+	batch   uint64 // the next
+}
+
+// walkDue takes the walk a little further, and reports whether it has ended.
+func (h *home) walkDue(w *dueWalk) (done bool) {
+	h.set.wake()
+	if len(w.found) > 0 {
+		h.attendFetched(w)
+		return false
+	}
+	if w.cursor == "" {
+		return true
+	}
+	if w.read == nil {
+		w.rows = min(max(leastDueRows, 4*w.rows), mostDueRows)
+		w.read = h.replica.FetchQueued(w.cursor, w.rows)
+	}
+	if w.read.Done {
+		h.set.sweepBudget -= sweepOverhead + len(w.read.Found)
+		h.takeRows(w)
+	}
+	return false
+}
+
+func (h *home) takeRows(w *dueWalk) {
+	read, skipTo := w.read, ""
+	for _, row := range read.Found {
+		if row < skipTo {
+			continue
+		}
+		switch q := replica.ReadQueued(row); {
+		case q.Queue == replica.CutQueue && !h.isSheddingTurn(q.Name()):
+		case q.Queue == replica.CutQueue || h.mayBeDue(w, &q):
+			w.found = append(w.found, dueMonitor{key: q.Name()})
+		default:
+			skipTo = q.NextLine()
+		}
+	}
+	w.read, w.cursor = nil, read.Next
+	if read.Next != "" && skipTo > read.Next {
+		w.cursor, w.rows = skipTo, 0
+	}
+}
+
+// mayBeDue reports whether a row's monitor is worth reading. An entity with a long retention has a turn only in some of the sweeps that a shorter one calls for.
+func (h *home) mayBeDue(w *dueWalk, q *replica.Queued) bool {
+	timeouts, now, t := h.env.View.TimeoutsOfKey(q.Name()), h.env.Now, h.timers
+	retention := timeouts.Retain
+	if q.Queue == replica.IdleQueue {
+		retention = timeouts.RetainIdle
+	}
+	if now-q.Since <= retention {
+		return false
+	}
+	if q.Line != w.line {
+		if last, swept := t.linesSwept[q.Line]; swept && last <= now && now-last < sweepPeriodFor(retention)-h.set.sweepPeriod() {
+			return false
+		}
+		if t.linesSwept == nil {
+			t.linesSwept = map[string]time.Duration{}
+		}
+		w.line, t.linesSwept[q.Line] = q.Line, now
+	}
+	return true
+}
+
+// attendFetched deals with the monitors that are in memory by now.
+func (h *home) attendFetched(w *dueWalk) {
+	var expired []expiry
+	for i := 0; i < min(len(w.found), fetchedAhead) && len(expired) < expiriesPerWalk; i++ {
+		m := &w.found[i]
+		if !h.fetchDue(m) {
+			continue
+		}
+		h.set.sweepBudget -= routineLook
+		rec := h.replica.Committed(m.key)
+		if !h.pastRetention(m.key, &rec) {
+			w.early++
+		}
+		expired = h.attend(m.key, &rec, &h.set.sweepBudget, expired)
+		h.planShedding(m.key, &rec)
+		m.key = ""
+	}
+	w.found = slices.DeleteFunc(w.found, func(m dueMonitor) bool { return m.key == "" })
+	h.expireAll(expired)
+}
+
+// fetchDue reports whether all that a monitor's expiry would read has been fetched.
+func (h *home) fetchDue(m *dueMonitor) bool {
+	if m.fetched == 0 {
+		if h.replica.Fetch(m.key) != 0 {
+			return false
+		}
+		if rec := h.replica.Committed(m.key); h.pastRetention(m.key, &rec) {
+			m.batch = rec.LastVerdict
+		}
+		m.fetched++
+	}
+	for ; m.batch != 0 && m.fetched <= fetchedBatches; m.fetched++ {
+		if h.replica.FetchBatch(m.batch) != 0 {
+			return false
+		}
+		m.batch = h.replica.Batch(m.batch).Previous
+	}
+	return true
+}
