@@ -30,8 +30,13 @@ func appendFilter(b []byte, hashes []uint64, bitsPerKey int) []byte {
 
 // locate returns a hash's line, and from the top down six bits for each word.
 func (f filter) locate(hash uint64) (line *[lineBytes]byte, picks uint64) {
+	return (*[lineBytes]byte)(f[f.lineOf(hash):]), hash * 0x9e3779b97f4a7c15
+}
+
+// lineOf returns where a hash's line begins.
+func (f filter) lineOf(hash uint64) uint64 {
 	number, _ := bits.Mul64(hash, uint64(len(f)/lineBytes))
-	return (*[lineBytes]byte)(f[number*lineBytes:]), hash * 0x9e3779b97f4a7c15
+	return number * lineBytes
 }
 
 func (f filter) mayHave(hash uint64) bool {

@@ -31,7 +31,7 @@ func (c *Tables) get(buf []byte, space disk.Space, name string, hurried bool) (v
 	defer b.free()
 	b.key, b.hurried = appendKey(b.key[:0], space, name), hurried
 	p := c.probe(b.key)
-	for t, next := v.candidate(&p, 0); t != nil; t, next = v.candidate(&p, next) {
+	for _, t := range v.candidates(make([]*table, 0, usualRuns), &p, 0) {
 		stored, found, err := t.get(b, p.key)
 		if errors.Is(err, errWouldWait) {
 			return nil, false

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/base/prefetch"
 )
 
 // table is some sorted rows that never change, and what memory holds about them.
@@ -76,6 +77,12 @@ type probe struct {
 func (c *Tables) probe(key []byte) probe {
 	space := spaceOf(key)
 	return probe{key, space, c.options.FamilyOf(space), hashKey(key)}
+}
+
+func (t *table) prefetch(p *probe) {
+	if f := t.filter.Load(); f != nil {
+		prefetch.Slice((*f)[f.lineOf(p.hash):][:1])
+	}
 }
 
 func (t *table) mayHave(p *probe) bool {

@@ -27,6 +27,8 @@ type run struct {
 	id uint64
 	// bulk says that all its tables are from bulk batches. It is not stored.
 	bulk bool
+	// hidesSome says that it has rows of a cleared space.
+	hidesSome bool
 
 	// size is that of its tables, and cleared the part of it in cleared spaces. weight leaves those out.
 	size, cleared, weight int64
@@ -74,10 +76,15 @@ func (r *run) add(tables ...*table) {
 
 // search returns the first table that ends at or after a key.
 func (r *run) search(key []byte) int {
-	space := spaceOf(key)
-	return sort.Search(len(r.ends), func(i int) bool {
-		return r.ends[i] > space || r.ends[i] == space && bytes.Compare(r.tables[i].largest, key) >= 0
-	})
+	space, low, high := spaceOf(key), 0, len(r.ends)
+	for low < high {
+		if i := (low + high) / 2; r.ends[i] > space || r.ends[i] == space && bytes.Compare(r.tables[i].largest, key) >= 0 {
+			high = i
+		} else {
+			low = i + 1
+		}
+	}
+	return low
 }
 
 // tablesOf returns those that may have rows of a space.
@@ -87,23 +94,27 @@ func (r *run) tablesOf(space disk.Space) []*table {
 	return r.tables[first:min(last+1, len(r.tables))]
 }
 
-// candidate returns the newest table that may have a key, from a run on, and the run after that table's.
-func (v *version) candidate(p *probe, from int) (t *table, next int) {
+// usualRuns is more than a family has while the merges keep up.
+const usualRuns = 48
+
+// candidates appends the tables that may have a key, from a run on and the newest first.
+// A filter's line is seldom in any cache of the processor, so it asks for those of all runs before it looks at one.
+func (v *version) candidates(list []*table, p *probe, from int) []*table {
 	for i := from; i < len(v.runs); i++ {
 		r := &v.runs[i]
 		if r.family != p.family && r.family != mixed {
 			continue
 		}
-		if at := r.search(p.key); at < len(r.tables) && r.tables[at].mayHave(p) && !v.hides(r, p.space) && bytes.Compare(p.key, r.from) >= 0 {
-			return r.tables[at], i + 1
+		if at := r.search(p.key); at < len(r.tables) && (!r.hidesSome || !v.hides(r, p.space)) && (r.from == nil || bytes.Compare(p.key, r.from) >= 0) {
+			list = append(list, r.tables[at])
+			r.tables[at].prefetch(p)
 		}
 	}
-	return nil, 0
+	return slices.DeleteFunc(list, func(t *table) bool { return !t.mayHave(p) })
 }
 
 func (v *version) mayHave(p probe, from int) bool {
-	t, _ := v.candidate(&p, from)
-	return t != nil
+	return len(v.candidates(make([]*table, 0, usualRuns), &p, from)) > 0
 }
 
 // tidy drops the tables and runs that show no row, and works out the runs' sizes. It forgets the clearings up to a batch that hide nothing.
@@ -111,7 +122,7 @@ func (v *version) tidy(through uint64) {
 	needed := maps.Clone(v.cleared)
 	maps.DeleteFunc(needed, func(_ disk.Space, batch uint64) bool { return batch <= through })
 	for i, old := range v.runs {
-		r := run{family: old.family, from: old.from, batch: old.batch, id: old.id, bulk: old.bulk}
+		r := run{family: old.family, from: old.from, batch: old.batch, id: old.id, bulk: old.bulk, hidesSome: old.family == mixed}
 		for _, t := range old.tables {
 			if bytes.Compare(t.largest, r.from) < 0 {
 				continue
@@ -120,7 +131,7 @@ func (v *version) tidy(through uint64) {
 			for j := 0; j < len(t.spaces) && len(v.cleared) > 0; j++ {
 				if space := t.spaces[j]; v.hides(&r, space) {
 					hidden.weight += t.sections[j].weight
-					needed[space] = v.cleared[space]
+					needed[space], r.hidesSome = v.cleared[space], true
 				}
 			}
 			if hidden.weight < t.weight || r.family == mixed {

@@ -14,6 +14,7 @@ const (
 	maxFetches = 4096
 	// maxFetchers is how many reads the disk is given at once.
 	maxFetchers = 32
+	absences    = 512
 )
 
 // fetch is a read of one cold entry, on another goroutine.
@@ -32,6 +33,8 @@ type fetches struct {
 	anyDone  atomic.Bool
 	scratch  [4 << 10]byte
 	keys     keysReads
+	// absent has the hashes of the last keys that no filter had, since a birth asks several times. Each holds until entries leave its table.
+	absent [absences]uint64
 
 	mu            sync.Mutex
 	waiting, done []fetch
@@ -48,7 +51,7 @@ func (s *Store) Fetch(space disk.Space, key string) disk.Read {
 	if _, begun := f.begun[hash]; begun {
 		return disk.Read(hash)
 	}
-	if !s.mayBeCold(space, key) || s.fetchAtOnce(space, key, hash) || len(f.begun) >= maxFetches {
+	if !s.mayBeCold(space, key, hash) || s.fetchAtOnce(space, key, hash) || len(f.begun) >= maxFetches {
 		return 0
 	}
 	f.begun[hash] = struct{}{}

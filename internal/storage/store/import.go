@@ -101,7 +101,8 @@ func (m *importer) Done() (bool, error) {
 	}
 	m.store.scanner.Refresh()
 	for i, space := range m.spaces {
-		m.store.cache.table(space).limit = string(m.limits[i])
+		t := m.store.cache.table(space)
+		t.limit, t.departures = string(m.limits[i]), t.departures+1
 	}
 	return true, nil
 }

@@ -15,7 +15,7 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 	if id := c.find(space, key, hash); id != 0 {
 		return c.get(id)
 	}
-	if !s.mayBeCold(space, key) {
+	if !s.mayBeCold(space, key, hash) {
 		return nil
 	}
 	value := s.cold.Get(nil, space, key)
@@ -26,8 +26,16 @@ func (s *Store) Get(space disk.Space, key string) []byte {
 }
 
 // mayBeCold reports whether the cold tables have to be asked for a key that is not cached.
-func (s *Store) mayBeCold(space disk.Space, key string) bool {
-	return key < s.cache.table(space).limit && s.cold.MayHave(space, key)
+func (s *Store) mayBeCold(space disk.Space, key string, hash uint64) bool {
+	t := s.cache.table(space)
+	if key >= t.limit {
+		return false
+	}
+	last, now := &s.fetches.absent[hash%absences], hash+uint64(t.departures)*absences
+	if *last != now && !s.cold.MayHave(space, key) {
+		*last = now
+	}
+	return *last != now
 }
 
 // Put implements disk.Disk.
