@@ -63,18 +63,17 @@ func (r *Replica) Touched() time.Duration { return r.index.touched }
 // Unfinished yields the row and the name of each monitor that is not finished, from a row on, under the terms of Monitors.
 func (r *Replica) Unfinished(from string) iter.Seq2[string, string] {
 	return func(yield func(row, name string) bool) {
-		end := FinishedQueue.Start()
-		r.IndexRows(from)(func(row, name string) bool { return row < end && yield(row, name) })
-	}
-}
-
-// IndexRows is Unfinished, and goes on through the rest of the index.
-func (r *Replica) IndexRows(from string) iter.Seq2[string, string] {
-	return func(yield func(row, name string) bool) {
 		r.storeYoung(0)
 		r.disk.Scan(r.index.table, from, func(row string, _ []byte) bool { return yield(row, nameInRow(row)) })
 	}
 }
+
+// Lasting is Unfinished, for the rest of the index.
+func (r *Replica) Lasting(yield func(row, name string) bool) {
+	r.disk.Scan(r.lasting(), "", func(row string, _ []byte) bool { return yield(row, nameInRow(row)) })
+}
+
+func (r *Replica) lasting() disk.Space { return r.place.space(r.shard, lastingTable) }
 
 func (l *Listing) appendRow(b []byte, name string) []byte {
 	if l.queue != 0 {
@@ -134,17 +133,23 @@ func (r *Replica) relist(name string, was Listing, h *Header) {
 	}
 	d := r.disk
 	if was.standing >= finished {
-		d.row = was.appendRow(d.row[:0], name)
-		r.removeRow(d.row)
+		if d.row = was.appendRow(d.row[:0], name); was.standing == finished {
+			d.Delete(r.lasting(), codec.View(d.row))
+		} else {
+			r.removeRow(d.row)
+		}
 	}
 	if now.standing >= finished {
-		d.row = now.appendRow(d.row[:0], name)
-		r.addRow(codec.View(d.row), now.standing == finished)
+		if d.row = now.appendRow(d.row[:0], name); now.standing == finished {
+			d.Retire(r.lasting(), codec.View(d.row), 0, rowValue)
+		} else {
+			r.addRow(codec.View(d.row))
+		}
 	}
 	if was.cut && !now.cut {
-		r.removeRow(appendQueued(nil, CutQueue, 0, name))
+		d.Delete(r.lasting(), codec.View(appendQueued(nil, CutQueue, 0, name)))
 	} else if now.cut && !was.cut {
-		r.storeRow(codec.View(appendQueued(nil, CutQueue, 0, name)))
+		d.Retire(r.lasting(), codec.View(appendQueued(nil, CutQueue, 0, name)), 0, rowValue)
 	}
 }
 
@@ -165,12 +170,8 @@ func (x *index) count(name string, l Listing, change int) {
 	}
 }
 
-func (r *Replica) addRow(row string, lasting bool) {
+func (r *Replica) addRow(row string) {
 	x := &r.index
-	if lasting {
-		r.storeRow(row)
-		return
-	}
 	x.front.change(row, true)
 	if !x.young.fits(row) {
 		r.storeYoung(youngBytes * 3 / 4)
@@ -189,12 +190,10 @@ func (r *Replica) removeRow(row []byte) {
 // rowValue is that of every row, since a value can't be empty.
 var rowValue = []byte{0}
 
-func (r *Replica) storeRow(row string) { r.disk.Retire(r.index.table, row, 0, rowValue) }
-
 // storeYoung moves the oldest young rows to the table, until at most so many bytes are left.
 func (r *Replica) storeYoung(keep int) {
 	r.index.young.shrink(keep, func(row string) {
-		r.storeRow(row)
+		r.disk.Retire(r.index.table, row, 0, rowValue)
 		r.unsaved = true
 	})
 }
@@ -221,6 +220,7 @@ func (r *Replica) BuildIndex(most int) {
 // dropIndex empties the index, which then leaves out the names from unbuilt on.
 func (r *Replica) dropIndex(unbuilt string) {
 	r.disk.Clear(r.index.table)
+	r.disk.Clear(r.lasting())
 	r.index, r.unsaved = index{table: r.index.table, unbuilt: unbuilt}, true
 }
 

@@ -16,6 +16,7 @@ const (
 	batchesTable
 	indexTable
 	tombstonesTable
+	lastingTable // the index's rows from FinishedQueue on
 	tableCount
 )
 
@@ -106,7 +107,7 @@ func FamilyOf(space disk.Space) disk.Family {
 	switch _, kind, _ := splitSpace(space); kind {
 	case tombstonesTable:
 		return disk.Hashed
-	case batchesTable, indexTable:
+	case batchesTable, indexTable, lastingTable:
 		return disk.Ordered
 	default:
 		return disk.Named

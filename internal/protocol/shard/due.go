@@ -68,9 +68,13 @@ func (h *home) takeRows(w *dueWalk) {
 			skipTo = q.NextLine()
 		}
 	}
-	w.read, w.cursor = nil, read.Next
-	if read.Next != "" && skipTo > read.Next {
+	switch w.read = nil; {
+	case read.Next == "" && w.cursor < replica.FinishedQueue.Start():
+		w.cursor, w.rows = replica.FinishedQueue.Start(), 0
+	case read.Next != "" && skipTo > read.Next:
 		w.cursor, w.rows = skipTo, 0
+	default:
+		w.cursor = read.Next
 	}
 }
 

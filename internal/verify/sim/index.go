@@ -79,7 +79,9 @@ func checkIndex(r *replica.Replica) error {
 	for at, key := range r.Unfinished("") {
 		surplus[row{key, replica.TimeInRow(at)}]++
 	}
-	for at, key := range r.IndexRows(replica.IdleQueue.Start()) {
+	inQueues := maps.Collect(r.Lasting)
+	maps.Insert(inQueues, r.Unfinished(replica.IdleQueue.Start()))
+	for at, key := range inQueues {
 		q, touched := replica.ReadQueued(at), r.Committed(key).Touched
 		if surplus[queued{key, q.Queue}]++; q.Queue != replica.CutQueue && (touched < q.Since || touched >= q.Since+4*time.Hour) {
 			return fmt.Errorf("has %q since %v, not %v", key, q.Since, touched)

@@ -504,6 +504,16 @@ var bugs = []bug{
 		tests: []string{"TestWakingSleepersWaitsForNoDisk"},
 	},
 	{
+		name: "sweep-reads-all", file: "protocol/shard/sweep.go",
+		old: "if !t.urgent && h.replica.Indexed()", with: "if !PLANTED && !t.urgent && h.replica.Indexed()",
+		tests: []string{"TestASweepReadsOnlyWhatIsDue"},
+	},
+	{
+		name: "birth-leaves-filter-walked", file: "protocol/shard/suspects.go",
+		old: "|| h.unmarkedSuspect(key, header) {", with: "|| !PLANTED && h.unmarkedSuspect(key, header) {",
+		tests: []string{"TestAMarkThatTheLastHomeOwedIsGiven"},
+	},
+	{
 		name: "index-keeps-an-old-row", file: "protocol/replica/index.go",
 		old: "r.disk.Delete(x.table, codec.View(row))", with: "if !PLANTED { r.disk.Delete(x.table, codec.View(row)) }",
 		tests: []string{"TestWakingSleepersWaitsForNoDisk"},

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+)
+
+// rowsReadBy counts what a node reads of its tables meanwhile, in bytes.
+func rowsReadBy(n *Node, meanwhile func()) int {
+	before := n.disk.readBytes
+	meanwhile()
+	return n.disk.readBytes - before
+}
+
+// wantFlat requires that a cost is about the same among four times as many monitors.
+func wantFlat(t *testing.T, cost func(thousands int) int) {
+	t.Helper()
+	if few, many := cost(2), cost(8); many > few*5/4+2000 {
+		t.Errorf("%d bytes are read among 2,000 monitors, and %d among 8,000", few, many)
+	}
+}
+
+func (s *stage) sleepers(thousands int) {
+	for i := range thousands {
+		s.ackAll(fmt.Sprint("asleep", i, "-"), 1000, "a", 1)
+	}
+}
+
+func TestASweepReadsOnlyWhatIsDue(t *testing.T) {
+	t.Parallel()
+	wantFlat(t, func(thousands int) int {
+		timeouts := Timeouts
+		timeouts.Retain, timeouts.RetainIdle = 24*time.Hour, 720*time.Hour
+		s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts}))
+		s.sleepers(thousands)
+		s.ackAll("due", 50, "end", 1)
+		s.outlast(12 * time.Hour)
+		s.retain(thousands)
+		read := rowsReadBy(s.homeNow(), func() { s.outlast(12 * time.Hour) })
+		if _, err := s.lookup(s.home, "due49"); !errors.Is(err, request.ErrNotFound) {
+			t.Errorf("a monitor has outlasted its retention (%v)", err)
+		}
+		s.wantMonitor(s.home, "old0-0-0", request.Ended, 2)
+		return read
+	})
+}
+
+func TestANewHomeDoesNotWalkAFilterAgain(t *testing.T) {
+	t.Parallel()
+	wantFlat(t, func(thousands int) int {
+		s := newStage(t, 3, 1)
+		s.sleepers(thousands)
+		s.addDrops("asleep0-1")
+		s.Run(5 * time.Second)
+		defer s.wantVerdicts("asleep0-1 * inconclusive dropped")
+		s.home.Kill()
+		return rowsReadBy(s.backup, func() { s.Run(1500 * ms) })
+	})
+}
+
+// The home dies between a suspect's birth and its mark.
+func TestAMarkThatTheLastHomeOwedIsGiven(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.addDrops("k")
+	s.Run(5 * time.Second)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	s.ack(s.home, ev("other", "a", "s", 1)) // so that the backup has applied the birth
+	destroy(s.home)
+	s.Run(markWithin)
+	s.wantVerdicts("k * inconclusive dropped")
+}
+
+func TestANewHomeDoesNotWalkTheTombstonesAgain(t *testing.T) {
+	t.Parallel()
+	wantFlat(t, func(thousands int) int {
+		s := newStage(t, 3, 1)
+		s.retain(thousands)
+		s.outlast(s.Retain)
+		s.outlast(s.RetainIdle / 4)
+		s.home.Kill()
+		return rowsReadBy(s.backup, func() { s.Run(1500 * ms) })
+	})
+}
