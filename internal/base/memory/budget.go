@@ -1,6 +1,8 @@
 // Package memory divides a node's budget of memory among its uses.
 package memory
 
+import "cmp"
+
 // Budget is the memory that a node may use, in bytes. Zero stands for Default.
 type Budget int64
 
@@ -21,6 +23,9 @@ func (b Budget) share(mebibytes, percent Budget) int {
 	}
 	return int(mebibytes<<20 - mebibytes<<19*(Default-max(b, Least))/(Default-Least))
 }
+
+// Bytes is all of it.
+func (b Budget) Bytes() int { return int(cmp.Or(b, Default)) }
 
 // Rows is for the store's caches of recently used rows.
 func (b Budget) Rows() int { return b.share(15, 15) }

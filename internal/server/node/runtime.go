@@ -3,9 +3,6 @@ package node
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
-	"time"
 
 	"rove.example/rove/internal/base/memory"
 )
@@ -17,9 +14,6 @@ const processors = 5
 
 // spareCores is how many cores a machine needs for the streams to gain from a thread of their own.
 const spareCores = 4
-
-// The heap may grow by its budget for garbage between collections, but within these percentages of what is live.
-const leastGCPercent, mostGCPercent = 15, 400
 
 // Each lane costs a little where one core would do, so a node has over usualLanes only with coresForALane for each.
 // The loop, which serves them all, can keep about mostDefaultLanes busy.
@@ -46,37 +40,13 @@ func addProcessors(lanes int) {
 	}
 }
 
-// TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS and GOGC win.
+// TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS, GOGC and GOMEMLIMIT win.
 func TuneRuntime(budget memory.Budget) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(processors)
 	}
-	askForHugePages()
-	if os.Getenv("GOGC") == "" {
-		paceCollector(collection{budget: budget.Garbage()})
+	askForHugePages(budget)
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		paceCollector(collection{budget: budget})
 	}
-}
-
-// Once collections are less than floodBegins apart, a node allows floodGarbage, until they are floodEnds apart.
-// Each collection also empties the pools of buffers, so frequent ones make most of the garbage themselves.
-const floodBegins, floodEnds, floodGarbage = 500 * time.Millisecond, 3 * time.Second, 36 << 20
-
-// collection is when the last one ended.
-type collection struct {
-	at      time.Time
-	budget  int
-	flooded bool
-}
-
-// paceCollector allows the budget's bytes of garbage, and runs again after each collection.
-func paceCollector(last collection) {
-	next := collection{at: time.Now(), budget: last.budget}
-	garbage, gap := last.budget, next.at.Sub(last.at)
-	if gap < floodBegins || last.flooded && gap < floodEnds {
-		garbage, next.flooded = max(garbage, floodGarbage), true
-	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(min(max(100*garbage/int(live[0].Value.Uint64()+1), leastGCPercent), mostGCPercent))
-	runtime.AddCleanup(new(*int), paceCollector, next)
 }

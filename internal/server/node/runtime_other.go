@@ -2,4 +2,8 @@
 
 package node
 
-func askForHugePages() {}
+import "rove.example/rove/internal/base/memory"
+
+func askForHugePages(memory.Budget) {}
+
+func residentProgram() int { return usualProgram }

@@ -44,15 +44,18 @@ func (it item) fill(block []byte) {
 }
 
 // unpack returns the item's records, or none if it is damaged.
-func (it item) unpack() []byte {
+func (it item) unpack() []byte { return it.unpackInto(nil) }
+
+// unpackInto is unpack, and uses a buffer's room if that is enough.
+func (it item) unpackInto(buffer []byte) []byte {
 	if len(it) < headerBytes || binary.LittleEndian.Uint32(it[4:]) != it.checksum() {
 		return nil
 	}
 	if !it.isBundle() {
-		return it
+		return append(buffer[:0], it...)
 	}
 	in := codec.NewReader(it[8:])
-	records, _ := s2.Decode(nil, in.Take(int(in.Fixed32()))) // an error leaves none
+	records, _ := s2.Decode(buffer[:cap(buffer)], in.Take(int(in.Fixed32()))) // an error leaves none
 	return records
 }
 

@@ -112,24 +112,28 @@ func (f *files) visit(number int, offsets []int64, more func(records []byte) boo
 		return err
 	}
 	defer file.Close()
+	var it item
+	var records []byte
 	for _, offset := range offsets {
-		it, err := readItem(file, offset)
+		it, err = readItem(it, file, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		if !more(it.unpack()) {
+		if records = it.unpackInto(records); !more(records) {
 			break
 		}
 	}
 	return nil
 }
 
-func readItem(file io.ReaderAt, offset int64) (item, error) {
+func readItem(buffer item, file io.ReaderAt, offset int64) (item, error) {
 	var length [lengthBytes]byte
 	if _, err := file.ReadAt(length[:], offset); err != nil {
 		return nil, err
 	}
-	it := make(item, min(maxItemBytes, lengthOf(length[:])))
+	size := min(maxItemBytes, lengthOf(length[:]))
+	it := slices.Grow(buffer[:0], size)[:size]
+	clear(it)
 	_, err := file.ReadAt(it, offset)
 	return it, err
 }

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"rove.example/rove/internal/base/memory"
+)
+
+// The heap may grow by its budget for garbage between collections, but within these percentages of what is live.
+const leastGCPercent, mostGCPercent = 15, 400
+
+// Once collections are less than floodBegins apart, a node allows floodGarbage, until they are floodEnds apart.
+// Each collection also empties the pools of buffers, so frequent ones make most of the garbage themselves.
+const floodBegins, floodEnds, floodGarbage = 500 * time.Millisecond, 3 * time.Second, 36 << 20
+
+// overshoot is what the heap may grow beyond the runtime's limit while a collection runs.
+const overshoot = 2 << 20
+
+// usualProgram is how much of the program's file is taken to be in memory, if the system does not say.
+const usualProgram = 32 << 20
+
+// collection is when the last one ended.
+type collection struct {
+	at      time.Time
+	budget  memory.Budget
+	flooded bool
+}
+
+// paceCollector allows as much garbage as the budget has room for, and runs again after each collection.
+// The limit also has the runtime give free pages back. It yields to what is live, or a node with large keys would collect without end.
+func paceCollector(last collection) {
+	next := collection{at: time.Now(), budget: last.budget}
+	garbage, gap := last.budget.Garbage(), next.at.Sub(last.at)
+	if gap < floodBegins || last.flooded && gap < floodEnds {
+		garbage, next.flooded = max(garbage, floodGarbage), true
+	}
+	live, besides := measureHeap()
+	debug.SetGCPercent(min(max(100*garbage/(live+1), leastGCPercent), mostGCPercent))
+	debug.SetMemoryLimit(int64(max(last.budget.Bytes()-residentProgram()-overshoot, besides+live+live*(leastGCPercent+3)/100))) // the runtime keeps 3% in hand
+	runtime.AddCleanup(new(*int), paceCollector, next)
+}
+
+// measureHeap returns the bytes that are live, and those that the runtime needs besides any objects.
+func measureHeap() (live, besides int) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+	}
+	metrics.Read(samples)
+	at := func(i int) int { return int(samples[i].Value.Uint64()) }
+	return at(0), at(1) - at(2) - at(3) - at(4)
+}
