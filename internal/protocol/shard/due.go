@@ -89,7 +89,7 @@ func (h *home) mayBeDue(w *dueWalk, q *replica.Queued) bool {
 		return false
 	}
 	if q.Line != w.line {
-		if last, swept := t.linesSwept[q.Line]; swept && last <= now && now-last < sweepPeriodFor(retention)-h.set.sweepPeriod() {
+		if last, swept := t.linesSwept[q.Line]; swept && last <= now && now-last < sweepPeriodFor(min(timeouts.Retain, timeouts.RetainIdle))-h.set.sweepPeriod() {
 			return false
 		}
 		if t.linesSwept == nil {

@@ -113,7 +113,7 @@ func (s *Set) walkIndex(r *replica.Replica, from string, visit func(string, *rep
 			next = row
 			break
 		}
-		rows, keys = append(rows, row), append(keys, row[len(row)-len(key):])
+		rows, keys = append(rows, row), append(keys, own(key))
 	}
 	s.indexBudget -= indexOverhead
 	for i, key := range keys {
