@@ -78,7 +78,12 @@ func readProvenances(r *codec.Reader, places []Place, hasReigns bool) {
 
 // appendEnds writes the rest of the provenances.
 func appendEnds(b []byte, places []Place) []byte {
-	return appendSpots(b, len(places), func(shard int) []peerproto.Spot { return slices.Collect(places[shard].Provenance.Ends.All) })
+	return appendSpots(b, len(places), func(shard int) []peerproto.Spot {
+		if places[shard].Provenance.Ends == "" { // as most are, and collecting allocates
+			return nil
+		}
+		return slices.Collect(places[shard].Provenance.Ends.All)
+	})
 }
 
 func readEnds(r *codec.Reader, places []Place) {

@@ -22,24 +22,33 @@ const overshoot = 2 << 20
 // usualProgram is how much of the program's file is taken to be in memory, if the system does not say.
 const usualProgram = 32 << 20
 
+// shedEvery is how often a node that is short of memory lets go of the program's pages.
+const shedEvery = time.Minute
+
 // collection is when the last one ended.
 type collection struct {
 	at      time.Time
 	budget  memory.Budget
 	flooded bool
+	shedAt  time.Time
 }
 
 // paceCollector allows as much garbage as the budget has room for, and runs again after each collection.
 // The limit also has the runtime give free pages back. It yields to what is live, or a node with large keys would collect without end.
 func paceCollector(last collection) {
-	next := collection{at: time.Now(), budget: last.budget}
+	next := collection{at: time.Now(), budget: last.budget, shedAt: last.shedAt}
 	garbage, gap := last.budget.Garbage(), next.at.Sub(last.at)
 	if gap < floodBegins || last.flooded && gap < floodEnds {
 		garbage, next.flooded = max(garbage, floodGarbage), true
 	}
 	live, besides := measureHeap()
 	debug.SetGCPercent(min(max(100*garbage/(live+1), leastGCPercent), mostGCPercent))
-	debug.SetMemoryLimit(int64(max(last.budget.Bytes()-residentProgram()-overshoot, besides+live+live*(leastGCPercent+3)/100))) // the runtime keeps 3% in hand
+	room := last.budget.Bytes() - overshoot - residentProgram()
+	if besides+live+last.budget.Garbage() > room && next.at.Sub(last.shedAt) > shedEvery {
+		shedProgram()
+		next.shedAt = next.at
+	}
+	debug.SetMemoryLimit(int64(max(room, besides+live+live*leastGCPercent/100)))
 	runtime.AddCleanup(new(*int), paceCollector, next)
 }
 

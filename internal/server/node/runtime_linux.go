@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -31,4 +32,22 @@ func residentProgram() int {
 		return usualProgram
 	}
 	return ofFiles * os.Getpagesize()
+}
+
+// shedProgram unmaps the pages of the program's code and constants. Most were needed only at its start, and the others come back from the kernel's cache.
+func shedProgram() {
+	path, err := os.Executable()
+	maps, _ := os.ReadFile("/proc/self/smaps")
+	var start, end uintptr
+	for line := range strings.Lines(string(maps)) {
+		switch fields := strings.Fields(line); {
+		case err == nil && strings.HasSuffix(line, " "+path+"\n") && strings.HasPrefix(fields[1], "r-"):
+			_, _ = fmt.Sscanf(line, "%x-%x", &start, &end)
+		case len(fields) > 1 && fields[0] == "Anonymous:":
+			if fields[1] == "0" && start < end { // a loader or a debugger has changed none of them
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_DONTNEED)
+			}
+			start, end = 0, 0
+		}
+	}
 }
