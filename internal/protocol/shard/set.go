@@ -63,6 +63,7 @@ type Set struct {
 	monitor monitor.Monitor              // for the home's own look at a state
 	header  [replica.MaxHeaderBytes]byte // holds an entry's
 	stamped [512]byte                    // holds an entry's verdicts
+	whole   [wholeStateBytes]byte        // and its state
 }
 
 // NewSet loads the shards as of the disk's last checkpoint. The write-ahead log follows through Replay.

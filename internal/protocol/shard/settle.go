@@ -15,6 +15,9 @@ import (
 // wholeStateBytes is the size up to which a home logs a state whole when it has run it itself. The backup then need not read the old one.
 const wholeStateBytes = 512
 
+// asleepAfter is how long a monitor has had no event, if it has probably left the caches.
+const asleepAfter = 10 * time.Second
+
 // forgetful reports whether the record may be older than a commit that an operator gave up. Its time can be later than the reset's,
 // if cluster time has gone back. Only a reset by an earlier release has no epoch to go by.
 func (h *home) forgetful(rec *replica.Record) bool {
