@@ -61,7 +61,8 @@ type Tables struct {
 	current atomic.Pointer[version]
 	editor
 	merges
-	pacer pacer
+	pacer       pacer
+	erasureTime atomic.Int64
 
 	lastFile    atomic.Uint64
 	descriptors atomic.Int64

@@ -7,6 +7,21 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
+const (
+	// An erasure is planned to write so many bytes of rows in a second of work, which a slow processor does.
+	erasedPerSecond = 30 << 20
+	// mostErasureRests leaves it a sixteenth of a processor.
+	mostErasureRests = 15
+)
+
+// SpreadErasures lets each take about so long, and so disturb the node's work less. Any goroutine may call it.
+func (c *Tables) SpreadErasures(over time.Duration) { c.erasureTime.Store(int64(over)) }
+
+func (c *Tables) erasureRests() time.Duration {
+	work := time.Duration(float64(weigh(c.current.Load().runs))/erasedPerSecond*float64(time.Second)) + 1
+	return min(max(time.Duration(c.erasureTime.Load())/work-1, restFactor), mostErasureRests)
+}
+
 // Erase rids the files of the rows that were deleted or replaced before the call, unless the disk has no room for that.
 // It writes each row once, in place of the merges that are running, and leaves disk.Hashed tables alone.
 // It returns how much of its time it has rested. Calls must not overlap.
@@ -37,5 +52,5 @@ func (c *Tables) mergeAll(family disk.Family) *merge {
 	defer c.editing.Unlock()
 	c.withheld[family] = false
 	runs, _ := c.current.Load().runsOf(family)
-	return c.beginMerge(family, runs)
+	return c.beginMerge(family, runs, c.erasureRests())
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -71,13 +72,13 @@ func (c *Tables) beginMerges() {
 			if some == nil {
 				break
 			}
-			c.beginMerge(family, some)
+			c.beginMerge(family, some, restFactor)
 		}
 	}
 }
 
 // beginMerge needs the lock editing.
-func (c *Tables) beginMerge(family disk.Family, runs []run) *merge {
+func (c *Tables) beginMerge(family disk.Family, runs []run, rests time.Duration) *merge {
 	v := c.current.Load()
 	all, _ := v.runsOf(family)
 	ctx, cancel := context.WithCancel(c.closed)
@@ -85,6 +86,7 @@ func (c *Tables) beginMerge(family disk.Family, runs []run) *merge {
 		family: family, known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
 		work: c.pacer.begin(), cancel: cancel, done: make(chan struct{}),
 	}
+	m.work.rests = rests
 	for _, r := range runs {
 		m.inputs, m.batch = append(m.inputs, r.id), max(m.batch, r.batch)
 	}

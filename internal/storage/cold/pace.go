@@ -33,10 +33,13 @@ type chunk struct {
 	began    time.Time
 	activity int64
 	bytes    int
+	rests    time.Duration // times as long as the work
 	rested   time.Duration // in all
 }
 
-func (p *pacer) begin() chunk { return chunk{pacer: p, began: time.Now(), activity: p.activity()} }
+func (p *pacer) begin() chunk {
+	return chunk{pacer: p, began: time.Now(), activity: p.activity(), rests: restFactor}
+}
 
 // add counts some work. It reports whether that has ended the chunk.
 func (c *chunk) add(bytes int) bool {
@@ -50,7 +53,7 @@ func (c *chunk) add(bytes int) bool {
 func (c *chunk) rest() {
 	activity := c.pacer.activity()
 	if ended := time.Now(); activity != c.activity && !c.pacer.lagging.Load() {
-		time.Sleep(min(restFactor*ended.Sub(c.began), longestRest))
+		time.Sleep(c.rests * min(ended.Sub(c.began), longestRest/restFactor))
 		c.rested += time.Since(ended)
 	}
 	c.began, c.activity, c.bytes = time.Now(), activity, 0

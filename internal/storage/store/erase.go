@@ -20,6 +20,8 @@ const (
 	erasedName = "ERASED"
 	// eraseRest is how many times as long as an erasure has worked the store rests, during it and before the next.
 	eraseRest = 10
+	// An erasure may spread its work over one part in erasingShare of its period.
+	erasingShare = 8
 	// The WAL is zeroed in steps this large, since a sync may have to wait for one.
 	zeroBytes, zeroPause = 64 << 10, 100 * time.Microsecond
 )
@@ -85,6 +87,7 @@ func (s *Store) erase(replayFrom point) {
 	began, rested := time.Now(), time.Duration(0)
 	err := s.wal.erase(s.closed, replayFrom.address)
 	if err == nil {
+		s.cold.SpreadErasures(time.Duration(s.eraseEvery.Load()) / erasingShare)
 		rested, err = s.cold.Erase(s.closed)
 	}
 	if err == nil {
