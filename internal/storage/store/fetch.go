@@ -33,6 +33,7 @@ type fetches struct {
 	anyDone  atomic.Bool
 	scratch  [4 << 10]byte
 	keys     keysReads
+	misses   misses
 	// absent has the hashes of the last keys that no filter had, since a birth asks several times. Each holds until entries leave its table.
 	absent [absences]uint64
 
@@ -67,14 +68,36 @@ func (s *Store) Fetch(space disk.Space, key string) disk.Read {
 
 // fetchAtOnce caches a key's value or its absence, unless that would wait for the disk.
 func (s *Store) fetchAtOnce(space disk.Space, key string, hash uint64) bool {
-	if s.scans > 0 {
+	f := &s.fetches
+	if s.scans > 0 || f.misses.skips() {
 		return false
 	}
 	value, done := s.cold.TryGet(s.fetches.scratch[:], space, key)
-	if done {
+	if f.misses.note(!done); done {
 		s.cache.addCold(space, key, hash, value)
 	}
 	return done
+}
+
+// misses follows how many reads find nothing in the kernel's cache. Each such read starts the disk's, which holds its caller
+// several times as long as handing it over would. So while they are many, only a few reads are tried at once.
+type misses struct {
+	share   float32
+	skipped uint8
+}
+
+const manyMisses, triedAmongMany = 0.25, 16
+
+func (m *misses) note(missed bool) {
+	const weight = 1.0 / 64
+	if m.share *= 1 - weight; missed {
+		m.share += weight
+	}
+}
+
+func (m *misses) skips() bool {
+	m.skipped++
+	return m.share > manyMisses && m.skipped%triedAmongMany != 0
 }
 
 // Fetched implements disk.Disk.
