@@ -122,5 +122,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     paths: [node_modules]
+    rules:
+      - {linters: [staticcheck], text: S2 is superseded} # by a format that has no dictionaries
 formatters:
   enable: [gofmt]

@@ -3,17 +3,18 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/request"
 )
 
-// rowsReadBy counts what a node reads of its tables meanwhile, in bytes.
+// rowsReadBy counts what a node reads of its tables meanwhile, in bytes. A row of a scan counts as 30.
 func rowsReadBy(n *Node, meanwhile func()) int {
-	before := n.disk.readBytes
+	before := n.disk.readBytes + 30*n.disk.scanned
 	meanwhile()
-	return n.disk.readBytes - before
+	return n.disk.readBytes + 30*n.disk.scanned - before
 }
 
 // wantFlat requires that a cost is about the same among four times as many monitors.
@@ -85,4 +86,24 @@ func TestANewHomeDoesNotWalkTheTombstonesAgain(t *testing.T) {
 		s.home.Kill()
 		return rowsReadBy(s.backup, func() { s.Run(1500 * ms) })
 	})
+}
+
+func TestABackupReadsNoSmallSleeperThatWakes(t *testing.T) {
+	s := sleepingStage(t, 1)
+	if read := rowsReadBy(s.backup, func() { s.ackAll("k0-", 1000, "wake", 2); s.Run(time.Second) }); read > 1000 {
+		t.Errorf("the backup read %d bytes", read)
+	}
+	s.CheckCopies()
+}
+
+// Their states are too large to be logged whole, so the backup has to fetch them.
+func TestWakingLargeSleepersWaitsForNoDisk(t *testing.T) {
+	s := sleepingStage(t, 0)
+	for i := range 50 * 4 {
+		s.ack(s.home, ev(fmt.Sprint("k", i/4), "sleep", fmt.Sprint(i, strings.Repeat("s", 140)), 1))
+	}
+	s.Run(time.Minute)
+	s.ackAll("k", 50, "sleep", 1)
+	s.Run(time.Second)
+	s.CheckCopies()
 }

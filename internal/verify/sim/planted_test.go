@@ -501,12 +501,22 @@ var bugs = []bug{
 	{
 		name: "backup-reads-on-the-loop", file: "protocol/replica/prefetch.go",
 		old: "if applied < r.readyThrough ||", with: "if PLANTED || applied < r.readyThrough ||",
-		tests: []string{"TestWakingSleepersWaitsForNoDisk"},
+		tests: []string{"TestWakingLargeSleepersWaitsForNoDisk"},
 	},
 	{
 		name: "sweep-reads-all", file: "protocol/shard/sweep.go",
 		old: "if !t.urgent && h.replica.Indexed()", with: "if !PLANTED && !t.urgent && h.replica.Indexed()",
 		tests: []string{"TestASweepReadsOnlyWhatIsDue"},
+	},
+	{
+		name: "new-home-walks-filter", file: "protocol/shard/suspects.go",
+		old: "if h.recall() == inherited {", with: "if !PLANTED && h.recall() == inherited {",
+		tests: []string{"TestANewHomeDoesNotWalkAFilterAgain"},
+	},
+	{
+		name: "new-home-walks-tombstones", file: "protocol/shard/tombstones.go",
+		old: "p.planned = true; in.Len() > 0", with: "p.planned = true; !PLANTED && in.Len() > 0",
+		tests: []string{"TestANewHomeDoesNotWalkTheTombstonesAgain"},
 	},
 	{
 		name: "birth-leaves-filter-walked", file: "protocol/shard/suspects.go",
