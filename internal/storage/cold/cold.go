@@ -71,6 +71,8 @@ type Tables struct {
 	// changed wakes the goroutine that keeps to Options.Memory.
 	changed   chan struct{}
 	balancing sync.Mutex
+	// sampling lets one merge at a time have the megabytes for making a dictionary.
+	sampling sync.Mutex
 
 	closed  context.Context
 	stop    context.CancelFunc

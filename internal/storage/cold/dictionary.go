@@ -76,6 +76,8 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 	if m.family == mixed || inputs.weight < max(int64(dictionaryFiles*float64(c.options.fileBytes)), weigh(all)/dictionaryShare) {
 		return nil, nil
 	}
+	c.sampling.Lock()
+	defer c.sampling.Unlock()
 	blocks, err := c.sample(v, m, &inputs)
 	if err != nil || len(blocks) <= trialBlocks {
 		return nil, err
@@ -106,7 +108,7 @@ func (c *Tables) sample(v *version, m *merge, inputs *run) (blocks [][]byte, err
 		if bytes.Compare(from, last) <= 0 || passed >= mostSampled { // a row that is taken twice would seem to recur
 			continue
 		}
-		var block []byte
+		block := make([]byte, 0, c.options.blockBytes+c.options.blockBytes/8)
 		last = last[:0]
 		rows := v.newCursor(from, disk.EndOfSpaces, m.reads)
 		for _, at := range rows.heap {
