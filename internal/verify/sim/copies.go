@@ -39,7 +39,11 @@ func (w *World) CheckCopies() {
 // agree compares two copies of a shard. A home's chores can commit at any time, so a member that has yet to apply an entry gets a second for that.
 func (w *World) agree(home, member *Node, shard int, level cluster.Level) bool {
 	same := func() bool { return slices.Equal(home.contents(shard, level), member.contents(shard, level)) }
-	return same() || w.RunUntil(time.Second, func() bool { return home.applied(shard) == member.applied(shard) }) && same()
+	if same() {
+		return true
+	}
+	w.RunUntil(time.Second, func() bool { return home.applied(shard) == member.applied(shard) }) // it may not hear that a last empty entry is committed
+	return same()
 }
 
 func (n *Node) applied(shard int) uint64 {
