@@ -43,7 +43,7 @@ type Timer struct {
 func (t *Timer) At() time.Duration { return TimeInRow(t.row) }
 
 // Key returns the monitor's name.
-func (t *Timer) Key() string { return nameInRow(t.row) }
+func (t *Timer) Key() string { return NameInRow(t.row) }
 
 type rowChange struct {
 	row   string

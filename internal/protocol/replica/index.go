@@ -64,13 +64,13 @@ func (r *Replica) Touched() time.Duration { return r.index.touched }
 func (r *Replica) Unfinished(from string) iter.Seq2[string, string] {
 	return func(yield func(row, name string) bool) {
 		r.storeYoung(0)
-		r.disk.Scan(r.index.table, from, func(row string, _ []byte) bool { return yield(row, nameInRow(row)) })
+		r.disk.Scan(r.index.table, from, func(row string, _ []byte) bool { return yield(row, NameInRow(row)) })
 	}
 }
 
 // Lasting is Unfinished, for the rest of the index.
 func (r *Replica) Lasting(yield func(row, name string) bool) {
-	r.disk.Scan(r.lasting(), "", func(row string, _ []byte) bool { return yield(row, nameInRow(row)) })
+	r.disk.Scan(r.lasting(), "", func(row string, _ []byte) bool { return yield(row, NameInRow(row)) })
 }
 
 func (r *Replica) lasting() disk.Space { return r.place.space(r.shard, lastingTable) }
@@ -87,7 +87,8 @@ func appendRow(b []byte, deadline time.Duration, name string) []byte {
 	return append(b[:len(b)-8+timeBytes], name...)
 }
 
-func nameInRow(row string) string {
+// NameInRow returns that of a row's monitor.
+func NameInRow(row string) string {
 	if row >= untimed {
 		return new(ReadQueued(row)).Name()
 	}

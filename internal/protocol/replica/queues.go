@@ -68,11 +68,19 @@ func (q *Queued) Name() string { return codec.View(cluster.AppendKey(nil, q.Enti
 // NextLine is after all rows of the same Line.
 func (q *Queued) NextLine() string { return q.Line + strings.Repeat("\xff", periodBytes) }
 
-// FetchQueued begins to read up to so many rows, from one of a queue on. A read that begins before FinishedQueue ends there. The replica must be Indexed.
-func (r *Replica) FetchQueued(from string, most int) *disk.Keys {
+// FetchRows begins to read up to so many of the index's rows. A read that begins before FinishedQueue ends there. The replica must be Indexed.
+func (r *Replica) FetchRows(from string, most int) *disk.Keys {
 	if from >= FinishedQueue.Start() {
 		return r.disk.FetchKeys(r.lasting(), from, most)
 	}
 	r.storeYoung(0)
 	return r.disk.FetchKeys(r.index.table, from, most)
+}
+
+// RowsAfter returns where to go on after such a read, or "" at the index's end.
+func RowsAfter(from string, read *disk.Keys) string {
+	if read.Next == "" && from < FinishedQueue.Start() {
+		return FinishedQueue.Start()
+	}
+	return read.Next
 }

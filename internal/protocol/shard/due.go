@@ -45,7 +45,7 @@ func (h *home) walkDue(w *dueWalk) (done bool) {
 	}
 	if w.read == nil {
 		w.rows = min(max(leastDueRows, 4*w.rows), mostDueRows)
-		w.read = h.replica.FetchQueued(w.cursor, w.rows)
+		w.read = h.replica.FetchRows(w.cursor, w.rows)
 	}
 	if w.read.Done {
 		h.set.sweepBudget -= sweepOverhead + len(w.read.Found)
@@ -68,13 +68,9 @@ func (h *home) takeRows(w *dueWalk) {
 			skipTo = q.NextLine()
 		}
 	}
-	switch w.read = nil; {
-	case read.Next == "" && w.cursor < replica.FinishedQueue.Start():
-		w.cursor, w.rows = replica.FinishedQueue.Start(), 0
-	case read.Next != "" && skipTo > read.Next:
-		w.cursor, w.rows = skipTo, 0
-	default:
-		w.cursor = read.Next
+	w.read, w.cursor = nil, replica.RowsAfter(w.cursor, read)
+	if w.cursor != "" && skipTo > read.Next {
+		w.cursor, w.rows = max(w.cursor, skipTo), 0
 	}
 }
 

@@ -46,8 +46,9 @@ type round struct {
 	filters  map[dropfilter.Name]dueFilter
 	entities []string // the first is being walked; "" stands for all
 	cursor   string
-	after    uint64 // it goes on once the tables hold the log through this index
-	owing    bool   // it has passed a monitor that can't be marked yet
+	names    *nameWalk // if set, it takes the place of those walks
+	after    uint64    // it goes on once the tables hold the log through this index
+	owing    bool      // it has passed a monitor that can't be marked yet
 	took     time.Duration
 }
 
@@ -87,7 +88,11 @@ func (h *home) walkSuspects() {
 	case h.replica.Applied() < r.after:
 	case len(r.entities) > 0:
 		began := h.env.Wall()
-		h.markSuspects(r)
+		if r.names != nil {
+			h.markByName(r)
+		} else {
+			h.markSuspects(r)
+		}
 		r.took += max(0, h.env.Wall().Sub(began))
 	default:
 		h.endRound(r)
@@ -135,6 +140,7 @@ func (h *home) beforeWriting(key string, header *replica.Header) {
 
 // newRound returns nil if no filter is due.
 func (h *home) newRound() (r *round) {
+	endsUnwalked := false // then no prompt can be waited for
 	for _, f := range h.replica.Filters() {
 		was, walked := h.suspicion.walked[f.Name]
 		last := h.hasOutlived(f)
@@ -144,10 +150,14 @@ func (h *home) newRound() (r *round) {
 		if r == nil {
 			r = &round{filters: map[dropfilter.Name]dueFilter{}, after: h.replica.End()}
 		}
+		endsUnwalked = endsUnwalked || last && (!walked || was != h.contentsOf(f))
 		r.filters[f.Name] = dueFilter{h.contentsOf(f), last}
 		if !slices.Contains(r.entities, f.Entity) {
 			r.entities = append(r.entities, f.Entity)
 		}
+	}
+	if r != nil && !endsUnwalked && h.namesSpareReads(r.entities) {
+		r.names = &nameWalk{}
 	}
 	return r
 }
@@ -169,13 +179,17 @@ func (h *home) markSuspects(r *round) {
 			r.cursor = key
 			break
 		}
-		h.resolveDoubt(key)
-		rec := h.replica.Latest(key)
-		r.after, r.owing = h.replica.End(), r.owing || rec.Version != 0 && h.unmarkedSuspect(key, &rec.Header)
+		h.markSuspect(r, key)
 	}
 	if r.cursor == "" {
 		r.entities = r.entities[1:]
 	}
+}
+
+func (h *home) markSuspect(r *round, key string) {
+	h.resolveDoubt(key)
+	rec := h.replica.Latest(key)
+	r.after, r.owing = h.replica.End(), r.owing || rec.Version != 0 && h.unmarkedSuspect(key, &rec.Header)
 }
 
 func (h *home) endRound(r *round) {
