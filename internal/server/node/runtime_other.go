@@ -7,3 +7,5 @@ import "rove.example/rove/internal/base/memory"
 func askForHugePages(memory.Budget) {}
 
 func residentProgram() int { return usualProgram }
+
+func shedProgram() {}
