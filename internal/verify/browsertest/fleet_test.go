@@ -42,7 +42,7 @@ func newFleet(t *testing.T) *fleet {
 	}
 	view := &cluster.View{Rules: []string{text}}
 	for id := cluster.NodeID(1); id <= fleetNodes; id++ {
-		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id)})
+		view.Nodes = append(view.Nodes, cluster.Node{ID: id, Name: fmt.Sprint("n", id), Holds: true})
 		view.Shards = append(view.Shards, cluster.Shard{})
 		for seat := range cluster.NodeID(3) {
 			shard := &view.Shards[id-1]
