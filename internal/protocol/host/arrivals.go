@@ -75,7 +75,7 @@ func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (
 }
 
 func (h *Host) noteCommitted(s *resident) {
-	for i := range s.folded {
+	for i := 0; i < s.folded && (!s.crowded || h.env.Watermarks.Remembers()); i++ {
 		h.env.Watermarks.Committed(s.key(), s.events[i].event(), h.env.Now, h.isWorthTelling)
 	}
 }
@@ -91,10 +91,11 @@ func (h *Host) Speak(w *watermark.Word) {
 	}
 	w.Backlog(h.queue.backlog(now), h.queue.hasBystanders(now))
 	deaf := !h.env.Watermarks.Hears(now) // it can commit nothing, and what it keeps must not hold deadlines back for as long
-	arrival := func(key string, b *batch, e *event.Event) time.Duration {
+	arrival := func(key string, b *batch, e *event.Event, crowded bool) time.Duration {
 		switch {
 		case b.keptAs != 0 && deaf:
 			return now
+		case crowded && !h.mayAnswer(e): // letters from all its writers would slow the key further
 		case b.keptAs == 0 && now-e.Arrived >= rememberAfter: // this node may die before it can say that it has answered
 			h.remember(key, e, max(now, b.since+answerAfter), true)
 		}
@@ -102,12 +103,12 @@ func (h *Host) Speak(w *watermark.Word) {
 	}
 	for _, b := range h.queue.kept.all() {
 		key := h.keyOf(&b.Events[0])
-		w.HoldKey(key, arrival(key, b, &b.Events[0]))
+		w.HoldKey(key, arrival(key, b, &b.Events[0], false))
 	}
 	for _, s := range h.residents.busy {
 		since := now
 		for i := range s.events {
-			since = min(since, arrival(s.key(), s.events[i].batch, s.events[i].event()))
+			since = min(since, arrival(s.key(), s.events[i].batch, s.events[i].event(), s.crowded))
 		}
 		w.HoldKey(s.key(), since)
 	}
