@@ -1,6 +1,8 @@
 package host
 
 import (
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -8,29 +10,52 @@ import (
 )
 
 // A flood's senders have used none of their shares yet, so by shares alone the busier steady sender would go last.
-func TestAHabitGoesAheadOfAFloodsOnsetUntilItIsSpent(t *testing.T) {
-	const calmBatches, each = 30, 8
-	h := newPacedHost()
-	h.wait(habitFor)
-	for range calmBatches {
-		h.submitTo(&pacedSink{sender: 2}, each)
-		h.answerAfter(100*time.Millisecond, h.inFlight())
-	}
-	h.limiter.calmAt = time.Hour // so the limit stays
-	h.submit(h.limiter.size + h.limiter.size/lightShare)
-	for id := range request.Sender(500) {
-		h.queue.senders[100+id] = &sender{tag: h.queue.virtual - maxCredit}
-		h.submitTo(&pacedSink{sender: 100 + id}, each/2)
-	}
-	ahead := 0
-	for ; ahead < 2*calmBatches; ahead++ {
-		sink := h.submitTo(&pacedSink{sender: 2}, each)
-		if h.freePlaces(3 * each); sink.startedAfter == nil {
-			break
+func TestOnlyAnotherGroupGoesAheadOfAFloodsOnset(t *testing.T) {
+	const batches, each = 60, 8
+	for name, c := range map[string]struct {
+		follows     string
+		least, most int
+	}{"another group": {"friend", batches, batches}, "the flood's group": {"hub", 0, batches / 4}} {
+		h := newPacedHost()
+		h.wait(forgetSenderAfter)
+		for range 30 {
+			h.submitTo(&pacedSink{sender: 2, follows: c.follows}, each)
+			h.answerAfter(100*time.Millisecond, h.inFlight())
+		}
+		h.limiter.calmAt = time.Hour // so the limit stays
+		h.submit(h.limiter.size + h.limiter.size/lightShare)
+		for id := range request.Sender(500) {
+			h.queue.senders[100+id] = &sender{tag: h.queue.virtual - maxCredit}
+			h.submitTo(&pacedSink{sender: 100 + id, follows: "hub"}, each/2)
+		}
+		ahead := 0
+		for ; ahead < batches; ahead++ {
+			sink := h.submitTo(&pacedSink{sender: 2, follows: c.follows}, each)
+			if h.freePlaces(3 * each); sink.startedAfter == nil {
+				break
+			}
+		}
+		if ahead < c.least || ahead > c.most {
+			t.Errorf("%d batches of %s went ahead", ahead, name)
 		}
 	}
-	if ahead < calmBatches/2 || ahead > calmBatches {
-		t.Errorf("%d batches went ahead, after %d in calm", ahead, calmBatches)
+}
+
+func TestManyModestGroupsLeaveTheLargestHalfOfAll(t *testing.T) {
+	const backlog = 4000
+	h := newPacedHost()
+	h.submit(2 * firstLimit)
+	large, others := h.submit(backlog), 0
+	for id := request.Sender(100); large.startedAfter == nil; id++ {
+		h.queue.senders[id] = &sender{tag: math.Inf(1)} // it has had its share
+		h.submitTo(&pacedSink{sender: id, follows: fmt.Sprint("friend", id), backlogged: true}, 100)
+		if h.freePlaces(100); id > 1000 {
+			t.Fatal("the largest group starves")
+		}
+		others = int(h.queue.modest)
+	}
+	if all := int(h.queue.throughput); others == 0 || others > all/2+100 {
+		t.Errorf("%d of %d events went first", others, all)
 	}
 }
 
@@ -48,7 +73,7 @@ func TestOnlyASteadySenderBesideALongBacklogShortensCommits(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const step = 20 * time.Millisecond
 			h := newPacedHost()
-			h.wait(habitFor)
+			h.wait(forgetSenderAfter)
 			for range c.calm / step {
 				h.submitTo(&pacedSink{sender: 2}, c.events)
 				h.answerAfter(step, h.inFlight())
@@ -60,8 +85,8 @@ func TestOnlyASteadySenderBesideALongBacklogShortensCommits(t *testing.T) {
 				h.limiter.size, h.limiter.calmAt = 150, time.Hour
 				h.answerAfter(step, h.inFlight())
 			}
-			if steady.quota.Pace != c.pace || flood.quota.Pace != request.Lagging || h.limiter.yields != c.yields {
-				t.Errorf("its pace is %d and the flood's %d, and the limiter yields: %v", steady.quota.Pace, flood.quota.Pace, h.limiter.yields)
+			if yields := h.limiter.ceiling < math.MaxInt; steady.quota.Pace != c.pace || flood.quota.Pace != request.Lagging || yields != c.yields {
+				t.Errorf("its pace is %d and the flood's %d, and the limiter yields: %v", steady.quota.Pace, flood.quota.Pace, yields)
 			}
 		})
 	}

@@ -26,8 +26,9 @@ const (
 	// and quickestTimes the last round's quickest commit more, which no limit can shorten.
 	queueScale, minQueue = time.Minute, 30 * time.Millisecond
 	quickestTimes        = 2
-	// Beside bystanders the target is yieldingScale over the limit, and the quickest commit more, but at least yieldingTarget.
-	yieldingScale, yieldingTarget = 10 * time.Second, 80 * time.Millisecond
+	// Beside bystanders the limit has a ceiling: what the host commits in yieldingTime, and an allowance by its weight.
+	// That is half its idle size, unless it would take over allowanceTime.
+	yieldingTime, allowanceTime = 20 * time.Millisecond, 30 * time.Millisecond
 	// A round is late if lateCommits of its commits are, and one in lateShare. A few slow keys can't make it so.
 	lateCommits, lateShare = 4, 32
 	// crowdedFor is how long the cluster counts as crowded after a late round, unless its commits took longer.
@@ -49,7 +50,7 @@ type limiter struct {
 
 	target   time.Duration
 	weight   float64
-	yields   bool // to bystanders, so it also grows only by small steps
+	ceiling  int
 	backlog  bool // senders are being held back
 	quickest time.Duration
 	calmAt   time.Duration
@@ -87,7 +88,7 @@ func (t *timings) mean() time.Duration {
 }
 
 func newLimiter() limiter {
-	return limiter{size: minLimit, idle: minLimit, target: longTarget, weight: 1, quickest: maxTarget, stallSeenAt: -overtakenAfter}
+	return limiter{size: minLimit, idle: minLimit, target: longTarget, weight: 1, ceiling: math.MaxInt, quickest: maxTarget, stallSeenAt: -overtakenAfter}
 }
 
 // fit sets the idle size by the share of nodes that hold shards.
@@ -147,8 +148,8 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 		if until := sentAt - 2*took; until > l.overtakenUntil {
 			l.overtakenUntil, l.overtakenAge = until, 3*took+min(overtakenTimes*took, overtakenAfter)
 		}
-		if took <= l.target/4 && !l.yields {
-			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven)
+		if took <= l.target/4 {
+			l.size = min(l.size+promptGrowth, l.used+waiting+l.idle+l.proven, l.ceiling)
 		}
 	}
 }
@@ -169,6 +170,17 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 	}
 }
 
+// yield is due after each tick, and is given the commits of a second. Under its ceiling a host's commits take a steady time, which late
+// ones don't change. Cuts for those would make the batches smaller, and not the hiccups shorter. A host that hears nothing must still probe.
+func (l *limiter) yield(toBystanders bool, rate float64, now time.Duration) {
+	l.ceiling = math.MaxInt
+	if toBystanders && now-l.heardAt < overtakenAfter {
+		allowance := min(float64(l.idle/2), minLimit+rate*allowanceTime.Seconds())
+		l.ceiling = max(minLimit, int(rate*max(yieldingTime, l.quickest).Seconds()+allowance*l.weight))
+	}
+	l.size = min(l.size, l.ceiling)
+}
+
 func (l *limiter) endRound(now time.Duration) {
 	r := &l.round
 	inTime := r.all.count - r.late.count
@@ -184,7 +196,7 @@ func (l *limiter) endRound(now time.Duration) {
 		l.size += probes
 	case r.all.count == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
 		l.size = l.idle
-	case !l.crowded(now) && !l.yields && (!l.backlog || !r.filled): // a backlog would fill the room for bursts at once
+	case !l.crowded(now) && (!l.backlog || !r.filled): // a backlog would fill the room for bursts at once
 		l.size = max(l.size, l.idle+l.proven)
 		fallthrough
 	default:
@@ -203,8 +215,5 @@ func (l *limiter) endRound(now time.Duration) {
 func (l *limiter) targetForSize() time.Duration {
 	target := max(float64(targetScale)/math.Sqrt(float64(l.size)), float64(minTarget))
 	target = min(target, math.Sqrt(target*float64(longTarget)))
-	if l.yields {
-		target = min(target, float64(max(yieldingTarget, yieldingScale/time.Duration(l.size)+l.quickest)))
-	}
 	return min(time.Duration(target), max(queueScale/time.Duration(l.size), minQueue)+quickestTimes*l.quickest)
 }

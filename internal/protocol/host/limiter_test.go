@@ -45,6 +45,7 @@ type pacedSink struct {
 	quota        request.Quota
 	sender       request.Sender
 	backlogged   bool
+	follows      string // a source, if this has one of its own
 }
 
 func (s *pacedSink) Sender() (request.Sender, bool) { return s.sender, s.backlogged }
@@ -61,6 +62,11 @@ func (h *pacedHost) submitTo(sink *pacedSink, keys int) *pacedSink {
 	for i := range events {
 		h.keys++
 		events[i] = event.Event{Entity: "f", Key: fmt.Sprint(h.keys), Type: "a", ID: event.ID{Source: "s", Seq: 1}}
+		if sink.follows != "" && i == 0 {
+			events[i].Source = fmt.Sprint(sink.sender)
+		} else if sink.follows != "" { // a batch joins its sources as an edge does, and needs no grant
+			events[i].Source = sink.follows
+		}
 	}
 	h.Submit(request.Batch{Events: events, Sink: sink})
 	h.Start()

@@ -110,8 +110,11 @@ func (q *queue) charge(id request.Sender, b *batch) {
 		q.waitingSenders, q.weights = q.waitingSenders+1, q.weights+s.counted
 	}
 	s.queued++
-	if q.goesByHabit(b) {
-		b.tag, b.cost, b.light, s.lead = q.virtual-maxCredit, 0, true, 0
+	if q.goesFirst(b) {
+		b.tag, b.cost, b.light = q.virtual-maxCredit, 0, max(len(b.Events), b.PartOf) <= request.SmallBatch
+		if s.steady() {
+			b.tag--
+		}
 		return
 	}
 	maxDebt := max(q.share()*float64(overdueAfter)/float64(roundTime), request.FirstSharedQuota)
@@ -246,7 +249,7 @@ func (q *queue) quotaAfter(b *batch, now time.Duration) request.Quota {
 	}
 	s.quota = max(1, min(most, int(math.Round(float64(q.round())*weight/(others+weight)))))
 	quota.Own = max(s.quota, min(int((q.virtual-s.tag)*weight), request.SmallBatch)) // it may spend what it has saved
-	if b.cost == 0 {                                                                 // or its habit
+	if b.cost == 0 {                                                                 // or it has gone first
 		quota.Own = max(quota.Own, request.SmallBatch)
 	}
 	return quota
@@ -256,7 +259,7 @@ func (q *queue) tick(now time.Duration, limit int) {
 	passed := now - q.tickedAt
 	left := math.Exp(-float64(passed) / float64(roundTime))
 	q.limit, q.tickedAt = limit, now
-	q.throughput, q.habitual, q.keepingUp = q.throughput*left, q.habitual*left, q.keepingUp*left
+	q.throughput, q.modest, q.keepingUp = q.throughput*left, q.modest*left, q.keepingUp*left
 	if !q.backedUp(now) {
 		q.virtual += maxCredit * passed.Seconds()
 	}

@@ -31,9 +31,11 @@ type sender struct {
 
 	lead         float64       // from 0 if it is only waited for, to 1 if it only waits
 	caughtUpAt   time.Duration // when it last had no backlog
+	foldedAt     time.Duration
 	floodedUntil time.Duration
 	watched      earlyEvent
-	habit        habit
+	// calmSince and calmUntil span its latest run of batches in calm.
+	calmSince, calmUntil time.Duration
 }
 
 // earlyEvent names the state in which an event was left waiting. It waits as long as no other commit follows.
@@ -42,6 +44,8 @@ type earlyEvent struct {
 	version  uint64
 	foldedAt time.Duration
 }
+
+func (s *sender) steady() bool { return s.calmUntil-s.calmSince >= steadyAfter }
 
 func (s *sender) cost() float64 { return math.Exp2(costDoublings * s.lead) }
 
@@ -72,12 +76,15 @@ func (s *sender) noteFolded(r *resident, moreWaiting int, now time.Duration) {
 	if moreWaiting > 0 && s.watched.resident == nil {
 		s.watched = earlyEvent{resident: r, version: r.version, foldedAt: now}
 	}
+	// A sender that is held back has few events to show that it no longer leads, so each counts for the time since the last.
+	passed := min(float64(now-s.foldedAt)/float64(overdueAfter), 1)
+	s.foldedAt = now
 	switch {
 	case now >= s.floodedUntil:
 	case moreWaiting > 0:
 		s.lead += (1 - s.lead) / leadOver
 	case moreWaiting < 0:
-		s.lead /= 1 + float64(-moreWaiting)/leadOver
+		s.lead /= 1 + max(float64(-moreWaiting)/leadOver, passed)
 	default:
 		s.lead -= s.lead / leadFades
 	}

@@ -124,8 +124,8 @@ func (h *Host) tickAdmission() {
 	h.releaseQueued()
 	h.stalls.tick(now, h.limiter.size)
 	h.limiter.backlog = h.queue.backlog(now) != 0
-	h.limiter.yields = h.limiter.backlog && (h.queue.hasBystanders(now) || h.env.Watermarks.Bystanders())
 	h.limiter.tick(now, h.waiting(), h.resting())
+	h.limiter.yield(h.limiter.backlog && (h.queue.hasBystanders(now) || h.env.Watermarks.Bystanders()), float64(h.lateness.rate), now)
 }
 
 // overloaded reports whether commits are late, or events wait for a place.

@@ -457,6 +457,11 @@ var bugs = []bug{
 		tests: []string{"TestATimelyAnswerCountsAtANodeThatHasLongKeptPausing"},
 	},
 	{
+		name: "no-group-is-modest", file: "protocol/host/groups.go",
+		old: "return modestShare*g.events <", with: "return !PLANTED && modestShare*g.events <",
+		tests: []string{"TestASmallGroupOfSendersIsSparedAnothersPeak"},
+	},
+	{
 		name: "admitted-event-is-dropped", file: "protocol/host/kept.go",
 		old: "age < h.repeatsFor(w.event())", with: "age < h.repeatsFor(w.event()) && !(PLANTED && age > 2*answerAfter)",
 		tests: []string{"TestRandomFaultsLoseNoAdmittedEvent"},
