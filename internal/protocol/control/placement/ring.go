@@ -78,8 +78,15 @@ func (r ring) spread(v *cluster.View) []cluster.NodeID {
 	homes, settled := make([]cluster.NodeID, len(shards)), make([]cluster.NodeID, len(shards))
 	now := make(map[cluster.NodeID]int, len(ids))
 	for i := range shards {
-		settled[i] = teamOwner(v, &shards[i])
+		settled[i] = teamOwner(v, &shards[i], 0)
 		now[cmp.Or(settled[i], shards[i].Home())]++
+	}
+	for i, owner := range settled { // two homes with the same keepers share their shards, whichever leads them just now
+		if twin := teamOwner(v, &shards[i], owner); twin != 0 && now[owner] > now[twin]+1 {
+			settled[i] = twin
+			now[owner]--
+			now[twin]++
+		}
 	}
 	fullest := slices.Clone(ids)
 	slices.SortStableFunc(fullest, func(a, b cluster.NodeID) int { return now[b] - now[a] })
@@ -125,13 +132,13 @@ func (r ring) lopsided(v *cluster.View) bool {
 	return false
 }
 
-// teamOwner returns the holder whose team the shard's keepers are, or 0. That need not be its home while a node is slow or away.
-func teamOwner(v *cluster.View, s *cluster.Shard) cluster.NodeID {
+// teamOwner returns a holder, other than except, whose team the shard's keepers are, or 0. That need not be its home while a node is slow or away.
+func teamOwner(v *cluster.View, s *cluster.Shard, except cluster.NodeID) cluster.NodeID {
 	has := func(id cluster.NodeID, role cluster.Level) bool {
 		return s.Member(id) != nil && s.Member(id).Wants == role
 	}
 	for _, m := range s.Members {
-		if n := v.Node(m.Node); n != nil && isHolder(m) && has(n.Team.Backup, cluster.States) && (n.Team.Witness == 0 || has(n.Team.Witness, cluster.Keys)) {
+		if n := v.Node(m.Node); n != nil && m.Node != except && isHolder(m) && has(n.Team.Backup, cluster.States) && (n.Team.Witness == 0 || has(n.Team.Witness, cluster.Keys)) {
 			return m.Node
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -165,5 +166,31 @@ func TestHomesLeaveASlowNodeWithoutACopyAndSeatsFollow(t *testing.T) {
 		n.Slow, n.Avoided = cluster.NotSlow, false
 		f.settle(true)
 		f.wantEven()
+	}
+}
+
+// The leader's own restart is such a case. Its successor finds the homes moved, and must tell from the seats whose they were.
+func TestARestartCopiesNothingUnderANewLeader(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 300 {
+		f, zones := newFleet(t, 0), random.Perm(3+random.IntN(7))
+		f.v.Shards = f.v.Shards[:16+random.IntN(64)]
+		for i := range zones {
+			zones[i] %= 3
+			if f.joinZone(zones[i]); i >= 2 {
+				f.settle(true)
+			}
+		}
+		for i := range f.v.Nodes {
+			n := &f.v.Nodes[i]
+			n.Restarting = true
+			copies := f.run(3*time.Second, time.Second)
+			n.State, f.Planner = cluster.Down, Planner{}
+			copies += f.run(3*time.Second, time.Second)
+			n.State, n.Restarting = cluster.Up, false
+			if copies += f.settle(true); copies > 0 {
+				t.Errorf("with %d shards and the zones %v, a restart of node %d made %d copies", len(f.v.Shards), zones, n.ID, copies)
+			}
+		}
 	}
 }
