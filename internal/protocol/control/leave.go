@@ -107,7 +107,7 @@ func (d *departure) count(c *Control, self cluster.NodeID) {
 		case n.ID == self || !n.Holds:
 		case n.State == cluster.Up:
 			d.staying++
-		case n.State == cluster.Down:
+		case n.State == cluster.Down && !n.Removed:
 			d.down++
 		}
 	}

@@ -153,3 +153,22 @@ func TestAClusterStartsWithoutTheDisksThatWereHandedOver(t *testing.T) {
 		w.settle()
 	}
 }
+
+func TestTheLastNodesDoNotMissARemovedOne(t *testing.T) {
+	w := running(t, 1, 4, 16)
+	dead := w.newest.Node(w.nodes[3].Self()).Incarnation
+	kill(w.nodes[3])
+	w.run(10 * time.Second)
+	w.nodes[0].Remove(dead, func(err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	w.run(10 * time.Second)
+	w.nodes[0].Leave()
+	w.nodes[1].Leave()
+	w.until("it has left", time.Minute, w.nodes[0].Left)
+	if h := w.nodes[0].Handover(); !h.LastNodes || h.Err != nil {
+		t.Fatalf("%+v", h)
+	}
+}
