@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/exporter"
 	"rove.example/rove/internal/tools/forward"
 )
 
@@ -20,6 +21,7 @@ type ForwardCmd struct {
 	Outcome      string        `default:"violated,inconclusive" help:"The outcomes to deliver."`
 	AlertFor     time.Duration `default:"1h" help:"How long an alert stays firing."`
 	Page         string        `placeholder:"URL" help:"The address at which people reach a node's page, for the link in each alert. The default is the first --url."`
+	Metrics      string        `env:"ROVE_FORWARD_METRICS" placeholder:"HOST:PORT" help:"Serve /metrics here."`
 	Logging
 	Connection
 }
@@ -55,7 +57,12 @@ func (c *ForwardCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	err = forward.Run(ctx, forward.Config{Cluster: client, Outcomes: outcomes, CursorFile: c.Cursor, Receiver: receiver, Log: c.Logger(out)})
+	registry, stop, err := exporter.Serve(c.Metrics)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	err = forward.Run(ctx, forward.Config{Cluster: client, Outcomes: outcomes, CursorFile: c.Cursor, Receiver: receiver, Metrics: registry, Log: c.Logger(out)})
 	if errors.Is(err, context.Canceled) {
 		return nil
 	}

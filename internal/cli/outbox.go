@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"rove.example/rove/internal/tools/exporter"
 	"rove.example/rove/internal/tools/outbox"
 )
 
@@ -26,6 +27,7 @@ func (*OutboxSchemaCmd) Run(out *Output) error {
 // OutboxRelayCmd is `rove outbox relay`.
 type OutboxRelayCmd struct {
 	Database string `required:"" env:"ROVE_OUTBOX_DATABASE" placeholder:"URL" help:"The database, such as postgres://relay@db/shop. Put a password in the variable or in PGPASSWORD: other users can see flags."`
+	Metrics  string `env:"ROVE_OUTBOX_METRICS" placeholder:"HOST:PORT" help:"Serve /metrics here."`
 	Logging
 	Connection
 }
@@ -37,7 +39,12 @@ func (*OutboxRelayCmd) Help() string {
 
 // Run relays until ctx ends.
 func (c *OutboxRelayCmd) Run(ctx context.Context, out *Output) error {
-	err := outbox.Relay(ctx, outbox.Config{Database: c.Database, Cluster: c.apiConfig(), Log: c.Logger(out)})
+	registry, stop, err := exporter.Serve(c.Metrics)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	err = outbox.Relay(ctx, outbox.Config{Database: c.Database, Cluster: c.apiConfig(), Metrics: registry, Log: c.Logger(out)})
 	if errors.Is(err, context.Canceled) {
 		return nil
 	}

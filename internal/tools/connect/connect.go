@@ -7,17 +7,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
-	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/connect/delivery"
+	"rove.example/rove/internal/tools/exporter"
 )
 
 // Config says where the sources' events go.
@@ -37,14 +33,11 @@ func Run(ctx context.Context, sources []Source, config Config) error {
 		return fmt.Errorf("--rejects: %w", err)
 	}
 	defer rejects.Close()
-	registry := prometheus.NewRegistry()
-	if config.Metrics != "" {
-		server, err := serveMetrics(config.Metrics, registry)
-		if err != nil {
-			return fmt.Errorf("--metrics: %w", err)
-		}
-		defer server.Close()
+	registry, stop, err := exporter.Serve(config.Metrics)
+	if err != nil {
+		return err
 	}
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, source := range sources {
 		group.Go(func() error {
@@ -74,17 +67,4 @@ func Preview(ctx context.Context, sources []Source, records int, to io.Writer, l
 		group.Go(func() error { return source.Run(ctx, out) })
 	}
 	return group.Wait()
-}
-
-func serveMetrics(address string, registry *prometheus.Registry) (io.Closer, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(listener) }() // until it is closed
-	return server, nil
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
 )
@@ -56,7 +58,10 @@ type Config struct {
 	CursorFile string
 	Receiver   Receiver
 	Log        *slog.Logger
+	// Metrics, if set, gets the forwarder's.
+	Metrics prometheus.Registerer
 
+	count       counters
 	remindEvery time.Duration
 }
 
@@ -74,6 +79,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer file.close()
+	c.count = c.newCounters()
 	c.Log.Info("forwarding", "outcomes", c.Outcomes.String(), "resuming", file.state.Cursor != "")
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -152,6 +158,7 @@ func (c *Config) read(ctx context.Context, after string, stored func() string, i
 			c.Log.Warn("verdict stream broken, resuming", "error", cause)
 		}
 		broken = true
+		c.count.failures.Inc()
 	}
 	var stream *apiclient.Verdicts
 	err := c.retry(ctx, "cluster not reached", apiclient.Temporary, func() (err error) {
@@ -181,7 +188,7 @@ func (c *Config) deliver(ctx context.Context, verdicts []verdict.Verdict) error 
 		slots <- struct{}{}
 		wg.Go(func() {
 			defer func() { <-slots }()
-			refusal := c.retry(ctx, "delivery failed", patiently(), func() error { return c.Receiver.Deliver(ctx, batch) })
+			refusal := c.retry(ctx, "delivery failed", patiently(), func() error { return c.deliverOnce(ctx, batch) })
 			if refusal == nil || ctx.Err() != nil {
 				return
 			}
@@ -192,6 +199,14 @@ func (c *Config) deliver(ctx context.Context, verdicts []verdict.Verdict) error 
 	}
 	wg.Wait()
 	return cmp.Or(ctx.Err(), cmp.Or(errs...))
+}
+
+func (c *Config) deliverOnce(ctx context.Context, batch []verdict.Verdict) error {
+	err := c.Receiver.Deliver(ctx, batch)
+	if err == nil {
+		c.count.delivered.Add(float64(len(batch)))
+	}
+	return err
 }
 
 // patiently returns the judge of one delivery's failures. It waits without end for a receiver that takes nothing now.
@@ -236,6 +251,7 @@ func (c *Config) retry(ctx context.Context, what string, worthIt func(error) boo
 		if ctx.Err() != nil {
 			break
 		}
+		c.count.failures.Inc()
 		pause := max(limit/2+rand.N(limit/2), askedPause(err))
 		c.Log.Warn(what, "error", err, "retry_in", pause.Round(time.Millisecond).String())
 		sleep(ctx, pause)

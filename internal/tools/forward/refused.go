@@ -78,7 +78,7 @@ func (c *Config) deliverFile(ctx context.Context, path string) error {
 	if json.Unmarshal(body, &notice) == nil && notice.Kind != "" {
 		err = c.Receiver.Notify(ctx, notice)
 	} else if err = json.Unmarshal(body, &v); err == nil {
-		err = c.Receiver.Deliver(ctx, []verdict.Verdict{v})
+		err = c.deliverOnce(ctx, []verdict.Verdict{v})
 	}
 	if err != nil {
 		return err

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/nodestream"
@@ -29,6 +31,8 @@ type Config struct {
 	Database string
 	Cluster  apiclient.Config
 	Log      *slog.Logger
+	// Metrics, if set, gets the relay's.
+	Metrics prometheus.Registerer
 }
 
 // worker is what each of a relay's two loops has for itself.
@@ -65,6 +69,7 @@ func rest(ctx context.Context) {
 // relay is the loop that sends events.
 type relay struct {
 	worker
+	count counters
 	steps int
 	link  *link // nil between two nodes
 	// wasOld says that the latest batch had grown old before it could be written.
@@ -91,7 +96,7 @@ func Relay(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	r := &relay{worker: events, stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
+	r := &relay{worker: events, count: newCounters(ctx, config), stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -113,6 +118,7 @@ func Relay(ctx context.Context, config Config) error {
 		if r.isFinal(err) {
 			return err
 		}
+		r.count.failures.Inc()
 		r.warn("events wait in the outbox", "cause", err)
 		rest(ctx)
 	}
@@ -246,11 +252,13 @@ func (r *relay) settle(ctx context.Context, answers []nodestream.Answer[row]) er
 	if len(acknowledged) == 0 {
 		return nil
 	}
+	r.count.relayed.Add(float64(len(acknowledged)))
 	return r.table.remove(ctx, acknowledged)
 }
 
 func (r *relay) setAside(ctx context.Context, bad row, cause string) error {
 	r.Log.Error("an event can't be checked, and its monitor is inconclusive", "row", bad.ID, "entity", bad.Entity, "key", bad.Key, "cause", cause)
+	r.count.setAside.Inc()
 	return r.table.setAside(ctx, bad, cause)
 }
 
