@@ -95,6 +95,14 @@ stage_connect() {
 	go test -count=1 ./examples/checkout
 }
 
+# The Helm chart on a real control plane. Its pods run as processes under chroot, which needs root.
+stage_kubernetes() {
+	export ROVE_KUBERNETES=$tools/kubernetes/bin
+	[ -x "$ROVE_KUBERNETES/helm" ] ||
+		micromamba create -q -y -p "$tools/kubernetes" -c conda-forge kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm=4 etcd
+	go test -count=1 -timeout 30m ./internal/verify/kubetest
+}
+
 # The race detector, on the packages that start goroutines. The protocol and the engine's other packages have none.
 stage_races() {
 	for module in contrib/*/; do

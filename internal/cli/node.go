@@ -22,7 +22,7 @@ type NodeCmd struct {
 	HTTP      string   `name:"http" required:"" placeholder:"HOST:PORT" help:"Where it serves the HTTP interface."`
 	Seeds     []string `required:"" placeholder:"HOST:PORT" help:"The founding nodes' peer addresses: three or more, the same on every node."`
 	Advertise string   `placeholder:"HOST:PORT" help:"Where other nodes reach it, if that is not --listen."`
-	Zone      string   `placeholder:"NAME" help:"The zone or rack whose machines fail together. A cluster with three or more outlives any one."`
+	Zone      string   `xor:"zone" placeholder:"NAME" help:"The zone or rack whose machines fail together. A cluster with three or more outlives any one."`
 
 	NoShards       bool          `help:"Hold no shards, as suits a short-lived machine."`
 	Stays          bool          `help:"With --no-shards: the machine and its disk are there to stay, so it may vote like a node with shards."`
@@ -44,6 +44,7 @@ type NodeCmd struct {
 	TLSKey    string `name:"tls-key" type:"path" placeholder:"FILE" help:"Its PEM private key."`
 	PlainHTTP bool   `name:"plain-http" env:"ROVE_PLAIN_HTTP" help:"Serve HTTP beyond loopback with no certificate, as behind a service mesh."`
 	Logging
+	PodFlags `group:"On Kubernetes"`
 
 	Tethered bool `hidden:"" help:"Exit at once when standard input closes."`
 }
@@ -75,11 +76,19 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 			os.Exit(ExitFailure)
 		}()
 	}
-	err := node.Run(ctx, node.Config{
-		Name: c.ID, Zone: c.Zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
+	log := c.Logger(out).With("node", c.ID)
+	zone, err := c.zone(ctx, log)
+	if err != nil {
+		return err
+	}
+	if ctx, err = c.lifetime(ctx, restart, log); err != nil {
+		return err
+	}
+	err = node.Run(ctx, node.Config{
+		Name: c.ID, Zone: zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
 		Access: c.access(), Reload: reload, Restart: restart,
 		NoShards: c.NoShards, Stays: c.Stays, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
-		Lanes: c.Lanes, Memory: memory.Budget(c.Memory), TraceBytes: int64(c.TraceSize), Version: Version(), Log: c.Logger(out).With("node", c.ID),
+		Lanes: c.Lanes, Memory: memory.Budget(c.Memory), TraceBytes: int64(c.TraceSize), Version: Version(), Log: log,
 	})
 	if errors.Is(err, node.ErrNotHandedOver) {
 		return ExitError{Code: ExitFound, Err: err}
