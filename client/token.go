@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/event"
@@ -131,6 +132,12 @@ func lostIf(t Token, lost bool) Token {
 func ParseToken(text string) (Token, error) {
 	t, err := causal.Parse(text)
 	return tokenOf(t), err
+}
+
+// KafkaRecord returns the text of a token that follows the events which `rove connect` makes of a record.
+// A consumer gives it to [Client.Import] beside the record's header, and a producer to [Client.Absorb] once the record is written.
+func KafkaRecord(topic string, partition int32, offset int64, timestamp time.Time) string {
+	return causal.Record{Topic: topic, Partition: partition, Offset: offset, Time: timestamp.UnixMilli()}.Token().String()
 }
 
 // String returns the token as text of letters, digits, '.', '_' and '-', or several such with commas

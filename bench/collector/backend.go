@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/httpapi"
 	"rove.example/rove/internal/server/ingest"
@@ -70,6 +71,8 @@ func (*backend) LastChange(context.Context) (request.ChangeID, error) {
 func (*backend) PutRules(context.Context, request.ChangeID, string, ...cluster.Retention) (uint64, error) {
 	return 0, errors.ErrUnsupported
 }
+
+func (*backend) Announce(context.Context, rulebook.Connector) error { return errors.ErrUnsupported }
 
 func (*backend) Withdraw(context.Context, request.ChangeID, string, string) (uint64, error) {
 	return 0, errors.ErrUnsupported

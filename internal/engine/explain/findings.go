@@ -314,6 +314,11 @@ func (q *inquiry) firstUnsure() *vertex {
 
 // showDoubt names the event at which some of the trigger's past may have been lost.
 func (q *inquiry) showDoubt() {
+	if _, name, found := strings.Cut(q.finding.Message, monitor.UnnamedEvent); found {
+		q.blame(schema.Undetermined, "The rule looks for events of the connector %s, and %v may follow one without naming it. "+
+			"No program can name a span. For a topic, have every program follow the records that it reads or writes, and then set followed: true.", name, q.trigger)
+		return
+	}
 	v := q.firstUnsure()
 	if v == nil {
 		q.blame(schema.Undetermined, "%v or an event in its past may have more past than is recorded.", q.trigger)

@@ -13,7 +13,7 @@ func (m *Monitor) weighGiven(trigger *rules.Role) rules.Truth {
 	}
 	found, _ := m.matchBefore(trigger, given)
 	c.givenCutOff = !m.search.exhausted() && m.cutSpoilsSearch(trigger, given, found)
-	if m.search.exhausted() || c.givenCutOff || c.unsure && given.MorePastMaySpoil() || found == rules.False && m.mayLackPast(given) {
+	if m.search.exhausted() || c.givenCutOff || m.isUnsureFor(given) && given.MorePastMaySpoil() || found == rules.False && m.mayLackPast(given) {
 		return rules.Unknown
 	}
 	return found
@@ -28,7 +28,7 @@ func (m *Monitor) giveUnknownGiven(rule *rules.Rule) {
 	case m.search.exhausted():
 		m.out.say(m.overran(rule))
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
-	case m.mayLackPast(rule):
+	case m.mayLackPast(rule.Given):
 		m.giveUnsure(rule)
 	default:
 		m.out.say(UnknownGiven, unknownCause)

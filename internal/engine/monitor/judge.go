@@ -76,7 +76,7 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) rules.Truth 
 // judgePattern gives the verdict of a require or forbid rule on the current event, a sure trigger.
 func (m *Monitor) judgePattern(role *rules.Role) {
 	rule, id := role.Rule, m.current.id
-	if m.current.unsure && rule.MorePastMaySpoil() {
+	if m.isUnsureFor(rule) && rule.MorePastMaySpoil() {
 		m.giveUnsure(rule)
 		return
 	}

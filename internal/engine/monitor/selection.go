@@ -86,7 +86,8 @@ func (m *Monitor) matching(term *rules.Term, l layer, sure bool) *selection {
 		l = prefixLayer
 	}
 	if l == guardLayer || l == prefixLayer && term.Prefix == nil {
-		if l = guardLayer; m.cut.facts == 0 && m.flags&adopted == 0 { // either leaves different facts for each term
+		doubtByRule := term.NeedsSure && m.rules.AnyUnnamed()
+		if l = guardLayer; m.cut.facts == 0 && m.flags&adopted == 0 && !doubtByRule { // each leaves different facts for each term
 			owner = term.Alike
 		}
 	}

@@ -50,7 +50,7 @@ func (m *Monitor) judgeAssertion(role *rules.Role) {
 		m.give(rule, id, verdict.Inconclusive, verdict.Limit)
 	case m.cutSpoilsTotals(rule, truth):
 		m.giveCutOff(rule)
-	case m.current.unsure && rule.Since != nil, m.mayLackPast(rule) && !rule.Assertion.Stands(truth):
+	case m.isUnsureFor(rule) && rule.Since != nil, m.mayLackPast(rule) && !rule.Assertion.Stands(truth):
 		m.giveUnsure(rule)
 	case truth == rules.True:
 		m.sayAssertion(rule, " is true")

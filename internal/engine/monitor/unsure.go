@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
@@ -16,6 +17,9 @@ import (
 
 // MayHaveMorePast is in the message of every verdict that doubt has made inconclusive.
 const MayHaveMorePast = " may have more past than is recorded"
+
+// UnnamedEvent comes before a connector's name in such a message, if that is the only cause.
+const UnnamedEvent = ": it may follow, without naming it, an event of the connector "
 
 func (h *history) isUnsure(at place) bool {
 	return at.source != none && h.sources[at.source].unsureFrom-1 < at.seq
@@ -47,12 +51,13 @@ func (m *Monitor) compactUnsure() {
 // weighDoubt works out whether the current event, which is ready, is unsure. If so, it is no sure match for a term that its past could spoil.
 func (m *Monitor) weighDoubt() {
 	c, h := &m.current, &m.history
-	if c.unsure = h.unsure && (h.isUnsure(c.at) || slices.ContainsFunc(c.edges, h.isUnsure)); !c.unsure {
+	if c.unsure = h.unsure && (h.isUnsure(c.at) || slices.ContainsFunc(c.edges, h.isUnsure)); c.unsure {
+		m.noteUnsure()
+	} else if !m.rules.AnyUnnamed() {
 		return
 	}
-	m.noteUnsure()
 	for i, role := range c.roles() {
-		if c.guards[i] == rules.False || m.isWithdrawn(role.Rule) {
+		if c.guards[i] == rules.False || m.isWithdrawn(role.Rule) || !m.isUnsureFor(role.Rule) {
 			continue
 		}
 		// These rules look for matches among all of the key's events, and no trigger would show that one was missed.
@@ -69,9 +74,14 @@ func (m *Monitor) weighDoubt() {
 	}
 }
 
+// isUnsureFor reports whether the current event, which is ready, is unsure as far as a rule can tell.
+func (m *Monitor) isUnsureFor(rule *rules.Rule) bool {
+	return m.current.unsure || m.rules.AnyUnnamed() && m.rules.Unnamed(rule, m.current.id.Source) != nil
+}
+
 // mayLackPast reports whether the past of the current event, which is ready, may have events that a rule can't see.
 func (m *Monitor) mayLackPast(rule *rules.Rule) bool {
-	return m.current.unsure || m.current.unstarted || m.isLate(rule)
+	return m.isUnsureFor(rule) || m.current.unstarted || m.isLate(rule)
 }
 
 // giveUnsure gives the verdict of a rule that the recorded past of the current event does not decide.
@@ -82,6 +92,11 @@ func (m *Monitor) giveUnsure(rule *rules.Rule) {
 		return
 	}
 	m.out.say("it", MayHaveMorePast, ", and what is recorded does not decide")
+	if source := m.current.id.Source; !m.current.unsure {
+		if c := cmp.Or(m.rules.Unnamed(rule, source), m.rules.Unnamed(rule.Given, source)); c != nil {
+			m.out.say(UnnamedEvent, clip(c.Name))
+		}
+	}
 	m.give(rule, m.current.id, verdict.Inconclusive, verdict.MissingEvent)
 }
 

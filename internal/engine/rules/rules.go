@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -100,6 +101,8 @@ type Entity struct {
 	withdrawn []bool
 	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.
 	copies []int
+	// connectors has those whose events each rule or Given looks for in a past.
+	connectors map[*Rule][]*rulebook.Connector
 	// origin keeps the entity's document known to the Loader that compiled it, if one did.
 	origin *sharedDocument
 }

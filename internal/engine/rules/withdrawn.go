@@ -5,9 +5,8 @@ func (s *Set) Withdraw(chosen func(entity, rule string) bool) *Set {
 	if s == nil {
 		return nil
 	}
-	next := &Set{Lapses: s.Lapses, putAs: s.putAs, byName: make(map[string]*Entity, len(s.entities))}
-	for _, old := range s.entities {
-		e := *old
+	next := s.copyEntities()
+	for _, e := range next.entities {
 		e.withdrawn = nil
 		for _, rule := range e.Rules {
 			if !chosen(e.Name, rule.Name) {
@@ -24,6 +23,14 @@ func (s *Set) Withdraw(chosen func(entity, rule string) bool) *Set {
 				e.copies = append(e.copies, copiesFor(t.Kept.Roles, e.Withdrawn))
 			}
 		}
+	}
+	return next
+}
+
+func (s *Set) copyEntities() *Set {
+	next := &Set{Lapses: s.Lapses, putAs: s.putAs, byName: make(map[string]*Entity, len(s.entities))}
+	for _, old := range s.entities {
+		e := *old
 		next.entities, next.byName[e.Name] = append(next.entities, &e), &e
 	}
 	return next

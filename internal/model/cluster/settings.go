@@ -1,6 +1,10 @@
 package cluster
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/model/rulebook"
+)
 
 // Settings is the part of a view that is small and seldom changes. A change carries it whole.
 type Settings struct {
@@ -13,6 +17,8 @@ type Settings struct {
 	Withdrawals []Withdrawal `proto:"20"`
 	Retentions  []Retention  `proto:"21"`
 	Amendments  []Amendment  `proto:"70"` // by entity
+	// Connectors hold for every version of the rules.
+	Connectors []rulebook.Connector `proto:"75"`
 	// LongestWithin is among all versions of the rules, since monitors keep theirs.
 	LongestWithin time.Duration `proto:"22"`
 	// KnowsWithins says that LongestWithin also counts any versions that an earlier release stored.

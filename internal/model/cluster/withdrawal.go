@@ -17,12 +17,9 @@ type Withdrawal struct {
 // so whoever is known to have the version has the withdrawal too.
 func (v *View) Withdraw(entity, rule string) {
 	newest := uint64(len(v.Rules))
-	text, err := v.RulesText(newest)
-	if newest == 0 || err != nil || v.Withdrawn(entity, rule, newest) {
+	if newest == 0 || v.Withdrawn(entity, rule, newest) || !v.repeatRules() {
 		return
 	}
-	v.appendRules(text)
-	v.extendWithdrawals(newest)
 	list := []Withdrawal{{entity, rule, newest + 1}}
 	for _, w := range v.Withdrawals {
 		if w.Entity != entity || w.Rule != rule {
@@ -30,6 +27,17 @@ func (v *View) Withdraw(entity, rule string) {
 		}
 	}
 	v.Withdrawals = list
+}
+
+// repeatRules adds a version with the newest one's text, if it can read that.
+func (v *View) repeatRules() bool {
+	newest := uint64(len(v.Rules))
+	text, err := v.RulesText(newest)
+	if err == nil {
+		v.appendRules(text)
+		v.extendWithdrawals(newest)
+	}
+	return err == nil
 }
 
 // extendWithdrawals keeps the rules that are withdrawn from a version out of the newest too, which repeats it.

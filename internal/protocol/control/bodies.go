@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	outside "rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -105,6 +106,8 @@ type request struct {
 	Absorbs uint64        `proto:"41"` // the index of the shorter history for whose sake it is, or 0
 
 	Incarnation uint64 `proto:"60"` // of the node that is to be removed
+
+	Connector rulebook.Connector `proto:"75"`
 
 	Retentions []cluster.Retention `proto:"20"` // of the rules
 	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow

@@ -230,6 +230,8 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 			s.SetRetentions(r.Retentions)
 		}
 		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
+	case opAnnounce:
+		s.Announce(r.Connector)
 	case opFreeRules:
 		s.FreeRules(r.Unused)
 	case opMovedDrops:

@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	outside "rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -27,6 +28,7 @@ const (
 	opFreeRules
 	opFinalize
 	opRemove
+	opAnnounce
 	ops
 )
 
@@ -72,6 +74,16 @@ func (c *Control) PutRules(text string, done func(version uint64, err error), en
 // Withdraw stops a rule in every version of the rules. When done is called, View has the version that says so. It may be overtaken as PutRules may.
 func (c *Control) Withdraw(entity, rule string, done func(version uint64, err error)) {
 	c.call(request{Op: opWithdraw, After: c.LastChange(), Entity: entity, Data: []byte(rule)}, done)
+}
+
+// Announce stores what a connector says of itself. When done is called, View has a version of the rules for which that holds.
+func (c *Control) Announce(connector rulebook.Connector, done func(version uint64, err error)) {
+	c.call(request{Op: opAnnounce, Connector: connector}, func(version uint64, err error) {
+		if err == nil {
+			version = uint64(len(c.view.Rules))
+		}
+		done(version, err)
+	})
 }
 
 // FreeRules frees versions of the rules that no monitor has, or can get.

@@ -39,6 +39,11 @@ func (c *Core) Withdraw(entity, rule string, done func(version uint64, err error
 	c.control.Withdraw(entity, rule, c.onceInForce(done))
 }
 
+// Announce stores what a connector says of itself, and is done once every shard knows.
+func (c *Core) Announce(connector rulebook.Connector, done func(error)) {
+	c.control.Announce(connector, c.onceInForce(func(_ uint64, err error) { done(err) }))
+}
+
 // FreeRules frees the room of the versions that no monitor has, or can get. It needs a View.
 func (c *Core) FreeRules(done func(error)) {
 	view := c.env.View

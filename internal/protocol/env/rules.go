@@ -38,7 +38,7 @@ type compiledRules struct {
 	set       *rules.Set
 	usedAt    time.Duration
 	compiling bool
-	// asOf is the newest version when set got its withdrawals. Each withdrawal makes a version.
+	// asOf is the newest version when set got its withdrawals and connectors. Each change of those makes a version.
 	asOf uint64
 }
 
@@ -62,7 +62,7 @@ func (e *Env) Rules(version uint64) *rules.Set {
 	}
 	c.usedAt = e.Now
 	if c.set != nil && c.asOf != e.NewestRules() {
-		c.set, c.asOf = WithWithdrawals(c.set, e.View, version), e.NewestRules()
+		c.set, c.asOf = RulesInForce(c.set, e.View, version), e.NewestRules()
 	}
 	e.noteRecent(version, c)
 	return c.set
@@ -106,8 +106,9 @@ func (e *Env) RulesDigest(version uint64) uint32 {
 	return e.digests[version-1]
 }
 
-// WithWithdrawals returns a version of the rules as a view has it. A rule stays withdrawn until its own set is put again.
-func WithWithdrawals(set *rules.Set, view *cluster.View, version uint64) *rules.Set {
+// RulesInForce returns a version of the rules as a view has it. A rule stays withdrawn until its own set is put again.
+func RulesInForce(set *rules.Set, view *cluster.View, version uint64) *rules.Set {
+	set = set.WithConnectors(view.Connectors)
 	withdrawn := map[[2]string]bool{}
 	for _, w := range view.Withdrawals {
 		if rule := set.Entity(w.Entity).Rule(w.Rule); rule != nil && cmp.Or(set.PutAs(rule.Set), version) <= w.Through {

@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/ingest"
 )
@@ -59,6 +60,8 @@ type Backend interface {
 	PutRules(ctx context.Context, after request.ChangeID, text string, entities ...cluster.Retention) (version uint64, err error)
 	// Withdraw stops a rule in every version, and returns once no further verdict of it can be published.
 	Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (version uint64, err error)
+	// Announce stores what a connector says of itself, if there is room.
+	Announce(ctx context.Context, connector rulebook.Connector) error
 	// FreeRules frees the versions of the rules that no monitor has. It needs a View.
 	FreeRules(ctx context.Context) error
 	// Census counts the unfinished monitors by the version of their rules.

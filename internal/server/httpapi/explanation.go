@@ -93,5 +93,5 @@ func (s *Server) rulesOfVersion(ctx context.Context, version uint64) (*rules.Set
 		return nil, err
 	}
 	set, err := s.compile(text)
-	return env.WithWithdrawals(set, view, version), err
+	return env.RulesInForce(set, view, version), err
 }

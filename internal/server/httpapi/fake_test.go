@@ -16,6 +16,7 @@ import (
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/server/ingest"
@@ -225,10 +226,15 @@ func (f *fake) FreeRules(context.Context) error {
 	return nil
 }
 
+func (f *fake) Announce(_ context.Context, c rulebook.Connector) error {
+	f.change(func(s *Standing) { s.View.Announce(c) })
+	return nil
+}
+
 func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, entity, rule string) (uint64, error) {
 	f.change(func(s *Standing) {
 		s.View.Withdraw(entity, rule)
-		s.Rules = env.WithWithdrawals(s.Rules, s.View, uint64(len(s.View.Rules)))
+		s.Rules = env.RulesInForce(s.Rules, s.View, uint64(len(s.View.Rules)))
 	})
 	return uint64(len(f.Standing().View.Rules)), nil
 }
@@ -246,7 +252,7 @@ func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, _ ..
 	f.change(func(s *Standing) {
 		s.View.Rules = slices.Clone(s.View.Rules)
 		s.View.AddRules([]byte(text))
-		s.Rules = env.WithWithdrawals(set, s.View, uint64(len(s.View.Rules)))
+		s.Rules = env.RulesInForce(set, s.View, uint64(len(s.View.Rules)))
 	})
 	return uint64(len(f.Standing().View.Rules)), err
 }

@@ -423,6 +423,33 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/connectors:
+    get:
+      operationId: listConnectors
+      summary: List what the connectors have announced
+      responses:
+        "200":
+          description: The connectors.
+          content:
+            application/json:
+              schema: {type: object, required: [connectors], properties: {connectors: {type: array, items: {$ref: "#/components/schemas/Connector"}}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+    post:
+      operationId: announceConnector
+      summary: Store what a connector says of itself, or remove it if it has only a name
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Connector"}}}}
+      responses:
+        "200":
+          description: It is in force.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Connector"}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster:
     get:
       operationId: getCluster
@@ -638,6 +665,18 @@ components:
         Retry-After: {required: true, description: Seconds., schema: {type: integer}}
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
+    Connector:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        unnamed:
+          description: The events that another may follow without naming them. The type `*` stands for all.
+          type: array
+          items: {type: object, required: [entity, type], properties: {entity: {type: string}, type: {type: string}}}
+        log: {type: string, description: "What the sources of its events begin with."}
+        ordered: {type: boolean, description: "The events of that log do name each other."}
+        remade_at: {type: integer, format: int64, description: "The Unix time at which `log` last changed. The node sets it."}
     Count: {type: integer, format: int64, minimum: 0}
     Seq: {type: integer, format: int64, minimum: 1}
     Names: {type: array, items: {type: string}}

@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // LastChange implements httpapi.Backend.
@@ -23,6 +24,11 @@ func (n *node) PutRules(ctx context.Context, after request.ChangeID, text string
 // Withdraw implements httpapi.Backend.
 func (n *node) Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (uint64, error) {
 	return n.changeRules(ctx, after, func(done func(uint64, error)) { n.core.Enter().Withdraw(entity, rule, done) })
+}
+
+// Announce implements httpapi.Backend.
+func (n *node) Announce(ctx context.Context, connector rulebook.Connector) error {
+	return n.command(ctx, func(done func(error)) { n.core.Enter().Announce(connector, done) })
 }
 
 // FreeRules implements httpapi.Backend.

@@ -2,6 +2,7 @@ package apiclient
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -50,6 +52,12 @@ func (c *Client) Withdraw(ctx context.Context, entity, rule string) (uint64, err
 		return call[schema.RulesVersion](ctx, c, http.MethodPost, path, nil)
 	})
 	return answer.Version, err
+}
+
+// Announce stores what a connector says of itself, and returns that as the cluster has it.
+func (c *Client) Announce(ctx context.Context, connector rulebook.Connector) (rulebook.Connector, error) {
+	body, _ := json.Marshal(connector) // texts and numbers can't fail
+	return call[rulebook.Connector](ctx, c, http.MethodPost, "/v1/connectors", body)
 }
 
 // RulesVersions counts the live monitors of each version of the rules.

@@ -46,8 +46,7 @@ func Run(ctx context.Context, sources []Source, config Config) error {
 			if err != nil {
 				return err
 			}
-			writer, _ := source.(delivery.Writer)
-			group.Go(func() error { return sender.Run(ctx, writer) })
+			group.Go(func() error { return sender.Run(ctx, source) })
 			return source.Run(ctx, delivery.NewOutlet(sender, counters, log, rejects))
 		})
 	}

@@ -11,8 +11,9 @@ import (
 	"rove.example/rove/internal/tools/connect/otlp"
 )
 
-// Source is one item of a mapping file. One whose events have references is a delivery.Writer too.
+// Source is one item of a mapping file.
 type Source interface {
+	delivery.Writer
 	Name() string
 	// Run returns when ctx ends, when a preview is over, or at an error that needs an operator.
 	Run(ctx context.Context, out *delivery.Outlet) error

@@ -5,7 +5,8 @@ The adapters are in `rove.wsgi`, `rove.asgi`, `rove.requests`, `rove.httpx` and 
 
 from ._client import Branch, Client
 from ._flow import carry
+from ._kafka import kafka_record
 from ._ledger import Stats
 from ._reports import RoveError
 
-__all__ = ["Branch", "Client", "RoveError", "Stats", "carry"]
+__all__ = ["Branch", "Client", "RoveError", "Stats", "carry", "kafka_record"]

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // Preview is the Sink that prints events as JSON lines.
@@ -34,3 +35,8 @@ func (p *Preview) Send(_ context.Context, b *Batch) error {
 
 // Sealer implements Sink. It lacks the cluster's secret.
 func (*Preview) Sealer(context.Context) (*causal.Sealer, error) { return newSealer() }
+
+// Announce implements Sink.
+func (*Preview) Announce(_ context.Context, c rulebook.Connector) (rulebook.Connector, error) {
+	return c, nil
+}

@@ -8,12 +8,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/nodestream"
 )
@@ -26,21 +28,29 @@ const (
 	openBytes  = 4 << 20
 	// retryInterval is the rest after a failure, and before an event that a node did not take is sent again.
 	retryInterval = 250 * time.Millisecond
+	// claimTicks is after how many of those a name is claimed again, since a connector that shares it may have taken it and gone.
+	claimTicks = 8
+	// maxUnanswered bounds the questions that wait for their writer to learn more.
+	maxUnanswered = 1 << 16
 )
 
 // Sink takes a source's events.
 type Sink interface {
+	// Announce waits until the cluster knows of the source, and returns what it has stored.
+	Announce(ctx context.Context, c rulebook.Connector) (rulebook.Connector, error)
 	// Send waits until there is room for the batch.
 	Send(ctx context.Context, b *Batch) error
 	// Sealer waits until sealed tokens can be read.
 	Sealer(ctx context.Context) (*causal.Sealer, error)
 }
 
-// Writer answers the nodes' questions about the references in a source's events.
+// Writer answers the nodes' questions about references to a source's records or spans.
 type Writer interface {
 	Names() []string
 	// Reply reports false for a question that the node should ask again later.
 	Reply(q *clientproto.Question) (clientproto.Reply, bool)
+	// Learned, unless it is nil, says when Reply may have more answers.
+	Learned() <-chan struct{}
 }
 
 // Sender is the Sink that sends each event again and again, to one node after another, until it is acknowledged.
@@ -52,11 +62,15 @@ type Sender struct {
 	greeted  chan struct{}
 	batches  chan *Batch
 
+	api       *apiclient.Client
+	announced atomic.Pointer[rulebook.Connector]
+
 	// An event that is held is ready, resting, open on the stream, or behind one of those in its lane.
 	ready, resting []*item
 	lanes          map[uint64]*item // the last of each
 	held, open     load
 	frames         []byte
+	unanswered     []clientproto.Question // of this stream, since the last tick
 
 	failures, refusals, conflicts rate.Sometimes
 }
@@ -72,7 +86,11 @@ func (l *load) add(it *item, sign int) {
 func NewSender(cluster apiclient.Config, log *slog.Logger, counters *Counters) (*Sender, error) {
 	nodes, badNodes := nodestream.NewNodes(cluster)
 	sealer, badSecret := newSealer()
-	s := &Sender{nodes: nodes, log: log, counters: counters, sealer: sealer, greeted: make(chan struct{}), batches: make(chan *Batch), lanes: map[uint64]*item{}}
+	api, err := apiclient.New(cluster)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sender{nodes: nodes, api: api, log: log, counters: counters, sealer: sealer, greeted: make(chan struct{}), batches: make(chan *Batch), lanes: map[uint64]*item{}}
 	s.failures.Interval, s.refusals.Interval, s.conflicts.Interval = WarnInterval, WarnInterval, WarnInterval
 	return s, errors.Join(badNodes, badSecret)
 }
@@ -111,6 +129,7 @@ func (s *Sender) Run(ctx context.Context, writer Writer) error {
 		stream, err := nodestream.Dial[*item](ctx, s.nodes)
 		if err == nil {
 			s.nodes.Worked()
+			s.announceAgain(ctx)
 			err = s.serve(ctx, stream, writer, tick.C)
 			s.ready, s.open = slices.AppendSeq(s.ready, stream.Unanswered), load{}
 			stream.Close()
@@ -137,7 +156,11 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 		close(s.greeted)
 	}
 	var claimed []string
-	for err == nil {
+	var learned <-chan struct{}
+	if s.unanswered = nil; writer != nil {
+		learned = writer.Learned()
+	}
+	for ticks := 0; err == nil; {
 		batches := s.batches
 		if s.held.bytes >= heldBytes {
 			batches = nil
@@ -155,8 +178,15 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 			}
 		case questions := <-stream.Questions:
 			s.reply(writer, questions)
+		case <-learned:
+			questions := s.unanswered
+			s.unanswered = nil
+			s.reply(writer, questions)
 		case <-tick:
-			s.ready, s.resting = append(s.ready, s.resting...), nil
+			s.ready, s.resting, s.unanswered = append(s.ready, s.resting...), nil, nil
+			if ticks++; ticks%claimTicks == 0 {
+				claimed = nil
+			}
 			claimed = s.claim(writer, claimed)
 			err = stream.CheckProgress()
 		case <-ctx.Done():
@@ -254,6 +284,8 @@ func (s *Sender) reply(writer Writer, questions []clientproto.Question) {
 	for i := range questions {
 		if reply, ok := writer.Reply(&questions[i]); ok {
 			s.frames = clientproto.AppendFrame(s.frames, clientproto.Replies, clientproto.AppendReply(nil, &reply))
+		} else if len(s.unanswered) < maxUnanswered {
+			s.unanswered = append(s.unanswered, questions[i])
 		}
 	}
 }

@@ -22,22 +22,23 @@ type translator struct {
 
 	mapper  mapping.Mapper
 	inputs  inputs
+	event   event.Event
 	started keySet
 	source  []byte
 	keys    []uint64 // of the record's events so far
 }
 
-// translate adds a record's events to a batch. With an error, it says whether some key may lack an event without a drop notice.
-func (t *translator) translate(r *kgo.Record, p *partition, inDoubt bool, to *delivery.Batch) (unmarked bool, failure error) {
+// translate gives a record's events to add. With an error, it says whether some key may lack an event without a drop notice.
+func (t *translator) translate(r *kgo.Record, p *partition, inDoubt bool, add func(*event.Event)) (unmarked bool, failure error) {
 	t.inputs.reset(r)
 	t.source, t.keys = strconv.AppendInt(append(t.source[:0], p.process...), r.Offset, 10), t.keys[:0]
 	text, hasToken := tokensOf(r)
 	token, _ := t.sealer.Parse(text) // a damaged one is lossy, which makes its events unsure
 	for _, entry := range t.entries {
-		var e event.Event
-		found, err := t.mapper.Apply(entry, t.inputs.get, &e)
+		e := &t.event
+		found, err := t.mapper.Apply(entry, t.inputs.get, e)
 		if found {
-			key := delivery.HashKey(&e)
+			key := delivery.HashKey(e)
 			e.ID = t.nextID(key)
 			if !e.Dropped {
 				clock := token.Clock(e.Entity, e.Key)
@@ -48,11 +49,11 @@ func (t *translator) translate(r *kgo.Record, p *partition, inDoubt bool, to *de
 				e.Resumes, e.Unsure = e.Seq == 1, scattered || inDoubt && !t.seenWhole(key^p.era, e.Type)
 			}
 			var invalid error
-			found, invalid = mapping.Seal(&e)
+			found, invalid = mapping.Seal(e)
 			err = cmp.Or(err, invalid)
 		}
 		if found {
-			to.Add(&e, t.byLog)
+			add(e)
 		}
 		if err != nil {
 			unmarked, failure = unmarked || !found, cmp.Or(failure, t.inputs.explain(err))

@@ -31,6 +31,8 @@ type membership struct {
 	lag prometheus.Gauge
 	// first is the topic's shape when this process started.
 	first shape
+	// remadeAt is the Unix time at which the topic was last found to be made anew, or 0.
+	remadeAt int64
 
 	// committing is held through each commit, so that none outlasts the assignment of its partitions.
 	committing sync.Mutex
@@ -44,7 +46,7 @@ func (m *membership) options() []kgo.Opt {
 	return []kgo.Opt{
 		kgo.ConsumerGroup(m.group), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
 		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval),
-		kgo.OnOffsetsFetched(m.assign), kgo.OnPartitionsLost(m.lose),
+		kgo.OnOffsetsFetched(m.assign), kgo.AdjustFetchOffsetsFn(m.rewind), kgo.OnPartitionsLost(m.lose),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
 			m.commit(ctx, client)
 			m.lose(ctx, client, revoked)
@@ -56,16 +58,17 @@ func (m *membership) assign(ctx context.Context, client *kgo.Client, offsets *km
 	spells := committedIn(offsets, m.topic)
 	all := sync.OnceValues(func() (map[int32]*partition, error) { return fetchCommitted(ctx, client, m.group, m.topic) })
 	for number, p := range spells {
-		if p.next >= 0 {
+		ofOldTopic := p.shape.Topic != "" && p.shape.Topic != m.first.Topic
+		if p.brokeAt = max(p.brokeAt, m.remadeAt); p.next >= 0 && !ofOldTopic {
 			continue
 		}
-		// A partition with no offset may be a new one, whose keys had records in the others.
+		// A partition with no offset of its own may be a new one, whose keys had records in the others.
 		others, err := all()
 		if err != nil {
 			return err
 		}
 		p = resume(0, nil)
-		spells[number], p.shape = p, m.first
+		spells[number], p.shape, p.brokeAt = p, m.first, m.remadeAt
 		for _, other := range others {
 			if p.brokeAt = max(p.brokeAt, other.brokeAt); other.shape.Partitions > 0 && other.shape != m.first {
 				p.shape = other.shape
@@ -76,6 +79,17 @@ func (m *membership) assign(ctx context.Context, client *kgo.Client, offsets *km
 	defer m.mu.Unlock()
 	maps.Copy(m.assigned, spells)
 	return nil
+}
+
+// rewind has those partitions read from their start whose offsets assign has set aside.
+func (m *membership) rewind(_ context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+	partitions := m.partitions()
+	for number := range offsets[m.topic] {
+		if p := partitions[number]; p != nil && p.next == 0 {
+			offsets[m.topic][number] = kgo.NewOffset().AtStart()
+		}
+	}
+	return offsets, nil
 }
 
 func (m *membership) lose(_ context.Context, _ *kgo.Client, lost map[string][]int32) {

@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/time/rate"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/tools/connect/delivery"
 )
 
@@ -51,15 +52,15 @@ func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
 		breaks: out.Counter("breaks_total", "Places in a partition where any key may lack an event."),
 		lost:   out.Counter("lost_records_total", "Offsets that the broker deleted before they were read."),
 	}
-	var err error
-	if r.shape, err = s.examine(ctx); err != nil {
-		return fmt.Errorf("the topic %s: %w", s.topic, err)
+	remadeAt, err := r.announce(ctx)
+	if err != nil {
+		return err
 	}
 	if r.sealer, err = out.Sealer(ctx); err != nil {
 		return err
 	}
 	r.members = &membership{
-		Source: s, out: out, first: r.shape, assigned: map[int32]*partition{}, warned: rate.Sometimes{Interval: delivery.WarnInterval},
+		Source: s, out: out, first: r.shape, remadeAt: remadeAt, assigned: map[int32]*partition{}, warned: rate.Sometimes{Interval: delivery.WarnInterval},
 		lag: out.Gauge("lag_records", "Offsets of this process's partitions that are not yet acknowledged, as of their latest fetch."),
 	}
 	// Transactions' markers take offsets too, and only with them does a reader reach the end of the log.
@@ -79,23 +80,38 @@ func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
 	return r.consume(ctx)
 }
 
+// announce returns when the topic was last found to be made anew. Only rove's cluster can tell, since brokers delete a topic's offsets with it.
+func (r *reader) announce(ctx context.Context) (remadeAt int64, err error) {
+	var cluster string
+	if r.shape, cluster, err = r.examine(ctx); err != nil {
+		return 0, fmt.Errorf("the topic %s: %w", r.topic, err)
+	}
+	stored, err := r.out.Announce(ctx, r.announcement(r.shape, cluster))
+	if at := time.Unix(int64(stored.RemadeAt), 0); stored.RemadeAt != 0 && time.Since(at) < r.doubtFor {
+		r.out.Log.Warn("the topic was made anew, so older keys may lack events", "noticed", at)
+	}
+	return int64(stored.RemadeAt), err
+}
+
 // examine fails early for wrong settings.
-func (s *Source) examine(ctx context.Context) (shape, error) {
+func (s *Source) examine(ctx context.Context) (found shape, cluster string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	client, err := kgo.NewClient(append(slices.Clip(s.connection), kgo.RetryTimeout(startTimeout/5))...)
 	if err != nil {
-		return shape{}, err
+		return shape{}, "", err
 	}
 	defer client.Close()
-	found, err := fetchShape(ctx, client, s.topic)
+	if found, err = fetchShape(ctx, client, s.topic); err == nil {
+		cluster, err = fetchCluster(ctx, client)
+	}
 	if err == nil && s.byLog {
 		err = checkNotCompacted(ctx, client, s.topic)
 	}
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("a broker closed the connection, as it does if tls or sasl is missing or wrong: %w", err)
 	}
-	return found, err
+	return found, cluster, err
 }
 
 func (r *reader) consume(ctx context.Context) error {
@@ -104,6 +120,14 @@ func (r *reader) consume(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	committer.Go(func() { r.members.commitUntilDone(ctx, r.client) })
+	lookups, err := kgo.NewClient(r.connection...) // the other's fetches wait for new records, and would hold these up
+	if err != nil {
+		return err
+	}
+	defer lookups.Close()
+	r.serve(ctx, lookups, r.logOf(r.shape), func(err error) {
+		r.warned.Do(func() { r.out.Log.Warn("a record that a program follows can't be fetched", "cause", err) })
+	})
 	r.out.Log.Info("reading a topic", "topic", r.topic, "partitions", r.shape.Partitions, "group", r.group)
 	for {
 		fetches := r.client.PollFetches(ctx)
@@ -200,8 +224,9 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 		r.lost.Add(float64(lost))
 		r.reportBreak(fetched.Records[0], cause)
 	}
-	p.process = fmt.Sprintf("%s.%s/%d#", r.topic, r.shape.Topic, fetched.Partition)
+	p.process = processOf(r.logOf(r.shape), fetched.Partition)
 	batch, inDoubt := delivery.NewBatch(), p.inDoubt(r.doubtFor)
+	add := func(e *event.Event) { batch.Add(e, r.byLog) }
 	broke := func(at *kgo.Record, cause string) {
 		p.noteBreak()
 		r.reportBreak(at, cause)
@@ -213,7 +238,7 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 		}
 		if !record.Attrs.IsControl() {
 			r.out.Records.Inc()
-			unmarked, failure := r.translate(record, p, inDoubt || p.rereading, batch)
+			unmarked, failure := r.translate(record, p, inDoubt || p.rereading, add)
 			if failure != nil {
 				r.out.Reject(nameOf(record), failure, contentOf(record))
 			}

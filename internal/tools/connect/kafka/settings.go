@@ -15,6 +15,8 @@ import (
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/tools/connect/mapping"
 )
 
@@ -29,12 +31,15 @@ var topicName = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
 
 // Source is a topic, and how to read it.
 type Source struct {
+	*answerer
 	topic, group string
 	connection   []kgo.Opt
 	entries      []*mapping.Entry
 
 	// byLog says that an event follows its key's earlier ones in the partition.
 	byLog bool
+	// followed says that every program names the records that it acts after.
+	followed bool
 	// starts has the types with which a key begins, and doubtFor is how long a key lives. See partition.brokeAt.
 	starts   []string
 	doubtFor time.Duration
@@ -42,12 +47,14 @@ type Source struct {
 
 // Read reads a source's settings and events. It reports mistakes to the fields.
 func Read(settings, events rules.Field) *Source {
-	f := settings.Mapping(settingsHint, []string{"brokers", "topic", "order"}, "group", "starts", "doubt-for", "tls", "sasl")
+	f := settings.Mapping(settingsHint, []string{"brokers", "topic", "order"}, "group", "followed", "starts", "doubt-for", "tls", "sasl")
 	s := &Source{
 		topic: f["topic"].Text(), group: cmp.Or(f["group"].Text(), defaultGroup), entries: mapping.Read(events, inputNames),
-		byLog:  f["order"].Choice("tokens", "log") == "log",
-		starts: f["starts"].Texts("write starts: [placed]"), doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
+		byLog:    f["order"].Choice("tokens", "log") == "log",
+		followed: f["followed"].Choice("true", "false") == "true",
+		starts:   f["starts"].Texts("write starts: [placed]"), doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
 	}
+	s.answerer = &answerer{translator: translator{Source: s}, learned: make(chan struct{}, 1), wanted: map[int32]map[causal.Record]bool{}}
 	if s.topic != "" && !topicName.MatchString(s.topic) {
 		f["topic"].Report(fmt.Sprintf("%.40q is not a topic's name", s.topic), "give each topic a source of its own")
 	}
@@ -68,6 +75,19 @@ func Read(settings, events rules.Field) *Source {
 
 // Name tells the source from the others in a file.
 func (s *Source) Name() string { return s.group + "/" + s.topic }
+
+// logOf returns what the sources of a topic's events begin with.
+func (s *Source) logOf(now shape) string { return s.topic + "." + now.Topic + "/" }
+
+func processOf(log string, partition int32) string { return fmt.Sprintf("%s%d#", log, partition) }
+
+func (s *Source) announcement(now shape, cluster string) rulebook.Connector {
+	c := rulebook.Connector{Name: s.Name() + "@" + cluster, Log: s.logOf(now), Ordered: s.byLog}
+	if !s.followed {
+		c.Unnamed = mapping.Kinds(s.entries)
+	}
+	return c
+}
 
 func readBrokers(field rules.Field) []string {
 	brokers := strings.Fields(strings.ReplaceAll(field.Text(), ",", " "))

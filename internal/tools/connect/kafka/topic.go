@@ -34,6 +34,17 @@ func fetchShape(ctx context.Context, client *kgo.Client, topic string) (shape, e
 	return shape{hex.EncodeToString(t.TopicID[:4]), len(t.Partitions)}, kerr.ErrorForCode(t.ErrorCode)
 }
 
+// fetchCluster returns the id of the brokers' cluster.
+func fetchCluster(ctx context.Context, client *kgo.Client) (string, error) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{}
+	response, err := request.RequestWith(ctx, client)
+	if err != nil || response.ClusterID == nil {
+		return "", err
+	}
+	return *response.ClusterID, nil
+}
+
 // checkNotCompacted refuses a topic from the middle of which records can vanish unseen.
 func checkNotCompacted(ctx context.Context, client *kgo.Client, topic string) error {
 	const policy = "cleanup.policy"

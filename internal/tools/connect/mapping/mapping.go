@@ -4,12 +4,18 @@ package mapping
 import (
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
+	"strings"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 const entryHint = `write an item such as "- {entity: order, key: value.id, type: value.status}"`
+
+var constant = regexp.MustCompile(`^["'][^"'\\]+["']$`)
 
 // Entry is one item of a source's events.
 type Entry struct {
@@ -17,6 +23,8 @@ type Entry struct {
 	// Fields has the item's fields, among them those that only its kind of source knows.
 	Fields map[string]rules.Field
 
+	// types has all that typ may give, or is empty if that is not known.
+	types           []string
 	match, key, typ *rules.Expression
 	// attrs gives all attributes at once. Otherwise there are members.
 	attrs   *rules.Expression
@@ -31,10 +39,14 @@ type member struct {
 // Read compiles a list of entries, whose CEL may read the given names, and which may have some more fields.
 func Read(list rules.Field, names []string, more ...string) (entries []*Entry) {
 	for _, item := range list.List("the event", entryHint) {
-		f := item.Mapping(entryHint, []string{"entity", "key", "type"}, append([]string{"match", "attrs"}, more...)...)
+		f := item.Mapping(entryHint, []string{"entity", "key", "type"}, append([]string{"match", "attrs", "types"}, more...)...)
 		e := &Entry{
 			Entity: f["entity"].Text(), Fields: f,
 			match: f["match"].Expression(names...), key: f["key"].Expression(names...), typ: f["type"].Expression(names...),
+		}
+		e.types = f["types"].Texts("write types: [placed, paid]")
+		if e.typ != nil && len(e.types) == 0 && constant.MatchString(f["type"].Text()) {
+			e.types = []string{strings.Trim(f["type"].Text(), `"'`)}
 		}
 		members, isMapping := f["attrs"].Entries()
 		for _, m := range members {
@@ -46,6 +58,19 @@ func Read(list rules.Field, names []string, more ...string) (entries []*Entry) {
 		entries = append(entries, e)
 	}
 	return entries
+}
+
+// Kinds lists the entities and types of the events that some entries can give.
+func Kinds(entries []*Entry) (all []rulebook.Unnamed) {
+	for _, e := range entries {
+		if len(e.types) == 0 {
+			all = append(all, rulebook.Unnamed{Entity: e.Entity, Type: rulebook.AnyType})
+		}
+		for _, eventType := range e.types {
+			all = append(all, rulebook.Unnamed{Entity: e.Entity, Type: eventType})
+		}
+	}
+	return all
 }
 
 // Mapper applies entries. It holds scratch memory, so it serves one goroutine.
@@ -80,6 +105,9 @@ func (m *Mapper) Apply(entry *Entry, inputs rules.Inputs, e *event.Event) (found
 func (m *Mapper) fill(entry *Entry, inputs rules.Inputs, e *event.Event) (err error) {
 	if e.Type, err = m.evaluator.Name(entry.typ, inputs); err != nil {
 		return in("type", err)
+	}
+	if len(entry.types) > 0 && !slices.Contains(entry.types, e.Type) {
+		return fmt.Errorf("type: %.80q is not among the item's types", e.Type)
 	}
 	b := m.attrs[:0]
 	if entry.attrs != nil {

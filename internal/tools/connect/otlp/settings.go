@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"os"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/connect/mapping"
 )
@@ -58,6 +60,15 @@ func Read(settings, events rules.Field) *Source {
 
 // Name tells the source from the others in a file.
 func (s *Source) Name() string { return "otlp/" + s.listen }
+
+// announcement has one name for all connectors with the same kinds of events, and another for any others.
+func (s *Source) announcement() rulebook.Connector {
+	kinds := mapping.Kinds(slices.Concat(s.entries[:]...))
+	return rulebook.Connector{Name: fmt.Sprintf("otlp/%08x", crc32.ChecksumIEEE(fmt.Append(nil, kinds))), Unnamed: kinds}
+}
+
+// Learned implements delivery.Writer. Answers come with time, and the nodes ask again.
+func (*Source) Learned() <-chan struct{} { return nil }
 
 // checkListen asks what a node does of its own port, since the connector passes on what it gets with the cluster's token.
 func (s *Source) checkListen(field rules.Field) {

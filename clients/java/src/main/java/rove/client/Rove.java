@@ -118,6 +118,15 @@ public final class Rove implements AutoCloseable {
     tokens.follow(Flow.current(), receive(token));
   }
 
+  /**
+   * The token that follows the events which {@code rove connect} makes of a record. Absorb it in the record's flow, or
+   * in its producer's once the record is written. The timestamp is in Unix milliseconds.
+   */
+  public static String kafkaRecord(String topic, int partition, long offset, long timestamp) {
+    Entry record = new Entry("?kafka:" + topic + "/" + partition + "/" + timestamp + "?" + offset, Entry.counted(0));
+    return TokenWriter.fit(record.isReference() ? Token.refer(record) : Token.LOST, Integer.MAX_VALUE, null).text();
+  }
+
   private Token receive(String text) {
     if (text != null) return tokens.receive(text);
     errors.forgot("a token is null; check the name and the case of its header, or pass \"\" if the sender has none");

@@ -21,6 +21,12 @@ class TextTest {
     }
   }
 
+  @Test
+  void recordHasTheSameTokenAsInGo() {
+    String text = "r2.AgFAP2thZmthOm9yZGVycy8zLzE3MDAwMDAwMDAwMDA_NDIC6FgezQ";
+    assertEquals(text, Rove.kafkaRecord("orders", 3, 42, 1_700_000_000_000L));
+  }
+
   private static Audience behind(Map<String, String> fields) {
     return Audience.behind("10.0.0.1", name -> Stream.ofNullable(fields.get(name)).toList());
   }

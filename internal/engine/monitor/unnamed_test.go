@@ -1,0 +1,79 @@
+package monitor
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// unnamedHistory returns events with their whole pasts, and the same with only some of the edges from the type r.
+func unnamedHistory(random *rand.Rand) (whole, recorded []event.Event) {
+	for i := range 9 {
+		e := newEvent(fmt.Sprint(i), 1, []string{"r", "a", "b", "t"}[random.IntN(4)], "")
+		for _, earlier := range whole {
+			if random.IntN(3) == 0 {
+				e.After = event.JoinIDs(append(e.After, earlier.ID), earlier.After)
+			}
+		}
+		whole = append(whole, e)
+		e.After = slices.DeleteFunc(slices.Clone(e.After), func(id event.ID) bool { return whole[id.Source[0]-'0'].Type == "r" && random.IntN(4) > 0 })
+		recorded = append(recorded, e)
+	}
+	random.Shuffle(len(recorded), func(i, j int) { recorded[i], recorded[j] = recorded[j], recorded[i] })
+	return whole, recorded
+}
+
+func TestNoMissingEdgeFromAConnectorsEventTurnsAVerdict(t *testing.T) {
+	blind := []string{"when: t; require: a -> not t -> b", "when: r; require: a", "never: a -> r", "never: a || b", `when: r; assert: count("a") == 1`}
+	set, err := rules.Parse(document(append(blind,
+		"when: t; require: r", "when: r; require: r", "when: t; forbid: r", "when: t; require: r -> a", "when: t; require: a -> r", "when: t; require: a -> not r",
+		"when: t; require: a -> not r -> b", "when: t; forbid: a -> not r -> b", "when: t; forbid: r -> not a", "when: t; require: r || b", "when: t; forbid: r || a",
+		"never: r || b", "never: a -> not r -> b", "never: r -> not a -> b", "never: r -> r", `when: t; assert: count("r") == 1`, `when: t; assert: count("*") <= 3`,
+		"when: t; given: r; require: a", "when: t; given: a -> not r; forbid: b", "when: t; require: a; since: r", `when: t; assert: count("a") >= 1; since: r`,
+	)...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	announced := set.WithConnectors([]rulebook.Connector{{Name: "c", Unnamed: []rulebook.Unnamed{{Entity: "thing", Type: "r"}}}})
+	judge := func(set *rules.Set, events []event.Event) map[verdict.Instance]verdict.Outcome {
+		m, outcomes := load(t, set.Entity("thing"), nil), map[verdict.Instance]verdict.Outcome{}
+		foldAll(m, events)
+		for _, v := range m.Verdicts() {
+			if v.Outcome != verdict.Inconclusive {
+				outcomes[v.Instance] = v.Outcome
+			}
+		}
+		return outcomes
+	}
+	decided, wrongUnannounced := 0, 0
+	for seed := range uint64(3000) {
+		whole, recorded := unnamedHistory(rand.New(rand.NewPCG(seed, 0)))
+		truth, got := judge(set, whole), judge(announced, recorded)
+		for instance, outcome := range got {
+			if want, ok := truth[instance]; !ok || outcome != want {
+				t.Fatalf("seed %d: %v is %v", seed, instance, outcome)
+			}
+		}
+		for instance := range truth {
+			if _, ok := got[instance]; set.Entity("thing").Rule(instance.Rule).Index >= len(blind) && ok {
+				decided++
+			} else if set.Entity("thing").Rule(instance.Rule).Index < len(blind) && !ok {
+				t.Fatalf("seed %d: %v is undecided, though its rule needs no such edge", seed, instance)
+			}
+		}
+		for instance, outcome := range judge(announced.WithConnectors(nil), recorded) {
+			if want, ok := truth[instance]; !ok || outcome != want {
+				wrongUnannounced++
+			}
+		}
+	}
+	if t.Logf("%d are decided, and %d would be wrong with no connector", decided, wrongUnannounced); decided == 0 || wrongUnannounced == 0 {
+		t.Error("the histories show nothing")
+	}
+}

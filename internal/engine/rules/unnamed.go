@@ -1,0 +1,74 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+
+	"rove.example/rove/internal/model/rulebook"
+)
+
+// No token has a connector's event unless a program has asked for that, so any later event may follow it with no edge.
+// For just the rules that look for such an event in a past, every event is unsure. See journal/edges-from-connectors.md.
+
+// WithConnectors returns the set as it holds beside some connectors. The two sets read each other's monitor states.
+func (s *Set) WithConnectors(all []rulebook.Connector) *Set {
+	if s == nil || len(all) == 0 && !slices.ContainsFunc(s.entities, (*Entity).AnyUnnamed) {
+		return s
+	}
+	next := s.copyEntities()
+	for _, e := range next.entities {
+		e.connectors = nil
+	}
+	for i := range all {
+		for _, u := range all[i].Unnamed {
+			if e := next.byName[u.Entity]; e != nil {
+				e.noteUnnamed(&all[i], u.Type)
+			}
+		}
+	}
+	return next
+}
+
+func (e *Entity) noteUnnamed(c *rulebook.Connector, eventType string) {
+	matches := func(t *Term) bool { return eventType == rulebook.AnyType || t.HasType(eventType) }
+	for _, rule := range e.Rules {
+		for _, r := range []*Rule{rule, rule.Given} {
+			if r == nil || slices.Contains(e.connectors[r], c) || !slices.ContainsFunc(r.soughtInPasts(), matches) {
+				continue
+			}
+			if e.connectors == nil {
+				e.connectors = map[*Rule][]*rulebook.Connector{}
+			}
+			e.connectors[r] = append(e.connectors[r], c)
+		}
+	}
+}
+
+// soughtInPasts lists the terms from whose events a further edge could turn a verdict.
+func (r *Rule) soughtInPasts() []*Term {
+	terms := r.Demanded()
+	switch {
+	case r.Kind.looksAhead(): // it can only be overdue
+		return nil
+	case r.Since != nil:
+		terms = append(terms, r.Since)
+	case r.Kind == Never && !r.Pattern.Concurrent:
+		for _, chain := range r.Pattern.Chains {
+			terms = slices.DeleteFunc(terms, func(t *Term) bool { return t == chain[len(chain)-1].Term })
+		}
+	}
+	return terms
+}
+
+// AnyUnnamed reports whether Unnamed can return a connector.
+func (e *Entity) AnyUnnamed() bool { return e.connectors != nil }
+
+// Unnamed returns a connector whose events a rule may miss in the past of a source's event, or nil.
+func (e *Entity) Unnamed(r *Rule, source string) *rulebook.Connector {
+	for _, c := range e.connectors[r] {
+		if !c.Ordered || !strings.HasPrefix(source, c.Log) {
+			return c
+		}
+	}
+	return nil
+}

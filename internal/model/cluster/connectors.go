@@ -1,0 +1,37 @@
+package cluster
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/rulebook"
+)
+
+// MaxConnectorBytes bounds what all connectors have announced.
+const MaxConnectorBytes = 256 << 10
+
+// Connector returns the one with a name, or the zero value.
+func (s *Settings) Connector(name string) rulebook.Connector {
+	if i := slices.IndexFunc(s.Connectors, func(c rulebook.Connector) bool { return c.Name == name }); i >= 0 {
+		return s.Connectors[i]
+	}
+	return rulebook.Connector{}
+}
+
+// Announce replaces a connector in a draft if there is room, and removes one that says nothing. Its RemadeAt counts only if its Log is new.
+// Like a withdrawal, a change makes a version of the rules.
+func (v *View) Announce(c rulebook.Connector) {
+	old := v.Connector(c.Name)
+	if old.Log == "" || old.Log == c.Log {
+		c.RemadeAt = old.RemadeAt
+	}
+	all, size := slices.DeleteFunc(slices.Clone(v.Connectors), func(other rulebook.Connector) bool { return other.Name == c.Name }), 0
+	if !c.Says(rulebook.Connector{}) {
+		all = append(all, c)
+	}
+	for _, each := range all {
+		size += each.Size()
+	}
+	if !old.Says(c) && size <= MaxConnectorBytes && (len(v.Rules) == 0 || v.repeatRules()) {
+		v.Connectors = append([]rulebook.Connector(nil), all...)
+	}
+}

@@ -1,0 +1,146 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+)
+
+const (
+	// maxWanted bounds the records of one partition that wait to be fetched, and maxFetching the partitions. The nodes ask again for others.
+	maxWanted, maxFetching = 1 << 14, 64
+	// shelfBytes bounds each half of the records that were fetched.
+	shelfBytes, recordOverhead = 16 << 20, 300
+)
+
+// answerer tells the nodes which events a record gives, for the programs that follow it.
+// Those depend on the record alone, so it asks the brokers, and needs nothing of the connector that read it.
+type answerer struct {
+	learned chan struct{}
+
+	mu         sync.Mutex
+	translator translator
+	log        string
+	// start has fetchAll run for a partition. It is nil until the source runs.
+	start func(partition int32)
+	// wanted has an entry for each partition that is being fetched.
+	wanted map[int32]map[causal.Record]bool
+	// A record is nil on a shelf if the brokers lack it.
+	newer, older map[causal.Record]*kgo.Record
+	bytes        int
+}
+
+// Names implements delivery.Writer.
+func (s *Source) Names() []string {
+	if name := causal.RecordWriter(s.topic); event.ValidWriter(name) {
+		return []string{name}
+	}
+	return nil
+}
+
+// Learned implements delivery.Writer.
+func (a *answerer) Learned() <-chan struct{} { return a.learned }
+
+// Reply implements delivery.Writer.
+func (a *answerer) Reply(q *clientproto.Question) (clientproto.Reply, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	name, valid := causal.RecordOf(q.Reference, a.translator.topic)
+	record, known := a.newer[name]
+	if !known {
+		record, known = a.older[name]
+	}
+	if valid && !known {
+		a.want(name)
+		return clientproto.Reply{}, false
+	}
+	reply := clientproto.Reply{ID: q.ID, State: clientproto.Final}
+	if token := a.tokenOf(record); !token.Empty() {
+		text, _ := token.Fit(clientproto.MaxNoteBytes)
+		reply.Parts = []clientproto.Part{{Mark: causal.RecordMark, Token: text}}
+	}
+	return reply, true
+}
+
+func (a *answerer) tokenOf(r *kgo.Record) (token causal.Token) {
+	if r == nil {
+		return causal.Token{Lossy: true}
+	}
+	token.Lossy, _ = a.translator.translate(r, &partition{process: processOf(a.log, r.Partition)}, false, func(e *event.Event) {
+		token.Set(causal.Clock{Entity: e.Entity, Key: strings.Clone(e.Key), Latest: []event.ID{{Source: strings.Clone(e.Source), Seq: e.Seq}}})
+	})
+	return token
+}
+
+func (a *answerer) want(name causal.Record) {
+	if a.wanted[name.Partition] == nil && a.start != nil && len(a.wanted) < maxFetching {
+		a.wanted[name.Partition] = map[causal.Record]bool{}
+		a.start(name.Partition)
+	}
+	if wanted := a.wanted[name.Partition]; wanted != nil && len(wanted) < maxWanted {
+		wanted[name] = true
+	}
+}
+
+// serve has records fetched until ctx ends.
+func (a *answerer) serve(ctx context.Context, client *kgo.Client, log string, failed func(error)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.log, a.start = log, func(partition int32) { go a.fetchAll(ctx, client, partition, failed) }
+}
+
+// fetchAll goes up through a partition's wanted records, so that one fetch serves many.
+func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, partition int32, failed func(error)) {
+	for name, more := a.next(partition, false); more; {
+		records, err := fetchFrom(ctx, client, name)
+		if err == nil {
+			a.shelve(name, records)
+		} else if ctx.Err() == nil {
+			failed(err)
+		}
+		name, more = a.next(partition, err != nil)
+	}
+}
+
+func (a *answerer) next(partition int32, giveUp bool) (causal.Record, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if giveUp || len(a.wanted[partition]) == 0 {
+		delete(a.wanted, partition)
+		return causal.Record{}, false
+	}
+	return slices.MinFunc(slices.Collect(maps.Keys(a.wanted[partition])), func(x, y causal.Record) int { return cmp.Compare(x.Offset, y.Offset) }), true
+}
+
+func (a *answerer) shelve(sought causal.Record, records []*kgo.Record) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.newer == nil || a.bytes > shelfBytes {
+		a.newer, a.older, a.bytes = map[causal.Record]*kgo.Record{}, a.newer, 0
+	}
+	put := func(name causal.Record, r *kgo.Record) {
+		a.newer[name], a.bytes = r, a.bytes+recordOverhead
+		delete(a.wanted[name.Partition], name)
+	}
+	put(sought, nil)
+	for _, r := range records {
+		put(causal.Record{Topic: sought.Topic, Partition: sought.Partition, Offset: r.Offset, Time: r.Timestamp.UnixMilli()}, r)
+		a.bytes += len(r.Key) + len(r.Value)
+		for _, h := range r.Headers {
+			a.bytes += len(h.Key) + len(h.Value)
+		}
+	}
+	select {
+	case a.learned <- struct{}{}:
+	default:
+	}
+}
