@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -72,19 +71,11 @@ func TestALibrarysEventMayFollowASpan(t *testing.T) {
 	t.Parallel()
 	cluster, address := localtest.Start(t, mixedRules), connecttest.Address(t)
 	connecttest.Start(t, fmt.Sprintf(`[{otlp: {listen: %q}, events: [{entity: parcel, key: attrs.id, type: '"first"'}]}]`, address), cluster.URLs()...)
-	awaitListener(t, address)
+	awaitListeners(t, address)
 	rove := service(t, cluster)
 	rove.Emit(rove.Import(t.Context()), "parcel", "traced", "handled")
 	rove.Emit(rove.Import(t.Context()), "parcel", "unpaid", "released")
 	wantOutcomes(t, cluster, map[string]string{"traced": "inconclusive", "unpaid": "violated"})
-}
-
-func awaitListener(t *testing.T, address string) {
-	t.Helper()
-	await(t, "the connector to listen", func() bool {
-		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
-		return err == nil && conn.Close() == nil
-	})
 }
 
 // Brokers delete a topic's offsets with it, but may keep some for a while.

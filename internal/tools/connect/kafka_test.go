@@ -144,7 +144,7 @@ func TestABreakInTheLogGivesNoWrongVerdict(t *testing.T) {
 			cluster, kafka := localtest.Start(t, countingRules+"    unordered: ignore"), connecttest.StartKafka(t, 1)
 			read := func(partition int32, records ...*kgo.Record) (breaks float64) {
 				for _, r := range records {
-					r.Partition = partition
+					r.Partition, r.Timestamp = partition, time.Now().Add(time.Hour) // by which time all producers know of a new one
 				}
 				produce(t, kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner())), records...)
 				c := connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)

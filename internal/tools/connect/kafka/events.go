@@ -46,7 +46,7 @@ func (t *translator) translate(r *kgo.Record, p *partition, inDoubt bool, add fu
 			}
 			if !e.Dropped && t.byLog {
 				scattered := r.Key == nil && p.shape.Partitions > 1
-				e.Resumes, e.Unsure = e.Seq == 1, scattered || inDoubt && !t.seenWhole(key^p.era, e.Type)
+				e.Resumes, e.Unsure = e.Seq == 1, scattered || p.rereading || inDoubt && !t.seenWhole(key^p.era, e.Type, p.isSettled(r))
 			}
 			var invalid error
 			found, invalid = mapping.Seal(e)
@@ -75,9 +75,9 @@ func (t *translator) nextID(key uint64) event.ID {
 }
 
 // seenWhole reports whether a key has been read without a break from its start on.
-func (t *translator) seenWhole(key uint64, eventType string) bool {
+func (t *translator) seenWhole(key uint64, eventType string, settled bool) bool {
 	whole := slices.Contains(t.starts, eventType) || t.started.has(key)
-	if whole {
+	if whole && settled {
 		t.started.add(key)
 	}
 	return whole

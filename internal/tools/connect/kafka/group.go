@@ -19,7 +19,7 @@ import (
 const (
 	commitInterval = time.Second
 	commitTimeout  = 5 * time.Second
-	// sessionTimeout is how long a dead member's partitions wait. Brokers allow no less than 6 s, unless they are told to.
+	// sessionTimeout is how long a dead member's partitions wait, also if it dies in a rebalance. Brokers allow no less than 6 s, unless they are told to.
 	sessionTimeout    = 10 * time.Second
 	heartbeatInterval = time.Second
 )
@@ -45,7 +45,7 @@ type membership struct {
 func (m *membership) options() []kgo.Opt {
 	return []kgo.Opt{
 		kgo.ConsumerGroup(m.group), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
-		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval),
+		kgo.SessionTimeout(sessionTimeout), kgo.RebalanceTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval),
 		kgo.OnOffsetsFetched(m.assign), kgo.AdjustFetchOffsetsFn(m.rewind), kgo.OnPartitionsLost(m.lose),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
 			m.commit(ctx, client)
@@ -70,6 +70,7 @@ func (m *membership) assign(ctx context.Context, client *kgo.Client, offsets *km
 		p = resume(0, nil)
 		spells[number], p.shape, p.brokeAt = p, m.first, m.remadeAt
 		for _, other := range others {
+			p.grewAt = max(p.grewAt, other.grewAt)
 			if p.brokeAt = max(p.brokeAt, other.brokeAt); other.shape.Partitions > 0 && other.shape != m.first {
 				p.shape = other.shape
 			}

@@ -17,6 +17,7 @@ type memo struct {
 	Offset int64 `json:"offset"`
 	shape
 	BrokeAt int64 `json:"broke_at,omitempty"`
+	GrewAt  int64 `json:"grew_at,omitempty"`
 }
 
 // partition is one spell of reading a partition. A new assignment makes a new one, so nothing of an earlier spell is committed.
@@ -35,6 +36,8 @@ type partition struct {
 	// brokeAt is the Unix time at which a break was last found: a place where any key may have had records that gave no event.
 	// For as long as keys live, only those that are seen to start after it have a sure past.
 	brokeAt int64
+	// grewAt is the Unix time at which more partitions were last found.
+	grewAt int64
 	// marks are the ends of the batches that were sent, oldest first.
 	marks []mark
 	// acked is where all is acknowledged up to, committed what the broker has, and end the end of the log.
@@ -52,7 +55,7 @@ func resume(offset int64, metadata *string) *partition {
 	p := &partition{next: offset, committed: offset, acked: kgo.EpochOffset{Offset: offset}, era: rand.Uint64(), latest: fingerprint{epoch: -1}}
 	var m memo
 	p.moved = metadata == nil || json.Unmarshal([]byte(*metadata), &m) != nil || m.Offset != offset
-	p.shape, p.brokeAt = m.shape, m.BrokeAt
+	p.shape, p.brokeAt, p.grewAt = m.shape, m.BrokeAt, m.GrewAt
 	return p
 }
 
@@ -72,6 +75,9 @@ func (p *partition) findBreak(fetched *kgo.FetchPartition, now shape) (cause str
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.shape.Topic == now.Topic && p.shape.Partitions < now.Partitions {
+		p.grewAt = time.Now().Unix()
+	}
 	p.moved, p.shape, p.end = false, now, fetched.LastStableOffset
 	if cause != "" { // under the same lock, so that no commit has the new shape without the break
 		p.breakLocked()
@@ -111,6 +117,12 @@ func (p *partition) inDoubt(keyLife time.Duration) bool {
 	return p.brokeAt != 0 && time.Since(time.Unix(p.brokeAt+1, 0)) < keyLife
 }
 
+// isSettled reports whether all producers knew of all partitions by a record's time. Until then, one key's records can go to two.
+func (p *partition) isSettled(r *kgo.Record) bool {
+	const producersLearn = 15 * time.Minute // three times as long as they keep metadata by default
+	return p.grewAt == 0 || r.Timestamp.Sub(time.Unix(p.grewAt, 0)) > producersLearn
+}
+
 // sent notes that a batch has all events up to a record.
 func (p *partition) sent(done <-chan struct{}, last *kgo.Record) {
 	if !p.rereading {
@@ -147,7 +159,7 @@ func (p *partition) progress() (acked kgo.EpochOffset, metadata string, lag int6
 		p.marks = slices.Delete(kept, 0, 1)
 	}
 	if p.acked.Offset != p.committed {
-		text, _ := json.Marshal(memo{p.acked.Offset, p.shape, p.brokeAt}) // numbers and a string can't fail
+		text, _ := json.Marshal(memo{p.acked.Offset, p.shape, p.brokeAt, p.grewAt}) // numbers and a string can't fail
 		metadata = string(text)
 	}
 	return p.acked, metadata, max(p.end-p.acked.Offset, 0)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/tools/connect/delivery"
 )
 
@@ -66,6 +67,7 @@ func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
 	// Transactions' markers take offsets too, and only with them does a reader reach the end of the log.
 	options := slices.Concat(s.connection, []kgo.Opt{
 		kgo.ConsumeTopics(s.topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.FetchMaxBytes(fetchBytes),
+		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // the default may skip what was written after a truncation
 	})
 	if out.Preview == 0 {
 		options = append(options, r.members.options()...)
@@ -87,6 +89,9 @@ func (r *reader) announce(ctx context.Context) (remadeAt int64, err error) {
 		return 0, fmt.Errorf("the topic %s: %w", r.topic, err)
 	}
 	stored, err := r.out.Announce(ctx, r.announcement(r.shape, cluster))
+	if slices.ContainsFunc(stored.Unnamed, func(u rulebook.Unnamed) bool { return u.Type == rulebook.AnyType }) && !r.byLog {
+		r.out.Log.Warn("an item may give any type, so no rule of its entity can find a step missing: list the item's types")
+	}
 	if at := time.Unix(int64(stored.RemadeAt), 0); stored.RemadeAt != 0 && time.Since(at) < r.doubtFor {
 		r.out.Log.Warn("the topic was made anew, so older keys may lack events", "noticed", at)
 	}
@@ -238,7 +243,7 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 		}
 		if !record.Attrs.IsControl() {
 			r.out.Records.Inc()
-			unmarked, failure := r.translate(record, p, inDoubt || p.rereading, add)
+			unmarked, failure := r.translate(record, p, inDoubt, add)
 			if failure != nil {
 				r.out.Reject(nameOf(record), failure, contentOf(record))
 			}

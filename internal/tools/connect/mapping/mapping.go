@@ -4,9 +4,7 @@ package mapping
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
@@ -14,8 +12,6 @@ import (
 )
 
 const entryHint = `write an item such as "- {entity: order, key: value.id, type: value.status}"`
-
-var constant = regexp.MustCompile(`^["'][^"'\\]+["']$`)
 
 // Entry is one item of a source's events.
 type Entry struct {
@@ -45,8 +41,8 @@ func Read(list rules.Field, names []string, more ...string) (entries []*Entry) {
 			match: f["match"].Expression(names...), key: f["key"].Expression(names...), typ: f["type"].Expression(names...),
 		}
 		e.types = f["types"].Texts("write types: [placed, paid]")
-		if e.typ != nil && len(e.types) == 0 && constant.MatchString(f["type"].Text()) {
-			e.types = []string{strings.Trim(f["type"].Text(), `"'`)}
+		if e.typ != nil && len(e.types) == 0 {
+			e.types = textsOf(f["type"].Text())
 		}
 		members, isMapping := f["attrs"].Entries()
 		for _, m := range members {

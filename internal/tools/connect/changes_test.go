@@ -1,0 +1,90 @@
+package connect_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/localtest"
+)
+
+// Producers learn of new partitions at different times, so for some minutes even a new key's records go to two.
+func TestPartitionsThatAreAddedUnderAConnectorGiveNoWrongVerdict(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules+"    unordered: ignore"), connecttest.StartKafka(t, 1)
+	connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
+	write := func(key string, at time.Time, first int, partitions ...int32) {
+		producer := kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner()))
+		for i, partition := range partitions {
+			r := step(key, first+i)
+			r.Partition, r.Timestamp = partition, at
+			produce(t, producer, r)
+		}
+		kafka.AwaitCommitted()
+	}
+	write("old", time.Now(), 1, 0)
+	request := kmsg.NewPtrCreatePartitionsRequest()
+	request.Topics = []kmsg.CreatePartitionsRequestTopic{{Topic: connecttest.Topic, Count: 2}}
+	_, err := request.RequestWith(t.Context(), kafka.Client())
+	check(t, err)
+	write("split", time.Now(), 1, 0, 1, 0)
+	write("split too", time.Now(), 1, 1, 0, 1)
+	write("old", time.Now(), 2, 1)
+	write("later", time.Now().Add(time.Hour), 1, 1, 1)
+	wantOutcomes(t, cluster, map[string]string{
+		"old": "inconclusive satisfied", "split": "inconclusive inconclusive satisfied", "split too": "inconclusive inconclusive satisfied", "later": "satisfied satisfied",
+	})
+}
+
+// The imitation can't truncate a log, so the group is given the offset that it would then have.
+func TestALogThatWasTruncatedUnseenIsReadAgain(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 1)
+	produce(t, kafka.Client(), step("old", 1))
+	c := connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
+	kafka.AwaitCommitted()
+	c.Stop()
+	commit(t, kafka, 5, new(strings.Replace(kafka.GroupInfo("rove").Commits[connecttest.Topic][0].Metadata, `"offset":1`, `"offset":5`, 1)))
+	produce(t, kafka.Client(), step("old", 3))
+	connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
+	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied"})
+}
+
+func TestAPeerThatDiesTakesOnlyItsOwnTracesOrder(t *testing.T) {
+	t.Parallel()
+	const keys = 60
+	cluster, addresses := localtest.Start(t, spanRules), []string{connecttest.Address(t), connecttest.Address(t), connecttest.Address(t)}
+	var last *connecttest.Connector
+	for i, address := range addresses {
+		last = connecttest.Start(t, fmt.Sprintf(`
+- otlp: {listen: %q, wait: 3s, peers: ["%s"]}
+  events: [{match: span.name != "work", entity: parcel, key: 'attrs["parcel.id"]', type: span.name, attrs: attrs, at: start}]`,
+			address, strings.Join(addresses, `", "`)), cluster.Nodes[i].URL)
+	}
+	awaitListeners(t, addresses...)
+	for key := range keys {
+		for i, name := range []string{"paid", "released"} {
+			response, err := http.Post("http://"+addresses[i]+"/v1/traces", "application/json", strings.NewReader(exportOf(fmt.Sprint(key), i+1, name)))
+			if check(t, err); response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+				t.Fatal(response.Status)
+			}
+		}
+		if key == 0 {
+			last.Crash()
+		}
+	}
+	counts := map[verdict.Outcome]int{}
+	for _, v := range connecttest.Verdicts(t, cluster, 2*keys) {
+		counts[v.Outcome]++
+	}
+	if t.Log(counts); counts[verdict.Violated] > 0 || counts[verdict.Satisfied] < keys/3 || counts[verdict.Satisfied] >= keys {
+		t.Error("about two thirds of the keys should be satisfied, and none violated")
+	}
+}

@@ -1,0 +1,39 @@
+# Edges from connectors
+
+The engine trusts that an event which is not unsure has exactly its true past. Connectors broke that. A record's header has what came before the record, but not the record, so its consumer's events did not follow it.
+`require: submitted` was then violated for every order. So was a rule that required a span before a library's event, or one record before another under `order: tokens`.
+
+This replaces the last paragraph of [Live spans](live-spans.md).
+
+## Doubt
+
+| option | why it lost |
+|---|---|
+| A flag on the connector's event, which makes later triggers of its key unsure | A consumer is as fast as a connector. Its verdict can be given before the flag arrives. |
+| Wait a while for the record, as `unlinked` does | A connector can be down for longer than any wait. |
+| A field in the rules that lists such types | Whoever forgets it gets the false violations. Refusing the connector's events until it is there stops none of them. |
+| Make the whole entity unsure | In the checkout example no rule could find a missing step, though none requires a record. |
+| **The connector tells the cluster its types** | It is known before any record is read, and outlasts the connector. |
+
+These were weighed on paper. The announcement lies over every version of the rules, as a withdrawal does, and like one it makes a version, so the same barrier puts it in force.
+A rule that looks for an announced type in a past treats each event as unsure. Other rules are untouched, and so are the events of a log that orders itself. Monitor states did not change.
+
+A test drops three quarters of the edges from one type, in 3,000 random histories with 26 rules. With no announcement 9,815 verdicts were wrong. With it none was, 7,297 of the affected rules' verdicts were still decided, and the five other rules lost none.
+
+The first version took any `type` that was not one constant for all types, and an older test lost its violations. Choices among constants are now read too. For `value.status` the user must list `types`. Learning them as they come would misjudge each type's first records.
+
+## Edges
+
+Doubt alone would leave the commonest rule inconclusive, so a program can name a record. To name its event directly it would need the mapping and the topic's id, and a record that gives no event would be awaited in vain.
+So it holds a reference, and the nodes ask a connector. Events follow from their record alone, so any connector fetches the record and maps it. The reference has the record's time too, since nodes cache answers, and a truncated or new topic uses an offset again.
+
+Whether every program does so is more than rove can see. So absence is a violation only with `followed: true`.
+
+The first test with a kill failed: 30 s later half the records had not come. The connector had died in a rebalance, for which franz-go allows a minute by default. It now allows 10 s, and the test is unchanged.
+
+## Open
+
+- Events that are judged before a connector's first start know nothing of it. Nor does `rove check`.
+- Nothing removes an announcement by itself, since a connector that is gone looks like one that is down.
+- If two mappings read one topic, either may answer for a record.
+- The cost of the lookups is not measured.
