@@ -3,6 +3,7 @@ package clients_test
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -60,7 +62,7 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 
 	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
-	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid)...)
+	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, []string{"pooled", "unwrapped"})...)
 	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -72,4 +74,12 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	for _, parcel := range unpaid {
 		localtest.Want(t, node, parcel, "paid-first", verdict.Violated)
 	}
+	localtest.Want(t, node, "pooled", "paid-first", verdict.Inconclusive)
+	t.Run("OnTheDriversOwnConnection", func(t *testing.T) {
+		var broken error
+		if localtest.Verdict(t, node, "unwrapped", "paid-first").Outcome == verdict.Violated {
+			broken = errors.New("the release does not follow the commit before it")
+		}
+		known.Bug(t, broken)
+	})
 }

@@ -50,6 +50,22 @@ def test_a_process_that(cluster, tmp_path, key, name):
     assert outcome(key) == "satisfied"
 
 
+SIGNALLED = {
+    "has no handler for SIGTERM": "pay(); signal.raise_signal(signal.SIGTERM)",
+    "is ended by its pool": "with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(pay_and_linger)",
+}
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: a handler of the client's own could keep a process from ending")
+@pytest.mark.parametrize("name", SIGNALLED)
+def test_the_last_event_is_sent_by_a_process_that(cluster, tmp_path, key, name):
+    # The sender is as late as on a busy machine, and a thread keeps the worker from ending before its pool's signal.
+    late = "rove._bell._LINGER = 60\n    def pay_and_linger(): pay(); threading.Timer(60, int).start()"
+    (tmp_path / "program.py").write_text(f"{PRELUDE}    {late}\n    {SIGNALLED[name]}")
+    subprocess.run([sys.executable, tmp_path / "program.py", key], timeout=PATIENCE)
+    assert monitor(key).get("events") == 1
+
+
 def test_it_installs_and_needs_no_other_package(tmp_path):
     source, target = shutil.copytree(PROJECT, tmp_path / "source", ignore=shutil.ignore_patterns(".*")), tmp_path / "t"
     install = "-m pip install --quiet --no-index --no-build-isolation --target"

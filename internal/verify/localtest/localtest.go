@@ -46,16 +46,20 @@ func StartService(t *testing.T, node *local.Node, binary string, args ...string)
 // Want waits until a node shows a verdict of the rule for the parcel, and checks its outcome.
 func Want(t *testing.T, node *local.Node, parcel, rule string, want verdict.Outcome) {
 	t.Helper()
+	if v := Verdict(t, node, parcel, rule); v.Outcome != want {
+		t.Errorf("%s for %s is %v, want %v: %s", rule, parcel, v.Outcome, want, v.Message)
+	}
+}
+
+// Verdict waits for a parcel's first verdict of a rule.
+func Verdict(t *testing.T, node *local.Node, parcel, rule string) verdict.Verdict {
+	t.Helper()
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
 		monitor, err := node.Client().Monitor(t.Context(), "parcel", parcel)
 		for _, v := range monitor.Verdicts {
-			if v.Rule != rule {
-				continue
+			if v.Rule == rule {
+				return v
 			}
-			if v.Outcome != want {
-				t.Errorf("%s for %s is %v, want %v: %s", rule, parcel, v.Outcome, want, v.Message)
-			}
-			return
 		}
 		if time.Now().After(deadline) {
 			t.Fatalf("%s has no verdict of %s: %+v, %v", parcel, rule, monitor, err)

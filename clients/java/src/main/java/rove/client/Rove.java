@@ -69,7 +69,7 @@ public final class Rove implements AutoCloseable {
     Flow flow = current == null ? new Flow(Strays.Origin.NONE) : current;
     if (current != null) {
       tokens.strays.emittedByFlows.add(key);
-    } else if (tokens.strays.heardByFlows.has(key)) {
+    } else if (tokens.strays.mayHaveHeard(key)) {
       errors.forgot("an event was emitted, but " + Tokens.NO_FLOW);
     }
     synchronized (flow.lock) {

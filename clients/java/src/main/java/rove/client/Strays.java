@@ -1,7 +1,9 @@
 package rove.client;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -10,7 +12,8 @@ import java.util.stream.Stream;
  * counts as one, and follows the replies. Any flow that may go on from that work is unsure of them.
  *
  * <p>In turn, such work may have come from a flow, by way of a thread pool that was not wrapped. So it is unsure of
- * the keys that the process's flows have lately heard of, and its callees also of those that they have emitted for.
+ * the keys that the process's flows may have heard of, and its callees also of those that they have emitted for.
+ * The main thread is in no pool, so it doubts only the keys that flows have lately named.
  */
 final class Strays {
   /** Numbers the replies and events for all clients, since a flow belongs to none of them. */
@@ -29,7 +32,8 @@ final class Strays {
   private long restAt;
   private long restChanges;
   private Notes.Note endless;
-  private Notes.Note hearsay;
+  /** The notes that doubt what flows have had, by whether their reader may be in a pool. */
+  private final Map<Boolean, Notes.Note> hearsay = new HashMap<>();
 
   /**
    * How a unit of work began: whether it is itself work with no flow, and the counts before the first reply and the
@@ -56,7 +60,8 @@ final class Strays {
 
   /** Returns whether it had any news. A callee gives back the doubt that it was sent, which must not reach flows. */
   synchronized boolean addReply(Token reply, Tokens keeper) {
-    Token token = hearsay == null ? reply : reply.without(hearsay.reference::equals);
+    Token token = reply;
+    for (Notes.Note note : hearsay.values()) token = token.without(note.reference::equals);
     if (token.isEmpty()) return false;
     used = true;
     for (Clock clock : token.clocks().values()) replies.add(clock, COUNT.incrementAndGet());
@@ -102,13 +107,20 @@ final class Strays {
     return List.of(new Notes.Part(0, all));
   }
 
-  /** The doubt of the keys that flows have lately had. */
+  /** The doubt of the keys that flows have had. */
   private synchronized Token referToFlows() {
-    if (hearsay == null) {
-      hearsay = notes.open(about -> about == null || heardByFlows.has(about) || emittedByFlows.has(about)
-          ? List.of(new Notes.Part(0, Token.LOST)) : List.of(), false);
-    }
-    return Token.refer(hearsay.reference);
+    return Token.refer(hearsay.computeIfAbsent(mayBeInPool(), perhaps -> notes.open(
+        about -> about == null || heardByFlows.has(about, perhaps) || emittedByFlows.has(about, perhaps)
+            ? List.of(new Notes.Part(0, Token.LOST)) : List.of(), false)).reference);
+  }
+
+  private static boolean mayBeInPool() {
+    return !Thread.currentThread().getName().equals("main");
+  }
+
+  /** Whether work with no flow on this thread may have come from a flow that has heard of a key. */
+  boolean mayHaveHeard(Key key) {
+    return heardByFlows.has(key, mayBeInPool());
   }
 
   private Clock withReplies(Clock clock, Origin origin) {
@@ -117,7 +129,7 @@ final class Strays {
 
   /** What an event of a unit of work follows. It follows the process's own events anyway. */
   Clock addToClock(Clock given, Origin origin) {
-    Clock clock = origin.isStray && heardByFlows.has(given.key()) ? given.unsure() : given;
+    Clock clock = origin.isStray && mayHaveHeard(given.key()) ? given.unsure() : given;
     if (!used) return clock;
     synchronized (this) {
       return withReplies(clock.join(restFor(origin).clock(clock.key())), origin);

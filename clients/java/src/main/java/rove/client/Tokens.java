@@ -119,6 +119,7 @@ final class Tokens {
   void follow(Flow flow, Token token) {
     if (flow != null) {
       token.clocks().keySet().forEach(strays.heardByFlows::add);
+      if (token.lossy() || !token.refs().isEmpty()) strays.heardByFlows.addUnnamed();
       flow.absorb(token, this);
     } else if (strays.addReply(token, this)) {
       settings.errors().forgot("a token came back, but " + NO_FLOW);

@@ -72,8 +72,11 @@ final class Visit implements AsyncListener {
     end();
   }
 
+  /** The container is about to answer by itself. */
   @Override
-  public void onTimeout(AsyncEvent event) {}
+  public void onTimeout(AsyncEvent event) {
+    reply.write(0);
+  }
 
   @Override
   public void onError(AsyncEvent event) {}

@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FlowTest extends WithNode {
   private final ExecutorService pool = Executors.newSingleThreadExecutor();
@@ -61,6 +63,22 @@ class FlowTest extends WithNode {
       other.emit("parcel", "P1", "released");
     });
     assertEquals("?", node.past("released"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"is only in a note", "has lost its slot"})
+  void aPoolThatIsNotWrappedGivesDoubtForAKeyThat(String how) throws Exception {
+    Rove rove = node.client();
+    String paid = tokenOf("paid");
+    boolean inNote = how.contains("note");
+    Flow request = rove.importFlow(inNote ? Token.refer(rove.tokens.notes.spill(TokenReader.parse(paid, null))).text() : paid);
+    for (int i = 0; !inNote && i < 1 << 20; i++) rove.tokens.strays.heardByFlows.add(new Key("parcel", "other " + i));
+    String sent = request.call(() -> pool.submit(rove::export).get());
+    Rove depot = node.client();
+    depot.importFlow(sent).run(() -> depot.emit("parcel", "P1", "loaded"));
+    assertEquals("?", node.past("loaded"));
+    request.call(() -> pool.submit(() -> rove.emit("parcel", "P1", "weighed")).get());
+    assertEquals("?", node.past("weighed"));
   }
 
   @Test

@@ -7,6 +7,8 @@ import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.PrintWriter;
+import java.net.Authenticator;
+import java.net.PasswordAuthentication;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -149,6 +151,33 @@ class HttpTest extends WithNode {
         context.complete();
       });
     });
+  }
+
+  @Test
+  void orderIsCarriedByAnAsynchronousServletThatTimesOut() throws Exception {
+    assertCarried(500, (request, response) -> {
+      request.startAsync().setTimeout(1);
+      pay();
+    });
+  }
+
+  /** A known issue. Once the edge is carried or doubted, make this an ordinary test, and remove it from the list. */
+  @Test
+  void aRequestThatAnAuthenticatorRepeatsFollowsItsRefusal() throws Exception {
+    String url = server.serve("/bank/pay", (request, response) -> {
+      boolean refused = request.getHeader("Authorization") == null;
+      node.client().emit("parcel", "P1", refused ? "refused" : "paid");
+      response.setHeader("WWW-Authenticate", "Basic realm=\"bank\"");
+      response.setStatus(refused ? 401 : 200);
+    }).start();
+    Caller caller = Caller.jdk(shop, HttpClient.newBuilder().authenticator(new Authenticator() {
+      @Override
+      protected PasswordAuthentication getPasswordAuthentication() {
+        return new PasswordAuthentication("shop", new char[0]);
+      }
+    }));
+    assertEquals("paid refused", pastAfter(() -> caller.call(url + "/bank/pay", null).get()));
+    assertEquals("", node.past("paid"), "the known bug no longer shows");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import javax.sql.DataSource;
 
 /** Pays for parcels over JDBC, each in the way that it is named after, and releases them. A Go test has the verdicts. */
@@ -30,7 +31,9 @@ final class Till {
           db.setAutoCommit(false);
           till.pay(db, parcel);
         }
-        till.rove.emit("parcel", parcel, "released");
+        Runnable release = () -> till.rove.emit("parcel", parcel, "released");
+        if (parcel.equals("pooled")) CompletableFuture.runAsync(release, task -> new Thread(task).start()).join();
+        if (!parcel.equals("pooled") && !parcel.equals("unwrapped")) release.run();
       });
     }
   }
@@ -59,6 +62,11 @@ final class Till {
         db.rollback(before);
         Database.execute(db, "INSERT INTO payments VALUES ('savepoint')");
         db.commit();
+      }
+      case "unwrapped" -> {
+        Outbox.emit(db, "parcel", parcel, "paid");
+        db.getMetaData().getConnection().commit();
+        rove.emit("parcel", parcel, "released");
       }
       case "followed", "not-followed", "exported" -> payApart(db, parcel);
       default -> {
