@@ -36,7 +36,7 @@ func (p *Preview) Send(_ context.Context, b *Batch) error {
 // Sealer implements Sink. It lacks the cluster's secret.
 func (*Preview) Sealer(context.Context) (*causal.Sealer, error) { return newSealer() }
 
-// Announce implements Sink.
-func (*Preview) Announce(_ context.Context, c rulebook.Connector) (rulebook.Connector, error) {
-	return c, nil
+// Announce implements Sink. It stores nothing.
+func (*Preview) Announce(context.Context, rulebook.Connector) (rulebook.Connector, error) {
+	return rulebook.Connector{}, nil
 }
