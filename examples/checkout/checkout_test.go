@@ -85,7 +85,7 @@ func TestThePlantedFaultsAreFoundAndNoOthersWhileANodeIsKilled(t *testing.T) {
 		}
 		kind := kinds[i%len(kinds)]
 		order := fmt.Sprint(kind, "-", i)
-		for _, rule := range []string{"full-amount", "paid-before-submitted", "ship-order", "not-held", "ships-in-time"} {
+		for _, rule := range []string{"full-amount", "paid-before-submitted", "submitted-first", "ship-order", "not-held", "ships-in-time"} {
 			want[order+" "+rule] = verdict.Satisfied
 		}
 		for _, rule := range violates[kind] {

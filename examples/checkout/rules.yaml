@@ -7,6 +7,9 @@ rules:
   - name: paid-before-submitted
     when: submitted
     require: captured
+  - name: submitted-first
+    when: shipped
+    require: submitted -> reserved
   - name: reserved-once
     never: reserved -> reserved
   - name: ship-order

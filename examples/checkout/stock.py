@@ -41,6 +41,7 @@ while True:
     if message.error():
         print(message.error(), file=sys.stderr)
         continue
-    with client.flow(message.headers()):
+    record = rove.kafka_record(message.topic(), message.partition(), message.offset(), message.timestamp()[1])
+    with client.flow(message.headers(), record):
         reserve(message.key().decode())
     orders.store_offsets(message)

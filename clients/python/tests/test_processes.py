@@ -59,9 +59,10 @@ SIGNALLED = {
 @pytest.mark.xfail(strict=True, reason="a known issue: a handler of the client's own could keep a process from ending")
 @pytest.mark.parametrize("name", SIGNALLED)
 def test_the_last_event_is_sent_by_a_process_that(cluster, tmp_path, key, name):
-    # The sender is as late as on a busy machine, and a thread keeps the worker from ending before its pool's signal.
-    late = "rove._bell._LINGER = 60\n    def pay_and_linger(): pay(); threading.Timer(60, int).start()"
-    (tmp_path / "program.py").write_text(f"{PRELUDE}    {late}\n    {SIGNALLED[name]}")
+    # The sender is as late as on a busy machine, and a finalizer keeps the worker from ending before its pool's signal.
+    stall = "send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(3) or send(link)"
+    late = "def pay_and_linger(): pay(); multiprocessing.util.Finalize(None, signal.pause, exitpriority=0)"
+    (tmp_path / "program.py").write_text(f"{PRELUDE}    {late}\n    {stall}\n    {SIGNALLED[name]}")
     subprocess.run([sys.executable, tmp_path / "program.py", key], timeout=PATIENCE)
     assert monitor(key).get("events") == 1
 
