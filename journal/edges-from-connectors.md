@@ -37,4 +37,4 @@ The first test with a kill failed: 30 s later half the records had not come. The
 - Nothing removes an announcement by itself, since a connector that is gone looks like one that is down.
 - If two mappings read one topic, either may answer for a record.
 - The cost of the lookups is not measured.
-- `TestKillsAndRebalancesLoseAndDoubleNothing` once waited in vain for the group to settle after a frozen connector woke, on an overloaded machine. Six other runs and 144 more such wakes did not show it. The cause is unknown.
+- `TestKillsAndRebalancesLoseAndDoubleNothing` once waited in vain for the group to settle after a frozen connector woke, on an overloaded machine. Fourteen other runs and 144 more such wakes did not show it. The cause is unknown.
