@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/protocol/core"
+)
 
 // storm is a run of overlapping faults in which at most one disk is lost or old
 // at a time. Nothing may be lost in it.
@@ -17,7 +21,7 @@ func (s *storm) blow() {
 	s.backups = map[*Node]Image{}
 	faults := []func(*Node){
 		s.restart, s.restart, s.loseDisk, s.pause, s.cut, s.stickDisk, s.partition, s.powerCut, s.churn, s.badNetwork, s.jumpClock,
-		s.slowDisk, s.lateLinks, s.lossyLinks, s.stutter, s.overload, s.cutLink, s.absence,
+		s.slowDisk, s.lateLinks, s.lossyLinks, s.stutter, s.overload, s.cutLink, s.absence, s.giveUp,
 	}
 	faults = shuffled(w.Rand, faults)[:1+w.Rand.IntN(len(faults))] // each run has its own mix
 	gap := []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second}[w.Rand.IntN(3)]
@@ -59,6 +63,20 @@ func (s *storm) restart(n *Node) {
 		n.PowerOff()
 	}
 	s.lasting(n.Start)
+}
+
+// giveUp lets an operator remove a node that has crashed, and then comes back after all.
+func (s *storm) giveUp(n *Node) {
+	view, other := s.world.View(), pick(s.world.Rand, s.world.Nodes...)
+	if s.restart(n); view == nil || other.Core == nil {
+		return
+	}
+	for _, gone := range view.Nodes {
+		if gone.Name == n.Name {
+			s.world.Notef("%s is removed", n.Name)
+			other.Do(func(c *core.Core) { c.Control().Remove(gone.Incarnation, func(error) {}) })
+		}
+	}
 }
 
 func (s *storm) loseDisk(n *Node) {
