@@ -383,7 +383,9 @@ func (c *Core) Flush(startSync func()) {
 	}
 	c.noteDue()
 	if c.spread {
-		c.sendOut()
+		if c.sendOut(); joins {
+			c.gather()
+		}
 	}
 	c.heedNotices()
 	for l := range c.here() {

@@ -1,5 +1,7 @@
 package node
 
+import "rove.example/rove/internal/sys/knob"
+
 import (
 	"math/rand/v2"
 	"sync"
@@ -34,7 +36,9 @@ func (r *runner) run(lanes int, wake func()) {
 				turn()
 				r.worked.Add(int64(time.Since(w.began)))
 				r.running.Done()
-				r.wake()
+				if !joins {
+					r.wake()
+				}
 			}
 		}()
 	}
@@ -73,3 +77,5 @@ func (n *node) coreLanes() (lanes []core.Lane) {
 	}
 	return lanes
 }
+
+var joins = knob.Int("JOIN", 0) != 0

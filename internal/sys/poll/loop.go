@@ -1,5 +1,7 @@
 package poll
 
+import "rove.example/rove/internal/sys/knob"
+
 import (
 	"context"
 	"time"
@@ -83,7 +85,7 @@ func (s *schedule) pace() time.Duration {
 	case !s.busy || s.Pace == nil:
 		return 0
 	case s.strained:
-		return max(s.Pace(), strainedPace)
+		return max(s.Pace(), leastPace)
 	}
 	return s.Pace()
 }
@@ -188,3 +190,5 @@ func (p *Poller) wait(limit time.Duration) []readiness {
 func milliseconds(d time.Duration) int {
 	return int((max(d, 0) + time.Millisecond - 1) / time.Millisecond)
 }
+
+var leastPace = time.Duration(knob.Int("LEAST", 200)) * 1000
