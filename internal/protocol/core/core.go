@@ -383,9 +383,7 @@ func (c *Core) Flush(startSync func()) {
 	}
 	c.noteDue()
 	if c.spread {
-		if c.sendOut(); joins {
-			c.gather()
-		}
+		c.sendOut()
 	}
 	c.heedNotices()
 	for l := range c.here() {

@@ -1,7 +1,5 @@
 package core
 
-import "rove.example/rove/internal/sys/knob"
-
 import (
 	"iter"
 	"math/bits"
@@ -236,12 +234,7 @@ func (c *Core) lanesDue() time.Duration {
 }
 
 // Pace is the least time that should pass between the iterations of a busy node.
-func (c *Core) Pace() time.Duration {
-	if c.spread {
-		return min(c.router.ShortenRest(c.lanesPace()), spreadPace)
-	}
-	return min(c.router.ShortenRest(c.lanesPace()), loopPace)
-}
+func (c *Core) Pace() time.Duration { return c.router.ShortenRest(c.lanesPace()) }
 
 func (c *Core) lanesPace() (pace time.Duration) {
 	for _, l := range c.lanes {
@@ -282,5 +275,3 @@ func (b laneBackground) Late() bool {
 func (b laneBackground) Run(work func(goOn func() bool), done func()) {
 	b.Background.Run(work, func() { b.lane.give(done) })
 }
-
-var spreadPace, loopPace, joins = time.Duration(knob.Int("PACE", 1e6)) * 1000, time.Duration(knob.Int("LOOP", 1e6)) * 1000, knob.Int("JOIN", 0) != 0

@@ -1,7 +1,5 @@
 package node
 
-import "rove.example/rove/internal/sys/knob"
-
 import (
 	"math/rand/v2"
 	"sync"
@@ -36,9 +34,7 @@ func (r *runner) run(lanes int, wake func()) {
 				turn()
 				r.worked.Add(int64(time.Since(w.began)))
 				r.running.Done()
-				if !joins {
-					r.wake()
-				}
+				r.wake()
 			}
 		}()
 	}
@@ -77,5 +73,3 @@ func (n *node) coreLanes() (lanes []core.Lane) {
 	}
 	return lanes
 }
-
-var joins = knob.Int("JOIN", 0) != 0

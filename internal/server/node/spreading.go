@@ -1,7 +1,5 @@
 package node
 
-import "rove.example/rove/internal/sys/knob"
-
 import (
 	"math/rand/v2"
 	"syscall"
@@ -67,9 +65,6 @@ func (n *node) reviewLanes() {
 		return
 	}
 	spread := n.spreading.review(workDone{now, n.poller.Worked(), time.Duration(n.runner.worked.Load()), cpuTime()}, n.spread)
-	if forced >= 0 {
-		spread = forced == 1
-	}
 	if spreadAtRandom {
 		spread = rand.N(4) > 0
 	}
@@ -81,5 +76,3 @@ func (n *node) reviewLanes() {
 		}
 	}
 }
-
-var forced = knob.Int("SPREAD", -1)

@@ -1,7 +1,5 @@
 package poll
 
-import "rove.example/rove/internal/sys/knob"
-
 import (
 	"context"
 	"time"
@@ -85,7 +83,7 @@ func (s *schedule) pace() time.Duration {
 	case !s.busy || s.Pace == nil:
 		return 0
 	case s.strained:
-		return max(s.Pace(), leastPace)
+		return max(s.Pace(), strainedPace)
 	}
 	return s.Pace()
 }
@@ -190,5 +188,3 @@ func (p *Poller) wait(limit time.Duration) []readiness {
 func milliseconds(d time.Duration) int {
 	return int((max(d, 0) + time.Millisecond - 1) / time.Millisecond)
 }
-
-var leastPace = time.Duration(knob.Int("LEAST", 200)) * 1000
