@@ -234,7 +234,14 @@ func (c *Core) lanesDue() time.Duration {
 }
 
 // Pace is the least time that should pass between the iterations of a busy node.
-func (c *Core) Pace() time.Duration { return c.router.ShortenRest(c.lanesPace()) }
+// Lanes that are spread fill its frames so many times sooner, and would stand idle for the rest.
+func (c *Core) Pace() time.Duration {
+	pace := c.router.ShortenRest(c.lanesPace())
+	if c.spread {
+		pace /= time.Duration(len(c.lanes))
+	}
+	return pace
+}
 
 func (c *Core) lanesPace() (pace time.Duration) {
 	for _, l := range c.lanes {
