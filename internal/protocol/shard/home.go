@@ -27,7 +27,7 @@ type home struct {
 	*seat
 	env        *env.Env
 	waiters    []waiter
-	waitQueues []*waitQueue
+	waitQueues waitQueues
 	large      []largeHop
 	relogged   map[string]relogged
 	relogEnd   uint64 // the last index among those

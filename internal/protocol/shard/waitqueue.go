@@ -24,6 +24,7 @@ type waitQueue struct {
 	key        string
 	hash       replica.KeyHash
 	contenders []*contender // in the order in which they began to wait
+	awake      bool         // see waitQueues
 
 	holder *contender    // which has the lease, or nil if nobody waits
 	until  time.Duration // when the lease of a host that answers at once runs out
