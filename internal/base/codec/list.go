@@ -16,9 +16,10 @@ func ReadList[T any](r *Reader, readItem func(*Reader) T) []T {
 		return nil
 	}
 	items := make([]T, 0, min(n, 1024))
+	in := *r // what readItem is given moves to the heap, and most callers never come here
 	for range n {
-		items = append(items, readItem(r))
-		if r.Err() != nil {
+		items = append(items, readItem(&in))
+		if *r = in; r.Err() != nil {
 			return nil
 		}
 	}

@@ -77,14 +77,11 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 			h.takeSurvey(from, &m)
 		}
 	case peerproto.KindDrops, peerproto.KindAskKept, peerproto.KindSeen:
-		rest := *r // these lists would move every message's reader to the heap
-		h.serveErrand(from, kind, &rest)
-		*r = rest
+		h.serveErrand(from, kind, r)
 	case peerproto.KindStrays:
 		var m peerproto.Strays
-		rest := *r
-		m.Read(&rest)
-		if *r = rest; r.Err() == nil {
+		m.Read(r)
+		if r.Err() == nil {
 			h.adoptAll(from, &m)
 		}
 	case peerproto.KindRead:
