@@ -25,7 +25,7 @@ func (e *Event) FormerDigests() FormerDigests {
 	if len(e.Attrs) == 0 {
 		return FormerDigests{e.Digest, e.Digest}
 	}
-	var rounded []byte
+	rounded := make([]byte, 0, 1024)
 	for i := 0; i < len(e.Attrs); {
 		rounded, i = appendRounded(rounded, e.Attrs, i)
 	}
@@ -36,7 +36,11 @@ func (e *Event) FormerDigests() FormerDigests {
 		}
 		return e.Digest
 	}
-	return FormerDigests{digestOf(e.Attrs), digestOf(rounded)}
+	summed := digestOf(e.Attrs)
+	if string(rounded) == string(e.Attrs) {
+		return FormerDigests{summed, summed}
+	}
+	return FormerDigests{summed, digestOf(rounded)}
 }
 
 // summedHash hashes the value that starts with token, and returns the text after it. The hash is 0 if that is damaged.
@@ -70,6 +74,9 @@ func summedHash(token, rest []byte) (h uint64, after []byte) {
 // appendRounded appends the string, number or other byte at offset i of valid JSON.
 func appendRounded(b, text []byte, i int) (longer []byte, next int) {
 	if text[i] == '"' {
+		if _, next = plainString(text, i); next != 0 {
+			return append(b, text[i:next]...), next
+		}
 		_, next, _ = scanString(text, i)
 		s, _ := unescape(nil, text[i+1:next-1])
 		for k := range s {
