@@ -21,9 +21,9 @@ type expected struct {
 	names []byte // of the batches among keys
 }
 
-// ExpectRead notes, for Prefetch, that a monitor is about to be read.
-func (d *Disk) ExpectRead(shard int, key string) {
-	d.keys = append(d.keys, disk.Key{Space: d.placesOf(shard).used.space(shard, monitorsTable), Name: key})
+// ExpectRead notes, for Disk.Prefetch, that a monitor is about to be read.
+func (r *Replica) ExpectRead(key string) {
+	r.disk.keys = append(r.disk.keys, disk.Key{Space: r.monitors, Name: key})
 }
 
 // ExpectApply notes, for Disk.Prefetch, that the committed entries are about to be applied.
@@ -35,7 +35,7 @@ func (r *Replica) ExpectApply() {
 	for i, encoded := range r.Log.Unapplied()[:min(r.Log.Committed()-applied, maxExpected)] {
 		var e Entry
 		e.decode(encoded)
-		d.ExpectRead(r.shard, e.Key)
+		r.ExpectRead(e.Key)
 		if len(e.Verdicts) > 0 {
 			d.names = binary.BigEndian.AppendUint64(d.names, applied+uint64(i)+1)
 			d.keys = append(d.keys, disk.Key{Space: r.batches, Name: codec.View(d.names[len(d.names)-8:])})

@@ -10,6 +10,7 @@ import (
 // prefetching is the memory of Prefetch.
 type prefetching struct {
 	seats  []*seat
+	keys   []string // for each of the seats, or ""
 	groups []*replication.Group
 }
 
@@ -20,21 +21,24 @@ func (s *Set) Prefetch(messages [][]byte) {
 		switch message[0] {
 		case peerproto.KindReplication:
 			for m := replication.Split(message); m.Next(); {
-				s.expect(m.Shard)
+				s.expect(m.Shard, "")
 			}
 		case peerproto.KindAcquire, peerproto.KindCommit:
 			r := codec.NewReader(message[1:])
 			shard := peerproto.ReadRoute(&r).Shard
-			s.expect(shard)
 			key := r.View()
-			s.disk.ExpectRead(shard, key)
+			s.expect(shard, key)
 			if message[0] == peerproto.KindCommit {
 				s.env.Returns.Prefetch(key)
 			}
 		}
 	}
-	for _, st := range p.seats {
+	for i, st := range p.seats {
 		p.groups = append(p.groups, st.log)
+		if p.keys[i] != "" {
+			st.replica.ExpectRead(p.keys[i])
+			prefetch.Value(st.placement)
+		}
 		if st.home != nil {
 			prefetch.Value(st.home)
 			st.replica.PrefetchTail()
@@ -42,13 +46,14 @@ func (s *Set) Prefetch(messages [][]byte) {
 	}
 	replication.PrefetchGroups(p.groups)
 	s.disk.Prefetch()
-	p.seats, p.groups = p.seats[:0], p.groups[:0]
+	clear(p.keys)
+	p.seats, p.keys, p.groups = p.seats[:0], p.keys[:0], p.groups[:0]
 }
 
-func (s *Set) expect(shard int) {
+func (s *Set) expect(shard int, key string) {
 	if shard < len(s.seats) && s.seats[shard] != nil {
 		prefetch.Value(s.seats[shard])
-		s.prefetching.seats = append(s.prefetching.seats, s.seats[shard])
+		s.prefetching.seats, s.prefetching.keys = append(s.prefetching.seats, s.seats[shard]), append(s.prefetching.keys, key)
 	}
 }
 
