@@ -34,10 +34,13 @@ func defaultLanes() int {
 func readers(lanes int) int { return (lanes + 3) / 4 }
 
 // addProcessors gives each lane and each reader one. It waits until they first spread, since idle ones cost a little.
-func addProcessors(lanes int) {
+// It reports whether there are that many, which the environment may forbid.
+func addProcessors(lanes int) bool {
+	wanted := processors + lanes + readers(lanes) - 1
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == processors {
-		runtime.GOMAXPROCS(processors + lanes + readers(lanes) - 1)
+		runtime.GOMAXPROCS(wanted)
 	}
+	return runtime.GOMAXPROCS(0) >= wanted
 }
 
 // TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS, GOGC and GOMEMLIMIT win.
