@@ -152,15 +152,6 @@ func (c *Core) sendOut() {
 	leaving := c.active &^ c.away
 	for l := range c.each(leaving) {
 		l.enter().opened, l.mail = l.mail, l.opened
-		r := codec.NewReader(l.opened.messages)
-		for r.Len() > 0 && len(l.opened.messages)-r.Len() < 12<<10 {
-			r.Uint()
-			r.Bytes()
-		}
-		if r.Len() > 0 {
-			l.mail.messages, l.opened.messages = append(l.mail.messages, r.Rest()...), l.opened.messages[:len(l.opened.messages)-r.Len()]
-			defer c.active.add(l.number)
-		}
 		l.env.Away, l.env.Out.Into = true, nil
 		c.runner.Start(l.number, l.turn)
 	}
