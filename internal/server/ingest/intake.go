@@ -15,6 +15,8 @@ const (
 	minRation = 16 << 10
 	// rationPerEvent is read for each event of a quota, if that comes to more.
 	rationPerEvent = 512
+	// intakeBytes bounds the events that are taken in together. The lanes begin with those while the next are checked.
+	intakeBytes = 64 << 10
 	// UnsentLimit is how many bytes of answers may wait for a client that does not read, before its frames wait too.
 	UnsentLimit = 64 << 10
 )
@@ -99,7 +101,7 @@ func (st *Stream) wholeEvents(data []byte, limit int) (size, events int) {
 	defer clear(st.arena[:]) // it points into data
 	for r := codec.NewReader(data); events < limit && r.Len() > 0; size, events = len(data)-r.Len(), events+1 {
 		clientproto.ReadEvent(&r, &e, st.arena[:0])
-		if r.Err() != nil {
+		if r.Err() != nil || events > 0 && len(data)-r.Len() > intakeBytes {
 			break
 		}
 	}
