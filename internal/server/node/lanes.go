@@ -7,26 +7,19 @@ import (
 	"time"
 
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/sys/thread"
 )
-
-// longestHold is how long a lane keeps its thread and its processor after a turn. Go's scheduler would wake
-// the lanes one after the other, and each on any thread. See journal/following-the-bottleneck.md.
-const longestHold = 5 * time.Millisecond
 
 // runner is a core.Runner with a goroutine for each lane.
 type runner struct {
-	wake      func() // the loop
-	workers   []worker
-	running   sync.WaitGroup
-	dedicated atomic.Bool  // there is a processor for each lane
-	worked    atomic.Int64 // nanoseconds, in all turns
+	wake    func() // the loop
+	workers []worker
+	running sync.WaitGroup
+	worked  atomic.Int64 // nanoseconds, in all turns
 }
 
 type worker struct {
 	turns chan func()
 	began time.Time
-	holds atomic.Uint32
 }
 
 // run starts the goroutines.
@@ -40,14 +33,8 @@ func (r *runner) run(lanes int, wake func()) {
 				w.began = time.Now()
 				turn()
 				r.worked.Add(int64(time.Since(w.began)))
-				dedicated := r.dedicated.Load()
-				if dedicated {
-					w.holds.Store(1)
-				}
 				r.running.Done()
-				if r.wake(); dedicated && len(w.turns) == 0 {
-					thread.Hold(&w.holds, longestHold)
-				}
+				r.wake()
 			}
 		}()
 	}
@@ -65,7 +52,6 @@ func (r *runner) stop() {
 func (r *runner) Start(lane int, turn func()) {
 	r.running.Add(1)
 	r.workers[lane].turns <- turn
-	thread.Release(&r.workers[lane].holds)
 }
 
 // Wait implements core.Runner.

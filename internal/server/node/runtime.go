@@ -34,13 +34,10 @@ func defaultLanes() int {
 func readers(lanes int) int { return (lanes + 3) / 4 }
 
 // addProcessors gives each lane and each reader one. It waits until they first spread, since idle ones cost a little.
-// It reports whether there are that many, which the environment may forbid.
-func addProcessors(lanes int) bool {
-	wanted := processors + lanes + readers(lanes) - 1
+func addProcessors(lanes int) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == processors {
-		runtime.GOMAXPROCS(wanted)
+		runtime.GOMAXPROCS(processors + lanes + readers(lanes) - 1)
 	}
-	return runtime.GOMAXPROCS(0) >= wanted
 }
 
 // TuneRuntime sets the Go runtime up for a process that runs one node. The environment's GOMAXPROCS, GOGC and GOMEMLIMIT win.

@@ -72,7 +72,7 @@ func (n *node) reviewLanes() {
 		n.spread = n.core.Enter().Spread(spread)
 		n.poller.SetParallel(n.spread)
 		if n.spread {
-			n.runner.dedicated.Store(addProcessors(n.cfg.Lanes))
+			addProcessors(n.cfg.Lanes)
 		}
 	}
 }
