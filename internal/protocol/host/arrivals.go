@@ -74,8 +74,8 @@ func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (
 	return late
 }
 
-func (h *Host) noteCommitted(s *resident, n int) {
-	for i := 0; i < n && (!s.crowded || h.env.Watermarks.Remembers()); i++ {
+func (h *Host) noteCommitted(s *resident) {
+	for i := 0; i < s.folded && (!s.crowded || h.env.Watermarks.Remembers()); i++ {
 		h.env.Watermarks.Committed(s.key(), s.events[i].event(), h.env.Now, h.isWorthTelling)
 	}
 }

@@ -58,7 +58,7 @@ func (h *Host) delegate(s *resident) {
 func (h *Host) takeBack(s *resident) {
 	h.env.Stats.Refolds++
 	s.setState(s.commit.Keep, nil)
-	s.loaded, s.refused = nil, true
+	s.loaded = nil
 	s.dropDelegations()
 }
 

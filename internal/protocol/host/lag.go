@@ -20,10 +20,10 @@ type lag struct {
 }
 
 // noteFolded learns from the events of a new commit.
-func (h *Host) noteFolded(s *resident, events []waiting) {
+func (h *Host) noteFolded(s *resident) {
 	a := &h.limiter.lag
-	for i := range events {
-		if w := &events[i]; w.batch.Sink != nil {
+	for i := range s.events[:s.folded] {
+		if w := &s.events[i]; w.batch.Sink != nil {
 			a.folded, a.early, a.released = a.folded+1, a.early+max(0, w.moreWaiting), a.released+max(0, -w.moreWaiting)
 			if w.batch.sender != nil {
 				w.batch.sender.noteFolded(s, w.moreWaiting, h.env.Now)

@@ -40,7 +40,6 @@ func (h *Host) Start() {
 			break
 		}
 	}
-	h.startFollowers()
 	if h.queue.events > 0 {
 		h.queue.noteBackedUp(h.env.Now)
 	}
@@ -81,9 +80,6 @@ func (h *Host) enqueue(n name, w waiting) {
 		b.since = h.env.Now
 	}
 	h.hurry(s)
-	if s.phase == committing && len(s.events) == s.folded+1 {
-		h.followers = append(h.followers, s)
-	}
 }
 
 // startReady reports whether it has started all that were ready.

@@ -92,11 +92,6 @@ var bugs = []bug{
 		tests: []string{"TestNobodyWaitsForTheFerry"},
 	},
 	{
-		name: "first-done-answers-the-second-commit", file: "protocol/host/follow.go",
-		old: "s.events[n].version == d.Version", with: "(s.events[n].version == d.Version || PLANTED && n+1 < s.folded)",
-		tests: []string{"TestEventsOfCommitsThatFollowEachOtherGetTheirOwnResults"},
-	},
-	{
 		name: "one-lane-speaks-for-all", file: "protocol/core/watermarks.go",
 		old: "l.host.Speak(w)", with: "if l.number == 0 || !PLANTED { l.host.Speak(w) }",
 		tests: []string{"TestNoDeadlineFiresWhileAnyLaneHoldsATimelyEvent"},
