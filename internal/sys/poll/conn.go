@@ -167,13 +167,18 @@ func (c *Conn) ready(now interest) {
 	if now&c.watched&readable == 0 {
 		return
 	}
-	switch n, err := readSocket(c.fd, c.poller.raw[:c.ration]); {
+	raw, ahead := c.poller.raw, 0
+	if c.secure == nil && len(c.unused) <= aheadBytes {
+		ahead = copy(raw, c.unused)
+	}
+	switch n, err := readSocket(c.fd, raw[ahead:][:c.ration]); {
 	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
 	case err != nil || n == 0:
 		c.end(cmp.Or(err, io.EOF))
 	default:
 		c.poller.acks.noteRead(c, c.poller.iteratedAt)
-		c.take(c.poller.raw[:n])
+		c.unused = c.unused[ahead:]
+		c.take(raw[:ahead+n])
 	}
 }
 

@@ -21,6 +21,9 @@ import (
 // readBytes is the most that one socket is read in an iteration.
 const readBytes = 256 << 10
 
+// Up to aheadBytes that a handler has left are put ahead of the next read, which spares copying all of that behind them.
+const aheadBytes = 16 << 10
+
 // Poller owns a set of connections. Run calls their handlers. Its other methods are for any goroutine.
 type Poller struct {
 	watch       *watcher
@@ -50,7 +53,7 @@ type Poller struct {
 
 // New returns a poller, which Run starts.
 func New() (*Poller, error) {
-	p := &Poller{conns: map[int]*Conn{}, raw: make([]byte, readBytes)}
+	p := &Poller{conns: map[int]*Conn{}, raw: make([]byte, aheadBytes+readBytes)}
 	var err error
 	if p.watch, err = newWatcher(); err == nil {
 		err = unix.Pipe(p.wakeUp[:])
