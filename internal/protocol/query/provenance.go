@@ -17,12 +17,12 @@ func compareProvenances(a, b peerproto.Provenance) int {
 // appendProvenances writes a cursor's provenances. Shards share few, so it lists their ballots, then the reigns
 // of those that have one, and gives each place just the bits to pick one.
 func appendProvenances(b []byte, places []Place) []byte {
-	provenances := make([]peerproto.Provenance, len(places))
-	for i, p := range places {
-		provenances[i] = peerproto.Provenance{Ballot: p.Provenance.Ballot, Reign: p.Provenance.Reign}
+	provenances := make([]peerproto.Provenance, 0, 16)
+	for _, p := range places {
+		if at, found := slices.BinarySearchFunc(provenances, p.Provenance, compareProvenances); !found {
+			provenances = slices.Insert(provenances, at, peerproto.Provenance{Ballot: p.Provenance.Ballot, Reign: p.Provenance.Reign})
+		}
 	}
-	slices.SortFunc(provenances, compareProvenances)
-	provenances = slices.Compact(provenances)
 	b = codec.Uint(b, len(provenances))
 	var epoch uint64
 	var named []int

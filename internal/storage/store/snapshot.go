@@ -190,6 +190,7 @@ type laneSpill struct {
 func eachSpilled(snaps []*snapshot, visit func(space disk.Space, key string, value []byte)) {
 	var all []laneSpill
 	for _, s := range snaps {
+		all = slices.Grow(all, len(s.spills))
 		for _, spill := range s.spills {
 			all = append(all, laneSpill{spill, &s.slab})
 		}

@@ -210,13 +210,15 @@ func (c *Conn) take(fresh []byte) {
 	}
 }
 
-// keep makes the rest of so many bytes the unused ones. A busy connection ends most reads within a frame, so the buffer is used again.
+// keep makes the rest of so many bytes the unused ones.
 func (c *Conn) keep(rest []byte, read int) {
 	last := c.borrowed
 	if last != nil && cap(c.unused) > cap(*last) {
 		*last = c.unused
 	}
-	if c.borrowed, c.unused = nil, nil; len(rest) > 0 {
+	if c.borrowed, c.unused = nil, nil; len(rest) <= aheadBytes { // a small buffer in the pool would have to grow for a write
+		c.unused = append(c.unused, rest...)
+	} else {
 		c.borrowed = borrow()
 		if cap(*c.borrowed) > 4*read { // a connection that stays silent would hold it for good
 			giveBack(c.borrowed)
