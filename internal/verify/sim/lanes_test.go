@@ -150,3 +150,29 @@ func TestLanesShareFramesAndSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestSpreadLanesShareThePace(t *testing.T) {
+	t.Parallel()
+	s := stageWithLanes(t, 8)
+	s.spreadAll(false)
+	s.Net.Delay = 3 * ms
+	for i := range 10000 {
+		s.submit(s.Nodes[i%5], ev(fmt.Sprint("k", i), "a", "s", 1))
+		s.Run(ms / 10)
+	}
+	shortened := false
+	for _, n := range s.Nodes {
+		n.Do(func(c *core.Core) {
+			alone := c.Pace()
+			if !c.Spread(true) { // it has one lane
+				return
+			}
+			if shortened = true; c.Pace() == 0 || c.Pace() > alone/2 {
+				t.Errorf("%s has a pace of %v with its lanes spread, and of %v without", n.Name, c.Pace(), alone)
+			}
+		})
+	}
+	if s.Run(ms); !shortened {
+		t.Error("no node has spread its lanes")
+	}
+}
