@@ -9,7 +9,7 @@ import (
 const (
 	// A node rests for longestRest between iterations if it gets manyPatient events in a tick, and not at all under fewPatient.
 	// Each event whose sender waits counts against them.
-	longestRest             = 3 * time.Millisecond
+	longestRest             = 1500 * time.Microsecond
 	fewPatient, manyPatient = 10, 30
 	// One tick moves the mean by this fraction of the difference.
 	restSteps = 16
