@@ -16,6 +16,9 @@ const leastGCPercent, mostGCPercent = 15, 400
 // Each collection also empties the pools of buffers, so frequent ones make most of the garbage themselves.
 const floodBegins, floodEnds, floodGarbage = 500 * time.Millisecond, 3 * time.Second, 36 << 20
 
+// inHandPercent of what is live is about how far below its limit the runtime aims.
+const inHandPercent = 4
+
 // overshoot is what the heap may grow beyond the runtime's limit while a collection runs.
 const overshoot = 2 << 20
 
@@ -48,7 +51,7 @@ func paceCollector(last collection) {
 		shedProgram()
 		next.shedAt = next.at
 	}
-	debug.SetMemoryLimit(int64(max(room, besides+live+live*leastGCPercent/100)))
+	debug.SetMemoryLimit(int64(max(room, besides+live+live*(leastGCPercent+inHandPercent)/100)))
 	runtime.AddCleanup(new(*int), paceCollector, next)
 }
 
