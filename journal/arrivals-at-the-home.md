@@ -59,4 +59,6 @@ The room is now what 0.1 s commits, and a backlog gets none. In twelve streams a
 - A letter races the retry. It loses if the node can reach no registrar and has no copy, or if its links are so full that letters queue for longer than the sender pauses.
 - A node that dies in an overload takes with it the holds of events that are no answers. If commits took over 0.2 s, it also takes the stamps of its copies. The old rounds spread 16 of those.
 
+The cut and the death each have a test that is expected to fail, in `sim/refusals_test.go`. Full links have none.
+
 This supersedes the spreading of events in [watermarks](watermarks.md) and [first arrivals](first-arrivals.md), and the first open point of [A host keeps an event until it commits](refusing-only-at-admission.md).

@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // askAndAnswer opens a deadline on many keys. The function that it returns sends their answers, and again a pause after each refusal.
@@ -257,6 +258,60 @@ func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
 			}
 		})
 	}
+}
+
+// retryBesideACut has a timely answer refused with no copy, and sent late to another node. Its first node may be cut off for those 2 s.
+func retryBesideACut(t *testing.T, cut bool) error {
+	t.Helper()
+	s := heldStage(t, 0)
+	first := s.followingSpare()
+	s.ack(s.home, askEvent)
+	s.Run(2 * time.Second)
+	first.Cut(cut, cut)
+	first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+	s.Run(2 * time.Second)
+	s.ack(s.home, answerEvent)
+	first.Cut(false, false)
+	return s.noneOverdue(t)
+}
+
+func TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival(t *testing.T) {
+	t.Run("with no cut", func(t *testing.T) {
+		if err := retryBesideACut(t, false); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("with one", func(t *testing.T) { known.Bug(t, retryBesideACut(t, true)) })
+}
+
+// retryAfterASlowNodesDeath has a node with slow commits refuse a timely answer, and die with its copy.
+func retryAfterASlowNodesDeath(t *testing.T, overloaded bool) error {
+	t.Helper()
+	s := heldStage(t, 0)
+	first := s.followingSpare()
+	first.Sick.Delay = 250 * ms
+	if overloaded {
+		s.flood("flood", []*Node{first}, 600, 10_000)
+	}
+	s.ack(s.home, askEvent)
+	s.Run(2 * time.Second)
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool { return from == first && kind == peerproto.KindCommit })
+	refused := false
+	first.Submit(answerEvent, func(r request.Result) { refused = r != request.Acked })
+	s.await(time.Minute, "the answer is refused", func() bool { return refused })
+	s.Run(time.Second)
+	first.PowerOff()
+	s.ack(s.home, answerEvent)
+	return s.noneOverdue(t)
+}
+
+func TestAnAnswerKeepsItsArrivalIfItsOverloadedNodeDies(t *testing.T) {
+	t.Run("with no overload", func(t *testing.T) {
+		if err := retryAfterASlowNodesDeath(t, false); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("with one", func(t *testing.T) { known.Bug(t, retryAfterASlowNodesDeath(t, true)) })
 }
 
 // A client keeps a window of its refused events in flight, and they take turns. So in an outage each is tried seldom,
