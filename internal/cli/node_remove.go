@@ -54,9 +54,26 @@ func (c *RemoveCmd) Run(ctx context.Context, out *Output) error {
 	return nil
 }
 
+// silencePatience is how long the command waits while nothing answers at its URLs, which may be those of the removed nodes.
+const silencePatience = 15 * time.Second
+
+func watchRemoval(ctx context.Context, client *apiclient.Client, name string) (schema.Cluster, error) {
+	for {
+		short, cancel := context.WithTimeout(ctx, silencePatience)
+		state, err := apiclient.Retry(short, func() (schema.Cluster, error) { return client.Cluster(short) })
+		cancel()
+		if err != nil && apiclient.StatusOf(err) == 0 {
+			return state, fmt.Errorf("%w\nThe removal goes on. To learn when the disk of %s may go, run this again with the --url of a node that stays", err, name)
+		}
+		if !apiclient.Temporary(err) || ctx.Err() != nil {
+			return state, err
+		}
+	}
+}
+
 func awaitRemoval(ctx context.Context, client *apiclient.Client, name string) error {
 	for {
-		state, err := apiclient.Retry(ctx, func() (schema.Cluster, error) { return client.Cluster(ctx) })
+		state, err := watchRemoval(ctx, client, name)
 		i := slices.IndexFunc(state.Nodes, func(n schema.Node) bool { return n.ID == name })
 		switch {
 		case err != nil || i < 0 || state.Nodes[i].State == "left" && state.Nodes[i].Seats == 0:

@@ -3,6 +3,10 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -43,6 +47,26 @@ func TestNodesAreRemovedWhetherTheyRunOrNot(t *testing.T) {
 	if after := strings.Count(u.run(0, "", "verdicts"), `"outcome"`); after != before || before < 200 {
 		t.Errorf("there were %d verdicts, and are %d", before, after)
 	}
+}
+
+func TestRemovingTheNodeThatIsAskedEndsSoon(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	c := u.cluster(local.Options{Nodes: 4, Args: []string{"--shards", "16"}})
+	// The node may answer once more as it leaves, so a proxy stands for one that is gone by then.
+	target, err := url.Parse(c.Nodes[3].URL)
+	u.must(err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/cluster" {
+			panic(http.ErrAbortHandler)
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	u.contains(u.run(2, "", "node", "remove", "n4", "--url", proxy.URL), "the --url of a node that stays")
+	u.eventually("n4 exits", func() bool { return !c.Nodes[3].Running() })
+	c.Nodes[3].Kill()
+	u.contains(u.run(0, "", "node", "remove", "n4", "--timeout", "2m"), "n4 has left")
 }
 
 func TestAShortLivedNodesDeathIsNoProblem(t *testing.T) {
