@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"net/url"
 	"strconv"
 	"time"
@@ -27,21 +28,25 @@ type VerdictFilter struct {
 }
 
 func (f *VerdictFilter) parse(now time.Time) (request.Filter, error) {
+	dayAgo := now.AddDate(0, 0, -1)
+	since, start := withZone(f.Since, dayAgo)
+	until, _ := withZone(f.Until, cmp.Or(start, dayAgo))
 	return request.ParseFilter(url.Values{
-		"outcome": {f.Outcome}, "since": {withZone(f.Since, now)}, "until": {withZone(f.Until, now)}, "rule": {f.Rule}, "entity": {f.Entity},
+		"outcome": {f.Outcome}, "since": {since}, "until": {until}, "rule": {f.Rule}, "entity": {f.Entity},
 		"set": {f.Set}, "label": f.Label, "record": f.Record, "reason": {f.Reason}, "cause": {f.Cause}, "step": {f.Step},
 		"service": {f.Service}, "link": {f.Link}, "shadow": {strconv.FormatBool(f.Shadow)},
 	}, now)
 }
 
-// withZone turns a local time, as tables print it, into RFC 3339. A time of day is today's. Any other text stays as it is.
-func withZone(text string, now time.Time) string {
-	for _, date := range []string{"", now.Format(time.DateOnly) + " "} {
+// withZone turns a local time, as tables print it, into RFC 3339. A time of day is the first such after a moment.
+// Any other text stays as it is, and gives the zero time.
+func withZone(text string, after time.Time) (string, time.Time) {
+	for _, date := range []string{"", after.Format(time.DateOnly) + " ", after.AddDate(0, 0, 1).Format(time.DateOnly) + " "} {
 		for _, layout := range []string{time.DateTime, minuteLayout, time.DateOnly} {
-			if at, err := time.ParseInLocation(layout, date+text, now.Location()); err == nil {
-				return at.Format(time.RFC3339Nano)
+			if at, err := time.ParseInLocation(layout, date+text, after.Location()); err == nil && (date == "" || at.After(after)) {
+				return at.Format(time.RFC3339Nano), at
 			}
 		}
 	}
-	return text
+	return text, time.Time{}
 }

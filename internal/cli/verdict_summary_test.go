@@ -22,6 +22,23 @@ func TestTimesOfAFilter(t *testing.T) {
 	}
 }
 
+func TestATimeOfDayReachesBackOverMidnight(t *testing.T) {
+	now := time.Date(2027, 1, 8, 0, 30, 0, 0, time.UTC)
+	for flags, want := range map[[2]string]string{
+		{"23:50", ""}:                 "2027-01-07T23:50:00Z ",
+		{"", "23:50"}:                 " 2027-01-07T23:50:00Z",
+		{"23:50", "23:55"}:            "2027-01-07T23:50:00Z 2027-01-07T23:55:00Z",
+		{"23:50", "00:10"}:            "2027-01-07T23:50:00Z 2027-01-08T00:10:00Z",
+		{"00:30", "01:00"}:            "2027-01-08T00:30:00Z 2027-01-08T01:00:00Z",
+		{"2027-01-02 10:00", "11:00"}: "2027-01-02T10:00:00Z 2027-01-02T11:00:00Z",
+	} {
+		filter, err := (&VerdictFilter{Since: flags[0], Until: flags[1]}).parse(now)
+		if got := filter.Parameters().Get("since") + " " + filter.Parameters().Get("until"); err != nil || got != want {
+			t.Errorf("%q is read as %s, %v", flags, got, err)
+		}
+	}
+}
+
 func TestASummaryOnATerminal(t *testing.T) {
 	var text strings.Builder
 	out, at := NewOutput(nil, &text, &text), time.Date(2027, 1, 8, 10, 30, 0, 0, time.Local)

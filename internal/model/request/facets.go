@@ -76,7 +76,7 @@ func fits(wanted, name string) bool { return wanted == "" || wanted == name }
 func (f *Filter) Admits(v *Facets) bool {
 	return f.Has(v.RuleOutcome) && fits(f.Set, cmp.Or(v.Set, rulebook.Default)) && fits(f.Step, v.Step) &&
 		(f.Reasons == 0 || f.Reasons>>v.Reason&1 != 0) && (f.Causes == 0 || f.Causes>>v.Cause&1 != 0) &&
-		(fits(f.Service, v.From) || f.Service == v.To) && (f.Link == "" || f.Link == verdict.Link(v.From, v.To)) &&
+		(fits(f.Service, v.From) || f.Service == v.To) && (f.Link == "" || verdict.IsLink(f.Link, v.From, v.To)) &&
 		(f.Labels == "" || hasMembers(string(v.Labels), f.Labels))
 }
 

@@ -1,7 +1,9 @@
 package verdict
 
 import (
+	"cmp"
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -97,11 +99,21 @@ func Link(from, to string) string {
 	return from + linkArrow + to
 }
 
+// IsLink reports whether a text names a link. The spaces around its arrow may be left out.
+func IsLink(text, from, to string) bool {
+	first, second, _ := strings.Cut(text, "->")
+	return from != "" && strings.TrimSpace(first) == from && strings.TrimSpace(second) == to || text == Link(from, to)
+}
+
 // maxService bounds the name of a service, since a source may be as long as an event.
 const maxService = 120
 
+// requestID finds the start of a UUID, or of a trace's or a span's id.
+var requestID = regexp.MustCompile(`(^|[-_./:])[[:xdigit:]]{8}([[:xdigit:]]{8}|(-[[:xdigit:]]{4}){3})`)
+
 // ServiceOf returns the NAME in a source of the form NAME.INSTANCE#GENERATION or NAME#GENERATION, and "db" for a database's.
-// Any other source is its own service. Either way, numbers at the end name an instance, as in depot-4.
+// Any other source is its own service, up to a request's id. Either way, numbers at the end name an instance, as in depot-4.
+// Timelines store the result for verdicts from before format 4, so a change needs a migration.
 func ServiceOf(source string) string {
 	if hash := strings.LastIndexByte(source, '#'); hash > 0 {
 		source = source[:hash]
@@ -110,6 +122,8 @@ func ServiceOf(source string) string {
 		}
 	} else if strings.HasPrefix(source, "db.") {
 		return "db"
+	} else if id := requestID.FindStringIndex(source); id != nil {
+		source = cmp.Or(source[:id[0]], "unnamed")
 	}
 	if name := strings.TrimRight(source, "0123456789-_."); name != "" {
 		if separator := strings.IndexAny(source[len(name):], "-_."); separator >= 0 {

@@ -39,7 +39,7 @@ func TestLargeBusyCluster(t *testing.T) {
 	b.until(counted + ` > 1050000`)
 	b.until(`all("#feed-rows tr").length == 100 && all("*").length < 2000`)
 	// The keys count up, so a verdict that was lost, doubled or out of place would show here.
-	b.until(`all("#feed-rows a").every((link, i) => link.textContent == "P" + (link.closest("tr").lastChild.textContent - i)) &&
+	b.until(`all("#feed-rows a").every((link, i) => link.textContent == "P" + (all("#feed-rows tr")[0].lastChild.textContent - i)) &&
 		all("#feed-rows a")[0].textContent.slice(1) > 1050000`)
 	t.Log(evaluate[string](b, "`tasks over 50 ms in ${Math.round(performance.now() - since)} ms: ${stalls}`"))
 
