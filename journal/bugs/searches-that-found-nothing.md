@@ -10,3 +10,6 @@
 | The page said that no verdict matches before its first answer had come. | That line began visible. | It begins hidden. |
 
 A container's host name has 12 hexadecimal digits and lasts for many requests, so it still counts as a service.
+
+**Spans.** That rule alone would make all spans `unnamed`, so a span's source now begins with its service. The peer that gathers a trace names sources in its answers, so it now gets the service of each span that has events.
+The connector's random test forbade that name in a skeleton. It now allows it in that one field, and forbids a secret among the resource's other attributes.

@@ -83,7 +83,7 @@ func (a *assembler) add(name string, skeletons []*skeleton) {
 // size is about the memory of the parts that spanBytes leaves out.
 func (k *skeleton) size() int {
 	const partBytes = 100
-	n := partBytes*(len(k.Links)+len(k.Events)) + len(k.Parent) + len(k.Kind)
+	n := partBytes*(len(k.Links)+len(k.Events)) + len(k.Parent) + len(k.Kind) + len(k.Service)
 	for _, p := range k.Events {
 		n += len(p.Entity) + len(p.Key)
 	}
@@ -153,7 +153,7 @@ func (a *assembler) latest(t *trace, at replay.Moment, entity, key string, inclu
 		}
 		if s := t.spans[callOf(m)&^endBit]; s != nil && s.skeleton != nil && (inclusive || m != at) {
 			if n := s.count(placed{entity, key, m.End}); n > 0 {
-				found = append(found, event.ID{Source: sourceOf(m), Seq: n})
+				found = append(found, event.ID{Source: s.source(m.End), Seq: n})
 				continue
 			}
 		}

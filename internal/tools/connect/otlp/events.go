@@ -16,10 +16,14 @@ import (
 // maxLinks is as many as SDKs keep of a span.
 const maxLinks = 128
 
+const maxService = 120
+
 // skeleton is all of a span that leaves its connector for another.
 type skeleton struct {
 	replay.Skeleton
 	Events []placed `json:"events,omitempty"`
+	// Service begins the sources of those events, so that their verdicts name it.
+	Service string `json:"service,omitempty"`
 }
 
 // placed says that a span has an event.
@@ -39,11 +43,18 @@ func (k *skeleton) count(p placed) (n uint64) {
 	return n
 }
 
-func sourceOf(m replay.Moment) string {
-	if m.End {
-		return m.Trace + "/" + m.Span + ".end"
+func (k *skeleton) source(end bool) string {
+	source := k.Service + "/" + k.Trace + "/" + k.Span
+	if end {
+		return source + ".end"
 	}
-	return m.Trace + "/" + m.Span
+	return source
+}
+
+// serviceOf returns a name that JSON keeps as it is, and that has no # to make its sources pass for a client's.
+func serviceOf(span replay.LiveSpan) string {
+	name := cmp.Or(span.Service(), "unnamed")
+	return strings.ToValidUTF8(strings.ReplaceAll(name[:min(len(name), maxService)], "#", "_"), "_")
 }
 
 // translate gives a span's events to add. All of an event follows from its span alone, so a span that is exported again gives repeats.
@@ -63,7 +74,8 @@ func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*ev
 				continue
 			}
 			p := placed{e.Entity, strings.Clone(e.Key), at.End}
-			if e.ID = (event.ID{Source: sourceOf(at), Seq: k.count(p) + 1}); !e.Dropped {
+			k.Service = serviceOf(span)
+			if e.ID = (event.ID{Source: k.source(at.End), Seq: k.count(p) + 1}); !e.Dropped {
 				e.After, e.Unsure = []event.ID{s.peers.reference(at, markBefore)}, true
 			}
 			if found, err = mapping.Seal(&e); found {

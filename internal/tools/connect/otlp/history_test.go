@@ -76,7 +76,7 @@ func attribute(name, value string) *common.KeyValue {
 
 // label makes some of a span's starts and ends into events.
 func (h *history) label(s *otel.Span, at *step, moment, suffix string) {
-	if at.name = fmt.Sprintf("%x/%x%s", s.TraceId, s.SpanId, suffix); h.IntN(2) == 0 {
+	if at.name = fmt.Sprintf("%s/%x/%x%s", h.processes[at.process].service, s.TraceId, s.SpanId, suffix); h.IntN(2) == 0 {
 		at.typ = [...]string{"a", "b", "c"}[h.IntN(3)]
 		s.Attributes = append(s.Attributes, attribute(moment, at.typ))
 	}
@@ -103,7 +103,7 @@ func (h *history) end(r *running, at time.Duration, got *step) *step {
 	}
 	r.StartTimeUnixNano, r.EndTimeUnixNano = uint64(from), uint64(to)
 	h.spans = append(h.spans, &otel.ResourceSpans{
-		Resource:   &resource.Resource{Attributes: []*common.KeyValue{attribute("service.name", p.service), attribute("service.instance.id", p.instance)}},
+		Resource:   &resource.Resource{Attributes: []*common.KeyValue{attribute("service.name", p.service), attribute("service.instance.id", p.instance), attribute("owner", "secret")}},
 		ScopeSpans: []*otel.ScopeSpans{{Spans: []*otel.Span{r.Span}}},
 	})
 	return end

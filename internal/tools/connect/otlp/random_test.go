@@ -100,7 +100,8 @@ func (h *history) export(t *testing.T, s *Source) (events []event.Event) {
 		k := must(s.translate(new(mapping.Mapper), must(replay.ReadOTLP(body, true))[0], func(e *event.Event) { events = append(events, *e) }))
 		shared := must(json.Marshal([]*skeleton{k}))
 		var got []*skeleton
-		if err := json.Unmarshal(shared, &got); err != nil || strings.Contains(string(shared), "secret") || strings.Contains(string(shared), "sloppy") {
+		rest := strings.Replace(string(shared), `"service":"sloppy"`, "", min(1, len(k.Events))) // that is part of its events' sources
+		if err := json.Unmarshal(shared, &got); err != nil || strings.Contains(rest, "secret") || strings.Contains(rest, "sloppy") {
 			t.Fatalf("a skeleton has attributes, or can't be read: %s: %v", shared, err)
 		}
 		if s.add("peer", got); h.IntN(100) < haste {
@@ -130,6 +131,9 @@ func compare(t *testing.T, sync string) tally {
 		}
 		events := h.export(t, s)
 		for _, e := range events {
+			if service := verdict.ServiceOf(e.Source); service != "prompt" && service != "sloppy" {
+				t.Fatalf("the service of %s is %s", e.Source, service)
+			}
 			for _, id := range e.After {
 				if sum.edges++; !pasts[named[e.Source]][named[id.Source]] {
 					sum.falseEdges++

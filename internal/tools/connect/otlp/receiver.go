@@ -178,7 +178,8 @@ func (r *receiver) takeSpans(request *http.Request, body []byte, isProto bool) (
 	for i, span := range spans {
 		k, failure := r.translate(&mapper, span, func(e *event.Event) { batch.Add(e, false) })
 		if failure != nil {
-			r.out.Reject(fmt.Sprintf("%.80s", sourceOf(span.Skeleton().Moment)), failure, map[string]json.RawMessage{"span": span.Fields(), "attrs": span.Attrs()})
+			at := span.Skeleton()
+			r.out.Reject(fmt.Sprintf("%.80s", at.Trace+"/"+at.Span), failure, map[string]json.RawMessage{"span": span.Fields(), "attrs": span.Attrs()})
 		}
 		if k != nil {
 			skeletons = append(skeletons, k)
