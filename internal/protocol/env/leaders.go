@@ -47,7 +47,7 @@ func (ls *leaders) study(v *cluster.View) {
 		if s.Epoch > ls.ballots[i].Epoch {
 			l.Node, ls.ballots[i] = s.Home(), replication.Ballot{Epoch: s.Epoch}
 			l.Serial++
-		} else if normal && !l.Normal {
+		} else if normal && !l.Normal || s.Epoch > l.Epoch { // after a redirect that came first, the last epoch's leader may have answered
 			l.Serial++
 		}
 		l.Epoch, l.Normal, l.WasReset = s.Epoch, normal, s.Resets > 0
