@@ -22,6 +22,7 @@ type rounds struct {
 	tree         tree
 	latest       time.Duration // the last round that its clock has begun
 	due          time.Duration // of the last result
+	cheap        time.Duration // the last round whose result named no shard
 	crowdedUntil time.Duration
 	open         []*gathering
 	// belated has the words of single nodes that came after their round had been passed on. They join the next, and so go on only once.
@@ -157,7 +158,10 @@ func (n *Node) conclude(m Moment, w *Word) {
 	}
 	if w.round > n.standing.newest {
 		n.rounds.due, n.returning = w.due, w.returning
-		if len(w.shards) > 0 || w.crowded { // so many events wait that a round is dear
+		if len(w.shards) == 0 {
+			n.rounds.cheap = w.round
+		}
+		if w.round-n.rounds.cheap > slowRound || w.crowded { // so many events keep waiting that rounds are dear
 			n.rounds.due = never
 		}
 	}
