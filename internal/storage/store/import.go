@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/storage/cold"
+	"rove.example/rove/internal/sys/thread"
 )
 
 const (
@@ -112,6 +113,7 @@ func (m *importer) Read(b []byte) (int, error) {
 	if len(m.unread) == 0 {
 		if m.part != nil {
 			freePart(m.part)
+			thread.GiveWay()
 		}
 		if len(m.parts) == partsWaiting/2 { // the caller may be waiting for room
 			m.store.opts.Fetched()
