@@ -7,27 +7,30 @@ import (
 )
 
 // Each change of the view holds every node up for some milliseconds, and a repair can finish hundreds of copies a second.
-// So their reports go with the next change that has another cause, or once no more has come for copiesQuiet, or after copiesGather.
+// So their reports wait for an urgent change, or until no more has come for copiesQuiet, or for copiesGather.
+// They go with no other: they begin epochs, whose reports cause the next change, and so it would never end.
 const copiesQuiet, copiesGather = 100 * ms, 2 * time.Second
+
+// enoughCopies are worth a change at once, which lets further moves begin before those under way have run out.
+const enoughCopies = 32
 
 // finishedCopies describes the leader's reports that can wait.
 type finishedCopies struct {
+	reports     []cluster.Report
 	known       map[cluster.Report]bool
 	first, last time.Duration
 }
 
-// add reports whether it is news.
-func (f *finishedCopies) add(r cluster.Report, now time.Duration) bool {
+func (f *finishedCopies) add(r cluster.Report, now time.Duration) {
 	if f.known[r] {
-		return false
+		return
 	}
 	if f.known == nil {
 		f.known, f.first = map[cluster.Report]bool{}, now
 	}
-	f.known[r], f.last = true, now
-	return true
+	f.reports, f.known[r], f.last = append(f.reports, r), true, now
 }
 
 func (f *finishedCopies) due(now time.Duration) bool {
-	return f.known != nil && (now-f.last >= copiesQuiet || now-f.first >= copiesGather)
+	return f.known != nil && (now-f.last >= copiesQuiet || now-f.first >= copiesGather || len(f.reports) >= enoughCopies)
 }

@@ -253,11 +253,13 @@ func (l *leader) noteJoiner(j joiner, pinged time.Duration) {
 
 func (l *leader) onReports(reports []cluster.Report) {
 	for _, r := range reports {
-		if !placement.Current(&l.state.View, r) || l.resetsTooSoon(r) || len(l.reports) >= 16*len(l.state.Shards) {
+		if !placement.Current(&l.state.View, r) || l.resetsTooSoon(r) || len(l.reports)+len(l.copied.reports) >= 16*len(l.state.Shards) {
 			continue
 		}
-		if waits := placement.CanWait(&l.state.View, r); !waits || l.copied.add(r, l.now) {
-			l.reports, l.changed = append(l.reports, r), l.changed || !waits
+		if placement.CanWait(&l.state.View, r) {
+			l.copied.add(r, l.now)
+		} else {
+			l.reports, l.changed = append(l.reports, r), true
 		}
 	}
 }

@@ -174,7 +174,9 @@ func (l *leader) settle() {
 		l.answer(r)
 	}
 	l.proposed = nil
-	l.changed = l.changed || l.copied.due(l.now)
+	if l.urgent || l.copied.due(l.now) {
+		l.reports, l.copied, l.changed = append(l.copied.reports, l.reports...), finishedCopies{}, true
+	}
 	if l.urgent || l.changed && l.now-l.planned >= time.Duration(len(l.state.Nodes))*changePerNode {
 		l.urgent, l.changed, l.planned = false, false, l.now
 		l.propose(mark)
@@ -209,7 +211,7 @@ func (l *leader) propose(mark consensus.Mark) {
 	l.planner.Plan(&next.View, now, l.now-l.lastDeath >= rebalanceHold)
 	add, remove := l.roster().Update(next)
 	l.retireNodes(next, now)
-	l.reports, l.copied, l.proposed, l.requests = l.reports[:0], finishedCopies{}, l.requests, nil
+	l.reports, l.proposed, l.requests = l.reports[:0], l.requests, nil
 	// A request is answered only after a commit, which proves that this node still leads.
 	if len(l.proposed) > 0 || old.Mark.Term != mark.Term || !old.Same(next) {
 		l.group.Propose(state.Diff(old, next), add, remove)
