@@ -18,8 +18,9 @@ const (
 	copyPatience = 10 * time.Second
 	// maxExports bounds a node's open snapshots. Each holds under a MiB of rows, and those that were cached.
 	maxExports = 128
-	// exportStep is about how many bytes a node sends in one iteration. Larger frames would outgrow the buffers that are used again.
-	exportStep = 64 << 10
+	// exportStep is about how many bytes a node sends in a short iteration. Larger frames would outgrow the buffers that are used again.
+	// A busy node has few iterations, so a longer one gets a step for each stepEvery, up to mostSteps.
+	exportStep, stepEvery, mostSteps = 64 << 10, 250 * time.Microsecond, 16
 )
 
 // export is a snapshot of a shard that another member is pulling. It is committed data, so it outlasts the home.
@@ -113,7 +114,8 @@ func (s *Set) sendChunk(x *export) int {
 
 // serveExports is due in each iteration. It reports whether it has left rows for the next.
 func (s *Set) serveExports() (more bool) {
-	room := s.env.Share(exportStep)
+	room := s.env.Share(exportStep) * int(min(max(1, (s.env.Now-s.exportedAt)/stepEvery), mostSteps))
+	s.exportedAt = s.env.Now
 	s.exports = slices.DeleteFunc(s.exports, func(x *export) bool {
 		for sent := 1; sent > 0 && room > 0 && (x.owed || x.chunk.From < x.until); room -= sent {
 			sent = s.sendChunk(x)

@@ -84,7 +84,7 @@ func (s *Set) advanceCopies() {
 	if c.due = 0; s.serveExports() {
 		c.due = s.env.Now
 	}
-	large, turns := 0, max(1, s.env.Share(largePulls))
+	large, turns := 0, 1+s.env.Share(largePulls-1)
 	c.running = slices.DeleteFunc(c.running, func(p *pull) bool {
 		if p.got >= firstAsk && p.head == nil {
 			large, c.extra = large+1, 0

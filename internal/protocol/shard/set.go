@@ -48,6 +48,8 @@ type Set struct {
 	patience  patience
 	watching  watching
 	surveys   surveys
+	// exportedAt is when the exports last had their turn.
+	exportedAt time.Duration
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
