@@ -11,17 +11,18 @@ import (
 // They go with no other: they begin epochs, whose reports cause the next change, and so it would never end.
 const copiesQuiet, copiesGather = 100 * ms, 2 * time.Second
 
-// enoughCopies are worth a change at once, which lets further moves begin before those under way have run out.
-const enoughCopies = 32
+// enoughMoves are worth a change at once, since only that lets further ones begin. Repairs wait for none.
+const enoughMoves = 48
 
 // finishedCopies describes the leader's reports that can wait.
 type finishedCopies struct {
 	reports     []cluster.Report
 	known       map[cluster.Report]bool
+	moves       int
 	first, last time.Duration
 }
 
-func (f *finishedCopies) add(r cluster.Report, now time.Duration) {
+func (f *finishedCopies) add(v *cluster.View, r cluster.Report, now time.Duration) {
 	if f.known[r] {
 		return
 	}
@@ -29,8 +30,11 @@ func (f *finishedCopies) add(r cluster.Report, now time.Duration) {
 		f.known, f.first = map[cluster.Report]bool{}, now
 	}
 	f.reports, f.known[r], f.last = append(f.reports, r), true, now
+	if r.Kind == cluster.Verified && v.FullyCopied(&v.Shards[r.Shard]) {
+		f.moves++
+	}
 }
 
 func (f *finishedCopies) due(now time.Duration) bool {
-	return f.known != nil && (now-f.last >= copiesQuiet || now-f.first >= copiesGather || len(f.reports) >= enoughCopies)
+	return f.known != nil && (now-f.last >= copiesQuiet || now-f.first >= copiesGather || f.moves >= enoughMoves)
 }

@@ -257,7 +257,7 @@ func (l *leader) onReports(reports []cluster.Report) {
 			continue
 		}
 		if placement.CanWait(&l.state.View, r) {
-			l.copied.add(r, l.now)
+			l.copied.add(&l.state.View, r, l.now)
 		} else {
 			l.reports, l.changed = append(l.reports, r), true
 		}

@@ -8,7 +8,7 @@ import (
 
 const (
 	// A yield that takes longer than contended shows that cores are short. Where some are idle, a thread that has just been woken may still use one.
-	contended = 400 * time.Microsecond
+	contended = 100 * time.Microsecond
 	// The caller then rests restFactor times as long, but at most longestRest, so its work always ends.
 	restFactor, longestRest = 4, 20 * time.Millisecond
 )
