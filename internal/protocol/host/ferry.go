@@ -54,7 +54,10 @@ func (h *Host) isPatient(s *resident) bool {
 }
 
 // isDistant reports whether even the quickest commits take so long that carriers would not wait for a frame.
-func (h *Host) isDistant() bool { return min(h.commitTime(), h.limiter.quickest) > limits.FerryRound }
+// Beside hubs it can't tell, and only the ferry would relieve those.
+func (h *Host) isDistant() bool {
+	return len(h.env.Leeways) == 0 && min(h.commitTime(), h.limiter.quickest) > limits.FerryRound
+}
 
 // chooseWay is due before each request of an operation.
 func (h *Host) chooseWay(s *resident) {

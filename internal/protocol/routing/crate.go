@@ -12,22 +12,24 @@ import (
 // A turn is a number of slots since the start of cluster time. It names one carrier in each row.
 type turn uint64
 
-// pace says which turns are used: one in two to the power of it.
+// pace says which turns are used: one in two to the power of it. Patient crates use those of the slowest express, but have other carriers.
 type pace uint8
 
 const (
-	quickestPace, slowestExpress, patientPace pace = 1, 4, 4
+	quickestPace, slowestExpress, patientPace pace = 1, 4, 5
 
-	slot = limits.FerryRound >> patientPace
+	slot = limits.FerryRound >> slowestExpress
 )
 
 func (t turn) at() time.Duration { return time.Duration(t) * slot }
 
-func (p pace) round() time.Duration { return slot << p }
+func (p pace) turns() turn { return 1 << min(p, slowestExpress) }
+
+func (p pace) round() time.Duration { return p.turns().at() }
 
 // next returns the first of the pace's turns that is not before a time.
 func (p pace) next(from time.Duration) turn {
-	return turn((max(from, 0)+p.round()-1)/p.round()) << p
+	return turn((max(from, 0)+p.round()-1)/p.round()) * p.turns()
 }
 
 // after returns the first of the pace's turns that follows another.

@@ -54,7 +54,7 @@ func (l *link) carrierOf(t turn, p pace) cluster.NodeID {
 		return l.id
 	}
 	if p == patientPace {
-		t = t >> patientPace / patientShift
+		t /= p.turns() * patientShift
 	}
 	return l.row.carrier(t)
 }

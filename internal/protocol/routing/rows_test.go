@@ -15,7 +15,7 @@ func TestEveryNodeOfARowCarriesAtEveryPace(t *testing.T) {
 		for p := quickestPace; p <= patientPace; p++ {
 			l, seen := link{row: &carriers}, map[cluster.NodeID]bool{}
 			for round := range turn(patientShift * (len(carriers) + 1) * (len(carriers) + 1)) {
-				now, next := l.carrierOf(round<<p, p), l.carrierOf(p.after(round<<p), p)
+				now, next := l.carrierOf(round*p.turns(), p), l.carrierOf(p.after(round*p.turns()), p)
 				if seen[now] = true; now == next && p != patientPace && len(carriers) > 2 {
 					t.Fatalf("among %d at pace %d, node %d would carry both copies of a crate", len(carriers), p, now)
 				}
