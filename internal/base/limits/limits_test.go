@@ -43,7 +43,7 @@ func TestDeferralIsNotLateness(t *testing.T) {
 		{2 * LongestDeferral, LinkProbe, "a deferred commit makes a well link look cut"},
 		{LongestDeferral, MemberProbe, "a leader probes members for entries that it has kept back"},
 		{LongestDeferral, HostResend, "a host repeats every deferred commit"},
-		{DeferAnswers + GatherAnswers, ClientDeferral, "a client takes a well node for a late one"},
+		{DeferAnswers + 2*Tick, ClientDeferral, "a client takes a well node for a late one"},
 		{5*FerryRound + LongestDeferral, ClientDeferral, "a client repeats an event whose hop takes four crossings by ferry"},
 		{2 * BatchGap, ClientDeferral, "a client takes a saturated node's spaced answers for late ones"},
 		{ClientDeferral, ClientSilence, "a client leaves a node for deferring its answers"},

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
@@ -78,7 +77,6 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 		bodyQuota: &budget{limit: request.FirstSharedQuota, overdraws: true},
 	}
 	s.stragglers.gap = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) / 2 }
-	s.deferred.gap = func() time.Duration { return limits.GatherAnswers }
 	s.sharedQuota.Store(request.FirstSharedQuota)
 	s.freshQuota.Store(request.FirstQuota)
 	return s
@@ -91,6 +89,7 @@ func (s *Server) Serve(conn net.Conn, alreadyRead []byte, farewell bool) (*Strea
 	if err != nil {
 		return nil, err
 	}
+	adopted.Poller().OnTick(s.deferred.flush)
 	stream := newStream(s, adopted)
 	stream.owesFarewell = farewell
 	s.alive.streams.Store(stream, nil)

@@ -13,7 +13,7 @@ const stragglerTime = 20 * time.Millisecond
 
 // stragglers is streams whose answers are written after a wait.
 type stragglers struct {
-	// gap is the least time between two runs of flush, since each wakes several threads.
+	// gap is the least time between two runs of flush, since each wakes several threads. Without one, the poller's ticks run it.
 	gap     func() time.Duration
 	mu      sync.Mutex
 	streams []*Stream
@@ -22,7 +22,7 @@ type stragglers struct {
 func (s *stragglers) add(st *Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.streams = append(s.streams, st); len(s.streams) == 1 {
+	if s.streams = append(s.streams, st); len(s.streams) == 1 && s.gap != nil {
 		time.AfterFunc(s.gap(), s.flush)
 	}
 }

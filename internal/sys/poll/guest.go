@@ -88,7 +88,8 @@ func (g *guest) visit() {
 
 // tick moves the guest out or back, by how the time since the last review was spent.
 func (g *guest) tick(now time.Duration) {
-	if !g.Apart() && len(g.conns) > 0 && g.untilDue() <= 0 {
+	if !g.Apart() && len(g.conns) > 0 {
+		g.tickAt = 0
 		g.visit()
 	}
 	window := now - g.reviewedAt

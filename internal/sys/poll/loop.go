@@ -98,6 +98,9 @@ func (s *schedule) rest() time.Duration {
 // Worked is how long all iterations so far have taken.
 func (p *Poller) Worked() time.Duration { return time.Duration(p.workedInAll.Load()) }
 
+// OnTick has f called in each tick, which costs no wake-up as a timer would. A guest without connections has none.
+func (p *Poller) OnTick(f func()) { p.onTick.Store(&f) }
+
 // SetParallel says whether the loop passes its work on to other threads. It then counts as strained, however little it does itself. Only an iteration calls it.
 func (p *Poller) SetParallel(parallel bool) { p.parallel = parallel }
 
@@ -108,6 +111,10 @@ func (p *Poller) Run(ctx context.Context, loop Loop) error {
 	defer context.AfterFunc(ctx, p.Wake)()
 	p.schedule = schedule{Loop: loop, began: time.Now()}
 	if loop.Dedicated {
+		if porch, err := p.watch.newPorch(); err == nil { // without one, it is never quiet
+			p.quiet.porch = porch
+			defer porch.close()
+		}
 		if gate, err := p.watch.newGate(); err == nil { // without one, nobody steps out
 			return p.runInPair(ctx, gate)
 		}
@@ -141,6 +148,7 @@ func (p *Poller) handle(ready []readiness) error {
 	p.dispatch(ready)
 
 	p.inputs += len(ready)
+	p.quiet.note(len(ready), p.iteratedAt)
 	if p.iteratedAt >= p.windowAt {
 		p.endWindow(p.iteratedAt)
 	}
@@ -148,6 +156,9 @@ func (p *Poller) handle(ready []readiness) error {
 	if tick {
 		p.tickAt = p.iteratedAt + p.Tick
 		p.acks.delayAgain(p.iteratedAt)
+		if f := p.onTick.Load(); f != nil {
+			(*f)()
+		}
 		for _, g := range p.guests {
 			g.tick(p.iteratedAt)
 		}
@@ -168,8 +179,12 @@ func (p *Poller) handle(ready []readiness) error {
 
 func (p *Poller) wait(limit time.Duration) []readiness {
 	p.sleeping.Store(true)
+	defer p.sleeping.Store(false)
 	if p.woken.Load() {
 		limit = 0
+	}
+	if p.quiet.parks.Load() && limit > 0 {
+		return p.quiet.porch.wait(limit)
 	}
 	var ready []readiness
 	left := milliseconds(limit)
@@ -180,7 +195,6 @@ func (p *Poller) wait(limit time.Duration) []readiness {
 	if len(ready) == 0 {
 		ready = p.watch.wait(left, p.Dedicated)
 	}
-	p.sleeping.Store(false)
 	return ready
 }
 

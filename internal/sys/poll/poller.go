@@ -31,6 +31,7 @@ type Poller struct {
 	sleeping    atomic.Bool
 	woken       atomic.Bool
 	apart       atomic.Bool
+	onTick      atomic.Pointer[func()]
 	workedInAll atomic.Int64 // nanoseconds, in all iterations
 
 	team    []*Poller // take its connections in turn, if it is a guest
@@ -42,6 +43,7 @@ type Poller struct {
 
 	// These belong to Run.
 	schedule
+	quiet      quiet
 	pair       *pair // nil if one goroutine runs the loop alone
 	guests     []*guest
 	task       func()

@@ -121,7 +121,11 @@ func nap(d time.Duration, dedicated bool) {
 	}
 }
 
-func delayAcks(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) } // it only saves packets
+// delayAcks only saves packets, so it may fail. Like transfer, it does not tell the scheduler.
+func delayAcks(fd int) {
+	var quick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&quick)), unsafe.Sizeof(quick), 0)
+}
 
 func readSocket(fd int, p []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, p, 0) }
 
