@@ -10,13 +10,13 @@ const (
 )
 
 // leisure has, for the types that share some bits of their hash, how often the key's next commit was slow to come.
-// That begins at half, so a type needs a few commits to be leisurely.
+// That begins just too low, so a type needs two commits to be leisurely. Each lane of each home learns alone, and a rare type would take minutes.
 type leisure [1 << 10]uint16
 
 func (l *leisure) of(t Type) *uint16 {
 	share := &l[int(t)%len(l)]
 	if *share == 0 {
-		*share = math.MaxUint16 / 2
+		*share = leisurelyShare - math.MaxUint16/leisureSteps*3/8
 	}
 	return share
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"rove.example/rove/internal/sys/thread"
 )
 
 // idleTicks is how often a goroutine that stands by looks up unasked. A task that hangs while nothing
@@ -52,6 +54,7 @@ func (p *Poller) partner(ctx context.Context, inCharge bool, idle time.Duration)
 		var task func()
 		task, inCharge = p.afterIteration()
 		if task != nil {
+			thread.Yield() // or the runtime may take it for one long run, and its processor away
 			task()
 			inCharge, timeout = p.comeBack(), idle
 		}
