@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -41,8 +42,11 @@ func (r *resting) tick(now time.Duration) {
 	r.mean += (float64(min(max(r.patient, -manyPatient), 2*manyPatient)) - r.mean) / restSteps
 	if r.patient, r.rest = 0, 0; now >= r.calmAt {
 		r.rest = time.Duration(float64(longestRest) * min(max(r.mean-fewPatient, 0)/(manyPatient-fewPatient), 1))
+		r.rest = max(r.rest, time.Duration(float64(kRest)*min(max(r.mean-1, 0)/2, 1)))
 	}
 }
+
+var kRest = limits.Knob("K_REST", 0) * time.Microsecond
 
 // Rest is the least time that should pass between iterations, however few inputs they have.
 func (c *Core) Rest() time.Duration { return c.resting.rest }

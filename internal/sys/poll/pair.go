@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/sys/thread"
 )
 
@@ -13,6 +14,8 @@ import (
 // at all arrives delays one tick by at most that long.
 // Beside a quiet loop that is quietTicks, and nobody steps out meanwhile.
 const idleTicks, quietTicks = 3, 25
+
+var kBack = limits.Knob("K_BACK", 0)
 
 // pair is two goroutines, of which at most one iterates, and at most one is out on a task.
 // Any other stands by at the gate. That is open while nobody iterates, so the next input wakes it.
@@ -57,6 +60,9 @@ func (p *Poller) partner(ctx context.Context, inCharge bool, idle time.Duration)
 			thread.Yield() // or the runtime may take it for one long run, and its processor away
 			task()
 			inCharge, timeout = p.comeBack(), idle
+			if inCharge {
+				p.back = kBack != 0
+			}
 		}
 	}
 }
