@@ -33,7 +33,7 @@ func (r *Router) appendEcho(crates []byte, carrier cluster.NodeID) []byte {
 	e, self := &r.hub.echoes, r.env.Self()
 	e.newest, e.missing, e.slow = e.newest+1, e.missing<<1, e.slow<<1
 	lost, was := e.missing>>freshEchoes, e.stranded
-	if e.stranded = lost&(lost>>1) != 0 && e.slow == 0; e.stranded && !was {
+	if e.stranded = lost&(lost>>1) != 0 && e.slow == 0 && r.env.Now >= r.hub.boundUntil; e.stranded && !was {
 		r.recallAdvice()
 	}
 	if l := *e.carrierOf(e.newest - freshEchoes); lost&1 != 0 && e.slow == 0 && !l.shunned {
