@@ -1,7 +1,9 @@
 package routing
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"rove.example/rove/internal/model/cluster"
 )
@@ -17,6 +19,7 @@ func (carriers row) carrier(t turn) cluster.NodeID { return carriers[t%turn((len
 
 // dealRows puts each of n working nodes in one of about √n rows. A row lies within a zone, unless that is far too small for one.
 // So a lost zone takes no other's carriers, and a message crosses between zones only once.
+// A node that does not work rides in some row too. It may be a hub that fell behind, and direct frames would keep it down.
 func dealRows(nodes []cluster.Node, put func(cluster.NodeID, *row)) {
 	sizes, working := map[string]int{}, 0
 	for i := range nodes {
@@ -26,18 +29,20 @@ func dealRows(nodes []cluster.Node, put func(cluster.NodeID, *row)) {
 		}
 	}
 	length := math.Sqrt(float64(working))
-	groups := map[string][]*cluster.Node{}
+	var riders []*cluster.Node
+	groups, dealt := map[string][]*cluster.Node{}, map[string][]row{}
 	for i := range nodes {
 		switch n := &nodes[i]; {
 		case !n.Working():
 			put(n.ID, nil)
+			riders = append(riders, n)
 		case 2*float64(sizes[n.Zone]) < length:
 			groups[""] = append(groups[""], n)
 		default:
 			groups[n.Zone] = append(groups[n.Zone], n)
 		}
 	}
-	for _, group := range groups {
+	for zone, group := range groups {
 		rows := make([]row, max(1, int(math.Round(float64(len(group))/length))))
 		for i, n := range group {
 			own := &rows[i%len(rows)]
@@ -45,6 +50,12 @@ func dealRows(nodes []cluster.Node, put func(cluster.NodeID, *row)) {
 				*own = append(*own, n.ID)
 			}
 		}
+		dealt[zone] = rows
+	}
+	zones := slices.Sorted(maps.Keys(dealt))
+	for i := 0; i < len(riders) && len(zones) > 0; i++ {
+		rows := dealt[zones[max(0, slices.Index(zones, riders[i].Zone))]]
+		put(riders[i].ID, &rows[int(riders[i].ID)%len(rows)])
 	}
 }
 
