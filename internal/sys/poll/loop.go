@@ -111,10 +111,6 @@ func (p *Poller) Run(ctx context.Context, loop Loop) error {
 	defer context.AfterFunc(ctx, p.Wake)()
 	p.schedule = schedule{Loop: loop, began: time.Now()}
 	if loop.Dedicated {
-		if porch, err := p.watch.newPorch(); err == nil { // without one, it is never quiet
-			p.quiet.porch = porch
-			defer porch.close()
-		}
 		if gate, err := p.watch.newGate(); err == nil { // without one, nobody steps out
 			return p.runInPair(ctx, gate)
 		}
@@ -149,7 +145,6 @@ func (p *Poller) handle(ready []readiness) error {
 	p.dispatch(ready)
 
 	p.inputs += len(ready)
-	p.quiet.note(len(ready), p.iteratedAt)
 	if p.iteratedAt >= p.windowAt {
 		p.endWindow(p.iteratedAt)
 	}
@@ -180,12 +175,8 @@ func (p *Poller) handle(ready []readiness) error {
 
 func (p *Poller) wait(limit time.Duration) []readiness {
 	p.sleeping.Store(true)
-	defer p.sleeping.Store(false)
 	if p.woken.Load() {
 		limit = 0
-	}
-	if p.quiet.parks.Load() && limit > 0 {
-		return p.quiet.porch.wait(limit)
 	}
 	var ready []readiness
 	left := milliseconds(limit)
@@ -196,6 +187,7 @@ func (p *Poller) wait(limit time.Duration) []readiness {
 	if len(ready) == 0 {
 		ready = p.watch.wait(left, p.Dedicated)
 	}
+	p.sleeping.Store(false)
 	return ready
 }
 

@@ -3,7 +3,6 @@ package poll
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
@@ -12,17 +11,15 @@ import (
 
 // idleTicks is how often a goroutine that stands by looks up unasked. A task that hangs while nothing
 // at all arrives delays one tick by at most that long.
-// Beside a quiet loop that is quietTicks, and nobody steps out meanwhile.
-const idleTicks, quietTicks = 3, 25
+const idleTicks = 3
 
 var kBack = limits.Knob("K_BACK", 0)
 
 // pair is two goroutines, of which at most one iterates, and at most one is out on a task.
 // Any other stands by at the gate. That is open while nobody iterates, so the next input wakes it.
 type pair struct {
-	gate   *gate
-	ended  chan error
-	drowsy atomic.Bool // a goroutine stands by for quietTicks
+	gate  *gate
+	ended chan error
 
 	mu                sync.Mutex
 	vacant, out, over bool
@@ -30,7 +27,7 @@ type pair struct {
 }
 
 // MayStepOut reports whether this iteration may call StepOut. A strained poller stays on its thread, whose cache it needs.
-func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.strained && !p.pair.drowsy.Load() }
+func (p *Poller) MayStepOut() bool { return p.pair != nil && !p.strained }
 
 // StepOut has the goroutine of this iteration do a task afterwards, so that no thread is woken for it, or by it.
 // The task may block for good, since a second goroutine takes the loop meanwhile. An iteration follows it.
@@ -100,13 +97,9 @@ func (p *Poller) comeBack() bool {
 // standBy returns true once this goroutine has taken the loop over, and false once it has ended.
 func (p *Poller) standBy(timeout, idle time.Duration) bool {
 	for ; ; timeout = idle {
-		if p.pair.drowsy.Load() {
-			timeout = idle / idleTicks * quietTicks
-		}
 		p.pair.gate.wait(milliseconds(timeout))
 		p.pair.mu.Lock()
 		inCharge, over := p.takeCharge(), p.pair.over
-		p.pair.drowsy.Store(!inCharge && p.quiet.parks.Load())
 		p.pair.mu.Unlock()
 		if inCharge || over {
 			return inCharge

@@ -43,7 +43,6 @@ type Poller struct {
 
 	// These belong to Run.
 	schedule
-	quiet      quiet
 	pair       *pair // nil if one goroutine runs the loop alone
 	guests     []*guest
 	task       func()
