@@ -49,4 +49,9 @@ func (r *resting) tick(now time.Duration) {
 var kRest = limits.Knob("K_REST", 0) * time.Microsecond
 
 // Rest is the least time that should pass between iterations, however few inputs they have.
-func (c *Core) Rest() time.Duration { return c.resting.rest }
+func (c *Core) Rest() time.Duration {
+	if c.router.IsHub() {
+		return max(c.Pace(), c.resting.rest)
+	}
+	return c.resting.rest
+}
