@@ -17,6 +17,8 @@ const (
 	silentRounds = 4
 	// pingedPeers bounds a round's pings. In a larger cluster they are a sample.
 	pingedPeers = 8
+	// Among over manyNodes, every second round has no pings while all are answered. They would be half of an idle node's frames.
+	manyNodes = 32
 	// hungAfter is how long a sync may take before the node reports its disk.
 	hungAfter = 2 * time.Second
 	// A hop takes two round trips. So a peer is too far once distantPings answers in a row have taken distantAfter.
@@ -29,8 +31,9 @@ type health struct {
 	unanswered map[cluster.NodeID]int // pings since the last answer, for each peer that is pinged
 	slow       map[cluster.NodeID]int // answers in a row that took distantAfter
 	acked      uint64
-	idle       int // rounds in a row with no event acknowledged
-	barren     int // rounds in a row with no shard in reach and no event acknowledged
+	skipped    bool // the last round had no pings
+	idle       int  // rounds in a row with no event acknowledged
+	barren     int  // rounds in a row with no shard in reach and no event acknowledged
 
 	// trouble says in plain words what is wrong, or is "".
 	trouble string
@@ -100,12 +103,19 @@ func (h *health) round(s symptoms) []cluster.NodeID {
 		h.trouble = ""
 	}
 
+	if h.skipped = !h.skipped && len(s.view.Nodes) > manyNodes && h.allAnswered(peers); h.skipped {
+		return nil
+	}
 	unanswered, slow := make(map[cluster.NodeID]int, len(peers)), make(map[cluster.NodeID]int, len(peers))
 	for _, peer := range peers {
 		unanswered[peer], slow[peer] = h.unanswered[peer]+1, h.slow[peer]
 	}
 	h.unanswered, h.slow = unanswered, slow
 	return peers
+}
+
+func (h *health) allAnswered(peers []cluster.NodeID) bool {
+	return !slices.ContainsFunc(peers, func(peer cluster.NodeID) bool { return h.unanswered[peer]+h.slow[peer] > 0 })
 }
 
 func (h *health) silent(peer cluster.NodeID) bool { return h.unanswered[peer] >= silentRounds }

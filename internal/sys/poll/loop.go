@@ -51,12 +51,12 @@ type Loop struct {
 // schedule is when the loop iterates. It belongs to the goroutine that has the loop.
 type schedule struct {
 	Loop
-	began                          time.Time
-	tickAt, windowAt, iteratedAt   time.Duration
-	dueAt, behindUntil             time.Duration
-	worked                         time.Duration // in this window
-	inputs                         int
-	back, busy, strained, parallel bool
+	began                        time.Time
+	tickAt, windowAt, iteratedAt time.Duration
+	dueAt, behindUntil           time.Duration
+	worked                       time.Duration // in this window
+	inputs                       int
+	busy, strained, parallel     bool
 }
 
 func (s *schedule) noteIteration(now time.Duration) {
@@ -129,10 +129,9 @@ func (p *Poller) iterate() error {
 	if p.Dedicated {
 		thread.Yield()
 	}
-	if rest := p.iteratedAt + max(p.pace(), p.rest()) - time.Since(p.began); rest > 0 && !p.back {
+	if rest := p.iteratedAt + max(p.pace(), p.rest()) - time.Since(p.began); rest > 0 {
 		nap(rest, p.Dedicated)
 	}
-	p.back = false
 	return p.handle(p.wait(p.untilDue()))
 }
 

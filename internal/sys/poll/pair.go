@@ -5,15 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/sys/thread"
 )
 
 // idleTicks is how often a goroutine that stands by looks up unasked. A task that hangs while nothing
 // at all arrives delays one tick by at most that long.
 const idleTicks = 3
-
-var kBack = limits.Knob("K_BACK", 0)
 
 // pair is two goroutines, of which at most one iterates, and at most one is out on a task.
 // Any other stands by at the gate. That is open while nobody iterates, so the next input wakes it.
@@ -57,9 +54,6 @@ func (p *Poller) partner(ctx context.Context, inCharge bool, idle time.Duration)
 			thread.Yield() // or the runtime may take it for one long run, and its processor away
 			task()
 			inCharge, timeout = p.comeBack(), idle
-			if inCharge {
-				p.back = kBack != 0
-			}
 		}
 	}
 }
