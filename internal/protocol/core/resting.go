@@ -14,7 +14,7 @@ const (
 	// One tick moves the mean by this fraction of the difference.
 	restSteps = 16
 	// With somePatient it rests for shortRest, from none at fewestPatient. Its peers and syncs bring several inputs for each event.
-	shortRest                  = 2 * time.Millisecond
+	shortRest                  = 1500 * time.Microsecond
 	fewestPatient, somePatient = 1, 3
 	// There is trouble if a peer has owed an answer for longOwed, or a shard's leader has changed. It ends the rests for troubleLasts.
 	longOwed, troubleLasts = 25 * time.Millisecond, 500 * time.Millisecond
