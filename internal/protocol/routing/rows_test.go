@@ -49,3 +49,13 @@ func TestRowsLieWithinZones(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsDownRidesInARow(t *testing.T) {
+	t.Parallel()
+	nodes := []cluster.Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "b"}, {ID: 3, Zone: "b", State: cluster.Down}, {ID: 4, Zone: "c", State: cluster.Down}}
+	rows := map[cluster.NodeID]*row{}
+	dealRows(nodes, func(id cluster.NodeID, own *row) { rows[id] = own })
+	if rows[3] != rows[2] || rows[4] != rows[1] || len(*rows[1])+len(*rows[2]) != 2 {
+		t.Errorf("they ride with %v and %v", rows[3], rows[4])
+	}
+}

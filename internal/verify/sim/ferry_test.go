@@ -187,3 +187,17 @@ func TestTheFerryCarriesWhatDirectFramesCannot(t *testing.T) {
 		})
 	}
 }
+
+// Direct frames would fill these nodes, so all become hubs until the homes have learnt what may wait. Few should stay so.
+func TestASuddenLoadSettlesOnTheFerry(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	const nodes = 100
+	f, _ := runTrial(t, Trial{
+		Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: 4 * nodes, Rate: 1000 * nodes, Life: 10 * time.Second, Warmup: 2 * time.Second, For: 400 * ms,
+		Skew: new(0.4), Deferrable: 1, RoundTrip: ms, Costs: Costs{Frame: 100 * time.Microsecond, Event: 50 * time.Microsecond},
+	})
+	if p99 := f.Seconds[0].Latency(0.99); f.Hubs > nodes/4 || p99 > 150*ms {
+		t.Errorf("the p99 is %v, with the verdicts that came after the load", p99)
+	}
+}

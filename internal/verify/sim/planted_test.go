@@ -87,6 +87,11 @@ var bugs = []bug{
 		tests: []string{"TestNoCarrierHoldsUpAVerdict"},
 	},
 	{
+		name: "a-full-node-is-no-hub", file: "protocol/routing/hub.go",
+		old: ">= behindFrames)", with: ">= behindFrames && !PLANTED)",
+		tests: []string{"TestTheFerryCarriesWhatDirectFramesCannot"},
+	},
+	{
 		name: "nobody-is-nudged", file: "protocol/host/ferry.go",
 		old: "if w.moreWaiting <= 0 ||", with: "if PLANTED || w.moreWaiting <= 0 ||",
 		tests: []string{"TestNobodyWaitsForTheFerry"},
