@@ -178,6 +178,7 @@ func (c *Core) Tick() {
 	c.gathering.tick()
 	for l := range c.visit() {
 		l.shards.Logs().SetBusy(c.gathering.busy)
+		l.shards.Logs().SetSpacing(c.entrySpacing())
 	}
 	c.shareTraffic()
 	c.control.SetDiskStalled(c.disk.stalled())

@@ -54,3 +54,15 @@ func (g *gathering) due() time.Duration {
 	}
 	return due
 }
+
+// entrySpacing is the least time between a home's batches of entries. In a large cluster each verdict has one of its own, for four
+// frames and three syncs. Where commits are slow anyway, they share those. See journal/hubs-under-a-sudden-load.md.
+func (c *Core) entrySpacing() time.Duration {
+	const shortest, longest, paces = 3 * time.Millisecond, 12 * time.Millisecond, 6
+	for spacing := longest; spacing >= shortest && c.env.View != nil && c.env.HasFerry(); spacing /= 2 { // so all homes' times coincide
+		if paces*c.lanesPace() >= spacing {
+			return spacing
+		}
+	}
+	return 0
+}
