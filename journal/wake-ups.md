@@ -22,7 +22,7 @@ The floor is about 0.1 deciding events with nine disk waits and six inputs each,
 | change | effect | kept |
 |---|---|---|
 | deferred answers are written in the loop's tick | 5.8 wake-ups an event became 5.0, at a rate that was 9% higher | yes |
-| rests of 2 ms from 150 events/s | syncs 0.60 to 0.52, segments 4.9 to 4.7, 413 µs to 393, and the median from 6 ms to 14 | as 1.5 ms |
+| rests of 2 ms from 150 events/s | syncs 0.60 to 0.52, segments 4.9 to 4.7, 413 µs to 393, and the median from 6 ms to 14 | no: see below |
 | rests of 3 ms, but none after a sync | wake-ups 5.0 to 3.7, syncs 0.61 to 0.48, 391 µs to 372, and a median of 16 ms | no |
 | a hub rests however few its inputs | at full speed, wake-ups 1.09 to 0.93, and 93 µs to 88 | yes |
 | it rests for a third of its round, or half of one of 24 ms | 87 and 81 µs, but 8 and 13% fewer events, with cores left idle | no |
@@ -35,3 +35,20 @@ A hub had never rested at full speed. The loop rests only from 3,000 inputs a se
 
 Readiness pings were 21 of an idle node's 48 frames a second, and a large cluster now has half as many.
 Ticks are a fifth of an idle node's CPU. We did not slow them, since the gaps between ticks are evidence for slow nodes and for watermarks.
+
+## On a quiet machine
+
+These are single runs on 32 cores, of `d89ab059` and of a build with the kept changes, [those to hubs](hubs-under-a-sudden-load.md), and rests of 1.5 ms from 150 events/s. It also had other work on the store and on admission.
+Nodes had 20 cores at full speed, with 20,000 parcels, and otherwise 24, with 300,000. Every verdict was right.
+
+| run | before | after |
+|---|---|---|
+| 100 nodes at full speed, twice: events/s | 153,000; 168,000 | 211,000; 215,000 |
+| µs and segments an event | 120, 0.83; 112, 0.80 | 88, 0.60; 86, 0.59 |
+| 20 nodes at full speed: events/s | 438,000 | 425,000 |
+| 100 nodes at 33,000/s: µs and segments | 390, 4.00 | 372, 3.86 |
+| median, p99 and slowest, ms | 7, 19, 38 | 14, 25, 76 |
+| an idle node of 100: millicores, and segments a second | 12.6, 60 | 11.5, 44 |
+
+So the short rests doubled the median, for at most 5% of the CPU. We took them out, and have not run the row of 33,000/s without them.
+Twenty nodes have no ferry, and used only 15 of their 20 cores in both runs. We did not find out what held them back.

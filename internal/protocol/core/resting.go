@@ -13,9 +13,6 @@ const (
 	fewPatient, manyPatient = 10, 30
 	// One tick moves the mean by this fraction of the difference.
 	restSteps = 16
-	// With somePatient it rests for shortRest, from none at fewestPatient. Its peers and syncs bring several inputs for each event.
-	shortRest                  = 1500 * time.Microsecond
-	fewestPatient, somePatient = 1, 3
 	// There is trouble if a peer has owed an answer for longOwed, or a shard's leader has changed. It ends the rests for troubleLasts.
 	longOwed, troubleLasts = 25 * time.Millisecond, 500 * time.Millisecond
 )
@@ -43,13 +40,8 @@ func (r *resting) noteTrouble(now time.Duration) { r.calmAt, r.rest = now+troubl
 func (r *resting) tick(now time.Duration) {
 	r.mean += (float64(min(max(r.patient, -manyPatient), 2*manyPatient)) - r.mean) / restSteps
 	if r.patient, r.rest = 0, 0; now >= r.calmAt {
-		r.rest = max(r.partOf(shortRest, fewestPatient, somePatient), r.partOf(longestRest, fewPatient, manyPatient))
+		r.rest = time.Duration(float64(longestRest) * min(max(r.mean-fewPatient, 0)/(manyPatient-fewPatient), 1))
 	}
-}
-
-// partOf returns none of a rest up to one mean, and all of it from another.
-func (r *resting) partOf(rest time.Duration, none, all float64) time.Duration {
-	return time.Duration(float64(rest) * min(max(r.mean-none, 0)/(all-none), 1))
 }
 
 // Rest is the least time that should pass between iterations, however few inputs they have.
