@@ -113,6 +113,9 @@ func (l *limiter) crowded(now time.Duration) bool { return now < l.calmAt }
 // hasRoom is asked for an operation that is waiting, and says whether a light sender waits for it to start.
 func (l *limiter) hasRoom(light bool) bool {
 	l.round.filled = l.round.filled || l.used >= l.size
+	if light && l.ceiling < math.MaxInt { // the ceiling can fall by more than their share at once
+		return l.used < 2*l.size
+	}
 	return l.used < l.size || light && l.used < l.size+l.size/lightShare
 }
 
