@@ -1,0 +1,47 @@
+# Groups of senders, and a steady limit
+
+**Problem.** A minute at twice the capacity should carry 90% of it, with a bystander's p99 under 200 ms. It carried 58 to 75%.
+We also found that the bystander's protection could fail for good. In four floods of five its p99 was 2.9 to 7.4 s, and after a node's death at a steady peak it was 4.8 and 9.1 s.
+
+**Method.** As in [Bystanders](bystanders.md): five nodes on two cores, 1,000 clients with 80,000 live parcels, and a bystander of 50 processes with 1,000 events/s.
+Filling the cluster takes up to 30 s, and the bystander must start after that, or it has seen no calm. Runs in which the filling was late are left out.
+
+## Why the bystander drowned
+
+The queue makes a sender pay up to 1,024 times for early events. That keeps a flood's senders abreast, but the prices are only relative.
+One wait of 0.3 s made a bystander's process early and dear. It then fell behind, which made its fellows early, and nothing brought the prices back.
+A simulated company of ten senders showed it beside another's peak: its p99 grew to 16 s. Its habit did not help, since the flood's senders had been steady too.
+
+| option | finding |
+|---|---|
+| Every sender keeps a part of an equal share. | On paper. An equal share is 15 events/s, and the busiest process needs 68. |
+| A fair queue of groups, with one of senders in each. | On paper. One large application beside 200 lone loaders would get a 201st. |
+| A group goes first while none of its senders lags. | On paper. One stall would end that for good, as before. |
+| A group goes first while it sends under half as much as the largest, up to half of all events. | Chosen (`host/groups.go`). Whether it goes first depends only on what it sends, so no wait can change that. It replaces habits. |
+
+A host joins each batch's sources with those that its events follow. A flood's new senders look like small groups until their edges are seen, so senders that were steady in calm have half of the room to themselves.
+We first looked for groups only in an overload. Finding them in calm too, with that reserve, cut the simulated p99 of a peak's first second from 1.8 to 1.0 s, and of a new flood's from 1.3 to 1.2 s.
+In `TestASmallGroupOfSendersIsSparedAnothersPeak` the small company's p99 is 0.2 s, and 9.2 s with no group modest.
+
+A dear sender gets one event a second, and needed about 40 to become cheap again. Its price now also falls with time. In a mild simulated overload that alone took the flood's p99 from 7.4 to 7.2 s, which may be noise.
+
+## Where the capacity goes
+
+One flood changed its limit every 3 s, so that a busy machine's noise hit all alike. A limit is what the host commits in some time, and a number of places more.
+
+| limit | µs for an event | frames for an event | the bystander's p50, and p99 in its typical second, in ms |
+|---|---|---|---|
+| cut when commits pass 80 ms, as before | 88 | 0.27 | 68, 169 |
+| 15 ms and 100 | 85 | 0.26 | 44, 121 |
+| 25 ms and 150 | 78 | 0.20 | 73, 176 |
+| the same, with rests of up to 6 ms between iterations in place of 2.5 | 82 | 0.19 | 67, 210 |
+| in another run, 10 ms and 80 | 92 | 0.37 | |
+| and 60 ms and 400 | 63 | 0.10 | |
+
+- **It is all smaller batches.** The cores were idle for 3 to 8% at any limit. Refolds were under 1% of the events, and none was sent again.
+  Of the 29 µs between the last two rows, 13 were system calls, with 4 for frames and 3 for syncs. The rest was spread over all functions, so we guess at cold caches.
+- **A steady limit beats one that is cut.** Late commits come from hiccups, which a cut does not shorten. We chose 20 ms and 128 places, or what 30 ms commit if that is less.
+- A host's weight first multiplied the time. Limits then swung between 300 and 770, so it now multiplies the places.
+- Our first try of this was void: the old rule still grew the limit between ticks.
+
+RESULTS
