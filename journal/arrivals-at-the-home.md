@@ -40,6 +40,9 @@ For the last six rows we made every event a possible answer, which the test itse
 
 Shrinking letters took a distant node for a congested one, and made 1,500 timely answers wait for too long. We guessed that stand-ins caused the 481, but without them it was the same to the byte. A flood of answers that are retried at random nodes thus still does its work nearly twice, as it did before, and takes up to a third longer on such links.
 
+Letters also hurt a key with 400 distant writers, twice. Word of each commit on a held key doubled the longest wait, so it now goes only while some registrar waits for an event.
+And letters about events that had waited a second left some writers 7 acknowledgements in place of 13. On a crowded key they are now sent only about possible answers.
+
 ## A node that keeps pausing
 
 No round waits for a node that is down or has lapsed. A node that wakes speaks in the round of that half second, which has been passed on, so its word was dropped and it stayed lapsed.

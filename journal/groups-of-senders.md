@@ -44,4 +44,43 @@ One flood changed its limit every 3 s, so that a busy machine's noise hit all al
 - A host's weight first multiplied the time. Limits then swung between 300 and 770, so it now multiplies the places.
 - Our first try of this was void: the old rule still grew the limit between ticks.
 
-RESULTS
+## Whole runs
+
+Six clusters shared a machine with 32 cores, in three rounds, and each cell lists all runs. The capacity is 8 s at full speed with 20,000 parcels on a new cluster, and was 23,000 to 33,000 events/s.
+The new code was a draft. It found groups only in an overload, had no reserve for steady senders, and let light ones pass the limit by only a quarter.
+
+| | thousand events/s | share of the capacity | the bystander's p99, in ms |
+|---|---|---|---|
+| before | 19.4, 16.9, 18.9, 17.5, 24.1 | 74, 62, 70, 61, 75% | 7,397, 3,654, 2,910, 3,684, 183 |
+| groups and the steady limit | 19.0, 19.5, 20.8, 21.4, 25.4 | 62, 68, 67, 70, 76% | 255, 236, 308, 238, 255 |
+| the same with no bystander | 21.9, 25.4 | 96, 88% | |
+| no overload: a minute at full speed on the flood's parcels | 23.7, 24.8 | 90, 82% | |
+
+**Both aims are missed.** In the first two rounds, a flood beside a bystander carried 83% of the last row. The typical second's p99 was 131 to 165 ms, and that of the flood's first second 0.3 to 1.4 s.
+A larger limit would buy the throughput with the bystander's delay. On 0.4 core a node we found none that gives both.
+
+No bystander had a bad verdict. Those floods were stopped after their minute, so their own verdicts are unchecked. Another, of 30 s through HTTP, was drained, and none of its 297,086 verdicts was inconclusive or wrong.
+Its bystander's p99 was 193 ms. Skimming refused bodies took 6% of its profile, and keeping their [arrivals](arrivals-at-the-home.md) about as much.
+
+## A death at peak traffic
+
+One of five nodes was killed at 33,000 events/s, which is ten times the usual rate. They shared three cores, so the peak nearly filled them. These are single runs, with every verdict right.
+
+| p99, in s | before | now |
+|---|---|---|
+| of the peak's events in the second of the kill | 1.8 | 0.9 |
+| of its worst second that we printed | 15.4 | 25.7 |
+| of all its events | 14.5 | 18.7 |
+| of the bystander | 4.8 | 0.29 |
+
+The death itself is cheap. The repair begins 4 s later, and the cluster then carries 24,000 to 26,000 events/s, so a backlog grows.
+The peak's own events now wait longer. That is at least partly the price of the bystander's short commits.
+
+## Open
+
+- Copies don't yield to a backlog, as above.
+- A backlog is spread unevenly within its group. In that run an even one would have been about 11 s at most (computed).
+- A bystander that follows the flood's events, or is followed by them, is in its group. One beside hundreds of unrelated senders gets an equal share. Habits had given both a head start of some seconds.
+- A flood's onset caused 60 to 190 takeovers in seven runs of ten. We did not find out what they cost.
+
+This supersedes the habits and the target of 80 ms in [Bystanders](bystanders.md).
