@@ -56,10 +56,16 @@ func (h *home) planSweep() {
 }
 
 // noteSwept logs the end of a sweep, unless the shard is so small that another would cost little more.
+// A scan for withdrawn rules only sets prompts, which another home would lack. So it is logged by the first sweep that leaves none.
 func (h *home) noteSwept() {
-	h.timers.sweptWithdrawals = h.timers.withdrawals
+	t := h.timers
+	t.sweptWithdrawals = t.withdrawals
+	record := peerproto.AppendTime(nil, h.env.Now)
+	if len(t.prompts) == 0 {
+		record = append(record, t.withdrawals...)
+	}
 	if all, _ := countMonitors(&h.replica); all > indexChunk {
-		h.editCatalog(replica.Edits{}.Set(sweptKey, append(peerproto.AppendTime(nil, h.env.Now), h.timers.withdrawals...)))
+		h.editCatalog(replica.Edits{}.Set(sweptKey, record))
 	}
 }
 

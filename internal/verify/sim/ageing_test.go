@@ -76,6 +76,25 @@ func TestAMarkThatTheLastHomeOwedIsGiven(t *testing.T) {
 	s.wantVerdicts("k * inconclusive dropped")
 }
 
+// The scan for a withdrawn rule's deadlines is over long before its home has ended them all.
+func TestAWithdrawnRuleKeepsNoMonitorAfterACrash(t *testing.T) {
+	t.Parallel()
+	const keys = 2000
+	s := newStage(t, 3, 1)
+	s.putRules("entity: " + Entity + "\nrules: [{name: slow, when: a, expect: b, within: 700h}]\n")
+	s.ackAll("k", keys, "a", 1)
+	s.withdraw(s.home, "slow")
+	before := s.home.applied(0)
+	s.await(s.Retain, "the first deadlines are ended", func() bool { return s.home.applied(0) > before+keys/2 })
+	s.home.Kill()
+	s.Run(5 * time.Second)
+	s.outlast(s.RetainIdle)
+	s.outlast(s.RetainIdle)
+	for i := 0; i < keys; i += 37 {
+		s.wantGone(fmt.Sprint("k", i))
+	}
+}
+
 func TestANewHomeDoesNotWalkTheTombstonesAgain(t *testing.T) {
 	t.Parallel()
 	wantFlat(t, func(thousands int) int {
