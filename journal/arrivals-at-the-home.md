@@ -25,7 +25,7 @@ The code grew by about 250 lines. We had hoped to shrink it.
 ## What failed
 
 These are simulated times for an event in the flood of `TestOverloadedClusterRunsAtItsCapacity`, in µs. Its links carry 100 or 500 KB/s, and half of its events are refused once or more.
-For the last six rows we made every event a possible answer, which the test itself does not.
+For the last seven rows we made every event a possible answer, which the test itself does not.
 
 | | 5 nodes | 80 nodes |
 |---|---|---|
@@ -36,9 +36,11 @@ For the last six rows we made every event a possible answer, which the test itse
 | letters that shrink as their round trip grows | 1,279 | 481 |
 | and kept copies go last, and are dropped once their retry is committed | 949 to 1,105 | 254 to 454 |
 | in place of that, slow commits stop the letters of events that have a copy | 1,034 to 1,101 | 178 to 250 |
-| the same with letters of 1,024 (chosen) | 1,092 to 1,219 | 208 to 284 |
+| the same with letters of 1,024 | 1,092 to 1,219 | 208 to 284 |
+| and every refused answer is told after all (chosen) | 1,602 to 1,782 | 234 to 380 |
 
-Shrinking letters took a distant node for a congested one, and made 1,500 timely answers wait for too long. We guessed that stand-ins caused the 481, but without them it was the same to the byte. A flood of answers that are retried at random nodes thus still does its work nearly twice, as it did before, and takes up to a third longer on such links.
+Shrinking letters took a distant node for a congested one, and made 1,500 timely answers wait for too long. We guessed that stand-ins caused the 481, but without them it was the same to the byte. A flood of answers that are retried at random nodes thus still does its work nearly twice, as it did before, and takes up to 1.8 times as long on such links.
+We pay that, since the cheaper rows gave `overdue` if an overloaded node died with its copies.
 
 Letters also hurt a key with 400 distant writers, twice. Word of each commit on a held key doubled the longest wait, so it now goes only while some registrar waits for an event.
 And letters about events that had waited a second left some writers 7 acknowledgements in place of 13. On a crowded key they are now sent only about possible answers.
@@ -60,7 +62,7 @@ The room is now what 0.1 s commits, and a backlog gets none. In twelve streams a
 ## Open
 
 - A letter races the retry. It loses if the node can reach no registrar and has no copy, or if its links are so full that letters queue for longer than the sender pauses.
-- A node that dies in an overload takes with it the holds of events that are no answers. If commits took over 0.2 s, it also takes the stamps of its copies. The old rounds spread 16 of those.
+- A node that dies in an overload takes with it the holds of events that are no answers. If commits took over 0.2 s, it also takes the stamps of answers that it had not yet refused.
 
 The cut and the death each have a test that is expected to fail, in `sim/refusals_test.go`. Full links have none.
 

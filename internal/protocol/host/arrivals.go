@@ -34,16 +34,16 @@ func (h *Host) NoteWaiting(events []event.Event, age time.Duration) {
 
 func (h *Host) noteWaiting(events []event.Event) {
 	for i := range events {
-		h.remember(h.keyOf(&events[i]), &events[i], h.env.Now, false)
+		h.remember(h.keyOf(&events[i]), &events[i], h.env.Now, true)
 	}
 }
 
 // remember notes an event whose sender has an answer by a time, and may then try another node.
-func (h *Host) remember(key string, e *event.Event, answered time.Duration, hasCopy bool) {
-	h.env.Watermarks.Waits(key, e, h.env.Now, answered, h.isWorthTelling(e) || !hasCopy && h.mayAnswer(e))
+func (h *Host) remember(key string, e *event.Event, answered time.Duration, refused bool) {
+	h.env.Watermarks.Waits(key, e, h.env.Now, answered, h.isWorthTelling(e) || refused && h.mayAnswer(e))
 }
 
-// isWorthTelling reports whether other nodes should hear of an event, when that matters only if this node dies.
+// isWorthTelling reports whether other nodes should hear of an event, unless it is a refused answer, of which they always do.
 // An overload can afford that only for possible answers, and only while the links are not what is overloaded.
 func (h *Host) isWorthTelling(e *event.Event) bool {
 	return !h.env.Watermarks.Crowded(h.env.Now) && !h.overloaded() || h.commitTime() < longTarget && h.mayAnswer(e)
@@ -97,7 +97,7 @@ func (h *Host) Speak(w *watermark.Word) {
 			return now
 		case crowded && !h.mayAnswer(e): // letters from all its writers would slow the key further
 		case b.keptAs == 0 && now-e.Arrived >= rememberAfter: // this node may die before it can say that it has answered
-			h.remember(key, e, max(now, b.since+answerAfter), true)
+			h.remember(key, e, max(now, b.since+answerAfter), false)
 		}
 		return e.Arrived
 	}

@@ -44,7 +44,7 @@ func (h *Host) retry(key string, w *waiting, room int) (kept bool) {
 	if kept = h.kept.bytes < room; kept {
 		w.batch, w.index = h.keep(w), 0
 	}
-	h.remember(key, w.event(), h.env.Now, kept)
+	h.remember(key, w.event(), h.env.Now, true)
 	h.answer(&try, request.Retry) // last, since the sender then uses its buffers again
 	return kept
 }

@@ -115,7 +115,7 @@ func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival,
 		s.remembers.Store(true)
 	}
 	s.events[digest] = a
-	return a, !ok || a.last > known.last || a.first < known.first-quickRound
+	return a, !ok || a.own != known.own || a.last > known.last || a.first < known.first-quickRound
 }
 
 // Remembers reports whether Recall has any work.

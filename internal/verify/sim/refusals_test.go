@@ -311,7 +311,11 @@ func TestAnAnswerKeepsItsArrivalIfItsOverloadedNodeDies(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	t.Run("with one", func(t *testing.T) { known.Bug(t, retryAfterASlowNodesDeath(t, true)) })
+	t.Run("with one", func(t *testing.T) {
+		if err := retryAfterASlowNodesDeath(t, true); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // A client keeps a window of its refused events in flight, and they take turns. So in an outage each is tried seldom,
