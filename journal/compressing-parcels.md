@@ -52,3 +52,19 @@ With 33,000 events of parcels a second, five nodes now wrote 674 bytes an event,
 Their tables took 675 bytes for each of 231,000 parcels, and 515 after an erasure, when the dictionaries had reached all rows. A tenth of those parcels had not ended.
 
 At 3,000 events a second an event still writes 7,000 to 12,000 bytes, warm or cold, since each sync of the WAL writes a block of 4 KiB.
+
+## Coded messages and numbered sources, measured
+
+"Try coded messages and numbered sources on a node's rows" rewrote one node's parcels offline, and the next commit reverts it. A source became two bytes, and each fixed phrase one.
+These are bytes for a parcel over all copies, as monitors + verdicts. The table of sources is not counted, nor are filters or the index's rows.
+
+| | S2 | S2 with a dictionary, as stored | and Huffman codes | zstd with the dictionary |
+|---|---|---|---|---|
+| as they are | 489 + 282 | 361 + 167 = 528 | 513 | 495 |
+| coded messages | 489 + 248 | 360 + 149 = 509 | 494 | 475 |
+| numbered sources | 321 + 144 | 319 + 126 = 445 | 417 | 406 |
+| both | 321 + 115 | 319 + 103 = 422 | 394 | 388 |
+| as they are, if each process has had 144 names | 495 + 287 | 447 + 243 = 690 | 646 | 604 |
+
+So even both, with a coder that is twice as slow, miss 350. The digests and versions alone take 180. Neither was built: a fifth less disk would need a replicated table of sources that is erased with its users.
+The last row is a warning. A day of processes that restart every ten minutes outgrows the dictionary, so the short runs above flatter it. That row mixes the names at random, which is too hard on verdicts, since those lie in the order of time.
