@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/sys/thread"
 )
 
 const (
@@ -53,6 +55,7 @@ func (c *chunk) add(bytes int) bool {
 func (c *chunk) rest() {
 	activity := c.pacer.activity()
 	if ended := time.Now(); activity != c.activity && !c.pacer.lagging.Load() {
+		thread.GiveWay()
 		time.Sleep(c.rests * min(ended.Sub(c.began), longestRest/restFactor))
 		c.rested += time.Since(ended)
 	}
