@@ -74,9 +74,6 @@ func due(runs []run, memory int, busy func(*run) bool) []run {
 		}
 		enough, newer := int64(r.factor(total, i == len(runs)-1, memory)*float64(r.weight)), int64(0)
 		for first := i - 1; first >= 0 && !busy(&runs[first]); first-- {
-			if runs[first].bulk && !r.bulk { // copies replace none of its rows, so they are no reason to rewrite it
-				continue
-			}
 			if newer += runs[first].weight; newer >= enough {
 				return runs[first : i+1]
 			}

@@ -12,23 +12,15 @@ func Current(v *cluster.View, r cluster.Report) bool {
 	return r.Shard >= 0 && r.Shard < len(v.Shards) && v.Shards[r.Shard].Epoch == r.Epoch && len(v.Shards[r.Shard].Members) > 0
 }
 
-// CanWait reports whether a current report is only of a finished copy or a step of a move, for which no commit waits.
+// CanWait reports whether a current report is only of a finished copy, for which no commit waits.
 func CanWait(v *cluster.View, r cluster.Report) bool {
 	s := &v.Shards[r.Shard]
 	m := s.Member(r.Node)
 	if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return v.Node(m.Node) != nil && v.Node(m.Node).Room > cluster.Ample }) {
 		return false // older copies go only once the view shows the new ones
 	}
-	return r.Kind == cluster.Whole || r.Kind == cluster.Started && movesCalmly(v, s) ||
+	return r.Kind == cluster.Whole ||
 		r.Kind == cluster.Verified && m != nil && isFilling(*m) && r.Has > m.Has && !m.Away && m.Node != s.Home() && !s.OneCopy
-}
-
-// movesCalmly reports whether a shard that lacks nothing is gaining or shedding members, while all that it has had are well.
-func movesCalmly(v *cluster.View, s *cluster.Shard) bool {
-	gone := func(id cluster.NodeID) bool { return !v.Node(id).Working() || v.Node(id).Restarting }
-	troubled := func(m cluster.Member) bool { return m.Away || gone(m.Node) }
-	return (len(s.Former) > 0 || slices.ContainsFunc(s.Members, isFilling)) && v.FullyCopied(s) && !s.Lost &&
-		!slices.ContainsFunc(s.Members, troubled) && !slices.ContainsFunc(s.Former, gone)
 }
 
 // Apply acts on a report, at cluster time now. Plan must follow.
