@@ -21,8 +21,6 @@ const (
 	largePulls, smallPulls = 4, 64
 	// askQueue is how much longer than two round trips a quick answer may take. It is about how long a copy holds up other messages.
 	askQueue = 4 * time.Millisecond
-	// While some node holds its senders back, copies run only for busyTurn in each busyPeriod.
-	busyTurn, busyPeriod = 100 * time.Millisecond, 500 * time.Millisecond
 	// catchUpEvery spaces the steps in which a copy is given the entries since its snapshot.
 	catchUpEvery = time.Millisecond
 )
@@ -87,9 +85,6 @@ func (s *Set) advanceCopies() {
 		c.due = s.env.Now
 	}
 	large, turns := 0, 1+s.env.Share(largePulls-1)
-	if s.env.Watermarks.Backlog() != 0 && (s.env.Now+time.Duration(s.env.Self())*busyTurn)%busyPeriod >= busyTurn {
-		turns, c.extra = 0, 0
-	}
 	c.running = slices.DeleteFunc(c.running, func(p *pull) bool {
 		if p.got >= firstAsk && p.head == nil {
 			large, c.extra = large+1, 0
