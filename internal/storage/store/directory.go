@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,6 +97,16 @@ func (d directory) checkFormat() (format int, err error) {
 		}
 	}
 	return 0, d.writeFormat(newFormatName, cluster.OldestFormat)
+}
+
+// removeLeftovers deletes the tables that one of the first three releases was writing when it was killed. No erasure would reach their rows.
+func (d directory) removeLeftovers() error {
+	for _, name := range []string{"checkpoint.sst", "filler.sst"} {
+		if err := d.fs.Remove(d.file(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d directory) writeFormat(name string, format int) error {

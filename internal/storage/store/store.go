@@ -190,7 +190,7 @@ func (s *Store) open() (err error) {
 	}
 	s.openWAL.Store(s.wal)
 	s.resetAge()
-	return errors.Join(s.openErasures(), s.measure())
+	return errors.Join(s.dir.removeLeftovers(), s.openErasures(), s.measure())
 }
 
 // activity changes while the WAL is in use.
