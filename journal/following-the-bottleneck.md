@@ -80,10 +80,25 @@ A floor of 12 MiB for garbage, in place of 15% of what is live, made a third few
 ## Longer rests
 
 [Rests](resting.md) of 3 ms in place of 1.5 ("Try rests of 3 ms") took five nodes at 33,000 events a second from 77, 73 and 75 µs an event to 67 and 67, on a busy machine. On the quiet one they took 57 and 61, with a p99 of 25 ms. One run on each gave no report, probably because it was not populated in time.
-But a host finds a leader late by the median commit, which rose from 9 ms to 12. With one node paused, on the busy machine, the longest wait was 130, 187 and 101 ms before, and 130, 657 and 133 after. Waits under a fault must not get worse, so the rest stays.
+But a host finds a leader late by the median commit, which rose from 9 ms to 12. With one node paused, on the busy machine, the longest wait was 130, 187 and 101 ms before, and 130, 657 and 133 after. Such runs vary threefold, so this proves little. But waits under a fault must not get worse, so the rest stays.
 It would need a limit for lateness that leaves the rests out, and a quiet machine to check that on.
+
+## The result
+
+`fa2b9002` and `c6adb526` differ by the kept changes alone, and both keep to `--memory`. They took turns, and the host took CPU away in the first round. No verdict was bad.
+
+| full speed | before, thousand events/s | after | before, µs an event | after | MiB a node, before; after |
+|---|---|---|---|---|---|
+| five nodes | 283, 301, 299 | 310, 395, 387 | 48, 43, 46 | 44, 38, 40 | 135; 130 to 134 |
+| with `--memory 256MiB` | 324, 354, 339 | 367, 422, 456 | 39, 32, 34 | 39, 37, 34 | 179 to 183; 165 to 169 |
+| over HTTP, with 64 calls | 424, 494, 483 | 455, 526, 560 | 36, 32, 34 | 35, 32, 30 | 151 to 158; 158 to 162 |
+| `--shape deciding` | 199, 244, 231 | 247, 249, 268 | 69, 56, 59 | 56, 59, 55 | 143 to 153; 151 to 155 |
+| twenty nodes | 365, 444, 440 | 394, 487, 469 | 42, 34, 34 | 35, 35, 34 | 118 to 119; 114 to 123 |
+
+On a busy machine, three nodes with `--shape onward` went from 135 and 134 thousand to 157 and 140. There too, at 10,000 events a second, the longest wait after a kill went from 114, 99 and 94 ms to 66, 66 and 93.
+Beside a paused node it went from 168, 61 and 49 to 91, 88 and 45. Lanes do not spread at that rate, and we timed no fault while they do.
 
 ## What gives out next
 
-Five nodes now use 15 of their 20 cores, at 33 µs an event. Threads then wait for cores, and a commit takes 9 ms even with no pace. Both sizes need less CPU for an event, and no part of the profile is large.
+Five nodes now use 15 of their 20 cores, at 33 to 40 µs an event. Threads then probably wait for cores, since a commit takes 9 ms even with no pace. Both sizes need less CPU for an event, and no part of the profile is large.
 An event still makes about seven messages between the parts of the cluster, three records and three applications. Halving the cost would take fewer of those, and not quicker ones.
