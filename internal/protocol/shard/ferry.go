@@ -33,7 +33,7 @@ func (s *Set) tickPatience() {
 // adviseWay counts an accepted commit, and says how its host should send others like it.
 func (h *home) adviseWay(c *peerproto.Commit) peerproto.Advice {
 	p, leisurely := &h.set.patience, h.env.Returns.Leisurely(forecast.Type(c.LastType))
-	if leisurely && c.Unawaited {
+	if leisurely && c.Deferrable {
 		p.commits++
 	}
 	switch {
