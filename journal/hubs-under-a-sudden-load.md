@@ -43,8 +43,22 @@ The rival is to have few holders. Cells are frames and syncs an event, computed 
 | returning | 1.24, 0.47, 357, 77 | 0.80, 0.06, 225, 81 | 0.81, 0.22, 246, 83 |
 | deciding | 1.28, 0.48, 374, 178 | 0.68, 0.07, 209, 76 | 0.83, 0.22, 255, 85 |
 
-So spacing has most of the gain of few holders, and keeps every disk. The model charges holders nothing for their eightfold commits, which flatters them.
+**The spaced cell of the first row overstates the gain,** and so does the message of its commit. That run was probably still in the cheaper state of the next section. Settled on the patient ferry, it has 1.24, 0.24, 332, 58.
+For deciding events, spacing has most of the gain of few holders, and keeps every disk. The model charges holders nothing for their eightfold commits, which flatters them.
 All three columns have the ferry. Without it, each of 12 holders would have about 25,000 frames a second (computed), so few holders can't replace it on such machines.
+
+## A thousand nodes
+
+`go run ./bench/model -nodes 1000 -rate 1e6 -skew 0.4 -life 7s -warmup 1800ms -for 400ms -packet 100us -round-trip 1ms` takes seven minutes and up to 12 GB. Its waits leave out the verdicts that came after those 400 ms, so they are too low.
+
+| | hubs | frames, bytes and computed µs an event | median and p99, ms |
+|---|---|---|---|
+| **as it is** | 1,000 | 0.59, 1,739, 205 | 162, 282 |
+| "Count unawaited commits to hubs toward starting the ferry" | 421 | 1.17, 1,171, 311 | 123, 272 |
+
+Every verdict was right, but **the aim of 200 ms is missed.** Homes start the patient ferry by their deferrable commits, and none to a hub is deferrable, so all nodes were still hubs.
+Mending that cost half as much CPU again for the same p99, so it was reverted. A cluster of hubs has long rounds, while a mixed one pays for quick rounds and for direct frames.
+We don't know where either settles after more than two seconds. A carrier's 128 packets a round take 13 ms or more, so the next thing to try is smaller rows in three steps.
 
 ## What failed
 
