@@ -65,6 +65,9 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [unlinked](unlinked.md) | A match that only lacks links. | current |
 | [rule-sets](rule-sets.md) | Rule sets, shadow rules and their room on a key. | current |
 | [rules-for-existing-keys](rules-for-existing-keys.md) | How live keys take new rules. | current |
+| [a-haze-for-each-share](a-haze-for-each-share.md) | How rule sets and shadow rules are kept apart on a key that is cut. | current |
+| [instances-that-stay-open](instances-that-stay-open.md) | Why `until` was quadratic, and where it still is. | current |
+| [keeping-unlinked-facts](keeping-unlinked-facts.md) | What a cut keeps for an `unlinked` rule. | current |
 
 ## Clients and context
 
@@ -92,6 +95,13 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [drop-filters-in-the-shards](drop-filters-in-the-shards.md) | Drop filters that grow with the drops, and live in the shards. | current |
 | [client-kit](client-kit.md) | How clients in any language are tested. | current |
 | [what-is-left-in-the-clients](what-is-left-in-the-clients.md) | Why the clients shrank by a fifth and no more. | history |
+| [edges-that-the-clients-could-not-see](edges-that-the-clients-could-not-see.md) | Replaced responses, unseen commits and dropped gRPC tokens, and a question before the commit that lost. | current |
+| [the-python-client](the-python-client.md) | The Python client. | current |
+| [java-client](java-client.md) | The Java client. | current |
+| [tokens-in-baggage](tokens-in-baggage.md) | Why baggage goes only to named hosts. | current |
+| [records-from-kafka](records-from-kafka.md) | How records get their identity and order. | current |
+| [live-spans](live-spans.md) | What live spans can decide. | current |
+| [edges-from-connectors](edges-from-connectors.md) | Why a missing edge from a connector's event is no violation. | current |
 
 ## Hops and load
 
@@ -107,10 +117,14 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [patient-commits](patient-commits.md) | Deferring the commits that nobody waits for. | current |
 | [relays](relays.md) | Bundling the frames of busy nodes, and what else was tried on full machines. | superseded by [ferry](ferry.md) |
 | [detours](detours.md) | Going round a cut link. | current |
-| [ferry](ferry.md) | How messages that nobody waits for share their packets, and what few holders would do instead. | current |
+| [ferry](ferry.md) | How messages that nobody waits for share their packets, and what few holders would do instead. | partly superseded by [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) |
 | [refusing-only-at-admission](refusing-only-at-admission.md) | Why a host keeps an event after it has told the sender to try again. | current |
-| [bystanders](bystanders.md) | How steady senders are shielded from a flood, and at what cost. | current |
+| [bystanders](bystanders.md) | How steady senders are shielded from a flood, and at what cost. | partly superseded by [groups-of-senders](groups-of-senders.md) |
 | [a-slow-shard-and-a-backlog](a-slow-shard-and-a-backlog.md) | Why a host takes in a stalled shard's backlog slowly. | current |
+| [arrivals-at-the-home](arrivals-at-the-home.md) | How a refused answer keeps its first arrival. | current |
+| [groups-of-senders](groups-of-senders.md) | Who goes first in an overload. | current |
+| [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) | When a node batches for others. | current |
+| [deadlines-that-yield](deadlines-that-yield.md) | How a flood of deadlines leaves room for live events. | current |
 
 ## Replication
 
@@ -133,8 +147,9 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [late-timeouts-of-a-crowded-key](late-timeouts-of-a-crowded-key.md) | Why the timeouts of a key with 300 writers came late. | superseded by [watermarks](watermarks.md) |
 | [watermarks](watermarks.md) | When a deadline may fire. | current |
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
-| [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | current |
-| [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | current |
+| [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | partly superseded by [deadlines-that-yield](deadlines-that-yield.md) |
+| [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | partly superseded by [copies-that-yield](copies-that-yield.md) |
+| [copies-that-yield](copies-that-yield.md) | Why repairs starved live events, and what helped. | current |
 
 ## The control group
 
@@ -157,6 +172,8 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [releases-that-mix](releases-that-mix.md) | An active format, so that adjacent releases work together. | current |
 | [forked-histories](forked-histories.md) | Which side goes on after an undeclared restore. | current |
 | [a-lost-zone](a-lost-zone.md) | Why a zone's loss swamped the leader. | current |
+| [removing-nodes-and-forecasting-disks](removing-nodes-and-forecasting-disks.md) | `rove node remove`, reboots, and where a disk levels off. | current |
+| [a-chart-for-kubernetes](a-chart-for-kubernetes.md) | How a pod learns its zone, and whether it will be back. | current |
 
 ## Storage
 
@@ -173,6 +190,9 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [cold-rows-in-runs](cold-rows-in-runs.md) | Why cold rows left Pebble for sorted runs, and how tuned Pebble compares. | current |
 | [compressing-parcels](compressing-parcels.md) | What a parcel takes on disk, and what a dictionary saves. | current |
 | [sifting-the-trace-log](sifting-the-trace-log.md) | How a violated key's events outlast the others. | current |
+| [sweeping-what-is-due](sweeping-what-is-due.md) | Background work in proportion to what is due. | current |
+| [keeping-the-memory-budget](keeping-the-memory-budget.md) | What `--memory` bounds, and at what price. | current |
+| [cold-keys-on-a-real-disk](cold-keys-on-a-real-disk.md) | Reads, filters and erasures once the tables outgrow memory. | current |
 
 ## A node's speed
 
@@ -191,6 +211,8 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [delays-and-windows](delays-and-windows.md) | Which delays and windows remain and why, and the size of one event's path. | current |
 | [lanes](lanes.md) | How a node uses several cores. | current |
 | [resting](resting.md) | Why a busy node rests between iterations. | current |
+| [following-the-bottleneck](following-the-bottleneck.md) | What limits few large nodes at full speed. | current |
+| [wake-ups](wake-ups.md) | What wakes a quiet node. | current |
 
 ## Reading verdicts
 
@@ -198,10 +220,14 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 |---|---|---|
 | [verdict-streams-and-forwarding](verdict-streams-and-forwarding.md) | Reading and forwarding verdicts without loss. | cursors superseded by [cursors-and-histories](cursors-and-histories.md) |
 | [cursors-and-histories](cursors-and-histories.md) | Cursors that notice expiry and restores. | current |
-| [listing-the-newest-verdicts](listing-the-newest-verdicts.md) | The catalog behind totals and the list of the newest verdicts. | current |
+| [listing-the-newest-verdicts](listing-the-newest-verdicts.md) | The catalog behind totals and the list of the newest verdicts. | partly superseded by [finding-verdicts](finding-verdicts.md) |
 | [the-page](the-page.md) | The page that every node serves. | current |
 | [reigns](reigns.md) | How a cursor knows which verdicts a reset has kept. | in part superseded by [verdicts-that-come-twice](verdicts-that-come-twice.md) |
-| [verdicts-that-come-twice](verdicts-that-come-twice.md) | Which verdicts can come twice after a recover. | current |
+| [verdicts-that-come-twice](verdicts-that-come-twice.md) | Which verdicts can come twice after a recover. | partly superseded by [cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) |
+| [finding-verdicts](finding-verdicts.md) | The index behind searches and summaries. | current |
+| [the-cause-of-a-verdict](the-cause-of-a-verdict.md) | How a verdict gets its cause and services. | current |
+| [cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) | No repeats after a recover. | current |
+| [explaining-a-long-key](explaining-a-long-key.md) | Explanations among very many events. | current |
 
 ## Files and logs
 
@@ -244,3 +270,5 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [known-faults-closed](known-faults-closed.md) | The first release's known faults, checked again. | history |
 | [second-use](second-use.md) | A shop built from the manual alone, with the present code. | history |
 | [open-ends-of-the-cluster](open-ends-of-the-cluster.md) | What only the journal admitted, and what became of each. | history |
+| [five-hundred-million](five-hundred-million.md) | Twelve machines with 500 million monitors, and what gave out. | history |
+| [figures-of-the-fourth-release](figures-of-the-fourth-release.md) | The single runs behind the present figures, and those that they replaced. | history |

@@ -19,7 +19,7 @@ Each figure is the p99 of one run of `bench/soak --live 3000000 --rate 10000 cal
 | Reports of copies go only with urgent changes. | 11.7 | not noted |
 | Copies also give way. | 0.32 | 70 |
 | A move's first report waits too. | 0.31 | 70 |
-| before, after [the collector](node-memory.md) began to keep the budget | 21.7 | 520 |
+| before, after [the collector](keeping-the-memory-budget.md) began to keep the budget | 21.7 | 520 |
 | The first two changes. | 16.6; 15.7 | 160; 180 |
 | The same, with `--memory 256MiB`. | 2.0 | 110 |
 | **Merges give way too.** | 2.7; 0.43 | 90; 60 |
