@@ -83,7 +83,8 @@ func (s *Set) fireDeadlines() {
 	if len(f.queue) == 0 {
 		f.restUntil, f.timed.home = now, nil
 		if now >= f.calmFrom {
-			*w = fireWindow{calm: s.logs.UsualWait() / 2}
+			*w = fireWindow{}
+			w.measure(s.logs.UsualWait(), now)
 		}
 		return
 	}
@@ -102,6 +103,9 @@ func (s *Set) fireDeadlines() {
 		return !h.fired.queued
 	})
 	f.fetches, w.filled = min(f.fetches/2+left.fired, mostFetches), w.filled || left.fires <= 0
+	if left.lastDue > w.measuredAt {
+		w.measure(s.logs.UsualWait(), now)
+	}
 	if h := left.last; h != nil && f.timed.home == nil {
 		f.timed = timedCommit{h, h.replica.End(), now + w.allowed(now-h.replica.Front().Earliest())}
 	}
@@ -113,6 +117,7 @@ type slice struct {
 	fires, fetches int
 	fired          int
 	last           *home // to fire one
+	lastDue        time.Duration
 	end            time.Time
 	ended          bool
 }
@@ -140,7 +145,7 @@ func (h *home) fireSome(left *slice) (more bool) {
 		case h.replica.Fetch(t.Key()) != 0:
 			more, left.fetches = true, left.fetches-1
 		default:
-			t.RestUntil = now + retryAfter
+			t.RestUntil, left.lastDue = now+retryAfter, t.At()
 			h.fire(t, through)
 			left.fires, left.fired, left.last, left.ended = left.fires-1, left.fired+1, h, h.env.Wall().After(left.end)
 		}

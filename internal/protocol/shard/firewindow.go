@@ -15,10 +15,15 @@ const (
 // It grows while commits stay about as quick as they were, so a flood takes the room that live traffic leaves.
 // See journal/deadlines-that-yield.md.
 type fireWindow struct {
-	size   int
-	calm   time.Duration // a little more than a commit took before the flood
-	filled bool          // since it was last adjusted
+	size       int
+	calm       time.Duration // a little more than a commit took before the flood
+	measuredAt time.Duration
+	filled     bool // since it was last adjusted
 }
+
+// measure is due before a flood, which is only the deadlines that have fallen due by then.
+// A steady stream of them never pauses, and would otherwise yield for good once commits have slowed down for another reason.
+func (w *fireWindow) measure(usualWait, now time.Duration) { w.calm, w.measuredAt = usualWait/2, now }
 
 // allowed is how long the commit of a deadline that is so late may take.
 func (w *fireWindow) allowed(late time.Duration) time.Duration {

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/short"
 )
@@ -76,5 +78,97 @@ func TestAHiccupOfManyKeysDelaysNoLaterDeadline(t *testing.T) {
 	})
 	if t.Log(late); late > 350*ms {
 		t.Errorf("a deadline fired %v late", late)
+	}
+}
+
+// floodOfDeadlines lets them fall due together in one shard. Syncs take one time before, and another meanwhile.
+// It returns how many fire in the first two seconds, and how long all take.
+func floodOfDeadlines(t *testing.T, keys int, before, meanwhile time.Duration) (early int, took time.Duration) {
+	t.Helper()
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Lanes: 1, Timeouts: Timeouts}))
+	s.putRules(raceRules)
+	s.SyncTime = before
+	reader := s.follow(s.home)
+	for i := range keys {
+		s.submit(s.home, ev(fmt.Sprint(i), "ask", "asker", 1))
+	}
+	s.await(time.Minute, "the first deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+	began := s.Now
+	s.SyncTime = meanwhile
+	s.Run(2 * time.Second)
+	early = len(reader.Verdicts)
+	s.await(2*time.Minute, "all deadlines fire", func() bool { return len(reader.Verdicts) == keys })
+	return early, s.Now - began
+}
+
+func TestAFloodOfDeadlinesYieldsOnlyIfCommitsSlowDownAndNotForLong(t *testing.T) {
+	t.Parallel()
+	const quick, slow = ms / 2, 15 * ms
+	if early, _ := floodOfDeadlines(t, 10_000, slow, slow); early < 10_000 {
+		t.Errorf("only %d fired in 2 s, although commits were as quick as ever", early)
+	}
+	// The least window passes about 1,700 a second.
+	if early, took := floodOfDeadlines(t, 30_000, quick, slow); early > 6000 || took > 14*time.Second {
+		t.Errorf("once commits had slowed down, %d fired in 2 s, and all in %v", early, took)
+	}
+}
+
+// They never pause, and are twice as many as the least window passes once syncs are slow.
+func TestSteadyDeadlinesStayPromptWhenCommitsSlowDown(t *testing.T) {
+	t.Parallel()
+	for name, step := range map[string]time.Duration{"at once": 20 * ms, "gradually": ms / 25} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Lanes: 1, Timeouts: Timeouts}))
+			s.putRules(raceRules)
+			reader, due := s.follow(s.home), map[string]time.Duration{}
+			for round := range 1200 {
+				for i := range 25 {
+					key := fmt.Sprint(round, "-", i)
+					due[key] = s.Now + raceWithin
+					s.submit(s.home, ev(key, "ask", "asker", 1))
+				}
+				if s.Run(10 * ms); round >= 300 {
+					s.SyncTime = min(s.SyncTime+step, 20*ms)
+				}
+			}
+			s.await(time.Minute, "all deadlines fire", func() bool { return len(reader.Verdicts) == len(due) })
+			var latest time.Duration
+			for _, v := range reader.Verdicts {
+				latest = max(latest, time.Duration(v.UnixMilli)*ms-due[v.Key])
+			}
+			if t.Log(latest); latest > 2*time.Second {
+				t.Errorf("a deadline fired %v late", latest)
+			}
+		})
+	}
+}
+
+// Each of the lost node's shards has far more than a first request asks for.
+func TestANodePullsOnlyAFewLargeCopiesAtATime(t *testing.T) {
+	t.Parallel()
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 32, Lanes: 1, Timeouts: Timeouts}))
+	s.ackAll(strings.Repeat("long-key-", 100), 3000, "scanned", 1)
+	n, open, most := s.witness, map[uint64]bool{}, 0
+	s.Net.Dropped = func(from, _ *Node, message []byte) bool {
+		if from == n && message[0] == peerproto.KindPull {
+			var m peerproto.Pull
+			in := codec.NewReader(message[1:])
+			peerproto.ReadRoute(&in)
+			if m.Read(&in); m.Over {
+				delete(open, m.ID)
+			} else if m.From > 0 && m.Bytes > 0 {
+				open[m.ID] = true
+			}
+			most = max(most, len(open))
+		}
+		return false
+	}
+	destroy(n)
+	n.Start()
+	s.Run(time.Second)
+	s.await(time.Minute, "all is copied again", s.Healthy)
+	if most < 2 || most > 4 {
+		t.Errorf("it pulled %d at a time", most)
 	}
 }
