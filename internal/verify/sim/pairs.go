@@ -39,7 +39,7 @@ func (t *troubles) noteSent(w *World, from *Node) {
 // couldHear reports whether nothing has come between two machines since some time.
 func (t *troubles) couldHear(a, b *Node, since time.Duration) bool {
 	well := func(n *Node) bool {
-		return n.Ready() && !n.diskStuck && !n.leaving && !n.Core.Control().Handover().Restart
+		return n.Ready() && n.outsideAt < since && !n.diskStuck && !n.leaving && !n.Core.Control().Handover().Restart
 	}
 	return well(a) && well(b) && t.anyAt < since && t.lostAt[[2]*Node{a, b}] < since
 }
