@@ -40,17 +40,36 @@ func (l *Workload) Check() error {
 	}
 	// The verdicts were read first, since a lookup would prompt a monitor that is owed one.
 	l.open = len(l.keys)
+	gone := map[string]bool{}
 	for _, k := range l.keys {
 		w.AnyReady().Lookup(Entity, k.name, func(m request.Monitor, err error) {
 			l.open--
-			l.checkKey(k, m, err, byKey[k.name])
+			got := byKey[k.name]
+			if errors.Is(err, request.ErrNotFound) && k.fate == mayExpire && len(got) > 0 {
+				gone[k.name], got = true, nil
+			}
+			l.checkKey(k, m, err, got)
 		})
 	}
 	w.RunUntil(clientTimeout, l.Done)
+	l.checkGone(gone)
 	w.CheckFinding()
 	w.CheckCopies()
 	w.Notef("the digest of all frames is %08x", w.digest)
 	return w.Err()
+}
+
+// checkGone is for keys that may have expired between a read and their lookups. A read after those must have none of their verdicts.
+func (l *Workload) checkGone(keys map[string]bool) {
+	if len(keys) == 0 {
+		return
+	}
+	all, _ := l.world.ReadAll() // the world keeps the error
+	for _, v := range all {
+		if keys[v.Key] {
+			l.world.Failf("%s has no monitor, and still has a verdict: %+v", v.Key, v)
+		}
+	}
 }
 
 const aFollower = "a follower"
