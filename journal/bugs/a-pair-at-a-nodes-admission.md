@@ -6,5 +6,6 @@ Among three nodes, the link between the leader and n3 was cut, and n2 had restar
 
 **We changed the check, and not the system.** The check allows 200 ms from any start for a node to be heard. It counted those from the start of n2's process, and now counts them from its admission, since a node observes nobody before that.
 That is weaker: n2 had compared disks with n3 earlier, so it could have known. The promises now name the case.
+At first the allowance was in `couldHear`, where it also covered the third's admission, the partner's, and the check of forks. It now covers only the one of the two that would have to hear the third, which is all that the promises except.
 
 **Not tried.** The leader could ping the third through a joiner, and hold the admission back for a round trip. That would add to every outage in which the third is really gone.

@@ -39,7 +39,7 @@ func (t *troubles) noteSent(w *World, from *Node) {
 // couldHear reports whether nothing has come between two machines since some time.
 func (t *troubles) couldHear(a, b *Node, since time.Duration) bool {
 	well := func(n *Node) bool {
-		return n.Ready() && n.outsideAt < since && !n.diskStuck && !n.leaving && !n.Core.Control().Handover().Restart
+		return n.Ready() && !n.diskStuck && !n.leaving && !n.Core.Control().Handover().Restart
 	}
 	return well(a) && well(b) && t.anyAt < since && t.lostAt[[2]*Node{a, b}] < since
 }
@@ -52,6 +52,9 @@ func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 	}
 	for _, third := range w.Nodes {
 		hears := func(n *Node) bool {
+			if n.outsideAt >= since { // it asks for nobody before it is admitted
+				return false
+			}
 			if far := w.Net.Distance; far != nil {
 				return w.troubles.couldHear(n, third, since-far(n, third)-far(third, n)-5*far(pair[0], pair[1]))
 			}
