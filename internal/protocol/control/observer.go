@@ -19,23 +19,28 @@ const fewHolders = cluster.FullQuorum + 1
 type circle struct {
 	nodes   []cluster.Node
 	holders int // that work
+	staying int // those of them that are not leaving, since no other takes a new seat
 }
 
 func circleOf(v *cluster.View) circle {
-	holders := 0
+	c := circle{nodes: v.Nodes}
 	for i := range v.Nodes {
-		if v.Nodes[i].Holds && v.Nodes[i].Working() {
-			holders++
+		if n := &v.Nodes[i]; n.Holds && n.Working() {
+			if c.holders++; n.State == cluster.Up {
+				c.staying++
+			}
 		}
 	}
-	return circle{v.Nodes, holders}
+	return c
 }
 
 func (c circle) few() bool { return c.holders <= fewHolders }
 
 // needs reports whether a node that does not work would be the third holder of two that publish alone.
 // They must stop as soon as either hears it, so it is pinged all the time, and is up at its first answer.
-func (c circle) needs(n *cluster.Node) bool { return n.Holds && c.holders == cluster.MinQuorum }
+func (c circle) needs(n *cluster.Node) bool {
+	return n.Holds && c.holders >= cluster.MinQuorum && c.staying < cluster.FullQuorum
+}
 
 // observers yields the next working nodes after the one at a position. Those of a holder are holders.
 func (c circle) observers(at int) iter.Seq[*cluster.Node] {

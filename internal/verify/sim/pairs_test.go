@@ -3,10 +3,13 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 // keepViolating gives a node a new violation ten times a second, for so long.
@@ -86,4 +89,74 @@ func TestTwoStopPublishingAloneOnceEitherHearsTheThird(t *testing.T) {
 			s.keepViolating(friend, 10*time.Second)
 		})
 	}
+}
+
+// fourNodes names the control group's leader, its two other voters and the node that has no vote.
+func (s *stage) fourNodes() (leader, first, second, voteless *Node) {
+	leader = s.Node(s.Nodes[0].Core.Control().Leader())
+	voters := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader || !s.votes(n) })
+	return leader, voters[0], voters[1], s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !s.votes(n) })]
+}
+
+func (s *stage) awaitState(n *Node, want cluster.NodeState) {
+	s.t.Helper()
+	s.await(2*time.Second, n.Name+" changes its state", func() bool { return s.View().Node(n.Core.Control().Self()).State == want })
+}
+
+// A leaving node takes no new seat, so two publish alone although three work.
+func TestALeavingNodeDoesNotDelayTheThirdCopy(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 4, 1)
+	s.WatchDisks()
+	leader, third, friend, _ := s.fourNodes()
+	leaver := s.others[0]
+	if third == leaver {
+		third = friend
+	}
+	s.NewReader(verdict.AllOutcomes, true).Connect(leader)
+	third.Cut(true, true)
+	leaver.Leave()
+	s.awaitState(third, cluster.Down)
+	s.keepViolating(leader, time.Second)
+	s.awaitState(leaver, cluster.Leaving)
+	if s.View().Shards[0].Present().Quorum != cluster.MinQuorum {
+		t.Fatalf("the shard does not commit on two machines%s", s.describe())
+	}
+	third.Cut(false, false)
+	s.violateDensely(leader)
+}
+
+// violateDensely gives a node a hundred new violations within a second.
+func (s *stage) violateDensely(n *Node) {
+	for i := range 100 {
+		s.submit(n, ev(fmt.Sprint("dense", i), "c", "s", 1))
+		s.Run(10 * ms)
+	}
+}
+
+// The pair are also the only voters left. The third returns while they are apart, and the leader gives up just before they meet again.
+func TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader(t *testing.T) {
+	t.Parallel()
+	s := &stage{World: New(Options{Seed: 1, Nodes: 4, Shards: 1, Timeouts: Timeouts}), t: t}
+	if err := s.Found(Rules); err != nil {
+		t.Fatal(err)
+	}
+	s.Run(3 * time.Second)
+	s.WatchDisks()
+	leader, friend, lost, third := s.fourNodes()
+	s.NewReader(verdict.AllOutcomes, true).Connect(leader)
+	lost.PowerOff()
+	s.Run(2 * time.Second)
+	third.Cut(true, true)
+	s.awaitState(third, cluster.Down)
+	s.Run(200 * ms)
+	friend.Cut(true, true)
+	third.Cut(false, false)
+	s.await(2*time.Second, "the leader gives up", func() bool { return leader.Core.Control().Leader() == 0 })
+	friend.Cut(false, false)
+	s.violateDensely(leader)
+	if err := s.Err(); err != nil && !strings.Contains(err.Error(), "published alone") {
+		t.Fatal(err)
+	}
+	known.Bug(t, s.Err())
 }
