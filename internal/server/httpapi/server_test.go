@@ -120,7 +120,7 @@ func TestATraceThatIsCutShortHasTheNewestEvents(t *testing.T) {
 	h := startWith(t, Options{Trace: log}, (*httptest.Server).Start)
 	const size = 60_000
 	var last string
-	for seq := uint64(0); seq < traceBytes/size+2+log.Stats().Dropped; seq++ { // a log whose disk is behind leaves events out
+	for seq := uint64(0); seq-log.Stats().Dropped < traceBytes/size+2; seq++ { // a log whose disk is behind leaves events out
 		last = fmt.Sprintf(`{"entity":"parcel","key":"k","type":"paid","source":"s","seq":%d,"attrs":{"v":"%s"}}`, seq+1, strings.Repeat("x", size))
 		h.post(last, 200)
 	}
