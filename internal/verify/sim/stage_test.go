@@ -49,6 +49,7 @@ func stageOn(t *testing.T, w *World) *stage {
 		if err := w.Err(); err != nil {
 			t.Error(err)
 		}
+		w = nil // or a finished test would keep its world until all have ended
 	})
 	if err := w.Found(Rules); err != nil {
 		t.Fatal(err)
