@@ -32,3 +32,10 @@ In one run on a crowded machine the slowest verdict took 474 ms. The test logs t
 Our first overlay hung the cluster after the finalize, since the lanes' router reads a message's shard a second time. A real change of that field would have to mind both places.
 
 A node whose own view is behind can log an entry in the new format a moment before it raises its mark. By then the upgrade is final, and the old binary can't join.
+
+## Golden bytes
+
+We pin encodings by filling each message's fields from their names, and list those fields in the pinned line. So a later format's optional field stays zero and passes, while a mandatory or moved one fails. Recording the simulator's frames lost on paper, since any change of timing would change them.
+Messages that are written inline, with no type of their own, are not pinned.
+
+Judging is pinned by the states and verdicts of 14 rules on fixed histories. We added no number for the semantics to each version of the rules, since the active format already is one: a change that moves these lines must wait for it.

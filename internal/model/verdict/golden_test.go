@@ -1,0 +1,11 @@
+package verdict
+
+import (
+	"testing"
+
+	"rove.example/rove/internal/verify/golden"
+)
+
+func TestGoldenBytes(t *testing.T) {
+	golden.Check(t, map[string]golden.Line{"verdict": golden.Encoding(AppendBinary)})
+}
