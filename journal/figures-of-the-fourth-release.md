@@ -2,6 +2,58 @@
 
 This supersedes [the figures with lanes and the ferry](figures-with-lanes-and-the-ferry.md).
 
+## Beside the third release
+
+The builds took turns on 32 AMD EPYC virtual cores that ran nothing else, the old one first, each with its own `rove load`. Each step had a new cluster in three zones with `--trace-size 64MiB`, and measured 6 s after a warm-up of 3 s.
+The load had the cores that the nodes did not. Segments include the senders', and memory is the largest node's at the end. No verdict was bad, and no run is left out.
+
+Here the nodes had 20 cores and 20,000 parcels. Over each round of about 136 s, the virtual cores waited for their host for 232, 6 and 12 s in all with the old build, and 15, 7 and 2 with the new. So the first old run is too slow.
+
+| | `bb9736ec` | `b188c671` |
+|---|---|---|
+| **5 nodes at full speed:** events/s | 172,162; 188,587; 182,293 | 333,903; 383,225; 381,024 |
+| µs an event | 31, 29, 29 | 40, 39, 39 |
+| cores | 5.4, 5.4, 5.4 | 13.2, 14.8, 14.8 |
+| MiB | 106, 109, 108 | 125, 123, 122 |
+| **20 nodes at full speed:** events/s | 208,838; 414,853; 395,460 | 430,931; 450,101; 473,578 |
+| µs an event | 57, 37, 38 | 35, 36, 34 |
+| cores | 11.8, 15.2, 14.9 | 14.9, 16.2, 16.3 |
+| MiB | 83, 89, 90 | 108, 111, 110 |
+| **100 nodes at full speed:** events/s | 57,017; 100,467; 101,709 | 187,253; 189,468; 200,493 |
+| µs an event | 277, 189, 187 | 98, 96, 92 |
+| segments an event | 4.10, 3.43, 3.44 | 0.62, 0.61, 0.60 |
+| MiB | 59, 62, 61 | 79, 86, 79 |
+| **5 nodes at 33,000/s:** µs an event | 121, 119, 119 | 82, 84, 82 |
+| segments an event | 2.78, 2.83, 2.81 | 2.19, 2.19, 2.19 |
+| p50, ms | 3.7, 3.2, 3.4 | 10.3, 10.5, 10.3 |
+| p99, ms | 8.8, 6.7, 7.2 | 17.1, 17.3, 17.1 |
+| slowest, ms | 15, 11, 14 | 25, 27, 27 |
+| MiB | 80, 80, 81 | 93, 94, 93 |
+| **5 idle nodes:** millicores each | 35.0, 35.3, 34.0 | 25.3, 27.3, 25.3 |
+| segments a second each | 58, 57, 57 | 117, 120, 121 |
+| MiB | 47, 48, 48 | 60, 84, 81 |
+
+Five nodes carry twice as much by using more cores: an event at full speed costs a third more than it did. An idle node sends twice the segments, and we did not look for the cause.
+
+### A hundred nodes at 33,000 events/s
+
+These had 24 cores and 300,000 parcels, on another machine, which was noisy throughout. To fit three runs in, we allowed 48 s for populating in place of the usual 91.
+That was a mistake: the second new run ended its populating 8.8 s late, and measured nothing. The others may have begun with merges still owed.
+
+| | `bb9736ec` | `b188c671` |
+|---|---|---|
+| waits for the host over about 74 s, s | 100, 347, 324 | 184, 545, 130 |
+| events/s | 32,900; 32,884; 32,747 | 31,853; none; 32,945 |
+| µs an event | 502, 530, 554 | 506, none, 378 |
+| segments an event | 7.05, 7.38, 7.45 | 4.34, none, 3.94 |
+| p50, ms | 5.7, 6.5, 23.9 | 106, none, 9.3 |
+| p99, ms | 13.6, 146, 137 | 379, none, 38.6 |
+| slowest, ms | 28, 354, 344 | 766, none, 66 |
+| MiB | 74, 70, 70 | 87, 89, 87 |
+
+The last run's cost agrees with that of `ef53b525` on a quiet machine. These runs can't say whether the new build suffers more from a noisy host than the old, so the row should be run again.
+Deadlines, fills and faults were not measured with this build.
+
 ## Older figures
 
 The manual had these until now.
