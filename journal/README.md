@@ -124,7 +124,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [arrivals-at-the-home](arrivals-at-the-home.md) | How a refused answer keeps its first arrival. | current |
 | [groups-of-senders](groups-of-senders.md) | Who goes first in an overload. | current |
 | [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) | When a node batches for others. | current |
-| [deadlines-that-yield](deadlines-that-yield.md) | How a flood of deadlines leaves room for live events. | current |
+| [deadlines-that-yield](deadlines-that-yield.md) | A window for floods of deadlines, which lost. | history |
 
 ## Replication
 
@@ -147,7 +147,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [late-timeouts-of-a-crowded-key](late-timeouts-of-a-crowded-key.md) | Why the timeouts of a key with 300 writers came late. | superseded by [watermarks](watermarks.md) |
 | [watermarks](watermarks.md) | When a deadline may fire. | current |
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
-| [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | partly superseded by [deadlines-that-yield](deadlines-that-yield.md) |
+| [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | current |
 | [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | partly superseded by [copies-that-yield](copies-that-yield.md) |
 | [copies-that-yield](copies-that-yield.md) | Why repairs starved live events, and what helped. | current |
 

@@ -44,3 +44,14 @@ It now fetches twice what a slice fires. That is by computation, and has not bee
 
 Rounds of watermarks went from every 0.1 s to every 0.5 s as soon as one named a shard, which takes 256 keys that have waited for 50 ms. At 100,000 events/s with a p99 of 70 ms, any hiccup should do that.
 They now slow down only if that lasts for 0.5 s. In the simulator, hiccups of 160 ms made deadlines 584 ms late, and now 191. That fits the real machines' figure, but we did not go back to them.
+
+## The window lost, and is gone
+
+We had retuned it, and mended [a bug in it](bugs/steady-deadlines-yielded-for-good.md), with no run on a quiet machine. Three alternating runs of `bench/soak --live 5000000 --lead 15s --duration 5s fill idle calm due kill` then gave this. The third's host was noisy.
+
+| a million deadlines | `d89ab059` | `389d08fe`, with the window |
+|---|---|---|
+| latest, s | 3.9, 3.8, 8.7 | 4.3, 4.3, 6.3 |
+| other keys' p99, ms | 51, 57, 94 | 1,555, 1,566, 224 |
+
+So we took out `a90379ee` and `40dfe74a`, and the fixed window is back. The builds differ in much else, so that the window was the cause is our guess. The watermarks' fix stays.

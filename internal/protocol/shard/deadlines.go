@@ -6,17 +6,18 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
-	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/replica"
 )
 
 const (
 	// frontRows is how many deadlines a node's homes read ahead together, and each of them between these bounds.
 	frontRows, leastFrontRows, mostFrontRows = 1 << 15, 32, 2048
-	// Other keys' reads queue behind those of deadlines. So a lane fetches only twice as many as its slices have lately fired, within these bounds.
-	leastFetches, mostFetches = 16, 256
-	// A flood is over once no deadline has waited for floodGap.
-	floodGap = 3 * env.TickEvery
+	// A slice fires firesPerSlice monitors at most, and more if it comes late.
+	firesPerSlice = 256
+	// Other keys' reads and entries queue behind those of deadlines. So a node fetches only twice as many as it has lately
+	// fired in a slice's length, within these bounds. It leaves firesUnderWay uncommitted, and as many more for each farCommit that a commit takes.
+	leastFetches, mostFetches = 16, firesPerSlice
+	firesUnderWay, farCommit  = 512, 20 * time.Millisecond
 	// retryAfter is how long a timer rests after a try. One that has fired goes when that is committed.
 	retryAfter = 100 * time.Millisecond
 	// queueGoesFirst is how long a timer that may fire gives way to the hosts in its key's queue.
@@ -27,10 +28,11 @@ const (
 type firing struct {
 	queue     []*home // that have some
 	restUntil time.Duration
-	fetches   int // that the next slice may have under way
-	window    fireWindow
-	timed     timedCommit
-	calmFrom  time.Duration // unless another deadline waits by then
+	// The last slice was at lastAt, and the next may have so many fetches under way.
+	lastAt  time.Duration
+	fetches int
+	// commitTime is the least since the queue was empty. The present one would rise with the window that it sets.
+	commitTime time.Duration
 }
 
 // fired is a home's part in that.
@@ -79,36 +81,27 @@ func (s *Set) firingDue(later time.Duration) time.Duration {
 
 // fireDeadlines runs a slice, if one is due. It leaves half of the loop's time to live traffic.
 func (s *Set) fireDeadlines() {
-	f, w, now := &s.firing, &s.firing.window, s.env.Now
+	f, now := &s.firing, s.env.Now
 	if len(f.queue) == 0 {
-		f.restUntil, f.timed.home = now, nil
-		if now >= f.calmFrom {
-			*w = fireWindow{}
-			w.measure(s.logs.UsualWait(), now)
-		}
+		f.restUntil, f.lastAt, f.commitTime = now, now, s.logs.UsualWait()
+	}
+	if len(f.queue) == 0 || now < f.restUntil {
 		return
 	}
-	f.timed.check(w, now)
-	if f.calmFrom = now + floodGap; now < f.restUntil {
-		return
-	}
-	w.size = min(max(w.size, s.env.Share(leastFires), 1), s.env.Share(mostFires))
 	length, began := min(max(sliceLength, now-f.restUntil), lateTick), s.env.Wall()
-	left := slice{fires: w.size, fetches: max(leastFetches, f.fetches), end: began.Add(length)}
+	f.commitTime = min(f.commitTime, s.logs.UsualWait())
+	room := s.env.Share(firesUnderWay) * int(1+f.commitTime/farCommit)
 	for _, h := range s.homes {
-		left.fires -= h.firesWaiting()
+		room -= h.firesWaiting()
 	}
+	room = min(room, int(firesPerSlice*length/sliceLength))
+	left := slice{fires: room, fetches: max(leastFetches, f.fetches), end: began.Add(length)}
 	f.queue = slices.DeleteFunc(f.queue, func(h *home) bool {
 		h.fired.queued = h.home == h && (left.over() || h.keepingUp() && h.fireSome(&left))
 		return !h.fired.queued
 	})
-	f.fetches, w.filled = min(f.fetches/2+left.fired, mostFetches), w.filled || left.fires <= 0
-	if left.lastDue > w.measuredAt {
-		w.measure(s.logs.UsualWait(), now)
-	}
-	if h := left.last; h != nil && f.timed.home == nil {
-		f.timed = timedCommit{h, h.replica.End(), now + w.allowed(now-h.replica.Front().Earliest())}
-	}
+	pace := int(time.Duration(left.fired) * sliceLength / max(sliceLength, now-f.lastAt))
+	f.fetches, f.lastAt = min(f.fetches/2+pace, mostFetches), now
 	f.restUntil = now + max(sliceLength, min(2*s.env.Wall().Sub(began), lateTick))
 }
 
@@ -116,19 +109,12 @@ func (s *Set) fireDeadlines() {
 type slice struct {
 	fires, fetches int
 	fired          int
-	last           *home // to fire one
-	lastDue        time.Duration
 	end            time.Time
-	ended          bool
 }
 
-func (s *slice) over() bool { return s.ended || s.fires <= 0 || s.fetches <= 0 }
+func (s *slice) over() bool { return s.fetches <= 0 }
 
-// firesWaiting counts none of a stalled shard's, or it would keep the whole window from the others.
 func (h *home) firesWaiting() int {
-	if h.fired.count == 0 || !h.keepingUp() {
-		return 0
-	}
 	h.fired.count = min(h.fired.count, int(max(h.fired.through, h.replica.Applied())-h.replica.Applied()))
 	return h.fired.count
 }
@@ -142,12 +128,14 @@ func (h *home) fireSome(left *slice) (more bool) {
 		case now < t.RestUntil || t.At() > h.env.Watermarks.OfKey(t.Key()):
 		case left.over() || h.full():
 			return true
-		case h.replica.Fetch(t.Key()) != 0:
+		case h.replica.Fetch(t.Key()) != 0 || left.fires <= 0:
 			more, left.fetches = true, left.fetches-1
 		default:
-			t.RestUntil, left.lastDue = now+retryAfter, t.At()
+			t.RestUntil = now + retryAfter
 			h.fire(t, through)
-			left.fires, left.fired, left.last, left.ended = left.fires-1, left.fired+1, h, h.env.Wall().After(left.end)
+			if left.fires, left.fired = left.fires-1, left.fired+1; h.env.Wall().After(left.end) {
+				left.fires = 0
+			}
 		}
 	}
 	return more

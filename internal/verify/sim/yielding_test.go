@@ -81,39 +81,6 @@ func TestAHiccupOfManyKeysDelaysNoLaterDeadline(t *testing.T) {
 	}
 }
 
-// floodOfDeadlines lets them fall due together in one shard. Syncs take one time before, and another meanwhile.
-// It returns how many fire in the first two seconds, and how long all take.
-func floodOfDeadlines(t *testing.T, keys int, before, meanwhile time.Duration) (early int, took time.Duration) {
-	t.Helper()
-	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Lanes: 1, Timeouts: Timeouts}))
-	s.putRules(raceRules)
-	s.SyncTime = before
-	reader := s.follow(s.home)
-	for i := range keys {
-		s.submit(s.home, ev(fmt.Sprint(i), "ask", "asker", 1))
-	}
-	s.await(time.Minute, "the first deadline fires", func() bool { return len(reader.Verdicts) > 0 })
-	began := s.Now
-	s.SyncTime = meanwhile
-	s.Run(2 * time.Second)
-	early = len(reader.Verdicts)
-	s.await(2*time.Minute, "all deadlines fire", func() bool { return len(reader.Verdicts) == keys })
-	return early, s.Now - began
-}
-
-func TestAFloodOfDeadlinesYieldsOnlyIfCommitsSlowDownAndNotForLong(t *testing.T) {
-	t.Parallel()
-	const quick, slow = ms / 2, 15 * ms
-	if early, _ := floodOfDeadlines(t, 10_000, slow, slow); early < 10_000 {
-		t.Errorf("only %d fired in 2 s, although commits were as quick as ever", early)
-	}
-	// The least window passes about 1,700 a second.
-	if early, took := floodOfDeadlines(t, 30_000, quick, slow); early > 6000 || took > 14*time.Second {
-		t.Errorf("once commits had slowed down, %d fired in 2 s, and all in %v", early, took)
-	}
-}
-
-// They never pause, and are twice as many as the least window passes once syncs are slow.
 func TestSteadyDeadlinesStayPromptWhenCommitsSlowDown(t *testing.T) {
 	t.Parallel()
 	for name, step := range map[string]time.Duration{"at once": 20 * ms, "gradually": ms / 25} {
