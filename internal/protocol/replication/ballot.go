@@ -68,10 +68,3 @@ func (p Position) Append(b []byte) []byte {
 func ReadPosition(r *codec.Reader) Position {
 	return Position{Last: ReadBallot(r), Applied: r.Uint(), End: r.Uint()}
 }
-
-// assert stops the node if one of the protocol's own invariants is broken.
-func assert(holds bool, invariant string) {
-	if !holds {
-		panic("replication: broken invariant: " + invariant)
-	}
-}

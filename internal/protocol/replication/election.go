@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -72,7 +73,7 @@ func (g *Group) Campaign() {
 		return
 	}
 	position := slices.IndexFunc(g.placement.Members, func(m cluster.Member) bool { return m.Node == g.node.self })
-	assert(position < MaxMembers, "a ballot can name its owner")
+	invariant.Check(position < MaxMembers, "a ballot can name its owner")
 	g.promise(g.promised.next(g.placement.Epoch, position))
 	g.apply()
 	own := promise{from: g.node.self, promiseMessage: promiseMessage{Position: g.Position(), trimmed: g.Trimmed()}}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/model/cluster"
 )
 
@@ -288,7 +289,7 @@ func (g *Group) accept(b *batch) {
 			continue
 		}
 		if r.index <= l.end() {
-			assert(r.index > g.commit, "a committed entry is never replaced")
+			invariant.Check(r.index > g.commit, "a committed entry is never replaced")
 			l.truncate(r.index - 1)
 			g.machine.Truncated()
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 )
@@ -90,7 +91,7 @@ func (l *leader) member(node cluster.NodeID) *progress {
 // Lead begins to lead, once the member is Elected.
 func (g *Group) Lead() {
 	n, e := g.node, g.election
-	assert(g.State() == Elected, "only a member that has every committed entry leads")
+	invariant.Check(g.State() == Elected, "only a member that has every committed entry leads")
 	present, end := g.placement.Present(), g.log.end()
 	l := &leader{logged: end, quorum: present.Quorum, needsAll: len(present.Acceptors) <= present.Quorum, unsure: e.evidence == likely, watermark: n.watermark, raisedAt: end}
 	l.members = l.room[:0]
@@ -137,7 +138,7 @@ func (g *Group) Buffer() []byte { return g.node.store.buffer() }
 
 // Propose adds an entry to a leader's log, and keeps its buffer. A deferrable one may wait for others before it is sent.
 func (g *Group) Propose(entry []byte, deferrable bool) {
-	assert(g.leader != nil, "only a leader proposes")
+	invariant.Check(g.leader != nil, "only a leader proposes")
 	n := g.node
 	g.log.push(g.promised, entry)
 	g.markProposing()

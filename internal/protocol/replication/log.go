@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/invariant"
 )
 
 // pageBytes is how much of its applied entries a log keeps in memory. The rest is in pages, in a table.
@@ -64,7 +65,7 @@ func (l *log) has(index uint64, ballot Ballot) bool {
 // push adds an entry, whose buffer the log keeps.
 func (l *log) push(ballot Ballot, entry []byte) {
 	if ballot != l.newest.ballot {
-		assert(ballot.After(l.newest.ballot), "ballots rise along a log")
+		invariant.Check(ballot.After(l.newest.ballot), "ballots rise along a log")
 		l.older, l.newest = append(l.older, l.newest), term{l.end() + 1, ballot}
 		l.lately = append(l.lately[max(0, len(l.lately)-maxLately+1):], l.newest)
 	}
@@ -74,7 +75,7 @@ func (l *log) push(ballot Ballot, entry []byte) {
 
 // truncate drops the entries after an index.
 func (l *log) truncate(index uint64) {
-	assert(index >= l.applied, "an applied entry is never dropped")
+	invariant.Check(index >= l.applied, "an applied entry is never dropped")
 	keep := index - l.paged
 	for _, entry := range l.entries[keep:] {
 		l.unappliedBytes -= len(entry)
@@ -188,7 +189,7 @@ func (l *log) encode(b []byte, prev, last uint64, limit int, rewrite func([]byte
 func (l *log) pageAfter(index uint64) batchReader {
 	i, _ := slices.BinarySearch(l.pages, index+1)
 	page := batch{prev: l.base, entries: l.store.Get(l.store.pages, l.pageKey(l.pages[i]))}
-	assert(len(page.entries) > 0, "a log's pages are on the disk")
+	invariant.Check(len(page.entries) > 0, "a log's pages are on the disk")
 	if i > 0 {
 		page.prev = l.pages[i-1]
 	}
