@@ -154,7 +154,12 @@ func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) 
 	return dial(ctx, node, token, config)
 }
 
-// DialNotes is Dial for a client that reads Deciding and Gap frames, says Farewell, and may write notes.
+// DialPaced is Dial for a client that reads Deciding and Gap frames.
+func DialPaced(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
+	return dial(ctx, node, token, config, decidingHeader, gapHeader)
+}
+
+// DialNotes is DialPaced for a client that also says Farewell, and may write notes.
 func DialNotes(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
 	conn, err := dial(ctx, node, token, config, decidingHeader, gapHeader, notesHeader)
 	if err == nil && !conn.Notes {

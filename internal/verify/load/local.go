@@ -117,7 +117,7 @@ func (s *localStream) write() {
 func (s *localStream) keepConnected() {
 	for node := 0; s.ctx.Err() == nil; node = (node + 1) % len(s.route.urls) {
 		dialing, cancel := context.WithTimeout(s.ctx, streamTimeout)
-		conn, err := clientproto.DialNotes(dialing, s.route.urls[node], s.route.token, s.route.tls)
+		conn, err := clientproto.DialPaced(dialing, s.route.urls[node], s.route.token, s.route.tls)
 		if cancel(); err == nil {
 			err = s.use(conn)
 		}
@@ -131,11 +131,7 @@ func (s *localStream) keepConnected() {
 // use reads a connection until it fails.
 func (s *localStream) use(conn *clientproto.Conn) (err error) {
 	defer conn.Close()
-	defer context.AfterFunc(s.ctx, func() {
-		_ = conn.SetWriteDeadline(time.Now().Add(retryPause))
-		_, _ = conn.Write(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) // without it, the node only counts a broken stream
-		conn.Close()
-	})()
+	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
 	s.switchTo(conn)
 	defer s.switchTo(nil)
 	s.timer.Reset(0)
