@@ -122,6 +122,9 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 				l.sender.answerTimes.add(now - it.sentAt)
 			}
 			if a.Result == clientproto.Retry || it.isReport() && a.Result != clientproto.Acked {
+				if !it.isReport() {
+					l.sender.stall.retried(now)
+				}
 				l.later.push(l.sender.intake.arenaOf(it).moveOut(it))
 				l.retried++
 				continue
@@ -130,8 +133,8 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 			if it.kind != itemCount && it.kind != itemProbe { // a node takes those even if it can store nothing
 				l.heard, l.progressed, l.acknowledged = true, true, true
 			}
-			if it.kind == itemEvent && (wasStalled || now-it.sentAt >= minTimeout) {
-				l.drainsUntil = now + minTimeout
+			if !it.isReport() {
+				l.sender.stall.taken(wasStalled || now-it.sentAt >= minTimeout, now)
 			}
 		}
 	}
@@ -153,7 +156,7 @@ func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered,
 func (l *link) wakeWriter() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting {
+	if l.waiting || l.sender.stall.proven.Load() {
 		l.sender.wake()
 	}
 }

@@ -50,7 +50,6 @@ type link struct {
 	due           bool            // a tick has passed: time to send later, and the drop filter
 	waiting       bool            // the writer has more to send, and wants to hear of answers
 	behind        bool            // the last batch left new items behind
-	drainsUntil   time.Duration   // stalled items count as going through until then
 	deferrable    bool            // what the node was last told
 	heard         bool            // something was acknowledged since the last batch
 	acknowledged  bool            // or at any time
@@ -198,7 +197,7 @@ func (l *link) batch(b []byte, unreported bool) []byte {
 	s, now := l.sender, l.sender.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.heard && !l.behind && now >= l.drainsUntil { // other keys go through as fast as they come, and only they
+	if s.stall.proven.CompareAndSwap(true, false) && !l.behind { // other keys go through as fast as they come, and only they
 		s.shed(&s.stalled)
 		s.shed(&l.later)
 	}

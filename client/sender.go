@@ -36,6 +36,7 @@ type sender struct {
 	nodes   []*url.URL
 	backlog queue // taken from the client, and not on a link
 	stalled queue // the same for items that a node did not answer in time, perhaps because of their keys
+	stall   stall
 
 	urgent     bool // a Flush waits, or the buffer is filling
 	pollCredit pollCredit

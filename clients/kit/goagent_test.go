@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -52,7 +53,8 @@ type named struct {
 
 func serveGoAgent() (err error) {
 	a := &goAgent{bare: os.Getenv("KIT_BARE") != "", http: &http.Client{}}
-	if a.rove, err = client.New(client.Options{Name: "go", OnError: func(error) {}}); err != nil {
+	buffer, _ := strconv.Atoi(os.Getenv("KIT_BUFFER")) // 0 is the default
+	if a.rove, err = client.New(client.Options{Name: "go", BufferBytes: buffer, OnError: func(error) {}}); err != nil {
 		return err
 	}
 	if a.db, err = sql.Open("pgx", os.Getenv("KIT_DATABASE")); err != nil {

@@ -6,6 +6,7 @@ import { type KeyState, KeyTable } from "./keys.js";
 import type { Notes } from "./notes.js";
 import { RoveError, type Settings } from "./options.js";
 import { Queue } from "./queue.js";
+import { Stall } from "./stall.js";
 
 /** The type of the silent events with which earlier releases stood for a wide clock. */
 export const JOIN_TYPE = "rove.join";
@@ -91,6 +92,7 @@ export class Ledger {
   queue = new Queue<Item>();
   /** The same for items that a node did not answer in time, perhaps because of their keys. */
   stalled = new Queue<Item>();
+  readonly stall = new Stall();
   readonly flushes = new Set<Flush>();
 
   readonly #keys: KeyTable;

@@ -84,8 +84,6 @@ export class Link {
   #heard = false;
   /** The last batch left new items behind. */
   #behind = false;
-  /** Stalled items count as going through until then. */
-  #drainsUntil = 0;
   /** Counted in ticks, so that a blocked event loop blames no node. */
   #stalledMs = 0;
   /** The number of the oldest unanswered item at the last tick, and how long it has been that. */
@@ -208,7 +206,7 @@ export class Link {
       ledger.counting = true;
       ledger.queue.prepend([count]);
     }
-    if (this.#heard && !this.#behind && performance.now() >= this.#drainsUntil) {
+    if (ledger.stall.takeProof() && !this.#behind) {
       for (const stalled of [ledger.stalled, this.#later]) ledger.shed(stalled);
     }
     if (!this.#claimed && ledger.notes.used) {
@@ -323,12 +321,11 @@ export class Link {
           this.#timed = undefined;
         }
         if (result === Result.retry || (isReport(item) && result !== Result.acked)) {
+          if (item.kind === Kind.events) this.ledger.stall.retried(now);
           this.#later.push(item);
           continue;
         }
-        if (item.kind === Kind.events && !item.event.dropped && (wasStalled || now - item.sentAt! >= MIN_TIMEOUT_MS)) {
-          this.#drainsUntil = now + MIN_TIMEOUT_MS;
-        }
+        if (item.kind === Kind.events) this.ledger.stall.taken(wasStalled || now - item.sentAt! >= MIN_TIMEOUT_MS, now);
         this.ledger.settle(item, result, cause);
         // Even a node that can store nothing takes a count, or a frame with no notes.
         if (item.kind === Kind.drops) this.ledger.counting = false;

@@ -31,7 +31,7 @@ interface Incoming {
 }
 
 const bare = !!process.env["KIT_BARE"];
-const rove = new Client({ name: "node", onError: () => {} });
+const rove = new Client({ name: "node", bufferBytes: Number(process.env.KIT_BUFFER ?? 32 << 20), onError: () => {} });
 const send = bare ? fetch : fetcher(rove);
 const pool = new pg.Pool({ connectionString: process.env["KIT_DATABASE"], max: 4 });
 

@@ -10,7 +10,7 @@ import rove
 BARE = bool(os.environ.get("KIT_BARE"))
 DATABASE = os.environ.get("KIT_DATABASE", "")
 
-client = rove.Client("python", on_error=lambda _: None)
+client = rove.Client("python", buffer_bytes=int(os.environ.get("KIT_BUFFER", 32 << 20)), on_error=lambda _: None)
 
 
 def content(size):

@@ -12,6 +12,7 @@ from ._keys import KeyState, KeyTable
 from ._notes import Notes
 from ._reports import Reports
 from ._settings import Settings
+from ._stall import Stall
 from ._token import FORGOTTEN, NOTHING, Clock, Name
 
 _ITEM_OVERHEAD = 400
@@ -92,6 +93,7 @@ class Ledger:
         """Items to send, oldest first."""
         self.stalled: deque[Item] = deque()
         """The same for items that a node did not answer in time, perhaps because of their keys."""
+        self.stall = Stall()
         self.flushes: list[Flush] = []
         self._settings = settings
         self._reports = reports

@@ -47,7 +47,6 @@ class Link:
         self._progressed = False  # since the last tick
         self._heard = False  # an acknowledgement has come since the last batch
         self._behind = False  # the last batch left new items behind
-        self._drains_until = 0.0  # stalled items count as going through until then
         # These are counted in ticks, so that a process that stood still blames no node.
         self._stalled_for = self._head_age = 0.0
         self._head: int | None = None
@@ -63,7 +62,7 @@ class Link:
             # A count that waits in a frozen node's socket would be counted twice once it is resent.
             if self._heard or not (self._sent or self._later or ledger.unsent):
                 ledger.queue_count()
-            if self._heard and not self._behind and monotonic() >= self._drains_until:
+            if ledger.stall.take_proof() and not self._behind:
                 ledger.shed(ledger.stalled)
                 ledger.shed(self._later)
             if ledger.notes.calls and not self._claimed:
@@ -143,6 +142,10 @@ class Link:
                 raise ConnectionError(f"it answered item {number}, which is not awaited")
             was_stalled = number in self._repeats or now - item.sent_at >= MIN_TIMEOUT
             self._repeats.discard(number)
+            if isinstance(item, Event) and result == Result.RETRY:
+                ledger.stall.retried(now)
+            elif isinstance(item, Event):
+                ledger.stall.taken(was_stalled, now)
             if acked:
                 ledger.acknowledge(item)
             elif result == Result.RETRY or (isinstance(item, Report) and item.kind != Kind.NOTES):
@@ -150,8 +153,6 @@ class Link:
                 continue
             else:
                 ledger.reject(item, result, cause)
-            if was_stalled and isinstance(item, Event) and item.type is not None:
-                self._drains_until = now + MIN_TIMEOUT
             # Even a node that can store nothing takes a count, or a frame with no notes.
             if isinstance(item, Event) or (item.kind != Kind.DROPS and item.data != ledger.notes.probe):
                 self._heard = self._progressed = self.acknowledged = True

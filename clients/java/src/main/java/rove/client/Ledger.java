@@ -22,6 +22,7 @@ final class Ledger {
   final Deque<Item> queue = new ArrayDeque<>();
   /** The same for items that a node has asked for again. */
   final Deque<Item> stalled = new ArrayDeque<>();
+  final Stall stall = new Stall();
   final Drops drops;
 
   private final Settings settings;

@@ -67,8 +67,6 @@ final class Link implements NodeStream.Listener {
   private long refusingSince = Time.NEVER;
   /** It has said that it is overloaded, or was allowed to defer its answers, and is not late until then. */
   private long excusedUntil;
-  /** Stalled items count as going through until then. */
-  private long drainsUntil;
   private long head = -1;
   private long headSince;
 
@@ -180,7 +178,7 @@ final class Link implements NodeStream.Listener {
   boolean send(long now) {
     // A count that waits in a frozen node's socket would be counted twice once it is resent.
     if (heard || sent.isEmpty() && ledger.queue.isEmpty()) ledger.drops.queueCount(ledger.queue);
-    if (heard && now >= drainsUntil && ledger.queue.size() <= ITEMS_AT_ONCE) ledger.shed(now);
+    if (ledger.stall.takeProof() && ledger.queue.size() <= ITEMS_AT_ONCE) ledger.shed(now);
     heard = false;
     Batch batch = new Batch();
     if (!claimed && notes.isUsed()) {
@@ -301,10 +299,12 @@ final class Link implements NodeStream.Listener {
       sender.answerTimes.add(now - item.sentAt);
       timed = -1;
     }
+    boolean keyed = item.place != null;
     if (!ledger.settle(item, answer, now)) {
+      if (keyed) ledger.stall.retried(now);
       refusingSince = Math.min(refusingSince, now);
     } else if (item.kind != Item.Kind.COUNT && item.kind != Item.Kind.PROBE) { // which need no disk
-      if (item.stalled && item.kind == Item.Kind.EVENT) drainsUntil = now + STALL;
+      if (keyed) ledger.stall.taken(item.stalled || now - item.sentAt >= STALL, now);
       heard = true;
       acknowledged = true;
       owingSince = now;

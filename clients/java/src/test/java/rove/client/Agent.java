@@ -31,7 +31,8 @@ final class Agent {
   private static final Gson GSON = new Gson();
   private static final boolean BARE = System.getenv("KIT_BARE") != null;
 
-  private final Rove rove = new Rove(new Options().name("java").onError(error -> { }));
+  private final int buffer = Integer.parseInt(System.getenv().getOrDefault("KIT_BUFFER", String.valueOf(32 << 20)));
+  private final Rove rove = new Rove(new Options().name("java").bufferBytes(buffer).onError(error -> { }));
   private final Map<String, Named> names = new ConcurrentHashMap<>();
   private final Caller caller;
 
