@@ -3,16 +3,22 @@ import type { IncomingHttpHeaders } from "node:http";
 import { performance } from "node:perf_hooks";
 import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
 import { Connection, type Socket, upgradeFor } from "./connection.js";
+import { uncounted } from "./exit.js";
 import { Link, MIN_TIMEOUT_MS, type Shared, TICK_MS } from "./link.js";
 import { RoveError } from "./options.js";
 
 const PAUSE_MS = 50;
+/** The longest wait for the thread to start. */
+const START_MS = 10_000;
 
 /** It is text, so that a bundler can't lose it. It posts the answer's headers and then bytes, or why it has none, and null. */
 const PROGRAM = `
-const { parentPort, workerData: bell } = require("node:worker_threads");
+const { parentPort, workerData: { bell, modules } } = require("node:worker_threads");
+const ring = () => [Atomics.add(bell, 0, 1), Atomics.notify(bell, 0)];
+for (const name of modules) require(name);
+setImmediate(ring);
 parentPort.on("message", ({ port, url, options }) => {
-  const post = (message) => [port.postMessage(message), Atomics.add(bell, 0, 1), Atomics.notify(bell, 0)];
+  const post = (message) => [port.postMessage(message), ring()];
   const end = () => post(null);
   const fail = (cause) => [post(cause), end()];
   const request = require("node:" + url.split(":")[0]).get(url, options);
@@ -28,18 +34,25 @@ parentPort.on("message", ({ port, url, options }) => {
 
 let thread: { worker: Worker; bell: Int32Array } | undefined;
 
+/** Returns once the thread is ready to dial. */
+function startThread(nodes: readonly URL[]): void {
+  const bell = new Int32Array(new SharedArrayBuffer(4));
+  const workerData = { bell, modules: nodes.map((node) => `node:${node.protocol.slice(0, -1)}`) };
+  const env = { ...process.env, NODE_OPTIONS: "" }; // which may preload the program's own modules
+  thread = { worker: new Worker(PROGRAM, { eval: true, workerData, execArgv: [], env }), bell };
+  Atomics.wait(bell, 0, 0, START_MS);
+}
+
 /** A socket whose reads block. */
 class BlockingSocket implements Socket {
   destroyed = false;
   readonly writableLength = 0;
   readonly #port: MessagePort;
+  #written = false;
 
   constructor(request: object) {
-    const bell = thread?.bell ?? new Int32Array(new SharedArrayBuffer(4));
-    const env = { ...process.env, NODE_OPTIONS: "" }; // which may preload the program's own modules
-    thread ??= { worker: new Worker(PROGRAM, { eval: true, workerData: bell, execArgv: [], env }), bell };
     const { port1, port2 } = new MessageChannel();
-    thread.worker.postMessage({ port: port2, ...request }, [port2]);
+    thread!.worker.postMessage({ port: port2, ...request }, [port2]);
     this.#port = port1;
   }
 
@@ -54,13 +67,15 @@ class BlockingSocket implements Socket {
   }
 
   write(data: Buffer | null): void {
+    this.#written ||= data !== null;
     this.#port.postMessage(data && Uint8Array.from(data), []);
   }
 
   /** Gives what has been written a moment to leave. */
   destroy(): void {
     this.write(null);
-    for (const deadline = performance.now() + PAUSE_MS; !this.destroyed && this.read(deadline););
+    const deadline = performance.now() + (this.#written ? MIN_TIMEOUT_MS : PAUSE_MS);
+    while (!this.destroyed && this.read(deadline));
     this.destroyed = true;
     this.#port.close();
   }
@@ -75,6 +90,7 @@ export function deliver(sender: Shared, first: number, deadline: number, done: (
     const node = nodes[(first + tries) % nodes.length]!;
     let socket: BlockingSocket;
     try {
+      if (!thread) deadline += uncounted(() => startThread(nodes)); // it takes seconds on a swamped machine
       socket = new BlockingSocket(upgradeFor(node, sender.settings));
     } catch {
       return; // the process may start no thread

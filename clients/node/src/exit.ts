@@ -27,6 +27,15 @@ function leave(leaver: Leaver): void {
   inHook = false;
 }
 
+/** Does work of the process's own, which takes nothing from the time that nodes get. It returns how long that took. */
+export function uncounted(work: () => void): number {
+  const began = performance.now();
+  work();
+  const took = performance.now() - began;
+  waitedMs -= took;
+  return took;
+}
+
 /** Has a client leave when its process does, which is at once in a listener for "exit". */
 export function leaveAtExit(leaver: Leaver): void {
   if (exiting) leave(leaver);

@@ -194,6 +194,23 @@ test("a program that just ends loses no event", async (t) => {
   assert.equal(node.abandoned, 0);
 });
 
+const SLOW_THREADS = `
+  const { default: threads } = await import("node:worker_threads");
+  threads.Worker = class extends threads.Worker {
+    constructor(program, options) {
+      super("Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2500);" + program, options);
+    }
+  };
+  (await import("node:module")).syncBuiltinESMExports();`;
+
+test("an exit on a machine so busy that a thread takes seconds to start loses no event", async (t) => {
+  const node = await FakeNode.start(t);
+  assert.equal(await runAndEnd(`emit("paid"); process.exit();`, [node.url], SLOW_THREADS), "");
+  assert.equal(node.events[0]?.type, "paid");
+  await eventually(() => node.frames.includes("farewell"));
+  assert.equal(node.abandoned, 0);
+});
+
 test("a refusal is not silent by default", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = () => Result.refused;
