@@ -16,7 +16,7 @@ type UpgradeCmd struct {
 // FinalizeCmd is `rove upgrade finalize`.
 type FinalizeCmd struct{ Connection }
 
-// Run raises the active format, unless a running node lacks the new one.
+// Run raises the active format, unless a node that runs or is expected back lacks the new one.
 func (c *FinalizeCmd) Run(ctx context.Context, out *Output) error {
 	client, err := c.Reach(ctx)
 	if err != nil {
@@ -39,6 +39,8 @@ func upgradeAdvice(state *schema.Cluster) string {
 	ahead := false
 	for _, n := range state.Nodes {
 		switch {
+		case n.Awaited && n.Format <= state.Format:
+			behind = append(behind, n.ID+" (down)")
 		case n.State != "up" && n.State != "leaving":
 		case n.Format > state.Format:
 			ahead = true

@@ -1,5 +1,7 @@
 package cluster
 
+import "slices"
+
 // A format numbers all that nodes store, send to each other and judge by. It rises at most once in a release.
 // The view holds the active one, and no node uses anything newer: whatever a later format adds is written only
 // if View.Format has reached it, and is read always. So nodes of two releases work together, and can go back.
@@ -15,13 +17,22 @@ const (
 // Mixes reports whether a program whose newest format is theirs has one in common with this program.
 func Mixes(theirs uint64) bool { return theirs >= OldestFormat && theirs <= Format+1 }
 
-// CommonFormat is the newest format that every working node can work in. It is never below the active one.
+// CommonFormat is the newest format that every working or awaited node can work in. It is never below the active one.
 func (v *View) CommonFormat() uint64 {
 	common, active := uint64(Format), max(v.Format, OldestFormat)
 	for i := range v.Nodes {
-		if n := &v.Nodes[i]; n.Working() {
+		if n := &v.Nodes[i]; n.Working() || v.Awaits(n) {
 			common = min(common, n.Format)
 		}
 	}
 	return max(common, active)
+}
+
+// Awaits reports whether a node is down and expected back: it has announced a restart, or still has a seat.
+func (v *View) Awaits(n *Node) bool {
+	seated := func(s Shard) bool {
+		m := s.Member(n.ID)
+		return m != nil && m.Wants != Nothing
+	}
+	return n.State == Down && !n.Removed && (n.Restarting || n.Holds && slices.ContainsFunc(v.Shards, seated))
 }

@@ -240,6 +240,8 @@ type Node struct {
 	Cramped bool `json:"cramped,omitempty"`
 	// Removed means that an operator has said that it is not coming back.
 	Removed bool `json:"removed,omitempty"`
+	// Awaited means that it is down and expected back.
+	Awaited bool `json:"awaited,omitempty"`
 }
 
 // RoomAdvice says what to do about a disk that is short of room.

@@ -6,7 +6,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// FinalizeUpgrade makes the newest format that every working node supports the active one. When done is called, View has it.
+// FinalizeUpgrade makes the newest format that every working or awaited node supports the active one. When done is called, View has it.
 func (c *Control) FinalizeUpgrade(done func(error)) {
 	c.call(request{Op: opFinalize}, func(_ uint64, err error) { done(err) })
 }

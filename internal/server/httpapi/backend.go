@@ -75,7 +75,7 @@ type Backend interface {
 	DeclareRestore(ctx context.Context) error
 	// StopMarking is the operator's word that no key which was lost in those ways will get another event.
 	StopMarking(ctx context.Context) error
-	// FinalizeUpgrade makes the newest format that every working node has the active one.
+	// FinalizeUpgrade makes the newest format that every working or awaited node has the active one.
 	FinalizeUpgrade(ctx context.Context) error
 	// RemoveNode says that the node of a process is not coming back, if the cluster can do without it.
 	RemoveNode(ctx context.Context, incarnation uint64) error

@@ -553,7 +553,7 @@ paths:
   /v1/cluster/finalize:
     post:
       operationId: finalizeUpgrade
-      summary: Make the newest format that every running node has the active one
+      summary: Make the newest format that every running or awaited node has the active one
       responses:
         "200":
           description: The cluster after that.
@@ -1062,6 +1062,7 @@ components:
               format: {type: integer, description: The newest that its release can work in.}
               cramped: {type: boolean, description: Its seats move to nodes with larger disks.}
               removed: {type: boolean, description: An operator has said that it is not coming back.}
+              awaited: {type: boolean, description: It is down and expected back.}
         shards: {$ref: "#/components/schemas/Count"}
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}

@@ -196,7 +196,7 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return err
 }
 
-// FinalizeUpgrade makes the newest format that every running node has the active one.
+// FinalizeUpgrade makes the newest format that every running or awaited node has the active one.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (schema.Cluster, error) {
 	return call[schema.Cluster](ctx, c, http.MethodPost, "/v1/cluster/finalize", nil)
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/load"
 )
@@ -38,6 +40,29 @@ func (u *upgrade) wantFormat(want int) {
 			return err == nil && state.Format == uint64(want) && string(mark) == fmt.Sprintf("rove store %d\n", want)
 		})
 	}
+}
+
+func TestFinalizingWaitsForAnOlderNodeThatIsExpectedBack(t *testing.T) {
+	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
+	this, next := u.binary, u.buildNextRelease()
+	u.start(this)
+	u.roll(next, u.Nodes[:4]...)
+	last := u.Nodes[4]
+	u.must(last.StopForRestart(u.Context()))
+	u.eventually("the node counts as down", func() bool {
+		state, _ := u.Nodes[0].Client().Cluster(u.Context())
+		return slices.ContainsFunc(state.Nodes, func(n schema.Node) bool { return n.ID == last.Name && n.State == "down" })
+	})
+	u.contains(u.run(2, "", "upgrade", "finalize"), "still run the older release: "+last.Name+" (down)")
+
+	u.install(this)
+	u.must(last.Restart(u.Context()))
+	u.must(u.WaitHealthy(u.Context()))
+	u.wantFormat(cluster.Format)
+
+	u.must(last.StopForRestart(u.Context()))
+	u.run(0, "", "node", "remove", last.Name)
+	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", cluster.Format+1))
 }
 
 func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
