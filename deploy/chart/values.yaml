@@ -34,8 +34,9 @@ holders:
   memoryMiB: 768
   # The pod's limit is this much above its request, for very large keys and for the page cache.
   spareMemoryMiB: 1024
-  # Twice the node's tables, and 1 GiB of raw events. Kubernetes can't change these two in a StatefulSet.
+  # Twice the node's tables, and 1 GiB of raw events. The manual has the steps to enlarge it.
   disk: 21Gi
+  # This one can't be changed later.
   storageClass: ""
   # A rollout's pause after each pod, in which that catches up.
   minReadySeconds: 30

@@ -14,7 +14,15 @@
   (ternary (list "--set-token-file=/secrets/set-tokens") list $values.setTokens)
   (ternary (list "--plain-http") (list "--tls-cert=/tls/tls.crt" "--tls-key=/tls/tls.key") $values.tls.byMesh) }}
 {{- $flags := concat ($values.flags | default list) (.kind.flags | default list) }}
+{{- range .kind.flags }}
+  {{- if regexMatch "^--(pending-timeout|retain|retain-idle)=" . }}
+    {{- fail (printf "move %s to the top-level flags, since it holds only once all nodes have it" .) }}
+  {{- end }}
+{{- end }}
 {{- range $flag := $flags }}
+  {{- if regexMatch "^--(no-shards|stays)(=|$)" $flag }}
+    {{- fail (printf "take %s out of flags, since holders need shards and agents keep no disk" $flag) }}
+  {{- end }}
   {{- if hasPrefix "--zone=" $flag }}
     {{- fail (printf "take %s out of flags, since zones come from holders.zoneLabel" $flag) }}
   {{- end }}

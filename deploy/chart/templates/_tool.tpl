@@ -1,6 +1,11 @@
 {{/* The pod of a forwarder or a relay. It also takes tool, which is its entry in the values, args and mounts. */}}
 {{- define "rove.toolPod" -}}
 {{- $tls := .root.Values.tls }}
+{{- range .tool.flags }}
+  {{- if regexMatch "^--(url|metrics|cursor)=" . }}
+    {{- fail (printf "take %s out of flags, since the chart sets that" .) }}
+  {{- end }}
+{{- end }}
 {{- $private := and $tls.privateCA (not $tls.byMesh) -}}
 metadata: {{- include "rove.podMetadata" . | nindent 2 }}
 spec:

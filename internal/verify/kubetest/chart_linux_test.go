@@ -170,6 +170,13 @@ func TestBadValuesAreNamed(t *testing.T) {
 		"relays.shop.replicas=2":      "missing property 'secret'",
 		"forwarders.My_Hook.secret=s": "My_Hook",
 		"forwarders." + strings.Repeat("a", 40) + ".secret=s": "over 52 characters",
+
+		"holders.flags={--retain=48h}":        "move --retain=48h",
+		"agents.flags={--pending-timeout=1m}": "move --pending-timeout=1m",
+		"holders.flags={--no-shards}":         "take --no-shards out",
+		"agents.flags={--stays}":              "take --stays out",
+
+		"forwarders.a.secret=s,forwarders.a.flags={--cursor=c}": "take --cursor=c out",
 	} {
 		out, err := p.command("helm", "template", "rove", chart, "--set=image=rove", "--set="+value).CombinedOutput()
 		if err == nil || !strings.Contains(string(out), want) {
