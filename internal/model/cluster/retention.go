@@ -56,15 +56,6 @@ func (s *Settings) Memory() (sum time.Duration) {
 	return sum
 }
 
-// BoundRetentions cuts a draft's retentions to MaxTimeout. A view that an earlier release stored may have longer ones.
-func (s *Settings) BoundRetentions() {
-	s.Retentions = slices.Clone(s.Retentions)
-	for i := range s.Retentions {
-		r := &s.Retentions[i]
-		r.Retain, r.RetainIdle = min(r.Retain, MaxTimeout), min(r.RetainIdle, MaxTimeout)
-	}
-}
-
 // over puts the entity's times in place of the cluster's. If it sets only one, the other gives way to it.
 func (r *Retention) over(t Timeouts) Timeouts {
 	t.Retain = cmp.Or(r.Retain, min(t.Retain, r.RetainIdle))

@@ -35,9 +35,6 @@ type Settings struct {
 	RanFormat2 bool `proto:"60"`
 }
 
-// HasRunFormat2 reports whether release 160ee38 has led the cluster.
-func (s *Settings) HasRunFormat2() bool { return s.RanFormat2 || s.Format == 2 }
-
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.
 const MaxTimeout = 100 * 365 * 24 * time.Hour
 
@@ -57,6 +54,3 @@ type Gap struct {
 	// Memory is that of the lost views, if a node has returned with one that remembered keys for longer than the cluster does.
 	Memory time.Duration `proto:"5"`
 }
-
-// MayHideWithins reports whether rules that were lost in the gap may have been stored by a release that kept no LongestWithin.
-func (g *Gap) MayHideWithins() bool { return g.Format < 3 }

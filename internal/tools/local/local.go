@@ -35,7 +35,7 @@ type Options struct {
 	Token, ClusterKey string
 	// TLSCert and TLSKey turn on HTTPS. The certificate must be valid for 127.0.0.1, and is its own CA.
 	TLSCert, TLSKey string
-	// Zones, if set, is how many zones the nodes are dealt out to. A binary with no --zone is not told.
+	// Zones, if set, is how many zones the nodes are dealt out to.
 	Zones int
 	// HTTPPort and PeerPort, if set, are the first node's ports, and later nodes count up from them.
 	HTTPPort, PeerPort int
@@ -52,7 +52,6 @@ type Cluster struct {
 	options   Options
 	temporary bool
 	seeds     string
-	tellZones bool
 	mu        sync.Mutex // guards Nodes and ports
 	ports     []port
 }
@@ -61,7 +60,7 @@ type Cluster struct {
 // The nodes outlive ctx, but not Close or this process.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c := &Cluster{options: o}
-	err := c.launch(ctx)
+	err := c.launch()
 	if err == nil {
 		err = c.WaitHealthy(ctx)
 	}
@@ -71,7 +70,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) launch(ctx context.Context) (err error) {
+func (c *Cluster) launch() (err error) {
 	o := &c.options
 	if o.Nodes == 0 {
 		o.Nodes = defaultNodes
@@ -81,12 +80,6 @@ func (c *Cluster) launch(ctx context.Context) (err error) {
 	}
 	if o.Binary == "" {
 		if o.Binary, err = os.Executable(); err != nil {
-			return err
-		}
-	}
-	if o.Zones > 0 {
-		c.tellZones, err = takesZone(ctx, o.Binary)
-		if err != nil {
 			return err
 		}
 	}

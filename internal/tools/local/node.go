@@ -136,7 +136,7 @@ func (n *Node) command() *exec.Cmd {
 	if o.TLSCert != "" {
 		args = append(args, "--tls-cert", o.TLSCert, "--tls-key", o.TLSKey)
 	}
-	if n.cluster.tellZones {
+	if n.Zone != "" {
 		args = append(args, "--zone", n.Zone)
 	}
 	args = slices.Concat(n.Wrap, args, o.Args, n.Args)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -105,9 +104,6 @@ func (s *stage) open(ctx context.Context) (err error) {
 
 // checkMeans finds out before the script starts whether its fault is possible.
 func (s *stage) checkMeans() error {
-	if s.cluster.Zones > 0 && !s.running.KnowsZones() {
-		return fmt.Errorf("%w: this binary's nodes have no --zone", fault.ErrUnsupported)
-	}
 	if s.wantsThrottle {
 		first := s.running.Nodes[0]
 		return s.volumes[first.Name].Throttle(first.PID(), 0)
