@@ -34,7 +34,7 @@ func (h *Host) invited(s *resident, m *peerproto.Moved) {
 		s.rules, s.loaded = m.Invites, nil
 	}
 	hasPlace := s.phase == acquiring && s.needsLease()
-	if s.delegation == nil {
+	if s.delegation == nil || s.delegation.Rules != s.rules {
 		h.delegate(s)
 	}
 	if s.delegation != nil || !hasPlace {

@@ -30,6 +30,7 @@ type crowd struct {
 	due    bool // it is among the Set's crowds
 	lapsed bool // its last lease did
 	costly bool // a fold at the home was given up
+	adoption
 
 	loaded   *monitor.Monitor
 	foldedAt time.Duration
@@ -49,7 +50,7 @@ func (s *Set) serveCrowds() {
 		if h.home != h {
 			continue
 		}
-		if rec := h.replica.Latest(t.key); h.mayFold(t, &rec) && !h.full() && t.hostsWaiting(h.replica.Applied(), 0) > 1 {
+		if rec := h.replica.Latest(t.key); h.mayFold(t, &rec) && !h.full() && !h.owesAdoption(t, &rec) && t.hostsWaiting(h.replica.Applied(), 0) > 1 {
 			h.foldDelegations(t, &rec)
 		}
 		h.grantNext(t, t.lapsed)
@@ -122,6 +123,9 @@ func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *pe
 	}
 	receipt := peerproto.Receipt{ID: d.ID}
 	for i := range events {
+		if h.env.Watermarks.Remembers() { // its host may not know that it is a retry
+			h.env.Watermarks.Recall(c.Key, &events[i])
+		}
 		result := m.Fold(&events[i], h.env.Now, h.env.Pending)
 		if result == monitor.Abandoned {
 			return result

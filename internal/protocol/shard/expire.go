@@ -28,13 +28,12 @@ func (h *home) expireAll(expired []expiry) {
 	if len(expired) == 0 || !h.timeline.current || !h.catalogIsCurrent() {
 		return
 	}
-	t := h.timers
 	for some := range slices.Chunk(expired, monitorsInGroup) {
 		var group deletions
 		for _, x := range some {
-			begun := slices.ContainsFunc(t.expiring, func(other expiry) bool { return other.key == x.key }) || slices.Contains(group.keys, x.key)
+			begun := slices.ContainsFunc(h.expiring, func(other expiry) bool { return other.key == x.key }) || slices.Contains(group.keys, x.key)
 			if !begun && !h.isDeleting(x.key) && h.knowsSuspects(x.key) && !h.expire(&x, &group) {
-				t.expiring = append(t.expiring, x)
+				h.expiring = append(h.expiring, x)
 			}
 		}
 		h.proposeDeletions(&group)
@@ -43,12 +42,11 @@ func (h *home) expireAll(expired []expiry) {
 
 // goOnExpiring takes the oldest expiry a portion further, or drops it if its monitor has changed.
 func (h *home) goOnExpiring() {
-	t := h.timers
-	if len(t.expiring) == 0 || !h.log.AppliedInherited() || h.full() || !h.catalogIsCurrent() {
+	if len(h.expiring) == 0 || h.full() {
 		return
 	}
-	if x := &t.expiring[0]; h.replica.Latest(x.key).Version != x.header.Version || h.expire(x, nil) {
-		t.expiring = slices.Delete(t.expiring, 0, 1)
+	if x := &h.expiring[0]; h.replica.Latest(x.key).Version != x.header.Version || h.expire(x, nil) {
+		h.expiring = slices.Delete(h.expiring, 0, 1)
 	}
 }
 

@@ -44,6 +44,7 @@ type home struct {
 	counters   []counter
 	fired      fired
 	sheddings  []shedding
+	expiring   []expiry    // that take several portions
 	pieceCheck *pieceCheck // from a state recovery until it has ended
 
 	serviceProbe serviceProbe

@@ -82,6 +82,8 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 	rec := h.replica.Latest(key)
 	if rec.Version == 0 && h.suspects(key) {
 		switch tombstone := h.replica.Tombstone(key); {
+		case h.set.lacksRules():
+			return false
 		case tombstone.Until <= h.servedThrough():
 			rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
 			h.settle(key, &rec, 0)

@@ -176,7 +176,7 @@ func (h *home) shedBatches(x *shedding) {
 		return
 	}
 	h.buryJudged(x.key, &rec.Header, judged)
-	h.timers.expiring = slices.DeleteFunc(h.timers.expiring, func(e expiry) bool { return e.key == x.key }) // it may have listed these
+	h.expiring = slices.DeleteFunc(h.expiring, func(e expiry) bool { return e.key == x.key }) // it may have listed these
 	h.proposeDeletion(x.key, &replica.Entry{Op: replica.ShedBatches, Data: listed}, newest, &gone)
 }
 

@@ -43,8 +43,6 @@ type timers struct {
 	review  review
 	losses  losses
 	pruning pruning
-	// expiring has the expiries that are not done yet.
-	expiring []expiry
 	// No monitor has expired after expiredAt.
 	expiredAt time.Duration
 }

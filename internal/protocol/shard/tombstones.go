@@ -100,7 +100,7 @@ func (h *home) reviveUnder(key string, rules uint64) (ok bool) {
 		return true
 	}
 	rec := replica.Record{Header: replica.Header{Rules: rules, Touched: h.env.Now}}
-	if !h.load(key, &rec) {
+	if h.set.lacksRules() || !h.load(key, &rec) {
 		return false
 	}
 	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: peerproto.Expired}

@@ -2,11 +2,16 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -96,4 +101,57 @@ func TestHomeLeavesCostlyFoldsToHosts(t *testing.T) {
 	if err != nil || m.Events != facts+uint64(len(c.writers)) || len(m.Verdicts) != len(c.writers) || *commits < 2 {
 		t.Errorf("after %d commits of hosts, the monitor has %d events and %d verdicts (%v)", *commits, m.Events, len(m.Verdicts), err)
 	}
+}
+
+// keepCrowded has all writers write, so far from the home that it always folds for them.
+func (c *crowd) keepCrowded() {
+	c.Net.Delay = 10 * ms
+	for _, w := range c.writers {
+		c.After(c.Between(0, 40*ms), func() { c.write(w) })
+	}
+	c.Run(500 * ms)
+	for _, w := range c.writers {
+		w.longest = 0
+	}
+}
+
+// Each answer is refused in time, and tried again too late at a host that knows nothing of that.
+func TestADelegatedRetryCountsFromItsFirstArrival(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 20, 1)
+	c.putRules(crowdRules + "  - {name: prompt, when: ask, expect: answer, within: 2s}\n")
+	var answers []event.Event
+	quiet := c.writers[10:]
+	c.writers = c.writers[:10]
+	for _, w := range quiet {
+		c.ack(c.home, ev("shared", "ask", "asker-"+w.node.Name, 1))
+		answers = append(answers, ev("shared", "answer", "asker-"+w.node.Name, 2))
+	}
+	c.keepCrowded()
+	c.spares[0].Do(func(first *core.Core) { first.NoteWaiting(slices.Clone(answers), 0) })
+	c.Run(2 * time.Second)
+	for i, w := range quiet {
+		c.Run(13 * ms)
+		c.submit(w.node, answers[i])
+	}
+	c.stopped = true
+	c.Run(2 * limits.RefusedLease)
+	c.wantVerdicts(slices.Repeat([]string{"shared prompt satisfied"}, len(answers))...)
+}
+
+func TestACrowdedKeyTakesAPutForExistingKeys(t *testing.T) {
+	t.Parallel()
+	c := newCrowd(t, 20, 1)
+	put := func(text string, existingKeys bool) {
+		had := len(c.View().Rules)
+		(&Workload{world: c.World}).putSet(rulebook.Default, text, existingKeys)
+		c.await(time.Second, "the set is stored", func() bool { return len(c.View().Rules) > had })
+		c.Run(200 * ms)
+	}
+	put(crowdRules, false)
+	c.keepCrowded()
+	put(crowdRules+"  - {name: added, never: \"f[attrs.n == 1]\"}\n", true)
+	c.ack(c.writers[0].node, ev("shared", "f", "s", 1))
+	c.wantVerdicts("shared added violated")
+	c.wantServed(c.writers, 15*c.Net.Delay, 0.75) // a lease for each would take 40
 }

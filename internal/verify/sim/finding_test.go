@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/verify/short"
@@ -198,4 +199,38 @@ func TestASearchAndASummarySayHowManyShardsTheyLack(t *testing.T) {
 	if !slices.Equal(missing, []int{1, 1}) {
 		t.Errorf("a deposed home says that it lacks %v shards", missing)
 	}
+}
+
+// The lead changes between two portions of the expiry, and the new home has yet to read its timeline.
+func TestAnExpiryThatAnElectionInterruptsLeavesSummariesExact(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	text := strings.Builder{}
+	text.WriteString("entity: " + Entity + "\nends: [end]\nrules:\n  - {name: one, when: c, require: a}\n")
+	for i := range 200 {
+		fmt.Fprintf(&text, "  - {name: r%d, when: b, require: a}\n", i)
+	}
+	s.putRules(text.String())
+	s.ackAll("stays", 1100, "c", 1)
+	tables := s.home.tables(0)
+	for seq, bytes := uint64(1), 0; bytes < env.PortionBytes*3/2; seq++ {
+		s.ack(s.home, ev("k", "b", "s", seq))
+		bytes += len(tables.Batch(tables.Committed(string(cluster.AppendKey(nil, Entity, "k"))).LastVerdict).Verdicts)
+	}
+	s.ack(s.home, ev("k", "end", "e", 1))
+	s.JumpClocks(s.Retain)
+	for read, end := s.home.disk.readBytes, s.Now+s.Retain/2; s.home.disk.readBytes-read < env.PortionBytes; s.Run(ms) {
+		if read = s.home.disk.readBytes; s.Now > end {
+			t.Fatal("the expiry never begins")
+		}
+	}
+	s.backup.Campaign(0)
+	s.Run(5 * ms)
+	s.home.Campaign(0)
+	s.Run(time.Second)
+	s.wantFinding()
+	s.JumpClocks(s.Retain / 2)
+	s.Run(time.Minute)
+	s.wantGone("k")
+	s.wantFinding()
 }

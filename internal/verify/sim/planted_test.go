@@ -560,6 +560,16 @@ var bugs = []bug{
 		tests: []string{"TestPromotedWitnessLeadsAfterItsRepair"},
 	},
 	{
+		name: "home-folds-by-the-last-arrival", file: "protocol/shard/crowd.go",
+		old: "if h.env.Watermarks.Remembers() {", with: "if !PLANTED && h.env.Watermarks.Remembers() {",
+		tests: []string{"TestADelegatedRetryCountsFromItsFirstArrival"},
+	},
+	{
+		name: "crowd-keeps-its-rules", file: "protocol/shard/editions.go",
+		old: "|| h.env.Now < t.tryAt {", with: "|| h.env.Now < t.tryAt || PLANTED {",
+		tests: []string{"TestACrowdedKeyTakesAPutForExistingKeys"},
+	},
+	{
 		name: "marked-twice", file: "protocol/shard/repair.go",
 		old: "listed[s.Key] = true", with: "listed[s.Key] = !PLANTED",
 		tests: []string{"TestVersionThatIsLoggedTwiceGetsOneMark"},

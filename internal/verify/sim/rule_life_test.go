@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -185,4 +186,26 @@ func TestTheLongestRetentionLeavesATombstone(t *testing.T) {
 	s.wantGone("k")
 	s.ack(s.home, ev("k", "t", "a", 1))
 	s.wantVerdicts("k * inconclusive expired")
+}
+
+// A home gives birth itself to a key that only a drop filter knows, and to one that comes again after its expiry.
+func TestLeaderWithAnOldViewGivesNoBirthOfItsOwn(t *testing.T) {
+	s := newStage(t, 5, 1)
+	s.putRules(lifeRules)
+	s.ack(s.home, ev("expired", "t0", "a", 1))
+	s.expire()
+	keys := []string{"dropped", "expired"}
+	s.report(dropfilter.SplitReport(Entity, dropfilter.Of(Entity, keys...)))
+	s.follow(s.backup) // so its lookups turn to the new leader at once
+	release := s.takeOverUnaware("bad")
+	for _, key := range keys {
+		s.backup.Lookup(Entity, key, func(request.Monitor, error) {})
+	}
+	s.Run(100 * ms)
+	release()
+	for _, key := range keys {
+		if m, err := s.lookup(s.backup, key); err != nil || m.Status != request.Inconclusive || m.RulesVersion != 3 {
+			t.Errorf("%s is %s under version %d of the rules (%v)", key, m.Status, m.RulesVersion, err)
+		}
+	}
 }
