@@ -88,3 +88,12 @@ func TestAThirdPartysErrorAtTheFirstCallLeavesItsCallerSure(t *testing.T) {
 	}
 	known.Bug(t, broken)
 }
+
+// The callee can tell the nodes nothing, so the doubt has to come from the caller.
+func TestAReplacedResponseOfACalleeThatIsCutOffMakesItsCallerUnsure(t *testing.T) {
+	h, away, ctx := newHops(t), newHops(t), client.Fork(t.Context())
+	away.node.SetDown(true)
+	defer away.node.SetDown(false)
+	h.drain(h.get(ctx, away.replacing(away.handler(served.pay))+"?502"))
+	h.release(ctx, "missing")
+}
