@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/model/causal"
 )
@@ -58,8 +59,10 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if f != nil && library == "" && c.sendsBaggage(r) {
 		c.absorb(f, lostToken, nil) // baggage does not come back
-	} else if c != nil && c.routes.mayBeReplaced(r, response, reply) {
-		c.Lose(ctx, errOuterAnswer)
+	} else if c != nil && library == "" && reply.empty() {
+		name := nameIn(r.Header.Get(libraryHeader))
+		c.absorb(f, refer(name), nil)
+		time.AfterFunc(claimWait, func() { c.claim(name, Token{}) })
 	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
 	if answers.Load() > 1 && (library != "" || response.StatusCode >= http.StatusInternalServerError) {
@@ -85,7 +88,9 @@ func (c *Client) stampRequest(r *http.Request, given Token) Token {
 		r.Body = &upload{countedSource{r.Body, k, r.ContentLength <= 0}, r.Body}
 	}
 	c.nameCall(r.Header, k)
-	r.Header.Set(libraryHeader, "keeps")
+	if r.Header.Set(libraryHeader, "keeps"); c != nil {
+		r.Header.Set(libraryHeader, "keeps "+c.nameRequest().Source)
+	}
 	sent := given.Join(c.ShortPast(r.Context()))
 	if text := c.textWith(sent, k, receiverOf(r), c.headerBytes(requestHeaderBytes)); text != "" {
 		r.Header.Set(HeaderName, text)

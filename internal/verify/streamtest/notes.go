@@ -54,7 +54,9 @@ func (n *Node) takeNotes(conn *clientproto.Conn, kind clientproto.Kind, payload 
 		writer, notes, err := clientproto.ReadNotes(payload)
 		for _, note := range notes {
 			for call := note.First; call < note.First+note.Count; call++ {
-				n.stored[event.Reference{Writer: writer, Call: call}] = note.Parts
+				if _, stands := n.stored[event.Reference{Writer: writer, Call: call}]; !stands {
+					n.stored[event.Reference{Writer: writer, Call: call}] = note.Parts
+				}
 			}
 		}
 		answer(clientproto.Acked, "")
