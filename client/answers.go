@@ -176,7 +176,6 @@ func (s *sender) settle(done []answered) {
 	for _, a := range done {
 		switch {
 		case a.result == clientproto.Refused: // its item is freed
-		case a.kind == itemClaim:
 		case a.kind == itemCount:
 			s.reported.dropped = a.order
 			s.counting.Store(false)

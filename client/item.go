@@ -33,7 +33,6 @@ const (
 	itemFilter          // reports the keys of drops that have no notice
 	itemNotes           // stores the notes of ended calls
 	itemProbe           // is a frame of no notes
-	itemClaim           // stores the note of a request
 )
 
 const (

@@ -27,9 +27,6 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 			copyBack(r, inner)
 			writer.release(false)
 			x.call.end()
-			if gained := c.Past(x.flow).Since(x.received); !gained.empty() {
-				c.claim(nameIn(r.Header.Get(libraryHeader)), gained)
-			}
 		}()
 		next.ServeHTTP(writer.forHandler(), inner)
 	})

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"rove.example/rove/internal/model/causal"
 )
@@ -59,10 +58,8 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if f != nil && library == "" && c.sendsBaggage(r) {
 		c.absorb(f, lostToken, nil) // baggage does not come back
-	} else if c != nil && library == "" && reply.empty() {
-		name := nameIn(r.Header.Get(libraryHeader))
-		c.absorb(f, refer(name), nil)
-		time.AfterFunc(claimWait, func() { c.claim(name, Token{}) })
+	} else if c != nil && c.routes.mayBeReplaced(r, response, reply) {
+		c.Lose(ctx, errOuterAnswer)
 	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
 	if answers.Load() > 1 && (library != "" || response.StatusCode >= http.StatusInternalServerError) {
@@ -88,9 +85,7 @@ func (c *Client) stampRequest(r *http.Request, given Token) Token {
 		r.Body = &upload{countedSource{r.Body, k, r.ContentLength <= 0}, r.Body}
 	}
 	c.nameCall(r.Header, k)
-	if r.Header.Set(libraryHeader, "keeps"); c != nil {
-		r.Header.Set(libraryHeader, "keeps "+c.nameRequest().Source)
-	}
+	r.Header.Set(libraryHeader, "keeps")
 	sent := given.Join(c.ShortPast(r.Context()))
 	if text := c.textWith(sent, k, receiverOf(r), c.headerBytes(requestHeaderBytes)); text != "" {
 		r.Header.Set(HeaderName, text)

@@ -54,9 +54,7 @@ func (n *Node) takeNotes(conn *clientproto.Conn, kind clientproto.Kind, payload 
 		writer, notes, err := clientproto.ReadNotes(payload)
 		for _, note := range notes {
 			for call := note.First; call < note.First+note.Count; call++ {
-				if _, stands := n.stored[event.Reference{Writer: writer, Call: call}]; !stands {
-					n.stored[event.Reference{Writer: writer, Call: call}] = note.Parts
-				}
+				n.stored[event.Reference{Writer: writer, Call: call}] = note.Parts
 			}
 		}
 		answer(clientproto.Acked, "")
