@@ -15,6 +15,8 @@ var (
 	errNoField     = errors.New("a stream's messages are not protobuf or keep no unknown fields, and the other side has an earlier release of the client")
 	errNoReference = errors.New("a stream's caller has an earlier release of the client, whose half-close or messages bring no token")
 	errDropped     = errors.New("a stream's header has no reference, and a message's type may have dropped a token; put rove's interceptor last")
+	errUntold      = errors.New("an outer interceptor has sent a stream's header, and a message can have no token, " +
+		"so the caller misses events unawares; put rove's interceptor first")
 )
 
 // messages carries tokens in the messages of one stream, since gRPC has no metadata for a single message.
@@ -42,6 +44,12 @@ func (m *messages) news(messages int) client.Token {
 	defer m.mu.Unlock()
 	m.untold = m.untold.Join(m.flows.News(messages))
 	return m.untold
+}
+
+func (m *messages) hasUntold() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.untold != client.Token{}
 }
 
 // stamp returns a copy of the message with the field, or else the message itself.

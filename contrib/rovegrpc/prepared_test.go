@@ -120,6 +120,7 @@ func TestAReleasedCallersUploadWithNoTokensMakesItsHandlerUnsure(t *testing.T) {
 }
 
 // pastBehindAnInterceptor returns the past of a release after a header, a payment, and a message that can get no token.
+// The server must report a loss just if that is empty.
 func pastBehindAnInterceptor(t *testing.T, sendHeader func(grpc.ServerStream) error) string {
 	c := converse(t, nil)
 	wrapping := func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, next grpc.StreamHandler) error {
@@ -130,9 +131,16 @@ func pastBehindAnInterceptor(t *testing.T, sendHeader func(grpc.ServerStream) er
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
 		return errors.Join(err, stream.SendMsg(&bareMessage{}), stream.RecvMsg(&wrapperspb.StringValue{}))
 	}, grpc.ChainStreamInterceptor(wrapping, rovegrpc.StreamServer(c.callee)))
-	c.receive(c.open(), 1)
+	stream := c.open()
+	c.receive(stream, 1)
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
-	return c.pastOfRelease()
+	past := c.pastOfRelease()
+	must(0, stream.CloseSend())
+	c.receive(stream, 1) // the end
+	if reported := c.callee.Stats().Forgotten > 0; reported != (past == "") {
+		t.Errorf("the release follows %q, and the server has reported a loss: %v", past, reported)
+	}
+	return past
 }
 
 func TestATypeWithNoUnknownFieldsKeepsItsEdgeThroughAnotherInterceptor(t *testing.T) {

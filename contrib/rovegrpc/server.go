@@ -85,6 +85,7 @@ type serverStream struct {
 	request  metadata.MD
 	messages messages
 	stamping sync.Once
+	passedBy bool // the header has left with no stamp, and no loss has been reported
 }
 
 // takesFields reports whether the caller finds tokens in messages.
@@ -108,7 +109,7 @@ func (s *serverStream) stamp(inMessages bool) {
 			token = token.Join(reference)
 			header.Set(noteKey, "1")
 		}
-		_ = s.SetHeader(metadata.Join(header, s.reply(token))) // if the header has left, the messages and the trailer have it all
+		s.passedBy = s.SetHeader(metadata.Join(header, s.reply(token))) != nil // the messages and the trailer must then have it all
 	})
 }
 
@@ -119,10 +120,15 @@ func (s *serverStream) SendHeader(header metadata.MD) error {
 
 func (s *serverStream) SendMsg(message any) error {
 	s.stamp(s.takesFields() && (!s.info.IsServerStream || canCarry(message)))
-	if s.takesFields() && s.info.IsServerStream {
-		message = s.messages.stamp(message, outlet{s.ServerStream, s.compressor})
+	if !s.takesFields() || !s.info.IsServerStream {
+		return s.ServerStream.SendMsg(message)
 	}
-	return s.ServerStream.SendMsg(message)
+	err := s.ServerStream.SendMsg(s.messages.stamp(message, outlet{s.ServerStream, s.compressor}))
+	if err == nil && s.passedBy && s.messages.hasUntold() {
+		s.passedBy = false
+		s.rove.Lose(client.Fork(context.Background()), errUntold) // it is the caller's flow that has lost something
+	}
+	return err
 }
 
 func (s *serverStream) compressor() string {
