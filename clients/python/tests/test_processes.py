@@ -50,14 +50,19 @@ def test_a_process_that(cluster, tmp_path, key, name):
     assert outcome(key) == "satisfied"
 
 
+POOL = "with multiprocessing.get_context('fork').Pool(1) as pool:"
+KNOWN = {"strict": True, "reason": "a known issue: a handler of the client's own could keep a process from ending"}
 SIGNALLED = {
     "has no handler for SIGTERM": "pay(); signal.raise_signal(signal.SIGTERM)",
-    "is ended by its pool": "with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(pay_and_linger)",
+    "is ended by its pool": f"{POOL} pool.apply(pay_and_linger)",
+    "is ended by its pool after a carried task": f"{POOL} pool.apply(rove.carry(pay_and_linger))",
 }
+OPEN = {"has no handler for SIGTERM": True, "is ended by its pool": sys.version_info < (3, 12)}
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: a handler of the client's own could keep a process from ending")
-@pytest.mark.parametrize("name", SIGNALLED)
+@pytest.mark.parametrize(
+    "name", [pytest.param(n, marks=pytest.mark.xfail(OPEN.get(n, False), **KNOWN)) for n in SIGNALLED]
+)
 def test_the_last_event_is_sent_by_a_process_that(cluster, tmp_path, key, name):
     # The sender is as late as on a busy machine, and a finalizer keeps the worker from ending before its pool's signal.
     stall = "send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(3) or send(link)"

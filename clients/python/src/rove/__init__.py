@@ -1,10 +1,10 @@
 """Sends events to a rove cluster, and carries their causal order between services.
 
-The adapters are in `rove.wsgi`, `rove.asgi`, `rove.requests`, `rove.httpx` and `rove.psycopg`.
+The adapters are in `rove.wsgi`, `rove.asgi`, `rove.requests`, `rove.httpx`, `rove.futures` and `rove.psycopg`.
 """
 
+from ._carried import carry
 from ._client import Branch, Client
-from ._flow import carry
 from ._kafka import kafka_record
 from ._ledger import Stats
 from ._reports import RoveError

@@ -1,6 +1,7 @@
 """Moves causal pasts between flows and text, for the client and its adapters. Whoever calls it holds the lock."""
 
 import itertools
+import os
 import secrets
 import sys
 import threading
@@ -9,6 +10,7 @@ from collections.abc import Iterator
 
 from ._bytes import Malformed
 from ._call import Call
+from ._family import FAMILY
 from ._flow import NO_ORIGIN, Flow, Origin
 from ._gains import MAX_FLOW_KEYS, shed
 from ._process import LOCK
@@ -23,11 +25,18 @@ from ._token import EMPTY, LOST, Entries, Name, Token, beyond, counted
 _MAX_UNOPENED_BYTES = 4 << 20
 """Bounds the sealed tokens that wait for the cluster's secret."""
 _NO_FLOW = "there is no flow to hold it; use the middleware, `with client.flow()` or rove.carry"
+_NO_TOKEN = "a child process has work with no token; use rove.futures, rove.carry or `with client.flow(token)`"
 
 
 def _new_tickets() -> Iterator[tuple[str, int]]:
     """A process names its transactions at random, and numbers them. Its own name may not be fit for SQL."""
     return zip(itertools.repeat(secrets.token_hex(8)), itertools.count(1))
+
+
+def origin_of_message() -> Origin:
+    """Work that begins with a message owes nothing to what the process or its children have done outside any flow."""
+    FAMILY.look_around()
+    return Origin(False, COUNT.value, os.getpid())
 
 
 class Carrier:
@@ -49,7 +58,7 @@ class Carrier:
         self._strays.inherit()
 
     def leave(self, timeout: float) -> None:
-        """Sends what is left as the process exits. Only this is called without the lock."""
+        """Sends what is left as the process exits. Only this and `flush` are called without the lock."""
         sender = self.sender
         with LOCK:
             sender.notes.end_all()
@@ -58,17 +67,26 @@ class Carrier:
         sender.hang_up(for_good=False)
         sender.reports.deliver()
 
+    def flush(self, timeout: float) -> bool:
+        return self.sender.flush(timeout)
+
     def spill(self, token: Token) -> Entries:
         return self.sender.notes.spill(token)
 
     def begin(self, outer: Flow | None, message: Token | None) -> Flow:
-        """Work that begins with a message owes nothing to what the process has done outside any flow."""
         self._has_had_flows = True
-        flow = outer.inner() if outer else Flow(Origin(False, 0 if message is None else COUNT.value), self.spill)
+        FAMILY.look_around()
+        flow = (
+            outer.inner() if outer else Flow(Origin(False, 0) if message is None else origin_of_message(), self.spill)
+        )
+        if FAMILY.in_pool and not outer and message is None:
+            self.forgot(_NO_TOKEN)
+            message = LOST
         flow.absorb(message or EMPTY)
         return flow
 
     def branch(self, flow: Flow | None) -> Flow:
+        FAMILY.look_around()
         branch = flow.branch() if flow else Flow(NO_ORIGIN, self.spill, self._past_of_no_flow())
         self._has_had_flows = True
         return branch
@@ -84,14 +102,20 @@ class Carrier:
 
     def _past_of_no_flow(self) -> Token:
         """A new thread inherits no flow, so any but the main one may be working for a flow that it can't see."""
+        if FAMILY.in_pool or FAMILY.spawned:
+            self.forgot(_NO_TOKEN)
+            return LOST
         if not self._has_had_flows or threading.current_thread() is threading.main_thread():
             return EMPTY
         self.forgot("a thread has no flow; give it one with rove.carry or `with client.flow()`")
         return LOST
 
     def emit(self, flow: Flow | None, name: Name, type: str, attrs: str | Exception) -> None:
+        FAMILY.look_around()
+        origin = flow.origin if flow else NO_ORIGIN
         past = flow.clock(name) if flow else self._past_of_no_flow().clock(name)
-        past = self._strays.add_to_clock(name, past, flow.origin if flow else NO_ORIGIN)
+        past = FAMILY.add_to_clock(name, self._strays.add_to_clock(name, past, origin), origin)
+        FAMILY.mark(name, origin)
         clock = self.sender.ledger.emit(name, past, type, attrs)
         if not flow:
             self._strays.events.add(name, clock)
@@ -101,12 +125,14 @@ class Carrier:
 
     def past(self, flow: Flow | None) -> Token:
         """A flow's token, narrowed, and with what work outside any flow may add to it."""
+        FAMILY.look_around()
         origin = flow.origin if flow else NO_ORIGIN
         if origin.follows and self._strays.events.changed_at:
             self.forgot(f"an event was emitted, but {_NO_FLOW}")
         if flow:
             flow.shorten(self._narrow)
-        return self._narrow(self._strays.add_to_token(flow.token() if flow else self._past_of_no_flow(), origin))
+        token = self._strays.add_to_token(flow.token() if flow else self._past_of_no_flow(), origin)
+        return self._narrow(FAMILY.add_to_token(token, origin))
 
     def _narrow(self, given: Token) -> Token:
         """The same past, in which a reference stands for each key's clock that would pass its budget."""

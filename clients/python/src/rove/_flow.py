@@ -46,6 +46,8 @@ class Origin(NamedTuple):
     """It is itself work with no flow, and follows the replies. Any other work is unsure of them."""
     since: int
     """The count of those things before the first that concerns it."""
+    received_by: int = 0
+    """The process in which it began with a message, if it did."""
 
 
 NO_ORIGIN = Origin(follows=True, since=0)
@@ -79,6 +81,10 @@ class Flow:
         flow = Flow(self.origin, self._spill, self._own)
         flow.bodies, flow._outer = self.bodies, [*self._outer[: _MAX_OUTER - 1], self]
         return flow
+
+    def outwards(self) -> list[Flow]:
+        """This flow, and then those that follow it."""
+        return [self, *reversed(self._outer)]
 
     def arriving(self) -> Entries:
         """The references to the bodies that are still arriving. Those that are over join the flow for the last time."""
@@ -180,14 +186,3 @@ def run_in(flow: Flow | None, work: Callable[P, T], /, *args: P.args, **kwargs: 
         return work(*args, **kwargs)
     finally:
         CURRENT.reset(outside)
-
-
-def carry(work: Callable[P, T]) -> Callable[P, T]:
-    """Ties a function to the current flow, for another thread to call: `pool.submit(rove.carry(charge), order)`."""
-    flow = CURRENT.get()
-
-    @functools.wraps(work)
-    def carried(*args: P.args, **kwargs: P.kwargs) -> T:
-        return run_in(flow, work, *args, **kwargs)
-
-    return carried

@@ -55,6 +55,7 @@ class Sender:
 
     def wake(self) -> None:
         """Has the thread look at the ledger soon. The caller holds the lock."""
+        PROCESS.watch_multiprocessing()
         if self._thread and self._bell:
             self._bell.ring_soon()
         elif not self._stopped:
@@ -62,7 +63,6 @@ class Sender:
                 self._start()
 
     def _start(self) -> None:
-        PROCESS.watch_multiprocessing()
         bell = self._bell = self._bell or Bell()
         thread = threading.Thread(target=self._run, args=[bell], name="rove-sender", daemon=True)
         threading.Thread(target=bell.run, name="rove-bell", daemon=True).start()

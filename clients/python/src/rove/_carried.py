@@ -1,0 +1,116 @@
+"""Takes a flow to another thread, or to a pool's worker and back."""
+
+import functools
+import itertools
+import threading
+import weakref
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Generic, ParamSpec, Self, TypeVar
+
+from ._carrier import Carrier, origin_of_message
+from ._family import FAMILY
+from ._flow import CURRENT, NO_ORIGIN, Flow, run_in
+from ._process import LOCK, PROCESS
+from ._token import EMPTY, FORGOTTEN, LOST, Entries, Token, join_all
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+_numbers = itertools.count()
+_number_of: weakref.WeakKeyDictionary[Flow, int] = weakref.WeakKeyDictionary()
+_awaiting: weakref.WeakValueDictionary[int, Flow] = weakref.WeakValueDictionary()
+
+
+def carry(work: Callable[P, T]) -> Callable[P, T]:
+    """Ties a function to the current flow, as the task of a thread or of a pool of processes.
+
+    Write `pool.submit(rove.carry(charge), order)`. The flow follows the task by the time that it has a result.
+    """
+    return _Carried(work)
+
+
+class _Carried(Generic[P, T]):
+    """Pools pickle their tasks and results, and that is when tokens are taken and given."""
+
+    def __init__(self, work: Callable[P, T]) -> None:
+        functools.update_wrapper(self, work)
+        self._work, self._flow = work, CURRENT.get()
+        self._on_main_thread = threading.current_thread() is threading.main_thread()
+
+    def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return run_in(self._flow, self._work, *args, **kwargs)
+
+    def __copy__(self, _: object = None) -> Self:
+        return self
+
+    __deepcopy__ = __copy__
+
+    def __reduce__(self) -> tuple[object, ...]:
+        with LOCK:
+            FAMILY.look_around()
+            is_whole = self._on_main_thread and not (FAMILY.in_pool or FAMILY.spawned)
+            token = _past(self._flow or Flow(NO_ORIGIN, _spill, EMPTY if is_whole else LOST))
+            return _Task, (self._work, token, [_number(flow) for flow in self._flow.outwards()] if self._flow else [])
+
+
+@dataclass
+class _Task:
+    """What a worker gets."""
+
+    work: Callable[..., object]
+    token: Token
+    flows: list[int]
+    """The flow that awaits the result, and then those around it, which may outlive it."""
+
+    def __call__(self, /, *args: object, **kwargs: object) -> object:
+        with LOCK:
+            flow = Flow(origin_of_message(), _spill, self.token)
+        try:
+            return self._end(flow, run_in(flow, self.work, *args, **kwargs))
+        except Exception as error:
+            raise self._end(flow, error) from error
+
+    def _end(self, flow: Flow, result: object) -> "TaskEnded":
+        with LOCK:
+            return TaskEnded(result, _past(flow), self.flows)
+
+
+class TaskEnded(Exception):
+    """Unpickling gives its token to the flow, and leaves the task's own value or exception."""
+
+    def __str__(self) -> str:
+        return "rove passes the exception above on"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        PROCESS.before_result()
+        return _arrive, self.args
+
+
+def _arrive(result: T, token: Token, flows: list[int]) -> T:
+    with LOCK:
+        if flow := next(filter(None, map(_awaiting.get, flows)), None):
+            flow.absorb(token)
+        elif not flows:
+            for carrier in _carriers():
+                carrier.follow(None, token)
+    return result
+
+
+def _number(flow: Flow) -> int:
+    number = _number_of.setdefault(flow, next(_numbers))
+    _awaiting[number] = flow
+    return number
+
+
+def _carriers() -> list[Carrier]:
+    return [resident for resident in PROCESS.residents if isinstance(resident, Carrier)]
+
+
+def _past(flow: Flow) -> Token:
+    FAMILY.look_around()
+    return join_all([carrier.past(flow) for carrier in _carriers()] or [FAMILY.add_to_token(flow.token(), flow.origin)])
+
+
+def _spill(token: Token) -> Entries:
+    return next((carrier.spill(token) for carrier in _carriers()), FORGOTTEN)

@@ -1,0 +1,128 @@
+"""What a process knows of its parent and its children, when no token passes between them.
+
+A parent can learn that a child's work is done by a result or an exit, which no library sees. So a child marks the keys
+of such work in its parent's memory, and the parent is unsure of them. See journal/pools-of-processes.md.
+"""
+
+import contextlib
+import itertools
+import mmap
+import os
+import struct
+import sys
+import threading
+import time
+import traceback
+import zlib
+
+from ._flow import CURRENT, Origin
+from ._strays import COUNT
+from ._token import Clock, Name, Token, forget
+
+_NAME = "rove-children"
+_CLOSE_ON_EXEC = 1
+_SLOTS = 1 << 20
+_STAMP = struct.Struct("QQ")
+"""Follows a table's slots, and differs after each mark."""
+_MAX_ANCESTORS = 8
+_POOLS = {"multiprocessing.pool", "concurrent.futures.process"}
+_LIBRARIES = f"{__package__}.", "multiprocessing.", "concurrent."
+
+
+def _new_table() -> mmap.mmap:
+    if sys.platform == "linux":
+        with contextlib.suppress(ImportError, AttributeError, OSError, ValueError):
+            import ctypes  # since portable builds of Python lack os.memfd_create
+
+            with open(ctypes.CDLL(None).memfd_create(_NAME.encode(), _CLOSE_ON_EXEC), "r+b") as file:
+                file.truncate(_SLOTS + _STAMP.size)
+                return mmap.mmap(file.fileno(), 0)
+    return mmap.mmap(-1, _SLOTS + _STAMP.size)
+
+
+def _parent() -> int | None:
+    """The process that has started this one with multiprocessing."""
+    find = getattr(sys.modules.get("multiprocessing"), "parent_process", None)
+    return parent.pid if find and (parent := find()) else None
+
+
+def _tables_of(pid: int) -> list[mmap.mmap]:
+    """A child that was not forked from its parent can find its tables only on Linux."""
+    tables = []
+    with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as files:
+        for path in files:
+            with contextlib.suppress(OSError, ValueError):
+                if os.readlink(path).startswith(f"/memfd:{_NAME} "):
+                    with open(path, "r+b") as file:
+                        tables.append(mmap.mmap(file.fileno(), _SLOTS + _STAMP.size))
+    return tables
+
+
+def _slot(name: Name) -> int:
+    return zlib.crc32(ascii(name).encode()) % _SLOTS
+
+
+def _modules_running(thread: int | None) -> list[str]:
+    """Those of a thread's frames, from the innermost on."""
+    frames = traceback.walk_stack(sys._current_frames().get(thread or 0))
+    return [frame.f_globals.get("__name__", "") for frame, _ in frames]
+
+
+class Family:
+    """Whoever calls it holds the lock."""
+
+    def __init__(self) -> None:
+        self.in_pool = False
+        """This process is a pool's worker, so any of its work may be for a flow of its parent."""
+        self.spawned = False
+        """It has inherited nothing of the flow that started it."""
+        self._table = _new_table()
+        # These are never closed, since a daemon may have closed their descriptors and used the numbers again.
+        self._ancestors: list[mmap.mmap] = []
+        self._stamp = bytes(_STAMP.size)
+        self._changed_at = 0
+        self._knows_parent = False
+
+    def forked(self) -> None:
+        inherited, callers = self._table, _modules_running(threading.get_ident())
+        modules = set(itertools.takewhile(lambda name: name.startswith(_LIBRARIES), callers))
+        is_process = "multiprocessing.popen_fork" in modules
+        self._knows_parent |= is_process
+        if modules & _POOLS:
+            self.in_pool = True
+            CURRENT.set(None)  # whichever flow made the pool grow is not that of its tasks
+        if len(self._ancestors) < _MAX_ANCESTORS:
+            self._ancestors.append(inherited)
+            self._table = _new_table()
+            # A child may go on from an earlier one's work, unless it is the worker of a server.
+            if any(inherited[_SLOTS:]) and (CURRENT.get() or is_process):
+                self._table[:] = inherited[:]
+        self._stamp, self._changed_at = bytes(_STAMP.size), 0
+
+    def look_around(self) -> None:
+        if (stamp := self._table[_SLOTS:]) != self._stamp:
+            self._stamp, self._changed_at = stamp, COUNT.next()
+        # A spawned child imports the program, and so may use its client, before it knows its parent.
+        if not self._knows_parent and (parent := _parent()):
+            self._knows_parent = self.spawned = True
+            self._ancestors += _tables_of(parent)
+            self.in_pool = not _POOLS.isdisjoint(_modules_running(threading.main_thread().ident))
+
+    def mark(self, name: Name, origin: Origin) -> None:
+        """Tells of an event, unless its work began with a message to this process, whose answer can have a token."""
+        if self._ancestors and origin.received_by != os.getpid():
+            slot, stamp = _slot(name), _STAMP.pack(os.getpid(), time.monotonic_ns())
+            for table in self._ancestors:
+                table[slot] = 1
+                table[_SLOTS:] = stamp
+
+    def add_to_clock(self, name: Name, clock: Clock, origin: Origin) -> Clock:
+        return forget(clock) if self._changed_at > origin.since and self._table[_slot(name)] else clock
+
+    def add_to_token(self, token: Token, origin: Origin) -> Token:
+        if self._changed_at <= origin.since:
+            return token
+        return Token({n: self.add_to_clock(n, clock, origin) for n, clock in token.clocks.items()}, True, token.refs)
+
+
+FAMILY = Family()

@@ -1,0 +1,137 @@
+"""Order reaches a child process and comes back, or else is marked, and a pool still ends when it is told to."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from support import PATIENCE, monitor, outcome
+
+PRELUDE = """
+import asyncio, concurrent.futures, multiprocessing, os, re, signal, sys, time
+import rove, rove.futures
+client, context = rove.Client(), multiprocessing.get_context(sys.argv[2])
+def pay(key): client.emit("parcel", sys.argv[1] + key, "paid"); return key
+def release(key): client.emit("parcel", sys.argv[1] + key, "released")
+def decline(key): raise KeyError(pay(key))
+def in_flow(work, key, *tokens):
+    with client.flow(*tokens): work(key); return client.export()
+def stick(pipe): pay("stuck"); pipe.send(0); re.match("(a+)+b", "a" * 99)
+def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
+def handle(): signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+def is_handled(): return signal.getsignal(signal.SIGTERM) != signal.SIG_DFL
+if __name__ == "__main__":
+"""
+
+
+@pytest.fixture(params=["fork", "forkserver", "spawn"])
+def run(request, cluster, tmp_path, key):
+    def run(program, **want):
+        (tmp_path / "program.py").write_text(PRELUDE + textwrap.indent(textwrap.dedent(program), "    "))
+        command = [sys.executable, "-Wignore::DeprecationWarning", tmp_path / "program.py", key, request.param]
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+        assert ended.returncode == 0, ended.stderr
+        assert "Traceback" not in ended.stderr
+        assert {name: outcome(key + name) for name in want} == want
+
+    run.method = request.param
+    return run
+
+
+def test_an_executor_carries_each_flow_both_ways(run):
+    program = """
+    async def wait(): await asyncio.get_running_loop().run_in_executor(pool, pay, "awaited")
+    with rove.futures.ProcessPoolExecutor(1, context) as pool:
+        with client.flow():
+            pay("out"), pay("other")
+            pool.submit(release, "out").result()
+            assert list(pool.map(pay, ["a", "back", "raced"], chunksize=2)) == ["a", "back", "raced"]
+            assert pool.submit(decline, "failed").exception().args == ("failed",)
+            asyncio.run(wait())
+            with client.flow(): inner = pool.submit(pay, "inner")
+            concurrent.futures.wait([inner])
+            client.branch().run(pool.submit, pay, "unjoined").result()
+            for key in "back", "failed", "awaited", "inner", "unjoined": release(key)
+        with client.flow():
+            pool.submit(release, "other").result()
+            release("raced")
+    """
+    carried = dict.fromkeys(["out", "back", "failed", "awaited", "inner"], "satisfied")
+    run(program, **carried, other="violated", raced="violated", unjoined="violated")
+
+
+@pytest.mark.parametrize("scope", ["with client.flow():", "if True:"])
+def test_a_pool_takes_carried_tasks(run, scope):
+    program = f"""
+    with context.Pool(2) as pool:
+        {scope}
+            pay("out")
+            pool.map(rove.carry(release), ["out", "unpaid"])
+            for key in pool.imap_unordered(rove.carry(pay), ["back", "a", "b"], 2): release(key)
+            try: pool.apply(rove.carry(decline), ["failed"])
+            except KeyError: release("failed")
+    """
+    out = "satisfied" if "flow" in scope else "inconclusive"  # as in any token after an event with no flow
+    run(program, out=out, back="satisfied", failed="satisfied", unpaid="violated")
+
+
+def test_a_task_with_no_token_neither_invents_an_edge_nor_loses_one(run):
+    program = """
+    other = rove.Client()
+    with concurrent.futures.ProcessPoolExecutor(1, context) as pool:
+        with client.flow():
+            pay("other")
+            pool.submit(int).result()
+        with client.flow(None):
+            pay("out"), pay("flow")
+            pool.submit(release, "other"), pool.submit(release, "out"), pool.submit(in_flow, release, "flow")
+            list(pool.map(pay, ["back", "onward"]))
+            release("back"), release("unpaid")
+            token = client.export()
+        with other.flow(token): other.emit("parcel", sys.argv[1] + "onward", "released")
+        with client.flow(None): pool.submit(in_flow, release, "by_hand", client.export())
+    """
+    unsure = dict.fromkeys(["other", "out", "flow", "back", "onward"], "inconclusive")
+    run(program, **unsure, unpaid="violated", by_hand="violated")
+
+
+def test_a_single_child_loses_no_edge_unmarked(run):
+    program = """
+    with client.flow(None):
+        pay("out")
+        for work, key in (release, "out"), (pay, "back"), (pay, "sibling"), (release, "sibling"):
+            child = context.Process(target=work, args=[key])
+            child.start(), child.join()
+        release("back"), release("unpaid")
+    """
+    out = "satisfied" if run.method == "fork" else "inconclusive"
+    run(program, out=out, back="inconclusive", sibling="inconclusive", unpaid="violated")
+
+
+@pytest.mark.parametrize("tasks", [None, 1])
+def test_the_end_of_a_pool_loses_no_event(run, key, tasks):
+    tie = "rove.carry" if sys.version_info < (3, 12) else ""
+    run(f"""
+    with context.Pool(2, stall, maxtasksperchild={tasks}) as pool:
+        pool.map({tie}(pay), [""] * 3)
+        pool.apply_async({tie}(decline), [""]).wait()
+    """)
+    assert monitor(key).get("events") == 4
+
+
+def test_a_task_has_sigterm_as_the_program_left_it(run, key):
+    run("""
+    with context.Pool(1, handle) as pool:
+        pool.apply(stall), pool.apply(pay, ["handled"])
+        assert pool.apply(is_handled)
+    near, far = context.Pipe()
+    with context.Pool(1) as pool:
+        pool.apply(rove.carry(pay), [""])
+        assert not pool.apply(is_handled)
+        pool.apply_async(stick, [far])
+        near.recv(), time.sleep(0.1)
+        [worker] = multiprocessing.active_children()
+    assert worker.exitcode == -signal.SIGTERM
+    """)
+    assert monitor(key + "handled").get("events") == 1

@@ -1,0 +1,50 @@
+# Pools of Python processes
+
+## Problem
+
+A pool passed no token, so a task's event missed its submitter's past, and the submitter's next event missed the task's. Both gave false violations.
+A forked worker also kept the flow that happened to make the pool grow, and so every later task followed that flow's events.
+The end of `with Pool()` sends `SIGTERM` right after the last result, which lost whatever a worker had not yet sent.
+
+This replaces what [the Python client](the-python-client.md) says of a handler for `SIGTERM`. Options with no result below were weighed only on paper.
+
+## Carrying a flow
+
+A subclass of `Pool` would have had to wrap eight methods, their result objects and their callbacks. But every pool pickles its tasks and results.
+So `rove.carry` pickles as the task and a token. The result unpickles as the plain value or exception, and gives its token to the flow on the way. `rove.futures` only calls `carry`.
+
+The flow follows a task when its result arrives, and not when the program reads it. That can hide a race, as a thread that shares a flow does, and a branch shows it.
+Following at `result()` would have lost the edges of `wait`, of `shutdown`, and of asyncio, which reads the result in another context.
+
+## Doubt when nothing is carried
+
+A worker can tell from its stack that it belongs to a pool. It drops the flow that it has inherited, and any of its work with no token is unsure and reported.
+The parent can't see a result come back.
+
+| option | finding |
+|---|---|
+| Make a process unsure once it has children | A server whose pool only resizes images would be judged no more. |
+| One shared word, which any such event sets | One event in a worker of gunicorn would make its master, and all later workers, unsure of all keys. |
+| The keys' names in a pipe or a shared ring | A pipe costs a system call in `emit` and fills up. A ring needs atomic writes, which Python lacks. |
+| **A shared table of bytes, by the key's hash** | Writers can't undo each other, and only the parent's events on those keys are unsure. Its tokens are unsure of the keys that they don't list. |
+
+A spawned child finds the table among its parent's descriptors, so that needs Linux. The first version used `os.memfd_create`, and four tests failed, since conda-forge's Python lacks it.
+Marks are never cleared, so after some 100,000 keys a tenth of the others are needlessly unsure too.
+
+## SIGTERM
+
+| option | finding |
+|---|---|
+| A handler in every process | Python runs it only between bytecodes. A task that is stuck in a regular expression would never end, and ending such tasks is what `terminate` is for. |
+| A handler only while events are unsent | The same, if the task emits just before it sticks. |
+| A thread that kills the process after a while | It needs the interpreter's lock, which the stuck task holds. |
+| Blocking the signal, and taking it in a thread | Every subprocess inherits the mask. |
+| A flush before each result | Each task that emits waits for a round trip. Python 3.11 does this for carried tasks, since it has nothing better. |
+| **A handler only between tasks** | `sys.monitoring` tells when the worker's queue gets a result or gives a task. It replaces nothing, and slows no other code. |
+
+`signal.signal` swallows a signal that comes in its midst, and the pool would then wait for ever. So the kernel's default is restored first, with `PyOS_setsig`.
+
+The new tests found two more losses. A spawned worker that made its client on import was never watched, because it had no parent yet.
+And a program's handler that calls `sys.exit`, as the manual advised, cut the last flush short if the signal came during it.
+
+A task that is still running dies as before, and so does any other process with no handler. So does a program in Go or Node.js, where a library's handler would likewise change how it ends. The JVM runs its shutdown hooks on `SIGTERM`, so Java loses nothing.
