@@ -16,6 +16,7 @@ final class Exchange {
   private final Flow flow;
   private final String route;
   private final boolean baggage;
+  private volatile Entry refusals;
 
   /** Where a request goes. */
   record Target(String method, String host, int port, String path) {}
@@ -31,10 +32,17 @@ final class Exchange {
 
   /** The fields to set in a request. An empty one is to be removed. */
   Map<String, String> stamp(Fields request, Audience to) {
+    return stamp(request, to, null);
+  }
+
+  /** The same for a request that may be repeated unseen, with the reference to its refusals, or null. */
+  Map<String, String> stamp(Fields request, Audience to, Entry reference) {
+    refusals = reference;
     Token given = tokens.receive(request.get(Fields.CONTEXT));
     Token sent = given.join(tokens.past(flow));
+    Token whole = reference == null ? sent : sent.join(Token.refer(reference));
     Map<String, String> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    fields.put(Fields.CONTEXT, tokens.text(flow, sent, upload, to, tokens.requestBudget()));
+    fields.put(Fields.CONTEXT, tokens.text(flow, whole, upload, to, tokens.requestBudget()));
     fields.put(Fields.NOTE, upload == null ? "" : Fields.digest(upload.reference()));
     // A gateway that copies a token here will copy the response's back, so that must leave nothing out.
     fields.put(Fields.STREAM, given.isEmpty() ? Fields.KEEPS : "");
@@ -54,10 +62,24 @@ final class Exchange {
       return null;
     }
     rove.routes.note(route, reply.clocks().isEmpty() ? Routes.Kind.STAMPED : Routes.Kind.TELLING);
-    Token news = upload == null ? reply : reply.without(entry -> entry.source().equals(upload.reference().source()));
+    Token news = newsIn(reply);
     tokens.follow(flow, news);
     if (library.equals(Fields.OPEN)) tokens.lose(flow, "a service with an earlier client has streamed its response");
     return Body.expect(tokens, flow, news, response);
+  }
+
+  /** Takes the token of a response that the library has answered by itself. */
+  void refused(Fields response) {
+    tokens.follow(flow, newsIn(tokens.receive(response.get(Fields.CONTEXT))));
+  }
+
+  private Token newsIn(Token reply) {
+    return without(without(reply, refusals), upload == null ? null : upload.reference());
+  }
+
+  /** Takes out a reference, if it is not null, that has only come back. */
+  static Token without(Token reply, Entry reference) {
+    return reference == null ? reply : reply.without(entry -> entry.source().equals(reference.source()));
   }
 
   private void unstamped(int status) {

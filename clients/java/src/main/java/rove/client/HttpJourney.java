@@ -29,12 +29,14 @@ final class HttpJourney<T> implements BodyHandler<T> {
 
   private final Rove rove;
   private final HttpClient.Redirect policy;
+  private final Challenges challenges;
   private final BodyHandler<T> handler;
   private HttpRequest request;
   private Audience audience;
   private HttpResponse<T> previous;
   private int legs;
   private volatile Exchange exchange;
+  private volatile Challenges.Watch watch;
   private volatile boolean answered;
 
   /** A response with the program's own request, and the responses that led to it. */
@@ -47,9 +49,11 @@ final class HttpJourney<T> implements BodyHandler<T> {
     }
   }
 
-  HttpJourney(Rove rove, HttpClient.Redirect policy, HttpRequest request, BodyHandler<T> handler) {
+  /** Only a client with an Authenticator has challenges. */
+  HttpJourney(Rove rove, HttpClient.Redirect policy, Challenges challenges, HttpRequest request, BodyHandler<T> handler) {
     this.rove = rove;
     this.policy = policy;
+    this.challenges = challenges;
     this.request = request;
     this.handler = Objects.requireNonNull(handler);
     audience = Audience.at(request.uri().getHost());
@@ -63,7 +67,8 @@ final class HttpJourney<T> implements BodyHandler<T> {
     legs++;
     answered = false;
     exchange = new Exchange(rove, flow, target, streamed != null);
-    Map<String, String> fields = exchange.stamp(request.headers()::allValues, audience);
+    watch = challenges == null ? null : challenges.watch(uri);
+    Map<String, String> fields = exchange.stamp(request.headers()::allValues, audience, watch == null ? null : watch.reference());
     HttpRequest.Builder stamped = HttpRequest.newBuilder(request, (name, value) -> !fields.containsKey(name));
     fields.forEach((name, value) -> {
       if (!value.isEmpty()) stamped.header(name, value);
@@ -75,6 +80,7 @@ final class HttpJourney<T> implements BodyHandler<T> {
   @Override
   public BodySubscriber<T> apply(ResponseInfo response) {
     answered = true;
+    if (watch != null) watch.end();
     Body body = exchange.answered(response.statusCode(), response.headers()::allValues);
     BodySubscriber<T> subscriber = location(response.statusCode(), response.headers()) != null
         ? BodySubscribers.replacing(null) : Flow.callIn(flow, () -> handler.apply(response));
@@ -88,7 +94,7 @@ final class HttpJourney<T> implements BodyHandler<T> {
         leg.sslSession(), leg.uri(), leg.version());
     // An Authenticator has the JDK repeat a request by itself.
     for (var hidden = leg.previousResponse(); hidden.isPresent(); hidden = hidden.get().previousResponse()) {
-      rove.tokens.follow(flow, rove.tokens.receive(String.join(",", hidden.get().headers().allValues(Fields.CONTEXT))));
+      exchange.refused(hidden.get().headers()::allValues);
     }
     exchange.endUpload(); // the JDK sends no more of a request once it has given out the response
     URI next = location(status, leg.headers());
@@ -98,6 +104,7 @@ final class HttpJourney<T> implements BodyHandler<T> {
   }
 
   void fail(Throwable error) {
+    if (watch != null) watch.end();
     if (answered) {
       exchange.endUpload();
     } else if (exchange != null) {

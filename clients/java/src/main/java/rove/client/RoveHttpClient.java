@@ -22,6 +22,8 @@ public final class RoveHttpClient extends HttpClient {
   private final Rove rove;
   private final HttpClient base;
   private final Redirect redirects;
+  private final Optional<CookieHandler> cookies;
+  private final Challenges challenges;
 
   /**
    * Builds a client as the builder says. It follows redirects itself, so that each response's token reaches the next
@@ -31,13 +33,17 @@ public final class RoveHttpClient extends HttpClient {
     this.rove = rove;
     HttpClient asGiven = builder.build();
     redirects = asGiven.followRedirects();
-    base = redirects == Redirect.NEVER ? asGiven : builder.followRedirects(Redirect.NEVER).build();
+    cookies = asGiven.cookieHandler();
+    challenges = asGiven.authenticator().isPresent() ? new Challenges(rove.tokens, cookies.orElse(null)) : null;
+    if (challenges != null) builder.cookieHandler(challenges);
+    base = redirects == Redirect.NEVER && challenges == null ? asGiven : builder.followRedirects(Redirect.NEVER).build();
     builder.followRedirects(redirects);
+    cookies.ifPresent(builder::cookieHandler);
   }
 
   @Override
   public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler) throws IOException, InterruptedException {
-    HttpJourney<T> journey = new HttpJourney<>(rove, redirects, request, handler);
+    HttpJourney<T> journey = new HttpJourney<>(rove, redirects, challenges, request, handler);
     try {
       HttpResponse<T> response = null;
       while (response == null) response = journey.arrive(base.send(journey.depart(), journey));
@@ -58,7 +64,7 @@ public final class RoveHttpClient extends HttpClient {
   public <T> CompletableFuture<HttpResponse<T>> sendAsync(
       HttpRequest request, BodyHandler<T> handler, PushPromiseHandler<T> pushes) {
     CompletableFuture<HttpResponse<T>> result = new CompletableFuture<>();
-    travel(new HttpJourney<>(rove, redirects, request, handler), pushes, result);
+    travel(new HttpJourney<>(rove, redirects, challenges, request, handler), pushes, result);
     return result;
   }
 
@@ -99,7 +105,7 @@ public final class RoveHttpClient extends HttpClient {
 
   @Override
   public Optional<CookieHandler> cookieHandler() {
-    return base.cookieHandler();
+    return cookies;
   }
 
   @Override

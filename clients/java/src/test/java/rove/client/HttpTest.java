@@ -8,6 +8,7 @@ import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.PrintWriter;
 import java.net.Authenticator;
+import java.net.CookieManager;
 import java.net.PasswordAuthentication;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -161,23 +162,35 @@ class HttpTest extends WithNode {
     });
   }
 
-  /** A known issue. Once the edge is carried or doubted, make this an ordinary test, and remove it from the list. */
   @Test
-  void aRequestThatAnAuthenticatorRepeatsFollowsItsRefusal() throws Exception {
+  void aRequestThatAnAuthenticatorRepeatsIsUnsureOfItsRefusalAndOfNothingElse() throws Exception {
+    List<String> sentBack = Collections.synchronizedList(new ArrayList<>());
     String url = server.serve("/bank/pay", (request, response) -> {
-      boolean refused = request.getHeader("Authorization") == null;
-      node.client().emit("parcel", "P1", refused ? "refused" : "paid");
-      response.setHeader("WWW-Authenticate", "Basic realm=\"bank\"");
-      response.setStatus(refused ? 401 : 200);
-    }).start();
-    Caller caller = Caller.jdk(shop, HttpClient.newBuilder().authenticator(new Authenticator() {
+      if (request.getHeader("Authorization") == null) {
+        node.client().emit("parcel", request.getParameter("refuse"), "refused");
+        response.setHeader("WWW-Authenticate", "Basic realm=\"bank\"");
+        response.setHeader("Set-Cookie", "tries=1");
+        response.setStatus(401);
+      } else {
+        node.client().emit("parcel", "P1", request.getParameter("emit"));
+        sentBack.add(request.getHeader("Cookie") + node.past(request.getParameter("emit"))); // while the caller waits
+      }
+    }).start() + "/bank/pay";
+    CookieManager cookies = new CookieManager();
+    HttpClient.Builder builder = HttpClient.newBuilder().cookieHandler(cookies).authenticator(new Authenticator() {
       @Override
       protected PasswordAuthentication getPasswordAuthentication() {
         return new PasswordAuthentication("shop", new char[0]);
       }
-    }));
-    assertEquals("paid refused", pastAfter(() -> caller.call(url + "/bank/pay", null).get()));
-    assertEquals("", node.past("paid"), "the known bug no longer shows");
+    });
+    Caller caller = Caller.jdk(shop, builder);
+    assertEquals("paid refused", pastAfter(() -> caller.call(url + "?refuse=P1&emit=paid", null).get()));
+    Flow.fork().run(() -> caller.call(url + "?emit=known", null).get());
+    Flow.fork().run(() -> Caller.jdk(shop, builder).call(url + "?refuse=P2&emit=apart", null).get());
+    assertEquals(List.of("tries=1?", "tries=1", "tries=1"), sentBack);
+    assertEquals("?", node.past("paid"));
+    assertEquals(cookies, new RoveHttpClient(shop, builder).cookieHandler().orElseThrow());
+    FakeNode.eventually(() -> !shop.tokens.notes.anyOpen());
   }
 
   @Test
