@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/verify/kestrel"
@@ -150,20 +151,41 @@ func (a *Audit) install(ctx context.Context, rules []byte) error {
 		return err
 	}
 	defer cluster.Close()
+	for {
+		if err := appendRules(ctx, cluster, rules); err == nil {
+			return nil
+		} else if apiclient.StatusOf(err) != http.StatusPreconditionFailed {
+			return fmt.Errorf("adding rules for the entity %q: %w", a.rules.entity, err)
+		}
+	}
+}
+
+// appendRules fails if another put comes in between, except on a release without rule sets, which can't tell.
+func appendRules(ctx context.Context, cluster *apiclient.Client, rules []byte) error {
+	all, err := cluster.RuleSets(ctx) // before the text, which so is no older than the version
+	hasSets := err == nil
+	if !hasSets && apiclient.StatusOf(err) != http.StatusNotFound {
+		return err
+	}
 	present, err := cluster.Rules(ctx)
-	if err != nil && apiclient.StatusOf(err) != http.StatusNotFound {
-		return fmt.Errorf("reading the cluster's rules: %w", err)
-	}
-	if bytes.Contains(present, rules) {
+	switch {
+	case err != nil && apiclient.StatusOf(err) != http.StatusNotFound:
+		return err
+	case bytes.Contains(present, rules):
 		return nil
-	}
-	if len(bytes.TrimSpace(present)) > 0 {
+	case len(bytes.TrimSpace(present)) > 0:
 		rules = slices.Concat(present, []byte("\n---\n"), rules)
 	}
-	if _, err := cluster.PutRules(ctx, rules); err != nil {
-		return fmt.Errorf("adding rules for the entity %q: %w", a.rules.entity, err)
+	if !hasSets {
+		_, err = cluster.PutRules(ctx, rules)
+		return err
 	}
-	return nil
+	var version uint64
+	if i := slices.IndexFunc(all.Sets, func(s schema.RuleSet) bool { return s.Name == rulebook.Default }); i >= 0 {
+		version = all.Sets[i].Latest.Version
+	}
+	_, err = cluster.PutRuleSet(ctx, apiclient.Put{Set: rulebook.Default, Text: rules, IfVersion: &version})
+	return err
 }
 
 // Now is the time since the audit began.
