@@ -63,8 +63,10 @@ func TestKillsAndRebalancesLoseAndDoubleNothing(t *testing.T) {
 	t.Parallel()
 	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 6)
 	mapping, urls := stepsOf(kafka, "order: log"), cluster.URLs()
+	var started []*connecttest.Connector
 	join := func(node int) *connecttest.Connector {
-		return connecttest.Start(t, mapping, slices.Concat(urls[node:], urls[:node])...)
+		started = append(started, connecttest.Start(t, mapping, slices.Concat(urls[node:], urls[:node])...))
+		return started[len(started)-1]
 	}
 	working := func(members ...*connecttest.Connector) {
 		await(t, "the group to settle", func() bool {
@@ -76,6 +78,14 @@ func TestKillsAndRebalancesLoseAndDoubleNothing(t *testing.T) {
 			await(t, "a connector to send events", func() bool { return c.Metric("events_total") > before+300 })
 		}
 	}
+	defer func() {
+		if t.Failed() {
+			t.Logf("the group is %+v", kafka.GroupInfo("rove"))
+			for _, c := range started {
+				c.ShowStacks()
+			}
+		}
+	}()
 	finish := produceWithKcat(t, kafka)
 
 	a := join(0)

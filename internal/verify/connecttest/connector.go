@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -27,12 +28,21 @@ type Connector struct {
 	metrics *apiclient.Client
 }
 
+var binaries sync.Map
+
+// binaryOf builds rove once for a test. On a busy machine that takes so long that each restart would be an outage.
+func binaryOf(t testing.TB) string {
+	t.Helper()
+	build, _ := binaries.LoadOrStore(t, sync.OnceValue(func() string { return local.Build(t) }))
+	return build.(func() string)()
+}
+
 // Start runs a connector until the test ends.
 func Start(t testing.TB, mapping string, nodes ...string) *Connector {
 	t.Helper()
 	c, metrics := &Connector{t: t, Dir: t.TempDir()}, Address(t)
 	Check(t, os.WriteFile(filepath.Join(c.Dir, "mapping.yaml"), []byte(mapping), 0o600))
-	c.cmd = exec.CommandContext(t.Context(), local.Build(t), "connect", "mapping.yaml", "--url", strings.Join(nodes, ","), "--metrics", metrics)
+	c.cmd = exec.CommandContext(t.Context(), binaryOf(t), "connect", "mapping.yaml", "--url", strings.Join(nodes, ","), "--metrics", metrics)
 	c.cmd.Dir, c.cmd.Stderr = c.Dir, t.Output()
 	Check(t, c.cmd.Start())
 	t.Cleanup(func() { _ = c.cmd.Wait() })
@@ -55,6 +65,13 @@ func (c *Connector) Crash() {
 	c.t.Helper()
 	Check(c.t, c.Kill())
 	_ = c.cmd.Wait() // it says that it was killed
+}
+
+// ShowStacks ends the connector, if it still runs, with its goroutines in the test's log.
+func (c *Connector) ShowStacks() {
+	_, _ = c.Signal(syscall.SIGQUIT), c.Signal(syscall.SIGCONT)
+	_ = c.cmd.Wait()
+	c.t.Logf("connector %d: %v", c.Pid, c.cmd.ProcessState)
 }
 
 // Metric returns the sum over all sources of rove_connect_NAME, or 0 while the connector starts.
