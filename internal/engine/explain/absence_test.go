@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -62,5 +63,35 @@ func TestNeverHappenedCountsTheEventsOfCompetingTerms(t *testing.T) {
 				t.Fatalf("seed %d: %s\n%s\n%+v", seed, rule, history, f)
 			}
 		}
+	}
+}
+
+func TestCausesFromPartOfAHistoryAreThoseOfTheWholeOrSaySo(t *testing.T) {
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		rule := randomRules[random.IntN(len(randomRules))]
+		history, _ := randomHistory(random)
+		in := input(t, rule, history)
+		whole := Explain(in)
+		in.Arrivals, in.Unread = in.Arrivals[1+random.IntN(len(in.Arrivals)/2):], []string{"n1"}
+		part := Explain(in)
+		if len(part.Gaps) == 0 || len(part.Findings) != len(whole.Findings) {
+			t.Fatalf("seed %d: %+v", seed, part)
+		}
+		for i, f := range part.Findings {
+			same := slices.EqualFunc(f.Causes, whole.Findings[i].Causes, func(a, b schema.Cause) bool { return a.Kind == b.Kind })
+			if !same && !slices.ContainsFunc(f.Causes, func(c schema.Cause) bool { return c.Kind == schema.Undetermined }) {
+				t.Errorf("seed %d: %s\n%s\n%+v\n%+v", seed, rule, history, f.Causes, whole.Findings[i].Causes)
+			}
+		}
+	}
+}
+
+func TestAnAnswerInAnUnreadLogMayBeTheMissingLink(t *testing.T) {
+	in := input(t, "when: released; require: paid[attrs.ok], packed", `paid b:1 {"ok":true}; released d:1`)
+	in.Monitor.Host, in.Unread = "n1", []string{"n2"}
+	in.Arrivals[1].After = []event.ID{event.Reference{Writer: "b", Mark: event.Unread}.ID()}
+	if got := summary(Explain(in)); strings.Contains(got, "[unlinked]") {
+		t.Error(got)
 	}
 }

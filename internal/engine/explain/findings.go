@@ -169,19 +169,31 @@ func (q *inquiry) investigate() {
 		q.showDoubt()
 	case q.trigger.hazy:
 		q.seekInPart()
+		q.admitAbsence()
 	case is(verdict.RuleError) && q.blameUnknownSight():
 	case is(verdict.RuleError):
 		q.showUnknown()
 	case q.rule.Kind == rules.Expect:
 		q.seekAnswer()
+		q.admitAbsence()
 	case q.rule.Kind == rules.Until:
 		q.showProgress()
+		q.admitAbsence()
 	case q.rule.Kind == rules.Assert:
 		q.showTotals()
 	case f.Outcome == schema.Pending:
 		q.blame(schema.Awaiting, "%v is not decided yet. With no match in its past, it waits %s for events that only lack a link.", q.trigger, q.withinText())
 	default:
 		q.seekMatch()
+		q.admitAbsence()
+	}
+}
+
+// admitAbsence follows causes that were chosen among the events at hand. An absent one may have come nearer to a match.
+func (q *inquiry) admitAbsence() {
+	admitted := slices.ContainsFunc(q.finding.Causes, func(c schema.Cause) bool { return c.Kind == schema.Undetermined })
+	if !admitted && (q.unseen > 0 || q.unread) {
+		q.blame(schema.Undetermined, "That goes only by the events that were read. Others, which have expired or are unreachable, may count too.")
 	}
 }
 

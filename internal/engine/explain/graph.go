@@ -50,13 +50,15 @@ type graph struct {
 	byID  map[event.ID]*vertex
 	order []*vertex // each after its past
 	// unseen counts the events that the monitor took in and the graph lacks.
-	unseen     uint64
+	unseen uint64
+	// unread means that a trace log may have more.
+	unread     bool
 	knownBytes int
 	work       int64 // that of finding pasts and futures
 }
 
 func newGraph(in *Input) *graph {
-	g := &graph{byID: map[event.ID]*vertex{}}
+	g := &graph{byID: map[event.ID]*vertex{}, unread: len(in.Unread) > 0}
 	all := g.addArrivals(in.Arrivals)
 	g.addAnswers(all, in)
 	all = append(all, g.addStandIns(all, &in.Monitor)...)
@@ -206,7 +208,8 @@ func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
 			}
 		}
 		// Nothing names an earlier generation's events, so absent ones leave no stand-in.
-		v.hazy = v.Unsure || v.event.Resumes && g.unseen > 0
+		// The answer to an event's references may be in a log that was not read.
+		v.hazy = v.Unsure || v.event.Resumes && g.unseen > 0 || g.unread && v.event.HasReferences()
 	}
 	generations := map[string][]string{}
 	for source := range bySource {

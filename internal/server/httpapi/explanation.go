@@ -44,7 +44,7 @@ func (s *Server) explanation(ctx context.Context, entity, key string, shadow boo
 	}
 	// A node that has left is not coming back. If it took events along, the monitor's count shows it.
 	for _, node := range s.backend.Standing().View.Nodes {
-		if node.State != cluster.Left && (slices.Contains(trace.Unreachable, node.Name) || slices.Contains(trace.Truncated, node.Name)) {
+		if node.State != cluster.Left && slices.Contains(trace.Unreachable, node.Name) || slices.Contains(trace.Truncated, node.Name) {
 			in.Unread = append(in.Unread, node.Name)
 		}
 	}
