@@ -31,9 +31,25 @@ Whether every program does so is more than rove can see. So absence is a violati
 
 The first test with a kill failed: 30 s later half the records had not come. The connector had died in a rebalance, for which franz-go allows a minute by default. It now allows 10 s, and the test is unchanged.
 
+## A log's own events
+
+A record follows all its log's earlier records, so it was exempt from doubt. But a library's event in its past need not name the records before it, and `require: placed -> paid` was then falsely violated.
+An event from before the connector's first start could likewise seem to race with a record. So the exemption now ends once a key has another source, for just the rules that order a past's events.
+Exempting by the rule's types would keep more verdicts, but a mapping may give any type, and a library the same ones. The check reads the key's sources for each such event, and its cost is not measured.
+
+## Files
+
+`rove check` knew of no connector. It gives verdicts as it reads, so it can't learn the types from later lines, and a pipe can't be read twice.
+It now takes the mapping with `--connect`. So that nobody forgets, an event whose source has a connector's form is bad input without it.
+
+## A test that failed under load
+
+`TestExportsMayBeRepeatedBadOrCutOffByAKill` failed in 8 of 18 runs on two crowded cores. Its harness built rove again at each start of a connector, which took 9 to 14 s there.
+With the 6 s of `wait`, that passed half of `--pending-timeout`, after which `inconclusive` is the right answer. The harness now builds once, and the test is unchanged.
+
 ## Open
 
-- Events that are judged before a connector's first start know nothing of it. Nor does `rove check`.
+- Events that are judged before a connector's first start know nothing of it. Only the rules could tell of it earlier, and a cluster that doubted every type it has not seen would miss a step that is always skipped.
 - Nothing removes an announcement by itself, since a connector that is gone looks like one that is down.
 - If two mappings read one topic, either may answer for a record.
 - The cost of the lookups is not measured.

@@ -17,6 +17,7 @@ type CheckCmd struct {
 	Outcome string `placeholder:"LIST" help:"Print only these outcomes, such as violated,inconclusive. The exit code still counts all."`
 	Shadow  bool   `help:"Print the verdicts of rules with mode: shadow too. They never count for the exit code."`
 	Events  string `arg:"" help:"Events as JSON lines, which may be gzipped, or - for standard input."`
+	Connected
 }
 
 // Help explains the exit codes.
@@ -31,7 +32,7 @@ func (c *CheckCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return fmt.Errorf("--outcome: %w", err)
 	}
-	set, err := readRulesFor(out, c.Rules, c.Events)
+	set, err := c.readRules(out, c.Rules, c.Events)
 	if err != nil {
 		return err
 	}

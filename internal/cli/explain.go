@@ -20,6 +20,7 @@ type ExplainCmd struct {
 	All    bool   `help:"Show every event and verdict of a long history."`
 	Shadow bool   `help:"Explain the rules with mode: shadow too."`
 	Text   bool   `help:"Print text into a pipe too."`
+	Connected
 	Connection
 }
 
@@ -28,6 +29,8 @@ func (c *ExplainCmd) Run(ctx context.Context, out *Output) error {
 	fetch := c.fromCluster
 	if c.Events != "" || c.Rules != "" {
 		fetch = c.fromFile
+	} else if len(c.Connect) > 0 {
+		return errors.New("--connect goes with --events, since a cluster knows its connectors")
 	}
 	x, err := fetch(ctx, out)
 	switch {
@@ -53,7 +56,7 @@ func (c *ExplainCmd) fromCluster(ctx context.Context, _ *Output) (x schema.Expla
 }
 
 func (c *ExplainCmd) fromFile(ctx context.Context, out *Output) (x schema.Explanation, err error) {
-	set, err := readRulesFor(out, c.Rules, c.Events)
+	set, err := c.readRules(out, c.Rules, c.Events)
 	if err != nil {
 		return x, err
 	}

@@ -72,6 +72,9 @@ func (b *block) parse(text []byte, readErr error, set *rules.Set, parser *event.
 				err = noRules(set, e.Entity)
 			}
 		}
+		if err == nil {
+			err = Admit(entity, &e)
+		}
 		if err != nil {
 			b.err = &LineError{b.lines + n, err}
 			return

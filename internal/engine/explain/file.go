@@ -22,6 +22,9 @@ func FromFile(ctx context.Context, entity *rules.Entity, key string, lines io.Re
 	var arrivals []Arrival
 	err := check.Scan(lines, func(_ int, e *event.Event) error {
 		if e.Entity == entity.Name && e.Key == key {
+			if err := check.Admit(entity, e); err != nil {
+				return err
+			}
 			e.Replayed = true // a file has no clock but its own
 			arrivals = append(arrivals, Arrival{Event: e.Clone()})
 		}

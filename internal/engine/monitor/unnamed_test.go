@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"rove.example/rove/internal/engine/rules"
@@ -75,5 +76,68 @@ func TestNoMissingEdgeFromAConnectorsEventTurnsAVerdict(t *testing.T) {
 	}
 	if t.Logf("%d are decided, and %d would be wrong with no connector", decided, wrongUnannounced); decided == 0 || wrongUnannounced == 0 {
 		t.Error("the histories show nothing")
+	}
+}
+
+// loggedHistory returns events with their whole pasts, and the same as they are recorded if the types r and t come from a log
+// whose records no program names.
+func loggedHistory(random *rand.Rand, types ...string) (whole, recorded []event.Event) {
+	inLog := func(id event.ID) bool { return strings.HasPrefix(id.Source, "log/") }
+	for i := range 9 {
+		eventType := types[random.IntN(len(types))]
+		e := newEvent(fmt.Sprint(map[string]string{"r": "log/", "t": "log/"}[eventType], i), 1, eventType, "")
+		for _, earlier := range whole {
+			if random.IntN(3) == 0 || inLog(e.ID) && inLog(earlier.ID) {
+				e.After = event.JoinIDs(append(e.After, earlier.ID), earlier.After)
+			}
+		}
+		if whole = append(whole, e); !inLog(e.ID) {
+			e.After = slices.DeleteFunc(slices.Clone(e.After), inLog)
+		}
+		recorded = append(recorded, e)
+	}
+	return whole, recorded
+}
+
+// Some of the other events come before the connector's first start. Only verdicts from after it count.
+func TestALogsOwnEventIsNotMisjudgedBesideOtherSources(t *testing.T) {
+	set, err := rules.Parse(document("when: t; require: r -> a", "when: t; forbid: r -> a", "when: t; require: r -> not a", "when: t; require: a -> not r",
+		"when: t; require: r -> not a -> r", "when: t; forbid: r || a", "never: r || b", "never: r -> not a -> t", "when: t; require: r; since: a",
+		"when: t; given: r -> not b; require: a", "when: t; require: r", `when: t; assert: count("r") == count("a")`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	kinds := []rulebook.Unnamed{{Entity: "thing", Type: "r"}, {Entity: "thing", Type: "t"}}
+	plain, announced := set.Entity("thing"), set.WithConnectors([]rulebook.Connector{{Name: "c", Log: "log/", Ordered: true, Unnamed: kinds}}).Entity("thing")
+	judge := func(early, late []event.Event, then *rules.Entity) map[verdict.Instance]verdict.Outcome {
+		m, outcomes := load(t, plain, nil), map[verdict.Instance]verdict.Outcome{}
+		foldAll(m, early)
+		m.rules = then
+		foldAll(m, late)
+		for _, v := range m.Verdicts() {
+			if v.Outcome != verdict.Inconclusive {
+				outcomes[v.Instance] = v.Outcome
+			}
+		}
+		return outcomes
+	}
+	for seed := range uint64(3000) {
+		random, pure := rand.New(rand.NewPCG(seed, 0)), seed%4 == 0
+		whole, recorded := loggedHistory(random, "r", "t", "a", "b")
+		if pure {
+			whole, recorded = loggedHistory(random, "r", "t")
+		}
+		early := slices.DeleteFunc(slices.Clone(recorded), func(e event.Event) bool { return strings.HasPrefix(e.Source, "log/") || random.IntN(2) == 0 })
+		truth, got := judge(nil, whole, plain), judge(early, recorded, announced)
+		for instance, outcome := range got {
+			if want, ok := truth[instance]; !ok || outcome != want {
+				t.Fatalf("seed %d: %v is %v", seed, instance, outcome)
+			}
+		}
+		for instance := range truth {
+			if _, ok := got[instance]; !ok && (pure || plain.Rule(instance.Rule).Index >= len(plain.Rules)-2) {
+				t.Fatalf("seed %d: %v is undecided, though it needs no missing edge", seed, instance)
+			}
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -76,7 +77,20 @@ func (m *Monitor) weighDoubt() {
 
 // isUnsureFor reports whether the current event, which is ready, is unsure as far as a rule can tell.
 func (m *Monitor) isUnsureFor(rule *rules.Rule) bool {
-	return m.current.unsure || m.rules.AnyUnnamed() && m.rules.Unnamed(rule, m.current.id.Source) != nil
+	return m.current.unsure || m.rules.AnyUnnamed() && m.unnamed(rule) != nil
+}
+
+// unnamed returns a connector from whose events a rule may miss an edge in the current event's past, or nil.
+// An event of a log follows all that log's earlier ones, but another source's event in its past may not name those that it follows.
+func (m *Monitor) unnamed(rule *rules.Rule) *rulebook.Connector {
+	c := m.rules.Unnamed(rule, m.current.id.Source)
+	if log := m.rules.Unnamed(rule, ""); c == nil && log != nil && rule.OrdersItsEvents() {
+		m.findNames()
+		if slices.ContainsFunc(m.history.sources, func(s source) bool { return !log.Orders(s.name) }) {
+			return log
+		}
+	}
+	return c
 }
 
 // mayLackPast reports whether the past of the current event, which is ready, may have events that a rule can't see.
@@ -92,8 +106,8 @@ func (m *Monitor) giveUnsure(rule *rules.Rule) {
 		return
 	}
 	m.out.say("it", MayHaveMorePast, ", and what is recorded does not decide")
-	if source := m.current.id.Source; !m.current.unsure {
-		if c := cmp.Or(m.rules.Unnamed(rule, source), m.rules.Unnamed(rule.Given, source)); c != nil {
+	if !m.current.unsure {
+		if c := cmp.Or(m.unnamed(rule), m.unnamed(rule.Given)); c != nil {
 			m.out.say(UnnamedEvent, clip(c.Name))
 		}
 	}

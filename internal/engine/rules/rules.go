@@ -103,6 +103,8 @@ type Entity struct {
 	copies []int
 	// connectors has those whose events each rule or Given looks for in a past.
 	connectors map[*Rule][]*rulebook.Connector
+	// announced has all that are known.
+	announced []rulebook.Connector
 	// origin keeps the entity's document known to the Loader that compiled it, if one did.
 	origin *sharedDocument
 }

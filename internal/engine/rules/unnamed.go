@@ -2,7 +2,6 @@ package rules
 
 import (
 	"slices"
-	"strings"
 
 	"rove.example/rove/internal/model/rulebook"
 )
@@ -12,12 +11,12 @@ import (
 
 // WithConnectors returns the set as it holds beside some connectors. The two sets read each other's monitor states.
 func (s *Set) WithConnectors(all []rulebook.Connector) *Set {
-	if s == nil || len(all) == 0 && !slices.ContainsFunc(s.entities, (*Entity).AnyUnnamed) {
+	if s == nil || len(all) == 0 && !slices.ContainsFunc(s.entities, func(e *Entity) bool { return len(e.announced) > 0 }) {
 		return s
 	}
 	next := s.copyEntities()
 	for _, e := range next.entities {
-		e.connectors = nil
+		e.connectors, e.announced = nil, all
 	}
 	for i := range all {
 		for _, u := range all[i].Unnamed {
@@ -66,9 +65,19 @@ func (e *Entity) AnyUnnamed() bool { return e.connectors != nil }
 // Unnamed returns a connector whose events a rule may miss in the past of a source's event, or nil.
 func (e *Entity) Unnamed(r *Rule, source string) *rulebook.Connector {
 	for _, c := range e.connectors[r] {
-		if !c.Ordered || !strings.HasPrefix(source, c.Log) {
+		if !c.Orders(source) {
 			return c
 		}
 	}
 	return nil
+}
+
+// OrdersItsEvents reports whether a verdict depends on the order among a past's events, and not only on which they are.
+func (r *Rule) OrdersItsEvents() bool {
+	return r.MorePastMaySpoil() || r.Pattern.Concurrent || slices.ContainsFunc(r.Pattern.Chains, func(c Chain) bool { return len(c) > 1 })
+}
+
+// KnowsConnector reports whether WithConnectors was given one for a topic, or for spans if that is empty.
+func (e *Entity) KnowsConnector(topic string) bool {
+	return slices.ContainsFunc(e.announced, func(c rulebook.Connector) bool { return c.Topic() == topic })
 }

@@ -1,6 +1,10 @@
 package rulebook
 
-import "slices"
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
 
 // AnyType stands for all of an entity's types in Unnamed.
 const AnyType = "*"
@@ -27,6 +31,39 @@ type Unnamed struct {
 // Says reports whether two connectors are the same, but for RemadeAt.
 func (c Connector) Says(other Connector) bool {
 	return c.Log == other.Log && c.Ordered == other.Ordered && slices.Equal(c.Unnamed, other.Unnamed)
+}
+
+// AnyID stands for a topic's id in the Log of a connector that has not asked the brokers.
+const AnyID = "********"
+
+// logEnd is the length of what follows the topic in a Log.
+const logEnd = len("." + AnyID + "/")
+
+// Topic is empty for a connector of spans.
+func (c Connector) Topic() string { return c.Log[:max(len(c.Log)-logEnd, 0)] }
+
+// Orders reports whether a source belongs to a log whose events name each other.
+func (c Connector) Orders(source string) bool {
+	if c.Ordered && strings.HasSuffix(c.Log, AnyID+"/") {
+		log, _, _ := strings.Cut(source, "/")
+		return len(log)+1 == len(c.Log) && strings.HasPrefix(log, c.Topic())
+	}
+	return c.Ordered && strings.HasPrefix(source, c.Log)
+}
+
+var connectedSource = regexp.MustCompile(`^(?:([\w.-]+)\.[0-9a-f]{8}/\d+#\d+|.*/[0-9a-f]{32}/[0-9a-f]{16}(?:\.end)?)$`)
+
+// ConnectedBy reports whether a source has the form of a record's or a span's, and returns a record's topic.
+func ConnectedBy(source string) (topic string, ok bool) {
+	// Few other sources have a separator at either of these places, so few pay for the match.
+	const traceDigits = 32
+	i := strings.LastIndexByte(source, '/')
+	if i >= logEnd && source[i-logEnd+1] == '.' || i > traceDigits && source[i-traceDigits-1] == '/' {
+		if found := connectedSource.FindStringSubmatch(source); found != nil {
+			return found[1], true
+		}
+	}
+	return "", false
 }
 
 // Size is about that of its encoding.

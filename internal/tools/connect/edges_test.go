@@ -10,8 +10,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -64,6 +66,26 @@ func TestAnEdgeThatNoTokenHasGivesNoViolation(t *testing.T) {
 			}
 			wantOutcomes(t, cluster, map[string]string{"records": twoRecords, "after": "inconclusive", "ahead": "inconclusive", "unpaid": "violated"})
 		})
+	}
+}
+
+func TestAnEventBeforeItsConnectorsFirstStartIsNotMisjudged(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, mixedRules), connecttest.StartKafka(t, 1)
+	produce(t, kafka.Client(), step("P", 1))
+	rove := service(t, cluster)
+	rove.Emit(rove.Import(t.Context()), "parcel", "P", "handled")
+	var broken error
+	if early := connecttest.Verdicts(t, cluster, 1)[0]; early.Outcome == verdict.Violated {
+		broken = fmt.Errorf("the record came first, but: %s", early.Message)
+	}
+	known.Bug(t, broken)
+
+	connecttest.Start(t, typedStepsOf(kafka, "order: log"), cluster.URLs()...)
+	kafka.AwaitCommitted()
+	rove.Emit(rove.Import(t.Context()), "parcel", "P", "handled")
+	if later := connecttest.Verdicts(t, cluster, 2)[1]; later.Outcome != verdict.Inconclusive {
+		t.Errorf("the same key's next verdict is %+v", later)
 	}
 }
 

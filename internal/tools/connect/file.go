@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/tools/connect/delivery"
 	"rove.example/rove/internal/tools/connect/kafka"
 	"rove.example/rove/internal/tools/connect/otlp"
@@ -15,6 +16,8 @@ import (
 type Source interface {
 	delivery.Writer
 	Name() string
+	// Connector is what the source announces, as far as its mapping tells.
+	Connector() rulebook.Connector
 	// Run returns when ctx ends, when a preview is over, or at an error that needs an operator.
 	Run(ctx context.Context, out *delivery.Outlet) error
 }

@@ -81,6 +81,13 @@ func (s *Source) logOf(now shape) string { return s.topic + "." + now.Topic + "/
 
 func processOf(log string, partition int32) string { return fmt.Sprintf("%s%d#", log, partition) }
 
+// Connector is the announcement for any topic of the source's name.
+func (s *Source) Connector() rulebook.Connector {
+	c := s.announcement(shape{Topic: rulebook.AnyID}, "")
+	c.Name = s.Name()
+	return c
+}
+
 func (s *Source) announcement(now shape, cluster string) rulebook.Connector {
 	c := rulebook.Connector{Name: s.Name() + "@" + cluster, Log: s.logOf(now), Ordered: s.byLog}
 	if !s.followed {

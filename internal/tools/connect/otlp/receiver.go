@@ -57,7 +57,7 @@ type refusal struct {
 
 // Run takes spans until ctx ends.
 func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
-	if _, err := out.Announce(ctx, s.announcement()); err != nil {
+	if _, err := out.Announce(ctx, s.Connector()); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", s.listen)

@@ -61,8 +61,8 @@ func Read(settings, events rules.Field) *Source {
 // Name tells the source from the others in a file.
 func (s *Source) Name() string { return "otlp/" + s.listen }
 
-// announcement has one name for all connectors with the same kinds of events, and another for any others.
-func (s *Source) announcement() rulebook.Connector {
+// Connector has one name for all connectors with the same kinds of events, and another for any others.
+func (s *Source) Connector() rulebook.Connector {
 	kinds := mapping.Kinds(slices.Concat(s.entries[:]...))
 	return rulebook.Connector{Name: fmt.Sprintf("otlp/%08x", crc32.ChecksumIEEE(fmt.Append(nil, kinds))), Unnamed: kinds}
 }

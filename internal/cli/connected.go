@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/tools/connect"
+)
+
+// Connected tells a command that reads a file what connectors tell a cluster.
+type Connected struct {
+	Connect []string `placeholder:"FILE" sep:"none" help:"A mapping of rove connect that gives some of the events. It may be repeated."`
+}
+
+// readRules returns the rules for a file of events, as they hold beside the connectors.
+func (c *Connected) readRules(out *Output, path, eventsPath string) (*rules.Set, error) {
+	set, err := readRulesFor(out, path, eventsPath)
+	if err != nil {
+		return nil, err
+	}
+	var all []rulebook.Connector
+	for _, mapping := range c.Connect {
+		_, sources, err := compileFile(out, mapping, connect.Parse)
+		if err != nil {
+			return nil, err
+		}
+		for _, source := range sources {
+			all = append(all, source.Connector())
+		}
+	}
+	return set.WithConnectors(all), nil
+}
