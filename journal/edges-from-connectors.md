@@ -42,10 +42,14 @@ Exempting by the rule's types would keep more verdicts, but a mapping may give a
 `rove check` knew of no connector. It gives verdicts as it reads, so it can't learn the types from later lines, and a pipe can't be read twice.
 It now takes the mapping with `--connect`. So that nobody forgets, an event whose source has a connector's form is bad input without it.
 
-## A test that failed under load
+## Two tests that failed now and then
 
 `TestExportsMayBeRepeatedBadOrCutOffByAKill` failed in 8 of 18 runs on two crowded cores. Its harness built rove again at each start of a connector, which took 9 to 14 s there.
-With the 6 s of `wait`, that passed half of `--pending-timeout`, after which `inconclusive` is the right answer. The harness now builds once, and the test is unchanged.
+With the 6 s of `wait`, that passed half of `--pending-timeout`, after which `inconclusive` is the right answer. The harness now builds once, and the unchanged test passed 24 runs of 24.
+
+`TestKillsAndRebalancesLoseAndDoubleNothing` once waited in vain for its group to settle. The first guess was a deadlock in a connector that wakes, but over 400 more wakes showed none.
+Then two runs stalled at one moment, with a healthy group that still had the connector which should have been frozen. The shell that started both had just ended, and the kernel sends `SIGCONT` to a process group that is orphaned while a member is stopped.
+Ending the shell then on purpose gave the same stall, and with each connector in a process group of its own it did not. The first stall was not examined, so it is only likely to have had this cause. The test now shows the group and all stacks if it fails.
 
 ## Open
 
@@ -53,4 +57,3 @@ With the 6 s of `wait`, that passed half of `--pending-timeout`, after which `in
 - Nothing removes an announcement by itself, since a connector that is gone looks like one that is down.
 - If two mappings read one topic, either may answer for a record.
 - The cost of the lookups is not measured.
-- `TestKillsAndRebalancesLoseAndDoubleNothing` once waited in vain for the group to settle after a frozen connector woke, on an overloaded machine. Fourteen other runs and 144 more such wakes did not show it. The cause is unknown.

@@ -69,6 +69,7 @@ func TestKillsAndRebalancesLoseAndDoubleNothing(t *testing.T) {
 		return started[len(started)-1]
 	}
 	working := func(members ...*connecttest.Connector) {
+		t.Helper()
 		await(t, "the group to settle", func() bool {
 			g := kafka.GroupInfo("rove")
 			return g != nil && g.State == "Stable" && len(g.Members) == len(members)

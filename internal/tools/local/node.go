@@ -142,7 +142,7 @@ func (n *Node) command() *exec.Cmd {
 	args = slices.Concat(n.Wrap, args, o.Args, n.Args)
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.Env = slices.Concat(os.Environ(), []string{"ROVE_TOKEN=" + o.Token, "ROVE_CLUSTER_KEY=" + o.ClusterKey}, o.Env, n.Env)
-	cmd.SysProcAttr = processAttributes()
+	cmd.SysProcAttr = ProcessAttributes()
 	return cmd
 }
 

@@ -2,8 +2,8 @@ package local
 
 import "syscall"
 
-// processAttributes keeps the terminal's Ctrl-C from the node, and has the
-// kernel kill the node when its parent dies, even if the node is paused.
-func processAttributes() *syscall.SysProcAttr {
+// ProcessAttributes keeps the terminal's Ctrl-C from a child, and has the
+// kernel kill the child when its parent dies, even if the child is paused.
+func ProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }

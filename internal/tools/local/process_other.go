@@ -4,5 +4,5 @@ package local
 
 import "syscall"
 
-// processAttributes keeps the terminal's Ctrl-C from the node.
-func processAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+// ProcessAttributes keeps the terminal's Ctrl-C from a child.
+func ProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

@@ -44,6 +44,8 @@ func Start(t testing.TB, mapping string, nodes ...string) *Connector {
 	Check(t, os.WriteFile(filepath.Join(c.Dir, "mapping.yaml"), []byte(mapping), 0o600))
 	c.cmd = exec.CommandContext(t.Context(), binaryOf(t), "connect", "mapping.yaml", "--url", strings.Join(nodes, ","), "--metrics", metrics)
 	c.cmd.Dir, c.cmd.Stderr = c.Dir, t.Output()
+	// In the test's process group, the kernel would wake a frozen connector once the shell that started the test has gone.
+	c.cmd.SysProcAttr = local.ProcessAttributes()
 	Check(t, c.cmd.Start())
 	t.Cleanup(func() { _ = c.cmd.Wait() })
 	client, err := apiclient.New(apiclient.Config{URLs: []string{metrics}})
