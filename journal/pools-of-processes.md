@@ -48,3 +48,7 @@ The new tests found two more losses. A spawned worker that made its client on im
 And a program's handler that calls `sys.exit`, as the manual advised, cut the last flush short if the signal came during it.
 
 A task that is still running dies as before, and so does any other process with no handler. So does a program in Go or Node.js, where a library's handler would likewise change how it ends. The JVM runs its shutdown hooks on `SIGTERM`, so Java loses nothing.
+
+## Cost
+
+In two runs of 40,000 events with no node, on a busy machine, the median `emit` went from 3.3 to 3.9 µs of CPU, and from 4.8 to 5.9.

@@ -55,6 +55,9 @@ var connectedSource = regexp.MustCompile(`^(?:([\w.-]+)\.[0-9a-f]{8}/\d+#\d+|.*/
 
 // ConnectedBy reports whether a source has the form of a record's or a span's, and returns a record's topic.
 func ConnectedBy(source string) (topic string, ok bool) {
+	if strings.IndexByte(source, '/') < 0 {
+		return "", false
+	}
 	// Few other sources have a separator at either of these places, so few pay for the match.
 	const traceDigits = 32
 	i := strings.LastIndexByte(source, '/')
