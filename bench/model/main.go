@@ -1,6 +1,10 @@
 // Command model runs the Kestrel workload on a simulated cluster, counts what
 // each node does, and prices the counts. The prices are flags. Their defaults
 // fit runs on real machines (journal/thousand-nodes.md); set others for your own.
+//
+// With -packet, each node has one core on which work takes time, which shows what the ferry is for:
+//
+//	go run ./bench/model -nodes 400 -rate 100000 -packet 50us -round-trip 2ms -life 1500ms
 package main
 
 import (

@@ -41,6 +41,8 @@ func (s *laneSet) add(lane int) { *s |= 1 << lane }
 //
 // Whatever spans lanes changes only in a meeting, when none is away and each has had all events that were submitted:
 // the view, the watermarks, compiled rules and checkpoints. So no lane ever sees another of these than the loop does.
+// A lane notes a refused event in the node's one table of arrivals before its sender hears of it. It hears that a record is
+// durable only once the node's log is synced past that record's turn.
 type turns struct {
 	lanes  []*lane
 	runner Runner
