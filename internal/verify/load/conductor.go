@@ -109,6 +109,7 @@ func Conduct(ctx context.Context, listener net.Listener, o Options, readers int)
 		}
 		lines, common.Nodes = append(lines, line), append(common.Nodes, node)
 	}
+	listener.Close() // or it would keep a machine that has finished, and calls for the next run
 	var served sync.WaitGroup
 	for m, line := range lines {
 		own := common

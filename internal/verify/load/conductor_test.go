@@ -46,6 +46,11 @@ func TestEachMachineEmitsItsOwnEvents(t *testing.T) {
 				}
 			})
 		}
+		o.OnSecond = func(p Progress) {
+			if strings.Contains(p.Phase, "finished step") && listener.Close() == nil {
+				t.Error("a conductor that has all its machines still takes calls")
+			}
+		}
 		return Conduct(t.Context(), listener, o, 2)
 	}
 
