@@ -72,16 +72,6 @@ type ArrivalOrder struct {
 	Missed      int64 `json:"missed_violations"`
 }
 
-// Second is one second of the measured window. Its times are for the instances that became decidable in it.
-type Second struct {
-	Emitted  int64   `json:"emitted"`
-	Acked    int64   `json:"acked"`
-	Verdicts int     `json:"verdicts"`
-	P50      float64 `json:"p50_ms"`
-	P99      float64 `json:"p99_ms"`
-	Max      float64 `json:"max_ms"`
-}
-
 // Faults counts all that went wrong: bad verdicts, and events that were not acknowledged.
 func (r *Report) Faults() int64 {
 	return r.Verdicts.faults() + r.Unacknowledged
@@ -144,12 +134,7 @@ func (r *run) series(times [][]time.Duration) []Second {
 	series, from := make([]Second, len(times)), r.opened
 	for i, took := range times {
 		to := r.samplesFrom(r.opened.at + time.Duration(i+1)*time.Second - sampleEvery/2)[0]
-		s := Second{Emitted: to.emitted - from.emitted, Acked: to.acked - from.acked, Verdicts: len(took)}
-		if n := len(took); n > 0 {
-			slices.Sort(took)
-			s.P50, s.P99, s.Max = milliseconds(took[n/2]), milliseconds(took[n*99/100]), milliseconds(took[n-1])
-		}
-		series[i], from = s, to
+		series[i], from = newSecond(to.emitted-from.emitted, to.acked-from.acked, took, r.player != nil || r.Part.Of > 0), to
 	}
 	return series
 }
@@ -173,8 +158,8 @@ func (a *ArrivalOrder) add(o ArrivalOrder) {
 }
 
 // Merge adds the report of another part of the same run to r, which may be
-// empty. Counts add up and latencies merge exactly. The stall, the time to drain
-// and the times in the series become the worst part's.
+// empty. Counts add up and latencies merge exactly. The stall and the time to drain
+// become the worst part's.
 func (r *Report) Merge(o *Report) error {
 	if o.Parts < 1 {
 		return errors.New("this is not a load report")
@@ -197,8 +182,7 @@ func (r *Report) Merge(o *Report) error {
 	r.BurstDrained, r.ClockError = worse(r.BurstDrained, o.BurstDrained), worse(r.ClockError, o.ClockError)
 	r.Series = append(r.Series, make([]Second, len(o.Series)-len(r.Series))...)
 	for i, s := range o.Series {
-		t := r.Series[i]
-		r.Series[i] = Second{t.Emitted + s.Emitted, t.Acked + s.Acked, t.Verdicts + s.Verdicts, max(t.P50, s.P50), max(t.P99, s.P99), max(t.Max, s.Max)}
+		r.Series[i].merge(s)
 	}
 	return errors.Join(
 		mergeLatency(&r.ToVerdict, o.ToVerdict), mergeLatency(&r.ToAck, o.ToAck), mergeLatency(&r.Pacing, o.Pacing),
