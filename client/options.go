@@ -40,11 +40,13 @@ type Options struct {
 	BufferBytes int
 	// DropBytes bounds the memory of the notices that name dropped events.
 	// Past it, only their keys are remembered, in a filter. The default is 8 MiB.
+	// A notice takes about 150 bytes, and the filters take up to 64 MiB more.
 	DropBytes int
 	// Window is the most events that are sent and not yet answered. The default is 16,384.
 	Window int
 	// Keys is how many keys with nothing unanswered are remembered. A key that
 	// comes back after that keeps its order, under a new source. The default is 32,768.
+	// Each takes about 100 bytes, and a filter of the forgotten ones takes 2 to 26 MiB.
 	Keys int
 	// GiveUp is the age at which an unacknowledged event is dropped. The default is an hour.
 	// Whatever it says, an event is resent for at most half the cluster's --retain.

@@ -3,6 +3,23 @@
 //	go run ./bench/onemachine [--short] [--binary OLD --binary NEW] [scenario or group ...]
 //
 // It prints a line for each run. Then, for each binary, a line that starts with RESULT holds each figure's median.
+//
+// The groups are:
+//
+//	calm, stream  fixed rates and full speed, as in client-33k and http-full
+//	sick          one node has a fault: slow-disk, late, lossy or stutter
+//	failover      a node or a zone is lost
+//	aged          among millions of ended parcels, nodes come and go, or the parcels expire
+//	pressure      one node gets ten times its load, or all get three times their capacity
+//
+// A slow disk does 40 operations a second. A late link delays each read by 40 ms, and a lossy one stalls for 5% of them.
+// A node that stutters is stopped for 50 ms in every 500.
+// A fault starts after 5 s of calm. Network faults put a proxy before every node, so compare them only with their own calm figures.
+// The first --binary fills the aged cluster, so name the oldest first. It stays in $TMPDIR/rove-aged until you delete it.
+//
+// In the results, node_us and peer_bytes are the nodes' CPU time and traffic for each event, under_s is how long some shard
+// lacked a copy, and copied_mb is the traffic that the fault added. events_per_cpu_s counts the CPU of the senders and the
+// subscriber too. If pacing_p99 or others_cores is large, the run measured the machine.
 package main
 
 import (

@@ -1,4 +1,14 @@
 // Package memory divides a node's budget of memory among its uses.
+//
+// Only large keys need these parts, which come on top of the budget:
+//
+//   - 96 MiB for the store's values of 2 MiB or more.
+//   - 256 MiB for monitors with a state of 512 KiB or more, for 30 s after their last event.
+//   - 128 MiB for the pieces of large keys, for as long, and 2 MiB for each search.
+//   - 256 MiB for further pieces that running searches try over and over.
+//
+// Other pieces go to a file with no name in the data directory. They stay in memory if the disk fails or has under 1 GiB left.
+// In all they take up to 512 MiB, besides the two largest keys and those being fetched or searched.
 package memory
 
 import "cmp"

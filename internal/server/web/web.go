@@ -2,6 +2,12 @@
 //
 // A browser can't send a bearer token when it loads a page or its scripts. So the page is one
 // document with no data in it, which asks for the token and then calls the HTTP interface.
+//
+// After a change of its source, in the directory page, run these from here:
+//
+//	npm ci && npm run check                                      # types and formatting
+//	cd ../../verify/browsertest && go test                       # needs chromium on the PATH
+//	go test -run Screenshot -screenshots "$PWD/../../../docs"    # docs/page.png, in 9 minutes
 package web
 
 import (
