@@ -2,6 +2,7 @@
 // each node does, and prices the counts. The prices are flags. Their defaults
 // fit runs on real machines (journal/thousand-nodes.md); set others for your own.
 //
+// With no flags it has 1,000 nodes and a million events a second, and takes a few minutes.
 // With -packet, each node has one core on which work takes time, which shows what the ferry is for:
 //
 //	go run ./bench/model -nodes 400 -rate 100000 -packet 50us -round-trip 2ms -life 1500ms

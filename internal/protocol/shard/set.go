@@ -2,6 +2,15 @@
 //
 // The holder that leads a shard is its home for the time being. It checks commits, puts them in the shard's log,
 // and answers once package replication has committed them. See docs/internals/architecture.md.
+//
+// These rules add to those of docs/internals/protocol.md:
+//
+//   - An inherited entry may have reached only one machine whole. So a new leader logs its state again before it answers
+//     a repeat, unless two holders have it.
+//   - A leader takes no snapshot until it has applied its inherited entries, since a member may hold those as changes to
+//     a state that the snapshot lacks. A copy goes on through elections, and begins again if either node restarts.
+//   - A member that has applied entries which a reset gave up starts over. A power cut can turn cluster time back by 2.5 s,
+//     so a new leader of the control group resets no shard for that long.
 package shard
 
 import (

@@ -1,5 +1,5 @@
 // Package logmodel runs one shard's log on a few machines, with the real replication package and the real
-// placement planner, and checks the invariants of docs/internals/protocol.md at every step.
+// placement planner, and checks the invariants that package replication lists at every step.
 //
 // The network, the disks, the clock and the control group are models. So are the tables, which are a list of
 // the applied entries, and the duties of package shard: leading, reporting, copying and state recovery.
