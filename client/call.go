@@ -3,7 +3,6 @@ package client
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
@@ -17,8 +16,8 @@ import (
 type call struct {
 	client *Client
 	number uint64
-	// look is set if the note holds only once a transaction is over. An event that is asked about before then gains nothing from it.
-	look func(time.Duration) txState
+	// reply, if set, answers in its place while it is open.
+	reply func(*clientproto.Question) clientproto.Reply
 
 	written flow                              // what was gained before the last write, which a reader of the whole body follows
 	later   flow                              // what has been gained since
@@ -147,18 +146,10 @@ func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
 
 // answer replies to a question while the call is open.
 func (k *call) answer(q *clientproto.Question) clientproto.Reply {
-	state := txOver
-	if k.look != nil {
-		state = k.look(glance)
+	if k.reply != nil {
+		return k.reply(q)
 	}
-	switch state {
-	case txOpen:
-		return clientproto.Reply{ID: q.ID, State: clientproto.SoFar}
-	case txBusy:
-		return clientproto.Reply{ID: q.ID} // the node asks again
-	default:
-		return clientproto.Reply{ID: q.ID, State: clientproto.SoFar, Parts: k.soFar(q.Entity, q.Key)}
-	}
+	return clientproto.Reply{ID: q.ID, State: clientproto.SoFar, Parts: k.soFar(q.Entity, q.Key)}
 }
 
 // soFar returns what the note says of a key now.

@@ -16,12 +16,24 @@ const (
 	glance = 10 * time.Millisecond
 )
 
+// flag is a setting that a ticket turns on for its transaction, on which it has no effect.
+// PostgreSQL 14 and later report each change of it, so the driver hears of the transaction's end with the answer to whatever ends it.
+const flag = "default_transaction_read_only"
+
+// session is pgx's record of what the server has reported.
+type session interface {
+	TxStatus() byte
+	ParameterStatus(name string) string
+}
+
 // endWatch tells whether a transaction has ended, however that came. It sends nothing to the database.
 type endWatch struct {
-	conn   *sql.Conn
-	tx     *sql.Tx
-	status func() byte // the driver's record of the session's state, if it shows that
+	conn    *sql.Conn
+	tx      *sql.Tx
+	session session // nil if the driver shows none
+	shown   bool    // the flag is on exactly while the transaction is open
 
+	over     atomic.Bool  // a look has seen the end, and no ticket has entered since
 	running  atomic.Int32 // statements that began in the transaction and won't end it
 	stuck    atomic.Bool  // a look has given up, and the connection is still in use
 	looks    chan chan bool
@@ -29,18 +41,41 @@ type endWatch struct {
 	released chan struct{} // closed once the pool has the connection again
 }
 
-func newEndWatch(conn *sql.Conn, tx *sql.Tx) *endWatch {
-	w := &endWatch{conn: conn, tx: tx, looks: make(chan chan bool), ended: make(chan struct{}, 1), released: make(chan struct{})}
+// newEndWatch precedes the transaction.
+func newEndWatch(conn *sql.Conn) *endWatch {
+	w := &endWatch{conn: conn, looks: make(chan chan bool), ended: make(chan struct{}, 1), released: make(chan struct{})}
 	_ = conn.Raw(func(own any) error {
-		w.status = statusOf(own)
+		w.session = sessionOf(own)
+		w.shown = w.session != nil && !w.flagged()
 		return nil
 	})
-	go w.serve()
 	return w
 }
 
-// statusOf finds pgx's Conn().PgConn().TxStatus without an import of that driver. It returns nil for any other.
-func statusOf(driverConn any) func() byte {
+// start follows the first ticket's entry.
+func (w *endWatch) start(tx *sql.Tx) {
+	w.tx, w.shown = tx, w.shown && w.read(w.flagged)
+	go w.serve()
+}
+
+// reset follows a later ticket's entry.
+func (w *endWatch) reset() {
+	if w != nil {
+		w.over.Store(false)
+	}
+}
+
+func (w *endWatch) flagged() bool { return w.session.ParameterStatus(flag) == "on" }
+
+// read runs a test of the session once no statement does. It is false if the connection is gone.
+func (w *endWatch) read(test func() bool) (holds bool) {
+	defer func() { _ = recover() }() // Raw panics if a broken connection is closed just as it begins
+	_ = w.conn.Raw(func(any) error { holds = test(); return nil })
+	return holds
+}
+
+// sessionOf finds pgx's Conn().PgConn() without an import of that driver. It returns nil for any other.
+func sessionOf(driverConn any) session {
 	get := func(method reflect.Value) reflect.Value {
 		if !method.IsValid() || method.Type().NumIn() != 0 || method.Type().NumOut() != 1 || method.Type().Out(0).Kind() != reflect.Pointer {
 			return reflect.ValueOf(struct{}{})
@@ -48,10 +83,8 @@ func statusOf(driverConn any) func() byte {
 		return method.Call(nil)[0]
 	}
 	conn := get(reflect.ValueOf(driverConn).MethodByName("Conn"))
-	if session, ok := get(conn.MethodByName("PgConn")).Interface().(interface{ TxStatus() byte }); ok {
-		return session.TxStatus
-	}
-	return nil
+	s, _ := get(conn.MethodByName("PgConn")).Interface().(session)
+	return s
 }
 
 func (w *endWatch) serve() {
@@ -59,11 +92,11 @@ func (w *endWatch) serve() {
 	defer w.conn.Close()
 	tick := time.NewTicker(releaseEvery)
 	defer tick.Stop()
-	for !w.isDone() {
+	for !isDone(w.tx) {
 		w.stuck.Store(false)
 		select {
 		case answer := <-w.looks:
-			answer <- w.isDone() || w.isIdle()
+			answer <- isDone(w.tx) || !w.mayBeOpen()
 		case <-w.ended:
 		case <-tick.C:
 		}
@@ -71,24 +104,22 @@ func (w *endWatch) serve() {
 }
 
 // isDone reports whether Commit or Rollback was called. Stmt refuses another database's statement, and first says that.
-func (w *endWatch) isDone() bool {
-	return errors.Is(w.tx.StmtContext(context.Background(), new(sql.Stmt)).Close(), sql.ErrTxDone)
+func isDone(tx *sql.Tx) bool {
+	return errors.Is(tx.StmtContext(context.Background(), new(sql.Stmt)).Close(), sql.ErrTxDone)
 }
 
-// isIdle reports whether a statement is known to have ended the transaction. It waits while one runs.
-func (w *endWatch) isIdle() (idle bool) {
-	if w.status == nil {
-		return false
-	}
-	defer func() { _ = recover() }() // Raw panics if a broken connection is closed just as it begins
-	idle = true
-	_ = w.conn.Raw(func(any) error { idle = w.status() == 'I'; return nil })
-	return idle
+// mayBeOpen is false once the server has reported the transaction's end. It waits while a statement runs.
+func (w *endWatch) mayBeOpen() bool {
+	return w.session == nil || w.read(func() bool {
+		over := w.session.TxStatus() == 'I' || w.shown && !w.flagged()
+		w.over.Store(over)
+		return !over
+	})
 }
 
 // during runs a statement that does not end the transaction, so that no look need wait for it.
 func (w *endWatch) during(run func() error) {
-	if w != nil && !w.isIdle() {
+	if w != nil && w.mayBeOpen() {
 		w.running.Add(1)
 		defer w.running.Add(-1)
 	}
@@ -99,20 +130,46 @@ func (w *endWatch) during(run func() error) {
 type txState uint8
 
 const (
-	txOpen txState = iota
-	txBusy         // its connection was in use, so it may have ended
+	txOpen   txState = iota
+	txHidden         // no end has shown, but the driver or the server would not show every one
+	txBusy           // its connection was in use, so it may have ended
 	txOver
 )
 
+// countsAsOpen takes the program's word where nothing else can tell.
+func (s txState) countsAsOpen() bool { return s == txOpen || s == txHidden }
+
+// innerTx is where a Query from [SQL] shows Attach its transaction, by way of the context.
+type innerTx struct{ tx *sql.Tx }
+
+type innerKey struct{}
+
+func (i *innerTx) look(time.Duration) txState {
+	if i.tx != nil && isDone(i.tx) {
+		return txOver
+	}
+	return txHidden
+}
+
 // look waits for at most so long. A nil watch is that of a transaction which the program has yet to get.
 func (w *endWatch) look(patience time.Duration) txState {
-	if w == nil || w.running.Load() > 0 && w.status != nil {
+	if w == nil {
 		return txOpen
+	}
+	open := txHidden
+	if w.shown {
+		open = txOpen
 	}
 	select {
 	case <-w.released:
 		return txOver
 	default:
+	}
+	if w.over.Load() {
+		return txOver
+	}
+	if w.running.Load() > 0 && w.session != nil {
+		return open
 	}
 	if patience <= glance && w.stuck.Load() {
 		return txBusy
@@ -124,7 +181,7 @@ func (w *endWatch) look(patience time.Duration) txState {
 			looks = nil
 		case over := <-answer:
 			if !over {
-				return txOpen
+				return open
 			}
 			return txOver
 		case <-w.released:

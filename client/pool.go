@@ -22,9 +22,11 @@ func beginNamed(ctx context.Context, db *sql.DB, options *sql.TxOptions, enter e
 		if conn, err = db.Conn(ctx); err != nil {
 			break
 		}
+		watch := newEndWatch(conn)
 		var tx *sql.Tx
 		if tx, err = beginOn(ctx, conn, options, enter); err == nil {
-			return newEndWatch(conn, tx), nil
+			watch.start(tx)
+			return watch, nil
 		}
 		if _ = conn.Close(); !errors.Is(err, driver.ErrBadConn) {
 			break

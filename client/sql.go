@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"regexp"
 	"strings"
@@ -19,13 +20,20 @@ type Querier interface {
 }
 
 // SQL returns the Query that runs on db.
-func SQL(db Querier) Query { return QueryOf(db.QueryRowContext) }
+func SQL(db Querier) Query {
+	return QueryOf(func(ctx context.Context, query string, args ...any) *sql.Row {
+		if inner, ok := ctx.Value(innerKey{}).(*innerTx); ok {
+			inner.tx, _ = db.(*sql.Tx)
+		}
+		return db.QueryRowContext(ctx, query, args...)
+	})
+}
 
 // Tx is a PostgreSQL transaction that can also hold events. Commit it with its own Commit. After the inner one's, the flow is unsure of its events.
 type Tx struct {
 	*sql.Tx
 	*TxEvents
-	watch atomic.Pointer[endWatch] // nil if it has no ticket
+	watch *atomic.Pointer[endWatch] // which has nil if there is no ticket
 }
 
 // Begin is [sql.DB.BeginTx] for a transaction that writes events. Like Emit, it
@@ -37,14 +45,14 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 			return ctx, nil, err
 		}
 		events := c.newTxEvents(ctx, SQL(tx))
-		return events.ctx, &Tx{Tx: tx, TxEvents: events}, nil
+		return events.ctx, &Tx{Tx: tx, TxEvents: events, watch: new(atomic.Pointer[endWatch])}, nil
 	}
 	var wrapped *Tx
 	watch, err := beginNamed(ctx, db, options, func(tx *sql.Tx, database, proof string) error {
 		wrapped = c.wrap(ctx, tx, database, proof)
 		err := wrapped.enter(ctx)
 		if err != nil {
-			wrapped.ticket.cancel()
+			wrapped.ticket.gate.close(Token{})
 			wrapped.end()
 		}
 		return err
@@ -59,17 +67,17 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 // wrap takes the arguments of an [enterFunc].
 func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *Tx {
 	t := c.newTxEvents(ctx, SQL(tx))
-	wrapped := &Tx{Tx: tx, TxEvents: t}
-	t.database, t.look = database, func(patience time.Duration) txState { return wrapped.watch.Load().look(patience) }
+	watch := new(atomic.Pointer[endWatch])
+	t.database, t.look = database, func(patience time.Duration) txState { return watch.Load().look(patience) }
 	var first uint64 // the ticket of the transaction that gave the name
 	// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
 	t.announce = func(ctx context.Context, k *ticket) error {
 		if k.sources == nil {
 			k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
 			t.openGate(k)
-			t.hold(k, []ID{k.gate.reference()})
+			t.hold(k.gate, []ID{k.gate.entrance()})
 		}
-		set := "SET LOCAL rove.flow = '" + k.token + " " + k.sources[0] + "'"
+		set := "SET LOCAL rove.flow = '" + k.token + " " + k.sources[0] + "'; SET LOCAL " + flag + " = on"
 		if first = cmp.Or(first, k.number); k.number == first {
 			set = proof + set
 		} else if mayHaveMoved(ctx, tx, database) {
@@ -77,9 +85,10 @@ func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *
 			k.gate.later.join(lostToken)
 		}
 		_, err := tx.ExecContext(ctx, set)
+		watch.Load().reset()
 		return err
 	}
-	return wrapped
+	return &Tx{Tx: tx, TxEvents: t, watch: watch}
 }
 
 var (
@@ -108,7 +117,9 @@ func (tx *Tx) run(ctx context.Context, query string, run func() error) {
 	tx.mu.Lock()
 	tx.include(ctx)
 	if begins {
-		tx.entered = false
+		if tx.entered = false; tx.ticket != nil && tx.look(time.Second) == txOver {
+			tx.handOver(tx.ticket, false, nil)
+		}
 	} else if !ends || strings.Contains(query, ";") {
 		_ = tx.enter(ctx) // the query fails too
 	}
@@ -171,13 +182,16 @@ func (tx *Tx) Commit() error {
 // Rollback is that of [sql.Tx].
 func (tx *Tx) Rollback() error {
 	defer tx.end()
+	state := tx.watch.Load().look(time.Second)
 	err := tx.watch.Load().release(tx.Tx.Rollback())
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
-	if k := tx.ticket; k != nil && errors.Is(err, sql.ErrTxDone) { // the inner one may have been committed
-		tx.handOver(k, markEnded)
-	} else if k != nil {
-		k.cancel()
+	switch k := tx.ticket; {
+	case k == nil:
+	case state == txOpen, state == txHidden && errors.Is(err, driver.ErrBadConn):
+		k.gate.close(Token{})
+	default: // the program may have committed it
+		tx.handOver(k, false, err)
 	}
 	return err
 }

@@ -2,9 +2,7 @@ package client
 
 import (
 	"crypto/rand"
-	"fmt"
 	"runtime"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,9 +19,6 @@ const (
 // ticketTokenBytes bounds the token that each event from SQL has in its row.
 const ticketTokenBytes = 4 << 10
 
-// maxUnseen bounds the transactions that a flow refers to anew at each event. The driver's own rollback ends none.
-const maxUnseen = 8
-
 // A process names its tickets at random, and numbers them. Its own name may not be fit for SQL.
 var (
 	ticketProcess = rand.Text()[:12]
@@ -37,11 +32,8 @@ type ticket struct {
 	sources []string
 	token   string // the flow's past, with the reference to the note
 	note    *call
-	astray  bool // the transaction may run in another database than the sources name
-
-	// The program has the driver's own commit, and may use it unseen.
-	unseen *reading // what the flows hold meanwhile
-	gate   *call    // a note that has the ticket, unless Commit took the transaction for open
+	astray  bool  // the transaction may run in another database than the sources name
+	gate    *gate // nil if the transaction is read-only
 }
 
 // newTicket has no sources yet.
@@ -62,65 +54,7 @@ func (t *TxEvents) newTicket() *ticket {
 func (k *ticket) include(c *Client, f *flow) {
 	k.note.follow(f)
 	k.note.later.gather(c.Past(f))
-	k.warn(c, f)
-}
-
-func (t *TxEvents) openGate(k *ticket) {
-	k.gate = &call{client: t.client, look: t.look}
-	t.client.notes.open(k.gate)
-	runtime.AddCleanup(k, (*call).end, k.gate)
-	k.gate.later.join(refer(k.references(event.Unread)...))
-}
-
-func (k *ticket) closeGate() {
-	if k.gate != nil {
-		k.unseen.end(nil)
-		k.gate.end()
-	}
-}
-
-// cancel ends the gate of a transaction that is known not to commit.
-func (k *ticket) cancel() {
-	k.gate.later.drain()
-	k.closeGate()
-}
-
-// watch gives the flows a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate.
-func (t *TxEvents) watch(k *ticket) {
-	t.openGate(k)
-	probes := k.references(event.Unread)
-	for i, id := range probes {
-		r, _ := event.ReferenceOf(id)
-		if r.Writer, r.Call = fmt.Sprint(r.Writer, "~", r.Call, "~", t.client.process), k.gate.number; event.ValidWriter(r.Writer) {
-			probes[i] = r.ID()
-		}
-	}
-	t.hold(k, event.JoinIDs(probes, nil))
-}
-
-// hold replaces what the flows hold of an open transaction.
-func (t *TxEvents) hold(k *ticket, references []ID) {
-	old := k.unseen
-	k.unseen = &reading{unread: references, ticket: true, look: t.look}
-	for _, f := range t.flows {
-		k.warn(t.client, f)
-	}
-	if old != nil {
-		old.end(nil)
-	}
-}
-
-func (k *ticket) warn(c *Client, f *flow) {
-	if k.unseen == nil {
-		return
-	}
-	held := slices.DeleteFunc(slices.Clone(f.settle()), func(h heldReading) bool { return !h.ticket })
-	if len(held) >= maxUnseen {
-		held[0].end(held[0].unread)
-		f.settle()
-		f.update(c.withFewReferences)
-	}
-	f.hold(heldReading{k.unseen, true})
+	k.gate.warn(f)
 }
 
 func (k *ticket) references(mark uint64) []ID {
@@ -144,7 +78,7 @@ func (t *TxEvents) needless() func(ID) bool {
 	if t.ticket != nil && t.ticket.gate != nil {
 		gate = t.ticket.gate.reference()
 	}
-	return func(id ID) bool { return id == gate || isTicket(id, database) }
+	return func(id ID) bool { return id.Source == gate.Source || isTicket(id, database) }
 }
 
 func withoutTickets(past Token, database string) Token {
@@ -165,38 +99,40 @@ func withoutReferences(past Token, unwanted func(ID) bool) Token {
 func (t *TxEvents) commit(commit func() error) error {
 	t.mu.Lock()
 	k := t.ticket
-	if k != nil { // the events exist only from the commit, so they follow all that the flows have by now
-		k.note.mu.Lock()
-		k.note.omit = t.needless()
-		k.note.mu.Unlock()
-		k.note.wrote(1)
-		if k.gate != nil && (t.look == nil || t.look(time.Second) == txOpen) {
-			k.gate.later.drain()
-		}
-		if k.gate != nil && t.look == nil { // an ORM's hooks may emit in the function, before the commit or after it
-			t.hold(k, k.references(event.Unread))
-		}
-	}
+	sealed := k != nil && t.seal(k)
 	t.mu.Unlock()
 	err := commit()
-	if k == nil {
-		return err
+	if k != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.handOver(k, sealed, err)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if err == nil {
-		t.handOver(k, markCommitted)
-		return nil
-	}
-	if k.gate != nil { // perhaps since the transaction was over
-		k.gate.later.join(refer(k.references(event.Unread)...))
-	}
-	t.handOver(k, markEnded)
 	return err
 }
 
-// handOver gives the flows a ticket whose transaction has ended. The caller holds mu.
-func (t *TxEvents) handOver(k *ticket, mark uint64) {
+// seal precedes the commit, and reports whether the transaction counts as open until now. The caller holds mu.
+func (t *TxEvents) seal(k *ticket) bool {
+	state := t.look(time.Second)
+	if !state.countsAsOpen() {
+		return false
+	}
+	k.note.wrote(1) // the events exist only from the commit, so they follow all that the flows have by now
+	if g := k.gate; g != nil {
+		g.wavers.Store(state == txHidden)
+		g.later.drain()
+		if t.attached { // an ORM's hooks may emit in the function, before the commit or after it
+			t.hold(g, g.ticket)
+		}
+	}
+	return true
+}
+
+// handOver gives the flows a ticket, after a commit or a rollback with that error. The caller holds mu.
+func (t *TxEvents) handOver(k *ticket, sealed bool, err error) {
+	mark := uint64(markCommitted)
+	if err != nil {
+		mark = markEnded
+	}
 	t.dropTicket()
 	gained := refer(k.references(mark)...)
 	if k.astray {
@@ -205,7 +141,10 @@ func (t *TxEvents) handOver(k *ticket, mark uint64) {
 	for _, f := range t.flows {
 		t.client.absorb(f, gained, nil)
 	}
-	k.closeGate()
+	if sealed && err == nil {
+		gained = Token{}
+	}
+	k.gate.close(gained)
 }
 
 // dropTicket needs mu.

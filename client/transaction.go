@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"rove.example/rove/internal/model/event"
 )
 
 var errTransactionEnded = errors.New("the transaction has ended")
@@ -22,8 +24,9 @@ type TxEvents struct {
 	ctx    context.Context
 	// announce tells the database of a ticket, and gives that its sources.
 	announce func(context.Context, *ticket) error
-	// look tells whether the driver's transaction has ended. Under Attach nothing tells, and it is nil.
-	look func(patience time.Duration) txState
+	// look tells whether the ticket's transaction has ended.
+	look     func(patience time.Duration) txState
+	attached bool
 
 	mu       sync.Mutex
 	flows    []*flow // that of ctx, and any other that emitted or ran a statement
@@ -38,12 +41,15 @@ type TxEvents struct {
 // Without that, the flow is unsure of whatever the transaction commits.
 // A rollback, whole or to a later savepoint, needs no call. Like Emit, it returns ctx itself if ctx has a flow.
 func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, *TxEvents) {
-	t := c.newTxEvents(ctx, inside)
+	t, inner := c.newTxEvents(ctx, inside), new(innerTx)
+	t.look, t.attached = inner.look, true
 	t.announce = func(ctx context.Context, k *ticket) (err error) {
+		ctx = context.WithValue(ctx, innerKey{}, inner)
 		k.sources, err = callSQL[[]string](ctx, inside, "enter", map[string]any{"process": ticketProcess, "call": k.number, "token": k.token})
 		if len(k.sources) > 0 {
 			t.database, _, _ = strings.Cut(k.sources[0][1:], "/")
-			t.watch(k)
+			t.openGate(k)
+			t.hold(k.gate, k.gate.probes(event.Unread))
 		}
 		return err
 	}
@@ -68,6 +74,10 @@ func (t *TxEvents) enter(ctx context.Context) error {
 	}
 	err := t.announce(ctx, t.ticket)
 	t.entered = err == nil
+	note := t.ticket.note
+	note.mu.Lock()
+	defer note.mu.Unlock()
+	note.omit = t.needless()
 	return err
 }
 
@@ -163,8 +173,8 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 		return "", err
 	}
 	past := t.client.Past(t.ctx).Join(t.client.Past(ctx))
-	if k := t.ticket; k != nil && k.unseen != nil { // the events are named instead
-		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.unseen.unread, id) })
+	if k := t.ticket; k != nil && k.gate != nil { // the events are named instead
+		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.gate.holding.unread, id) })
 	}
 	return past.Join(tokenAfter(pending.Events)).String(), nil
 }

@@ -3,7 +3,6 @@ package clients_test
 import (
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -13,7 +12,6 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -75,11 +73,5 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 		localtest.Want(t, node, parcel, "paid-first", verdict.Violated)
 	}
 	localtest.Want(t, node, "pooled", "paid-first", verdict.Inconclusive)
-	t.Run("OnTheDriversOwnConnection", func(t *testing.T) {
-		var broken error
-		if localtest.Verdict(t, node, "unwrapped", "paid-first").Outcome == verdict.Violated {
-			broken = errors.New("the release does not follow the commit before it")
-		}
-		known.Bug(t, broken)
-	})
+	localtest.Want(t, node, "unwrapped", "paid-first", verdict.Inconclusive)
 }

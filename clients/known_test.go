@@ -28,23 +28,6 @@ func (s shop) shipping(key string, right ...string) error {
 	return nil
 }
 
-// lib/pq does not show its session's state, and a new transaction hides the commit from pgx's.
-func TestAnEventAfterACommitStatementThatTheDriverDoesNotShowIsNotMisjudged(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	s.Relay(s.cluster.URLs()...)
-	for driver, statement := range map[string]string{"postgres": "COMMIT", "pgx": "COMMIT AND CHAIN"} {
-		ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.openWith(driver, ""), nil)
-		s.must(nil, err)
-		s.must(nil, tx.Emit(ctx, "order", driver, "paid"))
-		s.must(tx.Tx.Exec(statement))
-		s.caller.Emit(ctx, "order", driver, "shipped")
-		broken := s.shipping(driver, "satisfied", "inconclusive")
-		_ = tx.Commit()
-		t.Run(driver, func(t *testing.T) { known.Bug(t, broken) })
-	}
-}
-
 func TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "8s", nil)

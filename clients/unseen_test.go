@@ -171,7 +171,6 @@ func TestATokenThatLeavesAnOpenTransactionHasNoReference(t *testing.T) {
 }
 
 // The cluster asks about the events only once the second commit has passed, since no relay runs until then.
-// Go's Attach can't see the driver's status, and a new transaction hides the commit from any driver's.
 func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		till, statements := s.till(s.URL), []string{"COMMIT", "COMMIT AND CHAIN"}
@@ -179,14 +178,57 @@ func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 			s.do(till, plain(attached(nil, write("paid", order(key)), query("%s", key), emit("shipped", order(key)))))
 		}
 		s.Relay(s.cluster.URLs()...)
-		if !strings.HasSuffix(s.Name(), "/Go") {
-			s.must(nil, s.shipping("COMMIT", "inconclusive"))
-			statements = statements[1:]
-		}
 		for _, key := range statements {
-			s.T.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive")) })
+			if strings.HasSuffix(s.Name(), "/Go") { // its Attach has no way to the driver's connection
+				s.T.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive")) })
+			} else {
+				s.must(nil, s.shipping(key, "inconclusive"))
+			}
 		}
 	})
+}
+
+func TestAnEmptyCommitAfterThatOfAnAttachedSQLTxIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	tx := s.begin()
+	ctx, events := s.caller.Attach(t.Context(), client.SQL(tx), nil)
+	s.must(nil, events.Emit(ctx, "order", "O1", "paid"))
+	s.must(nil, tx.Commit())
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.must(nil, events.Commit(func() error { return nil }))
+	s.Relay(s.cluster.URLs()...)
+	s.must(nil, s.shipping("O1", "inconclusive"))
+}
+
+// The wrappers' search for a COMMIT takes this one for quoted text.
+func TestACommitThatAWrapperPassesOnUnawaresIsNoticed(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		till, commit := s.till(s.URL), query(`SELECT E'\''; COMMIT AND CHAIN; SELECT ''`)
+		s.do(till, transaction(write("paid", order("inside")), commit, emit("shipped", order("inside"))))
+		s.do(till, try(transaction(write("paid", order("failed")), commit, fail)), emit("shipped", order("failed")))
+		s.do(till, transaction(write("paid", order("again")), commit, query("BEGIN"), query("SELECT 1"), emit("shipped", order("again"))))
+		s.Relay(s.cluster.URLs()...)
+		s.must(nil, s.shipping("inside", "inconclusive"))
+		s.must(nil, s.shipping("failed", "satisfied"))
+		s.must(nil, s.shipping("again", "satisfied"))
+	})
+}
+
+// lib/pq does not show its session's state, and a new transaction hides the commit from pgx's status.
+func TestAnEventAfterACommitStatementThatTheDriverDoesNotShowIsNotMisjudged(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	for driver, statement := range map[string]string{"postgres": "COMMIT", "pgx": "COMMIT AND CHAIN"} {
+		ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.openWith(driver, ""), nil)
+		s.must(nil, err)
+		s.must(nil, tx.Emit(ctx, "order", driver, "paid"))
+		s.must(tx.Tx.Exec(statement))
+		s.caller.Emit(ctx, "order", driver, "shipped")
+		s.must(nil, s.shipping(driver, "inconclusive"))
+		_ = tx.Commit()
+	}
 }
 
 func TestAnEventAfterACommitStatementOnTheInnerTransactionIsNotMisjudged(t *testing.T) {

@@ -248,6 +248,10 @@ func (a *goAgent) transaction(ctx context.Context, steps []step) (err error) {
 			_, err = tx.ExecContext(ctx, s.Text)
 		case s.Do == "rollback":
 			err = errors.New("the program has rolled back")
+		case s.Do == "direct":
+			a.rove.Emit(ctx, "parcel", s.Key, s.Type)
+		case s.Do == "unseen":
+			_, err = tx.(*client.Tx).Tx.ExecContext(ctx, s.Text)
 		case !a.bare:
 			err = tx.(*client.Tx).Emit(ctx, "parcel", s.Key, s.Type)
 		}

@@ -188,7 +188,9 @@ export class Flow {
       (flow.#bodies ??= new Set()).add(body);
       if (flow.#bodies.size <= MAX_BODIES) continue;
       const { arriving } = flow;
-      if (flow.#bodies.size > MAX_BODIES) flow.#bodies = new Set([{ refs: [client!.spill(arriving)], isOver: never }]);
+      if (flow.#bodies.size <= MAX_BODIES) continue;
+      const gates = [...flow.#bodies].filter(({ refs }) => refs.length === 0); // of transactions that are open
+      flow.#bodies = new Set([{ refs: [client!.spill(arriving)], isOver: never }, ...gates]);
     }
   }
 

@@ -5,6 +5,8 @@ export interface Queryable {
   query(sql: string, parameters?: string[]): PromiseLike<{ rows: Record<string, unknown>[] }>;
   /** PostgreSQL's status of the session, which is "I" outside a transaction. */
   getTransactionStatus?(): string | null;
+  /** That of a `pg.Client`, which shows when a transaction ends. */
+  readonly connection?: unknown;
 }
 
 /** Names an event that was written in a transaction. */

@@ -1,37 +1,22 @@
 import { randomBytes } from "node:crypto";
 import type { Call } from "./call.js";
 import type { Client } from "./client.js";
-import { counted, type EventID, UNREAD } from "./clock.js";
-import { type Body, Flow, inFlow } from "./flow.js";
-import type { OpenNote } from "./notes.js";
+import { counted, type EventID } from "./clock.js";
+import { Flow, inFlow } from "./flow.js";
+import type { Gate } from "./gate.js";
 import { Token } from "./token.js";
 
 /** The marks of a reference to a transaction. A commit can fail and yet take effect. */
 const [ENDED, COMMITTED] = [2, 3];
 /** Bounds the token that each event from SQL has in its row. */
 const TOKEN_BYTES = 4 << 10;
-const MAX_WRITER_BYTES = 200;
-
-/** Bounds the attached transactions that a flow refers to anew at each event. A rollback ends none. */
-const MAX_UNSEEN = 8;
 
 /** A process names its tickets at random, and numbers them. Its own name may not be fit for SQL. */
 export const TICKET_PROCESS = randomBytes(8).toString("hex");
 let tickets = 0;
 
 /** A rollback needs no call. */
-const abandoned = new FinalizationRegistry<Call | OpenNote>((note) => note.end());
-
-/** What the flows hold while a transaction is attached, since the program has the driver's own commit. */
-class Unseen implements Body {
-  over = false;
-
-  constructor(public refs: readonly EventID[]) {}
-
-  isOver(): boolean {
-    return this.over;
-  }
-}
+const abandoned = new FinalizationRegistry<Call | Gate>((note) => note.end());
 
 /**
  * Stands for a transaction, whose events only the database knows, because of triggers and savepoints. The flow gets it
@@ -44,15 +29,11 @@ export class Ticket {
   sources: readonly string[] = [];
   /** The transaction may run in another database than the sources name. */
   astray = false;
-  /** The program has ended it unseen, so the gate keeps the ticket. */
-  endedUnseen = false;
   readonly #first: Token;
   readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
   readonly #note: Call;
-  #unseen: Unseen | undefined;
-  /** A note that has the ticket, unless the commit was seen. */
-  #gate: OpenNote | undefined;
-  readonly #doubt = { token: Token.empty };
+  #gate: Gate | undefined;
+  #ending = false;
 
   /** `past` gives that of the transaction's flows, starting with the current one. */
   constructor(
@@ -75,30 +56,13 @@ export class Ticket {
       Token.refer(rove.spill(this.#first)).join(reference).toString();
   }
 
-  /** Makes a probe for each of an attached ticket's sources. Once the transaction has committed, a relay answers that with the gate. */
-  watch(): void {
-    if (this.sources.length === 0) return;
-    this.#doubt.token = this.#references(UNREAD);
-    this.#gate = openGate(this.rove, this.#doubt);
-    abandoned.register(this, this.#gate, this);
-    const [, client, call] = this.#gate.id.source.split("?");
-    const probes = this.sources.map((source) => {
-      const writer = `${source.slice(1).replace("?", "~")}~${client}`;
-      return { source: Buffer.byteLength(writer) > MAX_WRITER_BYTES ? source : `?${writer}?${call}`, seq: UNREAD };
-    });
-    this.#unseen = new Unseen(Token.refer(...probes).refs);
+  get gate(): Gate | undefined {
+    return this.#gate;
   }
 
-  isProbe({ source }: EventID): boolean {
-    return !!this.#unseen?.refs.some((probe) => probe.source === source);
-  }
-
-  /** Has a flow hold the probes. */
-  warn(flow: Flow | undefined): void {
-    if (!flow || !this.#unseen) return;
-    const others = [...flow.bodies].filter((body) => body instanceof Unseen && !body.over && body !== this.#unseen);
-    if (others.length >= MAX_UNSEEN) (others[0] as Unseen).over = true;
-    flow.hold(this.#unseen, this.rove);
+  /** Takes a gate, unless it has one, or its commit was queued before the database had answered. */
+  guard(open: () => Gate): void {
+    if (!this.#gate && !this.#ending) abandoned.register(this, (this.#gate = open()), this);
   }
 
   #references(seq: number): Token {
@@ -111,29 +75,22 @@ export class Ticket {
 
   /** Precedes the commit. The events exist only from then, so they follow all that the flows have by now. */
   seal(): void {
+    this.#ending = true;
+    if (this.#gate?.seal() === false) return;
     this.#catchUp();
     this.#note.wrote(1);
-    // An ORM's hooks may emit in the function that commits, before the commit or after it.
-    if (this.#unseen) this.#unseen.refs = this.#references(UNREAD).refs;
-    if (!this.endedUnseen) this.#doubt.token = Token.empty;
   }
 
   /** Follows the commit or a rollback, and returns what the flows must hold. */
   end(committed: boolean): Token {
+    this.#ending = true;
     this.#catchUp();
     this.#note.end();
     abandoned.unregister(this);
-    if (this.#unseen) this.#unseen.over = true;
-    if (!committed) this.#doubt.token = this.#references(UNREAD); // the transaction may have been over
-    this.#gate?.end();
+    this.#gate?.end(committed);
     const references = this.#references(committed ? COMMITTED : ENDED);
     return this.astray ? references.join(Token.lost) : references;
   }
-}
-
-/** The note must not keep its ticket from being collected. */
-function openGate(rove: Client, doubt: { token: Token }): OpenNote {
-  return rove.openDoubt(() => doubt.token);
 }
 
 /**

@@ -1,11 +1,13 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
 import { type Flow, flows, inFlow } from "./flow.js";
+import { Gate } from "./gate.js";
 import { call, type Queryable, type StoredEvent } from "./outbox.js";
 import { mayHaveMoved } from "./session.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Ticket, TICKET_PROCESS, withoutTickets } from "./ticket.js";
 import { Token } from "./token.js";
+import { FLAG, reportsOf } from "./watch.js";
 
 function tokenAfter(events: readonly StoredEvent[]): Token {
   // A key's events come in order, and the last stands for the others.
@@ -66,23 +68,34 @@ export class TxEvents {
 
   /** @internal Follows a BEGIN of the program's own, after which the database may lack the ticket. */
   leave(): void {
+    this.#dropEscaped();
     this.#entered = undefined;
   }
 
+  /** Gives the flows the ticket of a begun transaction that has failed, or that the program has ended unseen. */
+  #dropEscaped(): void {
+    if (this.#ownsStart && this.#ticket?.gate?.hasEscaped()) this.seal(true)(true);
+  }
+
   async #announce(ticket: Ticket): Promise<void> {
+    const { rove, inside } = this;
+    const reports = reportsOf(inside);
     if (this.#ownsStart) {
       // Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
       ticket.sources = [`?${this.#database}/${TICKET_PROCESS}?${ticket.number}`];
       if ((this.#first ??= ticket.number) !== ticket.number)
-        void mayHaveMoved(this.inside, this.#database).then((moved) => (ticket.astray ||= moved));
-      await this.inside.query(`SET LOCAL rove.flow = '${ticket.token} ${ticket.sources[0]}'`);
+        void mayHaveMoved(inside, this.#database).then((moved) => (ticket.astray ||= moved));
+      const set = inside.query(`SET LOCAL rove.flow = '${ticket.token} ${ticket.sources[0]}'; SET LOCAL ${FLAG} = on`);
+      const [watched] = await Promise.all([reports?.enter(set), set]);
+      if (watched) ticket.guard(() => Gate.ofBegun(ticket.sources, watched));
     } else {
-      const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token };
-      ticket.sources = await call<string[]>(this.inside, "enter", given);
-      this.#database = ticket.sources[0]?.slice(1).split("/")[0];
-      ticket.watch();
-      for (const flow of this.#flows) ticket.warn(flow);
+      const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token, flag: !!reports };
+      const entry = call<string[]>(inside, "enter", given);
+      const [watched, sources] = await Promise.all([reports?.enter(entry), entry]);
+      [ticket.sources, this.#database] = [sources, sources[0]?.slice(1).split("/")[0]];
+      if (sources.length > 0) ticket.guard(() => Gate.ofAttached(sources, watched, rove, inside));
     }
+    for (const flow of this.#flows) ticket.gate?.warn(flow, rove);
   }
 
   /**
@@ -108,7 +121,7 @@ export class TxEvents {
     const flow = flows.getStore();
     if (this.#ended || this.#flows.has(flow)) return;
     this.#flows.add(flow);
-    this.#ticket?.warn(flow);
+    this.#ticket?.gate?.warn(flow, this.rove);
   }
 
   async #write(keys: readonly Key[], type: string, attrs: string): Promise<void> {
@@ -131,7 +144,7 @@ export class TxEvents {
   async export(): Promise<string> {
     await this.enter();
     const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
-    const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.isProbe(id))); // the events are named instead
+    const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id))); // the events are named instead
     return past.join(tokenAfter(events)).toString();
   }
 
@@ -144,7 +157,6 @@ export class TxEvents {
    */
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     await this.enter();
-    if (this.#ticket) this.#ticket.endedUnseen = this.inside.getTransactionStatus?.() === "I";
     const settle = this.seal(false);
     try {
       await commit();
@@ -176,6 +188,7 @@ export class TxEvents {
   /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */
   end(): void {
     this.#ended = true;
+    this.#dropEscaped();
     this.#ticket?.end(false);
     this.#ticket = undefined;
   }

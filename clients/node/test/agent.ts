@@ -7,7 +7,7 @@ import { PassThrough } from "node:stream";
 import { json } from "node:stream/consumers";
 import { crc32 } from "node:zlib";
 import pg from "pg";
-import { all, Client, fetcher, fork, handler, transaction, type TxEvents } from "../src/index.js";
+import { all, Client, fetcher, fork, handler, transaction, TxEvents } from "../src/index.js";
 
 interface Step {
   do: string;
@@ -67,7 +67,8 @@ async function take(body: Incoming, bytes = Infinity): Promise<Buffer> {
 async function runStatements(steps: Step[], db: pg.PoolClient, events?: TxEvents): Promise<void> {
   for (const step of steps) {
     if (step.do === "emit") await events?.emit("parcel", step.key, step.type);
-    else if (step.do === "sql") await db.query(step.text);
+    else if (step.do === "sql" || step.do === "unseen") await db.query(step.text);
+    else if (step.do === "direct") rove.emit("parcel", step.key, step.type);
     else throw new Error("the program has rolled back");
   }
 }
@@ -126,13 +127,17 @@ const steps: Record<string, (step: Step) => unknown> = {
   abort: ({ flow }) => void responses.get(flow)!.destroy(),
 
   async transaction({ steps: statements }) {
-    if (!bare) return transaction(rove, pool, (db, events) => runStatements(statements, db, events));
+    const attaches = statements.some((step) => step.do === "unseen"); // `transaction` sees every statement
+    if (!bare && !attaches) return transaction(rove, pool, (db, events) => runStatements(statements, db, events));
     const db = await pool.connect();
+    let events: TxEvents | undefined;
     try {
       await db.query("BEGIN");
-      await runStatements(statements, db);
-      await db.query("COMMIT");
+      if (attaches) events = new TxEvents(rove, db);
+      await runStatements(statements, db, events);
+      await (events ? events.commit(() => db.query("COMMIT")) : db.query("COMMIT"));
     } finally {
+      events?.end();
       await db.query("ROLLBACK").finally(() => db.release());
     }
   },

@@ -108,8 +108,10 @@ class Steps(agent.Steps):
             db.transaction() if BARE else rove.psycopg.transaction(db, client) as events,
         ):
             for inner in step.steps:
-                if inner.do == "sql":
+                if inner.do in ("sql", "unseen"):
                     db.execute(inner.text)
+                elif inner.do == "direct":
+                    client.emit("parcel", inner.key, inner.type)
                 elif inner.do == "rollback":
                     raise RuntimeError("the program has rolled back")
                 elif not BARE:

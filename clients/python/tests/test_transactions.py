@@ -72,7 +72,6 @@ def test_an_event_after_an_unseen_commit_is_not_misjudged(db, bank, key, begins_
     assert outcome(key) == "inconclusive"
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: the driver's status does not tell one transaction from the next")
 def test_an_event_in_the_transaction_after_an_unseen_commit_is_not_misjudged(db, bank, key):
     with bank.flow(), attach(db, bank, db.commit) as events:
         events.emit("parcel", key, "paid")
@@ -80,7 +79,36 @@ def test_an_event_in_the_transaction_after_an_unseen_commit_is_not_misjudged(db,
         db.execute("SELECT 1")
         text = bank.export()
     with bank.flow(text):
-        assert release(bank, key) != "violated"
+        assert release(bank, key) == "inconclusive"
+
+
+def test_a_ticket_of_the_next_transaction_does_not_hide_a_commit(db, bank, key):
+    with bank.flow(), attach(db, bank, db.commit) as events:
+        events.emit("parcel", key, "paid")
+        db.commit()
+        with attach(db, bank):
+            text = bank.export()
+    with bank.flow(text):
+        assert release(bank, key) == "inconclusive"
+
+
+@pytest.mark.parametrize("commits", [True, False])
+def test_an_event_while_the_connection_is_busy_is_not_misjudged(db, bank, key, commits):
+    with bank.flow(), attach(db, bank, db.commit) as events:
+        events.emit("parcel", key, "paid")
+        if commits:
+            db.commit()
+        for _ in db.cursor().stream("SELECT 1"):
+            text = bank.export()
+    with bank.flow(text):
+        assert release(bank, key) == ("inconclusive" if commits else "violated")
+
+
+def test_an_open_transaction_adds_nothing_to_a_token_and_leaves_the_session_as_it_was(db, bank, key):
+    with bank.flow(), attach(db, bank, db.commit) as events:
+        events.emit("parcel", key, "paid")
+        assert bank.export() == ""
+    assert db.execute("SHOW transaction_read_only").fetchone() == {"transaction_read_only": "off"}
 
 
 def test_an_event_after_a_commit_statement_is_not_misjudged(db, bank, key):

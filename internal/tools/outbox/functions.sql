@@ -300,6 +300,10 @@ BEGIN
     IF current_setting('transaction_read_only')::boolean THEN
         RETURN '[]';
     END IF;
+    -- This has no effect on an open transaction. The server tells the driver when it lapses, and so when the transaction ends.
+    IF (given::json ->> 'flag')::boolean THEN
+        PERFORM set_config('default_transaction_read_only', 'on', true);
+    END IF;
     savepoint := rove.savepoint();
     IF whole IS NULL AND (flow IS NOT NULL OR savepoint IS NOT NULL) THEN
         whole := concat(writer, '@', hashtext(own) & 2147483647, '+', call);

@@ -71,7 +71,7 @@ func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]sta
 }
 
 // ticketOf returns the ticket that a question is about. A probe, whose writer is TICKET~CALL~CLIENT, is held while
-// a transaction is attached. It also gives the gate: the note in which the client says whether it has seen the commit.
+// a client can't tell whether its transaction is open. It also gives the gate: the note in which the client says whether it has seen the commit.
 func ticketOf(r event.Reference) (ticket, gate event.Reference) {
 	if names := strings.SplitN(r.Writer, "~", 3); len(names) == 3 {
 		if call, err := strconv.ParseUint(names[1], 10, 63); err == nil {
@@ -82,7 +82,8 @@ func ticketOf(r event.Reference) (ticket, gate event.Reference) {
 }
 
 // probed answers a probe. The client is asked only once the commit shows here, so it knows by then whether that was its own.
-func (s *standing) probed(gate event.ID) clientproto.Reply {
+// A probe with another mark than Unread is of a transaction that takes its lock only with its first event.
+func (s *standing) probed(gate event.ID, mark uint64) clientproto.Reply {
 	token := causal.Refer(gate)
 	switch {
 	case len(s.Rows) > askedRows || len(pieces(s.Rows)) > 1 || s.Elsewhere:
@@ -91,9 +92,9 @@ func (s *standing) probed(gate event.ID) clientproto.Reply {
 		for _, r := range s.Rows {
 			token = token.With(r.Entity, r.Key, gate, 0)
 		}
-	case s.open:
+	case s.open || mark != event.Unread:
 		return clientproto.Reply{State: clientproto.SoFar}
-	default: // an attached transaction has its lock from the start
+	default:
 		return clientproto.Reply{State: clientproto.Final}
 	}
 	text, _ := token.Fit(clientproto.MaxNoteBytes)
@@ -104,7 +105,7 @@ func (s *standing) probed(gate event.ID) clientproto.Reply {
 func (s *standing) reply(held event.Reference) (_ clientproto.Reply, ok bool) {
 	switch _, gate := ticketOf(held); {
 	case gate.Writer != "":
-		return s.probed(gate.ID()), true
+		return s.probed(gate.ID(), held.Mark), true
 	case len(s.Rows) > 0:
 		return clientproto.Reply{State: clientproto.Final, Parts: partsOf(s.Rows)}, len(s.Rows) <= askedRows && len(pieces(s.Rows)) == 1
 	case s.Elsewhere:

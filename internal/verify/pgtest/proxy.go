@@ -3,7 +3,6 @@ package pgtest
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -27,6 +26,7 @@ type Proxy struct {
 	next atomic.Int32
 	down atomic.Bool
 	late atomic.Int64
+	hide atomic.Bool
 }
 
 // Proxy starts a proxy that ends with the test.
@@ -57,6 +57,27 @@ func (p *Proxy) CutNext(cut Cut) {
 // Delay makes every request late.
 func (p *Proxy) Delay(by time.Duration) { p.late.Store(int64(by)) }
 
+// HideReports keeps a client from hearing of default_transaction_read_only, which PostgreSQL 13 does not report.
+func (p *Proxy) HideReports() { p.hide.Store(true) }
+
+func (p *Proxy) answer(client, server net.Conn) {
+	defer client.Close()
+	buffer := make([]byte, 1<<16)
+	for {
+		n, err := server.Read(buffer)
+		if err != nil {
+			return
+		}
+		data := buffer[:n]
+		if p.hide.Load() {
+			data = bytes.ReplaceAll(data, []byte("default_transaction_read_only\x00"), []byte("default_transaction_elsewhere\x00"))
+		}
+		if _, err := client.Write(data); err != nil {
+			return
+		}
+	}
+}
+
 func (p *Proxy) serve(client net.Conn, address string) {
 	defer client.Close()
 	server, err := net.Dial("tcp", address)
@@ -64,10 +85,7 @@ func (p *Proxy) serve(client net.Conn, address string) {
 		return
 	}
 	defer server.Close()
-	go func() {
-		_, _ = io.Copy(client, server)
-		_ = client.Close()
-	}()
+	go p.answer(client, server)
 	buffer := make([]byte, 1<<16)
 	for {
 		n, err := client.Read(buffer)
@@ -87,6 +105,6 @@ func (p *Proxy) serve(client net.Conn, address string) {
 			_ = client.Close()
 			time.Sleep(200 * time.Millisecond)
 		}
-		_, _ = server.Write(buffer[:n]) // a failure shows in the copy
+		_, _ = server.Write(buffer[:n]) // a failure shows in answer
 	}
 }

@@ -10,17 +10,16 @@ from typing import Any
 
 from ._attrs import as_name, to_json
 from ._carrier import Carrier
-from ._flow import CURRENT, NO_ORIGIN, Body, Flow
-from ._notes import OpenNote
+from ._flow import CURRENT, NO_ORIGIN, Flow
+from ._gate import FLAG, Gate, State
 from ._process import LOCK
 from ._text import encode
-from ._token import EMPTY, UNREAD, Name, Token, counted, join_all
+from ._token import Name, Token, counted, join_all
 
 _ENDED, _COMMITTED = 2, 3
 """The marks of a ticket. A commit can fail and yet take effect."""
 _TOKEN_BYTES = 4 << 10
 """Bounds the token that each event from SQL has in its row."""
-_MAX_WRITER_BYTES = 200
 
 Query = tuple[str, list[str] | None]
 
@@ -51,16 +50,15 @@ def _token_after(events: list[dict[str, Any]]) -> Token:
 
 
 class Ticket:
-    def __init__(self, carrier: Carrier, is_idle: Callable[[], bool], database: str = "") -> None:
+    def __init__(self, carrier: Carrier, look: Callable[[], State], database: str = "") -> None:
         """Only the wrapper that begins a transaction knows its database's name."""
         self._carrier = carrier
-        self._is_idle = is_idle
+        self._look = look
         self._database = database
         self._flows = [CURRENT.get()]
         self._sources: list[str] = []
-        self._ended = self._sealed = self._escaped = False
-        self._probes = Body({}, self._is_over)
-        self._gate: OpenNote | None = None
+        self._ended = False
+        self._gate = Gate(carrier.sender.notes, look, [])
         self._gained = Flow(NO_ORIGIN, carrier.spill)
         with LOCK:
             self._note = carrier.open_call(self._gained)
@@ -74,7 +72,9 @@ class Ticket:
 
     def _without_tickets(self, token: Token) -> Token:
         """An event follows all that its database has for its key. By a ticket it could even come to follow itself."""
-        return token.without(lambda source: source.startswith(f"?{self._database}/")) if self._database else token
+        if not self._database:
+            return token
+        return token.without(lambda source: source.startswith(f"?{self._database}/") or self._gate.is_own(source))
 
     def _past(self) -> Token:
         return self._without_tickets(join_all([self._carrier.past(flow) for flow in self._flows]))
@@ -84,30 +84,22 @@ class Ticket:
 
         Unlike a query it takes no snapshot, so the program may still choose an isolation level.
         """
-        self._sources = [f"?{self._database}/{self._process}?{self._number}"]
+        self._name([f"?{self._database}/{self._process}?{self._number}"])
         start = "COMMIT AND CHAIN" if marked else "SHOW " + self._database.replace("db.", "rove.db_")
-        return f"{start}; SET LOCAL rove.flow = '{self._token} {self._sources[0]}'", None
+        return f"{start}; SET LOCAL rove.flow = '{self._token} {self._sources[0]}'; SET LOCAL {FLAG} = on", None
 
     def enter(self) -> Query:
         """For a transaction that is already open."""
-        return _call("enter", {"process": self._process, "call": self._number, "token": self._token})
+        return _call("enter", {"process": self._process, "call": self._number, "token": self._token, "flag": True})
 
     def entered(self, result: str) -> None:
-        """The program could commit unseen, so the flows hold probes, which a relay then answers with the gate."""
-        self._sources = json.loads(result)
-        if not self._sources:  # it is read-only
-            return
-        self._database = self._sources[0][1:].partition("/")[0]
-        with LOCK:
-            notes = self._carrier.sender.notes
-            gate = self._gate = notes.open(lambda _: [(0, EMPTY if self._sealed else self._references(UNREAD))], ())
-
-            def probe(source: str) -> str:
-                writer = f"{source[1:].replace('?', '~')}~{notes.process}"
-                return source if len(writer) > _MAX_WRITER_BYTES else f"?{writer}?{gate.call}"
-
-            self._probes.refs = dict.fromkeys(map(probe, self._sources), UNREAD)
+        if sources := json.loads(result):  # or else it is read-only
+            self._database = sources[0][1:].partition("/")[0]
+            self._name(sources)
             self.include()
+
+    def _name(self, sources: list[str]) -> None:
+        self._sources, self._gate = sources, Gate(self._carrier.sender.notes, self._look, sources)
 
     def include(self) -> None:
         if self._ended:
@@ -117,7 +109,7 @@ class Ticket:
             if flow not in self._flows:
                 self._flows.append(flow)
             if flow:
-                flow.hold(self._probes)
+                flow.hold(self._gate.body)
 
     def write(self, names: Iterable[Name], type: str, attrs: Mapping[str, object]) -> Query:
         self.include()
@@ -131,14 +123,8 @@ class Ticket:
 
     def export(self, pending: str) -> str:
         with LOCK:
-            past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._probes.refs)
+            past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._gate.body.refs)
         return encode(past.join(_token_after(json.loads(pending)["events"])))
-
-    def _is_over(self) -> bool:
-        """Runs before each of the flows' events and tokens, and so notices a commit of the program's own."""
-        if not (self._ended or self._sealed or self._escaped) and self._is_idle():
-            self._escaped, self._probes.refs = True, self._references(UNREAD).refs
-        return self._ended
 
     def _catch_up(self) -> None:
         self._gained.absorb(self._past().since(self._first))
@@ -146,21 +132,25 @@ class Ticket:
     def seal(self) -> None:
         """Precedes the commit. The events exist only from then, so they follow all that the flows have by now."""
         with LOCK:
-            if self._is_over() or self._escaped:
-                return
-            self._catch_up()
-            self._note.wrote(1)
-            # An ORM's hooks may emit in the function that commits, before the commit or after it.
-            self._sealed, self._probes.refs = True, self._references(UNREAD).refs
+            if self._gate.look() in (State.OPEN, State.HIDDEN):
+                self._catch_up()
+                self._note.wrote(1)
+                self._gate.seal()
+
+    def abort(self) -> None:
+        """Precedes a rollback, after which the driver no longer shows whether the program had committed."""
+        with LOCK:
+            self._gate.look()
+            self._gate.end(False)
 
     def end(self, committed: bool, may_have_committed: bool) -> None:
         """Unless it was sealed first, the commit's place among the flows' events is unknown."""
         with LOCK:
-            self._ended, self._sealed = True, self._sealed and committed
+            self._ended = True
+            self._gate.end(committed)
             self._catch_up()
             self._note.end()
-            if self._gate:
-                self._gate.end()
-            if may_have_committed or self._escaped:
+            if may_have_committed or self._gate.escaped:
+                mark = _ENDED if may_have_committed and not committed else _COMMITTED
                 for flow in self._flows:
-                    self._carrier.follow(flow, self._references(_COMMITTED if committed else _ENDED))
+                    self._carrier.follow(flow, self._references(mark))

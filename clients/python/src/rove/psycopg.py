@@ -14,6 +14,7 @@ from psycopg.rows import tuple_row
 from ._attrs import Key, distinct, name_each_other
 from ._client import Client
 from ._ticket import MARK, PENDING, Query, Ticket, ask_latest, take_latest
+from ._watch import AnyConnection, is_idle, watch_of
 
 __all__ = [
     "AsyncEvents",
@@ -25,8 +26,6 @@ __all__ = [
     "follow",
     "transaction",
 ]
-
-_AnyConnection = Connection[Any] | AsyncConnection[Any]
 
 _databases: weakref.WeakKeyDictionary[object, tuple[str, float]] = weakref.WeakKeyDictionary()
 """The names that connections have given, and until when each is used. A name changes when a standby is promoted."""
@@ -84,7 +83,7 @@ class AsyncEvents:
 @contextlib.contextmanager
 def transaction(connection: Connection[Any], client: Client) -> Iterator[Events]:
     """`connection.transaction()` that can also hold events. The current flow follows them once they are committed."""
-    if not _is_idle(connection):
+    if not is_idle(connection):
         with connection.transaction(), attach(connection, client) as events:
             yield events
         return
@@ -100,7 +99,7 @@ def transaction(connection: Connection[Any], client: Client) -> Iterator[Events]
 @contextlib.asynccontextmanager
 async def async_transaction(connection: AsyncConnection[Any], client: Client) -> AsyncIterator[AsyncEvents]:
     """`transaction` on an `AsyncConnection`."""
-    if not _is_idle(connection):
+    if not is_idle(connection):
         async with connection.transaction(), async_attach(connection, client) as events:
             yield events
         return
@@ -120,9 +119,12 @@ def attach(connection: Connection[Any], client: Client, commit: Callable[[], obj
 
     The end of the block counts as the commit. It calls `commit`, or else the commit must come next.
     """
-    ticket, committed = Ticket(client._carrier, lambda: _is_idle(connection)), False
+    watch = watch_of(connection)
+    ticket, committed = Ticket(client._carrier, watch.look), False
     try:
-        ticket.entered(_run(connection, ticket.enter()))
+        result = _run(connection, ticket.enter())
+        watch.entered(connection)
+        ticket.entered(result)
         yield Events(connection, ticket)
         ticket.seal()
         if commit:
@@ -137,9 +139,12 @@ async def async_attach(
     connection: AsyncConnection[Any], client: Client, commit: Callable[[], Awaitable[object]] | None = None
 ) -> AsyncIterator[AsyncEvents]:
     """`attach` on an `AsyncConnection`."""
-    ticket, committed = Ticket(client._carrier, lambda: _is_idle(connection)), False
+    watch = watch_of(connection)
+    ticket, committed = Ticket(client._carrier, watch.look), False
     try:
-        ticket.entered(await _await(connection, ticket.enter()))
+        result = await _await(connection, ticket.enter())
+        watch.entered(connection)
+        ticket.entered(result)
         yield AsyncEvents(connection, ticket)
         ticket.seal()
         if commit:
@@ -162,7 +167,7 @@ async def async_follow(connection: AsyncConnection[Any], client: Client, *keys: 
     take_latest(client._carrier, await _await(connection, ask_latest(distinct(keys))))
 
 
-def _names_to_try(connection: _AnyConnection) -> list[str]:
+def _names_to_try(connection: AnyConnection) -> list[str]:
     """An empty name has to be asked for. Behind a pooler, each transaction may have another session."""
     name, until = _databases.get(connection, ("", 0))
     return [name, ""] if time.monotonic() < until else [""]
@@ -171,11 +176,12 @@ def _names_to_try(connection: _AnyConnection) -> list[str]:
 class _Attempt:
     """Stands around a transaction that the wrapper begins. It hides the failure of a name that was only remembered."""
 
-    def __init__(self, connection: _AnyConnection, client: Client, known: str) -> None:
+    def __init__(self, connection: AnyConnection, client: Client, known: str) -> None:
         self.worked = False
         self._connection = connection
         self._client = client
         self._known = known
+        self._watch = watch_of(connection)
         self._ticket: Ticket | None = None
         self._commits = False
 
@@ -185,15 +191,20 @@ class _Attempt:
     def announce(self, database: str) -> Query:
         if not self._known:
             _databases[self._connection] = database, time.monotonic() + 1
-        self._ticket = Ticket(self._client._carrier, lambda: _is_idle(self._connection), database)
+        self._ticket = Ticket(self._client._carrier, self._watch.look, database)
         return self._ticket.announce(marked=not self._known)
 
     @contextlib.contextmanager
     def work(self) -> Iterator[Ticket]:
         assert self._ticket
         self.worked = True
+        self._watch.entered(self._connection)
         self._ticket.include()
-        yield self._ticket
+        try:
+            yield self._ticket
+        except BaseException:
+            self._ticket.abort()
+            raise
         self._commits = self._connection.pgconn.transaction_status != TransactionStatus.INERROR
         self._ticket.seal()
 
@@ -201,10 +212,6 @@ class _Attempt:
         if self._ticket:
             self._ticket.end(self._commits and not error, may_have_committed=self._commits)
         return bool(self._known) and not self.worked and isinstance(error, psycopg.errors.UndefinedObject)
-
-
-def _is_idle(connection: _AnyConnection) -> bool:
-    return connection.pgconn.transaction_status == TransactionStatus.IDLE
 
 
 def _run(connection: Connection[Any], query: Query) -> str:

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A body that is arriving after its header. Only a flow that has read all of it surely follows its writer's note. */
-final class Body {
+class Body {
   private final List<Entry> refs;
   private final Tokens tokens;
   private final boolean hasFlow;
@@ -34,7 +34,12 @@ final class Body {
   }
 
   static Token referTo(Collection<Body> bodies) {
-    return Token.refer(bodies.stream().map(body -> body.refs).reduce(List.of(), Entry::join));
+    return Token.refer(bodies.stream().map(Body::refs).reduce(List.of(), Entry::join));
+  }
+
+  /** What it adds to an event now. */
+  List<Entry> refs() {
+    return refs;
   }
 
   /** Whether no more of it can come. */

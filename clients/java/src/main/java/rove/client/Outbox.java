@@ -24,7 +24,7 @@ public final class Outbox {
     });
   }
 
-  /** Wraps one connection, which must have no open transaction. Commit only through the wrapper. */
+  /** Wraps one connection, which must have no open transaction. */
   public static Connection wrap(Rove rove, Connection connection) {
     return new JdbcWrapper(connection, new Session(rove.tokens, connection)).connection;
   }

@@ -39,10 +39,13 @@ final class Session {
   /** Makes sure that the database has a ticket, and that the current flow is among its flows. */
   private Ticket enter() throws SQLException {
     if (!inTransaction()) throw new SQLException("rove: this needs a transaction, so turn auto-commit off", "25P01");
+    if (hasEscaped()) takeTicket().lapse();
     if (ticket == null) {
+      Watch watch = Watch.of(db);
       Ticket fresh = new Ticket(tokens);
       try {
-        fresh.entered(query("json_array_elements_text(rove.enter(?)::json)", fresh.request(), row -> row.getString(1)));
+        Object request = fresh.request(watch != null);
+        fresh.entered(query("json_array_elements_text(rove.enter(?)::json)", request, row -> row.getString(1)), watch);
         ticket = fresh;
       } finally {
         if (ticket == null) fresh.discard();
@@ -55,7 +58,7 @@ final class Session {
   /** Work with no flow, such as a migration or a poll, gets a ticket only when it emits. Flows would have to doubt each. */
   Object run(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
     boolean hasFlow = Flow.current() != null;
-    if (hasFlow && text.works() && inTransaction() || ticket != null) enter();
+    if (hasFlow && text.works() && inTransaction() || ticket != null && !hasEscaped()) enter();
     if (hasFlow && text.hides() && (ticket == null || text.ends())) {
       tokens.lose(Flow.current(), "one text of SQL begins or ends a transaction and then goes on; send it in parts");
     }
@@ -79,6 +82,7 @@ final class Session {
   }
 
   Object rollBack(Flow.Work<Object, Exception> rollback) throws Exception {
+    if (hasEscaped()) return commit(rollback);
     Ticket ending = takeTicket();
     if (ending != null) ending.discard();
     return rollback.call();
@@ -92,6 +96,11 @@ final class Session {
     } finally {
       if (ending != null) ending.end(false);
     }
+  }
+
+  /** Whether the ticket's transaction has failed, or the program has ended it on the driver's own connection. */
+  private boolean hasEscaped() {
+    return ticket != null && ticket.hasEscaped();
   }
 
   private Ticket takeTicket() {
@@ -117,9 +126,9 @@ final class Session {
   }
 
   String export() throws SQLException {
-    enter();
+    Ticket entered = enter();
     Token pending = tokenAfter("json_to_recordset(rove.pending(?)::json -> 'events')", "");
-    return tokens.past(Flow.current()).join(pending).text();
+    return entered.withoutGate(tokens.past(Flow.current())).join(pending).text();
   }
 
   /** A key's events come in order, and the last stands for the others. */

@@ -28,6 +28,8 @@ final class Ticket {
   private final Call note;
   private final Token first;
   private List<String> sources = List.of();
+  /** Null while there are no sources. */
+  private Gate gate;
 
   Ticket(Tokens tokens) {
     this.tokens = tokens;
@@ -36,20 +38,30 @@ final class Ticket {
   }
 
   /** The argument of {@code rove.enter}. */
-  Map<String, Object> request() {
+  Map<String, Object> request(boolean flag) {
     Token reference = Token.refer(note.reference().withMark(Entry.counted(1)));
     TokenWriter.Fitted fitted = TokenWriter.fit(first.join(reference), TOKEN_BYTES, null);
     String token = fitted.whole() ? fitted.text() : Token.refer(tokens.notes.spill(first)).join(reference).text();
-    return Map.of("process", PROCESS, "call", COUNT.incrementAndGet(), "token", token);
+    return Map.of("process", PROCESS, "call", COUNT.incrementAndGet(), "token", token, "flag", flag);
   }
 
   /** Takes the result of {@code rove.enter}, which is empty in a read-only transaction. */
-  void entered(List<String> tickets) {
+  void entered(List<String> tickets, Watch watch) {
     sources = tickets;
+    if (!tickets.isEmpty()) gate = new Gate(tokens.notes, tickets, watch);
   }
 
   void include(Flow flow) {
-    flows.add(flow);
+    if (flows.add(flow) && flow != null && gate != null) flow.hold(gate, tokens);
+  }
+
+  /** Whether the driver shows that the transaction has ended. */
+  boolean hasEscaped() {
+    return gate != null && gate.hasEscaped();
+  }
+
+  Token withoutGate(Token past) {
+    return gate == null ? past : past.without(gate.refs()::contains);
   }
 
   /**
@@ -68,21 +80,32 @@ final class Ticket {
 
   /** Precedes the commit. The events exist only from then, so they follow all that the flows have by now. */
   void seal() {
+    if (gate != null && !gate.seal()) return;
     catchUp();
     note.wrote(1);
   }
 
   /** Follows the commit, or whatever may have been one. */
   void end(boolean committed) {
+    handOver(committed ? COMMITTED : ENDED);
+  }
+
+  /** Ends the ticket of a transaction that has escaped, at some unknown place among its flows' events. */
+  void lapse() {
+    handOver(Entry.UNREAD);
+  }
+
+  private void handOver(long mark) {
+    if (gate != null) gate.end(mark == COMMITTED);
     catchUp();
     note.end();
-    Token references = Token.joinAll(
-        sources.stream().map(source -> Token.refer(new Entry(source, committed ? COMMITTED : ENDED))).toList());
+    Token references = Token.joinAll(sources.stream().map(source -> Token.refer(new Entry(source, mark))).toList());
     for (Flow flow : flows) tokens.follow(flow, references);
   }
 
   /** Ends the ticket of a transaction that surely has no events. */
   void discard() {
+    if (gate != null) gate.end(false);
     note.end();
   }
 }

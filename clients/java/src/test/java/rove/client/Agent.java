@@ -164,6 +164,8 @@ final class Agent {
         for (Step step : steps) {
           if (step.action.equals("rollback")) throw new SQLException("the program has rolled back");
           if (step.action.equals("sql")) Database.execute(db, step.text);
+          if (step.action.equals("unseen")) Database.execute(db.getMetaData().getConnection(), step.text);
+          if (step.action.equals("direct")) rove.emit("parcel", step.key, step.type);
           if (step.action.equals("emit") && !BARE) Outbox.emit(db, "parcel", step.key, step.type);
         }
         db.commit();
