@@ -13,6 +13,15 @@ import (
 // An answer counts from the earliest arrival of any of its tries, in whichever order they are folded.
 // So a retry at another node can't spoil the timely try that a stalled node still has.
 
+// IsLateAnswer reports whether an earlier arrival might let an event count for an instance that is open.
+func (m *Monitor) IsLateAnswer(e *event.Event) bool {
+	if !m.MayBeLate(e.Arrived) {
+		return false
+	}
+	typ := m.rules.Type(e.Type)
+	return typ != nil && typ.Timed
+}
+
 // takeEarlier is due for a repeat, which may have reached its node before the event that it repeats.
 func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	c := &m.current

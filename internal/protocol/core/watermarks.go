@@ -12,6 +12,10 @@ import (
 func (c *Core) joinWatermarks() {
 	marks, lastAlive := c.env.Watermarks, c.disk.resumedClock(false)
 	marks.Send = c.env.Out.Send
+	marks.FoldAgain = func(a *watermark.LateAnswer) {
+		l := c.laneOfKey(a.Event.Entity, a.Event.Key)
+		l.give(func() { l.host.FoldAgain(a) })
+	}
 	marks.Speak = func(w *watermark.Word) {
 		if lastAlive != 0 { // the senders of the disk's last process may have waited for this one
 			marks.AwaitSenders(lastAlive, c.env.Now)

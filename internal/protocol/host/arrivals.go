@@ -67,7 +67,8 @@ func (h *Host) recallArrivals(s *resident, events []waiting) {
 // lateArrivals returns those of a commit's events that their home may know to have come in time.
 func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (late []peerproto.Arrival) {
 	for i := range folded {
-		if e := folded[i].event(); m.MayBeLate(e.Arrived) && !s.events[i].restamped {
+		w, e := &s.events[i], folded[i].event()
+		if w.late = m.IsLateAnswer(e) && !w.restamped; w.late {
 			late = h.env.Watermarks.Late(late, s.key(), e)
 		}
 	}
@@ -75,8 +76,21 @@ func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (
 }
 
 func (h *Host) noteCommitted(s *resident) {
-	for i := 0; i < s.folded && (!s.crowded || h.env.Watermarks.Remembers()); i++ {
-		h.env.Watermarks.Committed(s.key(), s.events[i].event(), h.env.Now, h.isWorthTelling)
+	marks := h.env.Watermarks
+	for i := range s.events[:s.folded] {
+		switch w := &s.events[i]; {
+		case w.late:
+			marks.CommittedLate(s.key(), w.event(), w.batch.since, h.env.Now)
+		case !s.crowded || marks.Remembers():
+			marks.Committed(s.key(), w.event(), h.env.Now, h.isWorthTelling)
+		}
+	}
+}
+
+// FoldAgain keeps an answer that was committed as late, and has turned out to have come earlier. As a repeat, it counts from then.
+func (h *Host) FoldAgain(a *watermark.LateAnswer) {
+	if h.env.Now-a.TriedAt < h.repeatsFor(&a.Event) && h.kept.bytes < 2*h.keptRoom() {
+		h.queue.addKept(h.keep(a.Event, a.TriedAt))
 	}
 }
 

@@ -42,7 +42,8 @@ func (h *Host) retry(key string, w *waiting, room int) (kept bool) {
 	try := *w
 	h.rememberQuickResults(w.batch)
 	if kept = h.kept.bytes < room; kept {
-		w.batch, w.index = h.keep(w), 0
+		w.batch, w.index = h.keep(w.event().Clone(), w.batch.since), 0
+		w.batch.posted = try.batch.posted
 	}
 	h.remember(key, w.event(), h.env.Now, true)
 	h.answer(&try, request.Retry) // last, since the sender then uses its buffers again
@@ -59,9 +60,9 @@ func (k *kept) join(id uint64, try *batch) bool {
 	return true
 }
 
-func (h *Host) keep(w *waiting) *batch {
-	id := identity(w.event())
-	b := &batch{Batch: request.Batch{Events: []event.Event{w.event().Clone()}}, since: w.batch.since, posted: w.batch.posted, keptAs: id}
+func (h *Host) keep(e event.Event, triedAt time.Duration) *batch {
+	id := identity(&e)
+	b := &batch{Batch: request.Batch{Events: []event.Event{e}}, since: triedAt, keptAs: id}
 	if h.kept.byIdentity == nil {
 		h.kept.byIdentity = map[uint64]*batch{}
 	}

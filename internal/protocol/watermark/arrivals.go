@@ -16,7 +16,7 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// maxArrivals bounds the events that a node remembers, in about 10 MB. Further ones hold their shards back, and count from their next try.
+// maxArrivals bounds the events that a node remembers, in about 14 MB. Further ones hold their shards back, and count from their next try.
 // A home's corrections have some more room, since it refuses a commit until its host has taken them.
 const maxArrivals, maxCorrections = 1 << 17, 1 << 14
 
@@ -31,10 +31,11 @@ type arrival struct {
 	own         bool          // this node has had it, and tells of it
 	corrected   bool          // its home has said when it first arrived
 	toldBy      cluster.NodeID
+	judged      judgement
 }
 
 func (a arrival) merge(b arrival) arrival {
-	return arrival{a.key, min(a.first, b.first), max(a.last, b.last), a.committed, a.own || b.own, a.corrected || b.corrected, cmp.Or(b.toldBy, a.toldBy)}
+	return arrival{a.key, min(a.first, b.first), max(a.last, b.last), a.committed, a.own || b.own, a.corrected || b.corrected, cmp.Or(b.toldBy, a.toldBy), a.judged}
 }
 
 func (a arrival) shared() bool { return a.own || a.toldBy != 0 }
@@ -65,8 +66,11 @@ type arrivals struct {
 	mu        sync.Mutex
 	remembers atomic.Bool
 
-	events map[uint64]arrival // by eventDigest
-	news   []news
+	events    map[uint64]arrival // by eventDigest
+	news      []news
+	appeals   []uint64 // those that have just turned out to be misjudged
+	late      map[uint64]*LateAnswer
+	lateBytes int
 	// These are by the second in which they were last seen, and say when the oldest arrived.
 	overflow map[shardSecond]time.Duration
 	senders  map[time.Duration]time.Duration // stands for events that no node has read
@@ -106,12 +110,14 @@ func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival,
 		} else {
 			s.cameBack(known, now)
 		}
-		a = known.merge(a)
+		if a = known.merge(a); a.committed && a.misjudged() {
+			a.committed, s.appeals = false, append(s.appeals, digest)
+		}
 	case len(s.events) >= maxArrivals+maxCorrections || len(s.events) >= maxArrivals && !a.corrected:
 		lower(&s.overflow, shardSecond{int(a.key % uint64(max(s.shardCount, 1))), secondOf(now)}, a.first)
 		return a, false
 	case s.events == nil:
-		s.events = map[uint64]arrival{}
+		s.events, s.late = map[uint64]arrival{}, map[uint64]*LateAnswer{}
 		s.remembers.Store(true)
 	}
 	s.events[digest] = a
@@ -153,22 +159,12 @@ func (n *Node) Committed(key string, e *event.Event, now time.Duration, tell fun
 	if mayBeRetry || n.awaits(digest) && n.events[digest].shared() {
 		n.news = append(n.news, news{digest, k, true})
 	}
-	if _, known := n.events[digest]; known {
-		n.letters.tell(n.settle(digest, now).toldBy, digest, true)
-	}
+	n.settle(digest, k, judgement{}, now)
 }
 
 func (s *arrivals) awaits(digest uint64) bool {
 	a, known := s.events[digest]
 	return known && !a.committed
-}
-
-func (s *arrivals) settle(digest uint64, now time.Duration) arrival {
-	a := s.events[digest]
-	s.cameBack(a, now)
-	a.last, a.committed = now, true
-	s.events[digest] = a
-	return a
 }
 
 // Postpone moves all first arrivals, since the clock that stamped them may have been behind.
@@ -205,6 +201,7 @@ func (s *arrivals) speak(w *Word, now time.Duration) {
 	for digest, a := range s.events {
 		if a.last < horizon {
 			delete(s.events, digest)
+			s.takeCopy(digest)
 			continue
 		}
 		if !a.committed {
@@ -213,7 +210,7 @@ func (s *arrivals) speak(w *Word, now time.Duration) {
 		}
 	}
 	if len(s.events) == 0 {
-		s.events = nil
+		s.events, s.late = nil, nil
 		s.remembers.Store(false)
 	}
 	maps.DeleteFunc(s.overflow, func(k shardSecond, _ time.Duration) bool { return k.second < horizon })

@@ -61,16 +61,35 @@ func registrarsOf(view *cluster.View, shard int) (r registrars) {
 
 // letter names events by eventDigest. Word of a commit is not repeated, since a wait that it fails to end lapses anyway.
 type letter struct {
-	waiting, committed []uint64
-	confirms           uint64 // the number of one of the receiver's letters
+	waiting   []entry
+	committed []uint64
+	confirms  uint64 // the number of one of the receiver's letters
+}
+
+// entry is an arrival in a letter. A receiver can't tell a slow letter from one whose sender's clock has stood still, and takes its stamps for
+// that much later. Its confirmation shows the sender which it was. If the letter was slow, its entries go once more, as checked.
+type entry struct {
+	digest  uint64
+	checked bool
 }
 
 // outbox is what one node has yet to confirm. Only one letter of arrivals is in flight to it, so letters can't feed an overload.
 type outbox struct {
 	letter
-	sent   int // that letter has so many of the first that are waiting
-	number uint64
-	sentAt time.Duration
+	sent              int // that letter has so many of the first that are waiting
+	number            uint64
+	writtenAt, sentAt time.Duration // when it first and last went
+}
+
+// confirm ends the letter in flight, which its receiver has had at a time of its own.
+func (o *outbox) confirm(receivedAt, now time.Duration) {
+	wasSlow := receivedAt-o.writtenAt > limits.ClockBehind && receivedAt-now <= limits.ClockBehind
+	for _, x := range o.waiting[:o.sent] {
+		if wasSlow && !x.checked {
+			o.waiting = append(o.waiting, entry{x.digest, true})
+		}
+	}
+	o.waiting, o.sent = o.waiting[o.sent:], 0
 }
 
 func (l *letters) tell(id cluster.NodeID, digest uint64, committed bool) {
@@ -83,7 +102,7 @@ func (l *letters) tell(id cluster.NodeID, digest uint64, committed bool) {
 	if to := l.outbox[id]; committed {
 		to.committed = append(to.committed, digest)
 	} else if len(to.waiting) < maxArrivals {
-		to.waiting = append(to.waiting, digest)
+		to.waiting = append(to.waiting, entry{digest: digest})
 	}
 }
 
@@ -119,16 +138,16 @@ func (n *Node) write(m Moment, id cluster.NodeID) {
 	next := letter{committed: o.committed}
 	if again := o.sent > 0 && m.Now-o.sentAt >= resendAfter && l.spokeAt > o.sentAt; again || o.sent == 0 {
 		if again && n.standing.voices[id].round < o.sentAt && l.speaker != id && !n.Crowded(m.Now) {
-			for _, digest := range o.waiting {
-				if a := n.events[digest]; a.own && l.registrarsOf(a.key).has(id) {
-					l.tell(l.speaker, digest, false)
+			for _, x := range o.waiting {
+				if a := n.events[x.digest]; a.own && l.registrarsOf(a.key).has(id) {
+					l.tell(l.speaker, x.digest, false)
 				}
 			}
 		}
-		if !slices.ContainsFunc(o.waiting[:o.sent], n.awaits) {
-			o.waiting = slices.DeleteFunc(o.waiting, func(digest uint64) bool { return !n.awaits(digest) })
+		if !slices.ContainsFunc(o.waiting[:o.sent], func(x entry) bool { return n.awaits(x.digest) }) {
+			o.waiting = slices.DeleteFunc(o.waiting, func(x entry) bool { return !n.awaits(x.digest) })
 			l.number++
-			o.sent, o.number = min(len(o.waiting), letterEvents), l.number
+			o.sent, o.number, o.writtenAt = min(len(o.waiting), letterEvents), l.number, m.Now
 		}
 		next.waiting, o.sentAt = o.waiting[:o.sent], m.Now
 	}
@@ -181,7 +200,7 @@ func (s *arrivals) Correct(b []byte, late []peerproto.Arrival, now time.Duration
 	var earlier letter
 	for _, x := range late {
 		if s.awaits(x.Event) && s.events[x.Event].first < x.At-time.Millisecond { // messages round times up
-			earlier.waiting = append(earlier.waiting, x.Event)
+			earlier.waiting = append(earlier.waiting, entry{digest: x.Event})
 		}
 	}
 	if len(earlier.waiting) == 0 {
@@ -192,10 +211,16 @@ func (s *arrivals) Correct(b []byte, late []peerproto.Arrival, now time.Duration
 
 func (s *arrivals) appendLetter(b []byte, number uint64, l *letter, now time.Duration) []byte {
 	b = peerproto.AppendTime(codec.Uint(append(b, peerproto.KindArrivals), number), now)
-	b = codec.AppendList(codec.Uint(b, l.confirms), l.committed, codec.Fixed64)
-	for _, digest := range l.waiting {
-		if a, known := s.events[digest]; known {
-			b = codec.Fixed64(codec.Fixed64(b, digest), a.key)
+	b = codec.AppendList(codec.Uint(b, l.confirms), l.committed, func(b []byte, digest uint64) []byte {
+		a := s.events[digest]
+		if b = peerproto.AppendTime(codec.Fixed64(b, digest), a.judged.stamp); a.judged.stamp != 0 {
+			b = codec.Fixed64(b, a.key)
+		}
+		return b
+	})
+	for _, x := range l.waiting {
+		if a, known := s.events[x.digest]; known {
+			b = codec.Bool(codec.Fixed64(codec.Fixed64(b, x.digest), a.key), x.checked)
 			b = codec.Uint(codec.Uint(b, max(0, now-a.first)/time.Millisecond), max(0, now+limits.HostGiveUp-a.last)/time.Millisecond)
 		}
 	}
@@ -208,17 +233,18 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 	defer n.mu.Unlock()
 	l, r := &n.letters, codec.NewReader(fields)
 	n.study(m.View)
-	number := r.Uint()
-	sentAt := max(peerproto.ReadTime(&r), m.Now-limits.ClockBehind) // the sender's clock may have stood still
+	number, senderTime := r.Uint(), peerproto.ReadTime(&r)
 	if o, confirmed := l.outbox[from], r.Uint(); o != nil && o.sent > 0 && o.number == confirmed {
-		o.waiting, o.sent = o.waiting[o.sent:], 0
+		o.confirm(senderTime, m.Now)
 		n.write(m, from)
 	}
 	for range r.Count() {
-		if digest := r.Fixed64(); n.awaits(digest) {
-			if a := n.settle(digest, m.Now); a.toldBy != from {
-				l.tell(a.toldBy, digest, true)
-			}
+		digest, key, by := r.Fixed64(), uint64(0), judgement{peerproto.ReadTime(&r), from}
+		if by.stamp != 0 {
+			key = r.Fixed64()
+		}
+		if r.Err() == nil {
+			n.settle(digest, key, by, m.Now)
 		}
 	}
 	if r.Len() > 0 && number != correction {
@@ -226,6 +252,10 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 	}
 	for r.Len() > 0 {
 		digest, a := r.Fixed64(), arrival{key: r.Fixed64(), toldBy: from, corrected: number == correction}
+		sentAt := senderTime
+		if checked := r.Bool(); !checked {
+			sentAt = max(sentAt, m.Now-limits.ClockBehind)
+		}
 		a.first, a.last = max(sentAt-peerproto.ReadTime(&r), 1), min(sentAt, m.Now)+limits.HostGiveUp-peerproto.ReadTime(&r)
 		if r.Err() == nil {
 			n.learn(m, digest, a)

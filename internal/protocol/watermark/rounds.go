@@ -63,6 +63,7 @@ func (n *Node) Tick(m Moment) {
 		n.passOn(m, g)
 	}
 	r.open = slices.DeleteFunc(r.open, func(g *gathering) bool { return m.Now-g.round > limits.RefusedLease })
+	n.appeal()
 	n.post(m)
 }
 

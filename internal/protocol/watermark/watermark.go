@@ -35,6 +35,8 @@ type Node struct {
 	Send func(to cluster.NodeID, message []byte)
 	// Speak adds to this node's word the events that are in its host, and when its homes' next deadline is.
 	Speak func(*Word)
+	// FoldAgain gives a host an answer that came earlier than it knew.
+	FoldAgain func(*LateAnswer)
 
 	arrivals
 	letters  letters

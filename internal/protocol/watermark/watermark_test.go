@@ -248,11 +248,28 @@ func TestALetterFromAClockThatStoodStillMakesNoArrivalEarlier(t *testing.T) {
 	stood := f.now - 4*time.Second
 	e, sleeper := event.Event{Type: "answer", Arrived: stood}, new(Node)
 	sleeper.Waits("k", &e, stood, stood, true)
-	message := sleeper.appendLetter(nil, 1, &letter{waiting: []uint64{sleeper.news[0].digest}}, stood)
+	message := sleeper.appendLetter(nil, 1, &letter{waiting: []entry{{digest: sleeper.news[0].digest}}}, stood)
 	if err := f.deliver(delivery{from: 1, to: 2, message: message}); err != nil {
 		t.Fatal(err)
 	}
 	if early := f.now - f.arrivalAt(2, "k", e); early != limits.ClockBehind {
 		t.Errorf("the event counts from %v ago", early)
+	}
+}
+
+func TestOnlyALetterThatWasSlowGoesAgainAsChecked(t *testing.T) {
+	const written, received = time.Hour, time.Hour + 2*time.Second
+	for name, c := range map[string]struct {
+		written, now time.Duration
+		want         []entry
+	}{
+		"quick":                       {received, received, nil},
+		"slow":                        {written, received, []entry{{1, true}}},
+		"from a clock that is behind": {written, written, nil},
+	} {
+		o := outbox{letter: letter{waiting: []entry{{1, false}, {2, true}}}, sent: 2, writtenAt: c.written}
+		if o.confirm(received, c.now); !slices.Equal(o.waiting, c.want) {
+			t.Errorf("%s: %v are left to send", name, o.waiting)
+		}
 	}
 }

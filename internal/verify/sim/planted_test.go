@@ -454,7 +454,17 @@ var bugs = []bug{
 	{
 		name: "home-corrects-no-arrival", file: "protocol/shard/serve.go",
 		old: "if len(c.Late) == 0 {", with: "if len(c.Late) == 0 || PLANTED {",
-		tests: []string{"TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode"},
+		tests: []string{"TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},
+	},
+	{
+		name: "a-late-commit-settles-an-earlier-try", file: "protocol/watermark/late.go",
+		old: "return a.first <", with: "return !PLANTED && a.first <",
+		tests: []string{"TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival"},
+	},
+	{
+		name: "a-slow-letter-makes-its-stamps-late", file: "protocol/watermark/letters.go",
+		old: "if wasSlow &&", with: "if !PLANTED && wasSlow &&",
+		tests: []string{"TestAnArrivalCountsThoughItsRetryHasOvertakenIt"},
 	},
 	{
 		name: "belated-word-is-dropped", file: "protocol/watermark/rounds.go",

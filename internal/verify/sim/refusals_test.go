@@ -229,10 +229,7 @@ func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
 			}
 			s.Run(5 * time.Second)
 			s.askAndAnswer(keys, first, 0)
-			var answers [2][]event.Event
-			for i := range keys {
-				answers[i%2] = append(answers[i%2], ev(fmt.Sprint("k", i), "answer", "asker", 2))
-			}
+			answers := answersByParity(keys)
 			if c.flood {
 				first.Sick.Delay = 200 * ms
 				s.flood("flood", []*Node{first}, 5000, 15_000)
@@ -246,16 +243,7 @@ func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
 			}
 			s.Run(2 * time.Second)
 			s.await(time.Minute, "the retries are acknowledged", s.insist([]*Node{second}, slices.Concat(answers[:]...)...))
-			s.Run(2 * promisedLateness)
-			all, err := s.ReadAll()
-			if err != nil || len(all) != keys {
-				t.Fatalf("there are %d verdicts: %v", len(all), err)
-			}
-			for _, v := range all {
-				if timely := v.Key[len(v.Key)-1]%2 == 0; timely != (v.Outcome == verdict.Satisfied) {
-					t.Fatalf("%s is %v", v.Key, v.Outcome)
-				}
-			}
+			s.wantEvenKeysSatisfied(keys)
 		})
 	}
 }
@@ -281,7 +269,109 @@ func TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	t.Run("with one", func(t *testing.T) { known.Bug(t, retryBesideACut(t, true)) })
+	t.Run("with one", func(t *testing.T) {
+		if err := retryBesideACut(t, true); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// Answers on even keys are refused just in time, and the others late. All retries are stored before the true stamps reach the home.
+func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
+	cut := func(s *stage, first *Node, on bool) { first.Cut(on, on) }
+	for fault, c := range map[string]struct {
+		keys   int
+		atHome bool
+		hinder func(s *stage, first *Node, on bool)
+	}{
+		"a host is cut off":   {2, false, cut},
+		"the home is cut off": {2, true, cut},
+		"with thousands":      {3000, false, cut},
+		"a link has a long queue": {200, false, func(s *stage, first *Node, on bool) {
+			if first.Sick.Delay = 0; on {
+				first.Sick.Delay = 2500 * ms
+			}
+		}},
+		"the letters fill the links": {600, false, func(s *stage, _ *Node, on bool) {
+			if on {
+				s.ByteTime = 200 * time.Microsecond
+				s.After(time.Second, func() { s.ByteTime = 0 })
+			}
+		}},
+	} {
+		for _, form := range []string{"expect: answer", "expect: answer, order: any", `until: 'count("answer") > 0'`} {
+			t.Run(fault+"/"+form, func(t *testing.T) {
+				t.Parallel()
+				s := newStage(t, 5, 1)
+				s.putRules("{entity: " + Entity + ", rules: [{name: answered, when: ask, within: 3s, " + form + "}]}")
+				s.Run(5 * time.Second)
+				first, second := s.followingSpare(), s.witness
+				if c.atHome {
+					first = s.home
+				}
+				due := s.Now + 3*time.Second
+				s.askAndAnswer(c.keys, second, 0)
+				answers := answersByParity(c.keys)
+				s.Run(due - 100*ms - s.Now)
+				c.hinder(s, first, true)
+				for _, half := range answers {
+					first.Do(func(c *core.Core) { c.NoteWaiting(slices.Clone(half), 0) })
+					s.Run(700 * ms)
+				}
+				s.await(time.Minute, "the retries are acknowledged", s.insist([]*Node{second}, slices.Concat(answers[:]...)...))
+				s.Run(time.Second)
+				c.hinder(s, first, false)
+				s.wantEvenKeysSatisfied(c.keys)
+			})
+		}
+	}
+}
+
+func answersByParity(keys int) (answers [2][]event.Event) {
+	for i := range keys {
+		answers[i%2] = append(answers[i%2], ev(fmt.Sprint("k", i), "answer", "asker", 2))
+	}
+	return answers
+}
+
+func (s *stage) wantEvenKeysSatisfied(keys int) {
+	s.t.Helper()
+	s.Run(2 * promisedLateness)
+	all, err := s.ReadAll()
+	if err != nil || len(all) != keys {
+		s.t.Fatalf("there are %d verdicts: %v", len(all), err)
+	}
+	for _, v := range all {
+		if timely := v.Key[len(v.Key)-1]%2 == 0; timely != (v.Outcome == verdict.Satisfied) {
+			s.t.Fatalf("%s is %v", v.Key, v.Outcome)
+		}
+	}
+}
+
+// retryAtAHostThatCrashes is retryBesideACut, but the node that has stored the retry loses its copy at once.
+func retryAtAHostThatCrashes(t *testing.T, cut bool) error {
+	t.Helper()
+	s := heldStage(t, 0)
+	first := s.followingSpare()
+	s.ack(s.home, askEvent)
+	s.Run(2 * time.Second)
+	first.Cut(cut, cut)
+	first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+	s.Run(2 * time.Second)
+	s.ack(s.witness, answerEvent)
+	s.witness.PowerOff()
+	s.witness.Start()
+	first.Cut(false, false)
+	return s.noneOverdue(t)
+}
+
+func TestAnArrivalCountsThoughTheHostOfItsRetryCrashes(t *testing.T) {
+	t.Run("with no cut", func(t *testing.T) {
+		if err := retryAtAHostThatCrashes(t, false); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("with one", func(t *testing.T) { known.Bug(t, retryAtAHostThatCrashes(t, true)) })
 }
 
 // retryAfterASlowNodesDeath has a node with slow commits refuse a timely answer, and die with its copy.
