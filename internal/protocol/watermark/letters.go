@@ -15,7 +15,8 @@ const (
 	// letterEvents keeps a letter to about 20 KB.
 	letterEvents = 1024
 	// resendAfter is how long a registrar may take to confirm a letter.
-	resendAfter = time.Second
+	// In an overload the letter is more likely queued than lost, and its repeats could fill the links by themselves.
+	resendAfter, crowdedResendAfter = time.Second, limits.RefusedLease / 2
 )
 
 // letters takes each arrival to its shard's registrars, which are normally its home and its backup. A node tells them until
@@ -25,6 +26,7 @@ type letters struct {
 	view       *cluster.View
 	registrars []registrars // by shard, under that view
 	outbox     map[cluster.NodeID]*outbox
+	doubted    map[cluster.NodeID]doubted
 	number     uint64
 	// speaker is the last node that was heard in a round. It stands in for a registrar that is silent.
 	speaker cluster.NodeID
@@ -61,16 +63,17 @@ func registrarsOf(view *cluster.View, shard int) (r registrars) {
 
 // letter names events by eventDigest. Word of a commit is not repeated, since a wait that it fails to end lapses anyway.
 type letter struct {
-	waiting   []entry
-	committed []uint64
-	confirms  uint64 // the number of one of the receiver's letters
+	waiting, committed []uint64
+	confirms           uint64 // the number of one of the receiver's letters
+	vouches            uint64 // that of one of the sender's, which was only slow
 }
 
-// entry is an arrival in a letter. A receiver can't tell a slow letter from one whose sender's clock has stood still, and takes its stamps for
-// that much later. Its confirmation shows the sender which it was. If the letter was slow, its entries go once more, as checked.
-type entry struct {
-	digest  uint64
-	checked bool
+// doubted is a node's last letter, if it seemed old when it came. Its sender's clock may have stood still, so its stamps count as that
+// much later. The confirmation has the receiver's time, which shows the sender whether its clock is right. If so, it vouches for the letter.
+type doubted struct {
+	number             uint64
+	sentAt, receivedAt time.Duration
+	arrivals           []byte
 }
 
 // outbox is what one node has yet to confirm. Only one letter of arrivals is in flight to it, so letters can't feed an overload.
@@ -79,17 +82,6 @@ type outbox struct {
 	sent              int // that letter has so many of the first that are waiting
 	number            uint64
 	writtenAt, sentAt time.Duration // when it first and last went
-}
-
-// confirm ends the letter in flight, which its receiver has had at a time of its own.
-func (o *outbox) confirm(receivedAt, now time.Duration) {
-	wasSlow := receivedAt-o.writtenAt > limits.ClockBehind && receivedAt-now <= limits.ClockBehind
-	for _, x := range o.waiting[:o.sent] {
-		if wasSlow && !x.checked {
-			o.waiting = append(o.waiting, entry{x.digest, true})
-		}
-	}
-	o.waiting, o.sent = o.waiting[o.sent:], 0
 }
 
 func (l *letters) tell(id cluster.NodeID, digest uint64, committed bool) {
@@ -102,7 +94,7 @@ func (l *letters) tell(id cluster.NodeID, digest uint64, committed bool) {
 	if to := l.outbox[id]; committed {
 		to.committed = append(to.committed, digest)
 	} else if len(to.waiting) < maxArrivals {
-		to.waiting = append(to.waiting, entry{digest: digest})
+		to.waiting = append(to.waiting, digest)
 	}
 }
 
@@ -113,6 +105,7 @@ func (l *letters) registrarsOf(key uint64) *registrars {
 // post sends what there is to tell.
 func (n *Node) post(m Moment) {
 	l := &n.letters
+	maps.DeleteFunc(l.doubted, func(_ cluster.NodeID, d doubted) bool { return m.Now-d.receivedAt > limits.RefusedLease })
 	if len(n.events)+len(n.news)+len(l.outbox) == 0 {
 		return
 	}
@@ -135,17 +128,20 @@ func (n *Node) post(m Moment) {
 // write sends a node its next letter, or the last one again.
 func (n *Node) write(m Moment, id cluster.NodeID) {
 	l, o := &n.letters, n.letters.outbox[id]
-	next := letter{committed: o.committed}
-	if again := o.sent > 0 && m.Now-o.sentAt >= resendAfter && l.spokeAt > o.sentAt; again || o.sent == 0 {
+	next, patience := letter{committed: o.committed}, resendAfter
+	if n.Crowded(m.Now) {
+		patience = crowdedResendAfter
+	}
+	if again := o.sent > 0 && m.Now-o.sentAt >= patience && l.spokeAt > o.sentAt; again || o.sent == 0 {
 		if again && n.standing.voices[id].round < o.sentAt && l.speaker != id && !n.Crowded(m.Now) {
-			for _, x := range o.waiting {
-				if a := n.events[x.digest]; a.own && l.registrarsOf(a.key).has(id) {
-					l.tell(l.speaker, x.digest, false)
+			for _, digest := range o.waiting {
+				if a := n.events[digest]; a.own && l.registrarsOf(a.key).has(id) {
+					l.tell(l.speaker, digest, false)
 				}
 			}
 		}
-		if !slices.ContainsFunc(o.waiting[:o.sent], func(x entry) bool { return n.awaits(x.digest) }) {
-			o.waiting = slices.DeleteFunc(o.waiting, func(x entry) bool { return !n.awaits(x.digest) })
+		if !slices.ContainsFunc(o.waiting[:o.sent], n.awaits) {
+			o.waiting = slices.DeleteFunc(o.waiting, func(digest uint64) bool { return !n.awaits(digest) })
 			l.number++
 			o.sent, o.number, o.writtenAt = min(len(o.waiting), letterEvents), l.number, m.Now
 		}
@@ -169,6 +165,9 @@ func (n *Node) study(view *cluster.View) {
 	l := &n.letters
 	if l.view == view {
 		return
+	}
+	if l.doubted == nil {
+		l.doubted = map[cluster.NodeID]doubted{}
 	}
 	former := l.registrars
 	l.view, l.registrars = view, make([]registrars, len(view.Shards))
@@ -200,7 +199,7 @@ func (s *arrivals) Correct(b []byte, late []peerproto.Arrival, now time.Duration
 	var earlier letter
 	for _, x := range late {
 		if s.awaits(x.Event) && s.events[x.Event].first < x.At-time.Millisecond { // messages round times up
-			earlier.waiting = append(earlier.waiting, entry{digest: x.Event})
+			earlier.waiting = append(earlier.waiting, x.Event)
 		}
 	}
 	if len(earlier.waiting) == 0 {
@@ -211,16 +210,16 @@ func (s *arrivals) Correct(b []byte, late []peerproto.Arrival, now time.Duration
 
 func (s *arrivals) appendLetter(b []byte, number uint64, l *letter, now time.Duration) []byte {
 	b = peerproto.AppendTime(codec.Uint(append(b, peerproto.KindArrivals), number), now)
-	b = codec.AppendList(codec.Uint(b, l.confirms), l.committed, func(b []byte, digest uint64) []byte {
+	b = codec.AppendList(codec.Uint(codec.Uint(b, l.confirms), l.vouches), l.committed, func(b []byte, digest uint64) []byte {
 		a := s.events[digest]
 		if b = peerproto.AppendTime(codec.Fixed64(b, digest), a.judged.stamp); a.judged.stamp != 0 {
 			b = codec.Fixed64(b, a.key)
 		}
 		return b
 	})
-	for _, x := range l.waiting {
-		if a, known := s.events[x.digest]; known {
-			b = codec.Bool(codec.Fixed64(codec.Fixed64(b, x.digest), a.key), x.checked)
+	for _, digest := range l.waiting {
+		if a, known := s.events[digest]; known {
+			b = codec.Fixed64(codec.Fixed64(b, digest), a.key)
 			b = codec.Uint(codec.Uint(b, max(0, now-a.first)/time.Millisecond), max(0, now+limits.HostGiveUp-a.last)/time.Millisecond)
 		}
 	}
@@ -233,10 +232,17 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 	defer n.mu.Unlock()
 	l, r := &n.letters, codec.NewReader(fields)
 	n.study(m.View)
-	number, senderTime := r.Uint(), peerproto.ReadTime(&r)
-	if o, confirmed := l.outbox[from], r.Uint(); o != nil && o.sent > 0 && o.number == confirmed {
-		o.confirm(senderTime, m.Now)
+	number, sentAt, confirms, vouches := r.Uint(), peerproto.ReadTime(&r), r.Uint(), r.Uint()
+	if o := l.outbox[from]; o != nil && o.sent > 0 && o.number == confirms {
+		if sentAt-o.writtenAt > limits.ClockBehind && sentAt-m.Now <= limits.ClockBehind {
+			n.mail(from, 0, &letter{vouches: confirms}, m.Now)
+		}
+		o.waiting, o.sent = o.waiting[o.sent:], 0
 		n.write(m, from)
+	}
+	if d, found := l.doubted[from]; found && d.number == vouches {
+		delete(l.doubted, from)
+		return n.readArrivals(m, from, d.arrivals, d.sentAt, false)
 	}
 	for range r.Count() {
 		digest, key, by := r.Fixed64(), uint64(0), judgement{peerproto.ReadTime(&r), from}
@@ -247,15 +253,23 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 			n.settle(digest, key, by, m.Now)
 		}
 	}
-	if r.Len() > 0 && number != correction {
-		n.mail(from, 0, &letter{confirms: number}, m.Now)
+	if r.Err() != nil || r.Len() == 0 {
+		return r.Err()
 	}
-	for r.Len() > 0 {
-		digest, a := r.Fixed64(), arrival{key: r.Fixed64(), toldBy: from, corrected: number == correction}
-		sentAt := senderTime
-		if checked := r.Bool(); !checked {
-			sentAt = max(sentAt, m.Now-limits.ClockBehind)
+	trusted := max(sentAt, m.Now-limits.ClockBehind)
+	if number != correction {
+		n.mail(from, 0, &letter{confirms: number}, m.Now)
+		if delete(l.doubted, from); trusted > sentAt {
+			l.doubted[from] = doubted{number, sentAt, m.Now, slices.Clone(r.Rest())}
 		}
+	}
+	return n.readArrivals(m, from, r.Rest(), trusted, number == correction)
+}
+
+func (n *Node) readArrivals(m Moment, from cluster.NodeID, arrivals []byte, sentAt time.Duration, corrected bool) error {
+	r := codec.NewReader(arrivals)
+	for r.Len() > 0 {
+		digest, a := r.Fixed64(), arrival{key: r.Fixed64(), toldBy: from, corrected: corrected}
 		a.first, a.last = max(sentAt-peerproto.ReadTime(&r), 1), min(sentAt, m.Now)+limits.HostGiveUp-peerproto.ReadTime(&r)
 		if r.Err() == nil {
 			n.learn(m, digest, a)

@@ -248,7 +248,7 @@ func TestALetterFromAClockThatStoodStillMakesNoArrivalEarlier(t *testing.T) {
 	stood := f.now - 4*time.Second
 	e, sleeper := event.Event{Type: "answer", Arrived: stood}, new(Node)
 	sleeper.Waits("k", &e, stood, stood, true)
-	message := sleeper.appendLetter(nil, 1, &letter{waiting: []entry{{digest: sleeper.news[0].digest}}}, stood)
+	message := sleeper.appendLetter(nil, 1, &letter{waiting: []uint64{sleeper.news[0].digest}}, stood)
 	if err := f.deliver(delivery{from: 1, to: 2, message: message}); err != nil {
 		t.Fatal(err)
 	}
@@ -257,19 +257,26 @@ func TestALetterFromAClockThatStoodStillMakesNoArrivalEarlier(t *testing.T) {
 	}
 }
 
-func TestOnlyALetterThatWasSlowGoesAgainAsChecked(t *testing.T) {
-	const written, received = time.Hour, time.Hour + 2*time.Second
-	for name, c := range map[string]struct {
-		written, now time.Duration
-		want         []entry
-	}{
-		"quick":                       {received, received, nil},
-		"slow":                        {written, received, []entry{{1, true}}},
-		"from a clock that is behind": {written, written, nil},
-	} {
-		o := outbox{letter: letter{waiting: []entry{{1, false}, {2, true}}}, sent: 2, writtenAt: c.written}
-		if o.confirm(received, c.now); !slices.Equal(o.waiting, c.want) {
-			t.Errorf("%s: %v are left to send", name, o.waiting)
+func TestANodeVouchesForASlowLetterOnlyIfItsClockIsRight(t *testing.T) {
+	const age = 4 * time.Second
+	for behind, want := range map[time.Duration]time.Duration{0: age, time.Second: limits.ClockBehind, age: limits.ClockBehind} {
+		f := newFleet(t, 2)
+		e := event.Event{Type: "answer", Arrived: f.now}
+		f.nodes[0].Waits("k", &e, f.now, f.now, true)
+		f.nodes[0].post(f.moment(1))
+		f.now += age
+		for len(f.inFlight) > 0 {
+			m, at := f.inFlight[0], f.moment(f.inFlight[0].to)
+			if f.inFlight = f.inFlight[1:]; m.to == 1 {
+				at.Now -= behind
+			}
+			if err := f.nodes[m.to-1].ReceiveLetter(at, m.from, m.message[1:]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		e.Arrived = f.now
+		if f.nodes[1].Recall("k", &e); f.now-e.Arrived != want {
+			t.Errorf("with a clock that is %v behind, the event counts from %v ago", behind, f.now-e.Arrived)
 		}
 	}
 }

@@ -62,7 +62,13 @@ func start(t testing.TB, c Config) *node {
 	if n.Transport, err = Listen(c); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = n.Close() })
+	t.Cleanup(func() {
+		_ = n.Close()
+		if n.mu.Lock(); t.Failed() {
+			t.Logf("the log of %s:\n%s", n.Addr(), &n.logged)
+		}
+		n.mu.Unlock()
+	})
 	return n
 }
 

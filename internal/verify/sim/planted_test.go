@@ -463,7 +463,7 @@ var bugs = []bug{
 	},
 	{
 		name: "a-slow-letter-makes-its-stamps-late", file: "protocol/watermark/letters.go",
-		old: "if wasSlow &&", with: "if !PLANTED && wasSlow &&",
+		old: "d.number == vouches", with: "d.number == vouches && !PLANTED",
 		tests: []string{"TestAnArrivalCountsThoughItsRetryHasOvertakenIt"},
 	},
 	{

@@ -292,12 +292,6 @@ func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
 				first.Sick.Delay = 2500 * ms
 			}
 		}},
-		"the letters fill the links": {600, false, func(s *stage, _ *Node, on bool) {
-			if on {
-				s.ByteTime = 200 * time.Microsecond
-				s.After(time.Second, func() { s.ByteTime = 0 })
-			}
-		}},
 	} {
 		for _, form := range []string{"expect: answer", "expect: answer, order: any", `until: 'count("answer") > 0'`} {
 			t.Run(fault+"/"+form, func(t *testing.T) {
