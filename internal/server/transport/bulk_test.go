@@ -7,7 +7,7 @@ import (
 // The peer does not read the first connection, so the bulk frame stays in the way.
 func TestUrgentFramesGoRoundBulk(t *testing.T) {
 	plainAndKeyed(t, func(t *testing.T, c Config) {
-		c.BulkBytes = 1 << 20
+		c.BulkBytes, c.ackTimeout = 1<<20, starvedReader
 		a, b := start(t, c), start(t, c)
 		pass(t, a, b, "hello")
 		if a.SendUrgent(b.Addr(), []byte("beat")); string(receive(t, b.frames)) != "beat" || a.Stats().Connections != 1 {

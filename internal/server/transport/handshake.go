@@ -57,7 +57,7 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 	if err != nil {
 		return nil, err
 	}
-	if err := raw.Control(setAckTimeout); err != nil {
+	if err := raw.Control(func(fd uintptr) { setAckTimeout(fd, t.config.ackTimeout) }); err != nil {
 		return nil, err
 	}
 	keys := t.keys.Load()

@@ -32,8 +32,8 @@ const (
 	maxQueueBytes = limits.PeerQueueBytes
 	// maxHandshakes bounds the memory that strangers can take.
 	maxHandshakes = 1024
-	// ackTimeout ends a connection whose data goes unacknowledged. A new one is
-	// quicker than TCP's backoff, whose gaps pass a second from here on.
+	// ackTimeout ends a connection whose data goes unacknowledged, or whose peer reads none of a full window.
+	// A new one is quicker than TCP's backoff, whose gaps pass a second from here on.
 	ackTimeout = 2 * time.Second
 	// keepAlive is under the four minutes after which some networks forget a connection. Each costs two packets.
 	keepAlive  = 2 * time.Minute
@@ -63,7 +63,8 @@ type Config struct {
 	Unreachable func(addr string)
 	Log         *slog.Logger
 
-	lookup lookupFunc // the system's resolver, but for tests
+	lookup     lookupFunc    // the system's resolver, but for tests
+	ackTimeout time.Duration // that constant, but for tests
 }
 
 // Stats counts a Transport's work since it began.
@@ -121,6 +122,7 @@ func Listen(c Config) (*Transport, error) {
 	}
 	c.Advertise = cmp.Or(c.Advertise, t.listener.Addr().String())
 	c.BulkBytes = cmp.Or(c.BulkBytes, MaxFrameBytes)
+	c.ackTimeout = cmp.Or(c.ackTimeout, ackTimeout)
 	if c.lookup == nil {
 		c.lookup = net.DefaultResolver.LookupHost
 	}

@@ -20,6 +20,8 @@ import (
 const (
 	testKey  = "sixteen characters or more"
 	patience = 20 * time.Second
+	// starvedReader keeps a connection that a frame has filled, where a test needs it to last. A busy machine can stop its reader for seconds.
+	starvedReader = 10 * time.Minute
 )
 
 // node is a Transport whose frames, reports and log a test can read.
@@ -107,6 +109,7 @@ func plainAndKeyed(t *testing.T, test func(t *testing.T, c Config)) {
 
 func TestFramesArriveInOrderOverOneConnection(t *testing.T) {
 	plainAndKeyed(t, func(t *testing.T, c Config) {
+		c.ackTimeout = starvedReader
 		a, b := start(t, c), start(t, c)
 		source := rand.NewChaCha8([32]byte{})
 		sizes := []int{0, 1, 2048 - 1, 2048, 2048 + 1, 4096 - headerBytes, 4096, 5 << 20, MaxFrameBytes}
