@@ -90,21 +90,22 @@ func (h *Host) packDelegation(s *resident) *peerproto.Delegation {
 	if delegation.Count == 0 {
 		return nil
 	}
+	s.sendIn(delegation.ID, delegation.Count)
 	return &delegation
 }
 
 // delegationDone acknowledges the events that another host has committed.
-func (h *Host) delegationDone(s *resident, conflicts uint64) {
+func (h *Host) delegationDone(s *resident, d *peerproto.Done) {
 	s.outdate()
 	s.folded, s.delegation = s.delegation.Count, nil
 	for i := range s.events[:s.folded] {
 		s.events[i].result = request.Acked
-		if conflicts>>i&1 != 0 {
+		if d.Conflicts>>i&1 != 0 {
 			s.events[i].result = request.Conflict
 		}
 	}
 	s.freePlace()
-	h.acknowledge(s)
+	h.acknowledge(s, d.Version)
 }
 
 // takeDelegations adds other hosts' events to those that wait here.

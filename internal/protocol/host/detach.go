@@ -13,6 +13,7 @@ func (v *operation) detachEvents() {
 		if sink, ok := w.batch.Sink.(request.Detacher); ok {
 			alone := *w.batch
 			alone.Batch, alone.answered = sink.Detach(w.batch.Batch, w.index), false
+			w.batch.unanswered, alone.unanswered = w.batch.unanswered-1, 1
 			w.batch, w.index = &alone, 0
 		}
 	}

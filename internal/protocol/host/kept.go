@@ -170,5 +170,6 @@ func (h *Host) fail(s *resident) {
 	for i := range s.events {
 		h.retry(s.key(), &s.events[i], 0)
 	}
+	s.events = nil
 	h.endOperation(s, false)
 }

@@ -214,6 +214,7 @@ func TestKeysOfAShardThatIsNotServingNeedNoPlace(t *testing.T) {
 func TestBatchThatNeverGetsAPlaceIsStartedBeforeItsLastAnswer(t *testing.T) {
 	const keys = 10
 	h := newPacedHost()
+	h.submit(1) // it stands for the operations that hold all places
 	h.limiter.used = math.MaxInt32
 	sink := h.submit(keys)
 	h.wait(answerAfter)

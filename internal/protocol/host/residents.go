@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/hashindex"
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/engine/monitor"
 )
 
@@ -72,6 +73,7 @@ func (s *resident) outdate() { s.away, s.shared = true, true }
 
 // setState keeps the first bytes of the state and adds the rest.
 func (s *resident) setState(keep int, rest []byte) {
+	invariant.Check(keep <= len(s.state()), "a host keeps no more of a state than it has")
 	s.bytes = s.bytes[:int(s.keyLen)+keep]
 	if size := len(s.bytes) + len(rest); size > cap(s.bytes) {
 		s.bytes = append(slices.Grow([]byte(nil), size+size/4), s.bytes...)
@@ -187,6 +189,7 @@ func (t *residents) makeIdle(s *resident, now time.Duration) {
 
 // forget drops an idle resident.
 func (t *residents) forget(s *resident) {
+	invariant.Check(s.operation == nil && s.id != 0, "only an idle resident is forgotten")
 	t.countIdle(s, -1)
 	t.index.Remove(s.hash, s.id)
 	t.free = append(t.free, s.id)

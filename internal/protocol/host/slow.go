@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
@@ -222,6 +223,7 @@ func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 		return
 	}
 	for i, w := range f.events[:f.folded] {
+		invariant.Check(s.events[i].event().ID == w.event().ID, "a search's events keep their order")
 		s.events[i].result, s.events[i].moreWaiting = w.result, w.moreWaiting
 	}
 	h.commit(s, f.monitor, &f.folding)

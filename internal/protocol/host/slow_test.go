@@ -36,14 +36,18 @@ func slowHost() (*Host, *heldBackground) {
 	return h, b
 }
 
-func submitSlow(h *Host, key string) (events []event.Event, answers *results) {
+func slowEvents(key string) (events []event.Event) {
 	for i := range 2 * slowPairs {
 		events = append(events, event.Event{
 			Entity: "f", Key: key, Type: []string{"x", "t"}[i/slowPairs], ID: event.ID{Source: "s", Seq: uint64(i + 1)},
 			Attrs: fmt.Appendf(nil, `{"path":"/%d/"}`, i),
 		})
 	}
-	answers = new(results)
+	return events
+}
+
+func submitSlow(h *Host, key string) (events []event.Event, answers *results) {
+	events, answers = slowEvents(key), new(results)
 	h.Submit(request.Batch{Events: events, Sink: answers})
 	h.Start()
 	return events, answers

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -27,7 +28,7 @@ func (h *Host) Refuse(r request.Batch) {
 func (h *Host) newBatch(r request.Batch) *batch {
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))
 	h.stamp(r)
-	return &batch{Batch: r, since: h.env.Now}
+	return &batch{Batch: r, since: h.env.Now, unanswered: len(r.Events)}
 }
 
 // Start sets off the monitors that have events waiting and nothing in flight, as far as the limiter allows.
@@ -95,6 +96,7 @@ func (h *Host) startReady(light bool) bool {
 		case !h.answering(s.shard):
 			h.startStalled(s)
 		case h.limiter.hasRoom(light):
+			invariant.Check(s.limiter == nil, "an operation has at most one place")
 			h.limiter.used++
 			s.limiter, s.startedAt = &h.limiter, h.env.Now
 			h.start(s)

@@ -21,6 +21,7 @@ var withAudit = flag.Bool("audit", false, "also show the planted bugs to the out
 type bug struct {
 	name, file, old, with string
 	tests                 []string // each must fail
+	stops                 string   // the invariant that must stop a node in them, if any
 	scenario              string   // of the audit, which must fail too
 	given                 string   // other patches, which the audit runs with and without the bug
 }
@@ -449,7 +450,7 @@ var bugs = []bug{
 		name: "retry-counts-as-new", file: "protocol/watermark/arrivals.go",
 		old:   "e.Arrived = min(e.Arrived, a.first)",
 		with:  "if !PLANTED { e.Arrived = min(e.Arrived, a.first) }",
-		tests: []string{"TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted"},
+		tests: []string{"TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},
 	},
 	{
 		name: "home-corrects-no-arrival", file: "protocol/shard/serve.go",
@@ -470,6 +471,16 @@ var bugs = []bug{
 		name: "belated-word-is-dropped", file: "protocol/watermark/rounds.go",
 		old: "case len(w.nodes) == 1 &&", with: "case !PLANTED && len(w.nodes) == 1 &&",
 		tests: []string{"TestATimelyAnswerCountsAtANodeThatHasLongKeptPausing"},
+	},
+	{
+		name: "a-commit-acknowledges-later-events", file: "protocol/host/operation.go",
+		old: "h.noteCommitted(s)", with: "if h.noteCommitted(s); PLANTED { s.folded = len(s.events) }",
+		tests: []string{"TestRandomFaults"}, stops: "an event is acknowledged only for the commit that had it",
+	},
+	{
+		name: "a-waiting-event-is-forgotten", file: "protocol/host/kept.go",
+		old: "staying = append(staying, w)", with: "if !PLANTED || i < sent || w.batch.keptAs == 0 { staying = append(staying, w) }",
+		tests: []string{"TestRandomFaults"}, stops: "each unanswered event is in a host's queue or in an operation",
 	},
 	{
 		name: "no-group-is-modest", file: "protocol/host/groups.go",
@@ -697,7 +708,7 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 					t.Fatalf("it fails without the bug:\n%s", out)
 				}
 				out, code := runMutant(t, binary, b.name, only, "-seeds=3000", "-failures=1")
-				if code != 1 || !strings.Contains(out, "--- FAIL: "+test) {
+				if code != 1 || !strings.Contains(out, "--- FAIL: "+test) || !strings.Contains(out, b.stops) {
 					t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
 				}
 				t.Logf("%.300s", out)

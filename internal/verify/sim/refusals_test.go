@@ -278,20 +278,17 @@ func TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival(t *testing.T) {
 
 // Answers on even keys are refused just in time, and the others late. All retries are stored before the true stamps reach the home.
 func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
-	cut := func(s *stage, first *Node, on bool) { first.Cut(on, on) }
+	cut := func(first *Node, on bool) { first.Cut(on, on) }
 	for fault, c := range map[string]struct {
 		keys   int
 		atHome bool
-		hinder func(s *stage, first *Node, on bool)
+		hinder func(first *Node, on bool)
 	}{
-		"a host is cut off":   {2, false, cut},
-		"the home is cut off": {2, true, cut},
-		"with thousands":      {3000, false, cut},
-		"a link has a long queue": {200, false, func(s *stage, first *Node, on bool) {
-			if first.Sick.Delay = 0; on {
-				first.Sick.Delay = 2500 * ms
-			}
-		}},
+		"a host is cut off":       {2, false, cut},
+		"the home is cut off":     {2, true, cut},
+		"with thousands":          {3000, false, cut},
+		"a link has a queue":      {200, false, func(first *Node, _ bool) { first.Sick.Delay = 1200 * ms }},
+		"a link has a long queue": {200, false, func(first *Node, _ bool) { first.Sick.Delay = 2500 * ms }},
 	} {
 		for _, form := range []string{"expect: answer", "expect: answer, order: any", `until: 'count("answer") > 0'`} {
 			t.Run(fault+"/"+form, func(t *testing.T) {
@@ -307,14 +304,14 @@ func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
 				s.askAndAnswer(c.keys, second, 0)
 				answers := answersByParity(c.keys)
 				s.Run(due - 100*ms - s.Now)
-				c.hinder(s, first, true)
+				c.hinder(first, true)
 				for _, half := range answers {
 					first.Do(func(c *core.Core) { c.NoteWaiting(slices.Clone(half), 0) })
 					s.Run(700 * ms)
 				}
 				s.await(time.Minute, "the retries are acknowledged", s.insist([]*Node{second}, slices.Concat(answers[:]...)...))
 				s.Run(time.Second)
-				c.hinder(s, first, false)
+				c.hinder(first, false)
 				s.wantEvenKeysSatisfied(c.keys)
 			})
 		}
