@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -88,11 +89,12 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	m.AllowForBothReleases(h.env.View.HasRunFormat2())
 	c := peerproto.Commit{Key: t.key, Base: rec.Version, Version: h.env.NewVersion(), Rules: rec.Rules}
 	var lastHost cluster.NodeID
+	var late []*event.Event
 	for _, p := range t.contenders {
 		if p.delegation == nil || p.delegation.Rules != rec.Rules {
 			continue
 		}
-		result := h.foldDelegation(m, p.delegation, &c)
+		result := h.foldDelegation(m, p.delegation, &c, &late)
 		if result == monitor.Abandoned {
 			t.costly, t.loaded = true, nil
 			return
@@ -111,11 +113,14 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 		return
 	}
 	_, from := h.accept(lastHost, &c, rec)
+	for _, e := range late {
+		h.env.Watermarks.CommittedLate(t.key, e, h.env.Now, h.env.Now)
+	}
 	h.answerDelegations(t, c.Receipts, hop{from, lastHost})
 }
 
-// foldDelegation adds a delegation's verdicts to a commit, and its receipt unless it is Abandoned or Unfinished.
-func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *peerproto.Commit) monitor.Result {
+// foldDelegation adds a delegation's verdicts to a commit, and its receipt unless it is Abandoned or Unfinished. It also lists the late answers.
+func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *peerproto.Commit, late *[]*event.Event) monitor.Result {
 	events, err := d.Unpack(cluster.SplitKey(c.Key))
 	if err != nil {
 		h.env.Stats.BadMessages++
@@ -136,6 +141,8 @@ func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *pe
 		}
 		if result == monitor.Conflict {
 			receipt.Conflicts |= 1 << i
+		} else if m.IsLateAnswer(&events[i]) {
+			*late = append(*late, &events[i])
 		}
 	}
 	c.Receipts = append(c.Receipts, receipt)
