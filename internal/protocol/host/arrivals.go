@@ -29,10 +29,6 @@ func (h *Host) stamp(r request.Batch) {
 // Their keys' deadlines wait for that, and they count from their first arrival. To wait for longer, call it again.
 func (h *Host) NoteWaiting(events []event.Event, age time.Duration) {
 	h.stamp(request.Batch{Events: events, Age: age})
-	h.noteWaiting(events)
-}
-
-func (h *Host) noteWaiting(events []event.Event) {
 	for i := range events {
 		h.remember(h.keyOf(&events[i]), &events[i], h.env.Now, true)
 	}

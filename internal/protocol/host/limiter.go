@@ -58,7 +58,6 @@ type limiter struct {
 	cutAt    time.Duration
 	// Operations that started before this, and are still in flight, have been overtaken once they have that age.
 	overtakenUntil, overtakenAge time.Duration
-	stallSeenAt                  time.Duration // when one of those was last found
 	round                        round
 	lag                          lag
 }
@@ -66,29 +65,15 @@ type limiter struct {
 // round is what a limiter has seen since it last took stock.
 type round struct {
 	began, ends time.Duration
-	all, late   timings
+	all, late   int           // commits
+	lateTime    time.Duration // the sum for the late ones
 	quickest    time.Duration
 	afterCut    int  // late commits that were sent since the limit last shrank
 	filled      bool // an operation had to wait
 }
 
-type timings struct {
-	count int
-	total time.Duration
-}
-
-func (t *timings) add(took time.Duration) { t.count, t.total = t.count+1, t.total+took }
-
-// mean is 0 for too few timings to go by.
-func (t *timings) mean() time.Duration {
-	if t.count < lateCommits {
-		return 0
-	}
-	return t.total / time.Duration(t.count)
-}
-
 func newLimiter() limiter {
-	return limiter{size: minLimit, idle: minLimit, target: longTarget, weight: 1, ceiling: math.MaxInt, quickest: maxTarget, stallSeenAt: -overtakenAfter}
+	return limiter{size: minLimit, idle: minLimit, target: longTarget, weight: 1, ceiling: math.MaxInt, quickest: maxTarget}
 }
 
 // fit sets the idle size by the share of nodes that hold shards.
@@ -119,30 +104,22 @@ func (l *limiter) hasRoom(light bool) bool {
 	return l.used < l.size || light && l.used < l.size+l.size/lightShare
 }
 
-// hasStalled is asked of an operation that holds a place. While others are known to have stalled, it need not be
-// overtaken itself, since few keys may be left that could overtake it.
-func (l *limiter) hasStalled(startedAt, now, commitTime time.Duration) bool {
-	if startedAt < l.overtakenUntil && now-startedAt >= l.overtakenAge {
-		l.stallSeenAt = now
-		return true
-	}
-	return now-l.stallSeenAt < overtakenAfter && now-startedAt >= overtakenTimes*commitTime && !l.crowded(now)
+// hasStalled is asked of an operation that holds a place.
+func (l *limiter) hasStalled(startedAt, now time.Duration) bool {
+	return startedAt < l.overtakenUntil && now-startedAt >= l.overtakenAge || now-startedAt >= answerAfter
 }
-
-// lose takes a place away, since its operation was never answered.
-func (l *limiter) lose() { l.size = max(minLimit, l.size-1) }
 
 // answered notes the end of a commit, while so many operations wait for a place.
 func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 	took, r := now-sentAt, &l.round
 	l.heardAt, l.quickest = now, min(l.quickest, took)
-	if r.all.count == 0 || took < r.quickest {
+	if r.all == 0 || took < r.quickest {
 		r.quickest = took
 	}
-	r.all.add(took)
+	r.all++
 	switch {
 	case took > l.target:
-		r.late.add(took)
+		r.late, r.lateTime = r.late+1, r.lateTime+took
 		if sentAt >= l.cutAt {
 			r.afterCut++
 		}
@@ -186,18 +163,19 @@ func (l *limiter) yield(toBystanders bool, rate float64, now time.Duration) {
 
 func (l *limiter) endRound(now time.Duration) {
 	r := &l.round
-	inTime := r.all.count - r.late.count
+	inTime := r.all - r.late
 	l.proven = int(time.Duration(inTime) * overtakenAfter / max(now-r.began, overtakenAfter))
 	switch {
-	case r.late.count >= lateCommits && r.late.count*lateShare >= r.all.count:
-		l.calmAt = now + max(crowdedFor, min(r.late.mean(), answerAfter))
+	case r.late >= lateCommits && r.late*lateShare >= r.all:
+		mean := r.lateTime / time.Duration(r.late)
+		l.calmAt = now + max(crowdedFor, min(mean, answerAfter))
 		if r.afterCut >= lateCommits {
-			keep := min(max(float64(l.target)/float64(r.late.mean()), 0.25), 0.8)
+			keep := min(max(float64(l.target)/float64(mean), 0.25), 0.8)
 			l.size, l.cutAt = max(minLimit, int(keep*float64(l.size))), now
 		}
-	case r.filled && r.all.count == 0:
+	case r.filled && r.all == 0:
 		l.size += probes
-	case r.all.count == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
+	case r.all == 0 && l.used == 0 && !l.crowded(now): // what the cluster once took says nothing of the next flood
 		l.size = l.idle
 	case !l.crowded(now) && (!l.backlog || !r.filled): // a backlog would fill the room for bursts at once
 		l.size = max(l.size, l.idle+l.proven)
@@ -208,7 +186,7 @@ func (l *limiter) endRound(now time.Duration) {
 		}
 	}
 	l.weight = l.lag.endRound()
-	if r.all.count > 0 {
+	if r.all > 0 {
 		l.quickest = r.quickest
 	}
 }

@@ -39,7 +39,7 @@ func (s *resident) knownRows() knownRows {
 
 // fetchesRowsFirst asks for the rows that the first waiting event needs, with those of the others, and reports whether there are any.
 func (h *Host) fetchesRowsFirst(s *resident, m *monitor.Monitor, f *folding) bool {
-	if !m.HasCut() || len(f.events) == 0 {
+	if !m.HasCut() {
 		return false
 	}
 	f.rows.serve(m)

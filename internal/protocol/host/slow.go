@@ -102,10 +102,10 @@ func (f *slowFold) lasts(now time.Duration) bool { return now-f.now >= resendAft
 // need is how many pauses the fold is taken to need.
 func (f *slowFold) need() int64 { return max(f.pauses.Load(), 1<<f.resident.cost) }
 
-// putAside has a fold that was abandoned done again in the background.
+// putAside has a fold done in the background.
 func (h *Host) putAside(s *resident) {
 	s.freePlace()
-	s.loaded, s.folded, s.phase = nil, 0, queued
+	s.folded, s.phase = 0, queued
 	h.sendHome(s)
 	if len(h.slow.running) < maxSlowFolds {
 		h.startSlowFold(s)
@@ -121,10 +121,7 @@ func (h *Host) goesAsideAtOnce(s *resident, m *monitor.Monitor, f *folding) bool
 	if m != s.loaded || !m.HasCut() || len(f.events) < longFold && !m.CutsWithin(len(f.events)) || h.slow.background == nil || len(h.slow.running) >= maxSlowFolds {
 		return false
 	}
-	s.freePlace()
-	s.folded, s.phase = 0, queued
-	h.sendHome(s)
-	h.startSlowFold(s)
+	h.putAside(s)
 	return true
 }
 

@@ -20,9 +20,8 @@ func (h *Host) Submit(r request.Batch) {
 
 // Refuse tells the sender of some events to try again, and their homes to wait for that. It needs a view.
 func (h *Host) Refuse(r request.Batch) {
-	b := h.newBatch(r)
-	h.noteWaiting(b.Events)
-	h.refuse(b)
+	h.NoteWaiting(r.Events, r.Age)
+	h.refuse(h.newBatch(r))
 }
 
 func (h *Host) newBatch(r request.Batch) *batch {
@@ -136,7 +135,9 @@ func (h *Host) overloaded() bool { return h.limiter.crowded(h.env.Now) || h.queu
 // waiting is about how many operations wait for a place.
 func (h *Host) waiting() int { return h.ready.len() + h.queue.events }
 
-func (h *Host) serving(shard int) bool { return h.env.Leaders()[shard].Normal && !h.full[shard] }
+func (h *Host) serving(shard int) bool {
+	return h.env.Leaders()[shard].Normal && !h.stalls.of(shard).full
+}
 
 // freePlace gives an operation's place back to the limiter, if it has one.
 func (v *operation) freePlace() {

@@ -21,17 +21,14 @@ const largestFerried = 8 << 10
 
 // traitsOf joins the traits of the messages in one frame.
 func traitsOf(messages []byte) (all traits) {
-	large := len(messages) > largestFerried
-	for r := codec.NewReader(messages); r.Len() > 0 && all != asks|answers|pinned|loose; {
+	var never traits
+	if len(messages) > largestFerried {
+		all, never = pinned, loose
+	}
+	for r := codec.NewReader(messages); r.Len() > 0 && all|never != asks|answers|pinned|loose; {
 		all |= traitsOfOne(r.Bytes())
-		if large {
-			all |= pinned | loose
-		}
 	}
-	if large {
-		all &^= loose
-	}
-	return all
+	return all &^ never
 }
 
 func traitsOfOne(message []byte) traits {

@@ -18,15 +18,10 @@ const longestGap = 2 * time.Second
 // A node lapses once it has been silent for limits.RefusedLease, by when its senders have tried others.
 type standing struct {
 	mark
-	results []*result
+	results []*Word
 	oldest  time.Duration // the first round in mark
 	newest  time.Duration
 	voices  map[cluster.NodeID]voice
-}
-
-type result struct {
-	mark
-	round time.Duration
 }
 
 // voice is when a node was last heard.
@@ -45,14 +40,14 @@ func (s *standing) take(w *Word, view *cluster.View) {
 		return
 	}
 	oldest := s.listen(w, view)
-	s.results = append(s.results, &result{w.mark, w.round})
+	s.results = append(s.results, &Word{mark: w.mark, round: w.round})
 	switch {
 	case oldest == 0: // some node has yet to speak, so the watermark stays
-		s.results = slices.DeleteFunc(s.results, func(r *result) bool { return r.round < s.newest-2*limits.RefusedLease })
+		s.results = slices.DeleteFunc(s.results, func(r *Word) bool { return r.round < s.newest-2*limits.RefusedLease })
 	case oldest <= s.oldest:
 		s.merge(&w.mark)
 	default:
-		s.results = slices.DeleteFunc(s.results, func(r *result) bool { return r.round < oldest })
+		s.results = slices.DeleteFunc(s.results, func(r *Word) bool { return r.round < oldest })
 		s.oldest, s.mark = oldest, mark{through: never, unread: never, shardCount: len(view.Shards)}
 		for _, r := range s.results {
 			s.merge(&r.mark)

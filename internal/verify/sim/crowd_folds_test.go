@@ -117,6 +117,11 @@ func (c *crowd) keepCrowded() {
 
 // Each answer is refused in time, and tried again too late at a host that knows nothing of that.
 func TestADelegatedRetryCountsFromItsFirstArrival(t *testing.T) {
+	t.Run("the home knows of it", func(t *testing.T) { delegateRetries(t, false) })
+	t.Run("the home learns of it later", func(t *testing.T) { delegateRetries(t, true) })
+}
+
+func delegateRetries(t *testing.T, lettersAreLost bool) {
 	t.Parallel()
 	c := newCrowd(t, 20, 1)
 	c.putRules(crowdRules + "  - {name: prompt, when: ask, expect: answer, within: 2s}\n")
@@ -128,6 +133,10 @@ func TestADelegatedRetryCountsFromItsFirstArrival(t *testing.T) {
 		answers = append(answers, ev("shared", "answer", "asker-"+w.node.Name, 2))
 	}
 	c.keepCrowded()
+	lossEnds := c.Now + 3*time.Second
+	c.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return lettersAreLost && from == c.spares[0] && kind == peerproto.KindArrivals && c.Now < lossEnds
+	})
 	c.spares[0].Do(func(first *core.Core) { first.NoteWaiting(slices.Clone(answers), 0) })
 	c.Run(2 * time.Second)
 	for i, w := range quiet {
