@@ -18,7 +18,7 @@ Word of a commit now says by which stamp the answer was judged. Any node that kn
 The host folds its copy again, and [a repeat already counts from its own stamp](refusing-only-at-admission.md). A home that folds for a crowd does the same.
 
 That made the home's refusal of such commits look needless. We kept it, since it protects the common case from a host that dies just after its acknowledgement.
-Two planted bugs were now hidden by the second fold, and are found by a test of that crash.
+The second fold also hid three planted bugs. A test of that crash finds one, and the other two are now planted with the second fold switched off.
 
 ## Slow letters
 

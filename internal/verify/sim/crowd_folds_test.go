@@ -116,10 +116,9 @@ func (c *crowd) keepCrowded() {
 }
 
 // Each answer is refused in time, and tried again too late at a host that knows nothing of that.
-func TestADelegatedRetryCountsFromItsFirstArrival(t *testing.T) {
-	t.Run("the home knows of it", func(t *testing.T) { delegateRetries(t, false) })
-	t.Run("the home learns of it later", func(t *testing.T) { delegateRetries(t, true) })
-}
+func TestADelegatedRetryCountsFromItsFirstArrival(t *testing.T) { delegateRetries(t, false) }
+
+func TestAnArrivalCountsThoughTheHomeHasFoldedItsRetry(t *testing.T) { delegateRetries(t, true) }
 
 func delegateRetries(t *testing.T, lettersAreLost bool) {
 	t.Parallel()

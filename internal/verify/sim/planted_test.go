@@ -22,6 +22,7 @@ type bug struct {
 	name, file, old, with string
 	tests                 []string // each must fail
 	stops                 string   // the invariant that must stop a node in them, if any
+	beside                string   // switches off what would repair this bug. The tests run with it both times
 	scenario              string   // of the audit, which must fail too
 	given                 string   // other patches, which the audit runs with and without the bug
 }
@@ -450,7 +451,7 @@ var bugs = []bug{
 		name: "retry-counts-as-new", file: "protocol/watermark/arrivals.go",
 		old:   "e.Arrived = min(e.Arrived, a.first)",
 		with:  "if !PLANTED { e.Arrived = min(e.Arrived, a.first) }",
-		tests: []string{"TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},
+		tests: []string{"TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted"}, beside: "a-late-commit-settles-an-earlier-try",
 	},
 	{
 		name: "home-corrects-no-arrival", file: "protocol/shard/serve.go",
@@ -460,7 +461,7 @@ var bugs = []bug{
 	{
 		name: "a-late-commit-settles-an-earlier-try", file: "protocol/watermark/late.go",
 		old: "return a.first <", with: "return !PLANTED && a.first <",
-		tests: []string{"TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival"},
+		tests: []string{"TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival", "TestAnArrivalCountsThoughTheHomeHasFoldedItsRetry"},
 	},
 	{
 		name: "a-slow-letter-makes-its-stamps-late", file: "protocol/watermark/letters.go",
@@ -583,7 +584,7 @@ var bugs = []bug{
 	{
 		name: "home-folds-by-the-last-arrival", file: "protocol/shard/crowd.go",
 		old: "if h.env.Watermarks.Remembers() {", with: "if !PLANTED && h.env.Watermarks.Remembers() {",
-		tests: []string{"TestADelegatedRetryCountsFromItsFirstArrival"},
+		tests: []string{"TestADelegatedRetryCountsFromItsFirstArrival"}, beside: "a-late-commit-settles-an-earlier-try",
 	},
 	{
 		name: "crowd-keeps-its-rules", file: "protocol/shard/editions.go",
@@ -704,10 +705,10 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 		for _, test := range b.tests {
 			t.Run(b.name+"/"+test, func(t *testing.T) {
 				only := "-test.run=^" + test + "$"
-				if out, code := runMutant(t, binary, "", only, "-seeds=2"); code != 0 {
+				if out, code := runMutant(t, binary, b.beside, only, "-seeds=2"); code != 0 {
 					t.Fatalf("it fails without the bug:\n%s", out)
 				}
-				out, code := runMutant(t, binary, b.name, only, "-seeds=3000", "-failures=1")
+				out, code := runMutant(t, binary, b.beside+" "+b.name, only, "-seeds=3000", "-failures=1")
 				if code != 1 || !strings.Contains(out, "--- FAIL: "+test) || !strings.Contains(out, b.stops) {
 					t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
 				}
