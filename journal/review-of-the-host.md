@@ -27,7 +27,7 @@ We switched twenty mechanisms off together, and ran 179 of the simulator's tests
 | reassuring senders, a letter's stand-in, several questions in a fetch, and ending a fetch's rest | Each has a test that fails. |
 | rests in the limit's target, its probes at each tick, and readying parked operations at once | Each fails a test of `host`. |
 | spaced reminders, no ferry among distant nodes, bypassing the express, and detours through the leader | None of those 179 failed for them. They are for hundreds of nodes or several cut links, which we did not measure. |
-| handing a stalled shard's events back to streams | It serves [real clients' windows](bugs/stalled-keys-stop-a-clients-healthy-keys.md), which the simulator lacks. |
+| handing a stalled shard's events back to streams | It serves [real clients' windows](bugs/stalled-keys-stop-a-clients-healthy-keys.md). We did not run those without it. |
 | word of a commit that may be a retry | No test failed, but without it a refusal holds its key's other deadlines for its whole 6 s. |
 | slow rounds while shards are named, and a registrar's reply with an earlier stamp | No test failed. The first saves traffic, and the second gives a stamp one more holder. Each is a line or two. |
 
