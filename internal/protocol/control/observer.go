@@ -37,9 +37,11 @@ func circleOf(v *cluster.View) circle {
 func (c circle) few() bool { return c.holders <= fewHolders }
 
 // needs reports whether a node that does not work would be the third holder of two that publish alone.
-// They must stop as soon as either hears it, so it is pinged all the time, and is up at its first answer.
-func (c circle) needs(n *cluster.Node) bool {
-	return n.Holds && c.holders >= cluster.MinQuorum && c.staying < cluster.FullQuorum
+// Their verdicts wait as soon as either hears it, so it is pinged all the time, and is up at its first answer.
+func (c circle) needs(n *cluster.Node) bool { return n.Holds && c.isPair() }
+
+func (c circle) isPair() bool {
+	return c.holders >= cluster.MinQuorum && c.staying < cluster.FullQuorum
 }
 
 // observers yields the next working nodes after the one at a position. Those of a holder are holders.
@@ -64,10 +66,12 @@ func (c circle) observers(at int) iter.Seq[*cluster.Node] {
 
 // observer is a node's watch on others.
 type observer struct {
-	state   *state.State // that circle and watches come from
+	state   *state.State  // that circle and watches come from
+	self    *cluster.Node // in that state, perhaps as an earlier process; or nil
 	circle  circle
 	watches []watch
 	unheard []cluster.NodeID
+	thirds  []cluster.NodeID // as of the last tick
 	repeat  timer
 }
 
@@ -75,6 +79,10 @@ type watch struct {
 	node          *cluster.Node
 	heard, beatAt time.Duration
 	refused       bool // a connection to it has broken since it was heard
+
+	// As its last beat said, if it has sent one:
+	spoke, unfit bool
+	thirds       []cluster.NodeID
 }
 
 // beatMessage asks a process for a sign of life, or is that sign.
@@ -82,6 +90,11 @@ type beatMessage struct {
 	Incarnation uint64        `proto:"1"` // of the process that is asked
 	Sent        time.Duration `proto:"2"` // by the observer's clock
 	Answer      bool          `proto:"3"`
+
+	// Of the sender:
+	Sender uint64           `proto:"4"` // its incarnation
+	Unfit  bool             `proto:"5"` // see couldBeThird
+	Thirds []cluster.NodeID `proto:"6"`
 }
 
 func (c *Control) circle() circle {
@@ -94,41 +107,75 @@ func (c *Control) circle() circle {
 func (c *Control) findWatches() {
 	w := &c.observer
 	was := w.watches
-	w.state, w.circle, w.watches = c.state, circleOf(&c.state.View), nil
+	w.state, w.self, w.circle, w.watches = c.state, c.state.Named(c.cfg.Name), circleOf(&c.state.View), nil
 	for at := range c.state.Nodes {
 		n := &c.state.Nodes[at]
-		if !n.Working() {
+		if !c.watches(at) {
 			continue
 		}
-		for observer := range w.circle.observers(at) {
-			if observer.Incarnation != c.incarnation {
-				continue
-			}
-			next := watch{heard: c.now + c.distances.Farthest}
-			if i := slices.IndexFunc(was, func(old watch) bool { return old.node.Incarnation == n.Incarnation }); i >= 0 {
-				next = was[i]
-			}
-			next.node = n
-			w.watches = append(w.watches, next)
+		next := watch{heard: c.now + c.distances.Farthest}
+		same := func(old watch) bool { return old.node.Incarnation == n.Incarnation }
+		if i := slices.IndexFunc(was, same); i >= 0 && (was[i].node.Working() || !n.Working()) { // one that is back starts afresh
+			next = was[i]
 		}
+		next.node = n
+		w.watches = append(w.watches, next)
 	}
 }
 
-func (c *Control) tickObserver() {
-	w, every, limit := &c.observer, beat, silence
-	if len(c.circle().nodes) > smallCluster {
-		every, limit = ringBeat, ringSilence
+// watches reports whether this process exchanges beats with the node at a position.
+func (c *Control) watches(at int) bool {
+	n := &c.state.Nodes[at]
+	if c.watchesHolders() && n.Holds && (n.State == cluster.Up || n.State == cluster.Down) {
+		return n.Name != c.cfg.Name
 	}
+	if n.Working() {
+		for observer := range c.observer.circle.observers(at) {
+			if observer.Incarnation == c.incarnation {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// pace is the time between beats, and how long a node may answer none and still be heard.
+func (c circle) pace() (every, limit time.Duration) {
+	if len(c.nodes) > smallCluster {
+		return ringBeat, ringSilence
+	}
+	return beat, silence
+}
+
+func (c *Control) hears(x *watch) bool {
+	_, limit := c.observer.circle.pace()
+	if x.refused {
+		limit = refusedTimeout
+	}
+	return c.now-x.heard < limit
+}
+
+func (c *Control) sendBeat(b beatMessage, addr string) {
+	b.Sender, b.Unfit, b.Thirds = c.incarnation, !c.couldBeThird(), c.thirds()
+	c.send(kindBeat, b, addr)
+}
+
+func (c *Control) tickObserver() {
+	w, thirds := &c.observer, c.thirds()
+	every, _ := c.circle().pace()
+	news := w.circle.isPair() && !slices.Equal(thirds, w.thirds)
+	w.thirds = thirds
 	var unheard []cluster.NodeID
 	for i := range w.watches {
 		x := &w.watches[i]
-		quiet := c.now - x.heard
-		if quiet >= limit || x.refused && quiet >= refusedTimeout {
+		works := x.node.Working()
+		if works && c.admitted && !c.hears(x) {
 			unheard = append(unheard, x.node.ID)
 		}
-		if c.now-x.beatAt >= every || quiet >= every+retry && c.now-x.beatAt >= retry {
+		urgent := c.now-x.heard >= every+retry && (works || w.circle.isPair())
+		if c.now-x.beatAt >= every || urgent && c.now-x.beatAt >= retry || news && works {
 			x.beatAt = c.now
-			c.send(kindBeat, beatMessage{Incarnation: x.node.Incarnation, Sent: c.now}, x.node.Addr)
+			c.sendBeat(beatMessage{Incarnation: x.node.Incarnation, Sent: c.now}, x.node.Addr)
 		}
 	}
 	if !slices.Equal(unheard, w.unheard) {
@@ -147,15 +194,19 @@ func (c *Control) notePing() {
 }
 
 func (c *Control) onBeat(m *message, b beatMessage) error {
-	if !b.Answer && b.Incarnation == c.incarnation {
-		b.Answer = true
-		c.send(kindBeat, b, m.From)
-		return nil
-	}
 	for i := range c.observer.watches {
-		if x := &c.observer.watches[i]; b.Answer && x.node.Incarnation == b.Incarnation && c.now-b.Sent <= longestWay {
+		x := &c.observer.watches[i]
+		if x.node.Incarnation != b.Sender {
+			continue
+		}
+		x.spoke, x.unfit, x.thirds = true, b.Unfit, b.Thirds
+		if b.Answer && c.now-b.Sent <= longestWay {
 			x.heard, x.refused = c.now, false
 		}
+	}
+	if !b.Answer && b.Incarnation == c.incarnation {
+		b.Answer = true
+		c.sendBeat(b, m.From)
 	}
 	return nil
 }
@@ -237,7 +288,7 @@ func (l *leader) askObservers(n *cluster.Node) {
 // pingThroughAThird keeps a node in touch with the leader until their frames have a detour. It takes the node's observers
 // and the voters in turn. A holder that is down is tried too, while the shards have no other to take its place.
 func (l *leader) pingThroughAThird(n *cluster.Node, p *peer) {
-	if (!n.Working() || p.silent) && (!n.Holds || !l.circle().few()) {
+	if (!n.Working() || p.silent) && (!n.Holds || !l.circle().few()) && !l.circle().needs(n) {
 		return
 	}
 	thirds := slices.Collect(l.circle().observers(l.position(n)))

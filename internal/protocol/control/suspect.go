@@ -14,11 +14,13 @@ type suspicions map[cluster.NodeID]time.Duration
 func (c *Control) Unreachable(addr string) {
 	for i := range c.state.Nodes {
 		n := &c.state.Nodes[i]
-		if n.Addr == addr && c.leader != nil {
+		if n.Addr != addr {
+			continue
+		}
+		if c.leader != nil {
 			c.leader.peer(n).refused = true
 		}
-		if n.Addr == addr && n.Working() {
-			c.observer.noteRefused(n.ID)
+		if c.observer.noteRefused(n.ID); n.Working() {
 			c.suspect(n.ID)
 		}
 	}

@@ -443,6 +443,7 @@ func (c *Core) Campaign(shard int) {
 
 func (c *Core) noticeView() {
 	view := c.control.View()
+	c.env.HearsThird = c.control.HearsThird()
 	if view == nil || view == c.env.View {
 		return
 	}

@@ -72,7 +72,7 @@ func (m *mail) makeCalls() {
 // enter readies a lane that is not away for an input.
 func (l *lane) enter() *lane {
 	c := l.core
-	l.env.Now, l.env.Clock = c.env.Now, c.env.Clock
+	l.env.Now, l.env.Clock, l.env.HearsThird = c.env.Now, c.env.Clock, c.env.HearsThird
 	c.active.add(l.number)
 	return l
 }

@@ -20,13 +20,13 @@ func (st *seat) teach(m replication.Member) {
 }
 
 // mayShow reports whether the verdicts through an index are on enough disks. Two are enough for a
-// hop, but not for a verdict if three machines are up. So those that two have committed wait for the third.
+// hop, but not for a verdict if a third machine is heard. So those that two have committed wait for the third.
 func (h *home) mayShow(index uint64) bool {
 	p := h.placement
 	switch {
-	case index <= h.log.Trimmed():
+	case index <= h.log.Trimmed() && (h.withheld == 0 || index < h.withheld):
 		return true
-	case slices.ContainsFunc(p.Members, h.isLearner):
+	case slices.ContainsFunc(p.Members, h.isLearner), h.env.HearsThird && p.Present().Quorum == cluster.MinQuorum:
 		return false
 	}
 	wasPair := slices.ContainsFunc(p.Past, func(e cluster.Epoch) bool { return e.Quorum == cluster.MinQuorum })

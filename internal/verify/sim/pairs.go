@@ -52,9 +52,6 @@ func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 	}
 	for _, third := range w.Nodes {
 		hears := func(n *Node) bool {
-			if n.outsideAt >= since { // it asks for nobody before it is admitted
-				return false
-			}
 			if far := w.Net.Distance; far != nil {
 				return w.troubles.couldHear(n, third, since-far(n, third)-far(third, n)-5*far(pair[0], pair[1]))
 			}

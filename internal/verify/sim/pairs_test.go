@@ -3,13 +3,11 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // keepViolating gives a node a new violation ten times a second, for so long.
@@ -17,6 +15,18 @@ func (s *stage) keepViolating(n *Node, during time.Duration) {
 	for end := s.Now + during; s.Now < end && s.Err() == nil; s.Run(100 * ms) {
 		s.submit(n, ev(fmt.Sprint("at", s.Now), "c", "s", 1))
 	}
+}
+
+// awaitKeys waits until a reader has verdicts of so many keys.
+func (s *stage) awaitKeys(r *Reader, want int, within time.Duration) {
+	s.t.Helper()
+	s.await(within, "all verdicts are published", func() bool {
+		keys := map[string]bool{}
+		for _, v := range r.Verdicts {
+			keys[v.Key] = true
+		}
+		return len(keys) == want
+	})
 }
 
 // cutFrom separates one machine from some others, in one direction or both. With refuses, senders get a reset.
@@ -87,6 +97,7 @@ func TestTwoStopPublishingAloneOnceEitherHearsTheThird(t *testing.T) {
 			}
 			s.cutFrom(n, []*Node{leader}, 3, false)
 			s.keepViolating(friend, 10*time.Second)
+			s.awaitKeys(follower, 150, 5*time.Second)
 		})
 	}
 }
@@ -137,14 +148,10 @@ func (s *stage) violateDensely(n *Node) {
 // The pair are also the only voters left. The third returns while they are apart, and the leader gives up just before they meet again.
 func TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader(t *testing.T) {
 	t.Parallel()
-	s := &stage{World: New(Options{Seed: 1, Nodes: 4, Shards: 1, Timeouts: Timeouts}), t: t}
-	if err := s.Found(Rules); err != nil {
-		t.Fatal(err)
-	}
-	s.Run(3 * time.Second)
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 4, Shards: 1, Timeouts: Timeouts}))
 	s.WatchDisks()
 	leader, friend, lost, third := s.fourNodes()
-	s.NewReader(verdict.AllOutcomes, true).Connect(leader)
+	reader := s.follow(leader)
 	lost.PowerOff()
 	s.Run(2 * time.Second)
 	third.Cut(true, true)
@@ -155,8 +162,43 @@ func TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader(t *testing.T) {
 	s.await(2*time.Second, "the leader gives up", func() bool { return leader.Core.Control().Leader() == 0 })
 	friend.Cut(false, false)
 	s.violateDensely(leader)
-	if err := s.Err(); err != nil && !strings.Contains(err.Error(), "published alone") {
-		t.Fatal(err)
+	s.awaitKeys(reader, 100, 3*time.Second)
+}
+
+// The leader can't reach the third, and one change admits the only node that can and calls the third down.
+func TestANodeThatIsAdmittedAsOneOfTwoHasAskedForTheThird(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 4, Timeouts: Timeouts}))
+			s.WatchDisks()
+			third, friend := s.followers()
+			leader := s.Node(third.Core.Control().Leader())
+			reader := s.follow(leader)
+			friend.PowerOff()
+			if seed%2 == 0 {
+				friend.Disk = Image{}
+			}
+			s.Run(s.Between(0, 2*time.Second))
+			s.cutFrom(third, []*Node{leader}, 3, false)
+			s.Run(s.Between(0, time.Second))
+			friend.Start()
+			s.await(10*time.Second, "it is admitted", friend.Ready)
+			s.violateDensely(friend)
+			s.awaitKeys(reader, 100, 5*time.Second)
+		})
 	}
-	known.Bug(t, s.Err())
+}
+
+// Such a node answers beats, but can't be the third copy.
+func TestTwoPublishBesideAThirdWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	s.WatchDisks()
+	third, friend := s.followers()
+	reader := s.follow(friend)
+	third.StickDisk(true)
+	s.awaitState(third, cluster.Down)
+	s.violateDensely(friend)
+	s.awaitKeys(reader, 100, 200*ms)
 }

@@ -239,9 +239,14 @@ var bugs = []bug{
 		tests: []string{"TestAHolderThatOneOtherHearsStaysUp"},
 	},
 	{
-		name: "heard-holder-stays-down", file: "protocol/control/detect.go", // only the ledger can tell
+		name: "heard-holder-stays-down", file: "protocol/control/detect.go",
 		old: "back := p.wellFrom != 0", with: "back := !PLANTED && p.wellFrom != 0",
 		tests: []string{"TestTwoStopPublishingAloneOnceEitherHearsTheThird"},
+	},
+	{
+		name: "pair-ignores-the-third", file: "protocol/control/pair.go", // only the ledger can tell
+		old: "if !circle.isPair()", with: "if PLANTED || !circle.isPair()",
+		tests: []string{"TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader"},
 	},
 	{
 		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
@@ -373,7 +378,7 @@ var bugs = []bug{
 	},
 	{
 		name: "verdict-on-two-of-three", file: "protocol/shard/learners.go",
-		old: "case index <= h.log.Trimmed():", with: "case PLANTED || index <= h.log.Trimmed():",
+		old: "case index <= h.log.Trimmed()", with: "case PLANTED || index <= h.log.Trimmed()",
 		tests: []string{"TestThirdNodeCatchesUpWithoutStallingHops"},
 	},
 	{

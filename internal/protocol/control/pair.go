@@ -1,0 +1,57 @@
+package control
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// Two holders publish alone only while neither hears a third. A new view would end that, but it takes a leader. So a few
+// holders also watch those that are down, from their own start on, and their beats say which of each other they hear.
+
+// watchesHolders reports whether this process watches every holder that is up or down, since it may be left with only one other.
+func (c *Control) watchesHolders() bool {
+	circle, self := c.observer.circle, c.observer.self
+	return self != nil && c.cfg.Holds && (circle.few() || circle.staying <= fewHolders && self.State == cluster.Up)
+}
+
+// couldBeThird reports whether this process would take a seat if it were up.
+func (c *Control) couldBeThird() bool { return !c.diskStalled && !c.leaving && !c.restarting }
+
+// thirds lists the holders that this process hears, and that could take a seat. One counts as heard until it has been asked in vain.
+func (c *Control) thirds() (heard []cluster.NodeID) {
+	if c.circle(); !c.watchesHolders() {
+		return nil
+	}
+	for i := range c.observer.watches {
+		if x := &c.observer.watches[i]; x.node.Holds && !x.unfit && c.hears(x) {
+			heard = append(heard, x.node.ID)
+		}
+	}
+	return heard
+}
+
+// HearsThird reports whether two holders commit alone, while either may hear a third that is down in the view.
+func (c *Control) HearsThird() bool {
+	circle := c.circle()
+	if !circle.isPair() {
+		return false
+	}
+	isThird := func(id cluster.NodeID) bool {
+		n := c.state.Node(id)
+		return n != nil && n.Holds && n.State == cluster.Down
+	}
+	hasThird, awaitsWord := false, false
+	for i := range c.observer.watches {
+		switch x := &c.observer.watches[i]; {
+		case isThird(x.node.ID):
+			hasThird = true
+		case !x.node.Holds || !c.hears(x):
+		case slices.ContainsFunc(x.thirds, isThird):
+			return true
+		case !x.spoke:
+			awaitsWord = true
+		}
+	}
+	return hasThird && (awaitsWord || slices.ContainsFunc(c.thirds(), isThird))
+}
