@@ -1,6 +1,7 @@
 package peerproto
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -17,12 +18,8 @@ const BulkBytes = limits.BulkBytes
 const (
 	// FrameTarget is the size past which a frame is closed and another begun.
 	FrameTarget = 1 << 20
-	// keptBuffer is the largest buffer that is used again.
-	keptBuffer = 256 << 10
 	// gatherBytes is the size from which a frame gains little by waiting for more.
 	gatherBytes = 16 << 10
-	// spareBuffers bounds the idle buffers, which all peers share.
-	spareBuffers = 32
 	// maxRiders is how many bytes of messages wait for a frame to one node.
 	maxRiders = 1 << 10
 )
@@ -83,7 +80,7 @@ func (o *Outbox) Send(to cluster.NodeID, message []byte) {
 		*guess = o.frameFor(to)
 	}
 	f := &o.frames[*guess]
-	f.bytes = codec.Bytes(f.bytes, message)
+	f.bytes = codec.Bytes(o.grown(f.bytes, binary.MaxVarintLen32+len(message)), message)
 }
 
 // Patient is set in the id under which Drain gives the frames of SendPatient. No node has such an id.
@@ -243,7 +240,7 @@ func (o *Outbox) MoveTo(other *Outbox) {
 		default:
 			r, i := codec.NewReader(f.bytes[1:]), other.frameFor(f.to)
 			ReadHeader(&r)
-			other.frames[i].bytes = append(other.frames[i].bytes, r.Rest()...)
+			other.frames[i].bytes = append(other.grown(other.frames[i].bytes, r.Len()), r.Rest()...)
 			o.recycle(f.bytes)
 		}
 	}
@@ -265,10 +262,4 @@ func (o *Outbox) moveRiders(other *Outbox) {
 		}
 	}
 	clear(o.riders)
-}
-
-func (o *Outbox) recycle(b []byte) {
-	if cap(b) <= keptBuffer && len(o.spare) < spareBuffers {
-		o.spare = append(o.spare, b[:0])
-	}
 }

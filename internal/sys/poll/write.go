@@ -72,6 +72,8 @@ func (c *Conn) stage(p []byte) {
 	}
 	if len(p) > maxPooledBytes { // with room for what follows, which would otherwise have it all copied again
 		*c.unsent = slices.Grow(*c.unsent, len(p)+len(p)/8)
+	} else if size := len(*c.unsent) + len(p); size > cap(*c.unsent) && size <= maxPooledBytes { // append would take many small steps
+		*c.unsent = append(make([]byte, 0, min(2*size, maxPooledBytes)), *c.unsent...)
 	}
 	*c.unsent = append(*c.unsent, p...)
 }
@@ -94,7 +96,8 @@ func (c *Conn) flush() {
 	}
 }
 
-const maxPooledBytes = 1 << 20
+// maxPooledBytes has room for a full frame between nodes, with its encryption.
+const maxPooledBytes = 1<<20 + 1<<18
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
