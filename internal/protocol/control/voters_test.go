@@ -81,6 +81,25 @@ func TestTwoVotersMayFailWhileAThirdLeaves(t *testing.T) {
 	}
 }
 
+// The next leader has heard none of the nodes that could take the vote, since they answer a little late.
+func TestALeaderThatLeavesKeepsItsVoteUntilItHasASuccessor(t *testing.T) {
+	w := running(t, 1, 7, 8)
+	leaver, voters := w.leader(), w.voters()
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(m *machine) bool { return slices.Contains(voters, m) })
+	for _, m := range others {
+		m.paused = true
+	}
+	leaver.Leave()
+	w.run(300 * ms)
+	if w.leader() == leaver || w.voterCount() < 5 {
+		t.Fatalf("there are %d voters, and %s leads", w.voterCount(), w.leader().addr)
+	}
+	for _, m := range others {
+		m.resume()
+	}
+	w.until("the handover", 10*time.Second, leaver.Left)
+}
+
 // grow adds a node with no shards for each letter, in the zone of that name. A dash is no zone.
 func (w *world) grow(zones string) (added []*machine) {
 	for _, zone := range zones {

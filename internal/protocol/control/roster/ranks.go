@@ -43,7 +43,7 @@ func (l Leader) candidate(s *state.State, without cluster.NodeID) (best *cluster
 	fragile := len(s.Voters) == state.MinVoters && hasVoterDown(s)
 	for i := range s.Nodes {
 		n := &s.Nodes[i]
-		if n.Voter || n.State != cluster.Up || n.Restarting {
+		if !isFree(n) {
 			continue
 		}
 		r, wellFrom := rank(s, n, without), l.Health(n).WellFrom
@@ -60,6 +60,8 @@ func (l Leader) candidate(s *state.State, without cluster.NodeID) (best *cluster
 	}
 	return best
 }
+
+func isFree(n *cluster.Node) bool { return !n.Voter && n.State == cluster.Up && !n.Restarting }
 
 func hasVoterDown(s *state.State) bool {
 	return slices.ContainsFunc(s.Voters, func(v state.Voter) bool { return s.Node(v.Node).State == cluster.Down })

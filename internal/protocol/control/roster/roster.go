@@ -89,7 +89,7 @@ func (l Leader) Update(next *state.State) (add, remove uint64) {
 	// One that is leaving still votes, so its successor comes first. Four voters would not outlive two failures.
 	succeeded := candidate != nil && (len(voters) < wanted || len(voters) == wanted && l.leavesInOrder(next, unfit))
 	switch {
-	case unfit.ID != 0 && candidate == nil && l.awaitsAbsent(next):
+	case unfit.ID != 0 && candidate == nil && (l.awaitsAbsent(next) || len(voters) <= wanted && l.awaitsSuccessor(next, unfit)):
 		return 0, 0
 	case unfit.ID != 0 && len(voters) > state.MinVoters && !succeeded:
 		remove = unfit.ID
@@ -169,6 +169,11 @@ func (l Leader) canSpare(s *state.State, spare state.Voter) bool {
 // leavesInOrder reports whether a voter's node is leaving, and still answers.
 func (l Leader) leavesInOrder(s *state.State, v state.Voter) bool {
 	return v.ID != 0 && s.Node(v.Node).State == cluster.Leaving && l.Quiet(v) < Lately
+}
+
+// awaitsSuccessor reports whether a node that is up could follow a leaving voter. A new leader has yet to hear from it.
+func (l Leader) awaitsSuccessor(s *state.State, v state.Voter) bool {
+	return l.leavesInOrder(s, v) && slices.ContainsFunc(s.Nodes, func(n cluster.Node) bool { return isFree(&n) && s.MayVote(&n, v.Node) })
 }
 
 // isGoing reports whether a voter's node has handed its shards over, or has been down or left for Grace.
