@@ -165,27 +165,38 @@ func TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader(t *testing.T) {
 	s.awaitKeys(reader, 100, 3*time.Second)
 }
 
-// The leader can't reach the third, and one change admits the only node that can and calls the third down.
-func TestANodeThatIsAdmittedAsOneOfTwoHasAskedForTheThird(t *testing.T) {
-	for seed := range uint64(12) {
+// Only the node that returns can reach the third. It gets no time at all in which to publish on two disks.
+func TestANodeThatIsAdmittedAsOneOfTwoFirstAsksForTheThird(t *testing.T) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 4, Timeouts: Timeouts}))
+			w := New(Options{Seed: seed, Nodes: 3, Shards: 4, Timeouts: Timeouts})
+			w.addNode(false, true)
+			s := stageOn(t, w)
 			s.WatchDisks()
-			third, friend := s.followers()
-			leader := s.Node(third.Core.Control().Leader())
+			leader := s.Node(s.Nodes[0].Core.Control().Leader())
+			holders := slices.DeleteFunc(slices.Clone(s.Nodes[:3]), func(n *Node) bool { return n == leader })
+			third, friend, far := holders[0], holders[1], 100*ms
 			reader := s.follow(leader)
-			friend.PowerOff()
+			friend.Kill()
+			s.await(20*time.Second, "the fourth node votes", func() bool { return s.votes(s.Nodes[3]) && !s.votes(friend) })
+			s.Net.Distance = between(friend, third, &far)
+			s.cutFrom(third, []*Node{leader, s.Nodes[3]}, 3, false)
+			s.awaitState(third, cluster.Down)
 			if seed%2 == 0 {
 				friend.Disk = Image{}
 			}
-			s.Run(s.Between(0, 2*time.Second))
-			s.cutFrom(third, []*Node{leader}, 3, false)
-			s.Run(s.Between(0, time.Second))
 			friend.Start()
-			s.await(10*time.Second, "it is admitted", friend.Ready)
-			s.violateDensely(friend)
-			s.awaitKeys(reader, 100, 5*time.Second)
+			for i := range 100 {
+				s.submit(leader, ev(fmt.Sprint(i), "c", "s", 1))
+				s.Run(10 * ms)
+				for _, v := range reader.Verdicts {
+					if len(s.ledger.verdicts[v].machines) < cluster.FullQuorum {
+						t.Fatalf("two machines have published %s alone", v.Key)
+					}
+				}
+			}
+			s.awaitKeys(reader, 100, 10*time.Second)
 		})
 	}
 }

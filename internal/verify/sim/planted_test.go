@@ -246,7 +246,7 @@ var bugs = []bug{
 	{
 		name: "pair-ignores-the-third", file: "protocol/control/pair.go", // only the ledger can tell
 		old: "if !circle.isPair()", with: "if PLANTED || !circle.isPair()",
-		tests: []string{"TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader"},
+		tests: []string{"TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader", "TestANodeThatIsAdmittedAsOneOfTwoFirstAsksForTheThird"},
 	},
 	{
 		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
