@@ -66,13 +66,13 @@ func (c circle) observers(at int) iter.Seq[*cluster.Node] {
 
 // observer is a node's watch on others.
 type observer struct {
-	state   *state.State  // that circle and watches come from
-	self    *cluster.Node // in that state, perhaps as an earlier process; or nil
-	circle  circle
-	watches []watch
-	unheard []cluster.NodeID
-	thirds  []cluster.NodeID // as of the last tick
-	repeat  timer
+	state     *state.State // that circle and watches come from
+	circle    circle
+	watches   []watch
+	ofHolders bool // see watchesHolders
+	unheard   []cluster.NodeID
+	thirds    []cluster.NodeID // as of the last tick
+	repeat    timer
 }
 
 type watch struct {
@@ -80,9 +80,9 @@ type watch struct {
 	heard, beatAt time.Duration
 	refused       bool // a connection to it has broken since it was heard
 
-	// As its last beat said, if it has sent one:
-	spoke, unfit bool
-	thirds       []cluster.NodeID
+	// As its last beat said:
+	ofHolders, unfit bool
+	thirds           []cluster.NodeID
 }
 
 // beatMessage asks a process for a sign of life, or is that sign.
@@ -92,9 +92,10 @@ type beatMessage struct {
 	Answer      bool          `proto:"3"`
 
 	// Of the sender:
-	Sender uint64           `proto:"4"` // its incarnation
-	Unfit  bool             `proto:"5"` // see couldBeThird
-	Thirds []cluster.NodeID `proto:"6"`
+	Sender    uint64           `proto:"4"` // its incarnation
+	Unfit     bool             `proto:"5"` // see couldBeThird
+	Thirds    []cluster.NodeID `proto:"6"`
+	OfHolders bool             `proto:"7"` // it watches them all, so that Thirds is complete
 }
 
 func (c *Control) circle() circle {
@@ -107,7 +108,8 @@ func (c *Control) circle() circle {
 func (c *Control) findWatches() {
 	w := &c.observer
 	was := w.watches
-	w.state, w.self, w.circle, w.watches = c.state, c.state.Named(c.cfg.Name), circleOf(&c.state.View), nil
+	w.state, w.circle, w.watches = c.state, circleOf(&c.state.View), nil
+	w.ofHolders = w.circle.watchesHolders(c.state.Named(c.cfg.Name))
 	for at := range c.state.Nodes {
 		n := &c.state.Nodes[at]
 		if !c.watches(at) {
@@ -126,7 +128,7 @@ func (c *Control) findWatches() {
 // watches reports whether this process exchanges beats with the node at a position.
 func (c *Control) watches(at int) bool {
 	n := &c.state.Nodes[at]
-	if c.watchesHolders() && n.Holds && (n.State == cluster.Up || n.State == cluster.Down) {
+	if c.observer.ofHolders && n.Holds && (n.State == cluster.Up || n.State == cluster.Down) {
 		return n.Name != c.cfg.Name
 	}
 	if n.Working() {
@@ -157,6 +159,7 @@ func (c *Control) hears(x *watch) bool {
 
 func (c *Control) sendBeat(b beatMessage, addr string) {
 	b.Sender, b.Unfit, b.Thirds = c.incarnation, !c.couldBeThird(), c.thirds()
+	b.OfHolders = c.observer.ofHolders
 	c.send(kindBeat, b, addr)
 }
 
@@ -199,7 +202,7 @@ func (c *Control) onBeat(m *message, b beatMessage) error {
 		if x.node.Incarnation != b.Sender {
 			continue
 		}
-		x.spoke, x.unfit, x.thirds = true, b.Unfit, b.Thirds
+		x.ofHolders, x.unfit, x.thirds = b.OfHolders, b.Unfit, b.Thirds
 		if b.Answer && c.now-b.Sent <= longestWay {
 			x.heard, x.refused = c.now, false
 		}

@@ -9,10 +9,9 @@ import (
 // Two holders publish alone only while neither hears a third. A new view would end that, but it takes a leader. So a few
 // holders also watch those that are down, from their own start on, and their beats say which of each other they hear.
 
-// watchesHolders reports whether this process watches every holder that is up or down, since it may be left with only one other.
-func (c *Control) watchesHolders() bool {
-	circle, self := c.observer.circle, c.observer.self
-	return self != nil && c.cfg.Holds && (circle.few() || circle.staying <= fewHolders && self.State == cluster.Up)
+// watchesHolders reports whether a node watches every holder that is up or down, since it may be left with only one other.
+func (c circle) watchesHolders(n *cluster.Node) bool {
+	return n != nil && n.Holds && (c.few() || c.staying <= fewHolders && n.State == cluster.Up)
 }
 
 // couldBeThird reports whether this process would take a seat if it were up.
@@ -20,7 +19,7 @@ func (c *Control) couldBeThird() bool { return !c.diskStalled && !c.leaving && !
 
 // thirds lists the holders that this process hears, and that could take a seat. One counts as heard until it has been asked in vain.
 func (c *Control) thirds() (heard []cluster.NodeID) {
-	if c.circle(); !c.watchesHolders() {
+	if c.circle(); !c.observer.ofHolders {
 		return nil
 	}
 	for i := range c.observer.watches {
@@ -49,7 +48,7 @@ func (c *Control) HearsThird() bool {
 		case !x.node.Holds || !c.hears(x):
 		case slices.ContainsFunc(x.thirds, isThird):
 			return true
-		case !x.spoke:
+		case !x.ofHolders && circle.watchesHolders(x.node):
 			awaitsWord = true
 		}
 	}
