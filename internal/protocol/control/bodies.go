@@ -56,6 +56,11 @@ type blankFounder struct {
 
 type changeList struct {
 	Changes []state.Change `proto:"1"`
+	PassTo  []string       `proto:"4"` // the nodes to which the receiver passes them on
+
+	// For a node of another line. Living means that most voters of the state have answered their leader since it asked.
+	Living bool `proto:"2"`
+	Seed   bool `proto:"3"` // it is one of the sender's seeds
 }
 
 type raftMessage struct {
@@ -85,10 +90,6 @@ type diskAnswer struct {
 	Askers  []string `proto:"10"` // the others that compare, so that voters who have moved can meet at a seed
 }
 
-type suspicion struct {
-	Accused cluster.NodeID `proto:"1"`
-}
-
 type reportList struct {
 	Reports []cluster.Report `proto:"1"`
 }
@@ -102,6 +103,7 @@ type request struct {
 	From    string        `proto:"7"`
 	Entity  string        `proto:"8"` // of the rule
 	Missed  missed        `proto:"9"`
+	Known   uint64        `proto:"39"` // the last restore, for one that is declared
 	Twin    uint64        `proto:"40"` // the cluster for whose sake a restore is declared, or 0
 	Absorbs uint64        `proto:"41"` // the index of the shorter history for whose sake it is, or 0
 

@@ -102,7 +102,6 @@ type Control struct {
 	follower  follower
 	departure departure
 	observer  observer
-	suspected suspicions
 	strain    strain
 	distances distances
 	bulk      bulk
@@ -128,7 +127,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 	c := &Control{
 		cfg: cfg, env: env, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		incarnation: (cfg.Rand.Uint64() ^ xxhash.Sum64(saved) ^ uint64(now)<<1) | 1,
-		started:     now, now: now, ticked: now, state: &state.State{}, suspected: suspicions{},
+		started:     now, now: now, ticked: now, state: &state.State{},
 	}
 	c.follower.heard, c.clock.read = now, now
 	for _, text := range env.Texts() {
@@ -155,7 +154,6 @@ func (c *Control) Tick(now time.Duration) {
 		c.tickRestart()
 		c.tickFounding()
 		c.tickObserver()
-		c.tickSuspicions()
 		c.tickFollower()
 		c.tickVoter()
 		c.tickRecovery()

@@ -23,6 +23,7 @@ type peer struct {
 	wellFrom      time.Duration // start of the present run of good answers, or 0
 	stuckAt       time.Duration // when it began to say that its disk hangs, or 0
 	refused       bool          // a connection to it, since its last answer
+	probeTimer    timer         // spaces the probes that refusals cause
 	silent, stuck bool          // the leader has given up on it, for either cause
 	patience      time.Duration // that it has asked for, unless a connection to it has broken since
 

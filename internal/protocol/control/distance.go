@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// farthestOutlasts is how long a node that is down still counts as distant. It may only have missed a ping, and goes on taking events.
-const farthestOutlasts = 2 * time.Second
-
 // distances are round trips that the leader measures, and tells all nodes in its pings.
 type distances struct {
 	// Farthest is the longest to a working node, and Voters the one that reaches a majority of the voters.
@@ -27,12 +24,12 @@ func (l *leader) measureDistances() {
 	var voters []time.Duration
 	for i := range l.state.Nodes {
 		n := &l.state.Nodes[i]
-		p := l.peer(n)
-		if n.Working() || l.now-p.since < farthestOutlasts {
-			d.Farthest = max(d.Farthest, p.trips.distance())
+		if !n.Working() {
+			continue
 		}
-		if n.Working() && n.Voter {
-			voters = append(voters, p.trips.distance())
+		trip := l.peer(n).trips.distance()
+		if d.Farthest = max(d.Farthest, trip); n.Voter {
+			voters = append(voters, trip)
 		}
 	}
 	if slices.Sort(voters); len(voters) > 0 {

@@ -230,7 +230,7 @@ func (c *Control) onFetch(m *message) error {
 }
 
 func (c *Control) sendChanges(changes []state.Change, addrs ...string) {
-	c.send(kindChanges, changeList{changes}, addrs...)
+	c.send(kindChanges, changeList{Changes: changes}, addrs...)
 }
 
 func (c *Control) onChanges(m *message, list changeList) error {
@@ -238,6 +238,9 @@ func (c *Control) onChanges(m *message, list changeList) error {
 		if err := c.applyChange(change, m.From); err != nil && !errors.Is(err, state.ErrOtherBase) {
 			return err
 		}
+	}
+	if len(list.PassTo) > 0 {
+		c.sendChanges(list.Changes, list.PassTo...)
 	}
 	return nil
 }

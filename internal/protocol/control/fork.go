@@ -3,7 +3,6 @@ package control
 import (
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -20,7 +19,6 @@ type fork struct {
 	known   uint64 // the last restore of both
 	longer  bool   // this node's history is
 	foundAt time.Duration
-	asking  bool
 }
 
 // sharesHistory reports whether a message shows that its sender's view and this node's have not forked. Otherwise only a whole state can.
@@ -93,15 +91,14 @@ func (c *Control) isLongerThan(m *message) bool {
 // tickFork declares the restore. The shorter history does so only if the other has found no leader, and then takes in none of its shards.
 func (c *Control) tickFork() {
 	f := &c.fork
-	if !c.hasForked() || f.asking || c.view == nil || !f.longer && c.now-f.foundAt < groupLost {
+	if !c.hasForked() || c.view == nil || !f.longer && c.now-f.foundAt < groupLost {
 		return
 	}
-	r := request{Op: opRestored, Data: codec.Uint(nil, f.known)}
+	r := request{Known: f.known}
 	if f.longer {
 		r.Absorbs = f.index
 	}
-	f.asking = true
-	c.call(r, func(uint64, error) { f.asking = false })
+	c.declare(r)
 }
 
 // isAbsorbed reports whether this node is to hand its shards over to a restored cluster. That may have judged by a node which had long been away.

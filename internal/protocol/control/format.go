@@ -8,7 +8,7 @@ import (
 
 // FinalizeUpgrade makes the newest format that every working or awaited node supports the active one. When done is called, View has it.
 func (c *Control) FinalizeUpgrade(done func(error)) {
-	c.call(request{Op: opFinalize}, func(_ uint64, err error) { done(err) })
+	c.ask(request{Op: opFinalize}, done)
 }
 
 // updateFormat gives a new cluster the newest format that its founders share. Any other keeps its own, unless that is too old to work in.

@@ -13,7 +13,7 @@ func TestGoldenBytes(t *testing.T) {
 		"delta": bodyLine[state.Delta](),
 		"ping":  bodyLine[ping](), "status": bodyLine[status](), "referral": bodyLine[referral](), "blankFounder": bodyLine[blankFounder](),
 		"changeList": bodyLine[changeList](), "raftMessage": bodyLine[raftMessage](), "abdication": bodyLine[abdication](), "diskQuestion": bodyLine[diskQuestion](),
-		"diskAnswer": bodyLine[diskAnswer](), "suspicion": bodyLine[suspicion](), "reportList": bodyLine[reportList](), "request": bodyLine[request](),
+		"diskAnswer": bodyLine[diskAnswer](), "beat": bodyLine[beatMessage](), "reportList": bodyLine[reportList](), "request": bodyLine[request](),
 		"answer": bodyLine[answer](),
 	})
 }

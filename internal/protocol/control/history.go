@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
 )
@@ -12,7 +11,15 @@ import (
 // DeclareRestore is an operator's word that several disks were put back from a backup. Every shard compares
 // its disks and is reset. That is left out if another restore has been declared since the known one.
 func (c *Control) DeclareRestore(known uint64, done func(error)) {
-	c.call(request{Op: opRestored, Data: codec.Uint(nil, known)}, func(_ uint64, err error) { done(err) })
+	c.ask(request{Op: opRestored, Known: known}, done)
+}
+
+// declare is DeclareRestore for what this process has found out. It does nothing while it waits for an earlier answer.
+func (c *Control) declare(r request) {
+	if !c.restore.declaring {
+		r.Op, c.restore.declaring = opRestored, true
+		c.ask(r, func(error) { c.restore.declaring = false })
+	}
 }
 
 // LastRestore names the last declared restore that this node knows of, even before it is admitted.
@@ -20,7 +27,7 @@ func (c *Control) LastRestore() uint64 { return c.state.LastRestore() }
 
 // StopMarking is an operator's word that no key which a reset may have lost will get another event.
 func (c *Control) StopMarking(done func(error)) {
-	c.call(request{Op: opStopMarking}, func(_ uint64, err error) { done(err) })
+	c.ask(request{Op: opStopMarking}, done)
 }
 
 // ClockLag is how far the cluster time that a node has saved may be behind its last commit.
@@ -88,7 +95,7 @@ func presumeNodes(backup, next *cluster.View) {
 // declaration finds a request that declares a restore in the present line.
 func (l *leader) declaration() (r request, found bool) {
 	for _, r := range l.requests {
-		if in := codec.NewReader(r.Data); r.Op == opRestored && in.Uint() == l.state.LastRestore() {
+		if r.Op == opRestored && r.Known == l.state.LastRestore() {
 			return r, true
 		}
 	}

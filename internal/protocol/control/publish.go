@@ -8,12 +8,6 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
-// circular is a change, and the nodes to which its receiver passes it on.
-type circular struct {
-	Change state.Change `proto:"1"`
-	PassTo []string     `proto:"2"`
-}
-
 // publish sends a committed change to every node that worked before it or does now.
 //
 // A frame for each node of a large cluster would hold up a small machine for tens of milliseconds. So the nodes are dealt to
@@ -44,7 +38,7 @@ func (l *leader) publish(old *state.State, change state.Change) {
 		if teller < 0 || len(addrs) == 1 {
 			direct = append(direct, addrs...)
 		} else {
-			l.send(kindCircular, circular{change, slices.Concat(addrs[:teller], addrs[teller+1:])}, addrs[teller])
+			l.send(kindChanges, changeList{Changes: []state.Change{change}, PassTo: slices.Concat(addrs[:teller], addrs[teller+1:])}, addrs[teller])
 		}
 	}
 	l.sendChanges([]state.Change{change}, direct...)
@@ -55,13 +49,4 @@ func (l *leader) publish(old *state.State, change state.Change) {
 func (l *leader) mayTell(was, n *cluster.Node) bool {
 	p := l.peers[n.ID]
 	return was.Working() && n.Prompt() && !n.Voter && p != nil && p.incarnation == n.Incarnation && p.wellFrom != 0 && p.deadline == 0
-}
-
-func (c *Control) onCircular(m *message, body circular) error {
-	list := changeList{[]state.Change{body.Change}}
-	err := c.onChanges(m, list)
-	if err == nil {
-		c.sendChanges(list.Changes, body.PassTo...)
-	}
-	return err
 }

@@ -37,7 +37,7 @@ func noLeaderAdvice(voters []string) string {
 // node in reach hears a leader, this node founds the group anew from the newest
 // view, and every shard compares its disks.
 func (c *Control) Recover(done func(error)) {
-	c.call(request{Op: opForce}, func(_ uint64, err error) { done(err) })
+	c.ask(request{Op: opForce}, done)
 	if !c.led() && c.recovery == nil && c.state.Index > 0 {
 		c.recovery = &recovery{until: c.now + recoverListen, disks: map[string]answeredDisk{}}
 	}

@@ -5,7 +5,7 @@ import "rove.example/rove/internal/model/cluster"
 // Remove says that a node is not coming back, if the cluster can do without it. It does nothing once a later process of the node has been admitted.
 // When done is called, View has the result.
 func (c *Control) Remove(incarnation uint64, done func(error)) {
-	c.call(request{Op: opRemove, Incarnation: incarnation}, func(_ uint64, err error) { done(err) })
+	c.ask(request{Op: opRemove, Incarnation: incarnation}, done)
 }
 
 func remove(v *cluster.View, incarnation uint64) {

@@ -88,7 +88,7 @@ func (c *Control) Announce(connector rulebook.Connector, done func(version uint6
 
 // FreeRules frees versions of the rules that no monitor has, or can get.
 func (c *Control) FreeRules(unused []uint64, done func(error)) {
-	c.call(request{Op: opFreeRules, Unused: unused}, func(_ uint64, err error) { done(err) })
+	c.ask(request{Op: opFreeRules, Unused: unused}, done)
 }
 
 // LastChange names the last put or withdrawal that this node knows of.
@@ -103,7 +103,7 @@ func lastChange(s *state.State) outside.ChangeID {
 
 // Confirm calls done once View is at least as new as everything that was committed before this call.
 func (c *Control) Confirm(done func(error)) {
-	c.call(request{Op: opConfirm}, func(_ uint64, err error) { done(err) })
+	c.ask(request{Op: opConfirm}, done)
 }
 
 // call starts a request. done is called by a later Tick, Receive or Saved.
@@ -112,6 +112,11 @@ func (c *Control) call(r request, done func(uint64, error)) {
 	call := &call{request: r, done: done, deadline: c.now + callTimeout}
 	c.caller.calls = append(c.caller.calls, call)
 	c.sendCall(call)
+}
+
+// ask is call for a request that stores no rules.
+func (c *Control) ask(r request, done func(error)) {
+	c.call(r, func(_ uint64, err error) { done(err) })
 }
 
 func (c *Control) sendCall(k *call) {

@@ -43,7 +43,7 @@ type savedRestore struct {
 
 type restore struct {
 	savedRestore
-	asking bool
+	declaring bool
 	// These pace the fetches from other lines. Nodes that have no leader must not crowd out those that have one.
 	ledTimer, unledTimer timer
 	branchTimer          timer // and this those from other branches
@@ -67,9 +67,8 @@ func (c *Control) line() line {
 
 // tickRestore declares a restore in a cluster that the node has joined. A leader that has one pending does so in its first change.
 func (c *Control) tickRestore() {
-	if r := &c.restore; r.Pending && !r.asking && c.view != nil {
-		r.asking = true
-		c.DeclareRestore(r.Known, func(error) { r.asking = false })
+	if r := &c.restore; r.Pending && c.view != nil {
+		c.declare(request{Known: r.Known})
 	}
 }
 
@@ -122,19 +121,11 @@ func (c *Control) screen(m *message) error {
 	return nil
 }
 
-// shownState is a changeList for a node of another line.
-type shownState struct {
-	Changes []state.Change `proto:"1"`
-	// Living means that most voters of the state have answered their leader since the node asked for it.
-	Living bool `proto:"2"`
-	Seed   bool `proto:"3"` // the node that asked is one of the sender's seeds
-}
-
 // showState answers a fetch from another line. That this node hears a leader does not show that its cluster
 // lives: it may have been paused, or have got a ping that was under way when the others were stopped for a restore.
 func (c *Control) showState(addr string) {
 	show := func(living bool) {
-		c.send(kindChanges, shownState{[]state.Change{c.whole()}, living, slices.Contains(c.cfg.Seeds, addr)}, addr)
+		c.send(kindChanges, changeList{Changes: []state.Change{c.whole()}, Living: living, Seed: slices.Contains(c.cfg.Seeds, addr)}, addr)
 	}
 	if !c.led() {
 		show(false)
@@ -169,7 +160,7 @@ func (c *Control) mayFollow(m *message) bool {
 
 // examine takes a whole state of another line, if the message has one, and it is this node's to take.
 func (c *Control) examine(m *message) (examined bool, err error) {
-	list, err := protostruct.Read[shownState](m.Body)
+	list, err := protostruct.Read[changeList](m.Body)
 	if err != nil || !c.mayFollow(m) {
 		return false, err
 	}

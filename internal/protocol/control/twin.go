@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/state"
 )
@@ -19,9 +18,8 @@ const twinAdvice = "stop one of the two, and start its nodes with empty data dir
 // twin is another running cluster that has had the same seeds, and has rules too. Seeds found one if they all come back empty during a cut.
 // Each may have events that the other's keys need, and neither can give way without losing some. So both mark their keys, as after a restore.
 type twin struct {
-	addr   string
-	heard  time.Duration
-	asking bool
+	addr  string
+	heard time.Duration
 }
 
 // noteSeeds records the leader's seeds in a draft once they are all members. So one node that is given another cluster's seeds makes no twin.
@@ -44,9 +42,8 @@ func (c *Control) noticeTwin(m *message) {
 	if m.Kind == kindRefer { // only one of the two has seeds to remind
 		c.send(kindForeign, nil, m.From)
 	}
-	if !t.asking && !slices.ContainsFunc(c.state.Histories, func(h cluster.History) bool { return h.Twin == m.Cluster }) {
-		t.asking = true
-		c.call(request{Op: opRestored, Data: codec.Uint(nil, c.LastRestore()), Twin: m.Cluster}, func(uint64, error) { t.asking = false })
+	if !slices.ContainsFunc(c.state.Histories, func(h cluster.History) bool { return h.Twin == m.Cluster }) {
+		c.declare(request{Known: c.LastRestore(), Twin: m.Cluster})
 	}
 }
 

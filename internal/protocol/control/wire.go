@@ -28,11 +28,9 @@ const (
 	kindCompare              // asks for a node's log
 	kindDisk                 // answers kindCompare
 	kindBeat                 // observer to node, and back
-	kindSuspect              // node to leader
 	kindReports              // node to leader
 	kindRequest              // node to leader
 	kindAnswer               // answers kindRequest
-	kindCircular             // leader to node, which passes a change on
 	kindClock                // asks for a node's time, or answers that
 	kindErrand               // another message, through a third node
 	kindTexts                // asks for texts of the rules, or answers that
@@ -45,8 +43,8 @@ var handlers = [kinds]handler{
 	kindFetch: (*Control).onFetch, kindChanges: withBody((*Control).onChanges),
 	kindRaft: withBody((*Control).onRaft), kindAbdicate: withBody((*Control).onAbdicate),
 	kindCompare: withBody((*Control).onCompare), kindDisk: withBody((*Control).onDisk),
-	kindBeat: withBody((*Control).onBeat), kindSuspect: withBody((*Control).onSuspect), kindReports: withBody((*Control).onReports),
-	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer), kindCircular: withBody((*Control).onCircular),
+	kindBeat: withBody((*Control).onBeat), kindReports: withBody((*Control).onReports),
+	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer),
 	kindClock: withBody((*Control).onClock), kindTexts: withBody((*Control).onTexts),
 }
 

@@ -130,7 +130,7 @@ var bugs = []bug{
 	},
 	{
 		name: "forks-run-side-by-side", file: "protocol/control/fork.go",
-		old: "!c.hasForked() || f.asking", with: "PLANTED || !c.hasForked() || f.asking",
+		old: "!c.hasForked() || c.view", with: "PLANTED || !c.hasForked() || c.view",
 		tests: []string{"TestAShorterHistoryHandsItsVerdictsOver"},
 	},
 	{
