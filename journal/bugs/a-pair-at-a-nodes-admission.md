@@ -9,3 +9,5 @@ That is weaker: n2 had compared disks with n3 earlier, so it could have known. T
 At first the allowance was in `couldHear`, where it also covered the third's admission, the partner's, and the check of forks. It now covers only the one of the two that would have to hear the third, which is all that the promises except.
 
 **Not tried.** The leader could ping the third through a joiner, and hold the admission back for a round trip. That would add to every outage in which the third is really gone.
+
+The system has since been [fixed](../pairs-ask-for-the-third.md), and the check restored.
