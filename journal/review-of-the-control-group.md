@@ -7,7 +7,7 @@ For `placement`, `consensus` and `slow.go` we went mostly by coverage. The simul
 
 | what | why it could go |
 |---|---|
-| The message that told the leader of a broken connection, with its table and its tick | The leader waits for a node's observers anyway, and they see the same break. In a large cluster every node sent one. |
+| The message that told the leader of a broken connection, with its table and its tick | The leader waits for a node's observers anyway, and they see the same break. In a large cluster every node sent one. Among 100 simulated nodes, a killed one is down after 122 to 143 ms, as before. If the leader misses the break, it takes up to 188 ms, where it took 141. |
 | The circular, and the form of a state for another line | Each was a list of changes with another field or two. |
 | Three copies of declaring a restore, each with a flag of its own, and a number packed into a request's data | One function and one field do. |
 | Counting a node that is down as distant for 2 s | That served deadlines, which now go by watermarks. |
