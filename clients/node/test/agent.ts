@@ -1,4 +1,4 @@
-// The Node.js agent of the conformance kit in clients/kit. docs/internals/client-kit.md describes its steps.
+// The Node.js agent of the conformance kit in clients/kit. The doc.go there describes its steps.
 import { AsyncLocalStorage } from "node:async_hooks";
 import { EventEmitter, once } from "node:events";
 import { createServer, type IncomingMessage, type RequestListener, type ServerResponse } from "node:http";

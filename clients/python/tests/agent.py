@@ -1,4 +1,4 @@
-"""What the two Python agents of the conformance kit share. docs/internals/client-kit.md describes the steps."""
+"""What the two Python agents of the conformance kit share. clients/kit/doc.go describes the steps."""
 
 import os
 import socket

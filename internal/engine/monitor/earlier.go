@@ -12,6 +12,7 @@ import (
 
 // An answer counts from the earliest arrival of any of its tries, in whichever order they are folded.
 // So a retry at another node can't spoil the timely try that a stalled node still has.
+// An answer that waits for its past keeps its arrival in the state, if it is already late for some instance.
 
 // IsLateAnswer reports whether an earlier arrival might let an event count for an instance that is open.
 func (m *Monitor) IsLateAnswer(e *event.Event) bool {

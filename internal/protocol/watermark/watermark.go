@@ -3,6 +3,18 @@
 // A node's watermark is a time before which all events that reached it are committed, but for some shards and keys that it names.
 // A deadline fires only below every node's watermark. In rounds, the nodes merge theirs along a tree and
 // hand the result back down, which costs two frames for each node at any size. See journal/watermarks.md.
+//
+// What waits holds back:
+//
+//   - Its key, if it is in a hop, a fetch or a search, or is kept, until it is committed.
+//   - Its key, if it was refused, for as long as arrivals counts it as waiting.
+//   - All keys, while it is in the host's queue or waits for its entity's rules.
+//   - All keys, if it is with the senders of a node that has started again or heard no peer, for limits.DeadlineGrace.
+//   - All keys, if it came during a pause, for readingTicks or at most limits.RefusedLease.
+//   - All keys, if a silent node may have it, for limits.RefusedLease, unless that has left or announced a restart.
+//
+// Expiry waits too, as do the memory of expired keys and of drops, and the marking of new keys after a restore.
+// On a full disk it waits only for the keys that a watermark names, since the events need it to make room.
 package watermark
 
 import (

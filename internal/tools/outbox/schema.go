@@ -1,5 +1,3 @@
-// Package outbox holds the tables and functions with which services write events
-// inside PostgreSQL transactions, and the relay that takes those events to a cluster.
 package outbox
 
 import _ "embed"

@@ -26,7 +26,7 @@ import javax.net.ssl.SSLContext;
 import javax.sql.DataSource;
 import okhttp3.OkHttpClient;
 
-/** The Java agent of the conformance kit in clients/kit. docs/internals/client-kit.md describes its steps. */
+/** The Java agent of the conformance kit in clients/kit. The doc.go there describes its steps. */
 final class Agent {
   private static final Gson GSON = new Gson();
   private static final boolean BARE = System.getenv("KIT_BARE") != null;
