@@ -35,6 +35,7 @@ type bench struct {
 	Live     int           `default:"2000000" help:"Sleeping monitors, and endless keys."`
 	Rate     float64       `default:"3000" help:"Events a second."`
 	Duration time.Duration `default:"10s" help:"The least length of a step."`
+	Every    time.Duration `default:"1m" help:"How often a long step prints a line."`
 	Due      int           `default:"1000000" help:"Deadlines that fall due together."`
 	Lead     time.Duration `default:"20s" help:"The time for setting them."`
 	Churn    time.Duration `default:"3m" help:"How long a soak rests between replacing two nodes."`
@@ -81,7 +82,7 @@ func (b *bench) run(ctx context.Context) error {
 	}
 	defer b.drill.Close()
 	b.usage = measure.WatchUsage(ctx, b.cluster)
-	fmt.Println("step     seconds events_per_s   p50_ms   p99_ms   max_ms late_s node_us  cores rss_mib written_b  read_b faults")
+	fmt.Println("step     seconds events_per_s   p50_ms   p99_ms   max_ms late_s node_us  cores rss_mib written_b  read_b disk_mb faults")
 	for _, step := range b.Steps {
 		if err := b.step(ctx, step); err != nil {
 			return fmt.Errorf("%s: %w", step, err)
@@ -96,11 +97,21 @@ func (b *bench) run(ctx context.Context) error {
 // show prints a lap, with the nodes' costs for each of its events.
 func (b *bench) show(l load.Lap, cost measure.Cost) {
 	events := float64(max(l.Events, 1))
-	fmt.Printf("%-8s %7.1f %12.0f %8.2f %8.2f %8.1f %6.2f %7.0f %6.3f %7.0f %9.0f %7.0f %6d\n", l.Name, l.Seconds, float64(l.Events)/l.Seconds,
-		l.ToVerdict.P50, l.ToVerdict.P99, l.ToVerdict.Max, l.Late.Max/1000, 1e6*cost.CPU/events, cost.CPU/l.Seconds, cost.RSS, cost.Written/events, cost.Read/events, l.Faults())
+	fmt.Printf("%-8s %7.1f %12.0f %8.2f %8.2f %8.1f %6.2f %7.0f %6.3f %7.0f %9.0f %7.0f %7.0f %6d\n", l.Name, l.Seconds, float64(l.Events)/l.Seconds,
+		l.ToVerdict.P50, l.ToVerdict.P99, l.ToVerdict.Max, l.Late.Max/1000, 1e6*cost.CPU/events, cost.CPU/l.Seconds, cost.RSS, cost.Written/events, cost.Read/events, b.stored()/1e6, l.Faults())
 	if b.faults += l.Faults(); l.Faults() > 0 {
 		fmt.Printf("  %+v\n", l.Verdicts)
 	}
+}
+
+// stored returns the bytes in all running nodes' folders.
+func (b *bench) stored() (bytes float64) {
+	for _, n := range b.cluster.All() {
+		if n.Running() {
+			bytes += float64(n.Stored())
+		}
+	}
+	return bytes
 }
 
 // profile saves one, if that was asked for.

@@ -29,7 +29,7 @@ func (b *bench) step(ctx context.Context, name string) (err error) {
 	case "full":
 		d.Rush(d.Wakes, more)
 	case "endless":
-		d.Pace(d.Sessions, b.Rate, b.eachMinute(name, more))
+		d.Pace(d.Sessions, b.Rate, b.withLaps(name, more))
 	default:
 		var over atomic.Bool
 		changed := make(chan error, 1)
@@ -37,7 +37,11 @@ func (b *bench) step(ctx context.Context, name string) (err error) {
 			changed <- b.change(ctx, name, load.For(b.Duration))
 			over.Store(true)
 		}()
-		d.Pace(d.Wakes, b.Rate, b.eachMinute(name, func() bool { return more() || !over.Load() }))
+		workload := d.Wakes
+		if name == "soak" {
+			workload = d.WakesAndVisits // sleepers never end, so alone they leave expiry idle
+		}
+		d.Pace(workload, b.Rate, b.withLaps(name, func() bool { return more() || !over.Load() }))
 		err = <-changed
 	}
 	cost := b.usage.Take()
@@ -52,13 +56,13 @@ func (b *bench) lap(name string) {
 	b.show(lap, b.usage.Take())
 }
 
-// eachMinute is more, and prints a line a minute.
-func (b *bench) eachMinute(name string, more func() bool) func() bool {
-	minute := load.For(time.Minute)
+// withLaps is more, and prints a line each time that b.Every has passed.
+func (b *bench) withLaps(name string, more func() bool) func() bool {
+	lap := load.For(b.Every)
 	return func() bool {
 		goOn := more()
-		if goOn && !minute() {
-			minute = load.For(time.Minute)
+		if goOn && !lap() {
+			lap = load.For(b.Every)
 			b.lap(name)
 		}
 		return goOn

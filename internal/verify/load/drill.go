@@ -27,6 +27,7 @@ type Drill struct {
 	ledger
 	sleepers sleepers
 	accounts accounts
+	visits   atomic.Uint64
 }
 
 // Workload adds about so many events to a body.
@@ -97,7 +98,7 @@ func (d *Drill) follow(source *apiclient.Client) error {
 	}
 	go func() {
 		_, err := source.EachVerdict(d.ctx, apiclient.Query{After: cursor, Follow: true}, func(v *verdict.Verdict) {
-			if from := v.Trigger.Source; (v.Entity == sleeper || v.Entity == account) && (strings.HasPrefix(from, d.run) || !strings.HasPrefix(from, "run-")) {
+			if from := v.Trigger.Source; (v.Entity == sleeper || v.Entity == account || v.Entity == visitor) && (strings.HasPrefix(from, d.run) || !strings.HasPrefix(from, "run-")) {
 				d.judge(v, d.now())
 			}
 		})

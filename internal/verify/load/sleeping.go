@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	sleeper, account = "sleeper", "account"
+	sleeper, account, visitor = "sleeper", "account", "visitor"
 	// LongestLead is how far ahead a drill can set deadlines that fall due together. It has a rule for each second.
 	LongestLead = time.Minute
 )
@@ -24,6 +24,11 @@ var DrillRules = func() string {
 	text := `entity: account
 rules:
   - {name: session, when: withdrawn, require: login -> not logout}
+---
+entity: visitor
+ends: [left]
+rules:
+  - {name: admitted, when: left, require: entered}
 ---
 entity: sleeper
 rules:

@@ -28,23 +28,23 @@ const refuses audit.Promise = "Bad files, peers and input get a clear refusal"
 
 // corruptFiles lets a node either refuse a damaged disk, saying why, or catch up as from an old one.
 func corruptFiles(s *stage) {
-	overwrite := func(f file) error {
-		data, err := os.ReadFile(f.path)
+	overwrite := func(f local.File) error {
+		data, err := os.ReadFile(f.Path)
 		// Near the start, since a file may be mostly unused space.
 		for _, at := range []int{len(data) / 50, len(data) / 2} {
 			if at < len(data) {
 				data[at] ^= 0xff
 			}
 		}
-		return errors.Join(err, os.WriteFile(f.path, data, 0o600))
+		return errors.Join(err, os.WriteFile(f.Path, data, 0o600))
 	}
-	truncate := func(f file) error { return os.Truncate(f.path, f.size/50) }
+	truncate := func(f local.File) error { return os.Truncate(f.Path, f.Size/50) }
 	for round := range pick(s, 2, 8) {
-		damage, n := []func(file) error{overwrite, truncate}[round%2], s.anyNode()
+		damage, n := []func(local.File) error{overwrite, truncate}[round%2], s.anyNode()
 		kill.start(s, n)
-		for _, f := range filesIn(n.Dir) {
+		for _, f := range n.Files() {
 			if round < 2 || s.random.IntN(3) == 0 { // first every file, later a few
-				s.must("damaging "+f.path, damage(f))
+				s.must("damaging "+f.Path, damage(f))
 			}
 		}
 		logged := len(logOf(n))

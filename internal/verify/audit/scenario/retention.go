@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -49,7 +47,7 @@ func retention(s *stage) {
 		s.sleep(cmp.Or(s.Duration, pick(s, 6*time.Second, 3*time.Minute)) / samples)
 		var resident, stored float64
 		for _, n := range s.nodes() {
-			resident, stored = max(resident, s.metric(n, residentBytes)), max(stored, sizeOf(n.Dir))
+			resident, stored = max(resident, s.metric(n, residentBytes)), max(stored, float64(n.Stored()))
 		}
 		memory, disk = append(memory, resident), append(disk, stored)
 	}
@@ -106,29 +104,4 @@ func (s *stage) cursorNow(node *apiclient.Client) (cursor string) {
 		return err
 	})
 	return cursor
-}
-
-func sizeOf(dir string) (bytes float64) {
-	for _, file := range filesIn(dir) {
-		bytes += float64(file.size)
-	}
-	return bytes
-}
-
-type file struct {
-	path string
-	size int64
-}
-
-// filesIn skips files that vanish while it looks.
-func filesIn(dir string) (files []file) {
-	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				files = append(files, file{path, info.Size()})
-			}
-		}
-		return nil
-	})
-	return files
 }
