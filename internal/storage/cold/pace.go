@@ -27,19 +27,6 @@ var ErrMergePutOff = errors.New("the disk has no room for a merge")
 type pacer struct {
 	activity func() int64
 	lagging  atomic.Bool
-	behind   atomic.Bool
-	crew     thread.Crew
-}
-
-const restWhileBehind = 400 * time.Millisecond
-
-func (c *Tables) SetBehind(behind bool) { c.pacer.behind.Store(behind) }
-
-func (p *pacer) extraRest() time.Duration {
-	if !p.behind.Load() {
-		return 0
-	}
-	return restWhileBehind
 }
 
 // chunk is the work since the last rest.
@@ -68,7 +55,7 @@ func (c *chunk) add(bytes int) bool {
 func (c *chunk) rest() {
 	activity := c.pacer.activity()
 	if ended := time.Now(); activity != c.activity && !c.pacer.lagging.Load() {
-		c.pacer.crew.GiveWay(c.pacer.extraRest())
+		thread.GiveWay()
 		time.Sleep(c.rests * min(ended.Sub(c.began), longestRest/restFactor))
 		c.rested += time.Since(ended)
 	}

@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/storage/cold"
+	"rove.example/rove/internal/sys/thread"
 )
 
 const (
@@ -64,7 +65,7 @@ func (s *Store) Export(spaces []disk.Space, trim func(int, []byte) []byte) disk.
 			select {
 			case x.ready <- part:
 				s.opts.Fetched()
-				s.transfers.giveWay()
+				thread.GiveWay()
 			case <-ctx.Done():
 			}
 		}

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
@@ -29,22 +27,7 @@ type transfers struct {
 	// committing is held for reading from an import's last look at its context until its batch is in.
 	// A checkpoint waits for that, so a table that was cleared after Cancel stays empty.
 	committing sync.RWMutex
-	crew       thread.Crew
-	extraRest  atomic.Int64
 }
-
-const restWhileBehind = 10 * time.Millisecond
-
-func (s *Store) SetBehind(behind bool) {
-	var rest time.Duration
-	if behind {
-		rest = restWhileBehind
-	}
-	s.transfers.extraRest.Store(int64(rest))
-	s.cold.SetBehind(behind)
-}
-
-func (t *transfers) giveWay() { t.crew.GiveWay(time.Duration(t.extraRest.Load())) }
 
 func (t *transfers) awaitCommits() {
 	t.committing.Lock()
@@ -130,7 +113,7 @@ func (m *importer) Read(b []byte) (int, error) {
 	if len(m.unread) == 0 {
 		if m.part != nil {
 			freePart(m.part)
-			m.store.transfers.giveWay()
+			thread.GiveWay()
 		}
 		if len(m.parts) == partsWaiting/2 { // the caller may be waiting for room
 			m.store.opts.Fetched()

@@ -2,7 +2,6 @@ package thread
 
 import (
 	"runtime"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -14,32 +13,14 @@ const (
 	restFactor, longestRest = 4, 20 * time.Millisecond
 )
 
-// Crew is goroutines with long work of one kind, which nobody waits for.
-type Crew struct {
-	mu        sync.Mutex
-	restUntil time.Time
-}
-
-// GiveWay is due after every few hundred microseconds of that work. It returns at once unless something else wants this core.
-// Otherwise the caller rests, and then takes an extra rest in turn with the crew. So those bound the work of the whole crew, whatever its size.
+// GiveWay is for long work that nobody waits for, after every few hundred microseconds of it. It returns at once unless something else wants this core.
 //
 // A low priority would not do: the collector, and whoever needs a lock, would then wait for a thread that gets no turn.
-func (c *Crew) GiveWay(extra time.Duration) {
+func GiveWay() {
 	began := time.Now()
 	runtime.Gosched()
 	_, _, _ = syscall.Syscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) // it can't fail
 	if waited := time.Since(began); waited > contended {
-		time.Sleep(min(restFactor*waited, longestRest) + c.queue(began.Add(waited), extra))
+		time.Sleep(min(restFactor*waited, longestRest))
 	}
-}
-
-// queue returns how long it is until a rest ends that follows all the earlier ones.
-func (c *Crew) queue(now time.Time, rest time.Duration) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if rest > 0 {
-		rest += max(0, c.restUntil.Sub(now))
-	}
-	c.restUntil = now.Add(rest)
-	return rest
 }
