@@ -13,14 +13,16 @@ const (
 	restFactor, longestRest = 4, 20 * time.Millisecond
 )
 
-// GiveWay is for long work that nobody waits for, after every few hundred microseconds of it. It returns at once unless something else wants this core.
+// GiveWay is for long work that nobody waits for, after every few hundred microseconds of it. It returns at once unless something else wants this core, which it reports.
 //
 // A low priority would not do: the collector, and whoever needs a lock, would then wait for a thread that gets no turn.
-func GiveWay() {
+func GiveWay() (wanted bool) {
 	began := time.Now()
 	runtime.Gosched()
 	_, _, _ = syscall.Syscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) // it can't fail
-	if waited := time.Since(began); waited > contended {
+	waited := time.Since(began)
+	if waited > contended {
 		time.Sleep(min(restFactor*waited, longestRest))
 	}
+	return waited > contended
 }
