@@ -50,6 +50,3 @@ func (c *Core) NoteUnready() {
 
 // unready is the latest time for which a node has turned senders away.
 type unready struct{ since, notedAt time.Duration }
-
-// Behind reports whether any node of the cluster is holding its senders back.
-func (c *Core) Behind() bool { return c.env.Watermarks.Backlog() != 0 }

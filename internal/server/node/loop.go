@@ -97,7 +97,6 @@ func (n *node) endIteration(tick bool, waking *waking) error {
 	if tick {
 		n.core.Enter().Tick()
 		n.detours.Store(n.core.Peek().Router().Detours() > 0)
-		n.store.SetBehind(n.core.Peek().Behind())
 		n.reviewLanes()
 	}
 	if tick && n.spread { // a tick is a meeting

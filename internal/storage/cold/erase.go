@@ -52,7 +52,5 @@ func (c *Tables) mergeAll(family disk.Family) *merge {
 	defer c.editing.Unlock()
 	c.withheld[family] = false
 	runs, _ := c.current.Load().runsOf(family)
-	work := c.pacer.begin()
-	work.rests = c.erasureRests()
-	return c.beginMerge(family, runs, work)
+	return c.beginMerge(family, runs, c.erasureRests())
 }

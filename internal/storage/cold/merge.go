@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -71,24 +72,21 @@ func (c *Tables) beginMerges() {
 			if some == nil {
 				break
 			}
-			work := c.pacer.begin()
-			if family != mixed { // whose merge makes every lookup cheaper
-				work.mayStandAside(family, weigh(some))
-			}
-			c.beginMerge(family, some, work)
+			c.beginMerge(family, some, restFactor)
 		}
 	}
 }
 
 // beginMerge needs the lock editing.
-func (c *Tables) beginMerge(family disk.Family, runs []run, work chunk) *merge {
+func (c *Tables) beginMerge(family disk.Family, runs []run, rests time.Duration) *merge {
 	v := c.current.Load()
 	all, _ := v.runsOf(family)
 	ctx, cancel := context.WithCancel(c.closed)
 	m := &merge{
 		family: family, known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
-		work: work, cancel: cancel, done: make(chan struct{}),
+		work: c.pacer.begin(), cancel: cancel, done: make(chan struct{}),
 	}
+	m.work.rests = rests
 	for _, r := range runs {
 		m.inputs, m.batch = append(m.inputs, r.id), max(m.batch, r.batch)
 	}

@@ -7,16 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/sys/thread"
 )
 
 const (
 	// restFactor is how many times as long as a chunk of background work took it then rests, but at most longestRest.
 	restFactor, longestRest = 3, 20 * time.Millisecond
-	// A merge that stands aside rests for asideRest more. It goes on as usual once its family has gained one part in asideShare
-	// of its weight, which bounds the room and the runs that this costs. See journal/merges-that-stand-aside.md.
-	asideRest, asideShare = 400 * time.Millisecond, 2
 	// chunkBytes is how many are merged or verified between two rests.
 	chunkBytes = 128 << 10
 	// MergeCategory is that of the writes that may fail with ErrMergePutOff.
@@ -31,13 +27,7 @@ var ErrMergePutOff = errors.New("the disk has no room for a merge")
 type pacer struct {
 	activity func() int64
 	lagging  atomic.Bool
-	behind   atomic.Bool
-	// added is the weight that the batches have given each family, but for bulk ones.
-	added [disk.Families]atomic.Int64
 }
-
-// SetBehind says whether events are waiting at their senders. Merges then stand aside where cores are short. Any goroutine may call it.
-func (c *Tables) SetBehind(behind bool) { c.pacer.behind.Store(behind) }
 
 // chunk is the work since the last rest.
 type chunk struct {
@@ -47,22 +37,10 @@ type chunk struct {
 	bytes    int
 	rests    time.Duration // times as long as the work
 	rested   time.Duration // in all
-	// It may stand aside until the pacer's count for a family reaches asideUntil.
-	family     disk.Family
-	asideUntil int64
 }
 
 func (p *pacer) begin() chunk {
 	return chunk{pacer: p, began: time.Now(), activity: p.activity(), rests: restFactor}
-}
-
-// mayStandAside is for a merge that nothing waits for.
-func (c *chunk) mayStandAside(family disk.Family, weight int64) {
-	c.family, c.asideUntil = family, c.pacer.added[family].Load()+weight/asideShare
-}
-
-func (c *chunk) standsAside() bool {
-	return c.pacer.behind.Load() && c.pacer.added[c.family].Load() < c.asideUntil
 }
 
 // add counts some work. It reports whether that has ended the chunk.
@@ -77,9 +55,7 @@ func (c *chunk) add(bytes int) bool {
 func (c *chunk) rest() {
 	activity := c.pacer.activity()
 	if ended := time.Now(); activity != c.activity && !c.pacer.lagging.Load() {
-		if thread.GiveWay() && c.standsAside() {
-			time.Sleep(asideRest)
-		}
+		thread.GiveWay()
 		time.Sleep(c.rests * min(ended.Sub(c.began), longestRest/restFactor))
 		c.rested += time.Since(ended)
 	}

@@ -193,9 +193,6 @@ func (s *Store) open() (err error) {
 	return errors.Join(s.dir.removeLeftovers(), s.openErasures(), s.measure())
 }
 
-// SetBehind says whether events are waiting at their senders, so that work which can wait does. Any goroutine may call it.
-func (s *Store) SetBehind(behind bool) { s.cold.SetBehind(behind) }
-
 // activity changes while the WAL is in use.
 func (s *Store) activity() int64 {
 	if w := s.openWAL.Load(); w != nil {

@@ -13,16 +13,14 @@ const (
 	restFactor, longestRest = 4, 20 * time.Millisecond
 )
 
-// GiveWay is for long work that nobody waits for, after every few hundred microseconds of it. It returns at once unless something else wants this core, which it reports.
+// GiveWay is for long work that nobody waits for, after every few hundred microseconds of it. It returns at once unless something else wants this core.
 //
 // A low priority would not do: the collector, and whoever needs a lock, would then wait for a thread that gets no turn.
-func GiveWay() (wanted bool) {
+func GiveWay() {
 	began := time.Now()
 	runtime.Gosched()
 	_, _, _ = syscall.Syscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) // it can't fail
-	waited := time.Since(began)
-	if waited > contended {
+	if waited := time.Since(began); waited > contended {
 		time.Sleep(min(restFactor*waited, longestRest))
 	}
-	return waited > contended
 }
