@@ -38,6 +38,8 @@ type Options struct {
 	Memory int
 	// Activity returns a number that changes while the node has work, to which merges give way.
 	Activity func() int64
+	// Aside reports whether merges should stand aside where cores are short.
+	Aside func() bool
 
 	sizes
 }
@@ -88,7 +90,7 @@ type Tables struct {
 func Open(options Options) (*Tables, error) {
 	options.fillDefaults()
 	c := &Tables{options: options, changed: make(chan struct{}, 1)}
-	c.pacer.activity = options.Activity
+	c.pacer.activity, c.pacer.aside = options.Activity, options.Aside
 	c.closed, c.stop = context.WithCancel(context.Background())
 	v := &version{}
 	err := c.load(v)

@@ -31,7 +31,7 @@ func tiny(fs vfs.FS) Options {
 func usual(fs vfs.FS, dir string) Options {
 	_, missing := fs.Stat(dir)
 	return Options{
-		FS: fs, Dir: dir, Fresh: missing != nil, Failed: func(error) {}, Activity: func() int64 { return 0 }, Memory: 16 << 20,
+		FS: fs, Dir: dir, Fresh: missing != nil, Failed: func(error) {}, Aside: func() bool { return false }, Activity: func() int64 { return 0 }, Memory: 16 << 20,
 		FamilyOf: func(space disk.Space) disk.Family { return disk.Family(space % disk.Space(disk.Families)) },
 	}
 }

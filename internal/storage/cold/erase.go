@@ -52,5 +52,7 @@ func (c *Tables) mergeAll(family disk.Family) *merge {
 	defer c.editing.Unlock()
 	c.withheld[family] = false
 	runs, _ := c.current.Load().runsOf(family)
-	return c.beginMerge(family, runs, c.erasureRests())
+	work := c.pacer.begin()
+	work.rests, work.promised = c.erasureRests(), true
+	return c.beginMerge(family, runs, work)
 }

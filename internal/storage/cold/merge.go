@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -72,21 +71,20 @@ func (c *Tables) beginMerges() {
 			if some == nil {
 				break
 			}
-			c.beginMerge(family, some, restFactor)
+			c.beginMerge(family, some, c.pacer.begin())
 		}
 	}
 }
 
 // beginMerge needs the lock editing.
-func (c *Tables) beginMerge(family disk.Family, runs []run, rests time.Duration) *merge {
+func (c *Tables) beginMerge(family disk.Family, runs []run, work chunk) *merge {
 	v := c.current.Load()
 	all, _ := v.runsOf(family)
 	ctx, cancel := context.WithCancel(c.closed)
 	m := &merge{
 		family: family, known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
-		work: c.pacer.begin(), cancel: cancel, done: make(chan struct{}),
+		work: work, cancel: cancel, done: make(chan struct{}),
 	}
-	m.work.rests = rests
 	for _, r := range runs {
 		m.inputs, m.batch = append(m.inputs, r.id), max(m.batch, r.batch)
 	}

@@ -26,6 +26,7 @@ var ErrMergePutOff = errors.New("the disk has no room for a merge")
 // pacer makes work in the background leave most of a processor and of the disk to the WAL, while that is in use.
 type pacer struct {
 	activity func() int64
+	aside    func() bool
 	lagging  atomic.Bool
 }
 
@@ -37,6 +38,7 @@ type chunk struct {
 	bytes    int
 	rests    time.Duration // times as long as the work
 	rested   time.Duration // in all
+	promised bool          // by a time, so it never stands aside
 }
 
 func (p *pacer) begin() chunk {
@@ -55,7 +57,7 @@ func (c *chunk) add(bytes int) bool {
 func (c *chunk) rest() {
 	activity := c.pacer.activity()
 	if ended := time.Now(); activity != c.activity && !c.pacer.lagging.Load() {
-		thread.GiveWay()
+		thread.GiveWay(!c.promised && c.pacer.aside())
 		time.Sleep(c.rests * min(ended.Sub(c.began), longestRest/restFactor))
 		c.rested += time.Since(ended)
 	}

@@ -65,7 +65,7 @@ func (s *Store) Export(spaces []disk.Space, trim func(int, []byte) []byte) disk.
 			select {
 			case x.ready <- part:
 				s.opts.Fetched()
-				thread.GiveWay()
+				thread.GiveWay(s.aside.Load())
 			case <-ctx.Done():
 			}
 		}

@@ -113,7 +113,7 @@ func (m *importer) Read(b []byte) (int, error) {
 	if len(m.unread) == 0 {
 		if m.part != nil {
 			freePart(m.part)
-			thread.GiveWay()
+			thread.GiveWay(m.store.aside.Load())
 		}
 		if len(m.parts) == partsWaiting/2 { // the caller may be waiting for room
 			m.store.opts.Fetched()
