@@ -16,7 +16,8 @@ import (
 // Spare buffers are at least minBuffer and at most maxBuffer large.
 const (
 	minBuffer, maxBuffer = 128, 1 << 10
-	maxSpareBuffers      = 8192
+	// maxSpareBytes bounds them all. A count would not do, since each grows in time to the largest entry that it has held.
+	maxSpareBytes = 2 << 20
 	// maxScratch is the largest buffer for messages and records that is used again.
 	maxScratch = 256 << 10
 )
@@ -26,6 +27,7 @@ type store struct {
 	disk.Disk
 	saved, pages       disk.Space
 	spare              [][]byte // the last one freed is the first used, since the processor still has it
+	spareBytes         int
 	scratch, rewritten []byte
 }
 
@@ -35,7 +37,7 @@ func (s *store) buffer() []byte {
 		return make([]byte, 0, minBuffer)
 	}
 	b := s.spare[last]
-	s.spare = s.spare[:last]
+	s.spare, s.spareBytes = s.spare[:last], s.spareBytes-cap(b)
 	if last > 0 {
 		prefetch.Slice(s.spare[last-1][:minBuffer])
 	}
@@ -43,8 +45,8 @@ func (s *store) buffer() []byte {
 }
 
 func (s *store) recycle(b []byte) {
-	if cap(b) >= minBuffer && cap(b) <= maxBuffer && len(s.spare) < maxSpareBuffers {
-		s.spare = append(s.spare, b[:0])
+	if cap(b) >= minBuffer && cap(b) <= maxBuffer && s.spareBytes+cap(b) <= maxSpareBytes {
+		s.spare, s.spareBytes = append(s.spare, b[:0]), s.spareBytes+cap(b)
 	}
 }
 
