@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -145,17 +146,29 @@ type spanWalk struct {
 	from   string // where the walk under way goes on
 	at     time.Duration
 	purged uint64 // the replica's Purged when the last walk began
+	// sampled says that the walk leaves out most old spans. Once nothing more expires, a last one leaves out none.
+	sampled bool
+}
+
+// takes reports whether the walk looks at a span. One that has outlasted n periods has a chance of one in n,
+// or monitors that never end would make each walk longer than the last. Its age is guessed from the log's mean pace.
+func (p *spanWalk) takes(s span, period time.Duration) bool {
+	if s.last > p.purged || !p.sampled {
+		return s.last <= p.purged
+	}
+	periods := float64(p.purged-s.last) / float64(p.purged) * float64(p.at/period)
+	return rand.NewPCG(s.last, uint64(p.at)).Uint64()%uint64(1+periods) == 0
 }
 
 // pruneSpans takes the walk a little further, if one is due.
 func (h *home) pruneSpans(budget *int) {
 	const spansAtOnce = 16
 	p := &h.catalog.walk
-	if p.from == "" && (h.env.Now < p.at || h.timers.sweeping || p.purged == h.replica.Purged) || h.full() {
+	if p.from == "" && (h.env.Now < p.at || h.timers.sweeping || p.purged == h.replica.Purged && !p.sampled) || h.full() {
 		return
 	}
 	if p.from == "" {
-		p.at, p.purged = h.env.Now+h.set.sweepPeriod(), h.replica.Purged
+		*p = spanWalk{at: h.env.Now + h.set.sweepPeriod(), purged: h.replica.Purged, sampled: p.purged != h.replica.Purged}
 	}
 	var keys []string
 	var spans []span
@@ -168,7 +181,7 @@ func (h *home) pruneSpans(budget *int) {
 			p.from = own(key)
 			break
 		}
-		if s := readSpan(value); s.last <= p.purged {
+		if s := readSpan(value); p.takes(s, h.set.sweepPeriod()) {
 			keys, spans = append(keys, own(key)), append(spans, s)
 		}
 	}
