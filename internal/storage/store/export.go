@@ -7,7 +7,6 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/storage/cold"
-	"rove.example/rove/internal/sys/thread"
 )
 
 const (
@@ -65,7 +64,7 @@ func (s *Store) Export(spaces []disk.Space, trim func(int, []byte) []byte) disk.
 			select {
 			case x.ready <- part:
 				s.opts.Fetched()
-				thread.GiveWay(s.aside.Load())
+				s.aside.afterPart()
 			case <-ctx.Done():
 			}
 		}

@@ -11,7 +11,6 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/storage/cold"
-	"rove.example/rove/internal/sys/thread"
 )
 
 const (
@@ -113,7 +112,7 @@ func (m *importer) Read(b []byte) (int, error) {
 	if len(m.unread) == 0 {
 		if m.part != nil {
 			freePart(m.part)
-			thread.GiveWay(m.store.aside.Load())
+			m.store.aside.afterPart()
 		}
 		if len(m.parts) == partsWaiting/2 { // the caller may be waiting for room
 			m.store.opts.Fetched()

@@ -130,7 +130,7 @@ type shared struct {
 	cold      *cold.Tables
 	openWAL   atomic.Pointer[wal] // for merges, which may begin before it is open
 	transfers transfers
-	aside     atomic.Bool
+	aside     aside
 	checkpoints
 	erasures
 	sizes
@@ -163,7 +163,7 @@ func (s *Store) open() (err error) {
 	s.format = cmp.Or(format, cluster.OldestFormat)
 	s.cold, err = cold.Open(cold.Options{
 		FS: s.dir.fs, Dir: s.dir.file(tablesName), Fresh: fresh, Failed: s.health.fail,
-		FamilyOf: s.opts.FamilyOf, Memory: s.opts.TableBytes, Activity: s.activity, Aside: s.aside.Load,
+		FamilyOf: s.opts.FamilyOf, Memory: s.opts.TableBytes, Activity: s.activity, Aside: s.aside.merges.Load,
 	})
 	if err != nil {
 		return err
@@ -193,9 +193,6 @@ func (s *Store) open() (err error) {
 	s.resetAge()
 	return errors.Join(s.dir.removeLeftovers(), s.openErasures(), s.measure())
 }
-
-// StandAside says whether copies and merges should all but stop where cores are short. Any goroutine may call it.
-func (s *Store) StandAside(aside bool) { s.aside.Store(aside) }
 
 // activity changes while the WAL is in use.
 func (s *Store) activity() int64 {
