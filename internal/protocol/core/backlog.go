@@ -6,8 +6,8 @@ import "time"
 // and only they can end it, by bringing new nodes into use. See journal/a-repair-near-capacity.md.
 const catchUpFor = 30 * time.Second
 
-// CatchesUp reports whether events have lately begun to wait at their senders, at any node. Work that can wait should then stand aside.
+// CatchesUp reports whether events have lately begun to queue at any node. Work that can wait should then stand aside.
 func (c *Core) CatchesUp() bool {
-	since := c.env.Watermarks.Backlog()
-	return since != 0 && c.env.Now-since < catchUpFor
+	crowded := c.env.Watermarks.CrowdedFor(c.env.Now)
+	return crowded > 0 && crowded < catchUpFor
 }

@@ -19,12 +19,12 @@ const (
 
 // rounds is a node's part in the rounds that are under way.
 type rounds struct {
-	tree         tree
-	latest       time.Duration // the last round that its clock has begun
-	due          time.Duration // of the last result
-	cheap        time.Duration // the last round whose result named no shard
-	crowdedUntil time.Duration
-	open         []*gathering
+	tree                    tree
+	latest                  time.Duration // the last round that its clock has begun
+	due                     time.Duration // of the last result
+	cheap                   time.Duration // the last round whose result named no shard
+	crowdedSince, crowdedAt time.Duration // the first and the last of the latest words in a row that were crowded
+	open                    []*gathering
 	// belated has the words of single nodes that came after their round had been passed on. They join the next, and so go on only once.
 	// No round waits for a node that is down or has lapsed, so it would otherwise stay unheard for as long as it keeps pausing.
 	belated *Word
@@ -109,7 +109,7 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 	}
 	g.word.nodes, g.word.through, g.word.unread = []cluster.NodeID{m.Self}, m.Now, n.ticks.readThrough(m.Now)
 	if n.Speak(g.word); g.word.crowded {
-		r.crowdedUntil = m.Now + limits.RefusedLease
+		r.noteCrowded(m.Now)
 	}
 	n.speak(g.word, m.Now)
 	if r.belated != nil {
@@ -136,8 +136,22 @@ func (n *Node) passOn(m Moment, g *gathering) {
 	n.conclude(m, w)
 }
 
+// inARow is the longest time between the results of two rounds that follow each other.
+const inARow = slowRound * 3 / 2
+
+func (r *rounds) noteCrowded(now time.Duration) {
+	if !r.crowdedWithin(inARow, now) {
+		r.crowdedSince = now
+	}
+	r.crowdedAt = now
+}
+
+func (r *rounds) crowdedWithin(last, now time.Duration) bool {
+	return r.crowdedAt != 0 && now < r.crowdedAt+last
+}
+
 func (r *rounds) room(w *Word, now time.Duration) room {
-	if w.crowded || now < r.crowdedUntil {
+	if w.crowded || r.crowdedWithin(limits.RefusedLease, now) {
 		return crowdedRoom
 	}
 	return usualRoom
@@ -167,7 +181,7 @@ func (n *Node) conclude(m Moment, w *Word) {
 		}
 	}
 	if w.crowded {
-		n.rounds.crowdedUntil = m.Now + limits.RefusedLease
+		n.rounds.noteCrowded(m.Now)
 	}
 	n.standing.take(w, m.View)
 }

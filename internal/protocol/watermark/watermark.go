@@ -89,7 +89,17 @@ func (n *Node) Backlog() time.Duration { return n.standing.backlog }
 func (n *Node) Bystanders() bool { return n.standing.bystanders }
 
 // Crowded reports whether some node is overloaded, or its refusals have yet to lapse.
-func (n *Node) Crowded(now time.Duration) bool { return now < n.rounds.crowdedUntil }
+func (n *Node) Crowded(now time.Duration) bool {
+	return n.rounds.crowdedWithin(limits.RefusedLease, now)
+}
+
+// CrowdedFor is how long each round has found some node overloaded, or 0 if the last did not.
+func (n *Node) CrowdedFor(now time.Duration) time.Duration {
+	if !n.rounds.crowdedWithin(inARow, now) {
+		return 0
+	}
+	return max(now-n.rounds.crowdedSince, 1)
+}
 
 // Hears reports whether this node has lately had the result of a round.
 func (n *Node) Hears(now time.Duration) bool { return now-n.standing.newest < limits.RefusedLease }
