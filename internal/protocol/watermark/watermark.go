@@ -98,7 +98,7 @@ func (n *Node) CrowdedFor(now time.Duration) time.Duration {
 	if !n.rounds.crowdedWithin(inARow, now) {
 		return 0
 	}
-	return max(now-n.rounds.crowdedSince, 1)
+	return max(now-n.rounds.crowdedSince, 0) // cluster time can go back
 }
 
 // Hears reports whether this node has lately had the result of a round.

@@ -19,6 +19,7 @@ func TestDrillOnCluster(t *testing.T) {
 	defer d.Close()
 	d.Fill()
 	d.Pace(d.Wakes, 500, d.DueTogether(600, 4*time.Second))
+	d.Pace(d.WakesAndVisits, 3000, For(time.Second/4))
 	d.Pace(d.Sessions, 1500, For(time.Second))
 	lap, err := d.Finish("all")
 	if v := lap.Verdicts; err != nil || lap.Faults() > 0 || v.Received != v.Expected || v.Violations == 0 || lap.Late.Count < 600 || lap.ToVerdict.Count == 0 {
