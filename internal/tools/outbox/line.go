@@ -17,8 +17,8 @@ const (
 	tokenSource = "token "
 	// idleMember begins a row whose key had been idle.
 	idleMember = `{"idle": `
-	// maxStandIns is the most events that are sent in place of a key's forgotten ones.
-	maxStandIns = 10_000
+	// A batch has at most maxRuns runs of stand-ins for keys that need more than one, and a run at most runLength.
+	maxRuns, runLength = 2, 10_000
 )
 
 // parseRow reads a row's event. The result depends on the row alone, since any relay may repeat it.
@@ -52,7 +52,7 @@ func findForgotten(ctx context.Context, t *table, rows []row, retain time.Durati
 		}
 		idle := &line.Idle
 		if retain == 0 || !bytes.HasPrefix(r.Line, []byte(idleMember)) || json.Unmarshal(r.Line, &line) != nil ||
-			idle.Until.Sub(idle.Since) < retain || idle.Seq > maxStandIns {
+			idle.Until.Sub(idle.Since) < retain {
 			continue
 		}
 		if earliest.IsZero() {
@@ -67,5 +67,43 @@ func findForgotten(ctx context.Context, t *table, rows []row, retain time.Durati
 	return nil
 }
 
+// inRuns cuts a batch down, so that a key with many forgotten events gets its stand-ins a run at a time.
+// Such a key counts as stalled meanwhile, which holds its later rows back.
+func (r *relay) inRuns(rows []row) (batch []row) {
+	long := map[string]bool{}
+	for _, next := range rows {
+		if long[next.Source] {
+			continue
+		}
+		if next.Forgotten.Seq > runLength {
+			long[next.Source] = true
+			s, known := r.stalled.all[next.Source]
+			if !known && len(r.stalled.all) >= window {
+				continue
+			}
+			s.probing = len(long) <= maxRuns && r.link.hasRoomToProbe() || r.ruleless.has(next)
+			if r.stalled.all[next.Source] = s; !s.probing {
+				continue
+			}
+			if next.Probe = true; s.standsFor == next.Forgotten {
+				next.stoodIn = s.stoodIn
+			}
+		}
+		batch = append(batch, next)
+	}
+	return batch
+}
+
+// runEnd is the number of the last stand-in that is sent this time.
+func (r *row) runEnd() uint64 { return min(r.stoodIn+runLength, r.Forgotten.Seq) }
+
+// isRun reports whether only stand-ins are sent for the row this time.
+func (r *row) isRun() bool { return r.runEnd() < r.Forgotten.Seq }
+
 // items counts the events that are sent for a row.
-func (r *row) items() int { return 1 + int(r.Forgotten.Seq) }
+func (r *row) items() int {
+	if r.isRun() {
+		return runLength
+	}
+	return 1 + int(r.Forgotten.Seq-r.stoodIn)
+}

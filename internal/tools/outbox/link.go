@@ -56,7 +56,7 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 		if len(frames) > windowBytes && !r.Probe { // stand-ins have taken the room, so the row is read again
 			continue
 		}
-		for seq := range r.Forgotten.Seq {
+		for seq := r.stoodIn; seq < r.runEnd(); seq++ {
 			add(&event.Event{Entity: r.Entity, Key: r.Key, Type: event.ForgottenType, ID: event.ID{Source: r.Forgotten.Source, Seq: seq + 1}})
 		}
 		var e event.Event
@@ -64,7 +64,9 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 			r.Flaw = err.Error()
 			e = event.Event{Entity: r.Entity, Key: r.Key, ID: event.ID{Source: r.Source, Seq: r.Seq}, Dropped: true}
 		}
-		add(&e)
+		if !r.isRun() {
+			add(&e)
+		}
 		r.Line = nil
 		l.Add(r, r.items())
 		l.count(r, 1)

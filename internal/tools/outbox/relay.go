@@ -182,7 +182,7 @@ func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (ans
 	if err := findForgotten(ctx, r.table, rows, r.link.Conn.RetainIdle); err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 {
+	if rows = r.inRuns(rows); len(rows) == 0 {
 		r.wasOld = r.wasOld && len(r.stalled.all) > 0 // its rows come back as probes
 	} else if err := r.link.send(rows, func() error { return r.checkAge(rows, readAt) }); err != nil {
 		return nil, err
@@ -238,6 +238,8 @@ func (r *relay) settle(ctx context.Context, answers []nodestream.Answer[row]) er
 		case a.Result == clientproto.Retry:
 		case a.Result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
 			r.warn("an entity's events wait in the outbox", "entity", a.Item.Entity, "cause", a.Cause)
+		case a.Item.isRun(): // the next is due at once
+			r.stalled.all[a.Item.Source] = stall{stoodIn: a.Item.runEnd(), standsFor: a.Item.Forgotten}
 		case a.Result == clientproto.Conflict:
 			err = r.setAside(ctx, a.Item, "its identity was used with other content")
 		case a.Item.Flaw != "":

@@ -1,7 +1,6 @@
 package outbox_test
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,7 +11,6 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -147,16 +145,18 @@ func TestAForgottenKeyThatHadOverTenThousandEventsCountsAsNew(t *testing.T) {
 	db.Exec(`SELECT rove.emit('parcel', 'long', 'released')`)
 	node := localtest.Start(t, rules, "--pending-timeout", "2s", "--shards", "4").Nodes[0]
 	startRelay(t, db.URL, node.URL)
-	var broken error
-	await(t, "a verdict", func() bool {
-		m, err := node.Client().Monitor(t.Context(), "parcel", "long")
-		if err != nil || len(m.Verdicts) == 0 {
-			return false
+	localtest.Want(t, node, "long", "paid-first", verdict.Violated)
+
+	// More keys than a batch has runs for, each with a later row that must wait for all its stand-ins.
+	db.Exec(`SELECT rove.emit('parcel', n::text, 'paid') FROM unnest('{10000, 20000, 20001, 35000}'::int[]) n;
+		DELETE FROM rove.outbox WHERE key <> 'long';
+		UPDATE rove.keys SET seq = key::int, written = written - interval '1 year', writer = pg_current_xact_id()::xid WHERE key <> 'long';
+		SELECT rove.emit('parcel', key, 'paid'), rove.emit('parcel', key, 'released') FROM rove.keys WHERE key <> 'long'`)
+	db.Await("rove.outbox", 0)
+	for _, key := range []string{"10000", "20000", "20001", "35000"} {
+		localtest.Want(t, node, key, "paid-first", verdict.Satisfied)
+		if m, err := node.Client().Monitor(t.Context(), "parcel", key); err != nil || len(m.Verdicts) != 1 {
+			t.Errorf("%s has %+v, %v", key, m, err)
 		}
-		if m.Verdicts[0].Outcome != verdict.Violated {
-			broken = fmt.Errorf("the key has %+v", m.Verdicts)
-		}
-		return true
-	})
-	known.Bug(t, broken)
+	}
 }

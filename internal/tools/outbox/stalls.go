@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"rove.example/rove/internal/model/event"
 )
 
 // stalls holds the keys or the entities for which a node last took no event. Each has one row at a time sent as
@@ -45,6 +47,9 @@ type stall struct {
 	since    time.Time
 	failures int // of probes, up to manyFailures
 	probing  bool
+	// The cluster has taken so many stand-ins for the events up to one.
+	stoodIn   uint64
+	standsFor event.ID
 }
 
 // manyFailures is the number from which stalled keys take turns. Those with fewer go first, since they may only have met a failover.
@@ -55,7 +60,7 @@ func (s stalls) add(r row) {
 	known, ok := s.all[s.by.of(r)]
 	switch {
 	case ok && r.Probe:
-		s.all[s.by.of(r)] = stall{since: time.Now(), failures: min(known.failures+1, manyFailures)}
+		s.all[s.by.of(r)] = stall{since: time.Now(), failures: min(known.failures+1, manyFailures), stoodIn: r.stoodIn, standsFor: r.Forgotten}
 	case !ok && len(s.all) < window: // every query names them all
 		s.all[s.by.of(r)] = stall{since: time.Now()}
 	}
@@ -83,7 +88,9 @@ func (s stalls) probes(ctx context.Context, t *table) ([]row, error) {
 	size := 0
 	for i, r := range rows {
 		rows[i].Probe = true
-		s.all[s.by.of(r)] = stall{failures: s.all[s.by.of(r)].failures, probing: true}
+		known := s.all[s.by.of(r)]
+		known.probing = true
+		s.all[s.by.of(r)] = known
 		size += r.size
 	}
 	if size >= batchBytes {

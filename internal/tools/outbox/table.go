@@ -34,6 +34,7 @@ type row struct {
 	Flaw                string   `db:"-"` // why Line is no event; a drop notice is sent in its place
 	Probe               bool     `db:"-"` // its key is stalled, or its entity has no rules
 	Forgotten           event.ID `db:"-"` // its key's previous event, if the cluster may have forgotten that
+	stoodIn             uint64   // the stand-ins for those that the cluster has taken
 
 	// These stand for Line, which is not kept once it is sent. After a failover or a restore, ID alone may name another event.
 	size   int
