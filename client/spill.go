@@ -14,6 +14,8 @@ const (
 	maxReferences = 8
 	// fewKeys fit any header of the usual size.
 	fewKeys = 16
+	// noteKeys fit one note.
+	noteKeys = 100
 )
 
 // spill is a token that has gone into a note, and the reference that stands for it.
@@ -52,7 +54,7 @@ func (c *Client) Narrow(t Token) Token {
 		return t
 	}
 	narrow := t.many.Clone()
-	for some := range slices.Chunk(wide, 100) { // which fit one note
+	for some := range slices.Chunk(wide, noteKeys) {
 		reference := c.spill(tokenOf(causal.Token{Clocks: some}))
 		for _, clock := range some {
 			shared := slices.DeleteFunc(slices.Clone(narrow.Clock(clock.Entity, clock.Key).Latest), func(id ID) bool { return event.Covers(clock.Latest, id) })
@@ -69,6 +71,22 @@ func (c *Client) withFewReferences(t Token) Token {
 		return t
 	}
 	return tokenOf(t.many.WithoutRefs()).Join(refer(c.spill(refer(t.many.Refs...))))
+}
+
+// withFewKeys puts a token of many keys into a chain of notes. Each reference that is joined to it would cost time for every key.
+func (c *Client) withFewKeys(t Token) Token {
+	if t.keys() <= noteKeys {
+		return t
+	}
+	rest := *c.Narrow(t).many
+	for some := range slices.Chunk(rest.Clocks, noteKeys) {
+		rest.Clocks = some
+		if _, omitted := rest.Fit(clientproto.MaxNoteBytes); omitted > 0 {
+			return t
+		}
+		rest = causal.Refer(c.spill(tokenOf(rest)))
+	}
+	return tokenOf(rest)
 }
 
 // ShortPast is Past for a request's header. If the flow has outgrown that, a note takes

@@ -38,6 +38,7 @@ type ticket struct {
 
 // newTicket has no sources yet.
 func (t *TxEvents) newTicket() *ticket {
+	t.flows[0].update(t.client.withFewKeys)
 	k := &ticket{number: ticketCount.Add(1), note: t.client.openCall(t.flows[0])}
 	runtime.AddCleanup(k, (*call).end, k.note) // a rollback needs no call
 	past := withoutTickets(t.client.ShortPast(t.ctx), t.database)

@@ -231,3 +231,46 @@ func TestAFlushWhoseCommitGetsNoAnswer(t *testing.T) {
 		s.want(append(paidAndShipped("written"), "rolled back paid-first violated", "triggered placed-first satisfied", "triggered paid-first inconclusive")...)
 	})
 }
+
+// Allocations stand for time. The test is not parallel, since they are counted for the whole process.
+func TestATransactionCostsNoMoreInAFlowOfThousandsOfKeys(t *testing.T) {
+	s := openShop(t, "10m", nil)
+	ctx := client.Fork(t.Context())
+	cost := func() float64 {
+		return testing.AllocsPerRun(20, func() {
+			_, tx, err := s.caller.Begin(ctx, s.DB, nil)
+			s.must(nil, err)
+			s.must(nil, tx.Commit())
+		})
+	}
+	small := cost()
+	for n := range 5000 {
+		s.caller.Emit(ctx, "order", fmt.Sprint("O", n), "placed")
+	}
+	s.must(nil, s.caller.Flush(ctx))
+	large := cost()
+	if t.Logf("a transaction makes %.0f allocations, and made %.0f in an empty flow", large, small); large > small+2500 {
+		t.Fail()
+	}
+}
+
+// The till has the orders from its caller, and so only in the notes that take them out of its flow.
+func TestAFlowKeepsTheKeysThatItsTransactionsPutAway(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Exec(triggerSchema)
+		s.Relay(s.cluster.URLs()...)
+		ctx, job := client.Fork(s.Context()), []step{transaction()}
+		var keys []string
+		for n := range 250 {
+			keys = append(keys, fmt.Sprint("O", n))
+			s.caller.Emit(ctx, "order", keys[n], "placed")
+			o := order(keys[n])
+			job = append(job, [...]step{transaction(payment(o.Key)), transaction(write("paid", o)), emit("paid", o)}[n%3])
+		}
+		s.must(nil, post(ctx, s.caller, s.till(s.URL), job...))
+		for _, key := range append(keys, "unpaid") {
+			s.caller.Emit(ctx, "order", key, "shipped")
+		}
+		s.want(append(paidAndShipped(keys...), "unpaid paid-first violated")...)
+	})
+}

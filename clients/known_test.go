@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -45,27 +44,4 @@ func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T)
 		s.do(s.till(s.URL), plain(nested(payment("O1"))), emit("shipped", order("O1")))
 		known.Bug(s.T, s.shipping("O1", "satisfied"))
 	})
-}
-
-// Allocations stand for time. The test is not parallel, since they are counted for the whole process.
-func TestATransactionCostsNoMoreInAFlowOfThousandsOfKeys(t *testing.T) {
-	s := openShop(t, "10m", nil)
-	ctx := client.Fork(t.Context())
-	cost := func() float64 {
-		return testing.AllocsPerRun(20, func() {
-			_, tx, err := s.caller.Begin(ctx, s.DB, nil)
-			s.must(nil, err)
-			s.must(nil, tx.Commit())
-		})
-	}
-	small := cost()
-	for n := range 5000 {
-		s.caller.Emit(ctx, "order", fmt.Sprint("O", n), "placed")
-	}
-	s.must(nil, s.caller.Flush(ctx))
-	var broken error
-	if large := cost(); large > small+2500 {
-		broken = fmt.Errorf("a transaction makes %.0f allocations, and made %.0f in an empty flow", large, small)
-	}
-	known.Bug(t, broken)
 }

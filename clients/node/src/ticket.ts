@@ -2,7 +2,7 @@ import { randomBytes } from "node:crypto";
 import type { Call } from "./call.js";
 import type { Client } from "./client.js";
 import { counted, type EventID } from "./clock.js";
-import { Flow, inFlow } from "./flow.js";
+import { Flow, flows, inFlow } from "./flow.js";
 import type { Gate } from "./gate.js";
 import { Token } from "./token.js";
 
@@ -10,6 +10,7 @@ import { Token } from "./token.js";
 const [ENDED, COMMITTED] = [2, 3];
 /** Bounds the token that each event from SQL has in its row. */
 const TOKEN_BYTES = 4 << 10;
+const MAX_KEYS = 100;
 
 /** A process names its tickets at random, and numbers them. Its own name may not be fit for SQL. */
 export const TICKET_PROCESS = randomBytes(8).toString("hex");
@@ -41,6 +42,7 @@ export class Ticket {
     private readonly past: () => Token,
     database: string | undefined,
   ) {
+    flows.getStore()?.shorten((token) => withFewKeys(token, rove));
     this.#note = inFlow(this.#gained, () => rove.openCall());
     abandoned.register(this, this.#note, this);
     const reference = Token.refer({ source: this.#note.source, seq: counted(1) });
@@ -91,6 +93,11 @@ export class Ticket {
     const references = this.#references(committed ? COMMITTED : ENDED);
     return this.astray ? references.join(Token.lost) : references;
   }
+}
+
+/** Each ticket costs time for every key of its flow, so many go into a note. A tree of notes would make them all lossy. */
+function withFewKeys(token: Token, rove: Client): Token {
+  return token.clocks.size <= MAX_KEYS || token.lossy ? token : Token.refer(rove.spill(token));
 }
 
 /**

@@ -20,6 +20,7 @@ _ENDED, _COMMITTED = 2, 3
 """The marks of a ticket. A commit can fail and yet take effect."""
 _TOKEN_BYTES = 4 << 10
 """Bounds the token that each event from SQL has in its row."""
+_MAX_KEYS = 100
 
 Query = tuple[str, list[str] | None]
 
@@ -49,6 +50,11 @@ def _token_after(events: list[dict[str, Any]]) -> Token:
     return Token.of({(event["entity"], event["key"]): ({event["source"]: event["seq"]}, 0) for event in events})
 
 
+def _with_few_keys(token: Token, carrier: Carrier) -> Token:
+    """Each ticket costs time for every key of its flow, so many go into a note. A tree would make them all lossy."""
+    return token if len(token.clocks) <= _MAX_KEYS or token.lossy else Token.refer(carrier.spill(token))
+
+
 class Ticket:
     def __init__(self, carrier: Carrier, look: Callable[[], State], database: str = "") -> None:
         """Only the wrapper that begins a transaction knows its database's name."""
@@ -61,6 +67,8 @@ class Ticket:
         self._gate = Gate(carrier.sender.notes, look, [])
         self._gained = Flow(NO_ORIGIN, carrier.spill)
         with LOCK:
+            if flow := CURRENT.get():
+                flow.shorten(lambda own: _with_few_keys(own, carrier))
             self._note = carrier.open_call(self._gained)
             self._first = self._past()
             reference = Token.refer({self._note.source: counted(1)})

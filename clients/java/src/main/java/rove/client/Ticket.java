@@ -17,6 +17,7 @@ final class Ticket {
   private static final long COMMITTED = 3;
   /** Bounds the token that each event from SQL has in its row. */
   private static final int TOKEN_BYTES = 4 << 10;
+  private static final int MAX_KEYS = 100;
   /** A process names its tickets at random, and numbers them. Its own name may not be fit for SQL. */
   private static final String PROCESS = HexFormat.of().formatHex(Sealer.random(8));
   private static final AtomicLong COUNT = new AtomicLong();
@@ -33,8 +34,15 @@ final class Ticket {
 
   Ticket(Tokens tokens) {
     this.tokens = tokens;
+    Flow flow = Flow.current();
+    if (flow != null) flow.shorten(this::withFewKeys);
     note = new Call(tokens, gained, 0);
-    first = tokens.past(Flow.current());
+    first = tokens.past(flow);
+  }
+
+  /** Each ticket costs time for every key of its flow, so many go into a note. A tree of notes would make them all lossy. */
+  private Token withFewKeys(Token token) {
+    return token.clocks().size() <= MAX_KEYS || token.lossy() ? token : Token.refer(tokens.notes.spill(token));
   }
 
   /** The argument of {@code rove.enter}. */
