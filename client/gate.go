@@ -21,14 +21,18 @@ const markUnlocked = 2
 // It has the ticket, which makes them unsure, and is emptied once the transaction is known to have outlasted them.
 type gate struct {
 	*call
-	look    func(patience time.Duration) txState
+	look    func(patience time.Duration) txState // nil if only probes lead here
 	ticket  []ID
+	probed  atomic.Bool // a relay has led a question here, so it has seen the commit
 	wavers  atomic.Bool // a commit is under way, whose failure would show that the transaction was over
 	holding *reading    // what the flows hold meanwhile
 }
 
 func (t *TxEvents) openGate(k *ticket) {
-	g := &gate{look: t.look, ticket: k.references(event.Unread)}
+	g := &gate{ticket: k.references(event.Unread)}
+	if !t.attached {
+		g.look = t.look
+	}
 	g.call = &call{client: t.client, reply: g.reply}
 	g.later.join(refer(g.ticket...))
 	t.client.notes.open(g.call)
@@ -51,19 +55,22 @@ func (g *gate) probes(mark uint64) []ID {
 // entrance returns the reference by which the gate is asked before any relay.
 func (g *gate) entrance() ID { return g.client.reference(g.number, markUnlocked) }
 
-// reply answers while the ticket is open. A question that comes by way of a probe follows the commit.
+// reply answers while the ticket is open.
 func (g *gate) reply(q *clientproto.Question) clientproto.Reply {
 	reply, state := clientproto.Reply{ID: q.ID, State: clientproto.SoFar}, txOver
-	if q.Mark == markUnlocked {
+	if g.look != nil {
 		state = g.look(glance)
 	}
-	switch state {
-	case txOpen:
-	case txHidden:
+	switch {
+	case state == txOpen:
+	case state == txBusy:
+		reply.State = clientproto.Unknown // the node asks again
+	case state == txHidden && q.Mark == markUnlocked:
 		reply.Parts = g.client.appendPart(nil, 0, refer(g.probes(markUnlocked)...), clientproto.MaxNoteBytes)
 	default:
-		if reply.Parts = g.soFar(q.Entity, q.Key); state == txBusy || g.wavers.Load() {
-			return clientproto.Reply{ID: q.ID} // the node asks again
+		g.probed.Store(true)
+		if reply.Parts = g.soFar(q.Entity, q.Key); g.wavers.Load() {
+			return clientproto.Reply{ID: q.ID}
 		}
 	}
 	return reply

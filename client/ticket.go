@@ -114,7 +114,7 @@ func (t *TxEvents) commit(commit func() error) error {
 // seal precedes the commit, and reports whether the transaction counts as open until now. The caller holds mu.
 func (t *TxEvents) seal(k *ticket) bool {
 	state := t.look(time.Second)
-	if !state.countsAsOpen() {
+	if !state.countsAsOpen() || k.gate != nil && k.gate.probed.Load() {
 		return false
 	}
 	k.note.wrote(1) // the events exist only from the commit, so they follow all that the flows have by now

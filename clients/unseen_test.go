@@ -293,3 +293,16 @@ func TestAnAttachedCommitWorksWithEachDriverAndWithOpenRows(t *testing.T) {
 		s.must(nil, s.shipping(key, outcome))
 	}
 }
+
+func TestAPoolerPassesTheReportOnAndKeepsNoFlag(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		pooler := s.Pooler("default_pool_size = 1")
+		till, commit := s.till(pooler.URL), query(`SELECT E'\''; COMMIT AND CHAIN; SELECT ''`)
+		for n, ending := range [][]step{nil, {fail}, {query("SELECT 1/0")}, {write("paid", order("O1")), commit, emit("shipped", order("O1"))}} {
+			s.do(till, try(transaction(ending...)), query("INSERT INTO orders VALUES ('own %d')", n))
+			s.must(pooler.DB.Exec(fmt.Sprintf("INSERT INTO orders VALUES ('other %d')", n)))
+		}
+		s.Relay(s.cluster.URLs()...)
+		s.must(nil, s.shipping("O1", "inconclusive"))
+	})
+}

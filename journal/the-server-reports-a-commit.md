@@ -22,7 +22,7 @@ Each client reduces its driver to one of three states, and treats them alike.
 |---|---|---|
 | open | nothing | is the true one |
 | over | the unread ticket, which makes the transaction's keys unsure | adds nothing sure to triggers' events |
-| hidden | a probe, which a relay answers | is taken on trust, if it succeeds |
+| hidden | a probe, which a relay answers | is taken on trust, if it succeeds and no relay has seen an earlier one |
 
 A client counts a flag as shown only if it has seen its own entry turn it on. So an old server, a pooler that drops reports and a session that is read-only by default all count as hidden, with no test for any of them.
 
@@ -57,5 +57,7 @@ The flows therefore hold a note of the client's that has the probe, and that not
 - libpq frees its record of a setting when that changes, and psycopg lets other threads run meanwhile. So Python looks only if it gets the connection's lock at once, and else counts the state as hidden.
 - A failed statement also ends the flag, since PostgreSQL aborts at once. That can't be told from a commit and a failure in the next transaction, so a flow now holds the ticket of a failed transaction too.
 - Python's `attach` at first did not ask for the flag. It fell back to probes, and three tests failed, two of them with a false violation.
+- The kit's new test passed on PostgreSQL 15, and then showed an invented edge on 18 and 13, by a race. A relay had seen the hidden commit and sent a question to the gate, and yet the client took its own later commit on trust.
+  Such a question now ends the hidden state.
 
-No cost was measured. Only PostgreSQL 15 was tried, and a proxy that hides the report stands in for 13.
+No cost was measured. The kit's test was run on PostgreSQL 13, 15 and 18, and two clients behind PgBouncer 1.18. On 13 a second commit passes for the first, as expected. In the kit, a proxy that hides the report stands in for that release.

@@ -100,7 +100,7 @@ func TestACommitThatPassesTheLibraryByIsNotMisjudged(t *testing.T) {
 func checkDetours(t *testing.T, command []string, hidden bool) {
 	node, db := localtest.Start(t, commitRules).Nodes[0], pgtest.Start(t, schema)
 	url, late := db.URL, detours(false)
-	if hidden {
+	if hidden || db.Count("pg_settings WHERE name = 'server_version_num' AND setting < '14'") > 0 {
 		proxy := db.Proxy()
 		proxy.HideReports()
 		// A second commit then passes for the first, which docs/known-issues.md lists.

@@ -23,6 +23,8 @@ export class Gate implements Body {
   #doubts: readonly EventID[];
   #note: OpenNote | undefined;
   #db: Queryable | undefined;
+  /** A relay has led a question to the note, so it has seen the commit. */
+  #probed = false;
   #sealed = false;
   #over = false;
 
@@ -40,7 +42,10 @@ export class Gate implements Body {
   static ofAttached(sources: readonly string[], watched: Watched | undefined, rove: Client, db: Queryable): Gate {
     const gate = new Gate(unread(sources), watched);
     gate.#db = db.getTransactionStatus && db;
-    gate.#note = rove.openDoubt(() => (gate.#sealed ? Token.empty : Token.refer(...gate.ticket)));
+    gate.#note = rove.openDoubt(() => {
+      gate.#probed = true;
+      return gate.#sealed ? Token.empty : Token.refer(...gate.ticket);
+    });
     const [, client, call] = gate.#note.id.source.split("?");
     const probe = (source: string): string => {
       const writer = `${source.slice(1).replace("?", "~")}~${client}`;
@@ -62,9 +67,9 @@ export class Gate implements Body {
     return this.refs.some((held) => held.source === source);
   }
 
-  /** Whether the driver shows that the transaction has ended. */
+  /** Whether the driver or a relay has shown that the transaction has ended. */
   hasEscaped(): boolean {
-    return this.watched?.over ?? this.#db?.getTransactionStatus?.() === "I";
+    return this.#probed || (this.watched?.over ?? this.#db?.getTransactionStatus?.() === "I");
   }
 
   warn(flow: Flow | undefined, rove: Client): void {

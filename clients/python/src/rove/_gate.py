@@ -56,11 +56,17 @@ class Gate:
 
     def _entrance(self) -> Entries:
         if not self._open:
-            self._open = [self._note(lambda: self._ticket), self._note(self._probes)]
+            self._open = [self._note(self._probed), self._note(self._probes)]
         return {self._open[1].source: UNREAD}
 
     def _note(self, doubts: Callable[[], Entries]) -> OpenNote:
         return self._notes.open(lambda _: [(0, EMPTY if self._sealed else Token.refer(doubts()))], ())
+
+    def _probed(self) -> Entries:
+        """A relay leads here only once it has seen the commit."""
+        if not self._ended:
+            self.escaped, self.body.refs = True, self._ticket
+        return self._ticket
 
     def _probes(self) -> Entries:
         def probe(source: str) -> str:

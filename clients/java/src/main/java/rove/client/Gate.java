@@ -17,6 +17,8 @@ final class Gate extends Body {
   private final Notes.Note note;
   private List<Entry> held = List.of();
   private volatile boolean sealed;
+  /** A relay has led a question to the note, so it has seen the commit. */
+  private volatile boolean probed;
 
   /** Follows the ticket's entry. The watch may be null. */
   Gate(Notes notes, List<String> sources, Watch given) {
@@ -32,6 +34,7 @@ final class Gate extends Body {
   }
 
   private List<Notes.Part> doubts() {
+    probed = true;
     return sealed ? List.of() : List.of(new Notes.Part(0, Token.refer(ticket)));
   }
 
@@ -42,7 +45,7 @@ final class Gate extends Body {
 
   /** Whether the transaction has ended before the wrapper ended it. */
   synchronized boolean hasEscaped() {
-    if (watch != null && !sealed && !isOver() && !watch.isFlagged()) held = ticket;
+    if (!sealed && !isOver() && (watch == null ? probed : !watch.isFlagged())) held = ticket;
     return held == ticket;
   }
 
