@@ -35,7 +35,7 @@ The first test with a kill failed: 30 s later half the records had not come. The
 
 A record follows all its log's earlier records, so it was exempt from doubt. But a library's event in its past need not name the records before it, and `require: placed -> paid` was then falsely violated.
 An event from before the connector's first start could likewise seem to race with a record. So the exemption now ends once a key has another source, for just the rules that order a past's events.
-Exempting by the rule's types would keep more verdicts, but a mapping may give any type, and a library the same ones. The check reads the key's sources for each such event, and its cost is not measured.
+Exempting by the rule's types would keep more verdicts, but a mapping may give any type, and a library the same ones. That doubt was too wide, and [is now narrower](bugs/a-logs-events-doubted-without-cause.md).
 
 ## Files
 

@@ -111,7 +111,7 @@ func (m *Monitor) cutIfDue() bool {
 	m.endOldestInstances()
 	m.search.unbounded()
 	c := cutter{Monitor: m, steps: m.cut.coming[0], facts: int(m.history.steps[m.cut.coming[0]-1].facts)}
-	for _, stage := range []func(){c.ageSources, c.findParents, c.findViews, c.divideAndKeep, c.findCovers, c.rewrite} {
+	for _, stage := range []func(){c.noteOutsiders, c.ageSources, c.findParents, c.findViews, c.divideAndKeep, c.findCovers, c.rewrite} {
 		if m.search.stopped() {
 			return true
 		}

@@ -213,6 +213,7 @@ func (m *Monitor) admit() {
 	h.filled %= fillsPerEdge
 	isFact := false
 	if c.typ != nil && !blind {
+		m.doubtGuards()
 		c.values = c.values[:0]
 		for _, raw := range c.raw {
 			c.values = append(c.values, m.search.evaluator.Parse(raw))

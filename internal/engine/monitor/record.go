@@ -145,6 +145,7 @@ const (
 	late      // of a rule: it may need events from before its adoption that were not kept
 	wasBlind  // a cut has made its blind steps hazy
 	thinned   // of a rule with "unlinked": a cut has had no room for all its facts
+	outsiders // of a rule: a cut has taken in one of its outsiders
 	allFlags  = 1<<iota - 1
 )
 

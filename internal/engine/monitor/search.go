@@ -53,6 +53,7 @@ type search struct {
 	// What was derived from the facts since the state was loaded:
 	epoch      uint64
 	selections byTerm[selection]
+	outsiders  byTerm[selection] // by subject
 	notes      byTerm[notes]
 	indexed    int // how many instances the trigger indexes cover
 	values     []rules.Value

@@ -34,6 +34,18 @@ func (s *selection) renew(epoch uint64) {
 	}
 }
 
+// makeRoom comes before each new fact, whether or not that is a member.
+func (s *selection) makeRoom() {
+	if s.seen%blockSize == 0 {
+		s.facts, s.below = append(s.facts, 0), append(s.below, s.newest)
+	}
+}
+
+func (s *selection) add(f int) {
+	s.facts.add(f)
+	s.newest = int32(f)
+}
+
 // notes is what searches have learned about one term's selection that does not hold for others which share it.
 type notes struct {
 	epoch      uint64
@@ -109,15 +121,12 @@ func (m *Monitor) update(s *selection, term *rules.Term, l layer, least rules.Tr
 	m.search.visits += int64(len(m.history.facts) - s.seen)
 	for ; s.seen < len(m.history.facts); s.seen++ {
 		f := s.seen
-		if f%blockSize == 0 {
-			s.facts, s.below = append(s.facts, 0), append(s.below, s.newest)
-		}
+		s.makeRoom()
 		if role := term.Role(m.typeOf(f)); role != nil {
 			truth := m.markOf(f, role.Index).truth(l)
 			s.unsure = s.unsure || truth == rules.Unknown
 			if truth >= least {
-				s.facts.add(f)
-				s.newest = int32(f)
+				s.add(f)
 			}
 		}
 	}

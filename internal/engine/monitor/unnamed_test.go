@@ -141,3 +141,70 @@ func TestALogsOwnEventIsNotMisjudgedBesideOtherSources(t *testing.T) {
 		}
 	}
 }
+
+// besideALog returns rules for which the types r, s and t come from a log that no program names.
+func besideALog(t *testing.T, specs ...string) *rules.Entity {
+	set, err := rules.Parse(document(specs...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	kinds := []rulebook.Unnamed{{Entity: "thing", Type: "r"}, {Entity: "thing", Type: "s"}, {Entity: "thing", Type: "t"}}
+	return set.WithConnectors([]rulebook.Connector{{Name: "c", Log: "log/", Ordered: true, Unnamed: kinds}}).Entity("thing")
+}
+
+func TestOnlyAnOutsiderInItsPastMakesALogsEventUnsure(t *testing.T) {
+	for _, c := range []struct{ rule, events, want string }{
+		{"when: t; require: r -> s", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 log/#2:1 violated"},
+		{"when: t; require: a -> s", "x:1 a; log/#1:1 t x:1", "r0 log/#1:1 violated"},
+		{"when: t; require: r -> a", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1", "r0 log/#2:1 violated"},
+		{"when: t; require: r || a", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1", "r0 log/#2:1 violated"},
+		{"when: t; require: r; since: a", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1", "r0 log/#2:1 satisfied"},
+		{"never: r -> r", "x:1 a; log/#1:1 r x:1", ""},
+		{"never: r -> not s -> t", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 violated"},
+		{"when: t; require: r -> a", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 log/#2:1 missing_event"},
+		{"when: t; require: r -> s", "x:1 s; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 log/#2:1 missing_event"},
+	} {
+		t.Run(c.rule, func(t *testing.T) {
+			events := script(c.events)
+			for range 2 {
+				m := load(t, besideALog(t, c.rule), nil)
+				foldAll(m, events)
+				if got := strings.Join(outcomes(m.Verdicts()), ", "); got != c.want {
+					t.Errorf("from %s on it gave %q, and not %q", events[0].Source, got, c.want)
+				}
+				slices.Reverse(events)
+			}
+		})
+	}
+}
+
+func TestCutsChangeNoDoubtOfALogsEvent(t *testing.T) {
+	specs := []string{"when: t; require: s; since: r", "when: t; require: r -> a", "never: t -> s", "when: t; given: r -> a; require: b"}
+	for _, early := range []bool{false, true} {
+		store, entity := pieceStore{cuts: CutSizes{Recent: 8, Idle: 1, Facts: 100, Open: 100}}, besideALog(t, specs...)
+		var state []byte
+		fold := func(r *rules.Entity, line string, want ...string) {
+			t.Helper()
+			m := load(t, r, state)
+			store.serve(m)
+			foldAll(m, script(line))
+			wantVerdicts(t, m, want...)
+			store.save(m)
+			state = stateOf(m)
+		}
+		first := entity
+		if early {
+			first = compile(t, specs...)
+		}
+		fold(first, "x:1 a")
+		for seq := 2; seq <= 40; seq++ {
+			fold(first, fmt.Sprintf("x:%d c", seq))
+		}
+		fold(entity, "log/#1:1 r resumes")
+		fold(entity, "log/#2:1 s x:40 resumes")
+		for offset := 3; offset < 99; offset++ {
+			fold(entity, fmt.Sprintf("log/#%d:1 s resumes", offset))
+		}
+		fold(entity, "log/#99:1 t resumes", "r0 log/#99:1 satisfied", "r1 log/#99:1 missing_event", "r3 log/#99:1 missing_event")
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -49,16 +48,22 @@ func (m *Monitor) compactUnsure() {
 	}
 }
 
-// weighDoubt works out whether the current event, which is ready, is unsure. If so, it is no sure match for a term that its past could spoil.
+// weighDoubt works out whether the current event, which is ready, is unsure.
 func (m *Monitor) weighDoubt() {
 	c, h := &m.current, &m.history
 	if c.unsure = h.unsure && (h.isUnsure(c.at) || slices.ContainsFunc(c.edges, h.isUnsure)); c.unsure {
 		m.noteUnsure()
-	} else if !m.rules.AnyUnnamed() {
+	}
+}
+
+// doubtGuards makes an unsure event, whose past is gathered, no sure match for a term that more past could spoil.
+func (m *Monitor) doubtGuards() {
+	c := &m.current
+	if !c.unsure && !m.rules.AnyUnnamed() {
 		return
 	}
 	for i, role := range c.roles() {
-		if c.guards[i] == rules.False || m.isWithdrawn(role.Rule) || !m.isUnsureFor(role.Rule) {
+		if c.guards[i] == rules.False || m.isWithdrawn(role.Rule) || !m.isUnsureFor(role.Rule) && !m.racesOutsider(role.Rule) {
 			continue
 		}
 		// These rules look for matches among all of the key's events, and no trigger would show that one was missed.
@@ -78,19 +83,6 @@ func (m *Monitor) weighDoubt() {
 // isUnsureFor reports whether the current event, which is ready, is unsure as far as a rule can tell.
 func (m *Monitor) isUnsureFor(rule *rules.Rule) bool {
 	return m.current.unsure || m.rules.AnyUnnamed() && m.unnamed(rule) != nil
-}
-
-// unnamed returns a connector from whose events a rule may miss an edge in the current event's past, or nil.
-// An event of a log follows all that log's earlier ones, but another source's event in its past may not name those that it follows.
-func (m *Monitor) unnamed(rule *rules.Rule) *rulebook.Connector {
-	c := m.rules.Unnamed(rule, m.current.id.Source)
-	if log := m.rules.Unnamed(rule, ""); c == nil && log != nil && rule.OrdersItsEvents() {
-		m.findNames()
-		if slices.ContainsFunc(m.history.sources, func(s source) bool { return !log.Orders(s.name) }) {
-			return log
-		}
-	}
-	return c
 }
 
 // mayLackPast reports whether the past of the current event, which is ready, may have events that a rule can't see.

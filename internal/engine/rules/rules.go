@@ -204,6 +204,8 @@ type Rule struct {
 
 	// Plans find a match for a trigger, one for each chain that may hold the match's newest event.
 	Plans []*Plan
+	// Followers lists the terms, other than the trigger, for whose events it matters what they follow.
+	Followers []*Term
 
 	// meaning is the same for two rules only if they give the same outcomes. So is course, but for their fixed "within".
 	meaning, course string

@@ -101,9 +101,11 @@ func (e *Entity) link() {
 		rule.Index, projections = i, rule.numberProjections(projections)
 		e.ruleByName[rule.Name], rule.Share = rule, e.shareOf(rule)
 		rule.plan()
+		rule.noteFollowers()
 		if g := rule.Given; g != nil {
 			g.Index, g.Window, g.Since, g.Set, g.Shadow, g.Share = i, rule.Window, rule.Since, rule.Set, rule.Shadow, rule.Share
 			g.plan()
+			g.noteFollowers()
 		}
 		if rule.Window != nil {
 			rule.Window.plan(rule)

@@ -72,9 +72,23 @@ func (e *Entity) Unnamed(r *Rule, source string) *rulebook.Connector {
 	return nil
 }
 
-// OrdersItsEvents reports whether a verdict depends on the order among a past's events, and not only on which they are.
-func (r *Rule) OrdersItsEvents() bool {
-	return r.MorePastMaySpoil() || r.Pattern.Concurrent || slices.ContainsFunc(r.Pattern.Chains, func(c Chain) bool { return len(c) > 1 })
+// Logged reports whether a source belongs to a log that orders itself, and that is all which a rule may miss.
+func (e *Entity) Logged(r *Rule, source string) bool {
+	if e.connectors[r] != nil {
+		return e.Unnamed(r, source) == nil
+	}
+	return slices.ContainsFunc(e.announced, func(c rulebook.Connector) bool { return c.Orders(source) })
+}
+
+// noteFollowers sets Followers.
+func (r *Rule) noteFollowers() {
+	terms := []*Term{r.Since}
+	for _, step := range slices.Concat(r.Pattern.Chains...) {
+		if terms = append(terms, step.Not); step.Term.UsesPast {
+			terms = append(terms, step.Term)
+		}
+	}
+	r.Followers = slices.DeleteFunc(terms, func(t *Term) bool { return t == nil })
 }
 
 // KnowsConnector reports whether WithConnectors was given one for a topic, or for spans if that is empty.

@@ -45,8 +45,8 @@ func (c Connector) Topic() string { return c.Log[:max(len(c.Log)-logEnd, 0)] }
 // Orders reports whether a source belongs to a log whose events name each other.
 func (c Connector) Orders(source string) bool {
 	if c.Ordered && strings.HasSuffix(c.Log, AnyID+"/") {
-		log, _, _ := strings.Cut(source, "/")
-		return len(log)+1 == len(c.Log) && strings.HasPrefix(log, c.Topic())
+		id, end := len(c.Topic())+1, len(c.Log)-1
+		return len(source) > end && source[:id] == c.Log[:id] && source[end] == '/' && strings.Trim(source[id:end], "0123456789abcdef") == ""
 	}
 	return c.Ordered && strings.HasPrefix(source, c.Log)
 }
