@@ -29,7 +29,7 @@ func (m *Monitor) Adopt(next *rules.Entity) bool {
 		return false
 	}
 	a := adoption{Monitor: m, Succession: next.Succeed(m.rules, rules.Legacy{
-		Withdrawn: m.isWithdrawn, Late: m.isLate, Thinned: m.cut.steps > 1, Abridged: m.flags&abridged != 0,
+		Withdrawn: m.isWithdrawn, Late: m.isLate, Thinned: m.cut.steps > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0,
 	})}
 	if !m.findNames() || !a.plan() {
 		return false
@@ -184,19 +184,12 @@ func (a *adoption) renumberInstances() {
 	a.instances = s
 }
 
+// inTrial ends a spent name that is tried. It is not UTF-8.
+const inTrial = "\xff"
+
 // renumberRules sees to it that a name whose instance with no trigger has its verdict never gets another.
+// Nobody acts on the verdict of a trial, so after one the rule goes on looking, and a match marks the key.
 func (a *adoption) renumberRules() {
-	for rule := range a.instances.decided.members() {
-		a.spent = append(a.spent, a.Old.Rules[rule].Name)
-	}
-	a.instances.decided = nil
-	a.spent = slices.DeleteFunc(a.spent, func(name string) bool {
-		rule := a.New.Rule(name)
-		if rule != nil {
-			a.instances.decided.add(rule.Index)
-		}
-		return rule != nil
-	})
 	ruleFlags := make([]flags, len(a.New.Rules))
 	for rule, f := range a.ruleFlags {
 		if heir := a.Heirs[rule]; heir != nil {
@@ -206,7 +199,34 @@ func (a *adoption) renumberRules() {
 	for _, rule := range a.Late {
 		ruleFlags[rule.Index] = late
 	}
-	a.ruleFlags = ruleFlags
+	for _, rule := range a.Old.Rules {
+		if decided := a.instances.decided.has(rule.Index); decided && rule.Shadow || a.isTried(rule) {
+			a.spent = append(a.spent, rule.Name+inTrial)
+		} else if decided {
+			a.spent = append(a.spent, rule.Name)
+		}
+	}
+	a.instances.decided, a.ruleFlags = nil, ruleFlags
+	a.spent = slices.DeleteFunc(a.spent, func(name string) bool {
+		name, wasTried := strings.CutSuffix(name, inTrial)
+		rule := a.New.Rule(name)
+		if rule == nil {
+			return false
+		}
+		if wasTried {
+			ruleFlags[rule.Index] |= tried
+		} else {
+			a.instances.decided.add(rule.Index)
+		}
+		return true
+	})
+}
+
+func (m *Monitor) isTried(rule *rules.Rule) bool { return m.flagsOf(rule)&tried != 0 }
+
+// markAfterTrial takes the place of a tried rule's verdict with no trigger.
+func (m *Monitor) markAfterTrial(rule *rules.Rule, found string) {
+	m.markFor(rule, verdict.NoStart, "rule "+clip(rule.Name)+" finds "+found+" at event "+name(m.current.id)+", but gave its one such verdict on this key during its trial")
 }
 
 func (a *adoption) renumberCut() {

@@ -207,3 +207,99 @@ func TestATrialThatEndsHidesNoDoubt(t *testing.T) {
 	m.Adopt(compile(t, spec))
 	wantVerdicts(t, m, "* no_start")
 }
+
+// adoptAll gives a key each list of rules in turn, and loads it afresh after each.
+func adoptAll(t *testing.T, m *Monitor, editions ...[]string) *Monitor {
+	t.Helper()
+	for _, specs := range editions {
+		if !m.Adopt(compile(t, specs...)) {
+			t.Fatal("it was not adopted")
+		}
+		wantVerdicts(t, m)
+		m = load(t, m.Rules(), stateOf(m))
+	}
+	return m
+}
+
+func TestAVerdictOfATrialHidesNoLaterMatch(t *testing.T) {
+	const fixed, loose = "never: a[attrs.n > 100]", "never: a[attrs.n > 1]"
+	for _, c := range []struct {
+		draft string
+		then  [][]string
+	}{
+		{"never: a[attrs.typo > 100]", [][]string{{fixed}}}, {loose, [][]string{{fixed}}}, {loose, [][]string{{loose}}},
+		{loose, [][]string{{fixed + onTrial}, {fixed}}}, {loose, [][]string{{loose}, {fixed}}}, {loose, [][]string{{}, {fixed}}},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			const other = "when: t; require: a"
+			m := load(t, compile(t, other, c.draft+onTrial), nil)
+			foldAll(m, script(`s:1 a {"n":5}`))
+			if m.Expire(Forever); len(m.Verdicts()) != 1 {
+				t.Fatal("the trial gave no verdict")
+			}
+			for _, specs := range c.then {
+				m = adoptAll(t, m, append([]string{other}, specs...))
+			}
+			foldAll(m, script(`s:2 a {"n":0}`))
+			wantVerdicts(t, m)
+			foldAll(m, script(`s:3 a {"n":500}`))
+			wantVerdicts(t, m, "* no_start")
+		})
+	}
+}
+
+func TestAMatchInASecondTrialShowsWhenThatEnds(t *testing.T) {
+	m := load(t, compile(t, "never: a"+onTrial), nil)
+	foldAll(m, script("s:1 a"))
+	wantVerdicts(t, m, "r0 violated")
+	m = adoptAll(t, m, []string{"never: b" + onTrial})
+	foldAll(m, script("s:2 b"))
+	wantVerdicts(t, m)
+	m.Adopt(compile(t, "never: b"))
+	wantVerdicts(t, m, "* no_start")
+}
+
+func TestATermOfAnyTypeLendsNoEventsThatItKeptWithoutTheirType(t *testing.T) {
+	const all = `when: p; assert: count("*") < 9`
+	m := load(t, compile(t, all), nil)
+	foldAll(m, script("s:1 a"))
+	m = adoptAll(t, m, []string{all, "never: a -> a"}, []string{all, "when: t; require: a"})
+	foldAll(m, script("s:2 t"))
+	wantVerdicts(t, m, "r1 s:2 no_start")
+}
+
+func TestARuleThatDoubtsAnEventDoesNotBorrowItAsSure(t *testing.T) {
+	old := []string{"when: p; require: a -> not c -> b -> not d", `when: p; assert: count("r") < 9`}
+	m := load(t, besideALog(t, old...), nil)
+	foldAll(m, script("x:1 a; log/#1:1 r x:1; x:2 b"))
+	m.Adopt(besideALog(t, append(old, "when: e; forbid: a -> not r -> b; unordered: ignore")...))
+	foldAll(m, script("x:3 e"))
+	wantVerdicts(t, m, "r2 x:3 no_start")
+}
+
+func TestAVerdictOfATrialHidesNoLaterMissingLink(t *testing.T) {
+	const spec = "when: t; forbid: a"
+	m := load(t, compile(t, spec+onTrial), nil)
+	foldAll(m, script("s:1 t; x:1 a"))
+	wantVerdicts(t, m, "r0 s:1 satisfied", "r0 unordered")
+	m = adoptAll(t, m, []string{spec})
+	foldAll(m, script("s:2 t"))
+	wantVerdicts(t, m, "* no_start", "r0 s:2 satisfied")
+}
+
+func TestAnAdoptionGivesNoVerdictOfAWithdrawnRule(t *testing.T) {
+	set, err := rules.Parse(document("when: t; expect: a; within: 1h"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	withdrawn := set.Withdraw(func(_, _ string) bool { return true })
+	for _, next := range []*rules.Set{set, withdrawn} {
+		m := load(t, set.Entity("thing"), nil)
+		foldAll(m, script("s:1 t"))
+		m = load(t, withdrawn.Entity("thing"), stateOf(m))
+		if !m.Adopt(next.Entity("thing")) || m.Summary().Open {
+			t.Error("the instance is still open")
+		}
+		wantVerdicts(t, m)
+	}
+}

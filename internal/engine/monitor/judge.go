@@ -156,9 +156,13 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 	case found == rules.True && m.cutSpoilsMatch(rule):
 		m.cutOff(rule)
 	case found == rules.True:
-		m.sayMatch(rule, role.Term.Whole)
-		m.blameMatch(rule, role.Term.Whole)
-		m.give(rule, event.ID{}, verdict.Violated, verdict.Match)
+		if m.isTried(rule) {
+			m.markAfterTrial(rule, "a match")
+		} else {
+			m.sayMatch(rule, role.Term.Whole)
+			m.blameMatch(rule, role.Term.Whole)
+			m.give(rule, event.ID{}, verdict.Violated, verdict.Match)
+		}
 		m.decide(rule)
 		if i := m.instances.doubt(rule); i != none {
 			m.settle(i)

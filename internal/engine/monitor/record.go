@@ -122,12 +122,12 @@ const (
 
 const (
 	tagRuleFlags = 0xe0 + iota // rule, the flags to add for it alone
-	tagSpent                   // the name of a former rule whose instance with no trigger has its verdict
+	tagSpent                   // the name of a former rule whose instance with no trigger has its verdict, and then inTrial if it was tried
 )
 
 const tagRecorded = 0xd8 // the attributes that the rule of the next instance records of its trigger
 
-type flags uint16
+type flags uint32
 
 const (
 	ended          flags = 1 << iota
@@ -146,6 +146,7 @@ const (
 	wasBlind  // a cut has made its blind steps hazy
 	thinned   // of a rule with "unlinked": a cut has had no room for all its facts
 	outsiders // of a rule: a cut has taken in one of its outsiders
+	tried     // of a rule: a shadow rule of its name has given the verdict with no trigger
 	allFlags  = 1<<iota - 1
 )
 

@@ -130,8 +130,10 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 	case !rule.Shadow:
 		m.mark(reason, message)
 	case (rule.Kind == rules.Never || rule.Unordered) && !m.isMarkedFor(rule):
-		m.out.say(message)
-		m.give(rule, event.ID{}, verdict.Inconclusive, reason)
+		if !m.isTried(rule) {
+			m.out.say(message)
+			m.give(rule, event.ID{}, verdict.Inconclusive, reason)
+		}
 		m.decide(rule)
 		m.commit(m.appendRuleFlags(rule.Index, marked))
 	}

@@ -162,10 +162,15 @@ const UnlinkedTo = ", which no context links to "
 
 // giveUnordered ends the message that names the unlinked events. One of those and the trigger are each a fact or the current event.
 func (m *Monitor) giveUnordered(rule *rules.Rule, unlinked, trigger int) {
-	m.blameUnlinked(unlinked, trigger)
-	m.out.say(UnlinkedTo)
-	m.sayEvent(trigger)
-	m.give(rule, event.ID{}, verdict.Inconclusive, verdict.Unordered)
+	if m.isTried(rule) {
+		m.out.putAside()
+		m.markAfterTrial(rule, "a missing link")
+	} else {
+		m.blameUnlinked(unlinked, trigger)
+		m.out.say(UnlinkedTo)
+		m.sayEvent(trigger)
+		m.give(rule, event.ID{}, verdict.Inconclusive, verdict.Unordered)
+	}
 	m.decide(rule)
 }
 

@@ -24,6 +24,8 @@ type Legacy struct {
 	Withdrawn, Late func(*Rule) bool
 	// Thinned says that each rule has kept only what it needs of the old events, and Abridged the same of their values.
 	Thinned, Abridged bool
+	// Adopted says that there were other rules before. A "*" may then have kept an event without the type that it now has.
+	Adopted bool
 }
 
 // SameAs reports whether two entities give every key the same verdicts. other may be nil.
@@ -94,11 +96,17 @@ func (s *Succession) donorOf(wanted *Role, legacy Legacy) *Role {
 		lacks := func(p Path) bool { return !slices.ContainsFunc(donor.Term.Paths, p.Equal) }
 		switch rule := s.Old.Rules[donor.Rule.Index]; {
 		case donor.Use == AsTrigger, legacy.Withdrawn(rule), legacy.Late(rule), rule.Kind == Until, !donor.latest && copies != 1:
+		case donor.Term.Any && legacy.Adopted, s.doubtsMore(wanted, donor):
 		case donor.matchesLike(wanted) && !slices.ContainsFunc(wanted.Term.Paths, lacks):
 			return donor
 		}
 	}
 	return nil
+}
+
+// doubtsMore reports whether a connector may make an event unsure for a new role that was a sure match for an old one.
+func (s *Succession) doubtsMore(wanted, donor *Role) bool {
+	return wanted.Term.NeedsSure && s.New.Unnamed(wanted.Rule, "") != nil && donor.Rule.Pattern.String() != wanted.Rule.Pattern.String()
 }
 
 // matchesLike reports whether two roles of one type surely match the same events as they arrive.
