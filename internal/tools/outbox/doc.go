@@ -41,6 +41,6 @@
 // If the transaction is over when the client's commit begins, its note has nothing under mark 3.
 //
 // A relay answers a probe with nothing until the transaction has committed, and then with the gate. That note has the
-// tickets in a part of mark 0, unless the client's own commit has passed. A probe has mark 1, or 2 while its transaction
+// tickets in a part of mark 0, unless the client's own commit has passed, and began before any such question. A probe has mark 1, or 2 while its transaction
 // is open and has not called rove.enter.
 package outbox
