@@ -7,8 +7,12 @@ import (
 	"rove.example/rove/internal/sys/thread"
 )
 
-// copiesOverAfter is how long no part of a copy has passed when they count as over.
-const copiesOverAfter = 10 * time.Second
+const (
+	// copiesOverAfter is how long no part of a copy has passed when they count as over.
+	copiesOverAfter = 10 * time.Second
+	// An import's files and syncs cost about as much as partsForFiles, however small it is.
+	partsForFiles = 8
+)
 
 // aside says which work all but stops where cores are short. Events go first, then copies, and then merges, whose delay costs only room.
 type aside struct {
@@ -26,6 +30,13 @@ func (a *aside) set(needed bool, now time.Time) {
 	}
 	a.copies.Store(needed)
 	a.merges.Store(needed || a.merges.Load() && now.Before(a.copyingUntil))
+}
+
+func (a *aside) beforeImport() {
+	a.copied.Store(true)
+	for i := 0; i < partsForFiles && a.copies.Load(); i++ {
+		a.afterPart()
+	}
 }
 
 // afterPart is for both ends of a copy.

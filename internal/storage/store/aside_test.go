@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/sys/thread"
 	"rove.example/rove/internal/verify/crowded"
 )
@@ -35,10 +38,18 @@ func TestEventsGoFirstAndThenCopiesAndThenMerges(t *testing.T) {
 	}
 }
 
-func TestACopyThatStandsAsideAllButStops(t *testing.T) {
-	var a aside
-	a.set(true, time.Now())
-	if took := crowded.Time(func() { a.afterPart(); a.afterPart(); a.afterPart() }); took < thread.AsideRest {
-		t.Errorf("three parts left a rival only %v", took)
+func TestEvenTheSmallestCopyStandsAside(t *testing.T) {
+	s := filledStore(Options{fs: vfs.NewMem()}, "data", 1, 1)
+	defer s.Close()
+	s.StandAside(true)
+	took := crowded.Time(func() {
+		to := s.Import(freshSpaces(0, 1))
+		to.Write([]byte{disk.EndOfRows}, true)
+		for done := false; !done; done = must(to.Done()) {
+			doze()
+		}
+	})
+	if took < thread.AsideRest {
+		t.Errorf("it left a rival only %v", took)
 	}
 }

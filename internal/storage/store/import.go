@@ -132,6 +132,7 @@ func (m *importer) Read(b []byte) (int, error) {
 }
 
 func (m *importer) run() error {
+	m.store.aside.beforeImport()
 	err := disk.ReadRows(bufio.NewReader(m), len(m.spaces), m.add)
 	if err == nil && m.batch != nil {
 		err = m.commit()
