@@ -60,7 +60,7 @@ func eventDigest(key uint64, e *event.Event) uint64 {
 //
 // One counts as waiting for limits.RefusedLease after it was last at a node. A sender with a backlog takes
 // longer than that to come round. So it also counts while events come back that were last seen before it.
-// Each of those can come back only once, so the wait ends.
+// A return counts from when it happened, and not from when a node hears of it, as each new registrar does. So the wait ends.
 type arrivals struct {
 	// Lanes may call the exported methods at the same time, but for Postpone. The rest run while no lane does.
 	mu        sync.Mutex
@@ -74,7 +74,7 @@ type arrivals struct {
 	// These are by the second in which they were last seen, and say when the oldest arrived.
 	overflow map[shardSecond]time.Duration
 	senders  map[time.Duration]time.Duration // stands for events that no node has read
-	// returns has, by the second in which events came back here, when they were last seen before.
+	// returns has, by the second in which events came back, when they were last seen before.
 	returns map[time.Duration]time.Duration
 	// returning is the least of those at all nodes.
 	returning  time.Duration
@@ -108,7 +108,7 @@ func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival,
 		if a.last-known.last < quickRound {
 			a.last = known.last
 		} else {
-			s.cameBack(known, now)
+			s.cameBack(known, min(a.last, now))
 		}
 		if a = known.merge(a); a.committed && a.misjudged() {
 			a.committed, s.appeals = false, append(s.appeals, digest)
@@ -182,9 +182,9 @@ func (s *arrivals) AwaitSenders(since, now time.Duration) {
 	lower(&s.senders, now.Truncate(quickRound), since)
 }
 
-func (s *arrivals) cameBack(a arrival, now time.Duration) {
+func (s *arrivals) cameBack(a arrival, at time.Duration) {
 	if !a.committed {
-		lower(&s.returns, now.Truncate(time.Second), a.last)
+		lower(&s.returns, at.Truncate(time.Second), a.last)
 	}
 }
 

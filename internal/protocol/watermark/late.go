@@ -45,20 +45,20 @@ func (n *Node) CommittedLate(key string, e *event.Event, triedAt, now time.Durat
 	}
 }
 
-// settle takes in word of an event's commit, and passes it on to the node that has told of the event.
-func (n *Node) settle(digest, key uint64, by judgement, now time.Duration) {
+// settle takes in word that an event was committed at a time, and passes it on to the node that has told of the event.
+func (n *Node) settle(digest, key uint64, by judgement, at time.Duration) {
 	a, known := n.events[digest]
 	switch {
 	case !known && by.stamp != 0:
-		n.note(digest, arrival{key: key, first: by.stamp, last: now, committed: true, judged: by}, now)
+		n.note(digest, arrival{key: key, first: by.stamp, last: at, committed: true, judged: by}, at)
 		return
 	case !known || a.committed:
 		return
 	}
 	isNews := a.judged.stamp == 0 || by.stamp < a.judged.stamp || by.from == 0
 	if a.judged = by; !a.misjudged() {
-		n.cameBack(a, now)
-		a.last, a.committed = now, true
+		n.cameBack(a, at)
+		a.last, a.committed = at, true
 		if a.toldBy != by.from {
 			n.letters.tell(a.toldBy, digest, true)
 		}

@@ -211,8 +211,12 @@ func (s *arrivals) Correct(b []byte, late []peerproto.Arrival, now time.Duration
 func (s *arrivals) appendLetter(b []byte, number uint64, l *letter, now time.Duration) []byte {
 	b = peerproto.AppendTime(codec.Uint(append(b, peerproto.KindArrivals), number), now)
 	b = codec.AppendList(codec.Uint(codec.Uint(b, l.confirms), l.vouches), l.committed, func(b []byte, digest uint64) []byte {
-		a := s.events[digest]
-		if b = peerproto.AppendTime(codec.Fixed64(b, digest), a.judged.stamp); a.judged.stamp != 0 {
+		a, age := s.events[digest], time.Duration(0)
+		if a.committed {
+			age = max(0, now-a.last)
+		}
+		b = codec.Uint(codec.Fixed64(b, digest), age/time.Second)
+		if b = peerproto.AppendTime(b, a.judged.stamp); a.judged.stamp != 0 {
 			b = codec.Fixed64(b, a.key)
 		}
 		return b
@@ -245,12 +249,13 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 		return n.readArrivals(m, from, d.arrivals, d.sentAt, false)
 	}
 	for range r.Count() {
-		digest, key, by := r.Fixed64(), uint64(0), judgement{peerproto.ReadTime(&r), from}
+		digest, age := r.Fixed64(), time.Duration(r.Uint())*time.Second
+		key, by := uint64(0), judgement{peerproto.ReadTime(&r), from}
 		if by.stamp != 0 {
 			key = r.Fixed64()
 		}
 		if r.Err() == nil {
-			n.settle(digest, key, by, m.Now)
+			n.settle(digest, key, by, m.Now-age)
 		}
 	}
 	if r.Err() != nil || r.Len() == 0 {

@@ -280,3 +280,38 @@ func TestANodeVouchesForASlowLetterOnlyIfItsClockIsRight(t *testing.T) {
 		}
 	}
 }
+
+// Each new registrar hears anew of the tries and commits that others remember.
+func TestARefusalLapsesWhileItsShardKeepsMoving(t *testing.T) {
+	const size, gap = 16, 2 * time.Second
+	for name, comeBack := range map[string]func(*Node, *event.Event, time.Duration){
+		"RefusedAgain":  func(n *Node, e *event.Event, now time.Duration) { n.Waits("k", e, now, now, true) },
+		"CommittedLate": func(n *Node, e *event.Event, now time.Duration) { n.CommittedLate("k", e, now, now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, size)
+			moveTo := func(id cluster.NodeID) {
+				shard := cluster.Shard{Members: []cluster.Member{{Node: id, Has: cluster.States}, {Node: 2, Has: cluster.States}}}
+				f.view = &cluster.View{Nodes: f.view.Nodes, Shards: slices.Repeat([]cluster.Shard{shard}, testShards)}
+			}
+			moveTo(2)
+			f.run(time.Second, func() {})
+			e := event.Event{Type: "answer", ID: event.ID{Source: "s"}, Arrived: f.now}
+			for e.Seq = range uint64(size) {
+				f.nodes[0].Waits("k", &e, f.now, f.now, true)
+			}
+			f.run(gap, func() {})
+			for e.Seq = 2; e.Seq < size; e.Seq++ {
+				comeBack(f.nodes[e.Seq], &e, f.now)
+				f.nodes[e.Seq].news = nil // the registrars of that time never hear of it
+			}
+			for id := cluster.NodeID(3); id <= size; id++ {
+				f.run(gap, func() {})
+				moveTo(id)
+			}
+			if bound(f.nodes[size-1], "k") <= e.Arrived {
+				t.Errorf("the key is still held back %v after its last try", f.now-e.Arrived-gap)
+			}
+		})
+	}
+}
