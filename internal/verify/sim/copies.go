@@ -112,3 +112,6 @@ func (n *Node) bytesPerMonitor(shard int) float64 {
 	}
 	return float64(size) / float64(max(1, monitors))
 }
+
+// Tables is a shard's committed tables on the node's disk, for reading them.
+func (n *Node) Tables(shard int) *replica.Replica { return n.tables(shard) }
