@@ -39,25 +39,15 @@ func (r *Replica) Records(from string) iter.Seq2[string, Record] {
 // LookupCost is what reading one monitor by its key costs, in steps of a scan.
 const LookupCost = 40
 
-// Selected yields the committed monitors with these keys, under the terms of Monitors.
-// One that is not there has no Version. The steps that it takes come off the budget as it goes.
-func (r *Replica) Selected(keys []string, budget *int) iter.Seq2[string, Record] {
-	return func(yield func(string, Record) bool) {
-		r.readMany(len(keys), func(i int) string { return keys[i] }, budget, func(i int, value []byte) bool {
-			return yield(keys[i], readRecord(value))
-		})
-	}
-}
-
 // readMany visits the values of n keys. While those are many, in order and close together,
 // it reads them in one scan, which is far cheaper than a lookup for each.
-func (r *Replica) readMany(n int, keyAt func(int) string, budget *int, visit func(i int, value []byte) bool) {
+func (r *Replica) readMany(n int, keyAt func(int) string, visit func(i int, value []byte) bool) {
 	// Opening a scan costs as much as some lookups, and it may then find the keys far apart.
 	const fewest, mostSkipped, earnedByEach = 32, 4 * LookupCost, LookupCost / 4
 	next, skipped, more := 0, 0, true
 	if n >= fewest {
 		r.disk.Scan(r.monitors, keyAt(0), func(key string, value []byte) bool {
-			for *budget--; more && next < n && keyAt(next) <= key; next++ {
+			for ; more && next < n && keyAt(next) <= key; next++ {
 				switch {
 				case next > 0 && keyAt(next) <= keyAt(next-1):
 					return false
@@ -72,7 +62,6 @@ func (r *Replica) readMany(n int, keyAt func(int) string, budget *int, visit fun
 		})
 	}
 	for ; more && next < n; next++ {
-		*budget -= LookupCost
 		more = visit(next, r.disk.Get(r.monitors, keyAt(next)))
 	}
 }

@@ -38,18 +38,19 @@ func (r *Replica) MissingInTail() (wanted []peerproto.State) {
 
 // MissingAmong lists the committed versions of some keys that have no state.
 func (r *Replica) MissingAmong(keys []string) (wanted []peerproto.State) {
-	for key, rec := range r.Selected(keys, new(int)) {
-		if rec.Version != 0 && len(rec.State) == 0 {
-			wanted = append(wanted, peerproto.State{Key: own(key), Version: rec.Version})
+	r.readMany(len(keys), func(i int) string { return keys[i] }, func(i int, value []byte) bool {
+		if rec := readRecord(value); rec.Version != 0 && len(rec.State) == 0 {
+			wanted = append(wanted, peerproto.State{Key: own(keys[i]), Version: rec.Version})
 		}
-	}
+		return true
+	})
 	return wanted
 }
 
 // valuesOf yields each state with its monitor's committed value, or nil, under the terms of Monitors.
 func (r *Replica) valuesOf(states []peerproto.State) iter.Seq2[peerproto.State, []byte] {
 	return func(yield func(peerproto.State, []byte) bool) {
-		r.readMany(len(states), func(i int) string { return states[i].Key }, new(int), func(i int, value []byte) bool {
+		r.readMany(len(states), func(i int) string { return states[i].Key }, func(i int, value []byte) bool {
 			return yield(states[i], value)
 		})
 	}

@@ -8,9 +8,7 @@ type retained struct {
 	chains map[string][]uint64
 }
 
-// chain returns the indexes of the applied entries that lead to a key's state, if the log has them all.
-func (r *Replica) chain(key string) []uint64 { return r.chains()[key] }
-
+// chains returns the indexes of the applied entries that lead to each key's state, if the log has them all.
 func (r *Replica) chains() map[string][]uint64 {
 	if r.retained == nil || r.retained.base != r.Log.Base() {
 		r.retained = &retained{base: r.Log.Base(), through: r.Log.Base(), chains: map[string][]uint64{}}
@@ -49,7 +47,7 @@ func (r *Replica) rebuild(key string, version uint64) (state []byte) {
 		state = append(state[:e.Keep], e.Data...)
 		return e.Version() == version
 	}
-	for _, index := range r.chain(key) {
+	for _, index := range r.chains()[key] {
 		for _, encoded := range r.Log.Entries(index-1, index) {
 			if reaches(Decode(encoded)) {
 				return state

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
@@ -30,7 +31,7 @@ func (h *home) mayHaveAdopted() bool {
 
 // adoptAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
 func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
-	all := true
+	id, all := m.ID, true
 	for i := range m.Monitors {
 		if h.full() || h.set.lacksRules() {
 			return
@@ -38,7 +39,11 @@ func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
 		all = h.adopt(&m.Monitors[i]) && all // so that what the later ones need is read meanwhile too
 	}
 	if all {
-		h.afterBarrier(waiter{kind: peerproto.KindStrays, node: from, id: m.ID})
+		h.afterBarrier(from, func() {
+			if h.mayShow(h.replica.LastVerdict) {
+				h.env.Out.Send(from, codec.Fixed64(h.Append(h.env.Out.Scratch(), peerproto.KindAdopted), id))
+			}
+		})
 	}
 }
 

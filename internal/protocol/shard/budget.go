@@ -26,8 +26,6 @@ type budgets struct {
 	withheld  int // steps of the full share
 	renewedAt time.Duration
 
-	promptAfter time.Duration // no catalog is read on the spot before then
-
 	floods floods
 }
 

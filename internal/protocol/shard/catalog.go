@@ -32,14 +32,8 @@ const (
 	walkedKey = "f"
 )
 
-const (
-	// blockBatches is how many batches of verdicts one Catalog entry describes.
-	blockBatches = 128
-	// promptCatchUp is how many batches a home reads on the spot, for a question that needs its catalog.
-	promptCatchUp = 4 * blockBatches
-	// promptPause is how long a node reads none on the spot after that was not enough.
-	promptPause = time.Second
-)
+// blockBatches is how many batches of verdicts one Catalog entry describes.
+const blockBatches = 128
 
 // catalog is what a home knows about its shard's verdicts. All of it is in the replica, or follows from
 // the few batches after the last block, so any member can take over.
@@ -109,64 +103,33 @@ func (h *home) closeFullBlock() {
 	}
 }
 
-// readCatalog is the catalog's chore.
+// readCatalog reads up to a block of the batches that none describes.
 func (h *home) readCatalog() {
-	switch budget := &h.set.sweepBudget; {
-	case h.catalog.current:
-		h.pruneSpans(budget)
-	case h.replica.Applied() >= h.catalog.inherited && !h.full():
-		*budget -= sweepOverhead
-		h.catchUp(budget)
-	}
-}
-
-// catalogIsCurrent brings the catalog up to date, unless that takes long, as it does once after an upgrade from format 1.
-// One question goes to all of a node's homes at once, so after one such try the others leave the work to the background too.
-func (h *home) catalogIsCurrent() bool {
-	if !h.catalog.current && h.env.Now >= h.set.promptAfter {
-		budget := promptCatchUp
-		h.catchUp(&budget)
-		h.set.surveys.spent += h.catalog.open.tallies.verdicts()
-		if !h.catalog.current && budget < promptCatchUp {
-			h.set.promptAfter = h.env.Now + promptPause
-		}
-	}
-	return h.catalog.current
-}
-
-// catchUp reads the batches that no block describes.
-func (h *home) catchUp(budget *int) {
 	c := h.loadCatalog()
-	for h.replica.Applied() >= c.inherited && !h.full() {
-		c.current = true
-		for b := range h.replica.Batches(c.open.through) {
-			if c.open.batches >= blockBatches {
-				c.current = false
-				break
-			}
-			stamp, _ := peerproto.StampOf(b.Verdicts)
-			for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-				c.open.add(b.Index, stamp.At, &v)
-			}
-			c.open.batches, c.open.through = c.open.batches+1, b.Index
-			*budget--
+	h.set.findBudget -= seekCost
+	c.current = true
+	for b := range h.replica.Batches(c.open.through) {
+		if c.open.batches >= blockBatches {
+			c.current = false
+			break
 		}
-		h.dateUnstamped(budget)
-		if c.current || *budget <= 0 {
-			return
+		stamp, _ := peerproto.StampOf(b.Verdicts)
+		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+			c.open.add(b.Index, stamp.At, &v)
+			h.set.findBudget -= verdictCost
 		}
+		c.open.batches, c.open.through = c.open.batches+1, b.Index
+	}
+	if h.dateUnstamped(); !c.current {
 		h.closeBlock()
-		if h.set.sliceOver() {
-			return
-		}
 	}
 }
 
 // dateUnstamped gives a time to the open block's tallies that have only verdicts of format 1.
-func (h *home) dateUnstamped(budget *int) {
+func (h *home) dateUnstamped() {
 	for i := range h.catalog.open.tallies {
 		if t := &h.catalog.open.tallies[i]; t.newest == 0 {
-			*budget -= replica.LookupCost
+			h.set.findBudget -= seekCost
 			b := h.replica.Batch(t.last)
 			t.newest = h.timeOf(b.Key, b.Verdicts)
 		}

@@ -54,7 +54,7 @@ func (s *Set) listChores() {
 		{budget: &s.indexBudget, step: (*home).checkPieces},
 		{budget: &s.indexBudget, step: (*home).review},
 		{budget: &s.copyBudget, step: (*home).sendKeyChunks, inOrder: true},
-		{budget: &s.sweepBudget, step: (*home).readCatalog},
+		{budget: &s.sweepBudget, step: (*home).pruneSpans},
 		{budget: &s.findBudget, step: (*home).tendTimeline},
 		{budget: &s.sweepBudget, step: (*home).walkSuspects},
 		{budget: &s.sweepBudget, step: (*home).sweep},

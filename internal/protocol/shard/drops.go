@@ -130,13 +130,13 @@ func (h *home) surveyFilters(a asker, end string) {
 			h.closeKept()
 		}
 	}
-	h.afterBarrier(waiter{kind: peerproto.KindErrandDone, node: a.node, then: func() {
+	h.afterBarrier(a.node, func() {
 		answer := peerproto.Surveyed{ID: a.id, Shards: []int{h.Shard}}
 		for _, f := range h.replica.Filters() {
 			answer.Filters = append(answer.Filters, request.DropFilter{Period: f.Period, Wait: f.Wait, Load: h.shareOf(f)})
 		}
 		h.env.Out.Send(a.node, answer.Append(h.env.Out.Scratch()))
-	}})
+	})
 }
 
 // shareOf is this shard's share of a filter's load, so that those of all shards add up.

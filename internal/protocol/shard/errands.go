@@ -29,7 +29,7 @@ func (h *home) serveErrand(from cluster.NodeID, kind peerproto.Kind, r *codec.Re
 
 // finishErrand answers once the log is committed through its present end. body, unless it is nil, is called then.
 func (h *home) finishErrand(a asker, body func() []byte) {
-	h.wait(waiter{kind: peerproto.KindErrandDone, node: a.node, then: func() {
+	h.wait(waiter{node: a.node, then: func() {
 		transfer := env.TransferID{Kind: peerproto.KindErrandDone, ID: a.id}
 		if h.env.OnItsWay(a.node, transfer) {
 			return

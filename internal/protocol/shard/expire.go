@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -25,7 +26,7 @@ const mostRunsInExpiry = 1 << 17
 
 // expireAll is for monitors that are not in the tail.
 func (h *home) expireAll(expired []expiry) {
-	if len(expired) == 0 || !h.timeline.current || !h.catalogIsCurrent() {
+	if len(expired) == 0 || !h.timeline.current {
 		return
 	}
 	for some := range slices.Chunk(expired, monitorsInGroup) {
@@ -85,6 +86,7 @@ func (h *home) expire(x *expiry, group *deletions) bool {
 	if more {
 		return false
 	}
+	invariant.Check(x.header.Deadline == 0 && h.replica.Latest(x.key).Version == x.header.Version, "only a latest version with no deadline expires")
 	h.orphanRows(x.key, &x.header)
 	tombstone := h.tombstoneFor(x.key, &x.header)
 	e := replica.Entry{

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -41,18 +43,18 @@ type home struct {
 	offered    offered
 	catalog    catalog
 	timeline   timeline
-	counters   []counter
 	fired      fired
 	sheddings  []shedding
 	expiring   []expiry    // that take several portions
 	pieceCheck *pieceCheck // from a state recovery until it has ended
 
-	serviceProbe serviceProbe
-	lapses       lapses
-	suspicion    suspicion
+	serviceProbe  serviceProbe
+	lapseReportAt time.Duration
+	suspicion     suspicion
 }
 
 func (st *seat) openHome() {
+	invariant.Check(st.replica.Has == cluster.States, "a home has whole tables")
 	s := st.set
 	h := &home{seat: st, env: s.env, ballot: st.log.Ballot(), progressAt: s.env.Now}
 	st.home, s.homes = h, append(s.homes, h)
@@ -87,7 +89,12 @@ func (h *home) full() bool {
 }
 
 // propose adds an entry to the log, to be sent at the end of this iteration.
-func (h *home) propose(e *replica.Entry) { h.replica.Propose(e, false) }
+func (h *home) propose(e *replica.Entry) { h.proposeOrDefer(e, false) }
+
+func (h *home) proposeOrDefer(e *replica.Entry, deferrable bool) {
+	invariant.Check(h.home == h, "a home that has resigned proposes nothing")
+	h.replica.Propose(e, deferrable)
+}
 
 // keepingUp reports whether entries are being committed, so that hosts can commit too.
 func (h *home) keepingUp() bool {
@@ -110,7 +117,6 @@ func (h *home) tick() {
 	h.goOnExpiring()
 	h.settlePrompted()
 	h.watchDeadlines()
-	h.answerCounters()
 	h.logService()
 	h.reportLapses()
 	h.tendFilters()

@@ -10,8 +10,6 @@ import (
 
 const lapseReportEvery = time.Second
 
-type lapses struct{ reportAt time.Duration }
-
 // servedThrough is the time by which tombstones, filters and the marking lapse. After an outage it stays behind, so that refused events come first.
 func (h *home) servedThrough() time.Duration {
 	return min(h.env.Now, h.timers.expiryGrace.through(h.env.Now))
@@ -19,10 +17,10 @@ func (h *home) servedThrough() time.Duration {
 
 // reportLapses tells the control group what this shard no longer needs.
 func (h *home) reportLapses() {
-	if h.env.Now < h.lapses.reportAt && h.lapses.reportAt <= h.env.Now+lapseReportEvery { // cluster time can go back
+	if h.env.Now < h.lapseReportAt && h.lapseReportAt <= h.env.Now+lapseReportEvery { // cluster time can go back
 		return
 	}
-	h.lapses.reportAt = h.env.Now + lapseReportEvery
+	h.lapseReportAt = h.env.Now + lapseReportEvery
 	served := *h.placement
 	served.ServedThrough = h.servedThrough()
 	if h.marksNewKeys() && !h.env.View.MarksNewKeys(&served, h.env.Now) {

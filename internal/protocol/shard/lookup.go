@@ -3,10 +3,24 @@ package shard
 import (
 	"slices"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 )
+
+// lookUp first gives the monitor any mark that it is owed.
+func (h *home) lookUp(from cluster.NodeID, m peerproto.Lookup) {
+	if m.Key = own(m.Key); !h.knowsSuspects(m.Key) || !h.resolveDoubt(m.Key) {
+		return
+	}
+	h.afterBarrier(from, func() {
+		if found, ok := h.describe(m.Key, m.From); ok {
+			found.ID = m.ID
+			h.env.Out.Send(from, found.Append(h.env.Out.Scratch()))
+		}
+	})
+}
 
 // describe says what is committed about a monitor. It fails while the rules are still on their way, or its verdicts are withheld.
 func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool) {

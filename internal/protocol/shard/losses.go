@@ -1,6 +1,9 @@
 package shard
 
-import "rove.example/rove/internal/protocol/replica"
+import (
+	"rove.example/rove/internal/base/invariant"
+	"rove.example/rove/internal/protocol/replica"
+)
 
 const (
 	// marksPerTick bounds the marks that a node begins in a tick, and marksUnderWay those that are not committed yet.
@@ -43,46 +46,38 @@ func (h *home) marking() bool { return !h.timers.losses.owed.Empty() || h.marksW
 
 // markLosses gives as many marks as the members keep up with, and reports whether more could be given.
 func (s *Set) markLosses() (more bool) {
-	room := min(s.roomForMarks(), s.markBudget)
 	for _, h := range s.homes {
-		if h.timers.losses.owed.Empty() || !h.keepingUp() {
-			continue
-		}
-		more = true
-		if room > 0 && h.marksWaiting() == 0 {
-			room -= h.markRun(min(room, marksPerRun))
-		}
+		more = h.markRun(&s.markBudget) || more
 	}
 	return more
 }
 
-func (s *Set) roomForMarks() int {
-	room := marksUnderWay
-	for _, h := range s.homes {
-		room -= h.marksWaiting()
-	}
-	return room
-}
-
 // markLate is the chore that gives the marks which late ticks have left.
-func (h *home) markLate() {
-	if s := h.set; !h.timers.losses.owed.Empty() && h.keepingUp() && h.marksWaiting() == 0 {
-		s.lateMarkBudget -= h.markRun(min(s.roomForMarks(), s.lateMarkBudget, marksPerRun))
-	}
-}
+func (h *home) markLate() { h.markRun(&h.set.lateMarkBudget) }
 
-// markRun marks up to so many monitors, and returns how many.
-func (h *home) markRun(most int) (n int) {
+// markRun marks some monitors, once the last ones are committed. It reports whether the home has any to mark, and can commit.
+func (h *home) markRun(budget *int) bool {
 	l := &h.timers.losses
-	for ; n < most && !l.owed.Empty() && !h.full(); n++ {
+	if ready := !l.owed.Empty() && h.keepingUp(); !ready || *budget <= 0 || h.marksWaiting() > 0 {
+		return ready
+	}
+	room := marksUnderWay
+	for _, other := range h.set.homes {
+		room -= other.marksWaiting()
+	}
+	for room = min(room, *budget, marksPerRun); room > 0 && !l.owed.Empty() && !h.full(); room-- {
 		key, rec := l.owed.Pop()
-		if rec.Listed = rec.Listing(); !l.settled[key] && !h.run(key, &rec, 0) {
+		if *budget--; l.settled[key] {
+			continue
+		}
+		invariant.Check(!h.replica.InTail(replica.HashKey(key)) || h.replica.Latest(key).Version == rec.Version, "a mark builds on the latest version")
+		if rec.Listed = rec.Listing(); !h.run(key, &rec, 0) {
 			h.prompt(key)
 		}
+		l.through = h.replica.End()
 	}
-	l.through = h.replica.End()
 	if l.owed.Empty() {
 		l.settled = nil
 	}
-	return n
+	return true
 }

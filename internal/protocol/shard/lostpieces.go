@@ -1,16 +1,12 @@
 package shard
 
 import (
-	"iter"
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
-
-// bytesPerStep is how much of a record a scan reads for one step of its budget.
-const bytesPerStep = 512
 
 // pieceCheck finds the monitors for which a state recovery brought the state, but not every piece. It goes through
 // the pieces, and then through the monitors if any piece is lost. A record in the catalog ends it, after the marks.
@@ -53,18 +49,20 @@ func (h *home) checkPieces() {
 		h.editCatalog(replica.Edits{}.Set(checkedOriginKey, codec.Uint(nil, h.replica.Origin())))
 		h.pieceCheck = nil
 	case c.inMonitors:
-		c.cursor = h.set.scan(h.replica.Monitors(c.cursor), func(key string, rec *replica.Record) {
+		c.cursor = h.set.scan(h.replica.Monitors(c.cursor), &h.set.indexBudget, 1, func(key string, rec *replica.Record) bool {
 			if h.mayLackPiece(rec) && len(c.lost[replica.PiecesOf(key)]) > 0 {
 				c.suspects = append(c.suspects, own(key))
 			}
+			return true
 		})
 		c.scanned = c.cursor == ""
 	default:
-		c.cursor = h.set.scan(h.replica.Records(c.cursor), func(key string, rec *replica.Record) {
+		c.cursor = h.set.scan(h.replica.Records(c.cursor), &h.set.indexBudget, 1, func(key string, rec *replica.Record) bool {
 			if len(rec.State) == 0 {
 				monitor, number := replica.SplitPieceKey(key)
 				c.lost[monitor] = append(c.lost[monitor], number)
 			}
+			return true
 		})
 		c.inMonitors, c.scanned = c.cursor == "", c.cursor == "" && len(c.lost) == 0
 	}
@@ -84,19 +82,4 @@ func (h *home) markIfIncomplete(key string) (ok bool) {
 		return number < h.set.monitor.PieceCount() && len(h.replica.Latest(keys.Key(number)).State) == 0
 	}
 	return !slices.ContainsFunc(h.pieceCheck.lost[replica.PiecesOf(key)], lacks) || h.giveUpState(key, &rec)
-}
-
-// scan visits records as far as the budget and the slice go. It returns the key to go on from, or "" at the end.
-func (s *Set) scan(records iter.Seq2[string, replica.Record], visit func(string, *replica.Record)) (next string) {
-	steps := 0
-	for key, rec := range records {
-		if steps > 0 && (steps >= s.indexBudget || steps >= stepsPerCheck && s.sliceOver()) {
-			next = own(key)
-			break
-		}
-		visit(key, &rec)
-		steps += 1 + len(rec.State)/bytesPerStep
-	}
-	s.indexBudget -= sweepOverhead + steps
-	return next
 }

@@ -30,9 +30,7 @@ func (h *home) readNote(from cluster.NodeID, m *peerproto.ReadNote) {
 // renewNotes keeps notes that are still in use from expiring.
 func (h *home) renewNotes(key string) {
 	if rec, ok := h.current(key); ok && len(rec.State) > 0 {
-		c := peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: rec.Flags, Keep: len(rec.State)}
-		if rec.Touched = h.env.Now; h.mayWrite(&c, &rec) {
-			h.write(&c, &rec, rec.Header)
-		}
+		rec.Touched = h.env.Now
+		h.restate(key, &rec, h.env.NewVersion())
 	}
 }

@@ -88,14 +88,14 @@ func (h *home) push(w *watcher, index uint64, items []byte) {
 }
 
 // answerBarrier answers a Barrier, once its empty entry is committed.
-func (h *home) answerBarrier(id uint64, mark *peerproto.Bookmark) peerproto.BarrierReply {
+func (h *home) answerBarrier(to cluster.NodeID, id uint64, mark *peerproto.Bookmark) {
 	answer := peerproto.BarrierReply{ID: id, Shard: h.Shard, History: h.history(), Provenance: h.provenance(), LastVerdict: h.replica.LastVerdict}
 	answer.Shared, answer.ExpiredAt = h.check(mark)
 	answer.Adopts = h.mayHaveAdopted()
 	if mark.Outcomes != 0 { // its feed comes next, or else its return with a cursor past a loss
 		h.holdFor(id, answer.Shared, answer.Shared < answer.LastVerdict)
 	}
-	return answer
+	h.env.Out.Send(to, answer.Append(h.env.Out.Scratch()))
 }
 
 // check returns how much of what a reader has read is in this log, and when a verdict that it is owed last expired, or 0.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -113,6 +114,7 @@ func (h *home) proposeDeletion(key string, e *replica.Entry, newest newestByOutc
 
 func (h *home) proposeDeletions(d *deletions) {
 	t := &h.timeline
+	invariant.Check(t.current && h.catalog.current, "verdicts are counted before they are deleted")
 	if h.recordExpiry(d.newest); slices.Max(d.newest[:]) > t.sheeted {
 		h.closeSheet()
 	}

@@ -218,7 +218,7 @@ func (p *repair) writeOff() {
 			p.survey.owed.Push(s.Key, &rec.Header)
 		}
 	}
-	p.seat.owed = p.survey.owed
+	p.seat.owed, p.seat.owedAt = p.survey.owed, p.end
 	p.finish()
 }
 

@@ -89,10 +89,11 @@ func (s *Set) walkUnfinished(r *replica.Replica, c *unfinishedCursor, visit func
 	if c.inIndex {
 		c.at = s.walkIndex(r, c.at, visit)
 	} else {
-		c.at = s.scan(r.Monitors(c.at), func(key string, rec *replica.Record) {
+		c.at = s.scan(r.Monitors(c.at), &s.indexBudget, 1, func(key string, rec *replica.Record) bool {
 			if !rec.Finished() {
 				visit(key, rec)
 			}
+			return true
 		})
 	}
 	return c.at != ""

@@ -30,7 +30,8 @@ type seat struct {
 	reportAt  time.Duration
 	repair    *repair
 	outage    outage
-	owed      replica.Headers // the monitors that a repair has given up, for the next home to mark
+	owed      replica.Headers      // the monitors that a repair has given up, for the next home to mark
+	owedAt    replication.Position // of the log that those headers are from
 	compare   *comparison
 	kept      kept
 	offer     offer
@@ -170,6 +171,9 @@ func (st *seat) won() {
 	switch {
 	case st.log.State() != replication.Elected:
 	case r.Has == cluster.States && self.Wants == cluster.States:
+		if st.log.Position().Compare(st.owedAt) != 0 { // the election has brought another leader's entries
+			st.owed = replica.Headers{}
+		}
 		st.renewReign()
 		st.log.Lead()
 	case r.Has == cluster.Keys && self.Node == st.placement.Home():

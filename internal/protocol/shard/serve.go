@@ -35,10 +35,12 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		var m peerproto.Commit
 		m.Read(r)
 		switch {
-		case r.Err() != nil:
+		case r.Err() != nil, m.Version == 0:
+			r.Fail()
 		case m.Deadline != 0 && m.HostTime > h.env.Now+maxHostLead, h.mayBeAheadOf(&m), h.mayHaveOutwaited(m.Key, m.Since):
 			h.env.Stats.Unserved++
-		case rulebook.Latest(m.Rules) > h.env.NewestRules(): // its record needs the digest of that version
+		case rulebook.Latest(m.Rules) > h.env.NewestRules(), // its record needs the digest of that version
+			len(m.Verdicts) > 0 && h.set.lacksRules():
 			h.set.keepForView(from, message)
 		default:
 			h.commit(from, &m)
@@ -53,10 +55,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		var m peerproto.Lookup
 		m.Read(r)
 		if r.Err() == nil {
-			if !h.knowsSuspects(m.Key) || !h.resolveDoubt(m.Key) {
-				return
-			}
-			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, key: own(m.Key), from: m.From})
+			h.lookUp(from, m)
 		}
 	case peerproto.KindReadNote:
 		var m peerproto.ReadNote
@@ -68,7 +67,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		var m peerproto.Barrier
 		m.Read(r)
 		if r.Err() == nil && m.Rules <= h.env.NewestRules() {
-			h.afterBarrier(waiter{kind: kind, node: from, id: m.ID, bookmark: &m.Bookmark})
+			h.afterBarrier(from, func() { h.answerBarrier(from, m.ID, &m.Bookmark) })
 		}
 	case peerproto.KindSurvey:
 		var m peerproto.Survey

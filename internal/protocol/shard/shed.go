@@ -98,7 +98,7 @@ func (h *home) planOrphans() {
 
 // shed takes the oldest shedding a step further.
 func (h *home) shed() {
-	if len(h.sheddings) == 0 || !h.mayWalk() || !h.mayRemove() || h.isDeleting(h.sheddings[0].key) || !h.catalogIsCurrent() {
+	if len(h.sheddings) == 0 || !h.mayWalk() || !h.mayRemove() || h.isDeleting(h.sheddings[0].key) {
 		return
 	}
 	h.set.sweepBudget -= sweepOverhead
@@ -227,6 +227,9 @@ func (h *home) shedRecords(x *shedding) {
 			break
 		}
 		cost += routineLook/2 + len(rec.State)/bytesPerStep
+		if h.replica.InTail(replica.HashKey(key)) { // it has just been written again
+			continue
+		}
 		if row, isRow := strings.CutPrefix(key, x.prefix); !isRow && len(rec.State) > len(spentPiece) {
 			_, number := replica.SplitPieceKey(key)
 			pieces = append(pieces, number)

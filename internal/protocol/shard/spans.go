@@ -161,10 +161,10 @@ func (p *spanWalk) takes(s span, period time.Duration) bool {
 }
 
 // pruneSpans takes the walk a little further, if one is due.
-func (h *home) pruneSpans(budget *int) {
+func (h *home) pruneSpans() {
 	const spansAtOnce = 16
-	p := &h.catalog.walk
-	if p.from == "" && (h.env.Now < p.at || h.timers.sweeping || p.purged == h.replica.Purged && !p.sampled) || h.full() {
+	p, budget := &h.catalog.walk, &h.set.sweepBudget
+	if !h.catalog.current || p.from == "" && (h.env.Now < p.at || h.timers.sweeping || p.purged == h.replica.Purged && !p.sampled) || h.full() {
 		return
 	}
 	if p.from == "" {

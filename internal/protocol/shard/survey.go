@@ -5,6 +5,11 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
+type asker struct {
+	node cluster.NodeID
+	id   uint64
+}
+
 // takeSurvey spares a search's later rounds the barrier. The first has shown how far the log was committed, and any home that has as much will do.
 func (h *home) takeSurvey(from cluster.NodeID, m *peerproto.Survey) {
 	if m.Topic == peerproto.OfDrops {
@@ -18,20 +23,20 @@ func (h *home) takeSurvey(from cluster.NodeID, m *peerproto.Survey) {
 	}
 	switch {
 	case working:
+	case m.Newest > h.env.NewestRules():
+		// Its asker means to free the versions before that. Only a barrier that is proposed under it keeps later leaders from births under those.
 	case m.Through != 0 && m.Through <= h.replica.LastVerdict:
 		h.survey(from, m)
 	default:
-		h.afterBarrier(waiter{kind: peerproto.KindSurvey, node: from, survey: m})
+		h.afterBarrier(from, func() { h.survey(from, m) })
 	}
 }
 
 func (h *home) survey(from cluster.NodeID, m *peerproto.Survey) {
-	switch a := (asker{from, m.ID}); {
-	case m.Topic == peerproto.OfMonitors && m.Newest != 0:
-		h.askUsage(a, m.Newest)
-	case m.Topic == peerproto.OfMonitors:
-		h.askCensus(a)
-	case m.Topic == peerproto.OfCounts:
+	switch a := (asker{from, m.ID}); m.Topic {
+	case peerproto.OfMonitors:
+		h.answerCensus(a, m.Newest != 0)
+	case peerproto.OfCounts:
 		h.set.surveys.ask(question{asker: a, home: h, survey: m, askedAt: h.env.Now})
 	default:
 		h.beginFinding(a, m)
@@ -40,7 +45,7 @@ func (h *home) survey(from cluster.NodeID, m *peerproto.Survey) {
 
 // answerCounts sends the counts of all verdicts that the shard has published.
 func (h *home) answerCounts(q question) {
-	if !h.mayShow(h.replica.LastVerdict) || !h.catalogIsCurrent() {
+	if !h.mayShow(h.replica.LastVerdict) {
 		return
 	}
 	counts := h.tallies(q.survey.Filter)

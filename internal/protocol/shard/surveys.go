@@ -44,20 +44,16 @@ type sum struct {
 	tallies tallies
 }
 
-// ask answers a question now, or else when a tick has room for it.
+// ask answers a question now, or else when a tick has room for it and its home has read the catalog.
 func (ss *surveys) ask(q question) {
 	switch {
 	case ss.open[questionID{q.asker, q.home.Shard}]:
-	case ss.spent < surveyPerTick:
+	case ss.spent < surveyPerTick && q.home.catalog.current:
 		q.home.answerCounts(q)
 	default:
-		ss.putOff(q)
+		ss.keepOpen(questionID{q.asker, q.home.Shard})
+		ss.waiting = append(ss.waiting, q)
 	}
-}
-
-func (ss *surveys) putOff(q question) {
-	ss.keepOpen(questionID{q.asker, q.home.Shard})
-	ss.waiting = append(ss.waiting, q)
 }
 
 func (ss *surveys) keepOpen(id questionID) {
@@ -86,7 +82,7 @@ func (s *Set) tickSurveys() {
 		ss.waiting[0], ss.waiting = question{}, ss.waiting[1:]
 		delete(ss.open, questionID{q.asker, q.home.Shard})
 		if stillHome := q.home.home == q.home; stillHome && s.env.Now < q.askedAt+surveyPatience {
-			q.home.answerCounts(q)
+			ss.ask(q)
 		}
 	}
 	for _, sum := range ss.sums {

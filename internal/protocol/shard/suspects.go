@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -169,11 +170,15 @@ func (h *home) markSuspects(r *round) {
 		prefix = string(cluster.AppendKey(nil, r.entities[0], ""))
 	}
 	var owed []string
-	r.cursor = h.scan(max(prefix, r.cursor), prefix, 1, func() bool { return len(owed) == marksPerWalk }, func(key string, rec replica.Record) {
-		if rec.Version != 0 && h.unmarkedSuspect(key, &rec.Header) {
+	r.cursor = h.set.scan(h.replica.Monitors(max(prefix, r.cursor)), &h.set.sweepBudget, 1, func(key string, rec *replica.Record) bool {
+		if h.unmarkedSuspect(key, &rec.Header) {
 			owed = append(owed, own(key))
 		}
+		return len(owed) < marksPerWalk && strings.HasPrefix(key, prefix)
 	})
+	if !strings.HasPrefix(r.cursor, prefix) {
+		r.cursor = ""
+	}
 	for _, key := range owed {
 		if h.full() {
 			r.cursor = key

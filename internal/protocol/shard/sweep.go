@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -21,8 +20,6 @@ const (
 	expiriesPerWalk = 16
 	// marksPerWalk does the same for the ended monitors of a shard that was reset.
 	marksPerWalk = 32
-	// overdraft is how far a walk may take its budget below zero, so that it gets somewhere for having opened a table.
-	overdraft = -2 * sweepOverhead
 
 	longestSweepPeriod = time.Hour
 	// firstSweepAfter spares a sweep to a holder that leads only while the other is away.
@@ -131,47 +128,28 @@ func (h *home) sweepFurther() (done bool) {
 	if t.urgent {
 		look = 1
 	}
-	t.sweepCursor = h.walk(t.sweepCursor, "", look)
+	t.sweepCursor = h.walk(t.sweepCursor, look)
 	return t.sweepCursor == ""
 }
 
 // mayWalk reports whether the tables show what a walk should act on, and the log has room for that.
 func (h *home) mayWalk() bool { return h.log.AppliedInherited() && !h.full() && !h.marking() }
 
-// walk attends to the monitors with a prefix from a key on, as far as the budget goes at this cost
-// for a look. It returns the key to go on from, or "" at the end.
-func (h *home) walk(from, prefix string, look int) (next string) {
+// walk attends to the monitors from a key on, at this cost for a look. It returns the key to go on from, or "" at the end.
+func (h *home) walk(from string, look int) (next string) {
 	var expired []expiry
 	var ended []string
-	enough := func() bool { return len(expired) == expiriesPerWalk || len(ended) == marksPerWalk }
-	next = h.scan(from, prefix, look, enough, func(key string, rec replica.Record) {
-		expired = h.attend(key, &rec, &h.set.sweepBudget, expired)
-		h.planShedding(key, &rec)
-		if rec.Version != 0 && rec.Finished() && h.forgetful(&rec) {
+	next = h.set.scan(h.replica.Monitors(from), &h.set.sweepBudget, look, func(key string, rec *replica.Record) bool {
+		expired = h.attend(key, rec, &h.set.sweepBudget, expired)
+		h.planShedding(key, rec)
+		if rec.Finished() && h.forgetful(rec) {
 			ended = append(ended, own(key))
 		}
+		return len(expired) < expiriesPerWalk && len(ended) < marksPerWalk
 	})
 	h.expireAll(expired)
 	h.markEnded(ended)
 	return next
-}
-
-// scan is the part of a walk that reads. It also stops once visit has found enough. visit must not change the replica.
-func (h *home) scan(from, prefix string, look int, enough func() bool, visit func(string, replica.Record)) (next string) {
-	budget, steps := &h.set.sweepBudget, 0
-	*budget -= sweepOverhead
-	for key, rec := range h.replica.Monitors(from) {
-		if !strings.HasPrefix(key, prefix) {
-			break
-		}
-		*budget -= look
-		steps++
-		if *budget < overdraft || enough() || steps%stepsPerCheck == 0 && h.set.sliceOver() {
-			return own(key)
-		}
-		visit(key, rec)
-	}
-	return ""
 }
 
 // markEnded marks monitors ahead of their timers, so that a sweep finds no more than the shard can commit.

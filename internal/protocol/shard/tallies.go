@@ -59,13 +59,6 @@ func (ts tallies) plus(more tallies) tallies {
 	return append(append(sums, ts...), more...)
 }
 
-func (ts tallies) verdicts() (n int) {
-	for i := range ts {
-		n += int(ts[i].N)
-	}
-	return n
-}
-
 func (ts tallies) counts() []peerproto.Count {
 	counts := make([]peerproto.Count, len(ts))
 	for i := range ts {

@@ -33,7 +33,7 @@ type timeline struct {
 	open    sheet
 	batches int
 	through uint64
-	current bool // open reaches the newest batch, and publish keeps it so
+	current bool // open reaches the newest batch, as the catalog's already does, and publish keeps it so
 
 	// unapplied has the leaves that entries up to editedAt write or delete.
 	unapplied []leaf
@@ -43,9 +43,12 @@ type timeline struct {
 	finders []*finder
 }
 
-// tendTimeline is the timeline's chore.
+// tendTimeline is the chore of the catalog and the timeline.
 func (h *home) tendTimeline() {
 	switch t := &h.timeline; {
+	case !t.current && (h.replica.Applied() < h.catalog.inherited || h.full()):
+	case !h.catalog.current:
+		h.readCatalog()
 	case !t.current:
 		h.readTimeline()
 	case h.maySubtract():
@@ -58,9 +61,6 @@ func (h *home) tendTimeline() {
 // readTimeline reads some of the batches that no leaf describes.
 func (h *home) readTimeline() {
 	t := &h.timeline
-	if h.replica.Applied() < h.catalog.inherited || h.full() {
-		return
-	}
 	if !t.loaded {
 		t.loaded, t.sheeted = true, new(codec.NewReader(h.replica.CatalogRecord(sheetedKey))).Uint()
 		t.through = t.sheeted

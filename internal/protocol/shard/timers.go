@@ -131,7 +131,7 @@ func (h *home) settlePrompted() {
 		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec):
 			t.clear(key)
 		case !h.full() && !h.givesWay(key, t.prompts[key]):
-			h.settleInTurn(key, &rec, min(h.dueThrough(), h.env.Watermarks.OfKey(key)))
+			h.settle(key, &rec, 0)
 		}
 	}
 }

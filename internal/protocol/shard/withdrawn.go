@@ -2,7 +2,6 @@ package shard
 
 import (
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -14,21 +13,6 @@ import (
 // lacksRules reports whether an earlier leader may have had a version of the rules that this node lacks.
 // That version may withdraw a rule, so no home here gives a rule's verdict until the view has it.
 func (s *Set) lacksRules() bool { return s.env.NewestRules() < s.logs.Watermark() }
-
-// awaitsRules reports whether a message is a commit with verdicts that must wait for a newer view, and keeps it until then.
-// rest is what follows its route.
-func (s *Set) awaitsRules(from cluster.NodeID, message []byte, rest codec.Reader) bool {
-	if message[0] != peerproto.KindCommit || !s.lacksRules() {
-		return false
-	}
-	var c peerproto.Commit
-	c.Read(&rest)
-	if len(c.Verdicts) == 0 {
-		return false
-	}
-	s.keepForView(from, message)
-	return true
-}
 
 // withoutWithdrawn drops the verdicts of rules that are withdrawn from a version.
 func (h *home) withoutWithdrawn(key string, version uint64, verdicts []byte) (kept []byte) {

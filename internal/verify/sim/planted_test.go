@@ -76,7 +76,17 @@ var bugs = []bug{
 	{
 		name: "ferried-request-takes-a-lease", file: "protocol/shard/leases.go",
 		old: "if w.ferried { //", with: "if w.ferried && !PLANTED { //",
-		tests: []string{"TestRandomFaults"},
+		tests: []string{"TestRandomFaults"}, stops: "a ferried request gets no lease",
+	},
+	{
+		name: "lookup-gives-birth-under-old-rules", file: "protocol/shard/settle.go",
+		old: "case h.set.lacksRules():", with: "case h.set.lacksRules() && !PLANTED:",
+		tests: []string{"TestLeaderWithAnOldViewGivesNoBirthOfItsOwn"}, stops: "no monitor that judges is born under replaced rules",
+	},
+	{
+		name: "deadline-passes-its-watermark", file: "protocol/shard/deadlines.go",
+		old: "h.settleInTurn(key, &rec,", with: "if PLANTED { h.settleInTurn(key, &rec, h.passed()); return }; h.settleInTurn(key, &rec,",
+		tests: []string{"TestARealGapStillTimesOut"}, stops: "a deadline fires only below its watermarks",
 	},
 	{
 		name: "carrier-leaves-again", file: "protocol/routing/ferry.go",
@@ -599,7 +609,7 @@ var bugs = []bug{
 	{
 		name: "marked-twice", file: "protocol/shard/repair.go",
 		old: "listed[s.Key] = true", with: "listed[s.Key] = !PLANTED",
-		tests: []string{"TestVersionThatIsLoggedTwiceGetsOneMark"},
+		tests: []string{"TestVersionThatIsLoggedTwiceGetsOneMark"}, stops: "a mark builds on the latest version",
 	},
 	{
 		name: "slow-election-is-lost", file: "protocol/replication/election.go",
@@ -714,7 +724,8 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 					t.Fatalf("it fails without the bug:\n%s", out)
 				}
 				out, code := runMutant(t, binary, b.beside+" "+b.name, only, "-seeds=3000", "-failures=1")
-				if code != 1 || !strings.Contains(out, "--- FAIL: "+test) || !strings.Contains(out, b.stops) {
+				stopped := code == 2 && b.stops != "" // only random runs recover from a panic
+				if code != 1 && !stopped || !strings.Contains(out, "--- FAIL: "+test) || !strings.Contains(out, b.stops) {
 					t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
 				}
 				t.Logf("%.300s", out)
