@@ -20,6 +20,12 @@ For the second, hosts could have stopped delegating until the monitor has the ne
 
 Two more were closed by reading, and have no test. Shedding could delete a row of digests that an uncommitted entry had just written again. And the headers that a repair lists could be used after an election had brought another leader's entries.
 
+## A crash
+
+One of 8,000 random runs ended in a nil pointer. A group that campaigns steps down, applies what is committed, and only then says that its state has changed. So its home published with no leader behind it.
+One reader of the leader had been guarded before, and this was a second. The home now ends before any such entry is applied, the guard is gone, and a check says that only a leader publishes.
+That seed passes with the fix. Three scripts failed to open the gap (slow reads while a third node returns, an answer and a prepare in one frame, and a frame that breaks off), so only the check guards it.
+
 ## What went
 
 | what | why it was needless |
@@ -60,6 +66,8 @@ Giving way is a real trade. Six hosts wrote events of 65 KiB to one key, which n
 It stayed, since senders wait for acknowledgements.
 
 Several bounds that their comments give for a node hold for each lane: parked messages, remembered verdicts, questions to a donor, and the budgets of a tick. They were left so.
+
+`TestNoWriterOfACrowdedKeyStarves` holds for its own seed only, in the case of 400 writers and 10% loss. With five of six other seeds it fails, alike before and after this review. The longest wait is up to 5.2 s against a bound of 3.2, and the least share 0.17 against 0.2. The cause was not sought.
 
 ## Invariants
 

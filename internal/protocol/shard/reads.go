@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/invariant"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 const (
@@ -42,6 +44,7 @@ func (h *home) dropLapsedWatchers() {
 
 // publish counts a commit's verdicts and sends them to the followers.
 func (h *home) publish(b replica.Batch) {
+	invariant.Check(h.log.State() == replication.Leading, "only a leader publishes")
 	var outcomes verdict.Outcomes
 	c, t := &h.catalog, &h.timeline
 	stamp, _ := peerproto.StampOf(b.Verdicts)

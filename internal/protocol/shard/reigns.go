@@ -119,15 +119,13 @@ func (h *home) reviewedReigns() *reignReview {
 func (h *home) reviewReigns() {
 	r := &h.catalog.reigns
 	for i := range r.reigns {
-		switch logged := &r.reigns[i]; {
-		case h.log.State() != replication.Leading: // it has just stepped down, and knows no members
-		case logged.end == 0:
+		if logged := &r.reigns[i]; logged.end == 0 {
 			for m := range h.log.Members() {
 				if (m.Answered || !h.isAway(m.Node)) && !slices.Contains(logged.unaware, m.Node) {
 					logged.unaware, r.unlogged = append(slices.DeleteFunc(logged.unaware, h.isForgotten), m.Node), true
 				}
 			}
-		default:
+		} else {
 			logged.unaware = slices.DeleteFunc(logged.unaware, h.knowsEnds)
 			r.unlogged = r.unlogged || len(logged.unaware) == 0
 		}

@@ -62,6 +62,7 @@ func (s *Set) seat(shard int) *seat {
 
 // Apply implements replication.Machine.
 func (m *machine) Apply(index uint64, encoded []byte) {
+	m.st.endDeposedHome() // a group that campaigns applies what is committed before it says that it has stepped down
 	var e replica.Entry
 	var header replica.Header
 	m.ApplyEntry(index, encoded, &e, &header)
@@ -84,11 +85,15 @@ func (*machine) Appended([]byte) {}
 
 // StateChanged implements replication.Machine. A home ends at once, and the rest waits for Settle.
 func (m *machine) StateChanged() {
-	st := m.st
+	m.st.endDeposedHome()
+	m.st.markChanged()
+}
+
+// endDeposedHome sees that no home runs unless its group leads, in the same ballot.
+func (st *seat) endDeposedHome() {
 	if h := st.home; h != nil && (st.log.State() != replication.Leading || st.log.Ballot() != h.ballot) {
 		h.resign()
 	}
-	st.markChanged()
 }
 
 // Progressed implements replication.Machine.
