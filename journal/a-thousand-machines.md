@@ -34,3 +34,7 @@ The median machine lost 3 to 18% of its core to its host, and the worst 70%. Eac
 - **The conductor had two faults.** A machine that finished early joined the old run again. And a second's p99 was its worst reader's, which among many readers is the maximum.
 
 A zone of 33 was also cut off for 20 s, at 16,000 events/s on the other machines. The run's p99 was 222 ms, and its slowest verdict took 2.2 s.
+
+## Five hundred machines
+
+We asked for 1,000 machines, and no cluster of more than 500 was to be had. So the two questions go to 499 one-core machines and a conductor, and **1,000 were not tried.**
