@@ -19,14 +19,7 @@ import (
 func TestHomeFoldsForACrowdAndNotForOneHost(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 20, 1)
-	c.Net.Delay = 10 * ms
-	for _, w := range c.writers {
-		c.After(c.Between(0, 40*ms), func() { c.write(w) })
-	}
-	c.Run(500 * ms)
-	for _, w := range c.writers {
-		w.longest = 0
-	}
+	c.keepCrowded()
 	c.Run(time.Second)
 	c.wantServed(c.writers, 7*c.Net.Delay, 0.75) // two round trips, and a third for a host that comes alone
 	c.stopped = true

@@ -163,16 +163,22 @@ func TestANewHomeCountsWhatItsLogDidNotGetToDelete(t *testing.T) {
 	}
 }
 
-func TestAKeyWithTooManyVerdictsForOneEntryExpires(t *testing.T) {
-	short.Skip(t)
-	t.Parallel()
-	s := newStage(t, 3, 1)
+// putManyRules puts the rules in first, and 200 more that each give a verdict on every b.
+func (s *stage) putManyRules(first string) {
+	s.t.Helper()
 	text := strings.Builder{}
-	text.WriteString("entity: " + Entity + "\nends: [end]\nrules:\n")
+	text.WriteString("entity: " + Entity + "\nends: [end]\nrules:\n" + first)
 	for i := range 200 {
 		fmt.Fprintf(&text, "  - {name: r%d, when: b, require: a}\n", i)
 	}
 	s.putRules(text.String())
+}
+
+func TestAKeyWithTooManyVerdictsForOneEntryExpires(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.putManyRules("")
 	for i := range uint64(800) {
 		s.ack(s.home, ev("k", "b", "s", i+1))
 	}
@@ -205,12 +211,7 @@ func TestASearchAndASummarySayHowManyShardsTheyLack(t *testing.T) {
 func TestAnExpiryThatAnElectionInterruptsLeavesSummariesExact(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 1)
-	text := strings.Builder{}
-	text.WriteString("entity: " + Entity + "\nends: [end]\nrules:\n  - {name: one, when: c, require: a}\n")
-	for i := range 200 {
-		fmt.Fprintf(&text, "  - {name: r%d, when: b, require: a}\n", i)
-	}
-	s.putRules(text.String())
+	s.putManyRules("  - {name: one, when: c, require: a}\n")
 	s.ackAll("stays", 1100, "c", 1)
 	tables := s.home.tables(0)
 	for seq, bytes := uint64(1), 0; bytes < env.PortionBytes*3/2; seq++ {

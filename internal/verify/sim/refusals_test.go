@@ -248,8 +248,8 @@ func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
 	}
 }
 
-// retryBesideACut has a timely answer refused with no copy, and sent late to another node. Its first node may be cut off for those 2 s.
-func retryBesideACut(t *testing.T, cut bool) error {
+// refuseBesideACut has a timely answer refused with no copy, and retried 2 s later. Its first node may be cut off meanwhile.
+func refuseBesideACut(t *testing.T, cut bool, retry func(*stage)) error {
 	t.Helper()
 	s := heldStage(t, 0)
 	first := s.followingSpare()
@@ -258,9 +258,15 @@ func retryBesideACut(t *testing.T, cut bool) error {
 	first.Cut(cut, cut)
 	first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
 	s.Run(2 * time.Second)
-	s.ack(s.home, answerEvent)
+	retry(s)
 	first.Cut(false, false)
 	return s.noneOverdue(t)
+}
+
+// retryBesideACut sends the late retry to the home.
+func retryBesideACut(t *testing.T, cut bool) error {
+	t.Helper()
+	return refuseBesideACut(t, cut, func(s *stage) { s.ack(s.home, answerEvent) })
 }
 
 func TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival(t *testing.T) {
@@ -342,18 +348,11 @@ func (s *stage) wantEvenKeysSatisfied(keys int) {
 // retryAtAHostThatCrashes is retryBesideACut, but the node that has stored the retry loses its copy at once.
 func retryAtAHostThatCrashes(t *testing.T, cut bool) error {
 	t.Helper()
-	s := heldStage(t, 0)
-	first := s.followingSpare()
-	s.ack(s.home, askEvent)
-	s.Run(2 * time.Second)
-	first.Cut(cut, cut)
-	first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
-	s.Run(2 * time.Second)
-	s.ack(s.witness, answerEvent)
-	s.witness.PowerOff()
-	s.witness.Start()
-	first.Cut(false, false)
-	return s.noneOverdue(t)
+	return refuseBesideACut(t, cut, func(s *stage) {
+		s.ack(s.witness, answerEvent)
+		s.witness.PowerOff()
+		s.witness.Start()
+	})
 }
 
 func TestAnArrivalCountsThoughTheHostOfItsRetryCrashes(t *testing.T) {
