@@ -182,6 +182,37 @@ func TestNoWriterOfACrowdedKeyStarves(t *testing.T) {
 	}
 }
 
+// Among 400 writers that lose a tenth of their frames, some seeds have one this unlucky.
+func TestANewWriterOfACrowdedKeySoonRepeatsLostRequests(t *testing.T) {
+	t.Parallel()
+	const limit = 3200 * ms
+	waitAmong := func(hosts int) time.Duration {
+		c, lost := newCrowd(t, hosts, 1), 0
+		c.writers = c.writers[:12]
+		c.Net.Delay = 10 * ms
+		c.Net.Blocked = func(from, _ *Node, frame []byte) bool {
+			loses := lost < 5 && from == c.writers[0].node && bytes.Contains(frame, []byte("shared"))
+			if loses {
+				lost++
+			}
+			return loses
+		}
+		c.begin()
+		if !c.RunUntil(10*time.Second, func() bool { return c.writers[0].acked > 0 }) || lost < 5 {
+			t.Fatalf("the writer has %d acknowledgements after %d losses", c.writers[0].acked, lost)
+		}
+		return c.writers[0].longest
+	}
+	if wait := waitAmong(12); wait > limit {
+		t.Errorf("among 12 hosts it waits %v", wait)
+	}
+	var broken error
+	if wait := waitAmong(400); wait > limit {
+		broken = fmt.Errorf("among 400 hosts it waits %v", wait)
+	}
+	known.Bug(t, broken)
+}
+
 // Until the writers fall into step, one that gets a lease waits longer than those whose delegations it folds, and it may get several in a row.
 // Two writers here are equally far away, so that jitter decides who is first. About one seed in three shows the bug.
 func TestThreeDistantWritersGetTheirShares(t *testing.T) {
