@@ -9,12 +9,14 @@ import pytest
 from support import PATIENCE, monitor, outcome
 
 PRELUDE = """
-import asyncio, concurrent.futures, multiprocessing, os, re, signal, sys, time
+import asyncio, concurrent.futures, multiprocessing, operator, os, re, signal, sys, threading, time
 import rove, rove.futures
 client, context = rove.Client(), multiprocessing.get_context(sys.argv[2])
 def pay(key): client.emit("parcel", sys.argv[1] + key, "paid"); return key
 def release(key): client.emit("parcel", sys.argv[1] + key, "released")
 def decline(key): raise KeyError(pay(key))
+def give_up(key): sys.exit(pay(key))
+def signal_aside(pipe): threading.Thread(target=lambda: pipe.recv() or signal.raise_signal(signal.SIGTERM)).start()
 def in_flow(work, key, *tokens):
     with client.flow(*tokens): work(key); return client.export()
 def stick(pipe): pay("stuck"); pipe.send(0); re.match("(a+)+b", "a" * 99)
@@ -135,3 +137,33 @@ def test_a_task_has_sigterm_as_the_program_left_it(run, key):
     assert worker.exitcode == -signal.SIGTERM
     """)
     assert monitor(key + "handled").get("events") == 1
+
+
+def test_a_signal_that_does_not_wake_a_worker_still_ends_it(run, key):
+    """One that comes just before a wait has this effect too, but only now and then."""
+    run("""
+    with context.Pool(1) as pool:
+        [worker] = multiprocessing.active_children()
+        near, far = context.Pipe()
+        pool.apply(rove.carry(pay), [""]), pool.apply(signal_aside, [far])
+        time.sleep(0.2), near.send(0)
+        assert multiprocessing.connection.wait([worker.sentinel], 10)
+        pool._inqueue._rlock.release()  # which an idle worker takes with it
+    """)
+    assert monitor(key).get("events") == 1
+
+
+def test_a_carried_task_whose_result_is_dropped_loses_no_edge_unmarked(run):
+    program = """
+    with client.flow(None):
+        with context.Pool(1) as pool:
+            pool.starmap_async(rove.carry(operator.call), [(pay, "chunk"), (decline, "a")], 2).wait()
+        with rove.futures.ProcessPoolExecutor(1, context) as pool:
+            assert pool.submit(give_up, "exit").exception().code == "exit"
+        pay("out")
+        for work, key in (release, "out"), (pay, "back"):
+            child = context.Process(target=rove.carry(work), args=[key])
+            child.start(), child.join()
+        for key in "chunk", "exit", "back", "unpaid": release(key)
+    """
+    run(program, chunk="satisfied", exit="satisfied", out="satisfied", back="inconclusive", unpaid="violated")

@@ -20,6 +20,8 @@ T = TypeVar("T")
 _numbers = itertools.count()
 _number_of: weakref.WeakKeyDictionary[Flow, int] = weakref.WeakKeyDictionary()
 _awaiting: weakref.WeakValueDictionary[int, Flow] = weakref.WeakValueDictionary()
+_unsent: "weakref.WeakSet[TaskEnded]" = weakref.WeakSet()
+"""The results so far of a worker's chunk of tasks. The pool drops them if a later one fails."""
 
 
 def carry(work: Callable[P, T]) -> Callable[P, T]:
@@ -47,11 +49,20 @@ class _Carried(Generic[P, T]):
     __deepcopy__ = __copy__
 
     def __reduce__(self) -> tuple[object, ...]:
+        from multiprocessing.context import get_spawning_popen
+
         with LOCK:
             FAMILY.look_around()
             is_whole = self._on_main_thread and not (FAMILY.in_pool or FAMILY.spawned)
             token = _past(self._flow or Flow(NO_ORIGIN, _spill, EMPTY if is_whole else LOST))
+            if get_spawning_popen():
+                return _inherit, (self._work, token)
             return _Task, (self._work, token, [_number(flow) for flow in self._flow.outwards()] if self._flow else [])
+
+
+def _inherit(work: Callable[..., T], token: Token) -> Callable[..., T]:
+    """What a process starts with gives no result, so its events are marked in the parent, as after a fork."""
+    return run_in(Flow(NO_ORIGIN, _spill, token), carry, work)
 
 
 @dataclass
@@ -64,16 +75,23 @@ class _Task:
     """The flow that awaits the result, and then those around it, which may outlive it."""
 
     def __call__(self, /, *args: object, **kwargs: object) -> object:
+        from multiprocessing import current_process
+
         with LOCK:
             flow = Flow(origin_of_message(), _spill, self.token)
         try:
             return self._end(flow, run_in(flow, self.work, *args, **kwargs))
-        except Exception as error:
+        except BaseException as error:
+            if current_process().daemon and not isinstance(error, Exception):
+                raise  # this ends a worker of multiprocessing.Pool, while an executor's passes it on
+            with LOCK:
+                flow.absorb(join_all([EMPTY, *(ended.args[1] for ended in _unsent if ended.args[2] == self.flows)]))
             raise self._end(flow, error) from error
 
     def _end(self, flow: Flow, result: object) -> "TaskEnded":
         with LOCK:
-            return TaskEnded(result, _past(flow), self.flows)
+            _unsent.add(ended := TaskEnded(result, _past(flow), self.flows))
+            return ended
 
 
 class TaskEnded(Exception):
@@ -83,6 +101,8 @@ class TaskEnded(Exception):
         return "rove passes the exception above on"
 
     def __reduce__(self) -> tuple[Any, ...]:
+        with LOCK:
+            _unsent.discard(self)
         PROCESS.before_result()
         return _arrive, self.args
 
