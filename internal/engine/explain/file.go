@@ -21,10 +21,10 @@ var ErrNoEvents = errors.New("no event has that entity and key")
 func FromFile(ctx context.Context, entity *rules.Entity, key string, lines io.Reader) (*Input, error) {
 	var arrivals []Arrival
 	err := check.Scan(lines, func(_ int, e *event.Event) error {
+		if err := check.Admit(entity, e); err != nil { // another key's event shows the connector too
+			return err
+		}
 		if e.Entity == entity.Name && e.Key == key {
-			if err := check.Admit(entity, e); err != nil {
-				return err
-			}
 			e.Replayed = true // a file has no clock but its own
 			arrivals = append(arrivals, Arrival{Event: e.Clone()})
 		}

@@ -26,6 +26,7 @@ func TestAFileWithAConnectorsEventsIsJudgedAsOnACluster(t *testing.T) {
 	for _, c := range []struct{ events, mapping, checked, explained string }{
 		{records, "", refused, refused},
 		{span, "", refused, refused},
+		{strings.ReplaceAll(records, `"P"`, `"other"`), "", refused, refused},
 		{records, spans, refused, refused},
 		{records, strings.Replace(typedStepsOf(kafka, "order: log"), "orders", "others", 1), refused, refused},
 		{records, typedStepsOf(kafka, "order: log"), "1 violated, 1 inconclusive", doubted},
