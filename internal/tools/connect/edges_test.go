@@ -89,6 +89,26 @@ func TestAnEventBeforeItsConnectorsFirstStartIsNotMisjudged(t *testing.T) {
 	}
 }
 
+func TestAnEventBeforeItsConnectorsFirstStartMisleadsNoLaterTrigger(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, "{entity: parcel, rules: [{name: direct, when: released, require: paid -> not first -> handled}]}")
+	kafka, rove := connecttest.StartKafka(t, 1), service(t, cluster)
+	ctx := rove.Import(t.Context())
+	rove.Emit(ctx, "parcel", "P", "paid")
+	produce(t, kafka.Client(), withToken(step("P", 1), rove.Export(ctx)))
+	rove.Emit(ctx, "parcel", "P", "handled") // as the record's consumer
+	check(t, rove.Flush(ctx))
+
+	connecttest.Start(t, typedStepsOf(kafka, "order: tokens"), cluster.URLs()...)
+	kafka.AwaitCommitted()
+	rove.Emit(ctx, "parcel", "P", "released")
+	var broken error
+	if later := connecttest.Verdicts(t, cluster, 1)[0]; later.Outcome == verdict.Satisfied {
+		broken = fmt.Errorf("the record came in between, but: %s", later.Message)
+	}
+	known.Bug(t, broken)
+}
+
 func TestALibrarysEventMayFollowASpan(t *testing.T) {
 	t.Parallel()
 	cluster, address := localtest.Start(t, mixedRules), connecttest.Address(t)
