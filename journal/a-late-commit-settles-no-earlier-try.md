@@ -42,6 +42,6 @@ A planted bug switches each half of the fix off.
 ## Open
 
 - The copy is in memory. If its host crashes while the stamp is still cut off, the answer is `overdue`. A test of that is expected to fail.
-- Word of a late commit and a voucher are each sent once. To lose one takes a second fault as well, and has the same effect.
+- Word of a late commit and a voucher were each sent once. They are [now repeated](bugs/a-corrected-clock-vouched-for-old-stamps.md).
 
 This supersedes the first open point of [First arrivals go to the home](arrivals-at-the-home.md).

@@ -110,7 +110,7 @@ func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival,
 		} else {
 			s.cameBack(known, min(a.last, now))
 		}
-		if a = known.merge(a); a.committed && a.misjudged() {
+		if a = known.merge(a); a.misjudged() && (a.committed || a.first < known.first-quickRound) {
 			a.committed, s.appeals = false, append(s.appeals, digest)
 		}
 	case len(s.events) >= maxArrivals+maxCorrections || len(s.events) >= maxArrivals && !a.corrected:
@@ -168,11 +168,12 @@ func (s *arrivals) awaits(digest uint64) bool {
 }
 
 // Postpone moves all first arrivals, since the clock that stamped them may have been behind.
-func (s *arrivals) Postpone(by, now time.Duration) {
-	for digest, a := range s.events {
+func (n *Node) Postpone(by, now time.Duration) {
+	for digest, a := range n.events {
 		a.first, a.last = min(a.first+by, now), min(a.last+by, now)
-		s.events[digest] = a
+		n.events[digest] = a
 	}
+	n.letters.disowned = n.letters.number
 }
 
 // AwaitSenders says that this node has kept events of any key out, from one time until now. Their senders get limits.DeadlineGrace to come back.

@@ -27,7 +27,10 @@ type letters struct {
 	registrars []registrars // by shard, under that view
 	outbox     map[cluster.NodeID]*outbox
 	doubted    map[cluster.NodeID]doubted
+	vouched    map[cluster.NodeID]voucher
+	repeatedAt time.Duration
 	number     uint64
+	disowned   uint64 // the last letter that was written before this node's clock caught up
 	// speaker is the last node that was heard in a round. It stands in for a registrar that is silent.
 	speaker cluster.NodeID
 	spokeAt time.Duration
@@ -61,7 +64,7 @@ func registrarsOf(view *cluster.View, shard int) (r registrars) {
 	return r
 }
 
-// letter names events by eventDigest. Word of a commit is not repeated, since a wait that it fails to end lapses anyway.
+// letter names events by eventDigest. Word of a timely commit is not repeated, since a wait that it fails to end lapses anyway.
 type letter struct {
 	waiting, committed []uint64
 	confirms           uint64 // the number of one of the receiver's letters
@@ -74,6 +77,12 @@ type doubted struct {
 	number             uint64
 	sentAt, receivedAt time.Duration
 	arrivals           []byte
+}
+
+// voucher is the last that a node was sent.
+type voucher struct {
+	number uint64
+	at     time.Duration
 }
 
 // outbox is what one node has yet to confirm. Only one letter of arrivals is in flight to it, so letters can't feed an overload.
@@ -125,14 +134,40 @@ func (n *Node) post(m Moment) {
 	}
 }
 
+func (n *Node) patience(now time.Duration) time.Duration {
+	if n.Crowded(now) {
+		return crowdedResendAfter
+	}
+	return resendAfter
+}
+
+// repeat sends again, for limits.RefusedLease, what nobody confirms and a timely answer may depend on.
+// That is each voucher, and word of each late commit whose key is still held from an earlier time.
+func (n *Node) repeat(now time.Duration) {
+	l := &n.letters
+	if len(l.vouched)+len(n.late) == 0 || now < l.repeatedAt {
+		l.repeatedAt = now
+	}
+	if now-l.repeatedAt < n.patience(now) {
+		return
+	}
+	l.repeatedAt = now
+	maps.DeleteFunc(l.vouched, func(_ cluster.NodeID, v voucher) bool { return now-v.at > limits.RefusedLease })
+	for _, id := range slices.Sorted(maps.Keys(l.vouched)) {
+		n.mail(id, 0, &letter{}, now)
+	}
+	for _, digest := range slices.Sorted(maps.Keys(n.late)) {
+		if a := n.events[digest]; a.committed && now-a.last <= limits.RefusedLease && n.heldSince(a.key) < a.judged.stamp-quickRound {
+			n.news = append(n.news, news{digest, a.key, true})
+		}
+	}
+}
+
 // write sends a node its next letter, or the last one again.
 func (n *Node) write(m Moment, id cluster.NodeID) {
 	l, o := &n.letters, n.letters.outbox[id]
-	next, patience := letter{committed: o.committed}, resendAfter
-	if n.Crowded(m.Now) {
-		patience = crowdedResendAfter
-	}
-	if again := o.sent > 0 && m.Now-o.sentAt >= patience && l.spokeAt > o.sentAt; again || o.sent == 0 {
+	next := letter{committed: o.committed}
+	if again := o.sent > 0 && m.Now-o.sentAt >= n.patience(m.Now) && l.spokeAt > o.sentAt; again || o.sent == 0 {
 		if again && n.standing.voices[id].round < o.sentAt && l.speaker != id && !n.Crowded(m.Now) {
 			for _, digest := range o.waiting {
 				if a := n.events[digest]; a.own && l.registrarsOf(a.key).has(id) {
@@ -156,6 +191,7 @@ func (n *Node) write(m Moment, id cluster.NodeID) {
 }
 
 func (n *Node) mail(to cluster.NodeID, number uint64, content *letter, now time.Duration) {
+	content.vouches = n.letters.vouched[to].number // its receiver forgets a doubted letter at the next
 	n.letters.buffer = n.appendLetter(n.letters.buffer[:0], number, content, now)
 	n.Send(to, n.letters.buffer)
 }
@@ -167,7 +203,7 @@ func (n *Node) study(view *cluster.View) {
 		return
 	}
 	if l.doubted == nil {
-		l.doubted = map[cluster.NodeID]doubted{}
+		l.doubted, l.vouched = map[cluster.NodeID]doubted{}, map[cluster.NodeID]voucher{}
 	}
 	former := l.registrars
 	l.view, l.registrars = view, make([]registrars, len(view.Shards))
@@ -238,15 +274,18 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 	n.study(m.View)
 	number, sentAt, confirms, vouches := r.Uint(), peerproto.ReadTime(&r), r.Uint(), r.Uint()
 	if o := l.outbox[from]; o != nil && o.sent > 0 && o.number == confirms {
-		if sentAt-o.writtenAt > limits.ClockBehind && sentAt-m.Now <= limits.ClockBehind {
-			n.mail(from, 0, &letter{vouches: confirms}, m.Now)
+		if sentAt-o.writtenAt > limits.ClockBehind && sentAt-m.Now <= limits.ClockBehind && confirms > l.disowned {
+			l.vouched[from] = voucher{confirms, m.Now}
+			n.mail(from, 0, &letter{}, m.Now)
 		}
 		o.waiting, o.sent = o.waiting[o.sent:], 0
 		n.write(m, from)
 	}
 	if d, found := l.doubted[from]; found && d.number == vouches {
 		delete(l.doubted, from)
-		return n.readArrivals(m, from, d.arrivals, d.sentAt, false)
+		if err := n.readArrivals(m, from, d.arrivals, d.sentAt, false); err != nil {
+			return err
+		}
 	}
 	for range r.Count() {
 		digest, age := r.Fixed64(), time.Duration(r.Uint())*time.Second

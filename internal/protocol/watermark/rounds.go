@@ -64,6 +64,7 @@ func (n *Node) Tick(m Moment) {
 	}
 	r.open = slices.DeleteFunc(r.open, func(g *gathering) bool { return m.Now-g.round > limits.RefusedLease })
 	n.appeal()
+	n.repeat(m.Now)
 	n.post(m)
 }
 

@@ -77,7 +77,10 @@ func (n *Node) HeldSince(key string) time.Duration {
 	if len(n.standing.keys)+len(n.standing.shards) == 0 {
 		return never
 	}
-	digest := keyDigest(key)
+	return n.heldSince(keyDigest(key))
+}
+
+func (n *Node) heldSince(digest uint64) time.Duration {
 	return min(n.standing.ofKey(digest), n.standing.ofShard(n.standing.shardOf(digest)))
 }
 

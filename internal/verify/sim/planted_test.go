@@ -484,6 +484,11 @@ var bugs = []bug{
 		tests: []string{"TestAnArrivalCountsThoughItsRetryHasOvertakenIt"},
 	},
 	{
+		name: "corrected-clock-vouches-for-old-stamps", file: "protocol/watermark/letters.go",
+		old: "confirms > l.disowned", with: "(PLANTED || confirms > l.disowned)",
+		tests: []string{"TestALateAnswerDoesNotPassOnceItsNodesClockHasCaughtUp"},
+	},
+	{
 		name: "belated-word-is-dropped", file: "protocol/watermark/rounds.go",
 		old: "case len(w.nodes) == 1 &&", with: "case !PLANTED && len(w.nodes) == 1 &&",
 		tests: []string{"TestATimelyAnswerCountsAtANodeThatHasLongKeptPausing"},
