@@ -31,6 +31,7 @@ type leader struct {
 	work     uint64 // the last entry that the spares must hear of
 	pinned   uint64 // nothing is trimmed until every keeper has the entry here
 	quorum   int
+	tables   int  // how many members had any as the ballot began, also if they are away
 	needsAll bool // every acceptor is in each quorum
 	unsure   bool
 	watched  bool          // the machine hears of every answer
@@ -100,6 +101,9 @@ func (g *Group) Lead() {
 		p := progress{node: m.Node, peer: n.peers.get(m.Node), role: m.Wants, away: m.Away, sent: end, owedAt: n.Now()}
 		if promised := e.find(m.Node); promised != nil && m.Node != n.self {
 			p.sent = g.resumeAt(promised.Position)
+		}
+		if m.Has != cluster.Nothing {
+			l.tables++
 		}
 		if !m.Away && !m.Stale {
 			p.level = m.Has
@@ -226,7 +230,7 @@ func (g *Group) sendAppend(m *progress, last uint64, now time.Duration) {
 	if !m.owes() {
 		m.owedAt = now
 	}
-	a := appendMessage{commit: g.commit, trimTo: g.trimTo, atBase: m.sent < l.base || m.sent == l.base && (m.probing || m.acked < m.sent)}
+	a := appendMessage{commit: g.commit, trimTo: g.trimFor(m), atBase: m.sent < l.base || m.sent == l.base && (m.probing || m.acked < m.sent)}
 	a.prev = max(m.sent, l.base)
 	a.prevBallot = l.ballotAt(a.prev)
 	a.urgent = !n.busy || g.leader.urgent > max(a.prev, g.commit) && last > a.prev
@@ -253,6 +257,14 @@ func (g *Group) sendAppend(m *progress, last uint64, now time.Duration) {
 		n.count(m, a.prev < l.applied, through-a.prev, len(message))
 	}
 	n.send(m.node, message)
+}
+
+// trimFor is how far a member is told to trim. Two members alone may have trimmed what a third has been sent since, and has only in its log.
+func (g *Group) trimFor(m *progress) uint64 {
+	if m.level == cluster.Nothing && g.leader.tables < cluster.FullQuorum && !g.leader.isWhole() {
+		return 0
+	}
+	return g.trimTo
 }
 
 func (n *Node) count(m *progress, committed bool, entries uint64, bytes int) {
@@ -304,7 +316,7 @@ func (g *Group) advance() {
 		}
 	}
 	trimTo := g.trimTo
-	if everywhere = min(everywhere, commit); everywhere >= l.pinned && l.isWhole() {
+	if everywhere = min(everywhere, commit); everywhere >= l.pinned && l.isWhole() && !g.AwaitsThird() {
 		trimTo = max(trimTo, everywhere)
 	}
 	if commit > g.commit || trimTo > g.trimTo || l.watched {
@@ -325,6 +337,12 @@ func (l *leader) isWhole() bool {
 		}
 	}
 	return holders >= minCopies && keepers >= min(len(l.members), cluster.FullQuorum)
+}
+
+// AwaitsThird reports whether a leader commits on two disks while a third is heard. It then trims nothing, since only the log
+// can bring that one the verdicts which wait for it.
+func (g *Group) AwaitsThird() bool {
+	return g.leader.quorum == cluster.MinQuorum && g.node.HearsThird != nil && g.node.HearsThird()
 }
 
 // Pin has a leader trim nothing until every keeper has the entry at an index. So a member
@@ -404,6 +422,9 @@ func (g *Group) tickLeader(now time.Duration) {
 	if probed {
 		g.sendToAll()
 	}
+	if l.quorum == cluster.MinQuorum && g.trimTo < g.commit { // no answer says that a third has fallen silent
+		g.advance()
+	}
 	g.offerLeadBack(now)
 }
 
@@ -412,7 +433,7 @@ func (g *Group) tickLeader(now time.Duration) {
 func (g *Group) remind(m *progress, now time.Duration) {
 	idle := m.sent == m.lastLook && !m.owes() && !m.blocked
 	untold := g.log.end() == g.leader.lastLook && m.sent < min(g.log.base, g.leader.work)
-	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimTo, m.sent) || untold) {
+	if idle && (m.toldCommit < min(g.commit, m.sent) || m.toldTrim < min(g.trimFor(m), m.sent) || untold) {
 		g.sendAppend(m, 0, now)
 	}
 	m.lastLook = m.sent

@@ -24,9 +24,9 @@ func (st *seat) teach(m replication.Member) {
 func (h *home) mayShow(index uint64) bool {
 	p := h.placement
 	switch {
-	case index <= h.log.Trimmed() && (h.withheld == 0 || index < h.withheld):
+	case index <= h.log.Trimmed():
 		return true
-	case slices.ContainsFunc(p.Members, h.isLearner), h.env.HearsThird && p.Present().Quorum == cluster.MinQuorum:
+	case slices.ContainsFunc(p.Members, h.isLearner), h.log.AwaitsThird():
 		return false
 	}
 	wasPair := slices.ContainsFunc(p.Past, func(e cluster.Epoch) bool { return e.Quorum == cluster.MinQuorum })

@@ -64,10 +64,8 @@ func (h *home) publish(b replica.Batch) {
 	if c.current {
 		c.open.batches, c.open.through = c.open.batches+1, b.Index
 	}
-	if h.mayShow(b.Index) {
-		h.withheld = 0
-	} else {
-		h.withheld, h.watchers = cmp.Or(h.withheld, b.Index), nil // they ask again
+	if !h.mayShow(b.Index) {
+		h.watchers = nil // they ask again
 	}
 	if len(h.watchers) == 0 {
 		return

@@ -24,7 +24,6 @@ type seat struct {
 
 	placement *cluster.Shard
 	announced replication.Ballot // the last of its own that readers were told of
-	withheld  uint64             // the index of the first verdict since the last that could be shown at once, or 0
 	parked    parking
 	orphans   []orphans
 	reportAt  time.Duration

@@ -85,7 +85,7 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
 		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
-		Witnessed: &e.Witnessed, Share: e.Share,
+		Witnessed: &e.Witnessed, Share: e.Share, HearsThird: func() bool { return e.HearsThird },
 	})
 	s.listChores()
 	if err := s.logs.Load(s.group); err != nil {

@@ -392,6 +392,11 @@ var bugs = []bug{
 		tests: []string{"TestThirdNodeCatchesUpWithoutStallingHops"},
 	},
 	{
+		name: "pair-trims-what-it-withholds", file: "protocol/replication/leader.go",
+		old: "&& !g.AwaitsThird() {", with: "&& (PLANTED || !g.AwaitsThird()) {",
+		tests: []string{"TestTwoMembersKeepTheVerdictsThatTheyWithholdInTheirLog", "TestAFlappingThirdStopsNoEventAndLosesNoVerdict"},
+	},
+	{
 		name: "watermark-ignored", file: "protocol/shard/set.go",
 		old:   "{ return s.logs.Watermark() }",
 		with:  "{ if PLANTED { return s.env.NewestRules() }; return s.logs.Watermark() }",
