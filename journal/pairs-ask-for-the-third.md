@@ -28,7 +28,7 @@ One that is leaving or restarting, or whose disk hangs, says so and does not cou
 - At first any process with a view sent beats. Then 400 nodes that waited for admission sent 50,880 messages in 2 s, and `TestNodesThatStartTogetherLeaveBusySeedsTimeToWork` failed.
 - At first any beat counted as the partner's word. A node with an empty disk answers beats before it has a view, and so said that it heard nobody. A beat now says whether its list is complete.
 - Our first script of an admission passed with the mechanism switched off. The present one allows no time at all, and fails on all six seeds without it. It is what found the empty disk.
-- By reading: a shard with only two members trims its log, and trimmed verdicts counted as safe to show. A seat now remembers the first that it has withheld. No script has that case.
+- By reading: a shard with only two members trims its log, and trimmed verdicts counted as safe to show. A seat then remembered the first that it had withheld, which [did not work](bugs/two-members-withhold-nothing.md).
 
 ## Cost
 

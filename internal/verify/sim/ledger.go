@@ -48,6 +48,7 @@ func (s *storedState) onTwoMachines() bool {
 type storedVerdict struct {
 	since    time.Duration
 	machines []*Node
+	thirds   []*Node // the others that were ready when the second had synced it
 }
 
 // WatchDisks checks every later acknowledgement, verdict and deletion against what the disks have synced.
@@ -106,7 +107,13 @@ func (l *ledger) enterVerdicts(machine *Node, name string, encoded []byte) {
 		if l.verdicts[v] == nil {
 			l.verdicts[v] = &storedVerdict{since: l.world.Now}
 		}
-		l.verdicts[v].machines = with(l.verdicts[v].machines, machine)
+		stored := l.verdicts[v]
+		if slices.Contains(stored.machines, machine) {
+			continue
+		}
+		if stored.machines = append(stored.machines, machine); len(stored.machines) == cluster.MinQuorum {
+			stored.thirds = slices.DeleteFunc(slices.Clone(l.world.Nodes), func(n *Node) bool { return !n.Ready() || slices.Contains(stored.machines, n) })
+		}
 	}
 }
 

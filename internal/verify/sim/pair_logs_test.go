@@ -38,6 +38,13 @@ func (s *stage) awaitMembers(want int) {
 	s.await(time.Minute, fmt.Sprint("the shard has ", want, " members"), func() bool { return len(s.View().Shards[0].Members) == want })
 }
 
+// cutVoters leaves the control group without a majority, or ends that.
+func (s *stage) cutVoters(cut bool) {
+	for _, n := range s.others {
+		n.Cut(cut, cut)
+	}
+}
+
 func firstReplica(n *Node) *replica.Replica {
 	replicas, _ := n.replicas()
 	return replicas[0]
@@ -63,9 +70,7 @@ func TestTwoMembersKeepTheVerdictsThatTheyWithholdInTheirLog(t *testing.T) {
 			t.Parallel()
 			s := twoMembers(t)
 			reader := s.follow(s.home)
-			for _, n := range s.others {
-				n.Cut(true, true)
-			}
+			s.cutVoters(true)
 			s.Run(time.Second)
 			s.witness.Cut(false, false)
 			s.Run(time.Second)
@@ -74,9 +79,7 @@ func TestTwoMembersKeepTheVerdictsThatTheyWithholdInTheirLog(t *testing.T) {
 			meanwhile(s)
 			s.Run(3 * time.Second)
 			s.wantOnThreeDisks(reader)
-			for _, n := range s.others {
-				n.Cut(false, false)
-			}
+			s.cutVoters(false)
 			s.awaitKeys(reader, 100, 10*time.Second)
 			s.wantOnThreeDisks(reader)
 		})
@@ -87,9 +90,7 @@ func TestTwoMembersPublishAndTrimOnceTheThirdIsSilentAgain(t *testing.T) {
 	t.Parallel()
 	s := twoMembers(t)
 	reader := s.follow(s.home)
-	for _, n := range s.others {
-		n.Cut(true, true)
-	}
+	s.cutVoters(true)
 	s.witness.Cut(false, false)
 	s.Run(time.Second)
 	s.violateDensely(s.home)
@@ -135,9 +136,7 @@ func TestAFlappingThirdStopsNoEventAndLosesNoVerdict(t *testing.T) {
 				s := twoMembers(t)
 				s.Net.Dropped = nil
 				reader := s.follow(s.home)
-				for _, n := range s.others {
-					n.Cut(!led, !led)
-				}
+				s.cutVoters(!led)
 				const keys = 300
 				for i, began := 0, s.Now; i < keys; i++ {
 					away := (s.Now-began)/span%2 == 1
@@ -150,4 +149,20 @@ func TestAFlappingThirdStopsNoEventAndLosesNoVerdict(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A process that waits for its admission is no third. What two have published meanwhile can still be read once it is one.
+func TestAPairsVerdictIsReadAgainAfterAThirdsAdmission(t *testing.T) {
+	t.Parallel()
+	s := twoMembers(t)
+	s.cutVoters(true)
+	s.Run(time.Second)
+	joiner := s.AddNode(true)
+	s.Run(time.Second)
+	reader := s.follow(s.home)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	s.awaitKeys(reader, 1, time.Second)
+	s.cutVoters(false)
+	s.await(10*time.Second, "the new node is admitted", joiner.Ready)
+	s.awaitKeys(s.follow(s.home), 1, time.Second)
 }

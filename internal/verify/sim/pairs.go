@@ -50,14 +50,14 @@ func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 	if !w.troubles.couldHear(pair[0], pair[1], since) {
 		return // they may have been unable to change the view
 	}
-	for _, third := range w.Nodes {
+	for _, third := range stored.thirds {
 		hears := func(n *Node) bool {
 			if far := w.Net.Distance; far != nil {
 				return w.troubles.couldHear(n, third, since-far(n, third)-far(third, n)-5*far(pair[0], pair[1]))
 			}
 			return w.troubles.couldHear(n, third, since)
 		}
-		if third.holds && !slices.Contains(pair, third) && slices.ContainsFunc(pair, hears) {
+		if third.holds && slices.ContainsFunc(pair, hears) {
 			w.Failf("%s and %s have published alone, though one of them hears %s: %.200v", pair[0].Name, pair[1].Name, third.Name, v)
 		}
 	}
