@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"rove.example/rove/internal/model/schema"
@@ -13,6 +14,9 @@ import (
 
 // recoveryTimeout is how long the command watches a recovery, which goes on without it.
 const recoveryTimeout = 2 * time.Minute
+
+// foundingTimeout is how long the command waits for a leader, once a node has failed to confirm a recovery in time.
+const foundingTimeout = 15 * time.Second
 
 const markingAdvice = "Each new key there is marked inconclusive, and still judged. " +
 	"Once no lost key can get another event, run `rove recover --stop-marking`."
@@ -61,7 +65,7 @@ func (c *RecoverCmd) Run(ctx context.Context, out *Output) error {
 	if !c.Yes {
 		return errors.New("nothing was changed: add --yes to give up for good whatever only the missing machines stored")
 	}
-	if err := client.Recover(ctx); err != nil {
+	if err := beginRecovery(ctx, client); err != nil {
 		return err
 	}
 	if err := awaitRecovery(ctx, out, client, true); err != nil {
@@ -111,6 +115,27 @@ func (c *RecoverCmd) stopMarking(ctx context.Context, out *Output) error {
 	}
 	out.Notef("New keys are no longer marked.")
 	return nil
+}
+
+// beginRecovery gives the operator's word once. A slow node answers 503 while it
+// is still founding the control group, so that is a failure only if no leader follows.
+func beginRecovery(ctx context.Context, client *apiclient.Client) error {
+	unconfirmed := client.Recover(ctx)
+	if apiclient.StatusOf(unconfirmed) != http.StatusServiceUnavailable {
+		return unconfirmed
+	}
+	ctx, cancel := context.WithTimeout(ctx, foundingTimeout)
+	defer cancel()
+	for tick := time.Tick(time.Second); ; {
+		if state, err := client.Cluster(ctx); err == nil && state.Leader != "" {
+			return nil
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return unconfirmed
+		}
+	}
 }
 
 // awaitRecovery waits until every shard serves. A cluster that had no leader
