@@ -1,0 +1,17 @@
+# Runs on new seeds
+
+The tests always run the same few hundred seeds, so we ran `TestRandomFaults` on others. A seed replays only on its commit.
+
+| code | seeds | failures |
+|---|---|---|
+| `afa4f36d` | 8,000 from 5000000 | [5000065](bugs/a-pairs-trim-reaches-a-third.md), [5005624](bugs/a-pairs-verdict-read-again.md), [5006163](review-of-the-shard.md#a-crash) |
+| `8c37440c` | 6000000 to 6019999 | 6015716, the same fault of the check as 5005624 |
+| "Keep in a pair's log the verdicts that wait for a third", before its last rebase | 6020000 to 6021999 | 6021976, that fault again |
+| "Judge a pair by the thirds that were ready when it committed", likewise | 6022000 to 6027999 | none |
+
+Each failed seed passes on its own commit with its fix. After each 2,000 from 6000000 on, the other `TestRandom…` tests but the one with long folds ran from the same first seed, with `-seeds 200`. None failed.
+
+The worst bug came from a script and not from a seed: [a shard with two members withheld nothing](bugs/two-members-withhold-nothing.md).
+
+The crash of 5006163 still has no script. In that run, late answers of a former ballot committed entries while the member did not lead. It then led with 96 of them not applied, and a new view made it campaign again.
+We tried to build that with held answers and slow reads, and our script did not reach the gap.
