@@ -95,13 +95,16 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [drop-filters-in-the-shards](drop-filters-in-the-shards.md) | Drop filters that grow with the drops, and live in the shards. | current |
 | [client-kit](client-kit.md) | How clients in any language are tested. | current |
 | [what-is-left-in-the-clients](what-is-left-in-the-clients.md) | Why the clients shrank by a fifth and no more. | history |
-| [edges-that-the-clients-could-not-see](edges-that-the-clients-could-not-see.md) | Replaced responses, unseen commits and dropped gRPC tokens, and a question before the commit that lost. | current |
-| [the-python-client](the-python-client.md) | The Python client. | current |
-| [java-client](java-client.md) | The Java client. | current |
+| [edges-that-the-clients-could-not-see](edges-that-the-clients-could-not-see.md) | Replaced responses, unseen commits and dropped gRPC tokens, and a question before the commit that lost. | partly superseded by [the-server-reports-a-commit](the-server-reports-a-commit.md) |
+| [the-python-client](the-python-client.md) | The Python client. | partly superseded by [the-server-reports-a-commit](the-server-reports-a-commit.md) and [pools-of-processes](pools-of-processes.md) |
+| [java-client](java-client.md) | The Java client. | partly superseded by [the-server-reports-a-commit](the-server-reports-a-commit.md) |
 | [tokens-in-baggage](tokens-in-baggage.md) | Why baggage goes only to named hosts. | current |
 | [records-from-kafka](records-from-kafka.md) | How records get their identity and order. | current |
 | [live-spans](live-spans.md) | What live spans can decide. | current |
 | [edges-from-connectors](edges-from-connectors.md) | Why a missing edge from a connector's event is no violation. | current |
+| [the-server-reports-a-commit](the-server-reports-a-commit.md) | How a client notices a commit that passes it by. | current |
+| [edges-that-no-design-can-see](edges-that-no-design-can-see.md) | Three lost edges that stay, and doubt raised by the callee, which lost. | current |
+| [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | current |
 
 ## Hops and load
 
@@ -121,10 +124,12 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [refusing-only-at-admission](refusing-only-at-admission.md) | Why a host keeps an event after it has told the sender to try again. | current |
 | [bystanders](bystanders.md) | How steady senders are shielded from a flood, and at what cost. | partly superseded by [groups-of-senders](groups-of-senders.md) |
 | [a-slow-shard-and-a-backlog](a-slow-shard-and-a-backlog.md) | Why a host takes in a stalled shard's backlog slowly. | current |
-| [arrivals-at-the-home](arrivals-at-the-home.md) | How a refused answer keeps its first arrival. | current |
+| [arrivals-at-the-home](arrivals-at-the-home.md) | How a refused answer keeps its first arrival. | partly superseded by [a-late-commit-settles-no-earlier-try](a-late-commit-settles-no-earlier-try.md) |
+| [a-late-commit-settles-no-earlier-try](a-late-commit-settles-no-earlier-try.md) | Why an answer that was stored as late can be folded again. | current |
 | [groups-of-senders](groups-of-senders.md) | Who goes first in an overload. | current |
 | [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) | When a node batches for others. | current |
 | [deadlines-that-yield](deadlines-that-yield.md) | A window for floods of deadlines, which lost. | history |
+| [review-of-the-host](review-of-the-host.md) | What the host no longer needed, and its invariants. | history |
 
 ## Replication
 
@@ -149,7 +154,10 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
 | [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | current |
 | [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | partly superseded by [copies-that-yield](copies-that-yield.md) |
-| [copies-that-yield](copies-that-yield.md) | Why repairs starved live events, and what helped. | current |
+| [copies-that-yield](copies-that-yield.md) | Why repairs starved live events, and what helped. | partly superseded by [a-repair-near-capacity](a-repair-near-capacity.md) |
+| [a-repair-near-capacity](a-repair-near-capacity.md) | How copies and merges stand aside in a backlog. | current |
+| [pairs-ask-for-the-third](pairs-ask-for-the-third.md) | How two nodes stop publishing alone with no leader. | current |
+| [review-of-the-shard](review-of-the-shard.md) | Four wrong answers, what the shard no longer needed, and its invariants and scripts. | history |
 
 ## The control group
 
@@ -174,6 +182,8 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [a-lost-zone](a-lost-zone.md) | Why a zone's loss swamped the leader. | current |
 | [removing-nodes-and-forecasting-disks](removing-nodes-and-forecasting-disks.md) | `rove node remove`, reboots, and where a disk levels off. | current |
 | [a-chart-for-kubernetes](a-chart-for-kubernetes.md) | How a pod learns its zone, and whether it will be back. | current |
+| [review-of-the-control-group](review-of-the-control-group.md) | What the control group no longer needed, and three waits with no safe fix. | history |
+| [where-old-formats-live](where-old-formats-live.md) | Why the migrations are not in one package. | current |
 
 ## Storage
 
@@ -191,7 +201,8 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [compressing-parcels](compressing-parcels.md) | What a parcel takes on disk, and what a dictionary saves. | current |
 | [sifting-the-trace-log](sifting-the-trace-log.md) | How a violated key's events outlast the others. | current |
 | [sweeping-what-is-due](sweeping-what-is-due.md) | Background work in proportion to what is due. | current |
-| [keeping-the-memory-budget](keeping-the-memory-budget.md) | What `--memory` bounds, and at what price. | current |
+| [keeping-the-memory-budget](keeping-the-memory-budget.md) | What `--memory` bounds, and at what price. | partly superseded by [collections-after-a-crash](collections-after-a-crash.md) |
+| [collections-after-a-crash](collections-after-a-crash.md) | Why the garbage collector gets more room while a node allocates quickly. | current |
 | [cold-keys-on-a-real-disk](cold-keys-on-a-real-disk.md) | Reads, filters and erasures once the tables outgrow memory. | current |
 
 ## A node's speed
@@ -271,4 +282,5 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [second-use](second-use.md) | A shop built from the manual alone, with the present code. | history |
 | [open-ends-of-the-cluster](open-ends-of-the-cluster.md) | What only the journal admitted, and what became of each. | history |
 | [five-hundred-million](five-hundred-million.md) | Twelve machines with 500 million monitors, and what gave out. | history |
+| [a-thousand-machines](a-thousand-machines.md) | 100 and 499 machines beside `bb9736ec`, and what gives out next. | history |
 | [figures-of-the-fourth-release](figures-of-the-fourth-release.md) | The single runs behind the present figures, and those that they replaced. | history |
