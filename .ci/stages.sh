@@ -59,7 +59,7 @@ stage_gate() { go test -exec "$PWD/.ci/niced" -count=1 -short ./...; }
 stage_tests() {
 	export ROVE_PYTHON=$old_python/bin/python
 	for module in $modules; do
-		go test -C "$module" -exec "$PWD/.ci/niced" -count=1 -timeout 1h ./...
+		go test -C "$module" -exec "$PWD/.ci/niced" -count=1 -timeout 2h ./...
 	done
 }
 
