@@ -25,10 +25,10 @@ Each row is one run on a busy machine, unless it has two figures. The p99 is tha
 
 | design | p99, s | repair, s |
 |---|---|---|
-| before | 10.8; 17.2 | 45; 50 |
+| before | 10.8; 17.2 | 49; 50 |
 | the same, with `GOGC=100` | 4.0 | 39 |
 | "Try shared rests for copies and merges while senders are held back", with 2 and 40 ms | 19.9 | 48 |
-| the same, with 10 and 400 ms | 1.2 | a third done after 36 |
+| the same, with 10 and 400 ms | 1.2 | a third done after 33 |
 | "Try letting only merges stand aside while senders are held back" | 14.6 | 43 |
 | Both rest for 400 ms while senders are held back. | 0.9 | half done after 114 |
 | Merges then also wait for the copies. | 2.2 | two thirds after 113 |
