@@ -56,7 +56,7 @@ It does not prove that, since a seed does not fix the faults' timing. Even there
 No double fault in these runs happened to lose a state. One run on `a7411ab7`, a few commits earlier, gave 7,975 `state_lost`, each with a cause. Another there had single failures, and its latest timeout was 5.7 s late.
 Those first runs also showed two mistakes in the checker's new parts. It left the Go clients' verdicts out of the rules' counts, and it wanted a `*` at once for an ended monitor that had lost its state.
 
-`Emit` took 1 to 4 µs at the median, but up to 2.6 ms at the 99.9th percentile where it shared full cores with the nodes.
+`Emit` took 1 to 4 µs at the median, but 1.4 to 3.5 ms at the 99.9th percentile. The highest was on a core with no node, though other work could use it. The scheduler is the likely cause, which we did not show.
 
 ## Can work be put off for ever?
 
