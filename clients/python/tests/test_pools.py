@@ -22,6 +22,7 @@ def in_flow(work, key, *tokens):
 def stick(pipe): pay("stuck"); pipe.send(0); re.match("(a+)+b", "a" * 99)
 def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
 def handle(): signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+def signal_at_exit(): multiprocessing.util.Finalize(None, signal.raise_signal, [signal.SIGTERM], exitpriority=0)
 def is_handled(): return signal.getsignal(signal.SIGTERM) != signal.SIG_DFL
 if __name__ == "__main__":
 """
@@ -167,3 +168,13 @@ def test_a_carried_task_whose_result_is_dropped_loses_no_edge_unmarked(run):
         for key in "chunk", "exit", "back", "unpaid": release(key)
     """
     run(program, chunk="satisfied", exit="satisfied", out="satisfied", back="inconclusive", unpaid="violated")
+
+
+def test_a_handler_that_cuts_a_workers_finalizers_short_loses_no_event(run, key):
+    """The pool's own signal has this effect too, but only now and then."""
+    run("""
+    with context.Pool(1, handle) as pool:
+        pool.apply(signal_at_exit), pool.apply(stall), pool.apply(pay, [""])
+        pool.close(), pool.join()
+    """)
+    assert monitor(key).get("events") == 1

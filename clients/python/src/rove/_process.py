@@ -68,6 +68,9 @@ class Process:
 
         def watch(process: Process) -> None:
             if FAMILY.in_pool and current_process().daemon and not process._leave_pool:
+                # A handler that exits on the pool's one signal can skip the finalizers or this hook, but not both.
+                with contextlib.suppress(AttributeError, RuntimeError):
+                    threading._register_atexit(process.leave)  # type: ignore[attr-defined]
                 with contextlib.suppress(ImportError, AttributeError):  # an interpreter may lack ctypes or its symbols
                     from ._worker import Worker
 
