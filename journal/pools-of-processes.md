@@ -52,3 +52,10 @@ A task that is still running dies as before, and so does any other process with 
 ## Cost
 
 In two runs of 40,000 events with no node, on a busy machine, the median `emit` went from 3.3 to 3.9 µs of CPU, and from 4.8 to 5.9.
+
+## A worker with its own handler
+
+A handler that calls `sys.exit` during multiprocessing's exit code skips the finalizers, and so the last flush. A worker now also flushes in `threading`'s exit hook, and one signal can't cut both short.
+On 3.11 with `fork`, 30 runs of `test_a_task_has_sigterm_as_the_program_left_it` gave one loss and one hang before, and neither after.
+
+The hang is still open, and that test also timed out once on 3.14. It may be the race of [a signal just before a wait](bugs/a-pool-that-never-ends.md), but some 4,800 pools without rove all ended on 3.11.

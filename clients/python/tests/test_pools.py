@@ -22,7 +22,9 @@ def in_flow(work, key, *tokens):
 def stick(pipe): pay("stuck"); pipe.send(0); re.match("(a+)+b", "a" * 99)
 def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
 def handle(): signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-def signal_at_exit(): multiprocessing.util.Finalize(None, signal.raise_signal, [signal.SIGTERM], exitpriority=0)
+def signal_at_exit():
+    sys.unraisablehook = lambda error: error.exc_type is SystemExit or sys.__unraisablehook__(error)
+    multiprocessing.util.Finalize(None, signal.raise_signal, [signal.SIGTERM], exitpriority=0)
 def is_handled(): return signal.getsignal(signal.SIGTERM) != signal.SIG_DFL
 if __name__ == "__main__":
 """
