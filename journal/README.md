@@ -284,3 +284,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [five-hundred-million](five-hundred-million.md) | Twelve machines with 500 million monitors, and what gave out. | history |
 | [a-thousand-machines](a-thousand-machines.md) | 100 and 499 machines beside `bb9736ec`, and what gives out next. | history |
 | [figures-of-the-fourth-release](figures-of-the-fourth-release.md) | The single runs behind the present figures, and those that they replaced. | history |
+| [last-figures-of-the-fourth-release](last-figures-of-the-fourth-release.md) | Last figures of the fourth release. | history |
+| [new-seeds](new-seeds.md) | Runs on new seeds. | history |
+| [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
+| [two-hours-with-expiry](two-hours-with-expiry.md) | Two hours with expiry and churn. | history |

@@ -15,3 +15,13 @@ The worst bug came from a script and not from a seed: [a shard with two members 
 
 The crash of 5006163 still has no script. In that run, late answers of a former ballot committed entries while the member did not lead. It then led with 96 of them not applied, and a new view made it campaign again.
 We tried to build that with held answers and slow reads, and our script did not reach the gap.
+
+## The final protocol
+
+Seeds 7000000 to 7027999 then ran on `b8690b41`. That is 28,000 of the 100,000 that we wanted. **Four failed, and we have not looked for their causes,** which may lie in the checker too. They replay on that commit.
+
+| seed | failure |
+|---|---|
+| 7001874, 7003394 | A key outlived its retention. |
+| 7020074 | A key got `*` `state_lost` after a recover, and the checker knew of no cause. |
+| 7022867 | A search had not ended, or lacked a shard. |
