@@ -7,11 +7,13 @@ import "slices"
 // if View.Format has reached it, and is read always. So nodes of two releases work together, and can go back.
 const (
 	// Format is the newest that this program can work in.
-	Format = 4
+	Format = 5
 	// OldestFormat is the oldest. Disks of earlier ones are migrated when the whole cluster has stopped.
 	OldestFormat = max(Format-1, FirstMixingFormat)
 	// FirstMixingFormat is that of the first release whose nodes work beside those of the next.
 	FirstMixingFormat = 4
+	// FifthFormat is the first that release 4e200e32 can't work in.
+	FifthFormat = 5
 )
 
 // Mixes reports whether a program whose newest format is theirs has one in common with this program.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"testing"
 
 	"rove.example/rove/internal/base/protostruct"
@@ -17,7 +18,7 @@ func TestTheViewRemembersWhetherFormat2HasRun(t *testing.T) {
 			}
 			updateSettings(&cluster.View{}, &v)
 			stored, err := protostruct.Read[cluster.Settings](protostruct.Append(nil, &v.Settings))
-			if err != nil || stored.Format != cluster.Format {
+			if err != nil || stored.Format != max(cmp.Or(format, cluster.Format), cluster.OldestFormat) {
 				t.Fatalf("got format %d, %v", stored.Format, err)
 			}
 			v.Settings = stored

@@ -144,7 +144,7 @@ func TestSeedsDoNotFoundWhileANodeOfAnotherReleaseCalls(t *testing.T) {
 	go func() {
 		for ; calls.Err() == nil; time.Sleep(50 * time.Millisecond) {
 			if conn, err := net.Dial("tcp", peers[2]); err == nil {
-				fmt.Fprintf(conn, "rove-peer%c\x00", cluster.Format-1)
+				fmt.Fprintf(conn, "rove-peer%c\x00", cluster.OldestFormat-1)
 				_, _ = io.Copy(io.Discard, conn)
 				conn.Close()
 			}

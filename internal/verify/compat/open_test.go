@@ -166,7 +166,7 @@ func (f fleet) checkRestart(c contents) {
 	f.killAll()
 	for _, n := range f.Nodes {
 		format, err := os.ReadFile(filepath.Join(n.Dir, "store", "FORMAT"))
-		if want := fmt.Sprintf("rove store %d\n", cluster.Format); string(format) != want {
+		if want := fmt.Sprintf("rove store %d\n", cluster.OldestFormat); string(format) != want {
 			f.Errorf("%s is marked %q, want %q (%v)", n.Name, format, want, err)
 		}
 		must(f.T, n.Start())
