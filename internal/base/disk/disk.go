@@ -36,7 +36,8 @@ type Key struct {
 // checkpoint, and the WAL records written since that checkpoint began are
 // replayed: all that were reported as synced, and perhaps some that follow.
 //
-// No method returns an error: a disk that fails stops the node.
+// No method returns an error: a disk that fails stops the node. A read that fails finds no row,
+// and from then on nothing is logged, saved, sent or answered.
 type Disk interface {
 	Transfers
 	// AppendWAL appends a copy of one record. It does not block.

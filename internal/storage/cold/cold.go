@@ -121,6 +121,9 @@ func (c *Tables) Close() (err error) {
 // Marker returns what the last batch with a marker of this name has stored, or nil.
 func (c *Tables) Marker(name string) []byte { return c.current.Load().markers[name] }
 
+// LastBatch counts the batches that were ever committed.
+func (c *Tables) LastBatch() uint64 { return c.current.Load().lastBatch }
+
 // Limits reports a key above all others for each space that may have any.
 func (c *Tables) Limits(report func(space disk.Space, limit string)) error {
 	v, last := c.hold(), map[disk.Space][]byte{}

@@ -157,6 +157,7 @@ func (m *importer) commit() (err error) {
 	defer m.store.transfers.committing.RUnlock()
 	if err = m.ctx.Err(); err == nil {
 		m.batch, err = nil, m.batch.Commit()
+		m.store.wal.buildOn(m.store.cold.LastBatch())
 	}
 	return err
 }

@@ -12,8 +12,8 @@ import (
 	"rove.example/rove/internal/sys/blockio"
 )
 
-// replay applies the records from w.start on, then starts writing after them.
-func (w *wal) replay(apply func(record []byte) error) error {
+// replay applies the records from w.start on, as far as tables with so many batches allow. It then starts writing after them.
+func (w *wal) replay(batches uint64, apply func(record []byte) error) error {
 	if w.running {
 		return errors.New("it was replayed already")
 	}
@@ -38,6 +38,8 @@ func (w *wal) replay(apply func(record []byte) error) error {
 				return w.corruptAt(head)
 			case number == segs.last:
 				return fmt.Errorf("%s is missing", segs.path(number+1))
+			case f.stamp() > batches:
+				return w.goBackTo(address)
 			}
 			if err := records.add(f); err != nil {
 				return fmt.Errorf("%s at byte %d: %w", segs.path(number), address-base, err)
@@ -53,6 +55,16 @@ func (w *wal) replay(apply func(record []byte) error) error {
 		w.log.Warn("the last write before a crash is unfinished or damaged, and is dropped", "file", segs.path(head/segs.size), "byte", head%segs.size)
 	}
 	return w.run(head)
+}
+
+// goBackTo leaves the store as it was just before a stamp was written. To the cluster that is an old disk.
+func (w *wal) goBackTo(stamp int64) error {
+	w.log.Warn("the tables are older than the journal, so the disk has lost writes: it goes back to their time, and then catches up",
+		"file", w.segments.path(stamp/w.segments.size), "byte", stamp%w.segments.size)
+	if err := w.segments.dropFrom(stamp); err != nil {
+		return err
+	}
+	return w.run(stamp)
 }
 
 func (w *wal) corruptAt(address int64) error {

@@ -41,7 +41,7 @@ type Options struct {
 	// from another goroutine, and the next sync waits until it returns.
 	Synced func(disk.Position)
 	// Failed is called once, on a goroutine of its own, when the disk has failed.
-	// No later record is reported as synced, and the tables can't be trusted.
+	// The tables can't be trusted from then on, so no later record or checkpoint is written.
 	Failed func(error)
 	// Fetched is called, from other goroutines, when Store.Fetched has something to report.
 	Fetched func()
@@ -217,7 +217,7 @@ func (s *Store) create() error {
 // checkpoint began. It is called once, before AppendWAL. apply may use the tables
 // and keep the record.
 func (s *Store) Replay(apply func(record []byte) error) error {
-	if err := s.wal.replay(func(record []byte) error {
+	if err := s.wal.replay(s.cold.LastBatch(), func(record []byte) error {
 		if s.Failed() { // rows that the record builds on may seem absent
 			return s.health.err()
 		}

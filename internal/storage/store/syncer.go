@@ -87,6 +87,14 @@ func (s *syncer) take() *batch {
 }
 
 func (s *syncer) writeBatch(b *batch, synced func(disk.Position)) error {
+	if err := s.health.err(); err != nil { // a record may follow from a read that failed, and so found no row
+		return err
+	}
+	if b.stamp != 0 {
+		if _, err := s.write(stampFrame(b.stamp)); err != nil {
+			return err
+		}
+	}
 	start := s.head.Load()
 	for rest := b.data; len(rest) > 0; {
 		n, err := s.write(frame{payload: rest, continues: len(rest) < len(b.data)})

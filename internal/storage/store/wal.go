@@ -24,6 +24,7 @@ type point struct{ address, skip int64 }
 type batch struct {
 	data    []byte
 	records int64
+	stamp   uint64 // comes before them, unless it is 0
 	// mark, if set, wants to know the point after the first markAfter records.
 	mark      chan<- point
 	markAfter int64
