@@ -62,6 +62,7 @@ type Monitor struct {
 	sizes    CutSizes
 	portion  int  // 0 for no bound
 	mixed    bool // see AllowForBothReleases
+	format4  bool // see KeepToFormat4
 
 	log       []byte // the state
 	decoded   int    // how much of log the fields below reflect
@@ -101,7 +102,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 		*m = Monitor{}
 	}
 	m.rules, m.key, m.encoding, m.portion, m.mixed = r, key, Pieces, 0, false
-	m.sizes, m.ledger.read = usualCuts, nil
+	m.sizes, m.ledger.read, m.format4 = usualCuts, nil, false
 	m.pieces.cache, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
 	m.reset()
