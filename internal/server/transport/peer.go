@@ -21,6 +21,9 @@ const (
 	quickDial, longDial = 400 * time.Millisecond, 3 * time.Second
 	// Connections made within crossing of each other are taken as dialled from both ends at once.
 	crossing = time.Second
+	// aliasLasts is how long a connection is used whose other end has another address than was dialled.
+	// That may be a second name of the right node, or a stale name that points to the wrong one, which only a new dial can mend.
+	aliasLasts = time.Second
 	// bulkLingers is how long a bulk frame that has reached the kernel may still be in the way.
 	bulkLingers = 2 * time.Second
 	// bypassSuffix makes a dial name the peer otherwise, so that the peer only reads that connection.
@@ -67,6 +70,10 @@ func (p *peer) send(frame []byte) {
 	defer p.mu.Unlock()
 	if len(frame) >= p.t.config.BulkBytes {
 		p.bulkAt = time.Now()
+	}
+	if l := p.link; l != nil && l.remote.addr != p.addr && time.Since(l.since) > aliasLasts && l.conn.Unsent() == 0 {
+		l.abort(nil)
+		p.link, p.attempts = nil, 0
 	}
 	if p.link != nil {
 		p.link.send(frame)

@@ -3,7 +3,9 @@ package transport
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -38,5 +40,33 @@ func TestLastAnswerServesWhileLookupsFailOrHang(t *testing.T) {
 	want("new", time.Millisecond, func(ctx context.Context, _ string) ([]string, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	})
+}
+
+// The address is a relay's, which stands for a name or a service that still points to where another node now runs.
+func TestAStaleAddressDoesNotBindTheWrongPeerForGood(t *testing.T) {
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer relay.Close()
+	a, wrong, right := start(t, Config{}), start(t, Config{}), start(t, Config{Advertise: relay.Addr().String()})
+	var target atomic.Pointer[node]
+	target.Store(wrong)
+	go func() {
+		for near, err := relay.Accept(); err == nil; near, err = relay.Accept() {
+			if far, err := net.Dial("tcp", target.Load().listener.Addr().String()); err == nil {
+				go func() { _, _ = io.Copy(near, far); _ = near.Close() }()
+				go func() { _, _ = io.Copy(far, near); _ = far.Close() }()
+			}
+		}
+	}()
+	a.Send(right.Addr(), []byte("astray"))
+	receive(t, wrong.frames)
+	target.Store(right)
+	eventually(t, "the right peer is reached", func() bool {
+		a.Send(right.Addr(), []byte("again"))
+		time.Sleep(20 * time.Millisecond)
+		return len(right.frames) > 0
 	})
 }
