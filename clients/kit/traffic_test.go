@@ -3,6 +3,7 @@ package kit
 import (
 	"bytes"
 	"compress/gzip"
+	"context"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -141,6 +142,10 @@ func TestAHandlerSendsTheSameBytes(t *testing.T) {
 	})
 }
 
+// onceAnswered parts a response. The rest is sent when the caller has the header, since
+// Java's own client fails on a trailer, and would otherwise do so in either of two steps.
+const onceAnswered = "<once answered>"
+
 // responses are sent as they are, but for the fields by which their bodies have a reference.
 func responses() map[string]string {
 	var packed bytes.Buffer
@@ -150,7 +155,8 @@ func responses() map[string]string {
 	const chunked = "200 OK\r\nTransfer-Encoding: chunked\r\n\r\n4\r\npaid\r\n"
 	return map[string]string{
 		"sized":            "200 OK\r\nContent-Length: 3145728\r\nSet-Cookie: a=1\r\nSet-Cookie: b=2\r\n\r\n" + string(content(3<<20)),
-		"chunked":          chunked + "0\r\nChecksum: 1\r\n\r\n",
+		"chunked":          chunked + "0\r\n\r\n",
+		"with a trailer":   chunked + onceAnswered + "0\r\nChecksum: 1\r\n\r\n",
 		"until its end":    "799 Odd\r\n\r\npaid",
 		"compressed":       fmt.Sprintf("200 OK\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s", packed.Len(), &packed),
 		"badly compressed": "200 OK\r\nContent-Encoding: gzip\r\nContent-Length: 12\r\n\r\nnot any gzip",
@@ -166,15 +172,20 @@ func responses() map[string]string {
 // origin answers with raw bytes, and notes the requests.
 type origin struct {
 	*httptest.Server
-	answers  chan string
+	answers  chan rawAnswer
 	requests chan string
+}
+
+type rawAnswer struct {
+	text     string
+	answered <-chan struct{}
 }
 
 func (o *origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)             // one that is cut short shows in the comparison
 	dump, _ := httputil.DumpRequest(r, false) // it writes to memory
 	o.requests <- withoutOwnFields(dump) + string(body) + fmt.Sprint(r.Trailer)
-	answer := "200 OK\r\nContent-Length: 4\r\n\r\nnext"
+	answer := rawAnswer{text: "200 OK\r\nContent-Length: 4\r\n\r\nnext"}
 	if r.URL.Path != "/next" {
 		answer = <-o.answers
 	}
@@ -184,28 +195,38 @@ func (o *origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	reference := event.Reference{Writer: "origin", Call: 1, Mark: event.Unread}.ID()
-	status, rest, _ := strings.Cut(answer, "\r\n")
+	first, last, parted := strings.Cut(answer.text, onceAnswered)
+	status, rest, _ := strings.Cut(first, "\r\n")
 	fmt.Fprintf(conn, "HTTP/1.1 %s\r\nConnection: close\r\nRove-Stream: whole\r\nRove-Context: %v\r\nRove-Note: %08x\r\n%s",
 		status, causal.Refer(reference), crc32.ChecksumIEEE([]byte(reference.Source)), rest)
+	if parted {
+		<-answer.answered
+		fmt.Fprint(conn, last)
+	}
 }
 
 func TestACallerSendsAndGetsTheSameBytes(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, command []string) {
-		o := &origin{answers: make(chan string, 1), requests: make(chan string, 16)}
+		o := &origin{answers: make(chan rawAnswer, 1), requests: make(chan string, 16)}
 		o.Server = httptest.NewServer(o)
 		t.Cleanup(o.Close)
 		compare(t, command, "", responses(), func(t *testing.T, a *agent, name string, answer string) (outcome []string) {
 			for i, steps := range [][]step{{{Do: "call"}}, {{Do: "call", Bytes: 10}, pay, {Do: "send", Bytes: 100_000}, {Do: "sent"}}} {
-				o.answers <- answer
+				waiting, answered := context.WithCancel(t.Context())
+				o.answers <- rawAnswer{answer, waiting.Done()}
 				flow := fmt.Sprint(name, i)
 				a.must(t, step{Do: "begin", Name: flow})
 				for _, s := range slices.Concat([]step{pay}, steps, []step{{Do: "answer"}, {Do: "drain"}}) {
 					s.Flow, s.Name, s.Text = flow, flow+".call", o.URL
+					if s.Do == "drain" {
+						answered()
+					}
 					r := a.result(t, s)
 					if outcome = append(outcome, fmt.Sprint(r)); r.Error != "" {
 						break
 					}
 				}
+				answered()
 				for len(o.requests) > 0 {
 					outcome = append(outcome, <-o.requests)
 				}
