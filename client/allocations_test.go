@@ -110,7 +110,7 @@ func TestABurstThatOutrunsTheStocksAllocatesNothing(t *testing.T) {
 	if n := usualAllocations(c, 2000, t.Context, func(ctx context.Context, key string) { c.Emit(ctx, "parcel", key, "scanned") }, answerAll); n > 0 {
 		broken = fmt.Errorf("2,000 events allocate %d times", n)
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "events allocate")
 }
 
 // The goroutine that reads answers can lose its processor while it releases a key.

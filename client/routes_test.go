@@ -76,7 +76,7 @@ func TestARoutesFirstResponseKeepsItsEdgeIfItIsReplaced(t *testing.T) {
 			if h := newHops(t); !h.isUnsureAfter(ctx, h.replacing(h.handler(served.pay))+query) {
 				broken = errors.New("the release does not follow the payment, and is not unsure")
 			}
-			known.Bug(t, broken)
+			known.Bug(t, broken, "does not follow the payment")
 		})
 	}
 }
@@ -86,7 +86,7 @@ func TestAThirdPartysErrorAtTheFirstCallLeavesItsCallerSure(t *testing.T) {
 	if h := newHops(t); h.isUnsureAfter(client.Fork(t.Context()), h.replacing(http.NotFoundHandler())+"?500") {
 		broken = errors.New("the release is unsure, though the service has no middleware")
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "the release is unsure")
 }
 
 // The callee can tell the nodes nothing, so the doubt has to come from the caller.

@@ -44,7 +44,7 @@ func TestADamagedTokenWithNoFlowLeavesOtherWorkAlone(t *testing.T) {
 	if past := h.node.Past("forked", "released"); past != nil {
 		broken = fmt.Errorf("other work follows %q", past)
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "other work follows")
 }
 
 func TestRepliesWithNoFlow(t *testing.T) {

@@ -136,5 +136,5 @@ func TestAReleasedClientsUploadOfStatedLengthKeepsItsEdge(t *testing.T) {
 	if uploadAs(t, 1, "call", "@host") == "cleared" {
 		broken = errors.New("the release does not follow the payment, and is not unsure")
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "does not follow the payment")
 }

@@ -34,7 +34,7 @@ func TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart(t *testing.T) {
 	ctx := s.commit(s.DB)
 	s.Restart()
 	s.caller.Emit(ctx, "order", "O1", "shipped")
-	known.Bug(t, s.shipping("O1", "violated"))
+	known.Bug(t, s.shipping("O1", "violated"), "O1 is inconclusive")
 }
 
 func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T) {
@@ -42,6 +42,6 @@ func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T)
 		s.Exec(deferredSchema)
 		s.Relay(s.cluster.URLs()...)
 		s.do(s.till(s.URL), plain(nested(payment("O1"))), emit("shipped", order("O1")))
-		known.Bug(s.T, s.shipping("O1", "satisfied"))
+		known.Bug(s.T, s.shipping("O1", "satisfied"), "O1 is inconclusive")
 	})
 }

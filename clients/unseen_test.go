@@ -180,7 +180,7 @@ func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 		s.Relay(s.cluster.URLs()...)
 		for _, key := range statements {
 			if strings.HasSuffix(s.Name(), "/Go") { // its Attach has no way to the driver's connection
-				s.T.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive")) })
+				s.T.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
 			} else {
 				s.must(nil, s.shipping(key, "inconclusive"))
 			}

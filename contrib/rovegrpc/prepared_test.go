@@ -156,7 +156,7 @@ func TestAMessageWithNoTokenKeepsItsEdgeAfterAnOuterInterceptorsHeader(t *testin
 	if pastBehindAnInterceptor(t, sendBareHeader) == "" {
 		broken = errors.New("the release does not follow the payment, and is not unsure")
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "does not follow the payment")
 }
 
 var laterInterceptor = grpc.WithChainStreamInterceptor(
@@ -211,5 +211,5 @@ func TestAPlainServersNewerFieldLeavesACallerWithALaterInterceptorSure(t *testin
 	if pastAfterANewerField(t, laterInterceptor) != "" {
 		broken = errors.New("the release is unsure, though no token was sent")
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "the release is unsure")
 }

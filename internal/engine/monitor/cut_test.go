@@ -139,7 +139,7 @@ func TestProcessesThatPartlyMixAreJudgedExactly(t *testing.T) {
 
 func TestATotalStaysExactWhenVeryManyProcessesPartlyMix(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, mixProcesses(t, 300))
+	known.Bug(t, mixProcesses(t, 300), "* limit")
 }
 
 // mixProcesses has processes come and go, forget the key between their requests, and now and then follow one another.
@@ -296,5 +296,5 @@ func TestUnlinkedJudgesBesideAFlowThatHasOutgrownItsRoom(t *testing.T) {
 	if got := unlinkedAfter(t, 200); !slices.Equal(got, want) {
 		err = fmt.Errorf("it gives %q, and with no cut %q", got, want)
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, "r0 x:1 limit")
 }

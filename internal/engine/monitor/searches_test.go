@@ -41,5 +41,5 @@ func TestAnEventIsTakenInBeforeItsLongSearchEnds(t *testing.T) {
 			broken = append(broken, fmt.Errorf("a trigger that searches for %s is not taken in after %d pauses", c.name, pauses))
 		}
 	}
-	known.Bug(t, errors.Join(broken...))
+	known.Bug(t, errors.Join(broken...), "is not taken in")
 }

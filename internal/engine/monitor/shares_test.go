@@ -200,7 +200,7 @@ func TestOtherSharesNeverCostARuleAnExactVerdict(t *testing.T) {
 	for seed := 0; seed < 1500 && err == nil; seed++ {
 		err = limitedByOthers(t, seed, 1)
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, " limit")
 }
 
 func TestWhatOnlyOthersCanTellApartCostsARuleNothing(t *testing.T) {

@@ -127,9 +127,9 @@ func TestInstancesThatStayOpenDoNotMakeUntilQuadratic(t *testing.T) {
 }
 
 func TestInstancesThatEachNeedManyEventsDoNotMakeUntilQuadratic(t *testing.T) {
-	known.Bug(t, untilGrowth(t, `count("a") >= t.need`))
+	known.Bug(t, untilGrowth(t, `count("a") >= t.need`), "times the work")
 }
 
 func TestAnElementThatReadsItsTriggerDoesNotMakeUntilQuadratic(t *testing.T) {
-	known.Bug(t, untilGrowth(t, `max("a", attrs.n - t.n) > 99999`))
+	known.Bug(t, untilGrowth(t, `max("a", attrs.n - t.n) > 99999`), "times the work")
 }

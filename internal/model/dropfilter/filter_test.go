@@ -137,5 +137,5 @@ func TestAThousandShardsStoreAFilterOnlyAFewTimes(t *testing.T) {
 	if times := stored / len(filter); times > 7 {
 		broken = fmt.Errorf("the filter is stored %d times", times)
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "the filter is stored")
 }

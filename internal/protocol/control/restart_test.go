@@ -105,7 +105,7 @@ func TestAPlannedRestartGoesOnBesideAVoterThatFallsSilent(t *testing.T) {
 	restarted.start()
 	w.run(30 * time.Second)
 	_, err := w.putRules(survivor, "text")
-	known.Bug(t, err)
+	known.Bug(t, err, "is not answering")
 	silent.resume()
 	w.settle()
 }

@@ -79,7 +79,7 @@ func TestAnEventBeforeItsConnectorsFirstStartIsNotMisjudged(t *testing.T) {
 	if early := connecttest.Verdicts(t, cluster, 1)[0]; early.Outcome == verdict.Violated {
 		broken = fmt.Errorf("the record came first, but: %s", early.Message)
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "no first in its past")
 
 	connecttest.Start(t, typedStepsOf(kafka, "order: log"), cluster.URLs()...)
 	kafka.AwaitCommitted()
@@ -106,7 +106,7 @@ func TestAnEventBeforeItsConnectorsFirstStartMisleadsNoLaterTrigger(t *testing.T
 	if later := connecttest.Verdicts(t, cluster, 1)[0]; later.Outcome == verdict.Satisfied {
 		broken = fmt.Errorf("the record came in between, but: %s", later.Message)
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "in between, but: matched")
 }
 
 func TestALibrarysEventMayFollowASpan(t *testing.T) {

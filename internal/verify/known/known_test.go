@@ -14,10 +14,10 @@ func (*recorder) Logf(string, ...any)     {}
 func (r *recorder) Errorf(string, ...any) { r.failed = true }
 
 func TestBugFailsOnlyOnceItNoLongerShows(t *testing.T) {
-	var open, fixed recorder
-	known.Bug(&open, errors.New("a verdict is missing"))
-	known.Bug(&fixed, nil)
-	if open.failed || !fixed.failed {
-		t.Errorf("an open bug failed: %v, a fixed one failed: %v; want false and true", open.failed, fixed.failed)
+	for broken, fails := range map[error]bool{errors.New("a verdict is missing"): false, errors.New("a verdict is wrong"): true, nil: true} {
+		var test recorder
+		if known.Bug(&test, broken, "is missing"); test.failed != fails {
+			t.Errorf("with the error %v, the test failed: %v", broken, test.failed)
+		}
 	}
 }

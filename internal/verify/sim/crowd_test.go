@@ -210,7 +210,7 @@ func TestANewWriterOfACrowdedKeySoonRepeatsLostRequests(t *testing.T) {
 	if wait := waitAmong(400); wait > limit {
 		broken = fmt.Errorf("among 400 hosts it waits %v", wait)
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "among 400 hosts it waits")
 }
 
 // Until the writers fall into step, one that gets a lease waits longer than those whose delegations it folds, and it may get several in a row.
@@ -230,7 +230,7 @@ func TestThreeDistantWritersGetTheirShares(t *testing.T) {
 		}
 		c.wantServed(c.writers, 4*time.Second, 0.5) // none starves
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "one writer has")
 }
 
 // A turn for each of these writers would outlast their senders' patience.

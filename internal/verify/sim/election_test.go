@@ -90,7 +90,7 @@ func TestKeysWaitUnderASecondMoreForADistantLeader(t *testing.T) {
 	if longest := killDistantLeader(t, 1); longest > 1400*ms {
 		late = fmt.Errorf("an event waited %v", longest)
 	}
-	known.Bug(t, late)
+	known.Bug(t, late, "an event waited")
 }
 
 func TestKeysWaitUnderASecondMoreForADistantFollower(t *testing.T) {

@@ -141,5 +141,5 @@ func TestASilentJoinMarksNoExpiredKey(t *testing.T) {
 	if len(all) > 0 {
 		err = fmt.Errorf("a key that was only read got %s", all[0].Reason)
 	}
-	known.Bug(t, err)
+	known.Bug(t, err, "only read got expired")
 }

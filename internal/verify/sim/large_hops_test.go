@@ -187,5 +187,5 @@ func TestACrashLeavesRoomForTheHopsOfLargeKeys(t *testing.T) {
 	if longest := longestWait(each, gap); longest > time.Second {
 		late = fmt.Errorf("after the crash a hop waited %v", longest)
 	}
-	known.Bug(t, late)
+	known.Bug(t, late, "a hop waited")
 }

@@ -18,6 +18,6 @@ func TestSeedsThatShowOpenBugs(t *testing.T) {
 		"AMarkHasNoCause":              7020074,
 		"ASearchLacksAShard":           7022867,
 	} {
-		t.Run(name, func(t *testing.T) { known.Bug(t, RunSeed(seed, nil)) })
+		t.Run(name, func(t *testing.T) { known.Bug(t, RunSeed(seed, nil), "seed ") })
 	}
 }

@@ -140,7 +140,7 @@ func TestHundredsOfLongKeysThatLostTheirStatesWaitUnderASecond(t *testing.T) {
 	if took := s.Now - began; took > time.Second {
 		broken = fmt.Errorf("their next events took %v", took)
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "their next events took")
 }
 
 func TestARestoredKeyNeedsNoReadingOfItsVerdicts(t *testing.T) {

@@ -219,5 +219,5 @@ func TestATokenThatIsOlderThanItsNotesLeavesANewKeySure(t *testing.T) {
 	if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Reason == verdict.MissingEvent }) {
 		broken = errors.New("the new key's event is unsure")
 	}
-	known.Bug(t, broken)
+	known.Bug(t, broken, "event is unsure")
 }

@@ -361,7 +361,7 @@ func TestAnArrivalCountsThoughTheHostOfItsRetryCrashes(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	t.Run("with one", func(t *testing.T) { known.Bug(t, retryAtAHostThatCrashes(t, true)) })
+	t.Run("with one", func(t *testing.T) { known.Bug(t, retryAtAHostThatCrashes(t, true), "in time is overdue") })
 }
 
 // retryAfterASlowNodesDeath has a node with slow commits refuse a timely answer, and die with its copy.

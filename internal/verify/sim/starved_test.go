@@ -261,5 +261,5 @@ func TestANodeIsReplacedWithinASecondLongAfterPausesOfAll(t *testing.T) {
 
 func TestANodeIsReplacedWithinASecondSoonAfterPausesOfAll(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, failAfterPausesOfAll(t, 2*time.Second))
+	known.Bug(t, failAfterPausesOfAll(t, 2*time.Second), "waited over a second")
 }
