@@ -27,7 +27,7 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 		defer tick.Stop()
 		var sizes growth
 		for level := cluster.Ample; ctx.Err() == nil; {
-			level = n.gauge(reserve, level)
+			level = n.gauge(reserve, uint64(trace.Stats().Bytes), level)
 			n.followRetention(trace, level)
 			tables, _ := n.store.Size()
 			n.growth.Store(sizes.measure(n.Standing().View, n.Standing().Self, time.Since(n.began), tables))
@@ -43,14 +43,14 @@ func (n *node) watchDisk(reserve *room.Reserve, trace *tracelog.Split) (stop fun
 	}
 }
 
-func (n *node) gauge(reserve *room.Reserve, was cluster.Room) cluster.Room {
+func (n *node) gauge(reserve *room.Reserve, traced uint64, was cluster.Room) cluster.Room {
 	disk, err := vfs.Default.GetDiskUsage(n.cfg.Dir)
 	if err != nil || disk.TotalBytes == 0 { // some file systems don't tell
 		return was
 	}
 	_ = reserve.Refill(disk) // without it, a write waits for room a little sooner
 	tables, merging := n.store.Size()
-	usage := room.Usage(disk, tables, merging)
+	usage := room.Usage(disk, tables, merging, traced)
 	n.usage.Store(&cluster.Usage{Used: usage.Used - tables, Capacity: usage.Capacity})
 	level, wal := usage.Room(was), room.WALBytes(disk)
 	if level >= cluster.Full {

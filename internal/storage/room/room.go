@@ -32,9 +32,9 @@ func Spare(disk vfs.DiskUsage) int64 {
 // WALBytes is how long the write-ahead log may grow between two checkpoints.
 func WALBytes(disk vfs.DiskUsage) int64 { return int64(part(disk, walBytes)) }
 
-// Usage says how large a store's tables can grow on a disk, of which its merges have borrowed some bytes.
-func Usage(disk vfs.DiskUsage, tables, merging uint64) cluster.Usage {
-	budget := disk.AvailBytes + tables + merging
+// Usage says how large a store's tables can grow on a disk, of which its merges and the trace log have borrowed some bytes.
+func Usage(disk vfs.DiskUsage, tables, merging, traced uint64) cluster.Usage {
+	budget := disk.AvailBytes + tables + merging + traced
 	capacity := budget * mergeShare / (2*mergeShare + 1)
 	if capacity > mergeBytes {
 		capacity = (budget - mergeBytes) * mergeShare / (mergeShare + 1)
