@@ -51,6 +51,14 @@ func (b *Batch) Put(space disk.Space, name string, value []byte) {
 	}
 }
 
+// Size returns how many bytes it has written.
+func (b *Batch) Size() (size uint64) {
+	for i := range b.of {
+		size += b.of[i].written
+	}
+	return size
+}
+
 // Err returns the error that Commit will, if that is known already.
 func (b *Batch) Err() error { return b.err() }
 

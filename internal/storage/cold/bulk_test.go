@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"crypto/sha512"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -60,4 +61,31 @@ func TestJoinedCopiesHideNoLaterChangeAndShowNothingCleared(t *testing.T) {
 		}
 	}
 	check(c.Close())
+}
+
+func TestACopyComesToTakeNoMoreRoomThanItsOriginal(t *testing.T) {
+	const spaces, rows = 12, 2000
+	sizeAfter := func(begin func(*Tables) *Batch, parts int, settle func(*Tables)) uint64 {
+		o := usual(vfs.NewMem(), "tables")
+		o.fileBytes = 512 << 10
+		c := must(Open(o))
+		defer c.Close()
+		for i := range spaces * parts {
+			b := begin(c)
+			for row := i / spaces; row < rows; row += parts {
+				b.Put(disk.Space(i%spaces*3), numbered(row), fmt.Appendf(nil, "%x", sha512.Sum512(fmt.Append(nil, benchHash(row)%100))))
+			}
+			check(b.Commit())
+		}
+		settle(c)
+		live, _ := c.Size()
+		return live - c.Cleared()
+	}
+	erase := func(c *Tables) { must(c.Erase(t.Context())) }
+	original := sizeAfter((*Tables).Begin, 2, erase)
+	for name, settle := range map[string]func(*Tables){"its merges": (*Tables).Settle, "an erasure": erase} {
+		if size := sizeAfter((*Tables).BeginBulk, 1, settle); size > original*3/2 {
+			t.Errorf("after %s a copy takes %d bytes, and its original %d", name, size, original)
+		}
+	}
 }

@@ -75,6 +75,8 @@ type Tables struct {
 	balancing sync.Mutex
 	// sampling lets one merge at a time have the megabytes for making a dictionary.
 	sampling sync.Mutex
+	// gainPercent is what a dictionary saved in each family, at the last trial.
+	gainPercent [mixed + 1]atomic.Int64
 
 	closed  context.Context
 	stop    context.CancelFunc
@@ -157,11 +159,14 @@ func (c *Tables) Size() (live, merging uint64) {
 	return uint64(kept), uint64(max(0, c.onDisk.Load()-kept))
 }
 
-// Cleared returns how many of the live bytes are in cleared spaces, and would go with an erasure.
+// Cleared returns how many of the live bytes would go with an erasure: those in cleared spaces, and what a dictionary will save of copies.
 func (c *Tables) Cleared() (size uint64) {
 	for _, r := range c.current.Load().runs {
 		if r.family != disk.Hashed {
 			size += uint64(r.cleared - r.reclaimable())
+		}
+		if r.bulk {
+			size += uint64((r.size - r.cleared) * c.gainPercent[r.family].Load() / 100)
 		}
 	}
 	return size

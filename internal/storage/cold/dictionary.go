@@ -62,6 +62,11 @@ func (f *file) loadDictionary(hurried bool) (*s2.Dict, error) {
 	return d.Dict, nil
 }
 
+// largeMerge is the weight from which a merge among a family's runs may get a dictionary.
+func (c *Tables) largeMerge(all []run) int64 {
+	return max(int64(dictionaryFiles*float64(c.options.fileBytes)), weigh(all)/dictionaryShare)
+}
+
 // dictionaryFor returns one for a merge, or nil if none is worth its time.
 func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 	v := c.hold()
@@ -73,7 +78,7 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 			inputs.add(r.tables...)
 		}
 	}
-	if m.family == mixed || inputs.weight < max(int64(dictionaryFiles*float64(c.options.fileBytes)), weigh(all)/dictionaryShare) {
+	if m.family == mixed || inputs.weight < c.largeMerge(all) {
 		return nil, nil
 	}
 	c.sampling.Lock()
@@ -88,8 +93,9 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 		with, without = with+len(pack(nil, block, d)), without+len(pack(nil, block, nil))
 	}
 	if with*100 > without*(100-leastGainPercent) {
-		return nil, nil
+		d, with = nil, without
 	}
+	c.gainPercent[m.family].Store(int64(100 - 100*with/without))
 	return d, nil
 }
 

@@ -29,7 +29,7 @@ type file struct {
 	dictionaryAt extent                     // likewise
 	dictionary   atomic.Pointer[dictionary] // once it was needed
 	sum          uint32                     // of all before the summary
-	top          index                      // of the pages
+	top          topIndex
 	// pages has those that fit the memory, and pageBytes their size.
 	pages     []atomic.Pointer[index]
 	pageBytes atomic.Int64
@@ -146,7 +146,11 @@ func (f *file) readBlock(b *buffers, e extent) ([]byte, error) {
 }
 
 func (f *file) get(b *buffers, key []byte) (value []byte, found bool, err error) {
-	page, err := f.page(b, f.top.find(key), true)
+	i, err := f.findPage(b, key)
+	if err != nil {
+		return nil, false, err
+	}
+	page, err := f.page(b, i, true)
 	if err != nil {
 		return nil, false, err
 	}

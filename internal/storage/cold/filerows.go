@@ -28,8 +28,8 @@ type fileRows struct {
 }
 
 func (f *file) read(from []byte, end disk.Space) rows {
-	r := &fileRows{buffers: newBuffers(), file: f, from: from, end: end, nextPage: f.top.find(from)}
-	if r.turnPage() {
+	r := &fileRows{buffers: newBuffers(), file: f, from: from, end: end}
+	if r.nextPage, r.err = f.findPage(r.buffers, from); r.err == nil && r.turnPage() {
 		r.nextBlock = r.index.find(from)
 	}
 	return r

@@ -22,7 +22,8 @@ func (x index) number(i int) uint32 { return binary.LittleEndian.Uint32(x[4*i:])
 func (x index) len() int            { return int(x.number(0)) }
 func (x index) extent(i int) extent { return extent{x.number(2*i + 2), x.number(2*i + 4)} }
 
-func (x index) key(i int) []byte { return x[8*x.len()+12:][x.number(2*i+1):x.number(2*i+3)] }
+func (x index) key(i int) []byte         { return x.keysThrough(i)[x.number(2*i+1):] }
+func (x index) keysThrough(i int) []byte { return x[8*x.len()+12:][:x.number(2*i+3)] }
 
 // find returns the extent in which a key would be.
 func (x index) find(key []byte) int {

@@ -69,6 +69,9 @@ func (c *Tables) beginMerges() {
 		for !c.withheld[family] && c.closed.Err() == nil && c.check(nil) == nil {
 			some := due(runs, c.options.Memory, c.busy)
 			if some == nil {
+				some = c.copiesToCompress(runs)
+			}
+			if some == nil {
 				break
 			}
 			c.beginMerge(family, some, c.pacer.begin())
@@ -102,6 +105,7 @@ func (c *Tables) beginMerge(family disk.Family, runs []run, work chunk) *merge {
 		if m.err != nil && !errors.Is(m.err, context.Canceled) && !errors.Is(m.err, ErrMergePutOff) {
 			_ = c.check(fmt.Errorf("merge the tables: %w", m.err))
 		}
+		PauseIfPutOff(c.closed, m.err)
 		c.editing.Lock()
 		defer c.editing.Unlock()
 		c.running = slices.DeleteFunc(slices.Clone(c.running), func(other *merge) bool { return other == m })
@@ -130,7 +134,7 @@ func (c *Tables) mergeOneFile(ctx context.Context, m *merge) (more bool, err err
 	rows := v.newCursor(appendKey(nil, 0, ""), disk.EndOfSpaces, m.reads)
 	var kept []*table
 	for at := rows.row(); at != nil && !w.last.full() && w.last.err == nil; at = rows.row() {
-		if t := at.tables[0]; bytes.Equal(at.key, t.smallest) && c.mayKeep(v, at) && rows.aloneThrough(t.largest) {
+		if t := at.tables[0]; bytes.Equal(at.key, t.smallest) && m.dictionary == nil && c.mayKeep(v, at) && rows.aloneThrough(t.largest) {
 			w.endFiles()
 			kept = append(kept, t)
 			rows.skipTable()

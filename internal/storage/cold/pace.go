@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -62,4 +63,14 @@ func (c *chunk) rest() {
 		c.rested += time.Since(ended)
 	}
 	c.began, c.activity, c.bytes = time.Now(), activity, 0
+}
+
+// PauseIfPutOff follows work that may have found no room, and has deleted its files. It keeps the next try from beginning at once.
+func PauseIfPutOff(ctx context.Context, err error) {
+	if errors.Is(err, ErrMergePutOff) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second):
+		}
+	}
 }

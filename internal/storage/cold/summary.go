@@ -12,11 +12,11 @@ import (
 
 // A file's summary has the checksum of the rest, whether any row is a deletion, where filter and dictionary are, the index of the pages, the
 // smallest key, and the sections. Each of those has its last key, its first head and its weight.
-func (f *file) appendSummary(b []byte, t *table, lastKeys [][]byte) []byte {
+func (f *file) appendSummary(b []byte, t *table, top []byte, lastKeys [][]byte) []byte {
 	b = codec.Bool(codec.Fixed32(b, f.sum), t.deletions)
 	b = codec.Uint(codec.Uint(b, f.filter.start), f.filter.end)
 	b = codec.Uint(codec.Uint(b, f.dictionaryAt.start), f.dictionaryAt.end)
-	b = codec.Bytes(codec.Bytes(b, []byte(f.top)), t.smallest)
+	b = codec.Bytes(codec.Bytes(b, top), t.smallest)
 	b = codec.Uint(b, len(t.sections))
 	for i, s := range t.sections {
 		b = codec.Uint(codec.Uint(codec.Bytes(b, lastKeys[i]), s.lastHead-s.firstHead), s.weight)
@@ -39,7 +39,8 @@ func (f *file) readSummary(t *table, visit func(key []byte)) error {
 	f.sum, t.deletions = in.Fixed32(), in.Bool()
 	f.filter = extent{uint32(in.Uint()), uint32(in.Uint())}
 	f.dictionaryAt = extent{uint32(in.Uint()), uint32(in.Uint())}
-	f.top, t.smallest = bytes.Clone(in.Bytes()), bytes.Clone(in.Bytes())
+	top := in.Bytes()
+	t.smallest = bytes.Clone(in.Bytes())
 	t.sections = make([]section, in.Count())
 	t.spaces = make([]disk.Space, len(t.sections))
 	for i := range t.sections {
@@ -54,6 +55,7 @@ func (f *file) readSummary(t *table, visit func(key []byte)) error {
 	if in.Err() != nil {
 		return f.tables.damaged(f, in.Err())
 	}
+	f.top = newTopIndex(top)
 	return nil
 }
 

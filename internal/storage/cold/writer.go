@@ -19,6 +19,8 @@ const (
 	// mostHashes ends a file early, to bound the memory in which they wait for its filter.
 	mostHashes = 1 << 18
 	writeBytes = 64 << 10
+	// A page grows to leastPageKeys, or to writeBytes, so that long keys don't get one each.
+	leastPageKeys = 8
 )
 
 // writer turns one family's rows, which come in order, into tables. The first error sticks.
@@ -29,6 +31,7 @@ type writer struct {
 	bitsPerKey int
 	dictionary *s2.Dict
 	done       []*table
+	written    uint64 // to all files
 	err        error
 
 	// Of the file that is being written, if any:
@@ -54,7 +57,7 @@ func (w *writer) offset() uint32 { return w.flushed + uint32(len(w.unwritten)) }
 
 // full reports whether the next row would begin a new file.
 func (w *writer) full() bool {
-	return w.out != nil && (int(w.offset()) >= w.c.options.fileBytes || len(w.hashes) >= mostHashes)
+	return w.out != nil && (int(w.offset())+len(w.pages) >= w.c.options.fileBytes || len(w.hashes) >= mostHashes)
 }
 
 // add writes a row, or a deletion if the value is empty.
@@ -116,6 +119,7 @@ func (w *writer) seal(start uint32) extent {
 func (w *writer) flush() {
 	w.file.sum = crc32.Update(w.file.sum, crc32.IEEETable, w.unwritten) // with the parts' own polynomial, all sound parts would look alike
 	w.c.onDisk.Add(int64(len(w.unwritten)))
+	w.written += uint64(len(w.unwritten))
 	if w.err == nil {
 		_, w.err = w.out.Write(w.unwritten)
 	}
@@ -132,7 +136,7 @@ func (w *writer) endBlock() {
 	if len(w.block) > 0 {
 		w.page.add(w.blockKey, w.writeBlock(w.dictionary).len())
 	}
-	if w.page.size() >= w.c.options.pageBytes {
+	if size := w.page.size(); size >= w.c.options.pageBytes && len(w.page.lengths) >= leastPageKeys || size >= writeBytes {
 		w.endPage()
 	}
 }
@@ -145,14 +149,16 @@ func (w *writer) endPage() {
 	}
 }
 
-func (w *writer) writeIndex() {
+// writeIndex writes the pages, and returns their index.
+func (w *writer) writeIndex() (top []byte) {
 	first, pages := w.offset(), w.pages
 	for _, length := range w.top.lengths {
 		start := w.offset()
 		w.unwritten, pages = append(w.unwritten, pages[:length-crc32.Size]...), pages[length-crc32.Size:]
 		w.seal(start)
 	}
-	w.file.top, w.pages = w.top.finish(nil, first), w.pages[:0]
+	w.pages = w.pages[:0]
+	return w.top.finish(nil, first)
 }
 
 // endFile makes the rows so far durable, but for the file's name.
@@ -163,7 +169,7 @@ func (w *writer) endFile() {
 	w.endSection()
 	w.endBlock()
 	w.endPage()
-	w.writeIndex()
+	top := w.writeIndex()
 	f, t := w.file, new(table)
 	if len(w.hashes) > 0 {
 		start := w.offset()
@@ -178,7 +184,7 @@ func (w *writer) endFile() {
 		f.dictionaryAt = w.seal(start)
 	}
 	w.flush()
-	w.block = f.appendSummary(w.block, w.table, w.lastKeys)
+	w.block = f.appendSummary(w.block, w.table, top, w.lastKeys)
 	f.summary = w.writeBlock(nil)
 	w.flush()
 	w.err = cmp.Or(w.err, w.out.Sync(), w.out.Close())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
@@ -41,6 +42,7 @@ type importer struct {
 	result chan error
 	ctx    context.Context
 	cancel context.CancelFunc
+	size   atomic.Uint64
 
 	// The caller's:
 	in   partWriter
@@ -70,6 +72,7 @@ func (s *Store) Import(spaces []disk.Space) disk.Import {
 		if err != nil && m.ctx.Err() == nil && !errors.Is(err, disk.ErrBadRows) && !errors.Is(err, cold.ErrMergePutOff) {
 			s.health.fail(fmt.Errorf("store a copy of a shard: %w", err))
 		}
+		cold.PauseIfPutOff(m.ctx, err)
 		m.result <- err
 		s.opts.Fetched()
 	})
@@ -86,6 +89,9 @@ func (m *importer) Write(some []byte, last bool) {
 		close(m.parts)
 	}
 }
+
+// Size implements disk.Import.
+func (m *importer) Size() uint64 { return m.size.Load() }
 
 // Cancel implements disk.Import.
 func (m *importer) Cancel() { m.cancel() }
@@ -112,6 +118,9 @@ func (m *importer) Read(b []byte) (int, error) {
 	if len(m.unread) == 0 {
 		if m.part != nil {
 			freePart(m.part)
+			if m.batch != nil {
+				m.size.Store(m.batch.Size())
+			}
 			m.store.aside.afterPart()
 		}
 		if len(m.parts) == partsWaiting/2 { // the caller may be waiting for room

@@ -16,8 +16,6 @@ import (
 const (
 	// retryPause is the time between attempts, while there is no descriptor or no room.
 	retryPause = 50 * time.Millisecond
-	// mergePause is how long a merge that found no room waits before it fails, since the cold tables starts the next at once.
-	mergePause = time.Second
 )
 
 // retryingFS waits when descriptors or the disk's room run out, neither of which is a fault of the disk.
@@ -129,7 +127,6 @@ type mergeFile struct{ vfs.File }
 func (f mergeFile) Write(b []byte) (int, error) {
 	n, err := f.File.Write(b)
 	if noRoom(err) {
-		time.Sleep(mergePause)
 		err = cold.ErrMergePutOff
 	}
 	return n, err
