@@ -47,3 +47,5 @@ None of these was built to the end; each fell on paper or in the simulator.
 The same five nodes took 319,000 keys and stopped at 42 to 46% of their disks, with no node ended. Old verdicts could be read, and a retention of 20 s brought
 the cluster back with no restart. With the disks at that level, the loss of a machine ended no other.
 The price is that a small disk is used only to about 40%. A store that deletes by dropping whole files would need less room to merge.
+
+To overlook a full keeper at any fill [proved wrong](bugs/events-fill-an-overlooked-disk.md).

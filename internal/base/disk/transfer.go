@@ -34,6 +34,8 @@ type Import interface {
 	Room() int
 	// Write copies the next bytes.
 	Write(some []byte, last bool)
+	// Size is about how many bytes of the disk its rows take so far.
+	Size() uint64
 	// Done reports whether it is over. It fails if the stream is malformed or the disk is full.
 	Done() (bool, error)
 	// Cancel ends it, if it is not over. The tables are then to be cleared.

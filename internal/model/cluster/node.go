@@ -52,6 +52,10 @@ type Node struct {
 	Room   Room          `proto:"50"`
 	// Cramped means that its disk is short of room, and too small for an equal share. It gets only the seats that no other node can take.
 	Cramped bool `proto:"51"`
+	// Outgrown means that its Usage has said so, and that the disk has been Packed ever since.
+	Outgrown bool `proto:"100"`
+	// Indispensable means that its disk is Full, and that it keeps a shard with a node that is so too, or is not working.
+	Indispensable bool `proto:"101"`
 	// Format is the newest that the process can work in.
 	Format uint64 `proto:"52"`
 	// Presumed means that this entry is a restored backup's, and that no process has been admitted under it since.

@@ -23,9 +23,28 @@ type Usage struct {
 	// Of the used bytes, so many are deleted and will soon be free, and so many are older copies that go once the new ones are whole.
 	Cleared uint64 `proto:"3"`
 	Aside   uint64 `proto:"4"`
+	// Outgrown means that the tables have grown until only the room to merge and to delete is left.
+	Outgrown bool `proto:"100"`
 }
 
-const fullPercent = 90
+// The last copy that a disk takes may bring it past its capacity, so it is outgrown only some way beyond that.
+const fullPercent, outgrownPercent = 90, 110
+
+// Gauge tells a disk that its tables have outgrown from one that another program has filled. Only the second gets room when that program gives it back.
+type Gauge struct {
+	ample Usage // the last that was, or else the first
+}
+
+// Read takes the next measurement, and sets its Outgrown.
+func (g *Gauge) Read(u Usage) Usage {
+	if g.ample == (Usage{}) || u.Room(Ample) == Ample {
+		g.ample = u
+	}
+	limit := u.Capacity * outgrownPercent / 100
+	grown, taken := int64(limit-g.ample.Used), int64(g.ample.Capacity-u.Capacity)
+	u.Outgrown = u.Used > limit && grown > taken
+	return u
+}
 
 // UntilFull is how many more bytes may be used before the disk is Full.
 func (u Usage) UntilFull() uint64 { return max(u.Capacity/100*fullPercent, u.Used) - u.Used }
@@ -57,13 +76,16 @@ func (u Usage) AwaitsErasure() bool {
 }
 
 // LacksRoom reports whether a shard takes no events, since a keeper's disk is full. It overlooks one keeper whose seats are
-// moving to larger disks, or whose two fellows have ample room. If that runs out first, it counts as one failed machine.
+// moving to larger disks, or whose two fellows have ample room, but none that is Outgrown or Indispensable.
+// So a disk runs out of room only if another program has filled it, and then it is the one failed machine of its shards.
 func (v *View) LacksRoom(s *Shard) bool {
 	var full, ample int
 	var cramped bool
 	for _, m := range s.Members {
 		switch n := v.Node(m.Node); {
 		case m.Wants == Nothing || !n.Working():
+		case n.Outgrown || n.Indispensable:
+			return true
 		case n.Room >= Full:
 			full, cramped = full+1, n.Cramped
 		case n.Room == Ample:

@@ -87,6 +87,7 @@ type Control struct {
 	leaving, restarting, diskStalled bool
 	newer                            newerFormatError // of a peer's message
 	usage                            cluster.Usage
+	gauge                            cluster.Gauge
 	copyTime, diskWorkedAt           time.Duration
 	stopwatch                        stopwatch
 
@@ -250,7 +251,7 @@ func (c *Control) SetDiskStalled(stalled bool) {
 func (c *Control) SetStored(bytes uint64) { c.copyTime = placement.CopyTime(bytes) }
 
 // SetUsage says how full this node's disk is.
-func (c *Control) SetUsage(u cluster.Usage) { c.usage = u }
+func (c *Control) SetUsage(u cluster.Usage) { c.usage = c.gauge.Read(u) }
 
 // View returns the newest view, or nil until this process is admitted and any restore of its disk is declared. From
 // then on, each of its seats is in an epoch that began after its start was known.

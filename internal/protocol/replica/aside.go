@@ -40,21 +40,11 @@ func (r *Replica) logHasVerdicts() bool {
 // applyRest puts in the tables what only the log has. An entry can be acknowledged before any member has applied it,
 // and tables that are not whole lack what was applied while the member was a spare.
 func (r *Replica) applyRest() {
-	const perRead = 256
 	done := r.Applied()
 	if r.Has == cluster.Nothing {
 		r.Wants, done = cluster.Keys, r.Log.Base()
 	}
-	for done < r.End() {
-		var entries [][]byte
-		for _, encoded := range r.Log.Entries(done, min(done+perRead, r.End())) {
-			entries = append(entries, bytes.Clone(encoded))
-		}
-		for _, encoded := range entries {
-			done++
-			r.ApplyEntry(done, encoded, new(Entry), new(Header))
-		}
-	}
+	r.applyLogged(done, r.End())
 }
 
 // setAside goes on in the next place, or in the same one if that is 0. In a replay the next may still have tables, whose deletion was not logged.
@@ -91,14 +81,20 @@ func (d *Disk) NewAsides() []int {
 func (d *Disk) AsideBytes() uint64 {
 	if d.placesOf(0); d.asideBytes == nil {
 		var size uint64
-		for shard, p := range d.places {
-			for _, a := range p.asides {
-				size += d.SizeOf(a.space(shard, monitorsTable), a.space(shard, batchesTable))
-			}
+		for shard := range d.places {
+			size += d.AsideBytesOf(shard)
 		}
 		d.asideBytes = &size
 	}
 	return *d.asideBytes
+}
+
+// AsideBytesOf is AsideBytes for one shard.
+func (d *Disk) AsideBytesOf(shard int) (size uint64) {
+	for _, a := range d.placesOf(shard).asides {
+		size += d.SizeOf(a.space(shard, monitorsTable), a.space(shard, batchesTable))
+	}
+	return size
 }
 
 // Aside is one set of tables that a shard has aside.

@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"bytes"
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
@@ -73,9 +74,12 @@ func (r *Replica) Join(role cluster.Level, origin uint64, fromStart bool) {
 	if role != r.Wants || origin != r.origin || fromStart {
 		r.dropCopy()
 	}
+	promoted := r.Wants == cluster.Nothing && role != cluster.Nothing
 	r.Wants, r.Has, r.origin, r.unsaved = role, min(r.Has, role), origin, true
 	if fromStart {
 		r.Has = role
+	} else if promoted { // a keeper's tables have all that is applied of its log, even while they are partial
+		r.applyLogged(r.Log.Base(), r.Applied())
 	}
 }
 
@@ -95,9 +99,27 @@ func (r *Replica) Clear() {
 func (r *Replica) ApplyEntry(index uint64, encoded []byte, e *Entry, h *Header) {
 	r.tail.pop(r.disk)
 	r.releaseRetained()
-	if r.Wants == cluster.Nothing {
-		return
+	if r.Wants != cluster.Nothing {
+		r.applyToTables(index, encoded, e, h)
 	}
+}
+
+// applyLogged changes the tables by the log's entries after one index and through another.
+func (r *Replica) applyLogged(done, through uint64) {
+	const perRead = 256
+	for done < through {
+		var entries [][]byte
+		for _, encoded := range r.Log.Entries(done, min(done+perRead, through)) {
+			entries = append(entries, bytes.Clone(encoded))
+		}
+		for i, encoded := range entries {
+			r.applyToTables(done+1+uint64(i), encoded, new(Entry), new(Header))
+		}
+		done += perRead
+	}
+}
+
+func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Header) {
 	e.decode(encoded)
 	switch d := r.disk; e.Op {
 	case Write:

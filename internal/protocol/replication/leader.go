@@ -45,6 +45,7 @@ type leader struct {
 type progress struct {
 	peer        *peer
 	acked, sent uint64
+	partial     bool          // its tables stay so for now
 	owedAt      time.Duration // it has owed an answer since then
 	inFlight    int           // bytes, about
 
@@ -332,7 +333,7 @@ func (l *leader) isWhole() bool {
 	for i := range l.members {
 		if level := l.members[i].level; level == cluster.States {
 			holders, keepers = holders+1, keepers+1
-		} else if level == cluster.Keys {
+		} else if level == cluster.Keys || l.members[i].partial {
 			keepers++
 		}
 	}

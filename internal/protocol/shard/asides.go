@@ -31,7 +31,20 @@ func (s *Set) reviewAsides() {
 // HeedUsage adds the older copies to a disk's usage, and notes whether new ones have to wait for room.
 func (s *Set) HeedUsage(u *cluster.Usage) {
 	u.Aside += s.disk.AsideBytes()
-	s.pulls.awaitsRoom = u.AwaitsErasure()
+	s.pulls.awaitsRoom, s.pulls.room = u.AwaitsErasure(), u.Room(cluster.Ample)
+	if s.pulls.room == cluster.Packed && 100*s.bytesReplaced() > u.Capacity {
+		s.pulls.awaitsRoom = true
+	}
+}
+
+// bytesReplaced is the size of the older copies that wait beside whole newer ones.
+func (s *Set) bytesReplaced() (size uint64) {
+	for _, shard := range s.asides {
+		if st := s.seats[shard]; st != nil && st.replica.Has != cluster.Nothing {
+			size += s.disk.AsideBytesOf(shard)
+		}
+	}
+	return size
 }
 
 func (s *Set) isStray(shard int, a *replica.Aside) bool {

@@ -48,7 +48,7 @@ func (h *home) offerCopies() {
 		o.nodes, o.until = o.nodes[:0], h.env.Now+copyResend
 	}
 	for m := range h.log.Members() {
-		if h.lacksCopy(m) && !h.placement.Interim && !h.copiesKeyTo(m.Node) && !slices.Contains(o.nodes, m.Node) {
+		if lacksCopy(m) && !h.placement.Interim && !h.copiesKeyTo(m.Node) && !slices.Contains(o.nodes, m.Node) {
 			o.nodes = append(o.nodes, m.Node)
 			h.env.Out.Send(m.Node, codec.Uint(h.Append(h.env.Out.Scratch(), peerproto.KindOffer), h.ballot.Round))
 		}

@@ -14,6 +14,11 @@ type kept struct {
 }
 
 func (st *seat) noteTrimmed() {
+	if st.log.State() == replication.Leading && st.log.Trimmed() < st.log.Applied() {
+		for m := range st.log.Members() {
+			st.log.StaysPartial(m.Node, m.Level < m.Role && !st.set.env.View.Node(m.Node).TakesCopies())
+		}
+	}
 	if k, trimmed := &st.kept, st.log.Trimmed(); trimmed != k.trimmed || trimmed >= st.log.Applied() || k.since == 0 {
 		k.trimmed, k.since = trimmed, st.set.env.Now
 	}

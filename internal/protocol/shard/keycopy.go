@@ -72,17 +72,15 @@ func (h *home) copiesKeyTo(node cluster.NodeID) bool {
 	return r != nil && r.key != ""
 }
 
-// lacksCopy reports whether a member needs older data, and can take it now.
-func (h *home) lacksCopy(m replication.Member) bool {
-	return m.Current && m.Level < m.Role && h.env.View.Node(m.Node).TakesCopies()
-}
+// lacksCopy reports whether a member needs older data, and follows the log.
+func lacksCopy(m replication.Member) bool { return m.Current && m.Level < m.Role }
 
 func (h *home) sendKeyChunks() {
 	if len(h.large)+len(h.receivers) == 0 {
 		return
 	}
 	for m := range h.log.Members() {
-		if m.Role == cluster.States && h.lacksCopy(m) {
+		if m.Role == cluster.States && lacksCopy(m) && h.env.View.Node(m.Node).TakesCopies() {
 			h.sendKeyChunk(m)
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	askQueue = 4 * time.Millisecond
 	// catchUpEvery spaces the steps in which a copy is given the entries since its snapshot.
 	catchUpEvery = time.Millisecond
+	// After a copy that did not fit, the next waits misfitRests times as long as that took.
+	misfitRests = 4
 )
 
 // offer is the last word from a leader that has a copy for a seat.
@@ -38,7 +40,9 @@ type pulls struct {
 	repairs, moves []*seat
 	running        []*pull
 	awaitsRoom     bool
-	extra          int // may run beyond largePulls
+	room           cluster.Room  // as last measured, which the view may not show yet
+	restUntil      time.Duration // after a copy that did not fit
+	extra          int           // may run beyond largePulls
 	synced         disk.Position
 	due            time.Duration // or 0
 }
@@ -56,8 +60,8 @@ type pull struct {
 	got, until, ask  int
 	askedAt, heardAt time.Duration
 	roundTrip        time.Duration
-	stepAt           time.Duration
-	failed           bool
+	beganAt, stepAt  time.Duration
+	stored, failed   bool
 }
 
 func (st *seat) heardOffer(from cluster.NodeID, ballot replication.Ballot) {
@@ -85,6 +89,9 @@ func (s *Set) advanceCopies() {
 		c.due = s.env.Now
 	}
 	large, turns := 0, 1+s.env.Share(largePulls-1)
+	if c.room > cluster.Ample { // a copy counts only once it is whole, so each may overfill the disk
+		turns = 1
+	}
 	c.running = slices.DeleteFunc(c.running, func(p *pull) bool {
 		if p.got >= firstAsk && p.head == nil {
 			large, c.extra = large+1, 0
@@ -92,7 +99,7 @@ func (s *Set) advanceCopies() {
 		return p.advance(large <= turns || p.got < firstAsk)
 	})
 	for _, queue := range [...]*[]*seat{&c.repairs, &c.moves} {
-		for ; len(*queue) > 0 && len(c.running) < turns+c.extra && !c.awaitsRoom; *queue = (*queue)[1:] {
+		for ; len(*queue) > 0 && len(c.running) < turns+c.extra && !c.awaitsRoom && s.env.Now >= c.restUntil; *queue = (*queue)[1:] {
 			(*queue)[0].beginPull()
 		}
 	}
@@ -106,16 +113,24 @@ func (s *Set) copiesDue(later time.Duration) time.Duration {
 	return min(s.pulls.due, later)
 }
 
-func (s *Set) takesCopies() bool { return s.env.View.Node(s.env.Self()).TakesCopies() }
+// hasRoomFor reports whether a copy may take so many bytes. On a packed disk it must give back as many, by replacing an older one.
+// Tables that are aside don't expire, so only that lets such a disk shrink.
+func (st *seat) hasRoomFor(bytes uint64) bool {
+	s := st.set
+	if s.pulls.room < cluster.Packed && s.env.View.Node(s.env.Self()).TakesCopies() {
+		return true
+	}
+	return len(s.disk.Asides(st.Shard)) > 0 && bytes <= s.disk.AsideBytesOf(st.Shard)
+}
 
 func (st *seat) beginPull() {
 	s, r := st.set, &st.replica
 	st.offer.queued = false
-	if s.seats[st.Shard] != st || st.pull != nil || r.Has >= r.Wants || s.env.Now-st.offer.at > 2*copyResend || !st.log.Follows() || !s.takesCopies() {
+	if s.seats[st.Shard] != st || st.pull != nil || r.Has >= r.Wants || s.env.Now-st.offer.at > 2*copyResend || !st.log.Follows() || !st.hasRoomFor(0) {
 		return
 	}
 	if began, ok := r.BeginCopy(); ok {
-		st.pull = &pull{seat: st, id: s.env.NewVersion(), from: st.offer.from, applied: r.Applied(), began: began, ask: firstAsk, heardAt: s.env.Now}
+		st.pull = &pull{seat: st, id: s.env.NewVersion(), from: st.offer.from, applied: r.Applied(), began: began, ask: firstAsk, beganAt: s.env.Now, heardAt: s.env.Now}
 		s.pulls.running = append(s.pulls.running, st.pull)
 	}
 }
@@ -124,11 +139,13 @@ func (st *seat) beginPull() {
 func (p *pull) advance(hasTurn bool) (over bool) {
 	s := p.set
 	switch {
-	case !p.replica.Copying() || p.failed || !s.takesCopies():
+	case !p.replica.Copying() || p.failed:
 		p.failed = true
+	case p.rows != nil && !p.stored && !p.hasRoomFor(p.rows.Size()):
+		p.failed, s.pulls.restUntil = true, s.env.Now+misfitRests*(s.env.Now-p.beganAt)
 	case p.rows != nil:
 		stored, err := p.rows.Done()
-		if p.failed = err != nil; stored && !p.failed {
+		if p.stored, p.failed = stored, err != nil; stored && !p.failed {
 			over = p.catchUp()
 		}
 	case p.began <= s.pulls.synced:

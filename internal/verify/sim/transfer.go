@@ -87,6 +87,8 @@ func (m *memImport) Done() (bool, error) {
 	return m.over, m.err
 }
 
+func (m *memImport) Size() uint64 { return m.disk.SizeOf(m.spaces...) }
+
 func (m *memImport) Cancel() { m.rest = nil }
 
 func (d *memDisk) SizeOf(spaces ...disk.Space) (size uint64) {

@@ -36,6 +36,7 @@ func HeedRoom(v *cluster.View, usage func(*cluster.Node) cluster.Usage) {
 		if n.Room = u.Room(n.Room); n.Cramped {
 			u.Capacity = u.Capacity / 100 * returnPercent
 		}
+		n.Outgrown = n.Room == cluster.Packed && (n.Outgrown || u.Outgrown && v.Format >= cluster.FifthFormat)
 		if n.State == cluster.Up {
 			disks = append(disks, disk{n, u.Capacity})
 		}
@@ -50,6 +51,33 @@ func HeedRoom(v *cluster.View, usage func(*cluster.Node) cluster.Usage) {
 	}
 	for i, d := range disks {
 		d.node.Cramped = d.node.Cramped && (i >= kept || unknown) || i >= kept && d.node.Room >= cluster.Low
+	}
+	if v.Format >= cluster.FifthFormat {
+		markIndispensable(v)
+	}
+}
+
+// markIndispensable finds the full disks that could be a shard's second failure.
+func markIndispensable(v *cluster.View) {
+	anyFull := false
+	for i := range v.Nodes {
+		v.Nodes[i].Indispensable, anyFull = false, anyFull || v.Nodes[i].Room >= cluster.Full
+	}
+	for i := 0; i < len(v.Shards) && anyFull; i++ {
+		var full []*cluster.Node
+		absent := 0
+		for _, m := range v.Shards[i].Members {
+			switch n := v.Node(m.Node); {
+			case !isKeeper(m):
+			case !n.Working():
+				absent++
+			case n.Room >= cluster.Full:
+				full = append(full, n)
+			}
+		}
+		for _, n := range full {
+			n.Indispensable = n.Indispensable || len(full)+absent > 1
+		}
 	}
 }
 
@@ -69,7 +97,8 @@ func (s shard) awaitsRepair() bool {
 // borrowRoom gives the wanted seats whose nodes can take no copy to nodes that can. Otherwise full nodes would wait for each other beside empty ones.
 func (p *Planner) borrowRoom(v *cluster.View, s *cluster.Shard, want []cluster.Member) {
 	for i, w := range want {
-		if m := s.Member(w.Node); !isKeeper(w) || v.Node(w.Node).TakesCopies() || m != nil && m.Has >= w.Wants {
+		seat := s.Member(w.Node)
+		if !isKeeper(w) || v.Node(w.Node).TakesCopies() || seat != nil && seat.Has >= w.Wants {
 			continue
 		}
 		others := slices.Delete(slices.Clone(want), i, i+1)
@@ -87,6 +116,9 @@ func (p *Planner) borrowRoom(v *cluster.View, s *cluster.Shard, want []cluster.M
 				best, least = id, cost
 			}
 		}
+		if best == 0 && isHolder(w) && seat != nil && len(want) > Holders && mustHold(v, s, want[Holders].Node) {
+			best = want[Holders].Node
+		}
 		if best == 0 {
 			continue
 		}
@@ -95,4 +127,12 @@ func (p *Planner) borrowRoom(v *cluster.View, s *cluster.Shard, want []cluster.M
 		}
 		want[i].Node = best
 	}
+}
+
+// mustHold reports whether a witness should take the role of a holder that waits for room, since the log is kept until there are two holders.
+// If its own room is not ample, the shard takes no events, and the log does not grow.
+func mustHold(v *cluster.View, s *cluster.Shard, witness cluster.NodeID) bool {
+	others := shard{Shard: s}.count(func(m cluster.Member) bool { return m.Has == cluster.States && m.Node != witness })
+	seat := s.Member(witness)
+	return others < Holders && (v.Node(witness).Room == cluster.Ample || seat != nil && isHolder(*seat))
 }

@@ -122,6 +122,7 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 		n := s.view.Node(m.Node)
 		return n.State == cluster.Leaving || !n.Holds || n.Cramped && isKeeper(m)
 	})
+	rebalance = rebalance || s.count(func(m cluster.Member) bool { return waitsForRoom(s.view, m) }) > 0
 	if !rebalance && !draining && (len(missing) > 0 || s.count(isKeeper) <= Keepers) {
 		p.shedSpares(s)
 		return
