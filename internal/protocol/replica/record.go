@@ -23,7 +23,7 @@ type Header struct {
 	RulesDigest uint32
 	// Term is the control group's, and none of the monitor's deadlines is by the time of a later one. It is stored only with a Deadline.
 	Term uint64
-	// ResetEpoch was its shard's when the monitor was born.
+	// ResetEpoch was its shard's when the monitor was born, or was last marked for a lost state.
 	ResetEpoch uint64
 	// Eras is 0 until the monitor's first cut. Then it is 1, and 1 more for each of its "*" verdicts that has expired.
 	Eras uint64
@@ -31,6 +31,9 @@ type Header struct {
 
 // MarkEra is the Expiry of the monitor's present "*" verdict, or of its next.
 func (h *Header) MarkEra() uint64 { return max(h.Eras, 1) - 1 }
+
+// HasParts reports whether the monitor may need pieces or rows beside its state.
+func (h *Header) HasParts() bool { return h.Flags&peerproto.Pieced != 0 || h.Eras > 0 }
 
 // MaxHeaderBytes is room for any encoded header.
 const MaxHeaderBytes = 96

@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -22,6 +23,21 @@ func (k *PieceKeys) Prefix() string { return string(k[:len(k)-len(rowsMark)]) }
 
 // RowPrefix begins the keys of its rows.
 func (k *PieceKeys) RowPrefix() string { return k.Prefix() + rowsMark }
+
+// IsRow reports whether a key from FirstPiece on is that of a row.
+func IsRow(key string) bool { return len(key) > len(PieceKeys{}) }
+
+// RowKeys yields the keys behind a RowPrefix, under the terms of Monitors. Those that the tail writes may come twice, and those that it deletes come too.
+func (r *Replica) RowKeys(prefix string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := range r.TailLen() {
+			if e := r.Entry(i); e.Op == Write && strings.HasPrefix(e.Key, prefix) && !yield(e.Key) {
+				return
+			}
+		}
+		r.disk.Scan(r.monitors, prefix, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) && yield(key) })
+	}
+}
 
 // RowEntry returns the entry that writes a row behind a RowPrefix.
 func RowEntry(prefix string, row peerproto.Row, now time.Duration, hash func([]byte) uint64) Entry {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 )
@@ -30,16 +32,37 @@ type Tombstone struct {
 	// KeptUntil is 0 unless machines that a reset gave up may return with the key. The tombstone is then kept until that
 	// time, in whole seconds, even if the key counts as new before, and its instances have tombstones too.
 	KeptUntil time.Duration
+	// Retention is the one that Until went by, in whole seconds, and Entity stands for the entity that had it.
+	// Both are 0 in the tombstone of an instance, and in one that an earlier release has made.
+	Retention time.Duration
+	Entity    EntityHash
+}
+
+// EntityHash stands for an entity's name. It is never 0.
+type EntityHash uint32
+
+// HashEntity returns that of a name.
+func HashEntity(name string) EntityHash { return EntityHash(xxhash.Sum64String(name)) | 1 }
+
+// End returns when the key counts as new again, given its entity's present retention. A longer one prolongs the tombstone.
+func (t Tombstone) End(retention time.Duration) time.Duration {
+	if t.Entity == 0 {
+		return t.Until
+	}
+	return t.Until + max(0, retention.Truncate(time.Second)-t.Retention)
 }
 
 // Append encodes the tombstone, as its table and the Header of an entry hold it.
 func (t Tombstone) Append(b []byte) []byte {
 	b = codec.Bool(codec.Uint(b, uint64(t.Until/time.Second)), t.Marked)
-	if t.At != 0 || t.KeptUntil != 0 {
+	if t.At != 0 || t.KeptUntil != 0 || t.Entity != 0 {
 		b = codec.Uint(b, uint64(t.At/time.Millisecond))
 	}
-	if t.KeptUntil != 0 {
+	if t.KeptUntil != 0 || t.Entity != 0 {
 		b = codec.Uint(b, uint64(t.KeptUntil/time.Second))
+	}
+	if t.Entity != 0 {
+		b = codec.Fixed32(codec.Uint(b, uint64(t.Retention/time.Second)), uint32(t.Entity))
 	}
 	return b
 }
@@ -52,6 +75,9 @@ func readTombstone(value []byte) Tombstone {
 	}
 	if in.Len() > 0 {
 		t.KeptUntil = time.Duration(in.Uint()) * time.Second
+	}
+	if in.Len() > 0 {
+		t.Retention, t.Entity = time.Duration(in.Uint())*time.Second, EntityHash(in.Fixed32())
 	}
 	return t
 }

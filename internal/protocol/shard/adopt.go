@@ -57,7 +57,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	if expired, ok := h.hasExpired(s.Key, stray, s.Deadline); expired || !ok {
 		return ok
 	}
-	if tombstone := h.replica.Tombstone(s.Key); s.Touched < tombstone.Until { // or else the key has been used afresh there
+	if tombstone := h.replica.Tombstone(s.Key); s.Touched < h.endOf(s.Key, tombstone) { // or else the key has been used afresh there
 		s.Batches = h.withoutJudged(s.Key, s.Batches, &tombstone)
 		if len(s.Batches) == 0 && tombstone.Marked {
 			return true // the key has had all its verdicts
@@ -78,7 +78,7 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 			}
 		}
 	}
-	if rec.Flags&(peerproto.Reborn|peerproto.Expired) == 0 && !h.markStray(s.Key, &rec) {
+	if rec.Flags&peerproto.Expired == 0 && !isMarkedForGood(&rec.Header) && !h.markStray(s.Key, &rec) {
 		return false
 	}
 	return len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)
@@ -139,7 +139,7 @@ func (h *home) remembersExpiry(key string) bool {
 	if rec := h.replica.Latest(key); rec.Version != 0 {
 		return rec.Flags&peerproto.Expired != 0
 	}
-	return h.replica.Tombstone(key).Until > h.servedThrough()
+	return h.endOf(key, h.replica.Tombstone(key)) > h.servedThrough()
 }
 
 // adoptMark logs a monitor that the shard lacks with its mark for an expiry, or for none, if the offer has that. A new one would take its place.

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
 // A hop is done only once two machines can each rebuild the monitor's whole state. A small state goes whole to any
 // member that stands in for a holder, so its commit is enough. A large one must be on two holders. While the second
 // is missing, the home logs that state whole once, and the members that stand in rebuild later ones from their logs.
+// A state that has had a cut counts as large, since it is whole only with its rows.
 
 const (
-	// maxRelogBytes bounds a state that is logged whole, with its pieces. The hop of a larger one waits for a copy.
+	// maxRelogBytes bounds a state that is logged whole, with its pieces and rows. The hop of a larger one waits for a copy.
 	maxRelogBytes = 1 << 20
 	// relogAfter is how long a hop waits for a second holder that is whole and not away.
 	relogAfter = 200 * time.Millisecond
@@ -27,7 +27,7 @@ type largeHop struct {
 	since time.Duration
 }
 
-// relogged is where a state and its pieces stand whole in the log. It is zero if they are too large for that.
+// relogged is where a state, its pieces and its rows stand whole in the log. It is zero if they are too large for that.
 type relogged struct{ first, last uint64 }
 
 // heldTwice reports whether two holders have synced the log through an index, and have the state that a key's entries build on.
@@ -57,7 +57,7 @@ func (h *home) isHuge(key string) bool {
 	return tried && at.first == 0
 }
 
-// relog logs a monitor's pieces and its state whole, unless the log has them so.
+// relog logs a monitor's pieces, rows and state whole, unless the log has them so.
 func (h *home) relog(key string) {
 	if h.isHuge(key) || h.relogged[key].first > h.log.Trimmed() || h.full() {
 		return
@@ -69,15 +69,24 @@ func (h *home) relog(key string) {
 	keys, pieces, room := replica.PiecesOf(key), 0, maxRelogBytes
 	add := func(key string) {
 		rec := h.replica.Latest(key)
-		if room -= len(rec.State); room >= 0 {
+		if room -= len(rec.State); room >= 0 && rec.Version != 0 {
 			entries = append(entries, replica.Entry{Op: replica.Write, Key: own(key), Header: rec.Append(nil), Data: bytes.Clone(rec.State)})
 		}
 	}
+	var rows []string
 	switch rec := h.replica.Latest(key); {
 	case rec.Version == 0: // it has expired
 		return
-	case rec.Flags&peerproto.Pieced != 0:
+	case rec.HasParts():
 		pieces = h.replica.CountPieces(key)
+		for row := range h.replica.RowKeys(keys.RowPrefix()) {
+			if rows, room = append(rows, own(row)), room-len(row); room < 0 {
+				break
+			}
+		}
+	}
+	for i := 0; i < len(rows) && room >= 0; i++ {
+		add(rows[i])
 	}
 	for number := 0; number < pieces && room >= 0; number++ {
 		add(keys.Key(number))
@@ -161,7 +170,7 @@ func (h *home) tickLarge() {
 
 // largeKey returns a copy of the key if the record is large, and otherwise nothing.
 func largeKey(key string, stateBytes int, header *replica.Header) string {
-	if replica.Large(stateBytes, header.Flags) {
+	if replica.Large(stateBytes, header.Flags) || header.HasParts() {
 		return own(key)
 	}
 	return ""

@@ -8,15 +8,20 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// pieceCheck finds the monitors for which a state recovery brought the state, but not every piece. It goes through
+// pieceCheck finds the monitors for which a state recovery brought the state, but not every piece and row. It goes through
 // the pieces, and then through the monitors if any piece is lost. A record in the catalog ends it, after the marks.
 // So every home of the new origin begins it again until one has got that far.
 type pieceCheck struct {
 	cursor     string
 	lost       map[replica.PieceKeys][]int // the numbers of each monitor's lost pieces
+	lostRows   map[replica.PieceKeys]bool
 	inMonitors bool
 	suspects   []string // monitors that have a state and a lost piece, which that state may not name
 	scanned    bool
+}
+
+func (c *pieceCheck) hasLoss(monitor replica.PieceKeys) bool {
+	return len(c.lost[monitor]) > 0 || c.lostRows[monitor]
 }
 
 // openPieceCheck begins the check, unless the log shows one for the origin of these tables.
@@ -26,13 +31,13 @@ func (h *home) openPieceCheck() {
 		return
 	}
 	if checked := codec.NewReader(h.replica.CatalogRecord(checkedOriginKey)); checked.Uint() != origin {
-		h.pieceCheck = &pieceCheck{cursor: replica.FirstPiece, lost: map[replica.PieceKeys][]int{}}
+		h.pieceCheck = &pieceCheck{cursor: replica.FirstPiece, lost: map[replica.PieceKeys][]int{}, lostRows: map[replica.PieceKeys]bool{}}
 	}
 }
 
 // mayLackPiece reports whether a monitor has to wait for the check.
 func (h *home) mayLackPiece(rec *replica.Record) bool {
-	return h.pieceCheck != nil && rec.Flags&peerproto.Pieced != 0 && len(rec.State) > 0
+	return h.pieceCheck != nil && rec.HasParts() && len(rec.State) > 0
 }
 
 // checkPieces takes the check a little further.
@@ -50,7 +55,7 @@ func (h *home) checkPieces() {
 		h.pieceCheck = nil
 	case c.inMonitors:
 		c.cursor = h.set.scan(h.replica.Monitors(c.cursor), &h.set.indexBudget, 1, func(key string, rec *replica.Record) bool {
-			if h.mayLackPiece(rec) && len(c.lost[replica.PiecesOf(key)]) > 0 {
+			if h.mayLackPiece(rec) && c.hasLoss(replica.PiecesOf(key)) {
 				c.suspects = append(c.suspects, own(key))
 			}
 			return true
@@ -58,17 +63,20 @@ func (h *home) checkPieces() {
 		c.scanned = c.cursor == ""
 	default:
 		c.cursor = h.set.scan(h.replica.Records(c.cursor), &h.set.indexBudget, 1, func(key string, rec *replica.Record) bool {
-			if len(rec.State) == 0 {
-				monitor, number := replica.SplitPieceKey(key)
+			switch monitor, number := replica.SplitPieceKey(key); {
+			case len(rec.State) > 0:
+			case replica.IsRow(key):
+				c.lostRows[monitor] = true
+			default:
 				c.lost[monitor] = append(c.lost[monitor], number)
 			}
 			return true
 		})
-		c.inMonitors, c.scanned = c.cursor == "", c.cursor == "" && len(c.lost) == 0
+		c.inMonitors, c.scanned = c.cursor == "", c.cursor == "" && len(c.lost)+len(c.lostRows) == 0
 	}
 }
 
-// markIfIncomplete gives a state up if it names a lost piece. It fails while the rules are still on their way.
+// markIfIncomplete gives a state up if it has lost a piece or a row. It fails while the rules are still on their way.
 func (h *home) markIfIncomplete(key string) (ok bool) {
 	rec, keys := h.replica.Latest(key), replica.PiecesOf(key)
 	if !h.mayLackPiece(&rec) {
@@ -81,5 +89,8 @@ func (h *home) markIfIncomplete(key string) (ok bool) {
 	lacks := func(number int) bool {
 		return number < h.set.monitor.PieceCount() && len(h.replica.Latest(keys.Key(number)).State) == 0
 	}
-	return !slices.ContainsFunc(h.pieceCheck.lost[replica.PiecesOf(key)], lacks) || h.giveUpState(key, &rec)
+	// So do rows. A monitor that is known to lack events is left to find out whether it needs one.
+	incomplete := h.pieceCheck.lostRows[keys] && rec.Flags&peerproto.Forgetful == 0 ||
+		rec.Flags&peerproto.Pieced != 0 && slices.ContainsFunc(h.pieceCheck.lost[keys], lacks)
+	return !incomplete || h.giveUpState(key, &rec)
 }

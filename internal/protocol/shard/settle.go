@@ -19,13 +19,18 @@ const wholeStateBytes = 512
 // asleepAfter is how long a monitor has had no event, if it has probably left the caches.
 const asleepAfter = 10 * time.Second
 
-// forgetful reports whether the record may be older than a commit that an operator gave up. Its time can be later than the reset's,
-// if cluster time has gone back. Only a reset by an earlier release has no epoch to go by.
+// forgetful reports whether the record may be older than a commit that an operator gave up, and has yet to be marked for that.
+// Its time can be later than the reset's, if cluster time has gone back. Only a reset by an earlier release has no epoch to go by.
 func (h *home) forgetful(rec *replica.Record) bool {
-	if !h.env.Leaders()[h.Shard].WasReset || rec.Flags&peerproto.Reborn != 0 {
+	if !h.env.Leaders()[h.Shard].WasReset || isMarkedForGood(&rec.Header) {
 		return false
 	}
-	return rec.Touched <= h.placement.ResetAt || rec.ResetEpoch != h.placement.ResetEpoch
+	return rec.ResetEpoch != h.placement.ResetEpoch || rec.Touched <= h.placement.ResetAt && rec.Flags&peerproto.Reborn == 0
+}
+
+// isMarkedForGood reports whether a further loss would change nothing for a monitor. The mark of one that has had a cut expires.
+func isMarkedForGood(header *replica.Header) bool {
+	return header.Flags&peerproto.Reborn != 0 && header.Eras == 0
 }
 
 // overlooksReset reports whether a commit gives birth to a monitor that may lack events, and does not know it. Its host folded it before it knew of the reset.
@@ -85,7 +90,7 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 		switch tombstone := h.replica.Tombstone(key); {
 		case h.set.lacksRules():
 			return false
-		case tombstone.Until <= h.servedThrough():
+		case h.endOf(key, tombstone) <= h.servedThrough():
 			rec.Rules, rec.Touched = h.env.NewestRules(), h.env.Now
 			h.settle(key, &rec, 0)
 		case !tombstone.Marked:
@@ -169,7 +174,9 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		c.Flags = peerproto.Reborn
 	case rec.Version != 0 && h.forgetful(rec):
 		m.Mark(verdict.StateLost, "an operator restarted this monitor's shard from a disk that may be out of date")
-		c.Flags = peerproto.Reborn | peerproto.Intact
+		if c.Flags = peerproto.Reborn; rec.Flags&(peerproto.Reborn|peerproto.Intact) != peerproto.Reborn {
+			c.Flags |= peerproto.Intact
+		}
 	case rec.Version == 0 && h.marksNewKeys():
 		m.Mark(verdict.StateLost, env.ForgottenMessage)
 	case h.unmarkedSuspect(key, &rec.Header):

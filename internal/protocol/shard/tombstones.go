@@ -40,7 +40,8 @@ func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombston
 	keep := timeouts.RetainIdle
 	step := max(time.Second, (keep / tombstoneSteps).Truncate(time.Second))
 	until := (h.env.Now + keep + time.Second).Truncate(step) + step
-	tombstone := replica.Tombstone{Until: until, Marked: header.Flags&peerproto.Marked != 0}
+	entity, _ := cluster.SplitKey(key)
+	tombstone := replica.Tombstone{Until: until, Marked: header.Flags&peerproto.Marked != 0, Retention: keep, Entity: replica.HashEntity(entity)}
 	if soonestExpiry(timeouts) < limits.HostGiveUp {
 		tombstone.At = h.env.Now
 	}
@@ -54,6 +55,26 @@ func (h *home) tombstoneFor(key string, header *replica.Header) replica.Tombston
 		tombstone.KeptUntil = h.straysUntil()
 	}
 	return tombstone
+}
+
+// endOf returns when a key's tombstone lapses.
+func (h *home) endOf(key string, t replica.Tombstone) time.Duration {
+	if t.Until == 0 { // as for every new key
+		return 0
+	}
+	return t.End(h.env.View.TimeoutsOfKey(key).RetainIdle)
+}
+
+// idleRetention returns that of the entity which a tombstone names.
+func (h *home) idleRetention() func(replica.EntityHash) time.Duration {
+	view, byEntity := h.env.View, map[replica.EntityHash]time.Duration{}
+	for _, r := range view.Retentions {
+		hash := replica.HashEntity(r.Entity)
+		byEntity[hash] = max(byEntity[hash], view.TimeoutsOf(r.Entity).RetainIdle)
+	}
+	return func(entity replica.EntityHash) time.Duration {
+		return cmp.Or(byEntity[entity], view.Timeouts.RetainIdle)
+	}
 }
 
 // buryJudged gives tombstones to the instances of a key's verdicts that are about to expire, if a machine may return with them.
@@ -88,7 +109,7 @@ func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 	} else { // the retention was longer then
 		soonest = max(soonest, limits.HostGiveUp)
 	}
-	return tombstone.Until > h.servedThrough() && expiredBy-since >= soonest
+	return h.endOf(key, tombstone) > h.servedThrough() && expiredBy-since >= soonest
 }
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.
@@ -96,7 +117,7 @@ func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 func (h *home) revive(key string) (ok bool) { return h.reviveUnder(key, h.env.NewestRules()) }
 
 func (h *home) reviveUnder(key string, rules uint64) (ok bool) {
-	if h.replica.Tombstone(key).Until <= h.servedThrough() {
+	if h.endOf(key, h.replica.Tombstone(key)) <= h.servedThrough() {
 		return true
 	}
 	rec := replica.Record{Header: replica.Header{Rules: rules, Touched: h.env.Now}}
@@ -134,14 +155,14 @@ func (h *home) prune() {
 		return
 	}
 	var lapsed []byte
-	looked, next := 0, replica.Fingerprint{}
+	looked, next, retention := 0, replica.Fingerprint{}, h.idleRetention()
 	for fingerprint, tombstone := range h.replica.Tombstones(p.from) {
 		if looked == prunePerTick || looked >= stepsPerCheck && h.set.sliceOver() {
 			next = fingerprint
 			break
 		}
 		looked++
-		if until := max(tombstone.Until, tombstone.KeptUntil); until <= h.servedThrough() {
+		if until := max(tombstone.End(retention(tombstone.Entity)), tombstone.KeptUntil); until <= h.servedThrough() {
 			lapsed = append(lapsed, fingerprint[:]...)
 		} else if until <= h.env.Now {
 			p.spared = true
