@@ -48,6 +48,8 @@ func (m *Monitor) compact() {
 			m.log = appendPlace(m.begin(tagDrop), at)
 		}
 	}
+	m.compactLapses()
+	m.compactCause()
 	m.compactInstances()
 	for _, v := range m.owed {
 		m.log = m.appendOwed(v)

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -27,12 +28,15 @@ type CutSizes struct {
 	Idle int
 	// Facts bounds the old facts that the rules of one share keep, and Open their old triggers with open instances.
 	Facts, Open int
+	// Gaps bounds the ports of the events that wait past their timeout, and sets the rest of their allowance. 0 stands for the usual number.
+	Gaps int
 }
 
 // CutAt replaces the usual sizes, unless they are zero. That holds until the next Load.
 func (m *Monitor) CutAt(sizes CutSizes) {
 	if sizes != (CutSizes{}) {
 		m.sizes = sizes
+		m.sizes.Gaps = cmp.Or(sizes.Gaps, usualCuts.Gaps)
 	}
 }
 
@@ -120,6 +124,7 @@ func (m *Monitor) cutIfDue() bool {
 	if !m.search.abandoned {
 		m.cut.number, m.cut.ready, m.cut.coming = m.cut.number+1, m.readyEvents(), [2]int{m.cut.coming[1], len(m.history.steps)}
 		m.flags |= hasCut
+		m.unthrottle()
 		m.compact()
 		m.dropSparePieces()
 		m.findNames() // for the rest of this Fold

@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -297,4 +299,68 @@ func TestUnlinkedJudgesBesideAFlowThatHasOutgrownItsRoom(t *testing.T) {
 		err = fmt.Errorf("it gives %q, and with no cut %q", got, want)
 	}
 	known.Bug(t, err, "r0 x:1 limit")
+}
+
+func TestACutEndsTheThrottleOfALongSearch(t *testing.T) {
+	k := newAgeingKey(t, CutSizes{Recent: 10}, "never: a -> b")
+	k.overran(k.rules.Rules[0])
+	k.raise(overrun) // as earlier releases did
+	for seq := range 11 {
+		k.send(newEvent("s", seq+1, "other", ""))
+	}
+	if k.flagsOf(k.rules.Rules[0])&overrun != 0 {
+		t.Error("the rule is still throttled")
+	}
+}
+
+// The later triggers make it too much work for a cut to group the facts.
+func TestACutKeepsWhatAnAwaitedTotalHasCounted(t *testing.T) {
+	t.Parallel()
+	k := newAgeingKey(t, CutSizes{Recent: 2000, Idle: 10, Facts: 12_000, Open: 14_000}, `when: t as t; until: count("a") >= t.n; within: 1h`)
+	seq := 0
+	send := func(count int, typ, attrs string) {
+		for range count {
+			seq++
+			k.send(newEvent("s", seq, typ, attrs))
+		}
+	}
+	send(1, "t", `{"n":8000}`)
+	send(3000, "a", "")
+	send(1200, "t", `{"n":1000000}`)
+	send(5000, "a", "")
+	k.want("s", 1, verdict.Match)
+}
+
+// A key in bounded space can't keep every digest, and marking it whenever one is gone would mark it for each old repeat.
+func TestAnIdentityThatIsReusedPastTheRetentionIsAConflict(t *testing.T) {
+	k := newAgeingKey(t, CutSizes{Recent: 10}, "never: a -> b")
+	for seq := range 200 {
+		k.send(newEvent("s", seq+1, "a", ""))
+	}
+	maps.DeleteFunc(k.home.rows, func(key RowKey, _ []byte) bool { return key[0] == DigestRows })
+	var broken error
+	if k.send(newEvent("s", 50, "b", "")) != Conflict {
+		broken = errors.New("it passes for a repeat")
+	}
+	known.Bug(t, broken, "passes for a repeat")
+}
+
+// Twice the open triggers should take a cut no more than twice the memory.
+func TestTheTablesOfACutAreLinearInItsOpenTriggers(t *testing.T) {
+	words := func(triggers int) int {
+		m := load(t, compile(t, "when: t; expect: a; within: 1h"), nil)
+		for seq := range triggers {
+			m.Fold(new(newEvent("s", seq+1, "t", "")), 0, timeout)
+		}
+		c := cutter{Monitor: m, steps: len(m.history.steps), facts: len(m.history.facts)}
+		c.findParents()
+		c.pinTriggers()
+		c.findFutures()
+		return len(c.futures)
+	}
+	var broken error
+	if few, many := words(1000), words(2000); many > 3*few {
+		broken = fmt.Errorf("they have %d words, and then %d", few, many)
+	}
+	known.Bug(t, broken, "words, and then")
 }

@@ -13,10 +13,14 @@ import (
 
 // The tags of cuts, with what follows each.
 const (
-	tagCut     = 0xb0 + iota // see compactCut. It follows the sources, and comes before any step
-	tagHaze                  // count, and each blur's cover+2 and door: the haze of the next ready event, which is a step
-	tagRevive                // source, its row: it has been retired, and is back
-	tagDoubted               // rule, and a fact counting from 1, or 0 for all old ones: see cut.doubted
+	tagCut         = 0xb0 + iota // see compactCut. It follows the sources, and comes before any step
+	tagHaze                      // count, and each blur's cover+2 and door: the haze of the next ready event, which is a step
+	tagRevive                    // source, its row: it has been retired, and is back
+	tagDoubted                   // rule, and a fact counting from 1, or 0 for all old ones: see cut.doubted
+	tagLapse                     // source, seq, digest, reason: that event has arrived, and lapsed
+	tagLapses                    // source, its lapses
+	tagLapsedCount               // count: more events that have lapsed
+	tagCause                     // reason, time: see cause
 )
 
 // detachedStep is added to the factBits of an old step that is not among its source's.

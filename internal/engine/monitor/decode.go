@@ -113,7 +113,7 @@ func (m *Monitor) advance(source int) place {
 	if m.waiting.size() > 0 {
 		if w := m.waiting.leave(at); w != nil {
 			m.events--
-			m.garbage += int(w.body.end - w.start)
+			m.garbage += w.size()
 		}
 	}
 	return at
@@ -297,6 +297,14 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeRevive(r)
 	case tagDoubted:
 		m.decodeDoubted(r)
+	case tagLapse:
+		m.decodeLapse(r)
+	case tagLapses:
+		m.decodeLapses(r)
+	case tagLapsedCount:
+		m.decodeLapsedCount(r)
+	case tagCause:
+		m.decodeCause(r)
 	case tagRecent:
 		m.decodeRecent(r)
 	default:

@@ -67,7 +67,7 @@ const digestsInRow = 16
 
 func blockOf(seq uint64) uint64 { return (seq - 1) / digestsInRow }
 
-// fileBlocks moves to rows the blocks whose events are all ready, and are not among the latest. A compaction must follow.
+// fileBlocks moves to rows the blocks whose events are all ready or lapsed, and are not among the latest. A compaction must follow.
 func (m *Monitor) fileBlocks() {
 	if !m.ledger.mayFile() {
 		return
@@ -87,10 +87,13 @@ func (m *Monitor) fileBlocks() {
 		for n < len(older) && block(older[n]) == at {
 			n++
 		}
-		if s := &h.sources[at.source]; open[at] || blockOf(s.ready+1) <= at.seq {
+		switch s, lapsed := &h.sources[at.source], h.lapsesOf(at.source); {
+		case open[at] || blockOf(s.ready+1) == at.seq:
 			kept = append(kept, older[:n]...)
-		} else {
+		case blockOf(s.ready+1) > at.seq || n == digestsInRow && lapsed.blocks(older[0].seq):
 			m.ledger.put(m.rowKey(DigestRows, s.name, at.seq), appendDigests(nil, older[:n]))
+		default: // the block may never be whole
+			kept = append(kept, slices.DeleteFunc(older[:n], func(d digest) bool { return lapsed.has(d.seq) })...)
 		}
 		older = older[n:]
 	}

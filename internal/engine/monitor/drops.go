@@ -37,9 +37,11 @@ type doomedWaiter struct {
 // drop folds a notice about an event that has not arrived.
 func (m *Monitor) drop(id event.ID) {
 	m.mark(verdict.Dropped, "event "+name(id)+" was dropped by its sender")
-	if m.waiting.size() >= maxWaiting || len(m.history.sources) >= maxSources || !m.fits(len(id.Source)+recordOverhead) {
-		m.forget()
-		return
+	for !m.mayWait(1, len(id.Source)+recordOverhead) {
+		if !m.makeRoom() {
+			m.lapseNotice(id)
+			return
+		}
 	}
 	at := place{m.intern(id.Source), id.Seq}
 	m.commit(appendPlace(m.begin(tagDrop), at))
@@ -47,7 +49,10 @@ func (m *Monitor) drop(id event.ID) {
 }
 
 // spreadDrops closes the waiters that need a dropped event.
-func (m *Monitor) spreadDrops() {
+func (m *Monitor) spreadDrops() { m.findDoomed(true) }
+
+// findDoomed works out which waiters need a dropped event. Unless it closes them, it stops at the first that is still open.
+func (m *Monitor) findDoomed(closes bool) {
 	w, d := &m.waiting, &m.waiting.doom
 	if len(w.missing) == 0 || w.count == 0 {
 		return
@@ -70,15 +75,23 @@ func (m *Monitor) spreadDrops() {
 			}
 		}
 	}
-	for len(d.todo) > 0 && !m.search.stopped() && !m.putsOff() {
+	for len(d.todo) > 0 && !m.search.stopped() {
 		t := d.todo[len(d.todo)-1]
-		d.todo = d.todo[:len(d.todo)-1]
 		x := &w.waiters[t.waiter]
-		if x.deadline != 0 {
+		if x.deadline != 0 && (!closes || m.putsOff()) {
+			return
+		}
+		if d.todo = d.todo[:len(d.todo)-1]; x.deadline != 0 {
 			m.closeWaiter(t.waiter, verdict.Dropped, "its past has event "+name(m.history.id(t.cause))+", which was dropped")
 		}
 		m.condemn(x.at, t.cause)
 	}
+}
+
+// needsDrop reports whether spreadDrops has just found a dropped event in a waiter's past.
+func (w *waitingRoom) needsDrop(at place) bool {
+	first, found := w.doom.from[at.source]
+	return len(w.missing) > 0 && found && first.seq <= at.seq
 }
 
 func (d *doom) depend(waiter int, need place) {

@@ -32,7 +32,7 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	if typ := m.rules.Type(e.Type); typ == nil || !typ.Timed || e.Replayed {
 		return
 	}
-	if at.source == none { // it is retired
+	if at.source == none || m.history.lapsesOf(at.source).has(at.seq) { // it is retired, or has lapsed
 		return
 	}
 	if _, known := m.digest(e.ID, at, &retiree{}); !known { // it may be no repeat

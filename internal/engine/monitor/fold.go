@@ -74,7 +74,12 @@ func (m *Monitor) take(e *event.Event, at place) {
 		c.edges = append(c.edges, edge)
 	}
 	if e.Resumes {
-		c.edges = m.followForebears(h.earlierGenerations(c.edges, e.Source), e.Source)
+		retired := m.readRow(m.rowOf(processRows, processOf(e.Source)))
+		if retired.lapses != nil && isEarlier(retired.broken, e.Source) {
+			m.lapse(retired.lapses.reason, "event "+name(e.ID)+" follows an event of "+clip(retired.broken)+neverReady)
+			return
+		}
+		c.edges = m.followForebears(m.earlierGenerations(c.edges, e.Source), e.Source, retired)
 		if len(c.edges) > len(after) && c.edges[len(c.edges)-1].source == none {
 			newSources++
 		}
@@ -88,10 +93,17 @@ func (m *Monitor) take(e *event.Event, at place) {
 		asks, unsure = false, true
 	}
 
+	ready, size := ready && !stuck && !asks, c.size()+newBytes+len(c.edges)*4
+	if !ready && m.lapseIfHopeless() {
+		return
+	}
+	room := len(h.sources)+newSources <= maxSources && (ready && m.fits(size) || m.mayWait(newSources, size))
 	switch {
-	case newSources > 0 && (len(h.sources)+newSources > maxSources || !m.fits(newBytes)):
-		m.forget()
-	case ready && !stuck && !asks:
+	case !room && m.makeRoom():
+		m.take(e, at)
+	case !room && (!ready || newSources > 0):
+		m.lapse(verdict.Limit, "the key has too many sources or unready events, so event "+name(e.ID)+" is not checked")
+	case ready:
 		if unsure {
 			m.noteUnsure()
 		}
@@ -100,8 +112,6 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if m.waiting.count > 0 {
 			m.release(h.previous)
 		}
-	case m.waiting.size() >= maxWaiting || !m.fits(c.size()+newBytes+len(c.edges)*4):
-		m.forget()
 	default:
 		if unsure {
 			m.noteUnsure()
@@ -111,12 +121,6 @@ func (m *Monitor) take(e *event.Event, at place) {
 			m.ask(e)
 		}
 	}
-}
-
-// forget is what becomes of an event that there is no room to remember at all.
-func (m *Monitor) forget() {
-	m.mark(verdict.Limit, "the key has too many sources or unready events; further ones are not checked")
-	m.raise(forgetful)
 }
 
 // classify evaluates the event's guards and picks out the attributes that "where" may read.

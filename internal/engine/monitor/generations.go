@@ -18,6 +18,30 @@ func (h *history) earlierGenerations(edges []place, name string) []place {
 	return edges
 }
 
+// earlierGenerations is that of the history, without the events that the first of another earlier generation waits for.
+// Behind a gap, each would otherwise store an edge to all before it.
+func (m *Monitor) earlierGenerations(edges []place, name string) []place {
+	h, named := &m.history, len(edges)
+	if edges = h.earlierGenerations(edges, name); m.waiting.count == 0 {
+		return edges
+	}
+	var implied set
+	for _, generation := range edges[named:] {
+		i := m.waiting.find(place{generation.source, 1})
+		if i == none {
+			continue
+		}
+		its := m.waiting.waiters[i].edges
+		for edge, ok := its.next(m); ok; edge, ok = its.next(m) {
+			if s := &h.sources[edge.source]; edge.seq >= s.top && isEarlier(s.name, h.sources[generation.source].name) {
+				implied.add(edge.source)
+			}
+		}
+	}
+	needed := slices.DeleteFunc(edges[named:], func(edge place) bool { return implied.has(edge.source) })
+	return edges[:named+len(needed)]
+}
+
 // isEarlier compares two generations of a process. Those are numbers without leading zeros, so a shorter one is lower.
 func isEarlier(a, b string) bool { return len(a) < len(b) || len(a) == len(b) && a < b }
 

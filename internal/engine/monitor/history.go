@@ -39,6 +39,8 @@ type history struct {
 	unsure  bool     // some event is
 	room    int      // multiplies the limits
 
+	lapses map[int]*lapses // by source
+
 	// stepsOf has each source's steps, of those before listed.
 	stepsOf [][]int32
 	listed  int
@@ -117,7 +119,7 @@ func (h *history) reset() {
 	h.parents, h.strands, h.area = h.parents[:0], h.strands[:0], 0
 	h.apartNames, h.named, h.filed = h.apartNames[:0], 0, 0
 	h.stepsOf, h.listed, h.blind, h.unsure = h.stepsOf[:0], 1, false, false
-	h.hazes, h.hazy = h.hazes[:0], 0
+	h.hazes, h.hazy, h.lapses = h.hazes[:0], 0, nil
 	h.reach.empty()
 	h.rows.reset()
 	h.walk.reset()
@@ -271,7 +273,9 @@ func (h *history) remember(at place, value uint64) {
 }
 
 // arrived reports whether the monitor has taken in the event, ready or not.
-func (m *Monitor) arrived(at place) bool { return m.history.isReady(at) || m.waiting.find(at) != none }
+func (m *Monitor) arrived(at place) bool {
+	return m.history.isReady(at) || m.waiting.find(at) != none || m.history.lapsesOf(at.source).has(at.seq)
+}
 
 // intern returns the index of the named source, which it adds if need be.
 func (m *Monitor) intern(name string) int {

@@ -14,11 +14,11 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 	for len(list) > 0 {
 		first := list[0]
 		list = list[1:]
-		start, count, last := first.deadline-m.within(first.rule, triggered), 1, first.rule
+		start, count, last := first.deadline-m.sharedWithin(first, triggered), 1, first.rule
 		steps := codec.Uint(room[:0], int(first.rule))
-		for ; len(list) > 0 && start >= 0 && first.stated == 0 && first.record == ""; list = list[1:] {
+		for ; len(list) > 0 && start >= 0 && (first.stated == 0 || !m.format4) && first.record == ""; list = list[1:] {
 			in := list[0]
-			if in.rule <= last || in.stated != 0 || in.record != "" || in.deadline != later(start, m.within(in.rule, triggered)) {
+			if in.rule <= last || in.stated != first.stated || in.record != "" || in.deadline != later(start, m.sharedWithin(in, triggered)) {
 				break
 			}
 			steps, count, last = codec.Uint(steps, int(in.rule-last)), count+1, in.rule
@@ -135,7 +135,7 @@ func (m *Monitor) addGroup(list ruleList, fact int, start time.Duration) {
 	g := &s.groups[len(s.groups)-1]
 	g.stated, s.nextStated = s.nextStated, 0
 	g.record, s.nextRecord = s.nextRecord, ""
-	if !g.triggered.IsZero() {
+	if !g.triggered.IsZero() || g.stated != 0 {
 		g.soonest = 0
 	}
 	m.timers.push(m.timerOf(g, g.first+g.soonest))

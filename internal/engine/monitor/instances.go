@@ -37,7 +37,7 @@ type instanceGroup struct {
 	start time.Duration
 	// triggered is the trigger's own time, if it has one that counts.
 	triggered time.Time
-	// stated and record are those of a lone instance. Those of several have none.
+	// stated is that of all its instances. If they have one, start is their deadline. Only a lone instance has a record.
 	stated time.Duration
 	record string // aliases the log
 }
@@ -120,7 +120,7 @@ func (s *instances) openFrom(from int) iter.Seq2[int, *instanceGroup] {
 func (m *Monitor) instanceIn(g *instanceGroup, i int) instance {
 	in := instance{deadline: g.start, stated: g.stated, record: g.record, rule: g.rules[i-g.first], fact: g.fact}
 	if len(g.rules) > 1 {
-		in.deadline = later(g.start, m.within(in.rule, g.triggered))
+		in.deadline = later(g.start, m.sharedWithin(in, g.triggered))
 	}
 	return in
 }
@@ -131,6 +131,14 @@ func (m *Monitor) within(rule int32, triggered time.Time) time.Duration {
 		return m.rules.Rules[rule].Within
 	}
 	return 0
+}
+
+// sharedWithin is that for an instance of a record that has several.
+func (m *Monitor) sharedWithin(in instance, triggered time.Time) time.Duration {
+	if in.stated != 0 {
+		return 0
+	}
+	return m.within(in.rule, triggered)
 }
 
 func (m *Monitor) settle(i int) { m.commit(codec.Uint(m.begin(tagSettle), i)) }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -39,5 +40,22 @@ func TestAnswersThatAnEarlierReleasePutOffAreGiven(t *testing.T) {
 		wantVerdicts(t, m, "r0 s:1 satisfied", "r0 s:2 satisfied", "r1 s:1 satisfied", "r1 s:2 satisfied")
 		m.Expire(Forever)
 		wantVerdicts(t, m, "r2 s:1 overdue", "r2 s:2 overdue")
+	}
+}
+
+func TestInstancesThatStateTheSameTimeShareARecord(t *testing.T) {
+	const count = 200
+	m := load(t, compile(t, slices.Repeat([]string{"when: held as t; expect: done; within: {expr: t.seconds}"}, count)...), nil)
+	foldAll(m, script(`s:1 held {"seconds":60}; s:2 held {"seconds":90}`))
+	if m.compact(); len(m.log) > 4*count {
+		t.Errorf("the state has %d bytes", len(m.log))
+	}
+	for _, deadline := range []time.Duration{60 * time.Second, 90 * time.Second} {
+		if got := m.Summary().Deadline; got != deadline {
+			t.Fatalf("the next deadline is %v, want %v", got, deadline)
+		}
+		if m.Expire(deadline); len(m.Verdicts()) != count {
+			t.Errorf("not just one trigger's instances ended at %v", deadline)
+		}
 	}
 }

@@ -41,6 +41,9 @@ func (m *Monitor) judge() {
 		if m.cut.facts > 0 && guard != rules.False && !m.isWithdrawn(role.Rule) && !m.search.abandoned {
 			m.noteCutOff(role)
 		}
+		if m.flags&(marked|wasMarked) != 0 && guard != rules.False && !m.isWithdrawn(role.Rule) {
+			m.noteLoss(role.Rule)
+		}
 		switch {
 		case i >= span:
 		case role.Kept():

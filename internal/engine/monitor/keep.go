@@ -118,7 +118,7 @@ func (c *cutter) keepFacts() {
 	for _, rule := range c.rules.Rules {
 		if c.isWithdrawn(rule) {
 			c.noteWithdrawn(rule.Index)
-		} else if rule.Kind != rules.Never || !c.instances.decided.has(rule.Index) {
+		} else {
 			subjects = append(subjects, rule, rule.Given)
 		}
 	}

@@ -20,6 +20,17 @@ func (c *cutter) thinAwaitedTotals(rule *rules.Rule) {
 		}
 		if groupOf := c.groupByInstances(rule, total); groupOf != nil {
 			c.thinGroups(total, groupOf)
+		} else {
+			c.carryStandIns(total.Term)
+		}
+	}
+}
+
+// carryStandIns leaves a term's facts the subtotals that earlier cuts gave them.
+func (c *cutter) carryStandIns(term *rules.Term) {
+	for at, s := range c.cut.standIns {
+		if at.term == term.Index {
+			c.standIns[at] = s
 		}
 	}
 }

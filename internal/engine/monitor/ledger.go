@@ -28,6 +28,8 @@ const (
 	DigestRows byte = iota
 	sourceRows
 	processRows
+	// JudgedRows are the caller's own, and no monitor reads them.
+	JudgedRows
 )
 
 type ledger struct {
@@ -67,9 +69,16 @@ func DifferentRows(keys []RowKey) []RowKey {
 	return slices.Compact(keys)
 }
 
-func (m *Monitor) rowKey(kind byte, name string, block uint64) (key RowKey) {
+func (m *Monitor) rowKey(kind byte, name string, block uint64) RowKey {
+	return saltedRowKey(m.cut.salt, kind, name, block)
+}
+
+// JudgedRowKey returns that of a source. It has no salt, so it outlasts a lost state.
+func JudgedRowKey(source string) RowKey { return saltedRowKey(0, JudgedRows, source, 0) }
+
+func saltedRowKey(salt uint64, kind byte, name string, block uint64) (key RowKey) {
 	var room [96]byte
-	sum := sha256.Sum256(append(codec.Uint(codec.Fixed64(room[:0], m.cut.salt), block), name...))
+	sum := sha256.Sum256(append(codec.Uint(codec.Fixed64(room[:0], salt), block), name...))
 	key[0] = kind
 	copy(key[1:], sum[:])
 	return key

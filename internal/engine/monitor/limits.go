@@ -38,7 +38,7 @@ const (
 	recentDigests = 256
 )
 
-var usualCuts = CutSizes{Recent: promisedEvents, Idle: 1000, Facts: 12_000, Open: 14_000}
+var usualCuts = CutSizes{Recent: promisedEvents, Idle: 1000, Facts: 12_000, Open: 14_000, Gaps: 2000}
 
 // Load gives up buffers of more than largeMemory bytes when it is given a state under smallState.
 const (
@@ -53,4 +53,13 @@ const largeLog = 1 << 20
 func (m *Monitor) fits(n int) bool {
 	size := len(m.log) - m.garbage + n
 	return size <= m.history.room*maxBytes && m.pieces.bytes/m.history.room <= maxPieceBytes || m.events <= promisedEvents && size <= promisedBytes
+}
+
+// mayWait reports whether there is room for one more unready event, with so many new sources and bytes.
+// Those leave some for the events that are ready or lapse, which are what brings the next cut.
+func (m *Monitor) mayWait(sources, bytes int) bool {
+	if m.events > promisedEvents && m.waiting.bytes > maxBytes/2 {
+		bytes += maxBytes / 8
+	}
+	return m.waiting.size() < maxWaiting && (sources == 0 || len(m.history.sources)+sources <= maxSources*7/8) && m.fits(bytes)
 }

@@ -88,6 +88,9 @@ func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outco
 		Finding: o.takeFinding(trigger, outcome),
 	})
 	v := &o.verdicts[len(o.verdicts)-1]
+	if m.flags&renewed != 0 && rule != nil && trigger.Seq == 0 {
+		v.Expiry = m.readyEvents()
+	}
 	m.rules.Sign(v, rule)
 	o.bytes += verdictOverhead + len(v.Rule) + len(trigger.Source) + len(message) + len(v.Finding) + len(v.Labels) + len(v.Annotations) + len(v.Set)
 }
@@ -323,6 +326,9 @@ func (m *Monitor) describeGap(i int, g *gaps) string {
 		blocker.seq = h.readyCount(blocker.source) + 1
 		if blocker == start {
 			return prefix + " is in its own past: its after entries form a cycle"
+		}
+		if h.lapsesOf(blocker.source).has(blocker.seq) {
+			return prefix + " follows " + name(h.id(blocker)) + neverReady
 		}
 		i = m.waiting.find(blocker)
 		if i == none {

@@ -49,6 +49,8 @@ type Summary struct {
 	Marked bool
 	// Forgetful says that it knows that it may lack events which it cannot name.
 	Forgetful bool
+	// Incomplete says that it has stopped expecting some event of its key. That outlasts its "*" verdict.
+	Incomplete bool
 	// Deadline is the earliest time at which Expire has work, or 0.
 	Deadline time.Duration
 }
@@ -60,9 +62,10 @@ type Monitor struct {
 	key      string
 	encoding Encoding
 	sizes    CutSizes
-	portion  int  // 0 for no bound
-	mixed    bool // see AllowForBothReleases
-	format4  bool // see KeepToFormat4
+	portion  int           // 0 for no bound
+	mixed    bool          // see AllowForBothReleases
+	format4  bool          // see KeepToFormat4
+	now      time.Duration // of the call in hand
 
 	log       []byte // the state
 	decoded   int    // how much of log the fields below reflect
@@ -73,6 +76,8 @@ type Monitor struct {
 	ruleFlags []flags  // by rule, or nil
 	spent     []string // see tagSpent
 	events    uint64
+	lapsed    uint64 // how many of those have
+	cause     cause
 	// These are for the next record.
 	nextTime time.Time
 	nextLate time.Duration
@@ -102,7 +107,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 		*m = Monitor{}
 	}
 	m.rules, m.key, m.encoding, m.portion, m.mixed = r, key, Pieces, 0, false
-	m.sizes, m.ledger.read, m.format4 = usualCuts, nil, false
+	m.sizes, m.ledger.read, m.format4, m.now = usualCuts, nil, false, 0
 	m.pieces.cache, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
 	m.reset()
@@ -133,6 +138,7 @@ func (m *Monitor) reset() {
 	m.format, m.nextTime, m.nextLate = newestFormat, time.Time{}, 0
 	m.pieces.count, m.pieces.list, m.pieces.bytes, m.pieces.filed = 0, m.pieces.list[:0], 0, m.pieces.filed[:0]
 	m.cut, m.nextHaze, m.ruleFlags, m.spent, m.history.room = cut{}, nil, nil, nil, roomOf(m.rules)
+	m.lapsed, m.cause = 0, cause{}
 	m.history.reset()
 	m.waiting.reset()
 	m.questions.open, m.memos = m.questions.open[:0], nil
@@ -150,6 +156,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	if m.rules.Name == event.NotesEntity {
 		return m.keep(e.Attrs)
 	}
+	m.SetTime(now)
 	c := &m.current
 	c.now, c.timeout, c.putOff = now, pendingTimeout, false
 	m.search.evaluator.Rounded = m.format == untrackedFormat && m.flags&abridged != 0
@@ -158,11 +165,11 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	var retired retiree
 	if at.source == none && m.cut.retired {
 		row := m.rowOf(sourceRows, e.Source)
-		if retired = m.readRetiree(new(codec.NewReader(row))); e.Seq > retired.ready && !e.IsAnswer() {
+		if retired = m.readRow(row); !retired.has(e.Seq) && !e.IsAnswer() {
 			at.source = m.revive(e.Source, row)
 		}
 	}
-	switch arrived := m.arrived(at) || e.Seq <= retired.ready; {
+	switch arrived := m.arrived(at) || retired.has(e.Seq); {
 	case m.Lacks():
 	case e.IsAnswer():
 		if len(m.log) == 0 { // its event has yet to be stored, and an empty state would pass for a lost one
@@ -178,6 +185,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 			m.mark(verdict.Conflict, "event "+name(e.ID)+" arrived again with another type, after or attrs; the first one stands")
 			return Conflict
 		}
+		m.doubtRepeat(e, at, &retired)
 		m.takeEarlier(e, at)
 		if !m.answer(at, e.Told) {
 			result = Repeat
@@ -188,6 +196,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		m.drop(e.ID)
 	default:
 		m.take(e, at)
+		m.giveUpIfDue()
 	}
 	if result == Repeat && m.flags&portioned != 0 {
 		m.resume()
@@ -206,31 +215,6 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		return Unfinished
 	}
 	return result
-}
-
-// Mark gives the monitor its one "*" verdict, unless it has it. StateLost says that the
-// monitor lacks events that it cannot name. From then on, an event that resumes an earlier
-// generation never becomes ready, because its past is not known. Dropped is only a suspicion,
-// and blocks nothing: the client that dropped an event holds back its own later ones.
-func (m *Monitor) Mark(reason verdict.Reason, message string) {
-	m.mark(reason, message)
-	if reason == verdict.StateLost {
-		m.raise(forgetful)
-	}
-}
-
-// RenewMark says that the monitor's "*" verdict has expired, so the next cause gives another. It rewrites the whole state.
-func (m *Monitor) RenewMark() {
-	m.flags = m.flags&^marked | wasMarked
-	m.compact()
-}
-
-func (m *Monitor) mark(reason verdict.Reason, message string) {
-	if m.flags&marked == 0 && m.rules.Name != event.NotesEntity {
-		m.out.say(message)
-		m.give(nil, event.ID{}, verdict.Inconclusive, reason)
-	}
-	m.raise(marked)
 }
 
 // Verdicts returns the verdicts made since it was last called, or since Load or Extend.
@@ -254,13 +238,15 @@ func (m *Monitor) Summary() Summary {
 	if len(m.owed) == 0 && m.instances.nextAnswer() == nil {
 		deadline = m.nextDeadline()
 	}
+	_, incomplete := m.loss()
 	return Summary{
-		Events:    m.events,
-		Ended:     m.flags&ended != 0,
-		Waiting:   m.waiting.count > 0,
-		Open:      m.waiting.triggers > 0 || m.instances.count > 0 || len(m.owed) > 0,
-		Marked:    m.flags&marked != 0,
-		Forgetful: m.flags&forgetful != 0,
-		Deadline:  deadline,
+		Events:     m.events,
+		Ended:      m.flags&ended != 0,
+		Waiting:    m.waiting.count > 0,
+		Open:       m.waiting.triggers > 0 || m.instances.count > 0 || len(m.owed) > 0,
+		Marked:     m.flags&marked != 0,
+		Forgetful:  m.flags&forgetful != 0,
+		Incomplete: incomplete,
+		Deadline:   deadline,
 	}
 }

@@ -24,6 +24,9 @@ func (m *Monitor) Needs() []event.ID {
 	var needs []event.ID
 	highest, room := m.highestNeeded(), cmp.Or(m.portion, math.MaxInt)
 	for i, s := range m.history.sources {
+		if first, _, found := m.history.lapsedBefore(place{i, highest[i]}); found { // later ones would be of no use
+			highest[i] = first.seq - 1
+		}
 		listed := 0
 		for seq := s.ready; seq < highest[i] && len(needs) < maxNeeds && room > 0; {
 			seq++

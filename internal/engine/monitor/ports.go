@@ -205,14 +205,30 @@ func (c *cutter) choosePorts(share shareSet, idleCuts int) {
 			c.addPort(first[i])
 		}
 	}
-	for _, w := range c.waiting.waiters {
-		for edge, ok := w.at, !w.left; ok; edge, ok = w.edges.next(c.Monitor) {
-			c.stays.add(edge.source)
-			c.addPort(first[h.stepAt(edge)])
-		}
-	}
+	c.pinAwaited(first)
 	for _, source := range c.likelySources(share, first, idleCuts) {
 		c.stays.add(source)
 		c.addPort(first[h.sources[source].last])
+	}
+}
+
+// pinAwaited takes what waiters and dropped events follow. Closed waiters may name any number of old events, so only the newest get ports for those.
+func (c *cutter) pinAwaited(first []int32) {
+	h, room := &c.history, c.sizes.Gaps
+	for _, w := range slices.Backward(c.waiting.waiters) {
+		for edge, ok := w.at, !w.left; ok; edge, ok = w.edges.next(c.Monitor) {
+			c.stays.add(edge.source)
+			step := first[h.stepAt(edge)]
+			if w.deadline == 0 && int(step) < c.steps && step != 0 && !c.ports.has(int(step)) {
+				if room--; room < 0 {
+					continue
+				}
+			}
+			c.addPort(step)
+		}
+	}
+	for at := range c.waiting.missing {
+		c.stays.add(at.source)
+		c.addPort(first[h.stepAt(at)])
 	}
 }

@@ -140,14 +140,16 @@ const (
 	forgotTriggers       // a trigger of a forbid rule has not been kept. Only releases up to bb9736ec raised it
 	started              // an event of one of the entity's "starts" types is ready
 	hasCut
-	wasMarked // has had a "*" verdict, which has expired
-	adopted   // has had other rules
-	late      // of a rule: it may need events from before its adoption that were not kept
-	wasBlind  // a cut has made its blind steps hazy
-	thinned   // of a rule with "unlinked": a cut has had no room for all its facts
-	outsiders // of a rule: a cut has taken in one of its outsiders
-	tried     // of a rule: a shadow rule of its name has given the verdict with no trigger
-	allFlags  = 1<<iota - 1
+	wasMarked    // has had a "*" verdict, which has expired
+	adopted      // has had other rules
+	late         // of a rule: it may need events from before its adoption that were not kept
+	wasBlind     // a cut has made its blind steps hazy
+	thinned      // of a rule with "unlinked": a cut has had no room for all its facts
+	outsiders    // of a rule: a cut has taken in one of its outsiders
+	tried        // of a rule: a shadow rule of its name has given the verdict with no trigger
+	unnamedDrops // some events may have been dropped for which it has no notice
+	renewed      // a rule's verdict with no trigger has expired
+	allFlags     = 1<<iota - 1
 )
 
 // mark holds a fact's truth values for one role, two bits for each layer. The layers after the

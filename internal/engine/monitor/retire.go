@@ -43,6 +43,29 @@ type retiree struct {
 	digests []digest // those that are in no other row
 	// heir is the latest generation of a process that follows some of the retired ones, whose zones are therefore left out.
 	heir string
+
+	// lapses is not in a tagRevive record. For a process it has only the reason, and broken is the first generation with an unready event.
+	lapses *lapses
+	broken string
+}
+
+// has reports whether an event of a retired source has arrived.
+func (x *retiree) has(seq uint64) bool { return seq <= x.ready || x.lapses.has(seq) }
+
+func (x *retiree) row() []byte {
+	if x.lapses == nil {
+		return x.append(nil)
+	}
+	return codec.Bytes(x.lapses.append(x.append(nil)), x.broken)
+}
+
+func (m *Monitor) readRow(row []byte) retiree {
+	r := codec.NewReader(row)
+	x := m.readRetiree(&r)
+	if r.Len() > 0 {
+		x.lapses, x.broken = readLapses(&r), r.Text()
+	}
+	return x
 }
 
 func (x *retiree) append(b []byte) []byte {
@@ -85,7 +108,7 @@ func (c *cutter) ageSources() {
 	}
 }
 
-// likelySources returns those that may well go on: the ones with recent or unready events, and the latest of the others.
+// likelySources returns those that may well go on: the ones with recent events, and the latest of the others.
 // first is from seenBy.
 func (c *cutter) likelySources(share shareSet, first []int32, idleCuts int) (likely []int) {
 	var idle []int
@@ -94,8 +117,9 @@ func (c *cutter) likelySources(share shareSet, first []int32, idleCuts int) (lik
 	for i, s := range slices.Backward(h.sources) {
 		process := processOf(s.name)
 		switch {
-		case int(c.cut.ages[i].idle) < len(c.cut.coming) || s.top > s.ready || !c.ledger.mayRetire(i):
+		case int(c.cut.ages[i].idle) < len(c.cut.coming) || !c.ledger.mayRetire(i):
 			likely = append(likely, i)
+		case s.top > s.ready: // it stays for as long as something waits
 		case !strings.HasPrefix(s.name, forebears) && (!processes[process] || !followed.has(int(first[s.last]))):
 			idle = append(idle, i)
 		}
@@ -182,16 +206,19 @@ func (r *renumbering) retireSources() {
 			}
 			continue
 		}
-		if r.cut.departed += s.ready; s.ready == 0 || strings.HasPrefix(s.name, forebears) {
+		if r.cut.departed += s.ready; s.top == 0 || strings.HasPrefix(s.name, forebears) {
 			continue
 		}
 		if r.isUnstarted(place{i, s.ready}) {
 			s.unstartedTo = s.ready
 		}
-		x := retiree{s.ready, s.first, s.unsureFrom, s.unstartedTo, r.cut.ages[i].filedAs, a.anchor(r.covers[s.last]), r.cut.lineup, digests[int32(i)], ""}
-		r.ledger.put(r.rowKey(sourceRows, s.name, 0), x.append(nil))
+		x := retiree{
+			ready: s.ready, first: s.first, unsureFrom: s.unsureFrom, unstartedTo: s.unstartedTo, filedAs: r.cut.ages[i].filedAs,
+			covers: a.anchor(r.covers[s.last]), lineup: r.cut.lineup, digests: digests[int32(i)], lapses: h.lapsesOf(i),
+		}
+		r.ledger.put(r.rowKey(sourceRows, s.name, 0), x.row())
 		if r.cut.retired = true; processOf(s.name) != "" {
-			a.addToProcess(processOf(s.name), &x)
+			a.addToProcess(s.name, &x)
 		}
 	}
 	r.ledger.sources = saved
@@ -234,27 +261,33 @@ func (a *anchoring) anchor(covers []cover) (anchored []anchoredCover) {
 }
 
 // addToProcess makes the row of a process stand for one more generation.
-func (a *anchoring) addToProcess(process string, generation *retiree) {
-	key, heir := a.rowKey(processRows, process, 0), a.heirs[process]
-	x := a.readRetiree(new(codec.NewReader(a.row(key))))
+func (a *anchoring) addToProcess(name string, generation *retiree) {
+	key, heir := a.rowKey(processRows, processOf(name), 0), a.heirs[processOf(name)]
+	x := a.readRow(a.row(key))
+	if l := generation.lapses; l != nil && l.top > generation.ready && (x.lapses == nil || isEarlier(name, x.broken)) {
+		x.lapses, x.broken = &lapses{reason: l.reason}, name
+	}
 	var covers []cover
 	for _, c := range slices.Concat(x.covers, generation.covers) {
 		z, ok := a.zoneByID[c.id]
 		if !ok {
 			z = wholeCut
 		}
-		if !a.sees(a.lastExact(heir), z) {
+		if heir == nil || !a.sees(a.lastExact(heir), z) {
 			covers = a.withCover(covers, cover{z, c.shares})
 		} else if isEarlier(x.heir, heir.name) {
 			x.heir = heir.name
 		}
 	}
 	unstarted := x.unstartedTo == x.ready && generation.unstartedTo == generation.ready
-	x = retiree{ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), covers: a.anchor(covers), lineup: a.cut.lineup, heir: x.heir}
+	x = retiree{
+		ready: 1, unsureFrom: min(x.unsureFrom|generation.unsureFrom, 1), covers: a.anchor(covers), lineup: a.cut.lineup, heir: x.heir,
+		lapses: x.lapses, broken: x.broken,
+	}
 	if unstarted {
 		x.unstartedTo = 1
 	}
-	a.ledger.put(key, x.append(nil))
+	a.ledger.put(key, x.row())
 }
 
 // lastExact returns a source's latest step that is recent or a port, or 0.
@@ -308,24 +341,25 @@ func (m *Monitor) revive(name string, row []byte) int {
 	if row == nil || len(m.history.sources) >= maxSources {
 		return none
 	}
-	source := m.addSource(name)
-	m.commit(append(codec.Uint(m.begin(tagRevive), source), row...))
+	source, x := m.addSource(name), m.readRow(row)
+	m.commit(x.append(codec.Uint(m.begin(tagRevive), source)))
+	if x.lapses != nil {
+		m.commit(m.appendLapses(source, x.lapses))
+	}
 	return source
 }
 
-// followForebears appends an edge that stands for the retired generations of a source's process, if there are any.
+// followForebears appends an edge that stands for the retired generations of a source's process, if its row x has any.
 // Its source is none if there is no room for it.
-func (m *Monitor) followForebears(edges []place, source string) []place {
-	row := m.rowOf(processRows, processOf(source))
-	if row == nil {
+func (m *Monitor) followForebears(edges []place, source string, x retiree) []place {
+	if x.ready == 0 {
 		return edges
 	}
-	x := m.readRetiree(new(codec.NewReader(row)))
 	if !isEarlier(x.heir, source) {
 		x.covers = append(x.covers, anchoredCover{wholeCut, m.allShares()})
 	}
 	x.heir = ""
-	row = x.append(nil)
+	row := x.append(nil)
 	sum := sha256.Sum256(row)
 	name := forebears + strings.ReplaceAll(string(sum[:16]), "#", "")
 	i := m.history.find(name)
@@ -338,7 +372,7 @@ func (m *Monitor) followForebears(edges []place, source string) []place {
 func (m *Monitor) decodeRevive(r *codec.Reader) {
 	h, c := &m.history, &m.cut
 	i, x := index(r, len(h.sources)), m.readRetiree(r)
-	if r.Err() != nil || c.number == 0 || x.ready == 0 || h.sources[i].top > 0 || i < len(c.ages) {
+	if r.Err() != nil || c.number == 0 || x.ready == 0 && len(x.covers) > 0 || h.sources[i].top > 0 || i < len(c.ages) {
 		r.Fail()
 		return
 	}
@@ -365,25 +399,24 @@ func (m *Monitor) decodeRevive(r *codec.Reader) {
 // Foresee makes WantedRows list those that folding an event is likely to need, and reports whether it lists any.
 func (m *Monitor) Foresee(e *event.Event) bool {
 	if h := &m.history; m.cut.number > 0 && h.named == len(h.apartNames) {
-		ready := m.foreseeSource(e.Source)
-		if e.Seq <= ready {
+		if m.foreseeArrival(e.ID) {
 			m.peek(m.rowKey(DigestRows, e.Source, blockOf(e.Seq)))
 		} else if e.Resumes && m.cut.retired {
 			m.peek(m.rowKey(processRows, processOf(e.Source), 0))
 		}
 		after, _ := pastOfEvent(e)
 		for _, id := range after {
-			m.foreseeSource(id.Source)
+			m.foreseeArrival(id)
 		}
 	}
 	return len(m.ledger.wanted) > 0
 }
 
-// foreseeSource returns how many of a source's events are known to be ready.
-func (m *Monitor) foreseeSource(name string) uint64 {
-	if i := m.history.find(name); i != none || !m.cut.retired {
-		return m.history.readyCount(i)
+// foreseeArrival reports whether an event is known to have arrived, and not to wait.
+func (m *Monitor) foreseeArrival(id event.ID) bool {
+	if i := m.history.find(id.Source); i != none || !m.cut.retired {
+		return m.history.isReady(place{i, id.Seq}) || m.history.lapsesOf(i).has(id.Seq)
 	}
-	row, _ := m.peek(m.rowKey(sourceRows, name, 0))
-	return m.readRetiree(new(codec.NewReader(row))).ready
+	row, _ := m.peek(m.rowKey(sourceRows, id.Source, 0))
+	return new(m.readRow(row)).has(id.Seq)
 }

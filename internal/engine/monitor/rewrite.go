@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/engine/rules"
 )
 
 // A cut gives new numbers to the sources, steps and facts that stay. It changes just what a compaction reads,
@@ -333,6 +332,13 @@ func (r *renumbering) renumberSources() {
 			h.sources, r.cut.ages = append(h.sources, sources[i]), append(r.cut.ages, ages[i])
 		}
 	}
+	lapsed := h.lapses
+	h.lapses = nil
+	for i, l := range lapsed {
+		if r.stays.has(i) {
+			*h.editLapses(int(r.newSource[i])) = *l
+		}
+	}
 	for _, name := range names {
 		if r.stays.has(name.source) {
 			h.apartNames = append(h.apartNames, apartName{int(r.newSource[name.source]), name.piece})
@@ -400,14 +406,9 @@ func (m *Monitor) dropSparePieces() {
 		used[name.piece] = true
 	}
 	for _, w := range m.waiting.waiters {
-		var typ *rules.Type
-		r := codec.NewReader(m.log[w.body.start:])
-		if i := r.Uint(); i > 0 {
-			typ = m.rules.Types[i-1]
-			used[m.readResults(&r, len(typ.Roles)).piece] = true
-			used[m.pieceAt(m.offset(&r), typ)] = true
+		for _, number := range m.piecesOf(&w) {
+			used[number] = true
 		}
-		used[w.edges.piece] = true
 	}
 	named := len(m.pieces.list)
 	if m.pieces.list = slices.DeleteFunc(m.pieces.list, func(p piece) bool { return !used[p.number] }); len(m.pieces.list) < named {

@@ -88,18 +88,18 @@ func (m *Monitor) flagsOf(rule *rules.Rule) flags {
 	return m.flags
 }
 
-// throttle raises a flag that makes searches shorter, for the rules of one share.
-func (m *Monitor) throttle(cause *rules.Rule, f flags) {
-	if len(m.rules.Shares) == 1 {
-		m.raise(f)
+// throttle raises a flag that makes a rule's searches shorter until the next cut.
+func (m *Monitor) throttle(rule *rules.Rule, f flags) {
+	if m.flagsOf(rule)&f == 0 {
+		m.commit(m.appendRuleFlags(rule.Index, f))
 	}
-	if m.flagsOf(cause)&f != 0 {
-		return
-	}
-	for _, rule := range m.rules.Rules {
-		if rule.Share == cause.Share {
-			m.commit(m.appendRuleFlags(rule.Index, f))
-		}
+}
+
+// unthrottle ends that for all rules. A compaction must follow.
+func (m *Monitor) unthrottle() {
+	m.flags &^= overrun | costlyHints
+	for i := range m.ruleFlags {
+		m.ruleFlags[i] &^= overrun | costlyHints
 	}
 }
 
@@ -141,7 +141,7 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 
 // isMarkedFor reports whether markFor would say nothing new.
 func (m *Monitor) isMarkedFor(rule *rules.Rule) bool {
-	return m.flags&marked != 0 && !rule.Shadow || m.instances.decided.has(rule.Index)
+	return m.flags&marked != 0 && m.hasFreshCause() && !rule.Shadow || m.instances.decided.has(rule.Index)
 }
 
 // doubt has markFor called for a rule, unless its instance with no trigger is decided soon.

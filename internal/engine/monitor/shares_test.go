@@ -126,7 +126,7 @@ func TestASetHasItsRoomWhateverOthersAsk(t *testing.T) {
 	}
 }
 
-func TestALongSearchShortensThoseOfNoOtherShare(t *testing.T) {
+func TestALongSearchShortensThoseOfNoOtherRule(t *testing.T) {
 	r := compile(t, "never: a -> b"+onTrial, "never: a -> c", "never: b -> c"+onTrial)
 	m := load(t, r, nil)
 	m.overran(r.Rules[0])
@@ -134,7 +134,7 @@ func TestALongSearchShortensThoseOfNoOtherShare(t *testing.T) {
 	m.compact()
 	m = load(t, r, stateOf(m))
 	for _, rule := range r.Rules {
-		if throttled := m.flagsOf(rule)&overrun != 0; throttled != rule.Shadow {
+		if throttled := m.flagsOf(rule)&overrun != 0; throttled != (rule.Index == 0) {
 			t.Errorf("%s is throttled: %t", rule.Name, throttled)
 		}
 	}

@@ -64,6 +64,9 @@ func (m *Monitor) nextDeadline() time.Duration {
 
 // Expire fires the deadlines up to and including now, or a Portion of them. Its verdicts mean nothing if m then Lacks a piece.
 func (m *Monitor) Expire(now time.Duration) {
+	if now != Forever {
+		m.SetTime(max(m.now, now))
+	}
 	if now >= atOnce {
 		m.pay()
 		m.giveAnswers()

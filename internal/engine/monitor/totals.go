@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -14,7 +15,9 @@ type runningTotal struct {
 	// ofStep has places in subtotals, which most steps share with the one before.
 	ofStep    []int32
 	subtotals []rules.Subtotal
-	// sights serves a Scoped rule in place of those. The one that was used last comes first.
+	// copied counts the values that were added to the sets of those. Where flows often join, that grows with the square of the facts.
+	copied int
+	// sights serves in place of those for a Scoped rule, or once too much is copied. The one that was used last comes first.
 	sights []sight
 }
 
@@ -27,8 +30,11 @@ type sight struct {
 // maxSights is how many flows of a key can each go on from their last.
 const maxSights = 8
 
+// copiesPerFact bounds runningTotal.copied.
+const copiesPerFact = 4
+
 func (r *runningTotal) reset() {
-	r.ofStep, r.subtotals, r.sights = r.ofStep[:0], r.subtotals[:0], r.sights[:0]
+	r.ofStep, r.subtotals, r.sights, r.copied = r.ofStep[:0], r.subtotals[:0], r.sights[:0], 0
 }
 
 // judgeAssertion gives the verdict of an assert rule on the current event, a sure trigger.
@@ -75,7 +81,9 @@ func (m *Monitor) totalOfPast(rule *rules.Rule, total *rules.Total) (subtotal ru
 	h, s := &m.history, &m.search
 	members, shared := m.matching(total.Term, guardLayer, false), h.large() && !total.ReadsTrigger
 	if shared && !rule.Scoped() {
-		return m.runTotal(total, members)
+		if run, ok := m.runTotal(total, members); ok {
+			return run
+		}
 	}
 	c := &s.others
 	m.open(c, members, len(h.facts), len(h.facts), nil)
@@ -138,10 +146,13 @@ func (m *Monitor) totalInSight(total *rules.Total, facts set) rules.Subtotal {
 	return seen.subtotal
 }
 
-// runTotal is totalOfPast by way of the running total, which it brings up to date.
-func (m *Monitor) runTotal(total *rules.Total, members *selection) rules.Subtotal {
+// runTotal is totalOfPast by way of the running total, which it brings up to date. It fails once that takes too much memory.
+func (m *Monitor) runTotal(total *rules.Total, members *selection) (_ rules.Subtotal, ok bool) {
 	h, s := &m.history, &m.search
 	r := &s.notesOn(total.Term, guardLayer, false).total
+	if r.copied == math.MaxInt {
+		return rules.Subtotal{}, false
+	}
 	if len(r.ofStep) == 0 {
 		r.ofStep, r.subtotals = append(r.ofStep, 0), append(r.subtotals, rules.Subtotal{})
 	}
@@ -151,16 +162,20 @@ func (m *Monitor) runTotal(total *rules.Total, members *selection) rules.Subtota
 		if f := int(h.steps[step].fact); members.facts.has(f) {
 			m.addFact(total, &subtotal, f)
 		}
+		if r.copied += subtotal.Events() - r.subtotals[base].Events(); total.Distinct() && r.copied > copiesPerFact*max(len(h.facts), promisedEvents) {
+			*r = runningTotal{copied: math.MaxInt}
+			return rules.Subtotal{}, false
+		}
 		if subtotal.Events() != r.subtotals[base].Events() {
 			base, r.subtotals = int32(len(r.subtotals)), append(r.subtotals, subtotal)
 		}
 		r.ofStep = append(r.ofStep, base)
 	}
 	if s.stopped() {
-		return rules.Subtotal{}
+		return rules.Subtotal{}, true
 	}
 	_, subtotal := m.totalBefore(total, members, r, m.current.links)
-	return subtotal
+	return subtotal, true
 }
 
 // totalBefore returns the total over the past that l gives, and the place of the subtotal that it started from.

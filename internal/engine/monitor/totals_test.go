@@ -2,11 +2,13 @@ package monitor
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/oracle"
 )
 
@@ -125,5 +127,30 @@ func BenchmarkTotal(b *testing.B) {
 			b.ReportMetric(float64(first)/window, "ns/first")
 			b.ReportMetric(float64(last)/window, "ns/last")
 		})
+	}
+}
+
+// Each step that joins two flows would keep a set of its own.
+func TestADistinctTotalAmongManyFlowsTakesLittleMemory(t *testing.T) {
+	const sources, events = 1000, 9000
+	m, random, seqs := load(t, compile(t, `when: t as t; assert: distinct("a", attrs.n) == t.n; unordered: ignore`), nil), rand.New(rand.NewPCG(1, 2)), [sources]int{}
+	latest := func(source int) event.ID { return event.ID{Source: fmt.Sprint("s", source), Seq: uint64(seqs[source])} }
+	for n := range events {
+		var after []event.ID
+		if other := random.IntN(sources); other != n%sources && seqs[other] > 0 {
+			after = append(after, latest(other))
+		}
+		seqs[n%sources]++
+		m.Fold(new(newEvent(latest(n%sources).Source, seqs[n%sources], "a", fmt.Sprintf(`{"n":%d}`, n), after...)), 0, timeout)
+	}
+	var ends []event.ID
+	for source := range sources {
+		ends = append(ends, latest(source))
+	}
+	before := m.search.effort()
+	m.Fold(new(newEvent("audit", 1, "t", fmt.Sprintf(`{"n":%d}`, events), ends...)), 0, timeout)
+	wantVerdicts(t, m, "r0 audit:1 satisfied")
+	if added := (m.search.effort() - before) / candidateWork; added > 100*events {
+		t.Errorf("it has added about %d values to its sets", added)
 	}
 }

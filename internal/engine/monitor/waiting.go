@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -24,6 +23,20 @@ type waiter struct {
 	relinked span // the edges of a later record, which replace those of its own
 }
 
+// size is that of its record.
+func (w *waiter) size() int { return int(w.body.end - w.start) }
+
+// piecesOf returns the numbers of those that have a waiter's guards, values and edges. Each may be none.
+func (m *Monitor) piecesOf(w *waiter) [3]int {
+	numbers, r := [3]int{none, none, w.edges.piece}, codec.NewReader(m.log[w.body.start:])
+	if i := r.Uint(); i > 0 {
+		typ := m.rules.Types[i-1]
+		numbers[0] = m.readResults(&r, len(typ.Roles)).piece
+		numbers[1] = m.pieceAt(m.offset(&r), typ)
+	}
+	return numbers
+}
+
 // watcher is a source's next event, parked on the first of its edges that is not ready.
 type watcher struct {
 	waiter int
@@ -42,6 +55,8 @@ type waitingRoom struct {
 	missing map[place]bool
 	// count counts the waiters that have not left, and triggers those with open instances.
 	count, triggers int
+	// closed counts those of them with no deadline, and bytes is the size of all their records.
+	closed, bytes int
 
 	// watchers has a heap for each source. It is built when first needed, which watching records.
 	watchers []heap[watcher]
@@ -52,12 +67,15 @@ type waitingRoom struct {
 
 func (w *waitingRoom) reset() {
 	w.waiters, w.drops, w.byPlace, w.missing = w.waiters[:0], w.drops[:0], w.byPlace[:0], nil
-	w.count, w.triggers = 0, 0
+	w.count, w.triggers, w.closed, w.bytes = 0, 0, 0, 0
 	w.watching, w.doom.valid = false, false
 }
 
 // size counts the unready events and the dropped ones.
 func (w *waitingRoom) size() int { return w.count + len(w.missing) }
+
+// stale counts those of them that can be given up.
+func (w *waitingRoom) stale() int { return w.closed + len(w.missing) }
 
 // find returns the index of the waiter at a place, or none.
 func (w *waitingRoom) find(at place) int {
@@ -76,8 +94,10 @@ func (w *waitingRoom) enter(x waiter) {
 	w.undrop(x.at)
 	w.waiters = append(w.waiters, x)
 	w.byPlace.addLast(w.waiters)
-	w.count++
-	if x.trigger && x.deadline != 0 {
+	w.count, w.bytes = w.count+1, w.bytes+x.size()
+	if x.deadline == 0 {
+		w.closed++
+	} else if x.trigger {
 		w.triggers++
 	}
 }
@@ -107,15 +127,18 @@ func (w *waitingRoom) leave(at place) *waiter {
 	x := &w.waiters[i]
 	w.close(x)
 	x.left = true
-	w.count--
+	w.count, w.closed, w.bytes = w.count-1, w.closed-1, w.bytes-x.size()
 	return x
 }
 
 func (w *waitingRoom) close(x *waiter) {
-	if x.trigger && x.deadline != 0 {
+	if x.deadline == 0 {
+		return
+	}
+	if x.trigger {
 		w.triggers--
 	}
-	x.deadline = 0
+	x.deadline, w.closed = 0, w.closed+1
 }
 
 // wait stores the current event, whose edges begin with after. A blocked event gets an edge to itself.
@@ -130,12 +153,7 @@ func (m *Monitor) wait(after []event.ID, blocked bool) {
 	if blocked {
 		c.edges = append(c.edges, c.at)
 	}
-	// A timeout could tell nothing new if the monitor is marked and the event is no trigger.
-	var deadline time.Duration
-	if m.flags&marked == 0 || slices.ContainsFunc(c.roles(), c.triggers) {
-		deadline = later(c.now, c.timeout)
-	}
-	m.writeWait(deadline)
+	m.writeWait(later(c.now, c.timeout))
 	if m.waiting.watching && c.at.seq == m.history.readyCount(c.at.source)+1 {
 		m.parkNext(c.at.source)
 	}

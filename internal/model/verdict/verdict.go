@@ -63,7 +63,8 @@ type Instance struct {
 	Trigger event.ID
 	// Expiry is 0 but in a mark for Expired, which it sets apart from the key's other marks: that of the
 	// monitor that has expired, and those for its earlier expiries. Releases before format 4 did not set it.
-	// A key that has outlived some of its marks has their number here in the next.
+	// A key that has outlived some of its marks has their number here in the next. Once it has outlived a rule's
+	// verdict with no trigger, each further one has the number of the events before it.
 	Expiry uint64
 }
 

@@ -24,8 +24,8 @@ func (k *PieceKeys) Prefix() string { return string(k[:len(k)-len(rowsMark)]) }
 // RowPrefix begins the keys of its rows.
 func (k *PieceKeys) RowPrefix() string { return k.Prefix() + rowsMark }
 
-// IsRow reports whether a key from FirstPiece on is that of a row.
-func IsRow(key string) bool { return len(key) > len(PieceKeys{}) }
+// RowIn returns what follows the RowPrefix in a key from FirstPiece on. That is nothing for a piece.
+func RowIn(key string) string { return key[len(PieceKeys{}):] }
 
 // RowKeys yields the keys behind a RowPrefix, under the terms of Monitors. Those that the tail writes may come twice, and those that it deletes come too.
 func (r *Replica) RowKeys(prefix string) iter.Seq[string] {
@@ -41,8 +41,13 @@ func (r *Replica) RowKeys(prefix string) iter.Seq[string] {
 
 // RowEntry returns the entry that writes a row behind a RowPrefix.
 func RowEntry(prefix string, row peerproto.Row, now time.Duration, hash func([]byte) uint64) Entry {
+	return NumberedRowEntry(prefix, row, 0, now, hash)
+}
+
+// NumberedRowEntry is RowEntry with a number in the header's Hops. The witness has that too, so it outlasts the loss of the row's bytes.
+func NumberedRowEntry(prefix string, row peerproto.Row, number uint64, now time.Duration, hash func([]byte) uint64) Entry {
 	stored := append(peerproto.AppendTime(make([]byte, 0, 8+len(row.Bytes)), now), row.Bytes...)
-	header := Header{Version: hash(stored), Flags: pieceFlags, Touched: pieceTouched}
+	header := Header{Version: hash(stored), Hops: number, Flags: pieceFlags, Touched: pieceTouched}
 	return Entry{Op: Write, Key: prefix + string(row.Key[:]), Header: header.Append(nil), Data: stored}
 }
 

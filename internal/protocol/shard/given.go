@@ -183,10 +183,15 @@ func (s *Set) readGiven() {
 
 // mayRepeat reports whether a commit may have verdicts that were given before.
 func mayRepeat(c *peerproto.Commit, old *replica.Record) bool {
-	if flagsAfter(c, old)&(peerproto.Reborn|peerproto.Intact|peerproto.Expired) != peerproto.Reborn {
+	flags := flagsAfter(c, old)
+	reborn := flags&(peerproto.Reborn|peerproto.Intact) == peerproto.Reborn
+	if flags&peerproto.Expired != 0 || !reborn && old.Flags&peerproto.Forgetful == 0 {
 		return false
 	}
 	for v := range peerproto.Verdicts(c.Key, c.Verdicts) {
+		if !reborn && v.Reason != verdict.Limit { // a monitor with no room to remember an event gives that
+			continue
+		}
 		if v.Rule != verdict.Monitor || old.Flags&peerproto.Marked != 0 { // the header shows that a first mark is no repeat
 			return true
 		}
@@ -206,6 +211,9 @@ func (h *home) withoutRepeats(c *peerproto.Commit, old *replica.Record) []byte {
 	}
 	g := h.givenOf(c.Key, old.LastVerdict)
 	g.read(&h.replica, math.MaxInt)
+	if old.Eras > 0 && old.Flags&peerproto.Reborn != 0 {
+		return h.withoutShed(c.Key, g.without(c.Verdicts))
+	}
 	return g.without(c.Verdicts)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -20,8 +21,8 @@ type pieceCheck struct {
 	scanned    bool
 }
 
-func (c *pieceCheck) hasLoss(monitor replica.PieceKeys) bool {
-	return len(c.lost[monitor]) > 0 || c.lostRows[monitor]
+func (c *pieceCheck) hasLoss(owner replica.PieceKeys) bool {
+	return len(c.lost[owner]) > 0 || c.lostRows[owner]
 }
 
 // openPieceCheck begins the check, unless the log shows one for the origin of these tables.
@@ -63,12 +64,13 @@ func (h *home) checkPieces() {
 		c.scanned = c.cursor == ""
 	default:
 		c.cursor = h.set.scan(h.replica.Records(c.cursor), &h.set.indexBudget, 1, func(key string, rec *replica.Record) bool {
-			switch monitor, number := replica.SplitPieceKey(key); {
+			owner, number := replica.SplitPieceKey(key)
+			switch row := replica.RowIn(key); {
 			case len(rec.State) > 0:
-			case replica.IsRow(key):
-				c.lostRows[monitor] = true
-			default:
-				c.lost[monitor] = append(c.lost[monitor], number)
+			case row == "":
+				c.lost[owner] = append(c.lost[owner], number)
+			case row[0] != monitor.JudgedRows:
+				c.lostRows[owner] = true
 			}
 			return true
 		})

@@ -112,6 +112,7 @@ func (h *home) load(name string, rec *replica.Record) bool {
 	if rules == nil {
 		return false
 	}
+	defer h.set.monitor.SetTime(h.env.Now)
 	defer h.set.monitor.KeepToFormat4(h.env.View.Format < cluster.FifthFormat)
 	if err := h.set.monitor.Load(rules, key, rec.State); err != nil {
 		h.env.Log.Error("a monitor's state is unreadable", "entity", entity, "key", key, "error", err)

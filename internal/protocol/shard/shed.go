@@ -9,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -154,6 +155,8 @@ func (h *home) shedBatches(x *shedding) {
 	var newest newestByOutcome
 	var gone sheet
 	var listed, judged []byte
+	triggers := shedTriggers{}
+	var decided []string // the rules whose verdicts with no trigger go
 	marked, expectsStrays := false, h.expectsStrays()
 	left := x.old[len(x.old)-1]
 	x.old = x.old[:len(x.old)-1]
@@ -164,6 +167,10 @@ func (h *home) shedBatches(x *shedding) {
 			if marked = marked || v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra(); expectsStrays {
 				judged = replica.AppendJudged(judged, &v)
 			}
+			triggers.add(v.Trigger)
+			if v.Rule != verdict.Monitor && v.Trigger.Seq == 0 && h.env.View.Format >= cluster.FifthFormat {
+				decided = append(decided, own(v.Rule))
+			}
 		}
 		listed = codec.Uint(listed, b.Index)
 		h.set.sweepBudget -= replica.LookupCost
@@ -171,25 +178,37 @@ func (h *home) shedBatches(x *shedding) {
 			break
 		}
 	}
-	if rec.Version == 0 || marked && !h.renewMark(x.key) {
+	if rec.Version == 0 || (marked || decided != nil) && !h.renew(x, marked, decided) {
 		x.old = nil
 		return
+	}
+	if rec.Eras > 0 { // any other sheds only because it is about to expire
+		h.noteShed(x.key, triggers)
 	}
 	h.buryJudged(x.key, &rec.Header, judged)
 	h.expiring = slices.DeleteFunc(h.expiring, func(e expiry) bool { return e.key == x.key }) // it may have listed these
 	h.proposeDeletion(x.key, &replica.Entry{Op: replica.ShedBatches, Data: listed}, newest, &gone)
 }
 
-// renewMark lets a monitor whose "*" verdict is about to go have another. It fails unless the monitor is fit to run.
-func (h *home) renewMark(key string) bool {
-	rec, ok := h.current(key)
-	if !ok || !h.load(key, &rec) || len(rec.State) == 0 {
+// renew lets a monitor have other verdicts with no trigger in place of those that are about to go: perhaps its "*", and those of some rules.
+// It fails unless the monitor is fit to run.
+func (h *home) renew(x *shedding, marked bool, decided []string) bool {
+	rec, ok := h.current(x.key)
+	if !ok || !h.load(x.key, &rec) || len(rec.State) == 0 {
 		return false
 	}
-	c := peerproto.Commit{Key: key, Version: h.env.NewVersion()}
-	h.set.monitor.RenewMark()
-	env.Describe(&c, &h.set.monitor)
-	rec.Flags, rec.Eras = rec.Flags&^peerproto.Marked, rec.Eras+1
+	m, c := &h.set.monitor, peerproto.Commit{Key: x.key, Version: h.env.NewVersion()}
+	if decided != nil {
+		m.RenewRules(decided)
+	}
+	if marked {
+		m.RenewMark(x.before)
+		rec.Flags, rec.Eras = rec.Flags&^peerproto.Marked, rec.Eras+1
+	}
+	if c.Verdicts = env.AppendVerdicts(nil, m); len(c.Verdicts) > 0 {
+		rec.Touched = h.env.Now + time.Millisecond // so it lasts for one retention, and does not stay as what came last
+	}
+	env.Describe(&c, m)
 	h.write(&c, &rec, rec.Header)
 	return true
 }

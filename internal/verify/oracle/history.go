@@ -48,6 +48,8 @@ type history struct {
 	nodes  []*node // in order of arrival
 	byID   map[event.ID]*node
 	causes []verdict.Reason // drops and conflicts, in order of arrival
+	// hasDrops says that some event was dropped, and has not arrived after all.
+	hasDrops bool
 }
 
 // record takes one key's events in order of arrival, and works out their order.
@@ -76,6 +78,7 @@ func record(events []*event.Event) *history {
 	for _, n := range h.nodes {
 		h.order(n)
 	}
+	h.hasDrops = len(dropped) > 0
 	return h
 }
 

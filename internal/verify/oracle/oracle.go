@@ -172,6 +172,8 @@ func (r *rule) conclude(h *history, trigger *node, found truth) (verdict.Outcome
 		return verdict.Satisfied, verdict.NoMatch
 	case r.unlinked && r.lacksOnlyLinks(h, trigger):
 		return verdict.Inconclusive, verdict.Unordered
+	case r.unlinked && h.hasDrops:
+		return verdict.Inconclusive, verdict.MissingEvent
 	default:
 		return verdict.Violated, verdict.NoMatch
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -81,4 +82,63 @@ func TestTombstonesFollowARaisedRetention(t *testing.T) {
 	}
 	s.ack(s.home, ev("afresh", "b", "s", 1))
 	s.wantVerdicts("early * inconclusive expired")
+}
+
+func TestACauseBehindAnOldMarkGivesTheNext(t *testing.T) {
+	t.Parallel()
+	for reason, lost := range map[verdict.Reason]event.Event{
+		verdict.Dropped:      {Entity: Entity, Key: "k", ID: event.ID{Source: "app", Seq: 1}, Dropped: true},
+		verdict.MissingEvent: ev("k", "other", "app", 2),
+	} {
+		k := newEndlessKey(t, 0)
+		k.goOn(30)
+		k.reuse(29, request.Conflict)
+		k.JumpClocks(k.Retain * 3 / 4)
+		k.Run(5 * time.Second)
+		k.ack(k.AnyReady(), lost)
+		k.Run(k.Pending + 5*time.Second)
+		k.wantMark(verdict.Conflict)
+		k.JumpClocks(k.Retain / 2)
+		k.Run(5 * time.Second)
+		k.wantMark(reason)
+		k.idleAlong()
+		k.wantNoMark()
+		if m, err := k.lookup(k.AnyReady(), "k"); err != nil || m.Status != request.Inconclusive {
+			t.Errorf("after %v the key is %v (%v)", reason, m.Status, err)
+		}
+	}
+}
+
+func TestARuleIsBrokenAgainOnceItsVerdictHasExpired(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	k.putRules("entity: job\nrules: [{name: once, never: 'paid, paid'}, {name: thawed, when: sent, forbid: frozen}]")
+	k.ack(k.home, ev("k", "paid", "bank", 1), ev("k", "frozen", "desk", 1))
+	ids := map[verdict.Instance]bool{}
+	for seq := range uint64(3) {
+		k.ack(k.home, ev("k", "paid", "bank", seq+2), ev("k", "sent", "app", seq+1))
+		k.wantVerdicts("k once violated", "k thawed satisfied", "k thawed inconclusive unordered")
+		for _, v := range k.verdictsAt(k.home) {
+			ids[v.Instance] = true
+		}
+		k.goOn(30)
+		k.idleAlong()
+		k.wantVerdicts()
+	}
+	if len(ids) != 9 {
+		t.Errorf("the verdicts are those of %v", ids)
+	}
+}
+
+func TestALostStateGivesNoExpiredVerdictAgain(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	k.goOn(60)
+	k.idleAlong()
+	k.wantVerdicts()
+	destroy(k.home, k.backup)
+	k.Run(k.Pending + 2*time.Minute)
+	k.ack(k.AnyReady(), k.sent[2], k.sent[5], k.sent[59], ev("k", "c", "regular", 32))
+	k.Run(k.Pending + 5*time.Second)
+	k.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
 }

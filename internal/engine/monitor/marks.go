@@ -1,0 +1,131 @@
+package monitor
+
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A key shows one "*" verdict at a time, and one verdict with no trigger for each rule. On a long key those expire by age, which
+// must hide nothing. So a cause that came after the "*" gives the next one, and so does an event that a lost one could have matched with.
+
+// cause is the latest occasion for a "*" verdict. Its time is 0 if there is none.
+type cause struct {
+	reason verdict.Reason
+	at     time.Duration
+}
+
+// causeStep is the precision of its time.
+const causeStep = time.Second
+
+// SetTime says when the calls of Mark that follow take place.
+func (m *Monitor) SetTime(now time.Duration) { m.now = now }
+
+// Mark gives the monitor its one "*" verdict, unless it has it. StateLost says that the
+// monitor lacks events that it cannot name. From then on, an event that resumes an earlier
+// generation never becomes ready, because its past is not known. Dropped is only a suspicion,
+// and blocks nothing: the client that dropped an event holds back its own later ones.
+func (m *Monitor) Mark(reason verdict.Reason, message string) {
+	m.mark(reason, message)
+	switch {
+	case reason == verdict.StateLost:
+		m.raise(forgetful)
+	case reason == verdict.Dropped && !m.format4:
+		m.raise(unnamedDrops)
+	}
+}
+
+func (m *Monitor) mark(reason verdict.Reason, message string) {
+	if m.flags&marked == 0 && m.rules.Name != event.NotesEntity {
+		m.out.say(message)
+		m.give(nil, event.ID{}, verdict.Inconclusive, reason)
+	}
+	m.raise(marked)
+	m.noteCause(reason) // even the first, since the key may still show the mark of a state that it has lost
+}
+
+// hasFreshCause reports whether noteCause would change nothing.
+func (m *Monitor) hasFreshCause() bool {
+	return m.format4 || m.cause.at != 0 && m.now-m.cause.at < causeStep
+}
+
+func (m *Monitor) noteCause(reason verdict.Reason) {
+	if !m.hasFreshCause() {
+		m.commit(m.appendCause(cause{reason, max(m.now, 1)}))
+	}
+}
+
+func (m *Monitor) appendCause(c cause) []byte {
+	return codec.Uint(append(m.begin(tagCause), byte(c.reason)), c.at)
+}
+
+func (m *Monitor) decodeCause(r *codec.Reader) {
+	start := m.offset(r) - 1
+	m.cause = cause{readReason(r), decodeDeadline(r)}
+	m.garbage += int(m.offset(r) - start)
+}
+
+func (m *Monitor) compactCause() {
+	if m.cause.at != 0 {
+		m.log = m.appendCause(m.cause)
+	}
+}
+
+// RenewMark says that the monitor's "*" verdict has expired with all else from before a time, so the next cause gives another.
+// One that it has had since then does so now. It rewrites the whole state.
+func (m *Monitor) RenewMark(before time.Duration) {
+	last := m.cause
+	m.flags, m.cause = m.flags&^marked|wasMarked, cause{}
+	m.compact()
+	if last.at != 0 && last.at >= before {
+		m.mark(last.reason, "the key had a further cause for this verdict while it showed an earlier one, which has expired")
+	}
+}
+
+// RenewRules says that the verdicts with no trigger of the named rules have expired, so their next matches give others.
+// It rewrites the whole state.
+func (m *Monitor) RenewRules(names []string) {
+	for _, name := range names {
+		if rule := m.rules.Rule(name); rule != nil && m.instances.decided.has(rule.Index) {
+			if m.instances.decided.drop(rule.Index); m.ruleFlags != nil {
+				m.ruleFlags[rule.Index] &^= marked
+			}
+		}
+	}
+	m.spent = slices.DeleteFunc(m.spent, func(name string) bool { return slices.Contains(names, name) })
+	m.flags |= renewed
+	m.compact()
+}
+
+// loss reports whether the monitor has stopped expecting some event of its key, and why.
+func (m *Monitor) loss() (reason verdict.Reason, lost bool) {
+	switch {
+	case m.flags&(marked|wasMarked) == 0:
+	case m.flags&forgetful != 0:
+		return verdict.StateLost, true
+	case m.hasDrops():
+		return verdict.Dropped, true
+	case m.waiting.closed > 0 || m.lapsed > 0:
+		return verdict.MissingEvent, true
+	case m.flags&wasBlind != 0 || m.history.blind:
+		return verdict.Limit, true
+	}
+	return 0, false
+}
+
+func (m *Monitor) hasDrops() bool { return len(m.waiting.missing) > 0 || m.flags&unnamedDrops != 0 }
+
+// noteLoss is due for each rule whose terms the current event may match, once that is judged. It concerns those that look
+// for matches among all of the key's events, where no trigger would show that one is missing.
+func (m *Monitor) noteLoss(rule *rules.Rule) {
+	if rule.Kind != rules.Never && !m.tracks(rule) || rule.Shadow && m.flags&marked != 0 || m.isMarkedFor(rule) {
+		return
+	}
+	if reason, lost := m.loss(); lost {
+		m.markFor(rule, reason, "the key lacks some earlier events, so a match of rule "+clip(rule.Name)+" with event "+name(m.current.id)+" may go unseen")
+	}
+}

@@ -1,0 +1,39 @@
+package monitor
+
+import (
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+)
+
+func TestALossOutlastsItsMark(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose func(m *Monitor)
+		want string
+	}{
+		"state":  {func(m *Monitor) { m.Mark(verdict.StateLost, "") }, "* state_lost"},
+		"filter": {func(m *Monitor) { m.Mark(verdict.Dropped, "") }, "* dropped"},
+		"notice": {func(m *Monitor) { foldAll(m, script("desk:1 dropped")) }, "* dropped"},
+		"gap":    {func(m *Monitor) { foldAll(m, script("desk:2 closed")) }, "* missing_event"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := load(t, compile(t, "never: closed, closed", "when: c; require: a"), nil)
+			c.lose(m)
+			m.Expire(timeout)
+			m.RenewMark(time.Hour)
+			m = load(t, m.rules, stateOf(m))
+			foldAll(m, script("app:1 a; app:2 c"))
+			wantVerdicts(t, m, "r1 app:2 satisfied")
+			foldAll(m, script("app:3 closed"))
+			wantVerdicts(t, m, c.want)
+		})
+	}
+}
+
+func TestADroppedEventMayBeTheOneThatLacksALink(t *testing.T) {
+	m := load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}"), nil)
+	foldAll(m, script("customs:1 dropped; gate:1 released"))
+	m.Expire(Forever)
+	wantVerdicts(t, m, "* dropped", "r0 gate:1 missing_event")
+}
