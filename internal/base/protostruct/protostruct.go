@@ -3,6 +3,7 @@
 // Every field has a tag: `proto:"3"` gives its number, and `proto:"-"` leaves it out. A number is never
 // used again for another meaning. A field may be a bool, an integer, a string, bytes, a struct, a pointer
 // to a struct, or a slice of those. Zero values take no room, and unknown fields are skipped.
+// A field with a second tag, such as `was:"7"`, is also read from that number wherever the value has its wire type.
 //
 // It uses reflection, and is not meant for the path of events.
 package protostruct
@@ -23,6 +24,7 @@ import (
 type field struct {
 	index    int
 	number   protowire.Number
+	former   protowire.Number // or 0
 	repeated bool
 }
 
@@ -45,7 +47,8 @@ func fieldsOf(t reflect.Type) []field {
 		if !number.IsValid() || !f.IsExported() || slices.ContainsFunc(fields, func(o field) bool { return o.number == number }) {
 			panic(fmt.Sprintf("%v.%s must be exported, and needs a proto tag with a number of its own", t, f.Name))
 		}
-		fields = append(fields, field{i, number, f.Type.Kind() == reflect.Slice && f.Type.Elem() != reflect.TypeFor[byte]()})
+		former, _ := strconv.ParseInt(f.Tag.Get("was"), 10, 32)
+		fields = append(fields, field{i, number, protowire.Number(former), f.Type.Kind() == reflect.Slice && f.Type.Elem() != reflect.TypeFor[byte]()})
 	}
 	fieldsByType.Store(t, fields)
 	return fields
@@ -116,7 +119,10 @@ func readFields(b []byte, message reflect.Value) (ok bool) {
 		_, _, tagSize := protowire.ConsumeTag(b)
 		encoded := b[tagSize:size]
 		b = b[size:]
-		i := slices.IndexFunc(fields, func(f field) bool { return f.number == number })
+		i := slices.IndexFunc(fields, func(f field) bool { return f.former == number && wireType(message.Field(f.index)) == typ })
+		if i < 0 {
+			i = slices.IndexFunc(fields, func(f field) bool { return f.number == number })
+		}
 		if i < 0 {
 			continue
 		}

@@ -98,7 +98,7 @@ func (v *View) RestoredSince(number uint64) bool {
 
 // OwesReset reports whether an operator's word calls for a reset of the shard, even if it can end its comparison with an election.
 func (v *View) OwesReset(s *Shard) bool {
-	return v.RestoredSince(s.History)
+	return v.RestoredSince(s.History) || s.ResetEpoch < v.RefoundedIn
 }
 
 // AwaitsReset reports whether a shard is yet to be reset for a restore that was declared, or a loss that was accepted.

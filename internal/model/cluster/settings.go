@@ -33,6 +33,9 @@ type Settings struct {
 	Seeds uint64 `proto:"40"`
 	// RanFormat2 says that Format has been 2.
 	RanFormat2 bool `proto:"60"`
+	// RefoundedIn is the index at which release bb9736ec last founded the control group anew. Every shard is reset after that,
+	// since that release's voters held the drop filters. Its number there is that of Amendments.
+	RefoundedIn uint64 `proto:"150" was:"70"`
 }
 
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.

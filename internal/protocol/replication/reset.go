@@ -13,7 +13,13 @@ func (g *Group) predatesReset(b Ballot) bool { return b.Epoch < g.placement.Rese
 
 // PredatesReset reports whether the log has entries, and none from after the last reset. It may then have commits that the reset gave up.
 func (g *Group) PredatesReset() bool {
-	return g.placement != nil && g.log.end() > 0 && g.predatesReset(g.Position().Last)
+	return g.placement != nil && g.log.end() > 0 && (g.predatesReset(g.Position().Last) || MissedJump(g.placement, g.log.end()))
+}
+
+// MissedJump reports whether a log that ends at an index is from before a reset by one of the first two releases.
+// Those noted no epoch, but always went on from a far index.
+func MissedJump(p *cluster.Shard, end uint64) bool {
+	return p.ResetEpoch == 0 && end < p.Resets<<resetShift
 }
 
 // EndsReset is for a member that has won an election. It reports whether a Force round has just chosen its disk.

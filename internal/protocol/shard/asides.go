@@ -5,6 +5,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replica"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // Tables that are aside go in one of two ways. If their shard has been reset since, they are handed over.
@@ -48,7 +49,8 @@ func (s *Set) bytesReplaced() (size uint64) {
 }
 
 func (s *Set) isStray(shard int, a *replica.Aside) bool {
-	return a.Epoch == 0 || a.Epoch < s.env.View.Shards[shard].ResetEpoch || s.env.View.GaveUp(a.Epoch)
+	p := &s.env.View.Shards[shard]
+	return a.Epoch == 0 || a.Epoch < p.ResetEpoch || s.env.View.GaveUp(a.Epoch) || p.Resets > 0 && replication.MissedJump(p, a.Extent().End)
 }
 
 // hasNewerCopy reports whether a shard has all the copies that it can have, and one of them here if this node is a keeper.

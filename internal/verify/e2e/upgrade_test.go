@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -179,4 +180,54 @@ func TestUpgradeKeepsOpenDeadlines(t *testing.T) {
 	if u.must(err); len(times) != keys || len(versions.InUse) != 1 || versions.InUse[0].Monitors != keys {
 		t.Errorf("%d of %d deadlines have fired, and the live monitors are %+v", len(times), keys, versions.InUse)
 	}
+}
+
+func TestUpgradeAfterARecover(t *testing.T) {
+	u := newUpgrade(t)
+	u.run(0, dutyRules, "rules", "put", "-")
+	u.run(0, histories("P", 1000), "emit")
+	published, _ := u.verdictsAfter("")
+	lost, left := u.keepersOf("P0")
+	for _, n := range lost {
+		n.Kill()
+	}
+	u.eventually("the leader is missed", func() bool {
+		state, err := left[0].Client().Cluster(u.Context())
+		return err == nil && state.Leader == ""
+	})
+	u.run(0, "", "recover", "--yes", "--url", left[0].URL)
+
+	u.install(u.next)
+	for _, n := range left {
+		n.Kill()
+	}
+	for _, n := range left {
+		u.must(n.Start())
+	}
+	u.eventually("the survivors serve", func() bool {
+		state, err := left[0].Client().Cluster(u.Context())
+		return err == nil && state.Leader != "" && state.Unavailable == 0
+	})
+	for _, n := range lost {
+		u.must(n.Start())
+	}
+	u.must(u.WaitHealthy(u.Context()))
+	u.eventually("the machines have handed their verdicts over", func() bool {
+		now, _ := u.verdictsAfter("")
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(published)), func(id string) bool { return now[id] != 1 })
+	})
+}
+
+// keepersOf returns the nodes that store a parcel's verdicts, and the others.
+func (u *upgrade) keepersOf(key string) (keepers, others []*local.Node) {
+	m, err := u.Nodes[0].Client().Monitor(u.Context(), "parcel", key)
+	u.must(err)
+	for _, n := range u.Nodes {
+		if slices.Contains(m.Holders, n.Name) || slices.Contains(m.Witnesses, n.Name) {
+			keepers = append(keepers, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return keepers, others
 }
