@@ -39,7 +39,7 @@ type clock struct {
 	read        time.Duration // the latest process time
 	doubtUntil  time.Duration
 	listenUntil time.Duration // for their word, after a gap in a process that is starting
-	guided      bool          // it has heard a working node
+	guidedUntil time.Duration // maxStep after it last heard a working node, or 0. A process with no view stands still from then on
 	askTimer    timer
 	lateTimer   timer
 	// term is that of the last leader whose time this is. A clock that has missed a term may have run through an outage that the cluster did not count.
@@ -90,6 +90,8 @@ func (c *Control) agreedTime(now time.Duration) time.Duration {
 func (c *Control) ReadClock(now time.Duration) {
 	k := &c.clock
 	switch gap := now - k.read; {
+	case gap <= maxStep && c.view == nil && now >= k.guidedUntil: // no node may be working
+		c.offset -= max(gap, 0)
 	case gap <= maxStep:
 	case c.view == nil:
 		c.offset -= gap // if that time has passed, the others will say so
@@ -116,7 +118,9 @@ func (c *Control) standing() standing {
 // hearTime takes the time of a message, which is its sender's or, after a delay, less.
 func (c *Control) hearTime(m *message) {
 	k, ahead := &c.clock, m.Time-c.agreedTime(c.now)
-	k.guided = k.guided || m.Standing == working
+	if m.Standing == working {
+		k.guidedUntil = c.now + maxStep
+	}
 	defers, near := c.defersTo(m), ahead.Abs() <= maxStep
 	if near && m.Standing != starting {
 		k.doubtUntil = 0
@@ -151,7 +155,10 @@ func (c *Control) takeOfferedTimes() {
 	offers := c.clock.offers
 	c.clock.offers = nil
 	for _, o := range offers {
-		if o.Time += c.now - o.at; o.Index > c.state.Index && c.self == 0 || c.sharesHistory(&o.message) {
+		if o.Standing != starting {
+			o.Time += c.now - o.at
+		}
+		if o.Index > c.state.Index && c.self == 0 || c.sharesHistory(&o.message) {
 			c.hearTime(&o.message)
 		}
 	}
@@ -174,7 +181,7 @@ func (c *Control) defersTo(m *message) bool {
 // resumesFrom reports whether this process takes the later time of another that is starting too. One that has heard a working
 // node allows only for what a restart loses, since that node's word may have been old.
 func (c *Control) resumesFrom(m *message, ahead time.Duration) bool {
-	return c.view == nil && m.Standing == starting && m.Term >= c.clock.term && (!c.clock.guided || ahead <= ClockLag+maxStep)
+	return c.view == nil && m.Standing == starting && m.Term >= c.clock.term && (c.clock.guidedUntil == 0 || ahead <= ClockLag+maxStep)
 }
 
 // onClock goes back to another node's time. Only a round trip can tell a clock that is behind from a message that is late.
@@ -210,7 +217,7 @@ func (c *Control) giveUpTime(cause string) {
 // awaitsClocks reports whether the leader's time is still unfit for the state. One that has just started
 // lets the others answer first, since they may have worked on while the voters were down.
 func (l *leader) awaitsClocks() bool {
-	if l.view == nil && !l.clock.guided && l.now-l.elected < 2*beat {
+	if l.view == nil && l.clock.guidedUntil == 0 && l.now-l.elected < 2*beat {
 		for i := range l.state.Nodes {
 			if n := &l.state.Nodes[i]; !n.Voter && n.Working() && l.peer(n).answered == 0 && !slices.ContainsFunc(l.joiners, func(j joiner) bool { return j.node.Name == n.Name }) {
 				return true
