@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -17,6 +18,8 @@ const (
 	rememberAfter = time.Second
 	// crowdedAfter is how long events wait for a place at a node that is overloaded, and not just busy.
 	crowdedAfter = 250 * time.Millisecond
+	// senderPatience is how much of a try's wait here adds to its lease. Both together keep a timeout under 10 s late.
+	senderPatience = 3 * time.Second
 )
 
 func (h *Host) stamp(r request.Batch) {
@@ -30,8 +33,14 @@ func (h *Host) stamp(r request.Batch) {
 func (h *Host) NoteWaiting(events []event.Event, age time.Duration) {
 	h.stamp(request.Batch{Events: events, Age: age})
 	for i := range events {
-		h.remember(h.keyOf(&events[i]), &events[i], h.env.Now, true)
+		h.remember(h.keyOf(&events[i]), &events[i], h.leaseFrom(h.env.Now-age, h.env.Now), true)
 	}
+}
+
+// leaseFrom returns when the wait for a sender's next try begins, if its last one is answered at a time. The sender of a try
+// that has lain in a paused node has probably gone elsewhere, so it gets only limits.DeadlineGrace from now on.
+func (h *Host) leaseFrom(tried, answered time.Duration) time.Duration {
+	return max(min(answered, tried+senderPatience), h.env.Now-limits.RefusedLease+limits.DeadlineGrace)
 }
 
 // remember notes an event whose sender has an answer by a time, and may then try another node.
@@ -90,6 +99,13 @@ func (h *Host) FoldAgain(a *watermark.LateAnswer) {
 	}
 }
 
+// isStranded reports whether a copy's lease has run out, while a shard that should have served it all that time has answered this host nothing.
+func (h *Host) isStranded(key string, b *batch) bool {
+	now, shard := h.env.Now, h.env.View.ShardOf(key)
+	stall := h.stalls.of(shard)
+	return now-b.since > senderPatience+limits.RefusedLease && h.serving(shard) && stall.stalled && now-max(stall.since, stall.unsettledUntil) > limits.RefusedLease
+}
+
 // Speak adds to this node's watermark all events that are here and not committed.
 func (h *Host) Speak(w *watermark.Word) {
 	now := h.env.Now
@@ -103,11 +119,11 @@ func (h *Host) Speak(w *watermark.Word) {
 	deaf := !h.env.Watermarks.Hears(now) // it can commit nothing, and what it keeps must not hold deadlines back for as long
 	arrival := func(key string, b *batch, e *event.Event, crowded bool) time.Duration {
 		switch {
-		case b.keptAs != 0 && deaf:
+		case b.keptAs != 0 && (deaf || h.isStranded(key, b)):
 			return now
 		case crowded && !h.mayAnswer(e): // letters from all its writers would slow the key further
 		case b.keptAs == 0 && now-e.Arrived >= rememberAfter: // this node may die before it can say that it has answered
-			h.remember(key, e, max(now, b.since+answerAfter), false)
+			h.remember(key, e, h.leaseFrom(b.since-b.Age, b.since+answerAfter), false)
 		}
 		return e.Arrived
 	}

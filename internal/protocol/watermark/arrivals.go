@@ -220,7 +220,7 @@ func (s *arrivals) speak(w *Word, now time.Duration) {
 	}
 	maps.DeleteFunc(s.senders, func(at, _ time.Duration) bool { return now-at > limits.DeadlineGrace })
 	for _, since := range s.senders {
-		w.Hold(since)
+		w.unread = min(w.unread, since)
 	}
 }
 

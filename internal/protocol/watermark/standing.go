@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,29 @@ type standing struct {
 	oldest  time.Duration // the first round in mark
 	newest  time.Duration
 	voices  map[cluster.NodeID]voice
+	hearing time.Duration // for how long this node has been getting results
+	lease   []heard       // the latest rounds, back to the one that limits.RefusedLease of them have followed
+}
+
+// heard is a round, and what standing.hearing was then.
+type heard struct{ round, total time.Duration }
+
+// leaseStart is the time before which events that no node has seen hold nothing back, or 0. No sender can get through while there are no rounds, so that time does not count.
+func (s *standing) leaseStart() time.Duration {
+	if s.hearing < limits.RefusedLease {
+		return 0
+	}
+	return s.lease[0].round
+}
+
+func (s *standing) advanceLease(gap time.Duration) {
+	s.hearing += gap
+	if gap > 0 || len(s.lease) == 0 {
+		s.lease = append(s.lease, heard{s.newest, s.hearing})
+	}
+	for len(s.lease) > 1 && s.hearing-s.lease[1].total >= limits.RefusedLease {
+		s.lease = s.lease[1:]
+	}
 }
 
 // voice is when a node was last heard.
@@ -42,7 +66,7 @@ func (s *standing) take(w *Word, view *cluster.View) {
 	oldest := s.listen(w, view)
 	s.results = append(s.results, &Word{mark: w.mark, round: w.round})
 	switch {
-	case oldest == 0: // some node has yet to speak, so the watermark stays
+	case oldest == 0: // some node has yet to speak to this new one, so the watermark stays
 		s.results = slices.DeleteFunc(s.results, func(r *Word) bool { return r.round < s.newest-2*limits.RefusedLease })
 	case oldest <= s.oldest:
 		s.merge(&w.mark)
@@ -64,6 +88,7 @@ func (s *standing) listen(w *Word, view *cluster.View) (oldest time.Duration) {
 		gap = min(max(w.round-s.newest, 0), longestGap)
 	}
 	s.newest = max(s.newest, w.round)
+	s.advanceLease(gap)
 	oldest = s.newest
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
@@ -83,7 +108,7 @@ func (s *standing) listen(w *Word, view *cluster.View) (oldest time.Duration) {
 		v.down = down
 		s.voices[n.ID] = v
 		if !v.lapsed() {
-			oldest = min(oldest, v.round)
+			oldest = min(oldest, cmp.Or(v.round, s.leaseStart()))
 		}
 	}
 	if len(s.voices) > len(view.Nodes) {

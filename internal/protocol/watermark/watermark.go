@@ -10,8 +10,10 @@
 //   - Its key, if it was refused, for as long as arrivals counts it as waiting.
 //   - All keys, while it is in the host's queue or waits for its entity's rules.
 //   - All keys, if it is with the senders of a node that has started again or heard no peer, for limits.DeadlineGrace.
-//   - All keys, if it came during a pause, for readingTicks or at most limits.RefusedLease.
+//   - All keys, if it came during a pause, for readingTicks.
 //   - All keys, if a silent node may have it, for limits.RefusedLease, unless that has left or announced a restart.
+//
+// The last three name no event, and a sick node can renew them without end. So they hold no deadline for over limits.RefusedLease of rounds.
 //
 // Expiry waits too, as do the memory of expired keys and of drops, and the marking of new keys after a restore.
 // On a full disk it waits only for the keys that a watermark names, since the events need it to make room.
@@ -60,8 +62,7 @@ type Node struct {
 // OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.
 func (n *Node) OfShard(shard int) time.Duration {
 	s := &n.standing
-	unread := max(s.unread, s.newest-limits.RefusedLease) // or a node that hardly runs would hold all deadlines for minutes
-	return min(s.through, unread, s.ofShard(shard)) - clockDrift
+	return min(s.through, max(s.unread, s.leaseStart()), s.ofShard(shard)) - clockDrift
 }
 
 // OfKey is the time up to which a key's waiting events let its deadlines fire.

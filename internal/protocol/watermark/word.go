@@ -25,7 +25,7 @@ var (
 // mark is a watermark: every event that arrived before through is committed, but for those of some shards and keys. Two merge into their least.
 type mark struct {
 	through    time.Duration
-	unread     time.Duration            // events since then may be in the sockets of a node that has paused
+	unread     time.Duration            // events since then may be where no node has seen them: in sockets, or with senders
 	shards     map[int]time.Duration    // when the oldest waiting event of each arrived
 	keys       map[uint64]time.Duration // likewise, by keyDigest
 	shardCount int
