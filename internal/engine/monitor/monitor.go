@@ -172,9 +172,6 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	switch arrived := m.arrived(at) || retired.has(e.Seq); {
 	case m.Lacks():
 	case e.IsAnswer():
-		if len(m.log) == 0 { // its event has yet to be stored, and an empty state would pass for a lost one
-			m.commit(codec.Uint(m.begin(tagFlags), m.flags))
-		}
 		if !m.answer(at, e.Told) {
 			result = Repeat
 		}

@@ -73,3 +73,17 @@ func (h *Host) Told(entity, key string, id event.ID, told *event.Told) {
 	answer := event.Event{Entity: entity, Key: key, ID: id, Type: event.AnswerType, Arrived: h.env.Now, Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true}}
 	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}})
 }
+
+// dropAnswers is due when a key turns out to have no monitor. An answer is no event, so it begins none: if its event is stored later, the home asks.
+// It reports whether that has ended the operation.
+func (h *Host) dropAnswers(s *resident) (ended bool) {
+	n := 0
+	for ; n < len(s.events) && s.events[n].event().IsAnswer(); n++ {
+		h.answer(&s.events[n], request.Acked)
+	}
+	if s.events = slices.Delete(s.events, 0, n); len(s.events) > 0 {
+		return false
+	}
+	h.endOperation(s, false)
+	return true
+}

@@ -16,8 +16,9 @@ const (
 	// A question is repeated after half as long as it has waited, within these bounds.
 	firstRepeat, slowestRepeat = 100 * time.Millisecond, 2 * time.Second
 	repeatsInTick              = 1024
-	maxQuestions               = 2 * maxInquiries
 	maxPlaces                  = 1 << 14
+	// While manyQuestions are open, an inquiry asks one at a time.
+	manyQuestions = 2 * maxInquiries
 )
 
 // question is one reference of an inquiry, which the cache lacks. It is first sent after its event has arrived, so any reply
@@ -52,10 +53,6 @@ func routingName(writer string) string {
 
 func (n *Notes) ask(q *inquiry, l lead) {
 	a := &n.asking
-	if len(a.byID) >= maxQuestions {
-		q.unsure = true
-		return
-	}
 	if a.byID == nil { // no reply to an earlier process may pass for one to this
 		a.lastID, a.places = n.env.NewVersion()>>8, map[string]cluster.NodeID{}
 		a.byID, a.first = map[uint64]*question{}, map[noteID]*question{}

@@ -14,6 +14,8 @@ import (
 const (
 	// maxInquiries bounds those under way. A further event is stored at once, and its home asks later.
 	maxInquiries = 1 << 16
+	// A writer that is gone can take all that room. So there is as much to spare, of which each writer gets sparePerWriter.
+	sparePerWriter = 1 << 10
 	// maxLeads bounds the references within notes that one inquiry follows, and leadsInTick those of all inquiries in a tick.
 	maxLeads, leadsInTick = 1 << 16, 1 << 14
 	// leastTry is how long a home asks, however long the event has waited.
@@ -50,6 +52,7 @@ type inquiry struct {
 	followed map[lead]bool // those that were found in notes
 	open     int           // questions
 	ended    bool
+	spareOf  string // the writer whose spare room it has, if any
 	walk     walk
 
 	sure, maybe []event.ID
@@ -70,6 +73,41 @@ type inquiries struct {
 	leads  int // followed in this tick
 	// forHomes has the events that this node asks about as their home.
 	forHomes map[subject]bool
+	spare    map[string]int // in use, by writer
+}
+
+// firstWriter returns the name of the process behind the first of some references.
+func firstWriter(after []event.ID) string {
+	for _, id := range after {
+		if ref, ok := event.ReferenceOf(id); ok {
+			return routingName(ref.Writer)
+		}
+	}
+	return ""
+}
+
+func (all *inquiries) hasRoom(after []event.ID) bool {
+	return all.count < maxInquiries || all.count < 2*maxInquiries && all.spare[firstWriter(after)] < sparePerWriter
+}
+
+func (all *inquiries) add(q *inquiry) {
+	if all.count++; all.count > maxInquiries {
+		q.spareOf = firstWriter(q.after)
+	}
+	if q.spareOf != "" {
+		all.spare[q.spareOf]++
+	}
+}
+
+func (all *inquiries) remove(q *inquiry) {
+	if all.count--; q.spareOf != "" {
+		if all.spare[q.spareOf]--; all.spare[q.spareOf] == 0 {
+			delete(all.spare, q.spareOf)
+		}
+	}
+	if len(all.forHomes) > 0 {
+		delete(all.forHomes, q.subject)
+	}
 }
 
 // Ask returns what the notes behind an event's references say. If that is Pending, the host is told later.
@@ -77,7 +115,7 @@ func (n *Notes) Ask(e *event.Event) *event.Told {
 	switch {
 	case n.cache.allEmpty(e.After):
 		return nothingNew
-	case n.inquiries.count >= maxInquiries:
+	case !n.inquiries.hasRoom(e.After):
 		return pending
 	}
 	// The event's memory is its sender's again once it is stored.
@@ -105,7 +143,7 @@ func (n *Notes) AskAtHome(name string, questions []monitor.Question) {
 	for _, x := range questions {
 		switch s, giveUpAt := (subject{entity, key, x.ID}), x.Since+n.env.Pending/2; {
 		case all.forHomes[s]:
-		case all.count < maxInquiries:
+		case all.hasRoom(x.After), len(x.After) == 0:
 			if all.forHomes == nil {
 				all.forHomes = map[subject]bool{}
 			}
@@ -124,7 +162,7 @@ func (n *Notes) begin(q *inquiry, s subject, after []event.ID, giveUpAt time.Dur
 			q.todo = append(q.todo, lead{ref, true})
 		}
 	}
-	n.inquiries.count++
+	n.inquiries.add(q)
 	return q
 }
 
@@ -138,6 +176,9 @@ func (n *Notes) advance(q *inquiry) bool {
 			}
 		}
 		if l := q.todo[0]; !n.learnFromCache(q, l) {
+			if q.open > 0 && len(n.asking.byID) >= manyQuestions {
+				return false
+			}
 			n.ask(q, l)
 		}
 	}
@@ -188,10 +229,7 @@ func (q *inquiry) follow(l lead) {
 // end returns what an inquiry has found. If it is cut short, that is unsure.
 func (n *Notes) end(q *inquiry) *event.Told {
 	q.ended = true
-	n.inquiries.count--
-	if len(n.inquiries.forHomes) > 0 {
-		delete(n.inquiries.forHomes, q.subject)
-	}
+	n.inquiries.remove(q)
 	n.cache.close(&q.walk)
 	sure := event.JoinIDs(q.sure, nil)
 	unsure := q.unsure || q.open+len(q.todo) > 0 || slices.ContainsFunc(q.maybe, func(id event.ID) bool { return !event.Covers(sure, id) })

@@ -33,7 +33,9 @@ type Notes struct {
 }
 
 // New returns a node's part. Only Tick and ViewChanged may be called before the node has a view.
-func New(env *env.Env, host Host) *Notes { return &Notes{env: env, host: host} }
+func New(env *env.Env, host Host) *Notes {
+	return &Notes{env: env, host: host, inquiries: inquiries{spare: map[string]int{}}}
+}
 
 // Receive handles a claim, a question or a reply.
 func (n *Notes) Receive(from cluster.NodeID, message []byte) error {

@@ -111,9 +111,12 @@ func (n *Notes) submit(s *storing, writer string, notes []clientproto.Note) {
 
 // memosOf returns one event for each key that the notes belong to.
 func memosOf(writer string, notes []clientproto.Note) (memos []event.Event, ok bool) {
-	byKey := map[string]int{}
+	byKey, parts := map[string]int{}, 0
 	for _, x := range notes {
 		for end := x.First + x.Count; x.First < end; x.First += x.Count {
+			if parts++; parts > len(notes)+maxKeys { // only notes that overlap can cross more ends of blocks
+				return nil, false
+			}
 			x.Count = min(end-x.First, blockCalls-x.First%blockCalls)
 			text, key, seq := clientproto.AppendNote(nil, &x), blockKey(writer, x.First), 1+x.First%blockCalls
 			if len(text) > sharedBytes {

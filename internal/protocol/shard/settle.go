@@ -65,11 +65,22 @@ func (h *home) rulesGone(rec *replica.Record) bool {
 // current returns a monitor's latest version. If that is not fit for a host to
 // build on, it first makes one that is. It fails while the rules are still on their way, or its pieces are in doubt.
 func (h *home) current(key string) (rec replica.Record, ok bool) {
+	end := h.replica.End()
+	if rec, ok = h.existing(key); rec.Version == 0 {
+		if ok = h.revive(key); h.replica.End() != end {
+			rec = h.replica.Latest(key)
+		}
+	}
+	return rec, ok
+}
+
+// existing is current, but leaves an expired key with no monitor. Only a birth shows that an event has come, and not a note's answer.
+func (h *home) existing(key string) (rec replica.Record, ok bool) {
 	rec = h.replica.Latest(key)
 	end := h.replica.End()
 	switch {
 	case rec.Version == 0:
-		ok = h.revive(key)
+		return rec, true
 	case h.lost(&rec), h.leadOf(&rec.Header) > 0:
 		ok = h.settle(key, &rec, 0)
 	case h.mayLackPiece(&rec):

@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -113,11 +114,11 @@ func (h *home) mayHaveOutwaited(key string, since time.Duration) bool {
 }
 
 // revive gives a key with no monitor an Expired one, if a tombstone shows that it has had events before.
-// It fails while the rules are still on their way.
+// Notes are no events, so their keys begin afresh. It fails while the rules are still on their way.
 func (h *home) revive(key string) (ok bool) { return h.reviveUnder(key, h.env.NewestRules()) }
 
 func (h *home) reviveUnder(key string, rules uint64) (ok bool) {
-	if h.endOf(key, h.replica.Tombstone(key)) <= h.servedThrough() {
+	if entity, _ := cluster.SplitKey(key); entity == event.NotesEntity || h.endOf(key, h.replica.Tombstone(key)) <= h.servedThrough() {
 		return true
 	}
 	rec := replica.Record{Header: replica.Header{Rules: rules, Touched: h.env.Now}}
