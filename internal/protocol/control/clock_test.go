@@ -67,15 +67,15 @@ func TestASurvivorThatIsElectedGivesTheClusterNoTime(t *testing.T) {
 // It does not count its pause. If it gave the cluster its time before the others had spoken, they would be ahead of it.
 func TestALeaderThatIsPausedAsItStartsTakesTheOthersTime(t *testing.T) {
 	for seed := range uint64(8) {
-		w := running(t, seed, 3, 16)
+		w := running(t, seed, 8, 16)
 		w.delay = 20 * ms
-		before, since := w.leader().clock, w.now
-		start(w.nodes...)
+		before, since, voters := w.leader().clock, w.now, w.voters()
+		start(voters...) // the others work on, so time does not stand still
 		var elected *machine
 		for elected == nil && w.now < since+5*time.Second {
 			w.run(ms / 10)
-			if i := slices.IndexFunc(w.nodes, func(m *machine) bool { return m.Leader() != 0 }); i >= 0 {
-				elected = w.nodes[i]
+			if i := slices.IndexFunc(voters, func(m *machine) bool { return m.Leader() != 0 }); i >= 0 {
+				elected = voters[i]
 			}
 		}
 		for _, m := range w.nodes {

@@ -108,7 +108,7 @@ func (c *Core) noticeRules() {
 		if compiling && c.now < w.until {
 			c.afterRules = append(c.afterRules, w)
 			if w.eventsSince != 0 {
-				c.env.Watermarks.AwaitSenders(w.eventsSince, c.env.Now)
+				c.env.Watermarks.AwaitUnnamed(w.eventsSince, c.env.Now)
 			}
 		} else {
 			w.done()

@@ -74,6 +74,7 @@ type arrivals struct {
 	// These are by the second in which they were last seen, and say when the oldest arrived.
 	overflow map[shardSecond]time.Duration
 	senders  map[time.Duration]time.Duration // stands for events that no node has read
+	unnamed  map[time.Duration]time.Duration // and this for those that are here, but not with a host
 	// returns has, by the second in which events came back, when they were last seen before.
 	returns map[time.Duration]time.Duration
 	// returning is the least of those at all nodes.
@@ -183,6 +184,23 @@ func (s *arrivals) AwaitSenders(since, now time.Duration) {
 	lower(&s.senders, now.Truncate(quickRound), since)
 }
 
+// AwaitUnnamed says that events which came at a time are still here, and will be submitted within limits.DeadlineGrace unless it is called again.
+func (s *arrivals) AwaitUnnamed(since, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lower(&s.unnamed, now.Truncate(quickRound), since)
+}
+
+// earliestInGrace forgets the holds whose grace is over, and returns the least of the others.
+func earliestInGrace(holds map[time.Duration]time.Duration, now time.Duration) time.Duration {
+	maps.DeleteFunc(holds, func(at, _ time.Duration) bool { return now-at > limits.DeadlineGrace })
+	earliest := never
+	for _, since := range holds {
+		earliest = min(earliest, since)
+	}
+	return earliest
+}
+
 func (s *arrivals) cameBack(a arrival, at time.Duration) {
 	if !a.committed {
 		lower(&s.returns, at.Truncate(time.Second), a.last)
@@ -218,10 +236,8 @@ func (s *arrivals) speak(w *Word, now time.Duration) {
 	for k, since := range s.overflow {
 		lower(&w.shards, k.shard, since)
 	}
-	maps.DeleteFunc(s.senders, func(at, _ time.Duration) bool { return now-at > limits.DeadlineGrace })
-	for _, since := range s.senders {
-		w.unread = min(w.unread, since)
-	}
+	w.unread = min(w.unread, earliestInGrace(s.senders, now))
+	w.Hold(earliestInGrace(s.unnamed, now))
 }
 
 // holder returns a function that has a word hold an event's key, and one that is due after the last.
