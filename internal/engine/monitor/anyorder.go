@@ -23,7 +23,7 @@ func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 			m.giveUp(rule, i)
 			return
 		}
-		if m.outOfTime(rule, g, f) {
+		if m.missed(rule, i, f) {
 			continue
 		}
 		if m.pickFact(&s.picks[0], level.Term, f); m.failedCheck(0) == nil {

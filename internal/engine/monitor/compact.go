@@ -39,6 +39,10 @@ func (m *Monitor) compact() {
 		}
 	}
 	m.compactQuestions(old)
+	m.compactOrigins()
+	if m.lost.until != 0 {
+		m.log = m.appendLostTriggers(m.lost)
+	}
 	m.compactUnsure()
 	m.compactUnstarted()
 	m.compactRuleFlags()

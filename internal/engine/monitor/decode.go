@@ -14,6 +14,7 @@ const (
 	maxLog = 1 << 30
 	// digestGarbage is about what a compaction saves for a digest that is no longer needed.
 	digestGarbage = 7
+	originGarbage = 16 // likewise
 )
 
 // decode applies the records of the log that have not been applied yet.
@@ -275,6 +276,13 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.instances.nextStated = decodeDeadline(r)
 	case tagRecorded:
 		m.instances.nextRecord, m.instances.recording = r.View(), true
+	case tagOrigin:
+		m.decodeOrigins(r, 1)
+		m.garbage += originGarbage
+	case tagOrigins:
+		m.decodeOrigins(r, r.Count())
+	case tagLostTriggers:
+		m.lost = lostDeadlines{decodeDeadline(r), decodeDeadline(r)}
 	case tagLateFact:
 		m.decodeLateFact(r)
 	case tagSpent:

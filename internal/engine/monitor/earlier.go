@@ -26,8 +26,14 @@ func (m *Monitor) IsLateAnswer(e *event.Event) bool {
 // takeEarlier is due for a repeat, which may have reached its node before the event that it repeats.
 func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	c := &m.current
-	if e.Arrived == 0 || e.Dropped || !m.MayBeLate(c.now+limits.AnswerSlack) || m.flags&portioned != 0 {
+	if e.Arrived == 0 || e.Dropped || !m.MayBeLate(c.now+limits.AnswerSlack) {
 		return
+	}
+	if m.flags&portioned != 0 { // what the first try has left undone comes first
+		if m.resume(); c.putOff || m.search.stopped() {
+			return
+		}
+		at.source = m.history.find(e.Source) // there may have been a cut
 	}
 	if typ := m.rules.Type(e.Type); typ == nil || !typ.Timed || e.Replayed {
 		return

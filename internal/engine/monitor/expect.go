@@ -134,8 +134,11 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 // isLate reports whether an event that arrived at a time has missed a deadline.
 func isLate(arrived, deadline time.Duration) bool { return arrived-limits.AnswerSlack > deadline }
 
-// MayBeLate reports whether an event that arrived at a time can be too late for an instance. Those that open later have later deadlines.
+// MayBeLate reports whether an event that arrived at a time can be too late for an instance. Those that open later have later deadlines, unless they wait for a note.
 func (m *Monitor) MayBeLate(arrived time.Duration) bool {
+	if isLate(arrived, m.soonestUnopened()) {
+		return true
+	}
 	if m.instances.count == 0 {
 		return false
 	}

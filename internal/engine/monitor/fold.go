@@ -13,7 +13,8 @@ import (
 // arrival is the event being folded, reduced to its place in the order and what rules can see of it.
 type arrival struct {
 	now, timeout time.Duration
-	putOff       bool // some work is left for resume
+	putOff       bool     // some work is left for resume
+	answering    question // whose answer is releasing events, or the zero value
 
 	id     event.ID
 	at     place // the source is none if it is new
@@ -33,6 +34,7 @@ type arrival struct {
 	piece  int           // that has raw already, or none
 
 	// Once it is ready:
+	origin            time.Duration
 	unsure, unstarted bool
 	givenCutOff       bool // a cut has made the Given in hand unknown
 	haze              haze
@@ -208,6 +210,7 @@ func (c *arrival) roles() []*rules.Role {
 // admit checks and records the current event, which is ready.
 func (m *Monitor) admit() {
 	c, h := &m.current, &m.history
+	m.findOrigin()
 	m.weighDoubt()
 	m.weighStart()
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})

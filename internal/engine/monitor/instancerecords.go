@@ -42,7 +42,7 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 func (m *Monitor) compactInstances() {
 	s := &m.instances
 	var open []instance
-	earliest := Forever
+	earliest := m.soonestUnopened()
 	for k := range s.groups {
 		g := &s.groups[k]
 		open = open[:0]

@@ -89,6 +89,8 @@ type Monitor struct {
 	cut       cut
 	waiting   waitingRoom
 	questions questions
+	origins   origins
+	lost      lostDeadlines
 	instances instances
 	owed      []owed
 	memos     [][]byte    // they alias the log
@@ -142,6 +144,7 @@ func (m *Monitor) reset() {
 	m.history.reset()
 	m.waiting.reset()
 	m.questions.open, m.memos = m.questions.open[:0], nil
+	m.origins, m.lost = nil, lostDeadlines{}
 	m.instances.reset()
 	m.search.reset()
 	m.owed, m.timers = nil, m.timers[:0]
@@ -184,7 +187,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 		}
 		m.doubtRepeat(e, at, &retired)
 		m.takeEarlier(e, at)
-		if !m.answer(at, e.Told) {
+		if !m.answer(place{m.history.find(e.Source), e.Seq}, e.Told) {
 			result = Repeat
 		}
 	case e.Dropped && m.waiting.isDropped(at):

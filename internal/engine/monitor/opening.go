@@ -28,12 +28,19 @@ func (m *Monitor) await(trigger *rules.Role) {
 		}
 		in.stated, wait = stated, stated
 	}
-	// If the trigger's own time counts, "within" is measured in the log, and the monitor waits only for the rest
-	// of the log, as for any event that is on its way.
-	if !c.time.IsZero() {
-		wait = c.timeout
+	switch latest := m.latestDeadline(); {
+	case !c.time.IsZero(): // "within" is measured in the log, and the monitor waits only for the rest of that, as for any event that is on its way
+		in.deadline = later(c.now, c.timeout)
+	case rule.Unlinked: // it ends in a violation, so the longer wait is the safe one
+		in.deadline = later(c.now, wait)
+	case latest <= c.origin:
+		m.sayOverdue(rule)
+		m.out.say(" for certain, since it may repeat a trigger that the monitor has lost")
+		m.give(rule, c.id, verdict.Inconclusive, verdict.Overdue)
+		return
+	default:
+		in.deadline = min(later(c.origin, wait), latest)
 	}
-	in.deadline = later(c.now, wait)
 	if len(trigger.Recorded) > 0 && len(m.log)-m.garbage < maxBytes/2 { // records must not take the room that verdicts depend on
 		in.record = trigger.Record(c.values)
 	}
@@ -50,7 +57,9 @@ func (m *Monitor) followUp() {
 		return
 	}
 	for _, role := range c.typ.KeptUntracked.Roles {
-		switch guard := c.guards[role.Index]; {
+		switch guard, last := c.guards[role.Index], len(m.history.facts)-1; {
+		case role.Use == rules.AsAwaited && c.late != 0 && m.keepsOrigins() && last >= 0 && m.history.placeOf(last) == place{m.history.previous, c.at.seq}:
+			m.noteLate(lateFact{last, c.late}) // for a trigger that still waits
 		case m.instances.count == 0, guard == rules.False, m.search.abandoned, m.isWithdrawn(role.Rule):
 		case isCounted(role) && guard == rules.True:
 			m.judgeCounted(role)

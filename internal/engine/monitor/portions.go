@@ -1,6 +1,11 @@
 package monitor
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+)
 
 // One event or one deadline can decide thousands of instances, whose verdicts need not fit a frame.
 // So a caller may take them in portions. What is left undone follows from the state, and any later Fold of
@@ -34,8 +39,22 @@ func (m *Monitor) putsOff() bool {
 
 // resume goes on with what an earlier Fold may have put off.
 func (m *Monitor) resume() {
+	if k := slices.IndexFunc(m.questions.open, question.isBookmark); k >= 0 {
+		m.answer(m.waiting.waiters[m.questions.open[k].waiter].at, &event.Told{})
+	} else {
+		m.releaseFor(question{})
+	}
+}
+
+// releaseFor admits the events that are ready, which a question may have held up.
+func (m *Monitor) releaseFor(q question) {
+	m.current.answering = q
 	m.watch()
 	m.releaseReady()
+	if q.since != 0 && m.current.putOff && m.waiting.count > 0 && len(m.waiting.ready) > 0 && !m.search.stopped() {
+		m.leaveBookmark(q)
+	}
+	m.current.answering = question{}
 	m.spreadDrops()
 	m.Expire(atOnce)
 }

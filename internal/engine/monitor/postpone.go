@@ -15,6 +15,12 @@ func (m *Monitor) Rewind(by time.Duration) {
 		q := &m.questions.open[i]
 		q.since, q.arrived = later(q.since, -by), later(q.arrived, -by)
 	}
+	for _, list := range m.origins {
+		for i := range list {
+			list[i].at = later(list[i].at, -by)
+		}
+	}
+	m.lost = lostDeadlines{max(m.lost.due-by, 0), max(m.lost.until-by, 0)}
 	m.questions.askAt = later(m.questions.askAt, -by)
 	for i := range m.instances.groups {
 		g := &m.instances.groups[i]

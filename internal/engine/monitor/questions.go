@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -48,13 +49,34 @@ func (q *questions) oldest() time.Duration {
 	return since
 }
 
-// holdFrom returns the time from which deadlines wait. An event that came before one may yet turn out to meet it.
-func (q *questions) holdFrom() time.Duration {
-	arrived := Forever
-	for i := range q.open {
-		arrived = min(arrived, q.open[i].arrived)
+// holdFrom returns the time from which deadlines wait for the open questions. An event that came before one may yet turn out to meet it.
+// If no waiting event could, only the waiters' own deadlines wait.
+func (m *Monitor) holdFrom() time.Duration {
+	arrived, first := Forever, Forever
+	for _, q := range m.questions.open {
+		arrived = min(arrived, q.arrived)
 	}
-	return max(arrived-limits.AnswerSlack, 1)
+	from := max(arrived-limits.AnswerSlack, 1)
+	if m.instances.count == 0 || slices.ContainsFunc(m.instances.doubts, m.instances.awaits) {
+		return from
+	}
+	for i := range m.waiting.waiters {
+		switch w := &m.waiting.waiters[i]; {
+		case w.left:
+		case m.mayAnswer(w):
+			return from
+		case w.deadline != 0:
+			first = min(first, w.deadline)
+		}
+	}
+	return max(from, first)
+}
+
+func (m *Monitor) mayAnswer(w *waiter) bool {
+	typ := new(codec.NewReader(m.log[w.body.start:w.body.end])).Uint()
+	return typ > 0 && m.rules.Types[typ-1].Timed && slices.ContainsFunc(m.rules.Types[typ-1].Roles, func(role *rules.Role) bool {
+		return role.Rule.Waits() && role.Use != rules.AsTrigger
+	})
 }
 
 // ask opens a question for e, the current event, which has just begun to wait.
@@ -92,9 +114,11 @@ func (m *Monitor) decodeAsk(r *codec.Reader) {
 // answer gives the waiter at a place the past that was told, and reports whether it had been asking.
 func (m *Monitor) answer(at place, told *event.Told) bool {
 	c, h, i := &m.current, &m.history, m.waiting.find(at)
-	if _, asking := m.questions.find(i); !asking || told == nil || told.Pending {
+	k, asking := m.questions.find(i)
+	if !asking || told == nil || told.Pending {
 		return false
 	}
+	q := m.questions.open[k]
 	m.recallWhole(i)
 	c.edges = slices.DeleteFunc(c.edges, func(edge place) bool { return edge == at })
 	room := len(h.sources)+len(told.After) <= maxSources && m.fits(event.SizeOfIDs(told.After)+len(told.After)*recordOverhead+len(c.edges)*4)
@@ -104,10 +128,30 @@ func (m *Monitor) answer(at place, told *event.Told) bool {
 	for k := 0; room && k < len(told.After); k++ {
 		c.edges = append(c.edges, place{m.intern(told.After[k].Source), told.After[k].Seq})
 	}
-	m.commit(appendEdges(codec.Uint(appendPlace(m.begin(tagRelink), at), len(c.edges)), c.edges))
-	m.resume()
+	m.relink()
+	m.releaseFor(q)
 	return true
 }
+
+// relink gives the current event, a waiter, its present edges.
+func (m *Monitor) relink() {
+	c := &m.current
+	m.commit(appendEdges(codec.Uint(appendPlace(m.begin(tagRelink), c.at), len(c.edges)), c.edges))
+}
+
+var noIDs = event.AppendIDs(nil, nil)
+
+// leaveBookmark passes a question on to an event that its answer has yet to release. An answer has no sender to repeat it, so the home
+// must go on if the host dies. The bookmark has no references, so anyone can answer it.
+func (m *Monitor) leaveBookmark(q question) {
+	c := &m.current
+	m.recallWhole(m.waiting.ready[0])
+	c.edges, q.after = append(c.edges, c.at), noIDs
+	m.relink()
+	m.commit(m.appendQuestion(c.at, q))
+}
+
+func (q question) isBookmark() bool { return slices.Equal(q.after, noIDs) }
 
 func (m *Monitor) decodeRelink(r *codec.Reader) {
 	i := m.decodeWaiter(r)

@@ -115,9 +115,12 @@ const (
 )
 
 const (
-	tagStated    = 0xc0 + iota // the "within" that the trigger of the next instance states
-	tagLateFact                // fact, when it first reached a node
-	tagUnstarted               // source, seq: that event and the source's earlier ones follow no start
+	tagStated       = 0xc0 + iota // the "within" that the trigger of the next instance states
+	tagLateFact                   // fact, when it first reached a node
+	tagUnstarted                  // source, seq: that event and the source's earlier ones follow no start
+	tagOrigin                     // see origin
+	tagOrigins                    // count, and that many of those, which a compaction has kept
+	tagLostTriggers               // see lostDeadlines
 )
 
 const (

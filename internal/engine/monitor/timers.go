@@ -56,7 +56,7 @@ func (m *Monitor) nextTimer() timer {
 // nextDeadline returns when Expire has work next, or 0.
 func (m *Monitor) nextDeadline() time.Duration {
 	at, q := m.nextTimer().at, &m.questions
-	if len(q.open) > 0 && (at == 0 || at >= min(q.askAt, q.holdFrom())) {
+	if len(q.open) > 0 && (at == 0 || at >= q.askAt || at >= m.holdFrom()) {
 		return q.askAt
 	}
 	return at
@@ -73,7 +73,7 @@ func (m *Monitor) Expire(now time.Duration) {
 	}
 	m.expireQuestions(now)
 	if len(m.questions.open) > 0 && now != Forever {
-		now = min(now, m.questions.holdFrom()-1)
+		now = min(now, m.holdFrom()-1)
 	}
 	gaps := gaps{began: m.search.visits}
 	for t := m.nextTimer(); t.at != 0 && t.at <= now && !m.putsOff(); t = m.nextTimer() {

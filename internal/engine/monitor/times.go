@@ -91,7 +91,7 @@ func (m *Monitor) decodeLateFact(r *codec.Reader) {
 	}
 }
 
-// compactLateFacts keeps those that missed the earliest deadline of the open instances.
+// compactLateFacts keeps those that missed the earliest deadline that an instance has or can get.
 func (m *Monitor) compactLateFacts(earliest time.Duration) {
 	for _, l := range m.instances.late {
 		if isLate(l.arrived, earliest) {

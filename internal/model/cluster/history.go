@@ -175,3 +175,8 @@ func (v *View) Marking(now time.Duration) (shards int) {
 	}
 	return shards
 }
+
+// RepeatsAfterResetUntil returns until when senders may repeat the events of a key that its shard's last reset has lost.
+func (v *View) RepeatsAfterResetUntil(key string) time.Duration {
+	return v.Shards[v.ShardOf(key)].ResetAt + v.TimeoutsOfKey(key).Retain
+}

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -158,3 +159,13 @@ func (h *home) givesWay(key string, at time.Duration) bool {
 
 // HasDeadlines reports whether one of this node's homes may have a deadline, however distant.
 func (s *Set) HasDeadlines() bool { return s.NextDeadline() != monitor.Forever }
+
+// allowForLostTriggers is due once a monitor has been marked for a loss. A header outlives its state, and says whether instances were open, and until when at least.
+func (h *home) allowForLostTriggers(m *monitor.Monitor, c *peerproto.Commit, old *replica.Record) {
+	switch reborn := c.Flags&peerproto.Reborn != 0; {
+	case reborn && h.forgetful(old), old.Version == 0 && h.marksNewKeys():
+		m.MayHaveLostTriggers(0, h.env.View.RepeatsAfterResetUntil(c.Key))
+	case reborn && old.Flags&peerproto.Open != 0:
+		m.MayHaveLostTriggers(old.Deadline, h.env.Now+h.env.View.TimeoutsOfKey(c.Key).Retain)
+	}
+}

@@ -199,6 +199,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		}
 		return true
 	}
+	h.allowForLostTriggers(m, &c, rec)
 	if lead > 0 {
 		m.Rewind(lead)
 		rec.Touched = min(rec.Touched, h.env.Now)
