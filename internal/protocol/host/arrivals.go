@@ -100,10 +100,12 @@ func (h *Host) FoldAgain(a *watermark.LateAnswer) {
 }
 
 // isStranded reports whether a copy's lease has run out, while a shard that should have served it all that time has answered this host nothing.
+// Letters must get through, or another try may have been judged without the copy's earlier arrival.
 func (h *Host) isStranded(key string, b *batch) bool {
 	now, shard := h.env.Now, h.env.View.ShardOf(key)
 	stall := h.stalls.of(shard)
-	return now-b.since > senderPatience+limits.RefusedLease && h.serving(shard) && stall.stalled && now-max(stall.since, stall.unsettledUntil) > limits.RefusedLease
+	return now-b.since > senderPatience+limits.RefusedLease && h.env.Watermarks.DeliveredSince(b.since) &&
+		h.serving(shard) && stall.stalled && now-max(stall.since, stall.unsettledUntil) > limits.RefusedLease
 }
 
 // Speak adds to this node's watermark all events that are here and not committed.

@@ -29,6 +29,7 @@ type letters struct {
 	doubted    map[cluster.NodeID]doubted
 	vouched    map[cluster.NodeID]voucher
 	repeatedAt time.Duration
+	delivered  time.Duration // when the latest letter was written that has been confirmed
 	number     uint64
 	disowned   uint64 // the last letter that was written before this node's clock caught up
 	// speaker is the last node that was heard in a round. It stands in for a registrar that is silent.
@@ -133,6 +134,9 @@ func (n *Node) post(m Moment) {
 		n.write(m, id)
 	}
 }
+
+// DeliveredSince reports whether a letter has been confirmed that this node wrote after a time.
+func (n *Node) DeliveredSince(at time.Duration) bool { return n.letters.delivered > at }
 
 func (n *Node) patience(now time.Duration) time.Duration {
 	if n.Crowded(now) {
@@ -278,7 +282,7 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 			l.vouched[from] = voucher{confirms, m.Now}
 			n.mail(from, 0, &letter{}, m.Now)
 		}
-		o.waiting, o.sent = o.waiting[o.sent:], 0
+		o.waiting, o.sent, l.delivered = o.waiting[o.sent:], 0, max(l.delivered, o.writtenAt)
 		n.write(m, from)
 	}
 	if d, found := l.doubted[from]; found && d.number == vouches {
