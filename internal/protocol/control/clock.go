@@ -40,6 +40,7 @@ type clock struct {
 	doubtUntil  time.Duration
 	listenUntil time.Duration // for their word, after a gap in a process that is starting
 	guidedUntil time.Duration // maxStep after it last heard a working node, or 0. A process with no view stands still from then on
+	ruled       bool          // it has heard that the cluster has had rules, and so may have deadlines
 	askTimer    timer
 	lateTimer   timer
 	// term is that of the last leader whose time this is. A clock that has missed a term may have run through an outage that the cluster did not count.
@@ -90,7 +91,7 @@ func (c *Control) agreedTime(now time.Duration) time.Duration {
 func (c *Control) ReadClock(now time.Duration) {
 	k := &c.clock
 	switch gap := now - k.read; {
-	case gap <= maxStep && c.view == nil && now >= k.guidedUntil: // no node may be working
+	case gap <= maxStep && c.view == nil && now >= k.guidedUntil && (k.ruled || len(c.state.Rules) > 0): // perhaps no node works
 		c.offset -= max(gap, 0)
 	case gap <= maxStep:
 	case c.view == nil:
@@ -118,7 +119,7 @@ func (c *Control) standing() standing {
 // hearTime takes the time of a message, which is its sender's or, after a delay, less.
 func (c *Control) hearTime(m *message) {
 	k, ahead := &c.clock, m.Time-c.agreedTime(c.now)
-	if m.Standing == working {
+	if k.ruled = k.ruled || m.Ruled; m.Standing == working {
 		k.guidedUntil = c.now + maxStep
 	}
 	defers, near := c.defersTo(m), ahead.Abs() <= maxStep
