@@ -51,5 +51,13 @@ func (g *grace) through(now time.Duration) time.Duration {
 	return now
 }
 
+// nextLook is when to come back to a monitor whose expiry was held back.
+func (g *grace) nextLook(now time.Duration) time.Duration {
+	if now < g.until {
+		return g.until
+	}
+	return now + limits.RefusedLease
+}
+
 // unbrokenSince reports whether the shard has been served here without a break since a time.
 func (g *grace) unbrokenSince(t time.Duration) bool { return t >= g.until-expiryGrace }

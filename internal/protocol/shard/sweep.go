@@ -100,7 +100,7 @@ func (h *home) sweep() {
 		h.noteSwept()
 		h.planOrphans()
 		if t.spared {
-			t.spared, t.sweepAt, t.linesSwept = false, min(t.sweepAt, t.expiryGrace.until), nil
+			t.spared, t.sweepAt, t.linesSwept = false, min(t.sweepAt, t.expiryGrace.nextLook(h.env.Now)), nil
 		}
 	}
 }
@@ -175,9 +175,8 @@ func (h *home) attend(key string, rec *replica.Record, budget *int, expired []ex
 	case doubt, h.mayAwaitWithdrawn(key, rec), h.leadOf(&rec.Header) > 0:
 		*budget -= promptCost
 		h.prompt(key)
-	case old && h.replica.InTail(replica.HashKey(key)):
-	case old && (h.isHeld(key, rec) || h.awaitsEvents(key, rec)):
-		h.timers.spared = h.timers.spared || h.env.Now < h.timers.expiryGrace.until
+	case old && (h.replica.InTail(replica.HashKey(key)) || h.isHeld(key, rec) || h.awaitsEvents(key, rec)):
+		h.timers.spared = true
 	case old:
 		*budget -= expiryCost
 		return append(expired, expiry{key: own(key), header: rec.Header, next: rec.LastVerdict})

@@ -27,6 +27,7 @@ const manyArrivals = 2048
 type arrival struct {
 	key         uint64
 	first, last time.Duration // when it was at some node
+	heard       time.Duration // when this node learnt of it
 	committed   bool          // so its repeats hold nothing back
 	own         bool          // this node has had it, and tells of it
 	corrected   bool          // its home has said when it first arrived
@@ -35,7 +36,7 @@ type arrival struct {
 }
 
 func (a arrival) merge(b arrival) arrival {
-	return arrival{a.key, min(a.first, b.first), max(a.last, b.last), a.committed, a.own || b.own, a.corrected || b.corrected, cmp.Or(b.toldBy, a.toldBy), a.judged}
+	return arrival{a.key, min(a.first, b.first), max(a.last, b.last), a.heard, a.committed, a.own || b.own, a.corrected || b.corrected, cmp.Or(b.toldBy, a.toldBy), a.judged}
 }
 
 func (a arrival) shared() bool { return a.own || a.toldBy != 0 }
@@ -104,7 +105,7 @@ func (n *Node) Waits(key string, e *event.Event, now, answered time.Duration, te
 // note returns all that is now known of an event, and whether that is enough more than before to be worth a letter.
 func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival, isNews bool) {
 	known, ok := s.events[digest]
-	switch {
+	switch a.heard = now; {
 	case ok:
 		if a.last-known.last < quickRound {
 			a.last = known.last
@@ -203,7 +204,7 @@ func earliestInGrace(holds map[time.Duration]time.Duration, now time.Duration) t
 
 func (s *arrivals) cameBack(a arrival, at time.Duration) {
 	if !a.committed {
-		lower(&s.returns, at.Truncate(time.Second), a.last)
+		lower(&s.returns, at.Truncate(time.Second), max(a.last, a.heard)) // a try that was stale when it was read shows no slow sender
 	}
 }
 

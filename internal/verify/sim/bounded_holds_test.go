@@ -133,3 +133,23 @@ func TestClusterTimeStandsStillWhileOneNodeWaitsForTheOthersToStart(t *testing.T
 	s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{s.home}, answerEvent))
 	s.wantVerdicts("k answered satisfied")
 }
+
+func TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter(t *testing.T) {
+	for _, held := range []time.Duration{80 * time.Second, 100 * time.Second, 120 * time.Second} {
+		t.Run(fmt.Sprint(held), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 3, 1)
+			s.endViolated("k", 1)
+			s.JumpClocks(s.Retain - 30*time.Second)
+			for end := s.Now + 30*time.Second + held; s.Now < end; s.Run(time.Second) {
+				s.home.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{ev("k0", "x", "t", 1)}, 0) })
+			}
+			if s.kept() == 0 {
+				t.Fatal("the expiry was not held back")
+			}
+			if s.Run(20 * time.Second); s.kept() > 0 {
+				t.Error("the key is still kept")
+			}
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# One sick node could hold timeouts back without end
+
+**Found** by a tester of deadlines: a node with no shards that restarted every 2 s stopped all timeouts for as long as that went on. Another tester saw them 15 s late after a pause of 5.5 s, and a reviewer of the tests 297 s late beside a host that could commit nothing.
+
+**Cause.** Each hold had a lease, but things other than a sender's try renewed it: each start of a node, each new node that had yet to speak, the reading of a post that had lain in a socket, and a host's own copy.
+
+**Fix.** A home heeds holds that name no event for only 6 s of rounds, whoever renews them. A refused event's lease counts from its try. A copy stops holding 9 s after its last try, if its shard should be serving and answers this host nothing.
+
+**What failed.** The cap first covered events that wait for their rules to compile, which are known to be there, and made them `overdue`. It also covered copies whose letters were lost, and `TestThousandsOfTimelyAnswersCountAfterTheirLateRetries` failed. So such a copy still holds for as long as it is kept. With the shorter lease alone, timeouts were still 10.9 s late after the pause: each stale post that was committed looked like the return of a slow sender, and prolonged the others.
+
+**Cost.** Senders who were kept out for over 6 s while the rest of the cluster worked get no further grace.
+
+**Tests.** Those of `bounded_holds_test.go` in the simulator.

@@ -1,0 +1,13 @@
+# A node that started first used up deadlines and retentions
+
+**Found** by a tester who checked recorded runs against the promises. One of five nodes started 10 s before the others, and all 100 timely answers were `overdue`. Another tester saw tombstones lapse in the same way, so that second deliveries passed.
+
+**Cause.** Cluster time ran from when a process read its disk, and those that started later took the latest time.
+
+**Fix.** A process with no view stands still unless it has heard a working node within the last second.
+
+**What failed.** At first that also held while a cluster was founded. It is needless there, and it shifted the timing of every simulated run, so it now begins with the first rules.
+
+**Cost.** The second or so in which restarted nodes find each other no longer counts. So a node that was cut off and ran on meanwhile is more often over a second ahead, and starts again.
+
+**Test.** `TestClusterTimeStandsStillWhileOneNodeWaitsForTheOthersToStart`. Two older tests had counted on time running with no view, and now set their cases up in another way.
