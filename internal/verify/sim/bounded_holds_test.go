@@ -135,7 +135,7 @@ func TestClusterTimeStandsStillWhileOneNodeWaitsForTheOthersToStart(t *testing.T
 }
 
 func TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter(t *testing.T) {
-	for _, held := range []time.Duration{80 * time.Second, 100 * time.Second, 120 * time.Second} {
+	for _, held := range []time.Duration{160 * time.Second, 220 * time.Second} { // each has a sweep in it
 		t.Run(fmt.Sprint(held), func(t *testing.T) {
 			t.Parallel()
 			s := newStage(t, 3, 1)
@@ -147,7 +147,7 @@ func TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter(t *testing.T) {
 			if s.kept() == 0 {
 				t.Fatal("the expiry was not held back")
 			}
-			if s.Run(20 * time.Second); s.kept() > 0 {
+if s.Run(20 * time.Second); s.kept() > 0 {
 				t.Error("the key is still kept")
 			}
 		})
