@@ -10,7 +10,6 @@ import (
 	"math"
 	"time"
 
-	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
