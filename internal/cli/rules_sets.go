@@ -37,13 +37,15 @@ type SetChange struct {
 	ExistingKeys   bool    `help:"Have live keys take the set too, at their next event."`
 	RemoveEntities bool    `help:"Go ahead although an entity would be left with no set, so that its events are refused."`
 	SetConnection
+
+	undoes bool
 }
 
 // store replaces the set, or deletes it if text is nil, and prints what that changed.
 func (c *SetChange) store(ctx context.Context, out *Output, client *apiclient.Client, text []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
 	defer cancel()
-	put := apiclient.Put{Set: c.Set, Text: text, IfVersion: c.IfVersion, ExistingKeys: c.ExistingKeys}
+	put := apiclient.Put{Set: c.Set, Text: text, IfVersion: c.IfVersion, ExistingKeys: c.ExistingKeys, Rollback: c.undoes}
 	if !c.RemoveEntities {
 		if err := keepsEntities(ctx, client, put); err != nil {
 			return err
@@ -208,7 +210,7 @@ func (c *RulesDeleteCmd) Run(ctx context.Context, out *Output) error {
 
 // RulesRollbackCmd is `rove rules rollback`.
 type RulesRollbackCmd struct {
-	Version uint64 `arg:"" optional:"" help:"A version from the set's history. The default is the last one with another file."`
+	Version uint64 `arg:"" optional:"" help:"A version from the set's history. The default is the last one with another file, unless the set has just been rolled back."`
 	SetChange
 }
 
@@ -234,7 +236,15 @@ func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
 	if c.IfVersion = cmp.Or(c.IfVersion, &at); c.Version != 0 {
 		candidates, present = []schema.Revision{{Version: c.Version}}, nil
 	}
-	for _, earlier := range candidates {
+	if c.undoes = c.Version == 0; c.undoes && candidates[0].Rollback { // whose command may have failed after it was stored
+		out.Notef("Version %d is a rollback already, and stays. To put another file again, name its version.", at)
+		c.ExistingKeys = c.ExistingKeys || candidates[0].ExistingKeys
+		return c.store(ctx, out, client, present)
+	}
+	for i, earlier := range candidates {
+		if later := candidates[max(i-1, 0)]; later.Time.IsZero() && later.Version > earlier.Version+1 { // without sets, each version was a put
+			return fmt.Errorf("an earlier release did not keep the file before version %d: name a version from `rove rules history`, or put the file", later.Version)
+		}
 		switch text, err := client.RuleSet(ctx, c.Set, earlier.Version); {
 		case c.Version == 0 && apiclient.StatusOf(err) == http.StatusNotFound: // a deletion
 		case err != nil:

@@ -24,7 +24,7 @@ func (e *Entity) shareOf(r *Rule) int {
 }
 
 // join makes one entity, which is not linked yet, of its documents in different sets.
-// Sets of different times may clash in a key's edition, and then the later one counts.
+// Of sets of different times in a key's edition, the later one gives the fields. Their rules clash only if an earlier release took the put.
 func join(documents []*Entity) *Entity {
 	e := &Entity{Name: documents[0].Name}
 	for _, d := range documents {
@@ -75,17 +75,40 @@ func (s *Set) Clashes(name string, inForce *Set) (mistakes Errors) {
 				Hint:    `only one set can: leave just "entity" and "rules" here`,
 			})
 		}
-		for _, rule := range e.Rules {
-			if other := old.Rule(rule.Name); other != nil && other.Set != name && len(mistakes) < maxMistakes {
-				mistakes = append(mistakes, Error{
-					Line: rule.Line, Column: 1, Rule: rule.Name,
-					Message: fmt.Sprintf("the set %q has a rule of this name for %.80q", other.Set, e.Name),
-					Hint:    "choose another name, or first remove the rule from that set",
-				})
-			}
+		mistakes = e.appendClashes(mistakes, name, old, "the set %q has a rule of this name for %.80q", "first remove the rule from that set")
+	}
+	return mistakes
+}
+
+// ClashesOnKeys lists why an entity of a parsed file cannot come to live keys as the named set's. Either entity may be nil.
+func (e *Entity) ClashesOnKeys(name string, theirs *Entity) Errors {
+	return e.appendClashes(nil, name, theirs, "the set %q still has a rule of this name on live keys of %.80q", "first put that set for existing keys")
+}
+
+func (e *Entity) appendClashes(mistakes Errors, name string, old *Entity, format, remedy string) Errors {
+	for _, rule := range e.AllRules() {
+		if other := old.Rule(rule.Name); other != nil && other.Set != name && len(mistakes) < maxMistakes {
+			mistakes = append(mistakes, Error{
+				Line: rule.Line, Column: 1, Rule: rule.Name, Message: fmt.Sprintf(format, other.Set, e.Name), Hint: "choose another name, or " + remedy,
+			})
 		}
 	}
 	return mistakes
+}
+
+// PartOf writes all that a set does for the entity's keys, in no order of its own. That may be nothing. e may be nil.
+func (e *Entity) PartOf(set string) string {
+	var lines []string
+	if e != nil && e.Owner == set {
+		lines = append(lines, e.describeIn(set))
+	}
+	for _, rule := range e.AllRules() {
+		if rule.Set == set && !e.Withdrawn(rule) {
+			lines = append(lines, fmt.Sprintf("%q %s", rule.Name, e.describeRule(rule.Name)))
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
 }
 
 // Change is a difference in one rule, or in an entity's own fields if Rule is empty.

@@ -56,6 +56,8 @@ type Revision struct {
 	// Added, Changed and Removed count rules and entities.
 	Added, Changed, Removed int
 	ExistingKeys            bool
+	// Rollback says that it undid the put before. Only the newest of a set is stored as such.
+	Rollback bool
 }
 
 // IsEncoded tells what Encode returns from a plain rules file.
@@ -77,22 +79,33 @@ func Decode(stored []byte) (Book, error) {
 		}
 		return s
 	})
+	for r.Len() > 0 && r.Err() == nil {
+		if history := Book(book).Set(r.Text()).History; len(history) > 0 {
+			history[0].Rollback = true
+		}
+	}
 	return book, r.Err()
 }
 
 func readRevision(r *codec.Reader) Revision {
-	return Revision{r.Uint(), int64(r.Uint()), r.Below(maxBytes), r.Below(maxBytes), r.Below(maxBytes), r.Bool()}
+	return Revision{r.Uint(), int64(r.Uint()), r.Below(maxBytes), r.Below(maxBytes), r.Below(maxBytes), r.Bool(), false}
 }
 
-// Encode returns what is stored.
+// Encode returns what is stored. It ends with the names of the sets that were last rolled back, which releases up to 4e200e32 ignore.
 func (b Book) Encode() []byte {
-	return codec.AppendList([]byte(mark), b, func(out []byte, s Set) []byte {
+	stored := codec.AppendList([]byte(mark), b, func(out []byte, s Set) []byte {
 		if s.Latest().ExistingKeys {
 			s.Amendment.Text = nil
 		}
 		out = codec.AppendList(codec.Bytes(codec.Bytes(out, s.Name), s.Text), s.History, appendRevision)
 		return codec.AppendList(codec.Bytes(codec.Uint(out, s.Amendment.Version), s.Amendment.Text), s.Amendment.Entities, codec.Bytes[string])
 	})
+	for _, s := range b {
+		if s.Latest().Rollback {
+			stored = codec.Bytes(stored, s.Name)
+		}
+	}
+	return stored
 }
 
 func appendRevision(b []byte, r Revision) []byte {

@@ -59,4 +59,9 @@ type Revision struct {
 	Changed      int       `json:"changed"`
 	Removed      int       `json:"removed"`
 	ExistingKeys bool      `json:"existing_keys,omitempty"`
+	// Rollback says that the put undid the one before.
+	Rollback bool `json:"rollback,omitempty"`
 }
+
+// RollbackHeader is "true" on such a put.
+const RollbackHeader = "Rove-Rollback"

@@ -231,9 +231,12 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 			s.AddRules(r.Data)
 			s.SetRetentions(r.Retentions)
 		}
-		s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
+		noteChange(s, r)
 	case opAnnounce:
-		s.Announce(r.Connector)
+		versions := len(s.Rules)
+		if s.Announce(r.Connector); len(s.Rules) > versions {
+			noteChange(s, r)
+		}
 	case opFreeRules:
 		s.FreeRules(r.Unused)
 	case opMovedDrops:

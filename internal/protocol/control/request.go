@@ -91,7 +91,7 @@ func (c *Control) FreeRules(unused []uint64, done func(error)) {
 	c.ask(request{Op: opFreeRules, Unused: unused}, done)
 }
 
-// LastChange names the last put or withdrawal that this node knows of.
+// LastChange names the last put, withdrawal or announcement that this node knows of.
 func (c *Control) LastChange() outside.ChangeID { return lastChange(c.state) }
 
 func lastChange(s *state.State) outside.ChangeID {
@@ -99,6 +99,11 @@ func lastChange(s *state.State) outside.ChangeID {
 		return 0
 	}
 	return outside.ChangeID(s.Puts[len(s.Puts)-1].Request)
+}
+
+// noteChange has a request overtake the puts that were made without it. Each names the version that it is to become.
+func noteChange(s *state.State, r request) {
+	s.Puts = append(s.Puts[max(0, len(s.Puts)+1-maxPuts):], state.Put{Request: r.ID, Version: uint64(len(s.Rules))})
 }
 
 // Confirm calls done once View is at least as new as everything that was committed before this call.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"time"
 
@@ -68,6 +69,9 @@ func (c *Core) onceInForce(done func(version uint64, err error)) func(uint64, er
 			return
 		}
 		c.calls.Barrier(version, func(err error) {
+			if err != nil {
+				err = fmt.Errorf("the change is stored as version %d, but has not reached every shard: %w", version, err)
+			}
 			c.afterRules = append(c.afterRules, rulesWaiter{until: c.now + putWaitsFor, done: func() { done(version, err) }})
 		})
 	}

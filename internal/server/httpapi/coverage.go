@@ -24,10 +24,12 @@ const (
 	coverageTimeout = time.Second
 )
 
-// outline is the identities of an entity's rules in force, as eight bytes each.
+// outline is the identities of an entity's rules in force, and of each set and its part, as eight bytes each.
 type outline = unique.Handle[string]
 
 func identityOf(r *rules.Rule) uint64 { return xxhash.Sum64String(r.Identity()) }
+
+func identityOfPart(set, part string) uint64 { return xxhash.Sum64String(set + "\n" + part) }
 
 func outlinesOf(set *rules.Set) map[string]outline {
 	outlines := map[string]outline{}
@@ -36,6 +38,12 @@ func outlinesOf(set *rules.Set) map[string]outline {
 		for _, rule := range e.Rules {
 			if !e.Withdrawn(rule) {
 				b = binary.LittleEndian.AppendUint64(b, identityOf(rule))
+			}
+		}
+		for _, name := range e.Sets {
+			if part := e.PartOf(name); part != "" {
+				b = binary.LittleEndian.AppendUint64(b, identityOfPart(name, ""))
+				b = binary.LittleEndian.AppendUint64(b, identityOfPart(name, part))
 			}
 		}
 		outlines[e.Name] = unique.Make(string(b))
@@ -58,10 +66,10 @@ type coverage struct {
 	whole bool
 }
 
-// lacking counts an entity's live keys that lack one of some rules, or still have one of some others.
-func (c *coverage) lacking(entity string, wanted, unwanted []uint64) (keys uint64) {
+// where counts an entity's live keys whose outline has an identity, or else lacks it.
+func (c *coverage) where(entity string, identity uint64, present bool) (keys uint64) {
 	for o, n := range c.keys[entity] {
-		if slices.ContainsFunc(wanted, func(id uint64) bool { return !has(o, id) }) || slices.ContainsFunc(unwanted, func(id uint64) bool { return has(o, id) }) {
+		if has(o, identity) == present {
 			keys += n
 		}
 	}
@@ -124,24 +132,18 @@ func (c *coverageCache) count(ctx context.Context, s *Server, census request.Sur
 	}
 }
 
-// olderKeys counts the live keys that lack a rule of the put's file, or still have one that it has removed. It is nil if some can't be counted.
-func (p *put) olderKeys(before *rules.Set) *uint64 {
+// olderKeys counts the live keys on which the set is not as in the put's file. It is nil if some can't be counted.
+func (p *put) olderKeys() *uint64 {
 	c, keys := p.server.coverage(), uint64(0)
 	if !c.whole {
 		return nil
 	}
-	for _, name := range p.entities(before) {
-		var wanted, unwanted []uint64
-		e := p.file.Entity(name)
-		for _, rule := range e.AllRules() {
-			wanted = append(wanted, identityOf(rule))
+	for name := range c.keys {
+		part := ""
+		if e := p.file.Entity(name); e != nil && len(e.Sets) > 0 {
+			part = e.PartOf(e.Sets[0])
 		}
-		for _, rule := range before.Entity(name).AllRules() {
-			if rule.Set == p.name && e.Rule(rule.Name) == nil {
-				unwanted = append(unwanted, identityOf(rule))
-			}
-		}
-		keys += c.lacking(name, wanted, unwanted)
+		keys += c.where(name, identityOfPart(p.name, part), part == "")
 	}
 	return &keys
 }

@@ -70,6 +70,8 @@ func (s *Server) formerRules(ctx context.Context, entity string, edition uint64,
 		then := v.RulesVersion
 		if base := rulebook.Base(edition); base < then {
 			then = rulebook.Edition(base, then)
+		} else if base > then { // the key has had another base, which is not known
+			then = 0
 		}
 		set, _ := s.rulesOfVersion(ctx, then) // without them, a verdict has only its message
 		former[v.RulesVersion] = set.Entity(entity)

@@ -30,26 +30,27 @@ type fake struct {
 	standing atomic.Pointer[Standing]
 	work     func() // if set, it is what submitting a batch costs
 
-	mu          sync.Mutex
-	quiet       bool // keep no record of events
-	behind      bool // batches that stall stay queued until release
-	queued      []request.Batch
-	submitted   []string
-	noted       []string      // the keys of NoteWaiting
-	age         time.Duration // of the last batch
-	stalled     []func()
-	filters     []dropfilter.Report
-	seen        []string
-	handlers    map[string]func(context.Context, []byte) ([]byte, error)
-	confirm     func() error
-	verdicts    []verdict.Verdict
-	feedError   error // what a subscription ends with
-	feedsClosed int
-	asked       int
-	recovered   bool
-	slow        time.Duration // Confirm takes this long, unless its context ends first
-	overtaken   int           // so many changes of the rules are yet to be
-	leaks       bool          // a panic has left its room in the budget taken
+	mu           sync.Mutex
+	quiet        bool // keep no record of events
+	behind       bool // batches that stall stay queued until release
+	queued       []request.Batch
+	submitted    []string
+	noted        []string      // the keys of NoteWaiting
+	age          time.Duration // of the last batch
+	stalled      []func()
+	filters      []dropfilter.Report
+	seen         []string
+	handlers     map[string]func(context.Context, []byte) ([]byte, error)
+	confirm      func() error
+	verdicts     []verdict.Verdict
+	feedError    error // what a subscription ends with
+	feedsClosed  int
+	asked        int
+	recovered    bool
+	slow         time.Duration // Confirm takes this long, unless its context ends first
+	overtaken    int           // so many changes of the rules are yet to be
+	ordersBornAt uint64        // the version that some live orders have, or 0
+	leaks        bool          // a panic has left its room in the budget taken
 }
 
 func newFake() *fake {
@@ -239,11 +240,17 @@ func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, entity, rule stri
 	return uint64(len(f.Standing().View.Rules)), nil
 }
 
-func (*fake) Census(context.Context) (request.Survey, error) {
-	return request.Survey{Monitors: map[request.EntityVersion]uint64{{Entity: "parcel", Version: 1}: 2}}, nil
+func (f *fake) Census(context.Context) (request.Survey, error) {
+	monitors := map[request.EntityVersion]uint64{{Entity: "parcel", Version: 1}: 2}
+	f.locked(func() {
+		if f.ordersBornAt != 0 {
+			monitors[request.EntityVersion{Entity: "order", Version: f.ordersBornAt}] = 20
+		}
+	})
+	return request.Survey{Monitors: monitors}, nil
 }
 
-func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, _ ...cluster.Retention) (uint64, error) {
+func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, entities ...cluster.Retention) (uint64, error) {
 	var overtaken bool
 	if f.locked(func() { overtaken, f.overtaken = f.overtaken > 0, f.overtaken-1 }); overtaken {
 		return 0, request.ErrOvertaken
@@ -252,6 +259,7 @@ func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, _ ..
 	f.change(func(s *Standing) {
 		s.View.Rules = slices.Clone(s.View.Rules)
 		s.View.AddRules([]byte(text))
+		s.View.SetRetentions(entities)
 		s.Rules = env.RulesInForce(set, s.View, uint64(len(s.View.Rules)))
 	})
 	return uint64(len(f.Standing().View.Rules)), err

@@ -110,7 +110,7 @@ func describeWork(r *schema.RuleStatus, rule *rules.Rule, survey *request.Survey
 			r.LastJudged = at.UTC().Truncate(time.Second)
 		}
 	}
-	lacking := covered.lacking(r.Entity, []uint64{identityOf(rule)}, nil)
+	lacking := covered.where(r.Entity, identityOf(rule), false)
 	if covered.whole {
 		r.KeysNotCovered = &lacking
 	}

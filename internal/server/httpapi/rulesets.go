@@ -67,7 +67,7 @@ func (s *Server) getRuleSets(r *http.Request) (any, error) {
 }
 
 func describeRevision(r rulebook.Revision) schema.Revision {
-	described := schema.Revision{Version: r.Version, Added: r.Added, Changed: r.Changed, Removed: r.Removed, ExistingKeys: r.ExistingKeys}
+	described := schema.Revision{Version: r.Version, Added: r.Added, Changed: r.Changed, Removed: r.Removed, ExistingKeys: r.ExistingKeys, Rollback: r.Rollback}
 	if r.UnixMilli != 0 {
 		described.Time = time.UnixMilli(r.UnixMilli).UTC()
 	}
@@ -167,7 +167,7 @@ func (s *Server) putRuleSet(c *change) (_ any, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.answer.Version, p.answer.OlderKeys = version, p.olderKeys(p.before); !p.dryRun {
+	if p.answer.Version, p.answer.OlderKeys = version, p.olderKeys(); !p.dryRun {
 		s.log.Info("rules stored", "set", p.name, "version", version, "from", c.r.RemoteAddr)
 	}
 	return p.answer, nil
@@ -183,17 +183,23 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 	p.before = standing.Rules
 	p.describe(standing.Rules)
 	revision := rulebook.Revision{
-		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), ExistingKeys: p.existingKeys,
+		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), ExistingKeys: p.existingKeys, Rollback: p.r.Header.Get(schema.RollbackHeader) == "true",
 		Added: len(p.answer.Added), Changed: len(p.answer.Changed), Removed: len(p.answer.Removed),
 	}
+	reached, err := p.reach(ctx, standing.View)
+	if err != nil {
+		return 0, err
+	}
+	unreached := func(entity string) bool { return standing.View.AmendedIn(entity) < old.Amendment.Version }
 	// A repeat of a put that has taken effect succeeds, whatever its condition.
-	repeats := bytes.Equal(old.Text, p.text) && len(old.History) > 0 && revision.Changed == 0 && (old.History[0].ExistingKeys || !p.existingKeys)
+	repeats := bytes.Equal(old.Text, p.text) && len(old.History) > 0 && revision.Changed == 0 &&
+		(!p.existingKeys || old.History[0].ExistingKeys && !slices.ContainsFunc(reached, unreached))
 	stored, err := standing.View.RulesText(newest)
 	if p.answer.SetVersion = old.Latest().Version; !repeats {
 		if err = p.check(old, book, standing.Rules); err != nil {
 			return 0, err
 		}
-		if book, err = book.With(p.name, p.text, revision, p.entities(p.before)); err != nil {
+		if book, err = book.With(p.name, p.text, revision, reached); err != nil {
 			return 0, refusal(schema.TooLarge, "%v", err)
 		}
 		stored = book.Encode()
@@ -207,7 +213,7 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 	if err := p.server.makeRoom(ctx, stored); err != nil {
 		return 0, err
 	}
-	return p.server.backend.PutRules(ctx, after, string(stored), p.retentions(standing.Rules)...)
+	return p.server.backend.PutRules(ctx, after, string(stored), p.retentions(standing.Rules, standing.View.Retentions)...)
 }
 
 // check refuses a put whose condition fails, or that would touch another set.
@@ -275,16 +281,17 @@ func (p *put) describe(inForce *rules.Set) {
 	}
 }
 
-// retentions has that of each entity after the put.
-func (p *put) retentions(inForce *rules.Set) (list []cluster.Retention) {
-	places := map[string]int{}
+// retentions has that of each entity after the put. The fields of one that has other sets can move only in
+// two puts, so its retention stays as it is for as long as no set gives them.
+func (p *put) retentions(inForce *rules.Set, present []cluster.Retention) (list []cluster.Retention) {
+	places, given := map[string]int{}, map[string]bool{}
 	take := func(e *rules.Entity, counts func(set string) bool) {
 		if _, ok := places[e.Name]; !ok {
 			places[e.Name], list = len(list), append(list, cluster.Retention{Entity: e.Name})
 		}
 		r := &list[places[e.Name]]
 		if e.Owner != "" && counts(e.Owner) {
-			r.Retain, r.RetainIdle = e.Retain, e.RetainIdle
+			r.Retain, r.RetainIdle, given[e.Name] = e.Retain, e.RetainIdle, true
 		}
 		for _, rule := range e.Rules {
 			if counts(rule.Set) {
@@ -298,6 +305,12 @@ func (p *put) retentions(inForce *rules.Set) (list []cluster.Retention) {
 	for _, e := range inForce.Entities() {
 		if !p.aloneHas(e) {
 			take(e, func(set string) bool { return set != p.name })
+		}
+	}
+	for _, old := range present {
+		e := inForce.Entity(old.Entity)
+		if i, stays := places[old.Entity]; stays && !given[old.Entity] && e != nil && (e.Owner == "" || !p.aloneHas(e)) {
+			list[i].Retain, list[i].RetainIdle = old.Retain, old.RetainIdle
 		}
 	}
 	return list

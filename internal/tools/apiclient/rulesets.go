@@ -14,6 +14,8 @@ type Put struct {
 	Set                  string
 	Text                 []byte
 	DryRun, ExistingKeys bool
+	// Rollback says that it undoes the last put.
+	Rollback bool
 	// IfVersion, if set, is the version that the set must be at, or 0 if it must not exist.
 	IfVersion *uint64
 }
@@ -26,12 +28,15 @@ func (c *Client) PutRuleSet(ctx context.Context, p Put) (schema.RulesPut, error)
 	if p.Text == nil {
 		method = http.MethodDelete
 	}
-	var conditions []Header
+	var headers []Header
 	if p.IfVersion != nil {
-		conditions = []Header{{"If-Match", schema.ETag(*p.IfVersion)}}
+		headers = []Header{{"If-Match", schema.ETag(*p.IfVersion)}}
+	}
+	if p.Rollback {
+		headers = append(headers, Header{schema.RollbackHeader, "true"})
 	}
 	return Retry(ctx, func() (schema.RulesPut, error) {
-		return call[schema.RulesPut](ctx, c, method, setPath(p.Set)+"?"+query.Encode(), p.Text, conditions...)
+		return call[schema.RulesPut](ctx, c, method, setPath(p.Set)+"?"+query.Encode(), p.Text, headers...)
 	})
 }
 

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+// rollBack runs the command against a set with some history, in which each version's file is its number. It returns the file that is put.
+func rollBack(t *testing.T, revisions string) (code int, put, notes string) {
+	t.Helper()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := `{}`
+		switch {
+		case r.Method == http.MethodPut:
+			text, _ := io.ReadAll(r.Body)
+			put = string(text)
+		case strings.HasSuffix(r.URL.Path, "/history"):
+			answer = `{"revisions":[` + revisions + `]}`
+		case strings.HasSuffix(r.URL.Path, "/default"):
+			answer = "file " + r.URL.Query().Get("version")
+		}
+		_, _ = io.WriteString(w, answer)
+	}))
+	code, _, notes = runOnFiles(t, "", "rules", "rollback", "--url", node.URL)
+	node.Close()
+	return code, put, notes
+}
+
+func TestARepeatedRollbackKeepsItsFile(t *testing.T) {
+	if code, put, notes := rollBack(t, `{"version":3,"rollback":true},{"version":2},{"version":1}`); code != 0 || put != "file " {
+		t.Errorf("exit %d, having put %q: %s", code, put, notes)
+	}
+}
+
+func TestARollbackSkipsNoFileThatWasFreed(t *testing.T) {
+	if code, put, notes := rollBack(t, `{"version":12},{"version":8}`); code != ExitFailure || put != "" || !strings.Contains(notes, "before version 12") {
+		t.Errorf("exit %d, having put %q: %s", code, put, notes)
+	}
+	if code, put, notes := rollBack(t, `{"version":12},{"version":11},{"version":8}`); code != 0 || put != "file 11" {
+		t.Errorf("exit %d, having put %q: %s", code, put, notes)
+	}
+}

@@ -1,0 +1,13 @@
+# A put took another set's rule from live keys
+
+**Found by.** A tester of shared clusters.
+
+**How it showed.** One team renamed a rule for new keys. Another put a shadow rule of the old name for existing keys, and 20 of 20 unpaid shipments got no verdict.
+
+**Cause.** A put was checked only against the newest rules. In a key's edition the later rule replaced the other.
+
+**Fix.** It is checked against the editions of all live keys too, and refused.
+
+**Cost.** Such a put needs every shard. An edition that only ended keys have is not checked.
+
+**Tests.** `TestAPutTakesNoRuleOfAnotherSetFromLiveKeys`.
