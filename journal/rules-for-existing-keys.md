@@ -13,7 +13,7 @@ This replaces the part of [a rule's life](rule-life.md) in which a monitor alway
 | A stored mixed version for each one in use | Weighed on paper. Versions would grow with their square. |
 | An **edition**: a base version and the latest put for existing keys, in one number | Chosen. Each book has every set's last such put, so two versions give the rules, whatever puts the key slept through. |
 
-Where an edition's entity equals the plain version's, the key takes that, and its base can be freed. The shards already count monitors by this number, so the keys that a rule does not cover follow from the editions, and no monitor is read.
+At first a key took the plain version where that had the same entity. [It no longer does](bugs/explained-by-a-rule-that-never-judged.md). The shards already count monitors by this number, so the keys that a rule does not cover follow from the editions, and no monitor is read.
 
 ## How a state changes
 
@@ -23,7 +23,7 @@ Where an edition's entity equals the plain version's, the key takes that, and it
 | Start afresh from the sources' counts | Weighed on paper. Rules that did not change would lose their past and their deadlines. |
 | Rewrite each fact's type, marks and values, and compact | Chosen. Steps and facts keep their numbers, so the order and the cuts are untouched. |
 
-A new rule that sees no earlier event is sound under the logic of [`starts`](starts.md): whatever follows an event that it sees, it sees too. That is why a key does not adopt while an event waits, whose attributes for the new rule are gone.
+A new rule that sees no earlier event is sound under the logic of [`starts`](starts.md): whatever follows an event that it sees, it sees too. At first a key did not adopt while an event waited, whose attributes for the new rule are gone. [Adoption at the home](adoption-at-the-home.md) ended that.
 
 That alone would give `no_start` for ever after a change of a threshold. So a new term borrows the events of an old one with the same type and guard, if that kept the values that it reads. If all its terms can, and no cut has thinned them, the rule is exact.
 If only some can, it borrows only when more events could not undo a match. An old `a` without the `x` of `a -> not x` would flip a verdict.

@@ -3,17 +3,19 @@ package monitor
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
 )
 
-// A monitor adopts new rules by rewriting its facts for their terms. Steps and facts keep their numbers.
+// A monitor adopts new rules by rewriting its facts and waiters for their terms. Steps and facts keep their numbers.
 //
 // A rule that is as before goes on as if nothing had happened. Any other sees of the earlier events either all that it
 // would have kept, or else is late: then every event counts for it as one that follows no start. So it gives the
-// verdicts that it would give had it always been there, or "no_start". See journal/rules-for-existing-keys.md.
+// verdicts that it would give had it always been there, or its instance or its key says "no_start".
+// See journal/rules-for-existing-keys.md.
 
 // CameLate is in the message of every verdict that an adoption has made inconclusive.
 const CameLate = "the rule came to this key after its first events, and needs some that the monitor did not keep"
@@ -21,79 +23,170 @@ const CameLate = "the rule came to this key after its first events, and needs so
 // adoptionBytes bounds the pieces that one adoption writes anew, with the verdicts that it gives.
 const adoptionBytes = 4 << 20
 
-// Adopt makes m run under other rules from now on, and reports whether it could. It can't while events or verdicts wait.
-// If it needs a piece that m Lacks, the next Fold is Abandoned.
-func (m *Monitor) Adopt(next *rules.Entity) bool {
-	if m.waiting.count > 0 || len(m.owed) > 0 || m.instances.nextAnswer() != nil || m.format != newestFormat ||
-		len(next.Types) == 0 && len(m.history.facts) > 0 {
-		return false
+// Adoption says what Adopt has done.
+type Adoption uint8
+
+// The results of Adopt.
+const (
+	// Adopted says that the monitor runs under the new rules.
+	Adopted Adoption = iota
+	// Parting says that the old rules have had a Portion of their last verdicts. Adopt is due again before all else.
+	Parting
+	// Stranded says that the state can't be rewritten. It is still read by the old rules, but those that were replaced are withdrawn from it.
+	Stranded
+	// Interrupted is like Abandoned.
+	Interrupted
+)
+
+// Adopt sees to it that from now on only the rules of next judge. That is nil if the entity has none.
+// No event has been folded since lastFold.
+func (m *Monitor) Adopt(next *rules.Entity, lastFold time.Duration) Adoption {
+	if m.search.stopped() || !m.findNames() {
+		return Interrupted
 	}
-	a := adoption{Monitor: m, Succession: next.Succeed(m.rules, rules.Legacy{
-		Withdrawn: m.isWithdrawn, Late: m.isLate, Thinned: m.cut.steps > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0,
-	})}
-	if !m.findNames() || !a.plan() {
-		return false
+	readable := next != nil && (len(next.Types) > 0 || len(m.history.facts) == 0)
+	if next == nil {
+		next = &rules.Entity{}
 	}
-	bodies := make([]body, len(m.history.facts))
-	for f := range bodies {
-		if bodies[f] = a.fact(f); m.search.stopped() {
-			return false
-		}
+	a, result := adoption{Monitor: m, Succession: next.Succeed(m.rules, m.legacy()), lastFold: lastFold}, Adopted
+	switch {
+	case !a.part():
+		result = Parting
+	case readable && a.plan():
+		a.rewrite()
+	default:
+		a.strand()
+		result = Stranded
 	}
-	a.endInstances()
-	for f, b := range bodies {
-		s := &m.history.steps[m.history.facts[f].step]
-		s.tag, s.body = s.tag&^factBits|b.tag, m.stash(m.log[s.body.start:m.factStart(f)], b.bytes)
+	if m.search.abandoned || m.Lacks() {
+		return Interrupted
 	}
-	a.renumberInstances()
-	a.renumberRules()
-	a.renumberCut()
-	a.renumberShares()
-	if len(m.rules.Starts) == 0 { // nothing has shown that a start is missing
-		m.flags |= started
-	}
-	m.rules = next
-	m.flags |= adopted
-	m.compact()
-	if m.pieces.cache != nil {
-		m.Use(m.pieces.cache)
-	}
-	m.dropSparePieces()
-	return true
+	return result
 }
 
-func (m *Monitor) isLate(rule *rules.Rule) bool { return m.flagsOf(rule)&late != 0 }
+func (m *Monitor) legacy() rules.Legacy {
+	var held set
+	for _, f := range m.history.facts {
+		held.add(int(f.typ))
+	}
+	for i := range m.waiting.present() {
+		if typ, _ := m.readWaiter(i); typ != nil {
+			held.add(typ.Index)
+		}
+	}
+	return rules.Legacy{
+		Withdrawn: m.isWithdrawn, Late: m.isLate, Holds: func(t *rules.Type) bool { return held.has(t.Index) },
+		Thinned: m.cut.steps > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0, Untracked: m.format == untrackedFormat,
+	}
+}
 
 type adoption struct {
 	*Monitor
 	*rules.Succession
-	descents []rules.Descent // by old type
+	lastFold       time.Duration
+	descents       []rules.Descent // by old type
+	waiterDescents map[*rules.Type]rules.Descent
+	unaware        set // of the new rules
+}
+
+func (a *adoption) rewrite() {
+	bodies := make([]body, len(a.history.facts))
+	for f := range bodies {
+		if bodies[f] = a.fact(f); a.search.stopped() {
+			return
+		}
+	}
+	waiters := make([][]byte, len(a.waiting.waiters))
+	for i := range a.waiting.present() {
+		if waiters[i] = a.waiter(i); a.search.stopped() {
+			return
+		}
+	}
+	a.markForNewRules()
+	a.findStarts()
+	for f, b := range bodies {
+		s := &a.history.steps[a.history.facts[f].step]
+		s.tag, s.body = s.tag&^factBits|b.tag, a.stash(a.log[s.body.start:a.factStart(f)], b.bytes)
+	}
+	a.renumberInstances()
+	a.renumberRules()
+	a.renumberWaiters(waiters)
+	a.renumberCut()
+	a.renumberShares()
+	a.rules = a.New
+	a.flags |= adopted
+	a.compact()
+	if a.pieces.cache != nil {
+		a.Use(a.pieces.cache)
+	}
+	a.dropSparePieces()
+}
+
+// strand withdraws the rules that do not go on just as they are, and marks the key if it then lacks a live one.
+func (a *adoption) strand() {
+	var had set
+	for _, rule := range a.Old.Rules {
+		if heir := a.Heirs[rule.Index]; heir != nil && heir.Identity() == rule.Identity() && a.keepsStarts() {
+			had.add(heir.Index)
+		} else {
+			a.noteWithdrawn(rule.Index)
+		}
+	}
+	a.EndWithdrawn()
+	for _, rule := range a.New.Rules {
+		if !had.has(rule.Index) {
+			a.markForNew(rule, " can't judge this key, whose state is too large to take other rules")
+		}
+	}
+	a.tidy()
+}
+
+// markForNewRules marks the key for what a new rule has missed already.
+func (a *adoption) markForNewRules() {
+	for rule, f := range a.ruleFlags {
+		if heir := a.Heirs[rule]; f&marked != 0 && heir != nil {
+			a.markForNew(heir, " was inconclusive on this key during its trial, and may have missed a match since")
+		}
+	}
+	for _, rule := range a.New.Rules {
+		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.format4 && a.unaware.has(rule.Index) {
+			a.markForNew(rule, ": "+CameLate)
+		}
+	}
+}
+
+func (a *adoption) markForNew(rule *rules.Rule, why string) {
+	if !rule.Shadow && !a.New.Withdrawn(rule) {
+		a.mark(verdict.NoStart, "rule "+clip(rule.Name)+why)
+	}
 }
 
 // plan reports false if the adoption would write too much.
 func (a *adoption) plan() bool {
 	a.descents = make([]rules.Descent, len(a.Old.Types))
-	size, growth := 0, 0
+	size, growth := a.planWaiters()
 	for f, fact := range a.history.facts {
 		d := &a.descents[fact.typ]
 		if d.Type == nil {
 			*d = a.DescentOf(a.typeOf(f))
+			d.Roles = d.Roles[:a.format.keptOf(d.Type).Span]
 		}
 		if growth += min(len(d.Roles), inlineTerms) + len(d.Slots) - len(a.typeOf(f).Paths); fact.marks != 0 {
-			growth -= min(a.typeOf(f).Kept.Span, inlineTerms)
+			growth -= min(a.format.keptOf(a.typeOf(f)).Span, inlineTerms)
 		}
-		for i, number := range [...]int{a.pieceAt(fact.values, a.typeOf(f)), int(fact.marksPiece) - 1} {
-			if number != none && (i > 0 || !a.KeepsValues(*d)) {
-				size += a.pieces.list[a.pieces.find(number)].size
-			}
+		size += a.rewrittenBytes(*d, a.pieceAt(fact.values, a.typeOf(f)), int(fact.marksPiece)-1)
+	}
+	return size <= adoptionBytes && (size+growth <= 0 || a.fits(size+growth))
+}
+
+// rewrittenBytes is how much of an event's pieces, which may be none, must be written anew.
+func (a *adoption) rewrittenBytes(d rules.Descent, values, results int) (size int) {
+	for i, number := range [...]int{values, results} {
+		if number != none && (i > 0 || !a.KeepsValues(d)) {
+			size += a.pieces.list[a.pieces.find(number)].size
 		}
 	}
-	for i, g := range a.instances.openFrom(a.instances.first) {
-		if rule := a.Old.Rules[g.rules[i-g.first]]; g.fact != none && a.isReplaced(rule) {
-			size += verdictOverhead + len(CameLate) + len(rule.Name) + len(rule.Labels) + len(rule.Annotations) + len(a.history.factID(int(g.fact)).Source)
-		}
-	}
-	return size <= adoptionBytes && a.fits(size+growth)
+	return size
 }
 
 // isReplaced reports whether an old rule's name now means another.
@@ -103,7 +196,7 @@ func (a *adoption) isReplaced(rule *rules.Rule) bool {
 
 // fact returns one as the new rules store it.
 func (a *adoption) fact(f int) body {
-	c, old, d := &a.current, a.typeOf(f), a.descents[a.history.facts[f].typ]
+	old, d := a.typeOf(f), a.descents[a.history.facts[f].typ]
 	marks, tag := make([]byte, len(d.Roles)), byte(sureFact)
 	for i, from := range d.Roles {
 		switch role := d.Type.Roles[i]; {
@@ -125,12 +218,16 @@ func (a *adoption) fact(f int) body {
 		b = append(b, a.setResultsApart(marks, false)...)
 	}
 	a.search.visits += int64(recordWork + len(marks))
+	return body{tag, a.appendValues(b, a.history.facts[f].values, old, d)}
+}
 
-	values := a.history.facts[f].values
+// appendValues appends those for which an offset in the log stands, as the new rules store them.
+func (a *adoption) appendValues(b []byte, values uint32, old *rules.Type, d rules.Descent) []byte {
+	c := &a.current
 	c.raw, c.piece = append(c.raw[:0], make([][]byte, len(d.Slots))...), a.pieceAt(values, old)
 	switch {
 	case !slices.ContainsFunc(d.Slots, func(from int) bool { return from != rules.None }):
-		return body{tag, appendValues(b, c.raw)}
+		return appendValues(b, c.raw)
 	case c.piece == none || !a.KeepsValues(d):
 		r := a.readValues(values, old)
 		for from := range old.Paths {
@@ -141,66 +238,33 @@ func (a *adoption) fact(f int) body {
 		c.piece = none
 	}
 	a.setValuesApart()
-	return body{tag, appendValues(b, c.raw)}
-}
-
-// endInstances ends those that no rule goes on with. That of a rule which is gone has no verdict, as after a withdrawal.
-func (a *adoption) endInstances() {
-	portion := a.portion
-	a.portion = 0 // what is owed would need the old rule
-	for i, g := range a.instances.openFrom(a.instances.first) {
-		switch rule := a.Old.Rules[g.rules[i-g.first]]; {
-		case a.Heirs[rule.Index] != nil:
-		case g.fact == none || !a.isReplaced(rule):
-			a.settle(i)
-		default:
-			a.out.say(CameLate)
-			a.end(rule, i, verdict.Inconclusive, verdict.NoStart)
-		}
-	}
-	a.portion = portion
-	for rule, f := range a.ruleFlags {
-		if heir := a.Heirs[rule]; f&marked != 0 && heir != nil && !heir.Shadow {
-			a.mark(verdict.NoStart, "rule "+clip(heir.Name)+" was inconclusive on this key during its trial, and may have missed a match since")
-		}
-	}
-}
-
-// renumberInstances gives each open one a group of its own. A changed "within" moves its deadline.
-func (a *adoption) renumberInstances() {
-	s := instances{decided: a.instances.decided, late: a.instances.late}
-	for i, g := range a.instances.openFrom(a.instances.first) {
-		in := a.instanceIn(g, i)
-		was, heir := a.Old.Rules[in.rule], a.Heirs[in.rule]
-		if in.fact != none && in.stated == 0 && g.triggered.IsZero() {
-			in.deadline = later(in.deadline, heir.Within-was.Within)
-		}
-		list := ruleList{rules: []int32{int32(heir.Index)}}
-		s.groups = append(s.groups, instanceGroup{
-			ruleList: list, first: s.size, fact: in.fact, start: in.deadline, triggered: g.triggered, stated: in.stated, record: in.record,
-		})
-		s.size++
-	}
-	a.instances = s
+	return appendValues(b, c.raw)
 }
 
 // inTrial ends a spent name that is tried. It is not UTF-8.
 const inTrial = "\xff"
 
 // renumberRules sees to it that a name whose instance with no trigger has its verdict never gets another.
-// Nobody acts on the verdict of a trial, so after one the rule goes on looking, and a match marks the key.
+// If that was a trial's, or another rule's, the rule goes on looking, and what it finds marks the key.
 func (a *adoption) renumberRules() {
 	ruleFlags := make([]flags, len(a.New.Rules))
-	for rule, f := range a.ruleFlags {
-		if heir := a.Heirs[rule]; heir != nil {
-			ruleFlags[heir.Index] = f
+	for rule, standing := range a.Standing {
+		if standing&rules.Late != 0 {
+			ruleFlags[rule] |= late
+		}
+		if standing&rules.OtherTriggers != 0 {
+			ruleFlags[rule] |= tried
 		}
 	}
-	for _, rule := range a.Late {
-		ruleFlags[rule.Index] = late
-	}
 	for _, rule := range a.Old.Rules {
-		if decided := a.instances.decided.has(rule.Index); decided && rule.Shadow || a.isTried(rule) {
+		heir, decided := a.Heirs[rule.Index], a.instances.decided.has(rule.Index)
+		if heir != nil && rule.Index < len(a.ruleFlags) {
+			ruleFlags[heir.Index] = a.ruleFlags[rule.Index]
+		}
+		if heir != nil && decided && rule.Kind == rules.Never && a.cut.steps > 1 { // a cut has kept nothing for it
+			ruleFlags[heir.Index] |= late
+		}
+		if decided && !a.verdictStands(rule) || a.isTried(rule) {
 			a.spent = append(a.spent, rule.Name+inTrial)
 		} else if decided {
 			a.spent = append(a.spent, rule.Name)
@@ -213,7 +277,7 @@ func (a *adoption) renumberRules() {
 		if rule == nil {
 			return false
 		}
-		if wasTried {
+		if wasTried || a.Old.Rule(name) == nil {
 			ruleFlags[rule.Index] |= tried
 		} else {
 			a.instances.decided.add(rule.Index)
@@ -222,11 +286,18 @@ func (a *adoption) renumberRules() {
 	})
 }
 
+// verdictStands reports whether an old rule's verdict with no trigger says all that the new rule of its name could.
+func (a *adoption) verdictStands(was *rules.Rule) bool {
+	rule := a.New.Rule(was.Name)
+	return rule != nil && !was.Shadow && !a.isWithdrawn(was) && (a.Heirs[was.Index] != nil || was.Unordered && rule.Unordered && was.Set == rule.Set)
+}
+
 func (m *Monitor) isTried(rule *rules.Rule) bool { return m.flagsOf(rule)&tried != 0 }
 
 // markAfterTrial takes the place of a tried rule's verdict with no trigger.
 func (m *Monitor) markAfterTrial(rule *rules.Rule, found string) {
-	m.markFor(rule, verdict.NoStart, "rule "+clip(rule.Name)+" finds "+found+" at event "+name(m.current.id)+", but gave its one such verdict on this key during its trial")
+	m.markFor(rule, verdict.NoStart, "rule "+clip(rule.Name)+" finds "+found+" at event "+name(m.current.id)+
+		", but can't give its one such verdict, since a trial or another rule has had its name on this key")
 }
 
 func (a *adoption) renumberCut() {

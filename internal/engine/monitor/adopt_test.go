@@ -2,170 +2,13 @@ package monitor
 
 import (
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/oracle"
 )
-
-// edition is one version of the rules, with what the oracle makes of a whole history under it.
-type edition struct {
-	specs  map[string]string
-	text   string
-	entity *rules.Entity
-	truth  map[verdict.Instance]verdict.Verdict
-}
-
-// nextEdition removes, adds, changes and reorders rules. A new rule is often a copy of an old one, so that it can use its events.
-func (g *generator) nextEdition(specs map[string]string) *edition {
-	e := &edition{specs: maps.Clone(specs), text: "entity: thing\nends: [end]\nrules:\n"}
-	for range 1 + g.IntN(3) {
-		name, model := g.oneOf("p", "q", "r", "s"), specs[g.oneOf("p", "q", "r", "s")]
-		switch {
-		case g.chance(15):
-			delete(e.specs, name)
-		case model != "" && g.chance(40):
-			e.specs[name] = model
-		default:
-			e.specs[name] = g.anyRule(3)
-		}
-	}
-	names := slices.Sorted(maps.Keys(e.specs))
-	g.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	for _, name := range names {
-		e.text += fmt.Sprintf("  - name: %s\n    %s\n", name, strings.ReplaceAll(e.specs[name], "; ", "\n    "))
-	}
-	return e
-}
-
-func (e *edition) judge(t *testing.T, history []event.Event) {
-	set, err := rules.Parse([]byte(e.text))
-	if err != nil {
-		t.Fatalf("%s\n%v", e.text, err)
-	}
-	truth, err := oracle.Evaluate([]byte(e.text), history)
-	if err != nil {
-		t.Fatal(err)
-	}
-	e.entity, e.truth = set.Entity("thing"), map[verdict.Instance]verdict.Verdict{}
-	for _, v := range truth {
-		e.truth[v.Instance] = v
-	}
-}
-
-// adopter runs one key through several editions.
-type adopter struct {
-	*generator
-	store  pieceStore
-	state  []byte
-	now    *edition
-	steady map[string]string // the rules that no adoption has changed
-	since  map[event.ID]bool // the events that came after the last adoption
-	given  map[verdict.Instance]bool
-	seen   map[string]int
-}
-
-// step loads the monitor afresh, lets it work, and checks its verdicts.
-func (a *adopter) step(t *testing.T, work func(m *Monitor)) (problem string) {
-	m := load(t, a.now.entity, a.state)
-	a.store.serve(m)
-	if a.apart && a.chance(50) {
-		m.WriteAtMost(EverythingApart)
-	}
-	if a.big && a.chance(5) {
-		m.raise(abridged)
-	}
-	work(m)
-	for _, v := range m.Verdicts() {
-		w, wanted := a.now.truth[v.Instance]
-		isNew, cut := a.steady[v.Rule] == "", a.store.cuts.Recent > 0
-		switch {
-		case a.given[v.Instance]:
-			return fmt.Sprint(v.Instance, " has two verdicts")
-		case v.Rule == verdict.Monitor, cut && v.Reason == verdict.Limit:
-		case isNew && v.Reason == verdict.NoStart:
-			a.seen["no_start"]++
-		case (isNew || cut) && w.Reason == verdict.RuleError && strings.Contains(a.now.specs[v.Rule], "assert"): // a bound that is passed stays so
-		case isNew && !wanted && v.Reason == verdict.RuleError && strings.Contains(a.now.specs[v.Rule], "given"): // it may have an instance
-		case !wanted || v.Outcome != w.Outcome || v.Reason != w.Reason:
-			return fmt.Sprintf("%v is %v, %v (%s), and should be %v, %v (%t)", v.Instance, v.Outcome, v.Reason, v.Message, w.Outcome, w.Reason, wanted)
-		case isNew:
-			a.seen[v.Reason.String()]++
-		}
-		v.Trigger.Source = strings.Clone(v.Trigger.Source)
-		a.given[v.Instance] = true
-	}
-	a.store.save(m)
-	a.state = stateOf(m)
-	return ""
-}
-
-func (a *adopter) run(t *testing.T, editions []*edition, history []event.Event) (problem string) {
-	for i := range history {
-		if len(editions) > 0 && a.IntN(len(history)) < 4 {
-			problem += a.step(t, func(m *Monitor) {
-				if m.Adopt(editions[0].entity) {
-					a.now, editions, a.since = editions[0], editions[1:], map[event.ID]bool{}
-					maps.DeleteFunc(a.steady, func(name, spec string) bool { return a.now.specs[name] != spec })
-				}
-			})
-		}
-		a.since[history[i].ID] = true
-		if problem += a.step(t, func(m *Monitor) { m.Fold(&history[i], 0, timeout) }); problem != "" {
-			return fmt.Sprintf("at event %d, with %d editions to come: %s", i, len(editions), problem)
-		}
-	}
-	problem = a.step(t, func(m *Monitor) { m.Expire(Forever) })
-	for in := range a.now.truth {
-		owed := a.since[in.Trigger] || a.steady[in.Rule] != "" && (in.Trigger.Seq > 0 || !a.given[verdict.Instance{Rule: verdict.Monitor}])
-		if owed && !a.given[in] {
-			return fmt.Sprint(in, " has no verdict")
-		}
-	}
-	return problem
-}
-
-func TestNoAdoptionFlipsOrRepeatsAVerdict(t *testing.T) {
-	t.Parallel()
-	seen := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 22)), values: 3, apart: seed%5 == 0}
-		editions := []*edition{g.nextEdition(g.nextEdition(map[string]string{}).specs)}
-		for i := range 1 + g.IntN(3) {
-			editions = append(editions, g.nextEdition(editions[i].specs))
-		}
-		history := g.history(4+g.IntN(25), false)
-		if seed%2 == 0 {
-			history = g.flows(4+g.IntN(25), 1+g.IntN(30))
-		}
-		for _, e := range editions {
-			e.judge(t, history)
-		}
-		for chunk := range slices.Chunk(history, 1+g.IntN(4)) {
-			g.Shuffle(len(chunk), func(i, j int) { chunk[i], chunk[j] = chunk[j], chunk[i] })
-		}
-		a := adopter{generator: g, now: editions[0], steady: maps.Clone(editions[0].specs), since: map[event.ID]bool{}, given: map[verdict.Instance]bool{}, seen: seen}
-		if seed%3 == 0 {
-			a.store.cuts = CutSizes{Recent: 1 + g.IntN(8), Idle: g.oneOfInts(1, 20), Facts: g.oneOfInts(4, 1000), Open: 1000}
-		}
-		if problem := a.run(t, editions[1:], history); problem != "" {
-			for _, e := range editions {
-				t.Log(e.text)
-			}
-			t.Fatalf("seed %d: %s\n%s", seed, problem, linesOf(history))
-		}
-	}
-	if t.Log(seen); seen["no_start"] == 0 || seen["match"] == 0 || seen["no_match"] == 0 {
-		t.Error("that tests too little")
-	}
-}
 
 func TestANewRuleUsesWhatOldOnesKept(t *testing.T) {
 	const tries, first = `when: a; assert: count("a") <= 9`, "when: t; require: b"
@@ -176,7 +19,7 @@ func TestANewRuleUsesWhatOldOnesKept(t *testing.T) {
 		t.Run(next, func(t *testing.T) {
 			m := load(t, compile(t, tries, first), nil)
 			foldAll(m, script("s:1 b; s:2 b; s:3 b; s:4 a; s:5 c; s:6 a"))
-			if m.Verdicts(); !m.Adopt(compile(t, next)) {
+			if m.Verdicts(); m.Adopt(compile(t, next), 0) != Adopted {
 				t.Fatal("it was not adopted")
 			}
 			foldAll(m, script("s:7 a"))
@@ -189,7 +32,7 @@ func TestAnAdoptionMovesEndsOrDropsOpenInstances(t *testing.T) {
 	const waits = "when: t; expect: a; within: 1h"
 	m := load(t, compile(t, waits, waits, waits), nil)
 	foldAll(m, script("s:1 t"))
-	m.Adopt(compile(t, "when: t; expect: a; within: 3h", "when: t; expect: b; within: 1h"))
+	m.Adopt(compile(t, "when: t; expect: a; within: 3h", "when: t; expect: b; within: 1h"), 0)
 	wantVerdicts(t, m, "r1 s:1 no_start")
 	if deadline := m.Summary().Deadline; deadline != 3*time.Hour {
 		t.Errorf("the deadline is %v", deadline)
@@ -204,7 +47,7 @@ func TestATrialThatEndsHidesNoDoubt(t *testing.T) {
 	foldAll(m, script("s:1 a"))
 	m.Expire(Forever)
 	wantVerdicts(t, m, "r0 rule_error")
-	m.Adopt(compile(t, spec))
+	m.Adopt(compile(t, spec), 0)
 	wantVerdicts(t, m, "* no_start")
 }
 
@@ -212,7 +55,7 @@ func TestATrialThatEndsHidesNoDoubt(t *testing.T) {
 func adoptAll(t *testing.T, m *Monitor, editions ...[]string) *Monitor {
 	t.Helper()
 	for _, specs := range editions {
-		if !m.Adopt(compile(t, specs...)) {
+		if m.Adopt(compile(t, specs...), 0) != Adopted {
 			t.Fatal("it was not adopted")
 		}
 		wantVerdicts(t, m)
@@ -255,7 +98,7 @@ func TestAMatchInASecondTrialShowsWhenThatEnds(t *testing.T) {
 	m = adoptAll(t, m, []string{"never: b" + onTrial})
 	foldAll(m, script("s:2 b"))
 	wantVerdicts(t, m)
-	m.Adopt(compile(t, "never: b"))
+	m.Adopt(compile(t, "never: b"), 0)
 	wantVerdicts(t, m, "* no_start")
 }
 
@@ -272,7 +115,7 @@ func TestARuleThatDoubtsAnEventDoesNotBorrowItAsSure(t *testing.T) {
 	old := []string{"when: p; require: a -> not c -> b -> not d", `when: p; assert: count("r") < 9`}
 	m := load(t, besideALog(t, old...), nil)
 	foldAll(m, script("x:1 a; log/#1:1 r x:1; x:2 b"))
-	m.Adopt(besideALog(t, append(old, "when: e; forbid: a -> not r -> b; unordered: ignore")...))
+	m.Adopt(besideALog(t, append(old, "when: e; forbid: a -> not r -> b; unordered: ignore")...), 0)
 	foldAll(m, script("x:3 e"))
 	wantVerdicts(t, m, "r2 x:3 no_start")
 }
@@ -297,9 +140,148 @@ func TestAnAdoptionGivesNoVerdictOfAWithdrawnRule(t *testing.T) {
 		m := load(t, set.Entity("thing"), nil)
 		foldAll(m, script("s:1 t"))
 		m = load(t, withdrawn.Entity("thing"), stateOf(m))
-		if !m.Adopt(next.Entity("thing")) || m.Summary().Open {
+		if m.Adopt(next.Entity("thing"), 0) != Adopted || m.Summary().Open {
 			t.Error("the instance is still open")
 		}
 		wantVerdicts(t, m)
 	}
+}
+
+// compileWith is compile with more of the entity's fields.
+func compileWith(t *testing.T, fields string, specs ...string) *rules.Entity {
+	t.Helper()
+	set, err := rules.Parse(append(document(specs...), fields...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return set.Entity("thing")
+}
+
+func TestNoRulePassesOnEventsThatItDidNotSee(t *testing.T) {
+	const (
+		other, twice, narrowed = "when: x; require: y", "never: a, a", "never: a[attrs.n > 0], a[attrs.n > 0]"
+		capped, guarded, all   = `when: t; assert: sum("a", attrs.n) < `, `when: t; assert: count("a", attrs.n > 0.5) < `, `when: t; assert: count("*") < `
+		beside                 = "when: t as t; forbid: a as a; where: a.n > t.n - "
+	)
+	for name, c := range map[string]struct {
+		old, before, next, after string
+		want                     []string
+	}{
+		"a narrowed never rule":      {twice, `s:1 a {"n":1}`, narrowed, `s:2 a {"n":1}`, []string{"* no_start"}},
+		"on a key without its type":  {twice, "s:1 b", narrowed, `s:2 a {"n":1}`, nil},
+		"a namesake of a spent rule": {"never: b", "s:1 b", "never: a", "s:2 a", []string{"* no_start"}},
+		"a total beside a trigger":   {capped + "9", "s:1 t", capped + "8", `x:1 a {"n":1}`, []string{"r0 unordered"}},
+		"a match beside a trigger":   {beside + "9", `s:1 t {"n":1}`, beside + "8", `x:1 a {"n":1}`, []string{"r0 unordered"}},
+		"beside a former trigger":    {"when: t; forbid: a", "s:1 t", "when: t[attrs.ok]; forbid: a", "x:1 a", []string{"* no_start"}},
+		"a guarded count":            {guarded + "9", `s:1 a {"n":1}`, guarded + "1", "s:2 t", []string{"r0 s:2 violated"}},
+		"a count of all":             {all + "9", "s:1 a", all + "3", "s:2 t", []string{"r0 s:2 satisfied"}},
+		"a guard that rounds alike": {
+			guarded + "9", `s:1 a {"n":1}`, strings.Replace(guarded, "0.5", "0.50000000000000000001", 1) + "9", "s:2 t", []string{"r0 s:2 no_start"},
+		},
+		"a match beside a waiter":  {other, "w:2 c", twice, "s:1 a; s:2 a; w:1 c", []string{"r0 violated"}},
+		"a waiting trigger":        {capped + "9", "s:2 t", capped + "1", `s:1 a {"n":1}`, []string{"r0 s:2 violated"}},
+		"that of another rule":     {"when: t; require: a", "s:2 t", "when: t[attrs.ok]; require: a", "s:1 a", []string{"r0 s:2 no_start"}},
+		"a waiter may end a match": {other, "s:2 b", "never: a -> b", "s:1 a", []string{"* no_start"}},
+		"a waiter may undo one":    {other, "s:2 b", "when: t; require: a -> not b", "s:1 a; s:3 t", []string{"r0 s:3 no_start"}},
+		"but not a later one":      {other, "s:2 b", "when: t; require: a -> not b", "s:1 c; s:3 a; s:4 t", []string{"r0 s:4 satisfied"}},
+		"a waiter may answer": {
+			other, "s:2 a", "when: t; expect: a; within: 1h", "s:1 t; s:3 t", []string{"r0 s:1 no_start", "r0 s:3 overdue"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := load(t, compile(t, c.old), nil)
+			foldAll(m, script(c.before))
+			m.Verdicts()
+			m.Adopt(compile(t, c.next), 0)
+			foldAll(m, script(c.after))
+			m.Expire(Forever)
+			wantVerdicts(t, m, c.want...)
+		})
+	}
+}
+
+func TestOnlyAKeptStartCountsForNewStarts(t *testing.T) {
+	specs := []string{"when: t; require: a", "when: x; require: opened"}
+	m := load(t, compile(t, specs...), nil)
+	foldAll(m, script("old:1 c; s:1 opened; next:1 c s:1"))
+	m.Adopt(compileWith(t, "starts: [opened]", specs...), 0)
+	foldAll(m, script("old:2 t; next:2 t"))
+	wantVerdicts(t, m, "r0 next:2 violated", "r0 old:2 no_start")
+}
+
+func TestACutDuringATrialHidesNoLaterMatch(t *testing.T) {
+	const spec, other = "never: closed -> paid", "when: t; require: a"
+	m, store := load(t, compile(t, spec+onTrial, other), nil), pieceStore{cuts: CutSizes{Recent: 4, Idle: 1000, Facts: 1000, Open: 1000}}
+	store.serve(m)
+	foldAll(m, script("s:1 closed; s:2 paid"))
+	for seq := 3; seq < 50; seq++ {
+		foldAll(m, script(fmt.Sprintf("s:%d c; x%[1]d:1 a s:%[1]d", seq)))
+	}
+	m.Verdicts()
+	m.Adopt(compile(t, spec, other), 0)
+	foldAll(m, script("s:50 paid"))
+	m.Expire(Forever)
+	wantVerdicts(t, m, "* no_start")
+}
+
+func TestRulesThatAStateCannotTakeLeaveNoReplacedOne(t *testing.T) {
+	for _, next := range []*rules.Entity{nil, {Name: "thing"}} {
+		m := load(t, compile(t, "when: t; forbid: a", "when: a; expect: b; within: 1h"), nil)
+		foldAll(m, script("s:1 a"))
+		m.Adopt(next, 0)
+		m = load(t, m.Rules(), stateOf(m))
+		foldAll(m, script("s:2 t"))
+		m.Expire(Forever)
+		wantVerdicts(t, m)
+	}
+}
+
+func TestAKeyWhoseValuesAreTooLargeToRewriteIsMarked(t *testing.T) {
+	const reads = "when: t as t; require: a as a; where: a.%s < t.text"
+	m := load(t, compile(t, "when: t; require: b", fmt.Sprintf(reads, "text")), nil)
+	for seq := range 2 * adoptionBytes >> 15 {
+		foldAll(m, script(fmt.Sprintf(`s:%d a {"text":"%[1]d%s"}`, seq+1, strings.Repeat("x", 1<<15))))
+	}
+	m.Adopt(compile(t, fmt.Sprintf(reads, "other"), fmt.Sprintf(reads, "text")), 0)
+	foldAll(m, script(`x:1 t s:1 {"text":"z"}`))
+	wantVerdicts(t, m, "* no_start", "r1 x:1 satisfied")
+}
+
+func TestAStateOfTheFirstFormatTakesNewRules(t *testing.T) {
+	m := load(t, compile(t, "when: t; forbid: a"), []byte{byte(untrackedFormat)})
+	foldAll(m, script("s:1 a; s:3 t"))
+	m = adoptAll(t, m, []string{"when: t; require: a", "when: a; forbid: a"})
+	foldAll(m, script("s:2 a"))
+	wantVerdicts(t, m, "r0 s:3 satisfied", "r1 s:2 violated")
+}
+
+func TestAnAdoptionKeepsATriggersInstancesTogether(t *testing.T) {
+	specs := slices.Repeat([]string{"when: t; expect: a; within: 1h"}, 50)
+	m := load(t, compile(t, specs...), nil)
+	for seq := range 100 {
+		foldAll(m, script(fmt.Sprintf("s:%d t", seq+1)))
+	}
+	before := len(stateOf(m))
+	if after := len(stateOf(adoptAll(t, m, append(specs, "never: b")))); after > before*11/10 {
+		t.Errorf("the state has grown from %d to %d bytes", before, after)
+	}
+}
+
+func TestAnEndlessWithinThatIsShortenedCountsFromTheLastEvent(t *testing.T) {
+	const now = 1000 * time.Hour
+	m := load(t, compile(t, "when: t; expect: a; within: 2562047h"), nil)
+	m.Fold(&script("s:1 t")[0], now, timeout)
+	if m.Adopt(compile(t, "when: t; expect: a; within: 1h"), now); m.Summary().Deadline != now+time.Hour {
+		t.Errorf("the deadline is %v", m.Summary().Deadline)
+	}
+}
+
+func TestALongerWithinCallsNoSkippedAnswerOverdue(t *testing.T) {
+	m, events := load(t, compile(t, "when: t; expect: a; within: 1s"), nil), script("s:1 t; s:2 a")
+	events[1].Arrived = 5 * time.Second
+	m.Fold(&events[0], 0, timeout)
+	m.Fold(&events[1], events[1].Arrived, timeout)
+	m.Adopt(compile(t, "when: t; expect: a; within: 1h"), events[1].Arrived)
+	m.Expire(Forever)
+	wantVerdicts(t, m, "r0 s:1 no_start")
 }

@@ -38,6 +38,7 @@ func (m *Monitor) compact() {
 			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline, w.late, w.time), old[w.body.start:w.body.end]...)
 		}
 	}
+	m.compactOlder()
 	m.compactQuestions(old)
 	m.compactOrigins()
 	if m.lost.until != 0 {

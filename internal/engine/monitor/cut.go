@@ -56,7 +56,7 @@ type cut struct {
 	departed uint64 // the events of those that are
 	anchors  []anchor
 	anchored int // how many there have been
-	// lineup counts the adoptions that have changed what a shareSet means.
+	// lineup counts the adoptions that have changed what a shareSet means, or what a start is.
 	lineup int
 
 	standIns map[member]standIn

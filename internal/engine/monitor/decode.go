@@ -287,6 +287,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeLateFact(r)
 	case tagSpent:
 		m.spent = append(m.spent, r.View())
+	case tagOlder:
+		m.decodeOlder(r)
 	case tagRuleFlags:
 		m.decodeRuleFlags(r)
 	case tagUnstarted:

@@ -79,7 +79,7 @@ func TestAnOpenInstanceOutlivesAChangeOfWhatItsRuleRecords(t *testing.T) {
 	m := load(t, compile(t, rule), nil)
 	for i, record := range []string{"; record: {n: attrs.n}", ""} {
 		foldAll(m, script(fmt.Sprintf(`C:%d c {"k":1,"n":%d}`, i+1, i)))
-		if !m.Adopt(compile(t, rule+record)) {
+		if m.Adopt(compile(t, rule+record), 0) != Adopted {
 			t.Fatal("the rules are not adopted")
 		}
 	}

@@ -27,6 +27,7 @@ type arrival struct {
 	// waited says that the event was not ready when it arrived, and closed that its instances
 	// got their verdicts while it waited.
 	waited, closed bool
+	older          bool // if it has waited: see waiter
 
 	typ    *rules.Type   // nil if no rule names it
 	guards []rules.Truth // for each of typ.Roles
@@ -235,9 +236,11 @@ func (m *Monitor) admit() {
 	case blind:
 		m.admitBlind(own)
 	case c.typ == nil:
+		m.passUnseen()
 		m.writeReady(0)
 	default:
 		m.judge()
+		m.passUnseen()
 		m.writeReady(c.kind(isFact))
 		m.setPrecedents()
 		m.followUp()

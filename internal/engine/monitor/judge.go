@@ -59,6 +59,8 @@ func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) rules.Truth 
 	rule, given := role.Rule, m.weighGiven(role)
 	switch {
 	case given == rules.False || m.current.closed:
+	case m.isMisled(rule):
+		m.giveUnsure(rule)
 	case given == rules.Unknown && m.current.givenCutOff:
 		m.giveCutOff(rule)
 	case guard == rules.Unknown:
@@ -133,6 +135,9 @@ func (m *Monitor) judgeStep(role *rules.Role, guard rules.Truth) mark {
 	if term.Whole != nil && prefix != rules.False {
 		m.judgeNever(role, prefix)
 	}
+	if term.Whole != nil && m.mayMissMatch(rule) && !m.search.abandoned {
+		m.doubt(rule)
+	}
 	return newMark(guard, prefix, prefix)
 }
 
@@ -158,6 +163,8 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 		m.overran(rule)
 	case found == rules.True && m.cutSpoilsMatch(rule):
 		m.cutOff(rule)
+	case found == rules.True && m.isMisled(rule):
+		m.doubt(rule)
 	case found == rules.True:
 		if m.isTried(rule) {
 			m.markAfterTrial(rule, "a match")

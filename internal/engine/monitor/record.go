@@ -126,6 +126,7 @@ const (
 const (
 	tagRuleFlags = 0xe0 + iota // rule, the flags to add for it alone
 	tagSpent                   // the name of a former rule whose instance with no trigger has its verdict, and then inTrial if it was tried
+	tagOlder                   // count: the first waiters came before the present rules
 )
 
 const tagRecorded = 0xd8 // the attributes that the rule of the next instance records of its trigger
@@ -149,9 +150,12 @@ const (
 	wasBlind     // a cut has made its blind steps hazy
 	thinned      // of a rule with "unlinked": a cut has had no room for all its facts
 	outsiders    // of a rule: a cut has taken in one of its outsiders
-	tried        // of a rule: a shadow rule of its name has given the verdict with no trigger
+	tried        // of a rule: it marks the key in place of its verdict with no trigger, which its name may have given
 	unnamedDrops // some events may have been dropped for which it has no notice
 	renewed      // a rule's verdict with no trigger has expired
+	unaware      // of a rule: it has not seen some older waiters
+	misled       // of a rule: one of those has become ready after an event that it has seen, so no match is sure
+	restarted    // sources were retired under other "starts"
 	allFlags     = 1<<iota - 1
 )
 

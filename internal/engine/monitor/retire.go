@@ -87,6 +87,9 @@ func (m *Monitor) readRetiree(r *codec.Reader) retiree {
 		}
 		x.covers = append(x.covers, c)
 	}
+	if lineup != m.cut.lineup && m.flags&restarted != 0 {
+		x.unstartedTo = x.ready
+	}
 	x.lineup = m.cut.lineup
 	x.digests, x.heir = readDigests(r), r.Text()
 	return x

@@ -153,9 +153,12 @@ func (m *Monitor) doubt(rule *rules.Rule) {
 }
 
 func (m *Monitor) expireDoubt(rule *rules.Rule) {
-	if rule.Shadow && (m.history.unsure || m.rules.Unnamed(rule, "") != nil) || rule.Kind != rules.Never {
+	switch {
+	case rule.Kind == rules.Never && (m.mayMissMatch(rule) || m.flagsOf(rule)&unaware != 0):
+		m.markLate(rule)
+	case rule.Shadow && (m.history.unsure || m.rules.Unnamed(rule, "") != nil) || rule.Kind != rules.Never:
 		m.markFor(rule, verdict.MissingEvent, "an event"+MayHaveMorePast+", so a match may go unseen")
-	} else {
+	default:
 		m.markFor(rule, verdict.RuleError, "rule "+clip(rule.Name)+" may have a match: a guard or where"+unknownCause)
 	}
 }

@@ -238,7 +238,7 @@ func TestAHazeOutlastsAChangeOfTheShares(t *testing.T) {
 		for seq := range 60 {
 			m.Fold(new(newEvent("s", seq+1, "a", "")), 0, timeout)
 		}
-		if foldAll(m, script("s:61 a"+before)); !m.Adopt(compileSets(t, ours)) {
+		if foldAll(m, script("s:61 a"+before)); m.Adopt(compileSets(t, ours), 0) != Adopted {
 			t.Fatal("it can't adopt the rules")
 		}
 		foldAll(m, script("x:1 other old:1; x:2 t"))

@@ -23,6 +23,7 @@ func (m *Monitor) track(role *rules.Role) {
 		m.trackTrigger(role)
 	case rules.AsStep:
 		m.trackStep(role)
+		m.markIfUnlinkedLate(role.Rule)
 	case rules.AsTotalled:
 		m.trackTotalled(role.Rule)
 	default:
@@ -162,10 +163,14 @@ const UnlinkedTo = ", which no context links to "
 
 // giveUnordered ends the message that names the unlinked events. One of those and the trigger are each a fact or the current event.
 func (m *Monitor) giveUnordered(rule *rules.Rule, unlinked, trigger int) {
-	if m.isTried(rule) {
+	switch {
+	case m.isMisled(rule):
+		m.out.putAside()
+		m.markLate(rule)
+	case m.isTried(rule):
 		m.out.putAside()
 		m.markAfterTrial(rule, "a missing link")
-	} else {
+	default:
 		m.blameUnlinked(unlinked, trigger)
 		m.out.say(UnlinkedTo)
 		m.sayEvent(trigger)

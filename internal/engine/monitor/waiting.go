@@ -17,6 +17,7 @@ type waiter struct {
 	deadline time.Duration
 	trigger  bool // it has instances
 	left     bool // it has become ready
+	older    bool // it came before a rule that is unaware
 	start    uint32
 	body     span // its record from the type on
 	edges    edgeReader
@@ -235,6 +236,7 @@ func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
 	c.time, c.late = w.time, w.late
+	c.older = w.older
 	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:w.body.end])
 	if typ := r.Uint(); typ > 0 {

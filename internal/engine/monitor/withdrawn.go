@@ -38,11 +38,11 @@ func (m *Monitor) learnWithdrawals(e *event.Event) {
 
 // EndWithdrawn ends the open instances of withdrawn rules with no verdict, and reports whether there were any.
 func (m *Monitor) EndWithdrawn() (ended bool) {
-	if !m.rules.AnyWithdrawn() {
+	if !m.rules.AnyWithdrawn() && m.instances.withdrawn.count() == 0 {
 		return false
 	}
 	for i, g := range m.instances.openFrom(m.instances.first) {
-		if m.rules.Withdrawn(m.rules.Rules[g.rules[i-g.first]]) {
+		if m.isWithdrawn(m.rules.Rules[g.rules[i-g.first]]) {
 			m.settle(i)
 			ended = true
 		}

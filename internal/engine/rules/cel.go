@@ -218,12 +218,20 @@ func (c *celCompiler) rewrite(e ast.Expr, locals []string) {
 
 func setLiteral(e ast.Expr, v ref.Val) { e.SetKindCase(ast.NewExprFactory().NewLiteral(e.ID(), v)) }
 
+// asWritten returns the text of a decimal literal.
+func (c *celCompiler) asWritten(e ast.Expr) string {
+	if parts := decimal.FindStringSubmatch(c.text[c.offsetOf(e):]); parts != nil {
+		return parts[1] + parts[2]
+	}
+	return ""
+}
+
 // readAsWritten gives a literal that the parser has rounded to a double its exact value.
 // In a stored file, one that has too many digits stays rounded.
 func (c *celCompiler) readAsWritten(e ast.Expr) {
 	var v Value
-	if parts := decimal.FindStringSubmatch(c.text[c.offsetOf(e):]); parts != nil {
-		v = ratValue(parseRat(parts[1] + parts[2]))
+	if text := c.asWritten(e); text != "" {
+		v = ratValue(parseRat(text))
 	}
 	if rounded, _ := e.AsLiteral().(types.Double); v.Missing() && c.allowance.stored {
 		v.number = floatNumber(float64(rounded))

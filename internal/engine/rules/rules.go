@@ -349,6 +349,8 @@ type Guard struct {
 
 	// ties are the conditions that also read a bound name. Only "not" terms and counts have any.
 	conditions, ties []*Condition
+	// decimals has those of a total's guard as they are written. Its Source has them rounded.
+	decimals []string
 }
 
 func (g *Guard) setConditions(all []*Condition) {

@@ -2,7 +2,6 @@ package rules
 
 import (
 	"slices"
-	"strings"
 
 	"rove.example/rove/internal/base/codec"
 )
@@ -12,38 +11,51 @@ type Succession struct {
 	Old, New *Entity
 	// Heirs has, for each old rule, the new one that goes on with its work, or nil.
 	Heirs []*Rule
-	// Late lists the new rules that may need events which the old ones did not keep.
-	Late []*Rule
+	// Standing is for each new rule. An heir's is 0.
+	Standing []Standing
 
-	donors      map[*Term][]*Term // the first that has a role for an old event's type counts
+	legacy      Legacy
+	donors      map[*Term][]*Role // the first of an old event's type counts
 	projections map[int]int
 }
+
+// Standing says how a new rule's knowledge of the earlier events falls short.
+type Standing uint8
+
+// The bits of a Standing.
+const (
+	// Late says that the rule may need events which the old ones did not keep.
+	Late Standing = 1 << iota
+	// OtherTriggers says that it has triggers of its namesake that may not be its own, and LostTriggers that it lacks some.
+	OtherTriggers
+	LostTriggers
+)
 
 // Legacy says how far a monitor's events can serve other rules than those that kept them.
 type Legacy struct {
 	Withdrawn, Late func(*Rule) bool
+	// Holds reports whether the monitor has an event of a type, ready or not.
+	Holds func(*Type) bool
 	// Thinned says that each rule has kept only what it needs of the old events, and Abridged the same of their values.
 	Thinned, Abridged bool
-	// Adopted says that there were other rules before. A "*" may then have kept an event without the type that it now has.
+	// Adopted says that there were other rules before. An event may then have been kept without the type that it now has.
 	Adopted bool
-}
-
-// SameAs reports whether two entities give every key the same verdicts. other may be nil.
-func (e *Entity) SameAs(other *Entity) bool {
-	return other != nil && len(e.Rules) == len(other.Rules) && e.Owner == other.Owner && e.describeIn(e.Owner) == other.describeIn(e.Owner) &&
-		!slices.ContainsFunc(e.Rules, func(r *Rule) bool {
-			return e.describeRule(r.Name) != other.describeRule(r.Name) || r.Set != other.Rule(r.Name).Set
-		})
+	// Untracked says that the monitor keeps no Tracked role.
+	Untracked bool
 }
 
 // Succeed works out how e follows an old entity on one monitor.
 func (e *Entity) Succeed(old *Entity, legacy Legacy) *Succession {
-	s := &Succession{Old: old, New: e, Heirs: make([]*Rule, len(old.Rules)), donors: map[*Term][]*Term{}, projections: map[int]int{}}
+	s := &Succession{
+		Old: old, New: e, Heirs: make([]*Rule, len(old.Rules)), Standing: make([]Standing, len(e.Rules)),
+		legacy: legacy, donors: map[*Term][]*Role{}, projections: map[int]int{},
+	}
 	for _, rule := range e.Rules {
-		if was := old.Rule(rule.Name); was != nil && was.course == rule.course && !legacy.Withdrawn(was) {
+		was := old.Rule(rule.Name)
+		if was != nil && was.course == rule.course && !legacy.Withdrawn(was) {
 			s.inherit(was, rule)
-		} else if !s.borrow(rule, legacy) {
-			s.Late = append(s.Late, rule)
+		} else if events, triggers := s.borrow(rule), s.borrowTriggers(was, rule); !events || !triggers {
+			s.Standing[rule.Index] |= Late
 		}
 	}
 	return s
@@ -53,85 +65,16 @@ func (s *Succession) inherit(was, rule *Rule) {
 	s.Heirs[was.Index] = rule
 	roles, projections := was.roles(), was.projections()
 	for i, role := range rule.roles() {
-		s.donors[role.Term] = []*Term{roles[i].Term}
+		s.donors[role.Term] = roles[i].Term.roles
 	}
 	for i, p := range rule.projections() {
 		s.projections[projections[i].id] = p.id
 	}
 }
 
-// borrow lets a new rule see the events that old ones kept, and reports whether those are all that it would have kept.
-// It gets only some of them if more events could not undo a match. Otherwise it sees none, as if they lay before the key's record.
-func (s *Succession) borrow(rule *Rule, legacy Legacy) (whole bool) {
-	donors, monotone := map[*Term][]*Term{}, true
-	whole = true
-	for _, role := range rule.roles() {
-		if role.Use == AsTrigger || !role.Kept() || role.Use == AsTotal && rule.Kind == Until { // these matter only from a trigger on
-			continue
-		}
-		monotone, whole = monotone && (role.Use == AsStep || role.Use == AsAwaited), whole && !legacy.Thinned
-		for _, wanted := range role.Term.roles {
-			donor := s.donorOf(wanted, legacy)
-			if whole = whole && donor != nil; donor != nil {
-				donors[role.Term] = append(donors[role.Term], &Term{roles: []*Role{donor.reading(wanted.Term.Paths)}})
-			}
-		}
-	}
-	for term, list := range donors {
-		if whole || monotone {
-			s.donors[term] = list
-		}
-	}
-	return whole
-}
-
-// donorOf returns an old role that has kept every event which a new one would, with the values that it reads, or nil.
-func (s *Succession) donorOf(wanted *Role, legacy Legacy) *Role {
-	typ := s.Old.typeByName[wanted.Type.Name]
-	if typ == nil || wanted.Term.Any || legacy.Abridged && len(wanted.Slots) > 0 || len(wanted.Slots) > len(wanted.Term.Paths) {
-		return nil
-	}
-	copies := copiesFor(wanted.Type.Kept.Roles, func(r *Rule) bool { return r.Index != wanted.Rule.Index })
-	for _, donor := range typ.Kept.Roles {
-		lacks := func(p Path) bool { return !slices.ContainsFunc(donor.Term.Paths, p.Equal) }
-		switch rule := s.Old.Rules[donor.Rule.Index]; {
-		case donor.Use == AsTrigger, legacy.Withdrawn(rule), legacy.Late(rule), rule.Kind == Until, !donor.latest && copies != 1:
-		case donor.Term.Any && legacy.Adopted, s.doubtsMore(wanted, donor):
-		case donor.matchesLike(wanted) && !slices.ContainsFunc(wanted.Term.Paths, lacks):
-			return donor
-		}
-	}
-	return nil
-}
-
-// doubtsMore reports whether a connector may make an event unsure for a new role that was a sure match for an old one.
-func (s *Succession) doubtsMore(wanted, donor *Role) bool {
-	return wanted.Term.NeedsSure && s.New.Unnamed(wanted.Rule, "") != nil && donor.Rule.Pattern.String() != wanted.Rule.Pattern.String()
-}
-
-// matchesLike reports whether two roles of one type surely match the same events as they arrive.
-func (r *Role) matchesLike(other *Role) bool {
-	a, b := r.Term.Guard, other.Term.Guard
-	open := func(g *Guard) bool { return g == nil || len(g.conditions) == 0 }
-	switch {
-	case r.Term.NeedsSure != other.Term.NeedsSure:
-		return false
-	case open(a) || open(b):
-		return open(a) && open(b)
-	case r.Use == AsTotal || other.Use == AsTotal: // whose numbers are exact, and rounded in the source
-		return r.Use == other.Use && a.Source == b.Source && !strings.ContainsAny(a.Source, "0123456789")
-	}
-	return a.Source == b.Source
-}
-
-// reading returns the role as if it read only some of its paths.
-func (r *Role) reading(paths []Path) *Role {
-	narrowed := *r
-	narrowed.Slots = nil
-	for _, p := range paths {
-		narrowed.Slots = append(narrowed.Slots, slices.IndexFunc(r.Type.Paths, p.Equal))
-	}
-	return &narrowed
+// donorFor returns the role through which a new term sees the events of an old type, or nil.
+func (s *Succession) donorFor(term *Term, old *Type) *Role {
+	return (&Term{roles: s.donors[term]}).Role(old)
 }
 
 // Descent says what becomes of the kept events of an old type.
@@ -149,16 +92,74 @@ func (s *Succession) DescentOf(old *Type) Descent {
 	}
 	d := Descent{t, slices.Repeat([]int{None}, t.Kept.Span), slices.Repeat([]int{None}, len(t.Paths))}
 	for _, role := range t.Kept.Roles {
-		for _, term := range s.donors[role.Term] {
-			if donor := term.Role(old); donor != nil {
-				d.Roles[role.Index] = donor.Index
-				for i, slot := range role.Slots {
-					d.Slots[slot] = donor.Slots[i]
-				}
+		if donor := s.donorFor(role.Term, old); donor != nil {
+			d.Roles[role.Index] = donor.Index
+			for i, from := range donor.Slots {
+				d.Slots[role.Slots[i]] = from
 			}
 		}
 	}
 	return d
+}
+
+// DescentOfWaiter is DescentOf for an event that is not ready, which has all roles of its type. That is nil if no old rule names it.
+// It also lists the new rules to which the event may matter, other than as a trigger, in ways that the old ones did not work out.
+// aware says which old rules were never on that list.
+func (s *Succession) DescentOfWaiter(old *Type, aware func(*Rule) bool) (d Descent, unaware []*Rule) {
+	if old != nil {
+		d.Type = s.New.Type(old.Name)
+	}
+	if d.Type != nil {
+		d.Roles = slices.Repeat([]int{None}, len(d.Type.Roles))
+		for _, p := range d.Type.Paths {
+			d.Slots = append(d.Slots, slices.IndexFunc(old.Paths, p.Equal))
+		}
+	}
+	for _, rule := range s.New.Rules {
+		sees := true
+		for _, role := range rule.roles() {
+			var donor *Role
+			wanted := role.Term.Role(d.Type)
+			if s.Continues(rule) || role.readsPast() && s.Standing[rule.Index]&Late == 0 {
+				donor = s.donorFor(role.Term, old)
+			} else if donor = s.donorOfWaiter(wanted, old, aware); donor == nil && role.Use != AsTrigger && s.mayHaveType(role.Term, old) {
+				sees = false
+			}
+			if donor != nil {
+				d.Roles[wanted.Index] = donor.Index
+			}
+		}
+		if !sees {
+			unaware = append(unaware, rule)
+		}
+	}
+	return d, unaware
+}
+
+// donorOfWaiter returns an old role that has worked out for a waiting event all that a new one needs, or nil. wanted may be nil.
+// The event is a trigger only under the names that had it as one.
+func (s *Succession) donorOfWaiter(wanted *Role, old *Type, aware func(*Rule) bool) *Role {
+	if wanted == nil || wanted.Rule.Waits() && !old.Timed {
+		return nil
+	}
+	for _, donor := range old.Roles {
+		switch rule := s.Old.Rules[donor.Rule.Index]; {
+		case s.legacy.Withdrawn(rule), wanted.readsStamp() && !donor.readsStamp():
+		case wanted.Use == AsTrigger && (donor.Use != AsTrigger || rule.Name != wanted.Rule.Name):
+		case wanted.Use != AsTrigger && (!aware(rule) || donor.Use == AsTrigger && s.legacy.Adopted):
+		case donor.guardsLike(wanted) && s.hasValues(donor, wanted.Term):
+			return donor
+		}
+	}
+	return nil
+}
+
+// mayHaveType reports whether an event that was kept under an old type, or under none, may have one of a new term's.
+func (s *Succession) mayHaveType(term *Term, old *Type) bool {
+	if old != nil && old != s.Old.unnamed {
+		return term.HasType(old.Name)
+	}
+	return term.Any || s.legacy.Adopted || slices.ContainsFunc(term.Types, func(name string) bool { return s.Old.typeByName[name] == nil })
 }
 
 // Continues reports whether a new rule is the heir of an old one.

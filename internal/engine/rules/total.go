@@ -201,9 +201,8 @@ func (c *celCompiler) compileTotal(e ast.Expr, typ string) *Total {
 	case function != countOf:
 		total.element = inner.compile(args[1])
 	case len(args) == 2:
-		source := c.spell(args[1])
+		total.Term.Guard = &Guard{Source: c.spell(args[1]), decimals: c.decimalsIn(args[1])}
 		inner.split(args[1])
-		total.Term.Guard = &Guard{Source: source}
 		total.Term.Guard.setConditions(inner.conditions)
 	}
 	total.Term.Label = total.Source
@@ -218,6 +217,16 @@ func (c *celCompiler) spell(e ast.Expr) string {
 		return fmt.Sprintf("the part at %d of %s", c.offsetOf(e), c.text)
 	}
 	return strings.TrimSpace(text)
+}
+
+// decimalsIn lists the literals that spell rounds.
+func (c *celCompiler) decimalsIn(e ast.Expr) (written []string) {
+	ast.PreOrderVisit(e, ast.NewExprVisitor(func(part ast.Expr) {
+		if _, ok := part.AsLiteral().(types.Double); ok {
+			written = append(written, c.asWritten(part))
+		}
+	}))
+	return written
 }
 
 // plan fills in the checks of the assertion and its totals, and the paths of their terms.

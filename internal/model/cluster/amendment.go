@@ -7,7 +7,7 @@ import (
 	"rove.example/rove/internal/model/rulebook"
 )
 
-// Amendment names the last version that was put for an entity's existing keys.
+// Amendment names the last version that an entity's existing keys must take: a put for them, or a change of its connectors.
 type Amendment struct {
 	Entity  string `proto:"1"`
 	Version uint64 `proto:"2"`
@@ -25,22 +25,33 @@ func (s *Settings) AmendedIn(entity string) uint64 {
 	return 0
 }
 
+// DueEdition returns the edition that a monitor's rules become with the puts for existing keys.
+func (s *Settings) DueEdition(entity string, rules uint64) uint64 {
+	if latest := s.AmendedIn(entity); latest > rulebook.Latest(rules) {
+		return rulebook.Edition(rulebook.Base(rules), latest)
+	}
+	return rules
+}
+
 // noteAmendment is for a draft whose newest version has just been put.
 func (v *View) noteAmendment(stored []byte) {
 	book, _ := rulebook.Decode(stored) // which has no amendment if it can't be read
-	newest := uint64(len(v.Rules))
-	v.Amendments = slices.Clone(v.Amendments)
 	for _, set := range book {
-		if set.Amendment.Version != newest {
-			continue
+		if set.Amendment.Version == uint64(len(v.Rules)) {
+			v.amend(set.Amendment.Entities)
 		}
-		for _, entity := range set.Amendment.Entities {
-			i, found := v.findAmendment(entity)
-			if !found {
-				v.Amendments = slices.Insert(v.Amendments, i, Amendment{Entity: entity})
-			}
-			v.Amendments[i].Version = newest
+	}
+}
+
+// amend has the existing keys of some entities take a draft's newest version.
+func (v *View) amend(entities []string) {
+	v.Amendments = slices.Clone(v.Amendments)
+	for _, entity := range entities {
+		i, found := v.findAmendment(entity)
+		if !found {
+			v.Amendments = slices.Insert(v.Amendments, i, Amendment{Entity: entity})
 		}
+		v.Amendments[i].Version = uint64(len(v.Rules))
 	}
 }
 

@@ -18,7 +18,7 @@ func (s *Settings) Connector(name string) rulebook.Connector {
 }
 
 // Announce replaces a connector in a draft if there is room, and removes one that says nothing. Its RemadeAt counts only if its Log is new.
-// Like a withdrawal, a change makes a version of the rules.
+// Like a withdrawal, a change makes a version of the rules. The keys that it bears on take that, so no node judges them without it.
 func (v *View) Announce(c rulebook.Connector) {
 	old := v.Connector(c.Name)
 	if old.Log == "" || old.Log == c.Log {
@@ -33,5 +33,12 @@ func (v *View) Announce(c rulebook.Connector) {
 	}
 	if !old.Says(c) && size <= MaxConnectorBytes && (len(v.Rules) == 0 || v.repeatRules()) {
 		v.Connectors = append([]rulebook.Connector(nil), all...)
+		var entities []string
+		for _, u := range slices.Concat(old.Unnamed, c.Unnamed) {
+			entities = append(entities, u.Entity)
+		}
+		if len(v.Rules) > 0 {
+			v.amend(entities)
+		}
 	}
 }

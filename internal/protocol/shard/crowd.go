@@ -31,7 +31,6 @@ type crowd struct {
 	due    bool // it is among the Set's crowds
 	lapsed bool // its last lease did
 	costly bool // a fold at the home was given up
-	adoption
 
 	loaded   *monitor.Monitor
 	foldedAt time.Duration
@@ -51,7 +50,7 @@ func (s *Set) serveCrowds() {
 		if h.home != h {
 			continue
 		}
-		if rec := h.replica.Latest(t.key); h.mayFold(t, &rec) && !h.full() && !h.owesAdoption(t, &rec) && t.hostsWaiting(h.replica.Applied(), 0) > 1 {
+		if rec := h.replica.Latest(t.key); h.mayFold(t, &rec) && !h.full() && h.amend(t.key, &rec) && t.hostsWaiting(h.replica.Applied(), 0) > 1 {
 			h.foldDelegations(t, &rec)
 		}
 		h.grantNext(t, t.lapsed)

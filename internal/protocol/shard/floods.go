@@ -30,7 +30,14 @@ func (f *floods) queue(key string, now time.Duration) {
 
 // settleInTurn fires a key's deadlines up to a time, unless it is a flood that must wait.
 func (h *home) settleInTurn(key string, rec *replica.Record, through time.Duration) {
-	if h.set.floods.rests(key, h.env.Now) || !h.settle(key, rec, through) {
+	if h.set.floods.rests(key, h.env.Now) {
+		return
+	}
+	end, fit := h.replica.End(), true
+	if h.dueEdition(key, rec) != 0 {
+		*rec, fit = h.current(key)
+	}
+	if settled := fit && h.settle(key, rec, through); !settled && h.replica.End() == end {
 		return
 	}
 	if left := h.replica.Latest(key).Deadline; left != 0 && left <= through {

@@ -45,8 +45,9 @@ type home struct {
 	timeline   timeline
 	fired      fired
 	sheddings  []shedding
-	expiring   []expiry    // that take several portions
-	pieceCheck *pieceCheck // from a state recovery until it has ended
+	expiring   []expiry          // that take several portions
+	pieceCheck *pieceCheck       // from a state recovery until it has ended
+	stranded   map[string]uint64 // the edition that each of some monitors can't take
 
 	serviceProbe  serviceProbe
 	lapseReportAt time.Duration

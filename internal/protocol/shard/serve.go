@@ -40,7 +40,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		case m.Deadline != 0 && m.HostTime > h.env.Now+maxHostLead, h.mayBeAheadOf(&m), h.mayHaveOutwaited(m.Key, m.Since):
 			h.env.Stats.Unserved++
 		case rulebook.Latest(m.Rules) > h.env.NewestRules(), // its record needs the digest of that version
-			len(m.Verdicts) > 0 && h.set.lacksRules():
+			h.set.lacksRules():
 			h.set.keepForView(from, message)
 		default:
 			h.commit(from, &m)

@@ -85,11 +85,12 @@ func (h *home) existing(key string) (rec replica.Record, ok bool) {
 		ok = h.settle(key, &rec, 0)
 	case h.mayLackPiece(&rec):
 	default:
-		return rec, true
+		ok = true
 	}
 	if h.replica.End() != end {
 		rec = h.replica.Latest(key)
 	}
+	ok = ok && h.amend(key, &rec)
 	return rec, ok
 }
 

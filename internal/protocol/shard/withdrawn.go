@@ -11,7 +11,7 @@ import (
 // so it is the home that keeps such verdicts out of the log. See journal/rule-life.md.
 
 // lacksRules reports whether an earlier leader may have had a version of the rules that this node lacks.
-// That version may withdraw a rule, so no home here gives a rule's verdict until the view has it.
+// That version may withdraw or replace a rule, so no home here lets a rule judge until the view has it.
 func (s *Set) lacksRules() bool { return s.env.NewestRules() < s.logs.Watermark() }
 
 // withoutWithdrawn drops the verdicts of rules that are withdrawn from a version.

@@ -46,6 +46,7 @@ func TestATeamOwnsItsRuleSet(t *testing.T) {
 	team.contains(own(0, renamed, "put", "-"), `"removed":[{"entity":"parcel","rule":"scanned"`)
 	cluster.Nodes[0].Kill()
 	team.contains(own(0, "", "rollback"), `"added":[{"entity":"parcel","rule":"scanned"`)
+	team.contains(own(0, "", "rollback"), "is a rollback already", `"added":[]`)
 	team.contains(own(2, "", "delete"), `"card"`)
 	own(0, "", "delete", "--remove-entities")
 	own(0, "", "rollback")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
@@ -20,6 +21,12 @@ const (
 	othersRule = "  - {name: of-others, when: a, require: b}\n"
 	amendments = 8
 )
+
+// returnedPut is a put for existing keys that has succeeded.
+type returnedPut struct {
+	version uint64
+	at      time.Duration
+}
 
 // amendedRules founds such a world.
 func amendedRules() string {
@@ -51,12 +58,25 @@ func (l *Workload) putSet(name, text string, existingKeys bool) {
 		if err != nil {
 			l.world.Failf("putting a set: %v", err)
 		}
-		c.PutRules(string(book.Encode()), func(_ uint64, err error) { done(err) })
+		c.PutRules(string(book.Encode()), func(version uint64, err error) {
+			if done(err); err == nil && existingKeys {
+				l.amended = append(l.amended, returnedPut{version, l.world.Now})
+			}
+		})
 	})
 }
 
 // checkAmendedKey wants of Rules what it would with no put. Any other verdict is the one that the whole history gives, or no_start.
 func (l *Workload) checkAmendedKey(k *key, m request.Monitor, got []verdict.Verdict) {
+	for _, v := range got {
+		sent, triggered := k.sent[v.Trigger]
+		if i := slices.IndexFunc(l.amended, func(p returnedPut) bool { return triggered && p.at < sent && p.version > v.RulesVersion }); i >= 0 {
+			l.world.Failf("an event that was sent after version %d had been put for existing keys was judged by an older one: %+v", l.amended[i].version, v)
+		}
+		if isMark(v) && v.Reason == verdict.NoStart && strings.HasPrefix(v.Message, "rule paired ") { // the one that has no trigger to say so
+			k.causes[verdict.NoStart] = struct{}{}
+		}
+	}
 	isSteady := func(v verdict.Verdict) bool { return isMark(v) || strings.Contains(Rules, "name: "+v.Rule+",") }
 	got = slices.DeleteFunc(slices.Clone(got), func(v verdict.Verdict) bool {
 		return !isSteady(v) && v.Set == "" && v.Reason == verdict.NoStart
@@ -65,7 +85,8 @@ func (l *Workload) checkAmendedKey(k *key, m request.Monitor, got []verdict.Verd
 		return !isSteady(v) && !slices.ContainsFunc(got, func(given verdict.Verdict) bool { return given.Instance == v.Instance })
 	})
 	l.checkVerdicts(k, want, got)
-	if m.Edition != m.RulesVersion && slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Set != "" }) {
+	base, _ := l.world.View().RuleBook(rulebook.Base(m.Edition)) // which has no set if it can't be read
+	if len(base.Set("others").Text) == 0 && slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Set != "" }) {
 		l.world.Failf("%s has taken a set that was put only for new keys", k.name)
 	}
 }

@@ -1,10 +1,19 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 func TestRandomFaultsWithAdoptions(t *testing.T) {
@@ -15,4 +24,114 @@ func TestRandomFaultsWithAdoptionsByCrowdedKeys(t *testing.T) {
 	eachSeed(t, max(1, *seeds/20), func(seed uint64) error {
 		return playCrowds(amendedRules(), Options{Seed: seed, Sizes: env.Sizes{Encoding: monitor.Pieces + monitor.Encoding(seed%2)}})
 	})
+}
+
+// startPut begins a put of one rule for existing keys.
+func (s *stage) startPut(c *core.Core, rule string, done func(uint64, error)) {
+	newest := uint64(len(c.View().Rules))
+	text := fmt.Appendf(nil, "entity: %s\nrules: [%s]\n", Entity, rule)
+	book, err := rulebook.Book{}.With(rulebook.Default, text, rulebook.Revision{Version: newest + 1, ExistingKeys: true}, []string{Entity})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	c.PutRules(string(book.Encode()), done)
+}
+
+func (s *stage) putForExistingKeys(rule string) {
+	s.t.Helper()
+	stored := false
+	s.witness.Do(func(c *core.Core) { s.startPut(c, rule, func(_ uint64, err error) { stored = err == nil }) })
+	s.await(clientTimeout, "the rules are stored", func() bool { return stored })
+}
+
+// keepInTheDark holds the views on their way to a node.
+func (s *stage) keepInTheDark(n *Node) (release func()) {
+	return s.hold(func(_, to *Node, frame []byte) bool { return to == n && frame[0] == peerproto.Control })
+}
+
+var bank = rulebook.Connector{Name: "bank", Unnamed: []rulebook.Unnamed{{Entity: Entity, Type: "paid"}}}
+
+func TestANodeWithAnOldViewJudgesByNoReplacedRule(t *testing.T) {
+	const before = "{name: r, when: t, require: paid}"
+	for name, c := range map[string]struct {
+		change func(*stage)
+		event  string
+		want   []string
+	}{
+		"changed": {func(s *stage) { s.putForExistingKeys("{name: r, when: t, forbid: paid}") }, "t", []string{"k r satisfied"}},
+		"added":   {func(s *stage) { s.putForExistingKeys(before + ", {name: n, never: u}") }, "u", []string{"k n violated"}},
+		"removed": {func(s *stage) { s.putForExistingKeys("") }, "t", nil},
+		"announced": {func(s *stage) {
+			done := false
+			s.witness.Do(func(c *core.Core) { c.Announce(bank, func(err error) { done = err == nil }) })
+			s.await(clientTimeout, "the connector is known", func() bool { return done })
+		}, "t", []string{"k r inconclusive missing_event"}},
+	} {
+		for _, leads := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, leads), func(t *testing.T) {
+				s := newStage(t, 5, 1)
+				s.putForExistingKeys(before)
+				s.ack(s.backup, ev("k", "opened", "a", 1))
+				release := s.keepInTheDark(s.backup)
+				if c.change(s); leads {
+					s.home.PowerOff()
+					s.backup.Campaign(0)
+					s.Run(100 * ms)
+				}
+				a := s.submit(s.backup, ev("k", c.event, "a", 2))
+				s.Run(300 * ms)
+				release()
+				s.expect(a, request.Acked)
+				s.wantVerdicts(c.want...)
+			})
+		}
+	}
+}
+
+func TestADeadlineFiresByNoReplacedRule(t *testing.T) {
+	const waits = "{name: %s, when: asked, expect: told, within: %s},"
+	s := newStage(t, 3, 1)
+	s.putForExistingKeys(fmt.Sprintf(waits+waits, "longer", "3s", "removed", "3s"))
+	s.ack(s.backup, ev("answered", "asked", "a", 1), ev("not", "asked", "a", 1))
+	s.putForExistingKeys(fmt.Sprintf(waits, "longer", "10s"))
+	s.Run(6 * time.Second)
+	s.wantVerdicts()
+	s.ack(s.backup, ev("answered", "told", "a", 2))
+	s.Run(6 * time.Second)
+	s.wantVerdicts("answered longer satisfied", "not longer inconclusive overdue")
+}
+
+func TestAReplacedRuleEndsMoreInstancesThanOneCommitHolds(t *testing.T) {
+	const triggers = 700
+	s := newStage(t, 3, 1)
+	s.putForExistingKeys("{name: r, when: asked, expect: told, within: 1h}")
+	for seq := range uint64(triggers) {
+		s.ack(s.backup, ev("k", "asked", strings.Repeat("s", 8000), seq+1))
+	}
+	s.putForExistingKeys("{name: r, when: asked, expect: said, within: 1h}")
+	s.ack(s.backup, ev("k", "asked", "b", 1), ev("k", "said", "b", 2))
+	s.wantVerdicts(append(slices.Repeat([]string{"k r inconclusive no_start"}, triggers), "k r satisfied")...)
+}
+
+func TestAnAnnouncementOvertakesAPutThatNamesItsVersion(t *testing.T) {
+	s := newStage(t, 3, 1)
+	var results []error
+	s.Node(s.home.Core.Control().Leader()).Do(func(c *core.Core) {
+		c.Announce(bank, func(error) {})
+		s.startPut(c, "{name: n, never: u}", func(_ uint64, err error) { results = append(results, err) })
+	})
+	if s.await(clientTimeout, "the put ends", func() bool { return results != nil }); !errors.Is(results[0], request.ErrOvertaken) {
+		t.Errorf("the put ended with %v", results[0])
+	}
+}
+
+// A verdict names only the latest version of its edition, so its explanation needs the key's base.
+func TestAKeyKeepsTheBaseOfItsEdition(t *testing.T) {
+	s := newStage(t, 3, 1)
+	s.ack(s.backup, ev("k", "a", "a", 1))
+	s.putForExistingKeys("{name: n, never: u}")
+	s.ack(s.backup, ev("k", "b", "a", 2))
+	if m, err := s.lookup(s.home, "k"); err != nil || m.Edition != rulebook.Edition(1, 2) {
+		t.Errorf("the key has edition %x (%v)", m.Edition, err)
+	}
 }

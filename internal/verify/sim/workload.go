@@ -33,6 +33,7 @@ type Workload struct {
 	lostLogs  bool // committed entries were lost, so cursors may be refused
 	restored  bool // a disk was put back from a backup
 	amends    bool // see amendments.go
+	amended   []returnedPut
 	followers []*Reader
 	rules     uint64                       // the newest version whose PUT has returned
 	final     map[instance]verdict.Verdict // every verdict that a check has read

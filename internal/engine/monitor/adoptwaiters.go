@@ -1,0 +1,131 @@
+package monitor
+
+import (
+	"iter"
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// present yields the waiters that have not left.
+func (w *waitingRoom) present() iter.Seq2[int, *waiter] {
+	return func(yield func(int, *waiter) bool) {
+		for i := range w.waiters {
+			if !w.waiters[i].left && !yield(i, &w.waiters[i]) {
+				return
+			}
+		}
+	}
+}
+
+// readWaiter returns a waiter's type, which may be nil, and a reader of what follows that in its record.
+func (m *Monitor) readWaiter(i int) (*rules.Type, codec.Reader) {
+	r := codec.NewReader(m.log[m.waiting.waiters[i].body.start:])
+	if typ := r.Uint(); typ > 0 {
+		return m.rules.Types[typ-1], r
+	}
+	return nil, r
+}
+
+// planWaiters works out what becomes of them. It returns the size of new pieces and verdicts, and the growth of the state.
+func (a *adoption) planWaiters() (size, growth int) {
+	a.waiterDescents = map[*rules.Type]rules.Descent{}
+	verdictBytes := map[*rules.Type]int{}
+	for i, w := range a.waiting.present() {
+		old, r := a.readWaiter(i)
+		d, known := a.waiterDescents[old]
+		if !known {
+			d = a.planType(old)
+			for _, role := range a.orphanedTriggers(old, d) {
+				verdictBytes[old] += verdictOverhead + len(CameLate) + len(role.Rule.Name) + len(role.Rule.Labels) + len(role.Rule.Annotations) + maxQuoted
+			}
+		}
+		if old == nil {
+			continue
+		}
+		if w.trigger && w.deadline != 0 {
+			size += verdictBytes[old]
+		}
+		guards := a.readResults(&r, len(old.Roles))
+		size += a.rewrittenBytes(d, a.pieceAt(a.offset(&r), old), guards.piece)
+		growth += min(len(d.Roles), inlineTerms) + len(d.Slots) - len(guards.inline) - len(old.Paths)
+	}
+	return size, growth
+}
+
+func (a *adoption) planType(old *rules.Type) rules.Descent {
+	d, missing := a.DescentOfWaiter(old, func(rule *rules.Rule) bool { return a.flagsOf(rule)&(unaware|late) == 0 })
+	for _, rule := range missing {
+		if mindsUnseen(rule) {
+			a.unaware.add(rule.Index)
+		}
+	}
+	a.waiterDescents[old] = d
+	return d
+}
+
+// orphanedTriggers lists the roles of a waiter's type, which may be nil, whose instances the new rules of their names can't judge.
+func (a *adoption) orphanedTriggers(old *rules.Type, d rules.Descent) []*rules.Role {
+	if old == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(old.Roles), func(role *rules.Role) bool {
+		if role.Use != rules.AsTrigger || !a.isReplaced(role.Rule) {
+			return true
+		}
+		when := a.New.Rule(role.Rule.Name).When
+		return when != nil && when.Role(d.Type) != nil && d.Roles[when.Role(d.Type).Index] != rules.None
+	})
+}
+
+// waiter returns one's record from the type on, as the new rules store it.
+func (a *adoption) waiter(i int) []byte {
+	c, values := &a.current, a.recall(i)
+	old, d := c.typ, a.waiterDescents[c.typ]
+	for _, role := range a.orphanedTriggers(old, d) {
+		if c.triggers(role) {
+			a.out.say(CameLate)
+			a.emit(role.Rule, c.id, verdict.Inconclusive, verdict.NoStart)
+		}
+	}
+	rest := codec.NewReader(a.log[values:a.waiting.waiters[i].body.end])
+	if old != nil {
+		skipValues(&rest, old)
+	}
+	if d.Type == nil {
+		return append([]byte{0}, rest.Rest()...)
+	}
+	guards, trigger := make([]rules.Truth, len(d.Roles)), false
+	for k, from := range d.Roles {
+		if from != rules.None {
+			guards[k] = c.guards[from]
+			trigger = trigger || guards[k] != rules.False && d.Type.Roles[k].Use == rules.AsTrigger
+		}
+	}
+	a.search.visits += int64(recordWork + len(guards))
+	b := append(codec.Uint(nil, d.Type.Index+1), a.setResultsApart(appendResults(nil, guards), trigger)...)
+	return append(a.appendValues(b, values, old, d), rest.Rest()...)
+}
+
+// renumberWaiters gives them their new records, and notes which rules have not seen them. A state of format 4 can't
+// say that. Its key has been marked, and loses the rules that could go wrong.
+func (a *adoption) renumberWaiters(records [][]byte) {
+	if a.waiting.countOlder() == 0 {
+		for i := range a.ruleFlags {
+			a.ruleFlags[i] &^= unaware
+		}
+	}
+	for i := range a.unaware.members() {
+		if rule := a.New.Rules[i]; !a.format4 {
+			a.ruleFlags[i] |= unaware
+		} else if rule.Waits() || !rule.Monotone() {
+			a.instances.withdrawn.add(i)
+		}
+	}
+	anyUnaware := a.unaware.count() > 0 && !a.format4
+	for i, w := range a.waiting.present() {
+		w.body, w.older = a.stash(records[i]), w.older || anyUnaware
+	}
+}

@@ -1,0 +1,96 @@
+package monitor
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// No rule passes on events that it has not seen. A late rule's triggers say so themselves. What has no trigger, or
+// already has its verdict, is left to the key's mark, which comes once an event could make it matter.
+
+func (m *Monitor) isLate(rule *rules.Rule) bool { return m.flagsOf(rule)&late != 0 }
+
+func (m *Monitor) isMisled(rule *rules.Rule) bool { return m.flagsOf(rule)&misled != 0 }
+
+// mayMissMatch reports whether a match of a never rule may end with an event that it sees, and have others that it does not.
+func (m *Monitor) mayMissMatch(rule *rules.Rule) bool { return m.isLate(rule) && len(rule.Terms()) > 1 }
+
+func (m *Monitor) markLate(rule *rules.Rule) {
+	m.markFor(rule, verdict.NoStart, "rule "+clip(rule.Name)+" may have a match: "+CameLate)
+}
+
+// markIfUnlinkedLate is due when the current event may end a match beside a trigger, and none was found.
+func (m *Monitor) markIfUnlinkedLate(rule *rules.Rule) {
+	if m.isLate(rule) && m.tracks(rule) && m.newestUnlinked(m.matching(rule.When, guardLayer, true)) != none {
+		m.markLate(rule)
+	}
+}
+
+// mindsUnseen reports whether passUnseen has work for a rule.
+func mindsUnseen(rule *rules.Rule) bool {
+	return rule.Kind == rules.Never || rule.Unordered || rule.Waits() || !rule.Monotone()
+}
+
+// passUnseen is due once the current event is judged. If that waited through an adoption, it may be anything to the rules that came then.
+func (m *Monitor) passUnseen() {
+	if c := &m.current; !c.waited || !c.older {
+		return
+	}
+	for _, rule := range m.rules.Rules {
+		if m.flagsOf(rule)&unaware == 0 || m.isWithdrawn(rule) || m.search.abandoned {
+			continue
+		}
+		if m.isLate(rule) && !rule.Monotone() && !m.isMisled(rule) && slices.ContainsFunc(rule.TermsOfPast(), m.followsFactOf) {
+			m.commit(m.appendRuleFlags(rule.Index, misled))
+		}
+		m.markIfUnlinkedLate(rule)
+		switch {
+		case rule.Kind == rules.Never:
+			m.doubt(rule)
+		case rule.Waits() && m.instances.count > 0:
+			m.endAnswerable(rule)
+		}
+	}
+}
+
+// followsFactOf reports whether the current event's past has a fact that may match a term.
+func (m *Monitor) followsFactOf(term *rules.Term) bool {
+	c, current := &m.search.spare, len(m.history.facts)
+	m.open(c, m.matching(term, guardLayer, false), current, current, nil)
+	return m.next(c) != none
+}
+
+// endAnswerable ends a rule's open instances in the current event's past.
+func (m *Monitor) endAnswerable(rule *rules.Rule) {
+	c, current := &m.search.spare, len(m.history.facts)
+	x := m.openTriggers(c, rule, current, current)
+	for _, i := m.nextOpen(c, x, allTime); i != none; _, i = m.nextOpen(c, x, allTime) {
+		m.out.say(CameLate)
+		m.end(rule, i, verdict.Inconclusive, verdict.NoStart)
+	}
+}
+
+func (w *waitingRoom) countOlder() (older int) {
+	for _, x := range w.present() {
+		if x.older {
+			older++
+		}
+	}
+	return older
+}
+
+// compactOlder follows the records of the waiters.
+func (m *Monitor) compactOlder() {
+	if older := m.waiting.countOlder(); older > 0 {
+		m.log = codec.Uint(m.begin(tagOlder), older)
+	}
+}
+
+func (m *Monitor) decodeOlder(r *codec.Reader) {
+	for i := range r.Below(len(m.waiting.waiters) + 1) {
+		m.waiting.waiters[i].older = true
+	}
+}
