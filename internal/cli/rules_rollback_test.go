@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,7 +9,7 @@ import (
 	"testing"
 )
 
-// rollBack runs the command against a set with some history, in which each version's file is its number. It returns the file that is put.
+// rollBack runs the command against a set whose history ends with version 12, and in which each version's file is its number. It returns the file that is put.
 func rollBack(t *testing.T, revisions string) (code int, put, notes string) {
 	t.Helper()
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -20,7 +21,7 @@ func rollBack(t *testing.T, revisions string) (code int, put, notes string) {
 		case strings.HasSuffix(r.URL.Path, "/history"):
 			answer = `{"revisions":[` + revisions + `]}`
 		case strings.HasSuffix(r.URL.Path, "/default"):
-			answer = "file " + r.URL.Query().Get("version")
+			answer = "file " + cmp.Or(r.URL.Query().Get("version"), "12")
 		}
 		_, _ = io.WriteString(w, answer)
 	}))
@@ -30,7 +31,7 @@ func rollBack(t *testing.T, revisions string) (code int, put, notes string) {
 }
 
 func TestARepeatedRollbackKeepsItsFile(t *testing.T) {
-	if code, put, notes := rollBack(t, `{"version":3,"rollback":true},{"version":2},{"version":1}`); code != 0 || put != "file " {
+	if code, put, notes := rollBack(t, `{"version":12,"rollback":true},{"version":11}`); code != 0 || put != "file 12" {
 		t.Errorf("exit %d, having put %q: %s", code, put, notes)
 	}
 }

@@ -29,16 +29,17 @@ const warmEvery, warmSeats, warmCounts = time.Second, 64, 4096
 // warming has the rules of the monitors that lie here compiled before an event needs them. Keys hash to shards,
 // so those are a sample of the ones that may come to this node.
 type warming struct {
-	at   time.Duration
-	next int
+	at     time.Duration
+	next   int
+	newest uint64 // the version at that time
 }
 
 func (s *Set) warmRules() {
 	w := &s.warming
-	if s.env.NewestRules() < 2 || s.env.Now >= w.at && s.env.Now < w.at+warmEvery {
+	if s.env.NewestRules() < 2 || w.newest == s.env.NewestRules() && s.env.Now >= w.at && s.env.Now < w.at+warmEvery {
 		return
 	}
-	w.at = s.env.Now
+	w.at, w.newest = s.env.Now, s.env.NewestRules()
 	for looked, seats, counts := 0, 0, 0; looked < len(s.seats) && seats < warmSeats && counts < warmCounts; looked++ {
 		w.next = (w.next + 1) % len(s.seats)
 		if st := s.seats[w.next]; st != nil {
