@@ -139,12 +139,13 @@ func (s *Succession) DescentOfWaiter(old *Type, aware func(*Rule) bool) (d Desce
 // donorOfWaiter returns an old role that has worked out for a waiting event all that a new one needs, or nil. wanted may be nil.
 // The event is a trigger only under the names that had it as one.
 func (s *Succession) donorOfWaiter(wanted *Role, old *Type, aware func(*Rule) bool) *Role {
-	if wanted == nil || wanted.Rule.Waits() && !old.Timed {
+	if wanted == nil {
 		return nil
 	}
 	for _, donor := range old.Roles {
 		switch rule := s.Old.Rules[donor.Rule.Index]; {
 		case s.legacy.Withdrawn(rule), wanted.readsStamp() && !donor.readsStamp():
+		case wanted.Rule.Waits() && (!rule.Waits() || donor.Rule != rule): // so the event may lack its time
 		case wanted.Use == AsTrigger && (donor.Use != AsTrigger || rule.Name != wanted.Rule.Name):
 		case wanted.Use != AsTrigger && (!aware(rule) || donor.Use == AsTrigger && s.legacy.Adopted):
 		case donor.guardsLike(wanted) && s.hasValues(donor, wanted.Term):
