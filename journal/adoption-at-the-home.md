@@ -33,6 +33,6 @@ A replaced rule's open instances are ended in portions, so their number no longe
 **Checks.** `TestNoAdoptionFlipsOrRepeatsAVerdict` now adopts among waiters, changes `starts`, wants the verdicts with no trigger, and wants a rule that is only reworded to stay exact and earn no mark. It found two mistakes in the first draft: sources that a cut had retired still counted as started under new `starts`, and so did open `unlinked` instances.
 `TestRandomFaultsWithAdoptions` knows which put had returned when each event was sent.
 
-**Cost.** Each key takes one more commit after a put, and its host folds once more. The rewrite runs on the home's loop. While a home compiles an edition, it drops the commits of that edition's keys, and their hosts send them again.
+**Cost.** Each key takes one more commit after a put, and its host folds once more. The rewrite runs on the home's loop. Keys wait while their next edition compiles. A first draft dropped their requests meanwhile, and a crowded key then waited 324 ms in the simulator.
 
 **Left.** A shortened `within` takes effect at the key's next event or old deadline, so its `overdue` can come late.

@@ -246,6 +246,7 @@ const inTrial = "\xff"
 
 // renumberRules sees to it that a name whose instance with no trigger has its verdict never gets another.
 // If that was a trial's, or another rule's, the rule goes on looking, and what it finds marks the key.
+// Only "unordered" stands for any rule, since it says the same of each.
 func (a *adoption) renumberRules() {
 	ruleFlags := make([]flags, len(a.New.Rules))
 	for rule, standing := range a.Standing {
@@ -264,7 +265,7 @@ func (a *adoption) renumberRules() {
 		if heir != nil && decided && rule.Kind == rules.Never && a.cut.steps > 1 { // a cut has kept nothing for it
 			ruleFlags[heir.Index] |= late
 		}
-		if decided && !a.verdictStands(rule) || a.isTried(rule) {
+		if decided && (rule.Shadow || heir == nil && !rule.Unordered) || a.isTried(rule) {
 			a.spent = append(a.spent, rule.Name+inTrial)
 		} else if decided {
 			a.spent = append(a.spent, rule.Name)
@@ -277,19 +278,13 @@ func (a *adoption) renumberRules() {
 		if rule == nil {
 			return false
 		}
-		if wasTried || a.Old.Rule(name) == nil {
+		if wasTried || !rule.Unordered && !a.Continues(rule) {
 			ruleFlags[rule.Index] |= tried
 		} else {
 			a.instances.decided.add(rule.Index)
 		}
 		return true
 	})
-}
-
-// verdictStands reports whether an old rule's verdict with no trigger says all that the new rule of its name could.
-func (a *adoption) verdictStands(was *rules.Rule) bool {
-	rule := a.New.Rule(was.Name)
-	return rule != nil && !was.Shadow && !a.isWithdrawn(was) && (a.Heirs[was.Index] != nil || was.Unordered && rule.Unordered && was.Set == rule.Set)
 }
 
 func (m *Monitor) isTried(rule *rules.Rule) bool { return m.flagsOf(rule)&tried != 0 }

@@ -126,6 +126,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 				lanes := c.visit()
 				done()
 				for l := range lanes {
+					l.shards.ResumeEarly()
 					l.host.RulesCompiled()
 				}
 			})

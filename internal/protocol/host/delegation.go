@@ -33,6 +33,10 @@ func (h *Host) invited(s *resident, m *peerproto.Moved) {
 	if s.rules != m.Invites {
 		s.rules, s.loaded = m.Invites, nil
 	}
+	if h.env.Rules(s.rules) == nil && h.env.Compiling(s.rules) { // or each of the key's hosts would need a lease after a put
+		s.delegation, s.phase, s.sentAt = nil, lackingRules, h.env.Now
+		return
+	}
 	hasPlace := s.phase == acquiring && s.needsLease()
 	if s.delegation == nil || s.delegation.Rules != s.rules {
 		h.delegate(s)

@@ -29,6 +29,15 @@ func (h *home) dueEdition(key string, rec *replica.Record) uint64 {
 	return 0
 }
 
+// compilesDueEdition reports whether a monitor has to wait for that.
+func (h *home) compilesDueEdition(key string) bool {
+	if entity, _ := cluster.SplitKey(key); h.env.View.AmendedIn(entity) == 0 {
+		return false
+	}
+	edition := h.dueEdition(key, new(h.replica.Latest(key)))
+	return edition != 0 && h.env.Rules(edition) == nil && h.env.Compiling(edition)
+}
+
 // amend gives a monitor that is not lost its due edition, and brings rec up to date. It reports whether the monitor may judge.
 func (h *home) amend(key string, rec *replica.Record) bool {
 	edition := h.dueEdition(key, rec)

@@ -44,7 +44,7 @@ func (p *parking) take() []parkedMessage {
 	return messages
 }
 
-// keepForView keeps a message until the next view, since this one lacks its epoch or its rules.
+// keepForView keeps a message until the next view or compilation, since this node lacks its epoch or its rules.
 func (s *Set) keepForView(from cluster.NodeID, message []byte) {
 	if s.early.bytes+len(message) > maxParked {
 		s.env.Stats.Unserved++

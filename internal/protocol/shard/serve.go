@@ -28,6 +28,8 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		m.Read(r)
 		if r.Err() == nil && m.Hold {
 			h.renewLease(m.Key, from)
+		} else if r.Err() == nil && h.compilesDueEdition(m.Key) {
+			h.set.keepForView(from, message)
 		} else if r.Err() == nil && !h.mayHaveOutwaited(m.Key, m.Since) {
 			h.acquire(from, &m)
 		}
@@ -40,7 +42,7 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 		case m.Deadline != 0 && m.HostTime > h.env.Now+maxHostLead, h.mayBeAheadOf(&m), h.mayHaveOutwaited(m.Key, m.Since):
 			h.env.Stats.Unserved++
 		case rulebook.Latest(m.Rules) > h.env.NewestRules(), // its record needs the digest of that version
-			h.set.lacksRules():
+			h.set.lacksRules(), h.compilesDueEdition(m.Key):
 			h.set.keepForView(from, message)
 		default:
 			h.commit(from, &m)

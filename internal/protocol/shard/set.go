@@ -165,6 +165,11 @@ func (s *Set) ViewChanged() {
 		}
 	}
 	s.followRetention()
+	s.ResumeEarly()
+}
+
+// ResumeEarly handles the messages that waited for a view, or for rules to compile.
+func (s *Set) ResumeEarly() {
 	for _, p := range s.early.take() {
 		_ = s.Receive(p.from, p.message) // a malformed one changes nothing
 	}

@@ -50,7 +50,7 @@ var bugs = []bug{
 	},
 	{
 		name: "an-adopted-rule-trusts-what-was-kept", file: "engine/monitor/adopt.go",
-		old: "ruleFlags[rule.Index] = late", with: "if !PLANTED { ruleFlags[rule.Index] = late }",
+		old: "ruleFlags[rule] |= late", with: "if !PLANTED { ruleFlags[rule] |= late }",
 		tests: []string{"TestRandomFaultsWithAdoptions"},
 	},
 	{
@@ -612,9 +612,9 @@ var bugs = []bug{
 		tests: []string{"TestADelegatedRetryCountsFromItsFirstArrival"}, beside: "a-late-commit-settles-an-earlier-try",
 	},
 	{
-		name: "crowd-keeps-its-rules", file: "protocol/shard/editions.go",
-		old: "|| h.env.Now < t.tryAt {", with: "|| h.env.Now < t.tryAt || PLANTED {",
-		tests: []string{"TestACrowdedKeyTakesAPutForExistingKeys"},
+		name: "crowd-keeps-its-rules", file: "protocol/shard/amend.go",
+		old: "if edition == 0 {", with: "if edition == 0 || PLANTED && h.waitQueue(key) != nil {",
+		tests: []string{"TestACrowdedKeyTakesAPutForExistingKeys", "TestRandomFaultsWithAdoptionsByCrowdedKeys"},
 	},
 	{
 		name: "marked-twice", file: "protocol/shard/repair.go",
