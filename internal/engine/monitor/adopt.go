@@ -262,7 +262,7 @@ func (a *adoption) renumberRules() {
 		if heir != nil && rule.Index < len(a.ruleFlags) {
 			ruleFlags[heir.Index] = a.ruleFlags[rule.Index]
 		}
-		if heir != nil && decided && rule.Kind == rules.Never && a.cut.steps > 1 { // a cut has kept nothing for it
+		if heir != nil && decided && rule.Shadow && rule.Kind == rules.Never && a.cut.steps > 1 { // a cut by 4e200e32 kept nothing for it
 			ruleFlags[heir.Index] |= late
 		}
 		if decided && (rule.Shadow || heir == nil && !rule.Unordered) || a.isTried(rule) {
