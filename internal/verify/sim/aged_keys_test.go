@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/env"
 )
 
 // wantMark requires that the key shows one, and returns it.
@@ -141,4 +143,28 @@ func TestALostStateGivesNoExpiredVerdictAgain(t *testing.T) {
 	k.ack(k.AnyReady(), k.sent[2], k.sent[5], k.sent[59], ev("k", "c", "regular", 32))
 	k.Run(k.Pending + 5*time.Second)
 	k.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
+}
+
+// Each event comes to any node, which must fetch the rows of the sources that have retired.
+func TestLapsedTriggersKeepTheirOneVerdictOnEveryMachine(t *testing.T) {
+	t.Parallel()
+	sizes := env.Sizes{Cuts: monitor.CutSizes{Recent: 8, Idle: 1, Facts: 100, Open: 100, Gaps: 1}}
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: Timeouts, Sizes: sizes}))
+	s.WatchDisks()
+	s.putRules("entity: job\nrules: [{name: r, when: c, require: a}]")
+	var sent []event.Event
+	want := []string{"k * inconclusive missing_event"}
+	for n := range 40 {
+		source := fmt.Sprint("visitor", n)
+		sent = append(sent, ev("k", "a", source, 1), ev("k", "c", source, 2), ev("k", "c", source, 4))
+		want = append(want, "k r satisfied", "k r inconclusive missing_event")
+		if s.ack(s.AnyReady(), sent[3*n:]...); n%10 == 9 {
+			s.Run(s.Pending + 5*time.Second)
+		}
+	}
+	s.failOver()
+	for _, e := range append(sent, ev("k", "c", "visitor0", 3), ev("k", "c", "visitor1", 5)) {
+		s.ack(s.AnyReady(), e)
+	}
+	s.wantVerdicts(append(want, "k r inconclusive limit", "k r inconclusive missing_event")...) // a cut has taken the past of the one that fills its gap
 }
