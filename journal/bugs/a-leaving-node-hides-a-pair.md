@@ -8,4 +8,4 @@ Of four holders, one was down and one was leaving. A leaving node takes no new s
 
 **Fix.** It counts the holders that stay. `TestALeavingNodeDoesNotDelayTheThirdCopy` fails without that.
 
-**Left as it is.** `circle.few` and `withoutHeard` still count leaving nodes. That could matter if, during a departure, only a node other than the leader hears the third. No seed or script has shown it.
+`circle.few` and `withoutHeard` made the same mistake, which was [fixed later](leaving-holders-call-a-third-down.md).

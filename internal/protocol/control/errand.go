@@ -7,6 +7,7 @@ import (
 
 // A process that has no view yet can't take the data path's detours. If it can't reach the leader, their
 // messages also go through a node that hears both, until it has a view and a detour has had time to begin.
+// A restarted voter reaches the other voters in the same way: see findCouriers.
 const (
 	errandAfter = time.Second
 	errandFor   = 2 * time.Second

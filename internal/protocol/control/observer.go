@@ -25,13 +25,17 @@ type circle struct {
 func circleOf(v *cluster.View) circle {
 	c := circle{nodes: v.Nodes}
 	for i := range v.Nodes {
-		if n := &v.Nodes[i]; n.Holds && n.Working() {
-			if c.holders++; n.State == cluster.Up {
-				c.staying++
-			}
-		}
+		c.count(&v.Nodes[i], 1)
 	}
 	return c
+}
+
+func (c *circle) count(n *cluster.Node, by int) {
+	if n.Holds && n.Working() {
+		if c.holders += by; n.State == cluster.Up {
+			c.staying += by
+		}
+	}
 }
 
 func (c circle) few() bool { return c.holders <= fewHolders }
@@ -45,6 +49,7 @@ func (c circle) isPair() bool {
 }
 
 // observers yields the next working nodes after the one at a position. Those of a holder are holders.
+// A few holders that stay all observe each other, however many are leaving.
 func (c circle) observers(at int) iter.Seq[*cluster.Node] {
 	return func(yield func(*cluster.Node) bool) {
 		holds, wanted := c.nodes[at].Holds, 1
@@ -54,8 +59,9 @@ func (c circle) observers(at int) iter.Seq[*cluster.Node] {
 		case len(c.nodes) <= smallCluster: // one may be the leader
 			wanted = 2
 		}
-		for i := 1; i < len(c.nodes) && wanted > 0; i++ {
-			if n := &c.nodes[(at+i)%len(c.nodes)]; n.Working() && (n.Holds || !holds) {
+		allStaying := holds && c.nodes[at].State == cluster.Up && c.staying <= fewHolders
+		for i := 1; i < len(c.nodes) && (wanted > 0 || allStaying); i++ {
+			if n := &c.nodes[(at+i)%len(c.nodes)]; n.Working() && (n.Holds || !holds) && (wanted > 0 || n.State == cluster.Up) {
 				if wanted--; !yield(n) {
 					return
 				}
@@ -75,29 +81,6 @@ type observer struct {
 	repeat    timer
 }
 
-type watch struct {
-	node          *cluster.Node
-	heard, beatAt time.Duration
-	refused       bool // a connection to it has broken since it was heard
-
-	// As its last beat said:
-	ofHolders, unfit bool
-	thirds           []cluster.NodeID
-}
-
-// beatMessage asks a process for a sign of life, or is that sign.
-type beatMessage struct {
-	Incarnation uint64        `proto:"1"` // of the process that is asked
-	Sent        time.Duration `proto:"2"` // by the observer's clock
-	Answer      bool          `proto:"3"`
-
-	// Of the sender:
-	Sender    uint64           `proto:"4"` // its incarnation
-	Unfit     bool             `proto:"5"` // see couldBeThird
-	Thirds    []cluster.NodeID `proto:"6"`
-	OfHolders bool             `proto:"7"` // it watches them all, so that Thirds is complete
-}
-
 func (c *Control) circle() circle {
 	if c.observer.state != c.state {
 		c.findWatches()
@@ -115,7 +98,7 @@ func (c *Control) findWatches() {
 		if !c.watches(at) {
 			continue
 		}
-		next := watch{heard: c.now + c.distances.Farthest}
+		next := watch{contact: contact{answered: max(1, c.now+c.distances.Farthest)}}
 		same := func(old watch) bool { return old.node.Incarnation == n.Incarnation }
 		if i := slices.IndexFunc(was, same); i >= 0 && (was[i].node.Working() || !n.Working()) { // one that is back starts afresh
 			next = was[i]
@@ -149,20 +132,6 @@ func (c circle) pace() (every, limit time.Duration) {
 	return beat, silence
 }
 
-func (c *Control) hears(x *watch) bool {
-	_, limit := c.observer.circle.pace()
-	if x.refused {
-		limit = refusedTimeout
-	}
-	return c.now-x.heard < limit
-}
-
-func (c *Control) sendBeat(b beatMessage, addr string) {
-	b.Sender, b.Unfit, b.Thirds = c.incarnation, !c.couldBeThird(), c.thirds()
-	b.OfHolders = c.observer.ofHolders
-	c.send(kindBeat, b, addr)
-}
-
 func (c *Control) tickObserver() {
 	w, thirds := &c.observer, c.thirds()
 	every, _ := c.circle().pace()
@@ -172,13 +141,13 @@ func (c *Control) tickObserver() {
 	for i := range w.watches {
 		x := &w.watches[i]
 		works := x.node.Working()
-		if works && c.admitted && !c.hears(x) {
+		if works && c.admitted && !c.hears(&x.contact, staysUpFor) {
 			unheard = append(unheard, x.node.ID)
 		}
-		urgent := c.now-x.heard >= every+retry && (works || w.circle.isPair())
+		urgent := c.now-x.answered >= every+retry && (works || w.circle.isPair())
 		if c.now-x.beatAt >= every || urgent && c.now-x.beatAt >= retry || news && works {
 			x.beatAt = c.now
-			c.sendBeat(beatMessage{Incarnation: x.node.Incarnation, Sent: c.now}, x.node.Addr)
+			c.askForBeat(x)
 		}
 	}
 	if !slices.Equal(unheard, w.unheard) {
@@ -196,38 +165,6 @@ func (c *Control) notePing() {
 	}
 }
 
-func (c *Control) onBeat(m *message, b beatMessage) error {
-	for i := range c.observer.watches {
-		x := &c.observer.watches[i]
-		if x.node.Incarnation != b.Sender {
-			continue
-		}
-		x.ofHolders, x.unfit, x.thirds = b.OfHolders, b.Unfit, b.Thirds
-		if b.Answer && c.now-b.Sent <= longestWay {
-			x.heard, x.refused = c.now, false
-		}
-	}
-	if !b.Answer && b.Incarnation == c.incarnation {
-		b.Answer = true
-		c.sendBeat(b, m.From)
-	}
-	return nil
-}
-
-// noteRefused shortens the wait for a node whose connection has broken.
-func (w *observer) noteRefused(id cluster.NodeID) {
-	for i := range w.watches {
-		w.watches[i].refused = w.watches[i].refused || w.watches[i].node.ID == id
-	}
-}
-
-// excuse leaves out a time in which this process did not run.
-func (w *observer) excuse(gap, now time.Duration) {
-	for i := range w.watches {
-		w.watches[i].heard = min(now, w.watches[i].heard+gap)
-	}
-}
-
 // InRing reports whether this node works in a large cluster, and hears a node that it observes.
 func (c *Control) InRing() bool {
 	return len(c.state.Nodes) > smallCluster && len(c.observer.watches) > len(c.observer.unheard)
@@ -238,15 +175,14 @@ func (c *Control) InRing() bool {
 //
 // Other nodes may have no way to one that the leader can't reach even through a third. So that goes in the end, unless two holders would be left alone.
 func (l *leader) withoutHeard(overdue []int) []int {
-	nodes, goes, holders := l.state.Nodes, map[cluster.NodeID]bool{}, l.circle().holders
+	nodes, goes, left := l.state.Nodes, map[cluster.NodeID]bool{}, l.circle()
 	for _, at := range overdue {
-		if goes[nodes[at].ID] = true; nodes[at].Holds && nodes[at].Working() {
-			holders--
-		}
+		goes[nodes[at].ID] = true
+		left.count(&nodes[at], -1)
 	}
 	isHeard := func(at int) bool {
 		n := &nodes[at]
-		needed := n.Holds && holders < cluster.FullQuorum
+		needed := n.Holds && (left.holders < cluster.FullQuorum || n.State == cluster.Up && left.staying < cluster.FullQuorum)
 		if !n.Working() || !needed && l.now >= l.peer(n).deadline+longestWay {
 			return false
 		}

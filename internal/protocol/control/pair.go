@@ -23,12 +23,14 @@ func (c *Control) thirds() (heard []cluster.NodeID) {
 		return nil
 	}
 	for i := range c.observer.watches {
-		if x := &c.observer.watches[i]; x.node.Holds && !x.unfit && c.hears(x) {
+		if x := &c.observer.watches[i]; x.node.Holds && (c.hearsFit(&x.contact) || c.hearsFit(&x.newcomer)) {
 			heard = append(heard, x.node.ID)
 		}
 	}
 	return heard
 }
+
+func (c *Control) hearsFit(k *contact) bool { return !k.said.Unfit && c.hears(k, withholdsFor) }
 
 // HearsThird reports whether two holders commit alone, while either may hear a third that is down in the view.
 func (c *Control) HearsThird() bool {
@@ -45,10 +47,10 @@ func (c *Control) HearsThird() bool {
 		switch x := &c.observer.watches[i]; {
 		case isThird(x.node.ID):
 			hasThird = true
-		case !x.node.Holds || !c.hears(x):
-		case slices.ContainsFunc(x.thirds, isThird):
+		case !x.node.Holds || !c.hears(&x.contact, withholdsFor):
+		case slices.ContainsFunc(x.said.Thirds, isThird):
 			return true
-		case !x.ofHolders && circle.watchesHolders(x.node):
+		case !x.said.OfHolders && circle.watchesHolders(x.node):
 			awaitsWord = true
 		}
 	}

@@ -23,8 +23,11 @@ type rejoin struct {
 	disks    map[string]answeredDisk // by name
 	askers   []string                // the addresses of others that compare, which the state lacks if they have moved
 	askTimer timer
-	likely   time.Duration // since when enough disks have been at hand, or 0
-	awaited  []string      // the names of the voters that have not answered, while the others do not suffice
+	began    time.Duration
+	rounds   int
+	heard    map[string]time.Duration // when each address last answered
+	likely   time.Duration            // since when enough disks have been at hand, or 0
+	awaited  []string                 // the names of the voters that have not answered, while the others do not suffice
 	// states are those along the newest log, which ends at weighed.
 	states  []*state.State
 	weighed consensus.Mark
@@ -84,14 +87,14 @@ func (c *Control) noteAnswer(name, addr string, d answeredDisk) {
 		c.recovery.disks[addr] = d
 	}
 	if j := c.voter.rejoin; j != nil {
-		j.disks[name] = d
+		j.disks[name], j.heard[addr] = d, c.now
 	}
 }
 
 func (c *Control) settleRejoin(id uint64) {
 	j := c.voter.rejoin
 	if j == nil || j.id != id {
-		j = &rejoin{id: id, disks: map[string]answeredDisk{}}
+		j = &rejoin{id: id, disks: map[string]answeredDisk{}, began: c.now, heard: map[string]time.Duration{}}
 		c.voter.rejoin = j
 	}
 	if j.askTimer.due(c.now, beat) {
@@ -101,7 +104,9 @@ func (c *Control) settleRejoin(id uint64) {
 				addrs = append(addrs, s.Node(v.Node).Addr)
 			}
 		}
-		c.askDisks(slices.Compact(slices.Sorted(slices.Values(addrs)))...)
+		addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
+		c.findCouriers(j, addrs)
+		c.askDisks(addrs...)
 	}
 	j.disks[c.cfg.Name] = answeredDisk{c.ownDisk(), c.state.Index, c.now, c.voter.logID}
 	var disks []consensus.Disk
@@ -129,6 +134,25 @@ func (c *Control) settleRejoin(id uint64) {
 	}
 	c.log.Info("voting again after comparing disks", "answered", len(disks), "voters", len(c.state.Voters))
 	c.startVoting(id, log)
+}
+
+// findCouriers has the addresses that don't answer asked through those that do, each in its turn. There may be no leader, so nobody would offer that.
+func (c *Control) findCouriers(j *rejoin, addrs []string) {
+	var answering, silent []string
+	for _, addr := range addrs {
+		switch at, answered := j.heard[addr]; {
+		case addr == c.cfg.Addr:
+		case c.now-max(at, j.began) >= errandAfter:
+			silent = append(silent, addr)
+		case answered:
+			answering = append(answering, addr)
+		}
+	}
+	if j.rounds++; len(answering) > 0 {
+		for _, addr := range silent {
+			c.useCourier(addr, answering[j.rounds%len(answering)])
+		}
+	}
 }
 
 func (c *Control) weighDisks(j *rejoin, log consensus.Log) (certainty consensus.Certainty) {

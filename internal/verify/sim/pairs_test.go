@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/peerproto"
 )
 
 // keepViolating gives a node a new violation ten times a second, for so long.
@@ -212,4 +213,79 @@ func TestTwoPublishBesideAThirdWhoseDiskHangs(t *testing.T) {
 	s.awaitState(third, cluster.Down)
 	s.violateDensely(friend)
 	s.awaitKeys(reader, 100, 200*ms)
+}
+
+// The third's answers stop for a round trip, which is longer than a node may be silent. Its own beats stop for only half of that.
+func TestAHolderStaysUpWhenItsLastLinkSlowsAsTheOtherIsCut(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 12, Timeouts: Timeouts}))
+			n, third := s.followers()
+			s.Net.Distance = between(n, third, new(250*ms))
+			s.cutFrom(n, []*Node{s.Node(n.Core.Control().Leader())}, 3, false)
+			if s.RunUntil(5*time.Second, func() bool { return !s.View().Node(n.Core.Control().Self()).Working() }) {
+				t.Error("a node that answers through a third is down")
+			}
+		})
+	}
+}
+
+// No leader is left to admit the third's new process, so no view names it.
+func TestTwoStopPublishingAloneOnceTheThirdHasRestarted(t *testing.T) {
+	for _, disk := range []string{"own", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			t.Parallel()
+			s := threeStoringOfFive(t)
+			s.await(20*time.Second, "all five vote", func() bool { return s.votes(s.others[0]) && s.votes(s.others[1]) })
+			reader := s.follow(s.home)
+			s.witness.Kill()
+			s.violateDensely(s.home)
+			s.awaitKeys(reader, 100, time.Second)
+			s.others[0].Kill()
+			s.others[1].Kill()
+			if s.Run(time.Second); disk == "empty" {
+				s.witness.Disk = Image{}
+			}
+			s.witness.Start()
+			s.Run(time.Second)
+			before := len(reader.Verdicts)
+			if s.keepViolating(s.home, 15*time.Second); len(reader.Verdicts) > before {
+				t.Fatalf("two machines have published %d verdicts beside a third that runs", len(reader.Verdicts)-before)
+			}
+			s.others[0].Start()
+			s.others[1].Start()
+			s.await(20*time.Second, "the cluster is whole", s.Healthy)
+			s.awaitKeys(s.follow(s.home), 250, 5*time.Second)
+		})
+	}
+}
+
+// Of five holders two are leaving, and can't finish. A third then loses every link but a slow one to a holder that stays.
+func TestLeavingHoldersDoNotCallDownAThirdThatAnotherHears(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: seed, Nodes: 5, Shards: 16, Timeouts: Timeouts}))
+			s.Run(15 * time.Second) // the shards spread
+			leader := s.Node(s.Nodes[0].Core.Control().Leader())
+			s.violateDensely(leader)
+			s.Run(time.Second)
+			rest := shuffled(s.Rand, slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return n == leader }))
+			n, leavers := rest[0], rest[2:]
+			s.Net.Distance = between(n, rest[1], new(250*ms))
+			s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindChunk })
+			for _, leaver := range leavers {
+				leaver.Leave()
+			}
+			s.Run(2 * time.Second)
+			for _, leaver := range leavers {
+				s.awaitState(leaver, cluster.Leaving)
+			}
+			s.cutFrom(n, append([]*Node{leader}, leavers...), 3, false)
+			if s.RunUntil(5*time.Second, func() bool { return !s.View().Node(n.Core.Control().Self()).Working() }) {
+				t.Errorf("%s is down, though %s hears it", n.Name, rest[1].Name)
+			}
+		})
+	}
 }
