@@ -16,6 +16,8 @@ const (
 const (
 	// VerdictBytes is about the most verdicts that go with one commit.
 	VerdictBytes = 1 << 20
+	// QueueBytes that a connection has yet to deliver count as a queue, which heartbeats go round and repeats wait for.
+	QueueBytes = 16 << 10
 	// BulkBytes is the size from which a message takes so long to send that it holds up others.
 	BulkBytes = 2 << 20
 	// TailBytes of uncommitted entries stop a leader from taking more commits.

@@ -58,8 +58,10 @@ type Config struct {
 	Asked func(rest []byte)
 	// SendingBulk, if set, reports whether a frame of peerproto.BulkBytes or more still waits for the network.
 	SendingBulk func(addr string) bool
-	Rand        *rand.Rand
-	Log         *slog.Logger
+	// Progress, if set, is as in routing.Node.
+	Progress func(addr string) (taken, through uint64)
+	Rand     *rand.Rand
+	Log      *slog.Logger
 	// Compile is the Load of a rules.Loader unless set.
 	Compile func(text []byte) (*rules.Set, error)
 	// Aside calls work on another goroutine, and then done in a later iteration. Unless it is set, rules compile in place.
@@ -141,7 +143,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 		return node != nil && cfg.SendingBulk != nil && cfg.SendingBulk(node.Addr)
 	}
 	c.disk = &nodeDisk{Disk: cfg.Disk, now: &c.now, gather: c.gather}
-	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Deliver: c.receiveMessages, DeliverFrame: c.receiveDetoured})
+	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Progress: cfg.Progress, Deliver: c.receiveMessages, DeliverFrame: c.receiveDetoured})
 	c.saver, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl, sendDirect: c.transmit}, query.New(&c.env)
 	c.env.Watermarks = new(watermark.Node)
 	err := c.openLanes(&cfg)
@@ -236,7 +238,7 @@ func (c *Core) shareLeeways() {
 		leeways = maps.Clone(leeways)
 	}
 	for _, l := range c.lanes {
-		l.env.Leeways = leeways
+		l.env.Leeways, l.env.QueueTimes = leeways, c.env.QueueTimes
 	}
 }
 
@@ -369,6 +371,7 @@ func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
 	if header.From == c.env.Self() && channel == peerproto.Data {
 		return c.receiveMessages(header.From, r.Rest())
 	}
+	c.control.NoteFrame(header.From, c.now)
 	return c.router.Receive(channel, header.From, r.Rest())
 }
 

@@ -14,6 +14,8 @@ const (
 	bulkSettlePerMiB = 40 * time.Millisecond
 	// bulkMemory is how long after that the message is still remembered.
 	bulkMemory = time.Second
+	// A request that has waited in a queue is not repeated for restTimes as long again, up to longestRest.
+	restTimes, longestRest = 3, 3 * time.Second
 )
 
 // TransferID says what a message carries, so that a repeat is known as one.
@@ -65,6 +67,13 @@ func (e *Env) SendLarge(to cluster.NodeID, transfer TransferID, bytes int, encod
 		defer node.shared.Unlock()
 		node.bulkSends = append(node.bulkSends, bulkSend{to: to, transfer: transfer, settle: settle, leftAt: e.Now})
 	}
+}
+
+// RepeatDelay is how much longer than usual a request to a node must wait before it is repeated. So its last copy
+// has left by then, and repeats leave most of a full link to the work that answers them.
+func (e *Env) RepeatDelay(to cluster.NodeID) time.Duration {
+	queued := e.QueueTimes[to]
+	return queued + min(restTimes*queued, longestRest)
 }
 
 // Congested reports whether a node's answers may be late because of bulk that this one has sent it.

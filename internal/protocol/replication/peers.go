@@ -180,9 +180,9 @@ func (g *Group) hasRoom(m *progress) bool {
 	limit, catchingUp := max(g.node.Share(maxInFlight), catchUpInFlight), m.sent < g.log.applied
 	switch {
 	case m.away:
-		limit = catchUpInFlight
+		limit = g.node.Share(catchUpInFlight)
 	case g.leader.needsAll && (catchingUp || g.node.Now() < m.peer.learnsUntil):
-		limit = awaitedInFlight
+		limit = g.node.Share(awaitedInFlight)
 	case m.peer.late() && g.node.peers.lateAfter() == maxLate && g.leader.lacksPromptQuorum(): // so little in a round trip would stall the shard
 		limit = awaitedInFlight
 	case m.peer.late():

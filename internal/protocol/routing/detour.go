@@ -148,7 +148,7 @@ func (r *Router) takeDetour(l *link, via cluster.NodeID) {
 
 func (r *Router) receivePing(l *link, via cluster.NodeID, m ping) {
 	now := r.env.Now
-	answer := pong{pingedAt: m.sentAt, deafFor: now - l.heardAt, congested: r.env.Congested(l.id)}
+	answer := pong{pingedAt: m.sentAt, deafFor: now - l.heardAt, congested: r.congested(l)}
 	r.post(via, kindPong, l.id, answer.append(r.scratch[:0]))
 	// The peer finds that the link has healed up to a round later.
 	if m.cut && via != l.id && l.detour == 0 && now-l.healedAt > 2*slowestRound {
@@ -214,7 +214,7 @@ func (p *probe) hasEvidence(now time.Duration) bool {
 // A link that is only full keeps delivering, unless one large frame takes it up.
 func (r *Router) seemsCut(l *link, m pong) bool {
 	began := l.probe.began
-	if (m.congested || r.env.Congested(l.id)) && r.env.Now-began < bulkExcuse {
+	if (m.congested || r.congested(l)) && r.env.Now-began < bulkExcuse {
 		return false
 	}
 	half := (m.pingedAt - began) / 2

@@ -291,7 +291,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Name: cfg.Name, Addr: cfg.Advertise, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: !cfg.NoShards, Stays: cfg.Stays, Shards: cluster.RoundShards(cfg.Shards),
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
-		Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
+		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner,
 		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })

@@ -22,12 +22,13 @@ type link struct {
 	largest    int  // of the frames that wait for the kernel
 	bulk       bool // it has been given a bulk frame
 	behindBulk int  // bytes written since the last one
+	mayWait    int  // no more bytes are undelivered
 	header     [headerBytes]byte
 	closed     func(cause error)
 }
 
-// send is called under the peer's lock.
-func (l *link) send(frame []byte) {
+// send is called under the peer's lock. It returns the bytes that framing and encryption add.
+func (l *link) send(frame []byte) (overhead int) {
 	unsent := l.conn.Unsent()
 	if unsent == 0 {
 		l.largest = 0
@@ -36,15 +37,23 @@ func (l *link) send(frame []byte) {
 	if unsent+len(frame)-l.largest > maxQueueBytes {
 		l.t.dropped.Add(1)
 		l.abort(errQueueFull)
-		return
+		return 0
 	}
 	written := l.conn.Write(appendHeader(l.header[:0], len(frame)), frame)
 	l.behindBulk += written
+	l.mayWait += written
 	if len(frame) >= l.t.config.BulkBytes {
 		l.bulk, l.behindBulk = true, 0
 	}
 	l.t.sentBytes.Add(uint64(written))
 	l.t.sentFrames.Add(1)
+	return written - len(frame)
+}
+
+// undelivered is called under the peer's lock.
+func (l *link) undelivered() int {
+	l.mayWait = l.conn.Undelivered()
+	return l.mayWait
 }
 
 // sendingBulk is called under the peer's lock.

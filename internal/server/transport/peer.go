@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"rove.example/rove/internal/base/limits"
 )
 
 const (
@@ -24,8 +26,10 @@ const (
 	// aliasLasts is how long a connection is used whose other end has another address than was dialled.
 	// That may be a second name of the right node, or a stale name that points to the wrong one, which only a new dial can mend.
 	aliasLasts = time.Second
-	// bulkLingers is how long a bulk frame that has reached the kernel may still be in the way.
-	bulkLingers = 2 * time.Second
+	// queueLingers is how long after a queue was seen it may still be in the way, at the receiver or because it forms again.
+	queueLingers = 2 * time.Second
+	// largestUrgent is the largest frame that takes the bypass, where it would be in the way of others.
+	largestUrgent = 64 << 10
 	// bypassSuffix makes a dial name the peer otherwise, so that the peer only reads that connection.
 	bypassSuffix = "/bypass"
 )
@@ -47,8 +51,9 @@ type peer struct {
 	attempts    int // dials since a link last proved stable
 	nextDial    time.Time
 
-	bulkAt time.Time // when a bulk frame was last known to wait
-	bypass *peer     // a second connection, for frames that must not wait behind one
+	taken   uint64    // bytes of all frames so far
+	queueAt time.Time // when a queue or a bulk frame was last known to wait
+	bypass  *peer     // a second connection, for frames that must not wait behind one
 }
 
 func newPeer(t *Transport, addr string) *peer {
@@ -69,14 +74,15 @@ func (p *peer) send(frame []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(frame) >= p.t.config.BulkBytes {
-		p.bulkAt = time.Now()
+		p.queueAt = time.Now()
 	}
+	p.taken += uint64(len(frame))
 	if l := p.link; l != nil && l.remote.addr != p.addr && time.Since(l.since) > aliasLasts && l.conn.Unsent() == 0 {
 		l.abort(nil)
 		p.link, p.attempts = nil, 0
 	}
 	if p.link != nil {
-		p.link.send(frame)
+		p.taken += uint64(p.link.send(frame))
 		return
 	}
 	if !p.queued.admit(len(frame)) {
@@ -96,14 +102,24 @@ func (p *peer) sendingBulk() bool {
 	return p.queued.largest >= p.t.config.BulkBytes
 }
 
-// wayRound returns the bypass while a bulk frame may be in the way, and otherwise nil.
+func (p *peer) progress() (taken, through uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	waiting := p.queued.bytes
+	if p.link != nil {
+		waiting = p.link.undelivered()
+	}
+	return p.taken, p.taken - min(p.taken, uint64(waiting))
+}
+
+// wayRound returns the bypass while other frames may be in the way, and otherwise nil.
 func (p *peer) wayRound() *peer {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.link != nil && p.link.sendingBulk() {
-		p.bulkAt = time.Now()
+	if l := p.link; l != nil && l.mayWait >= limits.QueueBytes && l.undelivered() >= limits.QueueBytes {
+		p.queueAt = time.Now()
 	}
-	if p.link == nil || time.Since(p.bulkAt) > bulkLingers {
+	if p.link == nil || time.Since(p.queueAt) > queueLingers {
 		return nil
 	}
 	if p.bypass == nil {
@@ -248,7 +264,7 @@ func (p *peer) attach(l *link) {
 		old.abort(nil) // the peer would not have dialled if it still had this one
 	}
 	for _, frame := range p.queue {
-		p.link.send(frame)
+		p.taken += uint64(p.link.send(frame))
 	}
 	p.queue, p.queued = nil, allowance{}
 	l.serve(func(cause error) { p.detach(l, cause) })

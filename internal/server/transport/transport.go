@@ -145,10 +145,10 @@ func (t *Transport) Send(addr string, frame []byte) {
 	t.peer(addr).send(frame)
 }
 
-// SendUrgent is Send. While a bulk frame is in the way, a copy goes over a second connection too,
+// SendUrgent is Send. While other frames are in the way, a copy goes over a second connection too,
 // so the frame may arrive twice, and out of order.
 func (t *Transport) SendUrgent(addr string, frame []byte) {
-	if bypass := t.peer(addr).wayRound(); bypass != nil && len(frame) < t.config.BulkBytes {
+	if bypass := t.peer(addr).wayRound(); bypass != nil && len(frame) <= largestUrgent {
 		bypass.send(frame)
 	}
 	t.Send(addr, frame)
@@ -156,6 +156,9 @@ func (t *Transport) SendUrgent(addr string, frame []byte) {
 
 // SendingBulk reports whether a bulk frame for the peer at addr has yet to reach the kernel.
 func (t *Transport) SendingBulk(addr string) bool { return t.peer(addr).sendingBulk() }
+
+// Progress returns how many bytes have been taken for the peer at addr, and how many of those are through: delivered or lost.
+func (t *Transport) Progress(addr string) (taken, through uint64) { return t.peer(addr).progress() }
 
 func (t *Transport) peer(addr string) *peer {
 	t.mu.RLock()

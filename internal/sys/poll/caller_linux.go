@@ -53,6 +53,12 @@ func Delivered(stream net.Conn, timeout time.Duration) (delivered bool) {
 	return delivered
 }
 
+// unacknowledgedOn is the number of bytes that the kernel has taken for a socket, and the other end has not.
+func unacknowledgedOn(fd int) int {
+	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // a broken connection has none
+	return bytes
+}
+
 // BoundUnsent makes the kernel hold only about so many bytes that it can't send yet. A writer then waits
 // for that much to be read, and not for a third of a buffer of megabytes.
 func BoundUnsent(stream net.Conn, bytes int) {

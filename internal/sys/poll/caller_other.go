@@ -13,6 +13,9 @@ func StoppedWriting(net.Conn) bool { return false }
 // Delivered can't tell on this system.
 func Delivered(net.Conn, time.Duration) bool { return false }
 
+// unacknowledgedOn can't tell on this system.
+func unacknowledgedOn(int) int { return 0 }
+
 // BoundUnsent does nothing on this system.
 func BoundUnsent(net.Conn, int) {}
 

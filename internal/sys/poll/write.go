@@ -54,6 +54,16 @@ func (c *Conn) Unsent() int {
 	return c.waiting()
 }
 
+// Undelivered is Unsent and the bytes that the kernel has yet to deliver. It takes a system call.
+func (c *Conn) Undelivered() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cause != nil {
+		return 0
+	}
+	return c.waiting() + unacknowledgedOn(c.fd)
+}
+
 func (c *Conn) waiting() int {
 	if c.unsent == nil {
 		return 0

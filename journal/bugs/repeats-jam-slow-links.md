@@ -1,0 +1,19 @@
+# Five large posts jammed a healthy cluster
+
+**Found** by a tester of copies and links. Five nodes with links of 50 Mbit/s each got one post of 3.8 MB. No node acknowledged a small event 20 s later. One run took 100 s to end, and sent 2.9 GB.
+
+**Cause.** A host repeated each commit after 0.4 to 1.9 s, although the last copy was still in its own queue. A home likewise answered each repeated request with another copy of the state. Only messages of 2 MiB were spared. Beats [waited in the same queue](catching-up-gets-a-node-called-down.md), so views changed, and each change had everything sent again.
+
+**Fix.** Nothing is sent again while its last copy is queued (`routing/queue.go`). The transport counts the bytes that each link has taken and delivered, and the router turns that into a waiting time.
+
+- A host adds that time to its timeouts for repeats and appeals, and three times as much again, up to 3 s. That needs no record of single messages, so it covers small ones too.
+- The router drops a message of 4 KiB or more whose copy still waits. It does so for every kind, since the node that asks again can't see the queue of the one that answers.
+- A link that is full and delivers is not taken for cut.
+
+The same run now sends 185 MB, and is over before the small events come.
+
+**What went wrong.** With the host's timeout alone, 3 of 6 seeds repeated grants. Comparing whole messages then still missed commits in 5 of 40 seeds, since each repeat has a new time. Commits are now compared by version and epoch.
+
+**Cost.** Large messages other than commits and log entries are hashed. A busy link takes a system call in each tick. A request that is lost just after a link was full is repeated some seconds later than before.
+
+**Test.** `TestLargeEventsJamNoSlowLinks` gives the simulator's machines slow uplinks, and fails any large commit or grant that is sent while its last copy waits.
