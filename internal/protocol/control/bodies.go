@@ -23,6 +23,8 @@ type ping struct {
 	Distances distances `proto:"6"`
 	// Through is the third node that has passed this ping on, and takes the answer back, or "".
 	Through string `proto:"7"`
+
+	Drags []dragOrder `proto:"140"`
 }
 
 // status is what a process says of itself.
@@ -34,6 +36,8 @@ type status struct {
 	Term  uint64        `proto:"5"`
 	Stamp time.Duration `proto:"6"`
 
+	Clock clockStatus `proto:"140"`
+
 	Restarting bool  `proto:"7"`
 	Waits      waits `proto:"8"` // of the last round
 	// Lineage is set by a process that asks to be admitted.
@@ -43,6 +47,11 @@ type status struct {
 	Usage    cluster.Usage `proto:"50"`
 	// Unheard lists the nodes that it observes and does not hear.
 	Unheard []cluster.NodeID `proto:"31"`
+}
+
+type clockStatus struct {
+	Shown time.Duration `proto:"1"` // the process's time
+	Drag  uint64        `proto:"2"`
 }
 
 type referral struct {

@@ -40,9 +40,13 @@ type clock struct {
 	doubtUntil  time.Duration
 	listenUntil time.Duration // for their word, after a gap in a process that is starting
 	guidedUntil time.Duration // maxStep after it last heard a working node, or 0. A process with no view stands still from then on
-	ruled       bool          // it has heard that the cluster has had rules, and so may have deadlines
+	stoodUntil  time.Duration
+	ruled       bool // it has heard that the cluster has had rules, and so may have deadlines
 	askTimer    timer
 	lateTimer   timer
+	drag        uint64      // see pace.go
+	orders      []dragOrder // of a leader
+	paceTimer   timer
 	// term is that of the last leader whose time this is. A clock that has missed a term may have run through an outage that the cluster did not count.
 	term uint64
 	// disputedIn is the latest term that has shown a working process a much earlier time. Its own is in question until it agrees with a clock of that term.
@@ -92,8 +96,9 @@ func (c *Control) ReadClock(now time.Duration) {
 	k := &c.clock
 	switch gap := now - k.read; {
 	case gap <= maxStep && c.view == nil && now >= k.guidedUntil && (k.ruled || len(c.state.Rules) > 0): // perhaps no node works
-		c.offset -= max(gap, 0)
+		c.offset, k.stoodUntil = c.offset-max(gap, 0), now
 	case gap <= maxStep:
+		c.offset -= max(gap, 0) * time.Duration(k.drag) / wholeDrag
 	case c.view == nil:
 		c.offset -= gap // if that time has passed, the others will say so
 		k.listenUntil = now + 2*beat
@@ -102,6 +107,9 @@ func (c *Control) ReadClock(now time.Duration) {
 	}
 	k.read = max(k.read, now)
 }
+
+// StoodStillUntil is the last process time at which cluster time did not run here, or 0.
+func (c *Control) StoodStillUntil() time.Duration { return c.clock.stoodUntil }
 
 // DoubtsTime reports whether cluster time may have leapt on this node alone. Nothing may expire or be stored by it meanwhile.
 func (c *Control) DoubtsTime() bool { return c.clock.read < c.clock.doubtUntil }

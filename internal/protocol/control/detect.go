@@ -32,6 +32,7 @@ type peer struct {
 	waits     waits
 	roundTrip time.Duration // the longest of a ping in this round
 	trips     trips
+	gauge     gauge
 	record
 
 	copyTime            time.Duration
@@ -77,7 +78,7 @@ func (l *leader) peer(n *cluster.Node) *peer {
 func (l *leader) ping(addr string) { l.send(kindPing, l.newPing(""), addr) }
 
 func (l *leader) newPing(through string) ping {
-	return ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances, through}
+	return ping{l.appointment().Node, l.term, l.stamp(), l.strain.patience(), l.strain.allowed, l.distances, through, l.clock.orders}
 }
 
 // stamp is the time that a ping carries, and is never 0.
@@ -87,6 +88,7 @@ func (l *leader) tickPeers() {
 	l.onStatus(l.status(l.term, l.stamp()))
 	l.allowPatience()
 	l.measureDistances()
+	l.reviewPaces()
 	late, working, owing := 0, 0, 0
 	for i := range l.state.Nodes {
 		n := &l.state.Nodes[i]

@@ -58,7 +58,7 @@ func (c *Control) node() cluster.Node {
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.leaving, c.diskStalled, term, stamp, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.observer.unheard}
+	return status{c.node(), c.leaving, c.diskStalled, term, stamp, clockStatus{c.now, c.clock.drag}, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.observer.unheard}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {
@@ -70,6 +70,7 @@ func (c *Control) onStatus(m *message, s status) error {
 	case s.Node.State != cluster.Up:
 		return codec.ErrMalformed
 	case c.leader != nil:
+		c.leader.gaugeClock(m, s)
 		c.leader.onStatus(s)
 	case c.cluster != 0 && s.Term == 0:
 		c.refer(m.From)
@@ -108,6 +109,7 @@ func (c *Control) onPing(m *message, p ping) error {
 		c.follower.pinged = p.Stamp
 		c.follower.patience, c.strain.allowed = min(p.Patience, mostPatience), min(p.Allowed, mostPatience)
 		c.distances = p.Distances
+		c.heedDrags(p.Drags)
 		c.notePing()
 	}
 	if p.Through != "" {
