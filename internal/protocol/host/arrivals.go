@@ -63,9 +63,10 @@ func (h *Host) keyOf(e *event.Event) string {
 // recallArrivals is due before events are judged.
 func (h *Host) recallArrivals(s *resident, events []waiting) {
 	for i := 0; i < len(events) && h.env.Watermarks.Remembers(); i++ {
-		if !events[i].restamped {
-			h.env.Watermarks.Recall(s.key(), events[i].event())
-		}
+		e := events[i].event()
+		e.Arrived -= events[i].lag
+		h.env.Watermarks.Recall(s.key(), e)
+		e.Arrived += events[i].lag
 	}
 }
 
@@ -73,7 +74,7 @@ func (h *Host) recallArrivals(s *resident, events []waiting) {
 func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (late []peerproto.Arrival) {
 	for i := range folded {
 		w, e := &s.events[i], folded[i].event()
-		if w.late = m.IsLateAnswer(e) && !w.restamped; w.late {
+		if w.late = m.IsLateAnswer(e) && w.lag == 0; w.late {
 			late = h.env.Watermarks.Late(late, s.key(), e)
 		}
 	}

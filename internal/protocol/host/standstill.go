@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -18,11 +19,39 @@ func (h *Host) checkArrivals(s *resident, g *peerproto.Grant) {
 	for i := 0; i < len(s.events) && g.HomeTime != 0; i++ {
 		w := &s.events[i]
 		w.checkedBy = g.Home
-		if g.HomeTime-h.env.Now > limits.ClockBehind {
-			// The home may be the one that is ahead, so the stamp is as early as one that it would have trusted.
-			w.restamped, w.event().Arrived = true, g.HomeTime-limits.ClockBehind
+		if lag := g.HomeTime - h.env.Now; lag > max(limits.ClockBehind, w.lag) {
+			w.lag, w.event().Arrived = lag, w.event().Arrived+lag-w.lag
 		}
 	}
+}
+
+const (
+	// unnoticedStandstill is about the longest for which a home can stand still and not be replaced.
+	unnoticedStandstill = time.Second
+	// timeCheck is how long a node that has woken takes to hear the time.
+	timeCheck = limits.Heartbeat + 2*limits.Tick
+)
+
+// awaitsTime puts off the answers that a short standstill could have made timely, if this node is their home too, so that no other checks their stamps.
+// It reports whether nothing can be folded yet.
+func (h *Host) awaitsTime(s *resident, m *monitor.Monitor) bool {
+	if !m.MayBeLate(h.env.Now + unnoticedStandstill) {
+		return false
+	}
+	if home, _ := h.env.Route(s.shard); home != h.env.Self() {
+		return false
+	}
+	for i := range s.events {
+		if w := &s.events[i]; w.batch.delegation == 0 && h.env.Now < w.batch.since+timeCheck && h.mayAnswer(w.event()) {
+			w.asksUntil = w.batch.since + timeCheck
+		}
+	}
+	if !h.beginAsking(s) {
+		return false
+	}
+	s.freePlace()
+	s.dropDelegations()
+	return true
 }
 
 // checkedBy returns the home that may trust the stamps of some events, or 0. A check of the newest covered the others, and a home checks delegations itself.

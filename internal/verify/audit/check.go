@@ -11,7 +11,7 @@ const (
 	// lateness is how long after its deadline a timeout may fire.
 	lateness = 15 * time.Second
 	// answerSlack is how long after its deadline an answer may count.
-	answerSlack = time.Second
+	answerSlack = 250 * time.Millisecond
 )
 
 // ending says how the audit stopped reading.

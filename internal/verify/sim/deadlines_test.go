@@ -21,7 +21,7 @@ const (
 	raceWithin = 2 * time.Second
 	raceRules  = "entity: " + Entity + "\nrules:\n  - {name: answered, when: ask, expect: answer, within: 2s}\n"
 	// These are what the promise allows: for an answer, and for a timeout after a failure.
-	promisedSlack, promisedLateness = time.Second, 10 * time.Second
+	promisedSlack, promisedLateness = 250 * ms, 10 * time.Second
 )
 
 // race is one key's answer against its deadline.
@@ -88,7 +88,7 @@ func startRace(w *World, key string, open *int) *race {
 // inTime reports whether a node whose watermark counted had the event before the deadline. An ask that was
 // tried again may have been committed by a clock that the cluster has since gone back from.
 func (r *race) inTime(e *errand) bool {
-	return e == nil || e.cared && r.ask.cared && e.arrived < r.ask.arrived+raceWithin-promisedSlack/2
+	return e == nil || e.cared && r.ask.cared && e.arrived < r.ask.arrived+raceWithin-500*ms
 }
 
 func (r *race) check(w *World, v verdict.Verdict) {
@@ -303,7 +303,7 @@ func TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill(t *testing.T) {
 					s := heldStage(t, 0)
 					n := choose(s)
 					s.ack(n, askEvent)
-					s.Run(max(0, within+promisedSlack-suspended))
+					s.Run(max(0, within+time.Second-suspended))
 					s.suspend(n, suspended)
 					n.Cut(deaf > 0, deaf > 0)
 					s.submit(n, answerEvent)
@@ -329,7 +329,7 @@ func TestALateAnswerDoesNotPassAtAHomeThatWasSuspendedWithNoControlGroup(t *test
 				s.Net.Blocked = func(_, _ *Node, frame []byte) bool { return down && frame[0] != peerproto.Data }
 				s.Run(time.Second)
 				s.ack(s.home, askEvent)
-				s.Run(3*time.Second + promisedSlack - suspended)
+				s.Run(4*time.Second - suspended)
 				down = true
 				s.suspend(s.home, suspended)
 				s.submit(s.home, answerEvent)

@@ -19,7 +19,7 @@ func TestALateAnswerDoesNotPassOnceItsNodesClockHasCaughtUp(t *testing.T) {
 				s := heldStage(t, 0)
 				first := s.followingSpare()
 				s.ack(s.home, askEvent)
-				s.Run(3*time.Second + promisedSlack - suspended)
+				s.Run(4*time.Second - suspended)
 				s.suspend(first, suspended)
 				first.Sick.Delay = delay
 				deafUntil := s.Now + 50*ms

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestOneFastClockDoesNotSetTheClustersTime(t *testing.T) {
+	for _, percent := range []time.Duration{1, 10} {
+		for i := range 4 {
+			t.Run(fmt.Sprintf("n%d by %d%%", i+1, int(percent)), func(t *testing.T) {
+				t.Parallel()
+				s := newStage(t, 4, 1)
+				run := func(length time.Duration) {
+					for end := s.Now + length; s.Now < end; s.Run(10 * ms) {
+						s.Nodes[i].boot -= 10 * ms * percent / 100
+					}
+				}
+				run(10 * time.Second)
+				before := s.home.clusterTime() - s.Now
+				run(time.Minute)
+				for _, n := range s.Nodes {
+					if gain := n.clusterTime() - s.Now - before; gain.Abs() > 100*ms {
+						t.Errorf("cluster time on %s has gained %v in a minute", n.Name, gain)
+					}
+				}
+			})
+		}
+	}
+}
+
+// Each node takes its turn, so one is the home and one the control group's leader.
+func TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAStandstill(t *testing.T) {
+	for i := range 5 {
+		for _, suspended := range []time.Duration{200 * ms, 350 * ms, 580 * ms, 1500 * ms} {
+			for _, late := range []time.Duration{300 * ms, 550 * ms, 800 * ms} {
+				t.Run(fmt.Sprintf("n%d for %v, %v late", i+1, suspended, late), func(t *testing.T) {
+					s := raceStage(t)
+					n := s.Nodes[i]
+					s.ack(n, askEvent)
+					s.Run(raceWithin + late - suspended)
+					s.suspend(n, suspended)
+					s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{n}, answerEvent))
+					s.Run(promisedLateness)
+					s.wantVerdicts("k answered inconclusive overdue")
+				})
+			}
+		}
+	}
+}
