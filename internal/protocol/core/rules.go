@@ -26,6 +26,9 @@ type rulesWaiter struct {
 // Rules returns the newest rules that this node has compiled, or nil.
 func (c *Core) Rules() *rules.Set { return c.rules }
 
+// AnswerTypes is that of env.Env.
+func (c *Core) AnswerTypes() *[]string { return c.env.AnswerTypes() }
+
 // AwaitsRules reports whether the view has rules, and this process has yet to compile any.
 func (c *Core) AwaitsRules() bool { return c.rules == nil && c.env.Compiling(c.env.NewestRules()) }
 
@@ -97,6 +100,10 @@ func (c *Core) noticeRules() {
 		newest := c.env.NewestRules()
 		set := c.env.Rules(newest)
 		compiling = c.env.Compiling(newest)
+		if !compiling && c.rulesVersion == 0 && newest > 1 {
+			c.meet()
+			c.env.ReadOldAnswerTypes()
+		}
 		if !compiling {
 			c.rules, c.rulesVersion = set, newest
 		}

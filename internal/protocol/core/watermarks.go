@@ -35,7 +35,14 @@ func (c *Core) moment() watermark.Moment {
 // NoteWaiting says that events have reached this node, and will be submitted later: see host.Host.NoteWaiting. It needs a view.
 func (c *Core) NoteWaiting(events []event.Event, age time.Duration) {
 	l, since := c.lanes[0], c.env.Now
+	age = min(age, c.now-c.control.StoodStillUntil())
 	l.give(func() { l.host.NoteWaiting(events, age+l.env.Now-since) })
+}
+
+// OwesLetters reports whether other nodes have yet to confirm that they know of some event which this one has refused.
+func (c *Core) OwesLetters() bool {
+	c.meet()
+	return c.env.Watermarks.OwesLetters()
 }
 
 // NoteUnready is due every so often while this node turns senders away. It needs a view.

@@ -153,19 +153,22 @@ func (e *Env) compile(version uint64, now time.Duration) *compiledRules {
 
 // FindLongestWithin compiles each version of the rules in turn, keeps none, and gives the longest "within" among them.
 func (e *Env) FindLongestWithin(done func(time.Duration)) {
-	e.findLongestWithin(e.View, e.NewestRules(), 0, done)
+	var longest time.Duration
+	e.compileInTurn(e.View, e.NewestRules(), func(set *rules.Set) { longest = max(longest, set.LongestWithins()[""]) }, func() { done(longest) })
 }
 
-func (e *Env) findLongestWithin(view *cluster.View, version uint64, longest time.Duration, done func(time.Duration)) {
+// compileInTurn visits a version and all older ones that are not freed.
+func (e *Env) compileInTurn(view *cluster.View, version uint64, visit func(*rules.Set), done func()) {
 	for view.RulesFreed(version) {
 		version--
 	}
 	if version == 0 {
-		done(longest)
+		done()
 		return
 	}
 	e.compileAside(view, version, func(set *rules.Set, _ error) {
-		e.findLongestWithin(view, version-1, max(longest, set.LongestWithins()[""]), done)
+		visit(set)
+		e.compileInTurn(view, version-1, visit, done)
 	})
 }
 
@@ -179,7 +182,7 @@ func (e *Env) compileAside(view *cluster.View, version uint64, compiled func(*ru
 			set, err = parse(text)
 		}
 	}
-	done := func() { compiled(set, err) }
+	done := func() { e.learnAnswerTypes(set); compiled(set, err) }
 	switch {
 	case e.Aside == nil:
 		work()

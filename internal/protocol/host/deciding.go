@@ -10,9 +10,8 @@ import (
 
 // deciding is the event types that can give a verdict under one set of rules.
 type deciding struct {
-	rules   *rules.Set
-	types   []string
-	answers []string // those that can meet a deadline
+	rules *rules.Set
+	types []string
 }
 
 func includes(types []string, eventType string) bool {
@@ -23,12 +22,15 @@ func includes(types []string, eventType string) bool {
 
 func (h *Host) decidingTypes() *deciding {
 	if set := h.env.Rules(h.env.NewestRules()); set != h.deciding.rules {
-		h.deciding = deciding{set, set.DecidingTypes(), set.AnswerTypes()}
+		h.deciding = deciding{set, set.DecidingTypes()}
 	}
 	return &h.deciding
 }
 
-func (h *Host) mayAnswer(e *event.Event) bool { return includes(h.decidingTypes().answers, e.Type) }
+func (h *Host) mayAnswer(e *event.Event) bool {
+	types := h.env.AnswerTypes()
+	return types == nil || includes(*types, e.Type)
+}
 
 // mayDecide guesses whether an operation's events will give a verdict. A wrong guess costs only time or a frame.
 func (h *Host) mayDecide(s *resident) bool {

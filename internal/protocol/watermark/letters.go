@@ -135,6 +135,9 @@ func (n *Node) post(m Moment) {
 	}
 }
 
+// OwesLetters reports whether there is something to tell, or a letter that is not confirmed.
+func (n *Node) OwesLetters() bool { return len(n.news)+len(n.letters.outbox) > 0 }
+
 // DeliveredSince reports whether a letter has been confirmed that this node wrote after a time.
 func (n *Node) DeliveredSince(at time.Duration) bool { return n.letters.delivered > at }
 

@@ -92,6 +92,8 @@ type Standing struct {
 	Self  cluster.NodeID
 	View  *cluster.View // nil until the node is admitted
 	Rules *rules.Set    // the newest version, or nil
+	// AnswerTypes can meet a deadline under some version. While it is nil, any type may.
+	AnswerTypes *[]string
 	// Ready means that the node takes events. If it does not, Why says so in plain words.
 	Ready bool
 	Why   string

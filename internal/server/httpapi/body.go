@@ -1,7 +1,9 @@
 package httpapi
 
 import (
+	"cmp"
 	"compress/gzip"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/server/ingest"
@@ -23,6 +26,8 @@ const (
 	postTimeout = limits.PostQueue
 	// stalledAfter is how long a body may make no progress while others wait for its room.
 	stalledAfter = postTimeout / 2
+	// skimTimeout is how long a refused body waits for its turn to be searched for answers.
+	skimTimeout = 2 * time.Second
 	// firstChunk is the most room that a body gets before any of it has arrived.
 	firstChunk = 16 << 10
 )
@@ -72,10 +77,9 @@ func (s *Server) readBody(w http.ResponseWriter, r *http.Request, p *ingest.Body
 				return errBodyTooLarge
 			}
 		}
-		if err != nil && !errors.Is(err, io.EOF) {
+		if p.Truncate(filled); err != nil && !errors.Is(err, io.EOF) {
 			return unreadable(err)
 		}
-		p.Truncate(filled)
 		return nil
 	}
 }
@@ -182,10 +186,17 @@ func (b *gzipBody) Read(p []byte) (n int, err error) {
 	return b.plain.Read(p)
 }
 
-// noteAnswers has the deadlines wait that a body which gets 429 may meet, and its next try count from this one.
-func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *Standing, p *ingest.Body, arrived time.Time) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(postTimeout)) // not every ResponseWriter has deadlines
-	answers := s.ingest.Answers(standing.Rules, p, r.Body)
+// noteAnswers has the deadlines wait that a body which is refused unparsed may meet, and its next try count from this one.
+func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *Standing, p *ingest.Body, arrived time.Time, stalled bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), skimTimeout)
+	defer cancel()
+	answers := s.ingest.Answers(ctx, *cmp.Or(standing.AnswerTypes, &[]string{clientproto.EveryType}), p, func() io.Reader {
+		if stalled {
+			return http.NoBody
+		}
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(postTimeout)) // not every ResponseWriter has deadlines
+		return r.Body
+	})
 	if arrived.IsZero() { // it had not all been read
 		arrived = connectionOf(r).lastArrival()
 	}

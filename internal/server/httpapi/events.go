@@ -83,9 +83,6 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		return nil, arrived, deadline, err
 	}
 	standing = s.backend.Standing()
-	if !standing.Ready && standing.View == nil {
-		return nil, arrived, deadline, notReady(standing)
-	}
 	var place ingest.Place
 	if err = s.readBody(w, r, p, &place); err == nil {
 		arrived = connectionOf(r).lastArrival()
@@ -96,15 +93,17 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	if standing.Alone && err == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0 {
 		return standing, arrived, time.Now(), nil // it is kept for when the others are back, while its sender tries them at once
 	}
+	if errors.Is(err, errBusy) && standing.Ready {
+		s.ingest.Keep(place)
+	}
+	if stalled := errors.Is(err, errStalled); stalled || errors.Is(err, errBusy) {
+		s.noteAnswers(w, r, standing, p, arrived, stalled)
+	}
 	if !standing.Ready { // the body was read only so that its next try counts from this one
 		if err == nil {
 			s.backend.NoteWaiting(p.Events, time.Since(arrived))
 		}
 		return nil, arrived, deadline, notReady(standing)
-	}
-	if errors.Is(err, errBusy) {
-		s.ingest.Keep(place)
-		s.noteAnswers(w, r, standing, p, arrived)
 	}
 	if err == nil && firstUnknown(standing, p.Events) >= 0 {
 		p.Pass()

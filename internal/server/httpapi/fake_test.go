@@ -260,6 +260,7 @@ func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, enti
 		s.View.Rules = slices.Clone(s.View.Rules)
 		s.View.AddRules([]byte(text))
 		s.View.SetRetentions(entities)
+		s.AnswerTypes = new(set.AnswerTypes())
 		s.Rules = env.RulesInForce(set, s.View, uint64(len(s.View.Rules)))
 	})
 	return uint64(len(f.Standing().View.Rules)), err

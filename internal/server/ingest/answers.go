@@ -3,10 +3,10 @@ package ingest
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"io"
 	"slices"
 
-	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 )
@@ -20,12 +20,13 @@ const (
 
 // Answers returns the names of the events that may meet a deadline, in a body that is refused with some of it unread.
 // Bodies are refused by the hundred in an overload, so it parses only the lines that may have one.
-func (s *Server) Answers(set *rules.Set, b *Body, unread io.Reader) (names []event.Event) {
-	types := set.AnswerTypes()
-	defer s.skimming.Add(-1)
-	if s.skimming.Add(1) > maxSkimming || len(types) == 0 {
+// They take turns, and it calls rest once this one's has come.
+func (s *Server) Answers(ctx context.Context, types []string, b *Body, rest func() io.Reader) (names []event.Event) {
+	if len(types) == 0 || s.skimming.Acquire(ctx, 1) != nil {
 		return nil
 	}
+	defer s.skimming.Release(1)
+	unread := rest()
 	if b.text != nil {
 		unread = io.MultiReader(bytes.NewReader(b.text.Bytes), unread)
 	}

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
@@ -59,7 +61,7 @@ type Server struct {
 	spacing              spacing
 
 	seniority seniority
-	skimming  atomic.Int32 // calls of Answers
+	skimming  *semaphore.Weighted // by calls of Answers
 
 	lastSender, brokenOff atomic.Uint64
 	// The events from streams that the core has not dequeued, and how many any stream may bring that to.
@@ -71,7 +73,7 @@ type Server struct {
 // New returns a server whose streams the poller reads.
 func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) *Server {
 	s := &Server{
-		ctx: ctx, node: node, poller: poller, log: log,
+		ctx: ctx, node: node, poller: poller, log: log, skimming: semaphore.NewWeighted(maxSkimming),
 		budget:    &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
 		seniority: seniority{seed: maphash.MakeSeed()},
 		bodyQuota: &budget{limit: request.FirstSharedQuota, overdraws: true},

@@ -3,10 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"rove.example/rove/internal/base/limits"
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 )
 
@@ -59,27 +57,6 @@ func (n *node) ConfirmForEvents(ctx context.Context) error {
 
 // Hurry implements httpapi.Backend.
 func (n *node) Hurry() { n.poller.Post(func() { n.core.Enter().Hurry() }) }
-
-// maxUnnoted bounds the events of NoteWaiting that wait for a loop which is stuck.
-const maxUnnoted = 1 << 16
-
-// NoteWaiting implements httpapi.Backend.
-func (n *node) NoteWaiting(events []event.Event, age time.Duration) {
-	if len(events) == 0 || n.unnoted.Load() > maxUnnoted {
-		return
-	}
-	arrived, names := time.Now().Add(-age), make([]event.Event, len(events))
-	for i := range events {
-		names[i] = events[i].Name()
-	}
-	n.unnoted.Add(int64(len(names)))
-	n.poller.Post(func() {
-		n.unnoted.Add(int64(-len(names)))
-		if core := n.core.Enter(); core.View() != nil {
-			core.NoteWaiting(names, n.ageOf(arrived))
-		}
-	})
-}
 
 // Submit implements httpapi.Backend.
 func (n *node) Submit(b request.Batch) {

@@ -64,6 +64,7 @@ type node struct {
 	noteRemoval func() // makes the node leave
 	closing     atomic.Bool
 	stuck       atomic.Bool  // the loop does not iterate
+	refusals    []refusal    // that wait for the first view
 	unnoted     atomic.Int64 // the events of NoteWaiting that it has yet to take
 	detours     atomic.Bool  // some peer has one
 	admitted    time.Time

@@ -80,8 +80,9 @@ func (n *node) publishStanding() {
 	if s.View != nil {
 		if n.admitted.IsZero() {
 			n.admitted = time.Now()
+			n.poller.Post(n.noteRefusals)
 		}
-		s.Rules = n.core.Peek().Rules()
+		s.Rules, s.AnswerTypes = n.core.Peek().Rules(), n.core.Peek().AnswerTypes()
 		n.settled = n.settled || time.Since(n.admitted) > settleTime ||
 			!n.core.Peek().AwaitsRules() && !slices.ContainsFunc(s.View.Shards, func(s cluster.Shard) bool { return s.Mode != cluster.Normal })
 		s.Ready, s.Trouble = n.settled, n.health.trouble

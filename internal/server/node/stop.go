@@ -18,6 +18,8 @@ const (
 	drainLimit  = limits.Drain
 	pollEvery   = 20 * time.Millisecond
 	reportEvery = 5 * time.Second
+	// tellLimit is how long a node that stops tries to tell others of the events that it has refused. It allows for one repeat.
+	tellLimit = 1500 * time.Millisecond
 	// stuckCalls is how many calls in a row the core may leave unanswered before a handover is given up.
 	stuckCalls = 8
 )
@@ -65,18 +67,20 @@ func (n *node) handOver(ctx context.Context, begin func(*control.Control)) error
 // stopServing answers the events that the node has taken, and takes no more.
 func (n *node) stopServing(server *http.Server, handler *httpapi.Server) {
 	n.closing.Store(true)
-	n.awaitIdle()
+	n.await(drainLimit, func() bool { return !n.core.Peek().Busy() })
 	handler.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = server.Shutdown(ctx) // what is left is cut off by Close
+	n.await(tellLimit, func() bool { return !n.core.Peek().OwesLetters() })
 }
 
-func (n *node) awaitIdle() {
-	ctx, cancel := context.WithTimeout(context.Background(), drainLimit)
+// await waits for a condition, which it checks on the core's goroutine.
+func (n *node) await(limit time.Duration, holds func() bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(pollEvery) {
-		if idle, _ := call(ctx, n, func(done func(bool, error)) { done(!n.core.Peek().Busy(), nil) }); idle {
+		if held, _ := call(ctx, n, func(done func(bool, error)) { done(holds(), nil) }); held {
 			return
 		}
 	}

@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/protocol/core"
+)
+
+func TestANodeKnowsTheAnswersOfOlderRulesAfterARestart(t *testing.T) {
+	s := raceStage(t)
+	s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: reply, within: 2s}]\n")
+	s.witness.Kill()
+	s.witness.Start()
+	s.Run(5 * time.Second)
+	for _, n := range s.Nodes {
+		if types := *n.Core.AnswerTypes(); !slices.Contains(types, "answer") || !slices.Contains(types, "reply") || slices.Contains(types, "ask") {
+			t.Errorf("%s takes %q for answers", n.Name, types)
+		}
+	}
+}
+
+func TestARefusedAnswerCountsIfItsNodeEndsOnceItOwesNoLetter(t *testing.T) {
+	s := raceStage(t)
+	n := s.followingSpare()
+	s.ack(s.home, askEvent)
+	n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+	s.await(time.Second, "the letters are confirmed", func() bool { return !n.Core.OwesLetters() })
+	n.Kill()
+	s.Run(raceWithin + time.Second)
+	s.ack(s.home, answerEvent)
+	s.wantVerdicts("k answered satisfied")
+}
