@@ -41,6 +41,7 @@ func (m *Monitor) compact() {
 	m.compactOlder()
 	m.compactQuestions(old)
 	m.compactOrigins()
+	m.compactExtended()
 	if m.lost.until != 0 {
 		m.log = m.appendLostTriggers(m.lost)
 	}

@@ -281,6 +281,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.garbage += originGarbage
 	case tagOrigins:
 		m.decodeOrigins(r, r.Count())
+	case tagExtended:
+		m.decodeExtended(r)
 	case tagLostTriggers:
 		m.lost = lostDeadlines{decodeDeadline(r), decodeDeadline(r)}
 	case tagLateFact:

@@ -134,3 +134,17 @@ func TestAnEarlierTryCountsAfterAFoldInPortions(t *testing.T) {
 	}
 	wantVerdicts(t, m, "r0 t:1 satisfied")
 }
+
+func TestTheExtensionsOfAWaitHaveABoundOnABusyKey(t *testing.T) {
+	m := load(t, compile(t, "when: b; require: a"), nil)
+	m.Fold(new(newEvent("s", 2, "b", "")), time.Second, time.Second)
+	for i := 1; i <= 10; i++ {
+		wantVerdicts(t, m)
+		now := time.Duration(i+1) * time.Second
+		m = load(t, m.rules, stateOf(m))
+		m.Fold(new(newEvent("t", i, "x", "")), now, time.Second)
+		m.ExtendWaits(0, now+time.Second, 9*time.Second)
+		m.Expire(now)
+	}
+	wantVerdicts(t, m, "* missing_event", "r0 s:2 missing_event")
+}

@@ -1,6 +1,10 @@
 package monitor
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+)
 
 // Rewind moves every deadline back by so much, for a clock that has gone back. It rewrites the whole state.
 func (m *Monitor) Rewind(by time.Duration) {
@@ -69,15 +73,31 @@ func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
 	}
 }
 
-// ExtendWaits lets the unready events whose deadlines lie between two times wait until the second. It rewrites the whole state if there are any.
-func (m *Monitor) ExtendWaits(from, until time.Duration) {
+// ExtendWaits lets the unready events whose deadlines lie between two times wait until the second, but none for over most in all.
+// It rewrites the whole state if there are any.
+func (m *Monitor) ExtendWaits(from, until, most time.Duration) {
 	moved := false
 	for i := range m.waiting.waiters {
-		if w := &m.waiting.waiters[i]; w.deadline >= max(from, 1) && w.deadline < until {
-			w.deadline, moved = until, true
+		if w := &m.waiting.waiters[i]; w.deadline >= max(from, 1) && w.deadline < until && w.extended < most {
+			by := min(until-w.deadline, most-w.extended)
+			w.deadline, w.extended, moved = w.deadline+by, w.extended+by, true
 		}
 	}
 	if moved {
 		m.compact()
+	}
+}
+
+func (m *Monitor) compactExtended() {
+	for _, w := range m.waiting.waiters {
+		if !m.format4 && w.deadline != 0 && w.extended != 0 {
+			m.log = codec.Uint(appendPlace(m.begin(tagExtended), w.at), w.extended)
+		}
+	}
+}
+
+func (m *Monitor) decodeExtended(r *codec.Reader) {
+	if i, by := m.decodeWaiter(r), decodeDeadline(r); r.Err() == nil {
+		m.waiting.waiters[i].extended = by
 	}
 }

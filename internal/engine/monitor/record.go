@@ -121,6 +121,7 @@ const (
 	tagOrigin                     // see origin
 	tagOrigins                    // count, and that many of those, which a compaction has kept
 	tagLostTriggers               // see lostDeadlines
+	tagExtended                   // source, seq, and by how much that waiter's deadline has been extended
 )
 
 const (

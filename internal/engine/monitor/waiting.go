@@ -15,9 +15,10 @@ type waiter struct {
 	late   time.Duration // likewise
 	// deadline is 0 once the waiter is closed: it has timed out, or needs a dropped event.
 	deadline time.Duration
-	trigger  bool // it has instances
-	left     bool // it has become ready
-	older    bool // it came before a rule that is unaware
+	extended time.Duration // how much of that ExtendWaits has added
+	trigger  bool          // it has instances
+	left     bool          // it has become ready
+	older    bool          // it came before a rule that is unaware
 	start    uint32
 	body     span // its record from the type on
 	edges    edgeReader

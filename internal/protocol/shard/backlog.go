@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A backlog lengthens the pending timeout by a part of itself at a time, to about backlogTimeouts of it after the key's last event.
+	// A backlog lengthens the pending timeout by a part of itself at a time, to backlogTimeouts of it. Before format 5, those count from the key's last event.
 	backlogSteps, backlogTimeouts = 3, 10
 	// backlogNotice is how long senders may have been held back before a node says so.
 	backlogNotice = time.Second
@@ -19,6 +19,6 @@ const (
 func (h *home) allowForBacklog(m *monitor.Monitor, header *replica.Header) {
 	now, timeout := h.env.Now, h.env.Pending
 	if since := h.env.Watermarks.Backlog(); since != 0 && now-header.Touched < backlogTimeouts*timeout {
-		m.ExtendWaits(since-backlogNotice+timeout, now+timeout/backlogSteps)
+		m.ExtendWaits(since-backlogNotice+timeout, now+timeout/backlogSteps, (backlogTimeouts-1)*timeout)
 	}
 }
