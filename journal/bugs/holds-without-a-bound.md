@@ -10,4 +10,6 @@
 
 **Cost.** Senders who were kept out for over 6 s while the rest of the cluster worked get no further grace.
 
-**Tests.** Those of `bounded_holds_test.go` in the simulator.
+**Open.** The return of any refused event begins the lease of later ones anew, since they may have the same sender. That includes notes whose word of commit was lost when registrars changed. So in 4 of 2,000 storms a timeout came 10.1 to 11 s after the last fault. Shorter leases would make a slow sender's timely answers `overdue`, which is worse than a wait.
+
+**Tests.** Those of `bounded_holds_test.go` in the simulator. `TestRandomFaultsPassNoLateAnswer` now also measures how late each timeout is.

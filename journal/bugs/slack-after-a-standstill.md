@@ -6,6 +6,8 @@
 
 **Fix.** A host is doubted from 0.1 s, and its stamps move by the whole lag that a grant proves. A host that is its key's home waits 140 ms for the next heartbeat before it folds an answer whose deadline is under 0.75 s away. The leader steps forward to a time that most voters show.
 
+**What failed.** A stamp that had been moved was never corrected by the home. That had been harmless at 0.6 s, but at 0.1 s it made timely retries `overdue` in 8 of 2,000 seeds. The random runs saw it only once they stopped excusing every answer whose first try was refused.
+
 **Cost.** Those 140 ms. Over a link of more than 0.1 s, a commit that finds its deadline passed may be folded twice, and each letter needs a voucher. A standstill of under 0.1 s still counts as a difference between clocks. So does a home's own, if it is brief and the key is crowded, or if the cluster is so large that it is pinged less often.
 
 **Test.** `TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAStandstill`. The random runs and the audit now allow 0.25 s.

@@ -74,7 +74,7 @@ func (h *Host) recallArrivals(s *resident, events []waiting) {
 func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (late []peerproto.Arrival) {
 	for i := range folded {
 		w, e := &s.events[i], folded[i].event()
-		if w.late = m.IsLateAnswer(e) && w.lag == 0; w.late {
+		if w.late = m.IsLateAnswer(e) && (w.lag == 0 || !h.isHome(s)); w.late { // a home would correct its own lag without end
 			late = h.env.Watermarks.Late(late, s.key(), e)
 		}
 	}

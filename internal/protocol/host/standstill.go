@@ -35,10 +35,7 @@ const (
 // awaitsTime puts off the answers that a short standstill could have made timely, if this node is their home too, so that no other checks their stamps.
 // It reports whether nothing can be folded yet.
 func (h *Host) awaitsTime(s *resident, m *monitor.Monitor) bool {
-	if !m.MayBeLate(h.env.Now + unnoticedStandstill) {
-		return false
-	}
-	if home, _ := h.env.Route(s.shard); home != h.env.Self() {
+	if !m.MayBeLate(h.env.Now+unnoticedStandstill) || !h.isHome(s) {
 		return false
 	}
 	for i := range s.events {
@@ -52,6 +49,11 @@ func (h *Host) awaitsTime(s *resident, m *monitor.Monitor) bool {
 	s.freePlace()
 	s.dropDelegations()
 	return true
+}
+
+func (h *Host) isHome(s *resident) bool {
+	home, _ := h.env.Route(s.shard)
+	return home == h.env.Self()
 }
 
 // checkedBy returns the home that may trust the stamps of some events, or 0. A check of the newest covered the others, and a home checks delegations itself.

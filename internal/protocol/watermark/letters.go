@@ -235,6 +235,9 @@ func (n *Node) study(view *cluster.View) {
 // correction is the number of a letter from Correct.
 const correction = 0
 
+// correctionDelay is how long one may take before its stamps count as later. Nobody vouches for it, so slow links need more than limits.ClockBehind.
+const correctionDelay = 600 * time.Millisecond
+
 // Correct is for a home. If some of the events that a commit takes for late arrived earlier, it appends a message that tells their host so.
 func (s *arrivals) Correct(b []byte, late []peerproto.Arrival, now time.Duration) (message []byte, found bool) {
 	s.mu.Lock()
@@ -308,7 +311,9 @@ func (n *Node) ReceiveLetter(m Moment, from cluster.NodeID, fields []byte) error
 		return r.Err()
 	}
 	trusted := max(sentAt, m.Now-limits.ClockBehind)
-	if number != correction {
+	if number == correction {
+		trusted = max(sentAt, m.Now-correctionDelay)
+	} else {
 		n.mail(from, 0, &letter{confirms: number}, m.Now)
 		if delete(l.doubted, from); trusted > sentAt {
 			l.doubted[from] = doubted{number, sentAt, m.Now, slices.Clone(r.Rest())}

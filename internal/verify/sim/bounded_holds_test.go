@@ -147,7 +147,7 @@ func TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter(t *testing.T) {
 			if s.kept() == 0 {
 				t.Fatal("the expiry was not held back")
 			}
-if s.Run(20 * time.Second); s.kept() > 0 {
+			if s.Run(20 * time.Second); s.kept() > 0 {
 				t.Error("the key is still kept")
 			}
 		})

@@ -34,8 +34,12 @@ type race struct {
 type errand struct {
 	// arrived is when some node first had it, and acked when one had committed it.
 	arrived, acked time.Duration
+	ackedAt        time.Duration // in the world's time
 	// cared says that the first try got it committed, at a node that was not taken for down when it came.
 	cared bool
+	// told says that such a node refused the first try, had its letters confirmed, and outlived the later ones.
+	told        bool
+	tellerLives func() bool
 }
 
 // run sends an event to one node after another.
@@ -49,19 +53,37 @@ func (r *errand) run(w *World, e event.Event, done func()) {
 	first, process, sentAt := r.arrived == never, n.Core, w.Now
 	up := w.View().Node(process.Control().Self()).Working()
 	r.arrived = min(r.arrived, n.clusterTime())
+	refused := func() {
+		w.After(time.Second, func() {
+			if first && up && n.Core == process && !n.paused && !process.OwesLetters() {
+				r.tellerLives = func() bool { return n.Core == process }
+			}
+		})
+	}
 	if first && e.Type == "answer" && w.chance(0.2) { // as a body that gets 429
 		n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{e}, 0) })
+		refused()
 		w.After(w.Between(0, 2*raceWithin), again)
 		return
 	}
 	n.Submit(e, func(result request.Result) {
 		if result != request.Acked || n.Core != process {
+			refused()
 			again()
 			return
 		}
 		r.acked, r.cared = n.clusterTime(), first && up && w.Now-sentAt <= limits.HostGiveUp
+		r.ackedAt, r.told = w.Now, r.tellerLives != nil && r.tellerLives()
 		done()
 	})
+}
+
+// prolongsFrom is when timeouts count as late from, if the event came back after a refusal. Its sender may have more, so all leases then begin anew.
+func (r *errand) prolongsFrom() time.Duration {
+	if r == nil || r.cared {
+		return 0
+	}
+	return r.ackedAt + limits.RefusedLease + time.Second - promisedLateness
 }
 
 func newErrand() *errand { return &errand{arrived: never, acked: never} }
@@ -88,7 +110,7 @@ func startRace(w *World, key string, open *int) *race {
 // inTime reports whether a node whose watermark counted had the event before the deadline. An ask that was
 // tried again may have been committed by a clock that the cluster has since gone back from.
 func (r *race) inTime(e *errand) bool {
-	return e == nil || e.cared && r.ask.cared && e.arrived < r.ask.arrived+raceWithin-500*ms
+	return e == nil || (e.cared || e.told && e.acked-e.arrived < limits.Answer) && r.ask.cared && e.arrived < r.ask.arrived+raceWithin-500*ms
 }
 
 func (r *race) check(w *World, v verdict.Verdict) {
@@ -97,6 +119,13 @@ func (r *race) check(w *World, v verdict.Verdict) {
 		w.Failf("%s is satisfied by an answer that first reached a node %v after its deadline", r.key, late)
 	case v.Reason == verdict.Overdue && r.inTime(r.answer) && r.inTime(r.past):
 		w.Failf("the deadline of %s fired above a watermark: the ask was %+v, the answer %+v and its past %+v", r.key, r.ask, r.answer, r.past)
+	}
+}
+
+// checkLateness holds a timeout against its deadline, or against the end of the last fault.
+func (r *race) checkLateness(w *World, v verdict.Verdict, calmFrom time.Duration) {
+	if late := time.Duration(v.UnixMilli)*ms - max(r.ask.ackedAt+raceWithin, calmFrom); v.Reason == verdict.Overdue && late > promisedLateness {
+		w.Failf("the timeout of %s is %v late", r.key, late)
 	}
 }
 
@@ -118,6 +147,7 @@ func raceDeadlinesOf(rules string, seed uint64) error {
 		races[key] = startRace(w, key, &open)
 	}
 	(&storm{world: w}).blow()
+	calmFrom := w.Now
 	if !w.RunUntil(2*time.Minute, func() bool { return open == 0 && w.Healthy() }) {
 		w.Failf("%d events were never acknowledged: %s", open, w.describe())
 	}
@@ -126,8 +156,12 @@ func raceDeadlinesOf(rules string, seed uint64) error {
 	if err != nil || len(all) != len(races) {
 		w.Failf("%d keys have %d verdicts (%v)", len(races), len(all), err)
 	}
+	for _, r := range races {
+		calmFrom = max(calmFrom, r.ask.prolongsFrom(), r.answer.prolongsFrom(), r.past.prolongsFrom())
+	}
 	for _, v := range all {
 		races[v.Key].check(w, v)
+		races[v.Key].checkLateness(w, v, calmFrom)
 	}
 	return w.Err()
 }
