@@ -10,11 +10,14 @@ releases="fd5eef8 160ee38 bb9736ec"
 # The oldest release line that the Node.js client supports, and the newest, whose fetch speaks HTTP/2.
 node_versions="20 26"
 
-# The oldest Python that its client supports. It lacks the package cryptography, so the client uses its own cipher.
+# The oldest Python that its client supports.
 old_python=$tools/python-3.11
 
+# runs_client DIR says whether an environment, perhaps from an earlier run, has what the Python client needs.
+runs_client() { "$1/bin/python" -c 'import cryptography' 2>/dev/null; }
+
 # install_python DIR PACKAGE... makes an environment for the Python client's checks and tests.
-install_python() { [ -x "$1/bin/python" ] || micromamba create -q -y -p "$1" -f clients/python/environment.yml "${@:2}"; }
+install_python() { runs_client "$1" || micromamba create -q -y -p "$1" -f clients/python/environment.yml "${@:2}"; }
 
 install_tools() {
 	[ -x "$lint" ] || GOBIN=$(dirname "$lint") go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$lint_version"
@@ -25,6 +28,8 @@ install_tools() {
 	command -v promtool >/dev/null || missing+=(prometheus)
 	command -v kcat >/dev/null || missing+=(kcat)
 	command -v chromium >/dev/null || missing+=(chromium)
+	command -v uwsgi_python3 >/dev/null || missing+=(uwsgi-plugin-python3)
+	dpkg -s python3-cryptography >/dev/null 2>&1 || missing+=(python3-cryptography)
 	command -v npm >/dev/null || missing+=(npm)
 	ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null || missing+=(postgresql)
 	[ -x /usr/sbin/pgbouncer ] || command -v pgbouncer >/dev/null || missing+=(pgbouncer)
@@ -73,7 +78,7 @@ stage_nodejs() {
 
 # The suite has run the Python client on the oldest Python, against every other language. This is the newest.
 stage_python() {
-	install_python "$tools/python-3.14" python=3.14 cryptography
+	install_python "$tools/python-3.14" python=3.14
 	export ROVE_PYTHON=$tools/python-3.14/bin/python
 	go test -count=1 ./clients -run ThePythonClient
 	KIT_LANGUAGES=Go,Python,asyncio go test -count=1 -timeout 30m ./clients/kit
@@ -84,8 +89,8 @@ stage_java() { clients/java/build.sh check; }
 # The tests of `rove connect` that need a real SDK, Collector or consumer, and the example in four languages.
 stage_connect() {
 	local python=$tools/connect-python collector=$tools/collector-v0.165.0
-	[ -x "$python/bin/python" ] || micromamba create -q -y -p "$python" -c conda-forge python=3.12 \
-		opentelemetry-sdk opentelemetry-exporter-otlp-proto-http psycopg python-confluent-kafka
+	runs_client "$python" || micromamba create -q -y -p "$python" -c conda-forge python=3.12 \
+		cryptography opentelemetry-sdk opentelemetry-exporter-otlp-proto-http psycopg python-confluent-kafka
 	if [ ! -x "$collector/build/otelcol" ]; then
 		GOBIN=$collector go install go.opentelemetry.io/collector/cmd/builder@v0.165.0
 		env -C "$collector" ./builder --config "$PWD/.ci/collector.yaml"

@@ -91,10 +91,10 @@ func (c *Client) sealer() *causal.Sealer {
 	return c.seals
 }
 
-// newSealer never seals with the bearer token, which an outsider could then guess offline. Earlier releases did, so it reads such tokens.
+// newSealer has no use for the bearer token, since an outsider could test guesses of it with tokens of its own.
 func newSealer(o *Options) (*causal.Sealer, error) {
 	seals, err := causal.NewSealer(cmp.Or(o.Secret, machineSecret()))
-	return seals, errors.Join(err, seals.Add(o.Token, false), seals.Add(o.ExtraSecret, false))
+	return seals, errors.Join(err, seals.Add(o.ExtraSecret, false))
 }
 
 // machineSecret serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients

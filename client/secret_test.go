@@ -68,11 +68,12 @@ func TestTokensAreSealedWithTheClustersSecretAndNeverTheBearerToken(t *testing.T
 	}
 }
 
-func TestTokensThatAnEarlierReleaseSealedAreRead(t *testing.T) {
-	c := start(t, client.Options{Token: "bearer"}, streamtest.Start(t, 1))
+func TestTheBearerTokenOpensTokensOnlyAsTheExtraSecret(t *testing.T) {
 	text, _ := sealerOf(t, "bearer").Fit(causal.Token{}.With("parcel", "P1", client.ID{Source: "shop", Seq: 1}, 0), 1000)
-	if !c.reads(text) {
-		t.Error("it is not read")
+	for extra, want := range map[string]bool{"": false, "bearer": true} {
+		if c := start(t, client.Options{Token: "bearer", ExtraSecret: extra}, streamtest.Start(t, 1)); c.reads(text) != want {
+			t.Errorf("with the extra secret %q, it is read: %v", extra, !want)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
-# What the checks and tests need. The client itself needs only Python.
+# What the checks and tests need. The client itself needs only cryptography.
 channels: [conda-forge]
 dependencies:
+  - cryptography
   - fastapi
   - flask
   - gunicorn=25

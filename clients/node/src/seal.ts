@@ -19,10 +19,10 @@ export class Sealer {
   readonly #keys = new Map<string, Buffer>();
   readonly #prefersCluster: boolean;
 
-  /** It never seals with the bearer token, which an outsider could then guess offline. Earlier releases did. */
+  /** The bearer token is no key, since an outsider could then test guesses of it. */
   constructor(secret: string, extraSecret: string, token: string) {
     this.#key = this.#add(secret || machineSecret());
-    for (const other of [token, extraSecret]) if (other) this.#add(other);
+    if (extraSecret) this.#add(extraSecret);
     this.awaitsSecret = !!token;
     this.#prefersCluster = !secret && !!token;
   }

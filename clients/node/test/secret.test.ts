@@ -26,7 +26,8 @@ test("tokens are sealed with the cluster's secret, and never with the bearer tok
   const text = sealedBy(depot);
   assert.ok(reads(insider, text) && !reads(guesser("depot"), text));
   await eventually(() => reads(shop, text));
-  assert.ok(reads(depot, sealedBy(guesser("depot"))), "an earlier release sealed with the bearer token");
+  const guess = sealedBy(guesser("depot"));
+  assert.ok(!reads(depot, guess) && reads(connect(t, [node], { token: "depot", extraSecret: "depot" }), guess));
 });
 
 const audienceOf = (headers: object): string =>

@@ -1,9 +1,12 @@
 """Nothing is lost or doubled when a process forks or ends."""
 
+import importlib.util
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
+import cryptography
 import pytest
 
 from support import PATIENCE, PROJECT, monitor, outcome
@@ -72,9 +75,12 @@ def test_the_last_event_is_sent_by_a_process_that(cluster, tmp_path, key, name):
     assert monitor(key).get("events") == 1
 
 
-def test_it_installs_and_needs_no_other_package(tmp_path):
+def test_it_installs_and_needs_only_cryptography(tmp_path):
     source, target = shutil.copytree(PROJECT, tmp_path / "source", ignore=shutil.ignore_patterns(".*")), tmp_path / "t"
-    install = "-m pip install --quiet --no-index --no-build-isolation --target"
+    install = "-m pip install --quiet --no-index --no-deps --no-build-isolation --target"
     subprocess.run([sys.executable, *install.split(), target, source], check=True)
+    for needed in Path(cryptography.__file__).parent, Path(importlib.util.find_spec("_cffi_backend").origin):
+        (target / needed.name).symlink_to(needed)
+    assert "Requires-Dist: cryptography" in next(target.glob("rove*/METADATA")).read_text()
     subprocess.run([sys.executable, "-ES", "-c", "import rove.asgi, rove.wsgi"], cwd=target, check=True)
     assert (target / "rove/py.typed").exists()

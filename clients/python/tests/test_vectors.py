@@ -2,12 +2,10 @@
 
 import hashlib
 import json
-import os
 
 import pytest
 
 from rove import _frames as frames
-from rove import _gcm
 from rove._bytes import Malformed
 from rove._filter import DropFilter, mark_of
 from rove._notes import Notes
@@ -119,14 +117,3 @@ def test_a_sealed_token_opens_only_with_its_secret():
     assert parse(text, Sealer("new", "secret", "")) == LOST
     with pytest.raises(OtherSecret):
         parse(text, Sealer("other", "", ""))
-
-
-def test_the_cipher_agrees_with_openssl():
-    aead = pytest.importorskip("cryptography.hazmat.primitives.ciphers.aead")
-    for size in *range(70), 5000:
-        key, nonce, data = os.urandom(32), os.urandom(12), os.urandom(size)
-        own, sealed = _gcm.AESGCM(key), aead.AESGCM(key).encrypt(nonce, data, None)
-        assert own.encrypt(nonce, data, None) == sealed
-        assert own.decrypt(nonce, sealed, None) == data
-        with pytest.raises(_gcm.InvalidTag):
-            own.decrypt(nonce, bytes([sealed[0] ^ 1]) + sealed[1:], None)

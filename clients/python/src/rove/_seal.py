@@ -4,20 +4,14 @@ import contextlib
 import hmac
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from ._bytes import Malformed
-from ._gcm import AESGCM, TAG_BYTES, InvalidTag
 
-if not TYPE_CHECKING:
-    with contextlib.suppress(ImportError):
-        from cryptography import exceptions
-        from cryptography.hazmat.primitives.ciphers import aead
-
-        AESGCM, InvalidTag = aead.AESGCM, exceptions.InvalidTag
-
-_NONCE_BYTES = 12
-SEAL_BYTES = _NONCE_BYTES + TAG_BYTES
+_NONCE_BYTES, _TAG_BYTES = 12, 16
+SEAL_BYTES = _NONCE_BYTES + _TAG_BYTES
 
 
 class OtherSecret(Malformed):
@@ -26,11 +20,11 @@ class OtherSecret(Malformed):
 
 class Sealer:
     def __init__(self, secret: str, extra_secret: str, bearer: str) -> None:
-        """It never seals with the bearer token, which an outsider could then guess offline. Earlier releases did."""
+        """The bearer token is no key, since an outsider could then test guesses of it."""
         self._ciphers: dict[str, AESGCM] = {}
         self._own = self._add(secret or _machine_secret())
-        for other in filter(None, (bearer, extra_secret)):
-            self._add(other)
+        if extra_secret:
+            self._add(extra_secret)
         self._prefers_cluster = bool(bearer) and not secret
         self.awaits_secret = bool(bearer)
         """The client has a bearer token, and no node has answered yet."""

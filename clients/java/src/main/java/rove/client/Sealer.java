@@ -39,16 +39,12 @@ final class Sealer {
     }
   }
 
-  /** It never seals with the bearer token, which an outsider could then guess offline. Earlier releases did. */
+  /** The bearer token is no key, since an outsider could then test guesses of it. */
   Sealer(String secret, String extraSecret, String bearer) {
     sealingKey = add(secret.isEmpty() ? machineSecret() : secret);
     if (!extraSecret.isEmpty()) add(extraSecret);
     prefersCluster = secret.isEmpty() && !bearer.isEmpty();
-    if (bearer.isEmpty()) {
-      informed.complete(null);
-    } else {
-      add(bearer);
-    }
+    if (bearer.isEmpty()) informed.complete(null);
   }
 
   static byte[] random(int size) {
