@@ -15,6 +15,9 @@ final class Drops {
   /** The frames of the filters on their way that are not acknowledged. */
   private int filtersOpen;
   private long filtersUpTo;
+  /** The filters on their way, and whether they must be sent again. */
+  private Map<String, DropFilter> taken = Map.of();
+  private boolean retake;
 
   record Tally(long dropped, long filtered) {}
 
@@ -55,9 +58,21 @@ final class Drops {
 
   /** The filters to report, unless some are on their way. They can be large, so they are encoded with no lock held. */
   Map<String, DropFilter> takeFilters() {
+    if (retake) {
+      retake = false;
+      return taken;
+    }
     if (filtersUpTo > reported.filtered || filtersUpTo == filtered) return Map.of();
+    taken = unnamed.take();
     filtersUpTo = filtered;
-    return unnamed.take();
+    return taken;
+  }
+
+  /** Hears that the reports on their way are gone. */
+  void reportAgain() {
+    counting = false;
+    filtersOpen = 0;
+    retake = true;
   }
 
   void queueFilters(List<byte[]> payloads, Deque<Item> queue) {
@@ -71,6 +86,7 @@ final class Drops {
       reported = new Tally(report.order, reported.filtered);
     } else if (--filtersOpen == 0) {
       reported = new Tally(reported.dropped, report.order);
+      taken = Map.of();
     }
   }
 }

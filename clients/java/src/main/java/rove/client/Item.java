@@ -20,6 +20,9 @@ final class Item {
   long sentAt;
   /** A node has asked for it again, perhaps because of its key. */
   boolean stalled;
+  /** Its neighbours among the open items. */
+  Item older = this;
+  Item newer = this;
 
   enum Kind {
     EVENT(Frame.EVENTS), NOTICE(Frame.EVENTS), NOTES(Frame.NOTES), COUNT(Frame.DROPS), FILTER(Frame.FILTER),

@@ -1,6 +1,9 @@
 package rove.client;
 
 import java.lang.reflect.Array;
+import java.time.OffsetDateTime;
+import java.time.chrono.ChronoZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,6 +53,8 @@ final class Json {
     } else if (value instanceof Number number) {
       if (!Double.isFinite(number.doubleValue())) throw new IllegalArgumentException(number + " is not finite");
       out.append(number);
+    } else if (value instanceof OffsetDateTime || value instanceof ChronoZonedDateTime) {
+      text(DateTimeFormatter.ISO_OFFSET_DATE_TIME.format((TemporalAccessor) value));
     } else if (isText(value)) {
       text(value.toString());
     } else if (value instanceof Map<?, ?> map) {

@@ -44,12 +44,13 @@ final class KeyTable {
   Place hold(Key key, long now, long retain) {
     Place place = held.get(key);
     if (place == null) {
-      place = idle.remove(key);
+      place = idle.get(key);
       // The cluster may have forgotten the key, and would then wait for this source's earlier events.
       boolean stale = place != null && now - place.idleAt > retain;
       if (stale) retire(place);
       if (stale || place == null) place = new Place(key, source);
       held.put(key, place);
+      idle.remove(key); // last, since a place that a full heap took from both maps would number its events anew
     }
     place.holds++;
     return place;
@@ -63,8 +64,12 @@ final class KeyTable {
   void release(Place place, long now) {
     if (--place.holds > 0) return;
     place.idleAt = now;
-    idle.put(place.key, held.remove(place.key));
-    if (idle.size() > limit) retire(idle.remove(idle.keySet().iterator().next()));
+    idle.put(place.key, place);
+    held.remove(place.key);
+    if (idle.size() <= limit) return;
+    Place oldest = idle.values().iterator().next();
+    retire(oldest);
+    idle.remove(oldest.key);
   }
 
   private void retire(Place place) {

@@ -2,6 +2,7 @@ package rove.client;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -19,21 +20,23 @@ final class Ledger {
   private static final String FULL = "the buffer is full";
 
   /** Items to send, oldest first. */
-  final Deque<Item> queue = new ArrayDeque<>();
+  Deque<Item> queue = new ArrayDeque<>();
   /** The same for items that a node has asked for again. */
-  final Deque<Item> stalled = new ArrayDeque<>();
+  Deque<Item> stalled = new ArrayDeque<>();
   final Stall stall = new Stall();
   final Drops drops;
+  /** What has cut a change short, such as a full heap. The sender then mends the ledger. */
+  volatile Throwable fault;
 
   private final Settings settings;
   private final KeyTable keys;
   private final List<Flush> flushes = new ArrayList<>();
   /** The cost of the unfinished items, by the ordinal of their kind. */
   private final long[] bytes = new long[Item.Kind.values().length];
+  private final OpenItems open = new OpenItems();
   private volatile Frame.Hello hello = new Frame.Hello(0, 0, Map.of());
   private boolean closed;
   private long order;
-  private long open;
   private long quietUntil;
   private long emitted;
   private long acked;
@@ -43,7 +46,7 @@ final class Ledger {
   /** A wait for the items up to some order, of which so many are unfinished, and then for the report of their drops. */
   final class Flush {
     private final long upTo = order;
-    private long left = open;
+    private long left = open.size();
     private Drops.Tally owed;
 
     boolean isDone() {
@@ -80,6 +83,15 @@ final class Ledger {
 
   /** Stamps an event and queues it, or drops it if the flaw is not null. */
   synchronized Receipt emit(Clock past, String type, String attrs, String flaw) {
+    try {
+      return submit(past, type, attrs, flaw);
+    } catch (VirtualMachineError e) {
+      fault = e;
+      throw e;
+    }
+  }
+
+  private Receipt submit(Clock past, String type, String attrs, String flaw) {
     long now = Time.now();
     KeyTable.Place place = keys.hold(past.key(), now, hello.retain(past.key().entity()));
     Item item = new Item(Item.Kind.EVENT, stamp(place, past, type, attrs).encode(), ++order);
@@ -88,7 +100,7 @@ final class Ledger {
     item.type = type;
     item.expiry = now + settings.giveUp();
     emitted++;
-    open++;
+    open.add(item);
     String cause = flaw != null ? flaw : obstacleTo(item);
     if (cause == null) {
       enqueue(item);
@@ -132,7 +144,7 @@ final class Ledger {
     for (byte[] payload : payloads) {
       Item item = new Item(Item.Kind.NOTES, payload, ++order);
       if (closed || !fits(item, MAX_UNSTORED_BYTES)) continue;
-      open++;
+      open.add(item);
       enqueue(item);
     }
   }
@@ -150,6 +162,8 @@ final class Ledger {
     if (closed || data.length > Event.MAX_BYTES) { // no monitor can have such a name
       finish(event, now);
     } else if (fits(notice, settings.dropBytes())) {
+      open.remove(event);
+      open.add(notice);
       enqueue(notice);
     } else {
       drops.filter(event.place.key);
@@ -158,8 +172,8 @@ final class Ledger {
   }
 
   private void finish(Item item, long now) {
+    open.remove(item);
     if (item.place != null) keys.release(item.place, now);
-    open--;
     for (Flush flush : flushes) {
       if (item.order <= flush.upTo) flush.left--;
     }
@@ -235,7 +249,23 @@ final class Ledger {
 
   /** Whether the cluster has all that it should be told. */
   boolean isSettled() {
-    return open == 0 && drops.hasReported(drops.tally());
+    return open.isEmpty() && drops.hasReported(drops.tally());
+  }
+
+  /** Queues all that is not finished afresh. No link may hold any item. */
+  void mend() {
+    queue = new ArrayDeque<>();
+    stalled = new ArrayDeque<>();
+    Arrays.fill(bytes, 0);
+    for (Flush flush : flushes) flush.left = 0;
+    for (Item item : open.list()) {
+      item.stalled = false;
+      enqueue(item);
+      for (Flush flush : flushes) {
+        if (item.order <= flush.upTo) flush.left++;
+      }
+    }
+    drops.reportAgain();
   }
 
   Flush beginFlush() {

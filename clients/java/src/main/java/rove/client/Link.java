@@ -269,7 +269,12 @@ final class Link implements NodeStream.Listener {
         synchronized (ledger) {
           if (endedBy != null) return;
           long end = Math.min(answer.count(), done + ITEMS_AT_ONCE);
-          for (long i = done; i < end; i++) settle(answer.first() + i, answer, now);
+          try {
+            for (long i = done; i < end; i++) settle(answer.first() + i, answer, now);
+          } catch (RuntimeException | Error e) {
+            ledger.fault = e;
+            throw e;
+          }
         }
       }
     }

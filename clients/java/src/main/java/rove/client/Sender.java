@@ -93,13 +93,45 @@ final class Sender {
     trialUntil = 0;
   }
 
+  /** Outlives any error, since a program may go on after its heap was full. */
   private void run() {
+    LockSupport.parkNanos(0); // links the class while there is memory for that
+    while (true) {
+      try {
+        sendUntilClosed();
+        return;
+      } catch (Throwable e) {
+        ledger.fault = e;
+        LockSupport.parkNanos(TICK * 1_000_000);
+      }
+    }
+  }
+
+  /** Ends all links, since a fault may have left anything half changed, and sends what is not finished again. */
+  private void startOver(Throwable fault) {
+    for (Node node : nodes) {
+      if (node.link != null) node.link.leave("the sender starts again", false);
+      node.link = null;
+    }
+    active = null;
+    ledger.mend();
+    ledger.notifyAll();
+    settings.errors().report(RoveException.Code.CONNECTION, "the sender starts again after " + fault);
+  }
+
+  private void sendUntilClosed() {
     List<byte[]> filterFrames = List.of();
     while (true) {
       long rest;
       Map<String, DropFilter> filters;
       synchronized (ledger) {
         if (ledger.isClosed()) return;
+        Throwable fault = ledger.fault;
+        if (fault != null) {
+          ledger.fault = null;
+          filterFrames = List.of();
+          startOver(fault);
+        }
         ledger.drops.queueFilters(filterFrames, ledger.queue);
         rest = step(Time.now());
         filters = active == null ? Map.of() : ledger.drops.takeFilters();

@@ -3,6 +3,8 @@ package rove.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.math.BigDecimal;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -36,6 +38,14 @@ class TextTest {
     assertEquals(Audience.INSIDERS, behind(Map.of(Fields.STREAM, "keeps", "Forwarded", "For=\"[::1]\";proto=https")));
     assertEquals(Audience.ANYONE, behind(Map.of(Fields.STREAM, "keeps", "X-Forwarded-For", "192.0.2.1, 10.0.0.2")));
     assertEquals(Audience.ANYONE, behind(Map.of()));
+  }
+
+  @Test
+  void timesAndDecimalsAreWrittenAsRulesReadThem() {
+    ZonedDateTime time = ZonedDateTime.parse("2027-01-09T17:00+01:00[Europe/Paris]");
+    assertEquals("\"2027-01-09T17:00:00+01:00\"", Json.of(time));
+    assertEquals(Json.of(time), Json.of(time.toOffsetDateTime()));
+    assertEquals("1234.5000000000000009", Json.of(new BigDecimal("1234.5000000000000009")));
   }
 
   @Test
