@@ -1,11 +1,11 @@
 import type { IncomingMessage } from "node:http";
-import { MessageChannel } from "node:worker_threads";
+import { isMainThread, MessageChannel } from "node:worker_threads";
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
 import { BAGGAGE_BYTES, isNamed } from "./baggage.js";
 import { Call } from "./call.js";
 import { beyond, type Clock, counted, type EventID } from "./clock.js";
-import { leaveAtExit, skipAtExit } from "./exit.js";
+import { leaveAtExit, type Leaver, skipAtExit } from "./exit.js";
 import { digestOf, fieldsOf, HEADER, sizeOf } from "./fields.js";
 import { type Body, Flow, flows, NO_ORIGIN, strays } from "./flow.js";
 import { MAX_FLOW_KEYS, shed } from "./gains.js";
@@ -55,9 +55,9 @@ export class Client {
     this.#settings = complete(options);
     this.#notes = new Notes(this.#settings.process, (urgent) => this.#sender.storeSoon(urgent));
     this.#ledger = new Ledger(this.#settings, this.#notes);
-    this.#sender = new Sender(this.#ledger, this.#settings);
+    this.#sender = new Sender(this.#ledger, this.#settings, !isMainThread);
     this.#strays = new Strays(this.#notes, this);
-    leaveAtExit(this.#leave);
+    leaveAtExit(this.#leaver);
   }
 
   /**
@@ -99,7 +99,7 @@ export class Client {
       this.#forgot(`one flow holds ${MAX_FLOW_KEYS} keys; give each unit of work its own, with fork()`);
     }
     this.#sender.sendSoon(type);
-    if (!this.#ledger.closed) leaveAtExit(this.#leave);
+    if (!this.#ledger.closed) leaveAtExit(this.#leaver, true);
     return receipt;
   }
 
@@ -334,15 +334,18 @@ export class Client {
     });
   }
 
-  readonly #leave = (deadline: number): void => {
+  readonly #leaver: Leaver = { leave: (deadline) => this.#leave(deadline), flush: (ms) => this.flush(ms) };
+
+  #leave(deadline: number): boolean {
     const ledger = this.#ledger;
     this.#notes.endAll();
     const flush = ledger.awaitAll(() => ledger.flushes.delete(flush));
     ledger.endFlushes();
     this.#sender.leave(deadline, () => !ledger.flushes.has(flush));
-    if (!ledger.flushes.delete(flush)) return;
+    if (!ledger.flushes.delete(flush)) return true;
     this.#settings.onError(new RoveError("dropped", `the process ends with events unsent: ${unanswered(flush.open)}`));
-  };
+    return false;
+  }
 
   /**
    * Flushes, then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told.
@@ -357,7 +360,7 @@ export class Client {
     } finally {
       this.#sender.stop(flushed && this.stats().buffered === 0);
       this.#ledger.close();
-      skipAtExit(this.#leave);
+      skipAtExit(this.#leaver);
     }
     const { dropped, refused } = this.#ledger.counts;
     if (dropped > 0)

@@ -3,7 +3,7 @@ import type { IncomingHttpHeaders } from "node:http";
 import { performance } from "node:perf_hooks";
 import { MessageChannel, type MessagePort, receiveMessageOnPort, Worker } from "node:worker_threads";
 import { Connection, type Socket, upgradeFor } from "./connection.js";
-import { uncounted } from "./exit.js";
+import { pause } from "./exit.js";
 import { Link, MIN_TIMEOUT_MS, type Shared, TICK_MS } from "./link.js";
 import { RoveError } from "./options.js";
 
@@ -34,13 +34,15 @@ parentPort.on("message", ({ port, url, options }) => {
 
 let thread: { worker: Worker; bell: Int32Array } | undefined;
 
-/** Returns once the thread is ready to dial. */
-function startThread(nodes: readonly URL[]): void {
+/** Returns how long it took until the thread was ready to dial. */
+function startThread(nodes: readonly URL[]): number {
+  const began = performance.now();
   const bell = new Int32Array(new SharedArrayBuffer(4));
   const workerData = { bell, modules: nodes.map((node) => `node:${node.protocol.slice(0, -1)}`) };
   const env = { ...process.env, NODE_OPTIONS: "" }; // which may preload the program's own modules
   thread = { worker: new Worker(PROGRAM, { eval: true, workerData, execArgv: [], env }), bell };
   Atomics.wait(bell, 0, 0, START_MS);
+  return performance.now() - began;
 }
 
 /** A socket whose reads block. */
@@ -86,11 +88,11 @@ export function deliver(sender: Shared, first: number, deadline: number, done: (
   const { nodes } = sender.settings;
   let cause = "";
   for (let tries = 0; !done() && performance.now() < deadline; tries++) {
-    if (tries >= nodes.length) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, PAUSE_MS);
+    if (tries >= nodes.length) pause(PAUSE_MS);
     const node = nodes[(first + tries) % nodes.length]!;
     let socket: BlockingSocket;
     try {
-      if (!thread) deadline += uncounted(() => startThread(nodes)); // it takes seconds on a swamped machine
+      if (!thread) deadline += startThread(nodes); // it takes seconds on a swamped machine
       socket = new BlockingSocket(upgradeFor(node, sender.settings));
     } catch {
       return; // the process may start no thread

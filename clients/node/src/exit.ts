@@ -1,45 +1,90 @@
 import { performance } from "node:perf_hooks";
+import { getEnvironmentData, isMainThread, setEnvironmentData } from "node:worker_threads";
+import { beforeSigterm } from "./sigterm.js";
 
 /** How long a process waits for its last events if it has run out of work, and if it was told to exit or has failed. */
 const [PATIENT_MS, HURRIED_MS] = [10_000, 2000];
 
-/** Sends what a client still has, and returns by the deadline. No callback or promise runs meanwhile. */
-export type Leaver = (deadline: number) => void;
+export interface Leaver {
+  /** Sends what a client still has, and returns by the deadline whether it could. No callback or promise runs meanwhile. */
+  leave(deadline: number): boolean;
+  /** The same with the event loop, for a process that may start no thread. */
+  flush(timeoutMs: number): Promise<void>;
+}
+
+const UNSENT_KEY = "rove: the items that worker threads have yet to send";
+/** One count for a thread and all that it starts from now on. */
+export const UNSENT_BY_THREADS = (getEnvironmentData(UNSENT_KEY) ??
+  new Int32Array(new SharedArrayBuffer(4))) as Int32Array;
+setEnvironmentData(UNSENT_KEY, UNSENT_BY_THREADS);
 
 const leavers = new Set<Leaver>();
 const hooks = [] as (() => void)[];
-let [ranDry, exiting, inHook, waitedMs] = [false, false, false, 0];
+let [ranDry, exiting, inHook, gaveUp] = [false, false, false, false];
+let [hasLeft, hasEmitted, unflushed] = [false, false, false];
 
-// Nothing is done before "exit", since keeping the event loop alive would run the program's own listeners again.
+// Nothing is done before "exit" if that can be helped, since keeping the event loop alive runs the program's own listeners again.
 process.once("beforeExit", () => (ranDry = true));
-process.once("exit", () => {
-  exiting = true;
-  for (const leaver of leavers) leave(leaver);
+if ((process as { permission?: { has(scope: string): boolean } }).permission?.has("worker") === false) {
+  let leftMs = PATIENT_MS;
+  process.on("beforeExit", async () => {
+    await Promise.resolve(); // the program's own listeners may emit
+    if (!unflushed || leftMs <= 0) return;
+    unflushed = false;
+    const began = performance.now();
+    await Promise.allSettled([...leavers].map((leaver) => leaver.flush(leftMs)));
+    leftMs -= performance.now() - began;
+  });
+}
+
+// The first listener is for a program whose own ends the process on the spot. The last sends what those have emitted.
+process.once("exit", () => leaveAll(false));
+const LAST = Symbol.for("rove: leaves last"); // or else two copies of this module would overtake each other for ever
+process.on("exit", Object.assign(leaveLast, { [LAST]: true }));
+process.on("newListener", (name, listener) => {
+  if (name !== "exit" || LAST in listener) return;
+  void Promise.resolve().then(() => process.off("exit", leaveLast).on("exit", leaveLast));
 });
 
+function leaveLast(): void {
+  leaveAll(true);
+  if (!isMainThread) return;
+  const deadline = performance.now() + patienceMs();
+  while (Atomics.load(UNSENT_BY_THREADS, 0) > 0 && performance.now() < deadline) pause(1);
+  const count = Atomics.load(UNSENT_BY_THREADS, 0);
+  if (count > 0)
+    warn("dropped", `the process ends with events unsent: ${count} of worker threads are not acknowledged`);
+}
+
+function leaveAll(lastChance: boolean): void {
+  [exiting, hasLeft] = [true, lastChance];
+  for (const leaver of Array.from(leavers)) if (leavers.delete(leaver)) leave(leaver);
+}
+
+/** Only a wait in vain uses it up. */
+function patienceMs(): number {
+  return gaveUp ? 0 : ranDry ? PATIENT_MS : HURRIED_MS;
+}
+
+export function pause(ms: number): void {
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+}
+
 function leave(leaver: Leaver): void {
-  const began = performance.now();
-  leaver(began + (ranDry ? PATIENT_MS : HURRIED_MS) - waitedMs);
-  waitedMs += performance.now() - began;
+  if (!leaver.leave(performance.now() + patienceMs())) gaveUp = true;
   if (inHook) return; // one that emits at every error would never end
   inHook = true;
   for (const hook of hooks.splice(0)) hook();
   inHook = false;
 }
 
-/** Does work of the process's own, which takes nothing from the time that nodes get. It returns how long that took. */
-export function uncounted(work: () => void): number {
-  const began = performance.now();
-  work();
-  const took = performance.now() - began;
-  waitedMs -= took;
-  return took;
-}
-
-/** Has a client leave when its process does, which is at once in a listener for "exit". */
-export function leaveAtExit(leaver: Leaver): void {
-  if (exiting) leave(leaver);
-  else leavers.add(leaver);
+/** Has a client leave when its process does, which is at once if the last chance for that has passed. */
+export function leaveAtExit(leaver: Leaver, emitted = false): void {
+  if (hasLeft) return leave(leaver);
+  leavers.add(leaver);
+  if (emitted && !hasEmitted && !exiting) beforeSigterm(leaveLast);
+  hasEmitted ||= emitted;
+  unflushed ||= emitted;
 }
 
 export function skipAtExit(leaver: Leaver): void {

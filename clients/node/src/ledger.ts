@@ -34,7 +34,7 @@ interface Sendable {
 }
 
 /** An event or a notice. */
-interface EventItem extends Sendable {
+export interface EventItem extends Sendable {
   readonly kind: typeof Kind.events;
   readonly event: StampedEvent;
   readonly state: KeyState;
@@ -233,9 +233,14 @@ export class Ledger {
   /** Drops the item if it is an event that is too old to send. */
   expire(item: Item, now: number): boolean {
     if (item.kind !== Kind.events || item.event.dropped || now <= item.expiry) return false;
-    this.#unbuffer(item);
-    this.#drop(item, "no node acknowledged them in time");
+    this.giveUp(item, "no node acknowledged them in time");
     return true;
+  }
+
+  /** Drops an event that was buffered. */
+  giveUp(item: EventItem, cause: string): void {
+    this.#unbuffer(item);
+    this.#drop(item, cause);
   }
 
   /** Drops stalled events to keep a part of the buffer free for other keys. */
@@ -243,10 +248,8 @@ export class Ledger {
     const most = this.settings.bufferBytes * (1 - 1 / RESERVED_SHARE);
     for (let left = stalled.length; left > 0 && this.counts.bufferedBytes > most; left--) {
       const item = stalled.shift()!;
-      if (item.kind === Kind.events && !item.event.dropped) {
-        this.#unbuffer(item);
-        this.#drop(item, "the buffer is full");
-      } else stalled.push(item);
+      if (item.kind === Kind.events && !item.event.dropped) this.giveUp(item, "the buffer is full");
+      else stalled.push(item);
     }
   }
 
@@ -346,6 +349,6 @@ export class Ledger {
   }
 }
 
-function cost(item: Item): number {
+export function cost(item: Item): number {
   return ITEM_OVERHEAD + item.data.length;
 }

@@ -14,6 +14,7 @@ export class Sealer {
   awaitsSecret: boolean;
   /** What is to run once one has. */
   readonly waiters: (() => void)[] = [];
+  clusterSecret = "";
   #key: Buffer;
   /** The keys that open tokens, by their secrets. */
   readonly #keys = new Map<string, Buffer>();
@@ -29,6 +30,7 @@ export class Sealer {
 
   takeClusterSecret(secret: string): void {
     const key = this.#add(secret);
+    this.clusterSecret = secret;
     if (this.#prefersCluster) this.#key = key;
   }
 

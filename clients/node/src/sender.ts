@@ -1,6 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
 import { deliver } from "./courier.js";
+import { Escort } from "./escort.js";
 import { AnswerTimes } from "./lateness.js";
 import { CLOSED, type Ledger } from "./ledger.js";
 import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS, SILENT } from "./link.js";
@@ -39,17 +40,21 @@ export class Sender {
   #storeWithNext = false;
   /** The node of the latest link. */
   #index = 0;
+  readonly #escort: Escort | undefined;
 
   constructor(
     readonly ledger: Ledger,
     readonly settings: Settings,
+    mayBlock: boolean,
   ) {
+    if (mayBlock) this.#escort = new Escort(ledger, settings, () => this.send());
     this.send();
   }
 
   /** An event that can decide a verdict goes when the running code yields, but only once in a linger. */
   sendSoon(type: string): void {
-    if (this.#link?.decides(type) && performance.now() >= this.#nextRush) {
+    if (this.#escort) this.send();
+    else if (this.#link?.decides(type) && performance.now() >= this.#nextRush) {
       this.#nextRush = performance.now() + this.settings.lingerMs;
       queueMicrotask(() => this.send());
     } else {
@@ -61,6 +66,7 @@ export class Sender {
   storeSoon(urgent: boolean): void {
     if (urgent) this.#linger ??= setTimeout(() => this.send(), this.settings.lingerMs).unref();
     this.#storeWithNext ||= urgent;
+    if (this.#escort) queueMicrotask(() => this.send());
     if (this.#stopped || this.#store) return;
     this.#store = setTimeout(() => {
       const { notes } = this.ledger;
@@ -74,16 +80,18 @@ export class Sender {
 
   send(): void {
     clearTimeout(this.#linger);
-    if (this.#storeWithNext) this.ledger.notes.endFrame();
+    if (this.#storeWithNext || this.#escort) this.ledger.notes.endFrame();
     [this.#linger, this.#storeWithNext] = [undefined, false];
     this.ledger.queueNotes();
+    this.#escort?.send();
     if (this.#relief) this.#relief.send();
-    else if (!this.#running && !this.#stopped) void this.#run();
+    else if (!this.#running && !this.#stopped && (!this.#escort || this.#needsNode)) void this.#run();
   }
 
   /** A node that gets no farewell counts the stream as one that may have lost events. */
   stop(farewell: boolean): void {
     this.#stopped = true;
+    this.#escort?.stop(farewell);
     this.#link?.end(CLOSED, farewell);
     this.#successor?.connection.end(CLOSED, farewell);
     this.#dials.abort();
@@ -92,6 +100,7 @@ export class Sender {
   /** Sends what is left while the process exits. The open streams can't serve, since nothing reads them any more. */
   leave(deadline: number, done: () => boolean): void {
     const link = this.#link;
+    this.#escort?.recall();
     this.#relief?.close();
     link?.putBack();
     [this.#link, this.#relief] = [undefined, undefined];

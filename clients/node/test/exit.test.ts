@@ -13,14 +13,14 @@ function emitAndEnd(...urls: string[]): Promise<string> {
   return runAndEnd(`emit("paid");`, urls);
 }
 
-async function runAndEnd(work: string, urls: string[], beforeImport = ""): Promise<string> {
+async function runAndEnd(work: string, urls: string[], beforeImport = "", flags: string[] = []): Promise<string> {
   const program = `
     ${beforeImport}
     const { Client } = await import(${JSON.stringify(new URL("../src/index.js", import.meta.url))});
     const rove = new Client({ nodes: ${JSON.stringify(urls)} });
     const emit = (type) => rove.emit("parcel", "P1", type);
     ${work}`;
-  return (await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program])).stderr;
+  return (await promisify(execFile)(process.execPath, [...flags, "--input-type=module", "--eval", program])).stderr;
 }
 
 const endings: Record<string, string> = {
@@ -245,4 +245,96 @@ test("a program ends while dials to its nodes get no answer", { timeout: 35_000 
   t.after(() => [queue.map((socket) => socket.destroy()), listener.terminate()]);
   const urls = Array.from({ length: 40 }, (_, i) => `http://127.0.0.1:${port}/${i}`); // a round of them takes 40 s
   assert.match(await emitAndEnd(...urls), /ends with events unsent/);
+});
+
+const typesAt = (node: FakeNode): string[] => [...new Set(node.events.map((e) => e.type))];
+const TERMINATE = `setInterval(() => {}, 1000); process.kill(process.pid);`;
+
+const signalled: Record<string, string> = {
+  "has no listener": `emit("paid"); ${TERMINATE}`,
+  "has had a listener": `emit("paid"); process.on("SIGTERM", emit); await null; process.off("SIGTERM", emit); ${TERMINATE}`,
+  "repeats the signal if its listener is the only one": `
+    emit("paid");
+    process.on("SIGTERM", function last() {
+      if (process.listenerCount("SIGTERM") === 1) process.off("SIGTERM", last).kill(process.pid);
+    });
+    ${TERMINATE}`,
+};
+for (const [name, work] of Object.entries(signalled)) {
+  test(`SIGTERM ends a program that ${name}, and loses no event`, async (t) => {
+    const node = await FakeNode.start(t);
+    await assert.rejects(runAndEnd(work, [node.url]), { signal: "SIGTERM", stderr: "" });
+    assert.deepEqual(typesAt(node), ["paid"]);
+  });
+}
+
+test("SIGTERM is left to a program that listens for it", async (t) => {
+  const node = await FakeNode.start(t);
+  const stop = `() => setTimeout(() => [emit("released"), process.exit()], 50)`;
+  await runAndEnd(`emit("paid"); process.prependOnceListener("SIGTERM", ${stop}); ${TERMINATE}`, [node.url]);
+  assert.deepEqual(typesAt(node), ["paid", "released"]);
+});
+
+test("a listener for exit may emit many events", async (t) => {
+  const node = await FakeNode.start(t);
+  const work = `process.on("exit", () => { for (let i = 0; i < 5000; i++) emit("paid"); }); await null; process.exit();`;
+  assert.equal(await runAndEnd(work, [node.url]), "");
+  assert.equal(new Set(node.events.map((e) => e.seq)).size, 5000);
+});
+
+test("a program that may start no thread loses no event", async (t) => {
+  const node = await FakeNode.start(t);
+  const known = (flag: string): boolean => process.allowedNodeEnvironmentFlags.has(flag);
+  const flags = [
+    ["--permission", "--experimental-permission"].find(known)!,
+    "--allow-fs-read=*",
+    ...["--allow-net"].filter(known),
+  ];
+  assert.doesNotMatch(
+    await runAndEnd(`emit("paid"); await rove.flush(); emit("released");`, [node.url], "", flags),
+    /unsent/,
+  );
+  assert.deepEqual(typesAt(node), ["paid", "released"]);
+});
+
+/** The code that starts a worker thread with a client of its own, and waits until that has emitted. */
+function workerThat(rest: string, url: string): string {
+  const task = `
+    const { Client } = await import(${JSON.stringify(new URL("../src/index.js", import.meta.url))});
+    const rove = new Client({ nodes: ["${url}"] });
+    rove.emit("parcel", "P1", "paid");
+    (await import("node:worker_threads")).parentPort.postMessage(0);
+    ${rest}`;
+  return `
+    const worker = new (await import("node:worker_threads")).Worker(new URL("data:text/javascript,${encodeURIComponent(task)}"));
+    await new Promise((resolve) => worker.once("message", resolve));`;
+}
+
+test("a worker thread that blocks while it is idle loses no event", async (t) => {
+  const node = await FakeNode.start(t);
+  const start = workerThat("Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);", node.url);
+  assert.equal(await runAndEnd(`${start} worker.unref();`, [node.url]), "");
+  assert.deepEqual(typesAt(node), ["paid"]);
+});
+
+for (const [name, rest] of Object.entries({ ends: "", closes: "await rove.close();", exits: "process.exit();" })) {
+  test(`a worker thread that ${name} loses no event`, async (t) => {
+    const node = await FakeNode.start(t);
+    assert.equal(await runAndEnd(workerThat(rest, node.url), [node.url]), "");
+    assert.deepEqual(typesAt(node), ["paid"]);
+  });
+}
+
+test("a worker thread hears of a refusal", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = (event) => (event.dropped ? Result.acked : Result.refused);
+  await assert.rejects(runAndEnd(workerThat("await rove.close();", node.url), [node.url]), /nodes refused 1/);
+  assert.ok(node.events.some((event) => event.dropped));
+});
+
+test("the events of a worker thread that was terminated are reported", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  const work = `${workerThat("await rove.flush();", node.url)} await worker.terminate(); process.exit();`;
+  assert.match(await runAndEnd(work, [node.url]), /1 of worker threads/);
 });
