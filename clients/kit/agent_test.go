@@ -43,6 +43,7 @@ type result struct {
 // agent is a process that does as it is told.
 type agent struct {
 	url string
+	cmd *exec.Cmd
 }
 
 var control = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
@@ -65,7 +66,7 @@ func startAgent(t *testing.T, command []string, env ...string) *agent {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &agent{strings.TrimSpace(url)}
+	return &agent{strings.TrimSpace(url), cmd}
 }
 
 // try returns an error if the agent does not answer. A step that fails says so in its result.

@@ -159,7 +159,9 @@ class Server(gunicorn.app.base.BaseApplication):
             "keepalive": 0,  # since gunicorn ignores a handler's "Connection: close"
             "loglevel": "critical",
             "control_socket_disable": True,
-            "post_fork": lambda master, _: threading.Thread(target=end_with_master, args=[master.pid]).start(),
+            "post_fork": lambda master, _: threading.Thread(
+                target=end_with_master, args=[master.pid], daemon=True
+            ).start(),
         }
         for name, value in settings.items():
             self.cfg.set(name, value)

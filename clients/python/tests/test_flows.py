@@ -1,6 +1,7 @@
 """Order crosses queues, threads and tasks, and what may be lost is marked."""
 
 import asyncio
+import contextlib
 import datetime
 import decimal
 import uuid
@@ -9,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import rove
+from rove._attrs import to_json
 from support import events, outcome
 
 
@@ -133,3 +135,49 @@ def test_keys_and_attributes_have_their_usual_forms(bank):
     keys = {"parcel": [str(first), str(second)]}
     want = {"keys": keys, "type": "📦", "price": 1.5, "day": "2027-01-08", "id": str(first)}
     assert [event["attrs"] for event in events(first) + events(second)] == [want, want]
+
+
+@pytest.mark.parametrize("number", ["1234.500000000000000900", "5.4E-17", "-0", "1E+5000"])
+def test_a_decimal_is_written_as_it_is(number):
+    assert to_json({"a": [decimal.Decimal(number)], "b": number}) == f'{{"a":[{number}],"b":"{number}"}}'
+
+
+def test_a_block_ends_although_a_generator_has_left_its_own_open(bank, depot, key):
+    async def pages():
+        with depot.flow():
+            yield
+
+    async def consume():
+        with depot.flow(token):
+            async for _ in pages():
+                break
+        with depot.flow(""):
+            depot.emit("parcel", key, "released")
+
+    with bank.flow():
+        bank.emit("parcel", key, "paid")
+        token = bank.export()
+    asyncio.run(consume())
+    assert outcome(key) == "violated"
+
+
+def test_a_block_goes_on_although_a_generator_ends_an_earlier_one(bank, depot, key):
+    def pages():
+        with depot.flow():
+            yield
+
+    @contextlib.contextmanager
+    def message():
+        with depot.flow(token):
+            yield
+
+    with bank.flow():
+        bank.emit_all([("parcel", key + "in"), ("parcel", key + "after")], "paid")
+        token = bank.export()
+    next(reader := pages())
+    with message():
+        reader.close()
+        depot.emit("parcel", key + "in", "released")
+    with depot.flow(""):
+        depot.emit("parcel", key + "after", "released")
+    assert [outcome(key + "in"), outcome(key + "after")] == ["satisfied", "violated"]

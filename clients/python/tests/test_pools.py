@@ -115,8 +115,8 @@ def test_a_single_child_loses_no_edge_unmarked(run):
 
 
 @pytest.mark.parametrize("tasks", [None, 1])
-def test_the_end_of_a_pool_loses_no_event(run, key, tasks):
-    tie = "rove.carry" if sys.version_info < (3, 12) else ""
+@pytest.mark.parametrize("tie", ["", "rove.carry"])
+def test_the_end_of_a_pool_loses_no_event(run, key, tasks, tie):
     run(f"""
     with context.Pool(2, stall, maxtasksperchild={tasks}) as pool:
         pool.map({tie}(pay), [""] * 3)
@@ -142,16 +142,17 @@ def test_a_task_has_sigterm_as_the_program_left_it(run, key):
     assert monitor(key + "handled").get("events") == 1
 
 
-def test_a_signal_that_does_not_wake_a_worker_still_ends_it(run, key):
+@pytest.mark.parametrize("initializer", ["None", "handle"])
+def test_a_signal_that_does_not_wake_a_worker_still_ends_it(run, key, initializer):
     """One that comes just before a wait has this effect too, but only now and then."""
-    run("""
-    with context.Pool(1) as pool:
+    run(f"""
+    with context.Pool(1, {initializer}) as pool:
         [worker] = multiprocessing.active_children()
         near, far = context.Pipe()
         pool.apply(rove.carry(pay), [""]), pool.apply(signal_aside, [far])
         time.sleep(0.2), near.send(0)
         assert multiprocessing.connection.wait([worker.sentinel], 10)
-        pool._inqueue._rlock.release()  # which an idle worker takes with it
+        if not {initializer}: pool._inqueue._rlock.release()  # which an idle worker takes with it
     """)
     assert monitor(key).get("events") == 1
 

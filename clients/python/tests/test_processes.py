@@ -2,8 +2,10 @@
 
 import importlib.util
 import shutil
+import signal
 import subprocess
 import sys
+import textwrap
 from pathlib import Path
 
 import cryptography
@@ -12,16 +14,24 @@ import pytest
 from support import PATIENCE, PROJECT, monitor, outcome
 
 PRELUDE = """
-import atexit, multiprocessing, os, signal, sys, threading, time
-late = []
+import atexit, ctypes, multiprocessing, os, queue, signal, sys, threading, time
+late, jobs = [], queue.Queue()
 atexit.register(lambda: [work() for work in late])  # which runs after the client's own hook
 import rove
 client = rove.Client()
 def pay(): client.emit("parcel", sys.argv[1], "paid")
 def release(): client.emit("parcel", sys.argv[1], "released")
 def both(): pay(); release()
-def in_child(method):
-    child = multiprocessing.get_context(method).Process(target=both)
+def soon(work): threading.Timer(0.2, work).start()
+def in_thread(work): done = threading.Event(); jobs.put(lambda: work() or done.set()); done.wait()
+def serve_jobs(): threading.Thread(target=lambda: jobs.get()(), daemon=True).start()
+def unfinished(emit, key):
+    try: yield
+    finally: emit("parcel", key, "released")
+def chatter():
+    while True: client.emit("parcel", sys.argv[1] + "other", "scanned"); time.sleep(0.001)
+def in_child(method, work=both):
+    child = multiprocessing.get_context(method).Process(target=work)
     child.start(); child.join()
 if __name__ == "__main__":
 """
@@ -31,6 +41,14 @@ PROGRAMS = {
     "fails": "both(); raise SystemExit(3)",
     "emits in a later exit hook": "pay(); late.append(release)",
     "emits in a thread that outlives the main one": "threading.Timer(0.2, both).start()",
+    "has a later exit hook drain a thread": "serve_jobs(); pay(); late.append(lambda: in_thread(release))",
+    "emits in a finalizer": "pay(); work = unfinished(client.emit, sys.argv[1]); next(work)",
+    "emits in a finalizer, and in a thread that never ends": """
+    threading.Thread(target=chatter, daemon=True).start()
+    pay(); sys.work = unfinished(client.emit, sys.argv[1]); next(sys.work)
+    sys.modules["held"] = type(sys)("held"); sys.modules["held"].work = vars(sys).pop("work")""",
+    "has a child whose thread outlives its target": "in_child('fork', lambda: pay() or soon(release))",
+    "has a child that first emits after its target": "in_child('fork', lambda: soon(both))",
     "closes in a signal's handler": """
     def stop(*_): release(); client.close(); os._exit(0)
     signal.signal(signal.SIGTERM, stop); pay()
@@ -54,18 +72,14 @@ def test_a_process_that(cluster, tmp_path, key, name):
 
 
 POOL = "with multiprocessing.get_context('fork').Pool(1) as pool:"
-KNOWN = {"strict": True, "reason": "a known issue: a handler of the client's own could keep a process from ending"}
 SIGNALLED = {
     "has no handler for SIGTERM": "pay(); signal.raise_signal(signal.SIGTERM)",
     "is ended by its pool": f"{POOL} pool.apply(pay_and_linger)",
     "is ended by its pool after a carried task": f"{POOL} pool.apply(rove.carry(pay_and_linger))",
 }
-OPEN = {"has no handler for SIGTERM": True, "is ended by its pool": sys.version_info < (3, 12)}
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param(n, marks=pytest.mark.xfail(OPEN.get(n, False), **KNOWN)) for n in SIGNALLED]
-)
+@pytest.mark.parametrize("name", SIGNALLED)
 def test_the_last_event_is_sent_by_a_process_that(cluster, tmp_path, key, name):
     # The sender is as late as on a busy machine, and a finalizer keeps the worker from ending before its pool's signal.
     stall = "send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(3) or send(link)"
@@ -73,6 +87,77 @@ def test_the_last_event_is_sent_by_a_process_that(cluster, tmp_path, key, name):
     (tmp_path / "program.py").write_text(f"{PRELUDE}    {late}\n    {stall}\n    {SIGNALLED[name]}")
     subprocess.run([sys.executable, tmp_path / "program.py", key], timeout=PATIENCE)
     assert monitor(key).get("events") == 1
+
+
+def run(tmp_path, key, program, before=""):
+    (tmp_path / "program.py").write_text(before + PRELUDE + textwrap.indent(textwrap.dedent(program), "    "))
+    command = [sys.executable, "-Wignore::DeprecationWarning", tmp_path / "program.py", key]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert "Traceback" not in ended.stderr
+    return ended
+
+
+TERMINATED = {
+    "sleeps": "pay(); os.kill(os.getpid(), signal.SIGTERM); time.sleep(99)",
+    "waits in C": "pay(); os.system('exec >&- 2>&-; kill $PPID; while kill -0 $PPID; do sleep 0.1; done')",
+    "ends meanwhile": "pay(); signal.raise_signal(signal.SIGTERM)",
+    "emits only in a thread": "serve_jobs(); in_thread(pay); signal.raise_signal(signal.SIGTERM); time.sleep(99)",
+    "has had a handler for a while": """
+    client.emit("parcel", sys.argv[1] + "other", "paid")
+    before = signal.signal(signal.SIGTERM, print)
+    assert before == signal.SIG_DFL
+    signal.raise_signal(signal.SIGTERM), signal.signal(signal.SIGTERM, before), client.flush()
+    pay(); signal.raise_signal(signal.SIGTERM); time.sleep(99)""",
+    "has ended its children": """
+    client.emit("parcel", sys.argv[1] + "other", "paid")
+    for _ in range(20):
+        child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[99])
+        child.start(), child.terminate(), child.join()
+        assert child.exitcode == -signal.SIGTERM
+    pay(); signal.raise_signal(signal.SIGTERM); time.sleep(99)""",
+}
+
+
+@pytest.mark.parametrize("name", TERMINATED)
+def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(cluster, tmp_path, key, name):
+    assert run(tmp_path, key, TERMINATED[name]).returncode == -signal.SIGTERM
+    assert monitor(key).get("events") == 1
+
+
+def test_sigterm_ends_a_process_in_which_no_thread_can_run(cluster, tmp_path, key):
+    program = "pay(); list(map(operator.call, [ctypes.pythonapi['raise'], sum], [15, range(10**15)]))"
+    assert run(tmp_path, key, program, "import operator").returncode == -signal.SIGALRM
+
+
+def test_the_events_of_a_later_exit_hook_leave_together(cluster, tmp_path, key):
+    program = "late += [pay] * 200 + [lambda: print(client.stats().connects)]"
+    assert int(run(tmp_path, key, program).stdout) < 100
+    assert monitor(key).get("events") == 200
+
+
+def test_a_fork_waits_until_the_sender_has_left_openssl(cluster, tmp_path, key):
+    program = """
+    inside, entered = threading.Lock(), threading.Event()
+    class Slow:
+        def wrap_socket(self, *_, **__):
+            with inside: entered.set(), time.sleep(0.5)
+            raise OSError
+    secure = rove.Client(nodes=os.environ["ROVE_URL"].replace("http", "https").split(",")[:1], tls=Slow())
+    entered.wait()
+    if not os.fork(): os._exit(inside.locked())
+    os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    """
+    assert run(tmp_path, key, program).returncode == 0
+
+
+def test_a_sender_that_runs_out_of_memory_starts_again(cluster, tmp_path, key):
+    program = """
+    def fail(*_): rove._link.Link._send_batch = send; raise MemoryError
+    send, rove._link.Link._send_batch = rove._link.Link._send_batch, fail
+    pay()
+    while not client.stats().acked: time.sleep(0.01)
+    """
+    assert run(tmp_path, key, program).returncode == 0
 
 
 def test_it_installs_and_needs_only_cryptography(tmp_path):

@@ -2,7 +2,10 @@
 
 import contextlib
 import os
+import shutil
+import signal
 import socket
+import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -68,3 +71,35 @@ def test_a_stopping_server_sends_what_it_has(proxy, key, command):
             requests.get(f"{url}/pay/{key}-{i}").raise_for_status()
         threading.Timer(1.5, setattr, [proxy, "state", "open"]).start()
     assert [monitor(f"{key}-{i}").get("events") for i in range(4)] == [1] * 4
+
+
+PRELOADED = """
+import os, threading, rove, rove.wsgi
+client = rove.Client("bank")
+client.emit("parcel", os.environ["KEY"], "released")
+threads = threading.active_count()
+def release(environ, start):
+    client.emit("parcel", environ["PATH_INFO"][1:], "released")
+    start("200 OK", [("Content-Length", "1")])
+    return [b"%d" % threads]
+application = rove.wsgi.Middleware(release, client)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("uwsgi_python3"), reason="uwsgi-plugin-python3 is not installed")
+@pytest.mark.parametrize(
+    "options", ["--master --enable-threads", "--master --threads 4", "--enable-threads", "--master"]
+)
+def test_uwsgi_forks_no_thread_and_each_of_its_processes_sends(cluster, tmp_path, key, options):
+    (tmp_path / "bank.py").write_text(PRELOADED)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        fd, env = listener.fileno(), os.environ | {"KEY": key, "PATH": os.defpath}
+        command = f"{shutil.which('uwsgi_python3')} --http-socket fd://{fd} --module bank --processes 2 {options}"
+        with subprocess.Popen(command.split(), pass_fds=[fd], env=env, cwd=tmp_path, process_group=0) as uwsgi:
+            try:
+                for i in range(4):
+                    url = f"http://127.0.0.1:{listener.getsockname()[1]}/{key}-{i}"
+                    assert requests.get(url, timeout=PATIENCE).text == "1"
+                assert {outcome(key), *(outcome(f"{key}-{i}") for i in range(4))} == {"violated"}
+            finally:
+                os.killpg(uwsgi.pid, signal.SIGKILL)

@@ -5,6 +5,8 @@ import socket
 import threading
 import time
 
+from ._threads import start_thread
+
 _LINGER = 0.001
 """How long the first event of a batch waits for others."""
 
@@ -22,6 +24,10 @@ class Bell:
         self._rope = threading.Lock()
         self._pulled = True
         self._closed = False
+        self._thread: threading.Thread | None = None
+
+    def start(self) -> None:
+        self._thread = self._thread or start_thread("bell", self._run)
 
     def ring_soon(self) -> None:
         """The caller holds the clients' lock."""
@@ -37,7 +43,7 @@ class Bell:
         with contextlib.suppress(OSError):
             self.socket.recv(4096)
 
-    def run(self) -> None:
+    def _run(self) -> None:
         while not self._closed:
             self._rope.acquire()
             time.sleep(_LINGER)

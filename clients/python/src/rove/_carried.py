@@ -103,7 +103,6 @@ class TaskEnded(Exception):
     def __reduce__(self) -> tuple[Any, ...]:
         with LOCK:
             _unsent.discard(self)
-        PROCESS.before_result()
         return _arrive, self.args
 
 

@@ -13,7 +13,7 @@ from ._call import Call
 from ._family import FAMILY
 from ._flow import NO_ORIGIN, Flow, Origin
 from ._gains import MAX_FLOW_KEYS, shed
-from ._process import LOCK
+from ._process import LOCK, PROCESS
 from ._routes import Routes
 from ._seal import OtherSecret
 from ._sender import Sender
@@ -42,8 +42,8 @@ def origin_of_message() -> Origin:
 class Carrier:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
-        self.sender = Sender(settings)
-        self.tickets = _new_tickets()
+        self._sender = Sender(settings)
+        self._tickets = _new_tickets()
         self.routes = Routes()
         self._strays = Strays(lambda: self.sender.notes, self.spill)
         self._has_had_flows = False
@@ -51,21 +51,35 @@ class Carrier:
         # What each flow last had to put in a note, and the reference to it, so that a later header needs only the news.
         self._spilled: weakref.WeakKeyDictionary[Flow, tuple[Token, Token]] = weakref.WeakKeyDictionary()
 
+    @property
+    def sender(self) -> Sender:
+        PROCESS.notice_fork()
+        return self._sender
+
+    @property
+    def tickets(self) -> Iterator[tuple[str, int]]:
+        PROCESS.notice_fork()
+        return self._tickets
+
+    def recover(self) -> None:
+        self._sender.recover()
+
     def renew(self) -> None:
-        self.sender.abandon()
-        self.sender = Sender(self.settings)
-        self.tickets = _new_tickets()
+        self._sender.abandon()
+        self._sender = Sender(self.settings)
+        self._tickets = _new_tickets()
         self._strays.inherit()
 
-    def leave(self, timeout: float) -> None:
+    def leave(self, timeout: float) -> bool:
         """Sends what is left as the process exits. Only this and `flush` are called without the lock."""
         sender = self.sender
         with LOCK:
             sender.notes.end_all()
-        if not sender.flush(timeout):
-            sender.reports.add("dropped", f"the process ends, and {sender.ledger.describe_unanswered()}")
+        if not (in_time := sender.flush(timeout)):
+            sender.reports.add_last("dropped", f"the process ends, and {sender.ledger.describe_unanswered()}")
         sender.hang_up(for_good=False)
         sender.reports.deliver()
+        return in_time
 
     def flush(self, timeout: float) -> bool:
         return self.sender.flush(timeout)

@@ -12,10 +12,11 @@ from typing import Any, ParamSpec, TypeVar, cast
 from ._attrs import Key, as_name, distinct, name_each_other, to_json
 from ._carrier import Carrier
 from ._fields import REQUEST_TOKEN_BYTES, Fields, token_text
-from ._flow import CURRENT, Scope, run_in
+from ._flow import CURRENT, run_in
 from ._ledger import Stats
 from ._process import LOCK, PROCESS
 from ._reports import RoveError
+from ._scope import Scope
 from ._seal import Sealer
 from ._settings import Settings, list_option, parse_node, text_option
 from ._token import Name, Token
@@ -53,6 +54,7 @@ class Client:
         baggage_hosts: Sequence[str] | None = None,
         on_error: Callable[[RoveError], object] | None = None,
     ) -> None:
+        PROCESS.notice_fork()
         bearer = text_option(token, "ROVE_TOKEN")
         secrets = text_option(secret, "ROVE_CONTEXT_SECRET"), text_option(extra_secret, "ROVE_CONTEXT_EXTRA_SECRET")
         self._carrier = Carrier(
@@ -94,13 +96,14 @@ class Client:
             text: str | Exception = to_json(attrs)
         except Exception as error:
             text = error
+        PROCESS.before_emit()
         with LOCK:
             for name in names:
                 self._carrier.emit(CURRENT.get(), name, as_name(type), text)
         if self._carrier.sender.ledger.closed:  # no thread is left to do this
             self._carrier.sender.reports.deliver()
-        elif PROCESS.leaver:
-            PROCESS.leave_again()
+        else:
+            PROCESS.after_emit()
 
     def flow(self, *tokens: TokenSource) -> AbstractContextManager[None]:
         """Runs a `with` block in a new flow, which follows the current one and any tokens of messages.

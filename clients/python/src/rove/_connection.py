@@ -5,7 +5,6 @@ import functools
 import os
 import socket
 import ssl
-import threading
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import Future
@@ -16,6 +15,7 @@ from typing import Any
 from ._bytes import Malformed
 from ._frames import Hello, Kind, decode_hello, encode_frame, take_frames
 from ._settings import Settings
+from ._threads import NATIVE, start_thread
 
 _DIAL_SECONDS = 5.0
 _CHUNK_BYTES = 256 << 10
@@ -65,8 +65,9 @@ class Connection:
             yield 0
         plain = yield from self._connect(lookup.result())
         if secure:
-            tls = settings.tls or _default_tls()
-            self.socket = tls.wrap_socket(plain, server_hostname=self.url.hostname, do_handshake_on_connect=False)
+            with NATIVE.tls:
+                tls = settings.tls or _default_tls()
+                self.socket = tls.wrap_socket(plain, server_hostname=self.url.hostname, do_handshake_on_connect=False)
             yield from _shake_hands(self.socket)
         self._write(self._request(settings.bearer))
         while b"\r\n\r\n" not in self._input and len(self._input) < _MAX_HEAD_BYTES:
@@ -132,7 +133,7 @@ class Connection:
 
     def _fill(self) -> None:
         assert self.socket
-        with contextlib.suppress(*_WOULD_BLOCK):
+        with NATIVE.tls, contextlib.suppress(*_WOULD_BLOCK):
             data = self.socket.recv(_CHUNK_BYTES)  # more than a TLS record, so nothing is left where no poll sees it
             if not data:
                 raise ConnectionError("it closed the stream")
@@ -156,7 +157,7 @@ class Connection:
         if self._frames:  # in one piece, since each system call can cost a wait for the interpreter
             self._output.append(memoryview(b"".join(self._frames)))
             self._frames.clear()
-        with contextlib.suppress(*_WOULD_BLOCK):
+        with NATIVE.tls, contextlib.suppress(*_WOULD_BLOCK):
             while self._output:
                 sent = self.socket.send(self._output[0])
                 self.unwritten -= sent
@@ -179,15 +180,18 @@ def _look_up(host: str, port: int, wake: Callable[[], None]) -> Future[list[Any]
     addresses: Future[list[Any]] = Future()
 
     def run() -> None:
+        with NATIVE.tls:  # so that none begins during a fork
+            NATIVE.lookups[addresses] = monotonic()
         try:
             addresses.set_result(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
         except OSError as error:
             addresses.set_exception(error)
+        NATIVE.lookups.pop(addresses, None)
         wake()
 
     try:
-        threading.Thread(target=run, name="rove-lookup", daemon=True).start()
-    except RuntimeError:  # the process is exiting
+        start_thread("lookup", run)
+    except RuntimeError:
         run()
     return addresses
 
@@ -195,7 +199,8 @@ def _look_up(host: str, port: int, wake: Callable[[], None]) -> Future[list[Any]
 def _shake_hands(secure: ssl.SSLSocket) -> Iterator[int]:
     while True:
         try:
-            return secure.do_handshake()
+            with NATIVE.tls:
+                return secure.do_handshake()
         except ssl.SSLWantReadError:
             yield EVENT_READ
         except ssl.SSLWantWriteError:

@@ -6,7 +6,7 @@ import functools
 from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass
-from typing import NamedTuple, ParamSpec, TypeVar
+from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 from ._gains import MAX_FLOW_KEYS, Gains, Spill, shed
 from ._token import (
@@ -161,29 +161,14 @@ def _references(bodies: Iterable[Body]) -> Entries:
 
 
 CURRENT: ContextVar[Flow | None] = ContextVar("rove.flow", default=None)
-
-
-class Scope:
-    """Makes a flow the current one in a `with` block.
-
-    A block in a generator can end in another context than it began in, whose flow is then left alone.
-    """
-
-    def __init__(self, flow: Flow | None) -> None:
-        self._flow = flow
-
-    def __enter__(self) -> None:
-        self._outside = CURRENT.get()
-        CURRENT.set(self._flow)
-
-    def __exit__(self, *_: object) -> None:
-        if CURRENT.get() is self._flow:
-            CURRENT.set(self._outside)
+BLOCKS: ContextVar[tuple[tuple[Any, Flow | None], ...]] = ContextVar("rove.blocks", default=())
+"""The scopes that a context has entered and not left, outermost first, each with the flow before it."""
 
 
 def run_in(flow: Flow | None, work: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
-    outside = CURRENT.set(flow)
+    outside, blocks = CURRENT.set(flow), BLOCKS.set(())
     try:
         return work(*args, **kwargs)
     finally:
         CURRENT.reset(outside)
+        BLOCKS.reset(blocks)

@@ -90,17 +90,17 @@ class Link:
             if source is None or report or len(events) >= _STEP_BYTES:
                 break
             item = source.popleft()
-            if isinstance(item, Report):
-                report = item
-            elif self._ledger.may_send(item, now):
-                events += item.data
-            else:
+            if not isinstance(item, Report) and not self._ledger.may_send(item, now):
                 continue
             if source is self._ledger.stalled:
                 self._repeats.add(self._next)
             item.sent_at = item.sent_at or now
             self._sent[self._next] = item
             self._next += 1
+            if isinstance(item, Report):
+                report = item
+            else:
+                events += item.data  # last, so that the item is put back if memory fails
         if events:
             self.connection.write(Kind.EVENTS, bytes(events))
         if report:

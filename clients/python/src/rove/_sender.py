@@ -6,7 +6,7 @@ import random
 import secrets
 import selectors
 import threading
-from time import monotonic
+from time import monotonic, sleep
 
 from ._bell import Bell
 from ._bytes import Malformed
@@ -17,6 +17,7 @@ from ._notes import Notes, OpenNote
 from ._process import LOCK, PROCESS
 from ._reports import Reports
 from ._settings import Settings
+from ._threads import start_thread
 
 _MIN_PAUSE, _MAX_PAUSE = 0.02, 1.0
 """Between failed rounds of the nodes."""
@@ -45,6 +46,7 @@ class Sender:
         self._thread: threading.Thread | None = None
         self._turn = threading.RLock()  # whoever holds it may use the sockets
         self._stopped = False
+        self._unguarded = True  # the program may have restored SIGTERM's default since the last step
         self._link: Link | None = None
         self._dials: list[Connection] = []
         self._next_index = 0
@@ -56,6 +58,9 @@ class Sender:
     def wake(self) -> None:
         """Has the thread look at the ledger soon. The caller holds the lock."""
         PROCESS.watch_multiprocessing()
+        if self._unguarded and (self.ledger.unsent or self.notes.active):
+            self._unguarded = False
+            PROCESS.guard_events()
         if self._thread and self._bell:
             self._bell.ring_soon()
         elif not self._stopped:
@@ -64,10 +69,18 @@ class Sender:
 
     def _start(self) -> None:
         bell = self._bell = self._bell or Bell()
-        thread = threading.Thread(target=self._run, args=[bell], name="rove-sender", daemon=True)
-        threading.Thread(target=bell.run, name="rove-bell", daemon=True).start()
-        thread.start()
-        self._thread = thread
+        bell.start()
+        self._thread = start_thread("sender", lambda: self._run(bell))
+
+    def recover(self) -> None:
+        """Follows the end of all other threads, which may have come in the midst of a step."""
+        self._thread, self._turn, self._stopped = None, threading.RLock(), self.ledger.closed
+        self._start_over()
+
+    def _start_over(self) -> None:
+        self._end_dials()
+        if self._link:
+            self._end_link(farewell=False)
 
     def flush(self, timeout: float) -> bool:
         """Returns whether all events and ended calls so far were accounted for in time."""
@@ -101,21 +114,31 @@ class Sender:
     def hang_up(self, for_good: bool) -> None:
         """Ends the streams. A node that gets no farewell counts its stream as one that may have lost events."""
         stopped, self._stopped = self._stopped or for_good, True
-        if self._bell:
-            self._bell.ring()
-        if self._thread and self._thread is not threading.current_thread():
-            with self._progress:  # which frees the lock, also if a signal's handler has come in the midst of `emit`
-                self._progress.wait_for(lambda: not self._thread, ANSWER_LIMIT)
-        with self._turn:
-            self._end_dials()
-            if self._link:
-                self._end_link(farewell=self.ledger.counts.buffered == 0 and not self.ledger.busy)
+        try:
+            if self._bell:
+                self._bell.ring()
+            if self._thread and self._thread is not threading.current_thread():
+                with self._progress:  # which frees the lock, also if a signal's handler has come in the midst of `emit`
+                    self._progress.wait_for(lambda: not self._thread, ANSWER_LIMIT)
+            if self._turn.acquire(timeout=ANSWER_LIMIT):  # a thread that is stuck must not keep the process from ending
+                try:
+                    self._close_sockets()
+                finally:
+                    self._turn.release()
+        finally:
             with LOCK:
-                if self._bell:
-                    self._bell.close()
-                self._bell, self._stopped, self._dial_at = None, stopped, 0
+                self._stopped, self._dial_at = stopped, 0
                 if stopped:
                     self.ledger.close()
+
+    def _close_sockets(self) -> None:
+        self._end_dials()
+        if self._link:
+            self._end_link(farewell=self.ledger.counts.buffered == 0 and not self.ledger.busy)
+        with LOCK:
+            if self._bell:
+                self._bell.close()
+            self._bell = None
 
     def abandon(self) -> None:
         """Closes a child's copies of the sockets, and sends nothing on them."""
@@ -140,7 +163,19 @@ class Sender:
                 self._progress.notify_all()
 
     def _step(self, bell: Bell, deadline: float) -> None:
+        try:
+            self._try_step(bell, deadline)
+        except Exception as error:  # such as a lack of memory
+            if threading.current_thread() is not self._thread:
+                raise
+            sleep(TICK)
+            with contextlib.suppress(Exception):
+                self.reports.add("connection", f"the sender starts again after {error!r}")
+                self._start_over()
+
+    def _try_step(self, bell: Bell, deadline: float) -> None:
         ready = self._wait(bell, deadline)
+        self._unguarded = True
         try:
             if self._link:
                 self._link.receive(self._link.connection in ready)

@@ -1,97 +1,55 @@
-"""Lets a worker of `multiprocessing.Pool` send its last events, although the pool ends it with SIGTERM.
+"""Tells when a worker of `multiprocessing.Pool` is between tasks. See journal/pools-of-processes.md.
 
-Python runs a handler only between bytecodes, so one would keep a task that is stuck in C from ending.
-This one is therefore in place only between tasks. See journal/pools-of-processes.md.
+The pool ends its workers with SIGTERM. One that is between tasks should first send its events, while a task that is
+stuck must end at once.
 """
 
-import contextlib
-import ctypes
 import multiprocessing.pool
-import os
 import signal
-import sys
-import threading
-import time
 from collections.abc import Callable
-from multiprocessing.queues import SimpleQueue
+from multiprocessing.reduction import ForkingPickler
+from typing import Any
 
-_SPARE_TOOLS = 3, 4
-"""The ids of `sys.monitoring` that are not meant for debuggers and profilers."""
-_REPEAT_SECONDS = 0.05
-_set_signal = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int, ctypes.c_void_p)(("PyOS_setsig", ctypes.pythonapi))
-
-
-def _on_main_thread() -> bool:
-    return threading.current_thread() is threading.main_thread()
+_LOOK_SECONDS = 0.25
+_NO_MORE_TASKS = bytes(ForkingPickler.dumps(None))
 
 
-class Worker:
-    def __init__(self, leave: Callable[[], None]) -> None:
-        self._leave = leave
-        self._leaving = self._signalled = False
-        self._bell: int | None = None
-        """The pipe to which the interpreter writes each signal's number between tasks."""
-
-    def watch(self) -> bool:
-        """Returns whether the interpreter will tell when tasks begin and end."""
-        if sys.version_info >= (3, 12) and sys.platform != "win32":
-            monitoring, events = sys.monitoring, sys.monitoring.events
-            for tool in _SPARE_TOOLS:
-                if not monitoring.get_tool(tool):
-                    monitoring.use_tool_id(tool, "rove")
-                    monitoring.register_callback(tool, events.PY_RETURN, self._on_got)
-                    monitoring.register_callback(tool, events.PY_START, self._on_put)
-                    monitoring.set_local_events(tool, SimpleQueue.get.__code__, events.PY_RETURN)
-                    monitoring.set_local_events(tool, SimpleQueue.put.__code__, events.PY_START)
-                    return True
+def watch_tasks(on_task: Callable[[], None], on_result: Callable[[], None]) -> bool:
+    """Returns whether this is such a worker. It changes only the worker's own ends of the pool's two queues."""
+    process: Any = multiprocessing.current_process()
+    if process._target is not multiprocessing.pool.worker:  # type: ignore[attr-defined]
         return False
+    tasks, results = process._args[:2]
+    receive, send = tasks._reader.recv_bytes, results._writer.send_bytes
 
-    def _on_put(self, *_: object) -> None:
-        is_result = _on_main_thread() and sys._getframe(2).f_globals is vars(multiprocessing.pool)
-        if is_result and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-            with contextlib.suppress(OSError, RuntimeError, ValueError):  # there may be no pipe or thread to be had
-                self._stand_by()
+    def receive_task() -> object:
+        _wait(tasks._reader.poll)
+        if (task := receive()) != _NO_MORE_TASKS:
+            on_task()
+        return task
 
-    def _stand_by(self) -> None:
-        if self._bell is None:
-            heard, bell = os.pipe()
-            os.set_blocking(bell, False)
-            threading.Thread(target=self._repeat, args=[heard], name="rove-signal", daemon=True).start()
-            self._bell = bell
-        if (own := signal.set_wakeup_fd(self._bell)) == -1:
-            signal.signal(signal.SIGTERM, self._on_signal)
-        else:
-            signal.set_wakeup_fd(own)
+    def send_result(result: bytes) -> None:
+        on_result()
+        send(result)
 
-    def _repeat(self, heard: int) -> None:
-        """A signal that comes just before a wait does not interrupt it, and the handler would then never run."""
-        with contextlib.suppress(OSError):
-            while numbers := os.read(heard, 64):
-                while signal.SIGTERM in numbers and not self._signalled:
-                    signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGTERM)
-                    time.sleep(_REPEAT_SECONDS)
+    tasks._reader.recv_bytes, results._writer.send_bytes, tasks._rlock = receive_task, send_result, _Turn(tasks._rlock)
+    return True
 
-    def _on_got(self, _code: object, _offset: int, task: object) -> None:
-        if task is not None and _on_main_thread():  # None asks the worker to exit, and the signal follows it
-            self._stand_down()
 
-    def _stand_down(self) -> None:
-        if signal.getsignal(signal.SIGTERM) == self._on_signal:
-            _set_signal(signal.SIGTERM, None)  # alone, the next call would swallow a signal that came in its midst
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            signal.set_wakeup_fd(-1)
+def _wait(until: Callable[..., bool]) -> None:
+    """A signal that comes just before a wait does not interrupt it, and the program's handler would then never run."""
+    while not until(timeout=_LOOK_SECONDS if callable(signal.getsignal(signal.SIGTERM)) else None):
+        pass
 
-    def _on_signal(self, *_: object) -> None:
-        self._signalled = True
-        if not self._leaving:
-            self.leave()
 
-    def leave(self) -> None:
-        """Sends what is left, and then obeys any signal that has come."""
-        self._leaving = True
-        try:
-            self._leave()
-        finally:
-            self._stand_down()
-            if self._signalled:
-                os.kill(os.getpid(), signal.SIGTERM)
+class _Turn:
+    """The lock at which idle workers queue."""
+
+    def __init__(self, lock: Any) -> None:
+        self._lock = lock
+
+    def __enter__(self) -> None:
+        _wait(self._lock.acquire)
+
+    def __exit__(self, *_: object) -> None:
+        self._lock.release()

@@ -6,9 +6,10 @@ from typing import Any
 
 from ._client import Client
 from ._fields import OWN, Fields
-from ._flow import CURRENT, Scope
+from ._flow import CURRENT
 from ._process import EXIT_SECONDS
 from ._reading import Reading
+from ._scope import Scope
 from ._serving import MARKER, Serving
 
 __all__ = ["Middleware"]

@@ -1,0 +1,110 @@
+"""Puts off the default effect of SIGTERM until the last events are sent. See journal/last-events-at-sigterm.md.
+
+No handler in Python is involved, so the program still sees the default, and its own handler simply replaces all this.
+`faulthandler` catches the signal and writes to a socket, which wakes a thread. It then calls the handler before it,
+which is C's `alarm`. That takes the signal's number for seconds, and so ends a process in which no thread can run.
+"""
+
+import contextlib
+import ctypes
+import faulthandler
+import operator
+import os
+import select
+import signal
+import socket
+import time
+from collections.abc import Callable
+from functools import partial
+
+from ._threads import start_thread
+
+_TERM = int(signal.SIGTERM)
+_get_handler = partial(ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi)), _TERM)
+_set_handler = partial(
+    ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int, ctypes.c_void_p)(("PyOS_setsig", ctypes.pythonapi)), _TERM
+)
+_ALARM = ctypes.cast(ctypes.pythonapi.alarm, ctypes.c_void_p).value
+_LOOKS, _LOOK_SECONDS = 1000, 0.001
+
+
+class Sigterm:
+    def __init__(self, leave: Callable[[], None]) -> None:
+        """`leave` must end with a call of `stand_down`."""
+        self._leave = leave
+        self._sockets: tuple[socket.socket, ...] = ()
+        self._handler: int | None = None
+        self._is_held = False
+
+    def stand_by(self) -> None:
+        """Does nothing if the signal is handled or ignored, which for the first process is the default."""
+        if _get_handler() or os.getpid() == 1:
+            return
+        with contextlib.suppress(OSError, RuntimeError):  # there may be no socket or thread to be had
+            if not self._sockets:
+                heard, bell = socket.socketpair()
+                heard.setblocking(True)
+                bell.setblocking(False)
+                start_thread("signal", partial(self._listen, heard))
+                self._sockets = heard, bell
+            steps: list[Callable[[], object]] = [
+                partial(faulthandler.unregister, _TERM),
+                partial(_set_handler, _ALARM),
+                partial(faulthandler.register, _TERM, self._sockets[1].fileno(), all_threads=False, chain=True),
+                _get_handler,
+            ]
+            # No bytecode runs between the check and the last step, so no thread can set a handler of its own meanwhile.
+            results: list[object] = []
+            check_and_set: list[Callable[[], object]] = [
+                _get_handler,
+                partial(results.extend, map(operator.call, steps)),
+            ]
+            if not any(map(operator.call, check_and_set)) and isinstance(results[-1], int):
+                self._handler = results[-1]
+
+    def _listen(self, heard: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            while heard.recv(1, socket.MSG_PEEK):
+                for _ in range(_LOOKS):  # the handler writes before it sets the alarm
+                    if _is_alarmed():
+                        self._leave()
+                    time.sleep(_LOOK_SECONDS)
+                heard.recv(1 << 20)  # it was the signal of a child that was forked in C
+
+    def stand_down(self) -> None:
+        """Restores the default, and obeys any signal that has come."""
+        if self._handler and _get_handler() == self._handler:
+            _set_handler(None)
+        if self._sockets and _is_alarmed() and _is_readable(self._sockets[0]):
+            _obey()
+
+    def before_fork(self) -> None:
+        """Holds the signal back, since the child's would ring the parent's socket."""
+        self._is_held = bool(self._sockets) and _TERM not in signal.pthread_sigmask(signal.SIG_BLOCK, [_TERM])
+
+    def after_fork(self) -> None:
+        if self._is_held:
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [_TERM])
+
+    def forked(self) -> None:
+        self.stand_down()
+        for end in self._sockets:
+            end.close()
+        self._sockets = ()
+
+
+def _is_alarmed() -> bool:
+    return signal.getitimer(signal.ITIMER_REAL)[0] > 0
+
+
+def _is_readable(end: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(end, select.POLLIN)
+    return any(events & select.POLLIN for _, events in poll.poll(0))
+
+
+def _obey() -> None:
+    while True:  # `faulthandler` puts its handler back as that returns
+        _set_handler(None)
+        os.kill(os.getpid(), _TERM)
+        time.sleep(_LOOK_SECONDS)

@@ -1,0 +1,63 @@
+"""Starts the client's threads, and keeps a fork from catching one of them with a lock that the child would need."""
+
+import os
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, wait
+from typing import Any
+
+_TLS_SECONDS = 5.0
+_LOOKUP_SECONDS = 0.25
+"""An older lookup is waiting for the network, and holds no lock."""
+
+
+def uwsgi_forbids_threads() -> bool:
+    """Its master forks with none of Python's hooks, so a thread that then held the interpreter would hang the worker.
+
+    Before 2.0.27, an idle worker lets no other thread run unless an option says so.
+    """
+    uwsgi: Any = sys.modules.get("uwsgi")
+    if not hasattr(uwsgi, "worker_id"):
+        return False
+    return not uwsgi.has_threads or (uwsgi.worker_id() == 0 and uwsgi.masterpid() in (0, os.getpid()))
+
+
+def start_thread(job: str, work: Callable[[], object]) -> threading.Thread:
+    """Raises RuntimeError if the process can have no more threads."""
+    if sys.is_finalizing() or uwsgi_forbids_threads():
+        raise RuntimeError("rove: no thread may start now")
+
+    def run() -> None:
+        # A signal that came to this thread would not wake the program's. A green thread shares that one's mask.
+        if sys.platform != "win32" and threading.get_native_id() != starter:
+            signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        work()
+
+    starter, thread = threading.get_native_id(), threading.Thread(target=run, name=f"rove-{job}", daemon=True)
+    thread.start()
+    return thread
+
+
+class Native:
+    """OpenSSL and the resolver have locks of their own, which a fork copies as they are."""
+
+    def __init__(self) -> None:
+        self.renew()
+
+    def renew(self) -> None:
+        self.tls = threading.RLock()
+        """Is held over each call of OpenSSL, none of which waits for the network."""
+        self.lookups: dict[Future[Any], float] = {}
+        """Those under way, with the times at which they began."""
+
+    def pause(self) -> None:
+        """Takes `tls`, unless that is stuck."""
+        self.tls.acquire(timeout=_TLS_SECONDS)
+        for lookup, began in self.lookups.copy().items():
+            wait([lookup], began + _LOOKUP_SECONDS - time.monotonic())
+
+
+NATIVE = Native()
