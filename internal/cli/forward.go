@@ -30,7 +30,7 @@ type ForwardCmd struct {
 func (*ForwardCmd) Help() string {
 	return "Each verdict is delivered at least once, with its id as the idempotency key. " +
 		"ROVE_FORWARD_AUTHORIZATION, if set, is sent to the receiver as the Authorization header.\n\n" +
-		"If verdicts have expired unread or the cluster was restored, it tells the receiver and exits with 2. The next run goes on past the loss."
+		"If verdicts have expired unread or the cluster was restored, it tells the receiver once, and goes on with all that is left."
 }
 
 // Run forwards until ctx ends.

@@ -22,11 +22,11 @@ func printSummary(out *Output, s *schema.Summary, by request.Grouping) (err erro
 	for i := 0; i < len(s.Groups) && !out.Terminal && err == nil; i++ {
 		err = out.JSON(&s.Groups[i])
 	}
-	if s.More {
-		out.Notef("These are the first %d groups, and there are more.", len(s.Groups))
-	}
 	if err == nil && s.ShardsMissing > 0 {
 		err = fmt.Errorf("the counts are partial: %d shards did not answer", s.ShardsMissing)
+	}
+	if err == nil && s.More {
+		err = fmt.Errorf("the counts are partial: these are only the first %d groups, so narrow the filter or group by less", len(s.Groups))
 	}
 	return err
 }

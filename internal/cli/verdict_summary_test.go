@@ -50,7 +50,6 @@ func TestASummaryOnATerminal(t *testing.T) {
 	const want = `LINK        VIOLATED  INCONCLUSIVE  SATISFIED  FIRST             LAST              
 a -> b\x1b  240       0             0          2027-01-08 10:30  2027-01-08 10:30  ########################
 -           0         1             9          -                 -                 #
-These are the first 2 groups, and there are more.
 `
 	if text.String() != want || err == nil || !strings.Contains(err.Error(), "3 shards") {
 		t.Errorf("the error is %v, after:\n%s", err, &text)

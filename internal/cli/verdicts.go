@@ -25,6 +25,7 @@ type VerdictsCmd struct {
 	Follow        bool         `short:"f" help:"Go on with new verdicts, also when a node fails."`
 	Part          cluster.Part `default:"1/1" placeholder:"I/N" help:"Show only the keys in part I of N, so that N readers can share the work."`
 	After         string       `placeholder:"CURSOR" help:"Start after this cursor, or with now, after all verdicts so far."`
+	PastLoss      bool         `help:"With --after, read what is left even if some verdicts are gone."`
 	Cursors       bool         `help:"Print cursor lines too, for --after."`
 	Newest        int          `short:"n" placeholder:"N" help:"Show only the N newest, the newest first."`
 	GroupBy       string       `placeholder:"LIST" help:"Count the verdicts by any of rule, reason, cause, link and minute."`
@@ -56,6 +57,8 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 		return errors.New("--newest and --group-by can't be used with --follow, --after, --cursors or --part")
 	case c.Newest < 0 || c.Newest > 0 && by != 0:
 		return errors.New("--newest must be positive, and can't be used with --group-by")
+	case c.PastLoss && c.After == "":
+		return errors.New("--past-loss needs --after")
 	case c.Minutes != 0 && by&request.ByMinute == 0:
 		return errors.New("--minutes needs --group-by minute")
 	}
@@ -86,7 +89,7 @@ func (c *VerdictsCmd) Run(ctx context.Context, out *Output) error {
 
 func (c *VerdictsCmd) printStream(ctx context.Context, out *Output, client *apiclient.Client, filter request.Filter) error {
 	buffered := bufio.NewWriterSize(out.Stdout, 64<<10)
-	query := apiclient.Query{After: c.After, Outcomes: filter.Outcomes, Filter: filter, Part: c.Part, Follow: c.Follow}
+	query := apiclient.Query{After: c.After, Outcomes: filter.Outcomes, Filter: filter, Part: c.Part, Follow: c.Follow, PastLoss: c.PastLoss}
 	query.OnWait = func() { _ = buffered.Flush() } // the next write returns any error
 	broken := false
 	query.OnBreak = func(cause error) {
@@ -123,15 +126,41 @@ func (c *VerdictsCmd) printStream(ctx context.Context, out *Output, client *apic
 // withWayOn adds the cursor that resumes past a loss to its error.
 func withWayOn(err error) error {
 	if cursor := apiclient.CursorPastLoss(err); cursor != "" {
-		return fmt.Errorf("%w\nTo read all that is left, use --after %s", err, cursor)
+		return fmt.Errorf("%w\nTo read all that is left, add --past-loss and use --after %s", err, cursor)
 	}
 	return err
 }
 
+// printNewest prints a search. Its pages hold nothing back from expiry, so one with several begins again under a hold.
 func printNewest(ctx context.Context, out *Output, client *apiclient.Client, filter request.Filter, limit int) error {
+	search := func(next string, left int) (schema.Found, error) {
+		return client.Search(ctx, filter, next, min(left, request.MaxNewest))
+	}
+	first, err := search("", limit)
+	if err != nil {
+		return err
+	}
+	if !first.More || len(first.Verdicts) == limit || first.ShardsMissing > 0 {
+		return printPages(out, limit, func(string, int) (schema.Found, error) { return first, nil })
+	}
+	kept, err := client.Keep(ctx, filter)
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	if err := printPages(out, limit, search); err != nil {
+		return err
+	}
+	if err := kept.Check(); err != nil {
+		return fmt.Errorf("the list may be partial: %w", err)
+	}
+	return nil
+}
+
+func printPages(out *Output, limit int, search func(next string, left int) (schema.Found, error)) error {
 	printer := out.Verdicts(out.Stdout)
 	for left, next := limit, ""; left > 0; {
-		page, err := client.Search(ctx, filter, next, min(left, request.MaxNewest))
+		page, err := search(next, left)
 		for i := 0; i < len(page.Verdicts) && err == nil; i++ {
 			err = printer.Print(&page.Verdicts[i])
 		}

@@ -24,3 +24,6 @@ type Found struct {
 
 // FormType is the content type of the body of POST /v1/verdicts.
 const FormType = "application/x-www-form-urlencoded"
+
+// MaxGroups is the most groups that a Summary lists.
+const MaxGroups = 100_000

@@ -13,6 +13,7 @@ import (
 var (
 	errNoToken      = refusal(schema.Unauthorized, "this call needs a token (ROVE_TOKEN), as Authorization: Bearer TOKEN")
 	errUnknownToken = refusal(schema.Unauthorized, "this node does not know the token (ROVE_TOKEN): it is mistyped, withdrawn, or not yet given to this node")
+	errForeignHost  = refusal(schema.Forbidden, "a node with no token (ROVE_TOKEN) answers only to its address, to localhost, or to the name in --http")
 	errWithdrawn    = refusal(schema.Unauthorized, "the token was withdrawn")
 )
 
@@ -45,6 +46,8 @@ func bearer(r *http.Request) string {
 func (s *Server) authorize(r *http.Request) error {
 	needed, purpose := rightsFor(r)
 	switch rights := s.options.Tokens.RightsOf(bearer(r)); {
+	case !s.isMeant(r):
+		return errForeignHost
 	case rights&needed != 0, r.URL.Path == readyPath, s.options.Tokens.Owns(bearer(r), setIn(r.URL.Path)):
 		return nil
 	case bearer(r) == "":
@@ -55,6 +58,11 @@ func (s *Server) authorize(r *http.Request) error {
 		return notOwner(setIn(r.URL.Path))
 	}
 	return refusal(schema.Forbidden, "this call needs a token to %s, and this token is not one", purpose)
+}
+
+// isMeant is false for a call that may be a web site's, with no token to stop it.
+func (s *Server) isMeant(r *http.Request) bool {
+	return s.options.Tokens != nil || schema.IsOwnHost(r.Host, s.options.Listen)
 }
 
 func notOwner(set string) error {

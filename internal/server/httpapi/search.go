@@ -12,7 +12,7 @@ import (
 
 const (
 	defaultPage              = 100
-	defaultGroups, maxGroups = 10_000, 100_000
+	defaultGroups, maxGroups = 10_000, schema.MaxGroups
 	maxBucketMinutes         = 31 * 24 * 60
 	// maxFinding bounds the searches and summaries that a node has open, since each gathers from every shard.
 	maxFinding = 32

@@ -46,6 +46,8 @@ type Options struct {
 	Poller *poll.Poller
 	// Tokens guard every call but /readyz.
 	Tokens *access.Tokens
+	// Listen is the address as it was given. With no Tokens, calls for other sites' names are refused.
+	Listen string
 	// Secrets is shown in the metrics.
 	Secrets *access.Secrets
 	Trace   *tracelog.Split
@@ -185,7 +187,7 @@ func (s *Server) routes() map[string]methods {
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer s.survive(func() { panic(http.ErrAbortHandler) })
 	switch err := s.authorize(r); {
-	case isPage(r):
+	case isPage(r) && s.isMeant(r):
 		s.getPage(w, r)
 	case err != nil:
 		s.refuse(w, r, err)

@@ -191,7 +191,7 @@ func run(ctx context.Context, cfg Config) error {
 	handler := httpapi.New(n, httpapi.Options{
 		Tokens: secrets.Tokens, Secrets: secrets, Poller: streams, Trace: trace, Store: n.store, Usage: n.diskUsage, Disk: n.describeDisk,
 		Log: cfg.Log, Version: cfg.Version, Retain: min(cfg.Retain, cfg.RetainIdle),
-		Lasting: descriptors.Lasting, Loader: &n.loader,
+		Lasting: descriptors.Lasting, Loader: &n.loader, Listen: cfg.HTTP,
 	})
 	n.lingering.tell = handler.SetLinger
 	server := &http.Server{

@@ -20,6 +20,7 @@ func (c *Client) Search(ctx context.Context, f request.Filter, page string, limi
 // Summary counts the verdicts that match a filter. minutes is the length of a group by minute, or 0 for one.
 func (c *Client) Summary(ctx context.Context, f request.Filter, by request.Grouping, minutes int) (schema.Summary, error) {
 	query := f.Parameters()
+	query.Set("limit", strconv.Itoa(schema.MaxGroups))
 	if query.Set("group_by", by.String()); minutes != 0 {
 		query.Set("minutes", strconv.Itoa(minutes))
 	}

@@ -41,6 +41,8 @@ type Query struct {
 	Filter   request.Filter   // its own Outcomes don't count
 	Part     cluster.Part
 	Follow   bool
+	// PastLoss begins with what is left after the cursor, whatever has been lost until the stream opens. A later loss is still an error.
+	PastLoss bool
 	// OnCursor is called from Next with each cursor, once all verdicts before it were returned.
 	OnCursor func(cursor string)
 	// OnBreak is called from Next each time that the stream has to be resumed.
@@ -107,9 +109,9 @@ func (c *Client) Verdicts(ctx context.Context, q Query) (*Verdicts, error) {
 	s := &Verdicts{ctx: ctx, client: c, query: q, node: int(c.current.Load()), repeats: map[string]struct{}{}}
 	var failure error
 	for range c.urls {
-		switch err := s.connect(); {
+		switch err := s.begin(); {
 		case err == nil:
-			s.holder.cursor = q.After
+			s.holder.cursor = s.query.After
 			ctx, s.stopHolding = context.WithCancel(ctx)
 			go s.holder.run(ctx, c, q)
 			return s, nil
@@ -121,6 +123,21 @@ func (c *Client) Verdicts(ctx context.Context, q Query) (*Verdicts, error) {
 		s.node = (s.node + 1) % len(c.urls)
 	}
 	return nil, failure
+}
+
+// begin connects for the first time. A cursor past a loss lasts only for seconds, so it is used at once.
+func (s *Verdicts) begin() error {
+	for round := 0; ; round++ {
+		err := s.connect()
+		resume := CursorPastLoss(err)
+		if resume == "" || !s.query.PastLoss {
+			return err
+		}
+		s.query.After = resume
+		if err := pause(s.ctx, round); err != nil {
+			return err
+		}
+	}
 }
 
 // isFinal counts a failure, and reports whether no node is worth another try.

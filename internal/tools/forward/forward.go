@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -83,16 +84,9 @@ func Run(ctx context.Context, c Config) error {
 	c.Log.Info("forwarding", "outcomes", c.Outcomes.String(), "resuming", file.state.Cursor != "")
 
 	ctx, cancel := context.WithCancel(ctx)
-	items := make(chan item, roundSize)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
-	var readErr error
-	after := file.state.Cursor
-	background.Go(func() {
-		readErr = c.read(ctx, after, file.stored, items)
-		close(items)
-	})
 	if receiver, ok := c.Receiver.(forgetful); ok {
 		if err := receiver.KeepIn(c.CursorFile + ".firing"); err != nil {
 			return err
@@ -102,6 +96,49 @@ func Run(ctx context.Context, c Config) error {
 
 	background.Go(func() { c.retryRefused(ctx) })
 
+	var loss error
+	for {
+		err := c.follow(ctx, file, loss)
+		switch {
+		case !apiclient.RefusesCursor(err):
+			return err
+		case apiclient.CursorPastLoss(err) == "":
+			err = fmt.Errorf("%w: remove %s to start again from the oldest verdict that is kept", err, c.CursorFile)
+			return errors.Join(fmt.Errorf("%s: %w", cannotResume, err), c.reportLoss(ctx, file.state.Cursor, err))
+		}
+		loss = err
+	}
+}
+
+// follow delivers verdicts until the stream fails for good. It begins at the stored cursor, or past the loss for which that was refused.
+// It reads while it reports that loss, so that no more verdicts expire meanwhile.
+func (c *Config) follow(ctx context.Context, file *cursorFile, loss error) error {
+	refused := file.stored()
+	query := apiclient.Query{After: cmp.Or(apiclient.CursorPastLoss(loss), refused), Outcomes: c.Outcomes, Follow: true, PastLoss: loss != nil}
+	query.Stored = func() string {
+		if stored := file.stored(); stored != refused {
+			return stored
+		}
+		return query.After
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	items := make(chan item, roundSize)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer cancel()
+	var readErr error
+	reading.Go(func() {
+		readErr = c.read(ctx, query, items)
+		close(items)
+	})
+	if loss != nil {
+		if err := c.reportLoss(ctx, refused, fmt.Errorf("%w: it goes on with all that is left", loss)); err != nil {
+			return err
+		}
+		if err := file.advance(query.After); err != nil {
+			return err
+		}
+	}
 	for first := range items {
 		// The first cursor says when the reading began. Without it, a restart could not know what has expired since.
 		if file.state.Cursor == "" {
@@ -116,9 +153,6 @@ func Run(ctx context.Context, c Config) error {
 		if err := file.advance(cursor); err != nil {
 			return err
 		}
-	}
-	if apiclient.RefusesCursor(readErr) {
-		return c.reportLoss(ctx, file, readErr)
 	}
 	return readErr
 }
@@ -138,7 +172,7 @@ func takeRound(next item, items <-chan item) (verdicts []verdict.Verdict, cursor
 }
 
 // read follows the cluster's verdicts until it fails for good.
-func (c *Config) read(ctx context.Context, after string, stored func() string, items chan<- item) error {
+func (c *Config) read(ctx context.Context, query apiclient.Query, items chan<- item) error {
 	put := func(i item) {
 		select {
 		case items <- i:
@@ -146,7 +180,6 @@ func (c *Config) read(ctx context.Context, after string, stored func() string, i
 		}
 	}
 	broken := false
-	query := apiclient.Query{After: after, Outcomes: c.Outcomes, Follow: true, Stored: stored}
 	query.OnCursor = func(cursor string) {
 		broken = false
 		if ctx.Err() == nil { // once ctx has ended, put may have skipped a verdict
@@ -163,6 +196,7 @@ func (c *Config) read(ctx context.Context, after string, stored func() string, i
 	var stream *apiclient.Verdicts
 	err := c.retry(ctx, "cluster not reached", apiclient.Temporary, func() (err error) {
 		stream, err = c.Cluster.Verdicts(ctx, query)
+		query.PastLoss = false // what expires in an outage is a loss of its own
 		return err
 	})
 	if err != nil {

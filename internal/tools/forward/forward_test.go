@@ -32,12 +32,12 @@ func violation(i int) *verdict.Verdict {
 	}
 }
 
-// configFor serves count verdicts, with a cursor after each ten. The cursor "old" gets 410, and any other word 400.
+// configFor serves count verdicts, with a cursor after each ten. The cursors "older" and then "old" get 410, and any other word 400.
 func configFor(t *testing.T, count int, receiver Receiver) Config {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		first, err := strconv.Atoi("0" + r.URL.Query().Get("after"))
-		if r.URL.Query().Get("after") == "old" {
-			http.Error(w, `{"code":"cursor_gone","error":"verdicts have expired","cursor":"10"}`, http.StatusGone)
+		if resume := map[string]string{"older": "old", "old": "10"}[r.URL.Query().Get("after")]; resume != "" {
+			http.Error(w, `{"code":"cursor_gone","error":"verdicts have expired","cursor":"`+resume+`"}`, http.StatusGone)
 			return
 		}
 		if err != nil {
@@ -224,22 +224,28 @@ func noticeHook(t *testing.T, status int) (Receiver, <-chan string) {
 	return receiver, bodies
 }
 
-func TestLossIsReportedAndTheNextRunGoesOn(t *testing.T) {
+func TestLossIsReportedOnceAndTheForwarderGoesOn(t *testing.T) {
 	for _, status := range []int{http.StatusOK, http.StatusBadRequest} {
-		receiver, bodies := noticeHook(t, status)
-		c := configFor(t, 20, receiver)
-		must(t, os.WriteFile(c.CursorFile, []byte(`{"format":1,"outcomes":"satisfied,violated,inconclusive","cursor":"old"}`), 0o600))
-		if err := Run(t.Context(), c); err == nil || !strings.Contains(err.Error(), "cannot resume") {
-			t.Fatalf("the forwarder ended with %v", err)
-		}
-		if len(bodies) != 2 || !strings.Contains(<-bodies, `"notice":"cannot_resume"`) || storedCursor(c) != 10 {
-			t.Fatalf("with status %d, %d more notices were sent, and the cursor is %d", status, len(bodies), storedCursor(c))
-		}
-		h, receiver := newHook(t, func(string, int) int { return http.StatusNoContent })
-		c.Receiver = receiver
-		runUntil(t, c, "the rest is delivered", func() bool { return storedCursor(c) == 20 })
-		if h.count(h.accepted, "P9") != 0 || h.count(h.accepted, "P10") != 1 {
-			t.Errorf("delivered: %v", h.accepted)
+		for _, cursor := range []string{"old", "older"} {
+			notified, bodies := noticeHook(t, status)
+			h, receiver := newHook(t, func(string, int) int { return http.StatusNoContent })
+			c := configFor(t, 20, splitReceiver{receiver, notified})
+			must(t, os.WriteFile(c.CursorFile, []byte(`{"format":1,"outcomes":"satisfied,violated,inconclusive","cursor":"`+cursor+`"}`), 0o600))
+			runUntil(t, c, "the rest is delivered", func() bool { return storedCursor(c) == 20 })
+			if len(bodies) != 2 || !strings.Contains(<-bodies, `"notice":"cannot_resume"`) {
+				t.Fatalf("with status %d, %d more notices were sent", status, len(bodies))
+			}
+			if h.count(h.accepted, "P9") != 0 || h.count(h.accepted, "P10") != 1 {
+				t.Errorf("delivered: %v", h.accepted)
+			}
 		}
 	}
 }
+
+// splitReceiver sends notices elsewhere than verdicts.
+type splitReceiver struct {
+	Receiver
+	notified Receiver
+}
+
+func (r splitReceiver) Notify(ctx context.Context, n Notice) error { return r.notified.Notify(ctx, n) }

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
-	"rove.example/rove/internal/tools/apiclient"
 )
+
+const cannotResume = "cannot resume, and verdicts may never be delivered"
 
 // Notice tells a receiver that the forwarder could not resume, so that some verdicts will never reach it.
 type Notice struct {
@@ -20,18 +20,11 @@ type Notice struct {
 	Message string `json:"message"`
 }
 
-// reportLoss tells the log and the receiver that the cluster has refused the cursor. Only then does
-// it store the cursor that resumes past the loss, if there is one, so that the next run goes on.
-func (c *Config) reportLoss(ctx context.Context, file *cursorFile, refusal error) error {
-	resume := apiclient.CursorPastLoss(refusal)
-	wayOn := "start the forwarder again to deliver all that is left"
-	if resume == "" {
-		wayOn = fmt.Sprintf("remove %s to start again from the oldest verdict that is kept", c.CursorFile)
-	}
-	loss := fmt.Errorf("cannot resume, and verdicts may never be delivered: %w: %s", refusal, wayOn)
-	c.Log.Error("cannot resume, and verdicts may never be delivered", "error", refusal)
+// reportLoss tells the log and the receiver that the cluster has refused a cursor. That must stay stored unless it returns nil.
+func (c *Config) reportLoss(ctx context.Context, cursor string, refusal error) error {
+	c.Log.Error(cannotResume, "error", refusal)
 
-	notice := Notice{ID: fmt.Sprintf("%016x", xxhash.Sum64String(file.state.Cursor)), Kind: "cannot_resume", Message: "rove forward " + loss.Error()}
+	notice := Notice{ID: fmt.Sprintf("%016x", xxhash.Sum64String(cursor)), Kind: "cannot_resume", Message: fmt.Sprintf("rove forward %s: %v", cannotResume, refusal)}
 	patient := patiently()
 	worthIt := func(err error) bool { return mayAcceptLater(err) && patient(err) }
 	err := c.retry(ctx, "notice of the loss not delivered", worthIt, func() error { return c.Receiver.Notify(ctx, notice) })
@@ -42,11 +35,9 @@ func (c *Config) reportLoss(ctx context.Context, file *cursorFile, refusal error
 		c.Log.Error("the receiver refuses the notice of the loss", "error", err)
 	} else if err != nil {
 		body, _ := json.Marshal(notice) // which has only strings
-		if err := c.setAside(notice.ID, body, err); err != nil {
-			return errors.Join(loss, err)
-		}
+		return c.setAside(notice.ID, body, err)
 	}
-	return errors.Join(loss, file.advance(resume))
+	return nil
 }
 
 // mayAcceptLater is false for a receiver that takes nothing but verdicts.

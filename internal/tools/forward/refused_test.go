@@ -1,7 +1,6 @@
 package forward
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/apiclient"
@@ -72,11 +70,6 @@ func TestARefusedNoticeHoldsUpNoVerdictAndIsNotLost(t *testing.T) {
 		receiver, mended, accepted := fussyHook(t, `"notice"`, fail)
 		c := configFor(t, 20, receiver)
 		must(t, os.WriteFile(c.CursorFile, []byte(storedState+`old"}`), 0o600))
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		if err := Run(ctx, c); !strings.Contains(err.Error(), "cannot resume") {
-			t.Fatalf("the forwarder ended with %v", err)
-		}
 		runUntil(t, c, "the rest is delivered", func() bool { return storedCursor(c) == 20 })
 		mended.Store(true)
 		runUntil(t, c, "the notice is delivered", func() bool { return len(accepted) > 0 && nothingSetAside(c) })

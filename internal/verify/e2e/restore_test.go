@@ -65,10 +65,9 @@ func TestBackUpAndRestore(t *testing.T) {
 		u.run(0, "", "recover", "--restored", "--yes", "--data", n.Dir)
 	})
 	u.run(0, histories("after", 30), "emit")
-	u.contains(u.run(2, "", forward...), "cannot resume", "older disks")
 	u.background(forward...)
 	u.eventually("the new violations are delivered", func() bool { return count(`"key":"after`) == 30 })
-	if notices, kept := count("cannot_resume"), count(`"key":"kept`); notices != 1 || kept != 20 {
+	if notices, kept := count("cannot_resume"), count(`"key":"kept`); notices != 1 || count("older disks") != 1 || kept != 20 {
 		t.Errorf("the webhook got %d notices, and %d verdicts from before the backup", notices, kept)
 	}
 	u.eventually("known and new keys are marked", func() bool {

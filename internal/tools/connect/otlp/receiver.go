@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/connect/delivery"
 	"rove.example/rove/internal/tools/connect/mapping"
 	"rove.example/rove/internal/tools/replay"
@@ -125,6 +126,9 @@ func (r *receiver) handle(take taker) http.HandlerFunc {
 func (r *receiver) admit(request *http.Request, format string, take taker) ([]<-chan struct{}, error) {
 	if r.token != "" && subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+r.token)) != 1 {
 		return nil, refusal{http.StatusUnauthorized, errors.New("the header Authorization lacks this connector's bearer token")}
+	}
+	if r.token == "" && !schema.IsOwnHost(request.Host, r.listen) {
+		return nil, refusal{http.StatusForbidden, errors.New("a connector with no token answers only to its address, or to localhost")}
 	}
 	if format != jsonType && format != protoType {
 		return nil, refusal{http.StatusUnsupportedMediaType, errors.New("the Content-Type must be " + protoType + " or " + jsonType)}
