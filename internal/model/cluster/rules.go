@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/klauspost/compress/zstd"
-
 	"rove.example/rove/internal/model/rulebook"
 )
 
@@ -205,26 +203,4 @@ func (v *View) rulesBytes() (all int) {
 		all += len(stored)
 	}
 	return all
-}
-
-// pack compresses a text, with a version as the dictionary.
-func (v *View) pack(text []byte, against uint64) ([]byte, error) {
-	base, err := v.RulesText(against)
-	if err != nil {
-		return nil, err
-	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(0, base), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
-	if err != nil {
-		return nil, err
-	}
-	return encoder.EncodeAll(text, nil), encoder.Close()
-}
-
-func unpack(packed, base []byte) ([]byte, error) {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderDictRaw(0, base), zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	return decoder.DecodeAll(packed, nil)
 }
