@@ -175,4 +175,5 @@ type Selection struct {
 	Outcomes verdict.Outcomes
 	Part     cluster.Part
 	Follow   bool // those to come, too
+	LiveOnly bool // it drops those of rules on trial, and so is not owed them
 }

@@ -80,15 +80,20 @@ type Bookmark struct {
 	Provenance     Provenance // zero if the cursor names none
 	Outcomes       verdict.Outcomes
 	Since          time.Duration // verdicts that had expired by then are not owed to it
+	LiveOnly       bool          // nor are those of rules on trial
 }
 
+// liveOnlyBit is in the byte of the outcomes, from format 5 on.
+const liveOnlyBit = 1 << 7
+
 func (m *Bookmark) append(b []byte) []byte {
-	return AppendTime(append(m.Provenance.append(codec.Uint(codec.Uint(b, m.History), m.After)), byte(m.Outcomes)), m.Since)
+	return AppendTime(append(m.Provenance.append(codec.Uint(codec.Uint(b, m.History), m.After)), byte(m.Outcomes)|bit(m.LiveOnly, liveOnlyBit)), m.Since)
 }
 
 func (m *Bookmark) read(r *codec.Reader) {
 	m.History, m.After, m.Provenance = r.Uint(), r.Uint(), readProvenance(r)
-	m.Outcomes, m.Since = verdict.Outcomes(r.Byte()), ReadTime(r)
+	wanted := r.Byte()
+	m.Outcomes, m.LiveOnly, m.Since = verdict.Outcomes(wanted&^liveOnlyBit), wanted&liveOnlyBit != 0, ReadTime(r)
 }
 
 // Barrier asks a home to prove that it still is the home, and that it knows version Rules.

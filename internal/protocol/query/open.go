@@ -3,6 +3,7 @@ package query
 import (
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -29,6 +30,7 @@ type Opening struct {
 // Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
 // If the cursor would skip verdicts, the error is a *request.Loss.
 func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening, error)) {
+	wanted.LiveOnly = wanted.LiveOnly && c.env.View.Format >= cluster.FifthFormat
 	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), id: c.env.NewVersion(), wanted: wanted, fromStart: after == ""}
 	var loss request.Loss
 	var err error
@@ -113,5 +115,5 @@ func (o *Opening) moveTo(f *peerproto.BarrierReply) {
 
 func (o *Opening) bookmark(shard int) peerproto.Bookmark {
 	p := o.Places[shard]
-	return peerproto.Bookmark{History: p.History, After: p.After, Provenance: p.Provenance, Outcomes: o.wanted.Outcomes, Since: o.Since}
+	return peerproto.Bookmark{History: p.History, After: p.After, Provenance: p.Provenance, Outcomes: o.wanted.Outcomes, LiveOnly: o.wanted.LiveOnly, Since: o.Since}
 }

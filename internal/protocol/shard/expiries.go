@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -22,7 +23,10 @@ const (
 )
 
 // expiries tells, for each outcome, whether a verdict beyond some index has expired since some time.
-type expiries [verdict.NumOutcomes]staircase
+// From liveOnly on it tells the same without the rules on trial.
+type expiries [2 * verdict.NumOutcomes]staircase
+
+const liveOnly = verdict.NumOutcomes
 
 // staircase has the expiries that no other one beats in both index and time. Times rise, and indexes fall.
 type staircase []step
@@ -49,11 +53,15 @@ func (s *staircase) add(next step) bool {
 	return true
 }
 
-// latest returns when a verdict beyond an index with one of these outcomes last expired, or 0.
-func (x *expiries) latest(after uint64, outcomes verdict.Outcomes) (at time.Duration) {
-	for outcome, steps := range x {
+// latest returns when a verdict beyond an index that a reader wants last expired, or 0.
+func (x *expiries) latest(after uint64, mark *peerproto.Bookmark) (at time.Duration) {
+	owed := x[:liveOnly]
+	if mark.LiveOnly {
+		owed = x[liveOnly:]
+	}
+	for outcome, steps := range owed {
 		for _, s := range steps {
-			if s.index > after && outcomes.Has(verdict.Outcome(outcome)) {
+			if s.index > after && mark.Outcomes.Has(verdict.Outcome(outcome)) {
 				at = max(at, s.at)
 			}
 		}
@@ -63,11 +71,12 @@ func (x *expiries) latest(after uint64, outcomes verdict.Outcomes) (at time.Dura
 
 func (h *home) readExpiries() (x expiries) {
 	in := codec.NewReader(h.replica.CatalogRecord(expiriesKey))
-	recorded := in.Len() > 0
 	for i := range x {
 		switch histories := h.env.View.Histories; {
-		case recorded:
+		case in.Len() > 0:
 			x[i] = codec.ReadList(&in, func(in *codec.Reader) step { return step{in.Uint(), time.Duration(in.Uint())} })
+		case i >= liveOnly: // formats before the fifth did not tell them apart
+			x[i] = slices.Clone(x[i-liveOnly])
 		case h.replica.Purged > 0 && len(histories) > 0: // format 1 kept only the index, and the upgrade began the first history
 			x[i] = staircase{{h.replica.Purged, histories[0].At}}
 		}
@@ -75,12 +84,15 @@ func (h *home) readExpiries() (x expiries) {
 	return x
 }
 
-// newestByOutcome has the index of a monitor's newest verdict of each outcome, or 0.
-type newestByOutcome [verdict.NumOutcomes]uint64
+// newestByOutcome has the index of a monitor's newest verdict for each staircase of expiries, or 0.
+type newestByOutcome [len(expiries{})]uint64
 
 func (n *newestByOutcome) add(b replica.Batch) {
 	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 		n[v.Outcome] = max(n[v.Outcome], b.Index)
+		if live := liveOnly + int(v.Outcome); !v.Shadow {
+			n[live] = max(n[live], b.Index)
+		}
 	}
 }
 
@@ -102,7 +114,11 @@ func (h *home) recordExpiry(newest newestByOutcome) {
 
 func (h *home) writeExpiries(x *expiries) {
 	var record []byte
-	for _, steps := range x {
+	stored := x[:]
+	if h.env.View.Format < cluster.FifthFormat {
+		stored = x[:liveOnly]
+	}
+	for _, steps := range stored {
 		record = codec.AppendList(record, steps, func(b []byte, s step) []byte { return codec.Uint(codec.Uint(b, s.index), s.at) })
 	}
 	h.editCatalog(replica.Edits{}.Set(expiriesKey, record))

@@ -105,7 +105,7 @@ func (h *home) check(mark *peerproto.Bookmark) (shared uint64, expiredAt time.Du
 	if shared >= h.replica.Purged {
 		return shared, 0
 	}
-	if at := h.loadCatalog().expiries.latest(shared, mark.Outcomes); at > mark.Since {
+	if at := h.loadCatalog().expiries.latest(shared, mark); at > mark.Since {
 		return shared, at
 	}
 	return shared, 0

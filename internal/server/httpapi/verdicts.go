@@ -130,7 +130,7 @@ func selection(query url.Values) (wanted request.Selection, filter request.Filte
 	if filter, err = filterIn(query); err != nil {
 		return wanted, filter, err
 	}
-	wanted.Outcomes = filter.Outcomes
+	wanted.Outcomes, wanted.LiveOnly = filter.Outcomes, !filter.Shadow
 	if text := query.Get("part"); text != "" {
 		if err := wanted.Part.UnmarshalText([]byte(text)); err != nil {
 			return wanted, filter, refusal(schema.BadRequest, "part %v", err)
