@@ -104,6 +104,7 @@ func (a *adoption) rewrite() {
 	}
 	a.markForNewRules()
 	a.findStarts()
+	a.findEnd()
 	for f, b := range bodies {
 		s := &a.history.steps[a.history.facts[f].step]
 		s.tag, s.body = s.tag&^factBits|b.tag, a.stash(a.log[s.body.start:a.factStart(f)], b.bytes)

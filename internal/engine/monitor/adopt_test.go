@@ -173,6 +173,7 @@ func TestNoRulePassesOnEventsThatItDidNotSee(t *testing.T) {
 		"a total beside a trigger":   {capped + "9", "s:1 t", capped + "8", `x:1 a {"n":1}`, []string{"r0 unordered"}},
 		"a match beside a trigger":   {beside + "9", `s:1 t {"n":1}`, beside + "8", `x:1 a {"n":1}`, []string{"r0 unordered"}},
 		"beside a former trigger":    {"when: t; forbid: a", "s:1 t", "when: t[attrs.ok]; forbid: a", "x:1 a", []string{"* no_start"}},
+		"half a match beside one":    {"when: t; forbid: a", "s:1 t; x:1 b", "when: t; forbid: b -> a", "x:2 a", []string{"* no_start"}},
 		"a guarded count":            {guarded + "9", `s:1 a {"n":1}`, guarded + "1", "s:2 t", []string{"r0 s:2 violated"}},
 		"a count of all":             {all + "9", "s:1 a", all + "3", "s:2 t", []string{"r0 s:2 satisfied"}},
 		"a guard that rounds alike": {

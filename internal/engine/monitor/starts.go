@@ -5,7 +5,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/verdict"
 )
 
 // An event is unstarted if its entity has "starts", and it neither is nor follows such an event. Until the first start
@@ -35,57 +34,6 @@ func (m *Monitor) weighStart() {
 		c.at.source = m.intern(c.id.Source)
 		m.commit(appendPlace(m.begin(tagUnstarted), c.at))
 	}
-}
-
-// keepsStarts reports whether each event that counts as started would do so under the new rules.
-func (a *adoption) keepsStarts() bool {
-	was, now := a.Old.Starts, a.New.Starts
-	return len(now) == 0 || len(was) > 0 && !slices.ContainsFunc(was, func(name string) bool { return !slices.Contains(now, name) })
-}
-
-// findStarts otherwise has just those count as started that follow a start among the facts.
-func (a *adoption) findStarts() {
-	if a.keepsStarts() {
-		return
-	}
-	h := &a.history
-	switch {
-	case !a.cut.retired:
-	case a.format4:
-		a.mark(verdict.NoStart, "the entity's starts came to this key after its first events, some of which may follow none")
-	default:
-		a.flags |= restarted
-		a.cut.lineup++
-	}
-	a.flags &^= started
-	for i := range h.sources {
-		h.sources[i].unstartedTo = h.sources[i].ready
-	}
-	var steps, facts set
-	for i := 1; i < len(h.steps); i++ {
-		s, l := &h.steps[i], h.linksOf(int32(i))
-		follows := slices.ContainsFunc(l.steps, func(parent int32) bool { return steps.has(int(parent)) })
-		for block, word := range l.spelled {
-			follows = follows || word&facts.word(block) != 0
-		}
-		if s.fact != none && a.isStart(int(s.fact)) {
-			facts.add(int(s.fact))
-		} else if !follows {
-			continue
-		}
-		steps.add(i)
-		if a.flags |= started; !s.detached {
-			from := &h.sources[s.source]
-			from.unstartedTo = min(from.unstartedTo, s.seq-1)
-		}
-	}
-}
-
-// isStart reports whether a fact is one for the new rules. One that matches no term may have got any type in an earlier adoption.
-func (a *adoption) isStart(f int) bool {
-	typ := a.typeOf(f)
-	return slices.Contains(a.New.Starts, typ.Name) &&
-		slices.ContainsFunc(a.format.keptOf(typ).Roles, func(r *rules.Role) bool { return a.markOf(f, r.Index) != 0 })
 }
 
 func (m *Monitor) decodeUnstarted(r *codec.Reader) {

@@ -23,8 +23,9 @@ func (m *Monitor) markLate(rule *rules.Rule) {
 }
 
 // markIfUnlinkedLate is due when the current event may end a match beside a trigger, and none was found.
+// A late rule that is not tried has only its own triggers, which have not passed.
 func (m *Monitor) markIfUnlinkedLate(rule *rules.Rule) {
-	if m.isLate(rule) && m.tracks(rule) && m.newestUnlinked(m.matching(rule.When, guardLayer, true)) != none {
+	if m.isLate(rule) && m.isTried(rule) && m.tracks(rule) && m.newestUnlinked(m.matching(rule.When, guardLayer, true)) != none {
 		m.markLate(rule)
 	}
 }

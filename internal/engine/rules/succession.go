@@ -26,7 +26,7 @@ type Standing uint8
 const (
 	// Late says that the rule may need events which the old ones did not keep.
 	Late Standing = 1 << iota
-	// OtherTriggers says that it has triggers of its namesake that may not be its own, and LostTriggers that it lacks some.
+	// OtherTriggers says that it has triggers of its namesake that it might not have passed, and LostTriggers that it lacks some.
 	OtherTriggers
 	LostTriggers
 )
@@ -55,7 +55,9 @@ func (e *Entity) Succeed(old *Entity, legacy Legacy) *Succession {
 		if was != nil && was.course == rule.course && !legacy.Withdrawn(was) {
 			s.inherit(was, rule)
 		} else if events, triggers := s.borrow(rule), s.borrowTriggers(was, rule); !events || !triggers {
-			s.Standing[rule.Index] |= Late
+			if s.Standing[rule.Index] |= Late; s.donors[rule.When] != nil {
+				s.Standing[rule.Index] |= OtherTriggers
+			}
 		}
 	}
 	return s

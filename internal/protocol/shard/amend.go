@@ -54,13 +54,16 @@ func (h *home) amend(key string, rec *replica.Record) bool {
 	entity, _ := cluster.SplitKey(key)
 	m, header := &h.set.monitor, rec.Header
 	m.WriteAtMost(cmp.Or(h.env.Encoding, monitor.Pieces))
+	wasEnded := m.Summary().Ended
 	result := m.Adopt(set.Entity(entity), rec.Touched)
 	switch {
 	case result == monitor.Interrupted, len(rec.State) == 0:
 		h.giveUpState(key, rec)
 		return false
 	case result == monitor.Adopted:
-		header.Rules = edition
+		if header.Rules = edition; wasEnded && !m.Summary().Ended {
+			rec.Flags &^= peerproto.Ended
+		}
 	}
 	if m.Unsaved() > 0 {
 		if !h.writeAmended(key, rec, header, result == monitor.Parting) {

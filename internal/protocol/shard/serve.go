@@ -26,11 +26,14 @@ func (h *home) serve(from cluster.NodeID, message []byte, r *codec.Reader) {
 	case peerproto.KindAcquire:
 		var m peerproto.Acquire
 		m.Read(r)
-		if r.Err() == nil && m.Hold {
+		switch {
+		case r.Err() != nil:
+		case m.Hold:
 			h.renewLease(m.Key, from)
-		} else if r.Err() == nil && h.compilesDueEdition(m.Key) {
+		case h.mayHaveOutwaited(m.Key, m.Since):
+		case h.compilesDueEdition(m.Key):
 			h.set.keepForView(from, message)
-		} else if r.Err() == nil && !h.mayHaveOutwaited(m.Key, m.Since) {
+		default:
 			h.acquire(from, &m)
 		}
 	case peerproto.KindCommit:

@@ -14,6 +14,7 @@ import (
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestRandomFaultsWithAdoptions(t *testing.T) {
@@ -134,4 +135,29 @@ func TestAKeyKeepsTheBaseOfItsEdition(t *testing.T) {
 	if m, err := s.lookup(s.home, "k"); err != nil || m.Edition != rulebook.Edition(1, 2) {
 		t.Errorf("the key has edition %x (%v)", m.Edition, err)
 	}
+}
+
+func TestAKeyIsLiveAgainOnceItsEndIsNone(t *testing.T) {
+	s := newStage(t, 3, 1)
+	s.ack(s.backup, ev("k", "end", "a", 1))
+	s.putForExistingKeys("{name: n, never: u}")
+	s.ack(s.backup, ev("k", "b", "a", 2))
+	s.JumpClocks(s.Retain * 3 / 2)
+	s.Run(time.Minute)
+	s.wantMonitor(s.home, "k", request.Live, 2)
+}
+
+// A put that is conditional on a lost version must fail.
+func TestARestoreGivesNoVersionOfTheRulesAgain(t *testing.T) {
+	s := newStage(t, 3, 1)
+	backup := s.backUpStopped()
+	s.putRules(edition(1))
+	lost := len(s.View().Rules)
+	s.putBackDeclared(backup)
+	s.Run(15 * time.Second)
+	var err error
+	if s.putRules(edition(2)); len(s.View().Rules) <= lost {
+		err = fmt.Errorf("another file is version %d", lost)
+	}
+	known.Bug(t, err, "another file is version 2")
 }
