@@ -38,6 +38,9 @@ func (m *Monitor) judge() {
 		if k == sureMark && m.tracks(role.Rule) && !m.search.abandoned {
 			m.track(role)
 		}
+		if role.Use == rules.AsStep && guard != rules.False && !m.search.abandoned {
+			m.markIfUnlinkedLate(role.Rule)
+		}
 		if m.cut.facts > 0 && guard != rules.False && !m.isWithdrawn(role.Rule) && !m.search.abandoned {
 			m.noteCutOff(role)
 		}

@@ -23,7 +23,6 @@ func (m *Monitor) track(role *rules.Role) {
 		m.trackTrigger(role)
 	case rules.AsStep:
 		m.trackStep(role)
-		m.markIfUnlinkedLate(role.Rule)
 	case rules.AsTotalled:
 		m.trackTotalled(role.Rule)
 	default:
