@@ -36,12 +36,17 @@ def instrument(session: _Session, client: Client) -> _Session:
 
 
 class _Adapter(BaseAdapter):
+    _client: Client
+    _base: BaseAdapter
+
     def __init__(self, client: Client, base: BaseAdapter) -> None:
-        self._client = client
-        self._base = base
+        vars(self).update(_client=client, _base=base)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._base, name)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        setattr(self._base, name, value)
 
     def close(self) -> None:
         self._base.close()

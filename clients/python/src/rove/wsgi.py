@@ -1,5 +1,6 @@
 """Middleware for Flask, Django and any other WSGI application."""
 
+import io
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, BinaryIO, TypeVar
 
@@ -117,7 +118,7 @@ class _Response:
             self._serving.close()
 
 
-class _Input:
+class _Input(io.BufferedIOBase):
     """A request's body, counted."""
 
     def __init__(self, stream: BinaryIO, reading: Reading, stated_length: str | None) -> None:
@@ -137,12 +138,13 @@ class _Input:
         data = self._stream.read(size)
         return self._count(data, ended=size > 0 and not data)
 
-    def readline(self, size: int = -1) -> bytes:
-        data = self._stream.readline(size)
+    def readline(self, size: int | None = -1) -> bytes:
+        data = self._stream.readline(-1 if size is None else size)
         return self._count(data, ended=size != 0 and not data)
 
-    def readlines(self, _hint: int = -1) -> list[bytes]:
-        return list(self)
+    def read1(self, size: int = -1) -> bytes:
+        data = getattr(self._stream, "read1", self._stream.read)(io.DEFAULT_BUFFER_SIZE if size < 0 else size)
+        return self._count(data, ended=size != 0 and not data)
 
-    def __iter__(self) -> Iterator[bytes]:
-        return iter(self.readline, b"")
+    def readable(self) -> bool:
+        return True

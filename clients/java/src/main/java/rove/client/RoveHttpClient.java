@@ -63,9 +63,30 @@ public final class RoveHttpClient extends HttpClient {
   @Override
   public <T> CompletableFuture<HttpResponse<T>> sendAsync(
       HttpRequest request, BodyHandler<T> handler, PushPromiseHandler<T> pushes) {
-    CompletableFuture<HttpResponse<T>> result = new CompletableFuture<>();
+    CompletableFuture<HttpResponse<T>> result = new Stage<>(null);
     travel(new HttpJourney<>(rove, redirects, challenges, request, handler), pushes, result);
     return result;
+  }
+
+  /** As with the JDK's own client, cancelling any future that derives from a request's aborts that request. */
+  private static final class Stage<T> extends CompletableFuture<T> {
+    private final CompletableFuture<?> request;
+
+    Stage(CompletableFuture<?> request) {
+      this.request = request;
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+      return new Stage<>(request == null ? this : request);
+    }
+
+    @Override
+    public boolean cancel(boolean interrupt) {
+      boolean cancelled = super.cancel(interrupt);
+      if (cancelled && interrupt && request != null) request.cancel(true);
+      return cancelled;
+    }
   }
 
   private <T> void travel(HttpJourney<T> journey, PushPromiseHandler<T> pushes, CompletableFuture<HttpResponse<T>> result) {
