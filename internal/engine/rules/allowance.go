@@ -44,8 +44,10 @@ func (a *allowance) take(bytes int) bool {
 
 func (a *allowance) spent() bool { return !a.stored && a.bytes > maxCompiledBytes }
 
-// allowLinking accounts for the plans and roles that link will make for an entity.
-func (r *reader) allowLinking(e *Entity) {
+const anyHint = `each "*" counts once for every type that the entity names: name the types that a term needs`
+
+// countTypes says how many link will make at most.
+func (e *Entity) countTypes() int {
 	types := map[string]bool{}
 	for _, name := range slices.Concat(e.Starts, e.Ends) {
 		types[name] = true
@@ -57,10 +59,16 @@ func (r *reader) allowLinking(e *Entity) {
 			}
 		}
 	}
+	return len(types) + 1
+}
+
+// allowLinking accounts for the plans and roles that link will make for an entity.
+func (r *reader) allowLinking(e *Entity) {
+	types := e.countTypes()
 	for _, rule := range e.Rules {
 		r.rule = rule.Name
 		r.allow(place{rule.Line, 1}, rule.planBytes()+rule.Given.planBytes(), "a rule grows with the square of its terms: use shorter patterns, or fewer rules")
-		r.allow(place{rule.Line, 1}, rule.roleBytes(len(types)+1), `each "*" counts once for every type that the entity names: name the types that a term needs`)
+		r.allow(place{rule.Line, 1}, rule.roleBytes(types), anyHint)
 	}
 	r.rule = ""
 }

@@ -27,6 +27,9 @@ func (e *Entity) Sign(v *verdict.Verdict, rule *Rule) {
 		v.Rule, v.Set, v.Shadow, v.Labels, v.Annotations = rule.Name, rule.Set, rule.Shadow, rule.Labels, rule.Annotations
 	} else if v.Rule = verdict.Monitor; e != nil {
 		v.Set, v.Labels, v.Annotations = e.Owner, e.Labels, e.Annotations
+		if len(e.Sets) == 1 {
+			v.Set = e.Sets[0]
+		}
 	}
 	if v.Set == rulebook.Default {
 		v.Set = ""

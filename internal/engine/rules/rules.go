@@ -97,6 +97,8 @@ type Entity struct {
 	typeByName map[string]*Type
 	ruleByName map[string]*Rule
 	termByKind map[termKind]int
+	// hidden has the rules whose names a later set has taken. They are not linked.
+	hidden []*Rule
 	// withdrawn is by Rule.Index, or nil if no rule is.
 	withdrawn []bool
 	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.

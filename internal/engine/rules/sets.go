@@ -24,7 +24,7 @@ func (e *Entity) shareOf(r *Rule) int {
 }
 
 // join makes one entity, which is not linked yet, of its documents in different sets.
-// Of sets of different times in a key's edition, the later one gives the fields. Their rules clash only if an earlier release took the put.
+// In a key's edition two sets may have a rule or the fields, which have moved between them. Then the later one counts.
 func join(documents []*Entity) *Entity {
 	e := &Entity{Name: documents[0].Name}
 	for _, d := range documents {
@@ -32,7 +32,11 @@ func join(documents []*Entity) *Entity {
 			e.Settings = d.Settings
 		}
 		e.Rules = slices.DeleteFunc(e.Rules, func(old *Rule) bool {
-			return slices.ContainsFunc(d.Rules, func(r *Rule) bool { return r.Name == old.Name })
+			replaced := slices.ContainsFunc(d.Rules, func(r *Rule) bool { return r.Name == old.Name })
+			if replaced {
+				e.hidden = append(e.hidden, old)
+			}
+			return replaced
 		})
 		e.Rules, e.Sets = append(e.Rules, d.Rules...), append(e.Sets, d.Sets...)
 	}
@@ -60,41 +64,6 @@ func (r *Rule) Identity() string { return fmt.Sprintf("%q %t %s", r.Name, r.Shad
 
 // PutAs returns the version in which a rule set was put, or 0 for a plain file.
 func (s *Set) PutAs(set string) uint64 { return s.putAs[set] }
-
-// Clashes lists why a parsed file cannot become the named set among the rules in force, which may be nil.
-func (s *Set) Clashes(name string, inForce *Set) (mistakes Errors) {
-	for _, e := range s.Entities() {
-		old := inForce.Entity(e.Name)
-		if old == nil {
-			continue
-		}
-		if e.Owner != "" && old.Owner != "" && old.Owner != name {
-			mistakes = append(mistakes, Error{
-				Line: e.settingsAt.line, Column: e.settingsAt.column,
-				Message: fmt.Sprintf("the set %q gives the ends, starts, retention and labels of %.80q", old.Owner, e.Name),
-				Hint:    `only one set can: leave just "entity" and "rules" here`,
-			})
-		}
-		mistakes = e.appendClashes(mistakes, name, old, "the set %q has a rule of this name for %.80q", "first remove the rule from that set")
-	}
-	return mistakes
-}
-
-// ClashesOnKeys lists why an entity of a parsed file cannot come to live keys as the named set's. Either entity may be nil.
-func (e *Entity) ClashesOnKeys(name string, theirs *Entity) Errors {
-	return e.appendClashes(nil, name, theirs, "the set %q still has a rule of this name on live keys of %.80q", "first put that set for existing keys")
-}
-
-func (e *Entity) appendClashes(mistakes Errors, name string, old *Entity, format, remedy string) Errors {
-	for _, rule := range e.AllRules() {
-		if other := old.Rule(rule.Name); other != nil && other.Set != name && len(mistakes) < maxMistakes {
-			mistakes = append(mistakes, Error{
-				Line: rule.Line, Column: 1, Rule: rule.Name, Message: fmt.Sprintf(format, other.Set, e.Name), Hint: "choose another name, or " + remedy,
-			})
-		}
-	}
-	return mistakes
-}
 
 // PartOf writes all that a set does for the entity's keys, in no order of its own. That may be nothing. e may be nil.
 func (e *Entity) PartOf(set string) string {

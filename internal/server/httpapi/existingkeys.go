@@ -2,10 +2,13 @@ package httpapi
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -35,14 +38,34 @@ func (p *put) reach(ctx context.Context, view *cluster.View) ([]string, error) {
 		}
 		for _, name := range editions[edition] {
 			e := theirs.Entity(name)
-			if clashes := p.file.Entity(name).ClashesOnKeys(p.name, e); len(clashes) > 0 {
+			if e == nil {
+				continue
+			}
+			if clashes := p.file.ClashesOnKeys(p.name, e, p.before); len(clashes) > 0 {
 				return nil, badRules(clashes)
 			}
-			if e != nil && slices.Contains(e.Sets, p.name) {
+			if slices.Contains(e.Sets, p.name) {
 				reached = append(reached, name)
 			}
 		}
 	}
 	slices.Sort(reached)
 	return slices.Compact(reached), nil
+}
+
+// storedRules yields each version, the newest first, and each put for existing keys whose own version has been freed.
+func (s *Server) storedRules(ctx context.Context, view *cluster.View) iter.Seq2[*rules.Set, error] {
+	return func(yield func(*rules.Set, error) bool) {
+		yielded := map[uint64]bool{}
+		for version := uint64(len(view.Rules)); version > 0 && yield(s.rulesOfVersion(ctx, version)); version-- {
+			book, _ := view.RuleBook(version) // whose error has just been yielded
+			for _, set := range book {
+				if a := set.Amendment; view.RulesFreed(a.Version) && !yielded[a.Version] {
+					if yielded[a.Version] = true; !yield(s.compile(rulebook.Book{{Name: set.Name, Text: a.Text}}.Encode())) {
+						return
+					}
+				}
+			}
+		}
+	}
 }

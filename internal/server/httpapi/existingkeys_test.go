@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/verdict"
 )
 
 const forExisting = "?existing_keys=true"
@@ -27,9 +30,10 @@ func TestAPutTakesNoRuleOfAnotherSetFromLiveKeys(t *testing.T) {
 	h.put(opsPath, orderRules("", "a"), 200)
 	h.bearOrders()
 	h.put(opsPath, orderRules("", "b"), 200)
-	h.contains(h.put(riskPath+forExisting, orderRules("", "a"), 400), `the set \"ops\" still has a rule of this name`)
+	theirs := strings.Replace(orderRules("", "a"), "require", "forbid", 1)
+	h.contains(h.put(riskPath+forExisting, theirs, 400), `the set \"ops\" still has a rule of this name`)
 	h.put(opsPath+forExisting, orderRules("", "b"), 200)
-	h.put(riskPath+forExisting, orderRules("", "a"), 200)
+	h.put(riskPath+forExisting, theirs, 200)
 }
 
 func TestAPutReachesTheKeysOfAnEntityThatItsSetHasDropped(t *testing.T) {
@@ -78,4 +82,57 @@ func TestARetentionHoldsWhileAnEntitysFieldsMove(t *testing.T) {
 	want(999 * time.Hour)
 	h.put(riskPath, orderRules("ends: [closed]\n", "b"), 200)
 	want(h.Standing().View.Timeouts.Retain)
+}
+
+func TestWhatMovesToAnotherSetStaysOnLiveKeys(t *testing.T) {
+	for _, moved := range []string{orderRules("", "a"), orderRules("starts: [placed]\n")} {
+		h := start(t)
+		h.put(opsPath, moved, 200)
+		h.bearOrders()
+		h.put(opsPath, orderRules("", "b"), 200)
+		h.put(riskPath, moved, 200)
+		h.contains(h.put(opsPath+forExisting, orderRules("", "b"), 400), `to the set \"risk\"`)
+		h.put(riskPath+forExisting, moved, 200)
+		h.put(opsPath+forExisting, orderRules("", "b"), 200)
+	}
+}
+
+func TestRemovingAMovedRuleBringsNoOldOneBack(t *testing.T) {
+	h := start(t)
+	h.put(opsPath, orderRules("", "a"), 200)
+	h.bearOrders()
+	h.put(opsPath, orderRules("", "b"), 200)
+	h.put(riskPath+forExisting, orderRules("", "a"), 200)
+	h.contains(h.call(http.MethodDelete, riskPath+forExisting, "", 400), `the set \"ops\"`)
+	h.put(opsPath+forExisting, orderRules("", "b"), 200)
+	h.call(http.MethodDelete, riskPath+forExisting, "", 200)
+}
+
+func TestTwoSetsOfAnEntityShareTheRoomForCompiledRules(t *testing.T) {
+	h, types, stars := start(t), "t", orderRules("")
+	for i := range 2000 {
+		types += fmt.Sprint(",t", i)
+	}
+	for i := range 45 {
+		stars += fmt.Sprintf("  - {name: r%d, when: t, require: '*%s'}\n", i, strings.Repeat(" -> *", 29))
+	}
+	h.put(opsPath, orderRules("ends: ["+types+"]\n"), 200)
+	h.contains(h.put(riskPath+"?dry_run=true", stars, 400), "would take over 256 MiB")
+}
+
+func TestARuleThatOnlyAPutForExistingKeysStillHasCanBeWithdrawn(t *testing.T) {
+	h := start(t)
+	h.put(opsPath+forExisting, orderRules("", "a"), 200)
+	h.put(opsPath, orderRules("", "b"), 200)
+	h.change(func(s *Standing) { s.View.EraseRules([]uint64{2}) })
+	h.call(http.MethodPost, withdrawPath+"?entity=order&rule=a", "", 200)
+}
+
+func TestTheMarksOfAnEntityBelongToItsOnlySet(t *testing.T) {
+	h := start(t)
+	h.put(opsPath, orderRules("", "a"), 200)
+	var mark verdict.Verdict
+	if h.Standing().Rules.Entity("order").Sign(&mark, nil); mark.Set != "ops" {
+		t.Errorf("they belong to %q", mark.Set)
+	}
 }

@@ -619,7 +619,7 @@ components:
     Until: {name: until, in: query, description: The first time that is left out., schema: {type: string}}
     OfEntity: {name: entity, in: query, schema: {type: string}}
     OfRule: {name: rule, in: query, description: "A rule's name, or `*` for the verdicts on whole monitors.", schema: {type: string}}
-    OfSet: {name: set, in: query, description: "A rule set. A `*` verdict belongs to the set that gives its entity's own fields, or else to default.", schema: {type: string}}
+    OfSet: {name: set, in: query, description: "A rule set. A `*` verdict belongs to the set that gives its entity's own fields, or that alone has the entity, or else to default.", schema: {type: string}}
     Outcomes: {name: outcome, in: query, explode: false, schema: {type: array, items: {$ref: "#/components/schemas/Outcome"}}}
     Label: {name: label, in: query, description: NAME=VALUE. A verdict must have all., schema: {type: array, items: {type: string}}}
     Record: {name: record, in: query, description: NAME=VALUE of a recorded attribute. A verdict must have all., schema: {type: array, items: {type: string}}}

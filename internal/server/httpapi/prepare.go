@@ -31,6 +31,9 @@ func (s *Server) compile(stored []byte) (*rules.Set, error) {
 }
 
 func (p *put) prepare() {
+	if len(p.file.Clashes(p.name, p.server.backend.Standing().Rules)) > 0 { // it may be too large to compile
+		return
+	}
 	ctx, cancel := context.WithTimeout(p.r.Context(), prepareTimeout)
 	defer cancel()
 	_, _ = askAll[struct{}](ctx, p.server, prepareTopic, append(codec.Bytes(nil, p.name), p.text...)) // a node that fails compiles later

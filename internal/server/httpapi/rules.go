@@ -161,8 +161,7 @@ func (s *Server) mayWithdraw(r *http.Request, entity, name string) error {
 		return err
 	}
 	missing := refusal(schema.NotFound, "no version of the rules has a rule %.100q for the entity %.100q", name, entity)
-	for version := uint64(len(standing.View.Rules)); version > 0; version-- {
-		set, err := s.rulesOfVersion(ctx, version)
+	for set, err := range s.storedRules(ctx, standing.View) {
 		switch rule := set.Entity(entity).Rule(name); {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
