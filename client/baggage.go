@@ -36,11 +36,7 @@ func splitBaggage(lines []string) (tokens, others []string) {
 }
 
 func (c *Client) sendsBaggage(r *http.Request) bool {
-	return c != nil && slices.ContainsFunc(c.options.BaggageHosts, func(pattern string) bool {
-		host := strings.ToLower(r.URL.Hostname())
-		suffix, isSuffix := strings.CutPrefix(strings.ToLower(pattern), "*")
-		return host == suffix || isSuffix && strings.HasSuffix(host, suffix)
-	})
+	return c != nil && slices.ContainsFunc(c.options.BaggageHosts, func(pattern string) bool { return isNamed(r.URL, pattern) })
 }
 
 func isBadBaggageHost(pattern string) bool {

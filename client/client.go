@@ -72,7 +72,7 @@ type Client struct {
 	intake           intake
 	problems         problemLog
 	strays           strays
-	routes           routes
+	stamping         stampingHosts
 	seals            *causal.Sealer
 	unopened         unopened
 	notes            noteTable

@@ -11,7 +11,7 @@ func WithToken(ctx context.Context, t Token) context.Context {
 	if outer == nil {
 		return &flow{Context: orBackground(ctx), base: t, origin: origin{started: true}}
 	}
-	shared := outer.shareStreams() // first, so that no message falls between these and the past
+	shared := shareStreams(outer.openStreams()) // first, so that no message falls between these and the past
 	past, readings := outer.known(unchanged)
 	f := outer.branch(ctx, past.Join(t), withReadings(readings, shared))
 	f.gathers = outer.gathers
@@ -57,10 +57,14 @@ func Join(ctx context.Context, branches ...context.Context) context.Context {
 // Past is the token that Export writes: TokenOf, narrowed, and with any replies that came back to no flow.
 func (c *Client) Past(ctx context.Context) Token {
 	f := flowOf(ctx)
+	return c.narrowWithStrays(f.past(c.Narrow), originOf(f))
+}
+
+func (c *Client) narrowWithStrays(t Token, from origin) Token {
 	if c == nil {
-		return f.past(unchanged)
+		return t
 	}
-	return c.Narrow(c.strays.addToToken(f.past(c.Narrow), originOf(f)))
+	return c.Narrow(c.strays.addToToken(t, from))
 }
 
 // Export returns ctx's past as text, for a message's body or a database row. It leaves nothing out.
@@ -80,9 +84,10 @@ func importToken(ctx context.Context, message Token) *flow {
 	if outer == nil {
 		return &flow{Context: orBackground(ctx), base: message, gathers: true, origin: origin{started: true, since: strayCount.Load()}}
 	}
-	readings := outer.settle()
+	readings, unopened := outer.settle(), shareStreams(outer.silentStreams())
 	f := outer.branch(ctx, outer.update(unchanged), readings)
 	if f.gathers = true; outer.gathers {
+		f.readings = withReadings(f.readings, unopened) // it is no message's worker, so it may be their reader
 		f.importUnder(outer)
 	} else {
 		for _, s := range outer.openStreams() {

@@ -190,6 +190,7 @@ func (again) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestRetriesBelowTheTransportMarkTheCaller(t *testing.T) {
+	t.Setenv("ROVE_UNINSTRUMENTED", "127.0.0.1")
 	h, ctx := newHops(t), client.Fork(t.Context())
 	h.drain(fetch(ctx, h.caller.Transport(again{}), h.plain(http.NotFoundHandler()), nil))
 	h.caller.Emit(ctx, "parcel", "P2", "loaded")
@@ -230,7 +231,7 @@ func TestAResponseDoesNotEchoItsCallersPast(t *testing.T) {
 	h := newHops(t)
 	var wire tokenTap
 	h.drain(fetch(h.caller.Emit(t.Context(), "parcel", "P2", "cleared"), h.caller.Transport(&wire), h.service(served.pay), nil))
-	if shows(wire.text, "P2") || !shows(wire.text, "P1") {
+	if text := h.caller.Export(h.caller.Import(t.Context(), wire.text)); shows(text, "P2") || !shows(text, "P1") {
 		t.Errorf("the token is %q", wire.text)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // a handler's, or the flow of a call since its header. It has no followers itself, so its lock comes last.
 
 // maxImporters bounds Emit's work in a loop that imports each message under the last.
-// The outermost flows and the nearest one are kept.
+// The outermost flows and the nearest one are kept, and any other becomes unsure.
 const maxImporters = 8
 
 // eachFollower yields all that must hear of a gain.
@@ -57,6 +57,11 @@ func without[T comparable](list []T, unwanted T) []T {
 func (f *flow) importUnder(outer *flow) {
 	if outer.gathered.Load() == nil {
 		outer.gathered.CompareAndSwap(nil, &flow{})
+	}
+	if len(outer.importers) == maxImporters {
+		dropped := outer.importers[maxImporters-1]
+		dropped.gathered.Load().gather(lostToken)
+		dropped.ownFollowers(func(follower *flow) bool { follower.gather(lostToken); return true })
 	}
 	f.importers = append(slices.Clip(outer.importers[:min(len(outer.importers), maxImporters-1)]), outer)
 }

@@ -34,6 +34,7 @@ func (n network) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestOutsidersGetSealedRequests(t *testing.T) {
+	t.Setenv("ROVE_UNINSTRUMENTED", "*")
 	node := streamtest.Start(t, 1)
 	c, own := start(t, client.Options{Name: "depot", Secret: "one"}, node), start(t, client.Options{Secret: "one"}, node)
 	other := start(t, client.Options{Token: "two"}, node)
@@ -78,7 +79,7 @@ func TestOutsidersGetSealedReplies(t *testing.T) {
 		{"10.0.0.1:1", "X-Real-IP", "2001:db8::1", false},
 		{"10.0.0.1:1", "Forwarded", `For="[2001:db8::1]:80";proto=http`, false},
 	} {
-		request, reply := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request, reply := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 		request.RemoteAddr = caller.address
 		request.Header.Set(client.HeaderName, c.Export(c.Emit(t.Context(), "order", "O1", "placed")))
 		request.Header.Set(caller.header, caller.value)

@@ -14,7 +14,7 @@ import (
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		x := &exchange{client: c, request: r, received: lostIf(c.receive(TokensIn(r.Header.Values)...), isReleasedUpload(r))}
-		x.flow = importToken(context.WithValue(r.Context(), exchangeKey{}, x), x.received)
+		x.begin()
 		inner := r.WithContext(x.flow)
 		if body := c.countBody(x.flow, r.Header, x.received, r.Body, r.ContentLength); body != nil && !isForm(r) {
 			inner.Body = body
@@ -39,7 +39,7 @@ func isReleasedUpload(r *http.Request) bool {
 		return false
 	}
 	// No gRPC call states a length, and one from an interceptor names no host.
-	return strings.Contains(library, "@") || !strings.HasPrefix(r.Header.Get("Content-Type"), "application/grpc")
+	return strings.Contains(library, "@") || !isGRPC(r.Header)
 }
 
 // isForm reports whether the body is for ParseForm, which limits it to 10 MiB unless it finds a MaxBytesReader there. It goes uncounted.
@@ -66,6 +66,7 @@ type exchange struct {
 	request  *http.Request
 	received Token
 	flow     *flow
+	gained   flow  // all that the flow has had from elsewhere than the request's token
 	call     *call // nil unless the header has left before the handler's end
 
 	messages  *reading    // of a gRPC upload, whose tokens the middleware does not read
@@ -73,6 +74,35 @@ type exchange struct {
 }
 
 type exchangeKey struct{}
+
+// begin makes the handler's flow.
+func (x *exchange) begin() {
+	ctx := x.request.Context()
+	x.flow = importToken(context.WithValue(ctx, exchangeKey{}, x), beyondRequest(ctx, x.received)) // an outer Middleware must not take it for news
+	if flowOf(ctx) != nil {
+		past, readings := x.flow.known(unchanged)
+		x.gained.join(past.beyond(x.received))
+		x.gained.hold(readings...)
+	}
+	x.flow.setFollower(&x.gained, true)
+}
+
+// beyondRequest leaves out of a token what came with the request that ctx serves.
+func beyondRequest(ctx context.Context, t Token) Token {
+	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
+		return t.beyond(x.received)
+	}
+	return t
+}
+
+// ServedHeader returns the header of the request that a Middleware has made ctx for, or nil. It is for adapters,
+// which must not import that request's token again, since the response would then repeat it.
+func ServedHeader(ctx context.Context) http.Header {
+	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
+		return x.request.Header
+	}
+	return nil
+}
 
 func (x *exchange) holdMessages(reference string) {
 	x.messages = &reading{unread: []ID{causal.Lost}} // a released client has only a name there
@@ -89,7 +119,8 @@ func TakeOver(ctx context.Context) {
 	}
 }
 
-// stamp puts the flow in the response's header, with a reference if the handler may tell more. It joins what a gateway has copied there.
+// stamp puts the flow's gains in the response's header, with a reference if the handler may tell more. It joins what a gateway has copied there.
+// A cache may give the response to anyone, so it does not depend on the request's token.
 func (x *exchange) stamp(header http.Header, open bool) {
 	c, r := x.client, x.request
 	copied := c.receive(header[HeaderName]...)
@@ -101,10 +132,14 @@ func (x *exchange) stamp(header http.Header, open bool) {
 			x.call.later.gather(refer(copied.references()...))
 		}
 	}
-	token := lostIf(copied, header.Get(libraryHeader) == "open").Join(c.Past(x.flow))
-	// A cache would give what the caller has sent to others. A lossy token may stand for more.
-	if (strings.HasPrefix(library, "keeps") || released) && !x.received.lossy() {
-		token = token.Since(x.received)
+	token := lostIf(copied.beyond(x.received), header.Get(libraryHeader) == "open")
+	token = c.narrowWithStrays(token.Join(x.gained.past(c.Narrow)), x.flow.origin)
+	x.flow.setFollower(&x.gained, false)
+	to := AudienceBehind(r.RemoteAddr, r.Header.Values)
+	if library == "" || strings.HasPrefix(library, "keeps") { // earlier releases have another secret
+		to = to || r.Method == http.MethodGet || r.Method == http.MethodHead
+	} else if !released { // the second release puts nothing back
+		token = token.Join(x.received)
 	}
 	if released {
 		token = lostIf(token.withReferencesLost(), open)
@@ -113,10 +148,8 @@ func (x *exchange) stamp(header http.Header, open bool) {
 		c.nameCall(header, x.call)
 	}
 	delete(header, HeaderName)
-	if delete(header, libraryHeader); r.Header[libraryHeader] != nil {
-		header.Set(libraryHeader, "whole")
-	}
-	if text := c.textWith(token, x.call, AudienceBehind(r.RemoteAddr, r.Header.Values), c.replyBytes(headerSize(header))); text != "" {
+	header.Set(libraryHeader, "whole")
+	if text := c.textWith(token, x.call, to, c.replyBytes(headerSize(header))); text != "" {
 		header.Set(HeaderName, text)
 	}
 }

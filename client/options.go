@@ -65,6 +65,9 @@ type Options struct {
 	// BaggageHosts names the services that have only OpenTelemetry and call others that use rove. A request to one has its token in
 	// W3C baggage too. Each is a host's name, or * and a suffix. The default is the comma-separated list in ROVE_BAGGAGE_HOSTS.
 	BaggageHosts []string
+	// Uninstrumented lists the private services and the paths that have no middleware and lead to no events, so that their answers cause no doubt.
+	// Each is a host as above, which a port and a path may follow. The default is the comma-separated list in ROVE_UNINSTRUMENTED.
+	Uninstrumented []string
 
 	// OnError hears of drops, refusals, lost context and failed connections. It is
 	// never called from Emit. Hooks may be called concurrently, must return
@@ -109,6 +112,12 @@ func (o *Options) complete() ([]*url.URL, error) {
 	o.Nodes, o.BaggageHosts = listOr(o.Nodes, "ROVE_URL"), listOr(o.BaggageHosts, "ROVE_BAGGAGE_HOSTS")
 	if i := slices.IndexFunc(o.BaggageHosts, isBadBaggageHost); i >= 0 {
 		return nil, fmt.Errorf("rove: the baggage host %q is neither a name with no port, nor * and a suffix", o.BaggageHosts[i])
+	}
+	o.Uninstrumented = listOr(o.Uninstrumented, "ROVE_UNINSTRUMENTED")
+	for _, pattern := range o.Uninstrumented {
+		if !placePattern.MatchString(pattern) {
+			return nil, fmt.Errorf("rove: the uninstrumented service %q is not of the form HOST[:PORT][/PATH], with * only first or last", pattern)
+		}
 	}
 	if len(o.Nodes) == 0 {
 		return nil, errors.New("rove: no nodes: set Options.Nodes or ROVE_URL")

@@ -89,7 +89,7 @@ func TestAnOutsiderBehindAProxyThatHidesIt(t *testing.T) {
 		{http.Header{client.HeaderName: {earlier.String()}}, true},
 		{http.Header{"Rove-Stream": {"call"}}, true},
 	} {
-		request, reply := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		request, reply := httptest.NewRequest(http.MethodPost, "/", nil), httptest.NewRecorder()
 		request.RemoteAddr, request.Header = "10.0.0.1:1", caller.header
 		c.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { c.Emit(r.Context(), "parcel", "P1", "paid") })).ServeHTTP(reply, request)
 		if text := reply.Header().Get(client.HeaderName); shows(text, "P1") != caller.plain || !c.reads(text) {

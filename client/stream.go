@@ -19,6 +19,7 @@ type Stream struct {
 	sending  *call
 	branches flow                  // what they have gained since the last message
 	heard    atomic.Pointer[Token] // what has come since the first of them began, or nil
+	spoke    atomic.Bool           // a message or the trailer has come
 
 	mu       sync.Mutex
 	flows    []*flow
@@ -98,6 +99,7 @@ func (s *Stream) Expect() {
 
 // Expected takes the tokens of the first message or the trailer, which have all that the header left out.
 func (s *Stream) Expected(texts ...string) {
+	s.spoke.Store(true)
 	s.mu.Lock()
 	k := s.expected
 	s.expected = nil
@@ -163,9 +165,14 @@ func (s *Stream) passTo(f *flow) {
 	}
 }
 
-// shareStreams returns the readings by which a new branch holds the flow's streams.
-func (f *flow) shareStreams() (readings []heldReading) {
-	for _, s := range f.openStreams() {
+// silentStreams returns the flow's streams that have brought no message yet.
+func (f *flow) silentStreams() []*Stream {
+	return slices.DeleteFunc(slices.Clone(f.openStreams()), func(s *Stream) bool { return s.spoke.Load() })
+}
+
+// shareStreams returns the readings by which a new branch holds streams.
+func shareStreams(streams []*Stream) (readings []heldReading) {
+	for _, s := range streams {
 		s.mu.Lock()
 		s.heard.CompareAndSwap(nil, &Token{})
 		readings = append(readings, heldReading{reading: &reading{stream: s, known: *s.heard.Load()}})

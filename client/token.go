@@ -181,6 +181,18 @@ func (t Token) Only(entity string, keys ...string) Token {
 // It keeps the tokens of a long stream of messages short.
 func (t Token) Since(earlier Token) Token { return tokenOf(t.expand().Since(earlier.expand())) }
 
+// beyond is Since, but never repeats the other token's events, even if only t is lossy.
+func (t Token) beyond(other Token) Token {
+	if t.empty() || other.empty() {
+		return t
+	}
+	listed := t.expand()
+	listed.Lossy = false
+	news := listed.Since(other.expand())
+	news.Lossy = t.lossy() && !other.lossy()
+	return tokenOf(news)
+}
+
 // Latest lists the events and references of a key that the next one directly follows.
 func (t Token) Latest(entity, key string) []ID {
 	ids, _ := t.addPast(nil, entity, key)

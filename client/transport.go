@@ -50,16 +50,16 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	f, library := flowOf(ctx), response.Header.Get(libraryHeader)
 	reply := c.receive(response.Header[HeaderName]...)
 	if c.absorb(f, reply, nil); library != "" {
-		c.absorb(f, given, nil)
-		c.putBack(response.Header, sent, r)
+		c.absorb(f, beyondRequest(ctx, given), nil)
+		c.putBack(response.Header, beyondRequest(ctx, sent), r)
 	}
 	if library == "open" {
 		c.Lose(ctx, errTrailer)
 	}
-	if f != nil && library == "" && c.sendsBaggage(r) {
+	if library == "" && c.sendsBaggage(r) {
 		c.absorb(f, lostToken, nil) // baggage does not come back
-	} else if c != nil && c.routes.mayBeReplaced(r, response, reply) {
-		c.Lose(ctx, errOuterAnswer)
+	} else if c != nil && c.mayBeReplaced(r.URL, library != "" || !reply.empty(), isGRPC(response.Header)) {
+		c.Lose(ctx, fmt.Errorf("an answer from %s %w", r.URL.Host, errOuterAnswer))
 	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
 	if answers.Load() > 1 && (library != "" || response.StatusCode >= http.StatusInternalServerError) {
@@ -71,10 +71,14 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if body := c.countBody(f, response.Header, reply, response.Body, response.ContentLength); body != nil {
 		response.Body = body
 	}
-	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/grpc") {
+	if isGRPC(response.Header) {
 		response.Body = &grpcBody{response.Body, sync.OnceFunc(func() { c.Absorb(ctx, response.Trailer[HeaderName]...) })}
 	}
 	return response, nil
+}
+
+func isGRPC(header http.Header) bool {
+	return strings.HasPrefix(header.Get("Content-Type"), "application/grpc")
 }
 
 // stampRequest adds the flow to the token that a request has been given, and returns the two together.
@@ -98,8 +102,11 @@ func (c *Client) stampRequest(r *http.Request, given Token) Token {
 
 // isStreamed reports whether a request's body may still be in the making when its header leaves.
 func isStreamed(r *http.Request) bool {
-	if r.Body == nil || r.Body == http.NoBody || r.GetBody != nil {
+	if r.Body == nil || r.Body == http.NoBody {
 		return false
+	}
+	if r.GetBody != nil {
+		return !isMade(r.Body)
 	}
 	return r.ContentLength <= 0 || r.Header[noteHeader] != nil || !isMade(r.Body)
 }
@@ -165,26 +172,22 @@ func (b *grpcBody) Read(p []byte) (int, error) {
 func (c *Client) putBack(header http.Header, sent Token, r *http.Request) {
 	text := strings.Join(header.Values(HeaderName), ",")
 	added, err := c.sealer().Parse(text)
-	if err != nil || added.Lossy || sent.lossy() || sent.empty() {
+	if err != nil || sent.empty() {
 		return
-	}
-	whole := causal.Join(sent.expand(), causal.Refer(added.Refs...)).Clone()
-	for _, clock := range added.Clocks {
-		whole.Set(clock)
 	}
 	to := Anyone
 	if receiverOf(r) == Insiders && (text == "" || causal.IsPlain(text)) {
 		to = AudienceBehind("localhost", r.Header.Values)
 	}
 	header.Del(HeaderName)
-	text, _ = c.fit(tokenOf(whole), to, c.replyBytes(headerSize(header))) // the caller's own flow loses nothing, so no note is made
+	text, _ = c.fit(sent.Join(tokenOf(added)), to, c.replyBytes(headerSize(header))) // the caller's own flow loses nothing, so no note is made
 	header.Set(HeaderName, text)
 }
 
 var errTrailer = errors.New("a service with an earlier release of the client has streamed its response, and only a trailer has its later events")
 
-var errOuterAnswer = errors.New("an answer has passed no middleware, so a handler's events may be missing; " +
-	"if it is from a layer such as http.TimeoutHandler, put rove's Middleware outside that")
+var errOuterAnswer = errors.New("has passed no middleware, so a handler's events may be missing; " +
+	"put rove's Middleware outermost, or list a service that has no events in ROVE_UNINSTRUMENTED")
 
 var errHiddenAnswers = errors.New("the transport below rove's has retried a request or followed a redirect, and kept an answer to itself; " +
 	"put rove's Transport below that one")

@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"rove.example/rove/internal/verify/streamtest"
 )
 
 // startForwarder stands for a service that has only OpenTelemetry. It calls the URLs in its query in turn, with just
@@ -30,20 +28,11 @@ func startForwarder(t *testing.T) (string, <-chan string) {
 }
 
 func TestBaggageCarriesARequestsOrderAndMarksWhatItCanLose(t *testing.T) {
-	inEachLanguage(t, func(t *testing.T, command []string) {
-		node := streamtest.Start(t, 1)
+	inEachScene(t, func(s *scene) {
+		t, emit := s.T, s.emit
 		forwarder, seen := startForwarder(t)
-		start := func(hosts string) *agent {
-			return startAgent(t, command, "ROVE_URL="+node.URL, "ROVE_CONTEXT_SECRET=shared", "ROVE_BAGGAGE_HOSTS="+hosts)
-		}
+		start := func(hosts string) *agent { return s.start("ROVE_UNINSTRUMENTED=*", "ROVE_BAGGAGE_HOSTS="+hosts) }
 		caller, callee := start("other,*.0.1"), start("27.0.0.1,*.internal")
-		emit := func(a *agent, flow, key, eventType, want string) {
-			t.Helper()
-			a.must(t, step{Do: "emit", Flow: flow, Key: key, Type: eventType}, step{Do: "settle"})
-			if past := strings.Join(node.Past(key, eventType), " "); past != want {
-				t.Errorf("%s of %s follows %q, and not %q", eventType, key, past, want)
-			}
-		}
 		call := func(a *agent, flow, target string) {
 			a.must(t, step{Do: "begin", Name: flow})
 			emit(a, flow, flow, "ordered", "")

@@ -291,3 +291,37 @@ func TestAMessageIsUnsureForTheEventsOfABranchUntilThatIsJoined(t *testing.T) {
 		c.wantReleaseAfter(want)
 	}
 }
+
+func TestAHandlerThatCannotFollowAMessageIsUnsure(t *testing.T) {
+	for name, size := range map[string]int{"an interceptor has imported its flow": 1, "the message is too large": 5 << 20} {
+		t.Run(name, func(t *testing.T) {
+			released := make(chan struct{})
+			c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+				defer close(released)
+				ctx := stream.Context()
+				if size == 1 {
+					ctx = c.callee.Import(ctx)
+				}
+				err := stream.RecvMsg(&wrapperspb.StringValue{})
+				c.callee.Emit(ctx, "parcel", "P1", "released")
+				return err
+			})
+			stream := c.open()
+			c.caller.Emit(c.ctx, "parcel", "P1", "paid")
+			_ = stream.SendMsg(wrapperspb.String(strings.Repeat("x", size))) // the server may have refused it by its end
+			<-released
+			c.wantReleaseAfter("missing")
+		})
+	}
+}
+
+func TestACallerThatCannotReadALaterMessageIsUnsure(t *testing.T) {
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		must(0, stream.SendMsg(wrapperspb.String("welcome")))
+		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+		return stream.SendMsg(wrapperspb.String(strings.Repeat("x", 5<<20)))
+	})
+	c.receive(c.open(), 2)
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	c.wantReleaseAfter("missing")
+}

@@ -2,6 +2,7 @@ package rovegrpc
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,11 @@ func (m *messages) take(message any, header metadata.MD) {
 	case m.protobuf && !kept && m.wireBytes != nil && droppedToken(message, int(m.wireBytes.Load())):
 		m.loseOnce(errDropped)
 	}
+}
+
+// loseUnread follows a message that gRPC has refused, and its token with it.
+func (m *messages) loseUnread(err error) {
+	m.loseOnce(fmt.Errorf("a stream's message could not be read: %w", err))
 }
 
 func (m *messages) loseOnce(cause error) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 
 	"rove.example/rove/client"
 )
@@ -142,6 +143,8 @@ func (s *serverStream) RecvMsg(message any) error {
 	err := s.ServerStream.RecvMsg(message)
 	switch reference := referenceIn(s.request); {
 	case !s.info.IsClientStream:
+	case unreadable(status.Convert(err)):
+		s.messages.loseUnread(err)
 	case err != nil && !errors.Is(err, io.EOF):
 	case slices.ContainsFunc(s.request[libraryKey], isReleasedTransport):
 		s.messages.loseOnce(errNoReference)

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"rove.example/rove/client"
 )
@@ -136,6 +137,8 @@ func (s *clientStream) RecvMsg(message any) error {
 		s.replies.end(s.header, trailer, err)
 	} else if s.replies.absorb(trailer); s.messages.referred && errors.Is(err, io.EOF) {
 		s.messages.flows.Ended(s.messages.received, referenceIn(s.header))
+	} else if unreadable(status.Convert(err)) {
+		s.messages.loseUnread(err)
 	}
 	s.close()
 	return err

@@ -10,6 +10,7 @@ package roveotel
 
 import (
 	"context"
+	"reflect"
 	"strings"
 
 	"go.opentelemetry.io/otel/propagation"
@@ -58,12 +59,19 @@ func (p propagator) Inject(ctx context.Context, carrier propagation.TextMapCarri
 	}
 }
 
+// Extract gives each message a flow of its own, even if it has no token. A request that has passed rove's middleware has one already.
 func (p propagator) Extract(ctx context.Context, carrier propagation.TextMapCarrier) context.Context {
 	text := strings.Join(client.TokensIn(func(name string) []string { return valuesOf(carrier, strings.ToLower(name)) }), ",")
-	if text == "" {
+	ctx = context.WithValue(ctx, extractedKey{}, text)
+	header, _ := carrier.(propagation.HeaderCarrier)
+	switch served := client.ServedHeader(ctx); {
+	case served == nil || header == nil:
+	case reflect.ValueOf(header).Pointer() == reflect.ValueOf(served).Pointer():
 		return ctx
+	case text == strings.Join(client.TokensIn(served.Values), ","): // as in a clone of the request
+		return p.rove.Import(ctx)
 	}
-	return p.rove.Import(context.WithValue(ctx, extractedKey{}, text), text)
+	return p.rove.Import(ctx, text)
 }
 
 func (propagator) Fields() []string { return []string{field} }

@@ -103,15 +103,6 @@ func TestCarriersShowNoNames(t *testing.T) {
 	}
 }
 
-func TestAnEmptyCarrierChangesNothing(t *testing.T) {
-	ctx := client.Fork(t.Context())
-	for _, carrier := range []propagation.TextMapCarrier{propagation.MapCarrier{}, propagation.HeaderCarrier{}} {
-		if roveotel.Propagator(nil).Extract(ctx, carrier) != ctx {
-			t.Errorf("an empty %T gave a new context", carrier)
-		}
-	}
-}
-
 func newClient(t *testing.T) *client.Client {
 	t.Helper()
 	rove, err := client.New(client.Options{Name: "depot", Nodes: []string{streamtest.Start(t, 1).URL}})
@@ -167,5 +158,37 @@ func TestInjectingAFlowAgainMarksNothing(t *testing.T) {
 	injected(ctx, rove, carrier)
 	if got := injected(rove.Emit(ctx, "parcel", "P1", "paid"), rove, carrier); got != client.TokenOf(ctx) {
 		t.Errorf("the second message follows %v", got.Latest("parcel", "P1"))
+	}
+}
+
+func TestAMessageWithNoTokenHasItsOwnFlow(t *testing.T) {
+	fleet := localtest.NewFleet(t, rules)
+	consumer, other := fleet.Client(), fleet.Client()
+	for key, loop := range map[string]context.Context{"P1": t.Context(), "P2": client.Fork(t.Context())} {
+		first := roveotel.Propagator(consumer).Extract(loop, propagation.MapCarrier{})
+		consumer.Emit(first, "parcel", key, "cleared")
+		consumer.Emit(first, "parcel", key+"-raced", "cleared")
+		other.Emit(first, "parcel", key, "paid")
+		other.Emit(roveotel.Propagator(consumer).Extract(loop, propagation.MapCarrier{}), "parcel", key+"-raced", "paid")
+		fleet.Want(key, verdict.Satisfied, "there")
+		fleet.Want(key+"-raced", verdict.Violated, "there")
+	}
+}
+
+func TestExtractInsideTheMiddlewareMakesNoEcho(t *testing.T) {
+	var rove *client.Client
+	for _, cloned := range []bool{false, true} {
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), httptest.NewRecorder()
+		request.RemoteAddr = "127.0.0.1:1"
+		request.Header.Set(client.HeaderName, causal.Token{}.With("parcel", "P1", client.ID{Source: "shop", Seq: 1}, 0).String())
+		rove.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if cloned {
+				r = r.Clone(r.Context())
+			}
+			roveotel.Propagator(rove).Extract(r.Context(), propagation.HeaderCarrier(r.Header))
+		})).ServeHTTP(response, request)
+		if token := response.Header().Get(client.HeaderName); token != "" {
+			t.Errorf("the response has the token %q", token)
+		}
 	}
 }

@@ -37,7 +37,12 @@ export class Call {
   }
 
   #catchUp(): void {
-    this.#later.add(this.unseen(), this.keeper);
+    this.add(this.unseen());
+  }
+
+  /** @internal */
+  add(gained: Token): void {
+    this.#later.add(gained, this.keeper);
   }
 
   /** Counts bytes of the body. Whoever reads the last of them follows all that the flow has by now. */

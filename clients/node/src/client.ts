@@ -9,11 +9,11 @@ import { leaveAtExit, type Leaver, skipAtExit } from "./exit.js";
 import { digestOf, fieldsOf, HEADER, sizeOf } from "./fields.js";
 import { type Body, Flow, flows, NO_ORIGIN, strays } from "./flow.js";
 import { MAX_FLOW_KEYS, shed } from "./gains.js";
+import { Hosts, parsePlace } from "./hosts.js";
 import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
 import { Notes, type OpenNote } from "./notes.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
 import { OtherSecret, type Sealer } from "./seal.js";
-import { Routes } from "./routes.js";
 import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Strays } from "./strays.js";
@@ -40,7 +40,7 @@ const bodies = new WeakMap<object, Body & { own: EventID | undefined; counts?: (
 /** One process's writer of events. It does not keep the process alive, and sends its last events as that exits. */
 export class Client {
   /** @internal */
-  readonly routes = new Routes();
+  readonly hosts: Hosts;
   readonly #settings: Settings;
   readonly #notes: Notes;
   readonly #ledger: Ledger;
@@ -53,6 +53,7 @@ export class Client {
   /** Works whether or not a node is up, and throws only at bad options. */
   constructor(options: Options = {}) {
     this.#settings = complete(options);
+    this.hosts = new Hosts(this.#settings.uninstrumented.map(parsePlace));
     this.#notes = new Notes(this.#settings.process, (urgent) => this.#sender.storeSoon(urgent));
     this.#ledger = new Ledger(this.#settings, this.#notes);
     this.#sender = new Sender(this.#ledger, this.#settings, !isMainThread);
@@ -129,6 +130,11 @@ export class Client {
     return this.narrow(this.#strays.addToToken(flow?.token ?? Token.empty, origin));
   }
 
+  /** @internal `past` for the response of a handler's flow. */
+  gainsOf(flow: Flow): Token {
+    return this.narrow(this.#strays.addToToken(flow.gains, flow.origin));
+  }
+
   /** @deprecated It is `past`. */
   knownPast(): Token {
     return this.past();
@@ -165,10 +171,9 @@ export class Client {
    */
   putBack(headers: Headers, sent: Token, to: Audience): void {
     const [text, { alwaysSeal, headerBytes, sealer }] = [headers.get(HEADER) ?? "", this.#settings];
-    const added = Token.parse(text, undefined, sealer);
-    if (added.lossy || sent.lossy) return;
-    const { clocks, refs } = sent.join(added.rest);
-    const whole = Token.of([...clocks.values(), ...added.clocks.values()], false, refs);
+    let damaged = false;
+    const whole = sent.join(Token.parse(text, () => (damaged = true), sealer));
+    if (damaged) return;
     const sealed = alwaysSeal || to === "anyone" || (text && !isPlain(text));
     headers.delete(HEADER);
     headers.set(HEADER, whole.fit(headerBytes ?? replyBytes(sizeOf([...headers])), sealed ? sealer : undefined).text);

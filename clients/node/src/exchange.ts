@@ -30,7 +30,7 @@ export class Exchange {
 
   constructor(
     private readonly rove: Client,
-    private readonly route: string,
+    private readonly url: URL,
     private readonly upload: Call | undefined,
   ) {
     if (!Exchange.#watching) subscribe("undici:request:headers", (message) => Exchange.#onAttempt(message));
@@ -51,10 +51,12 @@ export class Exchange {
     if (this.#body) this.#body.resumed = true;
     const isNew = !!text && text !== this.#text;
     let token = isNew ? rove.receive(text) : Token.empty;
-    const answer = { status, stamped: !!field(STREAM_HEADER), hasToken: !!text, listsKeys: token.clocks.size > 0 };
-    if (status >= 200 && rove.routes.mayBeReplaced(this.route, answer, !!this.#flow) && !this.#lost) {
+    if (status >= 200 && rove.hosts.mayBeReplaced(this.url, !!(field(STREAM_HEADER) || text)) && !this.#lost) {
       this.#lost = true;
-      inFlow(this.#flow, () => rove.lose("an answer has passed no middleware, so a handler's events may be missing"));
+      const cause =
+        `an answer from ${this.url.host} has passed no middleware, so a handler's events may be missing; ` +
+        "put rove's handler outermost, or list a service that has no events in ROVE_UNINSTRUMENTED";
+      inFlow(this.#flow, () => rove.lose(cause));
     }
     if (!isNew) return;
     this.#text = text;
@@ -63,6 +65,11 @@ export class Exchange {
       rove.follow(token);
       if (note) rove.expect(this, token, note, () => !!this.#body && !isReadable(this.#body.stream as Readable));
     });
+  }
+
+  /** Says that the request has baggage, whose sender doubts an answer with no report. */
+  expectNoStamp(): void {
+    this.#lost = true;
   }
 
   answered(response: Response): Response {

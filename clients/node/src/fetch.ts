@@ -5,7 +5,6 @@ import type { Client } from "./client.js";
 import { Exchange } from "./exchange.js";
 import { digestOf, HEADER, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
 import { flows } from "./flow.js";
-import { routeOf } from "./routes.js";
 import { Token } from "./token.js";
 
 const REDIRECTS = [301, 302, 303, 307, 308];
@@ -123,24 +122,27 @@ async function send(
   const headers = new Headers(init.headers);
   const given = rove.receive(headers.get(HEADER));
   const upload = streamed ? rove.openCall() : undefined;
-  const { method, url } = isRequest(input) ? input : { method: "GET", url: String(input) };
-  const exchange = new Exchange(rove, routeOf(init.method ?? method, new URL(url)), upload);
+  const url = new URL(isRequest(input) ? input.url : String(input));
+  const exchange = new Exchange(rove, url, upload);
   try {
     const sent = given.join(rove.past());
     const text = rove.requestHeader(sent, to, upload);
     if (text) headers.set(HEADER, text);
-    const baggage = rove.baggageFor(new URL(url), sent);
+    const baggage = rove.baggageFor(url, sent);
+    if (baggage) exchange.expectNoStamp();
     if (baggage) headers.set(BAGGAGE_HEADER, withMember(headers.get(BAGGAGE_HEADER) ?? "", baggage));
     if (upload) headers.set(NOTE_HEADER, digestOf(upload.source));
     else headers.delete(NOTE_HEADER);
     headers.set(STREAM_HEADER, exchange.name);
     const body = upload && atEnd(streamed as AsyncIterable<Uint8Array>, () => upload.end());
     const response = exchange.answered(await base(input, { ...init, ...(body && { body }), headers }));
-    if (baggage && !response.headers.has(STREAM_HEADER)) flows.getStore()?.absorb(Token.lost, rove); // none comes back
+    if (baggage && !response.headers.has(STREAM_HEADER)) rove.follow(Token.lost); // none comes back
     if (!response.headers.has(STREAM_HEADER) || sent.isEmpty) return response;
-    rove.follow(given); // which the response has left out
+    const request = flows.getStore()?.request ?? Token.empty;
+    rove.follow(given.beyond(request)); // which the response has left out
     const copiedTo = to === "anyone" ? to : audienceAt(...forwardedHosts((name) => headers.get(name)));
-    return withToken(response, (fields) => rove.putBack(fields, sent, copiedTo));
+    const own = sent.beyond(request);
+    return own.isEmpty ? response : withToken(response, (fields) => rove.putBack(fields, own, copiedTo));
   } catch (error) {
     upload?.end();
     exchange.failed(error);

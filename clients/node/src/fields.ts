@@ -14,11 +14,6 @@ export const KEEPS = "keeps";
 /** Gives a header's value, or "". */
 export type Fields = (name: string) => string;
 
-/** Whether a caller keeps its request's token, so that the response need not repeat it. */
-export function keepsItsToken(stream: string): boolean {
-  return stream.startsWith(KEEPS) || isReleased(stream);
-}
-
 /** Whether a caller has the release that names a host there. It would lose a whole token over one reference. */
 export function isReleased(stream: string): boolean {
   return stream.includes("@");

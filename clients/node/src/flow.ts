@@ -1,5 +1,5 @@
 import { AsyncLocalStorage } from "node:async_hooks";
-import { beyond, type Clock, type EventID, forget, isReference, isUnread, joinClocks, nameOf } from "./clock.js";
+import { type Clock, type EventID, forget, isUnread, joinClocks, nameOf } from "./clock.js";
 import { Gains, type Keeper, MAX_FLOW_KEYS, shed } from "./gains.js";
 import { Token } from "./token.js";
 
@@ -45,6 +45,10 @@ export class Flow {
   /** What the flows that were imported under it have done. */
   #gathered: Gains | undefined;
   #followers: Set<(gained: Token) => void> | undefined;
+  /** In a handler's flow, its own past as it would be if the request had brought no token. */
+  #gained: Flow | undefined;
+  /** The token of the request that it works for. */
+  request: Token | undefined;
   /** The client that last added to the flow. */
   client: Keeper | undefined;
   /** Counts its growth. */
@@ -67,16 +71,37 @@ export class Flow {
 
   /** A message's flow. It does not follow other messages, and an imported `outer` goes on to follow it. */
   static import(outer: Flow | undefined, message: Token, client: Keeper): Flow {
-    const origin = { follows: false, replies: strays.count, events: Infinity };
+    const origin = { follows: false, replies: strays.count, events: strays.count };
     const flow = outer ? outer.#heir(outer.#settle()) : new Flow(Token.empty, origin);
     flow.#importers = outer && outer.#importers ? [...outer.#importers.slice(0, MAX_IMPORTERS - 1), outer] : [];
+    const dropped = outer && outer.#importers?.[MAX_IMPORTERS - 1];
+    if (dropped) dropped.#gather(Token.lost, client);
     flow.absorb(message, client);
     return flow;
+  }
+
+  /** A handler's flow. */
+  static serve(outer: Flow | undefined, request: Token, client: Keeper): Flow {
+    const flow = Flow.import(outer, request, client);
+    [flow.request, flow.#gained] = [request, new Flow(outer ? flow.#base.beyond(request) : Token.empty, flow.origin)];
+    return flow;
+  }
+
+  /** What a handler's flow has had from elsewhere than its request's token. */
+  get gains(): Token {
+    const { arriving } = this;
+    return this.#gained!.token.join(this.#gathered?.token ?? Token.empty, arriving);
+  }
+
+  /** Whether it hears of all that another flow does. */
+  hears(other: Flow): boolean {
+    return other === this || !!other.#importers?.includes(this);
   }
 
   #heir(token: Token): Flow {
     const flow = new Flow(token, this.origin);
     [flow.client, flow.#bodies] = [this.client, this.#bodies && new Set(this.#bodies)];
+    flow.request = this.request;
     return flow;
   }
 
@@ -123,6 +148,7 @@ export class Flow {
   /** Records an event's clock. Returns false if that made the flow lossy. */
   advance(clock: Clock): boolean {
     this.#gain(() => Token.of([clock]));
+    this.#gained?.advance(clock);
     const name = nameOf(clock.entity, clock.key);
     this.#recent ??= new Map();
     if (!this.#lists(name)) {
@@ -145,13 +171,8 @@ export class Flow {
     const raise = (id: EventID): EventID => (isUnread(id) && before.refs.find((ref) => ref.source === id.source)) || id;
     const token = before.refs.length > 0 ? given.map((ids) => ids.map(raise)) : given;
     this.#base = shed(before.join(token), client);
-    this.#gain(() => {
-      const clocks = Array.from(token.clocks.values(), (clock) => {
-        const known = before.clock(clock.entity, clock.key).latest.filter((id) => !isReference(id));
-        return { ...clock, latest: beyond(clock.latest, known) };
-      });
-      return Token.of(clocks, token.lossy, token.refs);
-    });
+    this.#gained?.absorb(token, client);
+    this.#gain(() => token);
   }
 
   /** Tells its importers, and the followers of all, what is new. */
@@ -159,11 +180,14 @@ export class Flow {
     this.changes++;
     if (!this.#importers?.length && !this.#followers?.size) return;
     const gained = news();
-    for (const flow of [this, ...(this.#importers ?? [])]) {
-      if (flow !== this) (flow.#gathered ??= new Gains()).add(gained, this.client);
-      if (flow !== this) flow.changes++;
-      for (const follower of flow.#followers ?? []) follower(gained);
-    }
+    for (const follower of this.#followers ?? []) follower(gained);
+    for (const flow of this.#importers ?? []) flow.#gather(gained, this.client);
+  }
+
+  #gather(gained: Token, client: Keeper | undefined): void {
+    (this.#gathered ??= new Gains()).add(gained, client);
+    this.changes++;
+    for (const follower of this.#followers ?? []) follower(gained);
   }
 
   /** Calls `follower` with all that the flow gains from now on, and returns what ends that. */

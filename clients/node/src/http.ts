@@ -21,7 +21,10 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
     const text = tokenIn((name) => String(request.headers[name] ?? ""));
     const received = rove.receive(text).join(isReleasedUpload(request) ? Token.lost : Token.empty);
     const outer = served.get(response);
-    const flow = Flow.import(flows.getStore() ?? outer, received, rove);
+    const current = flows.getStore() ?? outer;
+    const flow = outer
+      ? Flow.import(current, received.beyond(current?.request ?? Token.empty), rove)
+      : Flow.serve(current, received, rove);
     return flows.run(flow, () => {
       // Listeners such as request.on("end") would otherwise run outside the flow, and lose the caller's past.
       for (const emitter of [request, response] as NodeJS.EventEmitter[]) {

@@ -47,6 +47,8 @@ export interface Options {
   alwaysSeal?: boolean;
   /** Services with only OpenTelemetry, which get tokens in baggage: names, or * and a suffix. Default: `ROVE_BAGGAGE_HOSTS`. */
   baggageHosts?: readonly string[];
+  /** Private services and paths with no middleware and no events, as HOST[:PORT][/PATH]. Default: `ROVE_UNINSTRUMENTED`. */
+  uninstrumented?: readonly string[];
   /** Hears of drops, refusals, lost context and failed connections. Default: a process warning. */
   onError?: (error: RoveError) => void;
   /** Hears of each event and each drop notice that the cluster has acknowledged. */
@@ -88,6 +90,7 @@ export function complete(options: Options): Settings {
     ),
     alwaysSeal: options.alwaysSeal ?? false,
     baggageHosts: (options.baggageHosts ?? listIn("ROVE_BAGGAGE_HOSTS")).map(parseHost),
+    uninstrumented: options.uninstrumented ?? listIn("ROVE_UNINSTRUMENTED"),
     tls: options.tls ?? {},
     lingerMs: number("lingerMs", 1, 0),
     bufferBytes: number("bufferBytes", 32 << 20),

@@ -9,12 +9,12 @@ import {
   fieldsOf,
   HEADER,
   isReleased,
-  keepsItsToken,
+  KEEPS,
   NOTE_HEADER,
   sizeOf,
   STREAM_HEADER,
 } from "./fields.js";
-import { type Flow, inFlow } from "./flow.js";
+import { type Flow, flows, inFlow } from "./flow.js";
 import { Token } from "./token.js";
 
 /** What a gateway may have copied of the origin's fields. The last two are of earlier releases. */
@@ -37,6 +37,8 @@ export class Reply {
   /** Does the `writeHead` that was put off. */
   #putOff: (() => unknown) | undefined;
   readonly #wrappers = new Map<string, Method>();
+  /** The other flows that have written the response, each with its `changes` then. */
+  readonly #writers = new WeakMap<Flow, number>();
 
   constructor(
     private readonly rove: Client,
@@ -69,6 +71,7 @@ export class Reply {
           // Over HTTP/2, an `end` with no body does not call `writeHead`.
           if (name === "end" && request.httpVersionMajor === 2 && !response.headersSent) this.#stampAlone();
           const result = inner(...args);
+          if (outermost) this.#call?.add(this.#newsOfWriter());
           if (outermost) this.#call?.wrote(bytesOf(args));
           if (name === "end") this.#call?.end();
           return result;
@@ -135,6 +138,15 @@ export class Reply {
     return response;
   }
 
+  /** The past of the current flow, if it writes for the handler, as with a long poll. */
+  #newsOfWriter(): Token {
+    const writer = flows.getStore();
+    if (!writer || this.flow.hears(writer)) return Token.empty;
+    if (this.#stamped && this.#writers.get(writer) === writer.changes) return writer.arriving;
+    this.#writers.set(writer, writer.changes);
+    return writer.request === this.received ? writer.token.beyond(this.received) : this.rove.past();
+  }
+
   #stampAlone(): void {
     this.#stamp([]);
     this.#stamped = true;
@@ -147,7 +159,8 @@ export class Reply {
     const given = args[at] as object | null | undefined;
     const all = [...entriesOf(response.getHeaders()), ...entriesOf(given)];
     for (const name of OWN_FIELDS) response.removeHeader(name);
-    const own = inFlow(this.flow, () => this.#fieldsBeside(all, args[0]));
+    const written = this.#newsOfWriter();
+    const own = inFlow(this.flow, () => this.#fieldsBeside(all, args[0], written));
     const entries = [...entriesOf(given).filter((entry) => !isOwn(entry)), ...own];
     if (!given) for (const [name, value] of own) response.setHeader(name, value);
     else if (!Array.isArray(given)) return args.with(at, Object.fromEntries(entries));
@@ -156,10 +169,13 @@ export class Reply {
     return args;
   }
 
-  #fieldsBeside(all: [string, unknown][], status: unknown): [string, string][] {
+  #fieldsBeside(all: [string, unknown][], status: unknown, written: Token): [string, string][] {
     const { rove, flow, received, request, response } = this;
     const [copied, stream] = [fieldsOf(all), String(request.headers[STREAM_HEADER] ?? "")];
-    const relayed = rove.receive(copied(HEADER)).join(copied(STREAM_HEADER) === "open" ? Token.lost : Token.empty);
+    const relayed = rove
+      .receive(copied(HEADER))
+      .beyond(received)
+      .join(copied(STREAM_HEADER) === "open" ? Token.lost : Token.empty);
     flow.absorb(relayed, rove);
     // A response with no body leaves only at its end, whatever is written.
     const hasBody = request.method !== "HEAD" && status !== 204 && status !== 304;
@@ -172,14 +188,18 @@ export class Reply {
       const refs = relayed.refs.filter((id) => isUnread(id) && !flow.hasRead(id));
       if (copied(NOTE_HEADER) && refs.length > 0) flow.hold({ refs, isOver: () => over || response.writableEnded });
     }
-    // A cache would give what the caller has sent to others. A lossy token may stand for more.
-    let past = keepsItsToken(stream) && !received.lossy ? rove.past().since(received) : rove.past();
+    // A cache may give the response to anyone, so it does not depend on the request's token.
+    const cacheable = request.method === "GET" || request.method === "HEAD";
+    const hasOurSecret = !stream || stream.startsWith(KEEPS);
+    const to = cacheable && hasOurSecret ? "anyone" : audienceBehind(request);
+    let past = rove.gainsOf(flow).join(written);
+    if (!hasOurSecret && !isReleased(stream)) past = past.join(received); // the second release puts nothing back
     if (isReleased(stream)) past = past.withReferencesLost().join(whole ? Token.empty : Token.lost);
     const others = all.filter((entry) => !isOwn(entry));
     const fields: [string, string][] = [
-      [HEADER, rove.replyHeader(past, audienceBehind(request), sizeOf(others), this.#call)],
+      [HEADER, rove.replyHeader(past, to, sizeOf(others), this.#call)],
       [NOTE_HEADER, this.#call ? digestOf(this.#call.source) : ""],
-      [STREAM_HEADER, stream && "whole"],
+      [STREAM_HEADER, "whole"],
     ];
     return fields.filter(([, value]) => value);
   }

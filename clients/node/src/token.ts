@@ -111,6 +111,12 @@ export class Token {
     return Token.of(clocks.filter(differs), false, refs);
   }
 
+  /** @internal `since`, but it never repeats the other token's events, even if only this one is lossy. */
+  beyond(other: Token): Token {
+    const { clocks, refs } = new Token(this.clocks, false, this.refs).since(other);
+    return new Token(clocks, this.lossy && !other.lossy, refs);
+  }
+
   /** The token as text of at most `budget` bytes. If anything is left out, the text is of a lossy token. */
   fit(budget: number, sealer?: Sealer): Fitted {
     return encode({ clocks: [...this.clocks.values()], lossy: this.lossy, refs: this.refs }, budget, sealer);

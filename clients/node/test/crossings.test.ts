@@ -217,7 +217,7 @@ test("the wrapper sends and returns what fetch does", async (t) => {
 });
 
 test("outsiders get tokens that only our services can read", async (t) => {
-  const rove = connect(t, [await FakeNode.start(t)]);
+  const rove = connect(t, [await FakeNode.start(t)], { uninstrumented: ["*.internal"] });
   const seen: Headers[] = [];
   const call = fetcher(rove, async (input, init) => {
     seen.push(new Headers(init!.headers));
@@ -266,6 +266,8 @@ test("a reply's head fits a proxy's 4 KiB", async (t) => {
 });
 
 test("an answer in place of a handler's makes its caller unsure, also with no flow", async (t) => {
+  process.env.ROVE_UNINSTRUMENTED = "*/health";
+  t.after(() => delete process.env.ROVE_UNINSTRUMENTED);
   for (const inFork of [true, false]) {
     const { caller, callee, call, pastOf } = await pair(t, () => {});
     const paying = handler(callee, (request, response) => {

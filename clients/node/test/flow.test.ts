@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { AsyncLocalStorage } from "node:async_hooks";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 import { all, currentToken, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
@@ -112,7 +113,7 @@ test("a response does not echo its caller's past, which a cache would give to ot
     hops.caller.emit("parcel", "P2", "cleared");
     return tapped(url);
   });
-  const { clocks } = Token.parse(onTheWire);
+  const { clocks } = hops.caller.parse(onTheWire);
   assert.deepEqual(
     Array.from(clocks.values(), ({ key }) => key),
     ["P1"],
@@ -147,3 +148,31 @@ for (const [forwardedFor, prefix] of Object.entries({ "10.0.0.1": "r1.", "192.0.
     assert.equal(await hops.caller.import(text, () => hops.release()), "paid");
   });
 }
+
+for (const streams of [false, true]) {
+  test(`a response ${streams ? "in parts" : "in one piece"} carries another flow that writes it`, async (t) => {
+    const hops = await Hops.start(t);
+    const elsewhere = fork(() => AsyncLocalStorage.snapshot());
+    const url = await hops.service(({ response, pay }) => {
+      if (streams) response.write("wait");
+      elsewhere(() => [pay(), response.end("paid")]);
+    });
+    assert.equal(await fork(async () => (await (await hops.call(url)).text(), hops.release())), "paid");
+  });
+}
+
+test("a response doubts an event that lost its handler's flow", async (t) => {
+  const [hops, nowhere] = [await Hops.start(t), AsyncLocalStorage.snapshot()];
+  const url = await hops.service(({ response, pay }) => [nowhere(pay), response.end()]);
+  assert.equal(await fork(() => hops.call(url).then(() => hops.release())), "missing");
+});
+
+test("no level of deep imports misses an event unawares", async (t) => {
+  const rove = connect(t, [await FakeNode.start(t)]);
+  const descend = (level: number): void => {
+    if (level === 14) rove.emit("parcel", "P1", "paid");
+    else rove.import("", () => descend(level + 1));
+    assert.ok(!currentToken().isEmpty, `level ${level} is sure, and follows nothing`);
+  };
+  rove.import("", () => descend(0));
+});

@@ -183,7 +183,9 @@ for (const [name, answer] of Object.entries({
   test(`a response that is written by ${name} needs no reference, and no reading`, async (t) => {
     const hops = await Hops.start(t);
     const url = await hops.service(answer);
-    const past = await pastAfter(hops, url, async ({ headers }) => assert.match(headers.get(HEADER)!, /^r1\./));
+    const past = await pastAfter(hops, url, async ({ headers }) =>
+      assert.match(hops.caller.parse(headers.get(HEADER)).toString(), /^r1\./),
+    );
     assert.deepEqual([past, hops.node.questions], ["paid", 0]);
   });
 }

@@ -66,7 +66,7 @@ def test_a_redirect_carries_order_and_is_sealed_for_another_host(new_client, ban
 )
 def test_an_outsider_gets_a_sealed_token(bank, key, headers, prefix):
     with serving(emitting(bank, key, "paid")) as url:
-        assert requests.get(url, headers=headers).headers["rove-context"].startswith(prefix)
+        assert requests.post(url, headers=headers).headers["rove-context"].startswith(prefix)
 
 
 def test_an_answer_that_a_retry_hides_is_marked(bank, depot, key):
@@ -90,7 +90,8 @@ def test_a_servers_own_error_is_marked(bank, depot, key, caller):
     assert outcome(key) == "inconclusive"
 
 
-def test_a_plain_service_leaves_no_doubt(depot, key, caller):
+def test_a_listed_service_leaves_no_doubt(new_client, key, caller):
+    depot = new_client(uninstrumented=["127.0.0.1"])
     with serving(app()) as url, depot.flow():
         caller(depot).get(url)
         depot.emit("parcel", key, "released")

@@ -22,19 +22,19 @@ class Call:
         self._note = notes.open(self._describe, if_cut=[(0, LOST)])
         self.source = self._note.source
         self.token = Token.refer({self.source: UNREAD})
-        flow.followers.append(self._gain)
+        flow.followers.append(self.gain)
 
-    def _gain(self, token: Token) -> None:
+    def gain(self, token: Token) -> None:
         self._later.add(token)
 
     def _describe(self, name: Name | None) -> list[Part]:
-        self._gain(self._unseen())
+        self.gain(self._unseen())
         return [(counted(self._size), self._written.token(name)), (0, self._later.token(name))]
 
     def wrote(self, size: int) -> None:
         """Precedes a write. Whoever reads the last of the body follows all that the flow has by now."""
         with LOCK:
-            self._gain(self._unseen())
+            self.gain(self._unseen())
             self._size += size
             self._written.add(self._later.token())
             self._later = Gains(self._spill)
@@ -42,5 +42,5 @@ class Call:
     def end(self) -> None:
         with LOCK:
             self._note.end()
-            if self._gain in self._flow.followers:
-                self._flow.followers.remove(self._gain)
+            if self.gain in self._flow.followers:
+                self._flow.followers.remove(self.gain)

@@ -13,8 +13,8 @@ from ._call import Call
 from ._family import FAMILY
 from ._flow import NO_ORIGIN, Flow, Origin
 from ._gains import MAX_FLOW_KEYS, shed
+from ._hosts import Hosts
 from ._process import LOCK, PROCESS
-from ._routes import Routes
 from ._seal import OtherSecret
 from ._sender import Sender
 from ._settings import Settings
@@ -44,7 +44,7 @@ class Carrier:
         self.settings = settings
         self._sender = Sender(settings)
         self._tickets = _new_tickets()
-        self.routes = Routes()
+        self.hosts = Hosts(settings.uninstrumented)
         self._strays = Strays(lambda: self.sender.notes, self.spill)
         self._has_had_flows = False
         self._unopened_bytes = 0
@@ -145,8 +145,16 @@ class Carrier:
             self.forgot(f"an event was emitted, but {_NO_FLOW}")
         if flow:
             flow.shorten(self._narrow)
-        token = self._strays.add_to_token(flow.token() if flow else self._past_of_no_flow(), origin)
-        return self._narrow(FAMILY.add_to_token(token, origin))
+        return self._narrow(self._with_unseen(flow.token() if flow else self._past_of_no_flow(), origin))
+
+    def gains(self, flow: Flow) -> Token:
+        """`past` for the response of a handler's flow."""
+        return self._narrow(self._with_unseen(flow.gains(), flow.origin))
+
+    def _with_unseen(self, token: Token, origin: Origin) -> Token:
+        """Adds what a unit of work may owe to work with no flow, in this process or in its children."""
+        FAMILY.look_around()
+        return FAMILY.add_to_token(self._strays.add_to_token(token, origin), origin)
 
     def _narrow(self, given: Token) -> Token:
         """The same past, in which a reference stands for each key's clock that would pass its budget."""
@@ -186,7 +194,7 @@ class Carrier:
         writer, origin = flow or Flow(NO_ORIGIN, self.spill), Origin(False, COUNT.value)
 
         def unseen() -> Token:
-            return self._strays.add_to_token(Token.refer(writer.arriving()), origin)
+            return self._with_unseen(Token.refer(writer.arriving()), origin)
 
         return Call(self.sender.notes, self.spill, writer, unseen)
 

@@ -52,6 +52,7 @@ class Client:
         extra_secret: str | None = None,
         always_seal: bool = False,
         baggage_hosts: Sequence[str] | None = None,
+        uninstrumented: Sequence[str] | None = None,
         on_error: Callable[[RoveError], object] | None = None,
     ) -> None:
         PROCESS.notice_fork()
@@ -66,6 +67,7 @@ class Client:
                 sealer=Sealer(*secrets, bearer),
                 always_seal=always_seal,
                 baggage_hosts=[host.lower() for host in list_option(baggage_hosts, "ROVE_BAGGAGE_HOSTS")],
+                uninstrumented=list_option(uninstrumented, "ROVE_UNINSTRUMENTED"),
                 buffer_bytes=buffer_bytes,
                 drop_bytes=drop_bytes,
                 window=window,

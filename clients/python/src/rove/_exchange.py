@@ -10,13 +10,12 @@ from ._fields import CONTEXT, KEEPS, LIBRARY, NOTE, Fields
 from ._flow import CURRENT
 from ._process import LOCK
 from ._reading import Reading
-from ._routes import route_of
 from ._text import fit, is_plain, parse
-from ._token import EMPTY, LOST, Token
+from ._token import EMPTY, LOST
 
 
 class Exchange:
-    def __init__(self, client: Client, method: str, url: str, request: Fields, streams: bool, hosts: set[str]) -> None:
+    def __init__(self, client: Client, url: str, request: Fields, streams: bool, hosts: set[str]) -> None:
         """`streams` says that the body is still in the making. `hosts` is shared by a request and its redirects."""
         self._carrier = carrier = client._carrier
         self._flow = flow = CURRENT.get()
@@ -25,7 +24,7 @@ class Exchange:
         hosts.add(host := target.netloc.rpartition("@")[2])
         trusted = len(hosts) == 1 and fields.is_private(host) and fields.is_private(request["host"])
         self._sealed = settings.always_seal or not trusted
-        self._route = route_of(method, host, target.path)
+        self._target = target
         self._has_baggage = baggage.is_named(target.hostname or "", settings.baggage_hosts)
         self.fields = {LIBRARY: KEEPS}
         """What to set in the request, once any copies of rove's own fields are removed."""
@@ -60,27 +59,32 @@ class Exchange:
         with LOCK:
             self._carrier.lose(self._flow, cause)
 
-    def answered(self, status: int, reply: Fields) -> Reading | None:
+    def answered(self, reply: Fields) -> Reading | None:
         """Takes a response's header, and returns what must count its body, if anything."""
         carrier, flow, upload = self._carrier, self._flow, self.upload
         with LOCK:
             token = carrier.read(reply[CONTEXT])
             if upload:
                 token = token.without(lambda source: source == upload.source)
-            carrier.follow(flow, token.join(self._given) if reply[LIBRARY] else token)  # it has left that out
-            carrier.routes.note(self._route, status, bool(reply[LIBRARY]), bool(token.clocks))
+            given = self._given.beyond(flow.request if flow else EMPTY)
+            carrier.follow(flow, token.join(given) if reply[LIBRARY] else token)  # it has left that out
+            replaced = carrier.hosts.may_be_replaced(self._target, bool(reply[LIBRARY] or reply[CONTEXT]))
             if reply[LIBRARY] == "open":
                 self.lose("a service with an earlier client has streamed its response")
-            elif not reply[LIBRARY] and flow and self._has_baggage:
-                flow.absorb(LOST)
-            elif not (reply[LIBRARY] or reply[CONTEXT]) and carrier.routes.expects_token(self._route, bool(flow)):
-                self.lose("an answer has passed no middleware, so a handler's events may be missing")
+            elif not reply[LIBRARY] and self._has_baggage:
+                carrier.follow(flow, LOST)
+            elif replaced:
+                self.lose(
+                    f"an answer from {self._target.hostname} has passed no middleware, so a handler's events may be "
+                    "missing; put rove's outermost, or list a service that has no events in ROVE_UNINSTRUMENTED"
+                )
             return Reading(carrier, flow, token, reply[NOTE]) if reply[NOTE] and token.refs else None
 
     def put_back(self, reply: Fields) -> dict[str, str]:
         """The response's token with what its sender has left out, since a gateway may copy it to another caller."""
         settings, text = self._carrier.settings, reply[CONTEXT]
-        if not reply[LIBRARY] or not self._sent or self._sent.lossy:
+        sent = self._sent.beyond(self._flow.request) if self._flow else self._sent
+        if not reply[LIBRARY] or not sent:
             return {}
         sealed = self._sealed or fields.names_outsider(self._request) or (text and not is_plain(text))
         with LOCK:
@@ -88,9 +92,5 @@ class Exchange:
                 added = parse(text, settings.sealer)
             except Malformed:
                 return {}
-        if added.lossy:
-            return {}
-        sent = self._sent.join(added.rest)
-        whole = Token({**sent.clocks, **added.clocks}, False, sent.refs)
         budget = settings.header_bytes or fields.reply_token_bytes(reply)
-        return {CONTEXT: fit(whole, budget, settings.sealer if sealed else None)[0]}
+        return {CONTEXT: fit(sent.join(added), budget, settings.sealer if sealed else None)[0]}

@@ -11,14 +11,13 @@ from typing import Any, NamedTuple, ParamSpec, TypeVar
 from ._gains import MAX_FLOW_KEYS, Gains, Spill, shed
 from ._token import (
     EMPTY,
+    LOST,
     NOTHING,
     UNREAD,
     Clock,
     Entries,
     Name,
     Token,
-    beyond,
-    events_of,
     join_clocks,
     join_entries,
 )
@@ -64,7 +63,18 @@ class Flow:
         self._spill = spill
         self._outer: list[Flow] = []  # the flows that it began inside, which follow what it does
         self._gathered: Gains | None = None  # what the flows inside it have done
+        self._gained: Flow | None = None  # a handler's own past as it would be if the request had brought no token
+        self.request = EMPTY
+        """The token of the request that it works for."""
         self._take(past)
+
+    def serve(self, request: Token) -> None:
+        """Makes this the flow of a handler. It has only its request's token so far."""
+        self.request, self._gained = request, Flow(self.origin, self._spill)
+
+    def gains(self) -> Token:
+        """What a handler's flow has had from elsewhere than its request's token."""
+        return self._token_with(self._gained or self)
 
     def _take(self, token: Token) -> None:
         self._clocks = dict(token.clocks)
@@ -73,13 +83,16 @@ class Flow:
     def branch(self) -> Flow:
         """A flow that follows this one, and then goes its own way."""
         flow = Flow(self.origin, self._spill, self.token())
-        flow.bodies = self.bodies
+        flow.bodies, flow.request = self.bodies, self.request
         return flow
 
     def inner(self) -> Flow:
         """A flow that this one goes on to follow. Two of them stay concurrent."""
         flow = Flow(self.origin, self._spill, self._own)
         flow.bodies, flow._outer = self.bodies, [*self._outer[: _MAX_OUTER - 1], self]
+        flow.request = self.request
+        for dropped in self._outer[_MAX_OUTER - 1 :]:
+            dropped._gather(LOST)
         return flow
 
     def outwards(self) -> list[Flow]:
@@ -94,8 +107,11 @@ class Flow:
         return _references(self.bodies)
 
     def token(self) -> Token:
+        return self._token_with(self)
+
+    def _token_with(self, base: Flow) -> Token:
         arriving = Token.refer(self.arriving())
-        token = Token(dict(self._clocks), self._own.lossy, self._own.refs)
+        token = Token(dict(base._clocks), base._own.lossy, base._own.refs)
         return (token.join(self._gathered.token()) if self._gathered else token).join(arriving)
 
     def clock(self, name: Name) -> Clock:
@@ -114,6 +130,8 @@ class Flow:
         """Records an event's clock. Returns False if that made the flow lossy."""
         if self._outer or self.followers:
             self._tell(Token({name: clock}, False, NOTHING))
+        if self._gained:
+            self._gained.advance(name, clock)
         if len(self._clocks) < MAX_FLOW_KEYS or name in self._clocks:
             self._clocks[name] = clock
             return True
@@ -127,17 +145,21 @@ class Flow:
         if before.refs:  # a reference that comes back unread is to a body of which this flow may have seen the end
             token = token.map(lambda ids: {s: before.refs.get(s, n) if n == UNREAD else n for s, n in ids.items()})
         self._take(shed(before.join(token), self._spill))
-        if self._outer or self.followers:
-            news = {n: (beyond(ids, events_of(before.clock(n)[0])), hint) for n, (ids, hint) in token.clocks.items()}
-            self._tell(Token.of(news, token.lossy, token.refs))
+        if self._gained:
+            self._gained.absorb(token)
+        self._tell(token)
 
     def _tell(self, gained: Token) -> None:
+        for follower in self.followers:
+            follower(gained)
         for flow in self._outer:
-            flow._gathered = flow._gathered or Gains(self._spill)
-            flow._gathered.add(gained)
-        for flow in self, *self._outer:
-            for follower in flow.followers:
-                follower(gained)
+            flow._gather(gained)
+
+    def _gather(self, gained: Token) -> None:
+        self._gathered = self._gathered or Gains(self._spill)
+        self._gathered.add(gained)
+        for follower in self.followers:
+            follower(gained)
 
     def hold(self, body: Body) -> None:
         for flow in self, *self._outer:

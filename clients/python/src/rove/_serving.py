@@ -4,20 +4,21 @@ from . import _fields as fields
 from ._call import Call
 from ._client import Client
 from ._fields import CONTEXT, KEEPS, LIBRARY, NOTE, Fields
-from ._flow import Body
+from ._flow import CURRENT, Body
 from ._process import LOCK
 from ._reading import Reading
-from ._token import EMPTY, LOST, unread_of
+from ._token import EMPTY, LOST, Token, unread_of
 
 MARKER = "rove.served"
 """Shows a middleware further in, as that of a mounted application, that it has nothing to do."""
 
 
 class Serving:
-    def __init__(self, client: Client, request: Fields, address: str) -> None:
+    def __init__(self, client: Client, request: Fields, address: str, method: str) -> None:
         self._carrier = carrier = client._carrier
         self._request = request
         self._address = address
+        self._cacheable = method in ("GET", "HEAD")
         self._call: Call | None = None
         self._ended = False
         library = request[LIBRARY]
@@ -27,6 +28,7 @@ class Serving:
                 self._received = self._received.join(LOST)  # an earlier release tells nothing during its upload
             # A server can leave one request's context to the next on its connection, so the current flow is ignored.
             self.flow = carrier.begin(None, self._received)
+            self.flow.serve(self._received)
             counts = request[NOTE] and self._received.refs
             self.upload = Reading(carrier, self.flow, self._received, request[NOTE]) if counts else None
 
@@ -35,27 +37,38 @@ class Serving:
         carrier, flow, library = self._carrier, self.flow, self._request[LIBRARY]
         released = "@" in library  # a caller of that release would lose a whole token over one reference
         sealed = carrier.settings.always_seal or fields.is_from_outside(self._address, self._request)
+        # A cache may give the response to anyone, so it does not depend on the request's token.
+        has_our_secret = not library or library.startswith(KEEPS)
+        sealed |= self._cacheable and has_our_secret
         budget = carrier.settings.header_bytes or fields.reply_token_bytes(reply)
         with LOCK:
-            relayed = carrier.read(reply[CONTEXT]).join(LOST if reply[LIBRARY] == "open" else EMPTY)
-            flow.absorb(relayed)
+            relayed = carrier.read(reply[CONTEXT]).beyond(self._received)
+            flow.absorb(relayed.join(LOST if reply[LIBRARY] == "open" else EMPTY))
             if not (whole or released or self._call):
                 self._call = carrier.open_call(flow)
                 unread = {source: mark for source, mark in unread_of(relayed.refs).items() if not flow.has_read(source)}
                 if reply[NOTE] and unread:
                     flow.hold(Body(unread, lambda: self._ended))
-            past = carrier.past(flow)
-            # A cache would give what the caller has sent to others. A lossy token may stand for more.
-            if (released or library.startswith(KEEPS)) and not self._received.lossy:
-                past = past.since(self._received)
+            past = carrier.gains(flow).join(self._past_of_writer())
+            if not (has_our_secret or released):  # the second release puts nothing back
+                past = past.join(self._received)
             if released:
                 past = past.with_references_lost().join(EMPTY if whole else LOST)
             text = carrier.write(flow, past, sealed, budget, self._call.token if self._call else EMPTY)
-        own = {CONTEXT: text, NOTE: self._call and fields.digest_of(self._call.source), LIBRARY: library and "whole"}
+        own = {CONTEXT: text, NOTE: self._call and fields.digest_of(self._call.source), LIBRARY: "whole"}
         return [(name, value) for name, value in own.items() if value]
+
+    def _past_of_writer(self) -> Token:
+        """That of the current flow, if it writes for the handler, as with a long poll."""
+        writer = CURRENT.get()
+        if not writer or self.flow in writer.outwards():
+            return EMPTY
+        return writer.token().beyond(self._received) if writer.request is self._received else self._carrier.past(writer)
 
     def wrote(self, size: int) -> None:
         if self._call and size:
+            with LOCK:
+                self._call.gain(self._past_of_writer())
             self._call.wrote(size)
 
     def end(self) -> None:

@@ -21,6 +21,7 @@ class Settings:
     sealer: Sealer
     always_seal: bool
     baggage_hosts: list[str]
+    uninstrumented: list[str]
     buffer_bytes: int
     drop_bytes: int
     window: int

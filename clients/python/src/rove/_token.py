@@ -137,6 +137,11 @@ class Token:
         clocks = {n: (news(entries, earlier.clock(n)[0]), hint) for n, (entries, hint) in self._beside(earlier).items()}
         return Token.of({name: clock for name, clock in clocks.items() if clock[0] != refs}, False, refs)
 
+    def beyond(self, other: Token) -> Token:
+        """`since`, but it never repeats the other token's events, even if only this one is lossy."""
+        news = Token(self.clocks, False, self.refs).since(other)
+        return Token(news.clocks, self.lossy > other.lossy, news.refs)
+
 
 EMPTY = Token({}, False, NOTHING)
 LOST = Token({}, True, NOTHING)

@@ -35,7 +35,8 @@ class Middleware:
         if scope["type"] not in ("http", "websocket") or (MARKER in scope and CURRENT.get()):
             return await self.app(scope, receive, send)
         scope[MARKER], scope["headers"] = True, list(scope["headers"])
-        serving = Serving(self._client, Fields.of(scope["headers"]), (scope.get("client") or [""])[0])
+        address = (scope.get("client") or [""])[0]
+        serving = Serving(self._client, Fields.of(scope["headers"]), address, scope.get("method", "GET"))
         response = _Response(serving, send)
         try:
             with Scope(serving.flow):

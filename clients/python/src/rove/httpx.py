@@ -53,7 +53,7 @@ def _exchange(client: Client, request: httpx.Request) -> Iterator[tuple[Exchange
     """It stamps a copy, since a redirect or a retry starts from the original."""
     streams = not isinstance(request.stream, httpx.ByteStream)
     hosts = request.extensions.setdefault("rove.hosts", set())
-    exchange = Exchange(client, request.method, str(request.url), Fields.of(request.headers), streams, hosts)
+    exchange = Exchange(client, str(request.url), Fields.of(request.headers), streams, hosts)
     headers = [field for field in request.headers.raw if field[0].decode().lower() not in (*OWN, *exchange.fields)]
     headers += [(name.encode(), value.encode(request.headers.encoding)) for name, value in exchange.fields.items()]
     stream = _Upload(request.stream, exchange) if streams else request.stream
@@ -73,7 +73,7 @@ def _exchange(client: Client, request: httpx.Request) -> Iterator[tuple[Exchange
 def _take(exchange: Exchange, response: httpx.Response) -> httpx.Response:
     exchange.end()
     reply = Fields.of(response.headers)
-    if reading := exchange.answered(response.status_code, reply):
+    if reading := exchange.answered(reply):
         response.stream = _Download(response.stream, reading)
     response.headers.update(exchange.put_back(reply))
     return response

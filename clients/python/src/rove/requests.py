@@ -64,7 +64,7 @@ class _Adapter(BaseAdapter):
         finally:
             exchange.end()
         reply = Fields.of(response.headers)
-        if reading := exchange.answered(response.status_code, reply):
+        if reading := exchange.answered(reply):
             _count(response.raw, reading)
         # An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
         attempts = getattr(getattr(response.raw, "retries", None), "history", ())
@@ -80,7 +80,7 @@ class _Adapter(BaseAdapter):
         streams = not _is_made(body)
         hosts = cast(dict[str, Any], request.hooks).setdefault("rove.hosts", set())  # a redirect keeps only the hooks
         fields = Fields.of(request.headers)
-        exchange = Exchange(self._client, request.method or "", request.url or "", fields, streams, hosts)
+        exchange = Exchange(self._client, request.url or "", fields, streams, hosts)
         stamped = request.copy()
         for name in OWN:
             stamped.headers.pop(name, None)

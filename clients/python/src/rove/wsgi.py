@@ -32,7 +32,7 @@ class Middleware:
         if MARKER in environ and CURRENT.get():
             return self.app(environ, start_response)
         request = Fields({n[5:].replace("_", "-").lower(): v for n, v in environ.items() if n.startswith("HTTP_")})
-        serving = Serving(self._client, request, environ.get("REMOTE_ADDR") or "")
+        serving = Serving(self._client, request, environ.get("REMOTE_ADDR") or "", environ.get("REQUEST_METHOD", "GET"))
         environ[MARKER] = True
         if serving.upload:
             environ["wsgi.input"] = _Input(environ["wsgi.input"], serving.upload, environ.get("CONTENT_LENGTH"))

@@ -8,24 +8,30 @@ import java.util.stream.Stream;
 
 /** One attempt at an HTTP request, whichever library makes it. */
 final class Exchange {
+  /** A guess at the headers that a response has beside its token. */
+  private static final int OTHER_HEADER_BYTES = 1000;
+
   /** The call of a body that is streamed, or null. */
   final Call upload;
 
   private final Rove rove;
   private final Tokens tokens;
   private final Flow flow;
-  private final String route;
+  private final Target target;
   private final boolean baggage;
   private volatile Entry refusals;
+  /** The token that the program has put in the request. */
+  private volatile Token given = Token.EMPTY;
+  private volatile Token sent = Token.EMPTY;
 
   /** Where a request goes. */
-  record Target(String method, String host, int port, String path) {}
+  record Target(String host, int port, String path) {}
 
   Exchange(Rove rove, Flow flow, Target target, boolean streamed) {
     this.rove = rove;
     this.flow = flow;
     tokens = rove.tokens;
-    route = Routes.name(target.method, target.host + (target.port < 0 ? "" : ":" + target.port), target.path);
+    this.target = target;
     baggage = Baggage.goesTo(target.host, tokens.settings.baggageHosts());
     upload = streamed ? new Call(tokens, flow, 0) : null;
   }
@@ -38,14 +44,13 @@ final class Exchange {
   /** The same for a request that may be repeated unseen, with the reference to its refusals, or null. */
   Map<String, String> stamp(Fields request, Audience to, Entry reference) {
     refusals = reference;
-    Token given = tokens.receive(request.get(Fields.CONTEXT));
-    Token sent = given.join(tokens.past(flow));
+    given = tokens.receive(request.get(Fields.CONTEXT));
+    sent = given.join(tokens.past(flow));
     Token whole = reference == null ? sent : sent.join(Token.refer(reference));
     Map<String, String> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     fields.put(Fields.CONTEXT, tokens.text(flow, whole, upload, to, tokens.requestBudget()));
     fields.put(Fields.NOTE, upload == null ? "" : Fields.digest(upload.reference()));
-    // A gateway that copies a token here will copy the response's back, so that must leave nothing out.
-    fields.put(Fields.STREAM, given.isEmpty() ? Fields.KEEPS : "");
+    fields.put(Fields.STREAM, Fields.KEEPS);
     if (baggage) {
       String text = tokens.text(flow, sent.join(Token.LOST), null, Audience.ANYONE, Baggage.TOKEN_BYTES);
       fields.put(Baggage.FIELD, Baggage.with(request.get(Baggage.FIELD), text));
@@ -54,18 +59,36 @@ final class Exchange {
   }
 
   /** Takes the response's token. Returns its body if that must be counted, or else null. */
-  Body answered(int status, Fields response) {
+  Body answered(Fields response) {
     Token reply = tokens.receive(response.get(Fields.CONTEXT));
     String library = response.get(Fields.STREAM);
-    if (library.isEmpty() && reply.isEmpty()) {
-      unstamped(status);
-      return null;
+    boolean stamped = !library.isEmpty() || !reply.isEmpty();
+    if (!stamped && baggage) {
+      tokens.follow(flow, Token.LOST);
+    } else if (rove.hosts.mayBeReplaced(target, stamped)) {
+      tokens.lose(flow, "an answer from " + target.host + " has passed no middleware, so a handler's events may be missing;"
+          + " put RoveFilter first, or list a service that has no events in ROVE_UNINSTRUMENTED");
     }
-    rove.routes.note(route, reply.clocks().isEmpty() ? Routes.Kind.STAMPED : Routes.Kind.TELLING);
+    if (!stamped) return null;
     Token news = newsIn(reply);
-    tokens.follow(flow, news);
+    tokens.follow(flow, news.join(beyondRequest(given))); // the response leaves that out
     if (library.equals(Fields.OPEN)) tokens.lose(flow, "a service with an earlier client has streamed its response");
     return Body.expect(tokens, flow, news, response);
+  }
+
+  private Token beyondRequest(Token token) {
+    return flow == null ? token : token.beyond(flow.request());
+  }
+
+  /**
+   * The response's token with what the request had, or "" if it can stay. A gateway that has copied a token into the
+   * request will copy this one back, to a caller that may lack the gateway's own past.
+   */
+  String putBack(Fields response) {
+    Token own = given.isEmpty() || response.get(Fields.STREAM).isEmpty() ? Token.EMPTY : beyondRequest(sent);
+    if (own.isEmpty()) return "";
+    Token whole = own.join(tokens.receive(response.get(Fields.CONTEXT)));
+    return tokens.text(flow, whole, null, Audience.ANYONE, tokens.responseBudget(OTHER_HEADER_BYTES));
   }
 
   /** Takes the token of a response that the library has answered by itself. */
@@ -82,21 +105,11 @@ final class Exchange {
     return reference == null ? reply : reply.without(entry -> entry.source().equals(reference.source()));
   }
 
-  private void unstamped(int status) {
-    Routes.Kind kind = rove.routes.note(route, status < 500 ? Routes.Kind.PLAIN : Routes.Kind.UNKNOWN);
-    if (baggage) {
-      if (flow != null) tokens.follow(flow, Token.LOST);
-    } else if (flow == null ? kind == Routes.Kind.TELLING : kind != Routes.Kind.PLAIN) {
-      // Doubt in no flow reaches all the process's later work, so one failed health check must not cause it.
-      tokens.lose(flow, "the " + status + " from " + route + " has passed no middleware, so events may be missing");
-    }
-  }
-
   void failed(Throwable error) {
     endUpload();
     boolean unreadable = Stream.iterate(error, Objects::nonNull, Throwable::getCause).limit(8)
         .anyMatch(cause -> cause instanceof ProtocolException || cause instanceof NumberFormatException);
-    if (unreadable) tokens.lose(flow, "the answer from " + route + " could not be read: " + error);
+    if (unreadable) tokens.lose(flow, "the answer from " + target.host + " could not be read: " + error);
   }
 
   void endUpload() {

@@ -40,6 +40,9 @@ public final class Flow {
   private int keysAdded;
   private boolean full;
   private Gains gathered;
+  /** In a handler's flow, its own past as it would be if the request had brought no token. The same lock guards it. */
+  private Flow gained;
+  private volatile Token request = Token.EMPTY;
   private long changes;
   /** Those of the client that last added to the flow. */
   private Tokens tokens;
@@ -163,9 +166,35 @@ public final class Flow {
     return flow;
   }
 
+  /** A handler's flow. */
+  static Flow serving(Token request, Tokens keeper) {
+    Flow flow = imported(request, keeper);
+    synchronized (flow.lock) {
+      flow.request = request;
+      flow.gained = new Flow(current() == null ? Token.EMPTY : flow.base.beyond(request), flow.origin, false, List.of());
+    }
+    return flow;
+  }
+
+  /** The token of the request that it works for. */
+  Token request() {
+    return request;
+  }
+
+  /** What a handler's flow has had from elsewhere than its request's token. */
+  Token gains() {
+    return tokenWith(gained);
+  }
+
+  /** Whether it hears of all that another flow does. */
+  boolean hears(Flow other) {
+    return other == this || other.importers.contains(this);
+  }
+
   private Flow importee() {
     List<Flow> above = Stream.concat(importers.stream().limit(MAX_IMPORTERS - 1), Stream.of(this)).toList();
     synchronized (lock) {
+      if (importers.size() == MAX_IMPORTERS) importers.get(MAX_IMPORTERS - 1).gather(Token.LOST, tokens);
       return heir(settle(), true, gathers ? above : List.of());
     }
   }
@@ -173,6 +202,7 @@ public final class Flow {
   private Flow heir(Token token, boolean gathering, List<Flow> above) {
     Flow heir = new Flow(token, origin, gathering, above);
     heir.tokens = tokens;
+    heir.request = request;
     heir.bodies.addAll(bodies);
     return heir;
   }
@@ -199,9 +229,13 @@ public final class Flow {
   }
 
   Token token() {
+    return tokenWith(this);
+  }
+
+  private Token tokenWith(Flow own) {
     synchronized (lock) {
       Token arriving = arriving();
-      return settle().join(gathered == null ? Token.EMPTY : gathered.token()).join(arriving);
+      return own.settle().join(gathered == null ? Token.EMPTY : gathered.token()).join(arriving);
     }
   }
 
@@ -243,6 +277,7 @@ public final class Flow {
     tokens = keeper;
     changes++;
     if (isFollowed()) tell(Token.of(clock));
+    if (gained != null) gained.advance(clock, keeper);
     if (!recent.containsKey(clock.key()) && !base.clocks().containsKey(clock.key())) {
       if (base.clocks().size() + keysAdded >= MAX_KEYS) {
         boolean wasLossy = base.lossy() || full;
@@ -263,11 +298,8 @@ public final class Flow {
       Token token = before.refs().isEmpty() ? given : given.map(entries -> entries.stream().map(this::raise).toList());
       base = keeper.notes.shed(before.join(token));
       changes++;
-      if (!isFollowed()) return;
-      tell(token.rest().with(token.clocks().values().stream().map(clock -> {
-        List<Entry> known = Entry.without(before.clock(clock.key()).latest(), Entry::isReference);
-        return clock.with(Entry.beyond(clock.latest(), known));
-      }).toList()));
+      if (gained != null) gained.absorb(token, keeper);
+      tell(token);
     }
   }
 
@@ -283,14 +315,16 @@ public final class Flow {
   }
 
   /** Tells its calls, its importers and their calls what is new. */
-  private void tell(Token gained) {
-    for (Call call : calls) call.gain(gained);
-    for (Flow importer : importers) {
-      if (importer.gathered == null) importer.gathered = new Gains(tokens.notes);
-      importer.gathered.add(gained);
-      importer.changes++;
-      for (Call call : importer.calls) call.gain(gained);
-    }
+  private void tell(Token news) {
+    for (Call call : calls) call.gain(news);
+    for (Flow importer : importers) importer.gather(news, tokens);
+  }
+
+  private void gather(Token news, Tokens keeper) {
+    if (gathered == null) gathered = new Gains(keeper.notes);
+    gathered.add(news);
+    changes++;
+    for (Call call : calls) call.gain(news);
   }
 
   /** Says whether a call is told all that the flow gains from now on. */

@@ -12,11 +12,13 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpResponse.ResponseInfo;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import javax.net.ssl.SSLSession;
 
 /** A request of {@link RoveHttpClient} and its redirects, which it follows as the JDK would. */
@@ -63,7 +65,8 @@ final class HttpJourney<T> implements BodyHandler<T> {
   HttpRequest depart() {
     URI uri = request.uri();
     BodyPublisher streamed = request.bodyPublisher().filter(CountedPublisher::isStreamed).orElse(null);
-    Exchange.Target target = new Exchange.Target(request.method(), uri.getHost(), uri.getPort(), uri.getRawPath());
+    int port = uri.getPort() >= 0 ? uri.getPort() : "https".equalsIgnoreCase(uri.getScheme()) ? 443 : 80;
+    Exchange.Target target = new Exchange.Target(uri.getHost(), port, uri.getRawPath());
     legs++;
     answered = false;
     exchange = new Exchange(rove, flow, target, streamed != null);
@@ -81,7 +84,7 @@ final class HttpJourney<T> implements BodyHandler<T> {
   public BodySubscriber<T> apply(ResponseInfo response) {
     answered = true;
     if (watch != null) watch.end();
-    Body body = exchange.answered(response.statusCode(), response.headers()::allValues);
+    Body body = exchange.answered(response.headers()::allValues);
     BodySubscriber<T> subscriber = location(response.statusCode(), response.headers()) != null
         ? BodySubscribers.replacing(null) : Flow.callIn(flow, () -> handler.apply(response));
     return body == null ? subscriber : new CountedSubscriber<>(subscriber, body, flow);
@@ -90,7 +93,7 @@ final class HttpJourney<T> implements BodyHandler<T> {
   /** Ends a leg. Returns the program's response, or null if another leg follows. */
   HttpResponse<T> arrive(HttpResponse<T> leg) {
     int status = leg.statusCode();
-    previous = new Arrival<>(status, request, Optional.ofNullable(previous), leg.headers(), leg.body(),
+    previous = new Arrival<>(status, request, Optional.ofNullable(previous), withWholeToken(leg.headers()), leg.body(),
         leg.sslSession(), leg.uri(), leg.version());
     // An Authenticator has the JDK repeat a request by itself.
     for (var hidden = leg.previousResponse(); hidden.isPresent(); hidden = hidden.get().previousResponse()) {
@@ -101,6 +104,15 @@ final class HttpJourney<T> implements BodyHandler<T> {
     if (next == null) return previous;
     redirect(status, next);
     return null;
+  }
+
+  private HttpHeaders withWholeToken(HttpHeaders headers) {
+    String whole = exchange.putBack(headers::allValues);
+    if (whole.isEmpty()) return headers;
+    Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    fields.putAll(headers.map());
+    fields.put(Fields.CONTEXT, List.of(whole));
+    return HttpHeaders.of(fields, (name, value) -> true);
   }
 
   void fail(Throwable error) {

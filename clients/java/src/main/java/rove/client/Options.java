@@ -13,6 +13,7 @@ import javax.net.ssl.SSLContext;
 public final class Options {
   private List<String> nodes = listIn("ROVE_URL");
   private List<String> baggageHosts = listIn("ROVE_BAGGAGE_HOSTS");
+  private List<String> uninstrumented = listIn("ROVE_UNINSTRUMENTED");
   private String name = "";
   private String token = environment("ROVE_TOKEN");
   private String secret = environment("ROVE_CONTEXT_SECRET");
@@ -88,6 +89,19 @@ public final class Options {
   public Options baggageHosts(String... patterns) {
     baggageHosts = List.of(patterns);
     return this;
+  }
+
+  /**
+   * Lists the private services and the paths that have no middleware and lead to no events, so that their answers cause
+   * no doubt. Each is HOST[:PORT][/PATH]. The default is the list in ROVE_UNINSTRUMENTED.
+   */
+  public Options uninstrumented(String... patterns) {
+    uninstrumented = List.of(patterns);
+    return this;
+  }
+
+  Hosts hosts() {
+    return new Hosts(uninstrumented);
   }
 
   /** Says whom to trust at https URLs. The default is the JVM's own context. */

@@ -27,18 +27,27 @@ final class Reply {
   private long bytes;
   /** The flow's changes as the header has them, or -1 if the next write must stamp it anyway. */
   private long stamped = -1;
+  /** The pasts of the other flows that have written before the header left. */
+  private Token writers = Token.EMPTY;
+  /** The latest other flow to write, and its changes then. */
+  private Flow writer;
+  private long writerChanges;
 
   /** What a request says of its sender: its {@link Fields#STREAM}, its token, and who may be behind it. */
   record Caller(String library, Token token, Audience audience) {
+    /** Whether it has no release that seals with another secret. */
+    static boolean isRecent(String library) {
+      return library.isEmpty() || library.startsWith(Fields.KEEPS);
+    }
+
     /** Whether it has the release that would lose a whole token over one reference. */
     boolean isEarlier() {
       return library.contains("@");
     }
 
-    /** What it must be told of a flow. A cache would give others what it has sent, so that is left out. */
-    Token needs(Token past, boolean goesOn) {
-      boolean keeps = (library.startsWith(Fields.KEEPS) || isEarlier()) && !token.lossy();
-      Token news = keeps ? past.since(token) : past;
+    /** What it is told of a flow's gains. A cache may give that to anyone, so it does not depend on the request's token. */
+    Token needs(Token gains, boolean goesOn) {
+      Token news = isRecent(library) || isEarlier() ? gains : gains.join(token); // the second release puts nothing back
       return isEarlier() ? news.withReferencesLost().join(goesOn ? Token.LOST : Token.EMPTY) : news;
     }
   }
@@ -68,6 +77,7 @@ final class Reply {
   /** Precedes a write of so many bytes, or anything else that may send the header. */
   synchronized void write(long count) {
     if (!open) return;
+    hearWriter();
     if (stamped != flow.changes()) stamp();
     bytes += count;
     if (call != null && count > 0) call.wrote(count);
@@ -83,6 +93,7 @@ final class Reply {
   synchronized void end() {
     if (!open) return;
     open = false;
+    hearWriter();
     relayed.forEach(Body::end);
     try {
       stamp();
@@ -91,16 +102,31 @@ final class Reply {
     }
   }
 
+  /** Takes the past of the current flow, if it writes for the servlet, as with a long poll. */
+  private void hearWriter() {
+    Flow current = Flow.current();
+    if (current == null || flow.hears(current)) return;
+    if (current == writer && current.changes() == writerChanges && current.arriving().isEmpty()) return;
+    writer = current;
+    writerChanges = current.changes();
+    Token past = current.request() == caller.token ? current.token().beyond(caller.token) : tokens.past(current);
+    if (!response.isCommitted()) writers = writers.join(past);
+    stamped = -1;
+    synchronized (flow.lock) {
+      if (call != null) call.gain(past);
+    }
+  }
+
   private void stamp() {
     if (response.isCommitted()) return;
     takeCopied();
     stamped = flow.changes();
     Call fresh = open && !caller.isEarlier() ? new Call(tokens, flow, bytes) : null;
-    Token news = caller.needs(tokens.past(flow), open);
+    Token news = caller.needs(tokens.gains(flow).join(writers), open);
     String text = tokens.text(flow, news, fresh, caller.audience, tokens.responseBudget(otherBytes()));
     set(Fields.CONTEXT, text);
     set(Fields.NOTE, fresh == null ? "" : Fields.digest(fresh.reference()));
-    set(Fields.STREAM, caller.library.isEmpty() ? "" : "whole");
+    set(Fields.STREAM, "whole");
     boolean taken = text.equals(Objects.requireNonNullElse(response.getHeader(Fields.CONTEXT), "")); // not in an include
     Call unused = taken ? call : fresh;
     if (unused != null) unused.withdraw();
@@ -110,7 +136,7 @@ final class Reply {
   /** The flow may not be the one that asked for the response that it relays. */
   private void takeCopied() {
     if (copied.isEmpty()) return;
-    Token origin = tokens.receive(copied.get(Fields.CONTEXT));
+    Token origin = tokens.receive(copied.get(Fields.CONTEXT)).beyond(caller.token);
     tokens.follow(flow, Fields.OPEN.equals(copied.get(Fields.STREAM)) ? origin.join(Token.LOST) : origin);
     List<Entry> unread = Entry.without(origin.refs(), reference -> !flow.raise(reference).isUnread());
     if (!copied.containsKey(Fields.NOTE) || unread.isEmpty()) return;

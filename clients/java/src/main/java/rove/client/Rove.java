@@ -15,7 +15,7 @@ public final class Rove implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
 
   final Tokens tokens;
-  final Routes routes = new Routes();
+  final Hosts hosts;
 
   private final Sender sender;
   private final Errors errors;
@@ -23,6 +23,7 @@ public final class Rove implements AutoCloseable {
   /** Makes a client, whether or not a node is up. */
   public Rove(Options options) {
     Settings settings = options.settle();
+    hosts = options.hosts();
     errors = settings.errors();
     sender = new Sender(settings);
     tokens = new Tokens(settings, sender.notes, new Exit(sender, errors));

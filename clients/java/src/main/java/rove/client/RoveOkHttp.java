@@ -31,19 +31,43 @@ public final class RoveOkHttp {
   /** A client whose requests, redirects and retries carry the flow that called {@code newCall}, and add to it. */
   public static OkHttpClient wrap(Rove rove, OkHttpClient client) {
     RoveOkHttp adapter = new RoveOkHttp(rove);
-    return client.newBuilder().addNetworkInterceptor(adapter::intercept).eventListenerFactory(call -> {
+    OkHttpClient.Builder builder = client.newBuilder().addInterceptor(adapter::takeCached);
+    return builder.addNetworkInterceptor(adapter::intercept).eventListenerFactory(call -> {
       adapter.flows.put(call, Flow.current()); // no other hook runs on the thread that makes the call
       return client.eventListenerFactory().create(call);
     }).build();
+  }
+
+  /** No network interceptor sees what comes from OkHttp's own cache. */
+  private Response takeCached(Interceptor.Chain chain) throws IOException {
+    Response last = chain.proceed(chain.request());
+    Body body = null;
+    for (Response hop = last; hop != null; hop = hop.priorResponse()) {
+      if (hop.cacheResponse() == null || hop.networkResponse() != null && hop.networkResponse().code() != 304) continue;
+      Body stored = new Exchange(rove, flowOf(chain), targetOf(hop.request()), false).answered(hop.cacheResponse()::headers);
+      if (hop == last) {
+        body = stored;
+      } else if (stored != null) {
+        stored.end();
+      }
+    }
+    return body == null ? last : last.newBuilder().body(counted(last.body(), body)).build();
+  }
+
+  private Flow flowOf(Interceptor.Chain chain) {
+    return flows.getOrDefault(chain.call(), Flow.current());
+  }
+
+  private static Exchange.Target targetOf(Request request) {
+    return new Exchange.Target(request.url().host(), request.url().port(), request.url().encodedPath());
   }
 
   private Response intercept(Interceptor.Chain chain) throws IOException {
     Request request = chain.request();
     var url = request.url();
     var named = chain.call().request().url();
-    Flow flow = flows.getOrDefault(chain.call(), Flow.current());
-    Exchange.Target target = new Exchange.Target(request.method(), url.host(), url.port(), url.encodedPath());
-    Exchange exchange = new Exchange(rove, flow, target, isStreamed(request.body()));
+    Flow flow = flowOf(chain);
+    Exchange exchange = new Exchange(rove, flow, targetOf(request), isStreamed(request.body()));
     Audience to = url.host().equals(named.host()) && url.port() == named.port() ? Audience.at(url.host()) : Audience.ANYONE;
     Response response;
     try {
@@ -59,7 +83,9 @@ public final class RoveOkHttp {
       throw e;
     }
     exchange.endUpload();
-    Body body = exchange.answered(response.code(), response::headers);
+    Body body = exchange.answered(response::headers);
+    String whole = exchange.putBack(response::headers);
+    if (!whole.isEmpty()) response = response.newBuilder().header(Fields.CONTEXT, whole).build();
     return body == null ? response : response.newBuilder().body(counted(response.body(), body)).build();
   }
 

@@ -112,6 +112,12 @@ record Token(Map<Key, Clock> clocks, boolean lossy, List<Entry> refs) {
         .filter(clock -> !clock.latest().equals(newRefs)).toList());
   }
 
+  /** Like {@link #since}, but it never repeats the other token's events, even if only this one is lossy. */
+  Token beyond(Token other) {
+    Token news = new Token(clocks, false, refs).since(other);
+    return new Token(news.clocks, lossy && !other.lossy, news.refs);
+  }
+
   private static List<Entry> news(List<Entry> entries, List<Entry> known) {
     return Entry.without(entries, entry -> entry.seq() <= entry.seqIn(known) && !entry.isUnread());
   }

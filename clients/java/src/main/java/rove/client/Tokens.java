@@ -53,6 +53,11 @@ final class Tokens {
     return narrow(strays.addToToken(flow.token(), flow.origin));
   }
 
+  /** The same for the response of a handler's flow. */
+  Token gains(Flow flow) {
+    return narrow(strays.addToToken(flow.gains(), flow.origin));
+  }
+
   /** A token with the same past, in which a reference stands for each wide clock. */
   private Token narrow(Token given) {
     Token token = notes.shed(given);

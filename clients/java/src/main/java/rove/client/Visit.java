@@ -26,10 +26,11 @@ final class Visit implements AsyncListener {
     if (!library.isEmpty() && !library.startsWith(Fields.KEEPS) && isStreamed(request)) {
       received = received.join(Token.LOST);
     }
-    flow = Flow.imported(received, tokens);
+    flow = Flow.serving(received, tokens);
     upload = Body.expect(tokens, flow, received, fields);
-    reply = new Reply(tokens, flow, response,
-        new Reply.Caller(library, received, Audience.behind(request.getRemoteAddr(), fields)));
+    boolean cacheable = request.getMethod().matches("GET|HEAD") && Reply.Caller.isRecent(library);
+    Audience audience = cacheable ? Audience.ANYONE : Audience.behind(request.getRemoteAddr(), fields);
+    reply = new Reply(tokens, flow, response, new Reply.Caller(library, received, audience));
   }
 
   private static boolean isStreamed(HttpServletRequest request) {
@@ -55,11 +56,17 @@ final class Visit implements AsyncListener {
       switch (method.getName()) {
         case "start" -> args.set(0, Flow.bindTo(flow, Runnable.class, (Runnable) args.get(0)));
         case "addListener" -> args.set(0, Flow.bindTo(flow, AsyncListener.class, (AsyncListener) args.get(0)));
-        case "complete" -> end();
+        case "complete" -> complete();
         default -> { }
       }
       return proceed.call();
     });
+  }
+
+  /** Within a dispatch, the container completes the response only once that has returned. */
+  private synchronized void complete() {
+    asynchronous = false;
+    if (depth == 0) end();
   }
 
   private void end() {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import okhttp3.Cache;
 import okhttp3.OkHttpClient;
 import org.apache.catalina.LifecycleException;
 import org.apache.tomcat.util.descriptor.web.ErrorPage;
@@ -228,18 +229,38 @@ class HttpTest extends WithNode {
     }
   }
 
+  @Test
+  void anEventAfterCompleteInTheSameDispatchIsCarried() throws Exception {
+    assertCarried(200, (request, response) -> {
+      request.startAsync().complete();
+      pay();
+    });
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"JDK", "OkHttp"})
-  void anAnswerThatPassedNoFilterGivesDoubtUnlessItsRouteIsPlain(String library) throws Exception {
-    String url = server.serve("/plain/*", (request, response) -> {
-      response.setStatus(Integer.parseInt(request.getPathInfo().substring(1)));
-      if (response.getStatus() == 201) response.setHeader(Fields.STREAM, "whole");
-    }).start();
-    List<String> pasts = new ArrayList<>();
-    for (int status : List.of(502, 200, 502, 201, 200)) {
-      pasts.add(pastAfter(() -> caller(library).call(url + "/plain/" + status, null).get()));
+  @ValueSource(booleans = {false, true})
+  void aResponseCarriesAnotherFlowThatWritesIt(boolean streams) throws Exception {
+    Flow other = bank.importFlow("");
+    assertCarried(200, (request, response) -> {
+      if (streams) response.flushBuffer();
+      other.run(() -> {
+        pay();
+        response.getWriter().print("ok");
+      });
+    });
+  }
+
+  @Test
+  void okHttpsOwnCacheCarriesOrder(@TempDir Path directory) throws Exception {
+    String url = server.serve("/bank/pay", (request, response) -> {
+      pay();
+      response.setHeader("Cache-Control", "max-age=600");
+    }).start() + "/bank/pay";
+    try (Cache cache = new Cache(directory.resolve("cache").toFile(), 1 << 20)) {
+      Caller caller = Caller.okHttp(shop, new OkHttpClient.Builder().cache(cache));
+      for (int i = 0; i < 2; i++) assertEquals("paid", pastAfter(() -> caller.call(url, null).get().body().readAllBytes()));
+      assertEquals(1, cache.hitCount());
     }
-    assertEquals(List.of("?", "", "", "", "?"), pasts);
   }
 
   @ParameterizedTest
