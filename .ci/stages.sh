@@ -6,7 +6,7 @@ lint_version=v2.15.0
 lint=$tools/$lint_version/golangci-lint
 modules=$(git ls-files '*go.mod' | xargs -n1 dirname)
 packages=$(git ls-files '*package.json' | xargs -n1 dirname)
-releases="fd5eef8 160ee38 bb9736ec"
+releases="fd5eef8 160ee38 bb9736ec 4e200e32"
 # The oldest release line that the Node.js client supports, and the newest, whose fetch speaks HTTP/2.
 node_versions="20 26"
 
@@ -130,7 +130,7 @@ stage_upgrades() {
 			go build -C "$source" -o "$old" ./cmd/rove
 			rm -r "$source"
 		fi
-		go test -count=1 ./internal/verify/e2e -run 'Upgrade|DoNotMix' -released-binary "$old"
+		go test -count=1 ./internal/verify/e2e -run 'Upgrade|DoNotMix|Finaliz' -released-binary "$old"
 	done
 }
 

@@ -76,10 +76,12 @@ func awaitRemoval(ctx context.Context, client *apiclient.Client, name string) er
 		state, err := watchRemoval(ctx, client, name)
 		i := slices.IndexFunc(state.Nodes, func(n schema.Node) bool { return n.ID == name })
 		switch {
-		case err != nil || i < 0 || state.Nodes[i].State == "left" && state.Nodes[i].Seats == 0:
+		case err != nil || i < 0 || state.Nodes[i].State == "left" && state.Nodes[i].Seats == 0 && !state.Nodes[i].DiskNeeded:
 			return err
 		case state.Lost > 0:
 			return fmt.Errorf("keep the disk of %s. %s", name, state.Problem)
+		case state.Nodes[i].Strays && (state.Nodes[i].State == "down" || state.Nodes[i].State == "left"):
+			return fmt.Errorf("keep the disk of %s, and start the node again: it has monitors and verdicts that the cluster went on without", name)
 		case !state.Nodes[i].Removed: // it has started again
 			if err := client.RemoveNode(ctx, name); err != nil {
 				return err
@@ -88,7 +90,7 @@ func awaitRemoval(ctx context.Context, client *apiclient.Client, name string) er
 		select {
 		case <-time.After(time.Second / 2):
 		case <-ctx.Done():
-			return fmt.Errorf("%s still has %d seats, so keep its disk. %s", name, state.Nodes[i].Seats, state.Problem)
+			return fmt.Errorf("the cluster still needs %s, which has %d seats, so keep its disk. %s", name, state.Nodes[i].Seats, state.Problem)
 		}
 	}
 }

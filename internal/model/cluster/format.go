@@ -16,9 +16,6 @@ const (
 	FifthFormat = 5
 )
 
-// Mixes reports whether a program whose newest format is theirs has one in common with this program.
-func Mixes(theirs uint64) bool { return theirs >= OldestFormat && theirs <= Format+1 }
-
 // CommonFormat is the newest format that every working or awaited node can work in. It is never below the active one.
 func (v *View) CommonFormat() uint64 {
 	common, active := uint64(Format), max(v.Format, OldestFormat)

@@ -28,6 +28,16 @@ func (v *View) FullyCopied(s *Shard) bool {
 	return s.Mode == Normal && !s.Comparing() && trusted >= 3 && holders >= 2
 }
 
+// WorkingHolders counts the members that work and have the shard's states.
+func (v *View) WorkingHolders(s *Shard) (holders int) {
+	for _, m := range s.Members {
+		if m.Has == States && v.Node(m.Node).Working() {
+			holders++
+		}
+	}
+	return holders
+}
+
 // LacksKeepers reports whether every member that has a shard's tables is down. None is then left to report it lost.
 func (v *View) LacksKeepers(s *Shard) bool {
 	hasTables := func(m Member) bool { return m.Has != Nothing }

@@ -62,6 +62,8 @@ type Node struct {
 	Presumed bool `proto:"60"`
 	// Removed means that an operator has said that the node is not coming back. If it runs it leaves, and otherwise it is not awaited.
 	Removed bool `proto:"70"`
+	// Strays means that its disk has monitors and verdicts which the cluster went on without. It is set from format 5 on.
+	Strays bool `proto:"150"`
 }
 
 // HasReplaced reports whether a working node has joined since this one went down, and one more for each that was there then and went down no earlier.

@@ -27,6 +27,8 @@ type Settings struct {
 	MarkingStoppedAt time.Duration `proto:"9"`
 	// LapsedResetAt is the last time that LapsedReset has given.
 	LapsedResetAt time.Duration `proto:"24"`
+	// MarkingMemory is the longest Memory since the resets that new keys are marked for. It is set from format 5 on.
+	MarkingMemory time.Duration `proto:"151"`
 	// ContextSecret is drawn at random. Clients seal their tokens for outsiders with it, unless they have one of their own.
 	ContextSecret string `proto:"30"`
 	// Seeds is a digest of the last list of seeds that were all members.

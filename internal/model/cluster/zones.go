@@ -30,9 +30,9 @@ func (v *View) Zones(counts func(*Node) bool) map[NodeID]int {
 	return zones
 }
 
-// HasZones reports whether the cluster is laid out to outlive a zone. Nodes that are down count, and those that have left don't.
+// HasZones reports whether the cluster is laid out to outlive a zone. Nodes that are down count, and those that have left or were removed don't.
 func (v *View) HasZones() bool {
-	return v.Zones(func(n *Node) bool { return n.State != Left }) != nil &&
+	return v.Zones(func(n *Node) bool { return n.Working() || n.State == Down && !n.Removed }) != nil &&
 		slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Working() && n.Zone != "" })
 }
 

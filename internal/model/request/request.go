@@ -17,6 +17,7 @@ var (
 	ErrGone        = errors.New("the cursor would skip verdicts")
 	ErrBadCursor   = errors.New("the cursor is not from this cluster")
 	ErrOvertaken   = errors.New("the rules were changed while this change was on its way, so it was not made")
+	ErrNotLost     = errors.New("nothing was given up, since the missing machines are not all lost")
 )
 
 // ChangeID names one put or withdrawal of the rules, also one that made no new version. It is 0 before the first.

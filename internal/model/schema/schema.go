@@ -242,6 +242,10 @@ type Node struct {
 	Removed bool `json:"removed,omitempty"`
 	// Awaited means that it is down and expected back.
 	Awaited bool `json:"awaited,omitempty"`
+	// DiskNeeded means that its disk may not be thrown away.
+	DiskNeeded bool `json:"disk_needed,omitempty"`
+	// Strays means that its disk has monitors and verdicts which the cluster went on without.
+	Strays bool `json:"strays,omitempty"`
 }
 
 // RoomAdvice says what to do about a disk that is short of room.

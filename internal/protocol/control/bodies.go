@@ -47,6 +47,7 @@ type status struct {
 	Usage    cluster.Usage `proto:"50"`
 	// Unheard lists the nodes that it observes and does not hear.
 	Unheard []cluster.NodeID `proto:"31"`
+	Strays  Strays           `proto:"150"`
 }
 
 type clockStatus struct {

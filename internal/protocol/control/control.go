@@ -18,7 +18,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/placement"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -45,8 +47,10 @@ type Config struct {
 	Wall func() time.Time
 	// RefusedPeer, if set, says why the node has lately been unable to talk to a peer that is there, or "".
 	RefusedPeer func() string
-	Rand        *rand.Rand
-	Log         *slog.Logger
+	// Refuses, if set, says that of the peer at one address, or returns nil.
+	Refuses func(addr string) error
+	Rand    *rand.Rand
+	Log     *slog.Logger
 }
 
 // Env is the network and the disk. Its methods must not call the Control.
@@ -87,6 +91,7 @@ type Control struct {
 	leaving, restarting, diskStalled bool
 	newer                            newerFormatError // of a peer's message
 	usage                            cluster.Usage
+	strays                           Strays
 	gauge                            cluster.Gauge
 	copyTime, diskWorkedAt           time.Duration
 	stopwatch                        stopwatch
@@ -234,6 +239,17 @@ func (c *Control) KnownAddrs() (addrs []string) {
 		}
 	}
 	return addrs
+}
+
+// Cluster is the id of this node's cluster, or 0 until that is known.
+func (c *Control) Cluster() uint64 { return c.cluster }
+
+// AwaitedVoters names those without which the control group can't start, if only some nodes do.
+func (c *Control) AwaitedVoters(starts func(name string) bool) []string {
+	_, awaited := roster.Weigh(roster.StatesAlong(c.state, c.ownLog()), func(name string) (consensus.Disk, uint64, bool) {
+		return consensus.Disk{Kept: true}, 0, starts(name)
+	})
+	return awaited
 }
 
 // SetDiskStalled says whether this node's syncs hang. While they do, it gives up its seats and its leadership.

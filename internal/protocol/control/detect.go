@@ -37,6 +37,7 @@ type peer struct {
 
 	copyTime            time.Duration
 	usage               cluster.Usage
+	strays              Strays
 	leaving, restarting bool
 	drainedAt           time.Duration // since when it has had no seat that can move, while it is leaving, or may restart; or 0
 }
@@ -223,7 +224,8 @@ func (l *leader) onStatus(s status) {
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
 	p.thirds, p.refused = 0, false
 	l.changed = l.changed || p.restarting != s.Restarting || n.Holds && (s.Usage.Room(n.Room) != n.Room || s.Usage.Outgrown != p.usage.Outgrown)
-	p.usage = s.Usage
+	l.changed = l.changed || p.strays.Sure != s.Strays.Sure
+	p.usage, p.strays = s.Usage, s.Strays
 	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)
 	p.pingAt = sent + beat
 	if !n.Voter && n.Prompt() && len(l.state.Nodes) > smallCluster {

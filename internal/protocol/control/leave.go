@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -28,7 +27,7 @@ type Handover struct {
 type departure struct {
 	index     uint64 // of the state that was counted
 	countedAt time.Duration
-	shards    int
+	need      cluster.DiskNeed
 	staying   int // other nodes that could take shards
 	down      int // those that could, if they came back
 	// company is when a node that stays last asked this one for the leader.
@@ -52,43 +51,52 @@ func (c *Control) Handover() Handover {
 	}
 	me, d := c.state.Named(c.cfg.Name), &c.departure
 	if me == nil {
-		return Handover{Over: true}
+		return Handover{Over: true, Shards: c.strays.Shards, Err: c.strays.err()}
 	}
 	d.count(c, me.ID)
-	h := Handover{Shards: d.shards}
+	h := Handover{Shards: max(d.need.Shards, c.strays.Shards)}
+	// Until two voters have let it go, their disks may still list it as the third.
+	votes := d.need.Vote || me.State == cluster.Leaving && len(c.state.Voters) < minVoters
+	switch h.Over, h.Err = c.departureEnds(me, votes); {
+	case !h.Over:
+	case (me.Holds || me.Voter) && d.staying+d.down < minHolders:
+		h.LastNodes, h.Err = true, nil
+	case me.Holds && d.staying < minHolders, d.need.Shards > 0 && h.Err == nil && d.staying < cluster.FullQuorum:
+		h.Err = errors.New("the nodes that could take its shards are down")
+	case d.need.Shards > 0:
+		h.Err = cmp.Or(h.Err, errors.New("the cluster went on without it"))
+	case votes:
+		h.Err = cmp.Or(h.Err, errors.New("it still has its vote in the control group"))
+	case c.strays.Shards > 0 && c.strays.Sure && !c.straysStall(): // a leader of format 4 lets it go before that
+		h.Over, h.Err = false, nil
+	default:
+		h.Err = c.strays.err()
+	}
+	return h
+}
+
+// departureEnds reports whether this process has given away all that it can, and what has kept it from more.
+func (c *Control) departureEnds(me *cluster.Node, votes bool) (bool, error) {
+	d := &c.departure
 	var leaderless time.Duration
 	if c.leader == nil {
 		leaderless = c.now - max(c.follower.heard, c.follower.leaveAt) - c.leaderTimeout()
 	}
-	noTakers := d.staying < minHolders
-	// Until two voters have let it go, their disks may still list it as the third.
-	votes := me.Voter || me.State == cluster.Leaving && len(c.state.Voters) < minVoters
+	noTakers, drained := d.staying < minHolders, d.need.Shards == 0
+	losesVote := votes && me.Removed && c.now-c.follower.leaveAt < leaveTimeout
 	switch {
 	case !c.admitted || c.fatal != nil:
-		h.Over, h.Err = true, errors.New("the cluster has not admitted this process")
-	case me.State == cluster.Left, me.State == cluster.Down && (d.shards == 0 || noTakers):
+		return true, errors.New("the cluster has not admitted this process")
+	case me.State == cluster.Left, me.State == cluster.Down && (drained && !losesVote || noTakers):
 		// When all stop together, one that has missed a change must still find a node to fetch it from.
 		lingers := noTakers && c.now-d.countedAt < beat
-		h.Over = c.diskStalled || c.disk.syncedIndex >= c.follower.stoppedAt && !lingers
-	case leaderless > leaveAlone && (noTakers || d.shards == 0 && !votes):
-		h.Over = true
+		return c.diskStalled || c.disk.syncedIndex >= c.follower.stoppedAt && !lingers, nil
+	case leaderless > leaveAlone && noTakers, drained && !votes && (leaderless > leaveAlone || c.straysStall()):
+		return true, nil
 	case leaderless > leaveLeaderless && c.now-d.company > leaveLeaderless:
-		h.Over, h.Err = true, fmt.Errorf("it has heard from no leader, and from no node that stays, for %v", leaveLeaderless)
+		return true, fmt.Errorf("it has heard from no leader, and from no node that stays, for %v", leaveLeaderless)
 	}
-	switch {
-	case !h.Over:
-	case (me.Holds || me.Voter) && d.staying+d.down < minHolders:
-		h.LastNodes, h.Err = true, nil
-	case me.Holds && noTakers:
-		h.Err = errors.New("the nodes that could take its shards are down")
-	case d.shards == 0 && votes:
-		h.Err = cmp.Or(h.Err, errors.New("it still has its vote in the control group"))
-	case d.shards == 0:
-		h.Err = nil
-	case h.Err == nil:
-		h.Err = errors.New("the cluster went on without it")
-	}
-	return h
+	return false, nil
 }
 
 // count looks at each state once.
@@ -96,12 +104,7 @@ func (d *departure) count(c *Control, self cluster.NodeID) {
 	if d.index == c.state.Index {
 		return
 	}
-	*d = departure{index: c.state.Index, countedAt: c.now, company: d.company}
-	for i := range c.state.Shards {
-		if countsOn(&c.state.View, &c.state.Shards[i], self) {
-			d.shards++
-		}
-	}
+	*d = departure{index: c.state.Index, countedAt: c.now, company: d.company, need: c.state.DiskNeeds()[self]}
 	for _, n := range c.state.Nodes {
 		switch {
 		case n.ID == self || !n.Holds:
@@ -111,21 +114,4 @@ func (d *departure) count(c *Control, self cluster.NodeID) {
 			d.down++
 		}
 	}
-}
-
-// countsOn reports whether a shard needs a node's disk: the node has a seat, or has lost one, and two others are not known to have the states.
-func countsOn(view *cluster.View, s *cluster.Shard, id cluster.NodeID) bool {
-	if s.Member(id) != nil {
-		return true
-	}
-	if !slices.Contains(s.Former, id) {
-		return false
-	}
-	holders := 0
-	for _, m := range s.Members {
-		if m.Has == cluster.States && view.Node(m.Node).Working() {
-			holders++
-		}
-	}
-	return holders < minHolders || view.FullyCopied(s) // which its leader has yet to confirm
 }

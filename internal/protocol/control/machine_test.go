@@ -21,6 +21,7 @@ type machine struct {
 	w                *world
 	name, addr, zone string
 	holds, stays     bool
+	refuses          error // why every peer refuses it
 	disk             []byte
 	// A disk is backed up and restored by its blob, so the world knows the texts that go with each. These will go with the next.
 	texts   map[string]string
@@ -30,6 +31,7 @@ type machine struct {
 	started       time.Duration
 	paused, stuck bool
 	leaving       bool
+	afterInput    func()
 	sent          int
 	backlog       []func() // what arrived during a pause
 	unsynced      []func()
@@ -57,6 +59,13 @@ func (m *machine) start() {
 	kill(m)
 	cfg := control.Config{Name: m.name, Addr: m.addr, Zone: m.zone, Seeds: w.seeds, Holds: m.holds, Stays: m.stays, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
+	cfg.Refuses = func(string) error { return m.refuses }
+	cfg.RefusedPeer = func() string {
+		if m.refuses == nil {
+			return ""
+		}
+		return m.refuses.Error()
+	}
 	if *trace {
 		cfg.Log = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -113,6 +122,9 @@ func (m *machine) do(c *control.Control, input func()) {
 	default:
 		input()
 		m.w.observe(m)
+		if m.afterInput != nil {
+			m.afterInput()
+		}
 	}
 }
 

@@ -25,7 +25,7 @@ var stateNames = [...]string{cluster.Up: "up", cluster.Leaving: "leaving", clust
 func admit(s *state.State, n cluster.Node) cluster.NodeID {
 	if known := s.Named(n.Name); known != nil {
 		n.ID, n.Voter, n.Team = known.ID, known.Voter, known.Team
-		n.Slow, n.Avoided, n.Displaced = known.Slow, known.Avoided, known.Displaced
+		n.Slow, n.Avoided, n.Displaced, n.Strays = known.Slow, known.Avoided, known.Displaced, known.Strays
 		n.Room, n.Cramped, n.Outgrown = known.Room, known.Cramped, known.Outgrown
 	} else if n.ID == 0 || s.Node(n.ID) != nil {
 		n.ID = s.LastNode + 1
@@ -44,6 +44,7 @@ func (l *leader) updateNodes(next *state.State) {
 			l.setState(n, want)
 		}
 		n.CopyTime = cmp.Or(p.copyTime, n.CopyTime)
+		noteStrays(&next.View, n, p)
 	}
 	rest := circleOf(&next.View)
 	for i := range next.Nodes {
@@ -83,24 +84,10 @@ func (l *leader) retireNodes(next *state.State, now time.Duration) {
 	if !slices.ContainsFunc(next.Nodes, func(n cluster.Node) bool { return n.State != cluster.Up }) {
 		return
 	}
-	seats, former := map[cluster.NodeID]int{}, map[cluster.NodeID]bool{}
-	for _, s := range next.Shards {
-		for _, id := range s.Acceptors() {
-			seats[id]++
-		}
-		for _, m := range s.Members {
-			former[m.Node] = true
-		}
-		for _, id := range s.Former {
-			former[id] = true
-			if countsOn(&next.View, &s, id) {
-				seats[id]++
-			}
-		}
-	}
+	needs := next.DiskNeeds()
 	for i := range next.Nodes {
 		n := &next.Nodes[i]
-		if n.State == cluster.Leaving && l.handedOver(n, seats[n.ID]) {
+		if n.State == cluster.Leaving && l.handedOver(&next.View, n, needs[n.ID]) {
 			l.setState(n, cluster.Left)
 		}
 		if !n.Working() {
@@ -108,10 +95,10 @@ func (l *leader) retireNodes(next *state.State, now time.Duration) {
 		}
 	}
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(n cluster.Node) bool {
-		if n.Working() || n.Voter || seats[n.ID] > 0 || former[n.ID] || now-n.GoneAt < roster.ForgetAfter {
+		if need := needs[n.ID]; n.Working() || need.Vote || need.Shards > 0 || need.Strays && !n.Removed || now-n.GoneAt < roster.ForgetAfter {
 			return false
 		}
-		if n.State == cluster.Down && n.Holds && l.state.ZoneIsDown(n.Zone) && l.state.LacksZones() { // or else all would seem well
+		if n.State == cluster.Down && n.Holds && !n.Removed && l.state.ZoneIsDown(n.Zone) && l.state.LacksZones() { // or else all would seem well
 			return false
 		}
 		delete(l.peers, n.ID)
@@ -120,9 +107,9 @@ func (l *leader) retireNodes(next *state.State, now time.Duration) {
 }
 
 // handedOver reports whether a leaving node has given away all that can be.
-func (l *leader) handedOver(n *cluster.Node, seats int) bool {
+func (l *leader) handedOver(v *cluster.View, n *cluster.Node, need cluster.DiskNeed) bool {
 	p := l.peer(n)
-	if seats > 0 && (l.planner.CanDrain() || l.now-l.lastDeath < leavePatience) {
+	if need.Shards > 0 && l.canCopyMore(v, n.ID) || (p.strays.Shards > 0 || p.answered == 0) && l.planner.CanDrain() {
 		p.drainedAt = 0
 		return false
 	}
@@ -132,6 +119,14 @@ func (l *leader) handedOver(n *cluster.Node, seats int) bool {
 	voteCanMove := (n.Voter || l.state.Node(n.ID).Voter) && l.planner.CanDrain()
 	keeps := voteCanMove || n.Incarnation == l.incarnation && canPassOn
 	return !keeps || l.now-p.drainedAt >= leaveTimeout
+}
+
+// canCopyMore reports whether shards that need a leaving node's disk will soon need it less. Two nodes can't free it, but they do take its seats.
+func (l *leader) canCopyMore(v *cluster.View, leaving cluster.NodeID) bool {
+	lacksPair := func(s cluster.Shard) bool {
+		return s.Involves(leaving) || slices.Contains(s.Former, leaving) && v.WorkingHolders(&s) < minHolders
+	}
+	return l.planner.CanFill() || l.now-l.lastDeath < leavePatience || l.planner.CanDrain() && slices.ContainsFunc(v.Shards, lacksPair)
 }
 
 // heir returns a voter that could lead in this node's place, and a prompt holder if it can. Its ID is 0 if there is none.

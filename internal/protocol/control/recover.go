@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	outside "rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/placement"
 	"rove.example/rove/internal/protocol/control/roster"
@@ -37,18 +38,51 @@ func noLeaderAdvice(voters []string) string {
 // node in reach hears a leader, this node founds the group anew from the newest
 // view, and every shard compares its disks.
 func (c *Control) Recover(done func(error)) {
+	if err := c.CheckMissing(); err != nil {
+		done(err)
+		return
+	}
 	c.ask(request{Op: opForce}, done)
 	if !c.led() && c.recovery == nil && c.state.Index > 0 {
 		c.recovery = &recovery{until: c.now + recoverListen, disks: map[string]answeredDisk{}}
 	}
 }
 
+// Refusal names a member that is running, but has another key or release than this node, or is "".
+// The addresses in a backup don't count, since the cluster that it was taken from may be running there.
+func (c *Control) Refusal() string {
+	if c.cfg.Refuses == nil || c.refusedPeer() == "" || c.restore.Pending {
+		return ""
+	}
+	for i := range c.state.Nodes {
+		if n := &c.state.Nodes[i]; n.State != cluster.Left && !n.Removed && !n.Presumed && n.Name != c.cfg.Name {
+			if err := c.cfg.Refuses(n.Addr); err != nil {
+				return fmt.Sprintf("%s is running at %s, but this node can't talk to it: %v", n.Name, n.Addr, err)
+			}
+		}
+	}
+	return ""
+}
+
+// CheckMissing fails if machines that seem to be missing are not.
+func (c *Control) CheckMissing() error {
+	if refusal := c.Refusal(); refusal != "" {
+		return fmt.Errorf("%w: %s. Mend that, or stop that node", outside.ErrNotLost, refusal)
+	}
+	return nil
+}
+
 func (c *Control) tickRecovery() {
 	r := c.recovery
-	switch {
-	case r == nil:
-	case c.led():
+	if r == nil {
+		return
+	}
+	switch running := c.CheckMissing(); {
+	case c.led(), !c.caller.awaits(opForce, c.now): // after a pause, its caller has been told that it failed
 		c.recovery = nil
+	case running != nil:
+		c.recovery = nil
+		c.caller.fail(opForce, running)
 	case c.now >= r.until:
 		c.recovery = nil
 		c.refound(r)

@@ -57,6 +57,20 @@ func (k *caller) hurry() {
 	}
 }
 
+func (k *caller) awaits(o op, now time.Duration) bool {
+	return slices.ContainsFunc(k.calls, func(call *call) bool { return call.Op == o && now < call.deadline })
+}
+
+func (k *caller) fail(o op, err error) {
+	all := k.calls
+	k.calls = slices.DeleteFunc(slices.Clone(all), func(call *call) bool { return call.Op == o })
+	for _, call := range all {
+		if call.Op == o {
+			call.done(0, err)
+		}
+	}
+}
+
 func (k *caller) replace(from, to op) {
 	for _, call := range k.calls {
 		if call.Op == from {

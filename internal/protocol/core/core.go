@@ -72,8 +72,9 @@ type Config struct {
 	Wall func() time.Time
 	// Restored is set if an operator has declared that this disk comes from a backup. It is called once the disk itself says so.
 	Restored func()
-	// RefusedPeer is as in control.Config.
+	// RefusedPeer and Refuses are as in control.Config.
 	RefusedPeer func() string
+	Refuses     func(addr string) error
 	env.Sizes
 }
 
@@ -158,9 +159,13 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Stays: cfg.Stays, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget,
-		Keeps: slices.ContainsFunc(c.lanes, func(l *lane) bool { return len(l.shards.Replicas()) > 0 }), RefusedPeer: cfg.RefusedPeer, Wall: cfg.Wall,
+		Keeps: slices.ContainsFunc(c.lanes, func(l *lane) bool { return len(l.shards.Replicas()) > 0 }), RefusedPeer: cfg.RefusedPeer, Refuses: cfg.Refuses, Wall: cfg.Wall,
 	}, c.saver, c.disk.saved(recordControlState), now)
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	c.control.SetStrays(c.strays())
+	return c, nil
 }
 
 // Advance sets the process's monotonic clock for the inputs that follow.

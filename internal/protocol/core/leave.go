@@ -1,47 +1,30 @@
 package core
 
-import (
-	"errors"
+import "rove.example/rove/internal/protocol/control"
 
-	"rove.example/rove/internal/protocol/control"
-)
-
-// Handover is that of the control group, which does not know of the tables that a reset has given up.
-// The node's disk may go only once it has handed those over too.
+// Handover is that of the control group.
 func (c *Core) Handover() control.Handover {
-	h := c.control.Handover()
-	if !h.Over || h.Err != nil || h.Restart || h.LastNodes {
-		return h
-	}
-	shards, stalled := c.strays()
-	switch h.Shards = shards; {
-	case shards == 0:
-	case stalled:
-		h.Err = errors.New("it still has monitors and verdicts that the cluster went on without, so start it again")
-	default:
-		h.Over = false
-	}
-	return h
+	c.control.SetStrays(c.strays())
+	return c.control.Handover()
 }
 
 // strays is shard.Set.Strays, for all lanes.
-func (c *Core) strays() (shards int, stalled bool) {
+func (c *Core) strays() control.Strays {
+	all := control.Strays{Sure: c.env.View != nil}
 	for l := range c.visit() {
-		own, ownStalled := l.shards.Strays()
-		shards, stalled = shards+own, stalled || own > 0 && ownStalled
+		shards, stalled := l.shards.Strays()
+		all.Shards, all.Stalled = all.Shards+shards, all.Stalled || shards > 0 && stalled
 	}
-	return shards, stalled
+	return all
 }
 
-// logHandover says when no lane has any left. It needs a meeting.
+// logHandover tells the control group of the strays, and says when no lane has any left. It needs a meeting.
 func (c *Core) logHandover() {
 	for _, l := range c.lanes {
 		c.handingOver = l.shards.TakeHandedOver() || c.handingOver
 	}
-	if !c.handingOver {
-		return
-	}
-	if left, _ := c.strays(); left == 0 {
+	left := c.strays()
+	if c.control.SetStrays(left); c.handingOver && left.Shards == 0 {
 		c.handingOver = false
 		c.env.Log.Info("this node has handed over all monitors and verdicts that its shards had gone on without")
 	}

@@ -77,6 +77,15 @@ func (d *Disk) NewAsides() []int {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(d.places)), func(shard int) bool { return len(d.places[shard].asides) == 0 })
 }
 
+// ShardsAside counts the shards that have tables aside.
+func (d *Disk) ShardsAside() (shards int) {
+	d.placesOf(0)
+	for _, p := range d.places {
+		shards += min(1, len(p.asides))
+	}
+	return shards
+}
+
 // AsideBytes is about how much of the disk all tables that are aside take.
 func (d *Disk) AsideBytes() uint64 {
 	if d.placesOf(0); d.asideBytes == nil {

@@ -47,11 +47,11 @@ type strayCursor struct {
 	done  bool
 }
 
-// Strays counts the shards of which this disk may have monitors and verdicts that the cluster went on without.
+// Strays counts the shards of which this disk may have monitors and verdicts that the cluster went on without. With no view, that is all of them.
 // It reports whether their handover has stood still for too long to be waited for.
 func (s *Set) Strays() (shards int, stalled bool) {
 	if s.env.View == nil {
-		return 0, false
+		return len(s.Replicas()) + s.disk.ShardsAside(), false
 	}
 	s.reviewAsides()
 	shards = len(s.handovers)

@@ -75,6 +75,8 @@ func describe(err error) schema.Error {
 		code = schema.CursorGone
 	case errors.Is(err, request.ErrBadCursor):
 		code = schema.BadCursor
+	case errors.Is(err, request.ErrNotLost):
+		code = schema.BadRequest
 	}
 	return schema.Error{Code: code, Message: err.Error()}
 }

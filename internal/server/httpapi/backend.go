@@ -105,6 +105,10 @@ type Standing struct {
 	Leader cluster.NodeID
 	// Marking is how many shards mark new keys after a reset.
 	Marking int
+	// Stopping means that the node has been told to leave or restart, which the view may not show yet.
+	Stopping bool
+	// Refusal names a member that runs and can't be talked to, with the cause, or is "".
+	Refusal string
 }
 
 // unfit says why the node should get no events, or is "" if it should.

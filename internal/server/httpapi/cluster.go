@@ -102,14 +102,16 @@ func describeCluster(standing *Standing) schema.Cluster {
 			state.Full++
 		}
 	}
+	needs := view.DiskNeeds()
 	for _, n := range view.Nodes {
-		if n.State == cluster.Down && n.Removed && seats[n.ID] == 0 && !n.Voter && state.ShardsBehind() == 0 {
+		needed := needs[n.ID].Any() || standing.Leader == 0 && isCountedOn(&n)
+		if n.State == cluster.Down && n.Removed && !needed && state.ShardsBehind() == 0 {
 			n.State, n.Restarting = cluster.Left, false
 		}
 		state.Nodes = append(state.Nodes, schema.Node{
 			ID: n.Name, State: stateNames[n.State], Addr: n.Addr, Voter: n.Voter, HoldsShards: n.Holds, Homes: homes[n.ID], Seats: seats[n.ID],
 			Zone: n.Zone, Slow: n.Slow.String(), Restarting: n.Restarting, Room: n.Room.String(), Cramped: n.Cramped, Format: n.Format, Removed: n.Removed,
-			Awaited: view.Awaits(&n),
+			Awaited: view.Awaits(&n), DiskNeeded: needed, Strays: n.Strays,
 		})
 		if n.Voter {
 			state.Voters = append(state.Voters, n.Name)
@@ -142,7 +144,7 @@ func problem(standing *Standing, state *schema.Cluster) string {
 			sentences = append(sentences, fmt.Sprintf(format, args...))
 		}
 	}
-	var down []string
+	var down, handingOver, restarting []string
 	holders := 0
 	for i, n := range state.Nodes {
 		if n.HoldsShards && standing.View.Nodes[i].Working() {
@@ -152,11 +154,19 @@ func problem(standing *Standing, state *schema.Cluster) string {
 		if n.State == stateNames[cluster.Down] && isCountedOn(&standing.View.Nodes[i]) && (missed || !standing.View.HasReplaced(&standing.View.Nodes[i])) {
 			down = append(down, n.ID)
 		}
+		switch node := &standing.View.Nodes[i]; {
+		case node.State == cluster.Leaving && n.DiskNeeded, n.Strays && (node.Working() || !n.Removed):
+			handingOver = append(handingOver, n.ID)
+		case node.Working() && n.Restarting && isCountedOn(node):
+			restarting = append(restarting, n.ID)
+		}
 	}
-	add(state.Lost > 0, "%d of %d shards have no complete copy on any running node. "+
-		"Bring the missing machines back, or run `rove recover` to go on without their data.", state.Lost, state.Shards)
-	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change. "+
-		"If most of the voters (%s) are gone for good, run `rove recover`.", strings.Join(state.Voters, ", "))
+	mayRecover := standing.Refusal == ""
+	add(state.Lost > 0, "%d of %d shards have no complete copy on any running node.", state.Lost, state.Shards)
+	add(state.Lost > 0 && mayRecover, "Bring the missing machines back, or run `rove recover` to go on without their data.")
+	add(state.Leader == "", "This node hears from no leader, so its picture may be old, and nodes, shards and rules can't change.")
+	add(state.Leader == "" && mayRecover, "If most of the voters (%s) are gone for good, run `rove recover`.", strings.Join(state.Voters, ", "))
+	add(!mayRecover, "Node %s.", standing.Refusal)
 	add(state.Unavailable > state.Lost, "%d of %d shards are not serving, and their keys wait.", state.Unavailable-state.Lost, state.Shards)
 	add(holders == 1 && state.Leader != "" && state.Unavailable > 0, "Only one running node holds shards, and a commit needs two. "+
 		"Bring another back, or start a new node without --no-shards.")
@@ -164,6 +174,9 @@ func problem(standing *Standing, state *schema.Cluster) string {
 	add(len(full) > 0, "Full disks: %s. %d of %d shards take no events. %s", someNames(full), state.Full, state.Shards, schema.RoomAdvice)
 	add(!state.Ready, "This node is not ready: %s.", standing.unfit())
 	add(standing.troubled(), "This node works, but %s.", standing.Why)
+	add(standing.Stopping && state.Ready, "This node is stopping.")
+	add(len(handingOver) > 0, "Handing over, so keep their disks: %s.", someNames(handingOver))
+	add(len(restarting) > 0, "Restarting: %s.", someNames(restarting))
 	add(len(down) > 0, "Down: %s.", someNames(down))
 	add(state.ShardsBehind() > 0, "%d of %d shards are not fully copied.", state.ShardsBehind(), state.Shards)
 	add(standing.View.VotersBehind > 0, "%d of %d voters are down, catching up or in the wrong zone.", state.VotersBehind, max(len(state.Voters), 3))

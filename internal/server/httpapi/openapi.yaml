@@ -1067,6 +1067,8 @@ components:
               cramped: {type: boolean, description: Its seats move to nodes with larger disks.}
               removed: {type: boolean, description: An operator has said that it is not coming back.}
               awaited: {type: boolean, description: It is down and expected back.}
+              disk_needed: {type: boolean, description: Its disk may not be thrown away.}
+              strays: {type: boolean, description: Its disk has monitors and verdicts which the cluster went on without.}
         shards: {$ref: "#/components/schemas/Count"}
         under_replicated: {$ref: "#/components/schemas/Count"}
         shards_unavailable: {$ref: "#/components/schemas/Count"}

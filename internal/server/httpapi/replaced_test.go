@@ -61,3 +61,25 @@ func TestAClusterWithOneRunningHolderAsksForASecond(t *testing.T) {
 		t.Errorf("with no leader to admit a node, got %s", got)
 	}
 }
+
+func TestANodeThatIsAboutToGoIsAProblem(t *testing.T) {
+	for problem, change := range map[string]func(*Standing){
+		"keep their disks: ":    func(s *Standing) { s.View.Nodes[0].State = cluster.Leaving },
+		"Handing over":          func(s *Standing) { s.View.Nodes[0].Strays = true },
+		"Restarting: ":          func(s *Standing) { s.View.Nodes[0].Restarting = true },
+		"This node is stopping": func(s *Standing) { s.Stopping = true },
+	} {
+		h := start(t)
+		h.change(change)
+		h.contains(h.get("/v1/cluster", 200), problem)
+	}
+}
+
+func TestANodeThatIsRefusedAdvisesNoRecovery(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.Leader, s.Refusal = 0, "n2 has another cluster key" })
+	got := h.get("/v1/cluster", 200)
+	if h.contains(got, "cluster key"); strings.Contains(got, "recover") {
+		t.Errorf("got %s", got)
+	}
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
@@ -11,14 +12,19 @@ import (
 // callTimeout bounds a call into the core, also if the core itself is stuck.
 const callTimeout = limits.CoreCall
 
-// call runs start on the core's goroutine, and waits until it has called done.
+// call runs start on the core's goroutine, and waits until it has called done. Once it has given up, start is never run.
 func call[T any](ctx context.Context, n *node, start func(done func(T, error))) (T, error) {
 	type result struct {
 		value T
 		err   error
 	}
 	results := make(chan result, 1)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	n.poller.Post(func() {
+		if deadline, _ := ctx.Deadline(); ctx.Err() != nil || time.Now().After(deadline) { // after a pause, its timer may have yet to fire
+			return
+		}
 		start(func(value T, err error) {
 			n.publishStanding()
 			if n.store.Failed() { // a block that could not be read looks like no entry
@@ -28,8 +34,6 @@ func call[T any](ctx context.Context, n *node, start func(done func(T, error))) 
 			results <- result{value, err}
 		})
 	})
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	select {
 	case r := <-results:
 		return r.value, r.err
@@ -144,7 +148,13 @@ func (n *node) Seen(ctx context.Context, known uint64) (request.Seen, error) {
 
 // Recover implements httpapi.Backend.
 func (n *node) Recover(ctx context.Context) error {
-	return n.command(ctx, func(done func(error)) { n.core.Enter().Control().Recover(done) })
+	if err := n.migration.force(ctx); err != nil {
+		return err
+	}
+	return n.command(ctx, func(done func(error)) {
+		n.core.Enter().Tick() // a loop that has only now begun has yet to give the control group the time
+		n.core.Enter().Control().Recover(done)
+	})
 }
 
 // DeclareRestore implements httpapi.Backend.

@@ -62,6 +62,8 @@ type node struct {
 	usage       atomic.Pointer[cluster.Usage]
 	growth      atomic.Pointer[schema.Growth]
 	noteRemoval func() // makes the node leave
+	migration   *migration
+	stopping    atomic.Bool // it has been told to leave or restart
 	closing     atomic.Bool
 	stuck       atomic.Bool  // the loop does not iterate
 	refusals    []refusal    // that wait for the first view
@@ -136,7 +138,7 @@ func run(ctx context.Context, cfg Config) error {
 		return err
 	}
 
-	n := &node{cfg: cfg, secrets: secrets, began: time.Now(), complain: rate.Sometimes{Interval: 5 * time.Second}}
+	n := &node{cfg: cfg, secrets: secrets, began: time.Now(), migration: newMigration(), complain: rate.Sometimes{Interval: 5 * time.Second}}
 	removed := make(chan struct{})
 	n.noteRemoval = sync.OnceFunc(func() { close(removed) })
 	if n.poller, err = poll.New(); err != nil {
@@ -207,7 +209,11 @@ func run(ctx context.Context, cfg Config) error {
 			failed <- err
 		}
 	}()
-	if err := n.awaitUpgrade(ctx); err != nil { // the store is left open, since closing it would write
+	switch err := n.migrate(ctx); { // the store is left open, since closing it would write
+	case errors.Is(err, errRestartAsked):
+		cfg.Log.Info("stopping for a restart: the node had not joined, and its disk is as it was")
+		return nil
+	case err != nil:
 		return fmt.Errorf("the node had not joined, and its disk is as it was: %w", err)
 	}
 	go func() { failed <- n.loop(loopCtx) }()
@@ -231,6 +237,7 @@ func run(ctx context.Context, cfg Config) error {
 			begin = (*control.Control).Leave
 		}
 	}
+	n.stopping.Store(true)
 	handedOver := make(chan error, 1)
 	go func() { handedOver <- n.handOver(loopCtx, begin) }()
 	select {
@@ -282,7 +289,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 	}
 	n.peers, err = transport.Listen(transport.Config{
 		Listen: listen, Advertise: cfg.Advertise, Keys: n.secrets.ClusterKeys(), Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
-		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling,
+		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling, Format: uint64(n.store.Format()), About: n.introduce, Greeted: n.migration.greeted,
 		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
 	})
 	if err != nil {
@@ -293,7 +300,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Timeouts: cluster.Timeouts{Pending: cfg.PendingTimeout, Retain: cfg.Retain, RetainIdle: cfg.RetainIdle},
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
-		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner,
+		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner, Refuses: n.peers.Refuses,
 		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {

@@ -16,12 +16,15 @@ const settleTime = 3 * time.Second
 // Standing implements httpapi.Backend.
 func (n *node) Standing() *httpapi.Standing {
 	standing := n.standing.Load()
-	if !n.stuck.Load() {
+	stuck, stopping := n.stuck.Load(), n.stopping.Load()
+	if !stuck && !stopping {
 		return standing
 	}
-	stuck := *standing
-	stuck.Ready, stuck.Why = false, "its main loop is stuck"
-	return &stuck
+	now := *standing
+	if now.Stopping = stopping; stuck {
+		now.Ready, now.Why = false, "its main loop is stuck"
+	}
+	return &now
 }
 
 // watchHealth has the loop do a round of its health check at a steady pace, and notices when the loop does not get to it.
@@ -96,6 +99,7 @@ func (n *node) publishStanding() {
 			s.Marking = s.View.Marking(n.core.Peek().Now())
 		}
 	}
+	s.Refusal = control.Refusal()
 	switch {
 	case n.closing.Load():
 		s.Ready, s.Why = false, "this node is shutting down"

@@ -10,24 +10,18 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/sys/poll"
 )
 
 // Both ends begin with a preamble in the clear: the magic, the version, and
-// whether they have a key. The version is a program's newest format, and the handshake is the same in all that mix.
+// whether they have a key. The handshake is the same in all releases that mix.
 // TLS follows if they do, and in it the proof of a key. Then each sends a hello.
 const (
 	magic            = "rove-peer"
-	version          = cluster.Format
+	probeName        = "/probe" // is dialled for a handshake that makes no link
 	maxHelloBytes    = 1024
 	handshakeTimeout = 3 * time.Second
 )
-
-// mismatchError says that the other end is there, but is not a peer that this node can talk to.
-type mismatchError string
-
-func (e mismatchError) Error() string { return string(e) }
 
 const (
 	errWrongKey = mismatchError("its cluster key differs from this node's (ROVE_CLUSTER_KEY)")
@@ -37,8 +31,17 @@ const (
 // hello introduces one end of a connection.
 type hello struct {
 	incarnation uint64
-	addr        string // its advertised address
-	dialled     string // the address that it dialled, or "" if it accepted
+	addr        string  // its advertised address
+	dialled     string  // the address that it dialled, or "" if it accepted
+	about       []byte  // see Config; release 4e200e32 sends none
+	formats     formats // from the preamble
+}
+
+// Greeting is what a peer has said of itself, after proving that it has a cluster key.
+type Greeting struct {
+	Addr   string
+	Format uint64 // the newest of its program
+	About  []byte
 }
 
 // handshake makes a link of conn, or closes it. dialled is "" for a connection that was accepted.
@@ -61,7 +64,8 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		return nil, err
 	}
 	keys := t.keys.Load()
-	if err := exchangePreambles(s, keys != nil); err != nil {
+	theirs, err := exchangePreambles(s, t.formats(), keys != nil)
+	if err != nil {
 		return nil, err
 	}
 	var stream net.Conn = s
@@ -71,7 +75,11 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 			return nil, err
 		}
 	}
-	if err := writeHello(stream, hello{t.incarnation, t.Addr(), dialled}); err != nil {
+	ours := hello{incarnation: t.incarnation, addr: t.Addr(), dialled: dialled}
+	if t.config.About != nil {
+		ours.about = t.config.About()
+	}
+	if err := writeHello(stream, ours); err != nil {
 		return nil, err
 	}
 	if l.remote, err = readHello(stream); err != nil {
@@ -81,55 +89,58 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		// A dial to a free port of this machine can be given that very port as its own.
 		return nil, errors.New("the connection met itself")
 	}
-	l.since = time.Now()
+	if t.config.Greeted != nil && l.remote.incarnation != t.incarnation {
+		t.config.Greeted(Greeting{l.remote.addr, theirs.newest, l.remote.about})
+	}
+	if dialled == probeName || l.remote.dialled == probeName {
+		return nil, io.EOF
+	}
+	l.since, l.remote.formats = time.Now(), theirs
 	l.conn, err = t.config.Poller.Adopt(stream)
 	return l, err
 }
 
-// Probe reports whether a node answers at addr, and if this one can't work with it, why.
-func (t *Transport) Probe(ctx context.Context, addr string) (answered bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return false, nil //nolint:nilerr // nobody is there
+// Probe shakes hands with any node at addr, for what Config.Greeted, Mismatch and Refuses learn from that.
+func (t *Transport) Probe(ctx context.Context, addr string) {
+	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		_, err = t.handshake(conn, probeName)
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	err = exchangePreambles(conn, t.keys.Load() != nil)
-	if errors.As(err, new(mismatchError)) && !errors.Is(err, errNotRove) {
-		return true, err
+	if isRefusal(err) {
+		t.noteRefusal(addr, err)
 	}
-	return err == nil && conn.LocalAddr().String() != conn.RemoteAddr().String(), nil
 }
 
-func exchangePreambles(conn io.ReadWriter, keyed bool) error {
-	ours := codec.Bool(append([]byte(magic), version), keyed)
-	if _, err := conn.Write(ours); err != nil {
-		return err
+func exchangePreambles(conn io.ReadWriter, own formats, keyed bool) (theirs formats, _ error) {
+	sent := codec.Bool(append([]byte(magic), own.version()), keyed)
+	if _, err := conn.Write(sent); err != nil {
+		return theirs, err
 	}
-	theirs := make([]byte, len(ours))
-	if _, err := io.ReadFull(conn, theirs); err != nil {
-		return err
+	got := make([]byte, len(sent))
+	if _, err := io.ReadFull(conn, got); err != nil {
+		return theirs, err
 	}
-	r := codec.NewReader(theirs)
+	r := codec.NewReader(got)
 	if string(r.Take(len(magic))) != magic {
-		return fmt.Errorf("%w: it began with %q", errNotRove, theirs)
+		return theirs, fmt.Errorf("%w: it began with %q", errNotRove, got)
 	}
-	if v := r.Byte(); !cluster.Mixes(uint64(v)) {
-		return mismatchError(fmt.Sprintf("it speaks version %d of the peer protocol, and this node version %d: stop every node, and start them all with one release", v, version))
-	}
-	switch theyAreKeyed := r.Bool(); {
+	theirs = formatsOf(r.Byte())
+	switch theyAreKeyed, err := r.Bool(), own.check(theirs); {
+	case err != nil:
+		return theirs, err
 	case keyed && !theyAreKeyed:
-		return mismatchError("it has no cluster key, and this node has one (ROVE_CLUSTER_KEY)")
+		return theirs, mismatchError("it has no cluster key, and this node has one (ROVE_CLUSTER_KEY)")
 	case !keyed && theyAreKeyed:
-		return mismatchError("it has a cluster key, and this node has none (ROVE_CLUSTER_KEY)")
+		return theirs, mismatchError("it has a cluster key, and this node has none (ROVE_CLUSTER_KEY)")
 	}
-	return nil
+	return theirs, nil
 }
 
 func writeHello(w io.Writer, h hello) error {
 	body := codec.Bytes(codec.Bytes(codec.Fixed64(nil, h.incarnation), h.addr), h.dialled)
+	if len(body)+len(h.about) <= maxHelloBytes {
+		body = append(body, h.about...)
+	}
 	_, err := w.Write(append(appendHeader(nil, len(body)), body...))
 	return err
 }
@@ -149,7 +160,7 @@ func readHello(stream io.Reader) (hello, error) {
 		return hello{}, err
 	}
 	r := codec.NewReader(body)
-	h := hello{incarnation: r.Fixed64(), addr: r.Text(), dialled: r.Text()}
+	h := hello{incarnation: r.Fixed64(), addr: r.Text(), dialled: r.Text(), about: r.Rest()}
 	if r.Err() != nil || h.addr == "" {
 		return hello{}, errMalformed
 	}

@@ -77,6 +77,7 @@ func (l *link) serve(closed func(cause error)) {
 	l.t.links.Store(l, nil)
 	l.conn.Serve(l, nil)
 	l.checkKey() // the keys may have changed during the handshake
+	l.checkFormat()
 }
 
 // Data implements poll.Handler.

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -208,28 +207,10 @@ func (p *peer) connect(timeout time.Duration) (*link, error) {
 	return p.t.handshake(conn, p.name)
 }
 
-// mismatch is a handshake that met a node of another release, or with another key.
-type mismatch struct {
-	at    time.Time
-	cause string
-}
-
-// Mismatch says why a peer that this node has lately dialled, or been dialled by, can't be talked to, or "".
-func (t *Transport) Mismatch() string {
-	if m := t.mismatch.Load(); m != nil && time.Since(m.at) < 3*mismatchBackoff {
-		return m.cause
-	}
-	return ""
-}
-
-func (t *Transport) noteMismatch(addr string, err error) {
-	t.mismatch.Store(&mismatch{time.Now(), fmt.Sprintf("this node can't talk to %s: %v", addr, err)})
-}
-
 func (p *peer) report(err error) {
 	if errors.As(err, new(mismatchError)) {
 		p.t.log.warn("can't talk to a peer", p.addr, err)
-		p.t.noteMismatch(p.addr, err)
+		p.t.noteRefusal(p.addr, err)
 		return
 	}
 	p.t.log.info("can't reach a peer", p.addr, err)

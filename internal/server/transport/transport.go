@@ -61,7 +61,12 @@ type Config struct {
 	// again at once, so a dead process is reported within a round trip, and a
 	// live one that only dropped a connection is not.
 	Unreachable func(addr string)
-	Log         *slog.Logger
+	// Format is that of the node's disk: see UseFormat.
+	Format uint64
+	// About, if set, returns a few bytes that each handshake tells the other end, which gives them to its Greeted.
+	About   func() []byte
+	Greeted func(Greeting)
+	Log     *slog.Logger
 
 	lookup     lookupFunc    // the system's resolver, but for tests
 	ackTimeout time.Duration // that constant, but for tests
@@ -90,7 +95,8 @@ type Transport struct {
 	peers       map[string]*peer
 	stopPredial context.CancelFunc
 
-	mismatch atomic.Pointer[mismatch] // the latest
+	mismatches mismatches
+	format     atomic.Uint64 // see UseFormat
 
 	links sync.Map // has each open *link as a key
 
@@ -127,6 +133,7 @@ func Listen(c Config) (*Transport, error) {
 		c.lookup = net.DefaultResolver.LookupHost
 	}
 	t.config = c
+	t.UseFormat(c.Format)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	go t.accept()
 	return t, nil
@@ -256,7 +263,7 @@ func (t *Transport) admit(conn net.Conn) {
 	case err != nil:
 		host, _, _ := net.SplitHostPort(conn.RemoteAddr().String())
 		t.log.warn("refused a peer", host, err)
-		if errors.As(err, new(mismatchError)) && !errors.Is(err, errNotRove) {
+		if isRefusal(err) {
 			t.noteMismatch(host, err)
 		}
 	case l.remote.dialled == t.Addr():

@@ -276,7 +276,7 @@ func dial(t *testing.T, addr string) net.Conn {
 func TestBadInputIsRefused(t *testing.T) {
 	preamble := fmt.Sprintf("%s%c\x00", magic, version)
 	var greeting bytes.Buffer
-	_ = writeHello(&greeting, hello{1, "stranger", "alias"})
+	_ = writeHello(&greeting, hello{incarnation: 1, addr: "stranger", dialled: "alias"})
 	for input, says := range map[string]string{
 		"GET / HTTP/1.1\r\n\r\n":         "does not speak rove's peer protocol",
 		magic + "\x01\x00":               "speaks version 1",

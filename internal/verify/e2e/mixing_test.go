@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"rove.example/rove/internal/model/cluster"
@@ -31,9 +32,11 @@ func (u *upgrade) roll(binary string, nodes ...*local.Node) {
 	}
 }
 
-func (u *upgrade) wantFormat(want int) {
+func (u *upgrade) wantFormat(want int) { u.wantFormatAt(want, u.Nodes) }
+
+func (u *upgrade) wantFormatAt(want int, nodes []*local.Node) {
 	u.Helper()
-	for _, n := range u.Nodes {
+	for _, n := range nodes {
 		u.eventually(fmt.Sprint(n.Name, " has format ", want), func() bool {
 			state, err := n.Client().Cluster(u.Context())
 			mark, _ := os.ReadFile(filepath.Join(n.Dir, "store", "FORMAT"))
@@ -42,10 +45,29 @@ func (u *upgrade) wantFormat(want int) {
 	}
 }
 
+// startMixing starts a cluster of the older of two adjacent releases, and returns both binaries and its format.
+// They are the released binary and this code, or else this code and an imitation of the next release.
+func startMixing(t *testing.T) (u *upgrade, this, next string, format int) {
+	if *releasedBinary != "" {
+		if u = newUpgrade(t); !u.mixes() {
+			t.Skip("that release works beside no other")
+		}
+		return u, u.binary, u.next, cluster.OldestFormat
+	}
+	u = &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
+	next = u.buildNextRelease()
+	u.start(u.binary)
+	return u, u.binary, next, cluster.Format
+}
+
+func (u *upgrade) mixes() bool {
+	state, err := u.Nodes[0].Client().Cluster(u.Context())
+	u.must(err)
+	return state.Format >= cluster.FirstMixingFormat
+}
+
 func TestFinalizingWaitsForAnOlderNodeThatIsExpectedBack(t *testing.T) {
-	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
-	this, next := u.binary, u.buildNextRelease()
-	u.start(this)
+	u, this, next, format := startMixing(t)
 	u.roll(next, u.Nodes[:4]...)
 	last := u.Nodes[4]
 	u.must(last.StopForRestart(u.Context()))
@@ -58,27 +80,25 @@ func TestFinalizingWaitsForAnOlderNodeThatIsExpectedBack(t *testing.T) {
 	u.install(this)
 	u.must(last.Restart(u.Context()))
 	u.must(u.WaitHealthy(u.Context()))
-	u.wantFormat(cluster.Format)
+	u.wantFormat(format)
 
 	u.must(last.StopForRestart(u.Context()))
 	u.run(0, "", "node", "remove", last.Name)
-	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", cluster.Format+1))
+	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", format+1))
 }
 
 func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
-	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
-	this, next := u.binary, u.buildNextRelease()
-	u.start(this)
+	u, this, next, format := startMixing(t)
 	loader, output := u.background("load", "--rate=500", "--live=500", "--processes=10", "--warmup=0s", "--duration=30s", "--settle=60s")
 
 	u.roll(next, u.Nodes[:3]...)
 	u.contains(u.run(2, "", "upgrade", "finalize"), "still run the older release: ")
 	u.roll(next, u.Nodes[3:]...)
-	u.wantFormat(cluster.Format)
+	u.wantFormat(format)
 	u.roll(this, u.Nodes...)
 	u.roll(next, u.Nodes...)
 	u.run(0, "", "upgrade", "finalize")
-	u.wantFormat(cluster.Format + 1)
+	u.wantFormat(format + 1)
 	u.roll(next, u.Nodes[0])
 	u.run(0, "", "load", "--rate=500", "--live=500", "--processes=10", "--warmup=0s", "--duration=2s", "--settle=60s") // in case the first has ended by now
 
@@ -98,8 +118,31 @@ func TestAClusterRollsForwardAndBackUnderLoadUntilItIsFinalized(t *testing.T) {
 	late.Kill()
 	u.must(os.RemoveAll(late.Dir))
 	u.must(late.Start())
+	advice := "upgrade it"
+	if format == cluster.FirstMixingFormat {
+		advice = "start them all with one release"
+	}
 	u.eventually("the node tells its callers", func() bool {
 		_, err := late.Client().Cluster(u.Context())
-		return err != nil && strings.Contains(err.Error(), "upgrade it")
+		return err != nil && strings.Contains(err.Error(), advice)
 	})
+}
+
+func TestFinalizingShutsOutAnOlderNodeThatMissedIt(t *testing.T) {
+	u, this, next, format := startMixing(t)
+	u.run(0, dutyRules, "rules", "put", "-")
+	u.roll(next, u.Nodes...)
+	u.install(this)
+	guest, err := u.Add(u.Context(), "--no-shards")
+	u.must(err)
+	u.must(guest.Signal(syscall.SIGSTOP))
+	u.eventually("it is down", func() bool { return u.describe(u.Nodes[0], guest).State == "down" })
+	u.contains(u.run(0, "", "upgrade", "finalize"), fmt.Sprint("format ", format+1))
+	u.wantFormatAt(format+1, u.Nodes[:5])
+	u.must(guest.Signal(syscall.SIGCONT))
+	if _, err := guest.Client().Post(u.Context(), []byte(histories("P", 1))); err == nil {
+		t.Error("it has acknowledged events under its old view")
+	}
+	u.eventually("it is not ready", func() bool { return guest.Client().Ready(u.Context()) != nil })
+	guest.Kill()
 }

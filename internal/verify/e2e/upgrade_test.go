@@ -122,7 +122,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 }
 
 func TestReleasesDoNotMix(t *testing.T) {
-	u := newUpgrade(t)
+	u := newMigration(t)
 	old, upgraded := u.Nodes[0], u.Nodes[4]
 	upgraded.Kill()
 	u.install(u.next)

@@ -300,6 +300,17 @@ func TestALeavingNodeWhoseOffersAreNotTakenSaysSo(t *testing.T) {
 	}
 }
 
+func TestANodeWithNoViewDoesNotFreeItsStrays(t *testing.T) {
+	t.Parallel()
+	s, _ := returnAndLeave(t)
+	s.home.Kill()
+	s.home.Start()
+	s.home.Core.Control().Leave()
+	if h := s.home.Core.Handover(); h.Over && h.Err == nil {
+		t.Errorf("its handover is %+v", h)
+	}
+}
+
 // skippedAfterARecover returns the verdicts that a reader from the other side of a cut never gets. The home logs those
 // of an event, and perhaps of a timeout, while it is cut off, and the recover commits them. The other side has other entries at those indexes.
 func skippedAfterARecover(t *testing.T, recoverHome func(*stage)) []verdict.Verdict {

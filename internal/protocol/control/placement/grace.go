@@ -52,8 +52,8 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 	}
 	clear(a.awaited)
 	maps.DeleteFunc(a.down, func(id cluster.NodeID, _ absence) bool { return v.Node(id) == nil || v.Node(id).Working() })
-	// A departure needs whole shards, and does not wait as long as the longer graces.
-	departure := slices.ContainsFunc(v.Nodes, func(n cluster.Node) bool { return n.State == cluster.Leaving && seated(v, n.ID) })
+	// A departure needs whole shards, and does not wait as long as the longer graces if the others can make them so.
+	departure := stayingHolders(v) >= Keepers && slices.ContainsFunc(v.Nodes, func(n cluster.Node) bool { return n.State == cluster.Leaving && seated(v, n.ID) })
 	heads, awaited := z.count(v), map[int]int{}
 	for i := range v.Nodes {
 		n := &v.Nodes[i]
@@ -89,4 +89,13 @@ func (a *absences) update(v *cluster.View, z zones, now time.Duration) {
 
 func seated(v *cluster.View, id cluster.NodeID) bool {
 	return slices.ContainsFunc(v.Shards, func(s cluster.Shard) bool { return s.Member(id) != nil })
+}
+
+func stayingHolders(v *cluster.View) (holders int) {
+	for i := range v.Nodes {
+		if n := &v.Nodes[i]; n.Holds && n.State == cluster.Up {
+			holders++
+		}
+	}
+	return holders
 }

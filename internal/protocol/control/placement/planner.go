@@ -31,6 +31,9 @@ type Planner struct {
 // CanDrain reports whether, at the last Plan, there were enough nodes to take over a leaving node's seats.
 func (p *Planner) CanDrain() bool { return p.takers >= Holders }
 
+// CanFill reports whether those, with the nodes that are down and still awaited, can give shards all their copies.
+func (p *Planner) CanFill() bool { return p.CanDrain() && len(p.ring) >= Keepers }
+
 // Plan takes one step for every shard: it fails over, fills empty seats, spreads keepers over zones and
 // drains leaving nodes. With rebalance, or while the homes are very uneven, it also starts moves that only even out the load.
 func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {

@@ -35,7 +35,7 @@ func Weigh(states []*state.State, answers Answers) (certainty consensus.Certaint
 			name := s.Node(v.Node).Name
 			if d, logID, answered := answers(name); answered {
 				d.Live = d.Live && logID == v.ID
-				d.Kept = logID == v.ID || slices.Contains(d.Lineage, v.Incarnation) // a newcomer may not have heard of its appointment
+				d.Kept = d.Kept || logID == v.ID || slices.Contains(d.Lineage, v.Incarnation) // a newcomer may not have heard of its appointment
 				disks = append(disks, d)
 			} else {
 				silent = append(silent, name)

@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"fmt"
+
+	"rove.example/rove/internal/model/cluster"
+)
+
+// A preamble's version is the program's newest format. A node that can no longer work in the one before adds finalized to it.
+// Release 4e200e32 refuses that too, so it neither works under an old view nor founds a second cluster beside such nodes.
+const (
+	version   = cluster.Format
+	finalized = 100
+)
+
+// formats are those that a node can work in.
+type formats struct{ oldest, newest uint64 }
+
+func formatsOf(version byte) formats {
+	if version > finalized {
+		return formats{uint64(version - finalized), uint64(version - finalized)}
+	}
+	if version > cluster.FirstMixingFormat {
+		return formats{uint64(version - 1), uint64(version)}
+	}
+	return formats{uint64(version), uint64(version)}
+}
+
+func (f formats) version() byte {
+	if f.oldest > cluster.OldestFormat {
+		return version + finalized
+	}
+	return version
+}
+
+func (f formats) check(theirs formats) error {
+	speaks := fmt.Sprintf("it speaks version %d of the peer protocol, and this node version %d", theirs.newest, f.newest)
+	switch {
+	case max(f.oldest, theirs.oldest) <= min(f.newest, theirs.newest):
+		return nil
+	case theirs.newest == cluster.OldestFormat:
+		return mismatchError(speaks + ": the upgrade was finalized, so start that node with this release")
+	case theirs.newest == cluster.Format+1:
+		return mismatchError(speaks + ": this node has missed an upgrade that was finalized, so upgrade it")
+	}
+	return mismatchError(speaks + ": stop every node, and start them all with one release")
+}
+
+func (t *Transport) formats() formats {
+	return formats{max(t.format.Load(), cluster.OldestFormat), cluster.Format}
+}
+
+// UseFormat shuts out the peers that can't work in a format, or in a later one.
+func (t *Transport) UseFormat(format uint64) {
+	if format <= t.format.Load() {
+		return
+	}
+	t.format.Store(format)
+	for l := range t.links.Range {
+		l.(*link).checkFormat()
+	}
+}
+
+func (l *link) checkFormat() {
+	if err := l.t.formats().check(l.remote.formats); err != nil {
+		l.abort(err)
+	}
+}
