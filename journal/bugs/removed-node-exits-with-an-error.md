@@ -8,4 +8,4 @@ It said that it still had its vote, and a supervisor would have started it again
 
 **Fix.** A removed node that still sees its vote waits up to 20 s for that change.
 
-**Test.** `TestARemovedNodeThatWakesWaitsToHearThatItHasNoVote`. A first version only paused the node, and passed without the fix, since both changes then arrive together.
+**Test.** `TestARemovedNodeThatWakesWaitsToHearThatItHasNoVote`. Three earlier versions passed without the fix, since they woke the node when both changes arrive together. It now wakes between them.

@@ -95,13 +95,13 @@ func TestTheViewNeedsADiskForAsLongAsItHasStrays(t *testing.T) {
 }
 
 func TestARemovedNodeThatWakesWaitsToHearThatItHasNoVote(t *testing.T) {
-	for seed := range uint64(20) {
-		w := running(t, seed, 4, 16)
-		m, id := w.voters()[2], w.voters()[2].Self()
-		w.cutAll(true, m)
-		w.run(10 * time.Second)
-		w.after(100*ms, func() { w.leader().Remove(w.newest.Node(id).Incarnation, func(error) {}) })
-		w.after(w.upTo(100*ms), func() { w.cutAll(false, m) })
+	for seed := range uint64(5) {
+		w := running(t, seed, 5, 16)
+		m, id := w.voters()[4], w.voters()[4].Self()
+		m.paused = true
+		w.leader().Remove(w.newest.Node(id).Incarnation, func(error) {})
+		w.until("only its vote is left", time.Minute, func() bool { return w.newest.DiskNeeds()[id] == cluster.DiskNeed{Vote: true} })
+		m.resume()
 		var h control.Handover
 		m.afterInput = func() { // a node may look after any one message
 			if m.View().Node(id).Removed && !h.Over {
