@@ -41,6 +41,9 @@ func (l *leader) measureDistances() {
 	l.distances = d
 }
 
+// RoundTrip is the usual one between nodes, with no queue on the way.
+func (c *Control) RoundTrip() time.Duration { return c.distances.Voters }
+
 // candidacyTime is how long a voter waits to hear that one ahead of it stands. That one may be gone too.
 func (c *Control) candidacyTime() time.Duration { return 2 * c.electionTime() / 5 }
 

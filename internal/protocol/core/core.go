@@ -98,6 +98,7 @@ type Core struct {
 
 	gathering   gathering
 	resting     resting
+	repair      repair
 	halt        halt
 	unready     unready
 	storedBytes func() uint64
@@ -187,6 +188,7 @@ func (c *Core) Tick() {
 	for l := range c.visit() {
 		l.shards.Logs().SetBusy(c.gathering.busy)
 		l.shards.Logs().SetSpacing(c.entrySpacing())
+		l.env.RoundTrip = c.control.RoundTrip()
 	}
 	c.shareTraffic()
 	c.control.SetDiskStalled(c.disk.stalled())
@@ -214,6 +216,7 @@ func (c *Core) Tick() {
 		c.router.Tick(c.lanesPace())
 		c.shareLeeways()
 		c.tickLanes()
+		c.tickRepair()
 		c.logHandover()
 		c.env.Watermarks.Tick(c.moment())
 		if c.control.InRing() {
@@ -464,6 +467,7 @@ func (c *Core) noticeView() {
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()
 	c.env.Timeouts = view.Timeouts
 	c.env.Out.KeepNodes(view)
+	c.repair.viewChanged(view)
 	for l := range c.visit() {
 		l.env.View, l.env.Timeouts, l.env.Out.Cluster, l.env.Out.Self = view, view.Timeouts, view.Cluster, c.env.Self()
 	}

@@ -26,6 +26,8 @@ const (
 	// and quickestTimes the last round's quickest commit more, which no limit can shorten.
 	queueScale, minQueue = time.Minute, 30 * time.Millisecond
 	quickestTimes        = 2
+	// A commit takes two round trips. It is never late before three times that, or a distant cluster's jitter would pass for a queue.
+	leastTrips = 6
 	// Beside bystanders the limit has a ceiling: what the host commits in yieldingTime, and an allowance by its weight.
 	// That is half its idle size, unless it would take over allowanceTime.
 	yieldingTime, allowanceTime = 20 * time.Millisecond, 30 * time.Millisecond
@@ -48,14 +50,15 @@ type limiter struct {
 	// The size runs ahead of the use by no more than idle and proven, which is how many commits were in time in the last round, or in overtakenAfter of it.
 	idle, proven int
 
-	target   time.Duration
-	weight   float64
-	ceiling  int
-	backlog  bool // senders are being held back
-	quickest time.Duration
-	calmAt   time.Duration
-	heardAt  time.Duration // of the last answer
-	cutAt    time.Duration
+	target    time.Duration
+	leastLate time.Duration
+	weight    float64
+	ceiling   int
+	backlog   bool // senders are being held back
+	quickest  time.Duration
+	calmAt    time.Duration
+	heardAt   time.Duration // of the last answer
+	cutAt     time.Duration
 	// Operations that started before this, and are still in flight, have been overtaken once they have that age.
 	overtakenUntil, overtakenAge time.Duration
 	round                        round
@@ -118,7 +121,7 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 	}
 	r.all++
 	switch {
-	case took > l.target:
+	case took > max(l.target, l.leastLate):
 		r.late, r.lateTime = r.late+1, r.lateTime+took
 		if sentAt >= l.cutAt {
 			r.afterCut++
@@ -135,7 +138,7 @@ func (l *limiter) answered(sentAt, now time.Duration, waiting int) {
 }
 
 // tick probes, and takes stock when a round is over. A commit may be later by what resting adds.
-func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
+func (l *limiter) tick(now time.Duration, waiting int, resting, roundTrip time.Duration) {
 	r := &l.round
 	if waiting > 0 && l.used >= l.size && now-l.heardAt >= overtakenAfter && !l.crowded(now) {
 		l.size += max(1, probes*l.idle/firstLimit)
@@ -145,6 +148,7 @@ func (l *limiter) tick(now time.Duration, waiting int, resting time.Duration) {
 		l.endRound(now)
 	}
 	l.target = min(time.Duration(float64(l.targetForSize())*math.Sqrt(l.weight))+resting, maxTarget)
+	l.leastLate = min(leastTrips*roundTrip, maxTarget)
 	if over {
 		*r = round{began: now, ends: now + l.target}
 	}

@@ -246,3 +246,18 @@ func TestABacklogMakesNoLimitLeapUnlessCommitsArePrompt(t *testing.T) {
 		t.Errorf("prompt commits took the limit only from %d to %d", before, h.limiter.size)
 	}
 }
+
+func TestJitterAmongDistantNodesCutsNoLimit(t *testing.T) {
+	const roundTrip = 120 * time.Millisecond
+	h := newPacedHost()
+	h.env.RoundTrip = roundTrip
+	h.submit(50 * firstLimit)
+	for range 10 {
+		commits := h.inFlight()
+		h.answerAfter(2*roundTrip, commits[len(commits)/5:])
+		h.answerAfter(roundTrip, commits[:len(commits)/5])
+		if h.answerAfter(roundTrip, h.inFlight()); h.limiter.size < firstLimit {
+			t.Fatalf("the limit has fallen to %d", h.limiter.size)
+		}
+	}
+}
