@@ -40,7 +40,7 @@ func (n *Node) checkFork(from *Node) {
 	switch since, heard := n.forks.since[from]; {
 	case !heard:
 		n.forks.since[from] = w.Now
-	case w.Now-since > forkEndsWithin && w.troubles.couldHear(n, from, w.Now-forkEndsWithin):
+	case w.Now-since > forkEndsWithin && n.Ready() && from.Ready() && w.troubles.calm(n, from, w.Now-forkEndsWithin):
 		w.Failf("%s and %s hear each other, and serve two histories of one cluster", n.Name, from.Name)
 	}
 }

@@ -46,9 +46,9 @@ func (s *storedState) onTwoMachines() bool {
 }
 
 type storedVerdict struct {
-	since    time.Duration
-	machines []*Node
-	thirds   []*Node // the others that were ready when the second had synced it
+	since     time.Duration
+	machines  []*Node
+	published bool
 }
 
 // WatchDisks checks every later acknowledgement, verdict and deletion against what the disks have synced.
@@ -108,12 +108,7 @@ func (l *ledger) enterVerdicts(machine *Node, name string, encoded []byte) {
 			l.verdicts[v] = &storedVerdict{since: l.world.Now}
 		}
 		stored := l.verdicts[v]
-		if slices.Contains(stored.machines, machine) {
-			continue
-		}
-		if stored.machines = append(stored.machines, machine); len(stored.machines) == cluster.MinQuorum {
-			stored.thirds = slices.DeleteFunc(slices.Clone(l.world.Nodes), func(n *Node) bool { return !n.Ready() || slices.Contains(stored.machines, n) })
-		}
+		stored.machines = with(stored.machines, machine)
 	}
 }
 
@@ -213,11 +208,11 @@ func (l *ledger) checkPublished(v verdict.Verdict) {
 		want = cluster.MinQuorum
 	case l.pairAt >= stored.since:
 		want = cluster.MinQuorum
-		if len(stored.machines) == want {
+		if len(stored.machines) == want && !stored.published {
 			l.checkPair(v, stored)
 		}
 	}
-	if len(stored.machines) < want {
+	if stored.published = true; len(stored.machines) < want {
 		l.world.Failf("a verdict was published when %d machines had it: %.200v", len(stored.machines), v)
 	}
 }

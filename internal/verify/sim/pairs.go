@@ -13,14 +13,21 @@ const heardWithin = 200 * time.Millisecond
 
 // troubles is when something last kept machines from hearing each other. It is taken from the faults, and not from what the nodes believe.
 type troubles struct {
-	anyAt  time.Duration // a process has started, ended or stalled, or the pace of frames has changed
+	paceAt time.Duration           // the pace of all frames has changed
+	nodeAt map[*Node]time.Duration // a process has started, ended, stalled or been slow
+	anyAt  time.Duration           // the latest of those
 	lostAt map[[2]*Node]time.Duration
 	delay  time.Duration
 }
 
-func (n *Node) noteTrouble() { n.world.troubles.lastUntil(n.world.Now) }
+func (n *Node) noteTrouble() { n.world.troubles.lastUntil(n, n.world.Now) }
 
-func (t *troubles) lastUntil(end time.Duration) { t.anyAt = max(t.anyAt, end) }
+func (t *troubles) lastUntil(n *Node, end time.Duration) {
+	if t.nodeAt == nil {
+		t.nodeAt = map[*Node]time.Duration{}
+	}
+	t.nodeAt[n], t.anyAt = max(t.nodeAt[n], end), max(t.anyAt, end)
+}
 
 func (t *troubles) noteLost(from, to *Node, now time.Duration) {
 	if t.lostAt == nil {
@@ -30,34 +37,43 @@ func (t *troubles) noteLost(from, to *Node, now time.Duration) {
 }
 
 func (t *troubles) noteSent(w *World, from *Node) {
-	if w.Net.Late > 0 || w.Net.Delay != t.delay || from.Sick != (Sickness{}) || w.Costs != (Costs{}) {
-		t.lastUntil(w.Now)
-		t.delay = w.Net.Delay
+	if from.Sick != (Sickness{}) {
+		from.noteTrouble()
+	}
+	if w.Net.Late > 0 || w.Net.Delay != t.delay || w.Costs != (Costs{}) {
+		t.paceAt, t.delay = w.Now, w.Net.Delay
 	}
 }
 
 // couldHear reports whether nothing has come between two machines since some time.
 func (t *troubles) couldHear(a, b *Node, since time.Duration) bool {
 	well := func(n *Node) bool {
-		return n.Ready() && !n.diskStuck && !n.leaving && !n.Core.Control().Handover().Restart
+		return n.Core != nil && t.nodeAt[n] < since && !n.paused && !n.diskStuck && !n.leaving && !n.Core.Control().Handover().Restart
 	}
-	return well(a) && well(b) && t.anyAt < since && t.lostAt[[2]*Node{a, b}] < since
+	return well(a) && well(b) && t.paceAt < since && t.lostAt[[2]*Node{a, b}] < since
+}
+
+// calm is couldHear, with no trouble on any other machine either.
+func (t *troubles) calm(a, b *Node, since time.Duration) bool {
+	return t.anyAt < since && t.couldHear(a, b, since)
 }
 
 // checkPair requires that neither of the two machines that publish a verdict alone can hear a third that stores shards.
+// One that has restarted counts before it has a view, but a machine that has yet to join does not.
 func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 	w, pair, since := l.world, stored.machines, stored.since-heardWithin
 	if !w.troubles.couldHear(pair[0], pair[1], since) {
 		return // they may have been unable to change the view
 	}
-	for _, third := range stored.thirds {
+	for _, third := range w.Nodes {
 		hears := func(n *Node) bool {
 			if far := w.Net.Distance; far != nil {
 				return w.troubles.couldHear(n, third, since-far(n, third)-far(third, n)-5*far(pair[0], pair[1]))
 			}
 			return w.troubles.couldHear(n, third, since)
 		}
-		if third.holds && slices.ContainsFunc(pair, hears) {
+		joined := slices.ContainsFunc(w.View().Nodes, func(n cluster.Node) bool { return n.Name == third.Name && n.State != cluster.Left })
+		if third.holds && joined && !slices.Contains(pair, third) && slices.ContainsFunc(pair, hears) {
 			w.Failf("%s and %s have published alone, though one of them hears %s: %.200v", pair[0].Name, pair[1].Name, third.Name, v)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // keepViolating gives a node a new violation ten times a second, for so long.
@@ -288,4 +290,24 @@ func TestLeavingHoldersDoNotCallDownAThirdThatAnotherHears(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only a new view lets the third take copies again, and the voters that could make one are gone. The pair's log grows meanwhile.
+func TestThreeHoldersPublishAgainWhileThereIsNoLeader(t *testing.T) {
+	t.Parallel()
+	s := threeStoringOfFive(t)
+	s.await(20*time.Second, "all five vote", func() bool { return s.votes(s.others[0]) && s.votes(s.others[1]) })
+	reader := s.follow(s.home)
+	s.witness.Kill()
+	s.Run(time.Second)
+	s.others[0].Kill()
+	s.others[1].Kill()
+	s.witness.Start()
+	s.Run(time.Second)
+	s.ack(s.home, ev("k", "c", "s", 1))
+	var withheld error
+	if !s.RunUntil(30*time.Second, func() bool { return len(reader.Verdicts) > 0 }) {
+		withheld = errors.New("three holders run, and withhold their verdicts")
+	}
+	known.Bug(t, withheld, "withhold their verdicts")
 }

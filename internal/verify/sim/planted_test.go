@@ -256,7 +256,7 @@ var bugs = []bug{
 	{
 		name: "pair-ignores-the-third", file: "protocol/control/pair.go", // only the ledger can tell
 		old: "if !circle.isPair()", with: "if PLANTED || !circle.isPair()",
-		tests: []string{"TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader", "TestANodeThatIsAdmittedAsOneOfTwoFirstAsksForTheThird"},
+		tests: []string{"TestTwoStopPublishingAloneWhileTheControlGroupHasNoLeader", "TestANodeThatIsAdmittedAsOneOfTwoFirstAsksForTheThird", "TestRandomPairs"},
 	},
 	{
 		name: "one-copy", file: "protocol/replication/leader.go", // the first sync commits
