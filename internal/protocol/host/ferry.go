@@ -67,7 +67,7 @@ func (h *Host) chooseWay(s *resident) {
 	plain := s.phase == acquiring && s.delegation == nil && !s.needsLease() ||
 		s.phase == committing && len(s.commit.Verdicts) == 0 && s.commit.Bytes() <= largestFerried
 	s.direct = s.direct || !plain || s.crowded || s.large() || !h.isPatient(s) || h.ferrying.wasNudged(s.hash)
-	if s.ferried = !s.direct && len(h.residents.busy) <= h.env.Share(maxFerried) && h.answering(s.shard) && !h.isDistant(); s.ferried {
+	if s.ferried = !s.direct && len(h.residents.busy) <= h.env.Share(maxFerried) && h.answering(s) && !h.isDistant(); s.ferried {
 		s.commit.Deferrable, h.deferredAt = true, h.env.Now+lateRounds*limits.FerryRound
 		s.freePlace()
 	}

@@ -30,8 +30,9 @@ func (h *Host) askAbout(w *waiting) {
 
 // ripe returns the events that are to be folded next: the first, and those up to the next that still waits for notes.
 func (h *Host) ripe(s *resident) []waiting {
+	onlyAnswers := h.stalls.of(s.shard).full && s.events[0].event().IsAnswer()
 	for i := range s.events {
-		if i > 0 && s.events[i].asksUntil > h.env.Now {
+		if i > 0 && (s.events[i].asksUntil > h.env.Now || onlyAnswers && !s.events[i].event().IsAnswer()) {
 			return s.events[:i]
 		}
 		s.events[i].asksUntil = 0
@@ -72,6 +73,10 @@ func (h *Host) Told(entity, key string, id event.ID, told *event.Told) {
 	h.env.Stats.LateAnswers++
 	answer := event.Event{Entity: entity, Key: key, ID: id, Type: event.AnswerType, Arrived: h.env.Now, Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true}}
 	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}})
+	if s := h.residents.findNamed(n); s.phase == parked && h.stalls.of(s.shard).full { // the events before it wait for room
+		last := len(s.events) - 1
+		s.events = slices.Insert(s.events[:last], 0, s.events[last])
+	}
 }
 
 // dropAnswers is due when a key turns out to have no monitor. An answer is no event, so it begins none: if its event is stored later, the home asks.

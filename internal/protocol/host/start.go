@@ -92,7 +92,7 @@ func (h *Host) startReady(light bool) bool {
 		switch s := h.ready.all()[0]; {
 		case s.operation == nil || s.phase != starting: // it was given up while it waited
 		case h.beginAsking(s):
-		case !h.answering(s.shard):
+		case !h.answering(s):
 			h.startStalled(s)
 		case h.limiter.hasRoom(light):
 			invariant.Check(s.limiter == nil, "an operation has at most one place")
@@ -137,6 +137,11 @@ func (h *Host) waiting() int { return h.ready.len() + h.queue.events }
 
 func (h *Host) serving(shard int) bool {
 	return h.env.Leaders()[shard].Normal && !h.stalls.of(shard).full
+}
+
+// serves reports whether an operation's shard takes it. One that lacks room still takes a note's answer, which verdicts and expiry wait for.
+func (h *Host) serves(s *resident) bool {
+	return h.serving(s.shard) || h.env.Leaders()[s.shard].Normal && s.events[0].event().IsAnswer()
 }
 
 // freePlace gives an operation's place back to the limiter, if it has one.

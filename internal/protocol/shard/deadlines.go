@@ -60,7 +60,14 @@ func (h *home) passed() time.Duration {
 
 // dueThrough is the time up to which the shard's watermark lets deadlines fire too.
 func (h *home) dueThrough() time.Duration {
-	return max(0, min(h.passed(), h.env.Watermarks.OfShard(h.Shard)))
+	return max(0, min(h.passed(), h.watermark()))
+}
+
+func (h *home) watermark() time.Duration {
+	if h.env.View.LacksRoom(h.placement) {
+		return h.env.Watermarks.OfFullShard(h.Shard)
+	}
+	return h.env.Watermarks.OfShard(h.Shard)
 }
 
 // watchDeadlines is due in each tick.

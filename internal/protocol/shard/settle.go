@@ -165,7 +165,7 @@ func (h *home) settle(key string, rec *replica.Record, deadlines time.Duration) 
 
 // run is settle for a monitor that is not among the losses any more.
 func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) bool {
-	invariant.Check(deadlines <= 0 || deadlines <= min(h.env.Watermarks.OfShard(h.Shard), h.env.Watermarks.OfKey(key)), "a deadline fires only below its watermarks")
+	invariant.Check(deadlines <= 0 || deadlines <= min(h.watermark(), h.env.Watermarks.OfKey(key)), "a deadline fires only below its watermarks")
 	freed := h.rulesGone(rec)
 	if !h.load(key, rec) {
 		return false

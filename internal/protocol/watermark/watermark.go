@@ -33,6 +33,8 @@ const (
 	never time.Duration = math.MaxInt64
 	// clockDrift is how far the clocks of two nodes may differ.
 	clockDrift = limits.DeadlineSlack / 2
+	// fullPatience is long enough for a disk that is only briefly full.
+	fullPatience = 15 * time.Second
 )
 
 // Moment is what a Node must know of the world at each step.
@@ -63,6 +65,12 @@ type Node struct {
 func (n *Node) OfShard(shard int) time.Duration {
 	s := &n.standing
 	return min(s.through, max(s.unread, s.leaseStart()), s.ofShard(shard)) - clockDrift
+}
+
+// OfFullShard is OfShard for a shard that lacks room. Its events wait for expiry, which waits for deadlines. So those that
+// are too many to be named by their keys hold it for only fullPatience.
+func (n *Node) OfFullShard(shard int) time.Duration {
+	return max(n.OfShard(shard), n.standing.leaseStart()+limits.RefusedLease-fullPatience)
 }
 
 // OfKey is the time up to which a key's waiting events let its deadlines fire.
