@@ -103,7 +103,9 @@ func (k *call) wrote(n int) (news Token) {
 	if k.from != nil {
 		k.from.since = strays
 	}
-	k.written.gather(news)
+	if k.written.gather(news); len(news.references()) > 0 {
+		k.client.thin(&k.written)
+	}
 	return news
 }
 

@@ -119,6 +119,9 @@ func (c *Client) absorb(f *flow, t Token, except *flow) {
 	case f != nil:
 		if f.joinExcept(t, except); len(t.references()) > 0 {
 			f.update(c.withFewReferences)
+			for follower := range f.eachFollower {
+				c.thin(follower)
+			}
 		}
 	case c != nil:
 		c.addStray(t)

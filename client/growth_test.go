@@ -14,22 +14,14 @@ import (
 	"rove.example/rove/internal/verify/streamtest"
 )
 
-// growth returns an error if the last tenth of some steps allocates far more than the first.
-func growth(steps int, step func(i int)) error {
-	var bytes [10]uint64
-	for part := range bytes {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		for i := range steps / len(bytes) {
-			step(part*steps/len(bytes) + i)
-		}
-		runtime.ReadMemStats(&after)
-		bytes[part] = after.TotalAlloc - before.TotalAlloc
+func bytesAllocated(from, to int, step func(i int)) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for i := from; i < to; i++ {
+		step(i)
 	}
-	if bytes[9] > 4*min(bytes[0], bytes[1]) {
-		return fmt.Errorf("the cost grows: %v", bytes)
-	}
-	return nil
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
 }
 
 func fetchIn(t *testing.T, c *tested, r *http.Request) {
@@ -42,22 +34,40 @@ func fetchIn(t *testing.T, c *tested, r *http.Request) {
 	response.Body.Close()
 }
 
-func TestAHandlersItemsCostTheSameHoweverManyCameBefore(t *testing.T) {
+func TestAHandlersItemsDoNotPayForAllEarlierReferences(t *testing.T) {
 	c := start(t, client.Options{}, streamtest.Start(t, 1))
 	records := httptest.NewServer(c.Middleware(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 3000)) })))
 	defer records.Close()
-	handler := c.Import(t.Context(), "")
-	known.Bug(t, growth(200, func(i int) {
-		ctx := c.Import(handler, "")
-		fetchIn(t, c, httptest.NewRequestWithContext(ctx, http.MethodGet, records.URL, nil))
-		c.Emit(ctx, "parcel", fmt.Sprint("P", i), "paid")
-	}), "the cost grows")
+	cost := map[string]uint64{}
+	for _, each := range []string{"nothing", "a flow", "a write"} {
+		c.Middleware(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			cost[each] = bytesAllocated(0, 500, func(i int) {
+				ctx := r.Context()
+				if each == "a flow" {
+					ctx = c.Import(ctx, "")
+				}
+				fetchIn(t, c, httptest.NewRequestWithContext(ctx, http.MethodGet, records.URL, nil))
+				if c.Emit(ctx, "parcel", fmt.Sprint("P", i), "paid"); each == "a write" {
+					must(w.Write([]byte("paid")))
+					must(0, http.NewResponseController(w).Flush())
+				}
+			})
+		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
+		if t.Log(each, cost[each]); cost[each] > 5*cost["nothing"] {
+			t.Errorf("with %s for each item, a handler allocates over five times as much", each)
+		}
+	}
 }
 
 func TestAStreamsMessagesCostTheSameHoweverManyCameBefore(t *testing.T) {
 	stream := start(t, client.Options{}, streamtest.Start(t, 1)).OpenStream(client.Fork(t.Context()))
 	defer stream.Close()
-	known.Bug(t, growth(2000, func(i int) {
+	read := func(i int) {
 		stream.Absorb(causal.Token{}.With("parcel", fmt.Sprint("P", i), client.ID{Source: "feed", Seq: 1}, 0).String())
-	}), "the cost grows")
+	}
+	var broken error
+	if first, _, last := bytesAllocated(0, 200, read), bytesAllocated(200, 1800, read), bytesAllocated(1800, 2000, read); last > 4*first {
+		broken = fmt.Errorf("the cost grows from %d to %d bytes", first, last)
+	}
+	known.Bug(t, broken, "the cost grows")
 }

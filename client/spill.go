@@ -73,6 +73,22 @@ func (c *Client) withFewReferences(t Token) Token {
 	return tokenOf(t.many.WithoutRefs()).Join(refer(c.spill(refer(t.many.Refs...))))
 }
 
+// thin is withFewReferences for a follower. It makes the note without that one's lock, which comes last.
+func (c *Client) thin(follower *flow) {
+	held := follower.update(unchanged)
+	refs := held.references()
+	if c == nil || len(refs) <= maxReferences {
+		return
+	}
+	reference := refer(c.spill(refer(refs...)))
+	follower.update(func(t Token) Token {
+		if !slices.Equal(t.references(), refs) {
+			return t
+		}
+		return tokenOf(t.many.WithoutRefs()).Join(reference)
+	})
+}
+
 // withFewKeys puts a token of many keys into a chain of notes. Each reference that is joined to it would cost time for every key.
 func (c *Client) withFewKeys(t Token) Token {
 	if t.keys() <= noteKeys {
