@@ -28,11 +28,11 @@ class Consignment extends Ledger {
   }
 
   #release(item: Item, news: (number: number) => FromEscort): void {
+    Atomics.sub(UNSENT_BY_THREADS, 0, 1); // first, since the news may end the worker, and this thread with it
     tell(news(this.#numbers.get(item)!));
     this.#numbers.delete(item);
     this.counts.bufferedBytes -= buffered(item);
     if (item === this.#count) this.#count = undefined;
-    Atomics.sub(UNSENT_BY_THREADS, 0, 1);
   }
 
   override settle(item: Item, result: number, cause: string): void {

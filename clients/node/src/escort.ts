@@ -64,7 +64,7 @@ export class Escort {
   send(): void {
     const { ledger } = this;
     this.#read();
-    if (!this.#port) return;
+    if (!this.#port || ledger.closed) return;
     const count = !ledger.counting && ledger.takeCount();
     ledger.counting ||= !!count;
     for (const item of [...ledger.takeFilters(), ...ledger.queue.takeAll(), ...(count ? [count] : [])]) {
