@@ -124,6 +124,9 @@ func (m *Monitor) update(s *selection, term *rules.Term, l layer, least rules.Tr
 		s.makeRoom()
 		if role := term.Role(m.typeOf(f)); role != nil {
 			truth := m.markOf(f, role.Index).truth(l)
+			if truth == rules.True && m.predatesConnector(role, f) {
+				truth = rules.Unknown
+			}
 			s.unsure = s.unsure || truth == rules.Unknown
 			if truth >= least {
 				s.add(f)

@@ -68,6 +68,16 @@ func TestNoMissingEdgeFromAConnectorsEventTurnsAVerdict(t *testing.T) {
 				t.Fatalf("seed %d: %v is undecided, though its rule needs no such edge", seed, instance)
 			}
 		}
+		// Some events come before the connector's first start. Only verdicts from after it count.
+		m := load(t, set.Entity("thing"), nil)
+		foldAll(m, slices.DeleteFunc(slices.Clone(recorded), func(e event.Event) bool { return e.Type == "r" || e.Type == "t" }))
+		m = load(t, announced.Entity("thing"), stateOf(m))
+		foldAll(m, recorded)
+		for _, v := range m.Verdicts() {
+			if want, ok := truth[v.Instance]; v.Outcome != verdict.Inconclusive && (!ok || v.Outcome != want) {
+				t.Fatalf("seed %d: %v is %v after a late start", seed, v.Instance, v.Outcome)
+			}
+		}
 		for instance, outcome := range judge(announced.WithConnectors(nil), recorded) {
 			if want, ok := truth[instance]; !ok || outcome != want {
 				wrongUnannounced++

@@ -102,11 +102,7 @@ func TestAnEventBeforeItsConnectorsFirstStartMisleadsNoLaterTrigger(t *testing.T
 	connecttest.Start(t, typedStepsOf(kafka, "order: tokens"), cluster.URLs()...)
 	kafka.AwaitCommitted()
 	rove.Emit(ctx, "parcel", "P", "released")
-	var broken error
-	if later := connecttest.Verdicts(t, cluster, 1)[0]; later.Outcome == verdict.Satisfied {
-		broken = fmt.Errorf("the record came in between, but: %s", later.Message)
-	}
-	known.Bug(t, broken, "in between, but: matched")
+	wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
 }
 
 func TestALibrarysEventMayFollowASpan(t *testing.T) {
