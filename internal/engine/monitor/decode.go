@@ -285,6 +285,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeExtended(r)
 	case tagLostTriggers:
 		m.lost = lostDeadlines{decodeDeadline(r), decodeDeadline(r)}
+	case tagWallClock:
+		m.wallClock = decodeDeadline(r)
 	case tagLateFact:
 		m.decodeLateFact(r)
 	case tagSpent:

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,7 +68,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	s.start(rule.Plans[0], true)
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
 	complete := true
-	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.current.late == 0 && len(m.history.words) == 0 && m.current.links.spelled == nil {
+	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.current.late == 0 && m.wallClock == 0 && len(m.history.words) == 0 && m.current.links.spelled == nil {
 		m.answerAll(m.triggersOf(rule), m.oldestOpen())
 	} else {
 		complete = m.answerPassing(rule)
@@ -143,7 +144,7 @@ func (m *Monitor) MayBeLate(arrived time.Duration) bool {
 		return false
 	}
 	next := m.nextTimer().at
-	return next != 0 && isLate(arrived, next)
+	return next != 0 && isLate(arrived, next) || m.wallClock != 0
 }
 
 // tooLateFor reports whether the current event came after an instance's time. The instance then stays open,
@@ -151,7 +152,7 @@ func (m *Monitor) MayBeLate(arrived time.Duration) bool {
 func (m *Monitor) tooLateFor(rule *rules.Rule, i int) bool {
 	g := m.instances.groupOf(i)
 	if !g.triggered.IsZero() {
-		return g.excludes(rule, m.current.time)
+		return g.excludes(rule, m.current.time) || m.current.time.IsZero() && isLate(cmp.Or(m.current.late, m.current.now), m.dueOf(rule, g))
 	}
 	return isLate(m.current.late, m.instanceIn(g, i).deadline)
 }

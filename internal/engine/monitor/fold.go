@@ -136,6 +136,7 @@ func (m *Monitor) classify(e *event.Event) {
 	}
 	if e.Replayed && c.typ.Timed && len(e.Time) > 0 {
 		c.time = e.Instant()
+		m.noteWallClock(e)
 	}
 	if c.typ.Timed && m.MayBeLate(e.Arrived) {
 		c.late = e.Arrived

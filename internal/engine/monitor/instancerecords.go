@@ -49,13 +49,17 @@ func (m *Monitor) compactInstances() {
 		for i := g.first; i < g.end(); i++ {
 			if !s.settled.has(i) {
 				open = append(open, m.instanceIn(g, i))
-				earliest = min(earliest, open[len(open)-1].deadline)
+				in := open[len(open)-1]
+				earliest = min(earliest, in.deadline, m.dueOf(m.rules.Rules[in.rule], g))
 			}
 		}
 		m.log = m.appendInstances(open, g.triggered)
 	}
 	m.compactAnswers()
 	m.compactLateFacts(earliest)
+	if m.wallClock != 0 {
+		m.log = m.appendWallClock(m.wallClock)
+	}
 }
 
 func (m *Monitor) decodeOpen(r *codec.Reader, tag byte) {

@@ -57,14 +57,15 @@ type Summary struct {
 // Monitor is one key's checker. Load must come first, and can be called again to reuse
 // the monitor's memory for another key. A Monitor must not be copied after that.
 type Monitor struct {
-	rules    *rules.Entity
-	key      string
-	encoding Encoding
-	sizes    CutSizes
-	portion  int           // 0 for no bound
-	mixed    bool          // see AllowForBothReleases
-	format4  bool          // see KeepToFormat4
-	now      time.Duration // of the call in hand
+	rules     *rules.Entity
+	key       string
+	encoding  Encoding
+	sizes     CutSizes
+	portion   int           // 0 for no bound
+	mixed     bool          // see AllowForBothReleases
+	wallClock time.Duration // see noteWallClock
+	format4   bool          // see KeepToFormat4
+	now       time.Duration // of the call in hand
 
 	log       []byte // the state
 	decoded   int    // how much of log the fields below reflect
@@ -143,7 +144,7 @@ func (m *Monitor) reset() {
 	m.history.reset()
 	m.waiting.reset()
 	m.questions.open, m.memos = m.questions.open[:0], nil
-	m.origins, m.lost = nil, lostDeadlines{}
+	m.origins, m.lost, m.wallClock = nil, lostDeadlines{}, 0
 	m.instances.reset()
 	m.search.reset()
 	m.owed, m.timers = nil, m.timers[:0]

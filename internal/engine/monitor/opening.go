@@ -29,6 +29,8 @@ func (m *Monitor) await(trigger *rules.Role) {
 		in.stated, wait = stated, stated
 	}
 	switch latest := m.latestDeadline(); {
+	case !c.time.IsZero() && m.wallClock != 0: // the answer may be further on in the backlog, or yet to happen
+		in.deadline = later(c.now, max(wait, backlogWait))
 	case !c.time.IsZero(): // "within" is measured in the log, and the monitor waits only for the rest of that, as for any event that is on its way
 		in.deadline = later(c.now, c.timeout)
 	case rule.Unlinked: // it ends in a violation, so the longer wait is the safe one

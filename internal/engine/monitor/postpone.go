@@ -30,6 +30,9 @@ func (m *Monitor) Rewind(by time.Duration) {
 		g := &m.instances.groups[i]
 		g.start = later(g.start, -by)
 	}
+	if m.wallClock != 0 {
+		m.wallClock += by
+	}
 	for i := range m.instances.late {
 		l := &m.instances.late[i]
 		l.arrived = max(l.arrived-by, 0)

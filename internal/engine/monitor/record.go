@@ -130,6 +130,8 @@ const (
 	tagOlder                   // count: the first waiters came before the present rules
 )
 
+const tagWallClock = 0xdc // see noteWallClock
+
 const tagRecorded = 0xd8 // the attributes that the rule of the next instance records of its trigger
 
 type flags uint32

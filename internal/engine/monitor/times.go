@@ -67,7 +67,9 @@ func (s *instances) arrivalOf(f int) time.Duration {
 func (m *Monitor) missed(rule *rules.Rule, i, f int) bool {
 	g := m.instances.groupOf(i)
 	if !g.triggered.IsZero() {
-		return m.outOfTime(rule, g, f)
+		// An arrival that was not kept lies before the instance opened.
+		opened := m.instanceIn(g, i).deadline - max(cmp.Or(g.stated, rule.Within), backlogWait)
+		return m.outOfTime(rule, g, f) || m.stampOf(f).IsZero() && isLate(cmp.Or(m.instances.arrivalOf(f), opened), m.dueOf(rule, g))
 	}
 	return isLate(m.instances.arrivalOf(f), m.instanceIn(g, i).deadline)
 }

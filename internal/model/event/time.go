@@ -42,6 +42,31 @@ func (e *Event) Instant() time.Time {
 	return t
 }
 
+// Backdate makes the event one that happened at a time, and has waited until another. Its Time is then that interval, as in ISO 8601.
+func (e *Event) Backdate(happened, sent time.Time) {
+	const lastYear = 9999
+	if happened = happened.UTC(); happened.Unix() < 0 || happened.Year() > lastYear {
+		happened = time.Unix(0, 0).UTC()
+	}
+	text := happened.AppendFormat(append(make([]byte, 0, 2*len(time.RFC3339Nano)), '"'), time.RFC3339Nano)
+	e.Time, e.Replayed = append(sent.UTC().Truncate(time.Millisecond).AppendFormat(append(text, '/'), time.RFC3339Nano), '"'), true
+}
+
+// Sent returns the end of such an interval, or the zero time.
+func (e *Event) Sent() time.Time {
+	_, sent := cutSent(strings.Trim(codec.View(e.Time), `"`))
+	return sent
+}
+
+func cutSent(text string) (string, time.Time) {
+	if start, end, found := strings.Cut(text, "/"); found {
+		if sent, err := time.Parse(time.RFC3339, end); err == nil {
+			return start, sent
+		}
+	}
+	return text, time.Time{}
+}
+
 // checkTime refuses a replayed event whose time would silently count as none.
 func (e *Event) checkTime() error {
 	text := strings.TrimSpace(codec.View(e.Time))
@@ -58,6 +83,7 @@ func (e *Event) readTime() (_ time.Time, day, ok bool) {
 		return t, false, !t.IsZero()
 	}
 	text, _ = Unquote(codec.Unview(text))
+	text, _ = cutSent(text)
 	text, day = strings.CutSuffix(strings.ToUpper(strings.Replace(text, " ", "T", 1)), WholeDay)
 	for _, layout := range timeLayouts {
 		if t, err := time.Parse(layout, text); err == nil {

@@ -1,0 +1,41 @@
+package monitor
+
+import (
+	"cmp"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
+)
+
+// A connector backdates the events of a backlog, so "within" runs from their own times. An answer that comes live has only its arrival.
+// Each backdated event also says when it was sent, which ties the two clocks together. See journal/bugs/backlog-passes-deadlines.md.
+
+// backlogWait is the least time for which a backdated trigger waits for its answer to be read.
+const backlogWait = 5 * time.Second
+
+// noteWallClock keeps the Unix time at which cluster time was 0. A delay can only make that seem earlier, so the latest counts.
+func (m *Monitor) noteWallClock(e *event.Event) {
+	sent := e.Sent()
+	if m.format4 || sent.IsZero() {
+		return
+	}
+	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - cmp.Or(e.Arrived, m.current.now)
+	if zero > m.wallClock+limits.AnswerSlack/4 {
+		m.commit(m.appendWallClock(zero))
+	}
+}
+
+func (m *Monitor) appendWallClock(zero time.Duration) []byte {
+	return codec.Uint(m.begin(tagWallClock), zero)
+}
+
+// dueOf returns the cluster time by which an answer with no time of its own must arrive for a trigger that has one.
+func (m *Monitor) dueOf(rule *rules.Rule, g *instanceGroup) time.Duration {
+	if m.wallClock == 0 || g.triggered.IsZero() {
+		return Forever
+	}
+	return g.triggered.Add(cmp.Or(g.stated, rule.Within)).Sub(time.Unix(0, int64(m.wallClock)))
+}

@@ -1,0 +1,48 @@
+package monitor
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// The trigger comes from a backlog. The answer comes live or from a backlog, before the trigger or after it.
+func TestALateAnswerNeverPassesBecauseOfWhenItsTriggerWasRead(t *testing.T) {
+	const s, asked, within = time.Second, 100 * time.Second, 10 * time.Second
+	entity := compile(t, "when: t; expect: a; within: 10s", "when: t; expect: a; within: 10s; order: any", `when: t; until: count("a") >= 1; within: 10s`)
+	founded := time.Unix(1_700_000_000, 0)
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		delay := func() time.Duration { return time.Duration(random.IntN(20)) * s }
+		events, answered := script("log#1:1 t; x:1 a log#1:1"), asked+delay()
+		events[0].Arrived, events[1].Arrived = asked+delay(), answered
+		if events[0].Backdate(founded.Add(asked), founded.Add(events[0].Arrived)); seed%2 == 0 {
+			events[1].Arrived += delay()
+			events[1].Backdate(founded.Add(answered), founded.Add(events[1].Arrived))
+		}
+		// The monitor keeps no arrival for a live answer that comes before anything is awaited.
+		known := events[1].Replayed || events[0].Arrived <= max(answered, asked+within)
+		if events[1].Arrived < events[0].Arrived {
+			events = []event.Event{events[1], events[0]}
+		}
+		var state []byte
+		passed := 0
+		for _, e := range events {
+			m := load(t, entity, state)
+			m.Fold(&e, e.Arrived, time.Minute)
+			for _, v := range m.Verdicts() {
+				if passed++; v.Outcome != verdict.Satisfied {
+					t.Fatalf("seed %d: %+v", seed, v)
+				}
+			}
+			m.compact()
+			state = stateOf(m)
+		}
+		if timely := answered <= asked+within; !timely && passed > 0 || timely && known && passed != len(entity.Rules) {
+			t.Fatalf("seed %d: %d rules passed an answer after %v", seed, passed, answered-asked)
+		}
+	}
+}
