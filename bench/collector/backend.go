@@ -72,6 +72,10 @@ func (*backend) PutRules(context.Context, request.ChangeID, string, ...cluster.R
 	return 0, errors.ErrUnsupported
 }
 
+func (*backend) StoreCursors(context.Context, []cluster.Cursor) (*cluster.View, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (*backend) Announce(context.Context, rulebook.Connector) error { return errors.ErrUnsupported }
 
 func (*backend) Withdraw(context.Context, request.ChangeID, string, string) (uint64, error) {

@@ -22,10 +22,11 @@ type Expression struct {
 type Inputs func(name string) []byte
 
 func (in *input) extract(inputs Inputs) []byte {
-	if whole := inputs(in.name); whole != nil {
-		return in.path.Extract(whole)
+	whole := inputs(in.name)
+	if whole == nil || in.path.looksIntoText(whole) {
+		return nil
 	}
-	return nil
+	return in.path.Extract(whole)
 }
 
 func (ev *Evaluator) bind(c *Condition, inputs Inputs) {

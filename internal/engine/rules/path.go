@@ -39,6 +39,15 @@ func (p Path) Extract(attrs []byte) []byte {
 	return attrs
 }
 
+// looksIntoText reports whether the path asks if a string has a member. It may, as JSON that was encoded twice.
+func (p Path) looksIntoText(attrs []byte) bool {
+	if !p.Presence || len(p.Keys) == 0 {
+		return false
+	}
+	parent := Path{Keys: p.Keys[:len(p.Keys)-1]}.Extract(attrs)
+	return len(parent) > 0 && parent[0] == '"'
+}
+
 // Equal reports whether two paths name the same thing.
 func (p Path) Equal(q Path) bool { return p.Presence == q.Presence && slices.Equal(p.Keys, q.Keys) }
 

@@ -17,10 +17,25 @@ func (s *Settings) Connector(name string) rulebook.Connector {
 	return rulebook.Connector{}
 }
 
-// Announce replaces a connector in a draft if there is room, and removes one that says nothing. Its RemadeAt counts only if its Log is new.
+// Rival returns the name of a connector that keeps another from reading its topic, or "".
+// Two that an earlier release has let in may both go on, unless they race.
+func (s *Settings) Rival(c rulebook.Connector) string {
+	for _, other := range s.Connectors {
+		if c.Log != "" && other.Log == c.Log && other.Name != c.Name && (s.Connector(c.Name).Name == "" || c.Races(other)) {
+			return other.Name
+		}
+	}
+	return ""
+}
+
+// Announce replaces a connector in a draft if it has room and no rival, and removes one that says nothing. Its RemadeAt counts only if its Log is new.
 // Like a withdrawal, a change makes a version of the rules. The keys that it bears on take that, so no node judges them without it.
 func (v *View) Announce(c rulebook.Connector) {
 	old := v.Connector(c.Name)
+	if v.Rival(c) != "" {
+		return
+	}
+	c.Tracked = old.Tracked || old.Name == "" && c.Tracked && v.Format >= FifthFormat
 	if old.Log == "" || old.Log == c.Log {
 		c.RemadeAt = old.RemadeAt
 	}
@@ -31,8 +46,13 @@ func (v *View) Announce(c rulebook.Connector) {
 	for _, each := range all {
 		size += each.Size()
 	}
+	if old.Name != "" && old.Says(c) && !old.SparesLike(c) {
+		v.Connectors = slices.Clone(v.Connectors)
+		v.Connectors[slices.IndexFunc(v.Connectors, func(other rulebook.Connector) bool { return other.Name == c.Name })] = c
+	}
 	if !old.Says(c) && size <= MaxConnectorBytes && (len(v.Rules) == 0 || v.repeatRules()) {
 		v.Connectors = append([]rulebook.Connector(nil), all...)
+		v.Cursors = append([]Cursor(nil), slices.DeleteFunc(slices.Clone(v.Cursors), func(k Cursor) bool { return v.Connector(k.Connector).Name == "" })...)
 		var entities []string
 		for _, u := range slices.Concat(old.Unnamed, c.Unnamed) {
 			entities = append(entities, u.Entity)

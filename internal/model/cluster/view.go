@@ -31,6 +31,8 @@ type View struct {
 	// A view that is saved or sent whole has only their hashes.
 	Rules []string
 	Drops []StoredDrops
+	// Cursors is sorted by connector and partition. A change replaces the list.
+	Cursors []Cursor
 	// VotersBehind counts the voters that are not working, or are not known to have the group's log on their disks.
 	// It also counts those that the group lacks to make three.
 	VotersBehind int

@@ -20,6 +20,11 @@ type Connector struct {
 	Ordered bool `json:"ordered,omitempty" proto:"4"`
 	// RemadeAt is the Unix time at which Log last changed, or 0.
 	RemadeAt uint64 `json:"remade_at,omitempty" proto:"5"`
+	// Tracked says that the cluster has kept its cursors from its first start on.
+	Tracked bool `json:"tracked,omitempty" proto:"166"`
+	// Spare lists those of Unnamed that no process has claimed since a Unix time.
+	Spare      []Unnamed `json:"-" proto:"167"`
+	SpareSince uint64    `json:"-" proto:"168"`
 }
 
 // Unnamed is a kind of event.
@@ -28,7 +33,7 @@ type Unnamed struct {
 	Type   string `json:"type" proto:"2"`
 }
 
-// Says reports whether two connectors are the same, but for RemadeAt.
+// Says reports whether two connectors are the same to the rules.
 func (c Connector) Says(other Connector) bool {
 	return c.Log == other.Log && c.Ordered == other.Ordered && slices.Equal(c.Unnamed, other.Unnamed)
 }

@@ -120,6 +120,7 @@ type request struct {
 	Incarnation uint64 `proto:"60"` // of the node that is to be removed
 
 	Connector rulebook.Connector `proto:"75"`
+	Cursors   []cluster.Cursor   `proto:"169"`
 
 	Retentions []cluster.Retention `proto:"20"` // of the rules
 	After      outside.ChangeID    `proto:"21"` // the change of the rules that this one must directly follow

@@ -237,6 +237,8 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 		if s.Announce(r.Connector); len(s.Rules) > versions {
 			noteChange(s, r)
 		}
+	case opCursors:
+		s.StoreCursors(r.Cursors)
 	case opFreeRules:
 		s.FreeRules(r.Unused)
 	case opMovedDrops:

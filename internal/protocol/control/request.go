@@ -29,6 +29,7 @@ const (
 	opFinalize
 	opRemove
 	opAnnounce
+	opCursors
 	ops
 )
 
@@ -98,6 +99,15 @@ func (c *Control) Announce(connector rulebook.Connector, done func(version uint6
 		}
 		done(version, err)
 	})
+}
+
+// StoreCursors stores those that follow the stored ones. When done is called, View shows which did.
+func (c *Control) StoreCursors(cursors []cluster.Cursor, done func(error)) {
+	if len(cursors) == 0 || c.state.Format < cluster.FifthFormat {
+		c.Confirm(done)
+		return
+	}
+	c.ask(request{Op: opCursors, Cursors: cursors}, done)
 }
 
 // FreeRules frees versions of the rules that no monitor has, or can get.

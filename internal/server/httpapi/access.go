@@ -21,7 +21,7 @@ var (
 func rightsFor(r *http.Request) (access.Rights, string) {
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	switch path := r.URL.Path; {
-	case path == eventsPath, path == clientproto.Path, path == connectorsPath && !reads:
+	case path == eventsPath, path == clientproto.Path, path == connectorCursorsPath, path == connectorsPath && !reads:
 		return access.Emit, "emit"
 	case reads && path == clusterPath: // senders learn there for how long they may repeat an event
 		return access.Emit | access.Read | access.OwnSet, "emit or to read"

@@ -17,7 +17,7 @@ func TestEachTokenAllowsOnlyItsOwnCalls(t *testing.T) {
 	paths["/debug/pprof/heap"], paths["/v1/../debug/pprof/heap"] = methods{http.MethodGet: nil}, methods{http.MethodGet: nil}
 	for path, handlers := range paths {
 		for method := range handlers {
-			sends, open := path == "/v1/events" || path == "/v1/stream" || path == connectorsPath && method == http.MethodPost, path == "/readyz" || path == "/v1/cluster"
+			sends, open := path == "/v1/events" || path == "/v1/stream" || path == connectorCursorsPath || path == connectorsPath && method == http.MethodPost, path == "/readyz" || path == "/v1/cluster"
 			profiles := handlers[method] == nil
 			for token, want := range map[string]bool{
 				testToken: true, "emitter": sends || open, "reader": path == verdictsPath || path == holdPath || method == http.MethodGet && !sends && !profiles,

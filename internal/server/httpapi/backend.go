@@ -62,6 +62,8 @@ type Backend interface {
 	Withdraw(ctx context.Context, after request.ChangeID, entity, rule string) (version uint64, err error)
 	// Announce stores what a connector says of itself, if there is room.
 	Announce(ctx context.Context, connector rulebook.Connector) error
+	// StoreCursors stores those that follow the stored ones, if any, and returns a view with all changes so far.
+	StoreCursors(ctx context.Context, cursors []cluster.Cursor) (*cluster.View, error)
 	// FreeRules frees the versions of the rules that no monitor has. It needs a View.
 	FreeRules(ctx context.Context) error
 	// Census counts the unfinished monitors by the version of their rules.

@@ -1,8 +1,12 @@
 package httpapi
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/model/cluster"
 )
 
 func TestAConnectorIsAnnouncedOnceAndCanBeRemoved(t *testing.T) {
@@ -24,7 +28,38 @@ func TestAConnectorIsAnnouncedOnceAndCanBeRemoved(t *testing.T) {
 	}
 	large := `","log":"` + strings.Repeat("x", 200<<10) + `"}`
 	announce(`{"name":"c`+large, 200)
-	announce(`{"name":"d`+large, 413)
+	announce(`{"name":"d`+strings.Replace(large, "x", "y", 1), 413)
 	announce(`{"name":"c"}`, 200)
 	h.contains(h.get(connectorsPath, 200), `"connectors":[]`)
+}
+
+func TestATopicHasOneSourceWhoseTypesStay(t *testing.T) {
+	h := start(t)
+	const paid, placed = `{"entity":"parcel","type":"paid"}`, `{"entity":"parcel","type":"placed"}`
+	h.call("POST", connectorsPath, `{"name":"c","log":"one/","unnamed":[`+paid+`,`+placed+`]}`, 200)
+	h.contains(h.call("POST", connectorsPath, `{"name":"d","log":"one/"}`, 400), "a topic has one source")
+	h.contains(h.call("POST", connectorsPath, `{"name":"c","log":"one/","unnamed":[`+placed+`]}`, 200), paid)
+	h.contains(h.call("POST", connectorsPath, `{"name":"c","log":"one/","again":true}`, 200), paid)
+}
+
+func (f *fake) StoreCursors(_ context.Context, cursors []cluster.Cursor) (*cluster.View, error) {
+	f.change(func(s *Standing) { s.View.StoreCursors(cursors) })
+	return f.Standing().View, nil
+}
+
+func TestOnlyItsLatestReaderMovesACursor(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.View.Format = cluster.FifthFormat })
+	h.call("POST", connectorsPath, `{"name":"c","log":"orders.0123abcd/"}`, 200)
+	for i, c := range []struct{ reader, after, version, want int }{
+		{1, 0, 1, 0}, {1, 0, 2, 1}, {1, 0, 1, 1}, {2, 1, 2, 1}, {2, 2, 3, 4}, {1, 2, 4, 4}, {2, 7, 8, 4},
+	} {
+		body := fmt.Sprintf(`{"topic":"orders","store":[{"connector":"c","partition":0,"reader":%d,"after":%d,"version":%d,"text":"%d"}]}`, c.reader, c.after, c.version, i)
+		h.contains(h.call("POST", connectorCursorsPath, body, 200), fmt.Sprintf(`"text":"%d"`, c.want))
+	}
+	h.call("POST", connectorCursorsPath, `{}`, 400)
+	h.call("POST", connectorsPath, `{"name":"c"}`, 200)
+	if left := h.Standing().View.Cursors; left != nil {
+		t.Errorf("%v outlast their connector", left)
+	}
 }

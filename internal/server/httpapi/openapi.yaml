@@ -452,6 +452,38 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "413": {$ref: "#/components/responses/TooLarge"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/connectors/cursors:
+    post:
+      operationId: storeConnectorCursors
+      summary: Store and list how far the connectors have read a topic
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [topic]
+              properties:
+                topic: {type: string}
+                store: {type: array, items: {$ref: "#/components/schemas/ConnectorCursor"}}
+                local: {type: boolean, description: "The node may answer with what it has, which may be old."}
+      responses:
+        "200":
+          description: The cursors of all topics with that name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [kept, inherited, cursors]
+                properties:
+                  kept: {type: boolean, description: "The cluster's format has cursors."}
+                  inherited: {type: boolean, description: "A connector of the topic is older than that format."}
+                  cursors: {type: array, items: {$ref: "#/components/schemas/ConnectorCursor"}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster:
     get:
       operationId: getCluster
@@ -680,6 +712,18 @@ components:
         log: {type: string, description: "What the sources of its events begin with."}
         ordered: {type: boolean, description: "The events of that log do name each other."}
         remade_at: {type: integer, format: int64, description: "The Unix time at which `log` last changed. The node sets it."}
+        tracked: {type: boolean, description: "It has stored its cursors in the cluster from its first start on."}
+        again: {type: boolean, description: "The process has announced this before, so it takes nothing back."}
+    ConnectorCursor:
+      type: object
+      required: [connector, partition, reader, version, after, text]
+      properties:
+        connector: {type: string}
+        partition: {type: integer}
+        reader: {type: integer, format: int64, description: "It is drawn at each assignment of the partition."}
+        version: {type: integer, format: int64}
+        after: {type: integer, format: int64, description: "It is stored only if no other reader has written since this version."}
+        text: {type: string}
     Count: {type: integer, format: int64, minimum: 0}
     Seq: {type: integer, format: int64, minimum: 1}
     Names: {type: array, items: {type: string}}

@@ -167,6 +167,7 @@ func (s *Server) routes() map[string]methods {
 		"/v1/rules/status":         {get: s.asJSON(s.getRulesStatus)},
 		"/v1/rules/versions":       {get: s.asJSON(s.getRulesVersions)},
 		connectorsPath:             {get: s.asJSON(s.getConnectors), post: s.asChange(s.postConnector)},
+		connectorCursorsPath:       {post: s.asChange(s.postCursors)},
 		withdrawPath:               {post: s.asChange(s.postWithdraw)},
 		clusterPath:                {get: s.asJSON(s.getCluster)},
 		"/v1/cluster/stats":        {get: s.asJSON(s.getClusterStats)},

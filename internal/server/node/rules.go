@@ -31,6 +31,14 @@ func (n *node) Announce(ctx context.Context, connector rulebook.Connector) error
 	return n.command(ctx, func(done func(error)) { n.core.Enter().Announce(connector, done) })
 }
 
+// StoreCursors implements httpapi.Backend.
+func (n *node) StoreCursors(ctx context.Context, cursors []cluster.Cursor) (*cluster.View, error) {
+	return call(ctx, n, func(done func(*cluster.View, error)) {
+		control := n.core.Enter().Control()
+		control.StoreCursors(cursors, func(err error) { done(control.View(), err) })
+	})
+}
+
 // FreeRules implements httpapi.Backend.
 func (n *node) FreeRules(ctx context.Context) error {
 	return n.command(ctx, func(done func(error)) { n.core.Enter().FreeRules(done) })

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
@@ -55,9 +56,24 @@ func (c *Client) Withdraw(ctx context.Context, entity, rule string) (uint64, err
 }
 
 // Announce stores what a connector says of itself, and returns that as the cluster has it.
-func (c *Client) Announce(ctx context.Context, connector rulebook.Connector) (rulebook.Connector, error) {
+func (c *Client) Announce(ctx context.Context, connector schema.Announcement) (rulebook.Connector, error) {
 	body, _ := json.Marshal(connector) // texts and numbers can't fail
 	return call[rulebook.Connector](ctx, c, http.MethodPost, "/v1/connectors", body)
+}
+
+// Cursors stores and lists those of a topic's connectors. A node of a release that had none says that none are kept.
+func (c *Client) Cursors(ctx context.Context, asked schema.CursorsCall) (schema.Cursors, error) {
+	body, _ := json.Marshal(asked) // texts and numbers can't fail
+	answer, err := call[schema.Cursors](ctx, c, http.MethodPost, "/v1/connectors/cursors", body)
+	if StatusOf(err) == http.StatusNotFound || StatusOf(err) == http.StatusForbidden { // there, unknown paths are for administrators
+		var picture schema.Cluster
+		refusal := err
+		if picture, err = c.Cluster(ctx); err == nil && picture.Format >= cluster.FifthFormat {
+			err = refusal
+		}
+		return schema.Cursors{Inherited: true}, err
+	}
+	return answer, err
 }
 
 // RulesVersions counts the live monitors of each version of the rules.

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -41,20 +44,31 @@ func TestPartitionsThatAreAddedUnderAConnectorGiveNoWrongVerdict(t *testing.T) {
 	wantOutcomes(t, cluster, map[string]string{
 		"old": "inconclusive satisfied", "split": "inconclusive inconclusive satisfied", "split too": "inconclusive inconclusive satisfied", "later": "satisfied satisfied",
 	})
+
+	write("slow", time.Now().Add(time.Hour), 1, 0, 1, 0)
+	var broken error
+	for _, v := range connecttest.Verdicts(t, cluster, 13) {
+		if v.Outcome == verdict.Violated {
+			broken = fmt.Errorf("a producer took an hour to learn of a partition, and %s is violated", v.Key)
+		}
+	}
+	known.Bug(t, broken, "slow is violated")
 }
 
-// The imitation can't truncate a log, so the group is given the offset that it would then have.
+// The imitation can't truncate a log. But where topics have no id, one that is made anew looks the same.
 func TestALogThatWasTruncatedUnseenIsReadAgain(t *testing.T) {
 	t.Parallel()
-	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 1)
-	produce(t, kafka.Client(), step("old", 1))
+	cluster := localtest.Start(t, countingRules+"    unordered: ignore")
+	kafka, first := connecttest.StartKafka(t, 1, kfake.MaxVersions(kversion.V2_7_0())), step("old", 1)
+	produce(t, kafka.Client(), first, step("other", 1), step("old", 2))
 	c := connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
 	kafka.AwaitCommitted()
 	c.Stop()
-	commit(t, kafka, 5, new(strings.Replace(kafka.GroupInfo("rove").Commits[connecttest.Topic][0].Metadata, `"offset":1`, `"offset":5`, 1)))
-	produce(t, kafka.Client(), step("old", 3))
+	check(t, kafka.DeleteTopic(connecttest.Topic))
+	check(t, kafka.CreateTopic(connecttest.Topic, 1, nil))
+	produce(t, kafka.Client(), first, step("old", 3))
 	connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
-	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied"})
+	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied satisfied", "other": "satisfied"})
 }
 
 func TestAPeerThatDiesTakesOnlyItsOwnTracesOrder(t *testing.T) {

@@ -7,14 +7,19 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/connect/delivery"
 	"rove.example/rove/internal/tools/exporter"
 )
+
+// restartInterval is the rest before a source starts over.
+const restartInterval = 500 * time.Millisecond
 
 // Config says where the sources' events go.
 type Config struct {
@@ -42,12 +47,24 @@ func Run(ctx context.Context, sources []Source, config Config) error {
 	for _, source := range sources {
 		group.Go(func() error {
 			log, counters := config.Log.With("source", source.Name()), delivery.NewCounters(registry, source.Name())
-			sender, err := delivery.NewSender(config.Cluster, log, counters)
-			if err != nil {
-				return err
+			restarts := counters.Counter("restarts_total", "Times that the source has started over.")
+			warned := rate.Sometimes{First: 10, Interval: delivery.WarnInterval}
+			for {
+				sender, err := delivery.NewSender(config.Cluster, log, counters)
+				if err != nil {
+					return err
+				}
+				both, running := errgroup.WithContext(ctx)
+				both.Go(func() error { return sender.Run(running, source) })
+				both.Go(func() error { return source.Run(running, delivery.NewOutlet(sender, counters, log, rejects)) })
+				if err = both.Wait(); !errors.Is(err, delivery.ErrStartOver) {
+					return err
+				}
+				restarts.Inc()
+				if warned.Do(func() { log.Warn("reading was interrupted", "cause", err) }); !delivery.Rest(ctx, restartInterval) {
+					return ctx.Err()
+				}
 			}
-			group.Go(func() error { return sender.Run(ctx, source) })
-			return source.Run(ctx, delivery.NewOutlet(sender, counters, log, rejects))
 		})
 	}
 	return group.Wait()

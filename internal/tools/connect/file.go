@@ -42,6 +42,11 @@ func Parse(text []byte) (sources []Source, err error) {
 			}
 			if slices.ContainsFunc(sources, func(earlier Source) bool { return earlier.Name() == source.Name() }) {
 				item.Report(fmt.Sprintf("the source %s appears twice", source.Name()), "put all its events in one list")
+			} else if topic, ok := source.(*kafka.Source); ok && slices.ContainsFunc(sources, func(earlier Source) bool {
+				other, ok := earlier.(*kafka.Source)
+				return ok && topic.SharesTopic(other)
+			}) {
+				item.Report("a topic has one source, and an earlier one reads this topic", "put all its events in one list")
 			}
 			sources = append(sources, source)
 		}

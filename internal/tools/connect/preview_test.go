@@ -37,7 +37,7 @@ func TestWhatAMappingMakesOfARecord(t *testing.T) {
 	t.Parallel()
 	kafka := connecttest.StartKafka(t, 1)
 	record := kgo.KeyStringRecord("K", "\x00\x00\x00\x00\x07"+` {"id":9007199254740993,"price":0.1,"items":[{"n":1},{"n":2}],"big":"`+strings.Repeat("x", 300<<10)+`"}`)
-	record.Headers = []kgo.RecordHeader{{Key: "ce_type", Value: []byte("paid")}, {Key: "Rove-Context"}}
+	record.Headers = []kgo.RecordHeader{{Key: "ce_type", Value: []byte("paid")}, {Key: "Rove-Context", Value: []byte{}}}
 	produce(t, kafka.Client(), record)
 	const head, notice = `{"entity":"e","key":"K","type":"K","source":"orders/0#0","seq":1`, `{"entity":"e","key":"K","source":"orders/0#0","seq":1,"dropped":true}`
 	for _, c := range []struct{ entry, event, cause string }{

@@ -40,6 +40,9 @@ func Dial[T any](ctx context.Context, n *Nodes) (*Stream[T], error) {
 	return newStream[T](conn, node.Host), nil
 }
 
+// Last returns the place among the URLs of the node that was dialled last.
+func (n *Nodes) Last() int { return (n.dials - 1) % len(n.urls) }
+
 // Worked ends a row of failures.
 func (n *Nodes) Worked() { n.refusals = 0 }
 

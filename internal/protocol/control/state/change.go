@@ -31,6 +31,7 @@ type Delta struct {
 	Drops      []cluster.StoredDrops `proto:"12"` // all, but without the filters that the state before has
 	FreedRules []uint64              `proto:"25"` // versions that the state before has
 	SeenMoved  bool                  `proto:"26"`
+	Cursors    []cluster.Cursor      `proto:"169"` // those that have changed
 	// RulePages takes the place of NewRules in a whole state, and Texts has some of what it names: see Texts.
 	RulePages []Hash   `proto:"27"`
 	Texts     []string `proto:"28"`
@@ -62,7 +63,7 @@ func delta(old, next *State) *Delta {
 	d := Delta{
 		From: old.Index, To: next.Index, Cluster: next.Cluster, Mark: next.Mark, LastNode: next.LastNode,
 		ShardCount: uint16(len(next.Shards)), NewRules: next.Rules[len(old.Rules):],
-		SeenMoved: len(next.Seen) < len(old.Seen),
+		SeenMoved: len(next.Seen) < len(old.Seen), Cursors: cluster.ChangedCursors(old.Cursors, next.Cursors),
 	}
 	if len(old.Seen) == 0 {
 		d.NewSeen = next.Seen
@@ -132,6 +133,7 @@ func (s *State) apply(d *Delta) (*State, error) {
 	if d.SeenMoved {
 		next.Seen = nil
 	}
+	next.Cursors = cluster.WithCursors(s.Cursors, d.Cursors)
 	if d.Voters != nil {
 		next.Voters = d.Voters
 	}

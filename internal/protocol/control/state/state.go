@@ -46,7 +46,7 @@ type State struct {
 }
 
 // Draft returns a copy with the next index. Its lists may be edited, except for
-// Rules, Seen and what shards, drops and settings point to, which must be replaced.
+// Rules, Seen, Cursors and what shards, drops and settings point to, which must be replaced.
 func (s *State) Draft() *State {
 	d := *s
 	d.Index++
@@ -59,7 +59,7 @@ func (s *State) Draft() *State {
 func (s *State) Same(o *State) bool {
 	return slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Puts, o.Puts) &&
 		slices.Equal(s.Rules, o.Rules) && len(s.Seen) == len(o.Seen) &&
-		len(s.Drops) == len(o.Drops) &&
+		len(s.Drops) == len(o.Drops) && slices.Equal(s.Cursors, o.Cursors) &&
 		reflect.DeepEqual(s.Settings, o.Settings) && len(changedShards(s, o)) == 0
 }
 

@@ -3,11 +3,13 @@ package delivery
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/apiclient"
 )
 
@@ -15,7 +17,7 @@ import (
 func (s *Sender) Announce(ctx context.Context, c rulebook.Connector) (rulebook.Connector, error) {
 	warned := rate.Sometimes{Interval: WarnInterval}
 	stored, err := apiclient.Retry(ctx, func() (rulebook.Connector, error) {
-		stored, err := s.api.Announce(ctx, c)
+		stored, err := s.announce(ctx, c, false)
 		if apiclient.Temporary(err) {
 			warned.Do(func() { s.log.Warn("the source waits until the cluster knows of it", "cause", err) })
 		}
@@ -30,15 +32,39 @@ func (s *Sender) Announce(ctx context.Context, c rulebook.Connector) (rulebook.C
 	return stored, nil
 }
 
-// announceAgain follows a new connection, which may be to a cluster that was made anew.
-func (s *Sender) announceAgain(ctx context.Context) {
-	const patience = time.Minute
-	if c := s.announced.Swap(nil); c != nil {
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
-			_, _ = s.Announce(ctx, *c) // which warns, and the next connection tries again
-			s.announced.Store(c)
-		}()
+// announce tries once. A node of release 4e200e32 refuses the newer fields, and would take a repeat for a first start.
+func (s *Sender) announce(ctx context.Context, c rulebook.Connector, again bool) (rulebook.Connector, error) {
+	whole := schema.Announcement{Connector: c, Again: again}
+	whole.Tracked = c.Log != ""
+	switch stored, err := s.api.Announce(ctx, whole); {
+	case apiclient.StatusOf(err) != http.StatusBadRequest:
+		return stored, err
+	case again:
+		return c, nil
 	}
+	return s.api.Announce(ctx, schema.Announcement{Connector: c})
+}
+
+// keepAnnounced claims the source's types until ctx ends, since the cluster may be made anew, or hear of fewer from another process.
+func (s *Sender) keepAnnounced(ctx context.Context) {
+	warned := rate.Sometimes{Interval: WarnInterval}
+	for Rest(ctx, rulebook.AnnounceInterval) {
+		c := s.announced.Load()
+		if c == nil {
+			continue
+		}
+		_, err := s.announce(ctx, *c, true)
+		if err != nil && ctx.Err() == nil {
+			warned.Do(func() { s.log.Warn("the cluster may not know of the source", "cause", err) })
+		}
+	}
+}
+
+// Rest waits for a while, and reports false if ctx ends first.
+func Rest(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

@@ -2,32 +2,61 @@ package delivery
 
 import (
 	"hash/maphash"
+	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 )
 
-// A batch is full at either of these.
 const (
+	// A batch is full at either of these.
 	batchEvents = 512
 	batchBytes  = 512 << 10
+	// liveWithin is how soon after its record was written an event must be sent, for its arrival to stand for its time.
+	liveWithin = 500 * time.Millisecond
 )
 
 // Batch is some events whose source wants to know when all are acknowledged.
 type Batch struct {
-	wire  []byte
-	items []item
-	left  int
-	done  chan struct{}
+	// items is let go once a sender holds them, so that an event that waits keeps no other's memory.
+	items       []*item
+	bytes, left int
+	date        date
+	done        chan struct{}
+}
+
+// date is when a record was written, or zero. Only a witnessed one is by this process's clock.
+type date struct {
+	at        time.Time
+	witnessed bool
 }
 
 // item is one event.
 type item struct {
-	batch      *Batch
-	start, end int
+	event.Event
+	date  date
+	batch *Batch
 	// lane is the hash of its key if it must wait for the key's earlier events, and otherwise 0.
 	lane uint64
 	next *item // in its lane
+}
+
+func (it *item) size() int {
+	const overhead = 320
+	return it.Size() + overhead
+}
+
+// appendTo encodes the event as it is sent at a time. One that has waited, in its log or here, says since when.
+func (it *item) appendTo(frames []byte, now time.Time) []byte {
+	if d := it.date; !d.at.IsZero() && !it.Dropped && (!d.witnessed || now.Sub(d.at) > liveWithin) {
+		late := it.Event
+		late.Backdate(d.at, now)
+		if longer := clientproto.AppendEvent(frames, &late); len(longer)-len(frames) <= event.MaxBytes {
+			return longer
+		}
+		return clientproto.AppendEvent(frames, &event.Event{Entity: it.Entity, Key: it.Key, ID: it.ID, Dropped: true})
+	}
+	return clientproto.AppendEvent(frames, &it.Event)
 }
 
 // NewBatch returns an empty batch.
@@ -40,23 +69,20 @@ func HashKey(e *event.Event) uint64 {
 	return (maphash.String(seed, e.Entity)*31 + maphash.String(seed, e.Key)) | 1
 }
 
+// Date says when the record of the next events was written, and whether this process has seen that happen.
+func (b *Batch) Date(at time.Time, witnessed bool) { b.date = date{at, witnessed} }
+
 // Add copies a sealed event. One that is inOrder is sent only once all earlier such events of its key are acknowledged.
 func (b *Batch) Add(e *event.Event, inOrder bool) {
-	it := item{batch: b, start: len(b.wire)}
-	b.wire = clientproto.AppendEvent(b.wire, e)
-	if it.end = len(b.wire); inOrder {
+	it := &item{Event: e.Clone(), date: b.date, batch: b}
+	if inOrder {
 		it.lane = HashKey(e)
 	}
-	b.items = append(b.items, it)
+	b.items, b.bytes = append(b.items, it), b.bytes+it.size()
 }
 
 // Full reports whether the batch should be sent.
-func (b *Batch) Full() bool { return len(b.items) >= batchEvents || len(b.wire) >= batchBytes }
-
-func (b *Batch) size() int {
-	const itemBytes = 40
-	return len(b.wire) + itemBytes*len(b.items)
-}
+func (b *Batch) Full() bool { return len(b.items) >= batchEvents || b.bytes >= batchBytes }
 
 // Done is closed once every event is acknowledged. It keeps none of the batch's memory.
 func (b *Batch) Done() <-chan struct{} { return b.done }

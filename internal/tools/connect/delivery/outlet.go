@@ -54,8 +54,10 @@ func (o *Outlet) SyncRejects() {
 
 // Counters are the metrics of one source.
 type Counters struct {
-	factory promauto.Factory
-	Records prometheus.Counter
+	factory  promauto.Factory
+	counters map[string]prometheus.Counter
+	gauges   map[string]prometheus.Gauge
+	Records  prometheus.Counter
 
 	events, conflicts, rejected, unkept prometheus.Counter
 	held                                prometheus.Gauge
@@ -64,6 +66,7 @@ type Counters struct {
 // NewCounters registers the metrics of a source.
 func NewCounters(registry prometheus.Registerer, source string) *Counters {
 	c := &Counters{factory: promauto.With(prometheus.WrapRegistererWithPrefix("rove_connect_", prometheus.WrapRegistererWith(prometheus.Labels{"source": source}, registry)))}
+	c.counters, c.gauges = map[string]prometheus.Counter{}, map[string]prometheus.Gauge{}
 	c.Records = c.Counter("records_total", "Records or spans that were read.")
 	c.events = c.Counter("events_total", "Events that the cluster has acknowledged, repeats included.")
 	c.conflicts = c.Counter("conflicts_total", "Events that were sent before with other content.")
@@ -73,12 +76,18 @@ func NewCounters(registry prometheus.Registerer, source string) *Counters {
 	return c
 }
 
-// Counter registers one more counter.
+// Counter registers one more counter, unless an earlier run of the source has.
 func (c *Counters) Counter(name, help string) prometheus.Counter {
-	return c.factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	if c.counters[name] == nil {
+		c.counters[name] = c.factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return c.counters[name]
 }
 
-// Gauge registers one more gauge.
+// Gauge does the same for a gauge.
 func (c *Counters) Gauge(name, help string) prometheus.Gauge {
-	return c.factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	if c.gauges[name] == nil {
+		c.gauges[name] = c.factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	return c.gauges[name]
 }

@@ -7,9 +7,9 @@ import (
 	"sync"
 
 	"rove.example/rove/internal/model/causal"
-	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/schema"
 )
 
 // Preview is the Sink that prints events as JSON lines.
@@ -20,17 +20,15 @@ type Preview struct {
 
 // Send implements Sink.
 func (p *Preview) Send(_ context.Context, b *Batch) error {
-	var decoded clientproto.Batch
-	err := decoded.Decode(b.wire)
 	var lines []byte
-	for i := range decoded.Events {
-		lines = append(event.AppendJSON(lines, &decoded.Events[i]), '\n')
+	for _, it := range b.items {
+		lines = append(event.AppendJSON(lines, &it.Event), '\n')
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	defer close(b.done)
-	_, unwritten := p.Out.Write(lines)
-	return errors.Join(err, unwritten)
+	_, err := p.Out.Write(lines)
+	return err
 }
 
 // Sealer implements Sink. It lacks the cluster's secret.
@@ -40,3 +38,11 @@ func (*Preview) Sealer(context.Context) (*causal.Sealer, error) { return newSeal
 func (*Preview) Announce(context.Context, rulebook.Connector) (rulebook.Connector, error) {
 	return rulebook.Connector{}, nil
 }
+
+// Cursors implements Sink. A preview has no cluster.
+func (*Preview) Cursors(context.Context, schema.CursorsCall) (schema.Cursors, error) {
+	return schema.Cursors{}, errors.ErrUnsupported
+}
+
+// ClusterID implements Sink.
+func (*Preview) ClusterID(context.Context) (string, error) { return "", errors.ErrUnsupported }

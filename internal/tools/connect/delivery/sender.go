@@ -16,18 +16,20 @@ import (
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/nodestream"
 )
 
 const (
-	// heldBytes bounds the memory of the batches that are not wholly acknowledged.
-	heldBytes = 32 << 20
+	// heldBytes bounds the memory of the events that are not acknowledged.
+	heldBytes = 64 << 20
 	// A stream has at most about so much unanswered.
 	openEvents = 1 << 13
 	openBytes  = 4 << 20
 	// retryInterval is the rest after a failure, and before an event that a node did not take is sent again.
 	retryInterval = 250 * time.Millisecond
+	probeInterval = time.Second
 	// claimTicks is after how many of those a name is claimed again, since a connector that shares it may have taken it and gone.
 	claimTicks = 8
 	// maxUnanswered bounds the questions that wait for their writer to learn more.
@@ -38,6 +40,9 @@ const (
 type Sink interface {
 	// Announce waits until the cluster knows of the source, and returns what it has stored.
 	Announce(ctx context.Context, c rulebook.Connector) (rulebook.Connector, error)
+	// Cursors stores and lists those of a topic. It tries once, and so does ClusterID.
+	Cursors(ctx context.Context, call schema.CursorsCall) (schema.Cursors, error)
+	ClusterID(ctx context.Context) (string, error)
 	// Send waits until there is room for the batch.
 	Send(ctx context.Context, b *Batch) error
 	// Sealer waits until sealed tokens can be read.
@@ -64,6 +69,7 @@ type Sender struct {
 
 	api       *apiclient.Client
 	announced atomic.Pointer[rulebook.Connector]
+	receipts  receipts
 
 	// An event that is held is ready, resting, open on the stream, or behind one of those in its lane.
 	ready, resting []*item
@@ -79,7 +85,7 @@ type load struct{ events, bytes int }
 
 func (l *load) add(it *item, sign int) {
 	l.events += sign
-	l.bytes += sign * (it.end - it.start)
+	l.bytes += sign * it.size()
 }
 
 // NewSender returns a sender that waits for Run.
@@ -125,18 +131,24 @@ func (s *Sender) Sealer(ctx context.Context) (*causal.Sealer, error) {
 func (s *Sender) Run(ctx context.Context, writer Writer) error {
 	tick := time.NewTicker(retryInterval)
 	defer tick.Stop()
+	defer s.api.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go s.keepAnnounced(ctx)
 	for {
 		stream, err := nodestream.Dial[*item](ctx, s.nodes)
 		if err == nil {
 			s.nodes.Worked()
-			s.announceAgain(ctx)
-			err = s.serve(ctx, stream, writer, tick.C)
+			s.api.MoveTo(s.nodes.Last())
+			if err = s.checkReceipts(ctx); err == nil {
+				err = s.serve(ctx, stream, writer, tick.C)
+			}
 			s.ready, s.open = slices.AppendSeq(s.ready, stream.Unanswered), load{}
 			stream.Close()
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
-		} else if s.nodes.IsFinal(err) {
+		} else if errors.Is(err, ErrStartOver) || s.nodes.IsFinal(err) {
 			return err
 		}
 		s.failures.Do(func() { s.log.Warn("events wait for a node", "cause", err) })
@@ -147,8 +159,25 @@ func (s *Sender) Run(ctx context.Context, writer Writer) error {
 	}
 }
 
+// probe returns once a node has not been ready for too long. Nothing else shows that of one which owes no answer.
+func (s *Sender) probe(ctx context.Context, node int) error {
+	for readyAt := time.Now(); Rest(ctx, probeInterval); {
+		patience, cancel := context.WithTimeout(ctx, nodestream.Timeout)
+		err := s.api.ReadyAt(patience, node)
+		if cancel(); !apiclient.Temporary(err) {
+			readyAt = time.Now()
+		} else if time.Since(readyAt) > nodestream.Timeout {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
 // serve works with one node until that fails.
 func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], writer Writer, tick <-chan time.Time) error {
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	go func(node int) { leave(s.probe(ctx, node)) }(s.nodes.Last())
 	err := s.sealer.Add(stream.Conn.Secret, false)
 	select {
 	case <-s.greeted:
@@ -190,7 +219,7 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 			claimed = s.claim(writer, claimed)
 			err = stream.CheckProgress()
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 		s.counters.held.Set(float64(s.held.events))
 		if s.frameReady(stream); err == nil && len(s.frames) > 0 {
@@ -204,9 +233,10 @@ func (s *Sender) hold(b *Batch) {
 	if b.left = len(b.items); b.left == 0 {
 		close(b.done)
 	}
-	s.held.events, s.held.bytes = s.held.events+b.left, s.held.bytes+b.size()
-	for i := range b.items {
-		it := &b.items[i]
+	items := b.items
+	b.items = nil
+	for _, it := range items {
+		s.held.add(it, 1)
 		if last := s.lanes[it.lane]; last != nil {
 			last.next = it
 		} else {
@@ -221,12 +251,12 @@ func (s *Sender) hold(b *Batch) {
 // frameReady moves as many events to the stream as it has room for.
 func (s *Sender) frameReady(stream *nodestream.Stream[*item]) {
 	for len(s.ready) > 0 && s.open.events < openEvents && s.open.bytes < openBytes {
-		start := len(s.frames)
+		start, now := len(s.frames), time.Now()
 		s.frames = clientproto.Begin(s.frames, clientproto.Events)
 		for n := 0; len(s.ready) > 0 && n < batchEvents && len(s.frames)-start < batchBytes; n++ {
 			it := s.ready[0]
 			s.ready[0], s.ready = nil, s.ready[1:]
-			s.frames = append(s.frames, it.batch.wire[it.start:it.end]...)
+			s.frames = it.appendTo(s.frames, now)
 			s.open.add(it, 1)
 			stream.Add(it, 1)
 		}
@@ -254,7 +284,7 @@ func (s *Sender) settle(a nodestream.Answer[*item]) {
 }
 
 func (s *Sender) release(it *item) {
-	s.held.events--
+	s.held.add(it, -1)
 	s.counters.events.Inc()
 	if it.next != nil {
 		s.ready, it.next = append(s.ready, it.next), nil
@@ -262,7 +292,6 @@ func (s *Sender) release(it *item) {
 		delete(s.lanes, it.lane)
 	}
 	if it.batch.left--; it.batch.left == 0 {
-		s.held.bytes -= it.batch.size()
 		close(it.batch.done)
 	}
 }

@@ -75,10 +75,23 @@ func (a *answerer) tokenOf(r *kgo.Record) (token causal.Token) {
 	if r == nil {
 		return causal.Token{Lossy: true}
 	}
-	token.Lossy, _ = a.translator.translate(r, &partition{process: processOf(a.log, r.Partition)}, false, func(e *event.Event) {
+	token.Lossy, _ = a.translator.translate(r, &partition{process: processOf(a.log, r.Partition)}, func(e *event.Event) {
 		token.Set(causal.Clock{Entity: e.Entity, Key: strings.Clone(e.Key), Latest: []event.ID{{Source: strings.Clone(e.Source), Seq: e.Seq}}})
 	})
+	if a.translator.byLog {
+		a.forgetUnmapped(&token)
+	}
 	return token
+}
+
+// forgetUnmapped doubts the keys that the record in hand is about, but gives no event. It follows their earlier records, which only an event could name.
+func (a *answerer) forgetUnmapped(token *causal.Token) {
+	token.Lossy = token.Lossy || len(token.Clocks) == 0
+	for _, entry := range a.translator.entries {
+		if key, err := a.translator.mapper.Key(entry, a.translator.inputs.get); err == nil && !token.Has(entry.Entity, key) {
+			token.Set(causal.Clock{Entity: entry.Entity, Key: strings.Clone(key)}.Forget())
+		}
+	}
 }
 
 func (a *answerer) want(name causal.Record) {
@@ -95,13 +108,14 @@ func (a *answerer) want(name causal.Record) {
 func (a *answerer) serve(ctx context.Context, client *kgo.Client, log string, failed func(error)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.newer, a.older = nil, nil // which may be of a topic that is gone
 	a.log, a.start = log, func(partition int32) { go a.fetchAll(ctx, client, partition, failed) }
 }
 
 // fetchAll goes up through a partition's wanted records, so that one fetch serves many.
 func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, partition int32, failed func(error)) {
 	for name, more := a.next(partition, false); more; {
-		records, err := fetchFrom(ctx, client, name)
+		records, err := brokerLog{client, name.Topic, partition}.from(ctx, name.Offset)
 		if err == nil {
 			a.shelve(name, records)
 		} else if ctx.Err() == nil {

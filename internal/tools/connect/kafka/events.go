@@ -29,7 +29,7 @@ type translator struct {
 }
 
 // translate gives a record's events to add. With an error, it says whether some key may lack an event without a drop notice.
-func (t *translator) translate(r *kgo.Record, p *partition, inDoubt bool, add func(*event.Event)) (unmarked bool, failure error) {
+func (t *translator) translate(r *kgo.Record, p *partition, add func(*event.Event)) (unmarked bool, failure error) {
 	t.inputs.reset(r)
 	t.source, t.keys = strconv.AppendInt(append(t.source[:0], p.process...), r.Offset, 10), t.keys[:0]
 	text, hasToken := tokensOf(r)
@@ -45,8 +45,8 @@ func (t *translator) translate(r *kgo.Record, p *partition, inDoubt bool, add fu
 				e.After, e.Hint, e.Unsure = clock.Latest, clock.Hint, !hasToken
 			}
 			if !e.Dropped && t.byLog {
-				scattered := r.Key == nil && p.shape.Partitions > 1
-				e.Resumes, e.Unsure = e.Seq == 1, scattered || p.rereading || inDoubt && !t.seenWhole(key^p.era, e.Type, p.isSettled(r))
+				scattered := len(r.Key) == 0 && p.Partitions > 1
+				e.Resumes, e.Unsure = e.Seq == 1, scattered || r.Offset < p.Rewritten || p.inDoubt(r, t.doubtFor) && !t.seenWhole(key^p.era, e, p.isSettled(r))
 			}
 			var invalid error
 			found, invalid = mapping.Seal(e)
@@ -75,8 +75,8 @@ func (t *translator) nextID(key uint64) event.ID {
 }
 
 // seenWhole reports whether a key has been read without a break from its start on.
-func (t *translator) seenWhole(key uint64, eventType string, settled bool) bool {
-	whole := slices.Contains(t.starts, eventType) || t.started.has(key)
+func (t *translator) seenWhole(key uint64, e *event.Event, settled bool) bool {
+	whole := slices.Contains(t.starts[e.Entity], e.Type) || t.started.has(key)
 	if whole && settled {
 		t.started.add(key)
 	}

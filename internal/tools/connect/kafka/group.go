@@ -2,23 +2,24 @@ package kafka
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"golang.org/x/time/rate"
 
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/connect/delivery"
 )
 
 const (
-	commitInterval = time.Second
-	commitTimeout  = 5 * time.Second
 	// sessionTimeout is how long a dead member's partitions wait, also if it dies in a rebalance. Brokers allow no less than 6 s, unless they are told to.
 	sessionTimeout    = 10 * time.Second
 	heartbeatInterval = time.Second
@@ -28,15 +29,24 @@ const (
 type membership struct {
 	*Source
 	out *delivery.Outlet
-	lag prometheus.Gauge
-	// first is the topic's shape when this process started.
-	first shape
-	// remadeAt is the Unix time at which the topic was last found to be made anew, or 0.
-	remadeAt int64
+	// announced is the source as the cluster knows it.
+	announced rulebook.Connector
+	// shape is the topic's. When it changes, the source starts over.
+	shape shape
+	// scattered says that the source is new, and that some key has records in two partitions.
+	scattered bool
+	// lookups is a client of its own, since the group's fetches wait for new records and would hold others up.
+	lookups *kgo.Client
+	ends    ends
+	// fail has the source start over.
+	fail context.CancelCauseFunc
+
+	lag            prometheus.Gauge
+	breaks, lost   prometheus.Counter
+	warned, broken rate.Sometimes
 
 	// committing is held through each commit, so that none outlasts the assignment of its partitions.
 	committing sync.Mutex
-	warned     rate.Sometimes
 
 	mu       sync.Mutex
 	assigned map[int32]*partition
@@ -46,7 +56,12 @@ func (m *membership) options() []kgo.Opt {
 	return []kgo.Opt{
 		kgo.ConsumerGroup(m.group), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
 		kgo.SessionTimeout(sessionTimeout), kgo.RebalanceTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval),
-		kgo.OnOffsetsFetched(m.assign), kgo.AdjustFetchOffsetsFn(m.rewind), kgo.OnPartitionsLost(m.lose),
+		// Only the group's leader can hand out a new partition, and it may read another topic.
+		kgo.MetadataMinAge(sweepInterval / 2), kgo.MetadataMaxAge(sweepInterval),
+		kgo.AdjustFetchOffsetsFn(m.seek), kgo.OnPartitionsLost(m.lose),
+		kgo.OnOffsetsFetched(func(ctx context.Context, client *kgo.Client, offsets *kmsg.OffsetFetchResponse) error {
+			return m.persist(ctx, func() error { return m.assign(ctx, client, offsets) })
+		}),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
 			m.commit(ctx, client)
 			m.lose(ctx, client, revoked)
@@ -54,40 +69,95 @@ func (m *membership) options() []kgo.Opt {
 	}
 }
 
+// assign begins a spell for each of some partitions. The cluster has its cursor before it reads, which stops any earlier reader.
 func (m *membership) assign(ctx context.Context, client *kgo.Client, offsets *kmsg.OffsetFetchResponse) error {
-	spells := committedIn(offsets, m.topic)
-	all := sync.OnceValues(func() (map[int32]*partition, error) { return fetchCommitted(ctx, client, m.group, m.topic) })
-	for number, p := range spells {
-		ofOldTopic := p.shape.Topic != "" && p.shape.Topic != m.first.Topic
-		if p.brokeAt = max(p.brokeAt, m.remadeAt); p.next >= 0 && !ofOldTopic {
-			continue
-		}
-		// A partition with no offset of its own may be a new one, whose keys had records in the others.
-		others, err := all()
-		if err != nil {
+	known, err := m.out.Cursors(ctx, schema.CursorsCall{Topic: m.topic})
+	if err != nil {
+		return err
+	}
+	id, err := m.out.ClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	var inherited map[int32]committed
+	if known.Inherited {
+		if inherited, err = fetchCommitted(ctx, client, m.group, m.topic); err != nil {
 			return err
 		}
-		p = resume(0, nil)
-		spells[number], p.shape, p.brokeAt = p, m.first, m.remadeAt
-		for _, other := range others {
-			p.grewAt = max(p.grewAt, other.grewAt)
-			if p.brokeAt = max(p.brokeAt, other.brokeAt); other.shape.Partitions > 0 && other.shape != m.first {
-				p.shape = other.shape
-			}
+	}
+	own, all := believed(known.Cursors, inherited, m.announced.Name, id)
+	spells, breaks := map[int32]*partition{}, map[string]func(){}
+	for number, offset := range committedIn(offsets, m.topic) {
+		report := m.reporterOf(number)
+		p := newPartition(brokerLog{m.lookups, m.topic, number}, func(at int64, cause string, lost int64) { breaks[cause] = func() { report(at, cause, lost) } })
+		from := origin{own: m.recall(number, own[number]), others: all, moved: offset.moved, remadeAt: int64(m.announced.RemadeAt), scattered: m.scattered}
+		if err := p.resume(ctx, from, m.shape, m.mapping); err != nil {
+			return fmt.Errorf("partition %d: %w", number, err)
 		}
+		p.stored = cluster.Cursor{Connector: m.announced.Name, Partition: uint32(number), Reader: rand.Uint32()}
+		p.stored.After = cluster.FindCursor(known.Cursors, p.stored).Version
+		spells[number], p.broke, p.stored.Version, p.Cluster, p.Kept = p, report, p.stored.After, id, known.Kept
+	}
+	for _, report := range breaks {
+		report()
+	}
+	if _, err := m.store(ctx, spells); err != nil {
+		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	maps.Copy(m.assigned, spells)
+	maps.Copy(m.lastSpells, spells)
 	return nil
 }
 
-// rewind has those partitions read from their start whose offsets assign has set aside.
-func (m *membership) rewind(_ context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
+// believed returns a connector's cursors, and those of all connectors.
+// A copy on the brokers counts only if it is from before this cluster kept cursors.
+func believed(stored []cluster.Cursor, inherited map[int32]committed, connector, clusterID string) (own map[int32]*cursor, all []*cursor) {
+	own = map[int32]*cursor{}
+	for _, s := range stored {
+		if c := parseCursor(s.Text); c != nil {
+			if all = append(all, c); s.Connector == connector {
+				own[int32(s.Partition)] = c
+			}
+		}
+	}
+	for number, offset := range inherited {
+		if c := offset.cursor; c != nil && own[number] == nil && !c.Kept && (c.Cluster == "" || c.Cluster == clusterID) {
+			own[number], all = c, append(all, c)
+		}
+	}
+	return own, all
+}
+
+// recall adds to a cursor, which may be nil, what this process has read beyond it.
+func (m *membership) recall(number int32, c *cursor) *cursor {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.lastSpells[number]; p != nil && c != nil {
+		if last := p.progress(); last.Topic == c.Topic && last.reached() > c.reached() && last.Rewritten == c.Rewritten {
+			c.Landmarks = last.Landmarks
+		}
+	}
+	return c
+}
+
+func (m *membership) reporterOf(number int32) func(offset int64, cause string, lost int64) {
+	return func(offset int64, cause string, lost int64) {
+		m.breaks.Inc()
+		m.lost.Add(float64(lost))
+		at := nameOf(&kgo.Record{Topic: m.topic, Partition: number, Offset: offset})
+		m.broken.Do(func() { m.out.Log.Warn("a partition's older keys may lack events", "at", at, "cause", cause) })
+	}
+}
+
+// seek has new partitions read from their cursors, and not from the group's offsets.
+func (m *membership) seek(_ context.Context, offsets map[string]map[int32]kgo.Offset) (map[string]map[int32]kgo.Offset, error) {
 	partitions := m.partitions()
 	for number := range offsets[m.topic] {
-		if p := partitions[number]; p != nil && p.next == 0 {
-			offsets[m.topic][number] = kgo.NewOffset().AtStart()
+		offsets[m.topic][number] = kgo.NewOffset().AtStart()
+		if p := partitions[number]; p != nil && p.progress().Offset > 0 {
+			offsets[m.topic][number] = kgo.NewOffset().At(p.progress().Offset)
 		}
 	}
 	return offsets, nil
@@ -107,64 +177,4 @@ func (m *membership) partitions() map[int32]*partition {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return maps.Clone(m.assigned)
-}
-
-func (m *membership) commitUntilDone(ctx context.Context, client *kgo.Client) {
-	for tick := time.Tick(commitInterval); ; {
-		select {
-		case <-tick:
-			m.commit(ctx, client)
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// commit may fail, since that only causes repeats.
-func (m *membership) commit(ctx context.Context, client *kgo.Client) {
-	m.committing.Lock()
-	defer m.committing.Unlock()
-	partitions, offsets, memos, total := m.partitions(), map[int32]kgo.EpochOffset{}, map[int32]string{}, int64(0)
-	for number, p := range partitions {
-		acked, metadata, lag := p.progress()
-		if total += lag; metadata != "" {
-			offsets[number], memos[number] = acked, metadata
-		}
-	}
-	if m.lag.Set(float64(total)); len(offsets) == 0 {
-		return
-	}
-	m.out.SyncRejects()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commitTimeout)
-	defer cancel()
-	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
-		for _, t := range request.Topics {
-			for i, p := range t.Partitions {
-				t.Partitions[i].Metadata = new(memos[p.Partition])
-			}
-		}
-		return nil
-	})
-	client.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{m.topic: offsets},
-		func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse, err error) {
-			if err == nil {
-				err = eachCommitted(response, func(number int32) { partitions[number].noteCommit(offsets[number].Offset) })
-			}
-			if err != nil {
-				m.warned.Do(func() { m.out.Log.Warn("offsets were not committed, so some records may be read again", "cause", err) })
-			}
-		})
-}
-
-func eachCommitted(response *kmsg.OffsetCommitResponse, visit func(partition int32)) (failures error) {
-	for _, t := range response.Topics {
-		for _, p := range t.Partitions {
-			if err := kerr.ErrorForCode(p.ErrorCode); err == nil {
-				visit(p.Partition)
-			} else if !errors.Is(failures, err) {
-				failures = errors.Join(failures, err)
-			}
-		}
-	}
-	return failures
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,8 +10,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
-
-	"rove.example/rove/internal/model/causal"
 )
 
 const (
@@ -18,47 +17,120 @@ const (
 	lookupTimeout = 3 * time.Second
 	// leaderAge is for how long a lookup trusts what it knows of a partition's leader.
 	leaderAge = time.Second
+	// In a request for offsets, these times stand for a log's end and its start.
+	latest, earliest = -1, -2
 )
 
-// fetchFrom returns some records from an offset on, or none if the log does not have that offset.
-func fetchFrom(ctx context.Context, client *kgo.Client, from causal.Record) ([]*kgo.Record, error) {
+// partitionLog is a partition as the brokers have it now, with its aborted records and its markers.
+type partitionLog interface {
+	// from returns some records from an offset on, or none if the log ends before it.
+	from(ctx context.Context, offset int64) ([]*kgo.Record, error)
+	// at returns the record at an offset, or nil.
+	at(ctx context.Context, offset int64) (*kgo.Record, error)
+	end(ctx context.Context) (int64, error)
+}
+
+// brokerLog is the partitionLog that asks a partition's leader.
+type brokerLog struct {
+	client    *kgo.Client
+	topic     string
+	partition int32
+}
+
+func (l brokerLog) from(ctx context.Context, offset int64) ([]*kgo.Record, error) {
+	for {
+		records, next, err := l.fetch(ctx, offset, lookupBytes)
+		if errors.Is(err, kerr.OffsetOutOfRange) {
+			var starts map[int32]int64
+			starts, err = fetchOffsets(ctx, l.client, l.topic, earliest, l.partition)
+			next = starts[l.partition]
+		}
+		if err != nil || len(records) > 0 || next <= offset {
+			return records, err
+		}
+		offset = next // past deleted records, or batches that compaction has emptied
+	}
+}
+
+func (l brokerLog) at(ctx context.Context, offset int64) (record *kgo.Record, err error) {
+	records, _, err := l.fetch(ctx, offset, 1) // which gives one batch
+	if len(records) > 0 && records[0].Offset == offset {
+		record = records[0]
+	} else if errors.Is(err, kerr.OffsetOutOfRange) {
+		err = nil
+	}
+	return record, err
+}
+
+func (l brokerLog) end(ctx context.Context) (int64, error) {
+	found, err := fetchOffsets(ctx, l.client, l.topic, latest, l.partition)
+	return found[l.partition], err
+}
+
+func (l brokerLog) fetch(ctx context.Context, offset int64, bytes int32) (_ []*kgo.Record, next int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	id, leader, err := findLeader(ctx, client, from)
+	id, leader, err := l.findLeader(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	request, partition := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
-	partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = from.Partition, from.Offset, lookupBytes
-	request.Topics = []kmsg.FetchRequestTopic{{Topic: from.Topic, TopicID: id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-	response, err := request.RequestWith(ctx, client.Broker(int(leader)))
+	partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = l.partition, offset, bytes
+	request.Topics = []kmsg.FetchRequestTopic{{Topic: l.topic, TopicID: id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
+	response, err := request.RequestWith(ctx, l.client.Broker(int(leader)))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
-		return nil, errors.Join(kerr.UnknownTopicOrPartition, kerr.ErrorForCode(response.ErrorCode))
+		return nil, 0, errors.Join(kerr.UnknownTopicOrPartition, kerr.ErrorForCode(response.ErrorCode))
 	}
-	options := kgo.ProcessFetchPartitionOpts{Topic: from.Topic, Partition: from.Partition, Offset: from.Offset}
-	fetched, _ := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], decompressor, nil)
-	if errors.Is(fetched.Err, kerr.OffsetOutOfRange) {
-		return nil, nil
-	}
-	return fetched.Records, fetched.Err
+	options := kgo.ProcessFetchPartitionOpts{Topic: l.topic, Partition: l.partition, Offset: offset, KeepControlRecords: true}
+	fetched, next := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], decompressor, nil)
+	return fetched.Records, next, fetched.Err
 }
 
 var decompressor = kgo.DefaultDecompressor()
 
-func findLeader(ctx context.Context, client *kgo.Client, r causal.Record) (topicID [16]byte, leader int32, err error) {
+func (l brokerLog) findLeader(ctx context.Context) (topicID [16]byte, leader int32, err error) {
 	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &r.Topic}}
-	response, err := client.RequestCachedMetadata(ctx, request, leaderAge)
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &l.topic}}
+	response, err := l.client.RequestCachedMetadata(ctx, request, leaderAge)
 	if err != nil {
 		return topicID, 0, err
 	}
 	for _, t := range response.Topics {
-		if i := slices.IndexFunc(t.Partitions, func(p kmsg.MetadataResponseTopicPartition) bool { return p.Partition == r.Partition }); i >= 0 {
+		if i := slices.IndexFunc(t.Partitions, func(p kmsg.MetadataResponseTopicPartition) bool { return p.Partition == l.partition }); i >= 0 {
 			return t.TopicID, t.Partitions[i].Leader, nil
 		}
 	}
 	return topicID, 0, kerr.UnknownTopicOrPartition
+}
+
+// fetchOffsets returns the latest or earliest offsets of some partitions. With an error it lacks some.
+func fetchOffsets(ctx context.Context, client *kgo.Client, topic string, which int64, partitions ...int32) (map[int32]int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	request := kmsg.NewPtrListOffsetsRequest()
+	request.Topics = []kmsg.ListOffsetsRequestTopic{{Topic: topic}}
+	for _, number := range partitions {
+		partition := kmsg.NewListOffsetsRequestTopicPartition()
+		partition.Partition, partition.Timestamp = number, which
+		request.Topics[0].Partitions = append(request.Topics[0].Partitions, partition)
+	}
+	response, err := request.RequestWith(ctx, client)
+	if response == nil {
+		return nil, err
+	}
+	found := map[int32]int64{}
+	for _, t := range response.Topics {
+		for _, p := range t.Partitions {
+			if err = cmp.Or(err, kerr.ErrorForCode(p.ErrorCode)); p.ErrorCode == 0 {
+				found[p.Partition] = p.Offset
+			}
+		}
+	}
+	if err == nil && len(found) < len(partitions) {
+		err = kerr.UnknownTopicOrPartition
+	}
+	return found, err
 }

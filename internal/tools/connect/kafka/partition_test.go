@@ -1,43 +1,273 @@
 package kafka
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"rove.example/rove/internal/verify/known"
 )
 
-func TestARewindIsABreakOnlyIfTheLogHasChanged(t *testing.T) {
-	for _, epoch := range []int32{0, 1} {
-		p, done := resume(0, new("{}")), make(chan struct{})
-		close(done)
-		p.sent(done, &kgo.Record{Offset: 9})
-		earlier := &kgo.Record{Offset: 8}
-		if cause, _ := p.findBreak(&kgo.FetchPartition{Records: []*kgo.Record{earlier}}, shape{}); cause != "" || p.diverges(earlier) || !p.rereading {
-			t.Fatalf("a rewind was judged too soon: %q", cause)
+// written is a record with all that was ever written before it, as far as a reader can learn of that.
+type written struct {
+	*kgo.Record
+	aborted bool
+	past    []*written
+}
+
+// playedLog is a partition to which anything may happen.
+type playedLog struct {
+	records     []*written
+	past        []*written
+	start, next int64
+}
+
+func (l *playedLog) from(_ context.Context, offset int64) (some []*kgo.Record, _ error) {
+	for _, w := range l.records {
+		if w.Offset >= offset && len(some) < 2 {
+			some = append(some, w.Record)
 		}
-		p.sent(done, earlier)
-		if acked, _, _ := p.progress(); acked.Offset != 10 {
-			t.Errorf("the offset went back to %d, which would hide the rewind from the next reader", acked.Offset)
+	}
+	return some, nil
+}
+
+func (l *playedLog) at(ctx context.Context, offset int64) (record *kgo.Record, err error) {
+	some, err := l.from(ctx, offset)
+	if len(some) > 0 && some[0].Offset == offset {
+		record = some[0]
+	}
+	return record, err
+}
+
+func (l *playedLog) end(context.Context) (int64, error) { return l.next, nil }
+
+// history is a broker, a connector and a cluster.
+type history struct {
+	t      *testing.T
+	random *rand.Rand
+	clock  time.Time
+	log    playedLog
+	shape  shape
+
+	mapping uint64
+	spell   *partition
+	breaks  int
+	// sent has the mapping under which the cluster first got each record, and stored is its cursor.
+	sent   map[*written]uint64
+	stored string
+	sure   int
+}
+
+const keyLife = time.Minute
+
+func newHistory(t *testing.T, seed uint64) *history {
+	t.Helper()
+	return &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), clock: time.Unix(1e9, 0), shape: shape{"id", 1}, mapping: 1, sent: map[*written]uint64{}}
+}
+
+func (h *history) check(err error) {
+	if h.t.Helper(); err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *history) write() {
+	l := &h.log
+	w := &written{&kgo.Record{Offset: l.next, Timestamp: h.clock, Value: []byte("same")}, h.random.IntN(5) == 0, slices.Clip(l.past)}
+	if l.records, l.next = append(l.records, w), l.next+1; !w.aborted {
+		l.past = append(l.past, w)
+	}
+}
+
+// truncate leaves no sign of the records that nobody has read.
+func (h *history) truncate(end int64) {
+	l := &h.log
+	l.past = slices.DeleteFunc(slices.Clone(l.past), func(w *written) bool { return w.Offset >= end && h.sent[w] == 0 })
+	l.records, l.next = slices.DeleteFunc(l.records, func(w *written) bool { return w.Offset >= end }), end
+}
+
+func (h *history) restart(moved *int64) {
+	h.spell = newPartition(&h.log, func(int64, string, int64) { h.breaks++ })
+	h.spell.now = func() time.Time { return h.clock }
+	from := origin{own: parseCursor(h.stored), moved: moved}
+	if from.own != nil {
+		from.others = []*cursor{from.own}
+	}
+	h.check(h.spell.resume(h.t.Context(), from, h.shape, h.mapping))
+	h.stored = h.spell.progress().String()
+}
+
+func (h *history) read(count int) {
+	if h.spell.shape != h.shape || h.spell.check(h.t.Context()) != nil {
+		h.restart(nil)
+	}
+	p, done := h.spell, make(chan struct{})
+	close(done)
+	for _, w := range h.log.records {
+		if w.Offset < p.next || w.aborted || count == 0 {
+			continue
 		}
-		if got := p.diverges(&kgo.Record{Offset: 9, LeaderEpoch: epoch}); got != (epoch == 1) || p.rereading {
-			t.Errorf("with a record of epoch %d in the place of one of epoch 0, diverges gave %v", epoch, got)
+		h.check(p.reach(h.t.Context(), w.Offset, h.log.start, true))
+		p.next, count = p.next+1, count-1
+		if p.sent(done, w.Record); h.sent[w] != 0 {
+			continue
 		}
+		if h.sent[w] = h.mapping; p.inDoubt(w.Record, keyLife) {
+			continue
+		}
+		h.sure++
+		for _, earlier := range w.past {
+			if w.Timestamp.Sub(earlier.Timestamp) < keyLife && (h.sent[earlier] != h.mapping || earlier.Offset >= w.Offset) {
+				h.t.Fatalf("record %d is sure, but does not follow the earlier record %d: %s", w.Offset, earlier.Offset, h.stored)
+			}
+		}
+	}
+	p.heal(h.log.next, h.clock, keyLife)
+	h.stored = p.progress().String()
+}
+
+// mishap has the connector look after a log has gone back. A later deletion could otherwise remove the evidence.
+func (h *history) mishap() {
+	l := &h.log
+	between := l.start + h.random.Int64N(l.next-l.start+1)
+	switch h.random.IntN(8) {
+	case 0:
+		l.records, l.start = slices.DeleteFunc(l.records, func(w *written) bool { return w.Offset < between }), between
+	case 1:
+		l.records = slices.DeleteFunc(l.records, func(*written) bool { return h.random.IntN(3) == 0 })
+	case 2:
+		h.shape.Topic += "'"
+		fallthrough
+	case 3: // made anew, with no id
+		between, l.start = 0, 0
+		fallthrough
+	case 4:
+		h.truncate(between)
+		for range h.random.IntN(20) {
+			h.write()
+		}
+		h.read(0)
+	case 5:
+		h.mapping++
+		h.restart(nil)
+	case 6:
+		h.restart(new(h.random.Int64N(l.next + 3)))
+	case 7: // another cluster
+		h.sent, h.stored = map[*written]uint64{}, ""
+		l.past = nil
+		for _, w := range l.records {
+			if w.past = slices.Clip(l.past); !w.aborted {
+				l.past = append(l.past, w)
+			}
+		}
+		h.restart(nil)
+	}
+}
+
+func TestOnlyARecordWhosePastTheClusterHasIsSure(t *testing.T) {
+	sureAfterBreaks := 0
+	for seed := range uint64(3000) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			h := newHistory(t, seed)
+			calm := seed%10 == 0
+			h.restart(nil)
+			for range 150 {
+				before, broken := h.sure, h.breaks > 0
+				h.clock = h.clock.Add(time.Second)
+				switch n := h.random.IntN(40); {
+				case n == 0 && !calm:
+					h.mishap()
+				case n < 3:
+					h.clock = h.clock.Add(time.Duration(h.random.Int64N(int64(2 * keyLife))))
+				case n < 6:
+					h.restart(nil)
+				case n < 15:
+					h.read(h.random.IntN(6))
+				default:
+					h.write()
+				}
+				if broken {
+					sureAfterBreaks += h.sure - before
+				}
+			}
+			h.read(-1)
+			if skipped := slices.ContainsFunc(h.log.past, func(w *written) bool { return h.sent[w] == 0 }); skipped && h.breaks == 0 {
+				t.Error("a record was skipped with no break")
+			}
+			if calm && (h.breaks > 0 || h.sure != len(h.log.past)) {
+				t.Errorf("with no mishap there were %d breaks, and %d of %d records were sure", h.breaks, h.sure, len(h.log.past))
+			}
+		})
+	}
+	if sureAfterBreaks == 0 {
+		t.Error("no doubt has ever ended")
 	}
 }
 
 func TestAStalledBatchHoldsTheOffsetButNotMemory(t *testing.T) {
-	p, stalled, done := resume(0, nil), make(chan struct{}), make(chan struct{})
+	p, stalled, done := newPartition(nil, nil), make(chan struct{}), make(chan struct{})
 	close(done)
 	p.sent(done, &kgo.Record{Offset: 0})
 	p.sent(stalled, &kgo.Record{Offset: 1})
 	for offset := int64(2); offset < 1000; offset++ {
 		p.sent(done, &kgo.Record{Offset: offset})
 	}
-	if acked, _, _ := p.progress(); acked.Offset != 1 || len(p.marks) != 2 {
-		t.Errorf("it stands at %d, with %d marks", acked.Offset, len(p.marks))
+	if c := p.progress(); c.Offset != 1 || len(p.marks) != 2 || len(c.Landmarks) != maxLandmarks {
+		t.Errorf("it stands at %s, with %d marks", c, len(p.marks))
 	}
 	close(stalled)
-	if acked, _, _ := p.progress(); acked.Offset != 1000 {
-		t.Errorf("it stands at %d", acked.Offset)
+	if c := p.progress(); c.Offset != 1000 {
+		t.Errorf("it stands at %d", c.Offset)
 	}
+}
+
+func TestOnlyARecordThatWasSeenToComeGetsTheConnectorsClock(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	before, wrong := now.Add(-endInterval), now.Add(-time.Hour)
+	for _, c := range []struct {
+		seen      []sighting
+		want      time.Time
+		witnessed bool
+	}{
+		{nil, wrong, false},
+		{[]sighting{{6, before}}, wrong, false},
+		{[]sighting{{5, now.Add(-time.Minute)}, {6, now}}, wrong, false},
+		{[]sighting{{5, before}, {6, now}}, before, true},
+	} {
+		if at, witnessed := writtenAt(&kgo.Record{Offset: 5, Timestamp: wrong}, c.seen, now); !at.Equal(c.want) || witnessed != c.witnessed {
+			t.Errorf("%v gave %v, %v", c.seen, at, witnessed)
+		}
+	}
+}
+
+func TestTheBrokersCopyCountsOnlyFromBeforeThisClusterKeptCursors(t *testing.T) {
+	for more, want := range map[string]bool{``: true, `,"cluster":"this"`: true, `,"cluster":"other"`: false, `,"cluster":"this","kept":true`: false} {
+		inherited := map[int32]committed{0: readCommitted(7, new(`{"offset":7,"topic":"id","partitions":1,"broke_at":9`+more+`}`))}
+		if own, _ := believed(nil, inherited, "c", "this"); (own[0] != nil && own[0].Offset == 7 && own[0].BrokeAt == 9) != want {
+			t.Errorf("with %q it resumes from %v", more, own[0])
+		}
+	}
+}
+
+func TestALossIsFoundAfterAKillBetweenTwoCommits(t *testing.T) {
+	h := newHistory(t, 1)
+	h.restart(nil)
+	unread := h.stored
+	for len(h.sent) == 0 {
+		h.write()
+		h.read(1)
+	}
+	h.stored = unread
+	h.truncate(0)
+	var broken error
+	if h.restart(nil); h.breaks == 0 {
+		broken = errors.New("the log has lost a record that was sent, with no break")
+	}
+	known.Bug(t, broken, "with no break")
 }

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"golang.org/x/time/rate"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/connect/delivery"
 )
 
@@ -25,81 +25,73 @@ const (
 	startTimeout = 15 * time.Second
 	// fetchBytes bounds a fetch from one broker, before it is decompressed.
 	fetchBytes = 2 << 20
-	// shapeInterval is the least time between two questions about the topic's shape, while polls bring under busyPoll records.
-	shapeInterval = 50 * time.Millisecond
-	busyPoll      = 500
 	// previewPatience is how long a preview waits for more records.
 	previewPatience = 3 * time.Second
 )
 
 // reader is the loop that polls, maps and sends.
 type reader struct {
-	translator
-	out     *delivery.Outlet
-	client  *kgo.Client
-	members *membership
-	shape   shape
-	askedAt time.Time // about the shape
-
-	breaks, lost   prometheus.Counter
-	warned, broken rate.Sometimes
+	*membership
+	translator translator
+	client     *kgo.Client
+	// checkedAt is when the topic was last checked, and sweptAt when all partitions were.
+	checkedAt, sweptAt time.Time
 }
 
-// Run reads the topic until ctx ends, or an error needs an operator.
+// Run reads the topic until ctx ends, or at a failure. Only one at its very start needs an operator.
 func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
-	r := &reader{
-		translator: translator{Source: s}, out: out,
+	r := &reader{translator: translator{Source: s}, membership: &membership{
+		Source: s, out: out, assigned: map[int32]*partition{}, ends: ends{seen: map[int32][]sighting{}},
 		warned: rate.Sometimes{Interval: delivery.WarnInterval}, broken: rate.Sometimes{First: 100, Interval: delivery.WarnInterval},
 		breaks: out.Counter("breaks_total", "Places in a partition where any key may lack an event."),
 		lost:   out.Counter("lost_records_total", "Offsets that the broker deleted before they were read."),
+		lag:    out.Gauge("lag_records", "Offsets of this process's partitions that are not yet acknowledged."),
+	}}
+	err := r.run(ctx)
+	if s.begun = s.begun || errors.Is(err, errChanged) || errors.Is(err, errSuperseded) || errors.Is(err, errUpgraded); s.begun && ctx.Err() == nil {
+		return fmt.Errorf("%w: %w", delivery.ErrStartOver, err)
 	}
-	remadeAt, err := r.announce(ctx)
-	if err != nil {
-		return err
-	}
-	if r.sealer, err = out.Sealer(ctx); err != nil {
-		return err
-	}
-	r.members = &membership{
-		Source: s, out: out, first: r.shape, remadeAt: remadeAt, assigned: map[int32]*partition{}, warned: rate.Sometimes{Interval: delivery.WarnInterval},
-		lag: out.Gauge("lag_records", "Offsets of this process's partitions that are not yet acknowledged, as of their latest fetch."),
-	}
-	// Transactions' markers take offsets too, and only with them does a reader reach the end of the log.
-	options := slices.Concat(s.connection, []kgo.Opt{
-		kgo.ConsumeTopics(s.topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.FetchMaxBytes(fetchBytes),
-		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // the default may skip what was written after a truncation
-	})
-	if out.Preview == 0 {
-		options = append(options, r.members.options()...)
-	}
-	if r.client, err = kgo.NewClient(options...); err != nil {
-		return err
-	}
-	defer r.client.CloseAllowingRebalance()
-	if out.Preview > 0 {
-		return r.preview(ctx)
-	}
-	return r.consume(ctx)
+	return err
 }
 
-// announce returns when the topic was last found to be made anew. Only rove's cluster can tell, since brokers delete a topic's offsets with it.
-func (r *reader) announce(ctx context.Context) (remadeAt int64, err error) {
-	var cluster string
-	if r.shape, cluster, err = r.examine(ctx); err != nil {
-		return 0, fmt.Errorf("the topic %s: %w", r.topic, err)
+func (r *reader) run(ctx context.Context) (err error) {
+	if err := r.announce(ctx); err != nil {
+		return err
 	}
-	stored, err := r.out.Announce(ctx, r.announcement(r.shape, cluster))
-	if slices.ContainsFunc(stored.Unnamed, func(u rulebook.Unnamed) bool { return u.Type == rulebook.AnyType }) && !r.byLog {
+	if r.translator.sealer, err = r.out.Sealer(ctx); err != nil {
+		return err
+	}
+	if r.lookups, err = kgo.NewClient(r.connection...); err != nil {
+		return err
+	}
+	defer r.lookups.Close()
+	if r.out.Preview > 0 {
+		return r.preview(ctx)
+	}
+	ctx, r.fail = context.WithCancelCause(ctx)
+	r.fail(r.consume(ctx))
+	return context.Cause(ctx)
+}
+
+func (r *reader) announce(ctx context.Context) (err error) {
+	var brokers string
+	if r.shape, brokers, err = r.examine(ctx); err != nil {
+		return fmt.Errorf("the topic %s: %w", r.topic, err)
+	}
+	if r.announced, err = r.out.Announce(ctx, r.announcement(r.shape, brokers)); err != nil || r.begun {
+		return err
+	}
+	if slices.ContainsFunc(r.announced.Unnamed, func(u rulebook.Unnamed) bool { return u.Type == rulebook.AnyType }) && !r.byLog {
 		r.out.Log.Warn("an item may give any type, so no rule of its entity can find a step missing: list the item's types")
 	}
-	if at := time.Unix(int64(stored.RemadeAt), 0); stored.RemadeAt != 0 && time.Since(at) < r.doubtFor {
-		r.out.Log.Warn("the topic was made anew, so older keys may lack events", "noticed", at)
+	if len(r.unclearStarts) > 0 {
+		r.out.Log.Warn("several entities have these types, so they start none: write starts: {ENTITY: [TYPE]}", "types", r.unclearStarts)
 	}
-	return int64(stored.RemadeAt), err
+	return nil
 }
 
 // examine fails early for wrong settings.
-func (s *Source) examine(ctx context.Context) (found shape, cluster string, err error) {
+func (s *Source) examine(ctx context.Context) (found shape, brokers string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	client, err := kgo.NewClient(append(slices.Clip(s.connection), kgo.RetryTimeout(startTimeout/5))...)
@@ -108,36 +100,50 @@ func (s *Source) examine(ctx context.Context) (found shape, cluster string, err 
 	}
 	defer client.Close()
 	if found, err = fetchShape(ctx, client, s.topic); err == nil {
-		cluster, err = fetchCluster(ctx, client)
+		brokers, err = fetchCluster(ctx, client)
 	}
-	if err == nil && s.byLog {
+	if err == nil && s.byLog && !s.begun {
 		err = checkNotCompacted(ctx, client, s.topic)
 	}
 	if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("a broker closed the connection, as it does if tls or sasl is missing or wrong: %w", err)
 	}
-	return found, cluster, err
+	return found, brokers, err
+}
+
+func (r *reader) connect(more ...kgo.Opt) (err error) {
+	// Transactions' markers take offsets too, and only with them does a reader reach the end of the log.
+	r.client, err = kgo.NewClient(slices.Concat(r.connection, more, []kgo.Opt{
+		kgo.ConsumeTopics(r.topic), kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), kgo.FetchMaxBytes(fetchBytes),
+		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), // the default may skip what was written after a truncation
+	})...)
+	return err
 }
 
 func (r *reader) consume(ctx context.Context) error {
-	var committer sync.WaitGroup
-	defer committer.Wait()
+	var others sync.WaitGroup
+	defer others.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	committer.Go(func() { r.members.commitUntilDone(ctx, r.client) })
-	lookups, err := kgo.NewClient(r.connection...) // the other's fetches wait for new records, and would hold these up
-	if err != nil {
-		return err
-	}
-	defer lookups.Close()
-	r.serve(ctx, lookups, r.logOf(r.shape), func(err error) {
+	others.Go(func() { r.ends.watch(ctx, r.lookups, r.topic, r.shape.Partitions) })
+	r.serve(ctx, r.lookups, r.logOf(r.shape), func(err error) {
 		r.warned.Do(func() { r.out.Log.Warn("a record that a program follows can't be fetched", "cause", err) })
 	})
+	if err := r.persist(ctx, func() error { return r.survey(ctx) }); err != nil {
+		return err
+	}
+	if err := r.connect(r.options()...); err != nil {
+		return err
+	}
+	defer r.client.CloseAllowingRebalance()
+	others.Go(func() { every(ctx, commitInterval, func() { r.commit(ctx, r.client) }) })
 	r.out.Log.Info("reading a topic", "topic", r.topic, "partitions", r.shape.Partitions, "group", r.group)
 	for {
-		fetches := r.client.PollFetches(ctx)
+		patience, cancel := context.WithTimeout(ctx, sweepInterval)
+		fetches := r.client.PollFetches(patience)
+		cancel()
 		// These are the spells that the records belong to. From here on, a rebalance need not wait for the cluster.
-		partitions := r.members.partitions()
+		partitions := r.partitions()
 		r.client.AllowRebalance()
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -145,13 +151,44 @@ func (r *reader) consume(ctx context.Context) error {
 		if err := r.take(ctx, fetches, partitions); err != nil {
 			return err
 		}
+		member, _ := r.client.GroupMetadata()
+		r.begun = r.begun || member != ""
 	}
 }
 
+// survey looks through a topic that this cluster has yet to read.
+func (r *reader) survey(ctx context.Context) error {
+	if !r.byLog || r.shape.Partitions == 1 {
+		return nil
+	}
+	known, err := r.out.Cursors(ctx, schema.CursorsCall{Topic: r.topic})
+	if err != nil || known.Inherited || slices.ContainsFunc(known.Cursors, func(stored cluster.Cursor) bool {
+		c := parseCursor(stored.Text)
+		return c != nil && c.Topic == r.shape.Topic
+	}) {
+		return err
+	}
+	if err := r.checkShape(ctx); err != nil {
+		return err
+	}
+	r.out.Log.Info("looking for keys that have records in two partitions", "topic", r.topic)
+	var logs []partitionLog
+	for number := range int32(r.shape.Partitions) {
+		logs = append(logs, brokerLog{r.lookups, r.topic, number})
+	}
+	r.scattered, err = isScattered(ctx, logs)
+	return err
+}
+
 func (r *reader) preview(ctx context.Context) error {
+	if err := r.connect(); err != nil {
+		return err
+	}
+	defer r.client.Close()
 	partitions := map[int32]*partition{}
 	for number := range int32(r.shape.Partitions) {
-		partitions[number] = resume(0, nil)
+		partitions[number] = newPartition(brokerLog{r.lookups, r.topic, number}, r.reporterOf(number))
+		partitions[number].shape = r.shape
 	}
 	for left := r.out.Preview; left > 0; {
 		patience, cancel := context.WithTimeout(ctx, previewPatience)
@@ -169,10 +206,14 @@ func (r *reader) preview(ctx context.Context) error {
 }
 
 func (r *reader) take(ctx context.Context, fetches kgo.Fetches, partitions map[int32]*partition) (err error) {
-	if n := fetches.NumRecords(); n > 0 && r.byLog {
-		err = r.refreshShape(ctx, n >= busyPoll)
+	fetches.EachError(func(topic string, _ int32, failure error) {
+		if topic != "" || !errors.Is(failure, context.DeadlineExceeded) { // which only says that nothing came
+			err = cmp.Or(err, r.weigh(failure))
+		}
+	})
+	if err == nil {
+		err = r.check(ctx, fetches, partitions)
 	}
-	fetches.EachError(func(_ string, number int32, failure error) { err = cmp.Or(err, r.weigh(failure, partitions[number])) })
 	fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
 		switch p := partitions[fetched.Partition]; {
 		case err != nil || len(fetched.Records) == 0:
@@ -185,70 +226,33 @@ func (r *reader) take(ctx context.Context, fetches kgo.Fetches, partitions map[i
 	return err
 }
 
-// refreshShape asks after each fetch, so that no record from after a change of partitions is taken for one from before it.
-func (r *reader) refreshShape(ctx context.Context, busy bool) error {
-	for ; ctx.Err() == nil; busy = false {
-		if !busy {
-			time.Sleep(shapeInterval - time.Since(r.askedAt))
-		}
-		r.askedAt = time.Now()
-		now, err := fetchShape(ctx, r.client, r.topic)
-		switch {
-		case err == nil && now.Topic != r.shape.Topic:
-			err = kerr.UnknownTopicID
-		case err == nil:
-			if now != r.shape {
-				r.client.ForceMetadataRefresh()
-			}
-			r.shape = now
-			return nil
-		}
-		if err := r.weigh(err, nil); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// weigh returns a failure if it needs an operator. The client tries again after any other.
-func (r *reader) weigh(failure error, p *partition) error {
-	for _, final := range []error{kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.SaslAuthenticationFailed, kerr.InvalidSessionTimeout, kerr.UnknownTopicID} {
-		if errors.Is(failure, final) {
-			return fmt.Errorf("the topic %s: %w", r.topic, failure)
-		}
-	}
-	if _, truncated := errors.AsType[*kgo.ErrDataLoss](failure); truncated && p != nil {
-		p.rereading = true
-	}
-	r.warned.Do(func() { r.out.Log.Warn("reading the topic failed, and goes on", "cause", failure) })
-	return nil
-}
-
+// send needs a partition that stands, so any record that comes again is one that it has sent.
 func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *partition) error {
-	if cause, lost := p.findBreak(fetched, r.shape); cause != "" {
-		r.lost.Add(float64(lost))
-		r.reportBreak(fetched.Records[0], cause)
-	}
 	p.process = processOf(r.logOf(r.shape), fetched.Partition)
-	batch, inDoubt := delivery.NewBatch(), p.inDoubt(r.doubtFor)
-	add := func(e *event.Event) { batch.Add(e, r.byLog) }
-	broke := func(at *kgo.Record, cause string) {
-		p.noteBreak()
-		r.reportBreak(at, cause)
-		inDoubt = true
+	batch, seen, now := delivery.NewBatch(), r.ends.of(fetched.Partition), p.now()
+	for _, s := range seen {
+		p.heal(s.end, s.at, r.doubtFor)
 	}
+	add := func(e *event.Event) { batch.Add(e, r.byLog) }
 	for i, record := range fetched.Records {
-		if p.diverges(record) {
-			broke(record, "the broker has lost the end of its log")
+		if record.Offset < p.next {
+			continue
+		} else if record.Offset > p.next {
+			if err := r.persist(ctx, func() error { return p.reach(ctx, record.Offset, fetched.LogStartOffset, r.byLog) }); err != nil {
+				return err
+			}
 		}
-		if !record.Attrs.IsControl() {
+		if p.next++; !record.Attrs.IsControl() {
 			r.out.Records.Inc()
-			unmarked, failure := r.translate(record, p, inDoubt, add)
+			if p.Kept { // a cluster of an earlier format can't read such times
+				batch.Date(writtenAt(record, seen, now))
+			}
+			unmarked, failure := r.translator.translate(record, p, add)
 			if failure != nil {
 				r.out.Reject(nameOf(record), failure, contentOf(record))
 			}
 			if unmarked {
-				broke(record, "the key of a record can't be told")
+				p.noteBreak("the key of the record before it can't be told", 0)
 			}
 		}
 		if batch.Full() || i == len(fetched.Records)-1 {
@@ -260,9 +264,4 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 		}
 	}
 	return nil
-}
-
-func (r *reader) reportBreak(at *kgo.Record, cause string) {
-	r.breaks.Inc()
-	r.broken.Do(func() { r.out.Log.Warn("a partition's older keys may lack events", "at", nameOf(at), "cause", cause) })
 }

@@ -90,14 +90,15 @@ func (in *inputs) explain(failure error) error {
 	return failure
 }
 
-// tokensOf returns the tokens in a record's headers, with commas between, and whether it has such a header.
+// tokensOf returns the tokens in a record's headers, with commas between, and whether they are all of its past. A null one is lost.
 func tokensOf(r *kgo.Record) (text string, found bool) {
+	lost := false
 	for _, h := range r.Headers {
 		if strings.EqualFold(h.Key, tokenHeader) {
-			text, found = strings.Trim(text+","+string(h.Value), ","), true
+			text, found, lost = strings.Trim(text+","+string(h.Value), ","), true, lost || h.Value == nil
 		}
 	}
-	return text, found
+	return text, found && !lost
 }
 
 func nameOf(r *kgo.Record) string { return fmt.Sprintf("%s/%d@%d", r.Topic, r.Partition, r.Offset) }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -33,16 +35,25 @@ var topicName = regexp.MustCompile(`^[A-Za-z0-9._-]+$`)
 type Source struct {
 	*answerer
 	topic, group string
+	brokers      []string
 	connection   []kgo.Opt
 	entries      []*mapping.Entry
+	// mapping is a digest of all that decides which events the records give, and what those follow.
+	mapping uint64
 
 	// byLog says that an event follows its key's earlier ones in the partition.
 	byLog bool
 	// followed says that every program names the records that it acts after.
 	followed bool
-	// starts has the types with which a key begins, and doubtFor is how long a key lives. See partition.brokeAt.
-	starts   []string
+	// starts has for each entity the types with which a key begins, and doubtFor is how long a key lives. See cursor.BrokeAt.
+	starts   map[string][]string
 	doubtFor time.Duration
+	// unclearStarts were listed for no entity, and several may have them.
+	unclearStarts []string
+
+	// These outlast a run. begun says that one has shown the settings to be right.
+	begun      bool
+	lastSpells map[int32]*partition
 }
 
 // Read reads a source's settings and events. It reports mistakes to the fields.
@@ -52,8 +63,10 @@ func Read(settings, events rules.Field) *Source {
 		topic: f["topic"].Text(), group: cmp.Or(f["group"].Text(), defaultGroup), entries: mapping.Read(events, inputNames),
 		byLog:    f["order"].Choice("tokens", "log") == "log",
 		followed: f["followed"].Choice("true", "false") == "true",
-		starts:   f["starts"].Texts("write starts: [placed]"), doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
+		brokers:  readBrokers(f["brokers"]), lastSpells: map[int32]*partition{}, doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
 	}
+	s.readStarts(f["starts"])
+	s.mapping = xxhash.Sum64String(fmt.Sprint(s.byLog, mapping.Selection(s.entries)))
 	s.answerer = &answerer{translator: translator{Source: s}, learned: make(chan struct{}, 1), wanted: map[int32]map[causal.Record]bool{}}
 	if s.topic != "" && !topicName.MatchString(s.topic) {
 		f["topic"].Report(fmt.Sprintf("%.40q is not a topic's name", s.topic), "give each topic a source of its own")
@@ -63,7 +76,7 @@ func Read(settings, events rules.Field) *Source {
 			f[name].Report(name+" has no effect here", "it goes with order: log")
 		}
 	}
-	s.connection = []kgo.Opt{kgo.SeedBrokers(readBrokers(f["brokers"])...), kgo.ClientID("rove")}
+	s.connection = []kgo.Opt{kgo.SeedBrokers(s.brokers...), kgo.ClientID("rove")}
 	if config := mapping.ReadTLS(f["tls"]); config != nil {
 		s.connection = append(s.connection, kgo.DialTLSConfig(config))
 	}
@@ -71,6 +84,35 @@ func Read(settings, events rules.Field) *Source {
 		s.connection = append(s.connection, kgo.SASL(readSASL(f["sasl"])))
 	}
 	return s
+}
+
+// readStarts takes a plain list's type for the one entity that may have it. What begins an order does not begin its customer.
+func (s *Source) readStarts(field rules.Field) {
+	const hint = "write starts: [placed], or starts: {order: [placed]}"
+	s.starts = map[string][]string{}
+	kinds := mapping.Kinds(s.entries)
+	if entities, isMapping := field.Entries(); isMapping {
+		for _, entity := range entities {
+			if !slices.ContainsFunc(kinds, func(u rulebook.Unnamed) bool { return u.Entity == entity.Name() }) {
+				entity.Report(fmt.Sprintf("no item gives events of the entity %.60q", entity.Name()), hint)
+			}
+			s.starts[entity.Name()] = entity.Texts(hint)
+		}
+		return
+	}
+	for _, start := range field.Texts(hint) {
+		having := slices.DeleteFunc(slices.Clone(kinds), func(u rulebook.Unnamed) bool { return u.Type != start && u.Type != rulebook.AnyType })
+		if slices.ContainsFunc(having, func(u rulebook.Unnamed) bool { return u.Entity != having[0].Entity }) {
+			s.unclearStarts = append(s.unclearStarts, start)
+		} else if len(having) > 0 {
+			s.starts[having[0].Entity] = append(s.starts[having[0].Entity], start)
+		}
+	}
+}
+
+// SharesTopic reports whether two sources are known to read one topic.
+func (s *Source) SharesTopic(other *Source) bool {
+	return s.topic == other.topic && slices.ContainsFunc(s.brokers, func(broker string) bool { return slices.Contains(other.brokers, broker) })
 }
 
 // Name tells the source from the others in a file.

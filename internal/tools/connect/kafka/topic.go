@@ -67,8 +67,13 @@ func checkNotCompacted(ctx context.Context, client *kgo.Client, topic string) er
 	return nil
 }
 
-// fetchCommitted returns a spell for each partition at whose offset a group stands.
-func fetchCommitted(ctx context.Context, client *kgo.Client, group, topic string) (map[int32]*partition, error) {
+// committed is what a group has for a partition: the copy of a cursor, an offset that something else has set, or neither.
+type committed struct {
+	cursor *cursor
+	moved  *int64
+}
+
+func fetchCommitted(ctx context.Context, client *kgo.Client, group, topic string) (map[int32]committed, error) {
 	request := kmsg.NewPtrOffsetFetchRequest()
 	request.Group = group
 	response, err := request.RequestWith(ctx, client)
@@ -78,14 +83,26 @@ func fetchCommitted(ctx context.Context, client *kgo.Client, group, topic string
 	return committedIn(response, topic), kerr.ErrorForCode(response.ErrorCode)
 }
 
-func committedIn(response *kmsg.OffsetFetchResponse, topic string) map[int32]*partition {
-	spells := map[int32]*partition{}
+func committedIn(response *kmsg.OffsetFetchResponse, topic string) map[int32]committed {
+	all := map[int32]committed{}
 	for _, t := range response.Topics {
 		for _, p := range t.Partitions {
 			if t.Topic == topic {
-				spells[p.Partition] = resume(p.Offset, p.Metadata)
+				all[p.Partition] = readCommitted(p.Offset, p.Metadata)
 			}
 		}
 	}
-	return spells
+	return all
+}
+
+func readCommitted(offset int64, metadata *string) committed {
+	if offset < 0 {
+		return committed{}
+	}
+	if metadata != nil {
+		if c := parseCursor(*metadata); c != nil && c.Offset == offset {
+			return committed{cursor: c}
+		}
+	}
+	return committed{moved: &offset}
 }

@@ -69,6 +69,19 @@ func Kinds(entries []*Entry) (all []rulebook.Unnamed) {
 	return all
 }
 
+// Selection returns a text that differs for any two lists of entries that may give a record other keys or types.
+func Selection(entries []*Entry) string {
+	var items []string
+	for _, e := range entries {
+		if e.key == nil || e.typ == nil || e.match == nil && e.Fields["match"].Given() { // a mistake that is reported already
+			continue
+		}
+		items = append(items, fmt.Sprintf("%q", []string{e.Entity, e.Fields["match"].Text(), e.Fields["key"].Text(), e.Fields["type"].Text()}))
+	}
+	slices.Sort(items)
+	return fmt.Sprint(items)
+}
+
 // Mapper applies entries. It holds scratch memory, so it serves one goroutine.
 type Mapper struct {
 	evaluator rules.Evaluator
@@ -84,7 +97,7 @@ func (m *Mapper) Apply(entry *Entry, inputs rules.Inputs, e *event.Event) (found
 			return false, nil
 		}
 	}
-	key, failure := m.evaluator.Name(entry.key, inputs)
+	key, failure := m.Key(entry, inputs)
 	if failure != nil {
 		return false, in("key", failure)
 	}
@@ -96,6 +109,11 @@ func (m *Mapper) Apply(entry *Entry, inputs rules.Inputs, e *event.Event) (found
 		*e = noticeOf(e)
 	}
 	return true, err
+}
+
+// Key returns the key that an entry finds in some inputs, whether or not they match.
+func (m *Mapper) Key(entry *Entry, inputs rules.Inputs) (string, error) {
+	return m.evaluator.Name(entry.key, inputs)
 }
 
 func (m *Mapper) fill(entry *Entry, inputs rules.Inputs, e *event.Event) (err error) {

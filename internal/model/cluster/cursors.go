@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// MaxCursorBytes bounds all cursors together.
+const MaxCursorBytes = 4 << 20
+
+// Cursor is how far a connector has read one partition into this cluster. See journal/cursors-in-the-cluster.md.
+type Cursor struct {
+	Connector string `json:"connector" proto:"160"`
+	Partition uint32 `json:"partition" proto:"161"`
+	// Reader is drawn for each spell of reading. Version grows with each attempt to store, and After is the last one known to be stored.
+	Reader  uint32 `json:"reader" proto:"162"`
+	Version uint64 `json:"version" proto:"163"`
+	After   uint64 `json:"after" proto:"164"`
+	// Text means nothing to the nodes. Only a change that removes the cursor has none.
+	Text string `json:"text" proto:"165"`
+}
+
+func compareCursors(a, b Cursor) int {
+	return cmp.Or(strings.Compare(a.Connector, b.Connector), cmp.Compare(a.Partition, b.Partition))
+}
+
+// Follows reports whether c may take the place of a stored cursor: no other reader has written since, and the cluster has not gone back.
+func (c Cursor) Follows(stored Cursor) bool {
+	return stored.Version == c.After || stored.Reader == c.Reader && stored.Version > c.After
+}
+
+func (c Cursor) size() int {
+	const overhead = 32
+	return len(c.Connector) + len(c.Text) + overhead
+}
+
+// CursorsFit reports whether there is room for some more cursors, or newer ones.
+func (v *View) CursorsFit(more []Cursor) bool {
+	size := 0
+	for _, c := range WithCursors(v.Cursors, more) {
+		size += c.size()
+	}
+	return size <= MaxCursorBytes
+}
+
+// StoreCursors puts in a draft those that follow the stored ones, and whose connectors it knows.
+func (v *View) StoreCursors(wanted []Cursor) {
+	wanted = slices.DeleteFunc(slices.Clone(wanted), func(c Cursor) bool {
+		stored := FindCursor(v.Cursors, c)
+		return !c.Follows(stored) || c.Version <= stored.Version || c.Text == "" || v.Connector(c.Connector).Name == ""
+	})
+	if v.Format >= FifthFormat && v.CursorsFit(wanted) {
+		v.Cursors = WithCursors(v.Cursors, wanted)
+	}
+}
+
+// FindCursor returns what a sorted list has for another cursor's connector and partition, or the zero value.
+func FindCursor(all []Cursor, like Cursor) Cursor {
+	if i, found := slices.BinarySearchFunc(all, like, compareCursors); found {
+		return all[i]
+	}
+	return Cursor{}
+}
+
+// WithCursors returns a sorted list after some changes, and leaves it as it is.
+func WithCursors(all, changes []Cursor) []Cursor {
+	if len(changes) == 0 {
+		return all
+	}
+	all = slices.Concat(changes, all)
+	slices.SortStableFunc(all, compareCursors)
+	all = slices.CompactFunc(all, func(a, b Cursor) bool { return compareCursors(a, b) == 0 })
+	return append([]Cursor(nil), slices.DeleteFunc(all, func(c Cursor) bool { return c.Text == "" })...)
+}
+
+// ChangedCursors is the reverse of WithCursors.
+func ChangedCursors(old, next []Cursor) (changes []Cursor) {
+	for _, c := range next {
+		if FindCursor(old, c) != c {
+			changes = append(changes, c)
+		}
+	}
+	for _, c := range old {
+		if FindCursor(next, c).Text == "" {
+			changes = append(changes, Cursor{Connector: c.Connector, Partition: c.Partition})
+		}
+	}
+	return changes
+}

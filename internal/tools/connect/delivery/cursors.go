@@ -1,0 +1,67 @@
+package delivery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/schema"
+)
+
+// ErrStartOver has a source run again with a new sender, and leaves the others alone.
+var ErrStartOver = errors.New("the source starts over")
+
+// receipts is what a cluster has told a source of its past. Its events may go only to a cluster that still has that past.
+type receipts struct {
+	mu             sync.Mutex
+	cluster, topic string
+	cursors        []cluster.Cursor
+}
+
+// Cursors implements Sink.
+func (s *Sender) Cursors(ctx context.Context, call schema.CursorsCall) (schema.Cursors, error) {
+	answer, err := s.api.Cursors(ctx, call)
+	r := &s.receipts
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	newer := slices.DeleteFunc(slices.Clone(answer.Cursors), func(c cluster.Cursor) bool { return c.Version <= cluster.FindCursor(r.cursors, c).Version })
+	r.topic, r.cursors = call.Topic, cluster.WithCursors(r.cursors, newer)
+	return answer, err
+}
+
+// ClusterID implements Sink.
+func (s *Sender) ClusterID(ctx context.Context) (string, error) {
+	picture, err := s.api.Cluster(ctx)
+	r := &s.receipts
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.cluster == "" {
+		r.cluster = picture.ID
+	}
+	return picture.ID, err
+}
+
+// checkReceipts is due before a new connection is used, since it may lead to a cluster that was made anew or restored.
+func (s *Sender) checkReceipts(ctx context.Context) error {
+	s.receipts.mu.Lock()
+	id, topic, cursors := s.receipts.cluster, s.receipts.topic, s.receipts.cursors
+	s.receipts.mu.Unlock()
+	if id == "" {
+		return nil
+	}
+	if picture, err := s.api.Cluster(ctx); err != nil {
+		return err
+	} else if picture.ID != id {
+		return fmt.Errorf("%w: the cluster is another than before", ErrStartOver)
+	}
+	for _, local := range []bool{true, false} {
+		answer, err := s.api.Cursors(ctx, schema.CursorsCall{Topic: topic, Local: local})
+		if err != nil || !slices.ContainsFunc(cursors, func(c cluster.Cursor) bool { return cluster.FindCursor(answer.Cursors, c).Version < c.Version }) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: the cluster has gone back to older cursors", ErrStartOver)
+}

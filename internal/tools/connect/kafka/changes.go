@@ -1,0 +1,105 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"golang.org/x/sync/errgroup"
+
+	"rove.example/rove/internal/tools/apiclient"
+)
+
+const (
+	// checkInterval is the least time between two checks of the topic, while polls bring under busyPoll records.
+	checkInterval = 50 * time.Millisecond
+	busyPoll      = 500
+	// sweepInterval is how often the partitions that bring no records are checked.
+	sweepInterval = 2 * time.Second
+	// maxChecking bounds the partitions that are checked at once.
+	maxChecking   = 16
+	retryInterval = 250 * time.Millisecond
+)
+
+// errChanged has the source start over. Its next spells then find out from the cursors what is lost.
+var errChanged = errors.New("the topic has changed")
+
+// check follows each poll, so that no record from after a change is taken for one from before it.
+func (r *reader) check(ctx context.Context, fetches kgo.Fetches, partitions map[int32]*partition) error {
+	if fetches.NumRecords() < busyPoll {
+		time.Sleep(checkInterval - time.Since(r.checkedAt))
+	}
+	r.checkedAt = time.Now()
+	fetched, sweep := map[int32]bool{}, time.Since(r.sweptAt) >= sweepInterval
+	if sweep {
+		r.sweptAt = r.checkedAt
+	}
+	fetches.EachPartition(func(f kgo.FetchTopicPartition) { fetched[f.Partition] = fetched[f.Partition] || len(f.Records) > 0 })
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxChecking)
+	checks.Go(func() error { return r.persist(ctx, func() error { return r.checkShape(ctx) }) })
+	for number, p := range partitions {
+		// A partition with no leader has no new sightings, so it holds up no other.
+		seen := r.ends.of(number)
+		if fetched[number] {
+			checks.Go(func() error { return r.persist(ctx, func() error { return p.check(ctx) }) })
+		} else if sweep && len(seen) > 0 && time.Since(seen[len(seen)-1].at) < 2*endInterval {
+			checks.Go(func() error { return r.weigh(p.check(ctx)) })
+		}
+	}
+	return checks.Wait()
+}
+
+func (p *partition) check(ctx context.Context) error {
+	stands, err := p.stands(ctx)
+	if err == nil && !stands {
+		return fmt.Errorf("%w: it has lost records that were read", errChanged)
+	}
+	return err
+}
+
+func (m *membership) checkShape(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	now, err := fetchShape(ctx, m.lookups, m.topic)
+	if err == nil && now != m.shape {
+		return fmt.Errorf("%w: it has other partitions, or was made anew", errChanged)
+	}
+	return err
+}
+
+// persist tries until it succeeds, or the source can't go on.
+func (m *membership) persist(ctx context.Context, try func() error) error {
+	for {
+		err := try()
+		if err == nil {
+			return nil
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err = m.weigh(err); err == nil {
+			time.Sleep(retryInterval)
+			err = m.weigh(m.checkShape(ctx)) // the partition may be gone for good
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// weigh returns a failure that no further try would mend, and logs any other.
+func (m *membership) weigh(failure error) error {
+	if failure == nil || errors.Is(failure, context.Canceled) || apiclient.StatusOf(failure) != 0 && !apiclient.Temporary(failure) {
+		return failure
+	}
+	for _, final := range []error{errChanged, kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.SaslAuthenticationFailed, kerr.InvalidSessionTimeout} {
+		if errors.Is(failure, final) {
+			return fmt.Errorf("the topic %s: %w", m.topic, failure)
+		}
+	}
+	m.warned.Do(func() { m.out.Log.Warn("reading the topic failed, and goes on", "cause", failure) })
+	return nil
+}

@@ -1,0 +1,138 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/schema"
+)
+
+const (
+	commitInterval = time.Second
+	commitTimeout  = 5 * time.Second
+)
+
+var (
+	errSuperseded = errors.New("the cluster has another cursor than this connector stored")
+	errUpgraded   = errors.New("the cluster has begun to keep cursors")
+)
+
+// commit stores the cursors, and then has the group's offsets show them. It may fail, since that only causes repeats.
+func (m *membership) commit(ctx context.Context, client *kgo.Client) {
+	m.committing.Lock()
+	defer m.committing.Unlock()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), commitTimeout)
+	defer cancel()
+	partitions, lag := m.partitions(), int64(0)
+	for number, p := range partitions {
+		if seen := m.ends.of(number); len(seen) > 0 {
+			lag += max(seen[len(seen)-1].end-p.progress().Offset, 0)
+		}
+	}
+	m.lag.Set(float64(lag))
+	cursors, err := m.store(ctx, partitions)
+	if err == nil {
+		err = m.commitOffsets(ctx, client, partitions, cursors)
+	}
+	if err == nil {
+		err = m.checkFormat(ctx, cursors)
+	}
+	if errors.Is(err, errSuperseded) || errors.Is(err, errUpgraded) {
+		m.fail(err)
+	} else if err != nil {
+		m.warned.Do(func() { m.out.Log.Warn("offsets were not committed, so some records may be read again", "cause", err) })
+	}
+}
+
+// checkFormat fails once the cluster could keep a cursor that only the brokers have.
+func (m *membership) checkFormat(ctx context.Context, cursors map[int32]*cursor) error {
+	for _, c := range cursors {
+		if !c.Kept {
+			known, err := m.out.Cursors(ctx, schema.CursorsCall{Topic: m.topic, Local: true})
+			if known.Kept {
+				return errUpgraded
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// store returns the cursors of some partitions, once the cluster has those that it keeps.
+func (m *membership) store(ctx context.Context, partitions map[int32]*partition) (map[int32]*cursor, error) {
+	cursors, call, changed := map[int32]*cursor{}, schema.CursorsCall{Topic: m.topic}, false
+	for number, p := range partitions {
+		cursors[number] = p.progress()
+		text := cursors[number].String()
+		if changed = changed || text != p.committed; cursors[number].Kept && text != p.stored.Text {
+			p.stored.Version++
+			wanted := p.stored
+			wanted.Text = text
+			call.Store = append(call.Store, wanted)
+		}
+	}
+	if changed {
+		m.out.SyncRejects()
+	}
+	if len(call.Store) == 0 {
+		return cursors, nil
+	}
+	answer, err := m.out.Cursors(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	for _, wanted := range call.Store {
+		if cluster.FindCursor(answer.Cursors, wanted) != wanted {
+			return nil, errSuperseded
+		}
+		wanted.After = wanted.Version
+		partitions[int32(wanted.Partition)].stored = wanted
+	}
+	return cursors, nil
+}
+
+func (m *membership) commitOffsets(ctx context.Context, client *kgo.Client, partitions map[int32]*partition, cursors map[int32]*cursor) (failure error) {
+	offsets := map[int32]kgo.EpochOffset{}
+	for number, c := range cursors {
+		if c.String() != partitions[number].committed {
+			offsets[number] = kgo.EpochOffset{Epoch: -1, Offset: c.Offset}
+		}
+	}
+	if len(offsets) == 0 {
+		return nil
+	}
+	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
+		for _, t := range request.Topics {
+			for i, p := range t.Partitions {
+				t.Partitions[i].Metadata = new(cursors[p.Partition].String())
+			}
+		}
+		return nil
+	})
+	client.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{m.topic: offsets},
+		func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse, err error) {
+			if failure = err; err == nil {
+				failure = eachCommitted(response, func(number int32) { partitions[number].committed = cursors[number].String() })
+			}
+		})
+	return failure
+}
+
+func eachCommitted(response *kmsg.OffsetCommitResponse, visit func(partition int32)) (failures error) {
+	for _, t := range response.Topics {
+		for _, p := range t.Partitions {
+			if err := kerr.ErrorForCode(p.ErrorCode); err == nil {
+				visit(p.Partition)
+			} else if !errors.Is(failures, err) {
+				failures = errors.Join(failures, err)
+			}
+		}
+	}
+	return failures
+}

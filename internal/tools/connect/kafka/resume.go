@@ -1,0 +1,103 @@
+package kafka
+
+import (
+	"context"
+	"slices"
+)
+
+// origin is all that is known of a partition's earlier readers.
+type origin struct {
+	// own is its cursor, or nil, and others has those of all partitions of any topic with the name.
+	own    *cursor
+	others []*cursor
+	// moved is an offset to which something other than a connector has set the group, or nil.
+	moved *int64
+	// remadeAt is the Unix time at which an announcement last showed the topic to be made anew, or 0.
+	remadeAt int64
+	// scattered says that some key has records in two partitions.
+	scattered bool
+}
+
+const (
+	causeRemade = "the topic was made anew"
+	causeGrown  = "the topic has more partitions than before"
+)
+
+// resume finds where to go on with a topic of some shape under a mapping. Whatever differs from the cursor is a break.
+func (p *partition) resume(ctx context.Context, from origin, now shape, mapping uint64) error {
+	if from.own != nil && from.own.Topic == now.Topic {
+		p.cursor, from.others = *from.own, []*cursor{from.own}
+		p.Landmarks = slices.Clone(p.Landmarks)
+	} else if from.scattered {
+		p.grow("some key has records in two partitions")
+	}
+	p.next, p.BrokeAt = p.Offset, max(p.BrokeAt, from.remadeAt)
+	for _, other := range from.others { // a partition with no cursor may be a new one, whose keys had records in the others
+		p.BrokeAt, p.GrewAt = max(p.BrokeAt, other.BrokeAt), max(p.GrewAt, other.GrewAt)
+		if other.Topic != now.Topic {
+			p.noteBreak(causeRemade, 0)
+		} else if other.Partitions != now.Partitions {
+			p.grow(causeGrown)
+		}
+	}
+	if p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0 {
+		p.noteBreak("its earlier records were read under another mapping", 0)
+	}
+	if from.moved != nil && *from.moved != p.next {
+		if p.next = *from.moved; p.next > 0 {
+			p.noteBreak("something else has set the group's offset", 0)
+		}
+	}
+	err := p.findPlace(ctx)
+	p.Offset, p.shape, p.Mapping = p.next, now, mapping
+	return err
+}
+
+func (p *partition) grow(cause string) {
+	p.GrewAt = p.now().Unix()
+	p.noteBreak(cause, 0)
+}
+
+// findPlace goes back to the last landmark that stands, if the log has lost a later one.
+func (p *partition) findPlace(ctx context.Context) error {
+	all := len(p.Landmarks)
+	for len(p.Landmarks) > 0 {
+		stands, err := p.stands(ctx)
+		if err != nil {
+			return err
+		} else if stands {
+			break
+		}
+		p.Landmarks = p.Landmarks[:len(p.Landmarks)-1]
+	}
+	end, err := p.log.end(ctx)
+	if err != nil {
+		return err
+	}
+	if len(p.Landmarks) < all || end < p.next {
+		p.next, p.Rewritten = min(p.next, p.reached()), end
+		p.noteBreak("the broker has lost the end of its log", 0)
+	}
+	if p.next <= p.reached() {
+		return nil
+	}
+	last, err := p.log.at(ctx, p.next-1)
+	if last != nil {
+		p.pass(last)
+	}
+	return err
+}
+
+// stands reports whether the log is still the one that had the furthest landmark. One that has deleted or compacted it may be.
+func (p *partition) stands(ctx context.Context) (bool, error) {
+	if len(p.Landmarks) == 0 {
+		return true, nil
+	}
+	furthest := p.Landmarks[len(p.Landmarks)-1]
+	record, err := p.log.at(ctx, furthest.Offset)
+	if err != nil || record != nil {
+		return err == nil && landmarkOf(record) == furthest, err
+	}
+	end, err := p.log.end(ctx)
+	return end > furthest.Offset, err
+}

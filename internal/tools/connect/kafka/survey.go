@@ -1,0 +1,43 @@
+package kafka
+
+import (
+	"context"
+	"maps"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// isScattered reads all that some partitions have so far, and reports whether a key has records in two.
+// Nothing else shows that partitions were added before a connector's first start.
+// Of many keys it follows a sample, which is enough since new partitions move most.
+func isScattered(ctx context.Context, logs []partitionLog) (bool, error) {
+	places, unsampled := map[uint64]int{}, uint64(0)
+	for number, log := range logs {
+		end, err := log.end(ctx)
+		if err != nil {
+			return false, err
+		}
+		for offset := int64(0); offset < end; {
+			records, err := log.from(ctx, offset)
+			if err != nil {
+				return false, err
+			} else if len(records) == 0 {
+				break
+			}
+			for _, r := range records {
+				key := xxhash.Sum64(r.Key)
+				if offset = r.Offset + 1; len(r.Key) == 0 || r.Attrs.IsControl() || key&unsampled != 0 {
+					continue
+				}
+				if place, known := places[key]; known && place != number {
+					return true, nil
+				}
+				if places[key] = number; len(places) > rememberedKeys {
+					unsampled = unsampled<<1 | 1
+					maps.DeleteFunc(places, func(key uint64, _ int) bool { return key&unsampled != 0 })
+				}
+			}
+		}
+	}
+	return false, nil
+}
