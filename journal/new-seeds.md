@@ -25,3 +25,9 @@ Seeds 7000000 to 7027999 then ran on `b8690b41`. That is 28,000 of the 100,000 t
 | 7001874, 7003394 | A key outlived its retention. |
 | 7020074 | A key got `*` `state_lost` after a recover, and the checker knew of no cause. |
 | 7022867 | A search had not ended, or lacked a shard. |
+
+Their test pinned the seeds, so the first change of any frame's bytes hid them. Each was then traced on `4e200e32`, and that test is gone:
+
+- 7001874 and 7003394: [a sweep forgot the keys that it passed over](bugs/sweep-forgets-held-keys.md).
+- 7020074 was a fault of the check. A node joined 1.5 s after three machines had lost their disks, before they were called down, and a move then seated all three in one shard. So the recovery had to reset it. The check looked for that among the past epochs 2 s after the loss, when it was still the present one. It now looks at both, and the seed passes on that commit.
+- 7022867 had links of 0.8 Mbit/s, on which a search's answers wait for over a second. `TestASearchBesideAListingOnASlowLinkLacksNoShard` shows such a case, and is expected to fail. The search does say that it lacks the shard.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/short"
 )
 
@@ -109,4 +111,26 @@ func TestAShardAlmostASecondAwayIsNotMissing(t *testing.T) {
 	if err := listRareFromAfar(t, 100, 490*ms); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestASearchBesideAListingOnASlowLinkLacksNoShard(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	for batch := range 40 {
+		var events []event.Event
+		for i := range 250 {
+			events = append(events, ev(fmt.Sprint(batch, "-", i), "c", "s", 1))
+		}
+		s.ack(s.home, events...)
+	}
+	s.ByteTime = 10 * time.Microsecond
+	for range 4 {
+		s.NewReader(violations, false).Connect(s.spares[0])
+	}
+	s.Run(100 * ms)
+	var broken error
+	if got := s.surveyAt(s.spares[0], request.Filter{Outcomes: violations}, 1); got.Missing > 0 {
+		broken = errors.New("a shard that serves is missing")
+	}
+	known.Bug(t, broken, "is missing")
 }

@@ -87,7 +87,7 @@ func (l *Workload) expectLoss(machines []*Node) {
 			return 2*len(left) <= len(e.Acceptors)
 		}
 		for _, k := range l.keys {
-			if s := &now.Shards[w.ShardOf(k.name)]; slices.ContainsFunc(s.Past[s.Seal.Epochs:], hasLostMost) {
+			if s := &now.Shards[w.ShardOf(k.name)]; slices.ContainsFunc(s.Past[s.Seal.Epochs:], hasLostMost) || hasLostMost(s.Present()) {
 				k.fate = forsaken
 			}
 		}
