@@ -68,6 +68,7 @@ func (j jaegerSpan) span(process jaegerProcess) *span {
 		start: j.StartTime.time(time.Microsecond), attrs: joinValues(resource, tags),
 	}
 	s.setProcess(process.ServiceName, resource)
+	s.unset = s.attrs.leaveStatusUnset()
 	s.failed = isError(string(tags["error"])) || isError(tags.text("otel.status_code"))
 	if j.StartTime != 0 {
 		s.end = (j.StartTime + j.Duration).time(time.Microsecond)

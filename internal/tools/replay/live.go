@@ -19,7 +19,7 @@ func ReadOTLP(body []byte, isProto bool) (spans []LiveSpan, err error) {
 	if isProto {
 		err = export.unmarshalProto(body)
 	} else {
-		err = json.Unmarshal(body, &export)
+		err = export.unmarshalJSON(body)
 	}
 	if err != nil {
 		return nil, err
@@ -28,6 +28,18 @@ func ReadOTLP(body []byte, isProto bool) (spans []LiveSpan, err error) {
 		spans = append(spans, LiveSpan{s})
 	}
 	return spans, nil
+}
+
+// Unreadable says why a span of an export in JSON could be read only in part, or returns nil.
+func (s LiveSpan) Unreadable() error { return s.unreadable }
+
+// Content is what to keep of a span that can't be mapped.
+func (s LiveSpan) Content() map[string]json.RawMessage {
+	content := map[string]json.RawMessage{"span": s.Fields(), "attrs": s.Attrs()}
+	if s.written != nil {
+		content["written"] = s.written
+	}
+	return content
 }
 
 // Service is the resource's service.name.
@@ -68,7 +80,8 @@ type Skeleton struct {
 	Links         []Moment `json:"links,omitempty"`
 	LinkedAtStart bool     `json:"linked_at_start,omitempty"`
 	Kind          string   `json:"kind,omitempty"`
-	Failed        bool     `json:"failed,omitempty"`
+	// Failed is also set for a call that shows no answer.
+	Failed bool `json:"failed,omitempty"`
 	// Sync is the operator's word that a call to this server has no other, and ends only after it.
 	Sync bool `json:"sync,omitempty"`
 	// Process is a hash of what names the span's process, or 0.
@@ -81,8 +94,8 @@ type Skeleton struct {
 // Skeleton returns the span's skeleton.
 func (s LiveSpan) Skeleton() Skeleton {
 	k := Skeleton{
-		Moment: Moment{Trace: s.id.trace, Span: s.id.span}, Parent: s.parent.span, Kind: string(s.kind), Failed: s.failed,
-		From: s.start.UnixNano(), To: s.end.UnixNano(),
+		Moment: Moment{Trace: s.id.trace, Span: s.id.span}, Parent: s.parent.span, Kind: string(s.kind),
+		Failed: s.failed || s.kind == kindClient && !s.showsAnswer(), From: s.start.UnixNano(), To: s.end.UnixNano(),
 		// By OpenTelemetry's conventions, such a span starts with its messages in hand.
 		LinkedAtStart: s.attrs.text("messaging.operation.type") == "process" || s.attrs.text("messaging.operation") == "process",
 	}

@@ -7,28 +7,57 @@ import (
 
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 	trace "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // unmarshalProto reads an export's binary form as if it were its JSON. TracesData has the same bytes, and needs no gRPC.
 func (e *otlpExport) unmarshalProto(body []byte) error {
 	var data trace.TracesData
-	if err := proto.Unmarshal(body, &data); err != nil {
-		return err
+	if proto.Unmarshal(body, &data) != nil { // perhaps only for text that is not UTF-8, which Collectors pass on
+		if err := proto.Unmarshal(escapeTexts(body, data.ProtoReflect().Descriptor(), 0), &data); err != nil {
+			return err
+		}
 	}
 	for _, r := range data.GetResourceSpans() {
-		var spans []otlpSpan
+		var spans []apart[otlpSpan]
 		for _, scope := range r.GetScopeSpans() {
 			for _, s := range scope.GetSpans() {
-				spans = append(spans, spanOfProto(s))
+				spans = append(spans, apart[otlpSpan]{value: spanOfProto(s)})
 			}
 		}
 		e.ResourceSpans = append(e.ResourceSpans, otlpResourceSpans{
-			Resource:   otlpDescribed{Attributes: attributesOfProto(r.GetResource().GetAttributes())},
-			ScopeSpans: []struct{ Spans []otlpSpan }{{spans}},
+			Resource:   apart[otlpDescribed]{value: otlpDescribed{Attributes: attributesOfProto(r.GetResource().GetAttributes())}},
+			ScopeSpans: []otlpScope{{spans}},
 		})
 	}
 	return nil
+}
+
+// escapeTexts applies escapeBadBytes to each string of a message. What it can't read stays as it is.
+func escapeTexts(message []byte, of protoreflect.MessageDescriptor, depth int) (escaped []byte) {
+	const maxDepth = 100 // each level is copied
+	for len(message) > 0 && depth < maxDepth {
+		number, wire, size := protowire.ConsumeField(message)
+		if size < 0 {
+			break
+		}
+		if field := of.Fields().ByNumber(number); field == nil || wire != protowire.BytesType {
+			escaped = append(escaped, message[:size]...)
+		} else {
+			_, _, tag := protowire.ConsumeTag(message)
+			value, _ := protowire.ConsumeBytes(message[tag:])
+			if field.Kind() == protoreflect.StringKind {
+				value = escapeBadBytes(value)
+			} else if field.Message() != nil {
+				value = escapeTexts(value, field.Message(), depth+1)
+			}
+			escaped = protowire.AppendBytes(append(escaped, message[:tag]...), value)
+		}
+		message = message[size:]
+	}
+	return append(escaped, message...)
 }
 
 // spanOfProto has what a LiveSpan needs.
@@ -58,15 +87,15 @@ func attributesOfProto(list []*common.KeyValue) otlpAttributes {
 func valueOfProto(value *common.AnyValue) (v otlpValue) {
 	switch kind := value.GetValue().(type) {
 	case *common.AnyValue_StringValue:
-		v.StringValue = textValue(kind.StringValue)
+		v.StringValue = member(textValue(kind.StringValue))
 	case *common.AnyValue_BytesValue:
-		v.BytesValue = textValue(base64.StdEncoding.EncodeToString(kind.BytesValue))
+		v.BytesValue = member(textValue(base64.StdEncoding.EncodeToString(kind.BytesValue)))
 	case *common.AnyValue_BoolValue:
 		v.BoolValue = strconv.AppendBool(nil, kind.BoolValue)
 	case *common.AnyValue_IntValue:
 		v.IntValue = strconv.AppendInt(nil, kind.IntValue, 10)
 	case *common.AnyValue_DoubleValue:
-		v.DoubleValue = textValue(strconv.FormatFloat(kind.DoubleValue, 'g', -1, 64))
+		v.DoubleValue = member(textValue(strconv.FormatFloat(kind.DoubleValue, 'g', -1, 64)))
 	case *common.AnyValue_ArrayValue:
 		v.ArrayValue = &struct{ Values []otlpValue }{}
 		for _, item := range kind.ArrayValue.GetValues() {

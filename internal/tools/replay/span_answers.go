@@ -13,7 +13,7 @@ type answer uint8
 
 const (
 	answered answer = iota
-	// perhapsAnswered is for a call that got some answer, when this server's record can't show that it was its own.
+	// perhapsAnswered is for a call whose records can't show that it got an answer, or that it was this server's own.
 	perhapsAnswered
 	// otherwiseAnswered is for one whose answer may as well have come from a proxy or another attempt, or not at all.
 	otherwiseAnswered
@@ -33,12 +33,26 @@ func answerTo(caller, callee *spanNode) answer {
 		return gaveUp
 	case caller.kind == kindClient && len(caller.servers()) > 1:
 		return otherwiseAnswered
+	case !caller.failed && caller.kind == kindClient && callee.kind == kindServer && !caller.showsAnswer():
+		return perhapsAnswered
 	case !caller.failed, got == given:
 		return answered
 	case given == "":
 		return perhapsAnswered
 	}
 	return otherwiseAnswered
+}
+
+// showsAnswer reports whether a call recorded that it succeeded. No failure is no evidence, since OpenTelemetry leaves a cancelled call's status unset.
+func (s *span) showsAnswer() bool {
+	switch got := s.response(); {
+	case s.failed:
+		return false
+	case got == "":
+		return !s.unset
+	default: // a proxy that has stopped waiting answers 502 or 504
+		return got == "OK" || strings.HasPrefix(got, "2") || isRefusal(got) && got != "502" && got != "504"
+	}
 }
 
 var (

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/model/event"
 )
 
 const shipsAfterPaying = "pay.end < ship"
@@ -127,5 +129,40 @@ func TestAChildElsewhereThatNoKindCallsLeavesOnlyItsParentsEndOpen(t *testing.T)
 		if ready, _ := judged(events, "T"); !hasType(ready, "pay.end") || !strings.Contains(fmt.Sprint(notes), "--calls sync") {
 			t.Errorf("%s: %d events are judged, with the notes %v", kind, len(ready), notes)
 		}
+	}
+}
+
+func TestACallFollowsItsServerOnlyIfItShowsAnAnswer(t *testing.T) {
+	for tags, claim := range map[string]string{
+		"otel.status_code=OK": shipsAfterPaying, "http.status_code=200": shipsAfterPaying, "http.status_code=404": shipsAfterPaying, "rpc.grpc.status_code=0": shipsAfterPaying,
+		"otel.status_code=UNSET": "", "rpc.grpc.status_code=1": "", "http.status_code=499": "", "http.status_code=504": "",
+	} {
+		t.Run(tags, func(t *testing.T) {
+			log := checkout("CLIENT", tags) + tagged(testSpan{"pay", "call", "bank", "SERVER", 9001, 9051, false}, "")
+			checkClaim(t, Traces{}, log, claim)
+			checkClaim(t, Traces{Spans: Spans{Awaited: true}}, log, shipsAfterPaying)
+		})
+	}
+}
+
+func TestASiblingOfAChildElsewhereMayFollowIt(t *testing.T) {
+	checkClaim(t, Traces{}, checkout("INTERNAL", "")+tagged(testSpan{"pay", "root", "shop-db", "INTERNAL", 9001, 9051, false}, ""), "")
+}
+
+func TestAnInstancesIDOutweighsItsCollectorsHost(t *testing.T) {
+	const through = "service.instance.id=627cc493 host.name="
+	checkClaim(t, Traces{}, tagged(testSpan{"root", "", "shop", "SERVER", 1001, 2001, false}, through+"b")+
+		tagged(testSpan{"pay", "root", "shop", "INTERNAL", 1101, 1201, false}, through+"a")+
+		tagged(testSpan{"ship", "root", "shop", "INTERNAL", 1301, 1401, false}, through+"b"), shipsAfterPaying)
+}
+
+func TestAFileOfOTLPIsReadAsAnExportIs(t *testing.T) {
+	const log = `{"resource_spans":[{"scope_spans":[{"spans":[{"trace_id":"T","span_id":"a","name":"ship","start_time_unix_nano":1.7e18,` +
+		`"attributes":[{"key":"to_city","value":{"string_value":"Z` + "\xfc" + `rich","int_value":null,"double_value":null}}]}]}]}]}`
+	if _, err := read(Traces{}, log, ""); err == nil || !strings.Contains(err.Error(), "--encoding utf-8") {
+		t.Errorf("got %v", err)
+	}
+	if events, _, err := readEvents(Traces{}, log, "utf-8"); err != nil || string(event.Attr(events[0].Attrs, "to_city")) != "\"Z\ufffdFCrich\"" {
+		t.Errorf("got %v, %v", events, err)
 	}
 }

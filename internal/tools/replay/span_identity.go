@@ -69,6 +69,9 @@ var instanceAttributes = []string{
 	"service.instance.id", "faas.instance", "process.pid", "container.id", "k8s.pod.uid", "k8s.pod.name", "host.id", "host.name",
 }
 
+// placeAttributes are those among them that a Collector may overwrite with its own.
+var placeAttributes = []string{"k8s.pod.uid", "k8s.pod.name", "host.id", "host.name"}
+
 // instance has the attributes that tell a process from the others of its service.
 type instance map[string]string
 
@@ -95,9 +98,12 @@ func (i instance) name() (name string) {
 }
 
 // compare reports whether some attribute that both have is the same, and whether some is not.
+// An instance's id is unique in its service, so it outweighs the place. Only forks share one.
 func (i instance) compare(other instance) (agree, differ bool) {
+	const id = "service.instance.id"
+	sameID := i[id] != "" && i[id] == other[id]
 	for attribute, value := range i {
-		if theirs, has := other[attribute]; has {
+		if theirs, has := other[attribute]; has && (!sameID || !slices.Contains(placeAttributes, attribute)) {
 			agree, differ = agree || value == theirs, differ || value != theirs
 		}
 	}
@@ -156,6 +162,7 @@ func (s *span) merge(other *span) {
 	if cmp.Or(len(other.instance)-len(s.instance), cmp.Compare(s.process, other.process)) > 0 {
 		s.process, s.instance = other.process, other.instance
 	}
+	s.unset = s.unset || other.unset
 	s.failed, s.shared, s.lostParts = s.failed || other.failed, s.shared || other.shared, s.lostParts || other.lostParts
 	s.start, s.end, s.statusColumn = cmp.Or(s.start, other.start), cmp.Or(s.end, other.end), cmp.Or(s.statusColumn, other.statusColumn)
 	if s.parent.span == "" {

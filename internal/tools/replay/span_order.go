@@ -308,12 +308,24 @@ func (g *spanGraph) orderCall(caller, callee *spanNode) {
 
 // doubtCall is for a child in another process that may have been waited for. If their kinds suggest no call,
 // it is more likely the parent's own work under another service's name, and the file is still read.
+// No clock places it, so anything else that the parent did may follow it.
 func (g *spanGraph) doubtCall(caller, callee *spanNode) {
 	switch {
 	case caller.kind == kindClient, callee.kind == kindServer, caller.kind == "" && callee.kind == "":
 		g.unknownCalls = append(g.unknownCalls, callee)
-	case caller.last != nil:
-		caller.last.unsure, g.doubtedCalls = true, true
+	default:
+		g.doubtedCalls = true
+		later := append(slices.Clip(caller.marked), caller.last)
+		for _, sibling := range caller.children {
+			if caller.sharesClock(sibling) {
+				later = append(later, sibling.first)
+			}
+		}
+		for _, p := range later {
+			if p != nil {
+				p.unsure = true
+			}
+		}
 	}
 }
 

@@ -124,7 +124,7 @@ func TestALossThatOnlyALogReportsMarksTheKey(t *testing.T) {
 
 func TestAServerThatOutlastsItsCallLeavesItsEarlyWorkOpen(t *testing.T) {
 	log := func(workStart int) string {
-		return otlpOf(shop, otlpSpanOf("T", "root", "", 1, 900), otlpSpanOf("T", "call", "root", 10, 110, `"kind":3`), otlpSpanOf("T", "ship", "root", 200, 210)) +
+		return otlpOf(shop, otlpSpanOf("T", "root", "", 1, 900), otlpSpanOf("T", "call", "root", 10, 110, `"kind":3,"status":{"code":1}`), otlpSpanOf("T", "ship", "root", 200, 210)) +
 			otlpOf([]string{"service.name", "pay"}, otlpSpanOf("T", "serve", "call", 5001, 5301, `"kind":2`),
 				otlpSpanOf("T", "handle", "serve", workStart, 5290), otlpSpanOf("T", "charge", "handle", workStart+1, workStart+20))
 	}

@@ -37,7 +37,7 @@ func parseStatus(text string, kind spanKind) (failed, known bool) {
 	if code := httpStatus(text); code > 0 {
 		return code >= 500 || code >= 400 && kind != kindServer, true
 	}
-	status := strings.TrimPrefix(word(text), "statuscode")
+	status := statusWord(text)
 	switch {
 	case strings.HasPrefix(text, "-") && status != "":
 		return true, false
@@ -45,6 +45,21 @@ func parseStatus(text string, kind spanKind) (failed, known bool) {
 		return false, true
 	}
 	return true, slices.Contains([]string{"2", "error", "failed", "failure"}, status)
+}
+
+func statusWord(text string) string { return strings.TrimPrefix(word(text), "statuscode") }
+
+// isOK reports whether a status of OpenTelemetry's says that all went well. Most spans have none.
+func isOK(text string) bool { return slices.Contains([]string{"1", "ok"}, statusWord(text)) }
+
+// leaveStatusUnset reports whether these are the attributes of such a span, as other formats than OTLP have it.
+func (v values) leaveStatusUnset() bool {
+	for name := range v {
+		if strings.HasPrefix(name, "otel.") || strings.HasPrefix(name, "telemetry.sdk.") {
+			return !isOK(v.text("otel.status_code"))
+		}
+	}
+	return false
 }
 
 // httpStatus returns 0 for any other text.

@@ -171,6 +171,7 @@ func (at spanColumns) span(r row) (*span, error) {
 		return nil, fmt.Errorf("line %d: the status %.40q is not OK, ERROR, UNSET, OTLP's number for one of those or an HTTP status: "+
 			"write one of these, or rename the column to leave it out of span.error", r.line, r.cell(at.status))
 	}
+	s.unset = slices.Contains([]string{"0", "unset"}, statusWord(r.cell(at.status)))
 	s.failed, s.statusColumn = failed || isError(r.cell(at.failure)), httpStatus(r.cell(at.status))
 	return s, cmp.Or(checkNotRounded(r.line, trace), checkNotRounded(r.line, r.cell(at.id)), checkNotRounded(r.line, parent))
 }

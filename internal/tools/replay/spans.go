@@ -36,6 +36,11 @@ type span struct {
 	name       string
 	kind       spanKind
 	failed     bool
+	// unset says that it is OpenTelemetry's, and has no status. Older tracers have no such state, and mark a cancelled call as failed.
+	unset bool
+	// unreadable says why the other fields can't be trusted. The span is then kept as it was written.
+	unreadable error
+	written    json.RawMessage
 	// mayAnswerEarly says that this server's call may have ended before it, or with the answer of one that is missing.
 	mayAnswerEarly bool
 	// statusMessage is OTLP's. Other formats have it among the attributes.

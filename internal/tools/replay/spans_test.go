@@ -22,7 +22,7 @@ var writers = map[string]func(testSpan) string{
 	"otlp": func(s testSpan) string {
 		return fmt.Sprintf(`{"resourceSpans":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":%q}}]},"scopeSpans":[{"spans":[`+
 			`{"traceId":"T","spanId":%q,"name":%[2]q,"parentSpanId":%q,"kind":"SPAN_KIND_%s","startTimeUnixNano":"%d000","endTimeUnixNano":%d000,"status":{%s}}]}]}]}`,
-			s.service, s.id, s.parent, s.kind, s.start, s.end, map[bool]string{true: `"code":2,"message":"timeout"`, false: `"code":0`}[s.failed])
+			s.service, s.id, s.parent, s.kind, s.start, s.end, map[bool]string{true: `"code":2,"message":"timeout"`, false: `"code":1`}[s.failed])
 	},
 	"jaeger": func(s testSpan) string {
 		return fmt.Sprintf(`{"data":[{"processes":{"p":{"serviceName":%q}},"spans":[{"traceID":"T","spanID":%q,"operationName":%[2]q,"processID":"p",`+

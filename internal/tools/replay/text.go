@@ -3,6 +3,7 @@ package replay
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -97,6 +98,23 @@ func (t Text) all() ([]byte, error) {
 	return data, nil
 }
 
+// escapeBadBytes writes U+FFFD and two hexadecimal digits for each byte that is not UTF-8. With U+FFFD alone, two keys could become one.
+func escapeBadBytes(text []byte) (escaped []byte) {
+	if utf8.Valid(text) {
+		return text
+	}
+	for len(text) > 0 {
+		r, size := utf8.DecodeRune(text)
+		if r == utf8.RuneError && size == 1 {
+			escaped = fmt.Appendf(escaped, "%c%02X", r, text[0])
+		} else {
+			escaped = append(escaped, text[:size]...)
+		}
+		text = text[size:]
+	}
+	return escaped
+}
+
 // checkText refuses what is not UTF-8. Much text in UTF-16 is also valid UTF-8, but for its NULs.
 func checkText(line int, text string) error {
 	if strings.Contains(text, "\x00") {
@@ -108,6 +126,6 @@ func checkText(line int, text string) error {
 	return nil
 }
 
-func notUTF8(line int) error {
-	return fmt.Errorf("line %d is not UTF-8: name the file's encoding, as in --encoding windows-1252", line)
-}
+var errNotUTF8 = errors.New("not UTF-8: name the file's encoding, as in --encoding windows-1252")
+
+func notUTF8(line int) error { return fmt.Errorf("line %d is %w", line, errNotUTF8) }

@@ -2,10 +2,13 @@ package replay
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -38,7 +41,17 @@ type document struct {
 
 // Read implements Format. It holds all spans in memory, because a trace's may be anywhere in the file.
 func (t Traces) Read(in Text, to *Sink) error {
+	if in.decoded { // so a bad byte is one that a span was exported with
+		exported, err := io.ReadAll(in)
+		if err != nil {
+			return err
+		}
+		in.Reader = bytes.NewReader(escapeBadBytes(exported))
+	}
 	data, err := in.all()
+	if errors.Is(err, errNotUTF8) {
+		return fmt.Errorf("%w, or pass --encoding utf-8 if some spans were exported with such bytes", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -103,16 +116,17 @@ func (r *traceReader) next() error {
 }
 
 func (r *traceReader) readObject(text []byte) error {
-	var d document
-	if err := r.decoder.Decode(&d); err != nil {
+	var object json.RawMessage
+	if err := r.decoder.Decode(&object); err != nil {
 		// The decoder's offsets leave out what it read as tokens, so the object is read again to place the mistake.
 		again := json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage))
 		if syntax, ok := errors.AsType[*json.SyntaxError](again); ok {
 			r.line += bytes.Count(text[:syntax.Offset-1], []byte("\n"))
 		}
-		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-			return fmt.Errorf("%q can't be a JSON %s in a trace", wrong.Field[strings.LastIndexByte(wrong.Field, '.')+1:], wrong.Value)
-		}
+		return err
+	}
+	d, err := readDocument(object)
+	if err != nil {
 		return err
 	}
 	if d.ResourceLogs != nil || d.ScopeLogs != nil {
@@ -120,10 +134,19 @@ func (r *traceReader) readObject(text []byte) error {
 	}
 	spans, err := d.spans()
 	for _, s := range spans {
-		s.line = r.line
+		s.line, err = r.line, cmp.Or(err, s.unreadable)
 	}
 	r.spans = append(r.spans, spans...)
 	return err
+}
+
+func readDocument(object []byte) (d document, err error) {
+	err = json.Unmarshal(joinNames(object), &d)
+	if d.Spans != nil || d.Data != nil || d.ID != "" { // Jaeger and Zipkin have members that programs name
+		d = document{}
+		err = json.Unmarshal(object, &d)
+	}
+	return d, describeJSON(err)
 }
 
 func (d *document) spans() (spans []*span, err error) {
@@ -156,14 +179,21 @@ func (d *document) spans() (spans []*span, err error) {
 		"rove's own events go straight to rove check or rove emit")
 }
 
-// count is a whole number, which may be written as a string. JavaScript's exporter for Zipkin may add a fraction, which is dropped.
+var withExponent = regexp.MustCompile(`^\d{1,20}(\.\d{1,20})?[eE]\+?\d\d?$`)
+
+// count is a whole number, which may be written as a string or with an exponent. JavaScript's exporter for Zipkin may add a fraction, which is dropped.
 type count int64
 
 func (c *count) UnmarshalJSON(text []byte) error {
 	if string(text) == "null" {
 		return nil
 	}
-	whole, fraction, _ := strings.Cut(strings.Trim(string(text), `"`), ".")
+	number := strings.Trim(string(text), `"`)
+	if strings.ContainsAny(number, "eE") && withExponent.MatchString(number) {
+		exact, _ := new(big.Rat).SetString(number)
+		number = exact.FloatString(9)
+	}
+	whole, fraction, _ := strings.Cut(number, ".")
 	n, err := strconv.ParseInt(whole, 10, 64)
 	// A shorter number with a fraction is more likely to count seconds.
 	const leastMicros = 1e14

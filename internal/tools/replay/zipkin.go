@@ -28,7 +28,7 @@ func (z zipkinSpan) span() *span {
 	s := &span{
 		id: newSpanID(z.TraceID, z.ID), parent: newSpanID(z.TraceID, z.ParentID),
 		name: z.Name, kind: parseKind(z.Kind), shared: z.Shared, failed: z.Tags["error"] != nil || isError(z.Tags.text("otel.status_code")),
-		start: z.Timestamp.time(time.Microsecond), attrs: z.Tags,
+		start: z.Timestamp.time(time.Microsecond), attrs: z.Tags, unset: z.Tags.leaveStatusUnset(),
 	}
 	host := z.Tags.instance()
 	host.set("ipv4", at.IPv4)

@@ -13,13 +13,11 @@ import (
 )
 
 const (
-	// keptBytes bounds the traces in memory, of which each span counts spanBytes and its links and keys.
+	// keptBytes bounds the traces in memory, of which each span counts spanBytes and its links and keys, and each order its size.
 	keptBytes = 256 << 20
 	spanBytes = 512
 	// maxSpans bounds one trace, whose siblings may have edges in all pairs.
 	maxSpans = 2000
-	// keptEdges bounds the orders that are kept for further questions.
-	keptEdges = 1 << 18
 	// replyBytes bounds a reply's token.
 	replyBytes = 64 << 10
 )
@@ -36,14 +34,15 @@ type assembler struct {
 	traces map[string]*trace
 	oldest []string
 	bytes  int
-	orders map[*trace]map[replay.Moment][]replay.Moment
-	edges  int
 }
 
 type trace struct {
 	spans  map[uint64]*slot // by the call of their starts
 	grewAt time.Time
 	bytes  int
+	order  *order // nil until it is asked for
+	// ambiguous says that two spans have one id, so that no parent or link is certain.
+	ambiguous bool
 }
 
 // slot is a span that has come, or that a node has asked about.
@@ -53,7 +52,7 @@ type slot struct {
 }
 
 func newAssembler(all peers, wait time.Duration) *assembler {
-	return &assembler{peers: all, wait: wait, limit: keptBytes, traces: map[string]*trace{}, orders: map[*trace]map[replay.Moment][]replay.Moment{}}
+	return &assembler{peers: all, wait: wait, limit: keptBytes, traces: map[string]*trace{}}
 }
 
 // Names implements delivery.Writer.
@@ -72,10 +71,13 @@ func (a *assembler) add(name string, skeletons []*skeleton) {
 	}
 	now := time.Now()
 	for _, k := range skeletons {
-		if t, s := a.find(k.Trace, callOf(k.Moment), now); s != nil && s.skeleton == nil {
-			s.skeleton, t.grewAt = k, now
-			delete(a.orders, t)
-			a.charge(t, k.size())
+		switch t, s := a.find(k.Trace, callOf(k.Moment), now); {
+		case s == nil:
+		case s.skeleton == nil:
+			a.charge(t, k.size()-t.order.size())
+			s.skeleton, t.grewAt, t.order = k, now, nil
+		case s.Kind != k.Kind || s.From != k.From || s.To != k.To || s.Parent != k.Parent:
+			t.ambiguous = true
 		}
 	}
 }
@@ -95,7 +97,6 @@ func (a *assembler) find(id string, call uint64, now time.Time) (*trace, *slot) 
 	for ; a.bytes > a.limit; a.oldest = a.oldest[1:] {
 		old := a.traces[a.oldest[0]]
 		a.bytes -= old.bytes
-		delete(a.orders, old)
 		delete(a.traces, a.oldest[0])
 	}
 	t := a.traces[id]
@@ -121,15 +122,23 @@ func (a *assembler) Reply(q *clientproto.Question) (clientproto.Reply, bool) {
 	defer a.mu.Unlock()
 	reply, now := clientproto.Reply{ID: q.ID, State: clientproto.SoFar}, time.Now()
 	_, id, _ := strings.Cut(q.Writer, "/")
-	t, s := a.find(id, q.Call&^endBit, now)
+	t, s := a.find(id, spanIn(q.Call), now)
 	if s != nil && !a.hasWaited(t, s, now) {
 		return reply, false
 	}
-	if s == nil || s.skeleton == nil {
+	if s == nil || s.skeleton == nil || t.ambiguous || q.Mark == markBefore && q.Call&fingerprintBits != s.fingerprint() {
 		return reply, true
 	}
+	if t.order == nil {
+		t.order = orderOf(t.spans)
+		a.charge(t, t.order.size())
+	}
 	at := replay.Moment{Trace: id, Span: s.Span, End: q.Call&endBit != 0}
-	if latest := a.latest(t, at, q.Entity, q.Key, q.Mark == markThrough); len(latest) > 0 {
+	latest, links := t.order.latest(at, q.Entity, q.Key, q.Mark == markThrough)
+	for _, m := range links {
+		latest = append(latest, a.peers.reference(m.Trace, callOf(m), markThrough))
+	}
+	if latest = event.JoinIDs(nil, latest); len(latest) > 0 {
 		text, _ := causal.Token{Clocks: []causal.Clock{{Entity: q.Entity, Key: q.Key, Latest: latest}}}.Fit(replyBytes)
 		reply.Parts = []clientproto.Part{{Mark: q.Mark, Token: text}}
 	}
@@ -140,50 +149,4 @@ func (a *assembler) Reply(q *clientproto.Question) (clientproto.Reply, bool) {
 func (a *assembler) hasWaited(t *trace, s *slot, now time.Time) bool {
 	waited := now.Sub(s.since)
 	return waited >= a.wait && now.Sub(t.grewAt) >= a.wait || waited >= 2*a.wait
-}
-
-// latest returns a key's nearest events before a moment, or at it too, and references for the links to other traces on the way.
-func (a *assembler) latest(t *trace, at replay.Moment, entity, key string, inclusive bool) (found []event.ID) {
-	before, seen := a.order(t), map[replay.Moment]bool{at: true}
-	for work := []replay.Moment{at}; len(work) > 0; work = work[1:] {
-		m := work[0]
-		if m.Trace != at.Trace {
-			found = append(found, a.peers.reference(m, markThrough))
-			continue
-		}
-		if s := t.spans[callOf(m)&^endBit]; s != nil && s.skeleton != nil && (inclusive || m != at) {
-			if n := s.count(placed{entity, key, m.End}); n > 0 {
-				found = append(found, event.ID{Source: s.source(m.End), Seq: n})
-				continue
-			}
-		}
-		for _, earlier := range before[m] {
-			if !seen[earlier] {
-				seen[earlier], work = true, append(work, earlier)
-			}
-		}
-	}
-	return event.JoinIDs(nil, found)
-}
-
-func (a *assembler) order(t *trace) map[replay.Moment][]replay.Moment {
-	if before, ok := a.orders[t]; ok {
-		return before
-	}
-	if a.edges > keptEdges {
-		clear(a.orders)
-		a.edges = 0
-	}
-	var skeletons []*replay.Skeleton
-	for _, s := range t.spans {
-		if s.skeleton != nil {
-			skeletons = append(skeletons, &s.Skeleton)
-		}
-	}
-	before := replay.LiveOrder(skeletons)
-	for _, earlier := range before {
-		a.edges += 1 + len(earlier)
-	}
-	a.orders[t] = before
-	return before
 }

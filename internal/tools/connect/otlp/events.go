@@ -3,9 +3,12 @@ package otlp
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
@@ -43,6 +46,15 @@ func (k *skeleton) count(p placed) (n uint64) {
 	return n
 }
 
+// fingerprint tells spans with one id apart, and a server's from its client's for certain.
+func (k *skeleton) fingerprint() uint64 {
+	bits := xxhash.Sum64(fmt.Append(nil, k.From, k.To)) & fingerprintBits &^ serverBit
+	if k.Kind == "server" {
+		bits |= serverBit
+	}
+	return bits
+}
+
 func (k *skeleton) source(end bool) string {
 	source := k.Service + "/" + k.Trace + "/" + k.Span
 	if end {
@@ -59,6 +71,9 @@ func serviceOf(span replay.LiveSpan) string {
 
 // translate gives a span's events to add. All of an event follows from its span alone, so a span that is exported again gives repeats.
 func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*event.Event)) (k *skeleton, failure error) {
+	if err := span.Unreadable(); err != nil {
+		return nil, err
+	}
 	k = &skeleton{Skeleton: span.Skeleton()}
 	if !k.Valid() {
 		return nil, errors.New("the trace's id must have 32 hexadecimal digits, and the span's 16")
@@ -76,7 +91,7 @@ func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*ev
 			p := placed{e.Entity, strings.Clone(e.Key), at.End}
 			k.Service = serviceOf(span)
 			if e.ID = (event.ID{Source: k.source(at.End), Seq: k.count(p) + 1}); !e.Dropped {
-				e.After, e.Unsure = []event.ID{s.peers.reference(at, markBefore)}, true
+				e.After, e.Unsure = []event.ID{s.peers.reference(k.Trace, callOf(at)|k.fingerprint(), markBefore)}, true
 			}
 			if found, err = mapping.Seal(&e); found {
 				k.Events = append(k.Events, p)

@@ -140,10 +140,17 @@ func (h *history) call(client *running, depth int) *step {
 	case h.IntN(6) == 0: // a timeout
 		client.Status = &otel.Status{Code: otel.Status_STATUS_CODE_ERROR}
 		return h.end(client, client.start.at+3*h.pause(), nil)
+	case h.IntN(5) == 0: // a cancellation, which leaves no status
+		return h.end(client, client.start.at+3*h.pause(), nil)
 	case sloppy && h.IntN(2) == 0: // a proxy tries twice
 		_, answer = serve()
 	case sloppy: // the server answers at once
 		answer = h.happen(there, start.at+1, nil)
+	}
+	if h.IntN(2) == 0 {
+		client.Status = &otel.Status{Code: otel.Status_STATUS_CODE_OK}
+	} else {
+		client.Attributes = append(client.Attributes, attribute("http.response.status_code", "200"))
 	}
 	return h.end(client, answer.at+h.pause(), answer)
 }

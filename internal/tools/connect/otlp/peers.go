@@ -27,6 +27,8 @@ const (
 
 	// endBit is set in the call of a span's end.
 	endBit = 1
+	// The call of a span's own event has its fingerprint in these bits. The rest are a hash of its id.
+	fingerprintBits, serverBit = 0xfffe, 2
 	// A reference stands for all before its moment, or for that moment's own events too.
 	markBefore, markThrough = 2, 3
 )
@@ -48,12 +50,15 @@ type peers []*peer
 
 func (all peers) of(trace string) *peer { return all[xxhash.Sum64String(trace)%uint64(len(all))] }
 
-func (all peers) reference(m replay.Moment, mark uint64) event.ID {
-	return event.Reference{Writer: all.of(m.Trace).name + "/" + m.Trace, Call: callOf(m), Mark: mark}.ID()
+func (all peers) reference(trace string, call, mark uint64) event.ID {
+	return event.Reference{Writer: all.of(trace).name + "/" + trace, Call: call, Mark: mark}.ID()
 }
 
+// spanIn returns what all calls for one span's id have in common.
+func spanIn(call uint64) uint64 { return call &^ (fingerprintBits | endBit) }
+
 func callOf(m replay.Moment) uint64 {
-	call := xxhash.Sum64String(m.Span) >> 1 &^ endBit
+	call := spanIn(xxhash.Sum64String(m.Span) >> 1)
 	if m.End {
 		call |= endBit
 	}

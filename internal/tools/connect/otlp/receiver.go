@@ -183,7 +183,7 @@ func (r *receiver) takeSpans(request *http.Request, body []byte, isProto bool) (
 		k, failure := r.translate(&mapper, span, func(e *event.Event) { batch.Add(e, false) })
 		if failure != nil {
 			at := span.Skeleton()
-			r.out.Reject(fmt.Sprintf("%.80s", at.Trace+"/"+at.Span), failure, map[string]json.RawMessage{"span": span.Fields(), "attrs": span.Attrs()})
+			r.out.Reject(fmt.Sprintf("%.80s", at.Trace+"/"+at.Span), failure, span.Content())
 		}
 		if k != nil {
 			skeletons = append(skeletons, k)

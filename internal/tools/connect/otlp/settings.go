@@ -47,7 +47,6 @@ func Read(settings, events rules.Field) *Source {
 	if s.tls != nil && len(s.tls.Certificates) == 0 {
 		f["tls"].Report("tls has no certificate to serve", "give cert-file and key-file")
 	}
-	s.assembler = newAssembler(readPeers(f["peers"], s.listen), cmp.Or(f["wait"].Duration(), defaultWait))
 	for _, entry := range mapping.Read(events, []string{"span", "attrs"}, "at") {
 		if entry.Fields["at"].Choice("start", "end") == "start" {
 			s.entries[0] = append(s.entries[0], entry)
@@ -55,6 +54,7 @@ func Read(settings, events rules.Field) *Source {
 			s.entries[1] = append(s.entries[1], entry)
 		}
 	}
+	s.assembler = newAssembler(readPeers(f["peers"], s.Connector().Name+" "+s.listen), cmp.Or(f["wait"].Duration(), defaultWait))
 	return s
 }
 
@@ -84,7 +84,8 @@ func (s *Source) checkListen(field rules.Field) {
 	}
 }
 
-func readPeers(list rules.Field, listen string) (all peers) {
+// readPeers takes the identity of a connector that has none. Identities are part of events, so they must follow from the file alone.
+func readPeers(list rules.Field, alone string) (all peers) {
 	const hint = "write peers: ['https://rove-1:4318', 'https://rove-2:4318']"
 	for _, item := range list.List("a peer", hint) {
 		text := item.Text()
@@ -96,8 +97,7 @@ func readPeers(list rules.Field, listen string) (all peers) {
 		}
 	}
 	if len(all) == 0 {
-		host, _ := os.Hostname() // the address alone will do
-		return peers{newPeer(host+" "+listen, nil)}
+		return peers{newPeer(alone, nil)}
 	}
 	slices.SortFunc(all, func(a, b *peer) int { return strings.Compare(a.name, b.name) })
 	return all

@@ -24,7 +24,7 @@ depot = service("depot", sys.argv[2])
 
 
 def call(name, parcel):
-    with shop("POST", kind=SpanKind.CLIENT):
+    with shop("POST", kind=SpanKind.CLIENT, attributes={"http.response.status_code": 200}):
         headers = {}
         propagate.inject(headers)
         attributes = {"parcel.id": parcel, "amount": 12.5}
