@@ -151,7 +151,7 @@ func (s *arrivals) Late(late []peerproto.Arrival, key string, e *event.Event) []
 // Committed notes that an event holds nothing back any more. If something had waited for its key before it came, that may have been another try of it.
 func (n *Node) Committed(key string, e *event.Event, now time.Duration, tell func(*event.Event) bool) {
 	mayBeRetry := n.standing.retries && n.HeldSince(key) < e.Arrived-slowRound && tell(e)
-	if !mayBeRetry && !n.Remembers() {
+	if !mayBeRetry && !n.Remembers() && now >= n.quickRetries.until {
 		return
 	}
 	n.mu.Lock()
@@ -160,6 +160,8 @@ func (n *Node) Committed(key string, e *event.Event, now time.Duration, tell fun
 	digest := eventDigest(k, e)
 	if mayBeRetry || n.awaits(digest) && n.events[digest].shared() {
 		n.news = append(n.news, news{digest, k, true})
+	} else {
+		n.quickRetries.add(digest, k, now)
 	}
 	n.settle(digest, k, judgement{}, now)
 }

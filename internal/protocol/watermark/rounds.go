@@ -51,6 +51,7 @@ func (n *Node) Tick(m Moment) {
 	r := &n.rounds
 	r.tree.study(m.View)
 	n.ticks.note(m.Now)
+	n.quickRetries.tick(m)
 	round := m.Now.Truncate(slowRound)
 	if quick := m.Now.Truncate(quickRound); round <= r.latest && r.tree.rows == 1 && r.due < quick {
 		round = quick
@@ -185,4 +186,5 @@ func (n *Node) conclude(m Moment, w *Word) {
 		n.rounds.noteCrowded(m.Now)
 	}
 	n.standing.take(w, m.View)
+	n.tellQuickRetries(m.Now)
 }

@@ -55,10 +55,11 @@ type Node struct {
 	FoldAgain func(*LateAnswer)
 
 	arrivals
-	letters  letters
-	ticks    ticks
-	rounds   rounds
-	standing standing
+	letters      letters
+	ticks        ticks
+	quickRetries quickRetries
+	rounds       rounds
+	standing     standing
 }
 
 // OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.

@@ -33,3 +33,18 @@ func TestARefusedAnswerCountsIfItsNodeEndsOnceItOwesNoLetter(t *testing.T) {
 	s.ack(s.home, answerEvent)
 	s.wantVerdicts("k answered satisfied")
 }
+
+// The retry is stored before any round has told its host that the key is held.
+func TestAnEventThatARestartingNodeRefusedHoldsNothingOnceItIsStored(t *testing.T) {
+	s := raceStage(t)
+	n, reader := s.followingSpare(), s.follow(s.home)
+	n.Do(func(c *core.Core) { c.Control().Restart() })
+	s.await(time.Minute, "the node may stop", func() bool { return n.Core.Handover().Over })
+	s.Run(50 * ms)
+	s.ack(s.home, askEvent)
+	n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{causeEvent}, 0) })
+	s.ack(s.witness, causeEvent)
+	s.await(time.Second, "the letters are confirmed", func() bool { return !n.Core.OwesLetters() })
+	n.Kill()
+	s.await(raceWithin+2*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
+}
