@@ -117,6 +117,11 @@ func (w *endWatch) mayBeOpen() bool {
 	})
 }
 
+// hasMovedOn reports whether a transaction is open that is not the ticket's, or has lost the ticket to a reset.
+func (w *endWatch) hasMovedOn() bool {
+	return w != nil && w.shown && w.look(time.Second) == txOver && !isDone(w.tx) && w.read(func() bool { return w.session.TxStatus() == 'T' })
+}
+
 // during runs a statement that does not end the transaction, so that no look need wait for it.
 func (w *endWatch) during(run func() error) {
 	if w != nil && w.mayBeOpen() {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,7 @@ func (c *Client) keepUnopened(text string) *call {
 
 // takeSecret follows a node's greeting.
 func (c *Client) takeSecret(secret string) {
-	if err := c.seals.Add(secret, c.options.Secret == "" && c.options.Token != ""); err != nil {
+	if err := c.seals.Add(secret, c.options.Secret == "" && (c.options.Token != "" || runtime.GOOS != "linux")); err != nil {
 		c.report(err)
 	}
 	u := &c.unopened
@@ -99,7 +100,7 @@ func newSealer(o *Options) (*causal.Sealer, error) {
 
 // machineSecret serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients
 // share one machine and keep to this. Linux draws it at boot.
-// Elsewhere no other process can read this one's sealed tokens.
+// Elsewhere no other process has it, so a client takes the cluster's.
 func machineSecret() string {
 	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -72,7 +71,12 @@ func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *
 	var first uint64 // the ticket of the transaction that gave the name
 	// Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
 	t.announce = func(ctx context.Context, k *ticket) error {
-		if k.sources == nil {
+		defer watch.Load().reset()
+		if len(k.sources) == 0 && t.gap {
+			t.gap = false
+			return t.announceLate(ctx, k)
+		}
+		if t.gap = false; len(k.sources) == 0 {
 			k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
 			t.openGate(k)
 			t.hold(k.gate, []ID{k.gate.entrance()})
@@ -85,49 +89,50 @@ func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *
 			k.gate.later.join(lostToken)
 		}
 		_, err := tx.ExecContext(ctx, set)
-		watch.Load().reset()
 		return err
 	}
 	return &Tx{Tx: tx, TxEvents: t, watch: watch}
 }
 
-var (
-	quotedSQL = regexp.MustCompile(`(?s)'.*?'|".*?"|--[^\n]*|/\*.*?\*/|\$[a-zA-Z_]*\$.*?\$[a-zA-Z_]*\$`)
-	// controlSQL matches a statement that begins a transaction or, with its group, ends one.
-	controlSQL = regexp.MustCompile(`(?is)^(?:\s|--[^\n]*|/\*.*?\*/)*` +
-		`(?:(?:begin|start)\b|(commit|end|rollback|abort)(?:\s+(?:work|transaction|and|no|chain))*\s*(?:$|--|/\*))`)
-)
-
-// controls reports whether a query begins a transaction, and whether it ends one.
-func controls(query string) (begins, ends bool) {
-	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") {
-		query = quotedSQL.ReplaceAllString(query, " ")
-	}
-	for statement := range strings.SplitSeq(query, ";") {
-		if match := controlSQL.FindStringSubmatch(statement); match != nil {
-			begins, ends = begins || match[1] == "", ends || match[1] != ""
-		}
-	}
-	return begins, ends
-}
-
 // run runs a query of the program's, with [TxEvents.Include]. If that ends the transaction, the next one gets a new ticket.
 func (tx *Tx) run(ctx context.Context, query string, run func() error) {
-	begins, ends := controls(query)
 	tx.mu.Lock()
 	tx.include(ctx)
-	if begins {
+	text := readSQL(query, tx.ticket != nil || tx.gap)
+	if text.ends {
+		tx.resume(ctx)
+	}
+	if text.begins {
 		if tx.entered = false; tx.ticket != nil && tx.look(time.Second) == txOver {
 			tx.handOver(tx.ticket, false, nil)
 		}
-	} else if !ends || strings.Contains(query, ";") {
+	} else if !text.ends || strings.Contains(query, ";") {
 		_ = tx.enter(ctx) // the query fails too
 	}
+	if tx.gap = tx.gap || text.hides; tx.ticket != nil && text.prepares {
+		tx.ticket.prepared = true
+	}
 	tx.mu.Unlock()
-	if ends {
+	if text.ends {
 		_ = tx.commit(run)
 	} else {
 		tx.watch.Load().during(run)
+	}
+	if text.loses && tx.announce != nil {
+		tx.lose(errHiddenStatements)
+	}
+}
+
+var errHiddenStatements = errors.New("one text of SQL has a whole transaction that the library did not begin; send it in parts")
+
+// resume precedes a commit. If the open transaction has no ticket, as after a reset or a new start, it gets one. The caller holds mu.
+func (tx *Tx) resume(ctx context.Context) {
+	if tx.ticket != nil && tx.watch.Load().hasMovedOn() {
+		tx.handOver(tx.ticket, false, nil)
+		tx.gap = true
+	}
+	if tx.gap {
+		_ = tx.enter(context.WithoutCancel(ctx)) // the commit fails too
 	}
 }
 
@@ -176,6 +181,9 @@ func (tx *Tx) QueryRow(query string, args ...any) *sql.Row {
 // Commit is that of [sql.Tx]. The flow then follows whatever was committed.
 func (tx *Tx) Commit() error {
 	defer tx.end()
+	tx.mu.Lock()
+	tx.resume(tx.ctx)
+	tx.mu.Unlock()
 	return tx.commit(func() error { return tx.watch.Load().release(tx.Tx.Commit()) })
 }
 

@@ -28,12 +28,13 @@ var (
 // ticket stands for a transaction, whose events only the database knows, because of triggers and savepoints.
 // The flow gets it as a reference, for which a relay answers. In turn, the events that SQL writes refer to a note of the flow.
 type ticket struct {
-	number  uint64
-	sources []string
-	token   string // the flow's past, with the reference to the note
-	note    *call
-	astray  bool  // the transaction may run in another database than the sources name
-	gate    *gate // nil if the transaction is read-only
+	number   uint64
+	sources  []string
+	token    string // the flow's past, with the reference to the note
+	note     *call
+	astray   bool  // the transaction may run in another database than the sources name
+	prepared bool  // its commit has a second phase, which no wrapper sees
+	gate     *gate // nil if the transaction is read-only
 }
 
 // newTicket has no sources yet.
@@ -65,6 +66,9 @@ func (k *ticket) references(mark uint64) []ID {
 	}
 	return event.JoinIDs(references, nil)
 }
+
+// held returns the token of one who holds the ticket with a mark.
+func (k *ticket) held(mark uint64) Token { return lostIf(refer(k.references(mark)...), k.astray) }
 
 // isTicket reports whether an entry refers to a transaction of a database. An event there needs no such
 // reference, since it follows all that the database has for its key. It could even come to follow itself.
@@ -131,14 +135,13 @@ func (t *TxEvents) seal(k *ticket) bool {
 // handOver gives the flows a ticket, after a commit or a rollback with that error. The caller holds mu.
 func (t *TxEvents) handOver(k *ticket, sealed bool, err error) {
 	mark := uint64(markCommitted)
-	if err != nil {
+	if k.prepared {
+		mark = event.Unread
+	} else if err != nil {
 		mark = markEnded
 	}
 	t.dropTicket()
-	gained := refer(k.references(mark)...)
-	if k.astray {
-		gained = gained.Join(lostToken)
-	}
+	gained := k.held(mark)
 	for _, f := range t.flows {
 		t.client.absorb(f, gained, nil)
 	}

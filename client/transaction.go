@@ -33,6 +33,7 @@ type TxEvents struct {
 	database string  // its name, once that is known
 	ticket   *ticket
 	entered  bool // the database has the ticket
+	gap      bool // statements may have run in an open transaction that has none
 	ended    bool
 }
 
@@ -43,18 +44,36 @@ type TxEvents struct {
 func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, *TxEvents) {
 	t, inner := c.newTxEvents(ctx, inside), new(innerTx)
 	t.look, t.attached = inner.look, true
-	t.announce = func(ctx context.Context, k *ticket) (err error) {
-		ctx = context.WithValue(ctx, innerKey{}, inner)
-		k.sources, err = callSQL[[]string](ctx, inside, "enter", map[string]any{"process": ticketProcess, "call": k.number, "token": k.token})
-		if len(k.sources) > 0 {
-			t.database, _, _ = strings.Cut(k.sources[0][1:], "/")
-			t.openGate(k)
-			t.hold(k.gate, k.gate.probes(event.Unread))
-		}
-		return err
+	t.announce = func(ctx context.Context, k *ticket) error {
+		return t.announceLate(context.WithValue(ctx, innerKey{}, inner), k)
 	}
 	_ = t.enter(t.ctx) // Emit and Commit try again, and return the error
 	return t.ctx, t
+}
+
+// announceLate gives a ticket to a transaction that is under way, and to the events that it has so far.
+func (t *TxEvents) announceLate(ctx context.Context, k *ticket) (err error) {
+	given := map[string]any{"process": ticketProcess, "call": k.number, "token": k.token, "flag": !t.attached}
+	if k.sources, err = callSQL[[]string](ctx, t.inside, "enter", given); len(k.sources) == 0 {
+		return err
+	}
+	t.database, _, _ = strings.Cut(k.sources[0][1:], "/")
+	if t.openGate(k); t.attached {
+		t.hold(k.gate, k.gate.probes(event.Unread))
+	} else {
+		t.hold(k.gate, []ID{k.gate.entrance()})
+	}
+	return err
+}
+
+// lose makes the transaction's flows unsure.
+func (t *TxEvents) lose(cause error) {
+	t.client.forgot(cause)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range t.flows {
+		f.join(lostToken)
+	}
 }
 
 func (c *Client) newTxEvents(ctx context.Context, inside Query) *TxEvents {
@@ -159,7 +178,7 @@ func (t *TxEvents) include(ctx context.Context) *flow {
 	return own
 }
 
-// Export is [Client.Export] with this transaction's events so far. Store the text
+// Export is [Client.Export] with this transaction's events, also its later ones. Store the text
 // only in the same transaction, such as with a message in an outbox of your own.
 func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	t.mu.Lock()
@@ -173,8 +192,8 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 		return "", err
 	}
 	past := t.client.Past(t.ctx).Join(t.client.Past(ctx))
-	if k := t.ticket; k != nil && k.gate != nil { // the events are named instead
-		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.gate.holding.unread, id) })
+	if k := t.ticket; k != nil && k.gate != nil { // the token's reader has seen the commit
+		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.gate.holding.unread, id) }).Join(k.held(markCommitted))
 	}
 	return past.Join(tokenAfter(pending.Events)).String(), nil
 }

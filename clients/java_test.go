@@ -58,9 +58,9 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	db.RelayEnv = access
 	db.Relay(node.URL)
 
-	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported"}
+	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "lone-statement", "after-read-only"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
-	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, []string{"pooled", "unwrapped"})...)
+	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, []string{"pooled", "unwrapped", "paid-in-a-pool"})...)
 	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -72,6 +72,8 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	for _, parcel := range unpaid {
 		localtest.Want(t, node, parcel, "paid-first", verdict.Violated)
 	}
+	localtest.Want(t, node, "paid-in-a-pool", "ordered-first", verdict.Inconclusive)
+	localtest.Want(t, node, "paid-in-a-pool", "paid-first", verdict.Inconclusive)
 	localtest.Want(t, node, "pooled", "paid-first", verdict.Inconclusive)
 	localtest.Want(t, node, "unwrapped", "paid-first", verdict.Inconclusive)
 }

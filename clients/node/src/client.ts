@@ -7,7 +7,7 @@ import { Call } from "./call.js";
 import { beyond, type Clock, counted, type EventID } from "./clock.js";
 import { leaveAtExit, type Leaver, skipAtExit } from "./exit.js";
 import { digestOf, fieldsOf, HEADER, sizeOf } from "./fields.js";
-import { type Body, Flow, flows, NO_ORIGIN, strays } from "./flow.js";
+import { type Body, Flow, flows, NO_ORIGIN, type Origin, strays } from "./flow.js";
 import { MAX_FLOW_KEYS, shed } from "./gains.js";
 import { Hosts, parsePlace } from "./hosts.js";
 import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
@@ -93,6 +93,8 @@ export class Client {
   #emit(flow: Flow, entity: string, key: string, type: string, attrs?: Attrs): Receipt {
     const json = toJSON(attrs); // first, since a toJSON method may itself emit
     flow.client = this;
+    this.#strays.noteFlow(flow.origin, false);
+    if (flow.origin.follows && this.#strays.flowsHaveHeard) this.#forgot(`an event was emitted, but ${NO_FLOW}`);
     const past = this.#strays.addToClock(flow.clock(asName(entity), asName(key)), flow.origin);
     const receipt = this.#ledger.emit(past, asName(type), json);
     const latest = [{ source: receipt.source, seq: receipt.seq }];
@@ -250,6 +252,11 @@ export class Client {
     if (token.isEmpty) return;
     this.#strays.absorb(token);
     this.#forgot(`a token came back, but ${NO_FLOW}`);
+  }
+
+  /** @internal */
+  heardBy(origin: Origin): void {
+    this.#strays.noteFlow(origin, true);
   }
 
   /** @internal */

@@ -166,6 +166,7 @@ export class Flow {
   absorb(given: Token, client = this.client): void {
     this.client = client;
     if (given.isEmpty) return;
+    client?.heardBy(this.origin);
     const before = this.#settle();
     // A reference that comes back unread is to a body of which this flow may have seen the end.
     const raise = (id: EventID): EventID => (isUnread(id) && before.refs.find((ref) => ref.source === id.source)) || id;

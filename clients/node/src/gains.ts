@@ -1,5 +1,5 @@
 import { beyond, type Clock, type EventID, joinClocks, joinIDs, nameOf } from "./clock.js";
-import type { Flow } from "./flow.js";
+import type { Flow, Origin } from "./flow.js";
 import { Token } from "./token.js";
 
 /** Bounds the keys that emitting adds to one flow, and those that are gathered from others. */
@@ -11,6 +11,8 @@ const MAX_REFS = 8;
 export interface Keeper {
   /** Puts a token in a note, and returns the reference that stands for it. */
   spill(token: Token): EventID;
+  /** Takes note that a unit of work has heard from another. */
+  heardBy(origin: Origin): void;
   /** Has work with no flow follow a branch that has ended. */
   adopt(branch: Flow): void;
 }

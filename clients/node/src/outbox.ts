@@ -7,6 +7,8 @@ export interface Queryable {
   getTransactionStatus?(): string | null;
   /** That of a `pg.Client`, which shows when a transaction ends. */
   readonly connection?: unknown;
+  /** A `pg.Pool` makes a new one each time that it gives a client out. */
+  readonly release?: unknown;
 }
 
 /** Names an event that was written in a transaction. */

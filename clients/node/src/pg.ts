@@ -1,11 +1,8 @@
 import type { Client } from "./client.js";
 import type { Queryable } from "./outbox.js";
 import { begin } from "./session.js";
+import { readSQL } from "./sqltext.js";
 import { TxEvents } from "./transaction.js";
-
-const QUOTED = /'.*?'|".*?"|--[^\n]*|\/\*.*?\*\/|\$[a-z_]*\$.*?\$[a-z_]*\$/gis;
-const BEGINS = /(^|;)\s*(begin|start)\b/i;
-const ENDS = /(^|;)\s*(commit|end|rollback|abort)(\s+(work|transaction|and|no|chain))*\s*(;|$)/i;
 
 /** What `transaction` needs of a connection from a `pg.Pool`. */
 export interface Connection extends Queryable {
@@ -42,13 +39,10 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
  */
 function including<C extends Connection>(db: C, events: TxEvents): C {
   const query = (...args: unknown[]): unknown => {
-    const text = typeof args[0] === "string" ? args[0] : (args[0] as { text?: unknown } | undefined)?.text;
-    const bare = String(text).replace(QUOTED, " ");
-    const ends = ENDS.test(bare);
-    events.include();
-    if (BEGINS.test(bare)) events.leave();
-    else if (!ends || bare.includes(";")) events.enter().catch(ignore); // the query fails too
-    if (!ends) return Reflect.apply(db.query, db, args);
+    const sql = typeof args[0] === "string" ? args[0] : (args[0] as { text?: unknown } | undefined)?.text;
+    const text = readSQL(String(sql), events.isTicketed);
+    events.precede(text);
+    if (!text.ends) return Reflect.apply(db.query, db, args);
 
     const [settle, callback] = [events.seal(true), args.at(-1)];
     if (typeof callback === "function") {
@@ -94,6 +88,7 @@ export async function transaction<C extends Connection, T>(
     events = new TxEvents(rove, db, undefined, database);
     await events.enter();
     const result = await work(including(db, events), events);
+    await events.resume();
     settle = events.seal(true);
     events.end();
     await finish("COMMIT");

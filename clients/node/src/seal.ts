@@ -25,7 +25,7 @@ export class Sealer {
     this.#key = this.#add(secret || machineSecret());
     if (extraSecret) this.#add(extraSecret);
     this.awaitsSecret = !!token;
-    this.#prefersCluster = !secret && !!token;
+    this.#prefersCluster = !secret && (!!token || process.platform !== "linux");
   }
 
   takeClusterSecret(secret: string): void {
@@ -71,7 +71,7 @@ export class Sealer {
 
 /**
  * Serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients share one
- * machine and keep to this. Linux draws it at boot. Elsewhere no other process can read this one's sealed tokens.
+ * machine and keep to this. Linux draws it at boot. Elsewhere no other process has it, so they take the cluster's.
  */
 function machineSecret(): string {
   try {

@@ -62,6 +62,7 @@ class History {
 /**
  * What a process has heard and emitted outside any flow, where nothing says which unit of work did.
  * Work with no flow counts as one, and follows the replies. Any flow that may go on from that work is unsure of them.
+ * In turn, work with no flow may have lost one, so it is unsure once a flow has anything that it would miss.
  */
 export class Strays {
   readonly #replies = new History();
@@ -71,11 +72,20 @@ export class Strays {
   #restAt = 0;
   #restChanges = 0;
   #endless: OpenNote | undefined;
+  #flowsHavePast = false;
+  /** A flow has a past beyond the process's own events. */
+  flowsHaveHeard = false;
 
   constructor(
     private readonly notes: Notes,
     private readonly keeper: Keeper,
   ) {}
+
+  noteFlow({ follows, replies }: Origin, heard: boolean): void {
+    if (follows || replies === Infinity) return; // it is no work's own flow
+    this.#flowsHavePast = true;
+    this.flowsHaveHeard ||= heard;
+  }
 
   absorb(token: Token): void {
     for (const clock of token.clocks.values()) this.#replies.add(clock);
@@ -126,13 +136,13 @@ export class Strays {
 
   /** What an event of a unit of work follows. It follows the process's own events anyway. */
   addToClock(clock: Clock, from: Origin): Clock {
-    const rest = this.#restFor(from);
+    const rest = this.#restFor(from).join(from.follows && this.flowsHaveHeard ? Token.lost : Token.empty);
     return this.#withReplies(rest.isEmpty ? clock : joinClocks(clock, rest.clock(clock.entity, clock.key)), from);
   }
 
   /** What another process follows if a unit of work calls it. */
   addToToken(given: Token, from: Origin): Token {
-    const token = given.join(this.#restFor(from));
+    const token = given.join(this.#restFor(from), from.follows && this.#flowsHavePast ? Token.lost : Token.empty);
     const lists = [this.#replies.latestSince(from.replies), this.#events.latestSince(from.events)];
     if (lists.every((list) => list.length === 0)) return token;
     const named = lists.flat().map(({ entity, key }) => token.clock(entity, key));

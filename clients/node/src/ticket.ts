@@ -1,7 +1,7 @@
 import { randomBytes } from "node:crypto";
 import type { Call } from "./call.js";
 import type { Client } from "./client.js";
-import { counted, type EventID } from "./clock.js";
+import { counted, type EventID, UNREAD } from "./clock.js";
 import { Flow, flows, inFlow } from "./flow.js";
 import type { Gate } from "./gate.js";
 import { Token } from "./token.js";
@@ -30,6 +30,8 @@ export class Ticket {
   sources: readonly string[] = [];
   /** The transaction may run in another database than the sources name. */
   astray = false;
+  /** Its commit has a second phase, which no wrapper sees. */
+  prepared = false;
   readonly #first: Token;
   readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
   readonly #note: Call;
@@ -68,7 +70,13 @@ export class Ticket {
   }
 
   #references(seq: number): Token {
-    return Token.refer(...this.sources.map((source) => ({ source, seq })));
+    const references = Token.refer(...this.sources.map((source) => ({ source, seq })));
+    return this.astray ? references.join(Token.lost) : references;
+  }
+
+  /** The token of one who has seen the commit. */
+  get committed(): Token {
+    return this.#references(COMMITTED);
   }
 
   #catchUp(): void {
@@ -90,8 +98,8 @@ export class Ticket {
     this.#note.end();
     abandoned.unregister(this);
     this.#gate?.end(committed);
-    const references = this.#references(committed ? COMMITTED : ENDED);
-    return this.astray ? references.join(Token.lost) : references;
+    if (this.prepared) return this.#references(UNREAD);
+    return committed ? this.committed : this.#references(ENDED);
   }
 }
 

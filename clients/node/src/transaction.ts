@@ -5,6 +5,7 @@ import { Gate } from "./gate.js";
 import { call, type Queryable, type StoredEvent } from "./outbox.js";
 import { mayHaveMoved } from "./session.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
+import type { SqlText } from "./sqltext.js";
 import { Ticket, TICKET_PROCESS, withoutTickets } from "./ticket.js";
 import { Token } from "./token.js";
 import { FLAG, reportsOf } from "./watch.js";
@@ -35,11 +36,15 @@ export class TxEvents {
   readonly #flows = new Set<Flow | undefined>([flows.getStore()]);
   #database: string | undefined;
   readonly #ownsStart: boolean;
+  /** Without it, nothing shows whether a later transaction on the connection is another's. */
+  readonly #lease: unknown;
   #ticket: Ticket | undefined;
   /** The ticket of the transaction that gave the database's name. */
   #first: number | undefined;
   /** Settles once the database has the ticket. */
   #entered: Promise<unknown> | undefined;
+  /** Statements may have run in an open transaction that has no ticket. */
+  #gap = false;
   #ended = false;
 
   /**
@@ -53,6 +58,7 @@ export class TxEvents {
     database?: string,
   ) {
     [this.#database, this.#ownsStart] = [database, database !== undefined];
+    this.#lease = inside.release;
     void this.enter();
   }
 
@@ -66,10 +72,42 @@ export class TxEvents {
     return entered;
   }
 
-  /** @internal Follows a BEGIN of the program's own, after which the database may lack the ticket. */
-  leave(): void {
-    this.#dropEscaped();
-    this.#entered = undefined;
+  /** @internal Whether the open transaction has a ticket, or gets one before its commit. */
+  get isTicketed(): boolean {
+    return !!this.#ticket || this.#gap;
+  }
+
+  /** @internal Precedes a query of the program's. */
+  precede(text: SqlText): void {
+    this.include();
+    if (text.ends) void this.resume();
+    if (text.begins) {
+      this.#dropEscaped();
+      this.#entered = undefined; // the database may lack the ticket afterwards
+    } else if (!text.ends || text.hasSeveral) {
+      this.enter().catch(() => {}); // the query fails too
+    }
+    if (text.prepares && this.#ticket) this.#ticket.prepared = true;
+    if (text.hides) this.#gap = true;
+    if (text.loses)
+      this.#lose("one text of SQL has a whole transaction that the library did not begin; send it in parts");
+  }
+
+  /** @internal Precedes a commit. If the open transaction has no ticket, as after a reset or a new start, it gets one. */
+  async resume(): Promise<void> {
+    if (this.#hasMovedOn()) {
+      this.#dropEscaped();
+      this.#gap = true;
+    }
+    if (this.#gap) await this.enter().catch(() => {}); // the commit fails too
+  }
+
+  #hasMovedOn(): boolean {
+    return !!this.#ticket?.gate?.hasEscaped() && (this.inside.getTransactionStatus?.() ?? "T") === "T";
+  }
+
+  #lose(cause: string): void {
+    for (const flow of this.#flows) inFlow(flow, () => this.rove.lose(cause));
   }
 
   /** Gives the flows the ticket of a begun transaction that has failed, or that the program has ended unseen. */
@@ -80,7 +118,9 @@ export class TxEvents {
   async #announce(ticket: Ticket): Promise<void> {
     const { rove, inside } = this;
     const reports = reportsOf(inside);
-    if (this.#ownsStart) {
+    const isLate = !this.#ownsStart || (this.#gap && ticket.sources.length === 0);
+    this.#gap = false;
+    if (!isLate) {
       // Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
       ticket.sources = [`?${this.#database}/${TICKET_PROCESS}?${ticket.number}`];
       if ((this.#first ??= ticket.number) !== ticket.number)
@@ -93,7 +133,9 @@ export class TxEvents {
       const entry = call<string[]>(inside, "enter", given);
       const [watched, sources] = await Promise.all([reports?.enter(entry), entry]);
       [ticket.sources, this.#database] = [sources, sources[0]?.slice(1).split("/")[0]];
-      if (sources.length > 0) ticket.guard(() => Gate.ofAttached(sources, watched, rove, inside));
+      if (sources.length === 0) return;
+      if (!this.#ownsStart) ticket.guard(() => Gate.ofAttached(sources, watched, rove, inside));
+      else if (watched) ticket.guard(() => Gate.ofBegun(sources, watched));
     }
     for (const flow of this.#flows) ticket.gate?.warn(flow, rove);
   }
@@ -138,25 +180,33 @@ export class TxEvents {
   }
 
   /**
-   * `Client.export` with this transaction's events so far. Store the text only in the same transaction, such as with
-   * a message in an outbox of your own.
+   * `Client.export` with this transaction's events, also its later ones. Store the text only in the same transaction,
+   * such as with a message in an outbox of your own.
    */
   async export(): Promise<string> {
     await this.enter();
     const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
-    const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id))); // the events are named instead
-    return past.join(tokenAfter(events)).toString();
+    const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id)));
+    return past.join(tokenAfter(events), this.#ticket?.committed ?? Token.empty).toString();
   }
 
   /**
    * Calls `commit`, which must commit the transaction, and throws its error. The flow then follows whatever was
    * committed, also by an ORM's flush in that function or by a deferred trigger.
    *
-   * This runs no statement of its own, unless the constructor's has failed. If that fails again, the transaction is left
+   * This runs no statement of its own, unless the transaction has no ticket. If that fails, the transaction is left
    * for the caller to roll back.
    */
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     await this.enter();
+    if (this.#hasMovedOn()) {
+      if (this.#lease && this.#lease === this.inside.release) {
+        this.seal(true)(true);
+        await this.enter();
+      } else {
+        this.#lose("a transaction has ended before its commit(); give the next its own TxEvents");
+      }
+    }
     const settle = this.seal(false);
     try {
       await commit();

@@ -176,3 +176,11 @@ test("no level of deep imports misses an event unawares", async (t) => {
   };
   rove.import("", () => descend(0));
 });
+
+test("work with no flow may have lost one that has heard of an event", async (t) => {
+  const hops = await Hops.start(t);
+  const bank = hops.process();
+  const paid = fork(() => (bank.emit("parcel", "P1", "paid"), bank.export()));
+  hops.caller.import(paid, () => {});
+  assert.equal(await hops.release(), "missing");
+});

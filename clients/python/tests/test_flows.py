@@ -181,3 +181,19 @@ def test_a_block_goes_on_although_a_generator_ends_an_earlier_one(bank, depot, k
     with depot.flow(""):
         depot.emit("parcel", key + "after", "released")
     assert [outcome(key + "in"), outcome(key + "after")] == ["satisfied", "violated"]
+
+
+def test_the_main_thread_may_have_lost_a_flow(bank, depot, key):
+    with depot.flow(pay(bank, key)):
+        pass
+    depot.emit("parcel", key, "released")
+    assert outcome(key) == "inconclusive"
+
+
+def test_no_level_of_deep_flows_misses_an_event_unawares(bank, key):
+    def descend(level):
+        with bank.flow():
+            descend(level + 1) if level < 14 else bank.emit("parcel", key, "paid")
+            assert bank.export(), level
+
+    descend(0)

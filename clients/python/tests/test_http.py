@@ -139,3 +139,22 @@ def test_the_write_callable_is_counted(bank, depot, key, caller):
         assert caller(depot).get(url).text == "paying, paid"
         depot.emit("parcel", key, "released")
     assert outcome(key) == "satisfied"
+
+
+def test_a_file_that_emits_is_read_in_its_flow(bank, depot, key):
+    class Receipt(io.BytesIO):
+        def read(self, size):
+            if not self.tell():
+                bank.emit("parcel", key, "paid")
+            return super().read(size)
+
+    def serve(_, start_response):
+        start_response("200 OK", [("Content-Length", "4")])
+        return wsgiref.util.FileWrapper(Receipt(b"done"))
+
+    headers = []
+    environ = {"wsgi.file_wrapper": wsgiref.util.FileWrapper}
+    assert list(Middleware(serve, bank)(environ, lambda _, fields: headers.extend(fields))) == [b"done"]
+    with depot.flow(headers):
+        depot.emit("parcel", key, "released")
+    assert outcome(key) == "satisfied"

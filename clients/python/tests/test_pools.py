@@ -10,11 +10,14 @@ from support import PATIENCE, monitor, outcome
 
 PRELUDE = """
 import asyncio, concurrent.futures, multiprocessing, operator, os, re, signal, sys, threading, time
-import rove, rove.futures
+import enum, rove, rove.futures, rove.wsgi
 client, context = rove.Client(), multiprocessing.get_context(sys.argv[2])
 def pay(key): client.emit("parcel", sys.argv[1] + key, "paid"); return key
 def release(key): client.emit("parcel", sys.argv[1] + key, "released")
 def decline(key): raise KeyError(pay(key))
+def pay_unpicklably(key): pay(key); raise KeyError(threading.Lock())
+def pay_by_enum(key): client.emit(enum.StrEnum("Entity", "parcel").parcel, sys.argv[1] + key, "paid")
+def call_bank(key): client.absorb(in_flow(pay, key, ""))
 def give_up(key): sys.exit(pay(key))
 def signal_aside(pipe): threading.Thread(target=lambda: pipe.recv() or signal.raise_signal(signal.SIGTERM)).start()
 def in_flow(work, key, *tokens):
@@ -181,3 +184,31 @@ def test_a_handler_that_cuts_a_workers_finalizers_short_loses_no_event(run, key)
         pool.close(), pool.join()
     """)
     assert monitor(key).get("events") == 1
+
+
+def test_whatever_a_task_hears_or_fails_to_tell_makes_its_parent_unsure(run):
+    program = """
+    with concurrent.futures.ProcessPoolExecutor(1, context) as pool, client.flow(""):
+        assert pool.submit(rove.carry(pay_unpicklably), "unpicklable").exception()
+        pool.submit(pay_by_enum, "enum").result(), pool.submit(call_bank, "called").result()
+        for key in "unpicklable", "enum", "called", "unpaid": release(key)
+    """
+    run(program, **dict.fromkeys(["unpicklable", "enum", "called"], "inconclusive"), unpaid="violated")
+
+
+def test_a_tasks_event_between_two_writes_makes_the_reader_unsure(run):
+    program = """
+    import httpx, rove.httpx
+    def serve(_, start):
+        start("200 OK", [])
+        yield b"paying"
+        yield pool.submit(pay, "streamed").result().encode()
+    depot, server = rove.Client(), httpx.WSGITransport(rove.wsgi.Middleware(serve, client))
+    with concurrent.futures.ProcessPoolExecutor(1, context) as pool:
+        stored = httpx.Client(transport=server).get("http://bank")
+    cache = httpx.MockTransport(lambda _: httpx.Response(200, headers=stored.headers, content=iter([stored.content])))
+    with depot.flow(""):
+        httpx.Client(transport=rove.httpx.Transport(depot, cache)).get("http://bank")
+        depot.emit("parcel", sys.argv[1] + "streamed", "released")
+    """
+    run(program, streamed="inconclusive")

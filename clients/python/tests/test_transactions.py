@@ -1,6 +1,7 @@
 """What the conformance kit does not ask of transactions. clients/python_test.go provides the database and its relay."""
 
 import asyncio
+import functools
 import os
 import time
 
@@ -157,3 +158,39 @@ def test_the_asynchronous_calls(bank, depot, key):
 
     asyncio.run(main())
     assert [outcome(key + end) for end in "abc"] == ["satisfied"] * 3
+
+
+@pytest.mark.parametrize("inner", [transaction, attach])
+def test_only_the_outermost_block_commits(db, bank, key, inner):
+    with bank.flow():
+        with transaction(db, bank):
+            with inner(db, bank) as events:
+                events.emit("parcel", key + "early", "paid")
+                pay_in_sql(db, key)
+            bank.emit("parcel", key + "early", "released")
+        assert [outcome(key + "early"), release(bank, key)] == ["violated", "satisfied"]
+
+
+def test_a_savepoint_in_the_programs_own_transaction_is_no_commit(db, bank, key):
+    with bank.flow():
+        with db.transaction():
+            for name in key + "early", key:
+                with transaction(db, bank):
+                    pay_in_sql(db, name)
+            bank.emit("parcel", key + "early", "released")
+        assert [outcome(key + "early"), release(bank, key)] == ["inconclusive", "satisfied"]
+
+
+@pytest.mark.parametrize("by_orm", [False, True])
+def test_a_retry_within_attach_is_not_misjudged(db, bank, key, by_orm):
+    with bank.flow():
+        with attach(db, bank, functools.partial(db.commit) if by_orm else db.commit):
+            db.rollback()
+            pay_in_sql(db, key)
+        assert release(bank, key) == ("inconclusive" if by_orm else "satisfied")
+
+
+def test_attach_needs_a_transaction(db, bank):
+    db.autocommit = True
+    with pytest.raises(psycopg.Error, match="needs an open transaction"), attach(db, bank):
+        pass

@@ -61,21 +61,27 @@ BEGIN
         RETURN after;
     END IF;
     RETURN (
+        WITH named AS (SELECT * FROM jsonb_each(nullif(after::jsonb, 'null')) UNION ALL SELECT * FROM jsonb_each(other))
         SELECT json_object_agg(key, value) FROM (
-            SELECT DISTINCT ON (key) key, value
-            FROM (SELECT * FROM jsonb_each(nullif(after::jsonb, 'null')) UNION ALL SELECT * FROM jsonb_each(other)) named
-            ORDER BY key, value DESC
+            (SELECT DISTINCT ON (key) key, value FROM named WHERE key NOT LIKE 'token %' ORDER BY key, value DESC)
+            UNION ALL SELECT 'token ' || string_agg(substr(key, 7), ','), '1' FROM named WHERE key LIKE 'token %' HAVING count(*) > 0
         ) latest);
 END $$;
 
--- The name under which this database's relays answer for its tickets. It changes at each start of the server and at a failover, since a relay
+-- A restore makes rove.stored anew, so that it has another id than this.
+IF to_regprocedure('rove.first_table()') IS NULL THEN
+    EXECUTE format('CREATE FUNCTION rove.first_table() RETURNS oid LANGUAGE sql STABLE AS $$ SELECT %s::oid $$', to_regclass('rove.stored')::oid);
+END IF;
+
+-- The name under which this database's relays answer for its tickets. It changes at each start of the server, failover and restore, since a relay
 -- could then take a transaction that happened elsewhere for one with no events. From inside, the start of a disk's copy looks like a restart.
 CREATE OR REPLACE FUNCTION rove.name_of(started timestamptz) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN 'db.' || left(encode(sha256(convert_to(concat_ws(' ',
         rove.id(), (SELECT oid FROM pg_database WHERE datname = current_database()),
         (pg_control_system()).system_identifier, encode(timestamptz_send(started), 'hex'),
-        greatest((pg_control_checkpoint()).timeline_id, (pg_control_recovery()).min_recovery_end_timeline)), 'UTF8')), 'hex'), 12);
+        greatest((pg_control_checkpoint()).timeline_id, (pg_control_recovery()).min_recovery_end_timeline),
+        nullif(to_regclass('rove.stored')::oid, rove.first_table())), 'UTF8')), 'hex'), 12);
 END $$;
 
 CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE sql AS $$
@@ -113,7 +119,7 @@ CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql
     SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
 $$;
 
--- Writes one event, which follows the key's earlier ones here and those in `after`, or with no `after` the transaction's flow.
+-- Writes one event, which follows the key's earlier ones here, those in `after`, and the transaction's flow.
 -- A bad event fails the transaction, so that none commits without its event. It returns the key's row.
 CREATE OR REPLACE FUNCTION rove.append(entity text, key text, type text, attrs json, after json) RETURNS rove.keys LANGUAGE plpgsql AS $$
 DECLARE
@@ -124,6 +130,8 @@ DECLARE
     previous jsonb;
     ticket   text;
     given    boolean := after IS NOT NULL;
+    -- A client library's `after` is an object, and has its flow already.
+    of_sql   boolean := NOT given OR json_typeof(after) = 'string' OR pg_trigger_depth() > 0;
     flow     text[] := rove.flow();
     earlier  int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
     page     text := 'rove.written_' || earlier / 100;
@@ -134,9 +142,13 @@ BEGIN
     IF json_typeof(attrs) NOT IN ('object', 'null') THEN
         RAISE invalid_parameter_value USING MESSAGE = 'rove: the attributes are not a JSON object';
     END IF;
-    -- The relay replaces a source of this form with what the tokens say of the key.
+    -- The relay replaces a source of this form with what the tokens say of the key. A given one
+    -- with references may have this very transaction's ticket, so the start of that tells the relay what to leave out.
     IF json_typeof(after) = 'string' OR NOT given AND flow IS NOT NULL THEN
-        after := json_build_object('token ' || coalesce(after #>> '{}', flow[1]), 1);
+        after := json_build_object('token ' || concat_ws(',', after #>> '{}', flow[1],
+            CASE WHEN after #>> '{}' LIKE '%r2.%' THEN substring(flow[2] FROM '^[^/]+/') END), 1);
+    ELSIF of_sql AND flow IS NOT NULL THEN
+        after := rove.joined(after, jsonb_build_object('token ' || flow[1], 1));
     END IF;
 
     latest := rove.next_number(entity, key);
@@ -171,7 +183,7 @@ BEGIN
             CASE WHEN ticket LIKE '%+?%' THEN 0 WHEN given AND pg_trigger_depth() = 0 THEN 2 ELSE 3 END
         FROM pg_advisory_xact_lock_shared(rove.lock_of(ticket));
     END LOOP;
-    IF NOT given AND flow IS NULL THEN
+    IF of_sql AND flow IS NULL AND coalesce(after::text, 'null') ~ '^(null|[{][^}]*[}])$' THEN
         entry := entry || jsonb_build_object('unlinked', place); -- for rove.link
     END IF;
 
@@ -210,18 +222,31 @@ BEGIN
     RETURN substr(data, 8, 1) || substr(data, 7, 1) || substr(data, 6, 1) || substr(data, 5, 1);
 END $$;
 
--- Writes one event as rove.append does, and returns the token that follows it.
+-- The token that follows one event.
+CREATE OR REPLACE FUNCTION rove.token_of(entity text, key text, source text, seq bigint) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE
+    e     bytea := convert_to(entity, 'UTF8');
+    k     bytea := convert_to(key, 'UTF8');
+    s     bytea := convert_to(source, 'UTF8');
+    token bytea := decode('00', 'hex') || rove.varint(2 * length(e)) || e || rove.varint(length(k)) || k
+        || decode('0001', 'hex') || rove.varint(2 * length(s)) || s || rove.varint(seq);
+BEGIN
+    RETURN 'r1.' || translate(encode(token || rove.crc32(token), 'base64'), E'+/=\n', '-_');
+END $$;
+
+-- Writes one event as rove.append does, and returns the token that follows it, the given token and the transaction's flow.
+-- Of those it drops the key's last event, for which this one stands. Past 128 KiB, a lossy token takes their place.
 CREATE OR REPLACE FUNCTION rove.write(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     latest rove.keys := rove.append(entity, key, type, attrs, after);
-    e      bytea := convert_to(entity, 'UTF8');
-    k      bytea := convert_to(key, 'UTF8');
-    s      bytea := convert_to(latest.source, 'UTF8');
-    token  bytea := decode('00', 'hex') || rove.varint(2 * length(e)) || e || rove.varint(length(k)) || k
-        || decode('0001', 'hex') || rove.varint(2 * length(s)) || s || rove.varint(latest.seq);
+    past   text := nullif(concat_ws(',', CASE json_typeof(after) WHEN 'string' THEN after #>> '{}' END, (rove.flow())[1]), '');
 BEGIN
-    RETURN 'r1.' || translate(encode(token || rove.crc32(token), 'base64'), E'+/=\n', '-_');
+    IF past IS NOT NULL THEN
+        SELECT string_agg(DISTINCT part, ',') INTO past
+        FROM unnest(array_remove(string_to_array(past, ','), rove.token_of(entity, key, latest.source, latest.seq - 1))) part;
+    END IF;
+    RETURN concat_ws(',', CASE WHEN length(past) > 131072 THEN 'r1.ARvfBaU' ELSE past END, rove.token_of(entity, key, latest.source, latest.seq));
 END $$;
 
 -- rove.emit is rove.write. Where an earlier release made it, it still returns nothing, since a new type would fail the prepared statements of running programs.

@@ -31,11 +31,18 @@ func parseRow(parser *event.Parser, line []byte, e *event.Event) error {
 		return nil
 	}
 	texts, after := e.After[i].Source[len(tokenSource):], slices.Delete(e.After, i, i+1)
+	var tickets string // starts those of the row's own database, whose events for the key it follows anyway
 	for text := range strings.SplitSeq(texts, ",") {
+		if strings.HasPrefix(text, "?db.") {
+			tickets = text
+			continue
+		}
 		token, _ := causal.Parse(text) // a damaged or sealed one is lossy, which makes the event unsure
 		after = event.JoinIDs(after, token.Clock(e.Entity, e.Key).Latest)
 	}
-	e.After = slices.DeleteFunc(after, func(id event.ID) bool { return id.Source == e.Source })
+	e.After = slices.DeleteFunc(after, func(id event.ID) bool {
+		return id.Source == e.Source || tickets != "" && strings.HasPrefix(id.Source, tickets)
+	})
 	return nil
 }
 

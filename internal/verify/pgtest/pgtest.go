@@ -128,7 +128,7 @@ func (s *Server) Restart() {
 	s.check(err)
 	defer log.Close()
 	cmd := s.command("postgres", "-h", "127.0.0.1", "-p", strconv.Itoa(s.port), "-k", "",
-		"--deadlock_timeout=50ms", "--dynamic_shared_memory_type=mmap",
+		"--deadlock_timeout=50ms", "--dynamic_shared_memory_type=mmap", "--max_prepared_transactions=2",
 		"--fsync=off") // only processes crash here, and a recovery would sync a thousand files
 	cmd.Stderr = log
 	s.check(cmd.Start())

@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import pickle
 import threading
 import weakref
 from collections.abc import Callable
@@ -22,6 +23,8 @@ _number_of: weakref.WeakKeyDictionary[Flow, int] = weakref.WeakKeyDictionary()
 _awaiting: weakref.WeakValueDictionary[int, Flow] = weakref.WeakValueDictionary()
 _unsent: "weakref.WeakSet[TaskEnded]" = weakref.WeakSet()
 """The results so far of a worker's chunk of tasks. The pool drops them if a later one fails."""
+_results: "weakref.WeakSet[TaskEnded]" = weakref.WeakSet()
+"""Those and the ones that are being pickled, which all fail together."""
 
 
 def carry(work: Callable[P, T]) -> Callable[P, T]:
@@ -54,6 +57,7 @@ class _Carried(Generic[P, T]):
         with LOCK:
             FAMILY.look_around()
             is_whole = self._on_main_thread and not (FAMILY.in_pool or FAMILY.spawned)
+            is_whole &= not any(carrier.has_had_flows for carrier in _carriers())
             token = _past(self._flow or Flow(NO_ORIGIN, _spill, EMPTY if is_whole else LOST))
             if get_spawning_popen():
                 return _inherit, (self._work, token)
@@ -91,6 +95,7 @@ class _Task:
     def _end(self, flow: Flow, result: object) -> "TaskEnded":
         with LOCK:
             _unsent.add(ended := TaskEnded(result, _past(flow), self.flows))
+            _results.add(ended)
             return ended
 
 
@@ -101,19 +106,29 @@ class TaskEnded(Exception):
         return "rove passes the exception above on"
 
     def __reduce__(self) -> tuple[Any, ...]:
+        from multiprocessing.reduction import ForkingPickler
+
         with LOCK:
             _unsent.discard(self)
-        return _arrive, self.args
+        result, token, flows = self.args
+        try:
+            return _arrive, (bytes(ForkingPickler.dumps(result)), token, flows)
+        except BaseException:
+            with LOCK:  # the submitter gets an error, and no token
+                for ended in _results:
+                    if ended.args[2] == flows:
+                        FAMILY.mark_all(ended.args[1], NO_ORIGIN)
+            raise
 
 
-def _arrive(result: T, token: Token, flows: list[int]) -> T:
+def _arrive(result: bytes, token: Token, flows: list[int]) -> object:
     with LOCK:
         if flow := next(filter(None, map(_awaiting.get, flows)), None):
             flow.absorb(token)
         elif not flows:
             for carrier in _carriers():
                 carrier.follow(None, token)
-    return result
+    return pickle.loads(result)
 
 
 def _number(flow: Flow) -> int:

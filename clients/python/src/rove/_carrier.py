@@ -46,7 +46,8 @@ class Carrier:
         self._tickets = _new_tickets()
         self.hosts = Hosts(settings.uninstrumented)
         self._strays = Strays(lambda: self.sender.notes, self.spill)
-        self._has_had_flows = False
+        self.has_had_flows = False
+        self._has_had_branches = False
         self._unopened_bytes = 0
         # What each flow last had to put in a note, and the reference to it, so that a later header needs only the news.
         self._spilled: weakref.WeakKeyDictionary[Flow, tuple[Token, Token]] = weakref.WeakKeyDictionary()
@@ -88,7 +89,7 @@ class Carrier:
         return self.sender.notes.spill(token)
 
     def begin(self, outer: Flow | None, message: Token | None) -> Flow:
-        self._has_had_flows = True
+        self.has_had_flows = True
         FAMILY.look_around()
         flow = (
             outer.inner() if outer else Flow(Origin(False, 0) if message is None else origin_of_message(), self.spill)
@@ -102,7 +103,7 @@ class Carrier:
     def branch(self, flow: Flow | None) -> Flow:
         FAMILY.look_around()
         branch = flow.branch() if flow else Flow(NO_ORIGIN, self.spill, self._past_of_no_flow())
-        self._has_had_flows = True
+        self._has_had_branches = True
         return branch
 
     def join(self, flow: Flow | None, branch: Flow) -> None:
@@ -115,11 +116,12 @@ class Carrier:
         return flow or self._strays.rest
 
     def _past_of_no_flow(self) -> Token:
-        """A new thread inherits no flow, so any but the main one may be working for a flow that it can't see."""
+        """It may be working for a flow that it can't see, as a new thread or the reader of a queue is."""
         if FAMILY.in_pool or FAMILY.spawned:
             self.forgot(_NO_TOKEN)
             return LOST
-        if not self._has_had_flows or threading.current_thread() is threading.main_thread():
+        on_main_thread = threading.current_thread() is threading.main_thread()
+        if not self.has_had_flows and (on_main_thread or not self._has_had_branches):
             return EMPTY
         self.forgot("a thread has no flow; give it one with rove.carry or `with client.flow()`")
         return LOST
@@ -199,6 +201,8 @@ class Carrier:
         return Call(self.sender.notes, self.spill, writer, unseen)
 
     def follow(self, flow: Flow | None, token: Token) -> None:
+        FAMILY.look_around()
+        FAMILY.mark_all(token, flow.origin if flow else NO_ORIGIN)
         if flow:
             flow.absorb(token)
         elif token:

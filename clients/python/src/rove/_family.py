@@ -14,6 +14,7 @@ import threading
 import time
 import traceback
 import zlib
+from collections.abc import Iterable
 
 from ._flow import CURRENT, Origin
 from ._strays import COUNT
@@ -22,6 +23,8 @@ from ._token import Clock, Name, Token, forget
 _NAME = "rove-children"
 _CLOSE_ON_EXEC = 1
 _SLOTS = 1 << 20
+_ANY_KEY = 0
+"""The slot for what has no name, such as the events behind a reference."""
 _STAMP = struct.Struct("QQ")
 """Follows a table's slots, and differs after each mark."""
 _MAX_ANCESTORS = 8
@@ -59,7 +62,7 @@ def _tables_of(pid: int) -> list[mmap.mmap]:
 
 
 def _slot(name: Name) -> int:
-    return zlib.crc32(ascii(name).encode()) % _SLOTS
+    return 1 + zlib.crc32("\0".join(name).encode(errors="replace")) % (_SLOTS - 1)
 
 
 def _modules_running(thread: int | None) -> list[str]:
@@ -110,14 +113,24 @@ class Family:
 
     def mark(self, name: Name, origin: Origin) -> None:
         """Tells of an event, unless its work began with a message to this process, whose answer can have a token."""
+        self._mark(map(_slot, [name]), origin)
+
+    def mark_all(self, token: Token, origin: Origin) -> None:
+        """The same for what a call or a transaction has brought."""
+        if token:
+            self._mark(itertools.chain(map(_slot, token.clocks), [_ANY_KEY] if token.rest else []), origin)
+
+    def _mark(self, slots: Iterable[int], origin: Origin) -> None:
         if self._ancestors and origin.received_by != os.getpid():
-            slot, stamp = _slot(name), _STAMP.pack(os.getpid(), time.monotonic_ns())
-            for table in self._ancestors:
+            for slot, table in itertools.product(slots, self._ancestors):
                 table[slot] = 1
+            stamp = _STAMP.pack(os.getpid(), time.monotonic_ns())
+            for table in self._ancestors:
                 table[_SLOTS:] = stamp
 
     def add_to_clock(self, name: Name, clock: Clock, origin: Origin) -> Clock:
-        return forget(clock) if self._changed_at > origin.since and self._table[_slot(name)] else clock
+        is_marked = self._changed_at > origin.since and (self._table[_ANY_KEY] or self._table[_slot(name)])
+        return forget(clock) if is_marked else clock
 
     def add_to_token(self, token: Token, origin: Origin) -> Token:
         if self._changed_at <= origin.since:

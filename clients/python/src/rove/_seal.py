@@ -3,6 +3,7 @@
 import contextlib
 import hmac
 import os
+import sys
 from pathlib import Path
 
 from cryptography.exceptions import InvalidTag
@@ -25,7 +26,7 @@ class Sealer:
         self._own = self._add(secret or _machine_secret())
         if extra_secret:
             self._add(extra_secret)
-        self._prefers_cluster = bool(bearer) and not secret
+        self._prefers_cluster = not secret and (bool(bearer) or sys.platform != "linux")
         self.awaits_secret = bool(bearer)
         """The client has a bearer token, and no node has answered yet."""
 

@@ -4,17 +4,19 @@ Only the database knows a transaction's events, because of triggers and savepoin
 which is a reference that a relay answers for. In turn, the events that SQL writes refer to a note of the flows.
 """
 
+from __future__ import annotations
+
 import json
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 from ._attrs import as_name, to_json
 from ._carrier import Carrier
-from ._flow import CURRENT, NO_ORIGIN, Flow
+from ._flow import CURRENT, NO_ORIGIN, Body, Flow
 from ._gate import FLAG, Gate, State
 from ._process import LOCK
 from ._text import encode
-from ._token import Name, Token, counted, join_all
+from ._token import UNREAD, Name, Token, counted, join_all
 
 _ENDED, _COMMITTED = 2, 3
 """The marks of a ticket. A commit can fail and yet take effect."""
@@ -64,6 +66,7 @@ class Ticket:
         self._flows = [CURRENT.get()]
         self._sources: list[str] = []
         self._ended = False
+        self._successor: Ticket | None = None
         self._gate = Gate(carrier.sender.notes, look, [])
         self._gained = Flow(NO_ORIGIN, carrier.spill)
         with LOCK:
@@ -74,6 +77,29 @@ class Ticket:
             reference = Token.refer({self._note.source: counted(1)})
             self._token = carrier.write(None, self._first, False, _TOKEN_BYTES, reference)
             self._process, self._number = next(carrier.tickets)
+
+    def sibling(self, carrier: Carrier, look: Callable[[], State]) -> Ticket:
+        """Another ticket in the same database."""
+        return Ticket(carrier, look, self._database)
+
+    def successor(self, look: Callable[[], State]) -> Ticket:
+        """The ticket for a transaction that has taken the place of this one's. It is sealed and ended with this."""
+        self._successor = self.sibling(self._carrier, look)
+        self._successor._flows = self._flows
+        return self._successor
+
+    def is_open_for(self, carrier: Carrier) -> bool:
+        return not self._ended and self._carrier is carrier
+
+    def has_escaped(self) -> bool:
+        with LOCK:
+            self._gate.look()
+            return self._gate.escaped
+
+    def lose(self, cause: str) -> None:
+        with LOCK:
+            for flow in self._flows:
+                self._carrier.lose(flow, cause)
 
     def _references(self, mark: int) -> Token:
         return Token.refer(dict.fromkeys(self._sources, mark))
@@ -132,7 +158,7 @@ class Ticket:
     def export(self, pending: str) -> str:
         with LOCK:
             past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._gate.body.refs)
-        return encode(past.join(_token_after(json.loads(pending)["events"])))
+        return encode(join_all([past, _token_after(json.loads(pending)["events"]), self._references(_COMMITTED)]))
 
     def _catch_up(self) -> None:
         self._gained.absorb(self._past().since(self._first))
@@ -144,6 +170,8 @@ class Ticket:
                 self._catch_up()
                 self._note.wrote(1)
                 self._gate.seal()
+        if self._successor:
+            self._successor.seal()
 
     def abort(self) -> None:
         """Precedes a rollback, after which the driver no longer shows whether the program had committed."""
@@ -153,12 +181,28 @@ class Ticket:
 
     def end(self, committed: bool, may_have_committed: bool) -> None:
         """Unless it was sealed first, the commit's place among the flows' events is unknown."""
+        if self._successor:
+            self._successor.end(committed, may_have_committed)
         with LOCK:
             self._ended = True
             self._gate.end(committed)
             self._catch_up()
             self._note.end()
-            if may_have_committed or self._gate.escaped:
-                mark = _ENDED if may_have_committed and not committed else _COMMITTED
-                for flow in self._flows:
-                    self._carrier.follow(flow, self._references(mark))
+            if self._gate.escaped:  # it may only have been prepared, or reset
+                self._hand_over(UNREAD)
+            elif may_have_committed:
+                self._hand_over(_COMMITTED if committed else _ENDED)
+
+    def _hand_over(self, mark: int) -> None:
+        """While the driver shows that the transaction goes on, as after a savepoint, the flows are unsure of it."""
+
+        def is_over() -> bool:
+            if body.refs is unread and self._look() is not State.OPEN:
+                body.refs = self._references(mark).refs
+            return body.refs is not unread
+
+        body = Body(unread := self._references(UNREAD).refs, is_over)
+        for flow in self._flows:
+            if not is_over():
+                self._carrier.holder(flow).hold(body)
+            self._carrier.follow(flow, Token.refer(body.refs))

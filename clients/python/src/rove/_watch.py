@@ -12,6 +12,7 @@ import psycopg
 from psycopg.pq import TransactionStatus
 
 from ._gate import FLAG, State
+from ._ticket import Ticket
 
 AnyConnection = psycopg.Connection[Any] | psycopg.AsyncConnection[Any]
 
@@ -32,8 +33,11 @@ class Watch:
         self._thread = threading.get_ident()
         self._was_flagged = _is_flagged(connection)
         self._shown = self._over = False
+        self.ticket: Ticket | None = None
+        """The latest."""
 
-    def entered(self, connection: AnyConnection) -> None:
+    def entered(self, connection: AnyConnection, ticket: Ticket) -> None:
+        self.ticket = ticket
         self._shown = not self._was_flagged and _is_flagged(connection)
 
     def look(self) -> State:

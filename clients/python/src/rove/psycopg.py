@@ -51,7 +51,7 @@ class Events:
         _run(self._connection, self._ticket.write(names, type, name_each_other(names, attrs)))
 
     def export(self) -> str:
-        """`Client.export` with this transaction's events so far. Store the text only in the same transaction."""
+        """`Client.export` with all of this transaction's events. Store the text only in the same transaction."""
         return self._ticket.export(_run(self._connection, PENDING))
 
     def include(self) -> None:
@@ -92,6 +92,8 @@ def transaction(connection: Connection[Any], client: Client) -> Iterator[Events]
             _run(connection, attempt.announce(known or _run(connection, MARK)))
             with attempt.work() as ticket:
                 yield Events(connection, ticket)
+                if entry := _next_entry(connection, ticket):
+                    entry.take(_run(connection, entry.query))
         if attempt.worked:
             return
 
@@ -109,6 +111,8 @@ async def async_transaction(connection: AsyncConnection[Any], client: Client) ->
                 await _await(connection, attempt.announce(known or await _await(connection, MARK)))
                 with attempt.work() as ticket:
                     yield AsyncEvents(connection, ticket)
+                    if entry := _next_entry(connection, ticket):
+                        entry.take(await _await(connection, entry.query))
         if attempt.worked:
             return
 
@@ -117,15 +121,18 @@ async def async_transaction(connection: AsyncConnection[Any], client: Client) ->
 def attach(connection: Connection[Any], client: Client, commit: Callable[[], object] | None = None) -> Iterator[Events]:
     """Adds events to a transaction that something else commits, such as an ORM.
 
-    The end of the block counts as the commit. It calls `commit`, or else the commit must come next.
+    The end of the block calls `commit`. With none, the commit must come next, or be that of an outer block.
     """
-    watch = watch_of(connection)
-    ticket, committed = Ticket(client._carrier, watch.look), False
+    if not commit and (outer := _outer_ticket(connection, client)):
+        yield Events(connection, outer)
+        return
+    entry = _Entry(connection, client)
+    ticket, committed = entry.ticket, False
     try:
-        result = _run(connection, ticket.enter())
-        watch.entered(connection)
-        ticket.entered(result)
+        entry.take(_run(connection, entry.query))
         yield Events(connection, ticket)
+        if later := _next_entry(connection, ticket, is_ours=commit == connection.commit):
+            later.take(_run(connection, later.query))
         ticket.seal()
         if commit:
             commit()
@@ -139,13 +146,16 @@ async def async_attach(
     connection: AsyncConnection[Any], client: Client, commit: Callable[[], Awaitable[object]] | None = None
 ) -> AsyncIterator[AsyncEvents]:
     """`attach` on an `AsyncConnection`."""
-    watch = watch_of(connection)
-    ticket, committed = Ticket(client._carrier, watch.look), False
+    if not commit and (outer := _outer_ticket(connection, client)):
+        yield AsyncEvents(connection, outer)
+        return
+    entry = _Entry(connection, client)
+    ticket, committed = entry.ticket, False
     try:
-        result = await _await(connection, ticket.enter())
-        watch.entered(connection)
-        ticket.entered(result)
+        entry.take(await _await(connection, entry.query))
         yield AsyncEvents(connection, ticket)
+        if later := _next_entry(connection, ticket, is_ours=commit == connection.commit):
+            later.take(await _await(connection, later.query))
         ticket.seal()
         if commit:
             await commit()
@@ -165,6 +175,48 @@ def follow(connection: Connection[Any], client: Client, *keys: tuple[str, Key]) 
 async def async_follow(connection: AsyncConnection[Any], client: Client, *keys: tuple[str, Key]) -> None:
     """`follow` on an `AsyncConnection`."""
     take_latest(client._carrier, await _await(connection, ask_latest(distinct(keys))))
+
+
+class _Entry:
+    """Gives a ticket to a transaction that is under way, and to the events that it has so far."""
+
+    def __init__(self, connection: AnyConnection, maker: Client | Ticket) -> None:
+        """It is given a client, or the ticket whose transaction this one has replaced."""
+        self._connection = connection
+        self._watch = watch = watch_of(connection)
+        if isinstance(maker, Ticket):
+            self.ticket = maker.successor(watch.look)
+        else:
+            self.ticket = (watch.ticket.sibling if watch.ticket else Ticket)(maker._carrier, watch.look)
+        self.query = self.ticket.enter()
+
+    def take(self, result: str) -> None:
+        if is_idle(self._connection):
+            raise psycopg.errors.NoActiveSqlTransaction("rove: attach needs an open transaction, or autocommit off")
+        self._watch.entered(self._connection, self.ticket)
+        self.ticket.entered(result)
+
+
+def _outer_ticket(connection: AnyConnection, client: Client) -> Ticket | None:
+    """That of a block around this one, whose commit is the true one. The current flow joins it."""
+    ticket = watch_of(connection).ticket
+    if not (ticket and ticket.is_open_for(client._carrier)):
+        return None
+    ticket.include()
+    return ticket
+
+
+def _next_entry(connection: AnyConnection, ticket: Ticket, is_ours: bool = True) -> _Entry | None:
+    """Precedes a commit. After a reset or a new start, the open transaction has no ticket.
+
+    An ORM may have given the connection back to its pool, so that transaction may be another's.
+    """
+    if connection.pgconn.transaction_status != TransactionStatus.INTRANS or not ticket.has_escaped():
+        return None
+    if is_ours:
+        return _Entry(connection, ticket)
+    ticket.lose("a transaction has ended inside its block; attach to the next one anew")
+    return None
 
 
 def _names_to_try(connection: AnyConnection) -> list[str]:
@@ -198,7 +250,7 @@ class _Attempt:
     def work(self) -> Iterator[Ticket]:
         assert self._ticket
         self.worked = True
-        self._watch.entered(self._connection)
+        self._watch.entered(self._connection, self._ticket)
         self._ticket.include()
         try:
             yield self._ticket

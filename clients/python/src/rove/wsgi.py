@@ -96,7 +96,7 @@ class _Response:
         """A body that is already made stays as it is, so that the server can still count it or send it as a file."""
         self._body = body
         is_file = isinstance(file_wrapper, type) and isinstance(body, file_wrapper) and self._stated_length()
-        if self._write or not (is_file or isinstance(body, list | tuple)):
+        if self._write or not ((is_file and _is_plain(body)) or isinstance(body, list | tuple)):
             return self
         self._release(whole=True)
         self._serving.close()
@@ -116,6 +116,14 @@ class _Response:
                 self.run(self._body.close)
         finally:
             self._serving.close()
+
+
+def _is_plain(wrapper: object) -> bool:
+    """Whether a server's wrapper has a file whose reads run none of the application's code."""
+    file = getattr(wrapper, "filelike", None) or getattr(wrapper, "file", None)
+    if type(file) in (io.BufferedReader, io.BufferedRandom):
+        file = getattr(file, "raw", None)
+    return type(file) in (io.FileIO, io.BytesIO)
 
 
 class _Input(io.BufferedIOBase):

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -87,7 +88,8 @@ public final class Flow {
   /** Makes a flow that follows the current one, if there is one, and then goes its own way. */
   public static Flow fork() {
     Flow outer = current();
-    if (outer == null) return new Flow(Strays.Origin.FORKED);
+    boolean mayHaveLostOne = ForkJoinTask.inForkJoinPool(); // as the task of a parallel stream has
+    if (outer == null) return new Flow(mayHaveLostOne ? Strays.Origin.NONE : Strays.Origin.FORKED);
     synchronized (outer.lock) {
       return outer.heir(outer.token(), outer.gathers, List.of());
     }

@@ -27,6 +27,7 @@ final class JdbcWrapper {
       case "rollback" -> first == null ? session.rollBack(proceed) : proceed.call();
       case "close", "abort" -> session.abandon(proceed);
       case "isWrapperFor" -> first == Session.class || (Boolean) proceed.call();
+      case "getMetaData" -> session.expose(proceed);
       case "unwrap" -> unwrap(first, proceed);
       default -> proceed.call();
     };
@@ -34,7 +35,7 @@ final class JdbcWrapper {
 
   private Object unwrap(Object type, Flow.Work<Object, Exception> proceed) throws Exception {
     if (type == Session.class) return session;
-    return type == Connection.class ? connection : proceed.call();
+    return type == Connection.class ? connection : session.expose(proceed);
   }
 
   private Object statement(Class<?> type, Object base, SqlText prepared) {

@@ -35,12 +35,12 @@ final class RecentKeys {
     unnamed = true;
   }
 
-  /** Whether a key was added lately and by name. With {@code perhaps}, it is true of every key that was added. */
-  boolean has(Key key, boolean perhaps) {
+  /** It is true of every key that was added, and perhaps of others. */
+  boolean has(Key key) {
     if (!used) return false;
     long hash = key.wideHash();
     long slot = hashes.get((int) hash & SLOTS - 1);
-    return holds(slot, hash) || perhaps && (unnamed || (slot & SHARED) != 0);
+    return holds(slot, hash) || unnamed || (slot & SHARED) != 0;
   }
 
   boolean isEmpty() {

@@ -43,7 +43,7 @@ final class Sealer {
   Sealer(String secret, String extraSecret, String bearer) {
     sealingKey = add(secret.isEmpty() ? machineSecret() : secret);
     if (!extraSecret.isEmpty()) add(extraSecret);
-    prefersCluster = secret.isEmpty() && !bearer.isEmpty();
+    prefersCluster = secret.isEmpty() && !(bearer.isEmpty() && System.getProperty("os.name").equals("Linux"));
     if (bearer.isEmpty()) informed.complete(null);
   }
 

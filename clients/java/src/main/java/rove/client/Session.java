@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -16,12 +17,20 @@ import java.util.stream.Collectors;
  */
 final class Session {
   private static final String EVENTS = " AS e(entity text, key text, source text, seq bigint)";
+  private static final String FAILED_TRANSACTION = "25P02";
+  /** Gives null if the transaction has events. Otherwise those of deferred triggers will follow a token. It needs no schema. */
+  private static final String UNLESS_WRITTEN = "(SELECT CASE WHEN coalesce(current_setting('rove.written', true), '') = ''"
+      + " THEN set_config('rove.flow', ?::json #>> '{}', true) END) flow";
 
   private final Tokens tokens;
   private final Connection db;
   private Ticket ticket;
   /** The program has begun a transaction with SQL, which it can do under auto-commit too. */
   private boolean begun;
+  /** Statements have run in the open transaction, which has no ticket. */
+  private boolean gap;
+  /** The program has a way to the driver's own connection. */
+  private boolean exposed;
 
   private interface Row<T> {
     T read(ResultSet row) throws SQLException;
@@ -55,35 +64,113 @@ final class Session {
     return ticket;
   }
 
-  /** Work with no flow, such as a migration or a poll, gets a ticket only when it emits. Flows would have to doubt each. */
+  /** Work with no flow, such as a migration or a poll, gets a ticket only if it has events. Flows would have to doubt each. */
   Object run(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
     boolean hasFlow = Flow.current() != null;
+    if (hasFlow && text.changesRows() && !inTransaction()) return runAlone(statement);
     if (hasFlow && text.works() && inTransaction() || ticket != null && !hasEscaped()) enter();
     if (hasFlow && text.hides() && (ticket == null || text.ends())) {
       tokens.lose(Flow.current(), "one text of SQL begins or ends a transaction and then goes on; send it in parts");
     }
-    begun = text.begins() || begun && !text.ends();
-    return text.ends() ? commit(statement) : statement.call();
+    return runAsItIs(text, statement);
+  }
+
+  private Object runAsItIs(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
+    try {
+      return text.ends() ? commit(statement, text.prepares()) : statement.call();
+    } finally {
+      begun = text.begins() || begun && !text.ends();
+      gap = ticket == null && (gap || text.hides() || text.works() && !text.ends());
+    }
+  }
+
+  /** Under auto-commit, a statement needs a transaction around it to have a ticket. */
+  private Object runAlone(Flow.Work<Object, Exception> statement) throws Exception {
+    execute("BEGIN");
+    begun = true;
+    try {
+      Object result;
+      try {
+        enter();
+        result = statement.call();
+      } catch (Exception | Error failure) {
+        try {
+          rollBack(() -> execute("ROLLBACK"));
+        } catch (SQLException broken) {
+          failure.addSuppressed(broken);
+        }
+        throw failure;
+      }
+      commit(() -> execute("COMMIT"));
+      return result;
+    } finally {
+      begun = false;
+    }
+  }
+
+  private boolean execute(String sql) throws SQLException {
+    try (Statement statement = db.createStatement()) {
+      return statement.execute(sql);
+    }
+  }
+
+  /** Gives out something by which statements can pass the wrapper by. */
+  Object expose(Flow.Work<Object, Exception> give) throws Exception {
+    exposed = true;
+    return give.call();
   }
 
   Object commit(Flow.Work<Object, Exception> commit) throws Exception {
-    Ticket ending = takeTicket();
-    if (ending == null) return commit.call();
-    ending.include(Flow.current());
-    ending.seal();
+    return commit(commit, false);
+  }
+
+  private Object commit(Flow.Work<Object, Exception> commit, boolean prepares) throws Exception {
+    List<Ticket> ending = new ArrayList<>();
     boolean committed = false;
     try {
+      if (lacksTicket()) enterLate(ending);
+      if (ticket != null) {
+        ticket.include(Flow.current());
+        ticket.seal();
+        ending.add(takeTicket());
+      }
       Object result = commit.call();
       committed = true;
       return result;
     } finally {
-      ending.end(committed);
+      gap = false;
+      for (Ticket each : ending) {
+        if (prepares) {
+          each.lapse();
+        } else {
+          each.end(committed);
+        }
+      }
+    }
+  }
+
+  /** Whether the open transaction may have events that no ticket has. Nothing shows the end of a read-only one. */
+  private boolean lacksTicket() throws SQLException {
+    if (db.isClosed()) return false;
+    return (ticket == null ? gap || exposed : hasEscaped() || ticket.isReadOnly() && !db.isReadOnly()) && inTransaction();
+  }
+
+  /** Gives a ticket to the events so far, and moves any earlier one to the list. */
+  private void enterLate(List<Ticket> earlier) throws SQLException {
+    if (ticket != null) earlier.add(takeTicket());
+    try {
+      boolean isStray = earlier.isEmpty() && Flow.current() == null;
+      if (isStray && query(UNLESS_WRITTEN, tokens.past(null).text(), row -> row.getString(1) != null).get(0)) return;
+      earlier.forEach(enter()::succeed);
+    } catch (SQLException e) {
+      if (!FAILED_TRANSACTION.equals(e.getSQLState())) throw e; // or else the commit says so in its own way
     }
   }
 
   Object rollBack(Flow.Work<Object, Exception> rollback) throws Exception {
     if (hasEscaped()) return commit(rollback);
     Ticket ending = takeTicket();
+    gap = false;
     if (ending != null) ending.discard();
     return rollback.call();
   }
@@ -128,7 +215,7 @@ final class Session {
   String export() throws SQLException {
     Ticket entered = enter();
     Token pending = tokenAfter("json_to_recordset(rove.pending(?)::json -> 'events')", "");
-    return entered.withoutGate(tokens.past(Flow.current())).join(pending).text();
+    return entered.withoutGate(tokens.past(Flow.current())).join(pending).join(entered.committed()).text();
   }
 
   /** A key's events come in order, and the last stands for the others. */

@@ -11,9 +11,11 @@ import java.util.regex.Pattern;
  * @param begins it leaves a transaction of its own open
  * @param hides it may write events where no ticket can be entered first: after a statement that must come before any
  *     query, or after a commit
+ * @param prepares it ends only the first phase of a commit
+ * @param changesRows each of its statements does, so that it means the same in a transaction of its own
  */
-record SqlText(boolean works, boolean ends, boolean begins, boolean hides) {
-  static final SqlText WORK = new SqlText(true, false, false, false);
+record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boolean prepares, boolean changesRows) {
+  static final SqlText WORK = new SqlText(true, false, false, false, false, false);
 
   private static final Pattern QUOTED = Pattern.compile(
       "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|--[^\\n]*+|/\\*.*?\\*/|(\\$(?:[a-z_]\\w*)?\\$).*?\\1");
@@ -25,23 +27,33 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides) {
       Pattern.compile("(?is)(begin|start|lock|show|reset|set(?!\\s+constraints\\b.*\\bimmediate))\\b.*");
   /** Of those, the ones that would fail or mean something else after a query. */
   private static final Pattern MUST_LEAD = Pattern.compile("(?is)(begin|start|lock|set\\s+(local\\s+)?transaction).*");
+  private static final Pattern CHANGES_ROWS = Pattern.compile("(?is)(with\\b.*\\W)?(insert|update|delete|merge)\\s.*");
 
   static SqlText of(String sql) {
-    SqlText text = new SqlText(false, false, false, false);
+    boolean works = false;
+    boolean ends = false;
+    boolean begins = false;
+    boolean hides = false;
+    boolean prepares = false;
+    boolean changesRows = true;
     boolean barred = false;
     for (String part : QUOTED.matcher(sql).replaceAll(" ").split(";")) {
       String statement = part.strip();
+      changesRows &= statement.isEmpty() || CHANGES_ROWS.matcher(statement).matches();
       Matcher end = ENDS.matcher(statement);
       if (end.matches()) {
-        text = new SqlText(text.works, true, end.group("chain") != null, text.hides);
+        ends = true;
+        begins = end.group("chain") != null;
+        prepares |= end.group(1).equalsIgnoreCase("prepare");
         barred = true;
       } else if (statement.isEmpty() || SETS_UP.matcher(statement).matches()) {
-        text = new SqlText(text.works, text.ends, text.begins || BEGINS.matcher(statement).matches(), text.hides);
-        barred |= !text.works && MUST_LEAD.matcher(statement).matches();
+        begins |= BEGINS.matcher(statement).matches();
+        barred |= !works && MUST_LEAD.matcher(statement).matches();
       } else {
-        text = new SqlText(text.works || !barred, text.ends, text.begins, barred);
+        works |= !barred;
+        hides = barred;
       }
     }
-    return text;
+    return new SqlText(works, ends, begins, hides, prepares, works && changesRows);
   }
 }

@@ -1,9 +1,7 @@
 package rove.client;
 
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -13,7 +11,6 @@ import java.util.stream.Stream;
  *
  * <p>In turn, such work may have come from a flow, by way of a thread pool that was not wrapped. So it is unsure of
  * the keys that the process's flows may have heard of, and its callees also of those that they have emitted for.
- * The main thread is in no pool, so it doubts only the keys that flows have lately named.
  */
 final class Strays {
   /** Numbers the replies and events for all clients, since a flow belongs to none of them. */
@@ -32,8 +29,8 @@ final class Strays {
   private long restAt;
   private long restChanges;
   private Notes.Note endless;
-  /** The notes that doubt what flows have had, by whether their reader may be in a pool. */
-  private final Map<Boolean, Notes.Note> hearsay = new HashMap<>();
+  /** The note that doubts what flows have had, or null. */
+  private Notes.Note hearsay;
 
   /**
    * How a unit of work began: whether it is itself work with no flow, and the counts before the first reply and the
@@ -46,7 +43,7 @@ final class Strays {
 
     /** That of work which begins with a message. */
     static Origin now() {
-      return APART.fromNow();
+      return FORKED.fromNow();
     }
 
     Origin fromNow() {
@@ -60,8 +57,7 @@ final class Strays {
 
   /** Returns whether it had any news. A callee gives back the doubt that it was sent, which must not reach flows. */
   synchronized boolean addReply(Token reply, Tokens keeper) {
-    Token token = reply;
-    for (Notes.Note note : hearsay.values()) token = token.without(note.reference::equals);
+    Token token = hearsay == null ? reply : reply.without(hearsay.reference::equals);
     if (token.isEmpty()) return false;
     used = true;
     for (Clock clock : token.clocks().values()) replies.add(clock, COUNT.incrementAndGet());
@@ -109,18 +105,16 @@ final class Strays {
 
   /** The doubt of the keys that flows have had. */
   private synchronized Token referToFlows() {
-    return Token.refer(hearsay.computeIfAbsent(mayBeInPool(), perhaps -> notes.open(
-        about -> about == null || heardByFlows.has(about, perhaps) || emittedByFlows.has(about, perhaps)
-            ? List.of(new Notes.Part(0, Token.LOST)) : List.of(), false)).reference);
+    if (hearsay == null) {
+      hearsay = notes.open(about -> about == null || heardByFlows.has(about) || emittedByFlows.has(about)
+          ? List.of(new Notes.Part(0, Token.LOST)) : List.of(), false);
+    }
+    return Token.refer(hearsay.reference);
   }
 
-  private static boolean mayBeInPool() {
-    return !Thread.currentThread().getName().equals("main");
-  }
-
-  /** Whether work with no flow on this thread may have come from a flow that has heard of a key. */
+  /** Whether work with no flow may have come from a flow that has heard of a key. */
   boolean mayHaveHeard(Key key) {
-    return heardByFlows.has(key, mayBeInPool());
+    return heardByFlows.has(key);
   }
 
   private Clock withReplies(Clock clock, Origin origin) {

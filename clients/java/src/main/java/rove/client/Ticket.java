@@ -63,6 +63,24 @@ final class Ticket {
     if (flows.add(flow) && flow != null && gate != null) flow.hold(gate, tokens);
   }
 
+  /** Takes the flows of a ticket whose transaction this one has replaced. */
+  void succeed(Ticket earlier) {
+    earlier.flows.forEach(this::include);
+  }
+
+  boolean isReadOnly() {
+    return gate == null;
+  }
+
+  /** The token of one who has seen the commit. */
+  Token committed() {
+    return references(COMMITTED);
+  }
+
+  private Token references(long mark) {
+    return Token.joinAll(sources.stream().map(source -> Token.refer(new Entry(source, mark))).toList());
+  }
+
   /** Whether the driver shows that the transaction has ended. */
   boolean hasEscaped() {
     return gate != null && gate.hasEscaped();
@@ -98,7 +116,7 @@ final class Ticket {
     handOver(committed ? COMMITTED : ENDED);
   }
 
-  /** Ends the ticket of a transaction that has escaped, at some unknown place among its flows' events. */
+  /** Ends the ticket of a transaction that has escaped or is prepared, at some unknown place among its flows' events. */
   void lapse() {
     handOver(Entry.UNREAD);
   }
@@ -107,8 +125,7 @@ final class Ticket {
     if (gate != null) gate.end(mark == COMMITTED);
     catchUp();
     note.end();
-    Token references = Token.joinAll(sources.stream().map(source -> Token.refer(new Entry(source, mark))).toList());
-    for (Flow flow : flows) tokens.follow(flow, references);
+    for (Flow flow : flows) tokens.follow(flow, references(mark));
   }
 
   /** Ends the ticket of a transaction that surely has no events. */

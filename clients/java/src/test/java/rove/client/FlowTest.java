@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +94,48 @@ class FlowTest extends WithNode {
     request.run(() -> rove.emit("parcel", "P1", "released"));
     assertEquals("?", node.past("loaded"));
     assertEquals("paid", node.past("released"));
+  }
+
+  @Test
+  void aMessagesFlowDoubtsTheEventsOfAPoolThatIsNotWrapped() throws Exception {
+    Rove rove = node.client();
+    Rove depot = node.client();
+    String reply = rove.importFlow("").call(() -> {
+      pool.submit(() -> rove.emit("parcel", "P1", "paid")).get();
+      return rove.export();
+    });
+    depot.importFlow(reply).run(() -> depot.emit("parcel", "P1", "released"));
+    assertEquals("?", node.past("released"));
+  }
+
+  @Test
+  void aForkInAParallelStreamAndWorkOnTheMainThreadMayHaveLostTheirFlow() throws Exception {
+    Rove rove = node.client();
+    rove.importFlow(Token.refer(rove.tokens.notes.spill(TokenReader.parse(tokenOf("paid"), null))).text());
+    ForkJoinPool workers = new ForkJoinPool(1);
+    CompletableFuture.runAsync(() -> Flow.fork().run(() -> rove.emit("parcel", "P1", "weighed")), workers).join();
+    workers.shutdown();
+    assertEquals("?", node.past("weighed"));
+    CompletableFuture.runAsync(() -> rove.emit("parcel", "P2", "released"), task -> new Thread(task, "main").start()).join();
+    assertEquals("?", node.past("released"));
+  }
+
+  /** An expected failure: the executor gets the same calls as if the first flow had handed the task in. */
+  @Test
+  void aContinuationOfASharedFutureStillRunsInTheFlowThatCompletesIt() {
+    CompletableFuture<String> shared = new CompletableFuture<>();
+    Flow completing = Flow.fork();
+    var ranIn = Flow.fork().call(() -> shared.thenApplyAsync(text -> Flow.current(), Flow.carrying(pool)));
+    completing.run(() -> shared.complete(""));
+    assertEquals(completing, ranIn.join(), "the known bug no longer shows");
+  }
+
+  @Test
+  void noLevelOfDeepImportsMissesAnEventUnawares() {
+    Rove rove = node.client();
+    List<Flow> levels = Stream.iterate(rove.importFlow(""), outer -> outer.call(() -> rove.importFlow(""))).limit(15).toList();
+    levels.get(14).run(() -> rove.emit("parcel", "P1", "paid"));
+    assertTrue(levels.stream().noneMatch(level -> level.token().isEmpty()));
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,8 @@ final class Till {
         db.setAutoCommit(true);
         for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
       }
+      case "lone-statement", "after-read-only" -> payByTrigger(db, parcel);
+      case "paid-in-a-pool" -> Flow.callIn(null, () -> payByTrigger(db, parcel));
       case "no-transaction" -> {
         db.setAutoCommit(true);
         assertThrows(SQLException.class, () -> Outbox.emit(db, "parcel", parcel, "paid"));
@@ -77,10 +80,25 @@ final class Till {
     }
   }
 
+  private static int payByTrigger(Connection db, String parcel) throws SQLException {
+    try (Statement statement = db.createStatement()) {
+      if (parcel.equals("lone-statement")) {
+        db.setAutoCommit(true);
+        assertThrows(SQLException.class, () -> statement.execute("INSERT INTO payments VALUES (1 / 0)"));
+      } else if (parcel.equals("after-read-only")) {
+        statement.execute("SET TRANSACTION READ ONLY");
+        statement.executeQuery("SELECT 1").getStatement().getConnection().commit();
+      }
+      int rows = statement.executeUpdate("INSERT INTO payments VALUES ('" + parcel + "')");
+      if (!db.getAutoCommit()) db.commit();
+      return rows;
+    }
+  }
+
   private void payApart(Connection db, String parcel) throws SQLException {
     String token = Flow.fork().call(() -> {
-      Outbox.emit(db, "parcel", parcel, "paid");
       String exported = Outbox.export(db);
+      Outbox.emit(db, "parcel", parcel, "paid");
       db.commit();
       return exported;
     });

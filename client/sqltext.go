@@ -1,0 +1,48 @@
+package client
+
+import (
+	"regexp"
+	"strings"
+)
+
+const leadingSQL = `(?is)^(?:\s|--[^\n]*|/\*.*?\*/)*`
+
+var (
+	quotedSQL = regexp.MustCompile(`(?s)'.*?'|".*?"|--[^\n]*|/\*.*?\*/|\$[a-zA-Z_]*\$.*?\$[a-zA-Z_]*\$`)
+	// controlSQL has a group for a statement that begins a transaction, and for one that prepares it. Any other match ends it.
+	controlSQL = regexp.MustCompile(leadingSQL + `(?:(begin|start)\b|(prepare\s+transaction)\b|` +
+		`(?:commit|end|rollback|abort)(?:\s+(?:work|transaction|and|no|chain))*\s*(?:$|--|/\*))`)
+	chainSQL = regexp.MustCompile(`(?i)\band\s+chain\b`)
+	// inertSQL matches a statement that writes no event.
+	inertSQL = regexp.MustCompile(leadingSQL + `(?:$|(?:set|reset|show|lock|savepoint)\b)`)
+)
+
+// sqlText is what a text of SQL does to its transaction.
+type sqlText struct {
+	begins, ends bool
+	prepares     bool // for a commit in two phases
+	hides        bool // it leaves a transaction open that may have events, and has no ticket
+	loses        bool // it may commit such a one
+}
+
+// readSQL is told whether the transaction before the text has a ticket.
+func readSQL(query string, ticketed bool) (text sqlText) {
+	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") {
+		query = quotedSQL.ReplaceAllString(query, " ")
+	}
+	bare, open := false, true
+	for statement := range strings.SplitSeq(query, ";") {
+		switch match := controlSQL.FindStringSubmatch(statement); {
+		case match == nil:
+			if bare && !inertSQL.MatchString(statement) {
+				text.hides, text.loses = open, text.loses || !open
+			}
+		case match[1] != "":
+			text.begins, bare, open = true, bare || !ticketed, true
+		default:
+			text.ends, text.prepares, text.loses = true, text.prepares || match[2] != "", text.loses || text.hides
+			text.hides, bare, open = false, true, chainSQL.MatchString(statement)
+		}
+	}
+	return text
+}

@@ -1,0 +1,38 @@
+package clients_test
+
+import (
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/verify/known"
+)
+
+func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(s.URL)
+		for key, pay := range map[string]step{
+			"written":    write("paid", order("written")),
+			"given back": query("SELECT rove.emit('order', 'given back', 'paid', after => to_json(token)) FROM messages"),
+		} {
+			s.do(till, emit("placed", order(key)), transaction(export("INSERT INTO messages VALUES ($1)"), pay, write("filed", order(key))))
+			var text string
+			s.must(nil, s.DB.QueryRow("DELETE FROM messages RETURNING token").Scan(&text))
+			s.caller.Emit(s.caller.Import(s.Context(), text), "order", key, "shipped")
+		}
+		s.want(paidAndShipped("written", "given back")...)
+	})
+}
+
+func TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		ship := query("SELECT rove.emit('order', 'O1', 'shipped')")
+		s.do(s.till(s.URL), emit("paid", order("O1")), plain(attached([]step{query("COMMIT")}, query("ROLLBACK AND CHAIN"), ship)))
+		if !strings.HasSuffix(s.Name(), "/Go") { // whose Attach has no way to the driver's connection
+			s.must(nil, s.shipping("O1", "satisfied"))
+			return
+		}
+		known.Bug(s.T, s.shipping("O1", "satisfied", "inconclusive"), "O1 is violated")
+	})
+}
