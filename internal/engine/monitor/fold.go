@@ -92,8 +92,10 @@ func (m *Monitor) take(e *event.Event, at place) {
 	}
 	stuck := e.Resumes && m.flags&forgetful != 0
 	asks := e.Told != nil && e.Told.Pending && !stuck
-	if asks && !m.fits(c.size()+newBytes+2*event.SizeOfIDs(e.After)) {
-		asks, unsure = false, true
+	var references []byte
+	if asks {
+		references = m.toAsk(e, c.size()+newBytes)
+		asks, unsure = references != nil, unsure || references == nil
 	}
 
 	ready, size := ready && !stuck && !asks, c.size()+newBytes+len(c.edges)*4
@@ -121,7 +123,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		}
 		m.wait(after, stuck || asks)
 		if asks {
-			m.ask(e)
+			m.ask(e, references)
 		}
 	}
 }

@@ -175,7 +175,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	switch arrived := m.arrived(at) || retired.has(e.Seq); {
 	case m.Lacks():
 	case e.IsAnswer():
-		if !m.answer(at, e.Told) {
+		if !m.isAbout(e, at) || !m.answer(at, e.Told) {
 			result = Repeat
 		}
 	case e.Type == event.ForgottenType && (arrived || m.flags&(marked|wasMarked) != 0): // a marked monitor may have lost the real one

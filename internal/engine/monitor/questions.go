@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -17,15 +18,16 @@ import (
 // Question is an event that waits for what its references' notes say.
 type Question struct {
 	event.ID
-	After []event.ID // as it was sent
-	Since time.Duration
+	Digest uint64
+	After  []event.ID // its references, and the events that it names
+	Since  time.Duration
 }
 
 type question struct {
 	waiter int
 	// since is when it was stored, and arrived when its event first reached a node.
 	since, arrived time.Duration
-	after          []byte // aliases the log
+	after          []byte // its references, and before format 5 the rest of its After too. It aliases the log
 }
 
 type questions struct {
@@ -35,6 +37,13 @@ type questions struct {
 
 // LongestPause is the most time between two occasions on which the home asks.
 const LongestPause = time.Minute
+
+const (
+	// Questions of over inlineBytes may take maxQuestionBytes of a state, so that they leave room for events.
+	maxQuestionBytes = maxBytes / 2
+	// maxAskedEdges bounds what one occasion spells out. The other questions wait for the next.
+	maxAskedEdges = 1 << 17
+)
 
 func (q *questions) find(waiter int) (int, bool) {
 	return slices.BinarySearchFunc(q.open, waiter, func(x question, waiter int) int { return x.waiter - waiter })
@@ -79,10 +88,27 @@ func (m *Monitor) mayAnswer(w *waiter) bool {
 	})
 }
 
+// toAsk returns what a question keeps of an event's After, or nil if it has no room beside so many other bytes.
+func (m *Monitor) toAsk(e *event.Event, beside int) []byte {
+	ids := e.After
+	if !m.format4 { // the waiter has the rest, in a piece if that is much
+		ids = slices.DeleteFunc(slices.Clone(ids), event.ID.NamesEvent)
+	}
+	after := event.AppendIDs(nil, ids)
+	taken := len(after)
+	for i := 0; !m.format4 && len(after) > inlineBytes && i < len(m.questions.open); i++ {
+		taken += len(m.questions.open[i].after)
+	}
+	if taken > maxQuestionBytes || !m.fits(beside+2*len(after)) {
+		return nil
+	}
+	return after
+}
+
 // ask opens a question for e, the current event, which has just begun to wait.
-func (m *Monitor) ask(e *event.Event) {
+func (m *Monitor) ask(e *event.Event, after []byte) {
 	c := &m.current
-	m.commit(m.appendQuestion(c.at, question{since: c.now, arrived: cmp.Or(e.Arrived, c.now), after: event.AppendIDs(nil, e.After)}))
+	m.commit(m.appendQuestion(c.at, question{since: c.now, arrived: cmp.Or(e.Arrived, c.now), after: after}))
 }
 
 func (m *Monitor) appendQuestion(at place, q question) []byte {
@@ -109,6 +135,12 @@ func (m *Monitor) decodeAsk(r *codec.Reader) {
 		q.askAt = at
 	}
 	q.open = slices.Insert(q.open, i, x)
+}
+
+// isAbout reports whether an answer is for the waiter at a place, and not for another event that had the same identity. Release 4e200e32 gives no digest.
+func (m *Monitor) isAbout(answer *event.Event, at place) bool {
+	i := m.waiting.find(at)
+	return i != none && (answer.Digest == 0 || m.format.digestOf(answer.Digest) == m.waiting.waiters[i].digest)
 }
 
 // answer gives the waiter at a place the past that was told, and reports whether it had been asking.
@@ -187,8 +219,24 @@ func (m *Monitor) compactQuestions(old []byte) {
 func (m *Monitor) expireQuestions(now time.Duration) {
 	if q := &m.questions; len(q.open) > 0 && q.askAt <= now {
 		m.out.asks = true
-		m.commit(codec.Uint(m.begin(tagAskAt), later(now, min(max(now-q.oldest(), limits.AskAtHome), LongestPause))))
+		pause := min(max(now-q.oldest(), limits.AskAtHome), LongestPause)
+		if len(m.askedTogether()) < len(q.open) {
+			pause = limits.AskAtHome
+		}
+		m.commit(codec.Uint(m.begin(tagAskAt), later(now, pause)))
 	}
+}
+
+// askedTogether returns the oldest open questions, as many as one occasion takes.
+func (m *Monitor) askedTogether() []question {
+	edges := 0
+	for i, q := range m.questions.open {
+		if edges >= maxAskedEdges {
+			return m.questions.open[:i]
+		}
+		edges += m.waiting.waiters[q.waiter].edges.left - 1
+	}
+	return m.questions.open
 }
 
 // AwaitsNotes reports whether a question is open.
@@ -199,10 +247,21 @@ func (m *Monitor) DueQuestions() (due []Question) {
 	if !m.out.asks {
 		return nil
 	}
-	for _, q := range m.questions.open {
-		id := m.history.id(m.waiting.waiters[q.waiter].at)
-		id.Source = string(codec.Unview(id.Source))
-		due = append(due, Question{id, event.ReadIDs(new(codec.NewReader(slices.Clone(q.after)))), q.since})
+	names := map[int]string{}
+	idOf := func(at place) event.ID {
+		if names[at.source] == "" {
+			names[at.source] = strings.Clone(m.history.id(at).Source)
+		}
+		return event.ID{Source: names[at.source], Seq: at.seq}
+	}
+	for _, q := range m.askedTogether() {
+		w, after := m.waiting.waiters[q.waiter], event.ReadIDs(new(codec.NewReader(slices.Clone(q.after))))
+		for edge, ok := w.edges.next(m); ok && !q.isBookmark(); edge, ok = w.edges.next(m) {
+			if edge != w.at {
+				after = append(after, idOf(edge))
+			}
+		}
+		due = append(due, Question{idOf(w.at), w.digest, event.JoinIDs(after, nil), q.since})
 	}
 	return due
 }

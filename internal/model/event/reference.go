@@ -117,3 +117,13 @@ func SizeOfIDs(ids []ID) (size int) {
 	}
 	return size
 }
+
+// Subject is the event that an answer is about. Its digest tells it from another that reuses its identity.
+type Subject struct {
+	Entity, Key string
+	ID          ID
+	Digest      uint64
+}
+
+// Subject returns e as the subject of an answer.
+func (e *Event) Subject() Subject { return Subject{e.Entity, e.Key, e.ID, e.Digest} }

@@ -29,11 +29,11 @@ func (l *lane) askNotes(e *event.Event) *event.Told {
 	if !l.env.Away {
 		return c.notes.Ask(e)
 	}
-	named := event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, After: e.After}
+	named := event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, After: e.After, Digest: e.Digest}
 	named = named.Clone()
 	l.tell(func() {
 		if told := c.notes.Ask(&named); !told.Pending {
-			notesHost{c}.Told(named.Entity, named.Key, named.ID, told)
+			notesHost{c}.Told(named.Subject(), told)
 		}
 	})
 	return pending
@@ -43,9 +43,9 @@ func (l *lane) askNotes(e *event.Event) *event.Told {
 type notesHost struct{ core *Core }
 
 // Told implements notes.Host.
-func (h notesHost) Told(entity, key string, id event.ID, told *event.Told) {
-	l := h.core.laneOfKey(entity, key)
-	l.give(func() { l.host.Told(entity, key, id, told) })
+func (h notesHost) Told(about event.Subject, told *event.Told) {
+	l := h.core.laneOfKey(about.Entity, about.Key)
+	l.give(func() { l.host.Told(about, told) })
 }
 
 // Submit implements notes.Host.

@@ -89,7 +89,7 @@ func (m *muddle) step() error {
 		h.FoldAgain(&watermark.LateAnswer{Event: m.event(), TriedAt: h.env.Now})
 	case 9:
 		e := m.event()
-		h.Told(e.Entity, e.Key, e.ID, new(event.Told))
+		h.Told(e.Subject(), new(event.Told))
 	case 10, 11:
 		m.runAll()
 	default:

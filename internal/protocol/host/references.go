@@ -59,19 +59,22 @@ func (h *Host) endAsking(s *resident) {
 }
 
 // Told implements notes.Host.
-func (h *Host) Told(entity, key string, id event.ID, told *event.Told) {
+func (h *Host) Told(about event.Subject, told *event.Told) {
 	var room [128]byte
-	n := name{key: codec.View(cluster.AppendKey(room[:0], entity, key))}
+	n := name{key: codec.View(cluster.AppendKey(room[:0], about.Entity, about.Key))}
 	n.hash = hashKey(n.key)
 	if s := h.residents.findNamed(n); s != nil && s.operation != nil {
-		if i := slices.IndexFunc(s.events, func(w waiting) bool { return w.asksUntil != 0 && w.event().ID == id }); i >= 0 {
+		if i := slices.IndexFunc(s.events, func(w waiting) bool { return w.asksUntil != 0 && w.event().Subject() == about }); i >= 0 {
 			s.events[i].event().Told, s.events[i].asksUntil = told, 0
 			h.endAsking(s)
 			return
 		}
 	}
 	h.env.Stats.LateAnswers++
-	answer := event.Event{Entity: entity, Key: key, ID: id, Type: event.AnswerType, Arrived: h.env.Now, Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true}}
+	answer := event.Event{
+		Entity: about.Entity, Key: about.Key, ID: about.ID, Digest: about.Digest, Type: event.AnswerType, Arrived: h.env.Now,
+		Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true},
+	}
 	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}})
 	if s := h.residents.findNamed(n); s.phase == parked && h.stalls.of(s.shard).full { // the events before it wait for room
 		last := len(s.events) - 1

@@ -133,7 +133,7 @@ func (n *Notes) send(x *question) {
 
 func (n *Notes) sendQuestion(x *question, to cluster.NodeID, toDesk bool) {
 	m := peerproto.Question{Asker: n.env.Self(), ToDesk: toDesk}
-	m.Question = clientproto.Question{ID: x.id, Reference: x.Reference, Entity: x.inquiry.entity, Key: x.inquiry.key}
+	m.Question = clientproto.Question{ID: x.id, Reference: x.Reference, Entity: x.inquiry.Entity, Key: x.inquiry.Key}
 	n.env.Out.Send(to, m.Append(n.env.Out.Scratch()))
 }
 
@@ -210,12 +210,9 @@ func (n *Notes) repeatQuestions() {
 	for _, x := range a.all {
 		switch q := x.inquiry; {
 		case q == nil:
-		case q.ended || n.env.Now >= q.giveUpAt:
+		case n.endIfDue(q):
 			for _, y := range a.close(x) {
 				n.line(y)
-			}
-			if !q.ended {
-				n.deliver(q)
 			}
 		case n.env.Now >= x.repeatAt && repeats < repeatsInTick:
 			repeats++

@@ -18,8 +18,6 @@ const (
 	sparePerWriter = 1 << 10
 	// maxLeads bounds the references within notes that one inquiry follows, and leadsInTick those of all inquiries in a tick.
 	maxLeads, leadsInTick = 1 << 16, 1 << 14
-	// leastTry is how long a home asks, however long the event has waited.
-	leastTry = time.Second
 )
 
 // The answers that have nothing of their own.
@@ -27,12 +25,6 @@ var (
 	nothingNew = &event.Told{}
 	pending    = &event.Told{Pending: true}
 )
-
-// subject is the event that an inquiry is for.
-type subject struct {
-	entity, key string
-	id          event.ID
-}
 
 // lead is a reference to follow. It is sure if the event surely follows whoever held it.
 type lead struct {
@@ -42,9 +34,12 @@ type lead struct {
 
 // inquiry follows references until it knows all that their notes say of one key.
 type inquiry struct {
-	subject
+	event.Subject
 	after    []event.ID // as it was sent
 	giveUpAt time.Duration
+	// These are set if the event's home asks.
+	storedAt time.Duration
+	shard    int
 	// done, if set, is called in place of the host.
 	done func()
 
@@ -72,7 +67,7 @@ type inquiries struct {
 	paused []*inquiry
 	leads  int // followed in this tick
 	// forHomes has the events that this node asks about as their home.
-	forHomes map[subject]bool
+	forHomes map[event.Subject]bool
 	spare    map[string]int // in use, by writer
 }
 
@@ -105,12 +100,12 @@ func (all *inquiries) remove(q *inquiry) {
 			delete(all.spare, q.spareOf)
 		}
 	}
-	if len(all.forHomes) > 0 {
-		delete(all.forHomes, q.subject)
+	if q.storedAt != 0 {
+		delete(all.forHomes, q.Subject)
 	}
 }
 
-// Ask returns what the notes behind an event's references say. If that is Pending, the host is told later.
+// Ask returns what the notes behind an event's references say. If that is Pending, the host is told once they are known.
 func (n *Notes) Ask(e *event.Event) *event.Told {
 	switch {
 	case n.cache.allEmpty(e.After):
@@ -129,7 +124,7 @@ func (n *Notes) Ask(e *event.Event) *event.Told {
 	for i := range after {
 		after[i].Source = own(after[i].Source)
 	}
-	n.begin(q, subject{own(e.Entity), own(e.Key), event.ID{Source: own(e.Source), Seq: e.Seq}}, after, n.env.Now+n.env.Pending/2)
+	n.begin(q, event.Subject{Entity: own(e.Entity), Key: own(e.Key), ID: event.ID{Source: own(e.Source), Seq: e.Seq}, Digest: e.Digest}, after, n.env.Now+n.env.Pending/2)
 	if n.advance(q) {
 		return n.end(q)
 	}
@@ -141,22 +136,22 @@ func (n *Notes) AskAtHome(name string, questions []monitor.Question) {
 	entity, key := cluster.SplitKey(strings.Clone(name))
 	all := &n.inquiries
 	for _, x := range questions {
-		switch s, giveUpAt := (subject{entity, key, x.ID}), x.Since+n.env.Pending/2; {
+		switch s, giveUpAt := (event.Subject{Entity: entity, Key: key, ID: x.ID, Digest: x.Digest}), x.Since+n.env.Pending/2; {
 		case all.forHomes[s]:
 		case all.hasRoom(x.After), len(x.After) == 0:
 			if all.forHomes == nil {
-				all.forHomes = map[subject]bool{}
+				all.forHomes = map[event.Subject]bool{}
 			}
 			all.forHomes[s] = true
-			n.goOn(n.begin(new(inquiry), s, x.After, max(giveUpAt, n.env.Now+leastTry)))
+			n.goOn(n.begin(&inquiry{storedAt: x.Since, shard: n.env.View.ShardOf(name)}, s, x.After, max(giveUpAt, n.env.Now+n.firstTry(x.Since))))
 		case n.env.Now >= giveUpAt:
-			n.host.Told(entity, key, x.ID, &event.Told{Unsure: true})
+			n.host.Told(s, &event.Told{Unsure: true})
 		}
 	}
 }
 
-func (n *Notes) begin(q *inquiry, s subject, after []event.ID, giveUpAt time.Duration) *inquiry {
-	q.subject, q.after, q.giveUpAt, q.todo = s, after, giveUpAt, q.room.todo[:0]
+func (n *Notes) begin(q *inquiry, s event.Subject, after []event.ID, giveUpAt time.Duration) *inquiry {
+	q.Subject, q.after, q.giveUpAt, q.todo = s, after, giveUpAt, q.room.todo[:0]
 	for _, id := range after {
 		if ref, ok := event.ReferenceOf(id); ok {
 			q.todo = append(q.todo, lead{ref, true})
@@ -187,7 +182,7 @@ func (n *Notes) advance(q *inquiry) bool {
 
 func (n *Notes) learnFromCache(q *inquiry, l lead) bool {
 	cached := n.cache.find(l.Reference)
-	if cached != nil && n.cache.visit(&q.walk, cached, q.entity, q.key, l.sure && len(q.maybe) > 0) {
+	if cached != nil && n.cache.visit(&q.walk, cached, q.Entity, q.Key, l.sure && len(q.maybe) > 0) {
 		q.learn(l, cached.parts)
 	}
 	return cached != nil
@@ -197,14 +192,14 @@ func (n *Notes) learnFromCache(q *inquiry, l lead) bool {
 func (q *inquiry) learn(l lead, parts []part) {
 	for _, p := range parts {
 		sure := l.sure && p.mark == l.Mark
-		for _, id := range p.token.Clock(q.entity, q.key).Latest {
+		for _, id := range p.token.Clock(q.Entity, q.Key).Latest {
 			switch ref, isReference := event.ReferenceOf(id); {
 			case isReference:
 				q.follow(lead{ref, sure})
 			case !id.NamesEvent():
 				q.unsure = true
-			case id.Source == q.id.Source && id.Seq <= q.id.Seq, event.Covers(q.after, id):
-			case sure && id.Source != q.id.Source:
+			case id.Source == q.ID.Source && id.Seq <= q.ID.Seq, event.Covers(q.after, id):
+			case sure && id.Source != q.ID.Source:
 				q.sure = append(q.sure, id)
 			default: // a later event of its own source stands for others, which may have come before this one
 				q.maybe = append(q.maybe, id)
@@ -226,11 +221,15 @@ func (q *inquiry) follow(l lead) {
 	}
 }
 
-// end returns what an inquiry has found. If it is cut short, that is unsure.
-func (n *Notes) end(q *inquiry) *event.Told {
+func (n *Notes) abandon(q *inquiry) {
 	q.ended = true
 	n.inquiries.remove(q)
 	n.cache.close(&q.walk)
+}
+
+// end returns what an inquiry has found. If it is cut short, that is unsure.
+func (n *Notes) end(q *inquiry) *event.Told {
+	n.abandon(q)
 	sure := event.JoinIDs(q.sure, nil)
 	unsure := q.unsure || q.open+len(q.todo) > 0 || slices.ContainsFunc(q.maybe, func(id event.ID) bool { return !event.Covers(sure, id) })
 	if len(sure) == 0 && !unsure {
@@ -238,18 +237,18 @@ func (n *Notes) end(q *inquiry) *event.Told {
 	}
 	told := &event.Told{After: sure, Unsure: unsure}
 	if q.done == nil {
-		n.record(q.subject, told)
+		n.record(q.Subject, told)
 	}
 	return told
 }
 
 // record counts an answer that says something, and has it put in the trace log.
-func (n *Notes) record(s subject, told *event.Told) {
+func (n *Notes) record(s event.Subject, told *event.Told) {
 	if told.Unsure {
 		n.env.Stats.UnsureAnswers++
 	}
 	if n.env.Trace != nil {
-		n.env.Trace(&event.Event{Entity: s.entity, Key: s.key, ID: s.id, Type: event.AnswerType, After: told.After, Unsure: told.Unsure})
+		n.env.Trace(&event.Event{Entity: s.Entity, Key: s.Key, ID: s.ID, Type: event.AnswerType, After: told.After, Unsure: told.Unsure})
 	}
 }
 
@@ -262,7 +261,7 @@ func (n *Notes) goOn(q *inquiry) {
 
 func (n *Notes) deliver(q *inquiry) {
 	if told := n.end(q); q.done == nil {
-		n.host.Told(q.entity, q.key, q.id, told)
+		n.host.Told(q.Subject, told)
 	} else {
 		q.done()
 	}
@@ -272,9 +271,7 @@ func (n *Notes) resumeInquiries() {
 	paused := n.inquiries.paused
 	n.inquiries.paused, n.inquiries.leads = nil, 0
 	for _, q := range paused {
-		if !q.ended && n.env.Now >= q.giveUpAt {
-			n.deliver(q)
-		}
+		n.endIfDue(q)
 		n.goOn(q)
 	}
 }

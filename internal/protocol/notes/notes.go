@@ -15,8 +15,8 @@ import (
 
 // Host is where answers and notes go to be committed.
 type Host interface {
-	// Told gives the answer for an event whose Ask has returned Pending, or that its home has asked about.
-	Told(entity, key string, id event.ID, told *event.Told)
+	// Told gives the answer for an event whose Ask has returned Pending, or that its home has asked about. Only a home is sure to get one.
+	Told(about event.Subject, told *event.Told)
 	Submit(request.Batch)
 }
 

@@ -69,7 +69,7 @@ func (n *Notes) Store(writer string, notes []clientproto.Note, done func(error))
 			continue
 		}
 		n.cache.add(ref, x.Parts, parse(x.Parts))
-		cached, q := n.cache.find(ref), n.begin(new(inquiry), subject{}, []event.ID{ref.ID()}, n.env.Now+limits.ShortenNote)
+		cached, q := n.cache.find(ref), n.begin(new(inquiry), event.Subject{}, []event.ID{ref.ID()}, n.env.Now+limits.ShortenNote)
 		s.left++
 		q.done = func() {
 			if parts, ok := spell(cached.parts); ok {

@@ -90,6 +90,7 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	c := peerproto.Commit{Key: t.key, Base: rec.Version, Version: h.env.NewVersion(), Rules: rec.Rules}
 	var lastHost cluster.NodeID
 	var late []*event.Event
+	onlyAnswers := true
 	for _, p := range t.contenders {
 		if p.delegation == nil || p.delegation.Rules != rec.Rules {
 			continue
@@ -99,7 +100,9 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 			t.costly, t.loaded = true, nil
 			return
 		}
-		lastHost = p.host
+		if onlyAnswers || !c.OnlyAnswers {
+			lastHost, onlyAnswers = p.host, c.OnlyAnswers
+		}
 		if result == monitor.Unfinished || pauses >= enoughPauses || m.Unsaved() >= foldedBytes || len(c.Verdicts) >= env.PortionBytes {
 			break
 		}
@@ -107,6 +110,7 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	if lastHost == 0 {
 		return
 	}
+	c.OnlyAnswers = onlyAnswers
 	env.Describe(&c, m)
 	if !h.mayWrite(&c, rec) {
 		t.loaded = nil
@@ -119,7 +123,8 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	h.answerDelegations(t, c.Receipts, hop{from, lastHost})
 }
 
-// foldDelegation adds a delegation's verdicts to a commit, and its receipt unless it is Abandoned or Unfinished. It also lists the late answers.
+// foldDelegation adds a delegation's verdicts to a commit, and its receipt unless it is Abandoned or Unfinished. It also lists the late answers,
+// and sets OnlyAnswers for this delegation.
 func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *peerproto.Commit, late *[]*event.Event) monitor.Result {
 	events, err := d.Unpack(cluster.SplitKey(c.Key))
 	if err != nil {
@@ -127,6 +132,7 @@ func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *pe
 		return monitor.Abandoned
 	}
 	receipt := peerproto.Receipt{ID: d.ID}
+	c.OnlyAnswers = !slices.ContainsFunc(events, func(e event.Event) bool { return !e.IsAnswer() })
 	for i := range events {
 		if h.env.Watermarks.Remembers() { // its host may not know that it is a retry
 			h.env.Watermarks.Recall(c.Key, &events[i])

@@ -207,10 +207,11 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	}
 	h.allowForBacklog(m, &rec.Header)
 	m.Expire(deadlines)
+	due := m.DueQuestions()
 	if m.Lacks() {
 		return h.giveUpState(key, rec)
 	}
-	if due := m.DueQuestions(); due != nil {
+	if due != nil {
 		h.env.AskAtHome(key, due)
 	}
 	c.Verdicts = env.AppendVerdicts(nil, m)

@@ -1,0 +1,52 @@
+package notes
+
+import (
+	"time"
+
+	"rove.example/rove/internal/base/limits"
+)
+
+// Silence makes an event unsure for good. So only its home draws that conclusion, and only after a time in which a reply could have come.
+
+const (
+	// leastTry is how long a home asks, however long the event has waited.
+	leastTry = time.Second
+	// After a hindrance it goes on until each question has been repeated, and its writer's claim renewed if the timeout is that long.
+	repeatedIn, renewedIn = slowestRepeat + leastTry, slowestRenewal + slowestRepeat + leastTry
+	// A home whose shard's watermark is behind by outOfTouch may be cut off.
+	outOfTouch = 2 * time.Second
+)
+
+func (n *Notes) lastTry() time.Duration { return min(max(n.env.Pending/2, repeatedIn), renewedIn) }
+
+// firstTry is how long a home asks at least. One that begins late has been hindered.
+func (n *Notes) firstTry(storedAt time.Duration) time.Duration {
+	return min(max(n.env.Now-storedAt-limits.AskAtHome, leastTry), n.lastTry())
+}
+
+// endIfDue ends an inquiry whose time is up, and reports whether it has ended.
+func (n *Notes) endIfDue(q *inquiry) bool {
+	now, lastTry := n.env.Now, n.lastTry()
+	switch {
+	case q.ended, now+lastTry < q.giveUpAt:
+	case n.isHomeOf(q) && n.isHindered(q):
+		q.giveUpAt = now + lastTry
+	case now < q.giveUpAt:
+	case n.isHomeOf(q), q.done != nil:
+		n.deliver(q)
+	default:
+		n.abandon(q)
+	}
+	return q.ended
+}
+
+func (n *Notes) isHomeOf(q *inquiry) bool {
+	return q.storedAt != 0 && n.env.Leaders()[q.shard].Node == n.env.Self()
+}
+
+// isHindered reports whether a reply may be held up by a cut, or behind its writer's backlog of events.
+func (n *Notes) isHindered(q *inquiry) bool {
+	now, backlog := n.env.Now, n.env.Watermarks.Backlog()
+	return now-n.env.Watermarks.OfShard(q.shard) > outOfTouch ||
+		backlog != 0 && backlog-limits.BacklogNotice <= q.storedAt && now-q.storedAt < (limits.BacklogTimeouts-1)*n.env.Pending
+}
