@@ -11,7 +11,7 @@ import (
 // lostDeadlines says that triggers may be such repeats until a time, and that none of the lost ones had a deadline before due.
 type lostDeadlines struct{ due, until time.Duration }
 
-// MayHaveLostTriggers has the triggers that come before until take no answer after due, which is 0 if the lost deadlines are unknown.
+// MayHaveLostTriggers has the triggers that come before until take no answer after due.
 func (m *Monitor) MayHaveLostTriggers(due, until time.Duration) {
 	if !m.format4 && until > m.lost.until {
 		m.commit(m.appendLostTriggers(lostDeadlines{due, until}))

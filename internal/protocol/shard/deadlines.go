@@ -169,10 +169,7 @@ func (s *Set) HasDeadlines() bool { return s.NextDeadline() != monitor.Forever }
 
 // allowForLostTriggers is due once a monitor has been marked for a loss. A header outlives its state, and says whether instances were open, and until when at least.
 func (h *home) allowForLostTriggers(m *monitor.Monitor, c *peerproto.Commit, old *replica.Record) {
-	switch reborn := c.Flags&peerproto.Reborn != 0; {
-	case reborn && h.forgetful(old), old.Version == 0 && h.marksNewKeys():
-		m.MayHaveLostTriggers(0, h.env.View.RepeatsAfterResetUntil(c.Key))
-	case reborn && old.Flags&peerproto.Open != 0:
+	if c.Flags&peerproto.Reborn != 0 && len(old.State) == 0 && old.Flags&peerproto.Open != 0 {
 		m.MayHaveLostTriggers(old.Deadline, h.env.Now+h.env.View.TimeoutsOfKey(c.Key).Retain)
 	}
 }
