@@ -165,7 +165,7 @@ func (c *Control) takeOfferedTimes() {
 	c.clock.offers = nil
 	for _, o := range offers {
 		if o.Standing != starting {
-			o.Time += c.now - o.at
+			o.Time += min(c.now-o.at, maxStep) // a sender that had worked on would have said so
 		}
 		if o.Index > c.state.Index && c.self == 0 || c.sharesHistory(&o.message) {
 			c.hearTime(&o.message)
