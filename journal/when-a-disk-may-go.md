@@ -17,6 +17,6 @@
 
 - *A former member is always needed until its shard has three copies.* This was built first, and is simpler. It turned the stop of one of three nodes into "keep the disk". Two existing tests and the manual treat that as a finished handover, and the contract promises a cluster of two only two copies. So two are enough if no third node with shards is left, running or down.
 - *`node remove` asks the node itself.* That fails for a node that dies during its handover.
-- *Only a flag in the view.* `4e200e32` drops fields that it does not know, so under an old leader the flag would never clear, and `rove status` would block a rolling upgrade. The flag is therefore written only in format 5. Before that, the leader's own memory holds a running node back, and a dead one's strays are not known.
+- *Only a flag in the view.* `4e200e32` drops fields that it does not know, so under an old leader the flag would never clear, and `rove status` would block a rolling upgrade. The flag is therefore written only in format 5. Before that, the leader's own memory holds a running node back, and a dead one's strays are not known. A tester of the change found that the status then passed such a node, and lost 22,000 verdicts, so in format 4 a holder's disk is needed until it has left.
 
 **Cost.** A leaving node waits up to five minutes for a third that is restarting. A node with shards that gets SIGTERM before it has joined exits with 1. Each tick looks at each seat's last epoch.

@@ -1,4 +1,4 @@
-# The one survivor never led again after a restart
+# The one survivor never leads again after a restart
 
 **Found** by a tester of the operator's tools, at `4e200e32`.
 
@@ -6,6 +6,9 @@ It had been recovered, and was restarted before another node joined. It then sai
 
 **Cause.** One restarted disk always counts as possibly old, and that is a majority of one.
 
-**Fix.** A lone voter on its own disk goes on after 10 s, in a new era, as four of five do. If the disk is old and the group has grown, a seed or a caller shows that in those 10 s, or the fork is found when they meet.
+**Tried, and undone.** A lone voter on its own disk went on after a grace, in a new era, as four of five do. That ended the hang. We had guessed that a group which had grown from such a disk would win when the two met.
+A tester of the change showed the opposite. The survivor booted from a copy of that disk 15 s before four whole ones, its new era beat their majority, and an acknowledged rule was lost with no operator. That is worse than the hang, which a second `rove recover` ends.
 
-**Test.** `TestALoneSurvivorLeadsAgainAfterARestart`.
+**Still open.** A safe fix must learn from another machine that the group never grew, or let the longer history win.
+
+**Tests.** `TestALoneSurvivorLeadsAgainAfterARestart` is expected to fail. `TestALoneSurvivorsOldDiskDoesNotOverruleTheGroupThatGrewFromIt` guards against that attempt.

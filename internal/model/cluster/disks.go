@@ -7,7 +7,7 @@ type DiskNeed struct {
 	Shards int
 	// Vote means that the control group counts on its log.
 	Vote bool
-	// Strays is as in Node.
+	// Strays is as in Node. Format 4 does not note them, so there any holder may have some until it has left.
 	Strays bool
 }
 
@@ -34,7 +34,7 @@ func (v *View) DiskNeeds() map[NodeID]DiskNeed {
 	}
 	needs := map[NodeID]DiskNeed{}
 	for _, n := range v.Nodes {
-		needs[n.ID] = DiskNeed{shards[n.ID], n.Voter, n.Strays}
+		needs[n.ID] = DiskNeed{shards[n.ID], n.Voter, n.Strays || n.Holds && n.State == Leaving && v.Format < FifthFormat}
 	}
 	return needs
 }

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestNoRecoveryGivesUpNodesThatRefuseThisOne(t *testing.T) {
@@ -41,7 +42,7 @@ func TestARecoveryThatFailedInAPauseIsNotCarriedOut(t *testing.T) {
 	}
 }
 
-func TestALoneSurvivorLeadsAgainAfterARestart(t *testing.T) {
+func recoverAlone(t *testing.T) (*world, *machine) {
 	w := running(t, 1, 3, 16)
 	m := w.nodes[0]
 	kill(w.nodes[1:]...)
@@ -50,8 +51,36 @@ func TestALoneSurvivorLeadsAgainAfterARestart(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.run(3 * time.Second)
+	return w, m
+}
+
+func TestALoneSurvivorLeadsAgainAfterARestart(t *testing.T) {
+	w, m := recoverAlone(t)
 	m.start()
-	w.until("it leads", 15*time.Second, func() bool { return m.Leader() != 0 })
+	var broken error
+	if w.run(time.Minute); m.Leader() == 0 {
+		broken = errors.New(m.Why())
+	}
+	known.Bug(t, broken, "it needs 1 of its voters")
+}
+
+func TestALoneSurvivorsOldDiskDoesNotOverruleTheGroupThatGrewFromIt(t *testing.T) {
+	w, m := recoverAlone(t)
+	old, others := m.disk, []*machine{w.add(), w.add(), w.add(), w.add()}
+	start(others...)
+	w.run(20 * time.Second)
+	version, err := w.putRules(m, "kept")
+	if err != nil {
+		t.Fatal(err)
+	}
+	kill(append(others, m)...)
+	m.disk = old
+	m.start()
+	w.run(15 * time.Second)
+	start(others...)
+	if w.run(30 * time.Second); m.View() == nil || uint64(len(m.View().Rules)) != version {
+		t.Error("acknowledged rules are lost")
+	}
 }
 
 func TestAShorterRetentionDoesNotEndTheMarking(t *testing.T) {

@@ -42,8 +42,6 @@ func Weigh(voters int, disks []Disk) Certainty {
 		}
 	}
 	switch majority := voters/2 + 1; {
-	case voters == 1 && restarted > empty: // no other disk could ever say more, unless the group has grown since
-		return Likely
 	case silent+max(empty, min(restarted, 1)) >= majority:
 		return Unknown
 	case silent > 0 && silent+restarted >= majority:
