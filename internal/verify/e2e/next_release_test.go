@@ -20,7 +20,7 @@ type edit struct{ file, old, new string }
 var nextFormat = []edit{
 	{"model/cluster/format.go", fmt.Sprint("\tFormat = ", cluster.Format), fmt.Sprint("\tFormat = ", cluster.Format+1)},
 	{"base/codec/codec.go", "\"unsafe\"\n)", "\"unsafe\"\n\"sync/atomic\"\n)\nvar Active atomic.Bool\nfunc Next() int { if Active.Load() { return 1 }; return 0 }"},
-	{"server/node/format.go", "import (", `import ("rove.example/rove/internal/base/codec"`},
+	{"server/node/format.go", "package node", `package node; import "rove.example/rove/internal/base/codec"`},
 	{"server/node/format.go", "useFormat(format uint64) {", fmt.Sprintf("useFormat(format uint64) { codec.Active.Store(format > %d);", cluster.Format)},
 
 	{"protocol/peerproto/wire.go", "append(b, kind), t.Shard)", "append(b, kind), t.Shard+codec.Next()*cluster.MaxShards)"},
