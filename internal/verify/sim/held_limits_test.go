@@ -61,6 +61,12 @@ func TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut(t *testing.T) {
 
 // The retry reaches another node after the cut has healed, and before a round has told that node of the first arrival.
 func TestARetryRightAfterACutKeepsItsFirstArrival(t *testing.T) {
+	t.Run("at the home", func(t *testing.T) { retryRightAfterACut(t, func(s *stage) *Node { return s.home }) })
+	t.Run("at the backup", func(t *testing.T) { retryRightAfterACut(t, func(s *stage) *Node { return s.backup }) })
+}
+
+func retryRightAfterACut(t *testing.T, at func(*stage) *Node) {
+	t.Helper()
 	s := heldStage(t, 0)
 	s.ack(s.home, askEvent)
 	s.Run(2 * time.Second)
@@ -68,7 +74,7 @@ func TestARetryRightAfterACutKeepsItsFirstArrival(t *testing.T) {
 	n.Cut(true, true)
 	s.expect(s.submit(n, answerEvent), request.Retry)
 	n.Cut(false, false)
-	s.ack(s.home, answerEvent)
+	s.ack(at(s), answerEvent)
 	s.Run(15 * time.Second)
 	s.wantVerdicts("k answered satisfied")
 }
