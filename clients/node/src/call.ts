@@ -9,6 +9,8 @@ export class Call {
   /** Holds the unread reference to it. */
   readonly token: Token;
   readonly source: string;
+  /** @internal The call whose body this one passes on. Its reader has then read as many bytes of that one. */
+  relays: string | undefined;
   readonly #note: OpenNote;
   readonly #written = new Gains();
   #later = new Gains();
@@ -30,8 +32,9 @@ export class Call {
   #describe(about: Parameters<Describe>[0]): Part[] {
     this.#catchUp();
     const tokenOf = (gains: Gains): Token => (about ? Token.of([gains.clock(about.entity, about.key)]) : gains.token);
+    const seq = counted(this.#bytes);
     return [
-      [counted(this.#bytes), tokenOf(this.#written)],
+      [seq, tokenOf(this.#written).join(this.relays ? Token.refer({ source: this.relays, seq }) : Token.empty)],
       [0, tokenOf(this.#later)],
     ];
   }

@@ -186,6 +186,7 @@ export class Reply {
       let over = false;
       response.once("close", () => [(over = true), call.end()]);
       const refs = relayed.refs.filter((id) => isUnread(id) && !flow.hasRead(id));
+      call.relays = refs.find(({ source }) => digestOf(source) === copied(NOTE_HEADER))?.source;
       if (copied(NOTE_HEADER) && refs.length > 0) flow.hold({ refs, isOver: () => over || response.writableEnded });
     }
     // A cache may give the response to anyone, so it does not depend on the request's token.

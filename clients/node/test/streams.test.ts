@@ -211,8 +211,26 @@ const gateways: Record<string, [string, (served: Served, origin: string) => Prom
     "missing",
     async ({ rove, response }, origin) => pipeline((await fetcher(rove)(origin)).body!, response),
   ],
-  "copies it with no wrapper": [
+  "copies its header and each chunk": [
+    "paid",
+    async ({ rove, response }, origin) => {
+      const answer = await fetcher(rove)(origin);
+      response.writeHead(200, Object.fromEntries(answer.headers));
+      for await (const chunk of answer.body!) response.write(chunk);
+      response.end();
+    },
+  ],
+  "copies its header, and writes another body": [
     "missing",
+    async ({ rove, response }, origin) => {
+      const answer = await fetcher(rove)(origin);
+      response.writeHead(200, Object.fromEntries(answer.headers));
+      for await (const _ of answer.body!) response.write("a body of the gateway's own");
+      response.end();
+    },
+  ],
+  "copies it with no wrapper": [
+    "paid",
     async ({ request, response }, origin) => {
       const answer = await plainGet(origin, request.headers);
       answer.pipe(response.writeHead(200, answer.rawHeaders));

@@ -212,3 +212,20 @@ def test_a_tasks_event_between_two_writes_makes_the_reader_unsure(run):
         depot.emit("parcel", sys.argv[1] + "streamed", "released")
     """
     run(program, streamed="inconclusive")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="violated"),
+    reason="outside Linux a spawned child can't find its parent's table",
+)
+@pytest.mark.parametrize("run", ["spawn"], indirect=True)
+def test_a_spawned_child_marks_a_table_that_has_no_file(run):
+    program = """
+    import mmap
+    rove._family.FAMILY._table = mmap.mmap(-1, len(rove._family.FAMILY._table))
+    with client.flow(""):
+        child = context.Process(target=pay, args=["back"])
+        child.start(), child.join(), release("back")
+    """
+    run(program, back="inconclusive")
