@@ -176,6 +176,10 @@ func (s *share) fold(f *folder, set *rules.Set, batch *batch) error {
 		names := batch.unpack(&r, set)
 		f.prefetch(names)
 		for i, key := range names {
+			if f.hold(key, &batch.events[i]) {
+				place++
+				continue
+			}
 			verdicts, err := f.fold(key, &batch.events[i])
 			if err != nil {
 				return err

@@ -25,7 +25,7 @@ import (
 // Options say where a run's results go. Run calls the functions from its own goroutine.
 type Options struct {
 	// Verdict gets the verdicts in the order of the lines that decided them, and
-	// then those that timeouts give, by key. Each is valid only during the call.
+	// then those of resumed keys and of timeouts, by key. Each is valid only during the call.
 	Verdict func(*verdict.Verdict) error
 	// Progress, if set, is called after each block of input.
 	Progress func(events int) error
@@ -124,13 +124,15 @@ func reportTimeouts(folders []*folder, report func(*verdict.Verdict) error) erro
 	return nil
 }
 
-// Events checks sealed events that are already in memory, in the order given.
+// Events checks sealed events that are already in memory, in the order given, but for that of generations.
 func Events(set *rules.Set, events []event.Event) ([]verdict.Verdict, error) {
 	f := newFolder(context.Background())
 	defer f.close()
+	events = slices.Clone(events)
+	sortGenerations(events)
 	var all []verdict.Verdict
 	for i := range events {
-		e := new(events[i])
+		e := &events[i]
 		entity := set.Entity(e.Entity)
 		if entity == nil {
 			return nil, noRules(set, e.Entity)

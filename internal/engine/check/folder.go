@@ -37,7 +37,9 @@ type folder struct {
 	next    int
 	archive archive
 	spare   []*slot // of archived keys, for new ones
-	// timeouts holds the verdicts that expire gave.
+	// held has the events that wait for the end of the input, as appendEvent packs them.
+	held map[name]*[]byte
+	// timeouts holds the verdicts that release and expire gave.
 	timeouts []verdict.Verdict
 	// A long fold asks goOn, which says no once cancelled gives an error.
 	goOn      func() bool
@@ -49,7 +51,7 @@ type folder struct {
 }
 
 func newFolder(ctx context.Context) *folder {
-	f := &folder{keys: newTable(), scratch: new(monitor.Monitor), goOn: func() bool { return ctx.Err() == nil }, cancelled: ctx.Err}
+	f := &folder{keys: newTable(), held: map[name]*[]byte{}, scratch: new(monitor.Monitor), goOn: func() bool { return ctx.Err() == nil }, cancelled: ctx.Err}
 	f.consult = f.readRow
 	return f
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -127,7 +128,7 @@ func (w *worker) fold(b *block) {
 	f, s := w.folders[w.index], &b.shares[w.index]
 	s.err = s.fold(f, w.set, &w.batch)
 	if s.err == nil && b.last && b.err == nil {
-		s.err = f.expire()
+		s.err = cmp.Or(f.release(w.set, &w.batch), f.expire())
 	}
 	if b.folding.Add(-1) == 0 {
 		close(b.folded)

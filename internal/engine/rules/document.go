@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/goccy/go-yaml/ast"
@@ -106,6 +107,9 @@ func (f Field) Texts(hint string) (texts []string) {
 // Choice returns one of the options.
 func (f Field) Choice(options ...string) string {
 	text := f.Text()
+	if _, isBool := f.value.(*ast.BoolNode); isBool {
+		text = strings.ToLower(text)
+	}
 	if text != "" && !slices.Contains(options, text) {
 		f.Report(fmt.Sprintf("%s can't be %.40q", f.name, text), suggest(text, "choices", options))
 	}

@@ -57,7 +57,7 @@ func (r *reader) read(text []byte) (*Set, error) {
 	for _, e := range set.entities {
 		e.link()
 	}
-	set.Lapses = r.lapses
+	set.Lapses, set.Merges = r.lapses, r.merged != nil
 	return set, nil
 }
 

@@ -32,10 +32,12 @@ var documentMarker = regexp.MustCompile(`^(---|\.\.\.)(\s|$)`)
 type reader struct {
 	lines   []string
 	anchors map[string]ast.Node
-	set     string // the rule set being read, or empty for the default one
-	rule    string // the rule being read
-	errors  Errors
-	lapses  Errors
+	// merged has the fields of each mapping that a merge key has named, or nil while they are being read.
+	merged map[ast.Node][]field
+	set    string // the rule set being read, or empty for the default one
+	rule   string // the rule being read
+	errors Errors
+	lapses Errors
 
 	allowance allowance
 }
@@ -188,16 +190,22 @@ type field struct {
 	value ast.Node
 }
 
-// entries returns the fields of a mapping in the order of the file.
+// entries returns the fields of a mapping in the order of the file, and then those that it merges in.
 func (r *reader) entries(n ast.Node) (fields []field, ok bool) {
 	mapping, ok := r.resolve(n).(*ast.MappingNode)
 	if !ok {
 		return nil, false
 	}
+	var inherited [][]field
 	for _, entry := range mapping.Values {
-		fields = append(fields, field{entry.Key.GetToken().Value, startOf(entry.Key), r.resolve(entry.Value)})
+		f := field{entry.Key.GetToken().Value, startOf(entry.Key), r.resolve(entry.Value)}
+		if entry.Key.IsMergeKey() && scalar(f.value) == "" {
+			inherited = append(inherited, r.mergedBy(f)...)
+		} else {
+			fields = append(fields, f)
+		}
 	}
-	return fields, true
+	return inherit(fields, inherited), true
 }
 
 // known indexes fields by name, and reports those that are unknown or repeated.

@@ -9,7 +9,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 )
 
-// timeLayouts are RFC 3339, the same with a shorter offset or with none, and a date alone.
+// timeLayouts are RFC 3339, the same with a shorter offset or with none, and a date alone, which is a whole day.
 var timeLayouts = []string{
 	time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07",
 	"2006-01-02T15:04Z07:00", "2006-01-02T15:04", time.DateOnly,
@@ -87,7 +87,13 @@ func (e *Event) readTime() (_ time.Time, day, ok bool) {
 	text, day = strings.CutSuffix(strings.ToUpper(strings.Replace(text, " ", "T", 1)), WholeDay)
 	for _, layout := range timeLayouts {
 		if t, err := time.Parse(layout, text); err == nil {
-			return t.UTC(), day, true
+			return t.UTC(), day || layout == time.DateOnly, true
+		}
+	}
+	// Protobuf's JSON puts a count of 64 bits in quotes. Digits that give no recent year are more likely a date.
+	if strings.Trim(text, "0123456789.") == "" && !day {
+		if t := sinceEpoch(text); t.Year() >= 1990 && t.Year() < 2100 {
+			return t, false, true
 		}
 	}
 	return time.Time{}, false, false

@@ -31,7 +31,7 @@ func (s *Server) makeRoom(ctx context.Context, text []byte) error {
 }
 
 // readRules returns the request's body if it is a good rules file.
-func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, error) {
+func (s *Server) readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, error) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every ResponseWriter has deadlines
 	if err := checkLength(r); err != nil {
 		return nil, nil, err
@@ -46,6 +46,9 @@ func readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rules.Set, erro
 	set, err := rules.Parse(text)
 	if err != nil {
 		return nil, nil, badRules(err)
+	}
+	if view := s.backend.Standing().View; set.Merges && (view == nil || view.Format < cluster.FifthFormat) {
+		return nil, nil, refusal(schema.BadRules, "nodes of the last release can't read the merge key <<: write its fields out, or first run `rove upgrade finalize`")
 	}
 	return text, set, nil
 }

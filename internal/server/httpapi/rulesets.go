@@ -156,7 +156,7 @@ func (s *Server) putRuleSet(c *change) (_ any, err error) {
 		return nil, err
 	}
 	if c.r.Method != http.MethodDelete {
-		if p.text, p.file, err = readRules(c.w, c.r); err != nil {
+		if p.text, p.file, err = s.readRules(c.w, c.r); err != nil {
 			return nil, err
 		}
 	}

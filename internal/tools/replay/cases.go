@@ -55,6 +55,8 @@ type caseState struct {
 	events uint64
 	latest time.Time
 	line   int // of the event with that time
+	// until ends the last day or minute that a sorted event's time stood for.
+	until time.Time
 }
 
 // step is one event of a process log.
@@ -64,6 +66,22 @@ type step struct {
 	zoneColumn          string // names one that may hold the zone of its time
 	attrs               attrs
 	at                  time.Time // set once the time is read
+	// rank is where sorting puts it within the day or minute that its time stands for, and until the end of that. Both are zero otherwise.
+	rank, until time.Time
+}
+
+// end returns the end of the day or minute that the step's time stands for, or else that time.
+func (s step) end() time.Time {
+	if s.at.Second() != 0 || s.at.Nanosecond() != 0 {
+		return s.at
+	}
+	switch f, ok := splitTime(s.time); {
+	case ok && f.hour == "":
+		return s.at.AddDate(0, 0, 1)
+	case ok && f.second == "":
+		return s.at.Add(time.Minute)
+	}
+	return s.at
 }
 
 func newCases(to *Sink, order Order, times Times, timeName string) (*cases, error) {
@@ -115,16 +133,37 @@ func (c *cases) release() (err error) {
 	return nil
 }
 
+// sort keeps a step that has only a day or a minute below those of its case that lie within that.
 func (c *cases) sort() error {
-	latest := map[string]time.Time{}
-	for _, s := range c.held {
+	type period struct {
+		key        string
+		start, end int64
+	}
+	latest, within := map[string]time.Time{}, map[period]time.Time{}
+	for i := range c.held {
+		s := &c.held[i]
 		if s.at.IsZero() {
 			return fmt.Errorf("line %d has no time, so --sort can't place it", s.line)
 		}
-		c.shuffled = c.shuffled || s.at.Before(latest[s.key])
-		latest[s.key] = s.at
+		if s.rank, s.until = s.at, s.end(); s.until.After(s.at) {
+			within[period{s.key, s.at.Unix(), s.until.Unix()}] = s.at
+		}
 	}
-	slices.SortStableFunc(c.held, func(a, b step) int { return a.at.Compare(b.at) })
+	for i := range c.held {
+		s := &c.held[i]
+		if rank, ok := within[period{s.key, s.at.Unix(), s.until.Unix()}]; ok {
+			s.rank = rank
+		}
+		day, minute := time.Date(s.at.Year(), s.at.Month(), s.at.Day(), 0, 0, 0, 0, s.at.Location()), s.rank.Truncate(time.Minute)
+		for _, p := range [...]period{{s.key, day.Unix(), day.AddDate(0, 0, 1).Unix()}, {s.key, minute.Unix(), minute.Add(time.Minute).Unix()}} {
+			if rank, ok := within[p]; ok && s.rank.After(rank) {
+				within[p] = s.rank
+			}
+		}
+		c.shuffled = c.shuffled || s.rank.Before(latest[s.key])
+		latest[s.key] = s.rank
+	}
+	slices.SortStableFunc(c.held, func(a, b step) int { return a.rank.Compare(b.rank) })
 	return nil
 }
 
@@ -140,7 +179,6 @@ func (c *cases) emit(s step) error {
 		if err := c.checkOrder(state, s); err != nil {
 			return err
 		}
-		state.latest, state.line = s.at, s.line
 		if c.timeName != "time" { // which every event gets
 			s.attrs = s.attrs.text(c.timeName, timeText(s.at))
 		}
@@ -152,20 +190,25 @@ func (c *cases) emit(s step) error {
 	return c.to.emit(s.line, &e, s.at)
 }
 
-// checkOrder compares a step's time with the one before it in its case.
+// checkOrder compares a step's time with the one before it in its case, and takes its place. A day or a minute equals any time within it.
 func (c *cases) checkOrder(state *caseState, s step) error {
+	at := cmp.Or(s.rank, s.at)
+	if at.Before(state.latest) && state.latest.Before(s.end()) {
+		at = state.latest
+	}
 	switch {
-	case s.at.Before(state.latest) && !c.order.File:
+	case at.Before(state.latest) && !c.order.File:
 		return fmt.Errorf("line %d has an earlier time than line %d, in the same case: "+
 			"pass --sort if the times are right, or --file-order if the order of the file is", s.line, state.line)
-	case s.at.Before(state.latest):
+	case at.Before(state.latest):
 		c.backwards.add(s.line)
-	case s.at.Equal(state.latest) && c.shuffled && !c.order.File:
+	case (at.Equal(state.latest) || at.Before(state.until)) && c.shuffled && !c.order.File:
 		return fmt.Errorf("lines %d and %d have the same case and time, and the file is not in order, so nothing says which came first: "+
 			"add --file-order if the upper one did", state.line, s.line)
-	case s.at.Equal(state.latest):
+	case at.Equal(state.latest):
 		c.ties.add(s.line)
 	}
+	state.latest, state.until, state.line = at, s.until, s.line
 	return nil
 }
 

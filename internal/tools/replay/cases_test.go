@@ -219,7 +219,7 @@ func TestTroubleIsNamed(t *testing.T) {
 		{CSV{}, header + "A;a;9400111899223197428490\nA;b;-9223372036854775808\nA;c;18446744073709551615\n",
 			`{"sum":"9400111899223197428490"}` + "\n" + `A b {log 2}[] {"sum":-9223372036854775808}` + "\n" + `A c {log 3}[] {"sum":18446744073709551615}`},
 		{CSV{}, header + "A;a;$35.0\n", `"$35.0" on line 3 has a unit`},
-		{CSV{}, "case,activity,a,a\n", `two columns are named "a"`},
+		{CSV{}, "case,activity,case\n", `two columns are named "case"`},
 		{CSV{Text: []string{"zip"}}, header, `no column "zip"`},
 		{XES{}, strings.TrimSuffix(xesLog, "</log>"), "unexpected EOF"},
 		{CSV{}, "case,activity,sum,note\nA,a,1,\nA,b,1,5,\n", "line 3 has 5 values"},

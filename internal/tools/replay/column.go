@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
 )
 
 // column turns the cells of one CSV column into attributes.
@@ -17,6 +18,9 @@ type column struct {
 	name    string
 	decimal string
 	isText  bool
+	// listed says that several columns have its name, from the one at first on. Their cells make one list.
+	listed bool
+	first  int
 	// mayGroupWithPoints says that the separator leaves the comma free to be the decimal mark.
 	mayGroupWithPoints bool
 
@@ -29,14 +33,26 @@ type column struct {
 	textLine   int
 }
 
-// columns are those of a table that become attributes.
+// columns are those of a table that become attributes. Those with one name are next to each other.
 type columns []*column
 
 func (all columns) add(a attrs, r row) (_ attrs, err error) {
-	for _, c := range all {
-		a, err = c.add(a, r.line, r.cell(c.index))
-		if err != nil {
+	for i, c := range all {
+		cell := r.cell(c.index)
+		switch {
+		case c.listed && c.index == c.first:
+			a = append(a.name(c.name), '[')
+		case cell == "":
+		case !c.listed:
+			a = a.name(c.name)
+		case a[len(a)-1] != '[':
+			a = append(a, ',')
+		}
+		if a, err = c.add(a, r.line, cell); err != nil {
 			break
+		}
+		if c.listed && (i == len(all)-1 || all[i+1].name != c.name) {
+			a = append(a, ']')
 		}
 	}
 	return a, err
@@ -70,9 +86,9 @@ func (c *column) add(a attrs, line int, cell string) (attrs, error) {
 	case cell == "":
 		return a, nil
 	case c.isText:
-		return a.text(c.name, cell), nil
+		return event.AppendString(a, cell), nil
 	case strings.EqualFold(cell, "true"), strings.EqualFold(cell, "false"):
-		return a.raw(c.name, strings.ToLower(cell)), nil
+		return append(a, strings.ToLower(cell)...), nil
 	}
 	number, sure := c.number(cell)
 	if !sure {
@@ -81,12 +97,12 @@ func (c *column) add(a attrs, line int, cell string) (attrs, error) {
 	if number != "" && !isLongCode(number) {
 		c.hasNumbers = true
 		c.weighMarks(line, cell, number)
-		return a.raw(c.name, number), nil
+		return append(a, number...), nil
 	}
 	if c.textLine == 0 {
 		c.firstText, c.textLine = cell, line
 	}
-	return a.text(c.name, cell), nil
+	return event.AppendString(a, cell), nil
 }
 
 func (c *column) ambiguous(line int, cell string) error {
@@ -165,8 +181,11 @@ func isLongCode(number string) bool {
 	return notSigned != nil && notUnsigned != nil
 }
 
-// finish warns about a column on which a numeric comparison would fail.
+// finish warns about a column on which a comparison would fail.
 func (c *column) finish(to *Sink) {
+	if c.listed && c.index == c.first {
+		to.Note("several columns are named %q, so that attribute is a list of their values", c.name)
+	}
 	if c.hasNumbers && c.textLine > 0 {
 		to.Note("column %q has numbers and also text, first %.40q on line %d; --text makes all of it text",
 			c.name, c.firstText, c.textLine)

@@ -51,6 +51,14 @@ func checkNotRounded(line int, id string) error {
 	return nil
 }
 
+// checkKey refuses a cell that would make one case of several.
+func (c CSV) checkKey(h header, r row, column int) error {
+	if key := r.cell(column); key != "" && len(key) <= len("null") && noValue.MatchString(key) && !slices.Contains(c.Text, h.names[column]) {
+		return fmt.Errorf("line %d has no value for %q, only %s: remove such rows, or pass --text with the column's name if that is a case's name", r.line, h.names[column], key)
+	}
+	return checkNotRounded(r.line, r.cell(column))
+}
+
 // mayBeTime reports whether a named value could be an event's time. A number could only if its name says so, or it is a recent Unix time.
 func mayBeTime(name, value string) bool {
 	if !strings.ContainsAny(value, "0123456789") {
@@ -96,7 +104,7 @@ func (c CSV) readCases(t *table, to *Sink) error {
 	var buffer attrs
 	err = t.each([]int{key, activity}, func(r row) (err error) {
 		s := step{line: r.line, key: r.cell(key), activity: r.cell(activity)}
-		if err := checkNotRounded(r.line, s.key); err != nil {
+		if err := c.checkKey(t.header, r, key); err != nil {
 			return err
 		}
 		s.zoneColumn = clock.zones.beside(r)
@@ -188,11 +196,14 @@ func (t *timeColumns) read(r row) (string, error) {
 	return text, nil
 }
 
-// join puts the time together from its columns. If a part after the first is missing, and no other has the time of day, there is no time.
+// join puts the time together from its columns. If a part after the first is missing, and no other has the time of day, only a date can be left.
 func (t *timeColumns) join(r row) string {
 	text := r.cell(t.column)
 	if len(t.front) > 0 && t.lacksClock(r) {
-		return ""
+		return dateIn(r, t.front)
+	}
+	if len(t.front) == 0 && t.date >= 0 && noValue.MatchString(text) {
+		return dateIn(r, []int{t.date})
 	}
 	if text != "" && t.zone >= 0 {
 		text = strings.TrimSpace(text + " " + r.cell(t.zone))
@@ -204,6 +215,18 @@ func (t *timeColumns) join(r row) string {
 		text = strings.TrimSpace(r.cell(i) + " " + text)
 	}
 	return text
+}
+
+// dateIn returns the bare date that the first of some columns make up, or "".
+func dateIn(r row, columns []int) (date string) {
+	for _, i := range columns {
+		if date = strings.TrimSpace(date + " " + r.cell(i)); noValue.MatchString(r.cell(i)) {
+			break
+		} else if isBareDate(date) {
+			return date
+		}
+	}
+	return ""
 }
 
 func (t *timeColumns) lacksClock(r row) bool {
@@ -233,12 +256,14 @@ func changesHour(half, text string) bool {
 // columns lists the columns that become attributes, which are all but the taken ones.
 func (c CSV) columns(h header, taken ...int) (all columns, err error) {
 	for i, name := range h.names {
-		if name != "" && !slices.Contains(taken, i) {
+		if same := h.named(name); name != "" && !slices.Contains(taken, i) {
 			all = append(all, &column{
 				index: i, name: name, decimal: c.Decimal, isText: slices.Contains(c.Text, name), mayGroupWithPoints: h.separator != ',',
+				listed: len(same) > 1, first: same[0],
 			})
 		}
 	}
+	slices.SortStableFunc(all, func(a, b *column) int { return a.first - b.first })
 	for _, name := range c.Text {
 		if !slices.Contains(h.names, name) {
 			return nil, fmt.Errorf("--text: there is no column %q in %q", name, h.names)

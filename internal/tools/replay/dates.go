@@ -43,7 +43,7 @@ var (
 	compactDate = regexp.MustCompile(`^((?:19|20)\d\d)(\d\d)(\d\d)(?:[T ]?(\d\d):?(\d\d)(?::?(\d\d))?([.,]\d+)?(Z|[-+][\d:]+)?)?$`)
 	writtenTime = regexp.MustCompile(`^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? )?` +
 		`(\d{1,4}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ]+(\d{1,4})\.?` +
-		`(?:(?:t|:|,? | at )(\d{1,2})[:.](\d\d)(?:[:.](\d\d)([.,]\d+)?)? ?(am|pm)?)?` +
+		`(?:(?:[t:_]|,? | at | ?@ ?| - )(\d{1,2})[:.](\d\d)(?:[:.](\d\d)([.,]\d+)?)? ?(am|pm)?)?` +
 		` ?(?:(z|utc|gmt)?([-+]\d\d?(?::?\d\d)?)?)(?: utc)?$`)
 	zoneSuffix = regexp.MustCompile(`\[([\w/+-]+)\]$| ((?:[A-Z][a-z]+|US)/[\w/+-]+)$`)
 	// packedDate matches what begins with YYYYMMDDhh, YYMMDDhhmm or YYYYDDDhhmmss, where that would be a Unix time from 2033 on.

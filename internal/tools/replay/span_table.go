@@ -65,7 +65,7 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 	if err != nil {
 		return err
 	}
-	keyAttr, keyColumn := "", -1
+	keyAttr, keyColumn, given := "", -1, c
 	if c.Case != "" || t.has(role{usual: caseRole.usual[:2]}, "") {
 		keyColumn, err = t.find(caseRole, c.Case)
 		if err != nil {
@@ -94,7 +94,7 @@ func (c CSV) readSpans(t *table, to *Sink) error {
 		if err != nil {
 			return err
 		}
-		if err := checkNotRounded(r.line, r.cell(keyColumn)); err != nil {
+		if err := given.checkKey(t.header, r, keyColumn); err != nil {
 			return err
 		}
 		if status := r.cell(at.status); httpStatus(status) > 0 {

@@ -11,7 +11,7 @@ const wholeDays = "WHOLE DAYS"
 
 func TestATimeInSeveralColumnsIsReadWholeOrRefused(t *testing.T) {
 	for _, c := range []struct{ header, row, time, want, unwanted string }{
-		{"date,time", "2026-01-05,", "date time", "", "2026-01-05T"},
+		{"date,time", "2026-01-05,", "date time", wholeDays, "T12:00"},
 		{"date,time", "2026-01-05,NULL", "date time", "", "line 2"},
 		{"date,time", "2026-01-05,09:30", "date time", "T09:30", "line 2"},
 		{"date,entry_time", "2026-01-05,170000", "", wholeDays, "line 2"},
@@ -27,7 +27,7 @@ func TestATimeInSeveralColumnsIsReadWholeOrRefused(t *testing.T) {
 		{"timestamp,period", "2026-01-05 21:05:00,PM", "", "T21:05", "line 2"},
 		{"timestamp,period", "2026-01-05T09:30:00Z,PM", "", "T09:30", "line 2"},
 		{"date,time,AM/PM", "2026-01-05,21:30,", "date time AM/PM", "T21:30", "line 2"},
-		{"date,time,AM/PM", "2026-01-05,,PM", "date time AM/PM", "", "2026-01-05T"},
+		{"date,time,AM/PM", "2026-01-05,,PM", "date time AM/PM", wholeDays, "T12:00"},
 		{"date,time,region", "2026-01-05,,+01:00", "date time region", "", "line 2"},
 		{"date,time,role", "2026-01-05,09:30,PM", "", "column \"role\"", "line 3"},
 		{"date,time,role", "2026-01-05,09:30,PM", "date time", "T09:30", "line 2"},

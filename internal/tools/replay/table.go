@@ -76,12 +76,9 @@ func openTable(in io.Reader, isHeader func(header) bool) (*table, error) {
 }
 
 func (h header) check() error {
-	for i, name := range h.names {
+	for _, name := range h.names {
 		if err := checkText(h.line, name); err != nil {
 			return err
-		}
-		if name != "" && slices.Index(h.names, name) < i {
-			return fmt.Errorf("line %d: two columns are named %q", h.line, name)
 		}
 	}
 	return nil
@@ -162,8 +159,8 @@ type role struct {
 
 // candidates returns the wanted column, or else those of the first group of usual names that has any.
 func (h header) candidates(r role, wanted string) (found []int) {
-	if i := slices.Index(h.names, wanted); wanted != "" && i >= 0 {
-		return []int{i}
+	if named := h.named(wanted); wanted != "" && named != nil {
+		return named
 	}
 	groups := r.usual
 	if wanted != "" {
@@ -182,6 +179,16 @@ func (h header) candidates(r role, wanted string) (found []int) {
 	return found
 }
 
+// named returns all columns with a name.
+func (h header) named(wanted string) (found []int) {
+	for i, name := range h.names {
+		if name == wanted {
+			found = append(found, i)
+		}
+	}
+	return found
+}
+
 func (h header) has(r role, wanted string) bool { return len(h.candidates(r, wanted)) > 0 }
 
 // find returns the column for a role, or -1 if there is none and none was wanted.
@@ -189,6 +196,8 @@ func (h header) find(r role, wanted string) (int, error) {
 	switch found := h.candidates(r, wanted); {
 	case len(found) == 1:
 		return found[0], nil
+	case len(found) > 1 && h.names[found[0]] == h.names[found[1]]:
+		return -1, fmt.Errorf("line %d: two columns are named %q: rename one", h.line, h.names[found[0]])
 	case len(found) > 1 && r.flag == "":
 		return -1, fmt.Errorf("the columns %q and %q mean the same: rename one", h.names[found[0]], h.names[found[1]])
 	case len(found) > 1:

@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
 
 	"rove.example/rove/internal/engine/rules"
 )
@@ -67,16 +69,12 @@ func Parse(text []byte) (*File, error) {
 	if err := rules.CheckValues(text); err != nil {
 		return nil, err
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(text), yaml.Strict())
 	var f File
-	if err := decoder.Decode(&f); err != nil && !errors.Is(err, io.EOF) {
+	if err := f.decode(text); err != nil {
 		if before, _, found := bytes.Cut(text, []byte("\u00a0")); found {
 			return nil, fmt.Errorf("line %d has a no-break space (U+00A0), which YAML does not take for a space: %w", 1+bytes.Count(before, []byte("\n")), err)
 		}
 		return nil, err
-	}
-	if err := decoder.Decode(new(File)); !errors.Is(err, io.EOF) {
-		return nil, errors.New(`there is a second YAML document: put all tests in one list, each with its "entity"`)
 	}
 	if len(f.Tests) == 0 {
 		return nil, errors.New(`there are no "tests"`)
@@ -87,4 +85,19 @@ func Parse(text []byte) (*File, error) {
 		}
 	}
 	return &f, nil
+}
+
+func (f *File) decode(text []byte) error {
+	parsed, err := parser.ParseBytes(text, 0)
+	if err != nil {
+		return err
+	}
+	documents := slices.DeleteFunc(parsed.Docs, func(d *ast.DocumentNode) bool { return d.Body == nil || d.Body.Type() == ast.DirectiveType })
+	switch len(documents) {
+	case 0:
+		return nil
+	case 1: // the parser has refused repeated keys, so those that are left override what was merged in
+		return yaml.NodeToValue(keepSpelling(documents[0].Body), f, yaml.Strict(), yaml.AllowDuplicateMapKey())
+	}
+	return errors.New(`there is a second YAML document: put all tests in one list, each with its "entity"`)
 }

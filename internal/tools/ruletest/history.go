@@ -63,7 +63,7 @@ func (h *history) add(entity string, s Step, latest map[string]int) (err error) 
 	if s.Time != "" {
 		e.Time = event.AppendString(nil, s.Time)
 		if e.Instant().IsZero() {
-			return fmt.Errorf(`"time" must be like 2026-02-02T09:00:00Z, not %.40q`, s.Time)
+			return fmt.Errorf(`"time" must be like 2026-02-02T09:00:00Z, or a Unix time from 1990 to 2099, not %.40q`, s.Time)
 		}
 	}
 	if s.Lost && s.Dropped {

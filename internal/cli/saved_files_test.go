@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"rove.example/rove/internal/verify/known"
+)
+
+// checkUnder runs rove check with one rule.
+func checkUnder(t *testing.T, rule, events string) (code int, said string) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "rules.yaml")
+	if err := os.WriteFile(path, []byte("entity: e\nrules: [{name: r, "+rule+"}]"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	code, verdicts, notes := runOnFiles(t, events, "check", "--rules", path, "-")
+	return code, verdicts + notes
+}
+
+func replayedCSV(t *testing.T, log string) string {
+	t.Helper()
+	code, events, notes := runOnFiles(t, log, "replay", "--entity", "e", "--format", "csv", "-")
+	if code != 0 {
+		t.Fatal(notes)
+	}
+	return events
+}
+
+func eventLine(typ, source string, seq int, more string) string {
+	return fmt.Sprintf(`{"entity":"e","key":"k","type":%q,"source":%q,"seq":%d%s}`+"\n", typ, source, seq, more)
+}
+
+func TestNoSpellingOfATimeLetsALateAnswerPass(t *testing.T) {
+	for written, want := range map[string]string{
+		"1770086400": "overdue", "1770086400.5": "overdue", "1770086400000": "overdue", "1770086400000000000": "overdue", "2026-02-02": "overdue",
+		"1770000060000": `"satisfied"`,
+	} {
+		events := eventLine("a", "s", 1, `,"time":"2026-02-02T02:40:00Z"`) + eventLine("b", "s", 2, `,"time":"`+written+`"`)
+		if _, said := checkUnder(t, "when: a, expect: b, within: 10m", events); !strings.Contains(said, want) {
+			t.Errorf("%s: %s", written, said)
+		}
+	}
+}
+
+func TestGenerationsMayBeOnAnyLines(t *testing.T) {
+	lines := []string{
+		eventLine("x", "p#8", 1, ""), eventLine("a", "p#8", 2, ""), eventLine("x", "p#9", 1, `,"resumes":true`), eventLine("b", "p#9", 2, ""),
+		eventLine("c", "p#10", 1, `,"resumes":true`), eventLine("x", "q#1", 1, `,"after":{"p#10":1}`), eventLine("d", "q#2", 1, `,"resumes":true`),
+	}
+	for seed := range uint64(50) {
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+		if code, said := checkUnder(t, "when: d, require: a -> b -> c", strings.Join(lines, "")); code != 0 || !strings.Contains(said, `"satisfied"`) {
+			t.Fatalf("%s gives %s", lines, said)
+		}
+	}
+}
+
+func TestASourceWithADateIsNoConnectors(t *testing.T) {
+	for source, want := range map[string]int{"depot.20270109/4711#1": 0, "orders.20271309/0#1": ExitFailure} {
+		if code, said := checkUnder(t, "when: a, forbid: b", eventLine("a", source, 1, "")); code != want {
+			t.Errorf("%s: exit %d: %s", source, code, said)
+		}
+	}
+}
+
+func TestAWindowTakesNoDateForItsMidnight(t *testing.T) {
+	events := replayedCSV(t, "case,activity,date,n\nk,a,2026-02-03,1\nk,a,2026-02-03,2\n")
+	for window, want := range map[string]int{
+		"last: 1h, by: timestamp(attrs.time)": ExitFailure, "last: 36h, by: timestamp(attrs.date)": ExitFailure,
+		"last: 2d, by: timestamp(attrs.time)": ExitFound, "last: 1h, by: attrs.n": ExitFound,
+	} {
+		if code, said := checkUnder(t, `when: a, assert: count("a") <= 1, window: {`+window+"}", events); code != want {
+			t.Errorf("%s: exit %d: %s", window, code, said)
+		}
+	}
+}
+
+func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
+	events := replayedCSV(t, "case,activity,date,stunde\nk,a,2026-02-03,9\nk,b,2026-02-03,17\n")
+	var broken error
+	if code, _ := checkUnder(t, `when: b as y, require: a as x, where: timestamp(y.time) - timestamp(x.time) <= duration("1h")`, events); code == 0 {
+		broken = errors.New("eight hours count as none")
+	}
+	known.Bug(t, broken, "eight hours count as none")
+}

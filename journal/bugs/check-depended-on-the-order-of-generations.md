@@ -1,0 +1,15 @@
+# The order of lines changed the verdicts on resumed events
+
+**Found by.** A tester of the edges.
+
+**How it showed.** With a connector's preview in reverse, `rove check` called 20 paid orders violated, and missed 20 true violations.
+
+**Cause.** An event that resumes follows only the generations that have arrived. Senders keep those in order, but a file need not.
+
+**Fix.** From such an event on, a key's events wait for the end of the file. Each process's are then folded by generation.
+
+**Cost.** Those events and their verdicts stay in memory until the end. A cluster still relies on the sender's order, so a shuffled file that is posted to one is misjudged.
+
+**Other ways.** Refusing the file at the late generation comes after the wrong verdict is printed.
+
+**Test.** `TestGenerationsMayBeOnAnyLines` (internal/cli).
