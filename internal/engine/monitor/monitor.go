@@ -124,7 +124,10 @@ func (m *Monitor) Extend(suffix []byte) error {
 	m.out.discard()
 	m.log = append(withRoom(m.log, len(suffix)), suffix...)
 	m.kept, m.waiting.watching = len(m.log), false
-	err := m.decode()
+	var err error
+	if fault := m.Guard(func() { err = m.decode() }); fault != nil {
+		err = fault
+	}
 	if err != nil {
 		m.reset()
 		err = fmt.Errorf("monitor state of key %.80q: %w", m.key, err)

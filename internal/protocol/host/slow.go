@@ -137,6 +137,9 @@ func (h *Host) startSlowFold(s *resident) {
 	}
 	s.phase, s.slow, f.pieceCache, f.room = searching, f, h.pieceCaches.lend(s.key()), h.slow.room
 	f.folding = h.folding(s, appendAll(nil, &batch{Batch: request.Batch{Events: f.copies}}))
+	for i := range f.events {
+		f.events[i].faulty = s.events[i].faulty
+	}
 	h.slow.running = append(h.slow.running, f)
 	h.slow.background.Run(f.work, func() { h.endSlowFold(f) })
 }
@@ -211,6 +214,10 @@ func (h *Host) endSlowFold(f *slowFold) {
 
 func (h *Host) commitSlowFold(s *resident, f *slowFold) {
 	s.phase, s.slow, s.cost = starting, nil, 0
+	if f.fault != nil {
+		h.survive(s, &f.folding)
+		return
+	}
 	if f.monitor.Lacks() {
 		h.fetch(s, f.monitor)
 		return

@@ -55,7 +55,8 @@ func (h *home) amend(key string, rec *replica.Record) bool {
 	m, header := &h.set.monitor, rec.Header
 	m.WriteAtMost(cmp.Or(h.env.Encoding, monitor.Pieces))
 	wasEnded := m.Summary().Ended
-	result := m.Adopt(set.Entity(entity), rec.Touched)
+	result := monitor.Interrupted
+	h.guard(key, func() { result = m.Adopt(set.Entity(entity), rec.Touched) })
 	switch {
 	case result == monitor.Interrupted, len(rec.State) == 0:
 		h.giveUpState(key, rec)

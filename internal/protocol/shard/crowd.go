@@ -95,8 +95,8 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 		if p.delegation == nil || p.delegation.Rules != rec.Rules {
 			continue
 		}
-		result := h.foldDelegation(m, p.delegation, &c, &late)
-		if result == monitor.Abandoned {
+		var result monitor.Result
+		if m.Guard(func() { result = h.foldDelegation(m, p.delegation, &c, &late) }) != nil || result == monitor.Abandoned {
 			t.costly, t.loaded = true, nil
 			return
 		}

@@ -40,10 +40,10 @@ func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool
 		h.prompt(key)
 	}
 	summary := h.set.monitor.Summary()
-	found = peerproto.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events, WaitingFor: h.set.monitor.Needs()}
-	found.Reach = h.set.monitor.Reach()
+	found = peerproto.Found{Host: rec.Host, Hops: rec.Hops, Rules: rec.Rules, Events: summary.Events}
+	survived := h.guard(key, func() { found.WaitingFor, found.Reach = h.set.monitor.Needs(), h.set.monitor.Reach() })
 	switch {
-	case len(rec.State) == 0 || h.set.monitor.Lacks() || h.forgetful(&rec) || rec.Flags&peerproto.Marked != 0 || summary.Incomplete:
+	case !survived || len(rec.State) == 0 || h.set.monitor.Lacks() || h.forgetful(&rec) || rec.Flags&peerproto.Marked != 0 || summary.Incomplete:
 		found.Status = request.Inconclusive
 	case summary.Waiting:
 		found.Status = request.Pending

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/invariant"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/rulebook"
@@ -138,6 +139,15 @@ func (h *home) load(name string, rec *replica.Record) bool {
 	return true
 }
 
+// guard runs work on the set's monitor, and reports whether that came through without a panic.
+func (h *home) guard(key string, work func()) bool {
+	fault := h.set.monitor.Guard(work)
+	if fault != nil {
+		h.env.Log.Error("a monitor has failed", "key", key, "error", fault)
+	}
+	return fault == nil
+}
+
 // startOver drops the state of a record whose rules are gone, and returns the newest for it, or nil while they are on their way.
 // If they lack its entity, it keeps its number and runs under no rule. So it can be marked now, and starts over once the entity is back.
 func (h *home) startOver(entity string, rec *replica.Record) *rules.Entity {
@@ -201,14 +211,20 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 		return true
 	}
 	h.allowForLostTriggers(m, &c, rec)
-	if lead > 0 {
-		m.Rewind(lead)
-		rec.Touched = min(rec.Touched, h.env.Now)
+	var due []monitor.Question
+	survived := h.guard(key, func() {
+		if lead > 0 {
+			m.Rewind(lead)
+			rec.Touched = min(rec.Touched, h.env.Now)
+		}
+		h.allowForBacklog(m, &rec.Header)
+		m.Expire(deadlines)
+		due = m.DueQuestions()
+	})
+	if !survived && len(rec.State) == 0 {
+		return false
 	}
-	h.allowForBacklog(m, &rec.Header)
-	m.Expire(deadlines)
-	due := m.DueQuestions()
-	if m.Lacks() {
+	if !survived || m.Lacks() {
 		return h.giveUpState(key, rec)
 	}
 	if due != nil {
