@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/known"
+)
+
+// outcomesOf returns those of a key's verdicts under a rule.
+func (s *stage) outcomesOf(key, rule string) (outcomes []verdict.Outcome) {
+	s.t.Helper()
+	all, err := s.ReadAll()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	for _, v := range all {
+		if v.Key == key && v.Rule == rule {
+			outcomes = append(outcomes, v.Outcome)
+		}
+	}
+	return outcomes
+}
+
+func differs(got, want any) error {
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		return fmt.Errorf("got %v, want %v", got, want)
+	}
+	return nil
+}
+
+func TestARestoreOfOlderRulesTurnsNoViolationIntoAPass(t *testing.T) {
+	const limit = "entity: %s\nrules: [{name: r, when: a as p, assert: p.n <= %d}]\n"
+	s := newStage(t, 3, 1)
+	s.putRules(fmt.Sprintf(limit, Entity, 1))
+	backup := s.snapshots()
+	s.putRules(fmt.Sprintf(limit, Entity, 0))
+	s.ack(s.home, ev("k", "a", "s", 1))
+	first := s.outcomesOf("k", "r")
+	s.restartAll(backup, true)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	known.Bug(t, differs(s.outcomesOf("k", "r"), first), "got [satisfied], want [violated]")
+}
+
+func TestARecoverUsesTheStatesThatAReturnedDiskHasSetAside(t *testing.T) {
+	s := newStage(t, 3, 1)
+	s.orderedPair()
+	s.hopAll(300, 1, 10_000, time.Minute)
+	s.backup.Kill()
+	s.Run(10 * time.Second)
+	s.hopAll(300, 2, 10, time.Minute)
+	s.Run(3 * time.Second)
+	chunks := 0
+	s.Net.Dropped = func(_, _ *Node, message []byte) bool {
+		if isCopy(message[0]) {
+			chunks++
+		}
+		return isCopy(message[0]) && chunks > 1
+	}
+	s.backup.Start()
+	s.Run(3 * time.Second)
+	s.await(time.Minute, "the tables are set aside", func() bool { return s.backup.asides() > 0 })
+	destroy(s.home, s.witness)
+	s.Net.Dropped = nil
+	s.startAllBut()
+	s.Run(10 * time.Second)
+	s.recoverAt(s.backup)
+	s.ack(s.backup, ev("k", "c", "s", 3))
+	s.Run(2 * s.Pending)
+	known.Bug(t, differs(s.outcomesOf("k", "in-order"), "[satisfied]"), "got [inconclusive]")
+}
+
+func TestARemovedEntitysRetentionShortensNoRestartsGrace(t *testing.T) {
+	keepsSeat := func(removed ...cluster.Retention) error {
+		timeouts := Timeouts
+		timeouts.Retain = 20 * time.Second
+		s := stageOn(t, New(Options{Seed: 1, Nodes: 4, Shards: 1, Timeouts: timeouts}))
+		const text = "entity: " + Entity + "\nends: [end]\nrules: [{name: r, when: a, require: b}]\n"
+		s.putRules(text+"---\nentity: probe\nrules: []\n", removed...)
+		s.putRules(text)
+		load := func(seconds int) {
+			for range seconds {
+				s.ack(s.home, ev(fmt.Sprint(s.Now), "end", "s", 1))
+				s.Run(time.Second)
+			}
+		}
+		load(27)
+		s.stopForRestart(s.backup)
+		if load(15); !s.keeps(s.backup) {
+			return errors.New("the node has lost its seat")
+		}
+		return nil
+	}
+	if err := keepsSeat(); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, keepsSeat(cluster.Retention{Entity: "probe", Retain: time.Second}), "lost its seat")
+}
+
+func TestAHomeThatWasPausedCountsNoVerdictTwice(t *testing.T) {
+	var broken error
+	for after := time.Duration(0); after < 20*ms && broken == nil; after += ms / 4 {
+		s := newStage(t, 3, 1)
+		acked := s.insist([]*Node{s.backup}, ev("k", "c", "s", 1))
+		s.Run(after)
+		s.suspend(s.home, 1500*ms)
+		s.await(time.Minute, "the event is acknowledged", acked)
+		s.Run(3 * time.Second)
+		var counted uint64
+		for _, n := range s.Nodes {
+			n.Do(func(c *core.Core) {
+				for _, count := range c.Stats().Verdicts {
+					counted += count
+				}
+			})
+		}
+		s.Run(100 * ms)
+		broken = differs(counted, 2)
+	}
+	known.Bug(t, broken, "got 4, want 2")
+}
