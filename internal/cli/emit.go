@@ -22,7 +22,7 @@ const emitBatchBytes = 512 << 10
 // EmitCmd is `rove emit`.
 type EmitCmd struct {
 	File    string        `arg:"" optional:"" default:"-" help:"Events as JSON lines, gzipped or not. The default is standard input."`
-	Timeout time.Duration `default:"1m" help:"How long to keep sending a batch that is not acknowledged. It is cut to half the cluster's --retain."`
+	Timeout time.Duration `default:"1m" help:"How long to keep sending a batch that is not acknowledged. It is cut to half the retention of its entities."`
 	Connection
 }
 
@@ -32,7 +32,8 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	if c.Timeout, err = client.SendTimeout(ctx, c.Timeout); err != nil {
+	timeout, err := client.SendTimeout(ctx, c.Timeout)
+	if err != nil {
 		return err
 	}
 	in, err := out.OpenEvents(c.File)
@@ -50,6 +51,7 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 			return reportEmitted(out, total)
 		}
 		if err == nil {
+			c.Timeout = timeout(body)
 			err = c.send(ctx, client, body, lines, &total)
 		}
 		if errors.Is(err, bufio.ErrTooLong) {

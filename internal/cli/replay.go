@@ -205,7 +205,7 @@ func (c *ReplayCmd) destination(ctx context.Context, out *Output, piped *unfinis
 		return nil, err
 	}
 	return func(lines []byte) error {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout(lines))
 		defer cancel()
 		answer, err := client.Send(ctx, lines)
 		if err == nil && len(answer.Conflicts) > 0 {

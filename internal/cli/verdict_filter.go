@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"net/url"
 	"strconv"
 	"time"
@@ -29,8 +28,11 @@ type VerdictFilter struct {
 
 func (f *VerdictFilter) parse(now time.Time) (request.Filter, error) {
 	dayAgo := now.AddDate(0, 0, -1)
-	since, start := withZone(f.Since, dayAgo)
-	until, _ := withZone(f.Until, cmp.Or(start, dayAgo))
+	since, start := withZone(f.Since, dayAgo), dayAgo
+	if from, err := request.ParseFilter(url.Values{"since": {since}}, now); err == nil && from.Since != 0 {
+		start = time.UnixMilli(from.Since).In(now.Location())
+	}
+	until := withZone(f.Until, start)
 	return request.ParseFilter(url.Values{
 		"outcome": {f.Outcome}, "since": {since}, "until": {until}, "rule": {f.Rule}, "entity": {f.Entity},
 		"set": {f.Set}, "label": f.Label, "record": f.Record, "reason": {f.Reason}, "cause": {f.Cause}, "step": {f.Step},
@@ -39,14 +41,14 @@ func (f *VerdictFilter) parse(now time.Time) (request.Filter, error) {
 }
 
 // withZone turns a local time, as tables print it, into RFC 3339. A time of day is the first such after a moment.
-// Any other text stays as it is, and gives the zero time.
-func withZone(text string, after time.Time) (string, time.Time) {
+// Any other text stays as it is.
+func withZone(text string, after time.Time) string {
 	for _, date := range []string{"", after.Format(time.DateOnly) + " ", after.AddDate(0, 0, 1).Format(time.DateOnly) + " "} {
 		for _, layout := range []string{time.DateTime, minuteLayout, time.DateOnly} {
 			if at, err := time.ParseInLocation(layout, date+text, after.Location()); err == nil && (date == "" || at.After(after)) {
-				return at.Format(time.RFC3339Nano), at
+				return at.Format(time.RFC3339Nano)
 			}
 		}
 	}
-	return text, time.Time{}
+	return text
 }

@@ -46,7 +46,9 @@ var groupColumns = []struct {
 		return g.Rule
 	}},
 	{request.ByReason, "REASON", func(g *schema.Group) string { return g.Reason }},
-	{request.ByCause, "CAUSE", func(g *schema.Group) string { return g.Cause }},
+	{request.ByCause, "CAUSE", func(g *schema.Group) string {
+		return strings.Replace(g.Cause, "absent", "absent or unlinked", 1) // a verdict's own past can't tell
+	}},
 	{request.ByCause, "STEP", func(g *schema.Group) string { return g.Step }},
 	{request.ByLink, "LINK", func(g *schema.Group) string { return g.Link }},
 }

@@ -189,10 +189,16 @@ func checkNames(ctx context.Context, client *apiclient.Client, filter request.Fi
 	for _, r := range status.Rules {
 		known = append(known, schema.RuleCounts{Entity: r.Entity, Rule: r.Rule}, schema.RuleCounts{Entity: r.Entity, Rule: "*"})
 	}
-	if !slices.ContainsFunc(known, func(r schema.RuleCounts) bool {
+	if slices.ContainsFunc(known, func(r schema.RuleCounts) bool {
 		return r.Entity == cmp.Or(filter.Entity, r.Entity) && r.Rule == cmp.Or(filter.Rule, r.Rule)
 	}) {
-		return errors.New("no rule and no verdict has this --rule and --entity: `rove rules` lists the names")
+		return nil
 	}
-	return nil
+	versions, err := client.RulesVersions(ctx)
+	if err != nil || slices.ContainsFunc(versions.InUse, func(v schema.VersionInUse) bool { // older keys may have other rules
+		return v.Entity == filter.Entity && (filter.Rule == "" || v.Version < versions.Version && !slices.ContainsFunc(status.Rules, func(r schema.RuleStatus) bool { return r.Entity == v.Entity }))
+	}) {
+		return err
+	}
+	return errors.New("no rule and no verdict has this --rule and --entity: `rove rules` lists the names")
 }

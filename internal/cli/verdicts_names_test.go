@@ -13,6 +13,9 @@ func TestAMisspeltNameIsNotARuleWithNoVerdicts(t *testing.T) {
 		if r.URL.Path == "/v1/rules/status" {
 			answer = `{"rules":[{"entity":"parcel","rule":"order"}],"others":[{"entity":"truck","rule":"old"}]}`
 		}
+		if r.URL.Path == "/v1/rules/versions" {
+			answer = `{"version":2,"in_use":[{"entity":"van","version":1,"monitors":1}]}`
+		}
 		if r.URL.Path == "/v1/verdicts" {
 			w.Header().Set("Content-Type", "application/x-ndjson")
 			answer = `{"cursor":"c","complete":true}` + "\n"
@@ -21,6 +24,7 @@ func TestAMisspeltNameIsNotARuleWithNoVerdicts(t *testing.T) {
 	}))
 	defer node.Close()
 	for names, want := range map[[2]string]int{
+		{"van", ""}: 0, {"van", "former"}: 0,
 		{"parcel", "order"}: 0, {"", "order"}: 0, {"parcel", "*"}: 0, {"truck", ""}: 0, {"", "old"}: 0,
 		{"", "odrer"}: ExitFailure, {"parcle", ""}: ExitFailure, {"truck", "order"}: ExitFailure,
 	} {

@@ -155,3 +155,10 @@ func exactWhole(digits []byte, whole int, exponent []byte) (v uint64, ok bool) {
 	}
 	return v, true
 }
+
+// SameNumber reports whether two texts are JSON numbers with one value.
+func SameNumber(a, b string) bool {
+	x, endA := scanNumber(codec.Unview(a), 0)
+	y, endB := scanNumber(codec.Unview(b), 0)
+	return endA == len(a) && endB == len(b) && x == y
+}

@@ -91,13 +91,14 @@ func (f *Filter) Matches(v *verdict.Verdict) bool {
 	return f.Admits(&facets) && f.Overlaps(v.UnixMilli, v.UnixMilli) && (f.Record == "" || hasMembers(v.Finding.Unpack().Record, f.Record))
 }
 
-// hasMembers reports whether a JSON object, which may be "", has all that is wanted. A number or a boolean counts as its text.
+// hasMembers reports whether a JSON object, which may be "", has all that is wanted. A boolean counts as its text, and a number as any that has its value.
 func hasMembers(object string, wanted verdict.Labels) bool {
 	if object == "" {
 		return false
 	}
 	for name, quoted := range event.Members(codec.Unview(string(wanted))) {
-		if value := string(event.Attr(codec.Unview(object), name)); value == "" || value != string(quoted) && `"`+value+`"` != string(quoted) {
+		value, text := string(event.Attr(codec.Unview(object), name)), string(quoted[1:len(quoted)-1])
+		if value == "" || value != string(quoted) && value != text && !event.SameNumber(value, text) {
 			return false
 		}
 	}

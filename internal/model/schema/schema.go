@@ -214,6 +214,8 @@ type Cluster struct {
 	RulesVersion uint64 `json:"rules_version"`
 	// RetainMS is how long the node recognises a repeated event, in milliseconds.
 	RetainMS int64 `json:"retain_ms,omitempty"`
+	// RetainMSOf has that for each entity with a shorter retention, if there are any, and under "" for all others.
+	RetainMSOf map[string]int64 `json:"retain_ms_of,omitempty"`
 	// Problem says in plain words what is wrong. It is empty if all is well.
 	Problem string `json:"problem,omitempty"`
 }

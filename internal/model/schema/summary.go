@@ -18,6 +18,8 @@ type Summary struct {
 	Total Counts `json:"total"`
 	// ShardsMissing is how many shards did not answer, and are left out.
 	ShardsMissing int `json:"shards_missing"`
+	// WholeSince is set if the filter reaches back to a time whose verdicts may have expired.
+	WholeSince time.Time `json:"whole_since,omitzero"`
 }
 
 // Group counts the verdicts that have something in common.

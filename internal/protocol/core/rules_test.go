@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/query"
 )
 
 // outcome is the Sink of one event.
@@ -130,7 +131,9 @@ func TestADeadlineWaitsForEventsWhoseEntityANodeStillCompiles(t *testing.T) {
 
 	got := map[verdict.Outcome]int{}
 	for _, key := range answered + unanswered {
-		fast.Enter().Calls().Lookup("order", string(key), func(m request.Monitor, err error) {
+		fast.Enter().Calls().Lookup("order", string(key), func(g query.Gathered, err error) {
+			m := g.Decode()
+
 			c.must(err)
 			for _, v := range m.Verdicts {
 				got[v.Outcome]++

@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/query"
 	"rove.example/rove/internal/storage/store"
 )
 
@@ -169,7 +170,8 @@ func TestFreezeInAnIterationDoesNotFireADeadlineEarly(t *testing.T) {
 }
 
 func (c *trio) status() (status request.Status) {
-	c.nodes[1].Enter().Calls().Lookup("parcel", "P", func(m request.Monitor, err error) {
+	c.nodes[1].Enter().Calls().Lookup("parcel", "P", func(g query.Gathered, err error) {
+		m := g.Decode()
 		c.must(err)
 		status = m.Status
 	})

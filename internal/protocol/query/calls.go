@@ -25,6 +25,8 @@ type Calls struct {
 	barriers []*barrier
 	surveys  []*survey
 	feeds    []*Feed
+	flow     flow
+	lastFeed int // that got some of the flow
 	errands  errands
 	drops    drops
 	traffic  uint64 // the node's count of events and commits, at the last tick
@@ -111,7 +113,7 @@ func (c *Calls) Tick() {
 	now := c.env.Now
 	c.lookups = slices.DeleteFunc(c.lookups, func(l *lookup) bool {
 		if now >= l.giveUp {
-			l.done(request.Monitor{}, request.ErrUnavailable)
+			l.done(Gathered{}, request.ErrUnavailable)
 		} else if now >= l.sendAt {
 			c.sendLookup(l)
 		}
@@ -131,8 +133,10 @@ func (c *Calls) Tick() {
 	traffic := c.env.Stats.EventsAcked + c.env.Stats.Commits
 	busy := traffic != c.traffic
 	c.traffic = traffic
+	if len(c.feeds) > 0 {
+		c.flow.yield(busy, len(c.env.View.Nodes))
+	}
 	for _, f := range c.feeds {
-		f.window.yield(busy, len(c.env.View.Nodes))
 		f.tick()
 	}
 	c.env.Stats.Subscribers = uint64(len(c.feeds))
@@ -142,8 +146,14 @@ func (c *Calls) Tick() {
 // which bounds how long reading this node's own shards can hold it up.
 func (c *Calls) Start() {
 	c.sendDrops()
-	for _, f := range c.feeds {
-		f.askForMore()
+	c.beginFeeds()
+	first := c.lastFeed + 1
+	for i := range c.feeds {
+		at := (first + i) % len(c.feeds)
+		before := c.feeds[at].behind
+		if c.feeds[at].askForMore(); c.feeds[at].behind < before {
+			c.lastFeed = at
+		}
 	}
 }
 

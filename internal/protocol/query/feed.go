@@ -44,6 +44,10 @@ type Feed struct {
 	// beginBy is until when a reading from the start may still count as just beginning, and so as not owed what has expired.
 	beginBy time.Duration
 
+	queued  bool // it waits for its turn to begin
+	beganAt time.Duration
+	unheard int // answers that it needs to end that turn
+
 	shards    []feedShard
 	behind    int // shards that wait for a turn
 	lastAsked int // the shard that was asked last
@@ -82,6 +86,7 @@ const (
 func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f := &Feed{
 		Selection: from.wanted, calls: c, id: from.id, reader: reader, since: from.Since, histories: from.Histories, lost: from.Lost,
+		queued: true, window: window{flow: &c.flow},
 		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter, holdAt: c.env.Now + holdEvery,
 	}
 	if from.fromStart {
@@ -100,7 +105,7 @@ func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	if !f.Follow && f.unread == 0 {
 		f.end(io.EOF)
 	}
-	f.tick()
+	c.beginFeeds()
 	return f
 }
 
@@ -136,7 +141,7 @@ func (f *Feed) tick() {
 	if f.calls.env.Now >= f.holdAt {
 		f.holdUnread()
 	}
-	if f.paused {
+	if f.paused || f.queued {
 		return
 	}
 	if !f.Follow && f.calls.env.Now >= f.giveUp {

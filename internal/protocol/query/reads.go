@@ -62,7 +62,7 @@ func (f *Feed) askWhatIsDue() {
 func (f *Feed) holdUnread() {
 	f.holdAt = f.calls.env.Now + holdEvery
 	for i := range f.shards {
-		if s := &f.shards[i]; f.Part.Has(i) && f.wants(s) && (f.paused || s.stage == behind) {
+		if s := &f.shards[i]; f.Part.Has(i) && f.wants(s) && (f.paused || f.queued || s.stage == behind) {
 			f.sendRead(i, s.after, 0)
 		}
 	}
@@ -111,7 +111,7 @@ func (f *Feed) send(shard, limit int) {
 func (f *Feed) answered(s *feedShard, p *peerproto.Page) {
 	env := f.calls.env
 	f.window.release(&s.read.claim)
-	s.stage, f.giveUp = resting, env.Now+giveUpAfter
+	s.stage, f.giveUp, f.unheard = resting, env.Now+giveUpAfter, max(0, f.unheard-1)
 	if !p.More {
 		s.read.limit = smallPage
 	} else if p.Through == p.After { // the home says that it is far behind

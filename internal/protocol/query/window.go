@@ -17,9 +17,14 @@ const (
 
 // window limits the bytes of history that are on their way to one feed.
 type window struct {
-	step  time.Duration // when the present one began
+	*flow
 	asked int
-	fresh int // asked for in this step, and still counting against it
+}
+
+// flow limits the rate at which all of a node's feeds together ask for history.
+type flow struct {
+	step  time.Duration // when the present one began
+	fresh int           // asked for in this step, and still counting against it
 	// pace, unless 0, replaces stepBytes, and a page then counts against its step even after it has come.
 	pace int
 }
@@ -31,7 +36,7 @@ type claim struct {
 }
 
 // yield leaves a cluster of so many nodes time for its events, or stops doing so.
-func (w *window) yield(busy bool, nodes int) {
+func (w *flow) yield(busy bool, nodes int) {
 	w.pace = 0
 	if busy {
 		w.pace = min(nodes*bytesPerNode, stepBytes)

@@ -45,6 +45,7 @@ func (s *Server) getCluster(*http.Request) (any, error) {
 	}
 	state := describeCluster(standing)
 	state.Version, state.RetainMS = s.options.Version, s.retention(standing.View).Milliseconds()
+	state.RetainMSOf = s.retentionsByEntity(standing.View)
 	return state, nil
 }
 
@@ -191,4 +192,15 @@ func (s *Server) retention(view *cluster.View) time.Duration {
 		return s.options.Retain
 	}
 	return min(s.options.Retain, view.SendersRetention())
+}
+
+func (s *Server) retentionsByEntity(view *cluster.View) map[string]int64 {
+	if view == nil || len(view.BriefEntities()) == 0 {
+		return nil
+	}
+	all := map[string]int64{"": min(s.options.Retain, view.UsualRetention()).Milliseconds()}
+	for _, entity := range view.BriefEntities() {
+		all[entity] = min(s.options.Retain, view.TimeoutsOf(entity).Retain).Milliseconds()
+	}
+	return all
 }

@@ -14,16 +14,12 @@ import (
 	"rove.example/rove/internal/protocol/env"
 )
 
-// explaining bounds the memory that explanations take from the process, and from checking.
-var explaining = make(chan struct{}, 2)
-
 // explanation reads the monitor before the trace logs, so that they have whatever it has taken in.
 func (s *Server) explanation(ctx context.Context, entity, key string, shadow bool) (any, error) {
-	select {
-	case explaining <- struct{}{}:
-		defer func() { <-explaining }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	if err := s.explanations.take(ctx, 2*turnWait); err != nil {
+		return nil, err
 	}
 	m, err := s.backend.Monitor(ctx, entity, key)
 	if err != nil {

@@ -25,15 +25,12 @@ func (crowded) Monitor(context.Context, string, string) (m request.Monitor, _ er
 	return m, nil
 }
 
-func TestALookupListsNoMoreThanItsBoundOfJSON(t *testing.T) {
-	m, err := (&Server{backend: crowded{newFake()}}).monitor(t.Context(), "parcel", "k", false)
-	text, _ := marshal(m)
-	body := string(text)
-	if slack := 2 * len(longKey); err != nil || len(body) > maxLookupBytes+slack || len(body) < maxLookupBytes-slack {
-		t.Fatalf("the answer has %d bytes: %v", len(body), err)
-	}
-	if end := body[len(body)-500:]; !strings.Contains(end, `"seq":4000}`) || !strings.Contains(end, `"verdicts_truncated":true`) {
-		t.Errorf("it ends with %s", end)
+func TestFewLongLookupsAreAnsweredAtOnce(t *testing.T) {
+	s := &Server{backend: crowded{newFake()}, dearCalls: newDearCalls()}
+	for i := range 5 {
+		if _, err := s.monitor(t.Context(), "parcel", longKey, false); (err == nil) != (i < 4) {
+			t.Errorf("lookup %d gives %v", i, err)
+		}
 	}
 }
 

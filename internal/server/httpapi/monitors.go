@@ -31,6 +31,9 @@ func (s *Server) getMonitor(r *http.Request) (any, error) {
 			case "":
 				return s.monitor(r.Context(), entity, key, shadow)
 			case "events":
+				if err := s.traces.take(r.Context(), turnWait); err != nil {
+					return nil, err
+				}
 				return s.trace(r.Context(), entity, key)
 			case "explanation":
 				return s.explanation(r.Context(), entity, key, shadow)
@@ -45,29 +48,18 @@ func (s *Server) monitor(ctx context.Context, entity, key string, shadow bool) (
 	if err != nil {
 		return schema.Monitor{}, err
 	}
-	described := s.describeMonitor(entity, key, &m, shadow)
-	keepNewestVerdicts(&described)
-	return described, nil
-}
-
-// maxLookupBytes bounds the JSON of a lookup's verdicts, which with a long key is thousands of times what they take to store.
-const maxLookupBytes = 64 << 20
-
-func keepNewestVerdicts(m *schema.Monitor) {
-	var text []byte
-	bytes := 0
-	for i := len(m.Verdicts) - 1; i >= 0; i-- {
-		text = verdict.AppendJSON(text[:0], &m.Verdicts[i])
-		if bytes += len(text) + len(","); bytes > maxLookupBytes {
-			m.Verdicts, m.VerdictsTruncated = m.Verdicts[i+1:], true
-			return
-		}
+	if len(m.Verdicts)*(len(key)+verdictBytes) > longLookup {
+		err = s.longLookups.take(ctx, 0)
 	}
+	return s.describeMonitor(entity, key, &m, shadow), err
 }
+
+// A lookup is long if its answer has about longLookup bytes, of which a verdict takes verdictBytes and its key.
+const longLookup, verdictBytes = 4 << 20, 256
 
 func (s *Server) describeMonitor(entity, key string, m *request.Monitor, shadow bool) schema.Monitor {
 	if !shadow {
-		m.Verdicts = slices.DeleteFunc(slices.Clone(m.Verdicts), func(v verdict.Verdict) bool { return v.Shadow })
+		m.Verdicts = slices.DeleteFunc(m.Verdicts, func(v verdict.Verdict) bool { return v.Shadow })
 	}
 	view := s.backend.Standing().View
 	return schema.Monitor{

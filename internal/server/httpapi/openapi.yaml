@@ -815,6 +815,7 @@ components:
           items: {$ref: "#/components/schemas/Group"}
         more: {type: boolean, description: The limit has left groups out. The total counts those too.}
         total: {$ref: "#/components/schemas/Group"}
+        whole_since: {type: string, format: date-time, description: Verdicts before this time may have expired. It is left out if the filter begins later.}
         shards_missing: {type: integer, description: The counts leave out this many shards.}
     Group:
       type: object
@@ -1124,6 +1125,7 @@ components:
         epochs: {$ref: "#/components/schemas/Count"}
         rules_version: {$ref: "#/components/schemas/Count"}
         retain_ms: {type: integer, minimum: 1, description: "How long a repeated event is recognised. A sender must give up sooner."}
+        retain_ms_of: {type: object, additionalProperties: {type: integer}, description: "The same for each entity with a shorter retention, if there are any, and under the empty name for all others."}
         problem: {type: string, description: "What is wrong, in plain words. Absent if all is well."}
     DropFilters:
       type: object

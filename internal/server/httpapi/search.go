@@ -103,5 +103,20 @@ func (s *Server) getSummary(r *http.Request, filter request.Filter) (any, error)
 	if counted.TooLarge {
 		return nil, refusal(schema.BadRequest, "this summary has too many groups to count: narrow the filter, group by less, or put more minutes in a group")
 	}
-	return schema.SummaryOf(&counted, by, limit), err
+	summary := schema.SummaryOf(&counted, by, limit)
+	summary.WholeSince = s.wholeSince(&filter)
+	return summary, err
+}
+
+// wholeSince returns the time before which some of a filter's verdicts may have expired, or else the zero time.
+func (s *Server) wholeSince(filter *request.Filter) time.Time {
+	view := s.backend.Standing().View
+	kept := view.ShortestRetention()
+	if t := view.TimeoutsOf(filter.Entity); filter.Entity != "" {
+		kept = min(t.Retain, t.RetainIdle)
+	}
+	if since := time.Now().Add(-kept); kept != 0 && filter.Since < since.UnixMilli() {
+		return since.UTC().Truncate(time.Minute).Add(time.Minute)
+	}
+	return time.Time{}
 }

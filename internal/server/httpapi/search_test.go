@@ -51,7 +51,7 @@ func TestAListThatIsCutShortSaysSo(t *testing.T) {
 	h.contains(h.get(summaryPath+"?group_by=rule,cause,link,minute&minutes=2&limit=1", http.StatusOK),
 		`{"groups":[{"minute":"1970-01-01T00:01:00Z","entity":"parcel","rule":"order","cause":"unlinked",`,
 		`"satisfied":0,"violated":12,"inconclusive":12,"first":"1970-01-01T00:01:00Z","last":"1970-01-01T00:24:00Z"}],`+
-			`"more":true,"total":{"satisfied":0,"violated":24,"inconclusive":24},"shards_missing":2}`)
+			`"more":true,"total":{"satisfied":0,"violated":24,"inconclusive":24},"shards_missing":2,"whole_since":"`)
 	h.contains(h.get(summaryPath+"?group_by=reason,minute&minutes=40000", http.StatusBadRequest), "too many groups")
 }
 

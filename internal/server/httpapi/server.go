@@ -82,6 +82,7 @@ type Server struct {
 	closing sync.Mutex // orders spawn and Close
 	running sync.WaitGroup
 
+	dearCalls
 	finding   atomic.Int32
 	followers atomic.Int64
 	overdue   atomic.Int64 // see admitOverdue
@@ -103,7 +104,7 @@ type Server struct {
 func New(b Backend, o Options) *Server {
 	s := &Server{
 		backend: b, options: o, log: o.Log, mux: http.NewServeMux(),
-		seen: newSeenTypes(), readerTimeout: time.Minute,
+		seen: newSeenTypes(), readerTimeout: time.Minute, dearCalls: newDearCalls(),
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
@@ -223,7 +224,7 @@ func (s *Server) route(w http.ResponseWriter, r *http.Request) {
 	// Every wait has a limit of its own, and a stream notices a caller that has gone when it next writes.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	defer cancel()
-	r = r.WithContext(ctx)
+	r = r.WithContext(context.WithValue(ctx, silenceKey{}, r.Context().Done()))
 	if r.URL.Path != eventsPath && r.URL.Path != clientproto.Path {
 		w = &patientWriter{ResponseWriter: w, server: s, socket: connectionOf(r).socket}
 	}

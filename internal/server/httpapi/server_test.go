@@ -124,7 +124,7 @@ func TestATraceThatIsCutShortHasTheNewestEvents(t *testing.T) {
 		last = fmt.Sprintf(`{"entity":"parcel","key":"k","type":"paid","source":"s","seq":%d,"attrs":{"v":"%s"}}`, seq+1, strings.Repeat("x", size))
 		h.post(last, 200)
 	}
-	text, err := (&Server{options: Options{Trace: log}}).answerTrace(t.Context(), cluster.AppendKey(nil, "parcel", "k"))
+	text, err := (&Server{dearCalls: newDearCalls(), options: Options{Trace: log}}).answerTrace(t.Context(), cluster.AppendKey(nil, "parcel", "k"))
 	if err != nil {
 		t.Fatal(err)
 	}

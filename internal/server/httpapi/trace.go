@@ -49,9 +49,14 @@ func (s *Server) trace(ctx context.Context, entity, key string) (schema.Trace, e
 	return trace, err
 }
 
-func (s *Server) answerTrace(_ context.Context, question []byte) ([]byte, error) {
+func (s *Server) answerTrace(ctx context.Context, question []byte) ([]byte, error) {
 	if s.options.Trace == nil {
 		return nil, errors.New("this node keeps no trace log")
+	}
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	if err := s.traceSearches.take(ctx, traceTimeout); err != nil {
+		return nil, err
 	}
 	entries, err := s.options.Trace.Find(cluster.SplitKey(string(question)))
 	if err != nil {

@@ -62,6 +62,8 @@ func (s *Server) getVerdicts(w http.ResponseWriter, r *http.Request) {
 		if s.followers.Add(1) > maxFollowers {
 			err = errFollowers
 		}
+	} else if err == nil {
+		err = s.listings.take(r.Context(), turnWait)
 	}
 	if err != nil {
 		s.refuse(w, r, err)

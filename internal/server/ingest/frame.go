@@ -217,7 +217,7 @@ func (s *Server) keepNotices(set *rules.Set, events []event.Event) (kept bool) {
 	results := make(chan error, len(keys))
 	for entity, list := range keys {
 		go func() {
-			results <- s.node.AddDropFilter(s.ctx, dropfilter.SplitReport(entity, dropfilter.Of(entity, list...)))
+			results <- s.node.AddDropFilter(s.ctx, dropfilter.SplitReport(s.unruled.filterFor(entity), dropfilter.Of(entity, list...)))
 		}()
 	}
 	var err error

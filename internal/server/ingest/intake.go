@@ -48,6 +48,7 @@ func (st *Stream) Data(unused []byte) (used int, broken error) {
 		if !st.admit() {
 			break
 		}
+		st.gotRest()
 		p := st.next
 		st.next, used = intake{}, used+p.header+p.size
 		err = st.server.takeFrame(st, p.kind, st.newFrame(unused[used-p.size:used], p.events))
@@ -87,6 +88,7 @@ func (st *Stream) nextIntake(data []byte) (intake, error) {
 	}
 	if p.events == 0 {
 		if len(data) < left {
+			st.awaitRest(len(data), left)
 			return intake{}, nil
 		}
 		p.size = left // if these are events, they are malformed, and decoding says so

@@ -57,6 +57,8 @@ type Server struct {
 	log    *slog.Logger
 
 	budget, bodyQuota    *budget
+	unfinished           *budget
+	unruled              unruledNames
 	stragglers, deferred stragglers
 	spacing              spacing
 
@@ -74,9 +76,10 @@ type Server struct {
 func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) *Server {
 	s := &Server{
 		ctx: ctx, node: node, poller: poller, log: log, skimming: semaphore.NewWeighted(maxSkimming),
-		budget:    &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
-		seniority: seniority{seed: maphash.MakeSeed()},
-		bodyQuota: &budget{limit: request.FirstSharedQuota, overdraws: true},
+		budget:     &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
+		unfinished: &budget{limit: unfinishedBytes, heavyLimit: unfinishedBytes},
+		seniority:  seniority{seed: maphash.MakeSeed()},
+		bodyQuota:  &budget{limit: request.FirstSharedQuota, overdraws: true},
 	}
 	s.stragglers.gap = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) / 2 }
 	s.sharedQuota.Store(request.FirstSharedQuota)
@@ -107,7 +110,12 @@ type Load struct {
 
 // Load returns the present load.
 func (s *Server) Load() Load {
-	b := s.budget
+	load := s.budget.load()
+	load.ForRoom += s.unfinished.load().ForRoom
+	return load
+}
+
+func (b *budget) load() Load {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return Load{Bytes: b.used, ForRoom: len(b.light) + len(b.heavy)}

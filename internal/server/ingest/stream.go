@@ -36,6 +36,7 @@ type Stream struct {
 	next         intake // what is being admitted
 	room         share  // for that
 	claim        *claim // waits for its room
+	rest         *rest
 	ration       int
 	arena        [4]event.ID // for measuring events
 	granted      func()

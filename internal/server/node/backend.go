@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/query"
 )
 
 // callTimeout bounds a call into the core, also if the core itself is stuck.
@@ -93,8 +97,20 @@ func (n *node) Monitor(ctx context.Context, entity, key string) (request.Monitor
 	if err := n.checkRuled(ctx); err != nil {
 		return request.Monitor{}, err
 	}
-	return call(ctx, n, func(done func(request.Monitor, error)) { n.core.Enter().Calls().Lookup(entity, key, done) })
+	found, err := call(ctx, n, func(done func(query.Gathered, error)) { n.core.Enter().Calls().Lookup(entity, key, done) })
+	if found.Long() {
+		if !decoding.TryAcquire(1) {
+			return request.Monitor{}, errDecoding
+		}
+		defer decoding.Release(1)
+	}
+	return found.Decode(), err
 }
+
+var (
+	decoding    = semaphore.NewWeighted(3)
+	errDecoding = errors.New("this node is busy with other lookups of keys with many verdicts: try again")
+)
 
 // Survey implements httpapi.Backend.
 func (n *node) Survey(ctx context.Context, filter request.Filter, limit int) (request.Survey, error) {

@@ -43,6 +43,7 @@ interface Summary {
   groups: Group[];
   more: boolean;
   total: Counts;
+  whole_since?: string;
   shards_missing: number;
 }
 

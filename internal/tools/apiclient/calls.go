@@ -1,6 +1,8 @@
 package apiclient
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
@@ -26,16 +29,30 @@ func (c *Client) Send(ctx context.Context, lines []byte) (schema.Acked, error) {
 	return Retry(ctx, func() (schema.Acked, error) { return c.Post(ctx, lines) })
 }
 
-// SendTimeout returns how long Send may go on: most, or half the cluster's retention
+// SendTimeout returns how long Send may go on with some lines: most, or half the retention of their entities
 // if that is less, since a later repeat might get a second verdict. It asks for as long as most.
-func (c *Client) SendTimeout(ctx context.Context, most time.Duration) (time.Duration, error) {
+func (c *Client) SendTimeout(ctx context.Context, most time.Duration) (func(lines []byte) time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, most)
 	defer cancel()
 	cluster, err := Retry(ctx, func() (schema.Cluster, error) { return c.Cluster(ctx) })
-	if cluster.RetainMS > 0 {
-		most = min(most, time.Duration(cluster.RetainMS)*time.Millisecond/2)
+	return func(lines []byte) time.Duration {
+		return min(most, cmp.Or(time.Duration(retainMS(&cluster, lines))*time.Millisecond/2, most))
+	}, err
+}
+
+// retainMS returns the shortest retention among the entities of some lines.
+func retainMS(cluster *schema.Cluster, lines []byte) int64 {
+	shortest, differs := cluster.RetainMSOf[""]
+	if !differs {
+		return cluster.RetainMS
 	}
-	return most, err
+	var parser event.Parser
+	for line := range bytes.Lines(lines) {
+		if e := new(event.Event); parser.Parse(line, e) == nil {
+			shortest = min(shortest, cmp.Or(cluster.RetainMSOf[e.Entity], shortest))
+		}
+	}
+	return shortest
 }
 
 // PutRules replaces the default set and returns the newest version. It tries until it succeeds, is refused, or ctx ends.

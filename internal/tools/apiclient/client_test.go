@@ -42,9 +42,20 @@ func TestPatienceEndsWithinTheRetention(t *testing.T) {
 	var calls atomic.Int32
 	client := clientOf(t, answering(503, "", &calls), answering(200, `{"retain_ms":60000}`, &calls))
 	for most, want := range map[time.Duration]time.Duration{time.Hour: 30 * time.Second, 20 * time.Second: 20 * time.Second} {
-		if got, err := client.SendTimeout(t.Context(), most); err != nil || got != want {
-			t.Errorf("for %v: got %v, %v", most, got, err)
+		if got, err := client.SendTimeout(t.Context(), most); err != nil || got(nil) != want {
+			t.Errorf("for %v: got %v, %v", most, got(nil), err)
 		}
+	}
+}
+
+func TestPatienceGoesByTheEntitiesThatAreSent(t *testing.T) {
+	var calls atomic.Int32
+	client := clientOf(t, answering(200, `{"retain_ms":2000,"retain_ms_of":{"":60000,"probe":2000}}`, &calls))
+	got, err := client.SendTimeout(t.Context(), time.Hour)
+	const rest = `,"key":"k","type":"t","source":"s","seq":1}` + "\n"
+	const parcel, probe = `{"entity":"parcel"` + rest, `{"entity": "pr\u006fbe"` + rest
+	if err != nil || got([]byte(parcel)) != 30*time.Second || got([]byte(parcel+probe)) != time.Second {
+		t.Errorf("got %v and %v: %v", got([]byte(parcel)), got([]byte(parcel+probe)), err)
 	}
 }
 

@@ -58,9 +58,10 @@ func TestCountsFilterWhenClickedAndPagesHaveEveryVerdict(t *testing.T) {
 	b.shows("#total", "490 in all")
 	b.hasRow("#by-rule", "paid-first order", "370")
 	b.hasRow("#by-cause", "unlinked placed -> paid", "250")
-	b.hasRow("#by-cause", "absent paid", "120")
+	b.hasRow("#by-cause", "absent or unlinked paid", "120")
 	b.hasRow("#by-link", "shop -> "+markup, "250", "250")
 	b.hasRow("#by-link", "bank -> depot", "120", "0")
+	b.hasRow("#by-link", "depot", "120", "0 to 120")
 	b.shows("#pages", "These are the newest 100.")
 
 	b.click("#by-link a")
@@ -82,7 +83,7 @@ func TestCountsFilterWhenClickedAndPagesHaveEveryVerdict(t *testing.T) {
 		t.Errorf("the pages have %d keys", len(keys))
 	}
 	b.do(chromedp.Reload())
-	b.shows("#pages", "50 older verdicts.NewestNo older one matches.")
+	b.shows("#pages", "No older one matches.NewestThese are 50 older verdicts.")
 
 	b.click(".chip")
 	b.shows("#total", "490 in all")
@@ -110,7 +111,7 @@ func TestTooManyLinksLeaveTheOtherCounts(t *testing.T) {
 	}
 	b := openTab(t, cluster.Nodes[1].URL)
 	b.shows("#trend-notice", "too many links")
-	b.hasRow("#by-cause", "absent placed", "10,001")
+	b.hasRow("#by-cause", "absent or unlinked placed", "10,001")
 }
 
 // pastIncident is a fleet whose verdicts lie around a midnight in India. In the tenth minute after it, they rise from 1 to 50 a minute.

@@ -7,6 +7,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/query"
 )
 
 // clientTimeout is how long a client waits for a node that may be frozen.
@@ -109,5 +110,7 @@ func (w *World) Send(at *Node, e event.Event, done func(request.Result)) {
 
 // Lookup asks the node about a monitor. done is not called if the node stops first.
 func (n *Node) Lookup(entity, key string, done func(request.Monitor, error)) {
-	n.Do(func(c *core.Core) { c.Calls().Lookup(entity, key, done) })
+	n.Do(func(c *core.Core) {
+		c.Calls().Lookup(entity, key, func(found query.Gathered, err error) { done(found.Decode(), err) })
+	})
 }

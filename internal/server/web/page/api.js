@@ -5,6 +5,16 @@ const CALL_TIMEOUT_MS = 6000;
 /** What has not been renewed for this long is called old. */
 const SILENCE_MS = 5000;
 
+/** The node's clock, less performance.now. The browser's own may be wrong. */
+let nodeEpoch = performance.timeOrigin;
+
+const nodeNow = () => nodeEpoch + performance.now();
+
+/** @param {Response} response */
+function noteNodeTime(response) {
+  nodeEpoch = Date.parse(response.headers.get("Date") ?? "") - performance.now() || nodeEpoch;
+}
+
 class Refusal extends Error {
   /**
    * @param {number} status
@@ -31,6 +41,7 @@ async function call(path, signal) {
     ? { Authorization: `Bearer ${String.fromCharCode(...new TextEncoder().encode(token))}` }
     : undefined;
   const response = await fetch(path, { headers, signal, cache: "no-store", redirect: "error" });
+  noteNodeTime(response);
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
   throw new Refusal(response.status, body.error ?? `status ${response.status}`);
@@ -50,11 +61,11 @@ async function getJSON(path, timeoutMs = CALL_TIMEOUT_MS) {
 }
 
 /**
- * Leaves as text an integer that a number would round, such as a recorded id.
+ * Leaves as text a number that would be rounded, such as a recorded id or amount.
  * @type {(name: string, value: unknown, context?: {source?: string}) => unknown}
  */
 const keepDigits = (_, value, context) =>
-  Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+  typeof value === "number" && String(value) !== context?.source ? (context?.source ?? value) : value;
 
 /**
  * Asks for the token, and resolves once one has been entered.

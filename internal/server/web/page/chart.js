@@ -26,6 +26,8 @@ class Chart {
   bars;
   /** @type {Group[]} */
   groups = [];
+  /** Verdicts before this time may have expired. */
+  wholeSince = NaN;
   /** @type {{bars: Bars, first: number} | undefined} */
   drag;
   box = part("chart");
@@ -73,9 +75,9 @@ class Chart {
     return [from, to].map((bar) => new Date(timeOfBar(bars, bar)).toISOString());
   }
 
-  /** @type {(bars: Bars | undefined, groups: Group[]) => void} */
-  show(bars, groups) {
-    [this.bars, this.groups] = [bars, groups];
+  /** @type {(bars: Bars | undefined, groups: Group[], wholeSince?: number) => void} */
+  show(bars, groups, wholeSince = NaN) {
+    [this.bars, this.groups, this.wholeSince] = [bars, groups, wholeSince];
     this.draw();
   }
 
@@ -94,7 +96,7 @@ class Chart {
       return svg(
         "g",
         { class: "column" },
-        ...chartBar(time, counts.get(time), { x, width, scale: (base - CHART.top) / most }),
+        ...chartBar(time, counts.get(time), time < this.wholeSince, { x, width, scale: (base - CHART.top) / most }),
         ticked && svg("line", { x1: x, x2: x, y1: base, y2: base + 14 }),
         ticked && x < box.clientWidth - 70 && svg("text", { x: x + 4, y: base + 15 }, minuteOrDate(time)),
       );
@@ -120,15 +122,16 @@ const totalOf = (counts) => sum(OUTCOMES, (outcome) => counts?.[outcome] ?? 0);
  * A single verdict shows, however many the other bars have.
  * @param {number} time
  * @param {Counts | undefined} counts
+ * @param {boolean} expired
  * @param {{x: number, width: number, scale: number}} place
  */
-function chartBar(time, counts, { x, width, scale }) {
+function chartBar(time, counts, expired, { x, width, scale }) {
   let y = CHART.height - CHART.bottom;
   const parts = OUTCOMES.flatMap((outcome) => (counts?.[outcome] ? [{ outcome, n: counts[outcome] }] : []));
   const about = parts.map(({ outcome, n }) => `${count(n)} ${outcome}`).join(", ") || "none";
   return [
-    svg("title", {}, `${minuteOrDate(time)}: ${about}`),
-    svg("rect", { class: "slot", x, width, y: 0, height: y }),
+    svg("title", {}, `${minuteOrDate(time)}: ${about}${expired ? " kept, and others may have expired" : ""}`),
+    svg("rect", { class: expired ? "slot expired" : "slot", x, width, y: 0, height: y }),
     ...parts.map(({ outcome, n }) => {
       const height = Math.max(2, n * scale);
       return svg("rect", { class: outcome, x, width: width * 0.88, y: (y -= height), height });

@@ -98,17 +98,18 @@ class Feed {
     const [all, wanted] = [page?.verdicts ?? [], address().get("contains") ?? ""];
     const rows = all.filter((v) => v.key.includes(wanted));
     part("feed-empty").hidden = rows.length > 0 || !page || page.more || page.shards_missing > 0;
-    const drawn = `${keyLink("", "")} ${page?.next} ${all.length} ${rows.map((v) => v.id)}`;
+    const drawn = `${new Date().toDateString()} ${keyLink("", "")} ${page?.next} ${all.length} ${rows.map((v) => v.id)}`;
     if (drawn !== this.drawn) {
       fill(part("feed-rows"), ...rows.map(verdictRow));
       const later = address().has("page");
       const which = later ? `${count(all.length)} older verdicts` : `the newest ${count(all.length)}`;
       refill(
         part("pages"),
-        quiet(wanted ? `Keys were searched among ${which}.` : (later || page?.more) && `These are ${which}.`),
-        later && html("a", { id: "newest", href: filterLink({}) }, "Newest"),
         page?.more && html("a", { id: "older", href: addressWith({ page: page.next }) }, "Older"),
         later && page?.more === false && quiet("No older one matches."),
+        later && !page && quiet("Reading…"),
+        later && html("a", { id: "newest", href: filterLink({}) }, "Newest"),
+        quiet(wanted ? `Keys were searched among ${which}.` : (later || page?.more) && `These are ${which}.`),
       );
     }
     [this.drawn, this.shown] = [drawn, page];

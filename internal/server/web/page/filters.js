@@ -48,7 +48,7 @@ function sinceOf(filters) {
   const since = filters.get("since") ?? "";
   const [, n, unit] = since.match(/^(\d{1,4})([mhd])$/) ?? [];
   if (!n) return since.includes("T") ? Date.parse(since) : NaN;
-  return (Math.floor(Date.now() / MINUTE_MS) - Number(n) * (unit === "m" ? 1 : unit === "h" ? 60 : 1440)) * MINUTE_MS;
+  return (Math.floor(nodeNow() / MINUTE_MS) - Number(n) * (unit === "m" ? 1 : unit === "h" ? 60 : 1440)) * MINUTE_MS;
 }
 
 class Filters {

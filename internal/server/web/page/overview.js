@@ -123,7 +123,10 @@ function allRules({ rules, others }) {
 function showRules(status) {
   const { version, rules, shards_missing: missing } = status;
   const partial = missing ? `, partial: without ${plural(missing, "shard")}` : "";
-  say(part("rules-note"), version ? `version ${version}${partial}` : "none yet: rove rules put FILE");
+  say(
+    part("rules-note"),
+    version ? `version ${version}${partial} · all verdicts ever given` : "none yet: rove rules put FILE",
+  );
   refill(part("rule-rows"), ...allRules(status).map(ruleRow));
 
   const entities = [...new Set(rules.map((r) => r.entity))];
@@ -155,6 +158,7 @@ function ruleRow(r) {
     !!r.unseen_types?.length &&
       html("small", { class: "inconclusive" }, `no event yet of type ${r.unseen_types.join(", ")}`),
   );
-  const last = html("td", { class: "quiet", title: r.last_judged ?? "" }, timeOrDate(r.last_judged));
+  const judged = r.inconclusive && !r.satisfied && !r.violated ? "only inconclusive" : timeOrDate(r.last_judged);
+  const last = html("td", { class: "quiet", title: r.last_judged ?? "" }, judged);
   return html("tr", {}, name, cell("satisfied"), cell("violated"), cell("inconclusive"), last);
 }

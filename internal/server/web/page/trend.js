@@ -7,12 +7,22 @@ class Trend {
   asked = "";
   loads = 0;
   loading = 0;
+  /** When the counts were read, and when the latest reading began. */
+  readAt = 0;
+  askedAt = 0;
   /** The filters for which the links were too many. */
   linkless = "";
   chart = new Chart();
 
   constructor() {
+    setInterval(() => this.showAge(), 250);
     void this.poll();
+  }
+
+  showAge() {
+    const late = this.loading > 0 && performance.now() - this.askedAt > TREND_EVERY_MS;
+    const why = feed.paused ? "paused" : late && "waiting for the node";
+    say(part("trend-age"), why && this.readAt ? `${why}, ${secondsSince(this.readAt)} s old` : "");
   }
 
   async poll() {
@@ -34,6 +44,7 @@ class Trend {
     if (this.asked !== String(filters)) part("trend").ariaBusy = "true";
     this.asked = String(filters);
     this.loading++;
+    this.askedAt = performance.now();
     try {
       const counts = filters.get("outcome") ? await countGroups(filters, this.linkless !== this.asked) : undefined;
       if (counts?.linkless) this.linkless = String(filters);
@@ -42,7 +53,8 @@ class Trend {
       const times =
         bars && (await findVerdicts("summary", filters, { group_by: "minute", minutes: String(bars.minutes) }));
       if (load !== this.loads) return;
-      this.chart.show(bars, times?.groups ?? []);
+      this.readAt = performance.now();
+      this.chart.show(bars, times?.groups ?? [], Date.parse(times?.whole_since ?? ""));
       showCounts(counts, Math.max(counts?.shards_missing ?? 0, times?.shards_missing ?? 0), bars);
     } catch (error) {
       if (load !== this.loads) return;
@@ -86,7 +98,7 @@ async function countGroups(filters, tryLinks) {
 function barsFor(filters, groups) {
   const [since, until] = [sinceOf(filters) || 0, Date.parse(filters.get("until") ?? "")];
   const times = groups.flatMap((g) => [g.first, g.last]).flatMap((time) => (time ? [Date.parse(time)] : []));
-  const end = until || Math.max(Date.now(), ...times.map((time) => time + 1));
+  const end = until || Math.max(nodeNow(), ...times.map((time) => time + 1));
   const first = Math.min(end, ...times);
   const start = Math.min(first - (end - first) / 8, end - FEWEST_BARS * MINUTE_MS);
   return barsOver(until && since ? since : Math.max(since, start), end);
@@ -100,7 +112,9 @@ function barsFor(filters, groups) {
 function showCounts(counts, missing, bars) {
   const [groups, total] = [counts?.groups ?? [], count(totalOf(counts?.total))];
   say(part("total"), !counts ? "" : missing ? `${total} in the shards that answered` : `${total} in all`);
-  say(part("chart-note"), bars ? `a bar is ${plural(bars.minutes, "minute")} · drag to choose a time` : "");
+  const since = counts?.whole_since && minuteOrDate(Date.parse(counts.whole_since));
+  const expired = since ? `verdicts before ${since} may have expired · ` : "";
+  say(part("chart-note"), bars ? `${expired}a bar is ${plural(bars.minutes, "minute")} · drag to choose a time` : "");
   const notices = [
     missing > 0 && `These counts are partial: ${plural(missing, "shard")} did not answer.`,
     counts?.more && "There are too many groups, so the tables lack the smallest.",
@@ -112,9 +126,23 @@ function showCounts(counts, missing, bars) {
     name: `${g.rule}${g.shadow ? " (shadow)" : ""}`,
     note: g.entity,
   }));
-  showGroups("by-cause", groups, (g) => ({
-    filter: { cause: g.cause, step: g.step, reason: g.reason },
-    name: causeName(g),
+  const failures = filterQuery()
+    .get("outcome")
+    ?.split(",")
+    .filter((outcome) => outcome !== "satisfied")
+    .join();
+  const apart = groups.flatMap((g) => [
+    { ...g, satisfied: 0 },
+    { ...g, violated: 0, inconclusive: 0 },
+  ]);
+  showGroups("by-cause", apart.filter(totalOf), (g) => ({
+    filter: {
+      cause: g.cause,
+      step: g.step,
+      reason: g.reason,
+      outcome: g.satisfied ? "satisfied" : failures === USUAL_OUTCOMES ? undefined : failures,
+    },
+    name: `${causeName(g)}${g.satisfied ? " (satisfied)" : ""}`,
     note: g.step,
   }));
   const linked = groups.filter((g) => g.link);
@@ -124,7 +152,8 @@ function showCounts(counts, missing, bars) {
 /** @param {{cause?: string, reason?: string}} of */
 function causeName({ cause, reason = "" }) {
   if (!cause || cause === "none") return reason;
-  return reason === "no_match" ? cause : `${cause}, ${reason}`;
+  const name = cause === "absent" ? "absent or unlinked" : cause; // a verdict's own past can't tell
+  return reason === "no_match" ? name : `${name}, ${reason}`;
 }
 
 /**
@@ -144,12 +173,14 @@ function showGroups(id, groups, rowOf) {
   const lines = rows.slice(0, GROUPS_SHOWN).map(({ filter, name, note, members, all }) => {
     const times = members.flatMap((g) => [g.first ?? "", g.last ?? ""]).sort();
     const unlinked = sum(members, (g) => (g.cause === "unlinked" ? totalOf(g) : 0));
+    const perhaps = sum(members, (g) => (g.cause === "absent" ? totalOf(g) : 0));
+    const range = perhaps ? `${count(unlinked)} to ${count(unlinked + perhaps)}` : count(unlinked);
     return html(
       "tr",
       {},
       html("td", { class: "name" }, html("a", { href: filterLink(filter) }, name), " ", quiet(note)),
       html("td", { class: "number" }, count(all)),
-      id === "by-link" && html("td", { class: `number ${unlinked ? "violated" : "quiet"}` }, count(unlinked)),
+      id === "by-link" && html("td", { class: `number ${unlinked ? "violated" : "quiet"}` }, range),
       ...[times[0], times.at(-1)].map((time) => html("td", { class: "quiet" }, minuteOrDate(Date.parse(time ?? "")))),
     );
   });
