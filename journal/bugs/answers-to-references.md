@@ -18,6 +18,7 @@
 
 **Cost.** Beside a fault, the references of a dead writer hold their keys up to 8 s longer, and in an overload for up to ten pending timeouts. Under a timeout of less than 6 s they wait 3 s. An event whose many references find no room among those 3.5 MiB is unsure.
 
-**Wrong guess.** 3 s after a cut seemed enough, since a question is repeated every 2 s. But the writer's claim at its desks is renewed only every 5 s.
+**Wrong guesses.** 3 s after a cut seemed enough, since a question is repeated every 2 s. But the writer's claim at its desks is renewed only every 5 s.
+A first version also asked whether the node still led the shard. The loop's table of leaders denied that for nodes that did, so some questions were never given up (seed 24 of `TestRandomProgramsRecordTheirTrueOrder`).
 
 **Tests.** `questions_test.go` in `engine/monitor` and in `verify/sim`.

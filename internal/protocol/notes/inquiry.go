@@ -100,7 +100,7 @@ func (all *inquiries) remove(q *inquiry) {
 			delete(all.spare, q.spareOf)
 		}
 	}
-	if q.storedAt != 0 {
+	if q.atHome() {
 		delete(all.forHomes, q.Subject)
 	}
 }

@@ -29,10 +29,10 @@ func (n *Notes) endIfDue(q *inquiry) bool {
 	now, lastTry := n.env.Now, n.lastTry()
 	switch {
 	case q.ended, now+lastTry < q.giveUpAt:
-	case n.isHomeOf(q) && n.isHindered(q):
+	case q.atHome() && n.isHindered(q):
 		q.giveUpAt = now + lastTry
 	case now < q.giveUpAt:
-	case n.isHomeOf(q), q.done != nil:
+	case q.atHome(), q.done != nil:
 		n.deliver(q)
 	default:
 		n.abandon(q)
@@ -40,9 +40,8 @@ func (n *Notes) endIfDue(q *inquiry) bool {
 	return q.ended
 }
 
-func (n *Notes) isHomeOf(q *inquiry) bool {
-	return q.storedAt != 0 && n.env.Leaders()[q.shard].Node == n.env.Self()
-}
+// atHome holds also once the node has lost the shard, since it can still hear a reply.
+func (q *inquiry) atHome() bool { return q.storedAt != 0 }
 
 // isHindered reports whether a reply may be held up by a cut, or behind its writer's backlog of events.
 func (n *Notes) isHindered(q *inquiry) bool {
