@@ -32,16 +32,16 @@ const fullPercent, outgrownPercent = 90, 110
 
 // Gauge tells a disk that its tables have outgrown from one that another program has filled. Only the second gets room when that program gives it back.
 type Gauge struct {
-	ample Usage // the last that was, or else the first
+	before Usage // the last that was not Full, or else the first
 }
 
 // Read takes the next measurement, and sets its Outgrown.
 func (g *Gauge) Read(u Usage) Usage {
-	if g.ample == (Usage{}) || u.Room(Ample) == Ample {
-		g.ample = u
+	if g.before == (Usage{}) || u.Room(Ample) < Full {
+		g.before = u
 	}
 	limit := u.Capacity * outgrownPercent / 100
-	grown, taken := int64(limit-g.ample.Used), int64(g.ample.Capacity-u.Capacity)
+	grown, taken := int64(u.Used-g.before.Used), int64(g.before.Capacity-u.Capacity)
 	u.Outgrown = u.Used > limit && grown > taken
 	return u
 }

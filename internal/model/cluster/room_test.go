@@ -81,3 +81,15 @@ func TestNewRulesFitBesideAllThatMonitorsUse(t *testing.T) {
 		t.Error(refused)
 	}
 }
+
+func TestTablesOutgrowADiskThatAnotherProgramHasWrittenTo(t *testing.T) {
+	for capacity := uint64(1000); capacity >= 700; capacity -= 10 {
+		var g Gauge
+		g.Read(Usage{Used: 600, Capacity: 1000})
+		for used := uint64(600); used < 2000; used += 10 {
+			if got := g.Read(Usage{Used: used, Capacity: capacity}); got.Outgrown != (100*used > outgrownPercent*capacity) {
+				t.Fatalf("the gauge reads %+v", got)
+			}
+		}
+	}
+}
