@@ -19,7 +19,7 @@ The allowance is 50,000 events, close to where a key used to forget them, so tha
 
 - A flow whose events have lapsed stays `missing_event` even if the missing event comes later. That event itself is judged.
 - A source keeps 16,384 runs. An event in an older gap is not judged, and marks the key with `limit`.
-- With all 65,536 sources in use, an event of a new one can't be remembered. Its triggers get `limit`, and the home drops repeats of that verdict.
+- With the whole state in use, [an event can't be remembered](bugs/an-overflow-leaves-a-key-forgetful.md). Its triggers get `limit`, and the home drops any further verdict of theirs.
 - Nothing lapses before `rove upgrade finalize`, since release `4e200e32` would refuse the records. Until then an event with no room is treated as in the last case.
 
 **A mistake on the way.** The allowance first followed the other sizes of a cut. Tests make those tiny, and their false notices of drops then cost exact verdicts, so it has a size of its own. The random test at once found a crash: a process could now retire with no generation that had a ready event.

@@ -77,7 +77,7 @@ func (m *Monitor) decodeCut(r *codec.Reader) {
 	c.coming, c.retired, c.departed = [2]int{r.Below(maxLog), r.Below(maxLog)}, r.Bool(), r.Uint()
 	m.events = c.departed
 	for range r.Below(len(h.sources) + 1) {
-		c.ages = append(c.ages, age{idle: r.Byte(), ready: r.Uint(), filedAs: r.Below(maxSources + 1)})
+		c.ages = append(c.ages, age{idle: r.Byte(), ready: r.Uint(), filedAs: r.Below(maxKnownSources + 1)})
 	}
 	c.facts = r.Below(sharedRoom * maxSteps)
 	for range r.Count() {

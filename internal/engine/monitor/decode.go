@@ -54,7 +54,7 @@ func index(r *codec.Reader, limit int) int {
 func (m *Monitor) decodeSource(r *codec.Reader) int {
 	h := &m.history
 	name := r.View()
-	if name == "" || len(h.sources) >= maxSources {
+	if name == "" || len(h.sources) >= maxKnownSources {
 		r.Fail()
 		return none
 	}
@@ -66,7 +66,7 @@ func (m *Monitor) decodeSource(r *codec.Reader) int {
 
 func (m *Monitor) decodeNameApart(r *codec.Reader) {
 	h, number := &m.history, m.pieces.readNumber(r)
-	if number == none || len(h.sources) >= maxSources {
+	if number == none || len(h.sources) >= maxKnownSources {
 		r.Fail()
 		return
 	}

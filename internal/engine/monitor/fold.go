@@ -107,7 +107,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 	case !room && m.makeRoom():
 		m.take(e, at)
 	case !room && (!ready || newSources > 0):
-		m.lapse(verdict.Limit, "the key has too many sources or unready events, so event "+name(e.ID)+" is not checked")
+		m.overflow()
 	case ready:
 		if unsure {
 			m.noteUnsure()

@@ -136,6 +136,14 @@ func (m *Monitor) lapseIfHopeless() bool {
 // neverReady follows the name of a lapsed event in a message.
 const neverReady = ", whose own past the monitor no longer waits for"
 
+// NoRoom begins the message of an event that a monitor has no room for. If it is Forgetful, it may not know that event again.
+const NoRoom = "the key has too many sources or unready events"
+
+func (m *Monitor) overflow() {
+	m.raiseNew(overflowed)
+	m.lapse(verdict.Limit, NoRoom+", so event "+name(m.current.id)+" is not checked")
+}
+
 // lapse takes in the current event as one that will never be ready.
 func (m *Monitor) lapse(reason verdict.Reason, message string) {
 	c := &m.current
@@ -153,9 +161,17 @@ func (m *Monitor) lapse(reason verdict.Reason, message string) {
 	}
 }
 
+// mostSources bounds those that an event's own source may join.
+func (m *Monitor) mostSources() int {
+	if m.format4 {
+		return maxSources
+	}
+	return maxKnownSources
+}
+
 // mayRemember reports whether there is room for a source's lapses. They may use what others must leave.
 func (m *Monitor) mayRemember(source string) bool {
-	return (len(m.history.sources) < maxSources || m.history.find(source) != none) && len(m.log)-m.garbage+len(source)+recordOverhead <= promisedBytes
+	return (len(m.history.sources) < m.mostSources() || m.history.find(source) != none) && len(m.log)-m.garbage+len(source)+recordOverhead <= promisedBytes
 }
 
 // addNotice keeps of a dropped event only that its source has got so far. It then counts as merely missing.
@@ -169,6 +185,7 @@ func (l *lapses) addNotice(seq uint64) {
 func (m *Monitor) lapseNotice(id event.ID) {
 	if m.format4 || !m.mayRemember(id.Source) {
 		m.raise(forgetful)
+		m.raiseNew(overflowed)
 		return
 	}
 	m.raise(unnamedDrops)

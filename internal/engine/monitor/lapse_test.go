@@ -10,6 +10,7 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/oracle"
 )
 
@@ -239,4 +240,57 @@ func TestGenerationsBehindADropTakeLinearRoom(t *testing.T) {
 	if size := len(k.log) + k.pieces.bytes; size > 100*generations {
 		t.Errorf("they take %d bytes", size)
 	}
+}
+
+func TestAFloodOfSourcesLeavesAKeyAbleToJudge(t *testing.T) {
+	t.Parallel()
+	k := newAgeingKey(t, CutSizes{}, "when: c; require: a", "never: closed, closed")
+	for n := range maxSources + 20_000 {
+		k.send(script(fmt.Sprint("w", n, "#1:1 other root:1"))...)
+	}
+	k.send(script("pay:1 c desk:1; root:1 other")...)
+	k.hop()
+	for seq := range 40_000 {
+		k.send(newEvent("root", seq+2, "other", ""))
+	}
+	k.send(script("desk:1 a; pay:1 c desk:1; new#1:1 a; new#2:1 c resumes")...)
+	k.want("pay", 1, verdict.Limit)
+	k.want("new#2", 1, verdict.Match)
+	k.RenewMark(Forever)
+	foldAll(k.Monitor, script("desk:2 closed"))
+	wantVerdicts(t, k.Monitor, "* limit")
+}
+
+// overflowedInFormat4 returns a key that then went on to format 5, and whose mark has expired.
+func overflowedInFormat4(t *testing.T) *ageingKey {
+	k := newAgeingKey(t, CutSizes{}, "when: c; require: a", "never: closed, closed")
+	k.KeepToFormat4(true)
+	for seq := range maxWaiting + 1 {
+		k.send(newEvent("old", seq+2, "other", ""))
+	}
+	k.KeepToFormat4(false)
+	k.pass(timeout)
+	k.BlameOverflow()
+	k.RenewMark(Forever)
+	clear(k.given)
+	return k
+}
+
+func TestAnOverflowInFormat4IsNoLostState(t *testing.T) {
+	t.Parallel()
+	k := overflowedInFormat4(t)
+	foldAll(k.Monitor, script("desk:1 closed"))
+	wantVerdicts(t, k.Monitor, "* limit")
+}
+
+func TestANewProcessResumesAfterAnOverflowInFormat4(t *testing.T) {
+	t.Parallel()
+	k := overflowedInFormat4(t)
+	k.send(script("new#1:1 a; new#2:1 c resumes")...)
+	k.pass(timeout)
+	var err error
+	if v := k.given[verdict.Instance{Rule: "r0", Trigger: event.ID{Source: "new#2", Seq: 1}}]; v.Outcome != verdict.Satisfied {
+		err = fmt.Errorf("the trigger is %v", v.Reason)
+	}
+	known.Bug(t, err, "missing_event")
 }

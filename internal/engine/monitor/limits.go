@@ -5,6 +5,8 @@ import "rove.example/rove/internal/base/limits"
 // The limits of one key. All lie well past 10,000 events from 1,000 sources.
 const (
 	maxSources = 1 << 16
+	// maxKnownSources also counts those that came past maxSources, whose events have lapsed. Cuts retire them long before they are so many.
+	maxKnownSources = 4 * maxSources
 	// maxWaiting bounds unready events and notices of drops together.
 	maxWaiting = 1 << 16
 	maxSteps   = 1 << 17

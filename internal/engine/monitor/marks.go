@@ -31,11 +31,30 @@ func (m *Monitor) SetTime(now time.Duration) { m.now = now }
 // and blocks nothing: the client that dropped an event holds back its own later ones.
 func (m *Monitor) Mark(reason verdict.Reason, message string) {
 	m.mark(reason, message)
-	switch {
-	case reason == verdict.StateLost:
+	switch reason {
+	case verdict.StateLost:
 		m.raise(forgetful)
-	case reason == verdict.Dropped && !m.format4:
-		m.raise(unnamedDrops)
+		m.raiseNew(lostState)
+	case verdict.Dropped:
+		m.raiseNew(suspected)
+	default:
+	}
+}
+
+// raiseNew raises a flag that format 4 lacks, if it may.
+func (m *Monitor) raiseNew(f flags) {
+	if !m.format4 {
+		m.raise(f)
+	}
+}
+
+// BlameOverflow says that the caller knows of no lost state. A state of format 4 does not tell why it is forgetful. RenewMark must follow.
+func (m *Monitor) BlameOverflow() {
+	if m.flags&(forgetful|lostState) != forgetful {
+		return
+	}
+	if m.raiseNew(overflowed); m.cause.reason == verdict.StateLost {
+		m.cause.reason = verdict.Limit
 	}
 }
 
@@ -97,7 +116,6 @@ func (m *Monitor) RenewRules(names []string) {
 		}
 	}
 	m.spent = slices.DeleteFunc(m.spent, func(name string) bool { return slices.Contains(names, name) })
-	m.flags |= renewed
 	m.compact()
 }
 
@@ -105,10 +123,12 @@ func (m *Monitor) RenewRules(names []string) {
 func (m *Monitor) loss() (reason verdict.Reason, lost bool) {
 	switch {
 	case m.flags&(marked|wasMarked) == 0:
-	case m.flags&forgetful != 0:
+	case m.flags&lostState != 0 || m.flags&(forgetful|overflowed) == forgetful:
 		return verdict.StateLost, true
-	case m.hasDrops():
+	case m.hasDrops() || m.flags&suspected != 0:
 		return verdict.Dropped, true
+	case m.flags&overflowed != 0:
+		return verdict.Limit, true
 	case m.waiting.closed > 0 || m.lapsed > 0:
 		return verdict.MissingEvent, true
 	case m.flags&wasBlind != 0 || m.history.blind:
@@ -117,6 +137,7 @@ func (m *Monitor) loss() (reason verdict.Reason, lost bool) {
 	return 0, false
 }
 
+// hasDrops reports whether an event is known to have been dropped.
 func (m *Monitor) hasDrops() bool { return len(m.waiting.missing) > 0 || m.flags&unnamedDrops != 0 }
 
 // noteLoss is due for each rule whose terms the current event may match, once that is judged. It concerns those that look

@@ -37,3 +37,11 @@ func TestADroppedEventMayBeTheOneThatLacksALink(t *testing.T) {
 	m.Expire(Forever)
 	wantVerdicts(t, m, "* dropped", "r0 gate:1 missing_event")
 }
+
+func TestASuspectedDropKeepsNoUnlinkedTriggerFromBeingJudged(t *testing.T) {
+	m := load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}"), nil)
+	m.Mark(verdict.Dropped, "")
+	foldAll(m, script("gate:1 released"))
+	m.Expire(Forever)
+	wantVerdicts(t, m, "* dropped", "r0 gate:1 violated")
+}

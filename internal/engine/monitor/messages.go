@@ -88,9 +88,6 @@ func (m *Monitor) emit(rule *rules.Rule, trigger event.ID, outcome verdict.Outco
 		Finding: o.takeFinding(trigger, outcome),
 	})
 	v := &o.verdicts[len(o.verdicts)-1]
-	if m.flags&renewed != 0 && rule != nil && trigger.Seq == 0 {
-		v.Expiry = m.readyEvents()
-	}
 	m.rules.Sign(v, rule)
 	o.bytes += verdictOverhead + len(v.Rule) + len(trigger.Source) + len(message) + len(v.Finding) + len(v.Labels) + len(v.Annotations) + len(v.Set)
 }

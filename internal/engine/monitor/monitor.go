@@ -172,7 +172,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	if at.source == none && m.cut.retired {
 		row := m.rowOf(sourceRows, e.Source)
 		if retired = m.readRow(row); !retired.has(e.Seq) && !e.IsAnswer() {
-			at.source = m.revive(e.Source, row)
+			at.source = m.revive(e.Source, row, m.mostSources())
 		}
 	}
 	switch arrived := m.arrived(at) || retired.has(e.Seq); {

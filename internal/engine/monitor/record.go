@@ -154,11 +154,13 @@ const (
 	thinned      // of a rule with "unlinked": a cut has had no room for all its facts
 	outsiders    // of a rule: a cut has taken in one of its outsiders
 	tried        // of a rule: it marks the key in place of its verdict with no trigger, which its name may have given
-	unnamedDrops // some events may have been dropped for which it has no notice
-	renewed      // a rule's verdict with no trigger has expired
+	unnamedDrops // it has given up the notices of some dropped events
+	suspected    // a filter of drops has had its key, perhaps by chance
 	unaware      // of a rule: it has not seen some older waiters
 	misled       // of a rule: one of those has become ready after an event that it has seen, so no match is sure
 	restarted    // sources were retired under other "starts"
+	overflowed   // an event has had no room. Without lostState, that is why it is forgetful, if it is
+	lostState    // has been marked for a lost state. Earlier releases raised only forgetful
 	allFlags     = 1<<iota - 1
 )
 

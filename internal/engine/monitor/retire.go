@@ -78,7 +78,7 @@ func (x *retiree) append(b []byte) []byte {
 
 // readRetiree takes the covers of an earlier lineup to be for all shares.
 func (m *Monitor) readRetiree(r *codec.Reader) retiree {
-	x := retiree{ready: r.Uint(), first: newestFormat.readDigest(r), unsureFrom: r.Uint(), unstartedTo: r.Uint(), filedAs: r.Below(maxSources + 1)}
+	x := retiree{ready: r.Uint(), first: newestFormat.readDigest(r), unsureFrom: r.Uint(), unstartedTo: r.Uint(), filedAs: r.Below(maxKnownSources + 1)}
 	lineup := r.Below(math.MaxInt)
 	for range r.Count() {
 		c := anchoredCover{r.Below(math.MaxInt) + lostPast, shareSet(r.Uint())}
@@ -337,11 +337,12 @@ func (m *Monitor) findSource(name string) int {
 	if i := m.history.find(name); i != none || !m.cut.retired {
 		return i
 	}
-	return m.revive(name, m.rowOf(sourceRows, name))
+	return m.revive(name, m.rowOf(sourceRows, name), maxSources)
 }
 
-func (m *Monitor) revive(name string, row []byte) int {
-	if row == nil || len(m.history.sources) >= maxSources {
+// revive returns none if there is no row, or the monitor has the most sources already.
+func (m *Monitor) revive(name string, row []byte, most int) int {
+	if row == nil || len(m.history.sources) >= most {
 		return none
 	}
 	source, x := m.addSource(name), m.readRow(row)
@@ -367,7 +368,7 @@ func (m *Monitor) followForebears(edges []place, source string, x retiree) []pla
 	name := forebears + strings.ReplaceAll(string(sum[:16]), "#", "")
 	i := m.history.find(name)
 	if i == none {
-		i = m.revive(name, row)
+		i = m.revive(name, row, maxSources)
 	}
 	return append(edges, place{i, 1})
 }

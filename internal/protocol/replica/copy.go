@@ -41,8 +41,7 @@ func (r *Replica) Export(role cluster.Level) (head []byte, rows disk.Export) {
 	head = r.appendFields(r.Log.AppliedBallot().Append(codec.Uint(nil, r.Applied())))
 	return head, r.disk.Export(r.spaces(), func(kind int, value []byte) []byte {
 		if role < cluster.States && table(kind) == monitorsTable {
-			_, state := splitValue(value)
-			return value[len(state):]
+			return forWitness(value, new(readRecord(value).Header))
 		}
 		return value
 	})

@@ -125,7 +125,7 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 	case Write:
 		*h = readHeader(e.Header)
 		r.reindex(e.Key, e.Was, h)
-		keep, rest := r.changeToStore(e)
+		keep, rest := r.changeToStore(e, h)
 		if h.Finished() {
 			d.Retire(r.monitors, e.Key, keep, rest)
 		} else {
@@ -164,10 +164,10 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 	r.unsaved = true
 }
 
-func (r *Replica) changeToStore(e *Entry) (keep int, rest []byte) {
+func (r *Replica) changeToStore(e *Entry, h *Header) (keep int, rest []byte) {
 	switch {
 	case r.Wants < cluster.States:
-		return 0, e.withoutState()
+		return 0, forWitness(e.ending, h)
 	case e.Keep == 0:
 		return e.change(nil)
 	}

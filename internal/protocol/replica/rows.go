@@ -39,15 +39,36 @@ func (r *Replica) RowKeys(prefix string) iter.Seq[string] {
 	}
 }
 
-// RowEntry returns the entry that writes a row behind a RowPrefix.
-func RowEntry(prefix string, row peerproto.Row, now time.Duration, hash func([]byte) uint64) Entry {
-	return NumberedRowEntry(prefix, row, 0, now, hash)
+// witnessedRow are the flags of a row whose bytes the witness keeps too. No monitor has them, since one is Intact only if it is Reborn.
+const witnessedRow = pieceFlags | peerproto.Intact
+
+// IsWitnessed reports whether the header is that of such a row.
+func (h *Header) IsWitnessed() bool { return h.Flags == witnessedRow }
+
+// forWitness returns what a witness keeps of a stored value, given its header.
+func forWitness(value []byte, h *Header) []byte {
+	if h.IsWitnessed() {
+		return value
+	}
+	_, state := splitValue(value)
+	return value[len(state):]
 }
 
-// NumberedRowEntry is RowEntry with a number in the header's Hops. The witness has that too, so it outlasts the loss of the row's bytes.
-func NumberedRowEntry(prefix string, row peerproto.Row, number uint64, now time.Duration, hash func([]byte) uint64) Entry {
-	stored := append(peerproto.AppendTime(make([]byte, 0, 8+len(row.Bytes)), now), row.Bytes...)
-	header := Header{Version: hash(stored), Hops: number, Flags: pieceFlags, Touched: pieceTouched}
+// RowWrite is a row behind a RowPrefix.
+type RowWrite struct {
+	peerproto.Row
+	At        time.Duration
+	Number    uint64 // goes in the header's Hops, so it outlasts the loss of the row's bytes
+	Witnessed bool
+}
+
+// Entry returns the entry that writes it.
+func (row *RowWrite) Entry(prefix string, hash func([]byte) uint64) Entry {
+	stored := append(peerproto.AppendTime(make([]byte, 0, 8+len(row.Bytes)), row.At), row.Bytes...)
+	header := Header{Version: hash(stored), Hops: row.Number, Flags: pieceFlags, Touched: pieceTouched}
+	if row.Witnessed {
+		header.Flags = witnessedRow
+	}
 	return Entry{Op: Write, Key: prefix + string(row.Key[:]), Header: header.Append(nil), Data: stored}
 }
 

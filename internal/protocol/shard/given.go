@@ -12,7 +12,7 @@ import (
 	"rove.example/rove/internal/protocol/replication"
 )
 
-// A monitor that has lost a state can't know which of its instances have verdicts, so its home drops the repeats.
+// A monitor that has lost a state, or had no room to remember an event, can't know which of its instances have verdicts, so its home drops the repeats.
 // The home reads the earlier verdicts once, in portions, and remembers their instances.
 
 const (
@@ -52,11 +52,6 @@ func numberOf(names map[string]int32, name string) int32 {
 func (s *instanceSet) place(in *verdict.Instance) (at instanceWord, bit uint64) {
 	rule := numberOf(s.rules, in.Rule)
 	return instanceWord{cmp.Or(in.Trigger.Seq, in.Expiry), numberOf(s.sources, in.Trigger.Source), rule / 64}, 1 << (rule % 64)
-}
-
-func (s *instanceSet) has(in *verdict.Instance) bool {
-	at, bit := s.place(in)
-	return s.words[at]&bit != 0
 }
 
 // given has the instances of a monitor's verdicts, from the batch at newest back to the one after unread.
@@ -181,17 +176,23 @@ func (s *Set) readGiven() {
 	}
 }
 
+// mayForgetVerdicts reports whether a monitor that a reset has left its state may yet have had no room for a trigger, before that or now.
+func mayForgetVerdicts(c *peerproto.Commit, old *replica.Record) bool {
+	for v := range peerproto.Verdicts(c.Key, c.Verdicts) {
+		if hadNoRoom(&v) {
+			return true
+		}
+	}
+	return old.Flags&(peerproto.Forgetful|peerproto.Intact) == peerproto.Forgetful
+}
+
 // mayRepeat reports whether a commit may have verdicts that were given before.
 func mayRepeat(c *peerproto.Commit, old *replica.Record) bool {
 	flags := flagsAfter(c, old)
-	reborn := flags&(peerproto.Reborn|peerproto.Intact) == peerproto.Reborn
-	if flags&peerproto.Expired != 0 || !reborn && old.Flags&peerproto.Forgetful == 0 {
+	if flags&(peerproto.Expired|peerproto.Intact) != 0 || flags&(peerproto.Reborn|peerproto.Forgetful) == 0 {
 		return false
 	}
 	for v := range peerproto.Verdicts(c.Key, c.Verdicts) {
-		if !reborn && v.Reason != verdict.Limit { // a monitor with no room to remember an event gives that
-			continue
-		}
 		if v.Rule != verdict.Monitor || old.Flags&peerproto.Marked != 0 { // the header shows that a first mark is no repeat
 			return true
 		}
@@ -211,16 +212,18 @@ func (h *home) withoutRepeats(c *peerproto.Commit, old *replica.Record) []byte {
 	}
 	g := h.givenOf(c.Key, old.LastVerdict)
 	g.read(&h.replica, math.MaxInt)
-	if old.Eras > 0 && old.Flags&peerproto.Reborn != 0 {
-		return h.withoutShed(c.Key, g.without(c.Verdicts))
+	if old.Eras > 0 {
+		return h.withoutShed(c.Key, old.Flags&peerproto.Reborn != 0, g.without(c.Verdicts))
 	}
 	return g.without(c.Verdicts)
 }
 
-// without returns the verdicts whose instances have none.
+// without returns the verdicts whose instances have none, also among those before them.
 func (g *given) without(verdicts []byte) (kept []byte) {
+	fresh := map[instanceWord]uint64{}
 	for v := range peerproto.Verdicts(g.key, verdicts) {
-		if !g.has(&v.Instance) {
+		if at, bit := g.place(&v.Instance); (g.words[at]|fresh[at])&bit == 0 {
+			fresh[at] |= bit
 			kept = verdict.AppendBinary(kept, &v)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // A hop is done only once two machines can each rebuild the monitor's whole state. A small state goes whole to any
 // member that stands in for a holder, so its commit is enough. A large one must be on two holders. While the second
 // is missing, the home logs that state whole once, and the members that stand in rebuild later ones from their logs.
-// A state that has had a cut counts as large, since it is whole only with its rows.
+// A state that has had a cut counts as large, since it is whole only with its rows. Those go in the log too, unless the witness has them (rows.go).
 
 const (
 	// maxRelogBytes bounds a state that is logged whole, with its pieces and rows. The hop of a larger one waits for a copy.
@@ -28,7 +28,10 @@ type largeHop struct {
 }
 
 // relogged is where a state, its pieces and its rows stand whole in the log. It is zero if they are too large for that.
-type relogged struct{ first, last uint64 }
+type relogged struct {
+	first, last uint64
+	withoutRows bool // since the witness has those
+}
 
 // heldTwice reports whether two holders have synced the log through an index, and have the state that a key's entries build on.
 func (h *home) heldTwice(index uint64, key string) bool {
@@ -59,7 +62,7 @@ func (h *home) isHuge(key string) bool {
 
 // relog logs a monitor's pieces, rows and state whole, unless the log has them so.
 func (h *home) relog(key string) {
-	if h.isHuge(key) || h.relogged[key].first > h.log.Trimmed() || h.full() {
+	if at := h.relogged[key]; h.isHuge(key) || at.first > h.log.Trimmed() && (!at.withoutRows || h.hasFellowKeeper(0)) || h.full() {
 		return
 	}
 	if h.relogged == nil {
@@ -74,11 +77,14 @@ func (h *home) relog(key string) {
 		}
 	}
 	var rows []string
+	var withoutRows bool
 	switch rec := h.replica.Latest(key); {
 	case rec.Version == 0: // it has expired
 		return
 	case rec.HasParts():
-		pieces = h.replica.CountPieces(key)
+		if pieces, withoutRows = h.replica.CountPieces(key), h.hasRowsTwice(key); withoutRows {
+			break
+		}
 		for row := range h.replica.RowKeys(keys.RowPrefix()) {
 			if rows, room = append(rows, own(row)), room-len(row); room < 0 {
 				break
@@ -100,7 +106,7 @@ func (h *home) relog(key string) {
 	for i := range entries {
 		h.propose(&entries[i])
 	}
-	h.relogged[key], h.relogEnd = relogged{first, h.replica.End()}, h.replica.End()
+	h.relogged[key], h.relogEnd = relogged{first, h.replica.End(), withoutRows}, h.replica.End()
 }
 
 // heldInLogs reports whether the members that have committed a hop can rebuild its state from their logs, and sees that they keep them.
@@ -108,6 +114,9 @@ func (h *home) heldInLogs(w *waiter) bool {
 	at, applied, trimmed := h.relogged[w.key], h.log.Applied(), h.log.Trimmed()
 	// A holder that is always a little behind would otherwise have the log kept for ever.
 	if at.first <= trimmed || at.last > applied || applied > trimmed+maxLag && !h.lacksHolder() {
+		return false
+	}
+	if at.withoutRows && !h.hasFellowKeeper(w.index) {
 		return false
 	}
 	h.log.Pin(max(w.index, at.last))

@@ -21,8 +21,7 @@ func (h *home) writePieces(c *peerproto.Commit) {
 	}
 	prefix := keys.RowPrefix()
 	for _, row := range c.Rows {
-		e := replica.RowEntry(prefix, row, h.env.Now, monitor.PieceHash)
-		h.propose(&e)
+		h.writeRow(prefix, replica.RowWrite{Row: row, At: h.env.Now})
 	}
 }
 

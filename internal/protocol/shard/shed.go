@@ -31,10 +31,14 @@ type shedding struct {
 	key    string        // empty if it has expired
 	prefix string        // of its rows
 	before time.Duration // what is older goes
+	// rebirth is the log index of its latest lost state, which no stretch crosses.
+	rebirth uint64
 
 	next   uint64    // the newest batch that has not been looked at
 	old    []stretch // the batches that follow the last one that must stay, newest first
 	cursor string    // among its pieces and rows, or empty at their end
+	// witnessing says that it gives the witness every row on its way.
+	witnessing bool
 }
 
 // stretch is so many batches of a chain, from one on. One entry deletes them.
@@ -44,7 +48,8 @@ type stretch struct {
 }
 
 func (x *shedding) addOld(b *replica.Batch) {
-	if n := len(x.old); n == 0 || x.old[n-1].batches == batchesPerStep || x.old[n-1].bytes >= env.PortionBytes {
+	if n := len(x.old); n == 0 || x.old[n-1].batches == batchesPerStep || x.old[n-1].bytes >= env.PortionBytes ||
+		b.Index <= x.rebirth && x.rebirth < x.old[n-1].newest {
 		x.old = append(x.old, stretch{newest: b.Index})
 	}
 	last := &x.old[len(x.old)-1]
@@ -60,6 +65,7 @@ func (h *home) planShedding(key string, rec *replica.Record) {
 	keys := replica.PiecesOf(key)
 	// What came last stays, or an idle key could be kept alive by ever new marks.
 	x := shedding{key: own(key), prefix: keys.RowPrefix(), before: min(h.env.Now-retain, rec.Touched), cursor: keys.Prefix()}
+	x.witnessing = h.witnessesRows()
 	if rec.Flags&peerproto.Expired == 0 { // or its one verdict says why it has no others
 		x.next = rec.LastVerdict
 	}
@@ -113,6 +119,8 @@ func (h *home) shed() {
 	default:
 		if x.key == "" {
 			h.editCatalog(replica.Edits{}.Set(replica.OrphansPrefix+x.prefix, nil))
+		} else if x.witnessing && h.replica.Latest(x.key).Eras > 0 {
+			h.noteWitnessed(x.key)
 		}
 		h.sheddings = slices.Delete(h.sheddings, 0, 1)
 	}
@@ -120,7 +128,10 @@ func (h *home) shed() {
 
 func (h *home) findOldBatches(x *shedding) {
 	read, bytes, from := 0, 0, x.next
-	x.next = 0
+	if rec := h.replica.Latest(x.key); rec.Eras > 0 && rec.Flags&peerproto.Reborn != 0 && h.shedNumber(x.key, rebirthName) == 0 {
+		h.noteRebirth(x.key) // that came before it could have rows
+	}
+	x.next, x.rebirth = 0, h.shedNumber(x.key, rebirthName)
 	for b := range h.replica.Chain(from) {
 		if b.Key != x.key {
 			return
@@ -155,21 +166,24 @@ func (h *home) shedBatches(x *shedding) {
 	var newest newestByOutcome
 	var gone sheet
 	var listed, judged []byte
-	triggers := shedTriggers{}
-	var decided []string // the rules whose verdicts with no trigger go
-	marked, expectsStrays := false, h.expectsStrays()
+	triggers := shedNumbers{}
+	var due renewal
+	expectsStrays := h.expectsStrays()
 	left := x.old[len(x.old)-1]
 	x.old = x.old[:len(x.old)-1]
 	for b := range h.replica.Chain(left.newest) {
 		newest.add(b)
 		gone.addApart(b)
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
-			if marked = marked || v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra(); expectsStrays {
+			if v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra() {
+				due.mark, due.stateLost = true, v.Reason == verdict.StateLost
+			}
+			if expectsStrays {
 				judged = replica.AppendJudged(judged, &v)
 			}
-			triggers.add(v.Trigger)
+			triggers.add(&v, rec.Flags&peerproto.Forgetful != 0)
 			if v.Rule != verdict.Monitor && v.Trigger.Seq == 0 && h.env.View.Format >= cluster.FifthFormat {
-				decided = append(decided, own(v.Rule))
+				due.rules = append(due.rules, own(v.Rule))
 			}
 		}
 		listed = codec.Uint(listed, b.Index)
@@ -178,11 +192,12 @@ func (h *home) shedBatches(x *shedding) {
 			break
 		}
 	}
-	if rec.Version == 0 || (marked || decided != nil) && !h.renew(x, marked, decided) {
+	if rec.Version == 0 || (due.mark || due.rules != nil) && !h.renew(x, due) {
 		x.old = nil
 		return
 	}
 	if rec.Eras > 0 { // any other sheds only because it is about to expire
+		h.noteKnown(x.key, left.newest, triggers)
 		h.noteShed(x.key, triggers)
 	}
 	h.buryJudged(x.key, &rec.Header, judged)
@@ -190,18 +205,32 @@ func (h *home) shedBatches(x *shedding) {
 	h.proposeDeletion(x.key, &replica.Entry{Op: replica.ShedBatches, Data: listed}, newest, &gone)
 }
 
-// renew lets a monitor have other verdicts with no trigger in place of those that are about to go: perhaps its "*", and those of some rules.
-// It fails unless the monitor is fit to run.
-func (h *home) renew(x *shedding, marked bool, decided []string) bool {
+// renewal is a monitor's verdicts with no trigger that are about to go: perhaps its "*", which may be for a lost state, and those of some rules.
+type renewal struct {
+	mark, stateLost bool
+	rules           []string
+}
+
+// renew lets a monitor have others in their place. It fails unless the monitor is fit to run.
+func (h *home) renew(x *shedding, due renewal) bool {
 	rec, ok := h.current(x.key)
 	if !ok || !h.load(x.key, &rec) || len(rec.State) == 0 {
 		return false
 	}
-	m, c := &h.set.monitor, peerproto.Commit{Key: x.key, Version: h.env.NewVersion()}
-	if decided != nil {
-		m.RenewRules(decided)
+	if due.rules != nil && rec.Eras == 0 { // it must know to delete its rows before it has any
+		rec.Eras = 1
+		h.restate(x.key, &rec, h.env.NewVersion())
+		return h.renew(x, due)
 	}
-	if marked {
+	m, c := &h.set.monitor, peerproto.Commit{Key: x.key, Version: h.env.NewVersion()}
+	if due.rules != nil {
+		m.RenewRules(due.rules)
+		h.endEras(x.key, due.rules)
+	}
+	if due.mark {
+		if !due.stateLost && rec.Flags&peerproto.Reborn == 0 {
+			m.BlameOverflow()
+		}
 		m.RenewMark(x.before)
 		rec.Flags, rec.Eras = rec.Flags&^peerproto.Marked, rec.Eras+1
 	}
@@ -213,20 +242,6 @@ func (h *home) renew(x *shedding, marked bool, decided []string) bool {
 	return true
 }
 
-// inEra gives the "*" among some verdicts the identity that sets it apart from those that have expired.
-func inEra(key string, verdicts []byte, era uint64) (numbered []byte) {
-	if era == 0 {
-		return verdicts
-	}
-	for v := range peerproto.Verdicts(key, verdicts) {
-		if v.Rule == verdict.Monitor {
-			v.Expiry = era
-		}
-		numbered = verdict.AppendBinary(numbered, &v)
-	}
-	return numbered
-}
-
 // spentPiece takes the place of a piece that its monitor no longer names, since their numbers may have no gaps.
 var spentPiece = []byte{0}
 
@@ -234,6 +249,7 @@ var spentPiece = []byte{0}
 func (h *home) shedRecords(x *shedding) {
 	var rows []byte
 	var pieces []int
+	var older []replica.RowWrite
 	keys, _ := replica.SplitPieceKey(x.prefix)
 	prefix, from, cost := keys.Prefix(), x.cursor, 0
 	x.cursor = ""
@@ -247,14 +263,21 @@ func (h *home) shedRecords(x *shedding) {
 		}
 		cost += routineLook/2 + len(rec.State)/bytesPerStep
 		if h.replica.InTail(replica.HashKey(key)) { // it has just been written again
+			x.witnessing = x.witnessing && (rec.IsWitnessed() || replica.RowIn(key) == "")
 			continue
 		}
 		if row, isRow := strings.CutPrefix(key, x.prefix); !isRow && len(rec.State) > len(spentPiece) {
 			_, number := replica.SplitPieceKey(key)
 			pieces = append(pieces, number)
-		} else if _, written := rec.Row(); isRow && written <= x.before && (x.key == "" || row[0] == monitor.DigestRows && len(rec.State) > 0) {
+		} else if stored, written := rec.Row(); isRow && written <= x.before && (x.key == "" || row[0] == monitor.DigestRows && len(rec.State) > 0) {
 			rows = append(rows, row...)
+		} else if isRow && x.witnessing && !rec.IsWitnessed() && len(stored) > 0 {
+			again := peerproto.Row{Key: monitor.RowKey([]byte(row)), Bytes: slices.Clone(stored)}
+			older, cost = append(older, replica.RowWrite{Row: again, At: written, Number: rec.Hops}), cost+replica.LookupCost
 		}
+	}
+	for _, row := range older {
+		h.writeRow(x.prefix, row)
 	}
 	if h.set.sweepBudget -= cost; rows != nil {
 		h.propose(new(replica.ShedRowsEntry(x.prefix, rows)))

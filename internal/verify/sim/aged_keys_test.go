@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
+	"rove.example/rove/internal/protocol/replica"
 )
 
 // wantMark requires that the key shows one, and returns it.
@@ -138,6 +139,8 @@ func TestALostStateGivesNoExpiredVerdictAgain(t *testing.T) {
 	k.goOn(60)
 	k.idleAlong()
 	k.wantVerdicts()
+	k.ack(k.home, ev("k", "other", "web", 1), ev("k", "other", "web", 2))
+	k.Run(time.Minute) // so that no log has its whole state
 	destroy(k.home, k.backup)
 	k.Run(k.Pending + 2*time.Minute)
 	k.ack(k.AnyReady(), k.sent[2], k.sent[5], k.sent[59], ev("k", "c", "regular", 32))
@@ -167,4 +170,116 @@ func TestLapsedTriggersKeepTheirOneVerdictOnEveryMachine(t *testing.T) {
 		s.ack(s.AnyReady(), e)
 	}
 	s.wantVerdicts(append(want, "k r inconclusive limit", "k r inconclusive missing_event")...) // a cut has taken the past of the one that fills its gap
+}
+
+func TestALostStateKeepsTheIdentityOfAVerdictWithNoTrigger(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	k.putRules("entity: job\nrules: [{name: once, never: 'paid, paid'}]")
+	k.ack(k.home, ev("k", "paid", "bank", 1), ev("k", "paid", "bank", 2))
+	k.goOn(30)
+	k.idleAlong()
+	again := []event.Event{ev("k", "paid", "desk", 1), ev("k", "paid", "desk", 2)}
+	k.ack(k.home, again...)
+	k.wantVerdicts("k once violated")
+	destroy(k.home, k.backup)
+	k.Run(k.Pending + 2*time.Minute)
+	k.ack(k.AnyReady(), again...)
+	k.wantVerdicts("k once violated", "k * inconclusive state_lost")
+}
+
+func TestAnInstanceOfARebornKeyMayOutlastItsTriggersOtherVerdict(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	k.putRules(fmt.Sprintf("entity: job\nrules: [{name: now, when: asked, require: met}, {name: later, when: asked, expect: told, within: %v}]", 10*k.Retain))
+	k.goOn(30)
+	destroy(k.home, k.backup)
+	k.Run(k.Pending + 2*time.Minute)
+	k.wantMark(verdict.StateLost)
+	k.ack(k.AnyReady(), ev("k", "met", "desk", 1), ev("k", "asked", "desk", 2))
+	for seq := range uint64(30) {
+		k.ack(k.AnyReady(), ev("k", "other", "web", seq+1))
+	}
+	k.idleAlong()
+	k.wantVerdicts()
+	k.ack(k.AnyReady(), ev("k", "told", "desk", 3))
+	k.wantVerdicts("k later satisfied")
+}
+
+func TestAKeyWithManyRowsWaitsForNoCopyOfThem(t *testing.T) {
+	t.Parallel()
+	const sources = 20_000
+	sizes := env.Sizes{Cuts: monitor.CutSizes{Recent: 500, Idle: 1, Facts: 100, Open: 100}}
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: Timeouts, Sizes: sizes}))
+	visit := func(n int) event.Event { return ev("k", "other", fmt.Sprint("visitor-", n), 1) }
+	s.ackMany(sources, visit)
+	s.Run(5 * time.Second)
+	holder := s.View().Shards[0].Members[1].Node
+	s.stopForRestart(s.backup)
+	s.ack(s.home, visit(sources))
+	if m := s.View().Shards[0].Member(holder); m == nil || m.Wants != cluster.States || s.home.Core.Stats().CopyBytes > 0 {
+		t.Errorf("the holder that restarts has got a successor: %+v", s.View().Shards[0].Members)
+	}
+	destroy(s.home, s.backup)
+	s.Run(s.Pending + 2*time.Minute)
+	s.ack(s.AnyReady(), visit(0), visit(sources/2))
+	s.wantVerdicts()
+	s.wantMonitor(s.AnyReady(), "k", request.Live, sources+1)
+}
+
+// pretendFormat has every node write as it would in a format, until its view changes.
+func (s *stage) pretendFormat(format uint64) {
+	for _, n := range s.Nodes {
+		n.Core.Control().View().Format = format
+	}
+}
+
+// ackMany sends the home so many events, a few hundred at a time.
+func (s *stage) ackMany(events int, nth func(int) event.Event) {
+	s.t.Helper()
+	for n := range events {
+		if sent := s.submit(s.home, nth(n)); n%200 == 199 || n == events-1 {
+			s.expect(sent, request.Acked)
+		}
+	}
+}
+
+func TestATriggerThatItsMonitorForgotGetsOneVerdict(t *testing.T) {
+	t.Parallel()
+	k := &endlessKey{stage: newStage(t, 3, 1)}
+	k.putRules("entity: job\nrules: [{name: first, when: c, require: a}]")
+	k.Run(time.Minute)
+	k.pretendFormat(cluster.FifthFormat - 1)
+	k.ackMany(1<<16, func(n int) event.Event { return ev("k", "other", "old", uint64(n+2)) })
+	trigger := ev("k", "c", "bank", 1, event.ID{Source: "desk", Seq: 1})
+	late := ev("k", "c", "shop", 1, trigger.After...)
+	k.ack(k.home, trigger, late, ev("k", "a", "desk", 1), trigger)
+	k.wantVerdicts("k * inconclusive limit", "k first inconclusive limit", "k first inconclusive limit")
+	k.idleAlong()
+	k.ack(k.home, late)
+	if satisfied, _ := k.verdicts(); satisfied > 0 {
+		t.Error("an instance whose verdict has expired has another")
+	}
+}
+
+func TestTheWitnessGetsTheRowsOfAnEarlierFormat(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	lacked := func() (rows int) {
+		for key, rec := range k.Node(k.View().Shards[0].Members[2].Node).tables(0).Records(replica.FirstPiece) {
+			if replica.RowIn(key) != "" && len(rec.State) == 0 {
+				rows++
+			}
+		}
+		return rows
+	}
+	k.Run(time.Minute)
+	k.pretendFormat(cluster.FifthFormat - 1)
+	if k.goOn(90); lacked() == 0 {
+		t.Fatal("the witness has them too soon")
+	}
+	k.pretendFormat(cluster.FifthFormat)
+	if k.idleAlong(); lacked() > 0 {
+		t.Errorf("it lacks %d", lacked())
+	}
 }

@@ -78,7 +78,7 @@ func (n *Node) checkPieces(shard int) {
 func (n *Node) contents(shard int, level cluster.Level) (list []string) {
 	r := n.tables(shard)
 	for name, rec := range r.Records("") {
-		if level < cluster.States {
+		if level < cluster.States && !rec.IsWitnessed() {
 			rec.State = nil
 		}
 		list = append(list, name+string(rec.Append(nil))+string(rec.State))

@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/replica"
+)
+
+// A key's rows grow for as long as it lives, so no hop can wait for them to be copied when a holder fails.
+// From format 5 on the witness keeps them too. Older ones are written again as their key sheds.
+
+// witnessedName is that of a shedNumber which says that the witness has all of a key's rows.
+const witnessedName = "\xfc"
+
+func (h *home) witnessesRows() bool { return h.env.View.Format >= cluster.FifthFormat }
+
+func (h *home) writeRow(prefix string, row replica.RowWrite) {
+	row.Witnessed = h.witnessesRows()
+	h.propose(new(row.Entry(prefix, monitor.PieceHash)))
+}
+
+func (h *home) noteWitnessed(key string) { h.noteShed(key, shedNumbers{witnessedName: 1}) }
+
+// hasRowsTwice reports whether another machine that is present has all of a key's rows.
+func (h *home) hasRowsTwice(key string) bool {
+	return h.hasFellowKeeper(0) && h.shedNumber(key, witnessedName) > 0
+}
+
+// hasFellowKeeper reports whether another member with whole tables is present, and has synced the log through an index.
+func (h *home) hasFellowKeeper(index uint64) bool {
+	for m := range h.log.Members() {
+		if m.Level >= cluster.Keys && m.Synced >= index && m.Node != h.env.Self() && !h.placement.Member(m.Node).Away {
+			return true
+		}
+	}
+	return false
+}

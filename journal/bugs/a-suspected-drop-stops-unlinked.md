@@ -1,0 +1,13 @@
+# A false hit of a drop filter stopped the violations of `unlinked`
+
+**Found** by a tester of the fixes to long keys and full disks, on real nodes.
+
+**How it showed.** A key that a client had never written hit its filter. Another source's trigger with no match was then `missing_event`.
+
+**Cause.** A suspicion raised the same flag as a notice that was given up, and [`unlinked` had begun to read that](unlinked-ignores-a-dropped-event.md).
+
+**Fix.** A suspicion has its own flag, which only renews marks (`monitor/marks.go`).
+
+**Cost.** If the hit is true, the trigger can be `violated` where the dropped event would have made it `unordered`. The key has its `*`.
+
+**Test.** `TestASuspectedDropKeepsNoUnlinkedTriggerFromBeingJudged`.
