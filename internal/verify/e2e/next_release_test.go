@@ -30,7 +30,8 @@ var nextFormat = []edit{
 	{"protocol/replica/entry.go", "e.Key), e.Keep)", "e.Key), e.Keep+codec.Next()*maxKeep)"},
 	{"protocol/replica/entry.go", "r.Below(maxKeep)", "r.Below(2*maxKeep) % maxKeep"},
 
-	{"engine/monitor/monitor.go", "\t\tm.fileDigests()", "if codec.Next() > 0 { m.commit(m.begin(255)) }; m.fileDigests()"},
+	{"engine/monitor/monitor.go", "\t\tm.fileDigests()", "if nextFormat() > 0 { m.commit(m.begin(255)) }; m.fileDigests()"},
+	{"engine/monitor/decode.go", "\"\n)", "\"\n)\nvar nextFormat = codec.Next"},
 	{"engine/monitor/decode.go", "r.Byte(); tag < tagFlags {", "r.Byte(); tag == 255 {} else if tag < tagFlags {"},
 }
 
