@@ -8,4 +8,6 @@ It stayed ready and acknowledged triggers, which a rule that had since been put 
 
 **Fix.** That release can't change, so the new one shuts it out. Once its disk has format 5, a node closes and refuses links of version 4. It also adds 100 to its own version, which the old release refuses, so that one names the cause and founds nothing. Announcing the active format plus one was considered, but the next release could then not tell this one from its own unfinalized nodes.
 
+**Found on the way.** With an imitation of the next release, the new test showed that an empty node of this one could not join a cluster of that one. It sends in format 4 until it has a view, and that was refused. The handshake alone now decides which releases talk.
+
 **Tests.** `TestAFinalizedUpgradeShutsOutOnlyTheOlderRelease`, and `TestFinalizingShutsOutAnOlderNodeThatMissedIt` with the released binary.
