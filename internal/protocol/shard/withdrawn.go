@@ -12,7 +12,7 @@ import (
 
 // lacksRules reports whether an earlier leader may have had a version of the rules that this node lacks.
 // That version may withdraw or replace a rule, so no home here lets a rule judge until the view has it.
-func (s *Set) lacksRules() bool { return s.env.NewestRules() < s.logs.Watermark() }
+func (s *Set) lacksRules() bool { return s.env.NewestRules() < s.birthRules() }
 
 // withoutWithdrawn drops the verdicts of rules that are withdrawn from a version.
 func (h *home) withoutWithdrawn(key string, version uint64, verdicts []byte) (kept []byte) {
