@@ -16,7 +16,7 @@ checked in full, whatever mechanisms that takes.
 The files in [bugs/](bugs) are not listed below. Each tells of one bug: who found it, how it showed, its cause, its fix or why there is none, and its test.
 Their ids, such as core-3 or R7, are those of the list of known bugs at `160ee38`.
 
-There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to fourth "releases" in older entries are stages before those. Those entries also use words that have since changed:
+There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The first to fourth "releases" in older entries are stages before those. Those entries also use words that have since changed:
 
 | then | now | then | now |
 |---|---|---|---|
@@ -64,10 +64,12 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [starts](starts.md) | Keys that are older than their record. | current |
 | [unlinked](unlinked.md) | A match that only lacks links. | current |
 | [rule-sets](rule-sets.md) | Rule sets, shadow rules and their room on a key. | current |
-| [rules-for-existing-keys](rules-for-existing-keys.md) | How live keys take new rules. | current |
+| [rules-for-existing-keys](rules-for-existing-keys.md) | How live keys take new rules. | partly superseded by [adoption-at-the-home](adoption-at-the-home.md) |
 | [a-haze-for-each-share](a-haze-for-each-share.md) | How rule sets and shadow rules are kept apart on a key that is cut. | current |
 | [instances-that-stay-open](instances-that-stay-open.md) | Why `until` was quadratic, and where it still is. | current |
 | [keeping-unlinked-facts](keeping-unlinked-facts.md) | What a cut keeps for an `unlinked` rule. | current |
+| [adoption-at-the-home](adoption-at-the-home.md) | Why the home gives a key its new rules, and never declines. | current |
+| [events-that-lapse](events-that-lapse.md) | How a long key gives up events that have timed out. | current |
 
 ## Clients and context
 
@@ -99,12 +101,14 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [the-python-client](the-python-client.md) | The Python client. | partly superseded by [the-server-reports-a-commit](the-server-reports-a-commit.md) and [pools-of-processes](pools-of-processes.md) |
 | [java-client](java-client.md) | The Java client. | partly superseded by [the-server-reports-a-commit](the-server-reports-a-commit.md) |
 | [tokens-in-baggage](tokens-in-baggage.md) | Why baggage goes only to named hosts. | current |
-| [records-from-kafka](records-from-kafka.md) | How records get their identity and order. | current |
+| [records-from-kafka](records-from-kafka.md) | How records get their identity and order. | partly superseded by [cursors-in-the-cluster](cursors-in-the-cluster.md) |
 | [live-spans](live-spans.md) | What live spans can decide. | current |
 | [edges-from-connectors](edges-from-connectors.md) | Why a missing edge from a connector's event is no violation. | current |
 | [the-server-reports-a-commit](the-server-reports-a-commit.md) | How a client notices a commit that passes it by. | current |
-| [edges-that-no-design-can-see](edges-that-no-design-can-see.md) | Three lost edges that stay, and doubt raised by the callee, which lost. | current |
-| [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | current |
+| [edges-that-no-design-can-see](edges-that-no-design-can-see.md) | Three lost edges that stay, and doubt raised by the callee, which lost. | partly superseded by [replaced-answers-guessed-by-route](bugs/replaced-answers-guessed-by-route.md) |
+| [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | partly superseded by [last-events-at-sigterm](last-events-at-sigterm.md) |
+| [last-events-at-sigterm](last-events-at-sigterm.md) | How a library sends its last events at a `SIGTERM` that has no handler. | current |
+| [cursors-in-the-cluster](cursors-in-the-cluster.md) | Why the cluster stores how far a topic has been read. | current |
 
 ## Hops and load
 
@@ -151,6 +155,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [first-arrivals](first-arrivals.md) | Why an answer is judged by when it first reached a node. | in part superseded by [refusing-only-at-admission](refusing-only-at-admission.md) |
 | [late-timeouts-of-a-crowded-key](late-timeouts-of-a-crowded-key.md) | Why the timeouts of a key with 300 writers came late. | superseded by [watermarks](watermarks.md) |
 | [watermarks](watermarks.md) | When a deadline may fire. | current |
+| [deadlines-count-from-stored-arrivals](deadlines-count-from-stored-arrivals.md) | When the deadline of a trigger with a reference begins. | current |
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
 | [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | current |
 | [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | partly superseded by [copies-that-yield](copies-that-yield.md) |
@@ -184,6 +189,7 @@ There are three releases, `fd5eef8`, `160ee38` and `bb9736ec`. The first to four
 | [a-chart-for-kubernetes](a-chart-for-kubernetes.md) | How a pod learns its zone, and whether it will be back. | current |
 | [review-of-the-control-group](review-of-the-control-group.md) | What the control group no longer needed, and three waits with no safe fix. | history |
 | [where-old-formats-live](where-old-formats-live.md) | Why the migrations are not in one package. | current |
+| [when-a-disk-may-go](when-a-disk-may-go.md) | The one rule that says when a disk is no longer needed. | current |
 
 ## Storage
 

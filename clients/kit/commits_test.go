@@ -103,7 +103,7 @@ func checkDetours(t *testing.T, command []string, hidden bool) {
 	if hidden || db.Count("pg_settings WHERE name = 'server_version_num' AND setting < '14'") > 0 {
 		proxy := db.Proxy()
 		proxy.HideReports()
-		// A second commit then passes for the first, which docs/known-issues.md lists.
+		// A second commit then passes for the first, which the README lists.
 		url, late = proxy.URL, slices.DeleteFunc(late, func(d detour) bool { return d.commits && !d.rollsBack })
 	}
 	a := startAgent(t, command, "ROVE_URL="+node.URL, "KIT_DATABASE="+url)
