@@ -145,6 +145,7 @@ func (h *home) rewindExpiries() {
 type hold struct {
 	reader, after uint64
 	until         time.Duration
+	extra         time.Duration // beyond the usual limit
 }
 
 // holdFor notes a reader's place, if it is behind, or else that it needs nothing kept.
@@ -152,13 +153,29 @@ func (h *home) holdFor(reader, after uint64, behind bool) {
 	c, now := &h.catalog, h.env.Now
 	c.holds = slices.DeleteFunc(c.holds, func(x hold) bool { return x.reader == reader || x.until <= now })
 	if behind {
-		c.holds = append(c.holds, hold{reader, after, now + holdLease})
+		c.holds = append(c.holds, hold{reader: reader, after: after, until: now + holdLease})
 	}
+}
+
+// holdPastLoss gives a reader time to come back with a cursor past a loss. Its own holds may have kept
+// the verdicts up to the usual limit, where more expire at every moment.
+func (h *home) holdPastLoss(after uint64) {
+	h.catalog.holds = append(h.catalog.holds, hold{after: after, until: h.env.Now + holdLease, extra: holdLease})
+}
+
+// heldFor returns how long a batch with some retention is kept past that for readers.
+func (h *home) heldFor(index uint64, keep time.Duration) (longest time.Duration) {
+	for _, x := range h.catalog.holds {
+		if x.after < index && h.env.Now < x.until {
+			longest = max(longest, min(keep, maxHold)+x.extra)
+		}
+	}
+	return longest
 }
 
 // isHeld reports whether a monitor that is past its retention waits for a reader.
 func (h *home) isHeld(key string, rec *replica.Record) bool {
-	unread := slices.ContainsFunc(h.catalog.holds, func(x hold) bool { return x.after < rec.LastVerdict && h.env.Now < x.until })
 	keep := h.retention(key, rec)
-	return unread && h.env.Now-rec.Touched-keep <= min(keep, maxHold)
+	held := h.heldFor(rec.LastVerdict, keep)
+	return held > 0 && h.env.Now-rec.Touched-keep <= held
 }

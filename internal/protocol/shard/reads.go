@@ -96,6 +96,9 @@ func (h *home) answerBarrier(to cluster.NodeID, id uint64, mark *peerproto.Bookm
 	if mark.Outcomes != 0 { // its feed comes next, or else its return with a cursor past a loss
 		h.holdFor(id, answer.Shared, answer.Shared < answer.LastVerdict)
 	}
+	if answer.ExpiredAt != 0 {
+		h.holdPastLoss(answer.Shared)
+	}
 	h.env.Out.Send(to, answer.Append(h.env.Out.Scratch()))
 }
 

@@ -149,10 +149,7 @@ func (h *home) findOldBatches(x *shedding) {
 
 // isStale reports whether a batch is past its retention, and waits for no reader.
 func (h *home) isStale(x *shedding, b *replica.Batch) bool {
-	before, now := x.before, h.env.Now
-	if slices.ContainsFunc(h.catalog.holds, func(x hold) bool { return x.after < b.Index && now < x.until }) {
-		before -= min(h.env.View.TimeoutsOfKey(x.key).Retain, maxHold)
-	}
+	before := x.before - h.heldFor(b.Index, h.env.View.TimeoutsOfKey(x.key).Retain)
 	if stamp, ok := peerproto.StampOf(b.Verdicts); ok {
 		return stamp.At < before
 	}

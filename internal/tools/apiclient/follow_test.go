@@ -56,3 +56,22 @@ func TestAFollowerGetsTheLossOfASlowShard(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// Each round may show the loss of one more shard.
+func TestEachCursorPastALossIsUsedAtOnce(t *testing.T) {
+	t.Parallel()
+	const rounds = 40
+	ctx, cancel := context.WithTimeout(t.Context(), 2*resumeLimit)
+	defer cancel()
+	stream, err := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
+		if after := r.URL.Query().Get("after"); len(after) < rounds {
+			http.Error(w, `{"code":"cursor_gone","error":"expired","cursor":"1`+after+`"}`, http.StatusGone)
+			return
+		}
+		w.Header().Set("Content-Type", schema.VerdictsType)
+	}).Verdicts(ctx, Query{After: "1", PastLoss: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	stream.Close()
+}

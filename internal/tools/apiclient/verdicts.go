@@ -126,17 +126,15 @@ func (c *Client) Verdicts(ctx context.Context, q Query) (*Verdicts, error) {
 }
 
 // begin connects for the first time. A cursor past a loss lasts only for seconds, so it is used at once.
+// If losses never cease, the caller hears of them.
 func (s *Verdicts) begin() error {
-	for round := 0; ; round++ {
+	for began := time.Now(); ; {
 		err := s.connect()
 		resume := CursorPastLoss(err)
-		if resume == "" || !s.query.PastLoss {
+		if resume == "" || !s.query.PastLoss || time.Since(began) > resumeLimit {
 			return err
 		}
 		s.query.After = resume
-		if err := pause(s.ctx, round); err != nil {
-			return err
-		}
 	}
 }
 

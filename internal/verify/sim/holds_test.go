@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 )
@@ -72,5 +73,36 @@ func TestAStuckReaderHoldsOnlyItsUnreadVerdictsAndEachForALimitedTime(t *testing
 		if kept := s.kept(); kept != 0 {
 			t.Errorf("%d verdicts are kept for over twice their retention", kept)
 		}
+	}
+}
+
+func TestACursorPastALossLastsThoughAHoldHasReachedItsLimit(t *testing.T) {
+	t.Parallel()
+	timeouts := Timeouts
+	timeouts.Pending, timeouts.Retain = 2*time.Second, 10*time.Second
+	s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 2, Timeouts: timeouts}))
+	r := s.NewReader(violations, false)
+	r.Begin(s.home)
+	stuck := r.cursor
+	goOn := func(prefix string, seconds int) {
+		for i := range seconds {
+			s.endViolated(fmt.Sprint(prefix, i, "-"), 4)
+			s.home.Do(func(c *core.Core) {
+				if err := c.Calls().Hold(stuck, cluster.Part{}); err != nil {
+					t.Error(err)
+				}
+			})
+			s.Run(time.Second)
+		}
+	}
+	goOn("before", 40)
+	r.Connect(s.home)
+	s.await(clientTimeout, "the cursor is refused", func() bool { return r.Ended != nil })
+	if r.AcceptLoss() == nil {
+		t.Fatalf("the read ends with %v", r.Ended)
+	}
+	goOn("after", 5)
+	if _, losses := s.readOn(r); len(losses) > 0 {
+		t.Errorf("the cursor past the loss is refused too: %v", losses)
 	}
 }
