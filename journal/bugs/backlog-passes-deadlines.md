@@ -10,6 +10,6 @@
 
 **Other ways.** Plain replayed events would be overdue after `--pending-timeout` even under `within: 72h`, and any live answer would pass. Waiting at least that timeout kept the tester's verdicts back for 30 s. The first version also let a late answer through the short cut that settles all instances at once, which the random test found.
 
-**Cost.** Up to 500 ms of waiting still counts for nothing. A backdated trigger's `overdue` comes `within` after it is read, and at least 5 s. A library's answer that arrives before such a trigger has no stored arrival, so it counts only if the trigger is read within its time.
+**Cost.** Up to 500 ms of waiting still counts for nothing. A backdated trigger's `overdue` comes `within` after it is read, and at least 5 s. A library's answer that arrives before such a trigger had no stored arrival, which was [a bug of its own](timely-answers-missed-a-backlog.md).
 
 **Test.** `TestALateAnswerNeverPassesBecauseOfWhenItsTriggerWasRead` and `TestABacklogIsJudgedByItsOwnTimes`.

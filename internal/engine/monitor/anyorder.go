@@ -14,7 +14,7 @@ func (m *Monitor) seekEarlierAnswer(rule *rules.Rule, i int) {
 	if m.history.large() {
 		m.join(c, level.Checks, level.Term, 0, everyLevel)
 	}
-	allowed := g.allowed(rule)
+	allowed := m.allowed(g, rule)
 	for f := m.next(c); f != none; f = m.next(c) {
 		if allowed != allTime && m.history.large() && m.stampsOf(level.Term).skips(c, f, allowed) {
 			continue

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -38,4 +39,12 @@ func (m *Monitor) dueOf(rule *rules.Rule, g *instanceGroup) time.Duration {
 		return Forever
 	}
 	return g.triggered.Add(cmp.Or(g.stated, rule.Within)).Sub(time.Unix(0, int64(m.wallClock)))
+}
+
+// expectsBacklog reports whether a trigger may yet come whose time has run out. An answer that is here before it must then keep its arrival.
+func (m *Monitor) expectsBacklog() bool { return !m.format4 && m.rules.MayHaveBacklog() }
+
+// answersBacklog reports whether events of a type may answer such a trigger though they are ready before it.
+func (m *Monitor) answersBacklog(typ *rules.Type) bool {
+	return m.expectsBacklog() && slices.ContainsFunc(typ.Roles, func(role *rules.Role) bool { return role.Use == rules.AsAwaited && role.Rule.AnyOrder })
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -12,7 +13,8 @@ import (
 // The trigger comes from a backlog. The answer comes live or from a backlog, before the trigger or after it.
 func TestALateAnswerNeverPassesBecauseOfWhenItsTriggerWasRead(t *testing.T) {
 	const s, asked, within = time.Second, 100 * time.Second, 10 * time.Second
-	entity := compile(t, "when: t; expect: a; within: 10s", "when: t; expect: a; within: 10s; order: any", `when: t; until: count("a") >= 1; within: 10s`)
+	specs := []string{"when: t; expect: a; within: 10s", "when: t; expect: a; within: 10s; order: any", `when: t; until: count("a") >= 1; within: 10s`}
+	plain, connected := compile(t, specs...), besideALog(t, specs...)
 	founded := time.Unix(1_700_000_000, 0)
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -23,8 +25,9 @@ func TestALateAnswerNeverPassesBecauseOfWhenItsTriggerWasRead(t *testing.T) {
 			events[1].Arrived += delay()
 			events[1].Backdate(founded.Add(answered), founded.Add(events[1].Arrived))
 		}
-		// The monitor keeps no arrival for a live answer that comes before anything is awaited.
-		known := events[1].Replayed || events[0].Arrived <= max(answered, asked+within)
+		// Before a connector's first start, no arrival is kept for a live answer while nothing is awaited.
+		entity := []*rules.Entity{plain, connected, connected}[seed%3]
+		known := entity == connected || events[1].Replayed || events[0].Arrived <= max(answered, asked+within)
 		if events[1].Arrived < events[0].Arrived {
 			events = []event.Event{events[1], events[0]}
 		}
@@ -43,6 +46,23 @@ func TestALateAnswerNeverPassesBecauseOfWhenItsTriggerWasRead(t *testing.T) {
 		}
 		if timely := answered <= asked+within; !timely && passed > 0 || timely && known && passed != len(entity.Rules) {
 			t.Fatalf("seed %d: %d rules passed an answer after %v", seed, passed, answered-asked)
+		}
+	}
+}
+
+func TestAnEarlierAnswerCountsHoweverLateItsTriggerIsRead(t *testing.T) {
+	entity, founded := besideALog(t, "when: t; expect: a; within: 10s; order: any"), time.Unix(1_700_000_000, 0)
+	for _, backdated := range []bool{false, true} {
+		events, m := script("x:1 a; log#1:1 t"), load(t, entity, nil)
+		if events[0].Arrived, events[1].Arrived = 2*time.Minute, 4*time.Minute; backdated {
+			events[0].Backdate(founded.Add(time.Minute), founded.Add(events[0].Arrived))
+		}
+		events[1].Backdate(founded.Add(3*time.Minute), founded.Add(events[1].Arrived))
+		for _, e := range events {
+			m.Fold(&e, e.Arrived, time.Minute)
+		}
+		if got := m.Verdicts(); len(got) != 1 || got[0].Outcome != verdict.Satisfied {
+			t.Errorf("backdated %v: %+v", backdated, got)
 		}
 	}
 }

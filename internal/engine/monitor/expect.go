@@ -39,7 +39,7 @@ func (m *Monitor) triggersOf(rule *rules.Rule) *triggerIndex {
 		if g.fact != none && m.instances.awaits(i) {
 			of := m.rules.Rules[g.rules[i-g.first]]
 			x := &s.notesOn(of.When, guardLayer, true).triggers
-			x.allowed.add(int(g.fact), g.allowed(of))
+			x.allowed.add(int(g.fact), m.allowed(g, of))
 			for len(x.instances) <= int(g.fact) {
 				x.instances = append(x.instances, none)
 			}
@@ -152,7 +152,7 @@ func (m *Monitor) MayBeLate(arrived time.Duration) bool {
 func (m *Monitor) tooLateFor(rule *rules.Rule, i int) bool {
 	g := m.instances.groupOf(i)
 	if !g.triggered.IsZero() {
-		return g.excludes(rule, m.current.time) || m.current.time.IsZero() && isLate(cmp.Or(m.current.late, m.current.now), m.dueOf(rule, g))
+		return m.excludes(g, rule, m.current.time) || m.current.time.IsZero() && isLate(cmp.Or(m.current.late, m.current.now), m.dueOf(rule, g))
 	}
 	return isLate(m.current.late, m.instanceIn(g, i).deadline)
 }

@@ -21,7 +21,7 @@ type arrival struct {
 	digest uint64
 	// time is zero unless the event is replayed, and "within" may be measured by it.
 	time time.Time
-	// late is when the event first reached a node, if that is too late for some deadline, and otherwise 0.
+	// late is when the event first reached a node, if that may be too late for some deadline, and otherwise 0.
 	late  time.Duration
 	edges []place
 	// waited says that the event was not ready when it arrived, and closed that its instances
@@ -121,6 +121,9 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if unsure {
 			m.noteUnsure()
 		}
+		if m.expectsBacklog() && c.typ != nil && c.typ.Timed {
+			c.late = e.Arrived
+		}
 		m.wait(after, stuck || asks)
 		if asks {
 			m.ask(e, references)
@@ -140,7 +143,7 @@ func (m *Monitor) classify(e *event.Event) {
 		c.time = e.Instant()
 		m.noteWallClock(e)
 	}
-	if c.typ.Timed && m.MayBeLate(e.Arrived) {
+	if c.typ.Timed && (m.MayBeLate(e.Arrived) || m.answersBacklog(c.typ)) {
 		c.late = e.Arrived
 	}
 	m.learnWithdrawals(e)

@@ -42,21 +42,18 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 func (m *Monitor) compactInstances() {
 	s := &m.instances
 	var open []instance
-	earliest := m.soonestUnopened()
 	for k := range s.groups {
 		g := &s.groups[k]
 		open = open[:0]
 		for i := g.first; i < g.end(); i++ {
 			if !s.settled.has(i) {
 				open = append(open, m.instanceIn(g, i))
-				in := open[len(open)-1]
-				earliest = min(earliest, in.deadline, m.dueOf(m.rules.Rules[in.rule], g))
 			}
 		}
 		m.log = m.appendInstances(open, g.triggered)
 	}
 	m.compactAnswers()
-	m.compactLateFacts(earliest)
+	m.compactLateFacts()
 	if m.wallClock != 0 {
 		m.log = m.appendWallClock(m.wallClock)
 	}

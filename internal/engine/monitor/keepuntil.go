@@ -67,9 +67,9 @@ func (c *cutter) thinGroups(total *rules.Total, groupOf []int) {
 		newest   int
 		subtotal rules.Subtotal
 	}
-	term, groups := total.Term.Index, map[int]*group{}
+	term, groups, earliest := total.Term.Index, map[int]*group{}, c.lateFrom()
 	for f := range c.kept[term].members() {
-		if c.instances.arrivalOf(f) != 0 || c.search.stopped() { // an earlier try may yet make a late one count
+		if at := c.instances.arrivalOf(f); at != 0 && isLate(at, earliest) || c.search.stopped() { // an earlier try may yet make a late one count
 			continue
 		}
 		if groupOf[f] == 0 {

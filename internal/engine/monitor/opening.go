@@ -60,8 +60,9 @@ func (m *Monitor) followUp() {
 	}
 	for _, role := range c.typ.KeptUntracked.Roles {
 		switch guard, last := c.guards[role.Index], len(m.history.facts)-1; {
-		case role.Use == rules.AsAwaited && c.late != 0 && m.keepsOrigins() && last >= 0 && m.history.placeOf(last) == place{m.history.previous, c.at.seq}:
-			m.noteLate(lateFact{last, c.late}) // for a trigger that still waits
+		case role.Use == rules.AsAwaited && c.late != 0 && (m.keepsOrigins() || m.answersBacklog(c.typ)) &&
+			last >= 0 && m.history.placeOf(last) == place{m.history.previous, c.at.seq}:
+			m.noteLate(lateFact{last, c.late}) // for a trigger that still waits, here or in its topic
 		case m.instances.count == 0, guard == rules.False, m.search.abandoned, m.isWithdrawn(role.Rule):
 		case isCounted(role) && guard == rules.True:
 			m.judgeCounted(role)

@@ -25,12 +25,12 @@ func periodOf(t time.Time) period {
 }
 
 // allowed covers the times that the group does not exclude for a rule.
-func (g *instanceGroup) allowed(rule *rules.Rule) period {
+func (m *Monitor) allowed(g *instanceGroup, rule *rules.Rule) period {
 	p, within := allTime, cmp.Or(g.stated, rule.Within)
 	if g.triggered.IsZero() {
 		return p
 	}
-	if p.to = g.triggered.Add(within).Unix(); rule.AnyOrder {
+	if p.to = g.triggered.Add(within).Unix(); rule.AnyOrder && m.wallClock == 0 && !m.expectsBacklog() {
 		p.from = g.triggered.Add(-within).Unix()
 	}
 	return p

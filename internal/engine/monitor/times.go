@@ -28,7 +28,7 @@ func (c *arrival) stamp() {
 
 // outOfTime reports whether a fact's own time is too far from that of a group's trigger.
 func (m *Monitor) outOfTime(rule *rules.Rule, g *instanceGroup, f int) bool {
-	return !g.triggered.IsZero() && g.excludes(rule, m.stampOf(f))
+	return !g.triggered.IsZero() && m.excludes(g, rule, m.stampOf(f))
 }
 
 // stampOf returns a fact's own time, which may be zero.
@@ -41,11 +41,14 @@ func (m *Monitor) stampOf(f int) time.Time {
 }
 
 // excludes reports whether a time is too far from the trigger's own.
-func (g *instanceGroup) excludes(rule *rules.Rule, answered time.Time) bool {
+func (m *Monitor) excludes(g *instanceGroup, rule *rules.Rule, answered time.Time) bool {
+	if m.wallClock != 0 && answered.Before(g.triggered) { // it would have counted if both had been read at once
+		return false
+	}
 	return rule.OutOfTime(g.triggered, answered, cmp.Or(g.stated, rule.Within))
 }
 
-// lateFact is a fact that first reached a node after the deadline of an instance that was open.
+// lateFact is a fact that first reached a node after the deadline of an instance, or may turn out to have.
 type lateFact struct {
 	fact    int
 	arrived time.Duration
@@ -94,10 +97,29 @@ func (m *Monitor) decodeLateFact(r *codec.Reader) {
 }
 
 // compactLateFacts keeps those that missed the earliest deadline that an instance has or can get.
-func (m *Monitor) compactLateFacts(earliest time.Duration) {
+func (m *Monitor) compactLateFacts() {
+	earliest := m.lateFrom()
 	for _, l := range m.instances.late {
-		if isLate(l.arrived, earliest) {
+		if isLate(l.arrived, earliest) || m.answersBacklog(m.typeOf(l.fact)) {
 			m.log = m.appendLate(l)
 		}
 	}
+}
+
+// lateFrom returns that deadline, if any fact has an arrival to compare with it.
+func (m *Monitor) lateFrom() time.Duration {
+	if len(m.instances.late) == 0 {
+		return Forever
+	}
+	s, earliest := &m.instances, m.soonestUnopened()
+	for k := range s.groups {
+		g := &s.groups[k]
+		for i := g.first; i < g.end(); i++ {
+			if !s.settled.has(i) {
+				in := m.instanceIn(g, i)
+				earliest = min(earliest, in.deadline, m.dueOf(m.rules.Rules[in.rule], g))
+			}
+		}
+	}
+	return earliest
 }

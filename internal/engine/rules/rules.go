@@ -109,6 +109,7 @@ type Entity struct {
 	connectors map[*Rule][]*rulebook.Connector
 	// announced has all that are known.
 	announced []rulebook.Connector
+	backlog   bool // see MayHaveBacklog
 	// origin keeps the entity's document known to the Loader that compiled it, if one did.
 	origin *sharedDocument
 }
