@@ -52,7 +52,12 @@ func (v *View) Announce(c rulebook.Connector) {
 	}
 	if !old.Says(c) && size <= MaxConnectorBytes && (len(v.Rules) == 0 || v.repeatRules()) {
 		v.Connectors = append([]rulebook.Connector(nil), all...)
-		v.Cursors = append([]Cursor(nil), slices.DeleteFunc(slices.Clone(v.Cursors), func(k Cursor) bool { return v.Connector(k.Connector).Name == "" })...)
+		if old.Name == "" {
+			v.handCursors(unread+c.Topic(), c.Name)
+		} else if v.Connector(c.Name).Name == "" {
+			v.handCursors(c.Name, unread+old.Topic())
+			v.makeRoomForCursors()
+		}
 		var entities []string
 		for _, u := range slices.Concat(old.Unnamed, c.Unnamed) {
 			entities = append(entities, u.Entity)

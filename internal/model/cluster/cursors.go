@@ -37,11 +37,35 @@ func (c Cursor) size() int {
 
 // CursorsFit reports whether there is room for some more cursors, or newer ones.
 func (v *View) CursorsFit(more []Cursor) bool {
-	size := 0
-	for _, c := range WithCursors(v.Cursors, more) {
+	return sizeOfCursors(WithCursors(v.Cursors, more)) <= MaxCursorBytes
+}
+
+func sizeOfCursors(all []Cursor) (size int) {
+	for _, c := range all {
 		size += c.size()
 	}
-	return size <= MaxCursorBytes
+	return size
+}
+
+// unread and a topic name the cursors of a connector that was removed. The monitors still have its events, so the topic's next connector takes them over.
+const unread = "unread:"
+
+func (v *View) handCursors(from, to string) {
+	var changes []Cursor
+	for _, c := range v.Cursors {
+		if c.Connector == from {
+			c.Connector = to
+			changes = append(changes, c, Cursor{Connector: from, Partition: c.Partition})
+		}
+	}
+	v.Cursors = WithCursors(v.Cursors, changes)
+}
+
+// makeRoomForCursors forgets those of removed connectors once room is scarce.
+func (v *View) makeRoomForCursors() {
+	if sizeOfCursors(v.Cursors) > MaxCursorBytes/2 {
+		v.Cursors = append([]Cursor(nil), slices.DeleteFunc(slices.Clone(v.Cursors), func(c Cursor) bool { return v.Connector(c.Connector).Name == "" })...)
+	}
 }
 
 // StoreCursors puts in a draft those that follow the stored ones, and whose connectors it knows.

@@ -59,7 +59,9 @@ func TestOnlyItsLatestReaderMovesACursor(t *testing.T) {
 	}
 	h.call("POST", connectorCursorsPath, `{}`, 400)
 	h.call("POST", connectorsPath, `{"name":"c"}`, 200)
-	if left := h.Standing().View.Cursors; left != nil {
-		t.Errorf("%v outlast their connector", left)
+	h.call("POST", connectorsPath, `{"name":"other","log":"returns.0123abcd/"}`, 200)
+	h.call("POST", connectorsPath, `{"name":"next","log":"orders.0123abcd/"}`, 200)
+	if left := h.Standing().View.Cursors; len(left) != 1 || left[0].Connector != "next" || left[0].Text != "4" {
+		t.Errorf("the topic's next connector finds %v", left)
 	}
 }

@@ -29,6 +29,9 @@ type cursor struct {
 	GrewAt int64 `json:"grew_at,omitempty"`
 	// Rewritten is the end of the log when it was found to have lost records. Their place is unknown, but lies before it.
 	Rewritten int64 `json:"rewritten,omitempty"`
+	// Patchy is the end of the log when a reader last began that may send what an earlier one left out.
+	// The events that the cluster has by then never come to follow those, so no start before it makes a key whole.
+	Patchy int64 `json:"patchy,omitempty"`
 
 	// Cluster is the one that has acknowledged the events, and Kept says that it stores cursors.
 	Cluster string `json:"cluster,omitempty"`

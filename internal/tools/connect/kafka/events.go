@@ -46,7 +46,7 @@ func (t *translator) translate(r *kgo.Record, p *partition, add func(*event.Even
 			}
 			if !e.Dropped && t.byLog {
 				scattered := len(r.Key) == 0 && p.Partitions > 1
-				e.Resumes, e.Unsure = e.Seq == 1, scattered || r.Offset < p.Rewritten || p.inDoubt(r, t.doubtFor) && !t.seenWhole(key^p.era, e, p.isSettled(r))
+				e.Resumes, e.Unsure = e.Seq == 1, scattered || t.mayLackPast(r, p, key, e)
 			}
 			var invalid error
 			found, invalid = mapping.Seal(e)
@@ -72,6 +72,11 @@ func (t *translator) nextID(key uint64) event.ID {
 		}
 	}
 	return id
+}
+
+// mayLackPast reports whether a record's event may fail to follow an earlier one of its key, or follow two that are not in order.
+func (t *translator) mayLackPast(r *kgo.Record, p *partition, key uint64, e *event.Event) bool {
+	return r.Offset < p.Rewritten || p.inDoubt(r, t.doubtFor) && !t.seenWhole(key^p.era, e, p.isSettled(r) && r.Offset >= p.Patchy)
 }
 
 // seenWhole reports whether a key has been read without a break from its start on.

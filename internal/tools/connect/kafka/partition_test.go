@@ -11,6 +11,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -62,13 +63,16 @@ type history struct {
 	sent   map[*written]uint64
 	stored string
 	sure   int
+	// turn numbers the records in the order in which the cluster first got them.
+	turn  map[*written]int
+	turns int
 }
 
 const keyLife = time.Minute
 
 func newHistory(t *testing.T, seed uint64) *history {
 	t.Helper()
-	return &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), clock: time.Unix(1e9, 0), shape: shape{"id", 1}, mapping: 1, sent: map[*written]uint64{}}
+	return &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), clock: time.Unix(1e9, 0), shape: shape{"id", 1}, mapping: 1, sent: map[*written]uint64{}, turn: map[*written]int{}}
 }
 
 func (h *history) check(err error) {
@@ -109,12 +113,21 @@ func (h *history) read(count int) {
 	}
 	p, done := h.spell, make(chan struct{})
 	close(done)
+	reader := translator{Source: &Source{doubtFor: keyLife, starts: map[string][]string{"": {"0"}}}}
+	var key []*written // those of one that starts here
 	for _, w := range h.log.records {
 		if w.Offset < p.next || w.aborted || count == 0 {
 			continue
 		}
 		h.check(p.reach(h.t.Context(), w.Offset, h.log.start, true))
 		p.next, count = p.next+1, count-1
+		if h.sent[w] == 0 {
+			h.turn[w], h.turns = h.turns, h.turns+1
+		}
+		exempt := !reader.mayLackPast(w.Record, p, 0, &event.Event{Type: fmt.Sprint(len(key))}) && p.inDoubt(w.Record, keyLife)
+		if key = append(key, w); exempt && h.sent[w] == 0 {
+			h.wantWhole(key)
+		}
 		if p.sent(done, w.Record); h.sent[w] != 0 {
 			continue
 		}
@@ -130,6 +143,14 @@ func (h *history) read(count int) {
 	}
 	p.heal(h.log.next, h.clock, keyLife)
 	h.stored = p.progress().String()
+}
+
+func (h *history) wantWhole(key []*written) {
+	for i, w := range key[1:] {
+		if h.sent[key[i]] != h.mapping || h.turn[key[i]] > h.turn[w] {
+			h.t.Fatalf("a key counts as whole, but its record %d does not follow %d: %s", w.Offset, key[i].Offset, h.stored)
+		}
+	}
 }
 
 // mishap has the connector look after a log has gone back. A later deletion could otherwise remove the evidence.

@@ -40,7 +40,15 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 			p.grow(causeGrown)
 		}
 	}
-	if p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0 {
+	remapped := p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0
+	if remapped || p.BrokeAt != 0 && from.moved != nil && *from.moved < p.next {
+		end, err := p.log.end(ctx)
+		if err != nil {
+			return err
+		}
+		p.Patchy = end
+	}
+	if remapped {
 		p.noteBreak("its earlier records were read under another mapping", 0)
 	}
 	if from.moved != nil && *from.moved != p.next {
