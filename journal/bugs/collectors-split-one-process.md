@@ -6,8 +6,8 @@
 
 **Cause.** Any differing attribute outweighed the instance's id. A child that seemed to be in another process then cast doubt only on its parent's end.
 
-**Fix.** An equal id outweighs the host and the pod. A child elsewhere that may have been waited for also casts doubt on its siblings, and on its parent's own events.
+**Fix.** An equal id with another host or pod marks the trace. At first the id outweighed those, which [let a violation pass](shared-instance-id-ordered-two-pods.md). A child elsewhere that may have been waited for also casts doubt on its siblings, and on its parent's own events.
 
-**Cost.** More of such a trace is inconclusive without `--calls`. Replicas that wrongly share an id count as one process, unless their process or container ids differ.
+**Cost.** More of such a trace is inconclusive without `--calls`.
 
-**Test.** `TestAnInstancesIDOutweighsItsCollectorsHost` and `TestASiblingOfAChildElsewhereMayFollowIt` (internal/tools/replay).
+**Test.** `TestOneInstanceOnTwoHostsNeitherPassesNorFails` and `TestASiblingOfAChildElsewhereMayFollowIt` (internal/tools/replay).

@@ -149,11 +149,13 @@ func TestASiblingOfAChildElsewhereMayFollowIt(t *testing.T) {
 	checkClaim(t, Traces{}, checkout("INTERNAL", "")+tagged(testSpan{"pay", "root", "shop-db", "INTERNAL", 9001, 9051, false}, ""), "")
 }
 
-func TestAnInstancesIDOutweighsItsCollectorsHost(t *testing.T) {
+func TestOneInstanceOnTwoHostsNeitherPassesNorFails(t *testing.T) {
 	const through = "service.instance.id=627cc493 host.name="
-	checkClaim(t, Traces{}, tagged(testSpan{"root", "", "shop", "SERVER", 1001, 2001, false}, through+"b")+
-		tagged(testSpan{"pay", "root", "shop", "INTERNAL", 1101, 1201, false}, through+"a")+
-		tagged(testSpan{"ship", "root", "shop", "INTERNAL", 1301, 1401, false}, through+"b"), shipsAfterPaying)
+	for hosts, claim := range map[string]string{"aa": "", "ab": "", "ba": "", "bb": shipsAfterPaying} {
+		checkClaim(t, Traces{}, tagged(testSpan{"root", "", "shop", "SERVER", 1001, 2001, false}, through+"b")+
+			tagged(testSpan{"pay", "root", "shop", "INTERNAL", 1101, 1201, false}, through+hosts[:1])+
+			tagged(testSpan{"ship", "root", "shop", "INTERNAL", 1301, 1401, false}, through+hosts[1:]), claim)
+	}
 }
 
 func TestAFileOfOTLPIsReadAsAnExportIs(t *testing.T) {

@@ -98,16 +98,20 @@ func (i instance) name() (name string) {
 }
 
 // compare reports whether some attribute that both have is the same, and whether some is not.
-// An instance's id is unique in its service, so it outweighs the place. Only forks share one.
-func (i instance) compare(other instance) (agree, differ bool) {
-	const id = "service.instance.id"
-	sameID := i[id] != "" && i[id] == other[id]
+func (i instance) compare(other instance, ignored ...string) (agree, differ bool) {
 	for attribute, value := range i {
-		if theirs, has := other[attribute]; has && (!sameID || !slices.Contains(placeAttributes, attribute)) {
+		if theirs, has := other[attribute]; has && !slices.Contains(ignored, attribute) {
 			agree, differ = agree || value == theirs, differ || value != theirs
 		}
 	}
 	return agree, differ
+}
+
+// mayBe reports whether two have one id, and at most other places. Either a Collector has overwritten those, or replicas share the id.
+func (i instance) mayBe(other instance) bool {
+	const id = "service.instance.id"
+	_, differ := i.compare(other, placeAttributes...)
+	return i[id] != "" && i[id] == other[id] && !differ
 }
 
 // setInstance names the span's process.
@@ -132,7 +136,7 @@ func (s *span) compareProcess(other *span) (same, open bool) {
 	}
 	agree, differ := s.instance.compare(other.instance)
 	if differ || s.service != other.service || s.process == "" || other.process == "" {
-		return false, false
+		return false, s.service == other.service && s.instance.mayBe(other.instance)
 	}
 	same = agree || !s.hasResource && !other.hasResource
 	return same, !same

@@ -260,7 +260,7 @@ func (g *spanGraph) orderWithin(n *spanNode) {
 		}
 		// Where neither names an instance and the child has no kind, --calls settles it.
 		if _, open := n.compareProcess(child.span); open && !child.isCalled() && (child.kind != "" || len(n.instance)+len(child.instance) > 0) {
-			g.unordered(child.span, "its parent's resource differs from its own, and they have no service.instance.id or host.name in common to show whether they share a clock")
+			g.unordered(child.span, "its parent's resource differs from its own, and their service.instance.id and host.name leave open whether they share a clock")
 		}
 		g.orderCall(n, child)
 	}
