@@ -136,7 +136,7 @@ func (a *assembler) Reply(q *clientproto.Question) (clientproto.Reply, bool) {
 	at := replay.Moment{Trace: id, Span: s.Span, End: q.Call&endBit != 0}
 	latest, links := t.order.latest(at, q.Entity, q.Key, q.Mark == markThrough)
 	for _, m := range links {
-		latest = append(latest, a.peers.reference(m.Trace, callOf(m), markThrough))
+		latest = append(latest, a.peers.reference("", m.Trace, callOf(m), markThrough))
 	}
 	if latest = event.JoinIDs(nil, latest); len(latest) > 0 {
 		text, _ := causal.Token{Clocks: []causal.Clock{{Entity: q.Entity, Key: q.Key, Latest: latest}}}.Fit(replyBytes)

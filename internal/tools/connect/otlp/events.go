@@ -91,7 +91,7 @@ func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*ev
 			p := placed{e.Entity, strings.Clone(e.Key), at.End}
 			k.Service = serviceOf(span)
 			if e.ID = (event.ID{Source: k.source(at.End), Seq: k.count(p) + 1}); !e.Dropped {
-				e.After, e.Unsure = []event.ID{s.peers.reference(k.Trace, callOf(at)|k.fingerprint(), markBefore)}, true
+				e.After, e.Unsure = []event.ID{s.peers.reference(s.aliases.of(&e), k.Trace, callOf(at)|k.fingerprint(), markBefore)}, true
 			}
 			if found, err = mapping.Seal(&e); found {
 				k.Events = append(k.Events, p)

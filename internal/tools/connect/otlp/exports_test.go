@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -14,9 +15,11 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/tools/connect/mapping"
 	"rove.example/rove/internal/tools/replay"
+	"rove.example/rove/internal/verify/known"
 )
 
 // spanText is a span of one trace, with an event at its end. Its times are in microseconds.
@@ -139,7 +142,55 @@ func TestAQuestionDoesNotWalkItsTrace(t *testing.T) {
 
 // An event's references are part of its digest. The name is spelled out, so that it can't depend on the machine.
 func TestALoneConnectorsNameFollowsFromItsFile(t *testing.T) {
-	if name := sourceWith("none").peers[0].name; name != "spans.l0a5gjrwer1k" {
+	if name := sourceWith("none").peers[0].name; name != "spans.3w0bkcotragra" {
 		t.Errorf("it is %s", name)
 	}
+}
+
+func TestAnotherItemChangesNoEventOfALoneConnector(t *testing.T) {
+	withTypes := func(count int) event.ID {
+		var items []string
+		for i := range count {
+			items = append(items, fmt.Sprintf(`  - {entity: e, key: '"K"', match: has(attrs.refund), type: '"t%d"'}`, i))
+		}
+		s := sourceWith("none", items...)
+		id := s.mapAll(t, exportText("shop", spanText(1, 0, 1, 3, 4))).events[0].After[0]
+		ref, _ := event.ReferenceOf(id)
+		if name, _, _ := strings.Cut(ref.Writer, "/"); !slices.Contains(s.Names(), name) || len(s.Names()) > clientproto.MaxWriters {
+			t.Errorf("an event names %s, and its connector claims %v", name, s.Names())
+		}
+		return id
+	}
+	for _, count := range []int{0, 5, 30} {
+		if before, after := withTypes(count), withTypes(count+1); before != after {
+			t.Errorf("beside %d types, one more makes %v of %v", count, after, before)
+		}
+	}
+	var broken error
+	if before, after := withTypes(clientproto.MaxWriters-1), withTypes(clientproto.MaxWriters); before != after {
+		broken = fmt.Errorf("the seventeenth type makes %v of %v", after, before)
+	}
+	known.Bug(t, broken, "the seventeenth type")
+}
+
+func TestAnExportMayBeRepeatedAcrossAnUpgrade(t *testing.T) {
+	m := sourceWith("none").mapAll(t, exportText("shop", spanText(1, 0, 1, 3, 4)))
+	released := writerOf(must(os.Hostname())+" 127.0.0.1:1") + "/" + m.skeletons[0].Trace // as in release 4e200e32
+	var broken error
+	if ref, _ := event.ReferenceOf(m.events[0].After[0]); ref.Writer != released {
+		broken = fmt.Errorf("it is a conflict, since it names %s and not %s", ref.Writer, released)
+	}
+	known.Bug(t, broken, "it is a conflict")
+}
+
+// Two spans of one process had the id 2. The one that is lost had the child, and the other never waited for that.
+func TestTheChildOfALostSpanIsNotItsTwins(t *testing.T) {
+	s := sourceWith("none")
+	m := s.mapAll(t, exportText("shop", spanText(2, 1, 1, 10, 400), spanText(4, 2, 1, 300, 350)))
+	s.add("peer", m.skeletons)
+	var broken error
+	if after := resolve(s, m.events[0].After); len(after) > 0 {
+		broken = fmt.Errorf("a span follows its twin's child %v", after)
+	}
+	known.Bug(t, broken, "its twin's child")
 }

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,16 +43,21 @@ type peer struct {
 	posts chan []*skeleton
 }
 
-func newPeer(identity string, at *url.URL) *peer {
-	return &peer{"spans." + strconv.FormatUint(xxhash.Sum64String(identity), 36), at, make(chan []*skeleton, queuedPosts)}
+func writerOf(identity string) string {
+	return "spans." + strconv.FormatUint(xxhash.Sum64String(identity), 36)
+}
+
+func newPeer(at *url.URL) *peer {
+	return &peer{writerOf(at.String()), at, make(chan []*skeleton, queuedPosts)}
 }
 
 type peers []*peer
 
 func (all peers) of(trace string) *peer { return all[xxhash.Sum64String(trace)%uint64(len(all))] }
 
-func (all peers) reference(trace string, call, mark uint64) event.ID {
-	return event.Reference{Writer: all.of(trace).name + "/" + trace, Call: call, Mark: mark}.ID()
+// reference is to the trace's peer, unless there is an alias.
+func (all peers) reference(alias, trace string, call, mark uint64) event.ID {
+	return event.Reference{Writer: cmp.Or(alias, all.of(trace).name) + "/" + trace, Call: call, Mark: mark}.ID()
 }
 
 // spanIn returns what all calls for one span's id have in common.

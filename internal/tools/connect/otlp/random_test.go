@@ -52,12 +52,13 @@ func must[T any](value T, err error) T {
 }
 
 // sourceWith returns a source that answers at once.
-func sourceWith(sync string) (s *Source) {
+func sourceWith(sync string, more ...string) (s *Source) {
 	text := `
 otlp: {listen: '127.0.0.1:1', sync: [` + sync + `]}
 events:
   - {entity: e, key: '"K"', match: has(attrs.start), type: attrs.start, at: start}
-  - {entity: e, key: '"K"', match: has(attrs.end), type: attrs.end}`
+  - {entity: e, key: '"K"', match: has(attrs.end), type: attrs.end}
+` + strings.Join(more, "\n")
 	must(0, rules.ReadFile([]byte(text), "", func(file rules.Field) {
 		f := file.Mapping("", []string{"otlp", "events"})
 		s = Read(f["otlp"], f["events"])

@@ -34,6 +34,7 @@ type Source struct {
 	sync []string
 	// entries are those for a span's start, and those for its end.
 	entries [2][]*mapping.Entry
+	aliases aliases
 }
 
 // Read reads a source's settings and events. It reports mistakes to the fields.
@@ -54,7 +55,12 @@ func Read(settings, events rules.Field) *Source {
 			s.entries[1] = append(s.entries[1], entry)
 		}
 	}
-	s.assembler = newAssembler(readPeers(f["peers"], s.Connector().Name+" "+s.listen), cmp.Or(f["wait"].Duration(), defaultWait))
+	s.assembler = newAssembler(readPeers(f["peers"]), cmp.Or(f["wait"].Duration(), defaultWait))
+	if len(s.peers) == 0 {
+		s.aliases = newAliases(s.listen, s.Connector().Unnamed)
+		s.names = s.aliases.names()
+		s.peers = peers{{name: cmp.Or(s.names...)}}
+	}
 	return s
 }
 
@@ -84,20 +90,16 @@ func (s *Source) checkListen(field rules.Field) {
 	}
 }
 
-// readPeers takes the identity of a connector that has none. Identities are part of events, so they must follow from the file alone.
-func readPeers(list rules.Field, alone string) (all peers) {
+func readPeers(list rules.Field) (all peers) {
 	const hint = "write peers: ['https://rove-1:4318', 'https://rove-2:4318']"
 	for _, item := range list.List("a peer", hint) {
 		text := item.Text()
 		urls, err := apiclient.Config{URLs: []string{text}}.ParseURLs()
 		if err == nil {
-			all = append(all, newPeer(urls[0].String(), urls[0]))
+			all = append(all, newPeer(urls[0]))
 		} else if text != "" {
 			item.Report(err.Error(), hint)
 		}
-	}
-	if len(all) == 0 {
-		return peers{newPeer(alone, nil)}
 	}
 	slices.SortFunc(all, func(a, b *peer) int { return strings.Compare(a.name, b.name) })
 	return all
