@@ -89,3 +89,11 @@ func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
 	}
 	known.Bug(t, broken, "eight hours count as none")
 }
+
+func TestASourceWithASerialNumberIsNoConnectors(t *testing.T) {
+	var broken error
+	if code, said := checkUnder(t, "when: a, forbid: b", eventLine("a", "depot.00004711/3#1", 1, "")); code != 0 {
+		broken = errors.New(said)
+	}
+	known.Bug(t, broken, "comes from rove connect")
+}

@@ -1,10 +1,13 @@
 package httpapi
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestANodeWithNoTokenAnswersOnlyToItsOwnNames(t *testing.T) {
@@ -30,4 +33,16 @@ func TestANodeWithNoTokenAnswersOnlyToItsOwnNames(t *testing.T) {
 			t.Errorf("the express lane is wrong about %s", host)
 		}
 	}
+}
+
+func TestANodeWithNoTokenRefusesAnothersNameThatHasNoDot(t *testing.T) {
+	s := New(newFake(), Options{Listen: "node.example:7701"})
+	defer s.Close()
+	r, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/openapi.yaml", nil), httptest.NewRecorder()
+	r.Host = "neighbour:7701"
+	var broken error
+	if s.ServeHTTP(w, r); w.Code != http.StatusForbidden {
+		broken = fmt.Errorf("it answers %d", w.Code)
+	}
+	known.Bug(t, broken, "it answers 200")
 }
