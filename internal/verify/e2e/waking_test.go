@@ -19,6 +19,15 @@ import (
 	"rove.example/rove/internal/tools/local"
 )
 
+// freeze stops a node, and waits until another calls it down.
+func (u *user) freeze(t *testing.T, frozen *local.Node, awake *apiclient.Client) {
+	u.must(frozen.Signal(syscall.SIGSTOP))
+	u.eventually("the node stands still", func() bool { // its threads run on for a moment after the signal
+		state, err := awake.Cluster(t.Context())
+		return err == nil && slices.ContainsFunc(state.Nodes, func(n schema.Node) bool { return n.Addr == frozen.PeerAddr && n.State == "down" })
+	})
+}
+
 func TestANodeThatWakesLateMarksNoKeyThatWasJudged(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
@@ -38,11 +47,7 @@ func TestANodeThatWakesLateMarksNoKeyThatWasJudged(t *testing.T) {
 		return ok && refusal.Status == http.StatusNotFound
 	}
 	u.eventually("the node has the rules", posted(frozen, "before"))
-	u.must(frozen.Signal(syscall.SIGSTOP))
-	u.eventually("the node stands still", func() bool { // its threads run on for a moment after the signal
-		state, err := awake.Cluster(t.Context())
-		return err == nil && slices.ContainsFunc(state.Nodes, func(n schema.Node) bool { return n.Addr == frozen.PeerAddr && n.State == "down" })
-	})
+	u.freeze(t, frozen, awake)
 	conn, err := net.Dial("tcp", frozen.HTTPAddr)
 	u.must(err)
 	defer conn.Close()

@@ -1,0 +1,36 @@
+package clients_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
+)
+
+func TestAnIdleRelayLeavesAFrozenNode(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "8s", nil)
+	first := s.cluster.Nodes[2]
+	s.Relay(first.URL, s.cluster.Nodes[1].URL)
+	s.commit(s.DB, "relayed")
+	s.Await("rove.outbox", 0)
+	s.caller.Emit(s.commit(s.DB), "order", "O1", "shipped")
+	s.must(nil, s.shipping("O1", "violated"))
+	s.must(nil, first.Signal(syscall.SIGSTOP))
+	defer first.Kill()
+	time.Sleep(10 * time.Second)
+	s.caller.Emit(s.commit(s.DB), "order", "O2", "shipped")
+	known.Bug(t, s.shipping("O2", "violated"), "O2 is inconclusive")
+}
+
+func TestAProgramSetsItsIsolationBehindAPoolerThatReplacesEachSession(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "8s", nil)
+	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.Pooler("default_pool_size = 1\nserver_lifetime = 0").DB, nil)
+	s.must(nil, err)
+	_, err = tx.ExecContext(ctx, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
+	known.Bug(t, err, "must be called before any query")
+	s.must(nil, tx.Rollback())
+}
