@@ -26,6 +26,8 @@ A waiter has only the guards and values that the old rules wanted, and no type i
 | A flag for the rule, for good | Weighed on paper. A new `expect` rule could never again say `overdue` on that key. |
 | A flag for the rule, and a count of the waiters that are older than it | Chosen. It matters only as such a waiter becomes ready, and only for the instances and events in that waiter's past. |
 
+A waiter that may be a trigger of a new rule is handled alike, with a flag of its own: see [that bug](bugs/a-waiting-trigger-gets-no-verdict.md).
+
 ## What can't be rewritten
 
 A replaced rule's open instances are ended in portions, so their number no longer stops an adoption. States of the first format needed only their own span of marks. Two cases are left: rules with no type at all, and over 4 MiB of pieces to rewrite. The state then keeps its edition, has the replaced rules withdrawn, and is marked if it lacks a new live rule.

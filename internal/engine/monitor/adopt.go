@@ -76,6 +76,7 @@ func (m *Monitor) legacy() rules.Legacy {
 	}
 	return rules.Legacy{
 		Withdrawn: m.isWithdrawn, Late: m.isLate, Holds: func(t *rules.Type) bool { return held.has(t.Index) },
+		Unaware: m.isUnaware, MissesTriggers: m.mayMissTriggers,
 		Thinned: m.cut.steps > 1, Abridged: m.flags&abridged != 0, Adopted: m.flags&adopted != 0, Untracked: m.format == untrackedFormat,
 	}
 }
@@ -87,6 +88,7 @@ type adoption struct {
 	descents       []rules.Descent // by old type
 	waiterDescents map[*rules.Type]rules.Descent
 	unaware        set // of the new rules
+	missesTriggers set // likewise
 }
 
 func (a *adoption) rewrite() {
@@ -150,7 +152,7 @@ func (a *adoption) markForNewRules() {
 		}
 	}
 	for _, rule := range a.New.Rules {
-		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.format4 && a.unaware.has(rule.Index) {
+		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.format4 && (a.unaware.has(rule.Index) || a.missesTriggers.has(rule.Index)) {
 			a.markForNew(rule, ": "+CameLate)
 		}
 	}
@@ -188,11 +190,6 @@ func (a *adoption) rewrittenBytes(d rules.Descent, values, results int) (size in
 		}
 	}
 	return size
-}
-
-// isReplaced reports whether an old rule's name now means another.
-func (a *adoption) isReplaced(rule *rules.Rule) bool {
-	return a.Heirs[rule.Index] == nil && a.New.Rule(rule.Name) != nil
 }
 
 // fact returns one as the new rules store it.

@@ -87,6 +87,8 @@ type adopter struct {
 	format4 bool
 	// cameAt says how many events had arrived when each rule came, if it came later. A reworded one does not come anew.
 	cameAt, rewordedAt map[string]int
+	// waited has those of them that were not ready then.
+	waited map[string][]event.ID
 	// inexact says that a reworded rule may lack events, and restarted that any may lack starts.
 	inexact, restarted bool
 	given              map[verdict.Instance]bool
@@ -139,7 +141,7 @@ func (a *adopter) step(work func(m *Monitor)) (problem string) {
 		v.Trigger.Source = strings.Clone(v.Trigger.Source)
 		a.given[v.Instance] = true
 	}
-	if a.format4 && (m.waiting.countOlder() > 0 || slices.ContainsFunc(m.ruleFlags, func(f flags) bool { return f&(unaware|misled) != 0 })) {
+	if a.format4 && (m.waiting.countOlder() > 0 || slices.ContainsFunc(m.ruleFlags, func(f flags) bool { return f&(unaware|misled|untriggered) != 0 })) {
 		return "format 4 can't hold the state"
 	}
 	a.store.save(m)
@@ -152,6 +154,11 @@ func (a *adopter) adopt(t *testing.T, m *Monitor, next *edition, arrived int) {
 	if m.Waiting() > 0 {
 		a.seen["among waiters"]++
 	}
+	var waiters []event.ID
+	for _, w := range m.waiting.present() {
+		id := m.history.id(w.at)
+		waiters = append(waiters, event.ID{Source: strings.Clone(id.Source), Seq: id.Seq})
+	}
 	a.inexact = a.inexact || len(m.instances.doubts) > 0
 	if result := m.Adopt(next.entity, 0); result != Adopted {
 		t.Fatalf("the adoption ends as %d", result)
@@ -160,7 +167,7 @@ func (a *adopter) adopt(t *testing.T, m *Monitor, next *edition, arrived int) {
 		if next.reworded[name] {
 			a.rewordedAt[name] = arrived
 		} else if next.specs[name] != a.now.specs[name] {
-			a.cameAt[name] = arrived
+			a.cameAt[name], a.waited[name] = arrived, waiters
 		}
 	}
 	a.now, a.restarted = next, a.restarted || next.starts != a.now.starts
@@ -187,7 +194,7 @@ func (a *adopter) run(t *testing.T, editions []*edition, history []event.Event) 
 	return problem
 }
 
-// isOwed reports whether an event that came after its rule has brought about one of the oracle's verdicts, for which no mark stands.
+// isOwed reports whether an event that became ready after its rule came has brought about one of the oracle's verdicts, for which no mark stands.
 func (a *adopter) isOwed(t *testing.T, in verdict.Instance, history []event.Event) bool {
 	before := history[:a.cameAt[in.Rule]]
 	switch {
@@ -195,7 +202,7 @@ func (a *adopter) isOwed(t *testing.T, in verdict.Instance, history []event.Even
 		return false
 	case in.Trigger.Seq > 0:
 		at := slices.IndexFunc(history, func(e event.Event) bool { return e.ID == in.Trigger })
-		return at >= len(before) && (!a.restarted || a.now.entity.Rule(in.Rule).Given == nil)
+		return (at >= len(before) || slices.Contains(a.waited[in.Rule], in.Trigger)) && (!a.restarted || a.now.entity.Rule(in.Rule).Given == nil)
 	}
 	if when := a.now.entity.Rule(in.Rule).When; when != nil { // its triggers say so themselves if they have missed an earlier event
 		missed := slices.ContainsFunc(history[:max(len(before), a.rewordedAt[in.Rule])], func(e event.Event) bool {
@@ -228,7 +235,7 @@ func TestNoAdoptionFlipsOrRepeatsAVerdict(t *testing.T) {
 		}
 		a := adopter{
 			generator: g, now: editions[0], format4: seed%7 == 0, inexact: seed%3 == 0,
-			cameAt: map[string]int{}, rewordedAt: map[string]int{}, given: map[verdict.Instance]bool{}, seen: seen,
+			cameAt: map[string]int{}, rewordedAt: map[string]int{}, waited: map[string][]event.ID{}, given: map[verdict.Instance]bool{}, seen: seen,
 		}
 		if seed%3 == 0 {
 			a.store.cuts = CutSizes{Recent: 1 + g.IntN(8), Idle: g.oneOfInts(1, 20), Facts: g.oneOfInts(4, 1000), Open: 1000}

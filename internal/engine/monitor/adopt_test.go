@@ -182,11 +182,14 @@ func TestNoRulePassesOnEventsThatItDidNotSee(t *testing.T) {
 		"a match beside a waiter":  {other, "w:2 c", twice, "s:1 a; s:2 a; w:1 c", []string{"r0 violated"}},
 		"a waiting trigger":        {capped + "9", "s:2 t", capped + "1", `s:1 a {"n":1}`, []string{"r0 s:2 violated"}},
 		"that of another rule":     {"when: t; require: a", "s:2 t", "when: t[attrs.ok]; require: a", "s:1 a", []string{"r0 s:2 no_start"}},
+		"one that was no trigger":  {"when: t[attrs.n > 9]; require: a", `s:2 t {"n":5}`, "when: t[attrs.n > 1]; require: a", "s:1 b", []string{"r0 s:2 no_start"}},
+		"one of an unnamed type":   {other, "s:2 t", "when: t; require: y", "s:1 b", []string{"r0 s:2 no_start"}},
+		"one that another use saw": {other, "s:2 y", "when: y; require: y", "s:1 b", []string{"r0 s:2 violated"}},
 		"a waiter may end a match": {other, "s:2 b", "never: a -> b", "s:1 a", []string{"* no_start"}},
-		"a waiter may undo one":    {other, "s:2 b", "when: t; require: a -> not b", "s:1 a; s:3 t", []string{"r0 s:3 no_start"}},
-		"but not a later one":      {other, "s:2 b", "when: t; require: a -> not b", "s:1 c; s:3 a; s:4 t", []string{"r0 s:4 satisfied"}},
+		"a waiter may undo one":    {other, "s:2 b", "when: t; require: a -> not b", "s:1 a; s:3 t", []string{"r0 s:2 no_start", "r0 s:3 no_start"}},
+		"but not a later one":      {other, "s:2 b", "when: t; require: a -> not b", "s:1 c; s:3 a; s:4 t", []string{"r0 s:2 no_start", "r0 s:4 satisfied"}},
 		"a waiter may answer": {
-			other, "s:2 a", "when: t; expect: a; within: 1h", "s:1 t; s:3 t", []string{"r0 s:1 no_start", "r0 s:3 overdue"},
+			other, "s:2 a", "when: t; expect: a; within: 1h", "s:1 t; s:3 t", []string{"r0 s:1 no_start", "r0 s:2 no_start", "r0 s:3 overdue"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -285,4 +288,26 @@ func TestALongerWithinCallsNoSkippedAnswerOverdue(t *testing.T) {
 	m.Adopt(compile(t, "when: t; expect: a; within: 1h"), events[1].Arrived)
 	m.Expire(Forever)
 	wantVerdicts(t, m, "r0 s:1 no_start")
+}
+
+func TestARenamedRuleJudgesAWaitingTrigger(t *testing.T) {
+	const rule = "when: t; require: a"
+	m := load(t, compile(t, rule), nil)
+	foldAll(m, script("s:2 t"))
+	m.Adopt(compile(t, "when: a; require: a", rule), 0)
+	foldAll(m, script("s:1 b"))
+	wantVerdicts(t, m, "r1 s:2 violated")
+}
+
+func TestATriggerThatWaitsThroughAdoptionsHasOneVerdict(t *testing.T) {
+	for earlier, want := range map[string][]string{"s:1 b": {"r0 s:2 no_start"}, "x:1 b": {"* missing_event", "r0 s:2 no_start"}} {
+		m := load(t, compile(t, "when: t[attrs.n > 9]; require: a"), nil)
+		foldAll(m, script(`s:2 t {"n":5}`))
+		for _, rule := range []string{"when: t[attrs.n > 1]; require: a", "when: t[attrs.n > 1]; require: c"} {
+			m.Adopt(compile(t, rule), 0)
+		}
+		foldAll(m, script(earlier))
+		m.Expire(Forever)
+		wantVerdicts(t, m, want...)
+	}
 }

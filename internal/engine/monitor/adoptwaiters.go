@@ -2,11 +2,9 @@ package monitor
 
 import (
 	"iter"
-	"slices"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/verdict"
 )
 
 // present yields the waiters that have not left.
@@ -29,24 +27,17 @@ func (m *Monitor) readWaiter(i int) (*rules.Type, codec.Reader) {
 	return nil, r
 }
 
-// planWaiters works out what becomes of them. It returns the size of new pieces and verdicts, and the growth of the state.
+// planWaiters works out what becomes of them. It returns the size of new pieces, and the growth of the state.
 func (a *adoption) planWaiters() (size, growth int) {
 	a.waiterDescents = map[*rules.Type]rules.Descent{}
-	verdictBytes := map[*rules.Type]int{}
-	for i, w := range a.waiting.present() {
+	for i := range a.waiting.present() {
 		old, r := a.readWaiter(i)
 		d, known := a.waiterDescents[old]
 		if !known {
 			d = a.planType(old)
-			for _, role := range a.orphanedTriggers(old, d) {
-				verdictBytes[old] += verdictOverhead + len(CameLate) + len(role.Rule.Name) + len(role.Rule.Labels) + len(role.Rule.Annotations) + maxQuoted
-			}
 		}
 		if old == nil {
 			continue
-		}
-		if w.trigger && w.deadline != 0 {
-			size += verdictBytes[old]
 		}
 		guards := a.readResults(&r, len(old.Roles))
 		size += a.rewrittenBytes(d, a.pieceAt(a.offset(&r), old), guards.piece)
@@ -56,8 +47,11 @@ func (a *adoption) planWaiters() (size, growth int) {
 }
 
 func (a *adoption) planType(old *rules.Type) rules.Descent {
-	d, missing := a.DescentOfWaiter(old, func(rule *rules.Rule) bool { return a.flagsOf(rule)&(unaware|late) == 0 })
-	for _, rule := range missing {
+	d, unseen := a.DescentOfWaiter(old)
+	for _, rule := range unseen.MissesTriggers {
+		a.missesTriggers.add(rule.Index)
+	}
+	for _, rule := range unseen.Unaware {
 		if mindsUnseen(rule) {
 			a.unaware.add(rule.Index)
 		}
@@ -66,30 +60,10 @@ func (a *adoption) planType(old *rules.Type) rules.Descent {
 	return d
 }
 
-// orphanedTriggers lists the roles of a waiter's type, which may be nil, whose instances the new rules of their names can't judge.
-func (a *adoption) orphanedTriggers(old *rules.Type, d rules.Descent) []*rules.Role {
-	if old == nil {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(old.Roles), func(role *rules.Role) bool {
-		if role.Use != rules.AsTrigger || !a.isReplaced(role.Rule) {
-			return true
-		}
-		when := a.New.Rule(role.Rule.Name).When
-		return when != nil && when.Role(d.Type) != nil && d.Roles[when.Role(d.Type).Index] != rules.None
-	})
-}
-
 // waiter returns one's record from the type on, as the new rules store it.
 func (a *adoption) waiter(i int) []byte {
 	c, values := &a.current, a.recall(i)
 	old, d := c.typ, a.waiterDescents[c.typ]
-	for _, role := range a.orphanedTriggers(old, d) {
-		if c.triggers(role) {
-			a.out.say(CameLate)
-			a.emit(role.Rule, c.id, verdict.Inconclusive, verdict.NoStart)
-		}
-	}
 	rest := codec.NewReader(a.log[values:a.waiting.waiters[i].body.end])
 	if old != nil {
 		skipValues(&rest, old)
@@ -114,7 +88,7 @@ func (a *adoption) waiter(i int) []byte {
 func (a *adoption) renumberWaiters(records [][]byte) {
 	if a.waiting.countOlder() == 0 {
 		for i := range a.ruleFlags {
-			a.ruleFlags[i] &^= unaware
+			a.ruleFlags[i] &^= unaware | untriggered
 		}
 	}
 	for i := range a.unaware.members() {
@@ -124,7 +98,12 @@ func (a *adoption) renumberWaiters(records [][]byte) {
 			a.instances.withdrawn.add(i)
 		}
 	}
-	anyUnaware := a.unaware.count() > 0 && !a.format4
+	for i := range a.missesTriggers.members() {
+		if !a.format4 {
+			a.ruleFlags[i] |= untriggered
+		}
+	}
+	anyUnaware := a.unaware.count()+a.missesTriggers.count() > 0 && !a.format4
 	for i, w := range a.waiting.present() {
 		w.body, w.older = a.stash(records[i]), w.older || anyUnaware
 	}

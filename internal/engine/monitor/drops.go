@@ -128,7 +128,7 @@ func (d *doom) reconsider() {
 
 // closeWaiter makes a waiter's instances inconclusive. It goes on waiting, for the sake of later events.
 func (m *Monitor) closeWaiter(i int, reason verdict.Reason, message string) {
-	if m.waiting.waiters[i].trigger {
+	if w := &m.waiting.waiters[i]; w.trigger || w.older {
 		m.recall(i)
 		m.endInstances(reason, message)
 	}

@@ -285,6 +285,7 @@ func (m *Monitor) admitBlind(own int32) {
 
 // endInstances makes every instance of the current event inconclusive.
 func (m *Monitor) endInstances(reason verdict.Reason, message string) {
+	m.endUnseenInstances()
 	for _, role := range m.current.roles() {
 		if m.current.triggers(role) {
 			m.out.say(message)

@@ -161,6 +161,7 @@ const (
 	restarted    // sources were retired under other "starts"
 	overflowed   // an event has had no room. Without lostState, that is why it is forgetful, if it is
 	lostState    // has been marked for a lost state. Earlier releases raised only forgetful
+	untriggered  // of a rule: some older waiters may be its triggers, though their guards do not say so
 	allFlags     = 1<<iota - 1
 )
 

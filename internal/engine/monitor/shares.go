@@ -154,7 +154,7 @@ func (m *Monitor) doubt(rule *rules.Rule) {
 
 func (m *Monitor) expireDoubt(rule *rules.Rule) {
 	switch {
-	case rule.Kind == rules.Never && (m.mayMissMatch(rule) || m.flagsOf(rule)&unaware != 0):
+	case rule.Kind == rules.Never && (m.mayMissMatch(rule) || m.isUnaware(rule)):
 		m.markLate(rule)
 	case rule.Shadow && (m.history.unsure || m.rules.Unnamed(rule, "") != nil) || rule.Kind != rules.Never:
 		m.markFor(rule, verdict.MissingEvent, "an event"+MayHaveMorePast+", so a match may go unseen")

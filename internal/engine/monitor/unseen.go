@@ -15,6 +15,10 @@ func (m *Monitor) isLate(rule *rules.Rule) bool { return m.flagsOf(rule)&late !=
 
 func (m *Monitor) isMisled(rule *rules.Rule) bool { return m.flagsOf(rule)&misled != 0 }
 
+func (m *Monitor) isUnaware(rule *rules.Rule) bool { return m.flagsOf(rule)&unaware != 0 }
+
+func (m *Monitor) mayMissTriggers(rule *rules.Rule) bool { return m.flagsOf(rule)&untriggered != 0 }
+
 // mayMissMatch reports whether a match of a never rule may end with an event that it sees, and have others that it does not.
 func (m *Monitor) mayMissMatch(rule *rules.Rule) bool { return m.isLate(rule) && len(rule.Terms()) > 1 }
 
@@ -40,8 +44,9 @@ func (m *Monitor) passUnseen() {
 	if c := &m.current; !c.waited || !c.older {
 		return
 	}
+	m.endUnseenInstances()
 	for _, rule := range m.rules.Rules {
-		if m.flagsOf(rule)&unaware == 0 || m.isWithdrawn(rule) || m.search.abandoned {
+		if !m.isUnaware(rule) || m.isWithdrawn(rule) || m.search.abandoned {
 			continue
 		}
 		if m.isLate(rule) && !rule.Monotone() && !m.isMisled(rule) && slices.ContainsFunc(rule.TermsOfPast(), m.followsFactOf) {
@@ -53,6 +58,24 @@ func (m *Monitor) passUnseen() {
 			m.doubt(rule)
 		case rule.Waits() && m.instances.count > 0:
 			m.endAnswerable(rule)
+		}
+	}
+}
+
+// endUnseenInstances makes inconclusive those that the current event may have in rules that came while it waited.
+// Like all its others, they get their verdicts only as it stops waiting, so no later adoption gives one again.
+func (m *Monitor) endUnseenInstances() {
+	c := &m.current
+	if !c.waited || !c.older || c.closed {
+		return
+	}
+	for _, rule := range m.rules.Rules {
+		if !m.mayMissTriggers(rule) || m.isWithdrawn(rule) {
+			continue
+		}
+		if role := rule.When.Role(c.typ); role != nil && !c.triggers(role) || role == nil && !m.rules.IsNamed(c.typ) {
+			m.out.say(CameLate)
+			m.give(rule, c.id, verdict.Inconclusive, verdict.NoStart)
 		}
 	}
 }

@@ -34,6 +34,8 @@ const (
 // Legacy says how far a monitor's events can serve other rules than those that kept them.
 type Legacy struct {
 	Withdrawn, Late func(*Rule) bool
+	// Unaware and MissesTriggers say that a rule was on that list of an earlier Unseen.
+	Unaware, MissesTriggers func(*Rule) bool
 	// Holds reports whether the monitor has an event of a type, ready or not.
 	Holds func(*Type) bool
 	// Thinned says that each rule has kept only what it needs of the old events, and Abridged the same of their values.
@@ -104,10 +106,12 @@ func (s *Succession) DescentOf(old *Type) Descent {
 	return d
 }
 
+// Unseen lists the new rules to which a waiting event may matter in ways that the old ones did not work out:
+// as a trigger for those in MissesTriggers, and otherwise for those in Unaware.
+type Unseen struct{ Unaware, MissesTriggers []*Rule }
+
 // DescentOfWaiter is DescentOf for an event that is not ready, which has all roles of its type. That is nil if no old rule names it.
-// It also lists the new rules to which the event may matter, other than as a trigger, in ways that the old ones did not work out.
-// aware says which old rules were never on that list.
-func (s *Succession) DescentOfWaiter(old *Type, aware func(*Rule) bool) (d Descent, unaware []*Rule) {
+func (s *Succession) DescentOfWaiter(old *Type) (d Descent, unseen Unseen) {
 	if old != nil {
 		d.Type = s.New.Type(old.Name)
 	}
@@ -124,23 +128,26 @@ func (s *Succession) DescentOfWaiter(old *Type, aware func(*Rule) bool) (d Desce
 			wanted := role.Term.Role(d.Type)
 			if s.Continues(rule) || role.readsPast() && s.Standing[rule.Index]&Late == 0 {
 				donor = s.donorFor(role.Term, old)
-			} else if donor = s.donorOfWaiter(wanted, old, aware); donor == nil && role.Use != AsTrigger && s.mayHaveType(role.Term, old) {
-				sees = false
+			} else if donor = s.donorOfWaiter(wanted, old); donor == nil && s.mayHaveType(role.Term, old) {
+				if role.Use == AsTrigger {
+					unseen.MissesTriggers = append(unseen.MissesTriggers, rule)
+				} else {
+					sees = false
+				}
 			}
 			if donor != nil {
 				d.Roles[wanted.Index] = donor.Index
 			}
 		}
 		if !sees {
-			unaware = append(unaware, rule)
+			unseen.Unaware = append(unseen.Unaware, rule)
 		}
 	}
-	return d, unaware
+	return d, unseen
 }
 
 // donorOfWaiter returns an old role that has worked out for a waiting event all that a new one needs, or nil. wanted may be nil.
-// The event is a trigger only under the names that had it as one.
-func (s *Succession) donorOfWaiter(wanted *Role, old *Type, aware func(*Rule) bool) *Role {
+func (s *Succession) donorOfWaiter(wanted *Role, old *Type) *Role {
 	if wanted == nil {
 		return nil
 	}
@@ -148,8 +155,9 @@ func (s *Succession) donorOfWaiter(wanted *Role, old *Type, aware func(*Rule) bo
 		switch rule := s.Old.Rules[donor.Rule.Index]; {
 		case s.legacy.Withdrawn(rule), wanted.readsStamp() && !donor.readsStamp():
 		case wanted.Rule.Waits() && (!rule.Waits() || donor.Rule != rule): // so the event may lack its time
-		case wanted.Use == AsTrigger && (donor.Use != AsTrigger || rule.Name != wanted.Rule.Name):
-		case wanted.Use != AsTrigger && (!aware(rule) || donor.Use == AsTrigger && s.legacy.Adopted):
+		case wanted.Use == AsTrigger && donor.Use != AsTrigger && wanted.Rule.Waits():
+		case donor.Use == AsTrigger && (s.legacy.MissesTriggers(rule) || wanted.Use != AsTrigger && s.legacy.Adopted):
+		case donor.Use != AsTrigger && (s.legacy.Unaware(rule) || s.legacy.Late(rule)):
 		case donor.guardsLike(wanted) && s.hasValues(donor, wanted.Term):
 			return donor
 		}
@@ -157,12 +165,24 @@ func (s *Succession) donorOfWaiter(wanted *Role, old *Type, aware func(*Rule) bo
 	return nil
 }
 
+// IsNamed reports whether a type, which may be nil, says what its events are called.
+func (e *Entity) IsNamed(t *Type) bool { return t != nil && t != e.unnamed }
+
 // mayHaveType reports whether an event that was kept under an old type, or under none, may have one of a new term's.
 func (s *Succession) mayHaveType(term *Term, old *Type) bool {
-	if old != nil && old != s.Old.unnamed {
+	if s.Old.IsNamed(old) {
 		return term.HasType(old.Name)
 	}
-	return term.Any || s.legacy.Adopted || slices.ContainsFunc(term.Types, func(name string) bool { return s.Old.typeByName[name] == nil })
+	return term.Any && (old != nil || !s.waitersShow(s.Old.unnamed)) ||
+		slices.ContainsFunc(term.Types, func(name string) bool { return !s.waitersShow(s.Old.typeByName[name]) })
+}
+
+// waitersShow reports whether each waiting event of an old type, which may be nil, is stored under it. One that came under
+// still older rules may not be, but then the rules that the type triggers know that they may miss it.
+func (s *Succession) waitersShow(old *Type) bool {
+	return old != nil && (!s.legacy.Adopted || slices.ContainsFunc(old.Roles, func(role *Role) bool {
+		return role.Use == AsTrigger && role.Term.Any == (old == s.Old.unnamed) && !s.legacy.MissesTriggers(s.Old.Rules[role.Rule.Index])
+	}))
 }
 
 // Continues reports whether a new rule is the heir of an old one.

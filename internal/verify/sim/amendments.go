@@ -73,7 +73,7 @@ func (l *Workload) checkAmendedKey(k *key, m request.Monitor, got []verdict.Verd
 		if i := slices.IndexFunc(l.amended, func(p returnedPut) bool { return triggered && p.at < sent && p.version > v.RulesVersion }); i >= 0 {
 			l.world.Failf("an event that was sent after version %d had been put for existing keys was judged by an older one: %+v", l.amended[i].version, v)
 		}
-		if isMark(v) && v.Reason == verdict.NoStart && strings.HasPrefix(v.Message, "rule paired ") { // the one that has no trigger to say so
+		if isMark(v) && v.Reason == verdict.NoStart && strings.HasPrefix(v.Message, "rule paired ") && !l.alwaysHad(m.Edition, v.RulesVersion, "paired") { // it has no trigger to say so
 			k.causes[verdict.NoStart] = struct{}{}
 		}
 	}
@@ -89,4 +89,15 @@ func (l *Workload) checkAmendedKey(k *key, m request.Monitor, got []verdict.Verd
 	if len(base.Set("others").Text) == 0 && slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Set != "" }) {
 		l.world.Failf("%s has taken a set that was put only for new keys", k.name)
 	}
+}
+
+// alwaysHad reports whether a key was born under a rule of the default set, and no put for existing keys up to a version lacked it.
+func (l *Workload) alwaysHad(edition, upTo uint64, rule string) bool {
+	for version := min(rulebook.Base(edition), upTo); version <= upTo; version++ {
+		book, _ := l.world.View().RuleBook(version) // which has no set if it can't be read
+		if !strings.Contains(string(book.Set(rulebook.Default).Text), "name: "+rule+",") {
+			return false
+		}
+	}
+	return true
 }

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -160,4 +161,46 @@ func TestARestoreGivesNoVersionOfTheRulesAgain(t *testing.T) {
 		err = fmt.Errorf("another file is version %d", lost)
 	}
 	known.Bug(t, err, "another file is version 2")
+}
+
+func TestAShortenedWithinMovesTheDeadlineOfAnIdleKey(t *testing.T) {
+	const waits = "{name: r, when: asked, expect: told, within: %s}"
+	s := newStage(t, 3, 1)
+	s.putForExistingKeys(fmt.Sprintf(waits, "1h"))
+	s.ack(s.backup, ev("k", "asked", "a", 1))
+	s.putForExistingKeys(fmt.Sprintf(waits, "1s"))
+	s.Run(30 * time.Second)
+	var err error
+	if s.countOf("r", verdict.Inconclusive) == 0 {
+		err = errors.New("the instance is not overdue")
+	}
+	known.Bug(t, err, "not overdue")
+	s.ack(s.backup, ev("k", "other", "a", 2))
+	if s.Run(5 * time.Second); s.countOf("r", verdict.Inconclusive) != 1 {
+		t.Error("the key's next event has not moved the deadline either")
+	}
+}
+
+func TestARuleIsNotCreditedWithTheVerdictsOfARemovedNamesake(t *testing.T) {
+	s := newStage(t, 3, 1)
+	s.putForExistingKeys("{name: n, never: u}")
+	s.ack(s.backup, ev("k", "u", "a", 1))
+	s.putForExistingKeys("")
+	s.putForExistingKeys("{name: n, never: v}")
+	var err error
+	if n := s.countOf("n", verdict.Violated); n > 0 {
+		err = fmt.Errorf("the new rule has %d violations", n)
+	}
+	known.Bug(t, err, "has 1 violations")
+}
+
+// countOf is what `rove rules` shows for a rule.
+func (s *stage) countOf(rule string, outcome verdict.Outcome) uint64 {
+	s.t.Helper()
+	var got *request.Survey
+	s.home.Do(func(c *core.Core) {
+		c.Calls().Survey(request.Filter{Outcomes: verdict.AllOutcomes}, 0, func(survey request.Survey) { got = &survey })
+	})
+	s.await(clientTimeout, "every shard has counted", func() bool { return got != nil && got.Missing == 0 })
+	return got.Counts[request.RuleOutcome{Entity: Entity, Rule: rule, Outcome: outcome}]
 }
