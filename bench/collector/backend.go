@@ -86,6 +86,10 @@ func (*backend) Census(context.Context) (request.Survey, error) {
 	return request.Survey{}, errors.ErrUnsupported
 }
 
+func (*backend) RulesUsage(context.Context) (request.Survey, error) {
+	return request.Survey{}, errors.ErrUnsupported
+}
+
 func (*backend) DropFilters(context.Context, string) (request.Survey, error) {
 	return request.Survey{}, nil
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It is checked against the editions of all live keys too, and refused.
 
-**Cost.** Such a put needs every shard. An edition that only ended keys have is not checked.
+**Cost.** Such a put needs every shard.
 
 **Tests.** `TestAPutTakesNoRuleOfAnotherSetFromLiveKeys`.

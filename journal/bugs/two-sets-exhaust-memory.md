@@ -8,6 +8,6 @@
 
 **Fix.** A put counts the roles of its entities with the other sets, also on live keys, before any node compiles them.
 
-**Cost.** None. The sum over sets that share no entity still has no bound.
+**Cost.** None.
 
 **Tests.** `TestTwoSetsOfAnEntityShareTheRoomForCompiledRules`.

@@ -1,13 +1,13 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
 
 // Clashes lists why a parsed file cannot become the named set among the rules in force, which may be nil.
 func (s *Set) Clashes(name string, inForce *Set) (mistakes Errors) {
-	size := 0
 	for _, e := range s.Entities() {
 		old := inForce.Entity(e.Name)
 		if old == nil {
@@ -29,58 +29,45 @@ func (s *Set) Clashes(name string, inForce *Set) (mistakes Errors) {
 				})
 			}
 		}
-		if size += e.joinedBytes(name, old); size > maxCompiledBytes {
-			return append(mistakes, tooLargeJoined(e))
-		}
+	}
+	if s.outgrows(name, inForce) {
+		mistakes = append(mistakes, tooLargeWith("the other sets"))
 	}
 	return mistakes
 }
 
-// ClashesOnKeys lists why a parsed file, which may be nil, cannot become the named set on the live keys that have an entity.
-// A rule that is just the same may move between sets there. The set that gets it must come first, so that the keys never lack it.
-func (s *Set) ClashesOnKeys(name string, theirs *Entity, inForce *Set) (mistakes Errors) {
-	const remedy = "first put that set for existing keys"
-	e, newest := s.Entity(theirs.Name), inForce.Entity(theirs.Name)
-	note := func(line int, rule, hint, format, set string) {
-		if len(mistakes) < maxMistakes {
-			mistakes = append(mistakes, Error{Line: line, Column: 1, Rule: rule, Message: fmt.Sprintf(format, set, theirs.Name), Hint: hint})
+// outgrows reports whether the file would take the roles of all sets over their common limit, or further over it.
+func (s *Set) outgrows(name string, inForce *Set) bool {
+	before, after := 0, 0
+	for _, old := range inForce.Entities() {
+		before += old.roleBytes()
+		after += cmp.Or(s.Entity(old.Name), &Entity{}).joinedBytes(name, old)
+	}
+	for _, e := range s.Entities() {
+		if inForce.Entity(e.Name) == nil {
+			after += e.roleBytes()
 		}
 	}
-	for _, had := range theirs.Rules {
-		switch rule, now := e.Rule(had.Name), newest.Rule(had.Name); {
-		case had.Set != name && rule != nil && rule.Identity() != had.Identity():
-			note(rule.Line, had.Name, "choose another name, or "+remedy, "the set %q still has a rule of this name on live keys of %.80q", had.Set)
-		case had.Set == name && rule == nil && now != nil && now.Set != name && now.Identity() == had.Identity():
-			note(1, had.Name, remedy, "this rule has moved to the set %q, and live keys of %.80q would lose it", now.Set)
-		}
-	}
-	for _, hidden := range theirs.hidden {
-		if theirs.Rule(hidden.Name).Set == name && e.Rule(hidden.Name) == nil {
-			note(1, hidden.Name, remedy, "the set %q still has a rule of this name, which would judge live keys of %.80q again", hidden.Set)
-		}
-	}
-	if theirs.Owner == name && newest != nil && newest.Owner != "" && newest.Owner != name {
-		note(1, "", remedy, "the entity's own fields have moved to the set %q, and live keys of %.80q would lose them", newest.Owner)
-	}
-	if e != nil && e.joinedBytes(name, theirs) > maxCompiledBytes {
-		mistakes = append(mistakes, tooLargeJoined(e))
-	}
-	return mistakes
+	return after > max(before, maxCompiledBytes)
 }
 
 // joinedBytes is what the roles would take if e replaced the named set's part of an entity.
-func (e *Entity) joinedBytes(name string, old *Entity) (size int) {
+func (e *Entity) joinedBytes(name string, old *Entity) int {
 	joined := Entity{Settings: e.Settings, Rules: slices.DeleteFunc(slices.Clone(old.Rules), func(r *Rule) bool { return r.Set == name })}
 	if joined.Rules = append(joined.Rules, e.Rules...); e.Owner == "" && old.Owner != name {
 		joined.Settings = old.Settings
 	}
-	types := joined.countTypes()
-	for _, rule := range joined.Rules {
+	return joined.roleBytes()
+}
+
+func (e *Entity) roleBytes() (size int) {
+	types := e.countTypes()
+	for _, rule := range e.Rules {
 		size += rule.roleBytes(types)
 	}
 	return size
 }
 
-func tooLargeJoined(e *Entity) Error {
-	return Error{Line: 1, Column: 1, Message: fmt.Sprintf("with the other sets of %.80q, %s", e.Name, tooLargeCompiled), Hint: anyHint}
+func tooLargeWith(others string) Error {
+	return Error{Line: 1, Column: 1, Message: fmt.Sprintf("with %s, %s", others, tooLargeCompiled), Hint: anyHint}
 }

@@ -101,6 +101,8 @@ type Entity struct {
 	termByKind map[termKind]int
 	// hidden has the rules whose names a later set has taken. They are not linked.
 	hidden []*Rule
+	// hiddenOwners has the sets whose Settings a later one has replaced.
+	hiddenOwners []string
 	// withdrawn is by Rule.Index, or nil if no rule is.
 	withdrawn []bool
 	// copies is by Type.Index, and leaves the withdrawn rules out. It is nil if there are none.

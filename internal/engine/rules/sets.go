@@ -29,6 +29,9 @@ func join(documents []*Entity) *Entity {
 	e := &Entity{Name: documents[0].Name}
 	for _, d := range documents {
 		if d.Owner != "" {
+			if e.Owner != "" {
+				e.hiddenOwners = append(e.hiddenOwners, e.Owner)
+			}
 			e.Settings = d.Settings
 		}
 		e.Rules = slices.DeleteFunc(e.Rules, func(old *Rule) bool {

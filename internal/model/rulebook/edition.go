@@ -27,6 +27,15 @@ type Amendment struct {
 	Entities []string
 }
 
+// Amend has the existing keys of some entities take a set's present file with a version. The set's own history stays as it is.
+func (b Book) Amend(name string, version uint64, entities []string) {
+	for i := range b {
+		if b[i].Name == name {
+			b[i].Amendment = Amendment{version, b[i].Text, entities}
+		}
+	}
+}
+
 // Amended returns the book of an edition, given those of its base and its latest version. Its sets are in the order of their puts.
 func (b Book) Amended(base uint64, latest Book) Book {
 	b = slices.Clone(b)

@@ -29,7 +29,7 @@ func (c *Calls) Survey(filter request.Filter, limit int, done func(request.Surve
 // Census counts the unfinished monitors by the version of their rules.
 func (c *Calls) Census(done func(request.Survey)) { c.Usage(0, done) }
 
-// Usage counts all monitors by the version of their rules, with no entity. Unless shards are missing,
+// Usage counts all monitors by the version of their rules. Homes of earlier releases name no entity. Unless shards are missing,
 // no other version before newest will have a monitor again.
 func (c *Calls) Usage(newest uint64, done func(request.Survey)) {
 	c.count(&peerproto.Survey{Topic: peerproto.OfMonitors, Newest: newest}, giveUpAfter, done)

@@ -5,7 +5,7 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// answerCensus says how many monitors each version of the rules has: all of them, or else the live ones by entity.
+// answerCensus says how many monitors each entity has under each version of the rules: all of them, or else the live ones.
 func (h *home) answerCensus(a asker, all bool) {
 	if !h.replica.Indexed() { // it is asked again
 		return
@@ -14,7 +14,7 @@ func (h *home) answerCensus(a asker, all bool) {
 	for _, count := range h.replica.Counts() {
 		m := peerproto.MonitorCount{EntityVersion: request.EntityVersion{Entity: count.Entity, Version: count.Rules}, N: count.Live()}
 		if all {
-			m.Entity, m.N = "", count.All()
+			m.N = count.All()
 		}
 		if m.N > 0 {
 			answer.Monitors = append(answer.Monitors, m)

@@ -68,6 +68,8 @@ type Backend interface {
 	FreeRules(ctx context.Context) error
 	// Census counts the unfinished monitors by the version of their rules.
 	Census(ctx context.Context) (request.Survey, error)
+	// RulesUsage is Census with the finished ones. A count with no entity may be of any.
+	RulesUsage(ctx context.Context) (request.Survey, error)
 	// AddSeen records the names of event types that have occurred. Seen lists them, unless they are still at a revision. Both need a View.
 	AddSeen(ctx context.Context, names []string) error
 	Seen(ctx context.Context, known uint64) (request.Seen, error)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -134,5 +135,67 @@ func TestTheMarksOfAnEntityBelongToItsOnlySet(t *testing.T) {
 	var mark verdict.Verdict
 	if h.Standing().Rules.Entity("order").Sign(&mark, nil); mark.Set != "ops" {
 		t.Errorf("they belong to %q", mark.Set)
+	}
+}
+
+func TestAShortRetentionGoesWithItsFields(t *testing.T) {
+	h := start(t)
+	h.put(riskPath, orderRules("", "b"), 200)
+	h.put(opsPath, orderRules("retain: 3s\nretain-idle: 3s\n", "a"), 200)
+	h.contains(h.put(opsPath, orderRules("", "a"), 200), `"after":"entity"`)
+	if view := h.Standing().View; view.TimeoutsOf("order") != view.Timeouts {
+		t.Errorf("orders have %+v", view.TimeoutsOf("order"))
+	}
+}
+
+func TestAPutNamesTheRetentionThatStays(t *testing.T) {
+	h := start(t)
+	h.put(opsPath, orderRules("retain: 999h\n", "a"), 200)
+	h.put(riskPath, orderRules("", "b"), 200)
+	h.contains(h.put(opsPath, orderRules("", "a"), 200), `"after":"entity, retain 999h0m0s until`)
+}
+
+func TestAMovedRuleStaysOnKeysIfItIsTunedOrTheyHaveEnded(t *testing.T) {
+	for moved, ended := range map[string]bool{orderRules("", "a"): true, strings.Replace(orderRules("", "a"), "require", "forbid", 1): false} {
+		h := start(t)
+		h.put(opsPath, orderRules("", "a"), 200)
+		h.bearOrders()
+		h.locked(func() { h.ordersEnded = ended })
+		h.put(opsPath, orderRules("", "b"), 200)
+		h.put(riskPath, moved, 200)
+		h.contains(h.put(opsPath+forExisting, orderRules("", "b"), 400), `to the set \"risk\"`)
+		h.put(opsPath+forExisting, strings.Replace(orderRules("", "a"), "name: a", "name: old", 1), 200)
+		h.put(riskPath+forExisting, moved, 200)
+		h.put(opsPath+forExisting, orderRules("", "b"), 200)
+	}
+}
+
+func TestRemovingMovedFieldsBringsNoOldOnesBack(t *testing.T) {
+	h := start(t)
+	h.put(opsPath, orderRules("starts: [typo]\n", "a"), 200)
+	h.bearOrders()
+	h.put(opsPath, orderRules("", "a"), 200)
+	h.put(riskPath+forExisting, orderRules("ends: [closed]\n", "b"), 200)
+	h.contains(h.put(riskPath+forExisting, orderRules("", "b"), 400), `the set \"ops\"`)
+	h.put(opsPath+forExisting, orderRules("", "a"), 200)
+	h.put(riskPath+forExisting, orderRules("", "b"), 200)
+}
+
+func TestKeysTakeASwapOfRulesInOneStep(t *testing.T) {
+	h := start(t)
+	h.put(opsPath, orderRules("", "x"), 200)
+	h.put(riskPath, orderRules("", "y"), 200)
+	h.bearOrders()
+	h.put(opsPath, orderRules("", "a"), 200)
+	h.put(riskPath, orderRules("", "x"), 200)
+	h.put(opsPath, orderRules("", "y", "only-for-new-keys"), 200)
+	h.contains(h.put(riskPath+forExisting, orderRules("", "x"), 400), "another name")
+	h.put(opsPath, orderRules("", "y"), 200)
+	h.put(riskPath+forExisting, orderRules("", "x"), 200)
+	view := h.Standing().View
+	text, _ := view.RulesText(view.DueEdition("order", h.ordersBornAt))
+	theirs, err := rules.Load(text)
+	if e := theirs.Entity("order"); err != nil || len(e.Rules) != 2 || e.Rule("x").Set != "risk" || e.Rule("y").Set != "ops" {
+		t.Errorf("old orders have %q (%v)", text, err)
 	}
 }

@@ -49,8 +49,9 @@ type fake struct {
 	recovered    bool
 	slow         time.Duration // Confirm takes this long, unless its context ends first
 	overtaken    int           // so many changes of the rules are yet to be
-	ordersBornAt uint64        // the version that some live orders have, or 0
-	leaks        bool          // a panic has left its room in the budget taken
+	ordersEnded  bool
+	ordersBornAt uint64 // the version that some live orders have, or 0
+	leaks        bool   // a panic has left its room in the budget taken
 }
 
 func newFake() *fake {
@@ -243,11 +244,21 @@ func (f *fake) Withdraw(_ context.Context, _ request.ChangeID, entity, rule stri
 func (f *fake) Census(context.Context) (request.Survey, error) {
 	monitors := map[request.EntityVersion]uint64{{Entity: "parcel", Version: 1}: 2}
 	f.locked(func() {
-		if f.ordersBornAt != 0 {
+		if f.ordersBornAt != 0 && !f.ordersEnded {
 			monitors[request.EntityVersion{Entity: "order", Version: f.ordersBornAt}] = 20
 		}
 	})
 	return request.Survey{Monitors: monitors}, nil
+}
+
+func (f *fake) RulesUsage(ctx context.Context) (request.Survey, error) {
+	survey, err := f.Census(ctx)
+	f.locked(func() {
+		if f.ordersEnded { // as a home of an earlier release counts them
+			survey.Monitors[request.EntityVersion{Version: f.ordersBornAt}] = 20
+		}
+	})
+	return survey, err
 }
 
 func (f *fake) PutRules(_ context.Context, _ request.ChangeID, text string, entities ...cluster.Retention) (uint64, error) {

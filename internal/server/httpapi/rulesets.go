@@ -186,7 +186,9 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), ExistingKeys: p.existingKeys, Rollback: p.r.Header.Get(schema.RollbackHeader) == "true",
 		Added: len(p.answer.Added), Changed: len(p.answer.Changed), Removed: len(p.answer.Removed),
 	}
-	reached, err := p.reach(ctx, standing.View)
+	retentions := p.retentions(standing.Rules)
+	p.keepLongRetentions(retentions, standing.View)
+	reached, others, err := p.reach(ctx, standing.View, book)
 	if err != nil {
 		return 0, err
 	}
@@ -202,6 +204,9 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 		if book, err = book.With(p.name, p.text, revision, reached); err != nil {
 			return 0, refusal(schema.TooLarge, "%v", err)
 		}
+		for _, other := range others {
+			book.Amend(other, revision.Version, reached)
+		}
 		stored = book.Encode()
 	}
 	if err != nil || p.dryRun {
@@ -213,7 +218,7 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 	if err := p.server.makeRoom(ctx, stored); err != nil {
 		return 0, err
 	}
-	return p.server.backend.PutRules(ctx, after, string(stored), p.retentions(standing.Rules, standing.View.Retentions)...)
+	return p.server.backend.PutRules(ctx, after, string(stored), retentions...)
 }
 
 // check refuses a put whose condition fails, or that would touch another set.
@@ -281,17 +286,16 @@ func (p *put) describe(inForce *rules.Set) {
 	}
 }
 
-// retentions has that of each entity after the put. The fields of one that has other sets can move only in
-// two puts, so its retention stays as it is for as long as no set gives them.
-func (p *put) retentions(inForce *rules.Set, present []cluster.Retention) (list []cluster.Retention) {
-	places, given := map[string]int{}, map[string]bool{}
+// retentions has what the files say of each entity's after the put.
+func (p *put) retentions(inForce *rules.Set) (list []cluster.Retention) {
+	places := map[string]int{}
 	take := func(e *rules.Entity, counts func(set string) bool) {
 		if _, ok := places[e.Name]; !ok {
 			places[e.Name], list = len(list), append(list, cluster.Retention{Entity: e.Name})
 		}
 		r := &list[places[e.Name]]
 		if e.Owner != "" && counts(e.Owner) {
-			r.Retain, r.RetainIdle, given[e.Name] = e.Retain, e.RetainIdle, true
+			r.Retain, r.RetainIdle = e.Retain, e.RetainIdle
 		}
 		for _, rule := range e.Rules {
 			if counts(rule.Set) {
@@ -307,13 +311,32 @@ func (p *put) retentions(inForce *rules.Set, present []cluster.Retention) (list 
 			take(e, func(set string) bool { return set != p.name })
 		}
 	}
-	for _, old := range present {
-		e := inForce.Entity(old.Entity)
-		if i, stays := places[old.Entity]; stays && !given[old.Entity] && e != nil && (e.Owner == "" || !p.aloneHas(e)) {
-			list[i].Retain, list[i].RetainIdle = old.Retain, old.RetainIdle
+	return list
+}
+
+// keepLongRetentions sees to it that nothing is erased while the fields of a shared entity move, which takes two puts.
+// While no set gives them, the times that are longer than the cluster's stay, and the answer says so.
+func (p *put) keepLongRetentions(list []cluster.Retention, view *cluster.View) {
+	for i := range list {
+		r := &list[i]
+		old, e := p.before.Entity(r.Entity), p.file.Entity(r.Entity)
+		if old == nil || e != nil && e.Owner != "" || old.Owner != "" && (old.Owner != p.name || p.aloneHas(old)) {
+			continue
+		}
+		var kept []string
+		had := view.TimeoutsOf(r.Entity)
+		if had.Retain > view.Timeouts.Retain {
+			r.Retain, kept = had.Retain, append(kept, "retain "+rules.FormatDuration(had.Retain))
+		}
+		if had.RetainIdle > max(view.Timeouts.RetainIdle, r.Retain) {
+			r.RetainIdle, kept = had.RetainIdle, append(kept, "retain-idle "+rules.FormatDuration(had.RetainIdle))
+		}
+		for k, c := range p.answer.Changed {
+			if kept != nil && c.Entity == r.Entity && c.Rule == "" {
+				p.answer.Changed[k].After += ", " + strings.Join(kept, " and ") + " until a set gives its fields"
+			}
 		}
 	}
-	return list
 }
 
 // flagIn reads a parameter that is false unless given.

@@ -152,6 +152,17 @@ func (n *node) Census(ctx context.Context) (request.Survey, error) {
 	})
 }
 
+// RulesUsage implements httpapi.Backend.
+func (n *node) RulesUsage(ctx context.Context) (request.Survey, error) {
+	view := n.Standing().View
+	if view == nil {
+		return request.Survey{}, request.ErrUnavailable
+	}
+	return call(ctx, n, func(done func(request.Survey, error)) {
+		n.core.Enter().Calls().Usage(uint64(len(view.Rules)), func(s request.Survey) { done(s, nil) })
+	})
+}
+
 // AddSeen implements httpapi.Backend.
 func (n *node) AddSeen(ctx context.Context, names []string) error {
 	return n.command(ctx, func(done func(error)) { n.core.Enter().Calls().AddSeen(names, done) })
