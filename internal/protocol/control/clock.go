@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -15,8 +16,10 @@ import (
 const (
 	// maxDrift is the largest difference that any node's word settles. A step brings every deadline forward, so it must fit in their slack.
 	maxDrift = limits.DeadlineSlack / 2
-	// maxStep is the largest lead that a working node gives up by slowing its clock.
+	// maxStep is the largest lead that a node works with while it gives that up by slowing its clock.
 	maxStep = time.Second
+	// maxSlowed is the largest that it gives up so. It adds the time that restarted nodes stand still for until they have a leader.
+	maxSlowed = 2 * maxStep
 	// checkLateEvery spaces the questions about messages that are probably only late, since their sender is then busy enough.
 	checkLateEvery = 10 * time.Second
 	// maxDoubt is how long a process holds its work back after a gap in its own clock, if it hears nobody.
@@ -40,8 +43,9 @@ type clock struct {
 	doubtUntil  time.Duration
 	listenUntil time.Duration // for their word, after a gap in a process that is starting
 	guidedUntil time.Duration // maxStep after it last heard a working node, or 0. A process with no view stands still from then on
-	stoodUntil  time.Duration
-	ruled       bool // it has heard that the cluster has had rules, and so may have deadlines
+	stoodUntil  time.Duration // the last process time at which this clock may not have run as the cluster's
+	steadySince time.Duration // see SteadySince. It is 0 until the process has a view or a working node's word
+	ruled       bool          // it has heard that the cluster has had rules, and so may have deadlines
 	askTimer    timer
 	lateTimer   timer
 	drag        uint64      // see pace.go
@@ -95,24 +99,47 @@ func (c *Control) agreedTime(now time.Duration) time.Duration {
 func (c *Control) ReadClock(now time.Duration) {
 	k := &c.clock
 	switch gap := now - k.read; {
-	case gap <= maxStep && c.view == nil && now >= k.guidedUntil && (k.ruled || len(c.state.Rules) > 0): // perhaps no node works
-		c.offset, k.stoodUntil = c.offset-max(gap, 0), now
+	case gap <= maxStep && c.view == nil && now >= k.guidedUntil: // perhaps no node works
+		if k.noteBreak(now); k.ruled || len(c.state.Rules) > 0 {
+			c.offset -= max(gap, 0)
+		}
 	case gap <= maxStep:
 		c.offset -= max(gap, 0) * time.Duration(k.drag) / wholeDrag
 	case c.view == nil:
 		c.offset -= gap // if that time has passed, the others will say so
 		k.listenUntil = now + 2*beat
+		k.noteBreak(now)
 	default:
 		k.doubtUntil = now + maxDoubt
 	}
 	k.read = max(k.read, now)
 }
 
-// StoodStillUntil is the last process time at which cluster time did not run here, or 0.
-func (c *Control) StoodStillUntil() time.Duration { return c.clock.stoodUntil }
+// SteadySince is a cluster time since which that has neither stood still nor gone back. No age may date an event before it. It needs a view.
+func (c *Control) SteadySince() time.Duration { return c.clock.steadySince }
 
-// DoubtsTime reports whether cluster time may have leapt on this node alone. Nothing may expire or be stored by it meanwhile.
-func (c *Control) DoubtsTime() bool { return c.clock.read < c.clock.doubtUntil }
+// noteBreak is for a process with no view.
+func (k *clock) noteBreak(now time.Duration) { k.stoodUntil, k.steadySince = now, 0 }
+
+// hearSteadiness takes the word of a working node whose time this starting process has. Its own clock can't tell an outage from a cut.
+func (c *Control) hearSteadiness(m *message) {
+	if lead := c.agreedTime(c.now) - m.Time; c.view == nil && m.Standing == working && -maxDrift <= lead && lead <= maxStep {
+		c.clock.steadySince = max(c.clock.steadySince, m.SteadySince)
+	}
+}
+
+// settleSteadiness is due with a view. A process that has had no such word goes by its own clock.
+func (c *Control) settleSteadiness() {
+	if k := &c.clock; k.steadySince == 0 {
+		k.steadySince = c.agreedTime(k.stoodUntil)
+	}
+}
+
+// DoubtsTime reports whether cluster time may have leapt or run on at this node alone. Nothing may expire or be stored by it meanwhile.
+func (c *Control) DoubtsTime() bool {
+	now := c.clock.read
+	return now < c.clock.doubtUntil || c.Now(now)-c.agreedTime(now) > maxStep
+}
 
 func (c *Control) standing() standing {
 	switch {
@@ -126,6 +153,7 @@ func (c *Control) standing() standing {
 
 // hearTime takes the time of a message, which is its sender's or, after a delay, less.
 func (c *Control) hearTime(m *message) {
+	defer c.hearSteadiness(m)
 	k, ahead := &c.clock, m.Time-c.agreedTime(c.now)
 	if k.ruled = k.ruled || m.Ruled; m.Standing == working {
 		k.guidedUntil = c.now + maxStep
@@ -167,6 +195,9 @@ func (c *Control) takeOfferedTimes() {
 		if o.Standing != starting {
 			o.Time += min(c.now-o.at, maxStep) // a sender that had worked on would have said so
 		}
+		if c.now-o.at > maxStep {
+			o.SteadySince = 0
+		}
 		if o.Index > c.state.Index && c.self == 0 || c.sharesHistory(&o.message) {
 			c.hearTime(&o.message)
 		}
@@ -206,7 +237,10 @@ func (c *Control) onClock(m *message, check clockCheck) error {
 		c.clock.term = max(c.clock.term, m.Term)
 	case c.view == nil:
 		c.offset, c.clock.term, c.clock.doubtUntil = m.Time-c.now, m.Term, 0
-	case lead <= maxStep:
+		c.clock.noteBreak(c.now)
+		c.hearSteadiness(m)
+	case lead <= maxStep, lead <= maxSlowed && m.Standing == working:
+		c.clock.steadySince = max(c.clock.steadySince, cmp.Or(m.SteadySince, m.Time))
 		c.clock.slowedAt, c.clock.slowedFrom = c.now, c.Now(c.now)
 		c.offset, c.clock.term = c.offset-lead, max(c.clock.term, m.Term)
 	case m.Standing == working: // a time from a disk may only have stood still while the cluster went on

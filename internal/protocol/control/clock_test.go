@@ -66,11 +66,20 @@ func TestASurvivorThatIsElectedGivesTheClusterNoTime(t *testing.T) {
 
 // It does not count its pause. If it gave the cluster its time before the others had spoken, they would be ahead of it.
 func TestALeaderThatIsPausedAsItStartsTakesTheOthersTime(t *testing.T) {
+	pauseAStartingLeader(t, 3, func(w *world) []*machine { return w.nodes })
+}
+
+func TestALeaderThatIsPausedAsItStartsTakesTheTimeOfThoseThatWorkedOn(t *testing.T) {
+	pauseAStartingLeader(t, 8, (*world).voters)
+}
+
+func pauseAStartingLeader(t *testing.T, nodes int, restarted func(*world) []*machine) {
+	t.Helper()
 	for seed := range uint64(8) {
-		w := running(t, seed, 8, 16)
+		w := running(t, seed, nodes, 16)
 		w.delay = 20 * ms
-		before, since, voters := w.leader().clock, w.now, w.voters()
-		start(voters...) // the others work on, so time does not stand still
+		before, since, voters := w.leader().clock, w.now, restarted(w)
+		start(voters...)
 		var elected *machine
 		for elected == nil && w.now < since+5*time.Second {
 			w.run(ms / 10)

@@ -315,6 +315,7 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 func (c *Control) showView() {
 	if len(c.state.Shards[0].Members) > 0 && (c.view != nil || !c.DoubtsTime()) {
 		c.view = &c.state.View
+		c.settleSteadiness()
 	}
 }
 

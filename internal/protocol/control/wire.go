@@ -83,6 +83,8 @@ type message struct {
 	Stranded bool     `proto:"12"` // see Control.stranded
 	Term     uint64   `proto:"13"` // see clock.term
 	Seeds    uint64   `proto:"40"` // see cluster.Settings
+	// SteadySince is that of Control, and 0 from an earlier release.
+	SteadySince time.Duration `proto:"200"`
 }
 
 func openMessage(msg []byte) (message, error) {
@@ -104,7 +106,7 @@ func openMessage(msg []byte) (message, error) {
 func (c *Control) newMessage(k kind, body any) message {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.agreedTime(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
 	m.Line, m.Led, m.Ruled, m.Keeps, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps, c.clock.term
-	m.Branch = c.state.Branch()
+	m.Branch, m.SteadySince = c.state.Branch(), c.clock.steadySince
 	if k == kindRefer || k == kindForeign { // no others pass between twins
 		m.Seeds = c.state.Seeds
 	}

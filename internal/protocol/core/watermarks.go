@@ -35,7 +35,7 @@ func (c *Core) moment() watermark.Moment {
 // NoteWaiting says that events have reached this node, and will be submitted later: see host.Host.NoteWaiting. It needs a view.
 func (c *Core) NoteWaiting(events []event.Event, age time.Duration) {
 	l, since := c.lanes[0], c.env.Now
-	age = min(age, c.now-c.control.StoodStillUntil())
+	age = min(age, max(since-c.control.SteadySince(), 0))
 	l.give(func() { l.host.NoteWaiting(events, age+l.env.Now-since) })
 }
 

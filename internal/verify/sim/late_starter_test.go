@@ -40,8 +40,16 @@ func TestALateStarterMovesNoTimeForward(t *testing.T) {
 	}
 }
 
-// Its clock is under a second ahead of the others' when it is back.
-func TestASurvivorOfAShortOutageMovesNoTimeForward(t *testing.T) {
+// The others restart at once, so it is ahead mostly by the time that they take to elect a leader.
+func TestASurvivorOfAShortOutageMovesNoTimeForward(t *testing.T) { surviveAShortOutage(t, 0) }
+
+func TestASurvivorThatIsUnderASecondAheadMovesNoTimeForward(t *testing.T) {
+	surviveAShortOutage(t, time.Second)
+}
+
+// surviveAShortOutage has the survivor's clock stand still for a time, which may be 0.
+func surviveAShortOutage(t *testing.T, stood time.Duration) {
+	t.Helper()
 	for i := range 5 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
@@ -57,15 +65,15 @@ func TestASurvivorOfAShortOutageMovesNoTimeForward(t *testing.T) {
 					s.After(200*ms, n.Start)
 				}
 			}
-			s.Run(5 * time.Second)
-			survivor.Pause(true) // its clock stands still for most of the time that the others took to get a view
-			excess := offset(survivor) - offset(other) - 700*ms
-			s.Run(excess)
-			survivor.boot += excess
-			survivor.Pause(false)
+			if s.Run(5 * time.Second); stood > 0 {
+				survivor.Pause(true)
+				s.Run(stood)
+				survivor.boot += stood
+				survivor.Pause(false)
+			}
 			s.Run(10 * time.Second)
 			before, process := offset(other), survivor.Core
-			if lead := offset(survivor) - before; lead < 200*ms || lead > 900*ms {
+			if lead := offset(survivor) - before; lead+stood < 1200*ms || lead+stood > 1900*ms {
 				t.Fatalf("the survivor is %v ahead", lead)
 			}
 			survivor.Cut(false, false)
