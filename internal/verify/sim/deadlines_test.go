@@ -79,6 +79,7 @@ func (r *errand) run(w *World, e event.Event, done func()) {
 }
 
 // prolongsFrom is when timeouts count as late from, if the event came back after a refusal. Its sender may have more, so all leases then begin anew.
+// The promise has no such exception: this allows for the known bug of TestASenderThatComesBackProlongsNoOtherKeysWait.
 func (r *errand) prolongsFrom() time.Duration {
 	if r == nil || r.cared {
 		return 0
