@@ -6,7 +6,7 @@
 
 **Fix.** A header outlives its state, and says whether instances were open and when the first was due. For `--retain` after the loss, no trigger gets a later deadline than that, and one that comes after it is `overdue` at once. Triggers of the client libraries are spared, since a library repeats nothing that was acknowledged.
 
-**Cost.** For that time, a new trigger that is posted to such a key is `overdue` too. No node can tell it from a repeat: the two are the same bytes, and the disks that knew the difference are gone. An event's `time` would tell, but it is optional and no verdict of a cluster depends on a wall clock. It needs format 5.
+**Cost.** For that time, a new trigger that is posted to such a key is `overdue` too. No node can tell it from a repeat: the two are the same bytes, and the disks that knew the difference are gone. An event's `time` would tell, but it is optional and no verdict of a cluster depends on a wall clock. It needs format 5. That cost was [a bug of its own](new-triggers-overdue-after-a-lost-state.md), and the header now does tell them apart.
 
 **What failed.** After a restore or a recover, no header says what was lost. At first every posted trigger of a marked key was then `overdue` for `--retain`. That stopped the late answers, but all new keys are marked, so the audit found 92 timely answers of new triggers `overdue`. It was undone. A cluster that has lost a trigger and one that never had it have the same disks and get the same bytes, so no rule can be right for both. Such an answer still passes, on a marked key.
 

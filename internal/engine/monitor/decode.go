@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
 )
 
 const (
@@ -284,7 +285,7 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 	case tagExtended:
 		m.decodeExtended(r)
 	case tagLostTriggers:
-		m.lost = lostDeadlines{decodeDeadline(r), decodeDeadline(r)}
+		m.lost = lostDeadlines{decodeDeadline(r), decodeDeadline(r), event.IDFilter(r.Fixed64())}
 	case tagWallClock:
 		m.wallClock = decodeDeadline(r)
 	case tagLateFact:

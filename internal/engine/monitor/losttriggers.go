@@ -4,27 +4,62 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/event"
 )
 
 // A monitor that has lost events takes the repeat of a lost trigger for a new one. With a whole new "within", a late answer would pass.
 
-// lostDeadlines says that triggers may be such repeats until a time, and that none of the lost ones had a deadline before due.
-type lostDeadlines struct{ due, until time.Duration }
+// lostDeadlines says that some triggers may be such repeats until a time, and that none of the lost ones had a deadline before due.
+type lostDeadlines struct {
+	due, until time.Duration
+	triggers   event.IDFilter
+}
 
-// MayHaveLostTriggers has the triggers that come before until take no answer after due.
-func (m *Monitor) MayHaveLostTriggers(due, until time.Duration) {
+// maxFiltered is how many instances fill a filter.
+const maxFiltered = 64
+
+// TimedTriggers returns the triggers whose time may be running, or whose verdicts have yet to be given. It is for a place that outlives the state.
+func (m *Monitor) TimedTriggers() event.IDFilter {
+	waiting := 0
+	if m.keepsOrigins() {
+		waiting = m.waiting.triggers
+	}
+	if m.format4 || m.instances.count+len(m.owed)+waiting > maxFiltered {
+		return 0
+	}
+	filter := event.NoIDs
+	if m.instances.count > 0 {
+		for _, g := range m.instances.openFrom(m.instances.first) {
+			if g.fact != none {
+				filter = filter.With(m.history.factID(int(g.fact)))
+			}
+		}
+	}
+	for i := range m.owed {
+		filter = filter.With(m.history.id(m.owed[i].trigger))
+	}
+	for i := 0; waiting > 0 && i < len(m.waiting.waiters); i++ {
+		if w := &m.waiting.waiters[i]; w.trigger && !w.left {
+			filter = filter.With(m.history.id(w.at))
+		}
+	}
+	return filter
+}
+
+// MayHaveLostTriggers has these triggers take no answer after due, if they come before until.
+func (m *Monitor) MayHaveLostTriggers(triggers event.IDFilter, due, until time.Duration) {
 	if !m.format4 && until > m.lost.until {
-		m.commit(m.appendLostTriggers(lostDeadlines{due, until}))
+		m.commit(m.appendLostTriggers(lostDeadlines{due, until, triggers}))
 	}
 }
 
 func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
-	return codec.Uint(codec.Uint(m.begin(tagLostTriggers), l.due), l.until)
+	return codec.Fixed64(codec.Uint(codec.Uint(m.begin(tagLostTriggers), l.due), l.until), uint64(l.triggers))
 }
 
 // latestDeadline bounds those of the current event. A client library, whose sources have generations, repeats nothing that was acknowledged.
 func (m *Monitor) latestDeadline() time.Duration {
-	if c := &m.current; c.origin < m.lost.until && processOf(c.id.Source) == "" {
+	if c := &m.current; c.origin < m.lost.until && processOf(c.id.Source) == "" && m.lost.triggers.MayHave(c.id) {
 		return m.lost.due
 	}
 	return Forever

@@ -37,7 +37,7 @@ func (m *Monitor) await(trigger *rules.Role) {
 		in.deadline = later(c.now, wait)
 	case latest <= c.origin:
 		m.sayOverdue(rule)
-		m.out.say(" for certain, since it may repeat a trigger that the monitor has lost")
+		m.out.say(", as far as is known: it seems to repeat a trigger that was lost with the monitor's state")
 		m.give(rule, c.id, verdict.Inconclusive, verdict.Overdue)
 		return
 	default:

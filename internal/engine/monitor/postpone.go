@@ -24,7 +24,7 @@ func (m *Monitor) Rewind(by time.Duration) {
 			list[i].at = later(list[i].at, -by)
 		}
 	}
-	m.lost = lostDeadlines{max(m.lost.due-by, 0), max(m.lost.until-by, 0)}
+	m.lost.due, m.lost.until = max(m.lost.due-by, 0), max(m.lost.until-by, 0)
 	m.questions.askAt = later(m.questions.askAt, -by)
 	for i := range m.instances.groups {
 		g := &m.instances.groups[i]

@@ -31,7 +31,7 @@ func Describe(c *peerproto.Commit, m *monitor.Monitor) {
 		c.Flags |= peerproto.Ended
 	}
 	if s.Open || s.Waiting {
-		c.Flags |= peerproto.Open
+		c.Flags, c.Triggers = c.Flags|peerproto.Open, m.TimedTriggers()
 	}
 	if s.Marked {
 		c.Flags |= peerproto.Marked

@@ -189,6 +189,7 @@ func (a *Aside) merge(newer *Aside) {
 			old := r.Committed(key).Header
 			if old.Version != rec.Version {
 				rec.Version ^= old.Version // one that no leader has, if there are two
+				rec.Triggers = 0
 			}
 			rec.Flags |= old.Flags & peerproto.Marked
 			rec.Touched, rec.Deadline, rec.LastVerdict = max(rec.Touched, old.Touched), max(rec.Deadline, old.Deadline), old.LastVerdict

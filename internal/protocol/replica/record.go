@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -27,6 +28,8 @@ type Header struct {
 	ResetEpoch uint64
 	// Eras is 0 until the monitor's first cut. Then it is 1, and 1 more for each of its "*" verdicts that has expired.
 	Eras uint64
+	// Triggers has those whose deadlines would be lost with the state.
+	Triggers event.IDFilter
 }
 
 // MarkEra is the Expiry of the monitor's present "*" verdict, or of its next.
@@ -36,24 +39,28 @@ func (h *Header) MarkEra() uint64 { return max(h.Eras, 1) - 1 }
 func (h *Header) HasParts() bool { return h.Flags&peerproto.Pieced != 0 || h.Eras > 0 }
 
 // MaxHeaderBytes is room for any encoded header.
-const MaxHeaderBytes = 96
+const MaxHeaderBytes = 112
 
 // Append encodes the header.
 func (h *Header) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(codec.Uint(codec.Fixed64(b, h.Version), h.Rules), h.Host), h.Hops)
 	b = peerproto.AppendTime(peerproto.AppendTime(append(b, byte(h.Flags)), h.Deadline), h.Touched)
 	b = codec.Uint(b, h.LastVerdict)
-	if h.RulesDigest != 0 || h.Deadline != 0 || h.ResetEpoch != 0 || h.Eras != 0 {
+	withEras := h.Eras != 0 || h.Triggers != 0
+	if h.RulesDigest != 0 || h.Deadline != 0 || h.ResetEpoch != 0 || withEras {
 		b = codec.Uint(b, h.RulesDigest)
 	}
 	if h.Deadline != 0 {
 		b = codec.Uint(b, h.Term)
 	}
-	if h.ResetEpoch != 0 || h.Eras != 0 {
+	if h.ResetEpoch != 0 || withEras {
 		b = codec.Uint(b, h.ResetEpoch)
 	}
-	if h.Eras != 0 {
+	if withEras {
 		b = codec.Uint(b, h.Eras)
+	}
+	if h.Triggers != 0 {
+		b = codec.Fixed64(b, uint64(h.Triggers))
 	}
 	return b
 }
@@ -106,6 +113,9 @@ func readHeader(encoded []byte) (h Header) {
 	}
 	if r.Len() > 0 {
 		h.Eras = r.Uint()
+	}
+	if r.Len() > 0 {
+		h.Triggers = event.IDFilter(r.Fixed64())
 	}
 	return h
 }

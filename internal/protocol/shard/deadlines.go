@@ -167,9 +167,9 @@ func (h *home) givesWay(key string, at time.Duration) bool {
 // HasDeadlines reports whether one of this node's homes may have a deadline, however distant.
 func (s *Set) HasDeadlines() bool { return s.NextDeadline() != monitor.Forever }
 
-// allowForLostTriggers is due once a monitor has been marked for a loss. A header outlives its state, and says whether instances were open, and until when at least.
+// allowForLostTriggers is due once a monitor has been marked for a loss. A header outlives its state, and says which triggers were open, and until when at least.
 func (h *home) allowForLostTriggers(m *monitor.Monitor, c *peerproto.Commit, old *replica.Record) {
 	if c.Flags&peerproto.Reborn != 0 && len(old.State) == 0 && old.Flags&peerproto.Open != 0 {
-		m.MayHaveLostTriggers(old.Deadline, h.env.Now+h.env.View.TimeoutsOfKey(c.Key).Retain)
+		m.MayHaveLostTriggers(old.Triggers, old.Deadline, h.env.Now+h.env.View.TimeoutsOfKey(c.Key).Retain)
 	}
 }

@@ -50,3 +50,33 @@ func TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline(t *testing.T) {
 	}
 	known.Bug(t, broken, "late answer has passed")
 }
+
+// afterLostInstances has a key lose its state with so many instances open, and lets their time run out.
+func afterLostInstances(t *testing.T, count int) *stage {
+	t.Helper()
+	s := raceStage(t)
+	s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: 70s}]\n")
+	for i := range count {
+		s.ack(s.backup, ev("k", "ask", "asker", uint64(i+1)))
+	}
+	s.Run(time.Minute)
+	destroy(s.home, s.backup)
+	s.home.Start()
+	s.backup.Start()
+	s.Run(s.Pending + markWithin)
+	return s
+}
+
+func TestANewTriggerIsJudgedAfterManyInstancesWereLost(t *testing.T) {
+	s := afterLostInstances(t, 100)
+	s.askAndAnswerAtOnce("k", "fresh")
+	known.Bug(t, s.noneOverdue(t), "overdue")
+}
+
+func TestANewTriggerIsJudgedAfterItsKeysStateWasLost(t *testing.T) {
+	s := afterLostInstances(t, 1)
+	s.askAndAnswerAtOnce("k", "asker")
+	s.askAndAnswerAtOnce("k", "fresh")
+	s.ack(s.homeNow(), ev("k", "ask", "asker", 3), ev("k", "answer", "asker", 4))
+	s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive overdue", "k answered satisfied", "k answered satisfied")
+}
