@@ -3,6 +3,7 @@ package clients_test
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -58,9 +60,9 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	db.RelayEnv = access
 	db.Relay(node.URL)
 
-	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "lone-statement", "after-read-only"}
+	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
-	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, []string{"pooled", "unwrapped", "paid-in-a-pool"})...)
+	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, []string{"pooled", "unwrapped", "paid-in-a-pool", "lone-statement"})...)
 	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -76,4 +78,11 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	localtest.Want(t, node, "paid-in-a-pool", "paid-first", verdict.Inconclusive)
 	localtest.Want(t, node, "pooled", "paid-first", verdict.Inconclusive)
 	localtest.Want(t, node, "unwrapped", "paid-first", verdict.Inconclusive)
+	t.Run("a trigger under auto-commit", func(t *testing.T) {
+		var broken error
+		if localtest.Verdict(t, node, "lone-statement", "ordered-first").Outcome == verdict.Violated {
+			broken = errors.New("its event follows no flow")
+		}
+		known.Bug(t, broken, "follows no flow")
+	})
 }

@@ -8,13 +8,13 @@ In Java, so did a `COPY`, auto-commit, a transaction after a read-only one that 
 **Cause.** A ticket is a local setting that is entered once, before the first statement. Nothing checked that the transaction which committed still had one.
 
 **Fix.** Before a library commits, it enters a new ticket if the open transaction may lack one. `rove.enter` already gives a ticket the events so far, so these get their right verdicts.
-Java does that for work with no flow only if the transaction has events, and puts a lone write under auto-commit in a transaction. Python's `attach` refuses a connection with none.
+Java does that for work with no flow only if the transaction has events. Python's `attach` refuses a connection with none.
 
 **What lost.** Marking each wrapped session as unsure was weighed on paper. `RESET ALL` clears such a mark too, a pool passes it to plain statements that follow the manual, and the flow would still miss the events.
 
 **Still open.** After a rollback within `Attach`, an ORM's `attach`, or `TxEvents` on anything but a client of `pg.Pool`, a pool may have given the connection to another, so no ticket is entered. Node.js and Python make the flow unsure, but the triggers' events follow no flow (`TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction`).
-The same holds for a transaction that begins and commits within one text.
+The same holds for a transaction that begins and commits within one text, and for Java's auto-commit, whose fix [lost rows](auto-commit-lost-other-threads-rows.md).
 
-**Cost.** One more query before such a commit, and before each commit of Java work with no flow. A lone write in a Java flow takes three more round trips, and needs a relay.
+**Cost.** One more query before such a commit, and before each commit of Java work with no flow.
 
 **Tests.** `TestEventsFromSQLStayTiedToTheFlowThatCommitsThem`, `TestAJavaProgramFollowsWhatItCommitsOverJDBC` and `test_a_retry_within_attach_is_not_misjudged`.

@@ -4,7 +4,6 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.stream.Collectors;
 /**
  * The transactions of one connection, which one thread uses at a time. Each gets a ticket before its first statement
  * that may write. No flow hears of an event before its commit, so nothing ever waits for one that was rolled back.
+ * It never begins a transaction itself: under auto-commit, other threads' statements could fall into that.
  */
 final class Session {
   private static final String EVENTS = " AS e(entity text, key text, source text, seq bigint)";
@@ -67,7 +67,6 @@ final class Session {
   /** Work with no flow, such as a migration or a poll, gets a ticket only if it has events. Flows would have to doubt each. */
   Object run(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
     boolean hasFlow = Flow.current() != null;
-    if (hasFlow && text.changesRows() && !inTransaction()) return runAlone(statement);
     if (hasFlow && text.works() && inTransaction() || ticket != null && !hasEscaped()) enter();
     if (hasFlow && text.hides() && (ticket == null || text.ends())) {
       tokens.lose(Flow.current(), "one text of SQL begins or ends a transaction and then goes on; send it in parts");
@@ -81,36 +80,6 @@ final class Session {
     } finally {
       begun = text.begins() || begun && !text.ends();
       gap = ticket == null && (gap || text.hides() || text.works() && !text.ends());
-    }
-  }
-
-  /** Under auto-commit, a statement needs a transaction around it to have a ticket. */
-  private Object runAlone(Flow.Work<Object, Exception> statement) throws Exception {
-    execute("BEGIN");
-    begun = true;
-    try {
-      Object result;
-      try {
-        enter();
-        result = statement.call();
-      } catch (Exception | Error failure) {
-        try {
-          rollBack(() -> execute("ROLLBACK"));
-        } catch (SQLException broken) {
-          failure.addSuppressed(broken);
-        }
-        throw failure;
-      }
-      commit(() -> execute("COMMIT"));
-      return result;
-    } finally {
-      begun = false;
-    }
-  }
-
-  private boolean execute(String sql) throws SQLException {
-    try (Statement statement = db.createStatement()) {
-      return statement.execute(sql);
     }
   }
 

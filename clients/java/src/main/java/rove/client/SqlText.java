@@ -12,10 +12,9 @@ import java.util.regex.Pattern;
  * @param hides it may write events where no ticket can be entered first: after a statement that must come before any
  *     query, or after a commit
  * @param prepares it ends only the first phase of a commit
- * @param changesRows each of its statements does, so that it means the same in a transaction of its own
  */
-record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boolean prepares, boolean changesRows) {
-  static final SqlText WORK = new SqlText(true, false, false, false, false, false);
+record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boolean prepares) {
+  static final SqlText WORK = new SqlText(true, false, false, false, false);
 
   private static final Pattern QUOTED = Pattern.compile(
       "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|--[^\\n]*+|/\\*.*?\\*/|(\\$(?:[a-z_]\\w*)?\\$).*?\\1");
@@ -27,7 +26,6 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
       Pattern.compile("(?is)(begin|start|lock|show|reset|set(?!\\s+constraints\\b.*\\bimmediate))\\b.*");
   /** Of those, the ones that would fail or mean something else after a query. */
   private static final Pattern MUST_LEAD = Pattern.compile("(?is)(begin|start|lock|set\\s+(local\\s+)?transaction).*");
-  private static final Pattern CHANGES_ROWS = Pattern.compile("(?is)(with\\b.*\\W)?(insert|update|delete|merge)\\s.*");
 
   static SqlText of(String sql) {
     boolean works = false;
@@ -35,11 +33,9 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
     boolean begins = false;
     boolean hides = false;
     boolean prepares = false;
-    boolean changesRows = true;
     boolean barred = false;
     for (String part : QUOTED.matcher(sql).replaceAll(" ").split(";")) {
       String statement = part.strip();
-      changesRows &= statement.isEmpty() || CHANGES_ROWS.matcher(statement).matches();
       Matcher end = ENDS.matcher(statement);
       if (end.matches()) {
         ends = true;
@@ -54,6 +50,6 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
         hides = barred;
       }
     }
-    return new SqlText(works, ends, begins, hides, prepares, works && changesRows);
+    return new SqlText(works, ends, begins, hides, prepares);
   }
 }

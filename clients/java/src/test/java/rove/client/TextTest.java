@@ -60,9 +60,9 @@ class TextTest {
         "SELECT '" + "a''".repeat(100_000) + "'")) {
       assertEquals(SqlText.WORK, SqlText.of(sql), sql);
     }
-    assertEquals(new SqlText(true, true, false, false, false, false), SqlText.of("DELETE FROM a; /* now */ Commit Work;"));
-    assertEquals(new SqlText(false, true, true, false, false, false), SqlText.of("COMMIT AND CHAIN"));
-    assertEquals(new SqlText(false, false, true, false, false, false), SqlText.of("BEGIN; LOCK TABLE a"));
+    assertEquals(new SqlText(true, true, false, false, false), SqlText.of("DELETE FROM a; /* now */ Commit Work;"));
+    assertEquals(new SqlText(false, true, true, false, false), SqlText.of("COMMIT AND CHAIN"));
+    assertEquals(new SqlText(false, false, true, false, false), SqlText.of("BEGIN; LOCK TABLE a"));
     assertTrue(SqlText.of("COMMIT; DELETE FROM a").hides());
     assertTrue(SqlText.of("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM a").hides());
   }

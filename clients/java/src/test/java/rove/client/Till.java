@@ -1,5 +1,6 @@
 package rove.client;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.sql.Connection;
@@ -25,6 +26,7 @@ final class Till {
       db.setAutoCommit(false);
       Database.execute(db, "DO $$ BEGIN ASSERT current_setting('rove.flow', true) IS NULL; END $$");
     }
+    till.shareAConnection();
     for (String parcel : parcels) {
       Flow.fork().run(() -> {
         till.rove.emit("parcel", parcel, "ordered");
@@ -36,6 +38,23 @@ final class Till {
         if (parcel.equals("pooled")) CompletableFuture.runAsync(release, task -> new Thread(task).start()).join();
         if (!parcel.equals("pooled") && !parcel.equals("unwrapped")) release.run();
       });
+    }
+  }
+
+  /** Under auto-commit, one thread's failures take no rows from another, even one that passes the wrapper by. */
+  private void shareAConnection() throws Exception {
+    try (Connection own = Database.at(System.getenv("DATABASE")).getConnection(); Statement plain = own.createStatement()) {
+      Connection wrapped = Outbox.wrap(rove, own);
+      plain.execute("CREATE TEMPORARY TABLE shared (n int CHECK (n > 0))");
+      CompletableFuture<Void> failing = CompletableFuture.runAsync(() -> rove.importFlow("").run(() -> {
+        for (int i = 0; i < 100; i++) {
+          assertThrows(SQLException.class, () -> Database.execute(wrapped, "INSERT INTO shared VALUES (0)"));
+        }
+      }));
+      int rows = 0;
+      while (!failing.isDone() && rows < 5000) rows += plain.executeUpdate("INSERT INTO shared VALUES (1)");
+      failing.join();
+      assertEquals(rows, plain.executeUpdate("DELETE FROM shared"));
     }
   }
 
