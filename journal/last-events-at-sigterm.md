@@ -23,9 +23,9 @@ A pool's stuck task must end at once, so a worker has all this only between task
 |---|---|
 | A signal handle in a worker thread, through `process.binding` | On Node.js 20 it ended a process in `for (;;);` by the signal, for 41 ms and 10 MB at the start. Node.js 26 has no such binding. |
 | A listener only while events are unsent | A signal that has been caught is swallowed if the listener goes before the loop's next turn. |
-| **A listener from the first event on, while there is no other** | Libraries that count listeners see only their own. |
+| A listener from the first event on, while there is no other | It was built, and [taken out again](bugs/sigterm-was-swallowed.md): a cancelled script ran on and exited 0. |
 
-The cost is that of any listener: code that never yields is no longer ended by `SIGTERM`. The manual had advised a listener anyway.
+So a Node.js program must listen by itself, and call `close`.
 
 ## Go
 

@@ -1,6 +1,5 @@
 import { performance } from "node:perf_hooks";
 import { getEnvironmentData, isMainThread, setEnvironmentData } from "node:worker_threads";
-import { beforeSigterm } from "./sigterm.js";
 
 /** How long a process waits for its last events if it has run out of work, and if it was told to exit or has failed. */
 const [PATIENT_MS, HURRIED_MS] = [10_000, 2000];
@@ -21,7 +20,7 @@ setEnvironmentData(UNSENT_KEY, UNSENT_BY_THREADS);
 const leavers = new Set<Leaver>();
 const hooks = [] as (() => void)[];
 let [ranDry, exiting, inHook, gaveUp] = [false, false, false, false];
-let [hasLeft, hasEmitted, unflushed] = [false, false, false];
+let [hasLeft, unflushed] = [false, false];
 
 // Nothing is done before "exit" if that can be helped, since keeping the event loop alive runs the program's own listeners again.
 process.once("beforeExit", () => (ranDry = true));
@@ -82,8 +81,6 @@ function leave(leaver: Leaver): void {
 export function leaveAtExit(leaver: Leaver, emitted = false): void {
   if (hasLeft) return leave(leaver);
   leavers.add(leaver);
-  if (emitted && !hasEmitted && !exiting) beforeSigterm(leaveLast);
-  hasEmitted ||= emitted;
   unflushed ||= emitted;
 }
 

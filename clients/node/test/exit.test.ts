@@ -251,20 +251,17 @@ const typesAt = (node: FakeNode): string[] => [...new Set(node.events.map((e) =>
 const TERMINATE = `setInterval(() => {}, 1000); process.kill(process.pid);`;
 
 const signalled: Record<string, string> = {
-  "has no listener": `emit("paid"); ${TERMINATE}`,
-  "has had a listener": `emit("paid"); process.on("SIGTERM", emit); await null; process.off("SIGTERM", emit); ${TERMINATE}`,
-  "repeats the signal if its listener is the only one": `
-    emit("paid");
-    process.on("SIGTERM", function last() {
-      if (process.listenerCount("SIGTERM") === 1) process.off("SIGTERM", last).kill(process.pid);
-    });
-    ${TERMINATE}`,
+  "has further steps that never yield": `process.kill(process.pid); console.error("the next step"); process.exit(0);`,
+  "repeats the signal once its work has ended": `
+    const work = setInterval(() => {}, 1000);
+    process.once("SIGTERM", () => setTimeout(() => [clearInterval(work), process.kill(process.pid)]));
+    process.kill(process.pid);`,
 };
 for (const [name, work] of Object.entries(signalled)) {
-  test(`SIGTERM ends a program that ${name}, and loses no event`, async (t) => {
+  test(`SIGTERM ends a program that ${name}`, async (t) => {
     const node = await FakeNode.start(t);
-    await assert.rejects(runAndEnd(work, [node.url]), { signal: "SIGTERM", stderr: "" });
-    assert.deepEqual(typesAt(node), ["paid"]);
+    const program = `emit("paid"); await rove.flush(); ${work}`;
+    await assert.rejects(runAndEnd(program, [node.url]), { signal: "SIGTERM", stderr: "" });
   });
 }
 

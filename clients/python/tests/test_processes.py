@@ -102,6 +102,14 @@ TERMINATED = {
     "waits in C": "pay(); os.system('exec >&- 2>&-; kill $PPID; while kill -0 $PPID; do sleep 0.1; done')",
     "ends meanwhile": "pay(); signal.raise_signal(signal.SIGTERM)",
     "emits only in a thread": "serve_jobs(); in_thread(pay); signal.raise_signal(signal.SIGTERM); time.sleep(99)",
+    "cancels an alarm of its own": """
+    pay(); import operator
+    list(map(operator.call, [ctypes.pythonapi["raise"], signal.alarm], [15, 0])); time.sleep(20)""",
+    "has an alarm, and a child that was forked in C and signalled": """
+    client.emit("parcel", sys.argv[1] + "other", "paid"); client.flush(); signal.alarm(99)
+    if not ctypes.pythonapi.fork(): ctypes.pythonapi["raise"](15), os._exit(0)
+    os.wait(); time.sleep(0.2)
+    pay(); signal.raise_signal(signal.SIGTERM); time.sleep(99)""",
     "has had a handler for a while": """
     client.emit("parcel", sys.argv[1] + "other", "paid")
     before = signal.signal(signal.SIGTERM, print)

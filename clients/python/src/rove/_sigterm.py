@@ -3,6 +3,7 @@
 No handler in Python is involved, so the program still sees the default, and its own handler simply replaces all this.
 `faulthandler` catches the signal and writes to a socket, which wakes a thread. It then calls the handler before it,
 which is C's `alarm`. That takes the signal's number for seconds, and so ends a process in which no thread can run.
+The bytes stay in the socket as the record of the signal, which the program can't erase as it can the alarm.
 """
 
 import contextlib
@@ -13,6 +14,7 @@ import os
 import select
 import signal
 import socket
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -25,6 +27,8 @@ _set_handler = partial(
     ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int, ctypes.c_void_p)(("PyOS_setsig", ctypes.pythonapi)), _TERM
 )
 _ALARM = ctypes.cast(ctypes.pythonapi.alarm, ctypes.c_void_p).value
+_PASS_SENDER = socket.SO_PASSCRED
+"""Tells our signal from that of a child that was forked in C. Where it is lacking, the signal is left alone."""
 _LOOKS, _LOOK_SECONDS = 1000, 0.001
 
 
@@ -44,6 +48,7 @@ class Sigterm:
             if not self._sockets:
                 heard, bell = socket.socketpair()
                 heard.setblocking(True)
+                heard.setsockopt(socket.SOL_SOCKET, _PASS_SENDER, True)
                 bell.setblocking(False)
                 start_thread("signal", partial(self._listen, heard))
                 self._sockets = heard, bell
@@ -64,18 +69,18 @@ class Sigterm:
 
     def _listen(self, heard: socket.socket) -> None:
         with contextlib.suppress(OSError):
-            while heard.recv(1, socket.MSG_PEEK):
-                for _ in range(_LOOKS):  # the handler writes before it sets the alarm
-                    if _is_alarmed():
-                        self._leave()
+            while ringer := _first_ringer(heard):
+                if ringer == os.getpid():
+                    self._leave()
                     time.sleep(_LOOK_SECONDS)
-                heard.recv(1 << 20)  # it was the signal of a child that was forked in C
+                else:
+                    heard.recv(1)
 
     def stand_down(self) -> None:
         """Restores the default, and obeys any signal that has come."""
         if self._handler and _get_handler() == self._handler:
             _set_handler(None)
-        if self._sockets and _is_alarmed() and _is_readable(self._sockets[0]):
+        if self._sockets and _has_rung(self._sockets[0]):
             _obey()
 
     def before_fork(self) -> None:
@@ -93,8 +98,22 @@ class Sigterm:
         self._sockets = ()
 
 
-def _is_alarmed() -> bool:
-    return signal.getitimer(signal.ITIMER_REAL)[0] > 0
+def _first_ringer(heard: socket.socket, flags: int = 0) -> int:
+    """The process that wrote the next byte, or 0 at the end."""
+    _, credentials, _, _ = heard.recvmsg(1, socket.CMSG_SPACE(12), socket.MSG_PEEK | flags)
+    return int.from_bytes(credentials[0][2][:4], sys.byteorder) if credentials else 0
+
+
+def _has_rung(heard: socket.socket) -> bool:
+    """Whether this process has. A child's bytes may be ahead of its own, until the listener has dropped them."""
+    with contextlib.suppress(OSError):
+        for _ in range(_LOOKS):
+            if not _is_readable(heard):
+                break
+            if _first_ringer(heard, socket.MSG_DONTWAIT) == os.getpid():
+                return True
+            time.sleep(_LOOK_SECONDS)
+    return False
 
 
 def _is_readable(end: socket.socket) -> bool:
