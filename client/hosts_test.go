@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestAnOuterTimeoutHandlersAnswerMakesItsCallerUnsure(t *testing.T) {
@@ -63,14 +64,42 @@ func TestAPublicHostIsAThirdPartyUntilItShowsAMiddleware(t *testing.T) {
 	}
 }
 
-func TestAListedPathLeavesWorkWithNoFlowSure(t *testing.T) {
-	t.Setenv("ROVE_UNINSTRUMENTED", "127.0.0.1/health")
-	h := newHops(t)
-	health := h.replacing(h.handler(func(served) {})) + "/health"
-	for _, query := range []string{"?503", "", "?503"} {
-		h.drain(h.get(t.Context(), health+query))
+func TestOtherErrorsLeaveTheirCallerSure(t *testing.T) {
+	t.Setenv("ROVE_UNINSTRUMENTED", "127.0.0.1/health,127.0.0.1/third")
+	for _, ctx := range []context.Context{client.Fork(t.Context()), t.Context()} {
+		h := newHops(t)
+		health := h.replacing(h.handler(func(served) {})) + "/health"
+		for _, query := range []string{"?503", "", "?503"} {
+			h.drain(h.get(t.Context(), health+query)) // with no flow
+		}
+		routes := http.NewServeMux()
+		routes.Handle("/own", h.handler(func(s served) { s.WriteHeader(http.StatusServiceUnavailable) }))
+		gateway := h.replacing(routes)
+		for _, path := range []string{"/own", "/third", "/third?500", "/third?503"} {
+			h.drain(h.get(ctx, gateway+path))
+		}
+		h.drain(fetch(ctx, h.caller.Transport(publicHost{}), "https://example.com/unlisted", nil))
+		h.release(ctx)
 	}
-	h.release(t.Context())
+}
+
+// The caller gets the same bytes whether or not the handler has paid.
+func TestAFailedPollThatIsNotListedLeavesLaterWorkSure(t *testing.T) {
+	polled := func(handle func(served)) *hops {
+		h := newHops(t)
+		h.drain(h.get(t.Context(), h.replacing(h.handler(handle))+"?502"))
+		return h
+	}
+	polled(served.pay).release(client.Fork(t.Context()), "missing")
+
+	h := polled(func(served) {})
+	h.caller.Emit(client.Fork(t.Context()), "parcel", "forked", "released")
+	h.release(h.caller.Import(t.Context()))
+	var broken error
+	if past := h.node.Past("forked", "released"); past != nil {
+		broken = fmt.Errorf("a forked flow follows %q", past)
+	}
+	known.Bug(t, broken, `a forked flow follows ["missing"]`)
 }
 
 func TestABaggageHostsAnswerMakesWorkWithNoFlowUnsure(t *testing.T) {
