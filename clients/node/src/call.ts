@@ -1,4 +1,4 @@
-import { counted } from "./clock.js";
+import { counted, UNREAD } from "./clock.js";
 import type { Flow } from "./flow.js";
 import { Gains, type Keeper } from "./gains.js";
 import type { Describe, Notes, OpenNote, Part } from "./notes.js";
@@ -21,7 +21,7 @@ export class Call {
   constructor(
     notes: Notes,
     private readonly keeper: Keeper,
-    flow: Flow,
+    private readonly flow: Flow,
     private readonly unseen: () => Token,
   ) {
     this.#unfollow = flow.follow((gained) => this.#later.add(gained, keeper));
@@ -53,6 +53,8 @@ export class Call {
     if (bytes === 0) return;
     this.#catchUp();
     this.#bytes += bytes;
+    // The flow's own count of that body is the true one, and a larger one would replace it.
+    if (this.relays && this.flow.hasRead({ source: this.relays, seq: UNREAD })) this.relays = undefined;
     this.#written.add(this.#later.token, this.keeper);
     this.#later = new Gains();
   }

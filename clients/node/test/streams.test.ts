@@ -5,6 +5,7 @@ import { Duplex, PassThrough, Readable, Writable } from "node:stream";
 import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
+import { createGunzip, gzipSync } from "node:zlib";
 import { all, type Client, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
 import { serve } from "./fake.js";
 import { Hops, plainGet, type Served } from "./hops.js";
@@ -229,6 +230,14 @@ const gateways: Record<string, [string, (served: Served, origin: string) => Prom
       response.end();
     },
   ],
+  "sends its header, reads it all, and writes a longer body": [
+    "paid",
+    async ({ rove, response }, origin) => {
+      const answer = await fetcher(rove)(origin);
+      response.writeHead(200, Object.fromEntries(answer.headers)).flushHeaders();
+      response.end(`{"all": ${await answer.text()}}`);
+    },
+  ],
   "copies it with no wrapper": [
     "paid",
     async ({ request, response }, origin) => {
@@ -252,6 +261,21 @@ for (const [name, [past, relay]] of Object.entries(gateways)) {
     });
   }
 }
+
+test("a gateway that decompresses a stream makes its reader unsure", async (t) => {
+  const hops = await Hops.start(t);
+  const origin = await hops.service(async ({ response, pay }) => {
+    response.write(gzipSync("[1,"));
+    await turn();
+    pay();
+    response.end(gzipSync("2]"));
+  });
+  const url = await hops.service(async ({ request, response }) => {
+    const answer = await plainGet(origin, request.headers);
+    await pipeline(answer, createGunzip(), response.writeHead(200, answer.rawHeaders));
+  });
+  assert.equal(await pastAfter(hops, url), "missing");
+});
 
 test("a stream from an earlier release is unsure, also through a gateway", async (t) => {
   for (const relay of [undefined, gateways["copies it with no wrapper"]![1]]) {
