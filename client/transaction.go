@@ -192,10 +192,13 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 		return "", err
 	}
 	past := t.client.Past(t.ctx).Join(t.client.Past(ctx))
+	var committed Token
 	if k := t.ticket; k != nil && k.gate != nil { // the token's reader has seen the commit
-		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.gate.holding.unread, id) }).Join(k.held(markCommitted))
+		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.gate.holding.unread, id) })
+		committed = k.held(markCommitted)
 	}
-	return past.Join(tokenAfter(pending.Events)).String(), nil
+	past = lostIf(past, committed.lossy()).Join(tokenAfter(pending.Events))
+	return past.expand().StringWith(committed.references()), nil
 }
 
 // Commit calls commit, which must commit the transaction, and returns its error. The flow then follows

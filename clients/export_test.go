@@ -24,6 +24,18 @@ func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
 	})
 }
 
+// The libraries of bb9736ec keep no event of any other token than "r1.".
+func TestOldLibrariesReadTheTokenThatAFlowsFirstTransactionExports(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.do(s.till(s.URL), transaction(write("paid", order("O1")), export("INSERT INTO messages VALUES ($1)")))
+		var text string
+		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
+		if !strings.HasPrefix(text, "r1.") || strings.Contains(text, ",") {
+			s.Errorf("the token is %s", text)
+		}
+	})
+}
+
 func TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Relay(s.cluster.URLs()...)

@@ -14,6 +14,8 @@ import type { Sealer } from "./seal.js";
 import { decode, encode, type Fitted } from "./text.js";
 
 const MAX_TEXT = 4 << 20;
+/** The key of a clock with no entity, whose references hold for all keys. */
+const TUCKED = "\0refs";
 
 /** A causal past: for each of some keys, the events that the next one follows. It is immutable. */
 export class Token {
@@ -51,7 +53,15 @@ export class Token {
         parts
           .filter(Boolean)
           .map((part) => decode(part, sealer))
-          .map(({ clocks, lossy, refs }) => Token.of(clocks, lossy, refs)),
+          .map(({ clocks, lossy, refs }) => {
+            const tucked = clocks.find(({ entity, key }) => !entity && key === TUCKED);
+            const token = Token.of(
+              clocks.filter((clock) => clock !== tucked),
+              lossy,
+              refs,
+            );
+            return tucked ? token.join(Token.refer(...tucked.latest.filter(isReference))) : token;
+          }),
       );
     } catch (error) {
       onDamage?.(`damaged token: ${(error as Error).message}`, error);
@@ -88,6 +98,11 @@ export class Token {
   map(change: (ids: readonly EventID[]) => readonly EventID[]): Token {
     const clocks = Array.from(this.clocks.values(), (clock) => ({ ...clock, latest: change(clock.latest) }));
     return Token.of(clocks, this.lossy, change(this.refs));
+  }
+
+  /** @internal Its text, with further references for all keys. Earlier releases overlook those, and so can read the rest. */
+  toStringWith(refs: readonly EventID[]): string {
+    return this.join(Token.of([{ entity: "", key: TUCKED, latest: refs, hint: 0 }])).toString();
   }
 
   /** @internal The token with the same events, and a mark for each reference. */

@@ -187,7 +187,7 @@ export class TxEvents {
     await this.enter();
     const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
     const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id)));
-    return past.join(tokenAfter(events), this.#ticket?.committed ?? Token.empty).toString();
+    return past.join(tokenAfter(events)).toStringWith(this.#ticket?.committed.refs ?? []);
   }
 
   /**

@@ -29,6 +29,8 @@ const (
 
 	// summaryPrefix starts the key of a clock in which an earlier release marks many keys. Such a token is read as lossy.
 	summaryPrefix = "\x00marks "
+	// tuckedKey is that of a clock with no entity, whose references hold for all keys.
+	tuckedKey = "\x00refs"
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -194,7 +196,20 @@ func decode(data []byte) (Token, error) {
 	if slices.ContainsFunc(t.Clocks, Clock.isSummary) {
 		t.Clocks, t.Lossy = slices.DeleteFunc(t.Clocks, Clock.isSummary), true
 	}
+	if i, ok := t.find("", tuckedKey); ok && r.Err() == nil {
+		refs := slices.DeleteFunc(t.Clocks[i].Latest, func(id event.ID) bool { return !event.IsReference(id.Source) })
+		t.Clocks = slices.Delete(t.Clocks, i, i+1)
+		t = Join(t, Refer(refs...))
+	}
 	return t, r.Err()
+}
+
+// StringWith is String with further references for all keys. Earlier releases overlook those, and so can read the rest.
+func (t Token) StringWith(refs []event.ID) string {
+	if len(refs) > 0 {
+		t = Join(t, Token{Clocks: []Clock{{Key: tuckedKey, Latest: refs}}})
+	}
+	return t.String()
 }
 
 func (c Clock) isSummary() bool { return c.Entity == "" && strings.HasPrefix(c.Key, summaryPrefix) }

@@ -144,9 +144,10 @@ BEGIN
     END IF;
     -- The relay replaces a source of this form with what the tokens say of the key. A given one
     -- with references may have this very transaction's ticket, so the start of that tells the relay what to leave out.
+    -- The pattern's second half starts a token whose references are in a clock with no entity, as an export has them.
     IF json_typeof(after) = 'string' OR NOT given AND flow IS NOT NULL THEN
         after := json_build_object('token ' || concat_ws(',', after #>> '{}', flow[1],
-            CASE WHEN after #>> '{}' LIKE '%r2.%' THEN substring(flow[2] FROM '^[^/]+/') END), 1);
+            CASE WHEN after #>> '{}' ~ 'r2[.]|r1[.]A.AFAHJlZnMA' THEN substring(flow[2] FROM '^[^/]+/') END), 1);
     ELSIF of_sql AND flow IS NOT NULL THEN
         after := rove.joined(after, jsonb_build_object('token ' || flow[1], 1));
     END IF;

@@ -17,6 +17,8 @@ _CHECKSUM_BYTES = 4
 _CHANGED = "it was cut short or changed on the way"
 _SUMMARY = "\0marks "
 """Starts the key of a clock in which an earlier release marks many keys."""
+_TUCKED = "", "\0refs"
+"""Names a clock whose references hold for all keys."""
 
 
 def is_plain(token: str) -> bool:
@@ -25,6 +27,11 @@ def is_plain(token: str) -> bool:
 
 def encode(token: Token) -> str:
     return fit(token, sys.maxsize)[0]
+
+
+def encode_with(token: Token, refs: Entries) -> str:
+    """Adds references for all keys. Earlier releases overlook those, and so can read the rest."""
+    return encode(token.join(Token.of({_TUCKED: (refs, 0)})))
 
 
 def fit(token: Token, budget: int, sealer: Sealer | None = None) -> tuple[str, bool]:
@@ -143,4 +150,6 @@ def _decode(body: bytes) -> Token:
             lossy = True
         else:
             clocks[entity, key] = entries, hint
-    return Token(clocks, lossy, refs)
+    tucked = {source: mark for source, mark in clocks.pop(_TUCKED, (NOTHING, 0))[0].items() if is_reference(source)}
+    token = Token(clocks, lossy, refs)
+    return token.join(Token.refer(tucked)) if tucked else token

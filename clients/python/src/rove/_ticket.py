@@ -15,7 +15,7 @@ from ._carrier import Carrier
 from ._flow import CURRENT, NO_ORIGIN, Body, Flow
 from ._gate import FLAG, Gate, State
 from ._process import LOCK
-from ._text import encode
+from ._text import encode_with
 from ._token import UNREAD, Name, Token, counted, join_all
 
 _ENDED, _COMMITTED = 2, 3
@@ -158,7 +158,7 @@ class Ticket:
     def export(self, pending: str) -> str:
         with LOCK:
             past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._gate.body.refs)
-        return encode(join_all([past, _token_after(json.loads(pending)["events"]), self._references(_COMMITTED)]))
+        return encode_with(past.join(_token_after(json.loads(pending)["events"])), self._references(_COMMITTED).refs)
 
     def _catch_up(self) -> None:
         self._gained.absorb(self._past().since(self._first))

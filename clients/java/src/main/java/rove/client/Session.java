@@ -184,7 +184,8 @@ final class Session {
   String export() throws SQLException {
     Ticket entered = enter();
     Token pending = tokenAfter("json_to_recordset(rove.pending(?)::json -> 'events')", "");
-    return entered.withoutGate(tokens.past(Flow.current())).join(pending).join(entered.committed()).text();
+    Token later = Token.of(List.of(new Clock(TokenReader.TUCKED, entered.committed().refs(), 0)));
+    return entered.withoutGate(tokens.past(Flow.current())).join(pending).join(later).text();
   }
 
   /** A key's events come in order, and the last stands for the others. */

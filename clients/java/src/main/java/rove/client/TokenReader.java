@@ -14,6 +14,8 @@ final class TokenReader {
   private static final String CHANGED = "it was cut short or changed on the way";
   /** Starts the key of a clock in which an earlier release marks many keys. */
   private static final String SUMMARY = "\0marks ";
+  /** Names a clock whose references hold for all keys. Earlier releases overlook it, and so can read the rest. */
+  static final Key TUCKED = new Key("", "\0refs");
 
   private final Decoder body;
   private final List<String> names = new ArrayList<>();
@@ -73,7 +75,9 @@ final class TokenReader {
       previous = key;
     }
     boolean summarised = clocks.keySet().removeIf(key -> key.entity().isEmpty() && key.key().startsWith(SUMMARY));
-    return new Token(clocks, summarised || (flags & TokenWriter.LOSSY) != 0, refs);
+    Clock tucked = clocks.remove(TUCKED);
+    Token token = new Token(clocks, summarised || (flags & TokenWriter.LOSSY) != 0, refs);
+    return tucked == null ? token : token.join(Token.refer(Entry.without(tucked.latest(), entry -> !entry.isReference())));
   }
 
   private List<Entry> entries() throws ProtocolException {
