@@ -25,7 +25,7 @@ func TestNoLayerRepeatsARequestsTokenInItsResponse(t *testing.T) {
 		for i := range 100 { // more than a response holds
 			h.caller.Emit(ctx, "parcel", fmt.Sprintf("%036d", i), "paid")
 		}
-		response := fetch(ctx, http.DefaultTransport, serve(h), http.Header{client.HeaderName: {h.caller.Export(ctx)}})
+		response := fetch(ctx, http.DefaultTransport, serve(h), http.Header{client.HeaderName: {h.caller.Export(ctx)}, "Rove-Stream": {"keeps"}})
 		if token := response.Header.Get(client.HeaderName); response.StatusCode != http.StatusOK || token != "" {
 			t.Errorf("with %s, the status is %d and the token is %.20q", name, response.StatusCode, token)
 		}

@@ -120,7 +120,7 @@ func TakeOver(ctx context.Context) {
 }
 
 // stamp puts the flow's gains in the response's header, with a reference if the handler may tell more. It joins what a gateway has copied there.
-// A cache may give the response to anyone, so it does not depend on the request's token.
+// A cache may give the response to anyone, so it depends on who has asked only if it says so in Vary.
 func (x *exchange) stamp(header http.Header, open bool) {
 	c, r := x.client, x.request
 	copied := c.receive(header[HeaderName]...)
@@ -136,10 +136,18 @@ func (x *exchange) stamp(header http.Header, open bool) {
 	token = c.narrowWithStrays(token.Join(x.gained.past(c.Narrow)), x.flow.origin)
 	x.flow.setFollower(&x.gained, false)
 	to := AudienceBehind(r.RemoteAddr, r.Header.Values)
-	if library == "" || strings.HasPrefix(library, "keeps") { // earlier releases have another secret
-		to = to || r.Method == http.MethodGet || r.Method == http.MethodHead
-	} else if !released { // the second release puts nothing back
+	keeps := strings.HasPrefix(library, "keeps")
+	echoes := !keeps && !released && r.Header.Get(HeaderName) != "" // this caller may put nothing back
+	if echoes {
 		token = token.Join(x.received)
+	}
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		sharesSecret := (library == "" || keeps) && !c.lacksSecret() // earlier releases have another
+		if sharesSecret && !echoes {
+			to = Anyone
+		} else if echoes || to == Insiders {
+			header.Add("Vary", HeaderName+", "+libraryHeader)
+		}
 	}
 	if released {
 		token = lostIf(token.withReferencesLost(), open)

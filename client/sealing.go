@@ -57,6 +57,11 @@ func (c *Client) keepUnopened(text string) *call {
 	return k
 }
 
+// lacksSecret reports whether the client has yet to get the secret that other machines expect of it.
+func (c *Client) lacksSecret() bool {
+	return c != nil && c.options.Secret == "" && c.unopened.waits.Load()
+}
+
 // takeSecret follows a node's greeting.
 func (c *Client) takeSecret(secret string) {
 	if err := c.seals.Add(secret, c.options.Secret == "" && (c.options.Token != "" || runtime.GOOS != "linux")); err != nil {

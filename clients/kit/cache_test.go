@@ -5,18 +5,19 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"rove.example/rove/internal/model/causal"
 )
 
-// cached sends a GET with some fields to a handler that does the steps. It returns the URL of a server that gives that response to anyone.
-func (s *scene) cached(a *agent, name string, fields http.Header, steps ...step) string {
+// ask sends a request with some fields to a handler that does the steps, and returns the response.
+func (s *scene) ask(a *agent, method, name string, fields http.Header, steps ...step) (http.Header, []byte) {
 	var header http.Header
 	var body []byte
 	done := make(chan error, 1)
 	go func() {
-		request, _ := http.NewRequestWithContext(s.Context(), http.MethodGet, a.url+"/plain/"+name, nil) // the URL is an agent's
+		request, _ := http.NewRequestWithContext(s.Context(), method, a.url+"/plain/"+name, nil) // the URL is an agent's
 		request.Header = fields
 		response, err := control.Do(request)
 		if err == nil {
@@ -34,6 +35,20 @@ func (s *scene) cached(a *agent, name string, fields http.Header, steps ...step)
 	if err := <-done; err != nil {
 		s.Fatal(err)
 	}
+	return header, body
+}
+
+// isPersonal reports whether a cache must keep a response from callers with other fields.
+func isPersonal(response http.Header) bool {
+	return slices.Contains(response.Values("Vary"), "Rove-Context, Rove-Stream")
+}
+
+// cached returns the URL of a server that gives the response to a GET to anyone.
+func (s *scene) cached(a *agent, name string, fields http.Header, steps ...step) string {
+	header, body := s.ask(a, http.MethodGet, name, fields, steps...)
+	if isPersonal(header) {
+		s.Errorf("a cache could not share the response of %s", name)
+	}
 	if token := header.Get("Rove-Context"); causal.IsPlain(token) {
 		s.Errorf("a cache would show anyone the plain token of %s", name)
 	}
@@ -49,9 +64,8 @@ func TestACachedResponseCarriesJustWhatItsHandlerHeard(t *testing.T) {
 	inEachScene(t, func(s *scene) {
 		shop, service, depot := s.start(), s.start(), s.start()
 		for asker, fieldsOf := range map[string]func(token string) http.Header{
-			"browser":    func(string) http.Header { return http.Header{"Sec-Fetch-Site": {"none"}} },
-			"propagator": func(token string) http.Header { return http.Header{"Rove-Context": {token}} },
-			"library":    func(token string) http.Header { return http.Header{"Rove-Context": {token}, "Rove-Stream": {"keeps"}} },
+			"browser": func(string) http.Header { return http.Header{"Sec-Fetch-Site": {"none"}} },
+			"library": func(token string) http.Header { return http.Header{"Rove-Context": {token}, "Rove-Stream": {"keeps"}} },
 			"lossy": func(token string) http.Header {
 				return http.Header{"Rove-Context": {token + "," + causal.Token{Lossy: true}.String()}, "Rove-Stream": {"keeps"}}
 			},
@@ -64,6 +78,36 @@ func TestACachedResponseCarriesJustWhatItsHandlerHeard(t *testing.T) {
 				depot.must(s.T, step{Do: "begin", Name: key})
 				s.get(depot, key, s.cached(service, key, fieldsOf(token), steps...))
 				s.emit(depot, key, key, "released", want)
+			}
+		}
+	})
+}
+
+// Such a caller is written by hand, or has only a propagator, or has the first release, which reads no sealed token.
+func TestACallerWithNoLibraryGetsItsTokenBackAndNoCacheSharesThat(t *testing.T) {
+	inEachScene(t, func(s *scene) {
+		shop, service := s.start(), s.start()
+		for _, method := range []string{http.MethodGet, http.MethodPost} {
+			header, _ := s.ask(service, method, method, http.Header{"Rove-Context": {s.paid(shop, method)}})
+			token := header.Get("Rove-Context")
+			if !causal.IsPlain(token) || isPersonal(header) != (method == http.MethodGet) {
+				s.Errorf("the response to %s has %v", method, header)
+			}
+			shop.must(s.T, step{Do: "import", Name: method, Text: token})
+			s.emit(shop, method, method, "released", "paid")
+		}
+	})
+}
+
+func TestAServiceThatLacksTheClustersSecretSealsNothingForAnInsider(t *testing.T) {
+	inEachScene(t, func(s *scene) {
+		s.node.SetDown(true)
+		defer s.node.SetDown(false)
+		service := startAgent(s.T, s.command, "ROVE_URL="+s.node.URL, "ROVE_TOKEN=bearer")
+		for name, fields := range map[string]http.Header{"insider": {"Rove-Stream": {"keeps"}}, "browser": {}} {
+			header, _ := s.ask(service, http.MethodGet, name, fields, step{Do: "emit", Key: name, Type: "paid"})
+			if want := name == "insider"; causal.IsPlain(header.Get("Rove-Context")) != want || isPersonal(header) != want {
+				s.Errorf("the %s gets %v", name, header)
 			}
 		}
 	})

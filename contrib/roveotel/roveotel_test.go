@@ -180,6 +180,7 @@ func TestExtractInsideTheMiddlewareMakesNoEcho(t *testing.T) {
 	for _, cloned := range []bool{false, true} {
 		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), httptest.NewRecorder()
 		request.RemoteAddr = "127.0.0.1:1"
+		request.Header.Set("Rove-Stream", "keeps")
 		request.Header.Set(client.HeaderName, causal.Token{}.With("parcel", "P1", client.ID{Source: "shop", Seq: 1}, 0).String())
 		rove.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			if cloned {

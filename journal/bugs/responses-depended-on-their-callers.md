@@ -13,7 +13,7 @@ Whatever could bring the request's token in again leaves it out: a second middle
 **Wrong guesses.** Keeping the gains alone was not enough. `Extract` inside the middleware imports the request's token, which made it a gain. Comparing texts can't tell that from a row that has the same token, so the propagator compares the carrier with the request's header.
 `Vary: Rove-Context` was weighed on paper. It would end most caching, and some caches ignore it.
 
-**Cost.** A caller written by hand must join the response's token with its own. Services that `GET` from each other need the same secret. Callers of `bb9736ec` and `160ee38` still get plain tokens, since they lack that secret, and those of `160ee38` their own past.
+**Cost.** It [broke three kinds of caller](responses-that-suited-only-new-callers.md), whose responses now have `Vary` after all. Services that `GET` from each other need the same secret. Callers of `bb9736ec` and `160ee38` still get plain tokens, since they lack that secret, and those of `160ee38` their own past.
 A Java caller of `4e200e32` that sets `Rove-Context` by itself no longer gets that token back.
 
 **Tests.** `TestACachedResponseCarriesJustWhatItsHandlerHeard` in the kit, `TestNoLayerRepeatsARequestsTokenInItsResponse`, `TestExtractInsideTheMiddlewareMakesNoEcho`, and those of another writing flow in Node.js and Java.

@@ -189,6 +189,11 @@ export class Client {
     return isNamed(url, this.#settings.baggageHosts) ? this.#text(token.join(Token.lost), "anyone", BAGGAGE_BYTES) : "";
   }
 
+  /** @internal */
+  get lacksSecret(): boolean {
+    return this.#settings.sealer.lacksSecret;
+  }
+
   #text(token: Token, to: Audience, budget: number, call?: Call): string {
     const { alwaysSeal, sealer } = this.#settings;
     return this.fit(token, budget, call, alwaysSeal || to === "anyone" ? sealer : undefined);

@@ -161,7 +161,8 @@ export class Reply {
     for (const name of OWN_FIELDS) response.removeHeader(name);
     const written = this.#newsOfWriter();
     const own = inFlow(this.flow, () => this.#fieldsBeside(all, args[0], written));
-    const entries = [...entriesOf(given).filter((entry) => !isOwn(entry)), ...own];
+    const isReplaced = ([name]: [string, unknown]): boolean => own.some(([n]) => n === String(name).toLowerCase());
+    const entries = [...entriesOf(given).filter((entry) => !isOwn(entry) && !isReplaced(entry)), ...own];
     if (!given) for (const [name, value] of own) response.setHeader(name, value);
     else if (!Array.isArray(given)) return args.with(at, Object.fromEntries(entries));
     else if (Array.isArray(given[0])) return args.with(at, entries);
@@ -189,18 +190,21 @@ export class Reply {
       call.relays = refs.find(({ source }) => digestOf(source) === copied(NOTE_HEADER))?.source;
       if (copied(NOTE_HEADER) && refs.length > 0) flow.hold({ refs, isOver: () => over || response.writableEnded });
     }
-    // A cache may give the response to anyone, so it does not depend on the request's token.
+    // A cache may give the response to anyone, so it depends on who has asked only if it says so in Vary.
     const cacheable = request.method === "GET" || request.method === "HEAD";
-    const hasOurSecret = !stream || stream.startsWith(KEEPS);
-    const to = cacheable && hasOurSecret ? "anyone" : audienceBehind(request);
-    let past = rove.gainsOf(flow).join(written);
-    if (!hasOurSecret && !isReleased(stream)) past = past.join(received); // the second release puts nothing back
+    const keeps = stream.startsWith(KEEPS);
+    const echoes = !keeps && !isReleased(stream) && !!request.headers[HEADER]; // this caller may put nothing back
+    const sharesSecret = (!stream || keeps) && !rove.lacksSecret; // earlier releases have another
+    const to = cacheable && sharesSecret && !echoes ? "anyone" : audienceBehind(request);
+    const varies = cacheable && (echoes || to === "insiders");
+    let past = rove.gainsOf(flow).join(written, echoes ? received : Token.empty);
     if (isReleased(stream)) past = past.withReferencesLost().join(whole ? Token.empty : Token.lost);
     const others = all.filter((entry) => !isOwn(entry));
     const fields: [string, string][] = [
       [HEADER, rove.replyHeader(past, to, sizeOf(others), this.#call)],
       [NOTE_HEADER, this.#call ? digestOf(this.#call.source) : ""],
       [STREAM_HEADER, "whole"],
+      ["vary", varies ? [copied("vary"), "Rove-Context, Rove-Stream"].filter(Boolean).join(", ") : ""],
     ];
     return fields.filter(([, value]) => value);
   }

@@ -28,6 +28,11 @@ export class Sealer {
     this.#prefersCluster = !secret && (!!token || process.platform !== "linux");
   }
 
+  /** It has yet to get the secret that other machines expect of it. */
+  get lacksSecret(): boolean {
+    return this.awaitsSecret && this.#prefersCluster;
+  }
+
   takeClusterSecret(secret: string): void {
     const key = this.#add(secret);
     this.clusterSecret = secret;

@@ -30,12 +30,17 @@ class Sealer:
         self.awaits_secret = bool(bearer)
         """The client has a bearer token, and no node has answered yet."""
 
+    @property
+    def lacks_secret(self) -> bool:
+        """It has yet to get the secret that other machines expect of it."""
+        return self.awaits_secret and self._prefers_cluster
+
     def take_cluster_secret(self, secret: str) -> None:
-        self.awaits_secret = False
         if secret:
             cipher = self._add(secret)
             if self._prefers_cluster:
                 self._own = cipher
+        self.awaits_secret = False
 
     def _add(self, secret: str) -> AESGCM:
         extracted = hmac.digest(bytes(32), secret.encode(), "sha256")  # HKDF with no salt, for one block

@@ -37,9 +37,11 @@ class Serving:
         carrier, flow, library = self._carrier, self.flow, self._request[LIBRARY]
         released = "@" in library  # a caller of that release would lose a whole token over one reference
         sealed = carrier.settings.always_seal or fields.is_from_outside(self._address, self._request)
-        # A cache may give the response to anyone, so it does not depend on the request's token.
-        has_our_secret = not library or library.startswith(KEEPS)
-        sealed |= self._cacheable and has_our_secret
+        # A cache may give the response to anyone, so it depends on who has asked only if it says so in Vary.
+        keeps = library.startswith(KEEPS)
+        echoes = not (keeps or released) and bool(self._request[CONTEXT])  # this caller may put nothing back
+        shares_secret = (keeps or not library) and not carrier.settings.sealer.lacks_secret
+        sealed |= self._cacheable and shares_secret and not echoes
         budget = carrier.settings.header_bytes or fields.reply_token_bytes(reply)
         with LOCK:
             relayed = carrier.read(reply[CONTEXT]).beyond(self._received)
@@ -50,12 +52,14 @@ class Serving:
                 if reply[NOTE] and unread:
                     flow.hold(Body(unread, lambda: self._ended))
             past = carrier.gains(flow).join(self._past_of_writer())
-            if not (has_our_secret or released):  # the second release puts nothing back
+            if echoes:
                 past = past.join(self._received)
             if released:
                 past = past.with_references_lost().join(EMPTY if whole else LOST)
             text = carrier.write(flow, past, sealed, budget, self._call.token if self._call else EMPTY)
         own = {CONTEXT: text, NOTE: self._call and fields.digest_of(self._call.source), LIBRARY: "whole"}
+        if self._cacheable and (echoes or not sealed):
+            own["vary"] = "Rove-Context, Rove-Stream"
         return [(name, value) for name, value in own.items() if value]
 
     def _past_of_writer(self) -> Token:

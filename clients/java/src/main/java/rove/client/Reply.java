@@ -14,6 +14,8 @@ import java.util.TreeMap;
  * before a write, and at the end with one that has the whole flow and needs no reference.
  */
 final class Reply {
+  private static final String VARY = "Rove-Context, Rove-Stream";
+
   private final Tokens tokens;
   private final Flow flow;
   private final HttpServletResponse response;
@@ -33,21 +35,21 @@ final class Reply {
   private Flow writer;
   private long writerChanges;
 
-  /** What a request says of its sender: its {@link Fields#STREAM}, its token, and who may be behind it. */
-  record Caller(String library, Token token, Audience audience) {
-    /** Whether it has no release that seals with another secret. */
-    static boolean isRecent(String library) {
-      return library.isEmpty() || library.startsWith(Fields.KEEPS);
-    }
-
+  /**
+   * What a request says of its sender: its {@link Fields#STREAM}, its token, and who may be behind it.
+   *
+   * @param echoes it may keep only the response's token, so it gets its own back
+   * @param varies a cache must not give its response to others
+   */
+  record Caller(String library, Token token, Audience audience, boolean echoes, boolean varies) {
     /** Whether it has the release that would lose a whole token over one reference. */
     boolean isEarlier() {
       return library.contains("@");
     }
 
-    /** What it is told of a flow's gains. A cache may give that to anyone, so it does not depend on the request's token. */
+    /** What it is told of a flow's gains. */
     Token needs(Token gains, boolean goesOn) {
-      Token news = isRecent(library) || isEarlier() ? gains : gains.join(token); // the second release puts nothing back
+      Token news = echoes ? gains.join(token) : gains;
       return isEarlier() ? news.withReferencesLost().join(goesOn ? Token.LOST : Token.EMPTY) : news;
     }
   }
@@ -127,6 +129,7 @@ final class Reply {
     set(Fields.CONTEXT, text);
     set(Fields.NOTE, fresh == null ? "" : Fields.digest(fresh.reference()));
     set(Fields.STREAM, "whole");
+    if (caller.varies && !response.getHeaders("Vary").contains(VARY)) response.addHeader("Vary", VARY);
     boolean taken = text.equals(Objects.requireNonNullElse(response.getHeader(Fields.CONTEXT), "")); // not in an include
     Call unused = taken ? call : fresh;
     if (unused != null) unused.withdraw();

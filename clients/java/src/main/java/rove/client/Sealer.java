@@ -67,6 +67,11 @@ final class Sealer {
     return !informed.isDone();
   }
 
+  /** Whether it has yet to get the secret that other machines expect of it. */
+  boolean lacksSecret() {
+    return awaitsSecret() && prefersCluster;
+  }
+
   void whenInformed(Runnable action) {
     informed.thenRun(action);
   }

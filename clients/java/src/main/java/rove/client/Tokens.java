@@ -97,6 +97,10 @@ final class Tokens {
     return fitted.text();
   }
 
+  boolean lacksSecret() {
+    return settings.sealer().lacksSecret();
+  }
+
   /** Reads a token, and reports damage. One that the cluster's secret may yet open becomes a reference to a note. */
   Token receive(String text) {
     if (text == null || text.isEmpty()) return Token.EMPTY;

@@ -28,9 +28,14 @@ final class Visit implements AsyncListener {
     }
     flow = Flow.serving(received, tokens);
     upload = Body.expect(tokens, flow, received, fields);
-    boolean cacheable = request.getMethod().matches("GET|HEAD") && Reply.Caller.isRecent(library);
-    Audience audience = cacheable ? Audience.ANYONE : Audience.behind(request.getRemoteAddr(), fields);
-    reply = new Reply(tokens, flow, response, new Reply.Caller(library, received, audience));
+    // A cache may give the response to anyone, so it depends on who has asked only if it says so in Vary.
+    boolean cacheable = request.getMethod().matches("GET|HEAD");
+    boolean keeps = library.startsWith(Fields.KEEPS);
+    boolean echoes = !keeps && !library.contains("@") && !fields.get(Fields.CONTEXT).isEmpty();
+    boolean sharesSecret = (keeps || library.isEmpty()) && !tokens.lacksSecret(); // earlier releases have another
+    Audience to = cacheable && sharesSecret && !echoes ? Audience.ANYONE : Audience.behind(request.getRemoteAddr(), fields);
+    boolean varies = cacheable && (echoes || to == Audience.INSIDERS);
+    reply = new Reply(tokens, flow, response, new Reply.Caller(library, received, to, echoes, varies));
   }
 
   private static boolean isStreamed(HttpServletRequest request) {
