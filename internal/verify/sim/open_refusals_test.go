@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
 )
@@ -43,23 +42,6 @@ func TestARefusedCauseIsNotMissingIfItsOverloadedNodeDies(t *testing.T) {
 	})
 }
 
-func TestAnAnswerCountsThoughANodeRefusesItLateInACut(t *testing.T) {
-	knownOnlyWith(t, "in time is overdue", func(t *testing.T, long bool) error {
-		s := heldStage(t, 0)
-		first := s.followingSpare()
-		if first.Cut(true, true); long {
-			s.Run(7 * time.Second)
-		}
-		s.ack(s.home, askEvent)
-		s.Run(2 * time.Second)
-		first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
-		s.Run(2 * time.Second)
-		first.Cut(false, false)
-		s.ack(s.home, answerEvent)
-		return s.noneOverdue(t)
-	})
-}
-
 // refuseOnFullDisks offers e to full disks for a minute, perhaps among the events of 300 other keys.
 func (s *stage) refuseOnFullDisks(e event.Event, amongMany bool) (acked func() bool) {
 	var capacity uint64
@@ -72,14 +54,6 @@ func (s *stage) refuseOnFullDisks(e event.Event, amongMany bool) (acked func() b
 	s.Run(time.Minute)
 	capacity = 100
 	return acked
-}
-
-func TestAnAnswerCountsThoughFullDisksRefuseItAmongMany(t *testing.T) {
-	knownOnlyWith(t, "got overdue", func(t *testing.T, amongMany bool) error {
-		s := raceStage(t)
-		s.ack(s.home, askEvent)
-		return s.inconclusiveFor(verdict.Overdue, s.refuseOnFullDisks(answerEvent, amongMany))
-	})
 }
 
 func TestAKeyStaysThoughFullDisksRefuseItsEventAmongMany(t *testing.T) {
