@@ -11,3 +11,5 @@
 **Cost.** Those 140 ms. Over a link of more than 0.1 s, a commit that finds its deadline passed may be folded twice, and each letter needs a voucher. A standstill of under 0.1 s still counts as a difference between clocks. So does a home's own, if it is brief and the key is crowded, or if the cluster is so large that it is pinged less often.
 
 **Test.** `TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAStandstill`. The random runs and the audit now allow 0.25 s.
+
+**A fault of the fix.** In an overload, requests are often over 0.1 s old, so the home doubted them whenever any timeout of their key had passed, even a gap's. Each doubt turns a delegation into a lease, and one seed of `TestWaitingHostsLetAShardRecover` took 3.1 s in place of 1.8. The home now doubts stamps only if an instance could be answered late.

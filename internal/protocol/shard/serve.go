@@ -114,7 +114,10 @@ func (h *home) doubtsArrivals(hostTime time.Duration, key string, rec replica.Re
 		return false
 	}
 	// One that waits for notes has the time of its next question in place of its deadline.
-	return rec.Deadline <= now || !h.load(key, &rec) || h.set.monitor.AwaitsNotes()
+	if !h.load(key, &rec) || h.set.monitor.AwaitsNotes() {
+		return true
+	}
+	return rec.Deadline <= now && h.set.monitor.MayBeLate(now+limits.AnswerSlack) // a gap's timeout makes no answer late
 }
 
 // correctsArrivals reports whether a commit takes an event for late that had reached another node earlier. It then tells the host when.
