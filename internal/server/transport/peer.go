@@ -190,7 +190,7 @@ func (p *peer) dial(wait, timeout time.Duration) {
 			p.queued.admit(len(frame))
 		}
 	}
-	if len(p.queue) > 0 {
+	if len(p.queue) > 0 || err == nil { // a link that has ended already found this dial still under way
 		p.startDial()
 	}
 	p.mu.Unlock()
