@@ -3,10 +3,6 @@ package local
 import (
 	"context"
 	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 )
 
 // TB is the part of testing.TB that this package uses.
@@ -19,29 +15,6 @@ type TB interface {
 	Cleanup(func())
 	TempDir() string
 	Context() context.Context
-}
-
-// Build returns a rove binary for a test that runs inside this module: $ROVE_BINARY, or a fresh build.
-// Go's build cache keeps the linked program, so only the first call after a change takes long.
-func Build(tb TB) string {
-	tb.Helper()
-	if binary := os.Getenv("ROVE_BINARY"); binary != "" {
-		return binary
-	}
-	// A test in another module, such as an example, lacks the dependencies of a node.
-	root, err := exec.CommandContext(tb.Context(), "go", "list", "-m", "-f", "{{.Dir}}", "rove.example/rove").Output()
-	if err != nil {
-		tb.Fatalf("finding rove's module: %v", err)
-	}
-	binary := filepath.Join(tb.TempDir(), "rove")
-	// `go run` caches the executable, which `go build` does not.
-	script := `sh -c 'cp "$1" "$ROVE_BINARY"' sh`
-	cmd := exec.CommandContext(tb.Context(), "go", "run", "-exec", script, "rove.example/rove/cmd/rove")
-	cmd.Dir, cmd.Env = strings.TrimSpace(string(root)), append(os.Environ(), "ROVE_BINARY="+binary)
-	if output, err := cmd.CombinedOutput(); err != nil {
-		tb.Fatalf("building rove: %v\n%s", err, output)
-	}
-	return binary
 }
 
 // StartTest starts a cluster that ends with the test. A node that crashed

@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -28,21 +27,12 @@ type Connector struct {
 	metrics *apiclient.Client
 }
 
-var binaries sync.Map
-
-// binaryOf builds rove once for a test. On a busy machine that takes so long that each restart would be an outage.
-func binaryOf(t testing.TB) string {
-	t.Helper()
-	build, _ := binaries.LoadOrStore(t, sync.OnceValue(func() string { return local.Build(t) }))
-	return build.(func() string)()
-}
-
 // Start runs a connector until the test ends.
 func Start(t testing.TB, mapping string, nodes ...string) *Connector {
 	t.Helper()
 	c, metrics := &Connector{t: t, Dir: t.TempDir()}, Address(t)
 	Check(t, os.WriteFile(filepath.Join(c.Dir, "mapping.yaml"), []byte(mapping), 0o600))
-	c.cmd = exec.CommandContext(t.Context(), binaryOf(t), "connect", "mapping.yaml", "--url", strings.Join(nodes, ","), "--metrics", metrics)
+	c.cmd = exec.CommandContext(t.Context(), local.Build(t), "connect", "mapping.yaml", "--url", strings.Join(nodes, ","), "--metrics", metrics)
 	c.cmd.Dir, c.cmd.Stderr = c.Dir, t.Output()
 	// In the test's process group, the kernel would wake a frozen connector once the shell that started the test has gone.
 	c.cmd.SysProcAttr = local.ProcessAttributes()

@@ -1,11 +1,13 @@
 package localtest
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
+
+	"rove.example/rove/internal/tools/local"
 )
 
 // BuildNodeService compiles the Node.js client, and returns the path of one of its test services.
@@ -19,14 +21,16 @@ func BuildNodeService(t *testing.T, name string) string {
 	if _, err := os.Stat(filepath.Join(modules, "pg")); err != nil {
 		t.Skip("the Node.js packages are missing: run `npm ci` in clients/node")
 	}
-	dir := t.TempDir()
-	if err := os.Symlink(modules, filepath.Join(dir, "node_modules")); err != nil {
-		t.Fatal(err)
-	}
-	if out, err := exec.Command(filepath.Join(modules, ".bin", "tsc"), "--project", project, "--outDir", dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	if err := os.WriteFile(filepath.Join(dir, "package.json"), []byte(`{"type":"module"}`), 0o644); err != nil {
+	dir, err := local.BuildOnce("node", func(dir string) (string, error) {
+		if err := os.Symlink(modules, filepath.Join(dir, "node_modules")); err != nil {
+			return "", err
+		}
+		if out, err := exec.Command(filepath.Join(modules, ".bin", "tsc"), "--project", project, "--outDir", dir).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("%w: %s", err, out)
+		}
+		return dir, os.WriteFile(filepath.Join(dir, "package.json"), []byte(`{"type":"module"}`), 0o644)
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return filepath.Join(dir, "test", name+".js")
@@ -35,9 +39,5 @@ func BuildNodeService(t *testing.T, name string) string {
 // clientDir returns the folder of a client under clients/.
 func clientDir(t *testing.T, name string) string {
 	t.Helper()
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "rove.example/rove").Output()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return filepath.Join(strings.TrimSpace(string(root)), "clients", name)
+	return filepath.Join(local.Root(t), "clients", name)
 }

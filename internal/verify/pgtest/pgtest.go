@@ -29,7 +29,6 @@ type Server struct {
 
 	t             testing.TB
 	programs, dir string
-	rove          string // the binary, once a relay has needed it
 	port          int
 	owner         *syscall.Credential // nil unless the test runs as root, which PostgreSQL refuses
 	process       *exec.Cmd
@@ -186,10 +185,7 @@ func (s *Server) Await(from string, want int) {
 // Relay runs `rove outbox relay` until the test ends.
 func (s *Server) Relay(nodes ...string) *os.Process {
 	s.t.Helper()
-	if s.rove == "" {
-		s.rove = local.Build(s.t)
-	}
-	cmd := exec.CommandContext(s.t.Context(), s.rove, "outbox", "relay", "--url", strings.Join(nodes, ","))
+	cmd := exec.CommandContext(s.t.Context(), local.Build(s.t), "outbox", "relay", "--url", strings.Join(nodes, ","))
 	cmd.Env, cmd.Stderr, cmd.SysProcAttr = append([]string{"ROVE_OUTBOX_DATABASE=" + s.URL}, s.RelayEnv...), s.t.Output(), &syscall.SysProcAttr{}
 	endWithTest(cmd.SysProcAttr)
 	s.check(cmd.Start())
