@@ -98,7 +98,8 @@ func TestACommitThatPassesTheLibraryByIsNotMisjudged(t *testing.T) {
 }
 
 func checkDetours(t *testing.T, command []string, hidden bool) {
-	node, db := localtest.Start(t, commitRules).Nodes[0], pgtest.Start(t, schema)
+	// Events wait for the relay, however long it takes to build and start. So no timeout can give the inconclusive verdicts either.
+	node, db := localtest.Start(t, commitRules, "--pending-timeout", "10m").Nodes[0], pgtest.Start(t, schema)
 	url, late := db.URL, detours(false)
 	if hidden || db.Count("pg_settings WHERE name = 'server_version_num' AND setting < '14'") > 0 {
 		proxy := db.Proxy()
