@@ -22,7 +22,7 @@ func TestAnIdleRelayLeavesAFrozenNode(t *testing.T) {
 	defer first.Kill()
 	time.Sleep(10 * time.Second)
 	s.caller.Emit(s.commit(s.DB), "order", "O2", "shipped")
-	known.Bug(t, s.shipping("O2", "violated"), "O2 is inconclusive")
+	s.must(nil, s.shipping("O2", "violated"))
 }
 
 func TestAProgramSetsItsIsolationBehindAPoolerThatReplacesEachSession(t *testing.T) {

@@ -17,8 +17,12 @@ const (
 	tokenSource = "token "
 	// idleMember begins a row whose key had been idle.
 	idleMember = `{"idle": `
-	// A batch has at most maxRuns runs of stand-ins for keys that need more than one, and a run at most runLength.
-	maxRuns, runLength = 2, 10_000
+	// A batch has at most maxRuns runs of stand-ins for keys that need more than one.
+	maxRuns = 2
+	// A run counts only if a node takes all of it. So the first is short, as is one after a failure, and each
+	// other has as many as the node would take in runTime.
+	shortestRun, longestRun = 500, 10_000
+	runTime                 = 250 * time.Millisecond
 )
 
 // parseRow reads a row's event. The result depends on the row alone, since any relay may repeat it.
@@ -48,8 +52,8 @@ func parseRow(parser *event.Parser, line []byte, e *event.Event) error {
 
 // findForgotten sets Forgotten in the rows whose keys have been idle for over retain. Their numbers go on, so a monitor that has
 // started afresh would wait for the earlier ones. Nobody knows whether it has, so silent events stand in for them.
-func findForgotten(ctx context.Context, t *table, rows []row, retain time.Duration) (err error) {
-	var earliest time.Time
+func findForgotten(ctx context.Context, t *table, rows []row, retain time.Duration) error {
+	var sources []string
 	for i, r := range rows {
 		var line struct {
 			Idle struct {
@@ -62,16 +66,18 @@ func findForgotten(ctx context.Context, t *table, rows []row, retain time.Durati
 			idle.Until.Sub(idle.Since) < retain {
 			continue
 		}
-		if earliest.IsZero() {
-			if earliest, err = t.earliest(ctx); err != nil {
-				return err
-			}
-		}
-		if idle.Since.Add(retain / 2).Before(earliest) { // none of the earlier events still waits here
-			rows[i].Forgotten = idle.ID
+		rows[i].Forgotten, sources = idle.ID, append(sources, idle.Source)
+	}
+	if len(sources) == 0 {
+		return nil
+	}
+	lowest, err := t.lowest(ctx, sources)
+	for i, r := range rows {
+		if seq, ok := lowest[r.Forgotten.Source]; ok && seq <= r.Forgotten.Seq { // one of the real events still waits here
+			rows[i].Forgotten = event.ID{}
 		}
 	}
-	return nil
+	return err
 }
 
 // inRuns cuts a batch down, so that a key with many forgotten events gets its stand-ins a run at a time.
@@ -82,7 +88,7 @@ func (r *relay) inRuns(rows []row) (batch []row) {
 		if long[next.Source] {
 			continue
 		}
-		if next.Forgotten.Seq > runLength {
+		if next.Forgotten.Seq > shortestRun {
 			long[next.Source] = true
 			s, known := r.stalled.all[next.Source]
 			if !known && len(r.stalled.all) >= window {
@@ -93,7 +99,7 @@ func (r *relay) inRuns(rows []row) (batch []row) {
 				continue
 			}
 			if next.Probe = true; s.standsFor == next.Forgotten {
-				next.stoodIn = s.stoodIn
+				next.stoodIn, next.pace = s.stoodIn, s.pace
 			}
 		}
 		batch = append(batch, next)
@@ -102,7 +108,15 @@ func (r *relay) inRuns(rows []row) (batch []row) {
 }
 
 // runEnd is the number of the last stand-in that is sent this time.
-func (r *row) runEnd() uint64 { return min(r.stoodIn+runLength, r.Forgotten.Seq) }
+func (r *row) runEnd() uint64 {
+	return min(r.stoodIn+min(max(r.pace, shortestRun), longestRun), r.Forgotten.Seq)
+}
+
+// afterRun is where the row's key stands once its run is taken. The next is due at once.
+func (r *row) afterRun() stall {
+	pace := (r.runEnd() - r.stoodIn) * uint64(runTime) / uint64(max(time.Since(r.sentAt), 1))
+	return stall{stoodIn: r.runEnd(), standsFor: r.Forgotten, pace: pace}
+}
 
 // isRun reports whether only stand-ins are sent for the row this time.
 func (r *row) isRun() bool { return r.runEnd() < r.Forgotten.Seq }
@@ -110,7 +124,7 @@ func (r *row) isRun() bool { return r.runEnd() < r.Forgotten.Seq }
 // items counts the events that are sent for a row.
 func (r *row) items() int {
 	if r.isRun() {
-		return runLength
+		return int(r.runEnd() - r.stoodIn)
 	}
 	return 1 + int(r.Forgotten.Seq-r.stoodIn)
 }

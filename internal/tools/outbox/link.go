@@ -53,7 +53,7 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 		frames = clientproto.AppendEvent(frames, e)
 	}
 	for _, r := range rows {
-		if len(frames) > windowBytes && !r.Probe { // stand-ins have taken the room, so the row is read again
+		if (len(frames) > windowBytes || l.load.rows >= window) && !r.Probe { // stand-ins have taken the room, so the row is read again
 			continue
 		}
 		for seq := r.stoodIn; seq < r.runEnd(); seq++ {
@@ -67,7 +67,7 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 		if !r.isRun() {
 			add(&e)
 		}
-		r.Line = nil
+		r.Line, r.sentAt = nil, time.Now()
 		l.Add(r, r.items())
 		l.count(r, 1)
 	}

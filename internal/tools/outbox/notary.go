@@ -129,6 +129,10 @@ func (n *notary) store(ctx context.Context) error {
 	for _, name := range names {
 		frames = clientproto.AppendFrame(frames, clientproto.Writer, []byte(name))
 	}
+	if len(rows) == 0 { // a node acknowledges no claim, so only this would show that it has frozen
+		frames = clientproto.AppendDrops(frames, clientproto.DropCount{})
+		n.stream.Add(nil, 1)
+	}
 	var empty []nodestream.Answer[[]string]
 	for _, s := range ship(slices.DeleteFunc(rows, func(r noted) bool { return underWay[r.Ticket] }), cut) {
 		if s.items == 0 {

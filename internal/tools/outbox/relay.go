@@ -238,8 +238,8 @@ func (r *relay) settle(ctx context.Context, answers []nodestream.Answer[row]) er
 		case a.Result == clientproto.Retry:
 		case a.Result == clientproto.Refused: // the event itself is valid, so its entity has no rules yet
 			r.warn("an entity's events wait in the outbox", "entity", a.Item.Entity, "cause", a.Cause)
-		case a.Item.isRun(): // the next is due at once
-			r.stalled.all[a.Item.Source] = stall{stoodIn: a.Item.runEnd(), standsFor: a.Item.Forgotten}
+		case a.Item.isRun():
+			r.stalled.all[a.Item.Source] = a.Item.afterRun()
 		case a.Result == clientproto.Conflict:
 			err = r.setAside(ctx, a.Item, "its identity was used with other content")
 		case a.Item.Flaw != "":

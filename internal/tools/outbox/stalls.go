@@ -50,6 +50,7 @@ type stall struct {
 	// The cluster has taken so many stand-ins for the events up to one.
 	stoodIn   uint64
 	standsFor event.ID
+	pace      uint64 // how many it would take in runTime, if that is known
 }
 
 // manyFailures is the number from which stalled keys take turns. Those with fewer go first, since they may only have met a failover.

@@ -35,6 +35,8 @@ type row struct {
 	Probe               bool     `db:"-"` // its key is stalled, or its entity has no rules
 	Forgotten           event.ID `db:"-"` // its key's previous event, if the cluster may have forgotten that
 	stoodIn             uint64   // the stand-ins for those that the cluster has taken
+	pace                uint64   // as in stall
+	sentAt              time.Time
 
 	// These stand for Line, which is not kept once it is sent. After a failover or a restore, ID alone may name another event.
 	size   int
@@ -134,6 +136,19 @@ func (t *table) earliest(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	return found[0].Written, nil
+}
+
+// lowest returns the lowest number that waits, for those of some sources that have any.
+func (t *table) lowest(ctx context.Context, sources []string) (map[string]uint64, error) {
+	var found []struct{ Lowest map[string]uint64 }
+	err := t.run(ctx, into(&found, `
+		SELECT json_object_agg(source, seq) FROM (
+			SELECT source, min(seq) AS seq FROM rove.outbox WHERE refused IS NULL AND source IN (SELECT unnest($1::text[])) GROUP BY source
+		) first`, sources))
+	if err != nil {
+		return nil, err
+	}
+	return found[0].Lowest, nil
 }
 
 func (t *table) query(ctx context.Context, sql string, args ...any) (rows []row, err error) {

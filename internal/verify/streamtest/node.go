@@ -67,6 +67,13 @@ func (n *Node) SetRetain(retain time.Duration) {
 	n.greeting.Retain = retain
 }
 
+// SetRetainIdle sets how long new streams are told that an idle key is kept.
+func (n *Node) SetRetainIdle(retain time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.greeting.RetainIdle = retain
+}
+
 // SetBrief sets the entities' own retentions that new streams are told of, and that of all others.
 func (n *Node) SetBrief(usual time.Duration, brief map[string]time.Duration) {
 	n.mu.Lock()
