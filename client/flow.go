@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxFlowKeys bounds the keys that Emit adds to one flow.
+	// maxFlowKeys bounds the keys that Emit and streams add to one flow.
 	maxFlowKeys = 10_000
 	// usualIDs is the width of a clock that needs no allocation.
 	usualIDs = 16
@@ -192,9 +192,5 @@ func (f *flow) joinExcept(t Token, except *flow) {
 		return
 	}
 	f.update(func(own Token) Token { return own.Join(t) })
-	for follower := range f.eachFollower {
-		if follower != except {
-			follower.gather(t)
-		}
-	}
+	f.tell(t, except)
 }

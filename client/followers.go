@@ -66,25 +66,41 @@ func (f *flow) importUnder(outer *flow) {
 	f.importers = append(slices.Clip(outer.importers[:min(len(outer.importers), maxImporters-1)]), outer)
 }
 
-// gain joins ids into a key's clock, in place of the entries that they are known to follow.
-func (f *flow) gain(entity, key string, ids []ID, hint uint32, followed []ID) {
+// gain joins ids into a key's clock, in place of the entries that they are known to follow. It returns as record does.
+func (f *flow) gain(entity, key string, ids []ID, hint uint32, followed []ID) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var room [usualIDs]ID
 	own, _ := f.addOwn(room[:0], entity, key)
 	own = slices.DeleteFunc(own, func(id ID) bool { return event.Covers(followed, id) })
-	f.record(entity, key, addIDs(own, ids...), hint)
+	return f.record(entity, key, addIDs(own, ids...), hint)
 }
 
 // gather is join for a follower. It goes key by key if it can, so that many small tokens take linear time.
 func (f *flow) gather(t Token) {
-	all := t.expand()
-	if all.Lossy || len(all.Refs) > 0 {
+	if t.onlyLists() {
+		f.addKeysExcept(t, nil)
+	} else {
 		f.join(t)
-		return
 	}
-	for _, clock := range all.Clocks {
-		f.gain(clock.Entity, clock.Key, clock.Latest, clock.Hint, nil)
+}
+
+// addKeysExcept is joinExcept for a token that only lists keys, and does not copy the flow's own.
+// It returns false if the flow had no room for one, and has so become lossy.
+func (f *flow) addKeysExcept(t Token, except *flow) bool {
+	whole := true
+	for _, clock := range t.expand().Clocks {
+		whole = f.gain(clock.Entity, clock.Key, clock.Latest, clock.Hint, nil) && whole
+	}
+	f.tell(t, except)
+	return whole
+}
+
+func (f *flow) tell(t Token, except *flow) {
+	for follower := range f.eachFollower {
+		if follower != except {
+			follower.gather(t)
+		}
 	}
 }
 

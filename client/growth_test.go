@@ -1,16 +1,17 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"slices"
 	"testing"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -60,14 +61,30 @@ func TestAHandlersItemsDoNotPayForAllEarlierReferences(t *testing.T) {
 }
 
 func TestAStreamsMessagesCostTheSameHoweverManyCameBefore(t *testing.T) {
-	stream := start(t, client.Options{}, streamtest.Start(t, 1)).OpenStream(client.Fork(t.Context()))
+	c, ctx := start(t, client.Options{}, streamtest.Start(t, 1)), client.Fork(t.Context())
+	stream := c.OpenStream(ctx)
 	defer stream.Close()
+	branch := client.Fork(ctx)
 	read := func(i int) {
 		stream.Absorb(causal.Token{}.With("parcel", fmt.Sprint("P", i), client.ID{Source: "feed", Seq: 1}, 0).String())
 	}
-	var broken error
 	if first, _, last := bytesAllocated(0, 200, read), bytesAllocated(200, 1800, read), bytesAllocated(1800, 2000, read); last > 4*first {
-		broken = fmt.Errorf("the cost grows from %d to %d bytes", first, last)
+		t.Fatalf("the cost grows from %d to %d bytes", first, last)
 	}
-	known.Bug(t, broken, "the cost grows")
+	for i := 2000; i <= 10_000; i++ {
+		read(i)
+	}
+	for flow, wants := range map[context.Context]map[string]client.ID{
+		ctx:    {"P9999": {Source: "feed", Seq: 1}, "P10000": causal.Lost},
+		branch: {"P9999": causal.Lost, "P10000": causal.Lost},
+	} {
+		for key, want := range wants {
+			if got := client.TokenOf(flow).Latest("parcel", key); !slices.Equal(got, []client.ID{want}) {
+				t.Errorf("%s follows %v, and not %v", key, got, want)
+			}
+		}
+	}
+	if losses := c.Stats().Forgotten; losses != 1 {
+		t.Errorf("the full flow is reported %d times", losses)
+	}
 }

@@ -55,7 +55,10 @@ func (h heldReading) addPast(ids []ID, entity, key string) []ID {
 	}
 	var knownRoom, heardRoom [usualIDs]ID
 	known, _ := h.known.addPast(knownRoom[:0], entity, key)
-	heard, _ := h.stream.heard.Load().addPast(heardRoom[:0], entity, key)
+	follower := h.stream.heard.Load()
+	follower.mu.Lock()
+	defer follower.mu.Unlock()
+	heard, _ := follower.addOwn(heardRoom[:0], entity, key)
 	return addDoubts(ids, known, heard)
 }
 
@@ -64,7 +67,7 @@ func tokenOfReadings(readings []heldReading) (all Token) {
 	for _, h := range readings {
 		switch {
 		case h.stream != nil:
-			all = all.Join(h.known.Doubts(*h.stream.heard.Load()))
+			all = all.Join(h.known.Doubts(h.stream.heard.Load().update(unchanged)))
 		case h.look != nil && h.final.Load() == nil && h.look(glance) == txOpen:
 		case slices.Contains(h.references(), causal.Lost):
 			all = all.Join(lostToken)

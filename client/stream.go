@@ -17,9 +17,9 @@ type Stream struct {
 	client   *Client
 	ctx      context.Context
 	sending  *call
-	branches flow                  // what they have gained since the last message
-	heard    atomic.Pointer[Token] // what has come since the first of them began, or nil
-	spoke    atomic.Bool           // a message or the trailer has come
+	branches flow                 // what they have gained since the last message
+	heard    atomic.Pointer[flow] // what has come since the first of them began, or nil
+	spoke    atomic.Bool          // a message or the trailer has come
 
 	mu       sync.Mutex
 	flows    []*flow
@@ -123,10 +123,14 @@ func (s *Stream) absorb(t Token) {
 		sender = &s.sending.later
 	}
 	for _, f := range s.flows {
-		s.client.absorb(f, t, sender)
+		if f == nil || !t.onlyLists() {
+			s.client.absorb(f, t, sender)
+		} else if !f.addKeysExcept(t, sender) {
+			s.client.noteLoss(tooWide)
+		}
 	}
 	if heard := s.heard.Load(); heard != nil {
-		s.heard.Store(new(heard.Join(t)))
+		heard.gather(t)
 	}
 }
 
@@ -174,8 +178,8 @@ func (f *flow) silentStreams() []*Stream {
 func shareStreams(streams []*Stream) (readings []heldReading) {
 	for _, s := range streams {
 		s.mu.Lock()
-		s.heard.CompareAndSwap(nil, &Token{})
-		readings = append(readings, heldReading{reading: &reading{stream: s, known: *s.heard.Load()}})
+		s.heard.CompareAndSwap(nil, &flow{})
+		readings = append(readings, heldReading{reading: &reading{stream: s, known: s.heard.Load().update(unchanged)}})
 		s.mu.Unlock()
 	}
 	return readings

@@ -49,6 +49,9 @@ func (t *Token) empty() bool { return t.many == nil && t.latest.Seq == 0 }
 
 func (t *Token) lossy() bool { return t.many != nil && t.many.Lossy }
 
+// onlyLists reports whether the token says nothing of the keys that it does not list.
+func (t *Token) onlyLists() bool { return !t.lossy() && len(t.references()) == 0 }
+
 // keys counts the keys that the token lists.
 func (t *Token) keys() int {
 	switch {

@@ -90,19 +90,24 @@ func (u *unnamedKeys) add(entity, key string) {
 // takeFrames returns frames with the keys of all calls of add that have ended since the last call.
 func (u *unnamedKeys) takeFrames() (frames [][]byte) {
 	taken := map[*filterPair][]dropfilter.Filter{}
-	for _, f := range u.entities() {
-		if _, done := taken[f.filterPair]; done || f.unreported.Load() == nil {
-			continue
+	for i, f := range u.entities() {
+		switch _, done := taken[f.filterPair]; {
+		case done || f.unreported.Load() == nil:
+		case i < ownFilters:
+			f.unreported.Swap(nil).Drain(filterFrameBytes, func(filter dropfilter.Filter) {
+				frames = append(frames, clientproto.AppendFilter(nil, clientproto.SplitFilter, f.entity, filter))
+			})
+		default:
+			taken[f.filterPair] = f.unreported.Swap(nil).Filters(filterFrameBytes)
 		}
-		taken[f.filterPair] = f.unreported.Swap(nil).Filters(filterFrameBytes)
 	}
 	list := u.entities() // afresh, since another entity may have begun to share a filter
-	for i, f := range list {
+	for _, f := range list {
 		filters, size := taken[f.filterPair], 0
 		for _, filter := range filters {
 			size += len(filter)
 		}
-		if i >= ownFilters && f.entity != "" && size*(len(list)-ownFilters) > maxSharedReport {
+		if f.entity != "" && size*(len(list)-ownFilters) > maxSharedReport {
 			frames = append(frames, clientproto.AppendFilter(nil, clientproto.Filter, f.entity, dropfilter.Everything))
 			continue
 		}

@@ -1,6 +1,7 @@
 package dropfilter
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -43,16 +44,27 @@ func (s *Shared) use(bucket int, f func(*Part)) {
 
 // Filters returns all keys that were added before the call. Each filter ends with the part that takes it past a size.
 func (s *Shared) Filters(size int) (filters []Filter) {
+	s.each(size, false, func(f Filter) { filters = append(filters, slices.Clone(f)) })
+	return filters
+}
+
+// Drain is Filters, but frees each part as it goes. A filter is valid only during its call of take.
+func (s *Shared) Drain(size int, take func(Filter)) { s.each(size, true, take) }
+
+func (s *Shared) each(size int, free bool, take func(Filter)) {
 	var f Filter
 	for bucket := range Buckets {
 		s.use(bucket, func(p *Part) {
 			if len(*p) > 0 {
 				f = f.with(bucket, *p)
 			}
+			if free {
+				*p = nil
+			}
 		})
 		if len(f) >= size || len(f) > 0 && bucket == Buckets-1 {
-			filters, f = append(filters, f), nil
+			take(f)
+			f = f[:0]
 		}
 	}
-	return filters
 }
