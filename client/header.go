@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	// requestHeaderBytes fits the 8 KiB that common proxies allow a line of a request.
+	// requestHeaderBytes is for a request's URL and all its headers. Tomcat allows them 8 KiB, and the rest is for what other layers add.
 	requestHeaderBytes = 7000
 	// replyHeaderBytes is for all of a reply's headers. With its defaults nginx reads them into 4 KiB, or
 	// answers 502. The rest of that is left for the headers that the server and outer layers add.
 	replyHeaderBytes = 3500
-	// minReplyTokenBytes holds one key's sealed token, or two references, however long the other headers are.
-	minReplyTokenBytes = 192
+	// minTokenBytes holds one key's sealed token, or two references, however long the other headers are.
+	minTokenBytes = 192
 )
 
 // Header is Export within [Options.HeaderBytes]. A longer token goes into a note, and the text refers to that.
@@ -23,7 +23,7 @@ func (c *Client) Header(ctx context.Context) string {
 
 // RequestHeader returns a token as text for a request's header. It is for adapters to other transports.
 func (c *Client) RequestHeader(t Token, to Audience) string {
-	return c.textWith(t, nil, to, c.headerBytes(requestHeaderBytes))
+	return c.textWith(t, nil, to, c.requestBytes(0))
 }
 
 // ReplyHeader is RequestHeader for a reply, whose other headers take so many bytes. Proxies give replies less room.
@@ -35,7 +35,11 @@ func (c *Client) ReplyHeader(t Token, to Audience, otherBytes int) string {
 func (c *Client) Text(t Token, to Audience) string { return c.textWith(t, nil, to, math.MaxInt) }
 
 func (c *Client) replyBytes(otherBytes int) int {
-	return c.headerBytes(max(replyHeaderBytes-otherBytes, minReplyTokenBytes))
+	return c.headerBytes(max(replyHeaderBytes-otherBytes, minTokenBytes))
+}
+
+func (c *Client) requestBytes(otherBytes int) int {
+	return c.headerBytes(max(requestHeaderBytes-otherBytes, minTokenBytes))
 }
 
 func (c *Client) headerBytes(usual int) int {

@@ -52,7 +52,7 @@ type Options struct {
 	// Whatever it says, an event is resent for at most half the cluster's --retain.
 	GiveUp time.Duration
 	// HeaderBytes bounds a token in a header. The defaults suit common proxies:
-	// 7,000 in a request, and in a reply 3,500 less the reply's other headers.
+	// 7,000 in a request and 3,500 in a reply, less the rest of its head.
 	HeaderBytes int
 
 	// Secret seals the tokens that may reach outsiders. Services that call each other need the same one.

@@ -91,11 +91,13 @@ func (c *Client) stampRequest(r *http.Request, given Token) Token {
 	c.nameCall(r.Header, k)
 	r.Header.Set(libraryHeader, "keeps")
 	sent := given.Join(c.ShortPast(r.Context()))
-	if text := c.textWith(sent, k, receiverOf(r), c.headerBytes(requestHeaderBytes)); text != "" {
-		r.Header.Set(HeaderName, text)
-	}
 	if c.sendsBaggage(r) {
 		c.putInBaggage(r.Header, sent)
+	}
+	delete(r.Header, HeaderName)
+	budget := c.requestBytes(len(r.URL.RequestURI()) + headerSize(r.Header))
+	if text := c.textWith(sent, k, receiverOf(r), budget); text != "" {
+		r.Header.Set(HeaderName, text)
 	}
 	return sent
 }

@@ -2,6 +2,7 @@
 
 **Problem.** The signal ends a process at once, with whatever it has not sent. A library that catches it must not change how the program ends.
 This replaces what [pools of processes](pools-of-processes.md) says of the signal. Options with no result were weighed on paper.
+[A later fix](bugs/terminated-tasks-and-uvicorn-lost-events.md) covers a pool's running task, and uvicorn with no lifespan.
 
 ## Python
 

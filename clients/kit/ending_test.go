@@ -23,9 +23,8 @@ func TestSIGTERMEndsAProgramAndLosesNoEvent(t *testing.T) {
 		if err := a.cmd.Process.Signal(syscall.SIGTERM); err != nil {
 			t.Fatal(err)
 		}
-		// With its lifespan off, uvicorn restores the default and repeats the signal, with none of the client's code between.
 		// In Go and Node.js, a library that caught the signal would change how the program ends.
-		isKnown := command[0] == os.Args[0] || strings.HasSuffix(t.Name(), "/asyncio") || strings.HasSuffix(t.Name(), "/Node.js")
+		isKnown := command[0] == os.Args[0] || strings.HasSuffix(t.Name(), "/Node.js")
 		if !isKnown { // which could otherwise pass by dying late
 			time.AfterFunc(100*time.Millisecond, func() { node.SetDown(false) })
 		}

@@ -25,12 +25,12 @@ export type TokenText = string | readonly string[] | null | undefined;
 
 const NO_FLOW = "there is no flow to hold it; run the work inside fork(), import() or handler()";
 
-/** Fits the 8 KiB that common proxies allow a line of a request. */
+/** For a request's URL and all its headers. Tomcat allows them 8 KiB, and the rest is for what other layers add. */
 const REQUEST_HEADER_BYTES = 7000;
 /** For all of a reply's headers. With its defaults nginx reads them into 4 KiB, or answers 502. */
 const REPLY_HEADER_BYTES = 3500;
 /** Holds a sealed token of two references, however long the other headers are. */
-const MIN_REPLY_TOKEN_BYTES = 192;
+const MIN_TOKEN_BYTES = 192;
 /** Bounds the sealed tokens that wait for the cluster's secret. */
 const MAX_UNOPENED_BYTES = 4 << 20;
 
@@ -153,8 +153,9 @@ export class Client {
   }
 
   /** A token as text for a request's header, with the reference to any open call. It is for adapters to other transports. */
-  requestHeader(token: Token, to: Audience, call?: Call): string {
-    return this.#text(token, to, this.#settings.headerBytes ?? REQUEST_HEADER_BYTES, call);
+  requestHeader(token: Token, to: Audience, call?: Call, otherBytes = 0): string {
+    const room = Math.max(REQUEST_HEADER_BYTES - otherBytes, MIN_TOKEN_BYTES);
+    return this.#text(token, to, this.#settings.headerBytes ?? room, call);
   }
 
   /** `requestHeader` for a reply, whose other headers take so many bytes. Proxies give replies less room. */
@@ -390,7 +391,7 @@ function joinText(text: TokenText): string {
 }
 
 function replyBytes(otherBytes: number): number {
-  return Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_REPLY_TOKEN_BYTES);
+  return Math.max(REPLY_HEADER_BYTES - otherBytes, MIN_TOKEN_BYTES);
 }
 
 /** Whether a token follows all that another does. */

@@ -3,7 +3,7 @@ import { type Audience, audienceAt, forwardedHosts } from "./audience.js";
 import { BAGGAGE_HEADER, withMember } from "./baggage.js";
 import type { Client } from "./client.js";
 import { Exchange } from "./exchange.js";
-import { digestOf, HEADER, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
+import { digestOf, HEADER, NOTE_HEADER, sizeOf, STREAM_HEADER } from "./fields.js";
 import { flows } from "./flow.js";
 import { Token } from "./token.js";
 
@@ -126,11 +126,12 @@ async function send(
   const exchange = new Exchange(rove, url, upload);
   try {
     const sent = given.join(rove.past());
-    const text = rove.requestHeader(sent, to, upload);
-    if (text) headers.set(HEADER, text);
     const baggage = rove.baggageFor(url, sent);
     if (baggage) exchange.expectNoStamp();
     if (baggage) headers.set(BAGGAGE_HEADER, withMember(headers.get(BAGGAGE_HEADER) ?? "", baggage));
+    headers.delete(HEADER);
+    const text = rove.requestHeader(sent, to, upload, url.href.length + sizeOf([...headers]));
+    if (text) headers.set(HEADER, text);
     if (upload) headers.set(NOTE_HEADER, digestOf(upload.source));
     else headers.delete(NOTE_HEADER);
     headers.set(STREAM_HEADER, exchange.name);

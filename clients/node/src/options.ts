@@ -37,7 +37,7 @@ export interface Options {
   keys?: number;
   /** The age at which an unacknowledged event is dropped. Default: an hour. Repeats end by half of `--retain` anyway. */
   giveUpMs?: number;
-  /** Bounds a token in a header. Default: 7,000 in a request, and in a reply 3,500 less its other headers. */
+  /** Bounds a token in a header. Default: 7,000 in a request and 3,500 in a reply, less the rest of its head. */
   headerBytes?: number;
   /** Seals the tokens that may reach outsiders. Default: `ROVE_CONTEXT_SECRET`, or else the cluster's. */
   secret?: string;

@@ -197,3 +197,46 @@ def test_no_level_of_deep_flows_misses_an_event_unawares(bank, key):
             assert bank.export(), level
 
     descend(0)
+
+
+@pytest.mark.parametrize("nested", [False, True])
+def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested):
+    async def pages():
+        with depot.flow(token):
+            yield
+
+    async def lines():
+        async for page in pages():
+            yield page
+
+    async def consume():
+        async for _ in lines() if nested else pages():
+            break
+        depot.emit("parcel", key, "released")
+
+    with bank.flow():
+        bank.emit("parcel", key, "paid")
+        token = bank.export()
+    asyncio.run(consume())
+    assert outcome(key) == "inconclusive"
+
+
+def test_work_that_began_under_an_abandoned_generator_keeps_its_flow(bank, depot, key):
+    async def pages():
+        with depot.flow(token):
+            yield
+
+    async def release():
+        depot.emit("parcel", key, "released")
+
+    async def consume():
+        async for _ in pages():
+            task = asyncio.create_task(release())
+            break
+        await task
+
+    with bank.flow():
+        bank.emit("parcel", key, "paid")
+        token = bank.export()
+    asyncio.run(consume())
+    assert outcome(key) == "satisfied"

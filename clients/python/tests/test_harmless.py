@@ -8,7 +8,13 @@ import pytest
 import requests
 
 import rove._carrier
+import rove._notes
 import rove.requests
+from rove._exchange import Exchange
+from rove._fields import Fields
+from rove._process import LOCK
+from rove._scope import Scope
+from rove._serving import Serving
 from rove.wsgi import _Input
 
 
@@ -26,7 +32,6 @@ def test_an_upload_is_a_file_that_is_counted(lines):
     assert reading.finish.called
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a known issue: a token is written under the one lock")
 def test_an_emit_does_not_wait_while_another_thread_writes_a_token(bank, key, monkeypatch):
     def fit_slowly(*args):
         other = threading.Thread(target=bank.emit, args=["parcel", key, "paid"])
@@ -38,3 +43,21 @@ def test_an_emit_does_not_wait_while_another_thread_writes_a_token(bank, key, mo
     fit = rove._carrier.fit
     monkeypatch.setattr(rove._carrier, "fit", fit_slowly)
     bank.export()
+
+
+@pytest.mark.parametrize("module", [rove._carrier, rove._notes])
+@pytest.mark.parametrize("way", ["message", "request", "response"])
+def test_a_header_and_its_note_are_encoded_without_the_lock(new_client, key, monkeypatch, module, way):
+    client, held, fit = new_client(header_bytes=192), [], module.fit
+    serving = Serving(client, Fields(), "127.0.0.1", "POST")
+    ways = {
+        "message": client.headers,
+        "request": lambda: Exchange(client, "http://bank", Fields(), False, set()),
+        "response": lambda: serving.stamp(Fields(), whole=True),
+    }
+    monkeypatch.setattr(module, "fit", lambda *args: held.append(LOCK._is_owned()) or fit(*args))
+    with Scope(serving.flow):
+        client.emit_all([("parcel", f"{key}{i}") for i in range(10)], "paid")
+        ways[way]()
+    assert held
+    assert not any(held)

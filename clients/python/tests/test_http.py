@@ -158,3 +158,21 @@ def test_a_file_that_emits_is_read_in_its_flow(bank, depot, key):
     with depot.flow(headers):
         depot.emit("parcel", key, "released")
     assert outcome(key) == "satisfied"
+
+
+@pytest.mark.parametrize("streams", [False, True])
+def test_a_response_carries_another_flow_that_writes_it(bank, depot, key, caller, streams):
+    other = bank.branch()
+
+    def serve(_, start_response):
+        write = start_response("200 OK", [])
+        if streams:
+            write(b"waiting")
+        other.run(bank.emit, "parcel", key, "paid")
+        other.run(write, b"paid")
+        return []
+
+    with serving(Middleware(serve, bank)) as url, depot.flow():
+        assert caller(depot).get(url).text.endswith("paid")
+        depot.emit("parcel", key, "released")
+    assert outcome(key) == "satisfied"

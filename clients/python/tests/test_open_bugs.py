@@ -1,10 +1,8 @@
 """Bugs that the README lists. Each test is expected to fail."""
 
-import asyncio
-
 import pytest
 
-from support import outcome
+from support import monitor
 from test_pools import run as run
 
 
@@ -12,22 +10,16 @@ def known_bug(wrong):
     return pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match=wrong), reason="a known issue")
 
 
-@known_bug("'satisfied' == ")
-def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key):
-    async def pages():
-        with depot.flow(token):
-            yield
-
-    async def consume():
-        async for _ in pages():
-            break
-        depot.emit("parcel", key, "released")
-
-    with bank.flow():
-        bank.emit("parcel", key, "paid")
-        token = bank.export()
-    asyncio.run(consume())
-    assert outcome(key) == "inconclusive"
+@known_bug("'satisfied'")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_a_result_that_is_never_read_hides_no_race(run):
+    program = """
+    with rove.futures.ProcessPoolExecutor(1, context) as pool, client.flow(""):
+        pool.submit(pay, "raced")
+        client.branch().run(pool.submit, int).result()  # time passes
+        release("raced")
+    """
+    run(program, raced="violated")
 
 
 @known_bug("'inconclusive'")
@@ -43,3 +35,37 @@ def test_a_childs_key_leaves_its_parents_others_sure(run):
         child.start(), child.join(), release("mine")
     """
     run(program, mine="violated")
+
+
+@known_bug("None == 1")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_a_terminated_task_that_handles_alarms_loses_no_event(run, key):
+    run("""
+    near, far = context.Pipe()
+    signal.signal(signal.SIGALRM, print)
+    send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(5) or send(link)
+    with context.Pool(1) as pool: pool.apply_async(linger, [far, ""]), near.recv()
+    os._exit(0)
+    """)
+    assert monitor(key).get("events") == 1
+
+
+@known_bug("it has outlived the signal")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_sigterm_ends_a_child_of_a_fork_in_c_that_cancels_alarms(run):
+    run("""
+    pay(""), client.flush(), time.sleep(0.1), sys.setswitchinterval(99)
+    if not ctypes.pythonapi.fork(): ctypes.pythonapi["raise"](15), signal.alarm(0), os._exit(0)
+    if not os.wait()[1]: sys.exit("it has outlived the signal")
+    """)
+
+
+@known_bug("it has waited")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_an_emit_does_not_wait_where_uwsgi_allows_no_thread(run):
+    run("""
+    sys.modules["uwsgi"] = type("uwsgi", (), {"worker_id": int, "has_threads": False})
+    if os.fork(): os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    pay("")
+    if client.stats().acked: sys.exit("it has waited")
+    """)

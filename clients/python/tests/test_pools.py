@@ -10,7 +10,7 @@ from support import PATIENCE, monitor, outcome
 
 PRELUDE = """
 import asyncio, concurrent.futures, multiprocessing, operator, os, re, signal, sys, threading, time
-import enum, rove, rove.futures, rove.wsgi
+import ctypes, enum, rove, rove.futures, rove.wsgi
 client, context = rove.Client(), multiprocessing.get_context(sys.argv[2])
 def pay(key): client.emit("parcel", sys.argv[1] + key, "paid"); return key
 def release(key): client.emit("parcel", sys.argv[1] + key, "released")
@@ -22,7 +22,8 @@ def give_up(key): sys.exit(pay(key))
 def signal_aside(pipe): threading.Thread(target=lambda: pipe.recv() or signal.raise_signal(signal.SIGTERM)).start()
 def in_flow(work, key, *tokens):
     with client.flow(*tokens): work(key); return client.export()
-def stick(pipe): pay("stuck"); pipe.send(0); re.match("(a+)+b", "a" * 99)
+def linger(pipe, *keys): list(map(pay, keys)); pipe.send(0); time.sleep(99)
+def stick(pipe): pay("stuck"); client.flush(); pipe.send(0); re.match("(a+)+b", "a" * 99)
 def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
 def handle(): signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 def signal_at_exit():
@@ -214,18 +215,29 @@ def test_a_tasks_event_between_two_writes_makes_the_reader_unsure(run):
     run(program, streamed="inconclusive")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="violated"),
-    reason="outside Linux a spawned child can't find its parent's table",
-)
-@pytest.mark.parametrize("run", ["spawn"], indirect=True)
-def test_a_spawned_child_marks_a_table_that_has_no_file(run):
+@pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
+def test_a_spawned_child_marks_its_parent_outside_linux(run):
     program = """
-    import mmap
-    rove._family.FAMILY._table = mmap.mmap(-1, len(rove._family.FAMILY._table))
+    sys.platform = "darwin"
+    rove._family.FAMILY.__init__()
+    sys.platform = "linux"
     with client.flow(""):
         child = context.Process(target=pay, args=["back"])
-        child.start(), child.join(), release("back")
+        child.start(), child.join(), release("back"), release("unpaid")
     """
-    run(program, back="inconclusive")
+    run(program, back="inconclusive", unpaid="violated")
+
+
+@pytest.mark.parametrize(
+    "task", ["pool.apply(pay, ['']); pool.apply_async(linger, [far])", "pool.apply_async(linger, [far, ''])"]
+)
+def test_a_worker_that_is_terminated_within_a_task_loses_no_event(run, key, task):
+    run(f"""
+    near, far = context.Pipe()
+    with context.Pool(1, stall) as pool:
+        {task}
+        near.recv()
+        [worker] = multiprocessing.active_children()
+    assert worker.exitcode == -signal.SIGTERM
+    """)
+    assert monitor(key).get("events") == 1

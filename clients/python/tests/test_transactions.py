@@ -142,6 +142,14 @@ def test_a_reader_follows_a_row_or_a_stored_token(db, bank, depot, key):
         assert release(depot, key) == "satisfied"
 
 
+def test_an_exported_token_has_its_transactions_later_events(db, bank, depot, key):
+    with bank.flow(), transaction(db, bank) as events:
+        text = events.export()
+        events.emit("parcel", key, "paid")
+    with depot.flow(text):
+        assert release(depot, key) == "satisfied"
+
+
 def test_the_asynchronous_calls(bank, depot, key):
     async def main():
         async with await psycopg.AsyncConnection.connect(DATABASE) as db:

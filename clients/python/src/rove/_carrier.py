@@ -72,7 +72,7 @@ class Carrier:
         self._strays.inherit()
 
     def leave(self, timeout: float) -> bool:
-        """Sends what is left as the process exits. Only this and `flush` are called without the lock."""
+        """Sends what is left as the process exits. Only this, `flush`, `spill` and `write` need no lock."""
         sender = self.sender
         with LOCK:
             sender.notes.end_all()
@@ -84,6 +84,9 @@ class Carrier:
 
     def flush(self, timeout: float) -> bool:
         return self.sender.flush(timeout)
+
+    def rest(self) -> bool:
+        return self.sender.rest()
 
     def spill(self, token: Token) -> Entries:
         return self.sender.notes.spill(token)

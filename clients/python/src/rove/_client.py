@@ -5,13 +5,14 @@ from __future__ import annotations
 import dataclasses
 import inspect
 import ssl
+import sys
 from collections.abc import Callable, Coroutine, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager
 from typing import Any, ParamSpec, TypeVar, cast
 
 from ._attrs import Key, as_name, distinct, name_each_other, to_json
 from ._carrier import Carrier
-from ._fields import REQUEST_TOKEN_BYTES, Fields, token_text
+from ._fields import REQUEST_HEAD_BYTES, Fields, token_text
 from ._flow import CURRENT, run_in
 from ._ledger import Stats
 from ._process import LOCK, PROCESS
@@ -129,16 +130,18 @@ class Client:
 
     def export(self, *, sealed: bool = False) -> str:
         """The current flow's whole past as text, for a message's body or a row. Seal it if outsiders may see it."""
-        with LOCK:
-            flow = CURRENT.get()
-            return self._carrier.write(flow, self._carrier.past(flow), sealed)
+        return self._write(sealed, sys.maxsize)
 
     def headers(self, *, sealed: bool = False) -> dict[str, str]:
         """`export` as the headers of a message. What does not fit `header_bytes` goes through the nodes."""
-        carrier, settings, flow = self._carrier, self._carrier.settings, CURRENT.get()
+        settings = self._carrier.settings
+        budget = settings.header_bytes or REQUEST_HEAD_BYTES
+        return {"rove-context": self._write(sealed or settings.always_seal, budget)}
+
+    def _write(self, sealed: bool, budget: int) -> str:
         with LOCK:
-            budget = settings.header_bytes or REQUEST_TOKEN_BYTES
-            return {"rove-context": carrier.write(flow, carrier.past(flow), sealed or settings.always_seal, budget)}
+            past = self._carrier.past(flow := CURRENT.get())
+        return self._carrier.write(flow, past, sealed, budget)
 
     def branch(self) -> Branch:
         """Starts a flow that follows the current one, and is then concurrent with it until it is joined."""

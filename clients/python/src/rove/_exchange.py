@@ -32,12 +32,12 @@ class Exchange:
             self._given = carrier.read(request[CONTEXT])
             self.upload = carrier.open_call(flow) if streams else None
             self._sent = self._given.join(carrier.past(flow))
-            budget, reference = settings.header_bytes or fields.REQUEST_TOKEN_BYTES, self.upload and self.upload.token
-            if text := carrier.write(flow, self._sent, self._sealed, budget, reference or EMPTY):
-                self.fields[CONTEXT] = text
-            if self._has_baggage:  # the service may hear more before it passes this on
-                text = carrier.write(None, self._sent, True, baggage.TOKEN_BYTES, LOST)
-                self.fields[baggage.FIELD] = baggage.with_token(request[baggage.FIELD], text)
+        if self._has_baggage:  # the service may hear more before it passes this on
+            text = carrier.write(None, self._sent, True, baggage.TOKEN_BYTES, LOST)
+            self.fields[baggage.FIELD] = baggage.with_token(request[baggage.FIELD], text)
+        budget = settings.header_bytes or fields.request_token_bytes(url, {**request, **self.fields})
+        if text := carrier.write(flow, self._sent, self._sealed, budget, self.upload.token if self.upload else EMPTY):
+            self.fields[CONTEXT] = text
         if self.upload:
             self.fields[NOTE] = fields.digest_of(self.upload.source)
 

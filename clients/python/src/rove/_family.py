@@ -15,6 +15,7 @@ import time
 import traceback
 import zlib
 from collections.abc import Iterable
+from typing import Any
 
 from ._flow import CURRENT, Origin
 from ._strays import COUNT
@@ -40,7 +41,30 @@ def _new_table() -> mmap.mmap:
             with open(ctypes.CDLL(None).memfd_create(_NAME.encode(), _CLOSE_ON_EXEC), "r+b") as file:
                 file.truncate(_SLOTS + _STAMP.size)
                 return mmap.mmap(file.fileno(), 0)
+    with contextlib.suppress(ImportError, AttributeError, OSError):
+        return _Heirloom().table
     return mmap.mmap(-1, _SLOTS + _STAMP.size)
+
+
+class _Heirloom:
+    """A table among the settings that multiprocessing passes to each child that it spawns."""
+
+    def __init__(self) -> None:
+        from multiprocessing import current_process, heap
+
+        self._arena = heap.Arena(_SLOTS + _STAMP.size)
+        self.table = self._arena.buffer
+        current_process()._config[_NAME] = self  # type: ignore[attr-defined]
+
+    def __reduce__(self) -> tuple[object, ...]:
+        from multiprocessing.context import get_spawning_popen
+
+        can_pass = type(get_spawning_popen()).__module__.startswith("multiprocessing.")
+        return (_inherit, (self._arena,)) if can_pass else (bool, ())
+
+
+def _inherit(arena: Any) -> None:
+    FAMILY._ancestors.append(arena.buffer)
 
 
 def _parent() -> int | None:
@@ -50,7 +74,7 @@ def _parent() -> int | None:
 
 
 def _tables_of(pid: int) -> list[mmap.mmap]:
-    """A child that was not forked from its parent can find its tables only on Linux."""
+    """On Linux, a child that was not forked from its parent finds its tables by itself."""
     tables = []
     with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as files:
         for path in files:

@@ -21,11 +21,11 @@ LIBRARY = "rove-stream"
 KEEPS = "keeps"
 OWN = (CONTEXT, NOTE, LIBRARY)
 
-REQUEST_TOKEN_BYTES = 7000
-"""Fits the 8 KiB that common proxies allow a line of a request."""
+REQUEST_HEAD_BYTES = 7000
+"""For a request's URL and all its headers. Tomcat allows them 8 KiB, and the rest is for what other layers add."""
 _REPLY_HEADER_BYTES = 3500
 """For all of a reply's headers. With its defaults nginx reads them into 4 KiB, or answers 502."""
-_MIN_REPLY_TOKEN_BYTES = 192
+_MIN_TOKEN_BYTES = 192
 """Holds a sealed token of two references, however long the other headers are."""
 
 _PRIVATE_SUFFIXES = (".localhost", ".local", ".localdomain", ".internal", ".svc", ".home.arpa")
@@ -65,9 +65,17 @@ def digest_of(source: str) -> str:
     return f"{zlib.crc32(source.encode(errors='surrogateescape')):08x}"
 
 
+def request_token_bytes(url: str, request: Mapping[str, str]) -> int:
+    return _room_beside(request, REQUEST_HEAD_BYTES - len(url))
+
+
 def reply_token_bytes(reply: Fields) -> int:
-    others = sum(len(name) + len(": \r\n") + len(value) for name, value in reply.items() if name not in OWN)
-    return max(_REPLY_HEADER_BYTES - others, _MIN_REPLY_TOKEN_BYTES)
+    return _room_beside(reply, _REPLY_HEADER_BYTES)
+
+
+def _room_beside(fields: Mapping[str, str], room: int) -> int:
+    others = sum(len(name) + len(": \r\n") + len(value) for name, value in fields.items() if name not in OWN)
+    return max(room - others, _MIN_TOKEN_BYTES)
 
 
 @functools.lru_cache(1024)

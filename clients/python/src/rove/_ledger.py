@@ -280,6 +280,11 @@ class Ledger:
         return self.unsent > 0 or not self._has_reported(self.counts.dropped, self.counts.filtered)
 
     @property
+    def settled(self) -> bool:
+        """Whether all is accounted for."""
+        return not (self._open or self.busy)
+
+    @property
     def urgent(self) -> bool:
         """Whether anything waits for answers: a flush, further items or a buffer that is filling."""
         filling = self.counts.buffered_bytes > self._settings.buffer_bytes / _RESERVED_SHARE

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from ._bytes import text, uint
 from ._frames import Question, encode_parts, encode_reply
 from ._text import fit
+from ._threads import LOCK
 from ._token import Entries, Name, Token, counted
 
 _MAX_NOTE_BYTES = 192 << 10
@@ -75,15 +76,22 @@ class Notes:
         return note
 
     def spill(self, token: Token) -> Entries:
-        """Puts a token in a note, or in a tree of them, and returns the reference that stands for it."""
+        """Puts a token in a note, or in a tree of them, and returns the reference that stands for it.
+
+        It takes the lock by itself, and only once a note is encoded.
+        """
         if len(token.clocks) > 1 and not fit(token, _MAX_NOTE_BYTES)[1]:
             clocks = list(token.clocks.items())
             first, second = (self.spill(Token.of(dict(half))) for half in (clocks[::2], clocks[1::2]))
             token = Token.refer({**first, **second}).join(token.rest)
-        note = self.open(lambda _: [(counted(0), token)])
-        note.end()
-        self.urgent = True
-        self._wake()
+        parts = [(counted(0), token)]
+        data = _encode(parts)
+        with LOCK:
+            note = self.open(lambda _: parts)
+            del self.unended[note.call]
+            self.keep(note.call, parts, data)
+            self.urgent = True
+            self._wake()
         return {note.source: counted(0)}
 
     def end_all(self) -> None:
@@ -91,8 +99,8 @@ class Notes:
             for note in cut:
                 note.end(note.if_cut or ())
 
-    def keep(self, call: int, parts: list[Part]) -> None:
-        data = _encode(parts)
+    def keep(self, call: int, parts: list[Part], data: bytes = b"") -> None:
+        data = data or _encode(parts)
         if data != _NO_PARTS:
             self._ended[call] = data, parts if len(data) > _WHOLE_REPLY_BYTES else None
             self._kept_bytes += len(data) + _NOTE_OVERHEAD

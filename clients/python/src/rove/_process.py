@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import os
+import signal
 import sys
 import threading
 import time
@@ -10,13 +11,9 @@ from typing import Protocol
 
 from ._family import FAMILY
 from ._reports import IN_HOOK
+from ._threads import LOCK as LOCK
 from ._threads import NATIVE, uwsgi_forbids_threads
-
-LOCK = threading.RLock()
-"""Guards all flows, notes and ledgers. Nobody waits, does I/O or runs the program's code while holding it.
-
-It is reentrant, since a signal's handler or a finalizer can run in the midst of anything.
-"""
+from ._uvicorn import Uvicorn
 
 EXIT_SECONDS = 10.0
 """How long a process waits for its last events, in all."""
@@ -35,12 +32,16 @@ class Resident(Protocol):
     def flush(self, timeout: float) -> bool:
         """Returns whether all so far was sent in time."""
 
+    def rest(self) -> bool:
+        """Returns whether no event awaits an answer. The next one calls `guard_events`."""
+
 
 class Process:
     """Once the last chance to send has come, each `emit` sends by itself. So none returns with its event in doubt."""
 
     def __init__(self) -> None:
         self.residents: set[Resident] = set()
+        self.uvicorn = Uvicorn(lambda: self.leave(last_chance=False))
         self._sigterm = None
         with contextlib.suppress(ImportError, AttributeError):  # an interpreter may lack ctypes or its symbols
             from ._sigterm import Sigterm
@@ -104,8 +105,21 @@ class Process:
 
     def guard_events(self) -> None:
         """Sees to it that a SIGTERM with no handler waits for the events that are unsent."""
-        if self._sigterm and not (self._in_task or self._has_left):
+        self.uvicorn.watch()
+        if self._sigterm and not (self._has_left or self._task_may_hang()):
             self._sigterm.stand_by()
+
+    def expose_task(self) -> None:
+        """Lets SIGTERM end a pool's task at once if that loses nothing, since the task may get stuck in C."""
+        if self._sigterm and self._in_task:
+            with LOCK:
+                is_idle = all(resident.rest() for resident in self.residents)
+                if self._in_task and not self._in_leave and (is_idle or self._task_may_hang()):
+                    self._sigterm.stand_down()
+
+    def _task_may_hang(self) -> bool:
+        """Whether the alarm that backs a postponed SIGTERM would leave a stuck task alive, and its pool waiting."""
+        return self._in_task and signal.getsignal(signal.SIGALRM) != signal.SIG_DFL
 
     def watch_multiprocessing(self) -> None:
         """Its children skip `atexit`. They run its own finalizers, which each forgets as it starts."""
@@ -158,12 +172,12 @@ class Process:
 
     def _begin_task(self) -> None:
         self._in_task = True
-        if self._sigterm:
-            self._sigterm.stand_down()
+        self.expose_task()
 
     def _end_task(self) -> None:
-        self._in_task = False
-        self.guard_events()
+        with LOCK:
+            self._in_task = False
+            self.guard_events()
         if not self._sigterm:
             self._flush()
 

@@ -67,6 +67,11 @@ class Sender:
             with contextlib.suppress(OSError, RuntimeError):  # the next call tries again, and a flush needs no thread
                 self._start()
 
+    def rest(self) -> bool:
+        """Returns whether nothing awaits an answer. The caller holds the lock, and may restore SIGTERM's default."""
+        self._unguarded = True
+        return self.ledger.settled
+
     def _start(self) -> None:
         bell = self._bell = self._bell or Bell()
         bell.start()
@@ -108,6 +113,7 @@ class Sender:
             with LOCK:
                 self.ledger.flushes.remove(flush)
                 flushed = self.ledger.is_flushed(flush)
+        PROCESS.expose_task()
         self.reports.deliver()
         return flushed
 
@@ -187,6 +193,7 @@ class Sender:
             assert self._link
             self._complain(self._link.connection, error)
             self._end_link(farewell=False)
+        PROCESS.expose_task()
         if self.ledger.flushes:
             with self._progress:
                 self._progress.notify_all()

@@ -56,7 +56,7 @@ class Serving:
                 past = past.join(self._received)
             if released:
                 past = past.with_references_lost().join(EMPTY if whole else LOST)
-            text = carrier.write(flow, past, sealed, budget, self._call.token if self._call else EMPTY)
+        text = carrier.write(flow, past, sealed, budget, self._call.token if self._call else EMPTY)
         own = {CONTEXT: text, NOTE: self._call and fields.digest_of(self._call.source), LIBRARY: "whole"}
         if self._cacheable and (echoes or not sealed):
             own["vary"] = "Rove-Context, Rove-Stream"

@@ -78,8 +78,9 @@ class Sigterm:
 
     def stand_down(self) -> None:
         """Restores the default, and obeys any signal that has come."""
-        if self._handler and _get_handler() == self._handler:
-            _set_handler(None)
+        if self._handler:  # as in `stand_by`, with no bytecode between the check and the change; False is the default
+            is_replaced = map(partial(operator.ne, self._handler), map(operator.call, [_get_handler]))
+            list(map(_set_handler, filter(operator.not_, is_replaced)))
         if self._sockets and _has_rung(self._sockets[0]):
             _obey()
 

@@ -9,6 +9,12 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from typing import Any
 
+LOCK = threading.RLock()
+"""Guards all flows, notes and ledgers. Nobody waits, does I/O or runs the program's code while holding it.
+
+It is reentrant, since a signal's handler or a finalizer can run in the midst of anything.
+"""
+
 _TLS_SECONDS = 5.0
 _LOOKUP_SECONDS = 0.25
 """An older lookup is waiting for the network, and holds no lock."""

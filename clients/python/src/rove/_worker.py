@@ -1,6 +1,6 @@
 """Tells when a worker of `multiprocessing.Pool` is between tasks. See journal/pools-of-processes.md.
 
-The pool ends its workers with SIGTERM. One that is between tasks should first send its events, while a task that is
+The pool ends its workers with SIGTERM. A worker should first send its events, while a task that has none and is
 stuck must end at once.
 """
 

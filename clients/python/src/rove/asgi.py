@@ -7,7 +7,7 @@ from typing import Any
 from ._client import Client
 from ._fields import OWN, Fields
 from ._flow import CURRENT
-from ._process import EXIT_SECONDS
+from ._process import EXIT_SECONDS, PROCESS
 from ._reading import Reading
 from ._scope import Scope
 from ._serving import MARKER, Serving
@@ -49,7 +49,7 @@ class Middleware:
 
     async def _live(self, scope: _Message, receive: _Receive, send: _Send) -> None:
         """Sends the last events at the shutdown. uvicorn then ends by the signal that it got, which skips `atexit`."""
-        listens = False
+        listens, PROCESS.uvicorn.has_lifespan = False, True
 
         async def listen() -> _Message:
             nonlocal listens

@@ -15,6 +15,8 @@ import java.nio.charset.Charset;
 
 /** Tells a {@link Reply} of all that a servlet does to its response, and holds nothing back. */
 final class CountedResponse extends HttpServletResponseWrapper {
+  private static final StackWalker STACK = StackWalker.getInstance();
+
   private final Reply reply;
   private Bytes stream;
   private Chars chars;
@@ -93,10 +95,29 @@ final class CountedResponse extends HttpServletResponseWrapper {
 
   @Override
   public PrintWriter getWriter() throws IOException {
+    if (STACK.walk(frames -> frames.skip(1).limit(1).anyMatch(CountedResponse::endsForward)) && suspend()) {
+      return new PrintWriter(Writer.nullWriter());
+    }
     PrintWriter out = super.getWriter();
     if (chars == null || chars.base != out) chars = new Chars(out);
     chars.charset = Charset.forName(getCharacterEncoding());
     return chars.printer;
+  }
+
+  /** After a forward, Tomcat closes the writer of a wrapped response, which sends it. Its own it only suspends. */
+  private static boolean endsForward(StackWalker.StackFrame caller) {
+    return caller.getClassName().equals("org.apache.catalina.core.ApplicationDispatcher");
+  }
+
+  /** Does what Tomcat would have done without this wrapper. Returns false if there is another beneath it. */
+  private boolean suspend() {
+    reply.write(0);
+    try {
+      getResponse().getClass().getMethod("finish").invoke(getResponse());
+      return true;
+    } catch (ReflectiveOperationException e) {
+      return false;
+    }
   }
 
   private final class Bytes extends ServletOutputStream {

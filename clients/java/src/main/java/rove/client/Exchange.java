@@ -36,25 +36,26 @@ final class Exchange {
     upload = streamed ? new Call(tokens, flow, 0) : null;
   }
 
-  /** The fields to set in a request. An empty one is to be removed. */
-  Map<String, String> stamp(Fields request, Audience to) {
-    return stamp(request, to, null);
+  /** The fields to set in a request whose URL and other fields take so many bytes. An empty one is to be removed. */
+  Map<String, String> stamp(Fields request, int headBytes, Audience to) {
+    return stamp(request, headBytes, to, null);
   }
 
   /** The same for a request that may be repeated unseen, with the reference to its refusals, or null. */
-  Map<String, String> stamp(Fields request, Audience to, Entry reference) {
+  Map<String, String> stamp(Fields request, int headBytes, Audience to, Entry reference) {
     refusals = reference;
     given = tokens.receive(request.get(Fields.CONTEXT));
     sent = given.join(tokens.past(flow));
     Token whole = reference == null ? sent : sent.join(Token.refer(reference));
     Map<String, String> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    fields.put(Fields.CONTEXT, tokens.text(flow, whole, upload, to, tokens.requestBudget()));
     fields.put(Fields.NOTE, upload == null ? "" : Fields.digest(upload.reference()));
     fields.put(Fields.STREAM, Fields.KEEPS);
     if (baggage) {
       String text = tokens.text(flow, sent.join(Token.LOST), null, Audience.ANYONE, Baggage.TOKEN_BYTES);
       fields.put(Baggage.FIELD, Baggage.with(request.get(Baggage.FIELD), text));
     }
+    int budget = tokens.requestBudget(headBytes + fields.getOrDefault(Baggage.FIELD, "").length());
+    fields.put(Fields.CONTEXT, tokens.text(flow, whole, upload, to, budget));
     return fields;
   }
 

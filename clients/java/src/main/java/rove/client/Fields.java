@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 
 /** The header of an HTTP message, whichever library has it. */
 interface Fields {
@@ -23,6 +24,12 @@ interface Fields {
   /** Those lines as one, which is empty if there are none. */
   default String get(String name) {
     return String.join(",", lines(name));
+  }
+
+  /** The bytes that some fields take, without rove's own. */
+  default int size(Set<String> names) {
+    return names.stream().filter(name -> !isOwn(name))
+        .flatMapToInt(name -> lines(name).stream().mapToInt(value -> name.length() + value.length() + ": \r\n".length())).sum();
   }
 
   /** Names a reference in {@link #NOTE}, and tells an outsider nothing. */

@@ -71,7 +71,9 @@ final class HttpJourney<T> implements BodyHandler<T> {
     answered = false;
     exchange = new Exchange(rove, flow, target, streamed != null);
     watch = challenges == null ? null : challenges.watch(uri);
-    Map<String, String> fields = exchange.stamp(request.headers()::allValues, audience, watch == null ? null : watch.reference());
+    Fields head = request.headers()::allValues;
+    int headBytes = uri.toASCIIString().length() + head.size(request.headers().map().keySet());
+    Map<String, String> fields = exchange.stamp(head, headBytes, audience, watch == null ? null : watch.reference());
     HttpRequest.Builder stamped = HttpRequest.newBuilder(request, (name, value) -> !fields.containsKey(name));
     fields.forEach((name, value) -> {
       if (!value.isEmpty()) stamped.header(name, value);

@@ -134,7 +134,7 @@ public final class Options {
     return this;
   }
 
-  /** Bounds a token in a header. The default is 7,000 in a request, and in a response 3,500 less its other headers. */
+  /** Bounds a token in a header. The default is 7,000 in a request and 3,500 in a response, less the rest of its head. */
   public Options headerBytes(int bytes) {
     headerBytes = atLeast(Tokens.KEY_BYTES, bytes, "headerBytes");
     return this;

@@ -156,11 +156,7 @@ final class Reply {
   }
 
   private int otherBytes() {
-    int size = 0;
-    for (String name : new HashSet<>(response.getHeaderNames())) {
-      if (Fields.isOwn(name)) continue;
-      for (String value : response.getHeaders(name)) size += name.length() + value.length() + ": \r\n".length();
-    }
-    return size;
+    Fields fields = name -> List.copyOf(response.getHeaders(name));
+    return fields.size(new HashSet<>(response.getHeaderNames()));
   }
 }

@@ -101,7 +101,7 @@ public final class Rove implements AutoCloseable {
   /** The current flow's token within {@link Options#headerBytes}. What does not fit goes through the nodes. */
   public String header() {
     Flow flow = Flow.current();
-    return tokens.text(flow, tokens.past(flow), null, Audience.INSIDERS, tokens.requestBudget());
+    return tokens.text(flow, tokens.past(flow), null, Audience.INSIDERS, tokens.requestBudget(0));
   }
 
   /**

@@ -72,7 +72,8 @@ public final class RoveOkHttp {
     Response response;
     try {
       Request.Builder stamped = request.newBuilder();
-      exchange.stamp(request::headers, to).forEach((name, value) -> {
+      Fields head = request::headers;
+      exchange.stamp(head, url.toString().length() + head.size(request.headers().names()), to).forEach((name, value) -> {
         stamped.removeHeader(name);
         if (!value.isEmpty()) stamped.addHeader(name, value);
       });

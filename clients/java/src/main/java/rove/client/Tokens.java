@@ -12,12 +12,12 @@ final class Tokens {
   static final String NO_FLOW = "its thread is in no flow; use RoveFilter, Rove.importFlow or Flow.fork,"
       + " and wrap executors with Flow.carrying";
 
-  /** Fits the 8 KiB that common proxies allow a line of a request. */
+  /** For a request's URL and all its headers. Tomcat allows them 8 KiB, and the rest is for what other layers add. */
   private static final int REQUEST_BYTES = 7000;
   /** For all of a response's headers. With its defaults nginx reads them into 4 KiB, or answers 502. */
   private static final int RESPONSE_BYTES = 3500;
   /** Holds a sealed token of two references, however long the other headers are. */
-  private static final int MIN_RESPONSE_BYTES = 192;
+  private static final int MIN_TOKEN_BYTES = 192;
   /** Bounds the sealed tokens that wait for the cluster's secret. */
   private static final int MAX_UNOPENED_BYTES = 4 << 20;
 
@@ -71,12 +71,12 @@ final class Tokens {
     return token.with(wide.stream().map(clock -> clock.with(reference)).toList());
   }
 
-  int requestBudget() {
-    return settings.headerBytes() > 0 ? settings.headerBytes() : REQUEST_BYTES;
+  int requestBudget(int otherBytes) {
+    return settings.headerBytes() > 0 ? settings.headerBytes() : Math.max(REQUEST_BYTES - otherBytes, MIN_TOKEN_BYTES);
   }
 
   int responseBudget(int otherBytes) {
-    return settings.headerBytes() > 0 ? settings.headerBytes() : Math.max(RESPONSE_BYTES - otherBytes, MIN_RESPONSE_BYTES);
+    return settings.headerBytes() > 0 ? settings.headerBytes() : Math.max(RESPONSE_BYTES - otherBytes, MIN_TOKEN_BYTES);
   }
 
   /** A flow's token as text within a budget, with the reference to a call or null. What does not fit goes in a note. */

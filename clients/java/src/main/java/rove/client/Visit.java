@@ -16,6 +16,8 @@ final class Visit implements AsyncListener {
 
   private int depth;
   private volatile boolean asynchronous;
+  /** The program's listeners that may yet emit in onComplete. The visit listens before them all, and after each. */
+  private int listeners;
 
   Visit(Tokens tokens, HttpServletRequest request, HttpServletResponse response) {
     Fields fields = name -> Collections.list(request.getHeaders(name));
@@ -50,7 +52,7 @@ final class Visit implements AsyncListener {
   }
 
   synchronized void endDispatch() {
-    if (--depth == 0 && !asynchronous) end();
+    if (--depth == 0 && !asynchronous) endUnlessHeard();
   }
 
   /** Keeps the visit going after its dispatch. Returns a context that carries the flow, and that shows the end in time. */
@@ -60,7 +62,12 @@ final class Visit implements AsyncListener {
     return Proxies.around(AsyncContext.class, context, (method, args, proceed) -> {
       switch (method.getName()) {
         case "start" -> args.set(0, Flow.bindTo(flow, Runnable.class, (Runnable) args.get(0)));
-        case "addListener" -> args.set(0, Flow.bindTo(flow, AsyncListener.class, (AsyncListener) args.get(0)));
+        case "addListener" -> {
+          args.set(0, Flow.bindTo(flow, AsyncListener.class, (AsyncListener) args.get(0)));
+          proceed.call();
+          listenAgain(context);
+          return null;
+        }
         case "complete" -> complete();
         default -> { }
       }
@@ -68,10 +75,23 @@ final class Visit implements AsyncListener {
     });
   }
 
+  private synchronized void listenAgain(AsyncContext context) {
+    context.addListener(this);
+    listeners++;
+  }
+
   /** Within a dispatch, the container completes the response only once that has returned. */
   private synchronized void complete() {
     asynchronous = false;
-    if (depth == 0) end();
+    if (depth == 0) endUnlessHeard();
+  }
+
+  private void endUnlessHeard() {
+    if (listeners == 0) {
+      end();
+    } else {
+      reply.write(0);
+    }
   }
 
   private void end() {
@@ -80,8 +100,12 @@ final class Visit implements AsyncListener {
   }
 
   @Override
-  public void onComplete(AsyncEvent event) {
-    end();
+  public synchronized void onComplete(AsyncEvent event) {
+    if (listeners == 0) {
+      end();
+    } else {
+      listeners--;
+    }
   }
 
   /** The container is about to answer by itself. */
@@ -93,6 +117,9 @@ final class Visit implements AsyncListener {
   @Override
   public void onError(AsyncEvent event) {}
 
+  /** A new cycle has none of the last one's listeners. */
   @Override
-  public void onStartAsync(AsyncEvent event) {}
+  public synchronized void onStartAsync(AsyncEvent event) {
+    listeners = 0;
+  }
 }

@@ -1,6 +1,7 @@
 package rove.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import jakarta.servlet.DispatcherType;
@@ -20,8 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A wrapped client or servlet behaves as it does unwrapped. */
 class HarmlessTest extends WithNode {
-  private static final String FIXED = "the known bug no longer shows: make this an ordinary test";
-
   private static HttpRequest.Builder to(String url) {
     return HttpRequest.newBuilder(URI.create(url));
   }
@@ -42,34 +41,32 @@ class HarmlessTest extends WithNode {
   }
 
   @Test
-  void knownBugATokenLeavesTomcatNoRoomForALongBearerToken(@TempDir Path directory) throws Exception {
+  void aTokenLeavesTomcatRoomForALongBearerToken(@TempDir Path directory) throws Exception {
     Rove shop = node.client();
     try (Server server = new Server(directory).serve("/", (request, response) -> { })) {
       HttpRequest request = to(server.start()).header("Authorization", "x".repeat(1500)).build();
       HttpClient client = new RoveHttpClient(shop, HttpClient.newBuilder());
       Flow.fork().run(() -> {
-        int status = 200;
-        for (int i = 0; i < 300 && status == 200; i++) {
+        for (int i = 0; i < 300; i++) {
           shop.emit("parcel", String.format("%036d", i), "paid");
-          status = client.send(request, BodyHandlers.discarding()).statusCode();
+          assertEquals(200, client.send(request, BodyHandlers.discarding()).statusCode());
         }
-        assertEquals(400, status, FIXED);
       });
     }
   }
 
   @Test
-  void knownBugAForwardAnswersBeforeTheFiltersHaveEnded(@TempDir Path directory) throws Exception {
-    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+  void aForwardAnswersOnlyOnceTheFiltersHaveEnded(@TempDir Path directory) throws Exception {
+    CompletableFuture<Boolean> early = new CompletableFuture<>();
     try (Server server = new Server(directory).filter("/*", new RoveFilter(node.client()))) {
       server.filter("/*", (request, response, chain) -> {
         chain.doFilter(request, response);
-        if (request.getDispatcherType() == DispatcherType.REQUEST) answered.completeOnTimeout(false, 30, TimeUnit.SECONDS).join();
+        if (request.getDispatcherType() == DispatcherType.REQUEST) early.completeOnTimeout(false, 1, TimeUnit.SECONDS).join();
       });
       server.serve("/view", (request, response) -> response.getWriter().print("paid"));
       server.serve("/pay", (request, response) -> request.getRequestDispatcher("/view").forward(request, response));
       assertEquals("paid", HttpClient.newHttpClient().send(to(server.start() + "/pay").build(), BodyHandlers.ofString()).body());
-      assertTrue(answered.complete(true), FIXED);
+      assertFalse(early.complete(true));
     }
   }
 }

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletRequest;
 import java.io.PrintWriter;
@@ -235,6 +237,66 @@ class HttpTest extends WithNode {
       request.startAsync().complete();
       pay();
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"at once", "in a thread", "by a dispatch"})
+  void anEventInOnCompleteIsCarried(String ending) throws Exception {
+    server.serve("/bank/view", (request, response) -> { });
+    assertCarried(200, (request, response) -> {
+      var context = request.startAsync();
+      context.addListener(onComplete(() -> { }));
+      context.addListener(onComplete(this::pay));
+      switch (ending) {
+        case "at once" -> context.complete();
+        case "in a thread" -> context.start(context::complete);
+        default -> context.dispatch("/bank/view");
+      }
+    });
+  }
+
+  @Test
+  void aStreamWithAListenerIsCarriedOverTwoAsynchronousCycles() throws Exception {
+    server.serve("/bank/view", (request, response) -> {
+      var context = request.startAsync();
+      response.flushBuffer();
+      pay();
+      response.getWriter().print("paid");
+      context.start(context::complete);
+    });
+    assertCarried(200, (request, response) -> {
+      request.startAsync().addListener(onComplete(() -> { }));
+      request.getAsyncContext().dispatch("/bank/view");
+    });
+  }
+
+  private static AsyncListener onComplete(Runnable work) {
+    return new AsyncListener() {
+      @Override
+      public void onComplete(AsyncEvent event) {
+        work.run();
+      }
+
+      @Override
+      public void onTimeout(AsyncEvent event) {}
+
+      @Override
+      public void onError(AsyncEvent event) {}
+
+      @Override
+      public void onStartAsync(AsyncEvent event) {}
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "text", "bytes"})
+  void aForwardCarriesItsTargetsLastEvent(String body) throws Exception {
+    server.serve("/bank/view", (request, response) -> {
+      if (body.equals("text")) response.getWriter().print("ok");
+      if (body.equals("bytes")) response.getOutputStream().write(1);
+      pay();
+    });
+    assertCarried(200, (request, response) -> request.getRequestDispatcher("/bank/view").forward(request, response));
   }
 
   @ParameterizedTest
