@@ -2,12 +2,15 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
+	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -25,4 +28,52 @@ func TestMaxBytesReaderClosesTheConnectionUnderTheMiddleware(t *testing.T) {
 		t.Fatal(err)
 	}
 	known.Bug(t, closes(h.caller.Middleware(limited)), "stays open")
+}
+
+// toServer sends every request to one test server, whatever host it names.
+type toServer string
+
+func (s toServer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.URL.Host = strings.TrimPrefix(string(s), "http://")
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestAPublicHostsFirstResponseIsDoubtedIfItWasReplaced(t *testing.T) {
+	h, ctx := newHops(t), client.Fork(t.Context())
+	h.drain(fetch(ctx, h.caller.Transport(toServer(h.replacing(h.handler(served.pay)))), "http://bank.example/?502", nil))
+	known.Bug(t, h.releaseFollows(ctx, "missing"), `follows ""`)
+}
+
+func (h *hops) releaseFollows(ctx context.Context, want string) error {
+	h.process(client.Options{}).Emit(ctx, "parcel", "P1", "released")
+	flush(h.clients...)
+	if past := strings.Join(h.node.Past("P1", "released"), " "); past != want {
+		return fmt.Errorf("the release follows %q", past)
+	}
+	return nil
+}
+
+// answerTo returns the header that a caller with no library gets for a GET.
+func (h *hops) answerTo(ctx context.Context) http.Header {
+	request := must(http.NewRequestWithContext(ctx, http.MethodGet, h.service(func(served) {}), nil))
+	request.Header.Set(client.HeaderName, h.caller.Header(ctx))
+	response := must(http.DefaultClient.Do(request))
+	h.drain(response)
+	return response.Header
+}
+
+func TestACacheThatIgnoresVaryReplaysNoCallersPast(t *testing.T) {
+	h := newHops(t)
+	stored := h.answerTo(h.caller.Emit(t.Context(), "parcel", "P1", "paid"))
+	known.Bug(t, h.releaseFollows(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), ""), `follows "paid"`)
+}
+
+func TestACallerWithNoLibraryGetsItsTokenBackFromACache(t *testing.T) {
+	h := newHops(t)
+	ctx, stored := h.caller.Emit(t.Context(), "parcel", "P1", "paid"), h.answerTo(t.Context())
+	if strings.Contains(stored.Get("Vary"), client.HeaderName) {
+		stored = h.answerTo(ctx)
+	}
+	known.Bug(t, h.releaseFollows(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), "paid"), `follows ""`)
 }

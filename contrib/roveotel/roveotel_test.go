@@ -3,6 +3,7 @@ package roveotel_test
 import (
 	"context"
 	"encoding/base64"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -192,4 +193,28 @@ func TestExtractInsideTheMiddlewareMakesNoEcho(t *testing.T) {
 			t.Errorf("the response has the token %q", token)
 		}
 	}
+}
+
+func TestExtractInsideTheMiddlewareLeavesAnUploadsReaderSure(t *testing.T) {
+	fleet := localtest.NewFleet(t, rules)
+	caller, callee, ctx := fleet.Client(), fleet.Client(), client.Fork(t.Context())
+	server := httptest.NewServer(callee.Middleware(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		extracted := roveotel.Propagator(callee).Extract(r.Context(), propagation.HeaderCarrier(r.Header))
+		_, _ = io.Copy(io.Discard, r.Body)
+		callee.Emit(extracted, "parcel", "P1", "paid")
+	})))
+	defer server.Close()
+	body, upload := io.Pipe()
+	go func() {
+		defer upload.Close()
+		_, _ = io.WriteString(upload, "clearing")
+		caller.Emit(ctx, "parcel", "P1", "cleared")
+		_, _ = io.WriteString(upload, "cleared")
+	}()
+	response, err := caller.Transport(nil).RoundTrip(httptest.NewRequestWithContext(ctx, http.MethodPost, server.URL, body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	fleet.Want("P1", verdict.Satisfied, "there")
 }

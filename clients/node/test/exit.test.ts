@@ -279,16 +279,23 @@ test("a listener for exit may emit many events", async (t) => {
   assert.equal(new Set(node.events.map((e) => e.seq)).size, 5000);
 });
 
+const isKnown = (flag: string): boolean => process.allowedNodeEnvironmentFlags.has(flag);
+const NO_THREADS = [
+  ["--permission", "--experimental-permission"].find(isKnown)!,
+  "--allow-fs-read=*",
+  ...["--allow-net"].filter(isKnown),
+];
+
+test("known bug: process.exit() loses the events of a program that may start no thread", async (t) => {
+  const node = await FakeNode.start(t);
+  assert.match(await runAndEnd(`emit("paid"); process.exit();`, [node.url], "", NO_THREADS), /unsent/);
+  assert.deepEqual(typesAt(node), [], "the known bug no longer shows");
+});
+
 test("a program that may start no thread loses no event", async (t) => {
   const node = await FakeNode.start(t);
-  const known = (flag: string): boolean => process.allowedNodeEnvironmentFlags.has(flag);
-  const flags = [
-    ["--permission", "--experimental-permission"].find(known)!,
-    "--allow-fs-read=*",
-    ...["--allow-net"].filter(known),
-  ];
   assert.doesNotMatch(
-    await runAndEnd(`emit("paid"); await rove.flush(); emit("released");`, [node.url], "", flags),
+    await runAndEnd(`emit("paid"); await rove.flush(); emit("released");`, [node.url], "", NO_THREADS),
     /unsent/,
   );
   assert.deepEqual(typesAt(node), ["paid", "released"]);
@@ -334,4 +341,11 @@ test("the events of a worker thread that was terminated are reported", async (t)
   node.policy = () => undefined;
   const work = `${workerThat("await rove.flush();", node.url)} await worker.terminate(); process.exit();`;
   assert.match(await runAndEnd(work, [node.url]), /1 of worker threads/);
+});
+
+test("known bug: a main thread that has not imported the package ends with no word of a worker's events", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  const stderr = await runAndEnd("", [node.url], `${workerThat("await rove.flush();", node.url)} process.exit();`);
+  assert.doesNotMatch(stderr, /unsent/, "the known bug no longer shows");
 });

@@ -1,9 +1,12 @@
 package httpapi
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/verify/known"
 )
 
 // A client whose stream broke can't know whether its last count arrived.
@@ -23,4 +26,17 @@ func TestRepeatedCountOfDropsCountsOnce(t *testing.T) {
 		s.expect(0, clientproto.Acked)
 	}
 	s.contains(s.get("/metrics", 200), "\nrove_events_dropped_total 130\n")
+}
+
+func TestACountOfDropsThatIsRepeatedToAnotherNodeCountsOnce(t *testing.T) {
+	var broken error
+	for i := range 2 {
+		s := start(t).dial()
+		s.write(clientproto.AppendDrops(nil, clientproto.DropCount{New: 7, Total: 7, Process: "a"}))
+		s.expect(0, clientproto.Acked)
+		if i > 0 && strings.Contains(s.get("/metrics", 200), "\nrove_events_dropped_total 7\n") {
+			broken = errors.New("the second node counts them too")
+		}
+	}
+	known.Bug(t, broken, "counts them too")
 }
