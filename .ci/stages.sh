@@ -58,15 +58,9 @@ stage_lint() {
 	done
 }
 
-# With -count=1, since the cache does not see changes to a binary that a test builds.
-stage_gate() { go test -exec "$PWD/.ci/niced" -count=1 -short ./...; }
+stage_gate() { .ci/suite -short; }
 
-stage_tests() {
-	export ROVE_PYTHON=$old_python/bin/python
-	for module in $modules; do
-		go test -C "$module" -exec "$PWD/.ci/niced" -count=1 -timeout 2h ./...
-	done
-}
+stage_tests() { ROVE_PYTHON=$old_python/bin/python .ci/suite; }
 
 stage_nodejs() {
 	for version in $node_versions; do
