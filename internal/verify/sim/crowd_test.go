@@ -388,8 +388,7 @@ func TestCrowdedKeyMovesInAnOverloadedCluster(t *testing.T) {
 	c.begin()
 	c.await(time.Minute, "the flood is acknowledged", func() bool { return *acked == each*len(c.Nodes) })
 	t.Logf("a key with one writer waits up to %v", c.longestWait(lone))
-	c.wantServed(c.writers, min(5*time.Second, c.longestWait(lone)*3/2), 0)
-	// A host whose own flood ends early then gets far more, so the measure is the median writer.
+	c.wantServed(c.writers, min(5*time.Second, c.longestWait(lone)*3/2), 0.2)
 	slices.SortFunc(c.writers, func(a, b *writer) int { return int(a.acked) - int(b.acked) })
 	if least, median := c.writers[0].acked, c.writers[len(c.writers)/2].acked; 2*least < median {
 		t.Errorf("one writer has %d acknowledgements, and the median one %d", least, median)

@@ -174,7 +174,7 @@ func TestTheFerryCarriesWhatDirectFramesCannot(t *testing.T) {
 	for _, c := range []struct {
 		rate, deferrable float64
 		p99              time.Duration
-	}{{100_000, 0, 150 * ms}, {100_000, 1, 150 * ms}, {300_000, 1, time.Minute}} {
+	}{{100_000, 0, 150 * ms}, {100_000, 1, 150 * ms}, {300_000, 1, 400 * ms}} {
 		t.Run(fmt.Sprint(c.rate, c.deferrable), func(t *testing.T) {
 			t.Parallel()
 			f, frames := runTrial(t, Trial{

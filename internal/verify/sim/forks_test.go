@@ -99,7 +99,7 @@ func TestAnUndeclaredBackupFromBeforeARestoreStops(t *testing.T) {
 			}
 			s.recoverAt(s.Nodes[3])
 		}
-		s.await(time.Minute, "the others are one cluster", s.Healthy)
+		s.await(0, "the others are one cluster", s.Healthy)
 		s.wantMonitor(s.Nodes[3], "k", request.Inconclusive, 2)
 	}
 }

@@ -295,6 +295,12 @@ func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
 		"with thousands":          {3000, false, cut},
 		"a link has a queue":      {200, false, func(first *Node, _ bool) { first.Sick.Delay = 1200 * ms }},
 		"a link has a long queue": {200, false, func(first *Node, _ bool) { first.Sick.Delay = 2500 * ms }},
+		"the letters fill the links": {600, false, func(first *Node, on bool) {
+			if w := first.world; on {
+				w.ByteTime = 200 * time.Microsecond
+				w.After(time.Second, func() { w.ByteTime = 0 })
+			}
+		}},
 	} {
 		for _, form := range []string{"expect: answer", "expect: answer, order: any", `until: 'count("answer") > 0'`} {
 			t.Run(fault+"/"+form, func(t *testing.T) {
