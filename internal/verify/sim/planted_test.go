@@ -8,8 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"rove.example/rove/internal/verify/short"
 )
@@ -726,22 +729,30 @@ func TestSimulatorFindsPlantedBugs(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	binary := buildMutant(t, ".", "test", "-c", "-vet=off")
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0)/4 + 1) // a random run takes all cores, and a script one
 	for _, b := range bugs {
 		for _, test := range b.tests {
-			t.Run(b.name+"/"+test, func(t *testing.T) {
-				only := "-test.run=^" + test + "$"
-				if out, code := runMutant(t, binary, b.beside, only, "-seeds=2"); code != 0 {
-					t.Fatalf("it fails without the bug:\n%s", out)
-				}
-				out, code := runMutant(t, binary, b.beside+" "+b.name, only, "-seeds=3000", "-failures=1")
-				stopped := code == 2 && b.stops != "" // only random runs recover from a panic
-				if code != 1 && !stopped || !strings.Contains(out, "--- FAIL: "+test) || !strings.Contains(out, b.stops) {
-					t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
-				}
-				t.Logf("%.300s", out)
+			runs.Go(func() error {
+				t.Run(b.name+"/"+test, func(t *testing.T) { b.wantFoundBy(t, binary, test) })
+				return nil
 			})
 		}
 	}
+	_ = runs.Wait()
+}
+
+func (b bug) wantFoundBy(t *testing.T, binary, test string) {
+	only := "-test.run=^" + test + "$"
+	if out, code := runMutant(t, binary, b.beside, only, "-seeds=2"); code != 0 {
+		t.Fatalf("it fails without the bug:\n%s", out)
+	}
+	out, code := runMutant(t, binary, b.beside+" "+b.name, only, "-seeds=3000", "-failures=1")
+	stopped := code == 2 && b.stops != "" // only random runs recover from a panic
+	if code != 1 && !stopped || !strings.Contains(out, "--- FAIL: "+test) || !strings.Contains(out, b.stops) {
+		t.Fatalf("no check failed, and the exit code is %d:\n%s", code, out)
+	}
+	t.Logf("%.300s", out)
 }
 
 func TestRandomFaultsWithLongFolds(t *testing.T) {
