@@ -26,7 +26,7 @@ func (s *Set) ClashesOnKeys(name string, theirs *Entity, inForce *Set) (clashes 
 		switch rule, now := e.Rule(had.Name), newest.Rule(had.Name); {
 		case had.Set != name && rule != nil && rule.Identity() != had.Identity():
 			note(rule.Line, had.Name, "choose another name, or "+remedy, "the set %q still has a rule of this name on existing keys of %.80q", had.Set)
-		case had.Set == name && rule == nil && now != nil && now.Set != name && !theirs.Withdrawn(had) && !e.renames(had):
+		case had.Set == name && rule == nil && now != nil && now.Set != name && !theirs.Withdrawn(had) && !e.renames(theirs, had):
 			note(1, had.Name, remedy+", or keep the rule here under another name until then",
 				"this rule has moved to the set %q, and existing keys of %.80q would lose it", now.Set)
 		}
@@ -59,9 +59,9 @@ func (e *Entity) owner() string {
 	return e.Owner
 }
 
-// renames reports whether e, which may be nil, has a rule that judges just like another.
-func (e *Entity) renames(had *Rule) bool {
-	return slices.ContainsFunc(e.AllRules(), func(r *Rule) bool { return r.meaning == had.meaning && r.Shadow == had.Shadow })
+// renames reports whether e, which may be nil, has a rule that differs from one of theirs only in its name.
+func (e *Entity) renames(theirs *Entity, had *Rule) bool {
+	return slices.ContainsFunc(e.AllRules(), func(r *Rule) bool { return e.describeRule(r.Name) == theirs.describeRule(had.Name) })
 }
 
 // Part is one rule of an entity, or its own fields if Rule is empty.
