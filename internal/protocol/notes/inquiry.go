@@ -37,9 +37,8 @@ type inquiry struct {
 	event.Subject
 	after    []event.ID // as it was sent
 	giveUpAt time.Duration
-	// These are set if the event's home asks.
+	// storedAt is set if the event's home asks.
 	storedAt time.Duration
-	shard    int
 	// done, if set, is called in place of the host.
 	done func()
 
@@ -143,7 +142,7 @@ func (n *Notes) AskAtHome(name string, questions []monitor.Question) {
 				all.forHomes = map[event.Subject]bool{}
 			}
 			all.forHomes[s] = true
-			n.goOn(n.begin(&inquiry{storedAt: x.Since, shard: n.env.View.ShardOf(name)}, s, x.After, max(giveUpAt, n.env.Now+n.firstTry(x.Since))))
+			n.goOn(n.begin(&inquiry{storedAt: x.Since}, s, x.After, max(giveUpAt, n.env.Now+n.firstTry(x.Since))))
 		case n.env.Now >= giveUpAt:
 			n.host.Told(s, &event.Told{Unsure: true})
 		}

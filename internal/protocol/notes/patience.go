@@ -13,7 +13,7 @@ const (
 	leastTry = time.Second
 	// After a hindrance it goes on until each question has been repeated, and its writer's claim renewed if the timeout is that long.
 	repeatedIn, renewedIn = slowestRepeat + leastTry, slowestRenewal + slowestRepeat + leastTry
-	// A home whose shard's watermark is behind by outOfTouch may be cut off.
+	// A home that has had no round of watermarks for outOfTouch may be cut off.
 	outOfTouch = 2 * time.Second
 )
 
@@ -46,6 +46,6 @@ func (q *inquiry) atHome() bool { return q.storedAt != 0 }
 // isHindered reports whether a reply may be held up by a cut, or behind its writer's backlog of events.
 func (n *Notes) isHindered(q *inquiry) bool {
 	now, backlog := n.env.Now, n.env.Watermarks.Backlog()
-	return now-n.env.Watermarks.OfShard(q.shard) > outOfTouch ||
+	return n.env.Watermarks.SinceRound(now) > outOfTouch ||
 		backlog != 0 && backlog-limits.BacklogNotice <= q.storedAt && now-q.storedAt < (limits.BacklogTimeouts-1)*n.env.Pending
 }

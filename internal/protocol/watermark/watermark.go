@@ -115,7 +115,10 @@ func (n *Node) CrowdedFor(now time.Duration) time.Duration {
 }
 
 // Hears reports whether this node has lately had the result of a round.
-func (n *Node) Hears(now time.Duration) bool { return now-n.standing.newest < limits.RefusedLease }
+func (n *Node) Hears(now time.Duration) bool { return n.SinceRound(now) < limits.RefusedLease }
+
+// SinceRound is the age of the newest round whose result this node has had. Rounds go on without a node that fails.
+func (n *Node) SinceRound(now time.Duration) time.Duration { return now - n.standing.newest }
 
 // keyDigest stands for a monitor's name. It gives the same shard.
 func keyDigest(key string) uint64 { return xxhash.Sum64String(key) }

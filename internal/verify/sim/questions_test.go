@@ -57,6 +57,34 @@ func TestAHomeThatReachesNobodyGivesUpNoQuestion(t *testing.T) {
 	s.wantJudged()
 }
 
+func TestANodeInACrashLoopProlongsNoQuestion(t *testing.T) {
+	for name, victim := range map[string]func(*stage) *Node{
+		"a guest":     func(s *stage) *Node { return s.AddNode(false) },
+		"the witness": func(s *stage) *Node { return s.witness },
+		"a spare":     func(s *stage) *Node { return s.spares[0] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 1)
+			looping := victim(s)
+			s.Run(5 * time.Second)
+			reader, over := s.follow(s.home), false
+			s.ack(s.home, ev("k", "c", "t", 1, reference("dead", 0)))
+			s.After(s.Pending/2+promisedLateness, func() {
+				if over = true; len(reader.Verdicts) == 0 {
+					t.Error("the trigger still waits for a dead writer's note")
+				}
+			})
+			for !over {
+				looping.Kill()
+				s.Run(5 * time.Second)
+				looping.Start()
+				s.Run(3 * time.Second)
+			}
+		})
+	}
+}
+
 func TestABacklogProlongsAQuestion(t *testing.T) {
 	short.Skip(t)
 	s := newStage(t, 5, 1)
