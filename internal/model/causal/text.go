@@ -29,8 +29,8 @@ const (
 
 	// summaryPrefix starts the key of a clock in which an earlier release marks many keys. Such a token is read as lossy.
 	summaryPrefix = "\x00marks "
-	// tuckedKey is that of a clock with no entity, whose references hold for all keys.
-	tuckedKey = "\x00refs"
+	// TuckedKey is that of a clock with no entity, whose references hold for all keys.
+	TuckedKey = "\x00refs"
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -196,7 +196,7 @@ func decode(data []byte) (Token, error) {
 	if slices.ContainsFunc(t.Clocks, Clock.isSummary) {
 		t.Clocks, t.Lossy = slices.DeleteFunc(t.Clocks, Clock.isSummary), true
 	}
-	if i, ok := t.find("", tuckedKey); ok && r.Err() == nil {
+	if i, ok := t.find("", TuckedKey); ok && r.Err() == nil {
 		refs := slices.DeleteFunc(t.Clocks[i].Latest, func(id event.ID) bool { return !event.IsReference(id.Source) })
 		t.Clocks = slices.Delete(t.Clocks, i, i+1)
 		t = Join(t, Refer(refs...))
@@ -207,7 +207,7 @@ func decode(data []byte) (Token, error) {
 // StringWith is String with further references for all keys. Earlier releases overlook those, and so can read the rest.
 func (t Token) StringWith(refs []event.ID) string {
 	if len(refs) > 0 {
-		t = Join(t, Token{Clocks: []Clock{{Key: tuckedKey, Latest: refs}}})
+		t = Join(t, Token{Clocks: []Clock{{Key: TuckedKey, Latest: refs}}})
 	}
 	return t.String()
 }

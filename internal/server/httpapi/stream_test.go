@@ -127,6 +127,16 @@ func TestStreamRefusesNothingThatMayBeGood(t *testing.T) {
 	s.expectGoodbye("not ready")
 }
 
+// The Go library of bb9736ec narrows any wide clock, also the one that holds the references of transactions' exports.
+func TestAnOldLibrarysJoinOfExportedReferencesIsNoDrop(t *testing.T) {
+	s := start(t).dial()
+	join, other := parcel(event.JoinType), parcel("paid")
+	join.Entity, join.Key, other.Entity, other.Key = "", "\x00refs", "", "\x00refs"
+	s.write(eventsFrame(join, other))
+	s.expect(0, clientproto.Acked)
+	s.expect(1, clientproto.Refused)
+}
+
 func TestStreamTakesDrops(t *testing.T) {
 	s := start(t).dial()
 	notice := parcel("")

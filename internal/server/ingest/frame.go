@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
@@ -157,6 +158,8 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 	for i := range events {
 		e, item := &events[i], first+uint64(i)
 		switch err := e.Seal(); {
+		case e.Entity == "" && e.Key == causal.TuckedKey && e.Type == event.JoinType: // an old library takes that clock for a key's
+			st.answer(f, item, clientproto.Acked, "")
 		case err != nil:
 			st.answer(f, item, clientproto.Refused, err.Error())
 		case !ready || e.Entity != known && set.Entity(e.Entity) == nil:
