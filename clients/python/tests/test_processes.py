@@ -116,6 +116,12 @@ TERMINATED = {
     assert before == signal.SIG_DFL
     signal.raise_signal(signal.SIGTERM), signal.signal(signal.SIGTERM, before), client.flush()
     pay(); signal.raise_signal(signal.SIGTERM); time.sleep(99)""",
+    "restores the default between two events": """
+    with rove._process.LOCK:
+        client.emit("parcel", sys.argv[1] + "other", "paid")
+        signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
+        pay(); signal.raise_signal(signal.SIGTERM)
+    time.sleep(99)""",
     "has ended its children": """
     client.emit("parcel", sys.argv[1] + "other", "paid")
     for _ in range(20):

@@ -85,8 +85,8 @@ class Carrier:
     def flush(self, timeout: float) -> bool:
         return self.sender.flush(timeout)
 
-    def rest(self) -> bool:
-        return self.sender.rest()
+    def is_settled(self) -> bool:
+        return self.sender.ledger.settled
 
     def spill(self, token: Token) -> Entries:
         return self.sender.notes.spill(token)

@@ -12,7 +12,7 @@ from typing import Protocol
 from ._family import FAMILY
 from ._reports import IN_HOOK
 from ._threads import LOCK as LOCK
-from ._threads import NATIVE, uwsgi_forbids_threads
+from ._threads import NATIVE, handler_of, uwsgi_forbids_threads
 from ._uvicorn import Uvicorn
 
 EXIT_SECONDS = 10.0
@@ -32,8 +32,8 @@ class Resident(Protocol):
     def flush(self, timeout: float) -> bool:
         """Returns whether all so far was sent in time."""
 
-    def rest(self) -> bool:
-        """Returns whether no event awaits an answer. The next one calls `guard_events`."""
+    def is_settled(self) -> bool:
+        """Whether no event awaits an answer."""
 
 
 class Process:
@@ -113,13 +113,13 @@ class Process:
         """Lets SIGTERM end a pool's task at once if that loses nothing, since the task may get stuck in C."""
         if self._sigterm and self._in_task:
             with LOCK:
-                is_idle = all(resident.rest() for resident in self.residents)
+                is_idle = all(resident.is_settled() for resident in self.residents)
                 if self._in_task and not self._in_leave and (is_idle or self._task_may_hang()):
                     self._sigterm.stand_down()
 
     def _task_may_hang(self) -> bool:
         """Whether the alarm that backs a postponed SIGTERM would leave a stuck task alive, and its pool waiting."""
-        return self._in_task and signal.getsignal(signal.SIGALRM) != signal.SIG_DFL
+        return self._in_task and handler_of(signal.SIGALRM) != signal.SIG_DFL
 
     def watch_multiprocessing(self) -> None:
         """Its children skip `atexit`. They run its own finalizers, which each forgets as it starts."""

@@ -46,7 +46,6 @@ class Sender:
         self._thread: threading.Thread | None = None
         self._turn = threading.RLock()  # whoever holds it may use the sockets
         self._stopped = False
-        self._unguarded = True  # the program may have restored SIGTERM's default since the last step
         self._link: Link | None = None
         self._dials: list[Connection] = []
         self._next_index = 0
@@ -58,19 +57,13 @@ class Sender:
     def wake(self) -> None:
         """Has the thread look at the ledger soon. The caller holds the lock."""
         PROCESS.watch_multiprocessing()
-        if self._unguarded and (self.ledger.unsent or self.notes.active):
-            self._unguarded = False
+        if self.ledger.unsent or self.notes.active:  # the program may have restored SIGTERM's default at any time
             PROCESS.guard_events()
         if self._thread and self._bell:
             self._bell.ring_soon()
         elif not self._stopped:
             with contextlib.suppress(OSError, RuntimeError):  # the next call tries again, and a flush needs no thread
                 self._start()
-
-    def rest(self) -> bool:
-        """Returns whether nothing awaits an answer. The caller holds the lock, and may restore SIGTERM's default."""
-        self._unguarded = True
-        return self.ledger.settled
 
     def _start(self) -> None:
         bell = self._bell = self._bell or Bell()
@@ -181,7 +174,6 @@ class Sender:
 
     def _try_step(self, bell: Bell, deadline: float) -> None:
         ready = self._wait(bell, deadline)
-        self._unguarded = True
         try:
             if self._link:
                 self._link.receive(self._link.connection in ready)

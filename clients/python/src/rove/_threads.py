@@ -15,6 +15,9 @@ LOCK = threading.RLock()
 It is reentrant, since a signal's handler or a finalizer can run in the midst of anything.
 """
 
+handler_of: Callable[[int], object] = sys.modules["_signal"].getsignal
+"""`signal.getsignal` without its look-up in an enum, which can run the handler's `repr`."""
+
 _TLS_SECONDS = 5.0
 _LOOKUP_SECONDS = 0.25
 """An older lookup is waiting for the network, and holds no lock."""

@@ -6,6 +6,8 @@ import weakref
 from collections.abc import Callable
 from typing import Any
 
+from ._threads import handler_of
+
 
 class Uvicorn:
     """Between those two steps it lets go of its handler, which a weak reference shows."""
@@ -19,7 +21,7 @@ class Uvicorn:
     def watch(self) -> None:
         if "uvicorn.server" not in sys.modules or self.has_lifespan or self._handler():
             return
-        handler: Any = signal.getsignal(signal.SIGTERM)
+        handler: Any = handler_of(signal.SIGTERM)
         signals = getattr(getattr(handler, "__self__", None), "_captured_signals", None)
         if signals is not None:
             self._handler = weakref.ref(handler, lambda _: self._dropped(signals))
