@@ -144,18 +144,6 @@ const (
 // countsAsOpen takes the program's word where nothing else can tell.
 func (s txState) countsAsOpen() bool { return s == txOpen || s == txHidden }
 
-// innerTx is where a Query from [SQL] shows Attach its transaction, by way of the context.
-type innerTx struct{ tx *sql.Tx }
-
-type innerKey struct{}
-
-func (i *innerTx) look(time.Duration) txState {
-	if i.tx != nil && isDone(i.tx) {
-		return txOver
-	}
-	return txHidden
-}
-
 // look waits for at most so long. A nil watch is that of a transaction which the program has yet to get.
 func (w *endWatch) look(patience time.Duration) txState {
 	if w == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"unicode/utf8"
 
 	"rove.example/rove/internal/model/causal"
@@ -17,6 +18,9 @@ type Query func(ctx context.Context, sql, parameter string) (string, error)
 func QueryOf[Row interface{ Scan(...any) error }](queryRow func(context.Context, string, ...any) Row) Query {
 	return func(ctx context.Context, sql, parameter string) (result string, err error) {
 		err = queryRow(ctx, sql, parameter).Scan(&result)
+		if inner, ok := ctx.Value(innerKey{}).(*innerTx); ok && (isOfPgx(reflect.TypeFor[Row]()) || inner.tx != nil && runsOnPgx(inner.tx)) {
+			inner.ping = pingOf(queryRow)
+		}
 		return result, err
 	}
 }

@@ -58,10 +58,8 @@ func beginOn(ctx context.Context, conn *sql.Conn, options *sql.TxOptions, enter 
 		if tx, err = conn.BeginTx(ctx, options); err != nil {
 			break
 		}
-		if vain == maxVainTries { // the query takes the snapshot
-			if name, _, err = markSession(ctx, tx); err == nil {
-				err = enter(tx, name, "")
-			}
+		if vain == maxVainTries { // the name is checked once the program has had its chance to set the transaction up
+			err = enter(tx, name, "")
 		} else {
 			err = enter(tx, name, proofOf(name))
 		}

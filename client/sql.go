@@ -66,6 +66,9 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 // wrap takes the arguments of an [enterFunc].
 func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *Tx {
 	t := c.newTxEvents(ctx, SQL(tx))
+	if runsOnPgx(tx) {
+		t.inner.ping = pingOf(tx.QueryRowContext)
+	}
 	watch := new(atomic.Pointer[endWatch])
 	t.database, t.look = database, func(patience time.Duration) txState { return watch.Load().look(patience) }
 	var first uint64 // the ticket of the transaction that gave the name
@@ -83,7 +86,7 @@ func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *
 		}
 		set := "SET LOCAL rove.flow = '" + k.token + " " + k.sources[0] + "'; SET LOCAL " + flag + " = on"
 		if first = cmp.Or(first, k.number); k.number == first {
-			set = proof + set
+			set, k.unproved = proof+set, proof == ""
 		} else if mayHaveMoved(ctx, tx, database) {
 			k.astray = true
 			k.gate.later.join(lostToken)
@@ -95,10 +98,13 @@ func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *
 }
 
 // run runs a query of the program's, with [TxEvents.Include]. If that ends the transaction, the next one gets a new ticket.
-func (tx *Tx) run(ctx context.Context, query string, run func() error) {
+func (tx *Tx) run(ctx context.Context, query string, send func(query string) error) {
 	tx.mu.Lock()
 	tx.include(ctx)
 	text := readSQL(query, tx.ticket != nil || tx.gap)
+	if tx.ticket != nil && tx.ticket.unproved && !text.begins && !inertSQL.MatchString(query) {
+		tx.prove(ctx)
+	}
 	if text.ends {
 		tx.resume(ctx)
 	}
@@ -113,6 +119,10 @@ func (tx *Tx) run(ctx context.Context, query string, run func() error) {
 		tx.ticket.prepared = true
 	}
 	tx.mu.Unlock()
+	if text.loses {
+		query += wrappedMark
+	}
+	run := func() error { return send(query) }
 	if text.ends {
 		_ = tx.commit(run)
 	} else {
@@ -138,7 +148,7 @@ func (tx *Tx) resume(ctx context.Context) {
 
 // ExecContext is that of [sql.Tx], with [TxEvents.Include].
 func (tx *Tx) ExecContext(ctx context.Context, query string, args ...any) (result sql.Result, err error) {
-	tx.run(ctx, query, func() error {
+	tx.run(ctx, query, func(query string) error {
 		result, err = tx.Tx.ExecContext(ctx, query, args...)
 		return err
 	})
@@ -152,7 +162,7 @@ func (tx *Tx) Exec(query string, args ...any) (sql.Result, error) {
 
 // QueryContext is that of [sql.Tx], with [TxEvents.Include].
 func (tx *Tx) QueryContext(ctx context.Context, query string, args ...any) (rows *sql.Rows, err error) {
-	tx.run(ctx, query, func() error {
+	tx.run(ctx, query, func(query string) error {
 		rows, err = tx.Tx.QueryContext(ctx, query, args...)
 		return err
 	})
@@ -166,7 +176,7 @@ func (tx *Tx) Query(query string, args ...any) (*sql.Rows, error) {
 
 // QueryRowContext is that of [sql.Tx], with [TxEvents.Include].
 func (tx *Tx) QueryRowContext(ctx context.Context, query string, args ...any) (row *sql.Row) {
-	tx.run(ctx, query, func() error {
+	tx.run(ctx, query, func(query string) error {
 		row = tx.Tx.QueryRowContext(ctx, query, args...)
 		return row.Err()
 	})
@@ -182,6 +192,15 @@ func (tx *Tx) QueryRow(query string, args ...any) *sql.Row {
 func (tx *Tx) Commit() error {
 	defer tx.end()
 	tx.mu.Lock()
+	if k := tx.ticket; k != nil && k.unproved && (tx.inner.ping == nil || isNoRows(tx.inner.ping(tx.ctx))) {
+		tx.prove(tx.ctx)
+	}
+	if w := tx.watch.Load(); w != nil && !w.shown {
+		if _, goesOn := tx.inner.ask(tx.ctx, tx.inside, tx.ticket); goesOn {
+			tx.handOver(tx.ticket, false, nil)
+			tx.gap = true
+		}
+	}
 	tx.resume(tx.ctx)
 	tx.mu.Unlock()
 	return tx.commit(func() error { return tx.watch.Load().release(tx.Tx.Commit()) })

@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// wrappedMark tells the database that a text's events have a flow, so that those with no ticket are unsure.
+const wrappedMark = "\n/*rove*/"
+
 const leadingSQL = `(?is)^(?:\s|--[^\n]*|/\*.*?\*/)*`
 
 var (

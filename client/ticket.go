@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/rand"
 	"runtime"
 	"strings"
@@ -33,6 +34,7 @@ type ticket struct {
 	token    string // the flow's past, with the reference to the note
 	note     *call
 	astray   bool  // the transaction may run in another database than the sources name
+	unproved bool  // nothing has shown yet that it does not
 	prepared bool  // its commit has a second phase, which no wrapper sees
 	gate     *gate // nil if the transaction is read-only
 }
@@ -68,7 +70,20 @@ func (k *ticket) references(mark uint64) []ID {
 }
 
 // held returns the token of one who holds the ticket with a mark.
-func (k *ticket) held(mark uint64) Token { return lostIf(refer(k.references(mark)...), k.astray) }
+func (k *ticket) held(mark uint64) Token {
+	return lostIf(refer(k.references(mark)...), k.astray || k.unproved)
+}
+
+// prove checks the name of a database that gave no proof at the start. Its query takes the snapshot. The caller holds mu.
+func (t *TxEvents) prove(ctx context.Context) {
+	if k := t.ticket; k != nil && k.unproved {
+		name, err := t.inside(ctx, "SELECT rove.database() || $1", "")
+		if k.unproved = err != nil; err == nil && name != t.database {
+			k.astray = true
+			k.gate.later.join(lostToken)
+		}
+	}
+}
 
 // isTicket reports whether an entry refers to a transaction of a database. An event there needs no such
 // reference, since it follows all that the database has for its key. It could even come to follow itself.

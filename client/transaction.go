@@ -27,6 +27,7 @@ type TxEvents struct {
 	// look tells whether the ticket's transaction has ended.
 	look     func(patience time.Duration) txState
 	attached bool
+	inner    *innerTx
 
 	mu       sync.Mutex
 	flows    []*flow // that of ctx, and any other that emitted or ran a statement
@@ -42,10 +43,10 @@ type TxEvents struct {
 // Without that, the flow is unsure of whatever the transaction commits.
 // A rollback, whole or to a later savepoint, needs no call. Like Emit, it returns ctx itself if ctx has a flow.
 func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, *TxEvents) {
-	t, inner := c.newTxEvents(ctx, inside), new(innerTx)
-	t.look, t.attached = inner.look, true
+	t := c.newTxEvents(ctx, inside)
+	t.look, t.attached = t.inner.look, true
 	t.announce = func(ctx context.Context, k *ticket) error {
-		return t.announceLate(context.WithValue(ctx, innerKey{}, inner), k)
+		return t.announceLate(context.WithValue(ctx, innerKey{}, t.inner), k)
 	}
 	_ = t.enter(t.ctx) // Emit and Commit try again, and return the error
 	return t.ctx, t
@@ -78,7 +79,7 @@ func (t *TxEvents) lose(cause error) {
 
 func (c *Client) newTxEvents(ctx context.Context, inside Query) *TxEvents {
 	ctx, f := ensureFlow(ctx)
-	return &TxEvents{client: c, inside: inside, ctx: ctx, flows: []*flow{f}}
+	return &TxEvents{client: c, inside: inside, inner: new(innerTx), ctx: ctx, flows: []*flow{f}}
 }
 
 // enter makes sure that the database has a ticket. The caller holds mu.
@@ -132,6 +133,7 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 	if err := t.enter(ctx); err != nil {
 		return err
 	}
+	t.prove(ctx)
 	object := string(appendAttrs(nil, attrs))
 	if err := checkText(keys, eventType, object); err != nil {
 		_, _ = callSQL[string](ctx, t.inside, "emit_all", []unnumberedEvent{{}}) // which fails the transaction, as any bad event does
@@ -186,6 +188,7 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	var pending struct{ Events []storedEvent }
 	err := t.enter(ctx)
 	if err == nil && t.client != nil {
+		t.prove(ctx)
 		pending, err = callSQL[struct{ Events []storedEvent }](ctx, t.inside, "pending", "")
 	}
 	if err != nil {
@@ -204,10 +207,20 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 // Commit calls commit, which must commit the transaction, and returns its error. The flow then follows
 // whatever was committed, also by an ORM's flush in that function or by a deferred trigger.
 //
-// Commit runs no statement of its own, unless that of Attach has failed. If it fails again, the transaction is left for the caller to roll back.
-func (t *TxEvents) Commit(commit func() error) error {
+// With pgx, Commit first asks whether the transaction is still the one of Attach. If it is not, or the query of Attach has failed,
+// Commit repeats that query. If that fails, the transaction is left for the caller to roll back.
+func (t *TxEvents) Commit(commit func() error) (err error) {
 	t.mu.Lock()
-	err := t.enter(t.ctx)
+	switch lost, goesOn := t.inner.ask(t.ctx, t.inside, t.ticket); {
+	case goesOn:
+		t.handOver(t.ticket, false, nil)
+		t.gap = true
+		err = t.enter(context.WithoutCancel(t.ctx))
+	case lost:
+		t.handOver(t.ticket, false, nil)
+	default:
+		err = t.enter(t.ctx)
+	}
 	t.mu.Unlock()
 	if err != nil {
 		return err

@@ -3,8 +3,6 @@ package clients_test
 import (
 	"strings"
 	"testing"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
@@ -41,10 +39,15 @@ func TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction(t *test
 		s.Relay(s.cluster.URLs()...)
 		ship := query("SELECT rove.emit('order', 'O1', 'shipped')")
 		s.do(s.till(s.URL), emit("paid", order("O1")), plain(attached([]step{query("COMMIT")}, query("ROLLBACK AND CHAIN"), ship)))
-		if !strings.HasSuffix(s.Name(), "/Go") { // whose Attach has no way to the driver's connection
-			s.must(nil, s.shipping("O1", "satisfied"))
-			return
-		}
-		known.Bug(s.T, s.shipping("O1", "satisfied", "inconclusive"), "O1 is violated")
+		s.must(nil, s.shipping("O1", "satisfied"))
+	})
+}
+
+func TestATransactionWithinOneTextIsNotMisjudged(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		ship := query("COMMIT; BEGIN; SELECT rove.emit('order', 'O1', 'shipped'); COMMIT; BEGIN -- again")
+		s.do(s.till(s.URL), emit("paid", order("O1")), transaction(ship))
+		s.must(nil, s.shipping("O1", "inconclusive"))
 	})
 }

@@ -62,7 +62,8 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 
 	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
-	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, []string{"pooled", "unwrapped", "paid-in-a-pool", "lone-statement"})...)
+	ticketless := []string{"lone-statement", "lone-prepared", "lone-batch", "lone-call", "one-text"}
+	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, ticketless, []string{"pooled", "unwrapped", "paid-in-a-pool"})...)
 	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -78,11 +79,14 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	localtest.Want(t, node, "paid-in-a-pool", "paid-first", verdict.Inconclusive)
 	localtest.Want(t, node, "pooled", "paid-first", verdict.Inconclusive)
 	localtest.Want(t, node, "unwrapped", "paid-first", verdict.Inconclusive)
-	t.Run("a trigger under auto-commit", func(t *testing.T) {
+	for _, parcel := range ticketless {
+		localtest.Want(t, node, parcel, "ordered-first", verdict.Inconclusive)
+	}
+	t.Run("an event after a trigger under auto-commit", func(t *testing.T) {
 		var broken error
-		if localtest.Verdict(t, node, "lone-statement", "ordered-first").Outcome == verdict.Violated {
-			broken = errors.New("its event follows no flow")
+		if localtest.Verdict(t, node, "lone-statement", "paid-first").Outcome == verdict.Violated {
+			broken = errors.New("the flow misses the trigger's event")
 		}
-		known.Bug(t, broken, "follows no flow")
+		known.Bug(t, broken, "the flow misses")
 	})
 }

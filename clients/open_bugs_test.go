@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAnIdleRelayLeavesAFrozenNode(t *testing.T) {
@@ -30,7 +29,12 @@ func TestAProgramSetsItsIsolationBehindAPoolerThatReplacesEachSession(t *testing
 	s := openShop(t, "8s", nil)
 	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.Pooler("default_pool_size = 1\nserver_lifetime = 0").DB, nil)
 	s.must(nil, err)
-	_, err = tx.ExecContext(ctx, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
-	known.Bug(t, err, "must be called before any query")
-	s.must(nil, tx.Rollback())
+	s.must(tx.ExecContext(ctx, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"))
+	s.must(tx.ExecContext(ctx, "SELECT rove.emit('order', 'O1', 'paid')"))
+	s.must(nil, tx.Commit())
+	s.Relay(s.cluster.URLs()...)
+	for key, outcome := range map[string]string{"O1": "satisfied", "O2": "violated"} {
+		s.caller.Emit(ctx, "order", key, "shipped")
+		s.must(nil, s.shipping(key, outcome))
+	}
 }

@@ -33,12 +33,29 @@ func TestAFlowThatReadsOnAStandbyIsJudged(t *testing.T) {
 func TestTheGrantsOfAnEarlierManualServeANewDatabase(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "8s", nil)
-	s.Exec(`CREATE ROLE old_service; GRANT USAGE ON SCHEMA rove TO old_service;
+	s.Exec(`CREATE ROLE old_service; CREATE ROLE old_relay LOGIN; CREATE ROLE stranger; GRANT USAGE ON SCHEMA rove TO old_service, old_relay;
+		GRANT SELECT, UPDATE, DELETE ON rove.outbox TO old_relay; GRANT SELECT, DELETE ON rove.late TO old_relay;
 		GRANT SELECT, INSERT, UPDATE ON rove.keys, rove.outbox TO old_service; GRANT SELECT, INSERT ON rove.late TO old_service`)
 	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
 	s.must(nil, err)
 	s.must(tx.ExecContext(ctx, "SET LOCAL ROLE old_service"))
-	known.Bug(t, errors.Join(tx.Emit(ctx, "order", "O1", "paid"), tx.Commit()), "permission denied for table notes")
+	s.must(nil, errors.Join(tx.Emit(ctx, "order", "O1", "paid"), tx.Commit()))
+	s.Exec("INSERT INTO rove.stored VALUES ('other', 0, 0::bit(1024))")
+	for _, statement := range []string{
+		"INSERT INTO rove.service_notes VALUES ('', '', '', '', 1, 1)", "TABLE rove.relay_notes", "DELETE FROM rove.relay_notes",
+		"TABLE rove.relay_stored", "INSERT INTO rove.relay_stored VALUES ('', 0, 0::bit(1024))", "UPDATE rove.relay_stored SET block = 1",
+	} {
+		if _, err := s.DB.Exec("SET LOCAL ROLE stranger; " + statement); err == nil || !strings.Contains(err.Error(), "on rove.outbox") {
+			t.Errorf("a role with no grant gets %v for %s", err, statement)
+		}
+	}
+	s.URL = strings.Replace(s.URL, "rove@", "old_relay@", 1)
+	s.Relay(s.cluster.URLs()...)
+	s.Await("pg_stat_activity WHERE usename = 'old_relay'", 2)
+	s.Await("rove.notes", 0)
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.caller.Emit(s.commit(s.DB), "order", "O2", "shipped")
+	s.must(nil, errors.Join(s.shipping("O1", "satisfied"), s.shipping("O2", "violated")))
 }
 
 // The libraries of bb9736ec keep no event of any other token than "r1.".

@@ -4,8 +4,9 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"strings"
 	"testing"
+
+	"github.com/jackc/pgx/v5"
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/known"
@@ -179,13 +180,51 @@ func TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged(t *testing.T) {
 		}
 		s.Relay(s.cluster.URLs()...)
 		for _, key := range statements {
-			if strings.HasSuffix(s.Name(), "/Go") { // its Attach has no way to the driver's connection
-				s.T.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
-			} else {
-				s.must(nil, s.shipping(key, "inconclusive"))
-			}
+			s.must(nil, s.shipping(key, "inconclusive"))
 		}
 	})
+}
+
+func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	conn, err := pgx.Connect(t.Context(), s.URL)
+	s.must(nil, err)
+	defer conn.Close(t.Context())
+	tx, err := conn.Begin(t.Context())
+	s.must(nil, err)
+	ctx, events := s.caller.Attach(t.Context(), client.QueryOf(tx.QueryRow), nil)
+	s.must(nil, events.Emit(ctx, "order", "committed", "paid"))
+	s.must(nil, tx.Commit(ctx))
+	s.caller.Emit(ctx, "order", "committed", "shipped")
+	s.must(nil, events.Commit(func() error { return nil }))
+
+	s.must(conn.Exec(ctx, "BEGIN"))
+	ctx, events = s.caller.Attach(s.caller.Emit(t.Context(), "order", "retried", "paid"), client.QueryOf(conn.QueryRow), nil)
+	s.must(conn.Exec(ctx, "ROLLBACK; BEGIN; SELECT rove.emit('order', 'retried', 'shipped'), rove.emit('order', 'followed', 'paid')"))
+	s.must(nil, events.Commit(func() error { _, err := conn.Exec(ctx, "COMMIT"); return err }))
+	s.caller.Emit(ctx, "order", "followed", "shipped")
+
+	s.must(conn.Exec(ctx, "BEGIN"))
+	ctx, events = s.caller.Attach(t.Context(), client.QueryOf(conn.QueryRow), nil)
+	rows, _ := conn.Query(ctx, "SELECT generate_series(1, 10000)")
+	s.must(nil, events.Commit(func() error { return nil }))
+	if all, err := pgx.CollectRows(rows, pgx.RowTo[int]); len(all) != 10000 {
+		t.Errorf("%d open rows are left: %v", len(all), err)
+	}
+	s.must(conn.Exec(ctx, "COMMIT"))
+
+	other, err := s.openWith("postgres", "").BeginTx(ctx, nil)
+	s.must(nil, err)
+	ctx, events = s.caller.Attach(s.caller.Emit(t.Context(), "order", "pq", "paid"), client.SQL(other), nil)
+	s.must(other.ExecContext(ctx, "ROLLBACK AND CHAIN; SELECT rove.emit('order', 'pq', 'shipped')"))
+	s.must(nil, events.Commit(other.Commit))
+
+	s.Relay(s.cluster.URLs()...)
+	s.must(nil, s.shipping("committed", "inconclusive"))
+	s.must(nil, s.shipping("retried", "satisfied"))
+	s.must(nil, s.shipping("followed", "satisfied"))
+	t.Run("another driver", func(t *testing.T) { known.Bug(t, s.shipping("pq", "satisfied", "inconclusive"), "is violated") })
 }
 
 func TestAnEmptyCommitAfterThatOfAnAttachedSQLTxIsNoticed(t *testing.T) {

@@ -3,7 +3,6 @@ package kit
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"rove.example/rove/internal/model/verdict"
@@ -104,8 +103,7 @@ func checkDetours(t *testing.T, command []string, hidden bool) {
 	if hidden || db.Count("pg_settings WHERE name = 'server_version_num' AND setting < '14'") > 0 {
 		proxy := db.Proxy()
 		proxy.HideReports()
-		// A second commit then passes for the first, which the README lists.
-		url, late = proxy.URL, slices.DeleteFunc(late, func(d detour) bool { return d.commits && !d.rollsBack })
+		url = proxy.URL
 	}
 	a := startAgent(t, command, "ROVE_URL="+node.URL, "KIT_DATABASE="+url)
 	for _, d := range late { // with no relay, the cluster learns nothing of these before they have ended

@@ -10,6 +10,6 @@ Found by a tester of [the fix for auto-commit](commits-with-no-ticket.md), befor
 
 **What failed.** A lock on the session holds back only what passes that wrapper. With it, a good `INSERT` on the driver's own connection still fell into a failed transaction. A second wrapper, `COPY` and an updatable result set pass it by too.
 
-**Still open.** Under auto-commit, a trigger's events follow no flow.
+**Later.** Under auto-commit, a trigger's events [became unsure](ticketless-events-were-sure.md).
 
 **Test.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC`, whose last part marks the open bug.

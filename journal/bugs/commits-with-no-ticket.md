@@ -14,6 +14,7 @@ Java does that for work with no flow only if the transaction has events. Python'
 
 **Still open.** After a rollback within `Attach`, an ORM's `attach`, or `TxEvents` on anything but a client of `pg.Pool`, a pool may have given the connection to another, so no ticket is entered. Node.js and Python make the flow unsure, but the triggers' events follow no flow (`TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction`).
 The same holds for a transaction that begins and commits within one text, and for Java's auto-commit, whose fix [lost rows](auto-commit-lost-other-threads-rows.md).
+Much of [the first](hidden-end-of-a-transaction.md) and of [the second](ticketless-events-were-sure.md) has since been fixed.
 
 **Cost.** One more query before such a commit, and before each commit of Java work with no flow.
 

@@ -23,7 +23,7 @@ export class Gate implements Body {
   #doubts: readonly EventID[];
   #note: OpenNote | undefined;
   #db: Queryable | undefined;
-  /** A relay has led a question to the note, so it has seen the commit. */
+  /** The database has lost the ticket, or a relay has seen the commit and led a question to the note. */
   #probed = false;
   #sealed = false;
   #over = false;
@@ -70,6 +70,15 @@ export class Gate implements Body {
   /** Whether the driver or a relay has shown that the transaction has ended. */
   hasEscaped(): boolean {
     return this.#probed || (this.watched?.over ?? this.#db?.getTransactionStatus?.() === "I");
+  }
+
+  /** Whether only the database can tell that. */
+  isHidden(): boolean {
+    return !this.watched && !this.hasEscaped();
+  }
+
+  escape(): void {
+    this.#probed = true;
   }
 
   warn(flow: Flow | undefined, rove: Client): void {

@@ -9,6 +9,8 @@ export interface Queryable {
   readonly connection?: unknown;
   /** A `pg.Pool` makes a new one each time that it gives a client out. */
   readonly release?: unknown;
+  /** No query of the package `pg` is under way, such as a cursor that another would wait for. */
+  readonly readyForQuery?: unknown;
 }
 
 /** Names an event that was written in a transaction. */

@@ -33,6 +33,13 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
   });
 }
 
+/** Tells the database that a query's events have a flow, so that those with no ticket are unsure. */
+function marked(query: unknown): unknown {
+  if (typeof query === "string") return `${query}\n/*rove*/`;
+  const { text, submit } = query as { text: string; submit?: unknown };
+  return submit ? query : Object.create(query as object, { text: { value: marked(text) } });
+}
+
 /**
  * The connection, but each of its queries includes the caller's flow in the transaction. An ORM's own transaction on it
  * ends the real one, so its COMMIT gives the flows their ticket, and the next transaction gets a new one.
@@ -42,6 +49,7 @@ function including<C extends Connection>(db: C, events: TxEvents): C {
     const sql = typeof args[0] === "string" ? args[0] : (args[0] as { text?: unknown } | undefined)?.text;
     const text = readSQL(String(sql), events.isTicketed);
     events.precede(text);
+    if (text.loses) args[0] = marked(args[0]);
     if (!text.ends) return Reflect.apply(db.query, db, args);
 
     const [settle, callback] = [events.seal(true), args.at(-1)];

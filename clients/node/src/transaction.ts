@@ -102,6 +102,16 @@ export class TxEvents {
     if (this.#gap) await this.enter().catch(() => {}); // the commit fails too
   }
 
+  /** A server or a pooler may not report a transaction's end. */
+  async #askForTicket(): Promise<void> {
+    const ticket = this.#ticket;
+    if (!ticket?.gate?.isHidden()) return;
+    const sql = "SELECT strpos(coalesce(current_setting('rove.flow', true), ''), $1)::text AS result";
+    const asked = this.inside.query(sql, ticket.sources.slice(-1)); // the last is not a savepoint's
+    const answer = await Promise.resolve(asked).catch(() => {}); // the commit fails too
+    if (answer?.rows[0]?.result === "0") ticket.gate.escape();
+  }
+
   #hasMovedOn(): boolean {
     return !!this.#ticket?.gate?.hasEscaped() && (this.inside.getTransactionStatus?.() ?? "T") === "T";
   }
@@ -194,13 +204,15 @@ export class TxEvents {
    * Calls `commit`, which must commit the transaction, and throws its error. The flow then follows whatever was
    * committed, also by an ORM's flush in that function or by a deferred trigger.
    *
-   * This runs no statement of its own, unless the transaction has no ticket. If that fails, the transaction is left
+   * This runs no statement of its own, unless the transaction may have no ticket. If it can't be given one, it is left
    * for the caller to roll back.
    */
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
     await this.enter();
+    const isOurs = !!this.#lease && this.#lease === this.inside.release;
+    if (isOurs && this.inside.readyForQuery) await this.#askForTicket();
     if (this.#hasMovedOn()) {
-      if (this.#lease && this.#lease === this.inside.release) {
+      if (isOurs) {
         this.seal(true)(true);
         await this.enter();
       } else {

@@ -28,6 +28,8 @@
 //
 // It leaves that database's tickets and probes out of "after" and of its note, since the database orders a key's events itself.
 //
+// A statement that may commit events with no ticket gets the comment /*rove*/. Those events are then unsure.
+//
 // # Commits that the client does not see
 //
 // The program could commit past the client. So with its ticket the client sets default_transaction_read_only locally, as

@@ -119,6 +119,19 @@ CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql
     SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
 $$;
 
+-- Whether a client library has marked the running statement, so that its events have a flow even where no ticket names it.
+-- A statement may be long and have many events, so it is searched once.
+CREATE OR REPLACE FUNCTION rove.is_wrapped() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    began text := encode(timestamptz_send(statement_timestamp()), 'hex');
+    known text := current_setting('rove.wrapped', true);
+BEGIN
+    IF substr(known, 2) IS DISTINCT FROM began THEN
+        known := set_config('rove.wrapped', concat(strpos(current_query(), '/*rove*/') > 0 IS TRUE, began), true);
+    END IF;
+    RETURN left(known, 1);
+END $$;
+
 -- Writes one event, which follows the key's earlier ones here, those in `after`, and the transaction's flow.
 -- A bad event fails the transaction, so that none commits without its event. It returns the key's row.
 CREATE OR REPLACE FUNCTION rove.append(entity text, key text, type text, attrs json, after json) RETURNS rove.keys LANGUAGE plpgsql AS $$
@@ -150,6 +163,8 @@ BEGIN
             CASE WHEN after #>> '{}' ~ 'r2[.]|r1[.]A.AFAHJlZnMA' THEN substring(flow[2] FROM '^[^/]+/') END), 1);
     ELSIF of_sql AND flow IS NOT NULL THEN
         after := rove.joined(after, jsonb_build_object('token ' || flow[1], 1));
+    ELSIF NOT given AND rove.is_wrapped() THEN
+        after := '{"token unticketed": 1}'; -- which makes it unsure, unless rove.link gives it its flow
     END IF;
 
     latest := rove.next_number(entity, key);
@@ -179,7 +194,7 @@ BEGIN
     RETURNING ctid INTO place;
 
     FOREACH ticket IN ARRAY coalesce(flow[2:], '{}') LOOP
-        INSERT INTO rove.notes
+        INSERT INTO rove.service_notes
         SELECT split_part(ticket, ':', 1), append.entity, append.key, latest.source, latest.seq,
             CASE WHEN ticket LIKE '%+?%' THEN 0 WHEN given AND pg_trigger_depth() = 0 THEN 2 ELSE 3 END
         FROM pg_advisory_xact_lock_shared(rove.lock_of(ticket));
@@ -286,9 +301,10 @@ DECLARE
     l record;
 BEGIN
     FOR l IN SELECT * FROM json_to_recordset(rove.utf8(links)::json) AS list(place tid, after jsonb) LOOP
-        -- No name can hold these quotes, and such an `after` names at most the key's earlier source.
+        -- No name can hold these quotes, and such an `after` names at most the key's earlier source, and the lack of a flow.
         UPDATE rove.outbox SET event = (
-            SELECT overlay(event PLACING '"after" : ' || rove.joined(own[1]::json, l.after)::text FROM strpos(event, '"after" : ' || own[1]) FOR length('"after" : ' || own[1]))
+            SELECT overlay(event PLACING '"after" : ' || rove.joined((nullif(own[1], 'null')::jsonb - 'token unticketed')::json, l.after)::text
+                FROM strpos(event, '"after" : ' || own[1]) FOR length('"after" : ' || own[1]))
             FROM regexp_match(event, '"after" : (null|[{][^}]*[}])') own)
         WHERE ctid = l.place;
         IF NOT FOUND THEN
@@ -348,7 +364,7 @@ BEGIN
         fresh := fresh || own;
     END IF;
     IF fresh <> '{}' AND current_setting('rove.written', true) <> '' THEN
-        INSERT INTO rove.notes SELECT ticket, entity, key, source, seq, CASE ticket WHEN whole THEN 0 ELSE 3 END
+        INSERT INTO rove.service_notes SELECT ticket, entity, key, source, seq, CASE ticket WHEN whole THEN 0 ELSE 3 END
         FROM unnest(fresh) ticket, json_to_recordset(rove.uncommitted()) AS e(entity text, key text, source text, seq bigint);
         PERFORM rove.link(json_agg(json_build_object('place', unlinked, 'after', json_build_object('token ' || token, 1)))::text)
         FROM json_to_recordset(rove.uncommitted()) AS e(unlinked tid) WHERE unlinked IS NOT NULL AND flow IS NULL HAVING count(*) > 0;

@@ -47,6 +47,17 @@ type standing struct {
 	open      bool
 }
 
+// throughViews spares a relay any privilege on these tables.
+var throughViews = strings.NewReplacer("rove.notes", "rove.relay_notes", "rove.stored", "rove.relay_stored")
+
+// findViews sets hasViews, unless the schema is an earlier release's.
+func (t *table) findViews(ctx context.Context) error {
+	var found []struct{}
+	err := t.run(ctx, into(&found, `SELECT WHERE to_regclass('rove.relay_notes') IS NOT NULL`))
+	t.hasViews = len(found) > 0
+	return err
+}
+
 // standings looks tickets up. The locks are tried first, so that one that is free has all its rows.
 func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]standing, error) {
 	sources, writers, calls := columns(tickets)

@@ -50,6 +50,8 @@ type table struct {
 	conn   *pgx.Conn // nil until the first call, and after a failed one
 	// worked holds the statements that have succeeded.
 	worked map[string]bool
+	// hasViews says that statements reach the notes by throughViews.
+	hasViews bool
 }
 
 func openTable(url string) (*table, error) {
@@ -191,6 +193,9 @@ func (t *table) run(ctx context.Context, statements ...statement) error {
 	var batch pgx.Batch
 	batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
 	for _, s := range statements {
+		if t.hasViews {
+			s.sql = throughViews.Replace(s.sql)
+		}
 		batch.Queue(s.sql, s.args...).Query(s.read)
 	}
 	batch.Queue("COMMIT")

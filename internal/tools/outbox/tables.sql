@@ -180,9 +180,28 @@ IF to_regclass('rove.notes') IS NULL THEN
     -- A service may take its role only after its transaction has begun.
     GRANT USAGE ON SCHEMA rove TO PUBLIC;
     GRANT SELECT, INSERT, DELETE ON rove.probe TO PUBLIC;
-    PERFORM rove.grant_like('INSERT', 'INSERT ON rove.notes'), rove.grant_like('DELETE', 'SELECT, DELETE ON rove.notes'),
-        rove.grant_like('DELETE', 'SELECT, INSERT, UPDATE ON rove.stored');
+    -- A relay of 4e200e32 does not use the views below.
+    PERFORM rove.grant_like('DELETE', 'SELECT, DELETE ON rove.notes'), rove.grant_like('DELETE', 'SELECT, INSERT, UPDATE ON rove.stored');
 END IF;
+
+-- Fails unless the role has a privilege on rove.outbox. A view that only hid its rows would pass a transaction off as empty.
+CREATE OR REPLACE FUNCTION rove.require(privilege text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF NOT pg_catalog.has_table_privilege('rove.outbox', privilege) THEN
+        RAISE insufficient_privilege USING MESSAGE = format('rove: this needs %s on rove.outbox', privilege);
+    END IF;
+    RETURN true;
+END $$;
+
+-- Whoever may write or relay events may do so with their notes, whenever that was granted.
+IF to_regclass('rove.service_notes') IS NULL THEN
+    CREATE VIEW rove.service_notes AS SELECT * FROM rove.notes WHERE rove.require('INSERT') WITH CHECK OPTION;
+    CREATE VIEW rove.relay_notes WITH (security_barrier) AS SELECT * FROM rove.notes WHERE rove.require('DELETE');
+    CREATE VIEW rove.relay_stored WITH (security_barrier) AS SELECT * FROM rove.stored WHERE rove.require('DELETE') WITH CHECK OPTION;
+END IF;
+GRANT INSERT ON rove.service_notes TO PUBLIC;
+GRANT SELECT, DELETE ON rove.relay_notes TO PUBLIC;
+GRANT SELECT, INSERT, UPDATE ON rove.relay_stored TO PUBLIC;
 
 -- The server's runs. Any recovery empties an unlogged table, so a crash or a copy of a running server leaves none whose commits may be elsewhere.
 CREATE UNLOGGED TABLE IF NOT EXISTS rove.runs (

@@ -51,8 +51,11 @@ class Gate:
         if self._ended or self._sealed or self.escaped:
             return None
         if (state := self._look()) is State.OVER:
-            self.escaped, self.body.refs = True, self._ticket
+            self.escape()
         return state
+
+    def escape(self) -> None:
+        self.escaped, self.body.refs = True, self._ticket
 
     def _entrance(self) -> Entries:
         if not self._open:
@@ -65,7 +68,7 @@ class Gate:
     def _probed(self) -> Entries:
         """A relay leads here only once it has seen the commit."""
         if not self._ended:
-            self.escaped, self.body.refs = True, self._ticket
+            self.escape()
         return self._ticket
 
     def _probes(self) -> Entries:

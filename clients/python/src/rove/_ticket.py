@@ -96,6 +96,18 @@ class Ticket:
             self._gate.look()
             return self._gate.escaped
 
+    def question(self) -> Query | None:
+        """Asks whether the database still has the ticket, unless the driver shows that."""
+        with LOCK:
+            if not self._sources or self._gate.look() is not State.HIDDEN:
+                return None
+        return "SELECT strpos(coalesce(current_setting('rove.flow', true), ''), %s)::text", self._sources[-1:]
+
+    def answered(self, result: str) -> None:
+        if result == "0":
+            with LOCK:
+                self._gate.escape()
+
     def lose(self, cause: str) -> None:
         with LOCK:
             for flow in self._flows:

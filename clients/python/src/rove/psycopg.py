@@ -92,6 +92,8 @@ def transaction(connection: Connection[Any], client: Client) -> Iterator[Events]
             _run(connection, attempt.announce(known or _run(connection, MARK)))
             with attempt.work() as ticket:
                 yield Events(connection, ticket)
+                if question := _question(connection, ticket):
+                    ticket.answered(_run(connection, question))
                 if entry := _next_entry(connection, ticket):
                     entry.take(_run(connection, entry.query))
         if attempt.worked:
@@ -111,6 +113,8 @@ async def async_transaction(connection: AsyncConnection[Any], client: Client) ->
                 await _await(connection, attempt.announce(known or await _await(connection, MARK)))
                 with attempt.work() as ticket:
                     yield AsyncEvents(connection, ticket)
+                    if question := _question(connection, ticket):
+                        ticket.answered(await _await(connection, question))
                     if entry := _next_entry(connection, ticket):
                         entry.take(await _await(connection, entry.query))
         if attempt.worked:
@@ -131,7 +135,9 @@ def attach(connection: Connection[Any], client: Client, commit: Callable[[], obj
     try:
         entry.take(_run(connection, entry.query))
         yield Events(connection, ticket)
-        if later := _next_entry(connection, ticket, is_ours=commit == connection.commit):
+        if question := _question(connection, ticket, is_ours := commit == connection.commit):
+            ticket.answered(_run(connection, question))
+        if later := _next_entry(connection, ticket, is_ours):
             later.take(_run(connection, later.query))
         ticket.seal()
         if commit:
@@ -154,7 +160,9 @@ async def async_attach(
     try:
         entry.take(await _await(connection, entry.query))
         yield AsyncEvents(connection, ticket)
-        if later := _next_entry(connection, ticket, is_ours=commit == connection.commit):
+        if question := _question(connection, ticket, is_ours := commit == connection.commit):
+            ticket.answered(await _await(connection, question))
+        if later := _next_entry(connection, ticket, is_ours):
             later.take(await _await(connection, later.query))
         ticket.seal()
         if commit:
@@ -204,6 +212,11 @@ def _outer_ticket(connection: AnyConnection, client: Client) -> Ticket | None:
         return None
     ticket.include()
     return ticket
+
+
+def _question(connection: AnyConnection, ticket: Ticket, is_ours: bool = True) -> Query | None:
+    """Precedes `_next_entry`, since a server or a pooler may not report a transaction's end."""
+    return ticket.question() if is_ours and connection.pgconn.transaction_status == TransactionStatus.INTRANS else None
 
 
 def _next_entry(connection: AnyConnection, ticket: Ticket, is_ours: bool = True) -> _Entry | None:

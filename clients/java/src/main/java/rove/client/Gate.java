@@ -49,6 +49,15 @@ final class Gate extends Body {
     return held == ticket;
   }
 
+  /** Whether only the database can tell that. */
+  boolean isHidden() {
+    return watch == null && !hasEscaped();
+  }
+
+  synchronized void escape() {
+    held = ticket;
+  }
+
   @Override
   synchronized List<Entry> refs() {
     return hasEscaped() ? ticket : held;

@@ -19,8 +19,10 @@ final class JdbcWrapper {
   private Object onConnection(Method method, List<Object> args, Flow.Work<Object, Exception> proceed) throws Exception {
     Object first = args.isEmpty() ? null : args.get(0);
     return switch (method.getName()) {
-      case "createStatement", "prepareStatement", "prepareCall" ->
-          statement(method.getReturnType(), proceed.call(), first instanceof String sql ? SqlText.of(sql) : null);
+      case "createStatement", "prepareStatement", "prepareCall" -> {
+        mark(args);
+        yield statement(method.getReturnType(), proceed.call(), first instanceof String sql ? SqlText.of(sql) : null);
+      }
       case "setSavepoint" -> session.run(SqlText.WORK, proceed);
       case "commit" -> session.commit(proceed);
       case "setAutoCommit" -> (Boolean) first ? session.commit(proceed) : proceed.call();
@@ -38,11 +40,17 @@ final class JdbcWrapper {
     return type == Connection.class ? connection : session.expose(proceed);
   }
 
+  /** Any statement may come to run with no ticket, as under auto-commit. */
+  private static void mark(List<Object> args) {
+    if (!args.isEmpty() && args.get(0) instanceof String sql) args.set(0, SqlText.marked(sql));
+  }
+
   private Object statement(Class<?> type, Object base, SqlText prepared) {
     List<String> batch = new ArrayList<>();
     return Proxies.around(type, base, (method, args, proceed) -> {
       String name = method.getName();
       String sql = !args.isEmpty() && args.get(0) instanceof String text ? text : null;
+      if (name.equals("addBatch") || name.startsWith("execute")) mark(args);
       if (name.equals("addBatch") && sql != null) batch.add(sql);
       if (name.equals("clearBatch")) batch.clear();
       if (!name.startsWith("execute")) return name.equals("getConnection") ? connection : proceed.call();

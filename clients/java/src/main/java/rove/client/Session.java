@@ -21,6 +21,7 @@ final class Session {
   /** Gives null if the transaction has events. Otherwise those of deferred triggers will follow a token. It needs no schema. */
   private static final String UNLESS_WRITTEN = "(SELECT CASE WHEN coalesce(current_setting('rove.written', true), '') = ''"
       + " THEN set_config('rove.flow', ?::json #>> '{}', true) END) flow";
+  private static final String PLACE_IN_FLOW = "strpos(coalesce(current_setting('rove.flow', true), ''), ?::json #>> '{}')";
 
   private final Tokens tokens;
   private final Connection db;
@@ -97,6 +98,7 @@ final class Session {
     List<Ticket> ending = new ArrayList<>();
     boolean committed = false;
     try {
+      askForTicket();
       if (lacksTicket()) enterLate(ending);
       if (ticket != null) {
         ticket.include(Flow.current());
@@ -115,6 +117,16 @@ final class Session {
           each.end(committed);
         }
       }
+    }
+  }
+
+  /** A server or a pooler may not report a transaction's end. */
+  private void askForTicket() throws SQLException {
+    String source = ticket == null ? null : ticket.hiddenSource();
+    try {
+      if (source != null && query(PLACE_IN_FLOW, source, row -> row.getInt(1) == 0).get(0)) ticket.escape();
+    } catch (SQLException e) {
+      if (!FAILED_TRANSACTION.equals(e.getSQLState())) throw e;
     }
   }
 

@@ -27,6 +27,37 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
   /** Of those, the ones that would fail or mean something else after a query. */
   private static final Pattern MUST_LEAD = Pattern.compile("(?is)(begin|start|lock|set\\s+(local\\s+)?transaction).*");
 
+  /** A statement up to its first word and any hints after that. Drivers and planners expect nothing before those. */
+  private static final Pattern HEAD = Pattern.compile(
+      "(?is)(?:[\\s({?=]|--[^\\n]*+|/\\*.*?\\*/)*+[a-z]++\\b(?:\\s*+/\\*\\+.*?\\*/)?+");
+  private static final Pattern QUOTED_OR_END =
+      Pattern.compile("(?<=[\\w\\P{ASCII}])\\$|" + QUOTED.pattern() + "|;|\\$(?!\\d)");
+
+  /** Tells the database that each statement's events have a flow, so that those with no ticket are unsure. */
+  static String marked(String sql) {
+    StringBuilder marked = new StringBuilder();
+    Matcher head = HEAD.matcher(sql);
+    Matcher next = QUOTED_OR_END.matcher(sql);
+    int copied = 0;
+    for (int start = 0; start >= 0; start = nextStatement(next)) {
+      if (start >= copied && head.region(start, sql.length()).lookingAt()) {
+        marked.append(sql, copied, head.end()).append(" /*rove*/");
+        copied = head.end();
+      }
+    }
+    return marked.append(sql, copied, sql.length()).toString();
+  }
+
+  private static int nextStatement(Matcher next) {
+    while (next.find()) {
+      String found = next.group();
+      if (found.equals(";")) return next.end();
+      // Only the server knows where these end, and a mark within a string would change the program's data.
+      if (found.startsWith("/*") ? found.indexOf("/*", 2) > 0 : found.equals("$") || found.endsWith("\\'")) break;
+    }
+    return -1;
+  }
+
   static SqlText of(String sql) {
     boolean works = false;
     boolean ends = false;

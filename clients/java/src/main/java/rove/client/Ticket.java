@@ -86,6 +86,16 @@ final class Ticket {
     return gate != null && gate.hasEscaped();
   }
 
+  /** The source to look for in the database, or null if the driver shows whether the transaction is open. */
+  String hiddenSource() {
+    return gate != null && gate.isHidden() ? sources.get(sources.size() - 1) : null; // the last is not a savepoint's
+  }
+
+  /** Notes that the database no longer has that source. */
+  void escape() {
+    gate.escape();
+  }
+
   Token withoutGate(Token past) {
     return gate == null ? past : past.without(gate.refs()::contains);
   }

@@ -66,4 +66,13 @@ class TextTest {
     assertTrue(SqlText.of("COMMIT; DELETE FROM a").hides());
     assertTrue(SqlText.of("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM a").hides());
   }
+
+  @Test
+  void eachStatementIsMarkedAndNoString() {
+    for (String sql : List.of("INSERT# INTO a VALUES ('a; b', $x$; c$x$, $1); -- d; e\n COMMIT#;", "{? = call# f(?)}",
+        "/*+ a */ (SELECT#(1))", "SELECT /*+ a */# 1", "SELECT# 'a\\'; b'", "SELECT# $é$; b$é$", "",
+        "SELECT# /* /* */ ' */ '; b'", "SELECT# a$b$, '$b$; c'")) {
+      assertEquals(sql.replace("#", " /*rove*/"), SqlText.marked(sql.replace("#", "")));
+    }
+  }
 }

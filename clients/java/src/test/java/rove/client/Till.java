@@ -3,11 +3,13 @@ package rove.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +75,7 @@ final class Till {
         for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
       }
       case "lone-statement", "after-read-only" -> payByTrigger(db, parcel);
+      case "lone-prepared", "lone-batch", "lone-call", "one-text" -> payWithNoTicket(db, parcel);
       case "paid-in-a-pool" -> Flow.callIn(null, () -> payByTrigger(db, parcel));
       case "no-transaction" -> {
         db.setAutoCommit(true);
@@ -111,6 +114,26 @@ final class Till {
       int rows = statement.executeUpdate("INSERT INTO payments VALUES ('" + parcel + "')");
       if (!db.getAutoCommit()) db.commit();
       return rows;
+    }
+  }
+
+  /** The statements are closed with their connection. */
+  private static void payWithNoTicket(Connection db, String parcel) throws SQLException {
+    String insert = "INSERT INTO payments VALUES ('" + parcel + "')";
+    db.setAutoCommit(true);
+    switch (parcel) {
+      case "lone-prepared" -> db.prepareStatement(insert, Statement.RETURN_GENERATED_KEYS).executeUpdate();
+      case "lone-batch" -> {
+        Statement batch = db.createStatement();
+        batch.addBatch(insert);
+        batch.executeBatch();
+      }
+      case "lone-call" -> {
+        CallableStatement call = db.prepareCall("{? = call rove.emit('parcel', 'lone-call', 'paid')}");
+        call.registerOutParameter(1, Types.VARCHAR);
+        call.execute();
+      }
+      default -> Database.execute(db, "BEGIN; " + insert + "; COMMIT");
     }
   }
 

@@ -1,0 +1,20 @@
+# A library's commit took a hidden transaction for its own
+
+Both forms were known issues, one of them from a tester of the clients.
+
+**How it showed.** After a rollback within Go's `Attach`, a trigger's event followed no flow, and was falsely violated. So was an event between a program's own commit and the library's, under `Attach` or where the server's reports were hidden, as on PostgreSQL 13.
+
+**Cause.** With no report of its end, the library took the ticket's transaction to be open.
+
+**Fix.** Where the driver does not show it, the library asks before its commit whether `rove.flow` still has the ticket. If not, it does as after a report: earlier events are unsure, and the open transaction gets a new ticket.
+
+Such a question had been [taken out](../edges-that-the-clients-could-not-see.md) for its cost and its dangers. Node.js now asks only a connection that is idle and still leased, so it waits for no cursor.
+Go again sends an empty query first, which pgx refuses with no harm while rows are open. It now knows pgx by its types, since the old probe failed on purpose, which a program's tracer would show at each commit.
+
+**Cost.** Two more round trips for each commit under Go's `Attach` with pgx. The others, and Go's `Begin`, pay only where reports are hidden.
+
+**Still open.** These are not asked: Go's other drivers, since lib/pq before 1.12 has no guard for open rows; a connection with open rows; and one that an ORM may have given back to its pool.
+A statement that commits by itself, after the attached transaction has ended, looks to the database like plain SQL.
+
+**Tests.** `TestAnAttachedCommitNoticesThatItsTransactionHasEnded`, `TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction`, `TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged`,
+and the cases that `TestACommitThatPassesTheLibraryByIsNotMisjudged` had left out.

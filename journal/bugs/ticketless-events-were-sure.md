@@ -1,0 +1,18 @@
+# Events that no ticket could reach were sure
+
+It was a known issue, whose first fix [lost rows](auto-commit-lost-other-threads-rows.md).
+
+**How it showed.** Under Java's auto-commit, or in a transaction that began and committed within one text, a trigger's event followed no flow, and was falsely violated.
+
+**Cause.** No statement can enter a ticket there, and the database took the event for one of plain SQL.
+
+**Fix.** The statement itself says so, by the comment `/*rove*/`, which `rove.append` finds in `current_query()`. An event of such a statement with neither a ticket nor an `after` is unsure, until a late ticket links it.
+Go and Node.js mark only such texts. Java marks every statement, since a prepared one may later run in either mode. Its driver splits texts and looks at their first word, so the mark follows each statement's first word.
+
+**What lost, on paper.** A setting of the session would reach other threads' and, behind a pooler, other programs' statements. A token in the comment would give an exact verdict, but a prepared statement's text is fixed.
+
+**Cost.** Under Java's auto-commit, a trigger's true violation is `inconclusive` too, unless the trigger gives a token.
+
+**Still open.** The flow's later events miss such an event unless it calls `follow`. By reading, a deferred trigger under auto-commit runs when there is no current query, and so is not marked. Python wraps no statements.
+
+**Tests.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC`, `TestATransactionWithinOneTextIsNotMisjudged` and `eachStatementIsMarkedAndNoString`.
