@@ -85,6 +85,12 @@ func markSession(ctx context.Context, session Querier) (name string, age float64
 	return name, age, nil
 }
 
+// readsOnStandby reports whether a transaction can have no events. The name alone does not tell, since a promotion may have followed it.
+func readsOnStandby(ctx context.Context, tx *sql.Tx, database string) bool {
+	var readOnly string
+	return strings.HasSuffix(database, "_standby") && tx.QueryRowContext(ctx, "SHOW transaction_read_only").Scan(&readOnly) == nil && readOnly == "on"
+}
+
 // mayHaveMoved reports whether a transaction that the program began is open, and is not known to run in that database.
 func mayHaveMoved(ctx context.Context, tx *sql.Tx, database string) bool {
 	if _, err := tx.ExecContext(ctx, "SAVEPOINT rove"); err != nil {

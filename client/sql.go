@@ -79,6 +79,9 @@ func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *
 			t.gap = false
 			return t.announceLate(ctx, k)
 		}
+		if len(k.sources) == 0 && readsOnStandby(ctx, tx, database) {
+			return nil
+		}
 		if t.gap = false; len(k.sources) == 0 {
 			k.sources = []string{event.Reference{Writer: database + "/" + ticketProcess, Call: k.number}.ID().Source}
 			t.openGate(k)

@@ -22,14 +22,6 @@ func TestARelayGoesOnToTheNextHostIfOneIsSilent(t *testing.T) {
 	s.Await("rove.outbox", 0)
 }
 
-func TestAFlowThatReadsOnAStandbyIsJudged(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "2s", nil)
-	s.Relay(s.cluster.URLs()...)
-	s.caller.Emit(s.commit(s.Replica().DB), "order", "O1", "shipped")
-	known.Bug(t, s.shipping("O1", "violated"), "O1 is inconclusive")
-}
-
 func TestTheGrantsOfAnEarlierManualServeANewDatabase(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "8s", nil)

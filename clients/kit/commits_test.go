@@ -132,3 +132,16 @@ func checkDetours(t *testing.T, command []string, hidden bool) {
 		d.checkPayment(t, node)
 	}
 }
+
+func TestAFlowThatReadsOnAStandbyIsJudged(t *testing.T) {
+	t.Parallel()
+	node, db := localtest.Start(t, commitRules, "--pending-timeout", "10m").Nodes[0], pgtest.Start(t, schema)
+	standby := db.Replica()
+	check := func(t *testing.T, command []string) {
+		a := startAgent(t, command, "ROVE_URL="+node.URL, "KIT_DATABASE="+standby.URL)
+		a.must(t, step{Do: "begin", Name: "reader"}, step{Do: "transaction", Flow: "reader", Steps: []step{{Do: "sql", Text: "SELECT 1"}}},
+			step{Do: "emit", Flow: "reader", Key: t.Name(), Type: "released"})
+		localtest.Want(t, node, t.Name(), "paid-first", verdict.Violated)
+	}
+	t.Run("with no relay", func(t *testing.T) { inEachLanguage(t, check) })
+}

@@ -34,6 +34,12 @@ export async function begin(db: Queryable): Promise<string> {
   return name;
 }
 
+/** Whether a transaction can have no events. The name alone does not tell, since a promotion may have followed it. */
+export async function readsOnStandby(db: Queryable, database = ""): Promise<boolean> {
+  if (!database.endsWith("_standby")) return false;
+  return Object.values((await db.query("SHOW transaction_read_only")).rows[0] ?? {}).includes("on");
+}
+
 /** Whether a transaction that the program began is open, and is not known to run in that database. It queues its queries at once. */
 export async function mayHaveMoved(db: Queryable, database = ""): Promise<boolean> {
   const [proof, open] = await Promise.allSettled([

@@ -3,7 +3,7 @@ import type { Client } from "./client.js";
 import { type Flow, flows, inFlow } from "./flow.js";
 import { Gate } from "./gate.js";
 import { call, type Queryable, type StoredEvent } from "./outbox.js";
-import { mayHaveMoved } from "./session.js";
+import { mayHaveMoved, readsOnStandby } from "./session.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import type { SqlText } from "./sqltext.js";
 import { Ticket, TICKET_PROCESS, withoutTickets } from "./ticket.js";
@@ -136,8 +136,9 @@ export class TxEvents {
       if ((this.#first ??= ticket.number) !== ticket.number)
         void mayHaveMoved(inside, this.#database).then((moved) => (ticket.astray ||= moved));
       const set = inside.query(`SET LOCAL rove.flow = '${ticket.token} ${ticket.sources[0]}'; SET LOCAL ${FLAG} = on`);
-      const [watched] = await Promise.all([reports?.enter(set), set]);
-      if (watched) ticket.guard(() => Gate.ofBegun(ticket.sources, watched));
+      const [watched, reads] = await Promise.all([reports?.enter(set), readsOnStandby(inside, this.#database), set]);
+      if (reads) ticket.sources = [];
+      else if (watched) ticket.guard(() => Gate.ofBegun(ticket.sources, watched));
     } else {
       const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token, flag: !!reports };
       const entry = call<string[]>(inside, "enter", given);

@@ -14,7 +14,8 @@
 //	SHOW rove.db_ID
 //	SET LOCAL rove.flow = 'TOKEN ?db.ID/PROCESS?CALL'
 //
-// If SHOW fails, it keeps the session with ROLLBACK AND CHAIN, gets the name and sets the mark there, and begins again.
+// If the name ends in _standby, and SHOW transaction_read_only gives on, the transaction needs no ticket.
+// If the first SHOW fails, it keeps the session with ROLLBACK AND CHAIN, gets the name and sets the mark there, and begins again.
 // After a further BEGIN of the program's it sets a new ticket. If that SHOW fails, in a savepoint, the commit makes the
 // flows lossy. In a transaction that is already open, it calls this instead, which returns a JSON list of tickets:
 //

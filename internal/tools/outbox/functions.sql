@@ -85,7 +85,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE sql AS $$
-    SELECT rove.name_of(pg_postmaster_start_time())
+    SELECT rove.name_of(pg_postmaster_start_time()) || CASE WHEN pg_is_in_recovery() THEN '_standby' ELSE '' END
 $$;
 
 -- The names whose transactions are all here: this run's, and those of the last few that ended cleanly. It records this run.

@@ -36,6 +36,7 @@ def _call(function: str, argument: object) -> Query:
 
 
 PENDING = _call("pending", "")
+READ_ONLY: Query = ("SHOW transaction_read_only", None)
 
 
 def ask_latest(names: Iterable[Name]) -> Query:
@@ -133,6 +134,15 @@ class Ticket:
         self._name([f"?{self._database}/{self._process}?{self._number}"])
         start = "COMMIT AND CHAIN" if marked else "SHOW " + self._database.replace("db.", "rove.db_")
         return f"{start}; SET LOCAL rove.flow = '{self._token} {self._sources[0]}'; SET LOCAL {FLAG} = on", None
+
+    def may_be_on_standby(self) -> bool:
+        """A promotion may have followed the name."""
+        return self._database.endswith("_standby")
+
+    def only_reads(self) -> None:
+        with LOCK:
+            self._gate.end(False)
+        self._name([])
 
     def enter(self) -> Query:
         """For a transaction that is already open."""

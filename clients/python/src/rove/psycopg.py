@@ -13,7 +13,7 @@ from psycopg.rows import tuple_row
 
 from ._attrs import Key, distinct, name_each_other
 from ._client import Client
-from ._ticket import MARK, PENDING, Query, Ticket, ask_latest, take_latest
+from ._ticket import MARK, PENDING, READ_ONLY, Query, Ticket, ask_latest, take_latest
 from ._watch import AnyConnection, is_idle, watch_of
 
 __all__ = [
@@ -91,6 +91,8 @@ def transaction(connection: Connection[Any], client: Client) -> Iterator[Events]
         with _Attempt(connection, client, known) as attempt, connection.transaction():
             _run(connection, attempt.announce(known or _run(connection, MARK)))
             with attempt.work() as ticket:
+                if ticket.may_be_on_standby() and _run(connection, READ_ONLY) == "on":
+                    ticket.only_reads()
                 yield Events(connection, ticket)
                 if question := _question(connection, ticket):
                     ticket.answered(_run(connection, question))
@@ -112,6 +114,8 @@ async def async_transaction(connection: AsyncConnection[Any], client: Client) ->
             async with connection.transaction():
                 await _await(connection, attempt.announce(known or await _await(connection, MARK)))
                 with attempt.work() as ticket:
+                    if ticket.may_be_on_standby() and await _await(connection, READ_ONLY) == "on":
+                        ticket.only_reads()
                     yield AsyncEvents(connection, ticket)
                     if question := _question(connection, ticket):
                         ticket.answered(await _await(connection, question))
