@@ -26,7 +26,7 @@ type partition struct {
 	process string // the sources of its events, without the offset
 	era     uint64 // differs for each spell, and after each break
 
-	// Only a commit uses these. They are what the cluster has, and the metadata that the brokers have.
+	// These are what the cluster has, which needs storing, and the metadata that the brokers have, which needs committing.
 	stored    cluster.Cursor
 	committed string
 
@@ -102,6 +102,13 @@ func (p *partition) inDoubt(r *kgo.Record, keyLife time.Duration) bool {
 func (p *partition) isSettled(r *kgo.Record) bool {
 	const producersLearn = 15 * time.Minute // three times as long as they keep metadata by default
 	return p.GrewAt == 0 || r.Timestamp.Sub(time.Unix(p.GrewAt, 0)) > producersLearn
+}
+
+// foresee notes that events up to a record are about to be sent.
+func (p *partition) foresee(last *kgo.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pass(last)
 }
 
 // sent notes that a batch has all events up to a record.

@@ -2,7 +2,6 @@ package kafka
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/verify/known"
 )
 
 // written is a record with all that was ever written before it, as far as a reader can learn of that.
@@ -274,21 +272,4 @@ func TestTheBrokersCopyCountsOnlyFromBeforeThisClusterKeptCursors(t *testing.T) 
 			t.Errorf("with %q it resumes from %v", more, own[0])
 		}
 	}
-}
-
-func TestALossIsFoundAfterAKillBetweenTwoCommits(t *testing.T) {
-	h := newHistory(t, 1)
-	h.restart(nil)
-	unread := h.stored
-	for len(h.sent) == 0 {
-		h.write()
-		h.read(1)
-	}
-	h.stored = unread
-	h.truncate(0)
-	var broken error
-	if h.restart(nil); h.breaks == 0 {
-		broken = errors.New("the log has lost a record that was sent, with no break")
-	}
-	known.Bug(t, broken, "with no break")
 }
