@@ -82,12 +82,26 @@ func TestAWindowTakesNoDateForItsMidnight(t *testing.T) {
 }
 
 func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
-	events := replayedCSV(t, "case,activity,date,stunde\nk,a,2026-02-03,9\nk,b,2026-02-03,17\n")
-	var broken error
-	if code, _ := checkUnder(t, `when: b as y, require: a as x, where: timestamp(y.time) - timestamp(x.time) <= duration("1h")`, events); code == 0 {
-		broken = errors.New("eight hours count as none")
+	events := replayedCSV(t, "case,activity,date,stunde,limit\nk,a,2026-02-03,9,1h\nk,b,2026-02-03,17,1h\n")
+	const pair, apart = "require: a as x, where: ", "(timestamp(y.time) - timestamp(x.time))"
+	for rule, want := range map[string]int{
+		pair + apart + ` <= duration("1h")`:                                            ExitFailure,
+		pair + apart + ` <= duration(x.limit)`:                                         ExitFailure,
+		pair + apart + `.getMinutes() < 90`:                                            ExitFailure,
+		pair + `timestamp(y.date) < timestamp(x.date) + duration("36h")`:               ExitFailure,
+		pair + `int(timestamp(y.time)) - int(timestamp(x.time)) < 3600`:                ExitFailure,
+		`require: 'a[timestamp(attrs.time).getHours("UTC") < 8]'`:                      ExitFailure,
+		`assert: 'int(timestamp(y.time)) - max("a", int(timestamp(attrs.time))) < 60'`: ExitFailure,
+		`assert: 'count("a", timestamp(attrs.time).getHours() > 8) == 0'`:              ExitFailure,
+		`given: 'a[timestamp(attrs.time).getHours() > 8]', require: c`:                 ExitFailure,
+		pair + apart + ` <= duration("2160h") && int(x.stunde) < 10`:                   0,
+		pair + apart + `.getHours() / 24 <= 90`:                                        0,
+		pair + `timestamp(x.time).getDayOfWeek() == 2`:                                 0,
+	} {
+		if code, said := checkUnder(t, "when: b as y, "+rule, events); code != want || want != 0 && !strings.Contains(said, "no time of day") {
+			t.Errorf("%s: exit %d: %s", rule, code, said)
+		}
 	}
-	known.Bug(t, broken, "eight hours count as none")
 }
 
 func TestASourceWithASerialNumberIsNoConnectors(t *testing.T) {

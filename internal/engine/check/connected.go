@@ -13,7 +13,7 @@ import (
 
 // Admit refuses an event that the rules would misjudge.
 func Admit(entity *rules.Entity, e *event.Event) error {
-	return cmp.Or(checkConnector(entity, e), checkWindows(entity, e))
+	return cmp.Or(checkConnector(entity, e), checkDates(entity, e))
 }
 
 // checkConnector refuses the event of a connector that the rules know nothing of. Other events may follow it without naming it.

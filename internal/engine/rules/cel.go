@@ -135,8 +135,9 @@ func (c *celCompiler) split(e ast.Expr) {
 	if c.spelled {
 		source = c.spell(e)
 	}
+	clocked := c.clockedIn(e)
 	if condition := c.compile(e); condition != nil {
-		condition.source = source
+		condition.source, condition.clocked = source, clocked
 		c.conditions = append(c.conditions, condition)
 	}
 }

@@ -32,7 +32,8 @@ type Condition struct {
 	work           int64 // of its shortcut and those of its projections
 	// shortcut, if set, gives the program's result for plain values without running it.
 	shortcut *shortcut
-	source   string // see scope.spelled
+	source   string  // see scope.spelled
+	clocked  []input // see clockedIn
 }
 
 func inputIndex(variable string) (int, bool) {

@@ -52,16 +52,6 @@ func (r *reader) marker(f field) *Term {
 	return t
 }
 
-// Reads reports whether the window's time comes from an attribute that has a given JSON text.
-func (w *Window) Reads(attrs, value []byte) bool {
-	for _, in := range w.by.inputs {
-		if string(in.path.Extract(attrs)) == string(value) {
-			return true
-		}
-	}
-	return false
-}
-
 // plan gives a By to the trigger, and to each term that looks at its past.
 func (w *Window) plan(r *Rule) {
 	for _, t := range r.windowed() {
