@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // A connector backdates the events of a backlog, so "within" runs from their own times. An answer that comes live has only its arrival.
@@ -16,6 +17,17 @@ import (
 
 // backlogWait is the least time for which a backdated trigger waits for its answer to be read.
 const backlogWait = 5 * time.Second
+
+// waitOf returns how long a connector that is caught up has had an event. That is a part of any time that the event allows.
+func (m *Monitor) waitOf(e *event.Event) time.Duration {
+	if m.format4 || e.Replayed || len(e.Time) == 0 {
+		return 0
+	}
+	if topic, _ := rulebook.ConnectedBy(e.Source); topic == "" {
+		return 0
+	}
+	return e.Waited()
+}
 
 // noteWallClock keeps the Unix time at which cluster time was 0. A delay can only make that seem earlier, so the latest counts.
 func (m *Monitor) noteWallClock(e *event.Event) {
@@ -41,10 +53,10 @@ func (m *Monitor) dueOf(rule *rules.Rule, g *instanceGroup) time.Duration {
 	return g.triggered.Add(cmp.Or(g.stated, rule.Within)).Sub(time.Unix(0, int64(m.wallClock)))
 }
 
-// expectsBacklog reports whether a trigger may yet come whose time has run out. An answer that is here before it must then keep its arrival.
+// expectsBacklog reports whether a connector is known that may send a trigger whose time has run out.
 func (m *Monitor) expectsBacklog() bool { return !m.format4 && m.rules.MayHaveBacklog() }
 
-// answersBacklog reports whether events of a type may answer such a trigger though they are ready before it.
+// answersBacklog reports whether events of a type may answer such a trigger though they are ready before it. Its connector may be yet to start.
 func (m *Monitor) answersBacklog(typ *rules.Type) bool {
-	return m.expectsBacklog() && slices.ContainsFunc(typ.Roles, func(role *rules.Role) bool { return role.Use == rules.AsAwaited && role.Rule.AnyOrder })
+	return !m.format4 && slices.ContainsFunc(typ.Roles, func(role *rules.Role) bool { return role.Use == rules.AsAwaited && role.Rule.AnyOrder })
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
@@ -25,9 +26,7 @@ func TestALateAnswerNeverPassesBecauseOfWhenItsTriggerWasRead(t *testing.T) {
 			events[1].Arrived += delay()
 			events[1].Backdate(founded.Add(answered), founded.Add(events[1].Arrived))
 		}
-		// Before a connector's first start, no arrival is kept for a live answer while nothing is awaited.
 		entity := []*rules.Entity{plain, connected, connected}[seed%3]
-		known := entity == connected || events[1].Replayed || events[0].Arrived <= max(answered, asked+within)
 		if events[1].Arrived < events[0].Arrived {
 			events = []event.Event{events[1], events[0]}
 		}
@@ -44,7 +43,7 @@ func TestALateAnswerNeverPassesBecauseOfWhenItsTriggerWasRead(t *testing.T) {
 			m.compact()
 			state = stateOf(m)
 		}
-		if timely := answered <= asked+within; !timely && passed > 0 || timely && known && passed != len(entity.Rules) {
+		if timely := answered <= asked+within; !timely && passed > 0 || timely && passed != len(entity.Rules) {
 			t.Fatalf("seed %d: %d rules passed an answer after %v", seed, passed, answered-asked)
 		}
 	}
@@ -63,6 +62,24 @@ func TestAnEarlierAnswerCountsHoweverLateItsTriggerIsRead(t *testing.T) {
 		}
 		if got := m.Verdicts(); len(got) != 1 || got[0].Outcome != verdict.Satisfied {
 			t.Errorf("backdated %v: %+v", backdated, got)
+		}
+	}
+}
+
+func TestALiveConnectorsWaitAddsNothingToADeadline(t *testing.T) {
+	const ms, asked = time.Millisecond, time.Minute
+	entity, founded := besideALog(t, "when: t; expect: a; within: 1s", `when: t; until: count("a") >= 1; within: 1s`), time.Unix(1_700_000_000, 0)
+	for held := 0 * ms; held <= 500*ms; held += 50 * ms {
+		for took := 500 * ms; took < 2000*ms; took += 50 * ms {
+			events, m := script("orders.0123abcd/0#1:1 t; x:1 a orders.0123abcd/0#1:1"), load(t, entity, nil)
+			events[0].Arrived, events[1].Arrived = asked+held, asked+took
+			events[0].NoteWait(founded.Add(asked), founded.Add(asked+held))
+			for _, e := range events {
+				m.Fold(&e, e.Arrived, time.Minute)
+			}
+			if got := m.Verdicts(); (len(got) == 2) != (took <= time.Second+limits.AnswerSlack) || len(got) == 1 {
+				t.Fatalf("a trigger that was held for %v, and answered after %v, has %+v", held, took, got)
+			}
 		}
 	}
 }

@@ -22,7 +22,9 @@ type arrival struct {
 	// time is zero unless the event is replayed, and "within" may be measured by it.
 	time time.Time
 	// late is when the event first reached a node, if that may be too late for some deadline, and otherwise 0.
-	late  time.Duration
+	late time.Duration
+	// held is for how long a connector had the event that is being taken.
+	held  time.Duration
 	edges []place
 	// waited says that the event was not ready when it arrived, and closed that its instances
 	// got their verdicts while it waited.
@@ -60,7 +62,11 @@ const recordOverhead = 64
 func (m *Monitor) take(e *event.Event, at place) {
 	c, h := &m.current, &m.history
 	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, m.format.digestOf(e.Digest), false, false
-	m.classify(e)
+	if m.classify(e); c.typ != nil && c.typ.Timed {
+		c.held = m.waitOf(e)
+	} else {
+		c.held = 0
+	}
 
 	ready := e.Seq == h.readyCount(at.source)+1
 	newSources, newBytes := 0, 0
@@ -121,7 +127,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if unsure {
 			m.noteUnsure()
 		}
-		if m.expectsBacklog() && c.typ != nil && c.typ.Timed {
+		if !m.format4 && c.typ != nil && c.typ.Timed { // it may answer a trigger from a backlog
 			c.late = e.Arrived
 		}
 		m.wait(after, stuck || asks)

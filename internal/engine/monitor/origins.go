@@ -67,10 +67,18 @@ func (m *Monitor) keepsOrigins() bool {
 	return !m.format4 && (len(m.questions.open) > 0 || m.current.answering.since != 0)
 }
 
+// came returns when the event would have been here, with all that it has waited for, if no connector had held it.
+func (c *arrival) came() time.Duration {
+	if c.waited || c.held == 0 {
+		return c.now
+	}
+	return max(c.now-c.held, 1)
+}
+
 // findOrigin is due for the current event once it is ready.
 func (m *Monitor) findOrigin() {
 	c := &m.current
-	if c.origin = c.now; m.format4 || c.answering.since == 0 {
+	if c.origin = c.came(); m.format4 || c.answering.since == 0 {
 		m.noteOrigin(c.origin)
 		return
 	}

@@ -108,7 +108,7 @@ func (m *Monitor) toAsk(e *event.Event, beside int) []byte {
 // ask opens a question for e, the current event, which has just begun to wait.
 func (m *Monitor) ask(e *event.Event, after []byte) {
 	c := &m.current
-	m.commit(m.appendQuestion(c.at, question{since: c.now, arrived: cmp.Or(e.Arrived, c.now), after: after}))
+	m.commit(m.appendQuestion(c.at, question{since: c.came(), arrived: cmp.Or(e.Arrived, c.now), after: after}))
 }
 
 func (m *Monitor) appendQuestion(at place, q question) []byte {

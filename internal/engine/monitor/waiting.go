@@ -155,7 +155,7 @@ func (m *Monitor) wait(after []event.ID, blocked bool) {
 	if blocked {
 		c.edges = append(c.edges, c.at)
 	}
-	m.noteOrigin(c.now)
+	m.noteOrigin(c.came())
 	m.writeWait(later(c.now, c.timeout))
 	if m.waiting.watching && c.at.seq == m.history.readyCount(c.at.source)+1 {
 		m.parkNext(c.at.source)

@@ -44,12 +44,31 @@ func (e *Event) Instant() time.Time {
 
 // Backdate makes the event one that happened at a time, and has waited until another. Its Time is then that interval, as in ISO 8601.
 func (e *Event) Backdate(happened, sent time.Time) {
+	e.NoteWait(happened, sent)
+	e.Replayed = true
+}
+
+// NoteWait is Backdate for an event that is still judged by its arrival.
+func (e *Event) NoteWait(happened, sent time.Time) {
 	const lastYear = 9999
 	if happened = happened.UTC(); happened.Unix() < 0 || happened.Year() > lastYear {
 		happened = time.Unix(0, 0).UTC()
 	}
 	text := happened.AppendFormat(append(make([]byte, 0, 2*len(time.RFC3339Nano)), '"'), time.RFC3339Nano)
-	e.Time, e.Replayed = append(sent.UTC().Truncate(time.Millisecond).AppendFormat(append(text, '/'), time.RFC3339Nano), '"'), true
+	e.Time = append(sent.UTC().Truncate(time.Millisecond).AppendFormat(append(text, '/'), time.RFC3339Nano), '"')
+}
+
+// Waited returns the length of such an interval, or 0.
+func (e *Event) Waited() time.Duration {
+	sent := e.Sent()
+	if sent.IsZero() {
+		return 0
+	}
+	happened, _, ok := e.readTime()
+	if !ok {
+		return 0
+	}
+	return max(sent.Sub(happened), 0)
 }
 
 // Sent returns the end of such an interval, or the zero time.

@@ -48,13 +48,18 @@ func (it *item) size() int {
 
 // appendTo encodes the event as it is sent at a time. One that has waited, in its log or here, says since when.
 func (it *item) appendTo(frames []byte, now time.Time) []byte {
-	if d := it.date; !d.at.IsZero() && !it.Dropped && (!d.witnessed || now.Sub(d.at) > liveWithin) {
-		late := it.Event
-		late.Backdate(d.at, now)
-		if longer := clientproto.AppendEvent(frames, &late); len(longer)-len(frames) <= event.MaxBytes {
-			return longer
+	if d := it.date; !d.at.IsZero() && !it.Dropped {
+		dated := it.Event
+		if d.witnessed && now.Sub(d.at) <= liveWithin {
+			dated.NoteWait(d.at, now)
+		} else {
+			dated.Backdate(d.at, now)
 		}
-		return clientproto.AppendEvent(frames, &event.Event{Entity: it.Entity, Key: it.Key, ID: it.ID, Dropped: true})
+		if longer := clientproto.AppendEvent(frames, &dated); len(longer)-len(frames) <= event.MaxBytes {
+			return longer
+		} else if dated.Replayed {
+			return clientproto.AppendEvent(frames, &event.Event{Entity: it.Entity, Key: it.Key, ID: it.ID, Dropped: true})
+		}
 	}
 	return clientproto.AppendEvent(frames, &it.Event)
 }
