@@ -10,6 +10,6 @@
 
 **Other ways.** The nodes can't expire them after `doubt-for`, which only the connector knows.
 
-**Cost.** A removal no longer has a topic read again, but moving the group's offsets does. A removal forgets all such cursors if the cursors take over half their room. Of two removed connectors whose topics have one name, the later one's stay. Before format 5 there are none to keep.
+**Cost.** A removal no longer has a topic read again, but moving the group's offsets does. A removal forgets all such cursors if the cursors take over half their room. The first fix then forgot their breaks too. Now one small cursor says that there were others, and the next connector takes that for a break. Of two removed connectors whose topics have one name, the later one's stay. Before format 5 there are none to keep.
 
-**Test.** `TestOnlyItsLatestReaderMovesACursor`.
+**Test.** `TestOnlyItsLatestReaderMovesACursor`, `TestARemovalWithLittleRoomLeavesASignOfItsCursors` and `TestForgottenCursorsAreABreak`.

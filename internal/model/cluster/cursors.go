@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 )
@@ -61,11 +62,22 @@ func (v *View) handCursors(from, to string) {
 	v.Cursors = WithCursors(v.Cursors, changes)
 }
 
-// makeRoomForCursors forgets those of removed connectors once room is scarce.
+// Forgotten is the text of the one cursor that is left of a topic's others. It has a partition that no topic has.
+const Forgotten = "forgotten"
+
+// makeRoomForCursors forgets those of removed connectors once room is scarce, but not that there were some.
 func (v *View) makeRoomForCursors() {
-	if sizeOfCursors(v.Cursors) > MaxCursorBytes/2 {
-		v.Cursors = append([]Cursor(nil), slices.DeleteFunc(slices.Clone(v.Cursors), func(c Cursor) bool { return v.Connector(c.Connector).Name == "" })...)
+	if sizeOfCursors(v.Cursors) <= MaxCursorBytes/2 {
+		return
 	}
+	var changes []Cursor
+	for _, c := range v.Cursors {
+		if v.Connector(c.Connector).Name == "" && c.Text != Forgotten {
+			changes = append(changes, Cursor{Connector: c.Connector, Partition: c.Partition},
+				Cursor{Connector: c.Connector, Partition: math.MaxUint32, Version: 1, Text: Forgotten})
+		}
+	}
+	v.Cursors = WithCursors(v.Cursors, changes)
 }
 
 // StoreCursors puts in a draft those that follow the stored ones, and whose connectors it knows.

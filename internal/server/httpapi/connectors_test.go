@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 func TestAConnectorIsAnnouncedOnceAndCanBeRemoved(t *testing.T) {
@@ -63,5 +64,17 @@ func TestOnlyItsLatestReaderMovesACursor(t *testing.T) {
 	h.call("POST", connectorsPath, `{"name":"next","log":"orders.0123abcd/"}`, 200)
 	if left := h.Standing().View.Cursors; len(left) != 1 || left[0].Connector != "next" || left[0].Text != "4" {
 		t.Errorf("the topic's next connector finds %v", left)
+	}
+}
+
+func TestARemovalWithLittleRoomLeavesASignOfItsCursors(t *testing.T) {
+	v := cluster.View{}
+	v.Format = cluster.FifthFormat
+	v.Announce(rulebook.Connector{Name: "c", Log: "orders.0123abcd/"})
+	v.StoreCursors([]cluster.Cursor{{Connector: "c", Version: 1, Text: strings.Repeat("x", cluster.MaxCursorBytes/2)}})
+	v.Announce(rulebook.Connector{Name: "c"})
+	v.Announce(rulebook.Connector{Name: "next", Log: "orders.0123abcd/"})
+	if left := v.Cursors; len(left) != 1 || left[0].Connector != "next" || left[0].Text != cluster.Forgotten {
+		t.Errorf("the topic's next connector finds %.100v", left)
 	}
 }

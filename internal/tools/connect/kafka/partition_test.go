@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -97,7 +98,7 @@ func (h *history) truncate(end int64) {
 func (h *history) restart(moved *int64) {
 	h.spell = newPartition(&h.log, func(int64, string, int64) { h.breaks++ })
 	h.spell.now = func() time.Time { return h.clock }
-	from := origin{own: parseCursor(h.stored), moved: moved}
+	from := origin{own: parseCursor(h.stored), moved: moved, forgotten: h.stored == cluster.Forgotten}
 	if from.own != nil {
 		from.others = []*cursor{from.own}
 	}
@@ -270,6 +271,20 @@ func TestTheBrokersCopyCountsOnlyFromBeforeThisClusterKeptCursors(t *testing.T) 
 		inherited := map[int32]committed{0: readCommitted(7, new(`{"offset":7,"topic":"id","partitions":1,"broke_at":9`+more+`}`))}
 		if own, _ := believed(nil, inherited, "c", "this"); (own[0] != nil && own[0].Offset == 7 && own[0].BrokeAt == 9) != want {
 			t.Errorf("with %q it resumes from %v", more, own[0])
+		}
+	}
+}
+
+func TestForgottenCursorsAreABreak(t *testing.T) {
+	for seed := range uint64(100) {
+		h := newHistory(t, seed)
+		h.restart(nil)
+		for range 10 {
+			h.write()
+			h.read(-1)
+			h.mishap()
+			h.stored = cluster.Forgotten
+			h.restart(nil)
 		}
 	}
 }

@@ -16,6 +16,8 @@ type origin struct {
 	remadeAt int64
 	// scattered says that some key has records in two partitions.
 	scattered bool
+	// forgotten says that the cluster has read the topic before, and has given up those cursors.
+	forgotten bool
 }
 
 const (
@@ -40,7 +42,7 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 			p.grow(causeGrown)
 		}
 	}
-	remapped := p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0
+	remapped := p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0 || from.forgotten && from.own == nil
 	if remapped || p.BrokeAt != 0 && from.moved != nil && *from.moved < p.next {
 		end, err := p.log.end(ctx)
 		if err != nil {
@@ -49,7 +51,7 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 		p.Patchy = end
 	}
 	if remapped {
-		p.noteBreak("its earlier records were read under another mapping", 0)
+		p.noteBreak("its earlier records were read under another mapping, or one that is forgotten", 0)
 	}
 	if from.moved != nil && *from.moved != p.next {
 		if p.next = *from.moved; p.next > 0 {
