@@ -34,7 +34,7 @@ type membership struct {
 	announced rulebook.Connector
 	// shape is the topic's. When it changes, the source starts over.
 	shape shape
-	// scattered says that the source is new, and that some key has records in two partitions.
+	// scattered says that the source is new, and that some key has records in two partitions, or would get them.
 	scattered bool
 	// lookups is a client of its own, since the group's fetches wait for new records and would hold others up.
 	lookups *kgo.Client

@@ -14,7 +14,7 @@ type origin struct {
 	moved *int64
 	// remadeAt is the Unix time at which an announcement last showed the topic to be made anew, or 0.
 	remadeAt int64
-	// scattered says that some key has records in two partitions.
+	// scattered says that some key has records in two partitions, or would get them.
 	scattered bool
 	// forgotten says that the cluster has read the topic before, and has given up those cursors.
 	forgotten bool
@@ -31,7 +31,7 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 		p.cursor, from.others = *from.own, []*cursor{from.own}
 		p.Landmarks = slices.Clone(p.Landmarks)
 	} else if from.scattered {
-		p.grow("some key has records in two partitions")
+		p.grow("its keys show that it had fewer partitions")
 	}
 	p.next, p.BrokeAt = p.Offset, max(p.BrokeAt, from.remadeAt)
 	for _, other := range from.others { // a partition with no cursor may be a new one, whose keys had records in the others

@@ -7,11 +7,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// isScattered reads all that some partitions have so far, and reports whether a key has records in two.
+// isScattered reads all that some partitions have so far, and reports whether a key has records in two, or would get its next in another.
 // Nothing else shows that partitions were added before a connector's first start.
 // Of many keys it follows a sample, which is enough since new partitions move most.
 func isScattered(ctx context.Context, logs []partitionLog) (bool, error) {
-	places, unsampled := map[uint64]int{}, uint64(0)
+	places, unsampled, hashes := map[uint64]int{}, uint64(0), newPlacements()
 	for number, log := range logs {
 		end, err := log.end(ctx)
 		if err != nil {
@@ -29,7 +29,9 @@ func isScattered(ctx context.Context, logs []partitionLog) (bool, error) {
 				if offset = r.Offset + 1; len(r.Key) == 0 || r.Attrs.IsControl() || key&unsampled != 0 {
 					continue
 				}
-				if place, known := places[key]; known && place != number {
+				if place, known := places[key]; !known {
+					hashes.see(r, number, len(logs))
+				} else if place != number {
 					return true, nil
 				}
 				if places[key] = number; len(places) > rememberedKeys {
@@ -39,5 +41,5 @@ func isScattered(ctx context.Context, logs []partitionLog) (bool, error) {
 			}
 		}
 	}
-	return false, nil
+	return hashes.showGrowth(), nil
 }

@@ -1,0 +1,32 @@
+package kafka
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+func TestGrowthShowsBeforeAnyKeyIsInTwoPartitions(t *testing.T) {
+	producers := []kgo.TopicPartitioner{kgo.RoundRobinPartitioner().ForTopic("")} // as one with a scheme of its own
+	for _, p := range newPlacements() {
+		producers = append(producers, p)
+	}
+	for i, producer := range producers {
+		for _, sizes := range [][]int{{2}, {3}, {48}, {1, 2}, {6, 12}, {3, 4, 7}} {
+			played, logs := make([]playedLog, sizes[len(sizes)-1]), []partitionLog{}
+			for number := range played {
+				logs = append(logs, &played[number])
+			}
+			for n := range 120 {
+				r := &kgo.Record{Key: fmt.Append(nil, "order-", n)}
+				l := &played[producer.Partition(r, sizes[n*len(sizes)/120])]
+				r.Offset, l.next, l.records = l.next, l.next+1, append(l.records, &written{Record: r})
+			}
+			grown := len(sizes) > 1
+			if found, err := isScattered(t.Context(), logs); err != nil || found != grown && (i > 0 || found) {
+				t.Errorf("producer %d with %v partitions gave %v, %v", i, sizes, found, err)
+			}
+		}
+	}
+}
