@@ -8,6 +8,6 @@
 
 **Fix.** With no token, both refuse any `Host` that a web site could own, also in the express lane.
 
-**Cost.** A proxy that passes on a dotted name needs the node to have a token. Names with no dot are allowed, since nginx sends its upstream's name by default. Whoever can answer for such a name on the local network is therefore not stopped.
+**Cost.** A proxy that passes on a dotted name needs the node to have a token. The first fix allowed every name with no dot, since nginx sends its upstream's name by default. But a neighbour on the local network can answer for such a name. A browser always adds the port, and nginx does not, so such a name is now allowed only with no port, and never on port 80 or 443.
 
-**Test.** `TestANodeWithNoTokenAnswersOnlyToItsOwnNames` (internal/server/httpapi).
+**Test.** `TestANodeWithNoTokenAnswersOnlyToItsOwnNames` and `TestANodeWithNoTokenRefusesAnothersNameThatHasNoDot` (internal/server/httpapi).

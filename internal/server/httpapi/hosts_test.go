@@ -1,13 +1,10 @@
 package httpapi
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestANodeWithNoTokenAnswersOnlyToItsOwnNames(t *testing.T) {
@@ -36,13 +33,13 @@ func TestANodeWithNoTokenAnswersOnlyToItsOwnNames(t *testing.T) {
 }
 
 func TestANodeWithNoTokenRefusesAnothersNameThatHasNoDot(t *testing.T) {
-	s := New(newFake(), Options{Listen: "node.example:7701"})
-	defer s.Close()
-	r, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/openapi.yaml", nil), httptest.NewRecorder()
-	r.Host = "neighbour:7701"
-	var broken error
-	if s.ServeHTTP(w, r); w.Code != http.StatusForbidden {
-		broken = fmt.Errorf("it answers %d", w.Code)
+	for listen, host := range map[string]string{"node.example:7701": "neighbour:7701", "127.0.0.1:80": "neighbour"} {
+		s := New(newFake(), Options{Listen: listen})
+		r, w := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/openapi.yaml", nil), httptest.NewRecorder()
+		r.Host = host
+		if s.ServeHTTP(w, r); w.Code != http.StatusForbidden {
+			t.Errorf("it answers %d to %s", w.Code, host)
+		}
+		s.Close()
 	}
-	known.Bug(t, broken, "it answers 200")
 }
