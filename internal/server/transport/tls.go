@@ -61,6 +61,16 @@ func (r *keyring) secure(conn net.Conn, outbound bool) (stream *tls.Conn, key st
 	return stream, key, err
 }
 
+// Secure encrypts a connection other than a node's, once both ends have proved that they have a key.
+func Secure(conn net.Conn, key string, outbound bool) (net.Conn, error) {
+	ring, err := newKeyring([]string{key})
+	if err != nil {
+		return nil, err
+	}
+	stream, _, err := ring.secure(conn, outbound)
+	return stream, err
+}
+
 // SetKeys replaces Config.Keys, and closes the connections that were made with a key that is gone.
 // A Transport that began with keys must keep at least one, and one that began without can't get any.
 func (t *Transport) SetKeys(keys []string) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"rove.example/rove/internal/server/transport"
 	"rove.example/rove/internal/verify/kestrel"
 )
 
@@ -75,8 +76,24 @@ func newMachineLine(ctx context.Context, conn net.Conn) machineLine {
 	return machineLine{conn, json.NewDecoder(io.LimitReader(conn, machineBytes))}
 }
 
+// openLine has both ends prove that they have the same token. It closes the connection if they don't.
+func openLine(ctx context.Context, conn net.Conn, token string, outbound bool) (machineLine, error) {
+	patience, cancel := context.WithTimeout(ctx, helloWithin)
+	defer cancel()
+	if outbound { // the conductor answers only once it has made the timetables
+		patience = ctx
+	}
+	defer context.AfterFunc(patience, func() { conn.Close() })()
+	stream, err := transport.Secure(conn, "load "+token, outbound)
+	if err != nil {
+		conn.Close()
+		return machineLine{}, err
+	}
+	return newMachineLine(ctx, stream), nil
+}
+
 // Conduct has each of the workload's machines emit its own events, once so many have called Join, and merges their reports.
-// Of the options it uses the workload, the rules, the times and OnSecond. It closes the listener.
+// Of the options it uses the workload, the rules, the times, the cluster's token and OnSecond. It closes the listener.
 func Conduct(ctx context.Context, listener net.Listener, o Options, readers int) (*Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -86,6 +103,8 @@ func Conduct(ctx context.Context, listener net.Listener, o Options, readers int)
 		return nil, err
 	} else if o.FullSpeed || readers < 1 {
 		return nil, errors.New("a run on the nodes' own machines needs a fixed rate, and at least one reader")
+	} else if at, _ := listener.Addr().(*net.TCPAddr); o.Cluster.Token == "" && (at == nil || !at.IP.IsLoopback()) {
+		return nil, errors.New("beyond loopback anyone could join, so give the conductor the ROVE_TOKEN that its machines have")
 	}
 	common.Rules, common.Settle = o.Rules, o.Settle
 	w, err := kestrel.New(o.Workload)
@@ -102,7 +121,7 @@ func Conduct(ctx context.Context, listener net.Listener, o Options, readers int)
 	var lines []machineLine
 	for len(lines) < c.machines {
 		c.progress(fmt.Sprintf("%d of %d machines have joined", len(lines), c.machines))
-		line, node, err := admit(ctx, listener)
+		line, node, err := admit(ctx, listener, o.Cluster.Token)
 		if err != nil {
 			fail(err)
 			break
@@ -127,13 +146,17 @@ func Conduct(ctx context.Context, listener net.Listener, o Options, readers int)
 }
 
 // admit returns the next machine, and its node's id. It passes over other callers.
-func admit(ctx context.Context, listener net.Listener) (machineLine, uint32, error) {
+func admit(ctx context.Context, listener net.Listener, token string) (machineLine, uint32, error) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
 			return machineLine{}, 0, err
 		}
-		line, silent := newMachineLine(ctx, conn), time.AfterFunc(helloWithin, func() { conn.Close() })
+		line, err := openLine(ctx, conn, token, false)
+		if err != nil {
+			continue
+		}
+		silent := time.AfterFunc(helloWithin, func() { conn.Close() })
 		var hello call
 		if err := line.in.Decode(&hello); silent.Stop() && err == nil && hello.Node != 0 {
 			return line, hello.Node, nil

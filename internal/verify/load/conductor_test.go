@@ -83,3 +83,29 @@ func TestAMachineTakesTheConductorsTime(t *testing.T) {
 		t.Errorf("between %v and %v the machine's time was %v, with an error of at most %v", before, after, now, bound)
 	}
 }
+
+func TestAConductorAdmitsOnlyMachinesWithItsToken(t *testing.T) {
+	t.Parallel()
+	listener := listen(t)
+	defer listener.Close()
+	go func() {
+		for i, token := range []string{"", "wrong", "right"} {
+			conn, err := net.Dial("tcp", listener.Addr().String())
+			if err != nil {
+				return
+			}
+			line := newMachineLine(t.Context(), conn)
+			if token != "" {
+				line, err = openLine(t.Context(), conn, token, true)
+			}
+			if err == nil {
+				_ = line.send(call{Node: uint32(i + 1)})
+			}
+		}
+	}()
+	line, node, err := admit(t.Context(), listener, "right")
+	if err != nil || node != 3 {
+		t.Fatalf("it admits caller %d: %v", node, err)
+	}
+	line.Close()
+}

@@ -49,7 +49,11 @@ func Join(ctx context.Context, address string, o Options) error {
 		return err
 	}
 	defer conn.Close()
-	p := &player{line: newMachineLine(ctx, conn)}
+	line, err := openLine(ctx, conn, o.Cluster.Token, true)
+	if err != nil {
+		return fmt.Errorf("%s is no conductor with the same ROVE_TOKEN: %w", address, err)
+	}
+	p := &player{line: line}
 	first, err := p.ask(call{Node: node})
 	if p.score = first.Score; err != nil {
 		return err
