@@ -10,6 +10,6 @@
 
 **Other ways.** The address alone is the same for most connectors, which would then lose each other's order. Release `4e200e32` put the host in the name and no fingerprint in the reference. To match it would bring back conflicts on each new host, and false edges between spans with one id. So the conflict across that upgrade stays.
 
-**Cost.** A stream claims at most 16 names, so more kinds share one for each entity, and the step past 16 changes the names once. Connectors with one address and a kind in common need `peers`.
+**Cost.** A stream claims at most 16 names, so a connector opens one more for each 16 kinds. At first more kinds shared a name for each entity, and the step past 16 was again a conflict. Connectors with one address and a kind in common need `peers`.
 
-**Test.** `TestAnotherItemChangesNoEventOfALoneConnector`. Its end and `TestAnExportMayBeRepeatedAcrossAnUpgrade` are expected failures.
+**Test.** `TestAnotherItemChangesNoEventOfALoneConnector` and `TestALoneConnectorAnswersForAllOfManyTypes`. `TestAnExportMayBeRepeatedAcrossAnUpgrade` is an expected failure.

@@ -88,6 +88,30 @@ func TestALossIsFoundAfterAKillBetweenTwoCommits(t *testing.T) {
 	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied satisfied", "other": "satisfied"})
 }
 
+func TestALoneConnectorAnswersForAllOfManyTypes(t *testing.T) {
+	t.Parallel()
+	var types []string
+	want := map[string]string{}
+	for i := range 40 {
+		types, want[fmt.Sprint(i)] = append(types, fmt.Sprint("t", i)), "satisfied"
+	}
+	cluster, address := localtest.Start(t, "entity: parcel\nrules: [{name: r, when: ("+strings.Join(types, " | ")+"), require: paid}]"), connecttest.Address(t)
+	connecttest.Start(t, fmt.Sprintf(`
+- otlp: {listen: %q, wait: 3s}
+  events: [{match: span.name != "work", entity: parcel, key: 'attrs["parcel.id"]', type: span.name, types: [paid, %s], at: start}]`,
+		address, strings.Join(types, ", ")), cluster.URLs()...)
+	awaitListeners(t, address)
+	for key, last := range types {
+		for i, name := range []string{"paid", last} {
+			response, err := http.Post("http://"+address+"/v1/traces", "application/json", strings.NewReader(exportOf(fmt.Sprint(key), i+1, name)))
+			if check(t, err); response.Body.Close() != nil || response.StatusCode != http.StatusOK {
+				t.Fatal(response.Status)
+			}
+		}
+	}
+	wantOutcomes(t, cluster, want)
+}
+
 func TestAPeerThatDiesTakesOnlyItsOwnTracesOrder(t *testing.T) {
 	t.Parallel()
 	const keys = 60

@@ -60,6 +60,7 @@ type Writer interface {
 
 // Sender is the Sink that sends each event again and again, to one node after another, until it is acknowledged.
 type Sender struct {
+	cluster  apiclient.Config
 	nodes    *nodestream.Nodes
 	log      *slog.Logger
 	counters *Counters
@@ -96,7 +97,7 @@ func NewSender(cluster apiclient.Config, log *slog.Logger, counters *Counters) (
 	if err != nil {
 		return nil, err
 	}
-	s := &Sender{nodes: nodes, api: api, log: log, counters: counters, sealer: sealer, greeted: make(chan struct{}), batches: make(chan *Batch), lanes: map[uint64]*item{}}
+	s := &Sender{cluster: cluster, nodes: nodes, api: api, log: log, counters: counters, sealer: sealer, greeted: make(chan struct{}), batches: make(chan *Batch), lanes: map[uint64]*item{}}
 	s.failures.Interval, s.refusals.Interval, s.conflicts.Interval = WarnInterval, WarnInterval, WarnInterval
 	return s, errors.Join(badNodes, badSecret)
 }
@@ -127,8 +128,8 @@ func (s *Sender) Sealer(ctx context.Context) (*causal.Sealer, error) {
 	}
 }
 
-// Run returns when ctx ends, or at an error that needs an operator. The writer may be nil.
-func (s *Sender) Run(ctx context.Context, writer Writer) error {
+// run is Run with one stream at a time.
+func (s *Sender) run(ctx context.Context, writer Writer) error {
 	tick := time.NewTicker(retryInterval)
 	defer tick.Stop()
 	defer s.api.Close()

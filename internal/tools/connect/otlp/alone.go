@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 )
@@ -15,17 +14,12 @@ import (
 // so it must not depend on the host, or on the file's other items. Yet connectors of other events, on other hosts, need other names.
 type aliases map[rulebook.Unnamed]string
 
-// newAliases has kinds share a name, by entity or all together, if a stream could not claim one for each.
 func newAliases(listen string, kinds []rulebook.Unnamed) aliases {
-	for parts := 3; ; parts-- {
-		all := aliases{}
-		for _, kind := range kinds {
-			all[kind] = writerOf(fmt.Sprintf("%q", []string{listen, kind.Entity, kind.Type}[:parts]))
-		}
-		if len(all.names()) <= clientproto.MaxWriters {
-			return all
-		}
+	all := aliases{}
+	for _, kind := range kinds {
+		all[kind] = writerOf(fmt.Sprintf("%q", []string{listen, kind.Entity, kind.Type}))
 	}
+	return all
 }
 
 func (all aliases) names() []string { return slices.Compact(slices.Sorted(maps.Values(all))) }

@@ -156,21 +156,16 @@ func TestAnotherItemChangesNoEventOfALoneConnector(t *testing.T) {
 		s := sourceWith("none", items...)
 		id := s.mapAll(t, exportText("shop", spanText(1, 0, 1, 3, 4))).events[0].After[0]
 		ref, _ := event.ReferenceOf(id)
-		if name, _, _ := strings.Cut(ref.Writer, "/"); !slices.Contains(s.Names(), name) || len(s.Names()) > clientproto.MaxWriters {
+		if name, _, _ := strings.Cut(ref.Writer, "/"); !slices.Contains(s.Names(), name) {
 			t.Errorf("an event names %s, and its connector claims %v", name, s.Names())
 		}
 		return id
 	}
-	for _, count := range []int{0, 5, 30} {
+	for _, count := range []int{0, 5, clientproto.MaxWriters - 1, 30} {
 		if before, after := withTypes(count), withTypes(count+1); before != after {
 			t.Errorf("beside %d types, one more makes %v of %v", count, after, before)
 		}
 	}
-	var broken error
-	if before, after := withTypes(clientproto.MaxWriters-1), withTypes(clientproto.MaxWriters); before != after {
-		broken = fmt.Errorf("the seventeenth type makes %v of %v", after, before)
-	}
-	known.Bug(t, broken, "the seventeenth type")
 }
 
 func TestAnExportMayBeRepeatedAcrossAnUpgrade(t *testing.T) {
