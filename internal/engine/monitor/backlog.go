@@ -18,15 +18,25 @@ import (
 // backlogWait is the least time for which a backdated trigger waits for its answer to be read.
 const backlogWait = 5 * time.Second
 
-// waitOf returns how long a connector that is caught up has had an event. That is a part of any time that the event allows.
+// date notes the current event's own time, if its arrival can't stand for that, and otherwise how long it was held.
+func (m *Monitor) date(e *event.Event) {
+	if held := m.waitOf(e); !e.Replayed && held <= limits.LiveWithin {
+		m.current.held = held
+		return
+	}
+	m.current.time = e.Instant()
+	m.noteWallClock(e)
+}
+
+// waitOf returns how long the event of a connector that is caught up has waited, there and at nodes. That is a part of any time that the event allows.
 func (m *Monitor) waitOf(e *event.Event) time.Duration {
 	if m.format4 || e.Replayed || len(e.Time) == 0 {
 		return 0
 	}
-	if topic, _ := rulebook.ConnectedBy(e.Source); topic == "" {
+	if topic, _ := rulebook.ConnectedBy(e.Source); topic == "" || e.Sent().IsZero() {
 		return 0
 	}
-	return e.Waited()
+	return min(e.Waited(), Forever/2) + max(m.current.now-cmp.Or(e.Arrived, m.current.now), 0)
 }
 
 // noteWallClock keeps the Unix time at which cluster time was 0. A delay can only make that seem earlier, so the latest counts.

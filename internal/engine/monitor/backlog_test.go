@@ -69,13 +69,14 @@ func TestAnEarlierAnswerCountsHoweverLateItsTriggerIsRead(t *testing.T) {
 func TestALiveConnectorsWaitAddsNothingToADeadline(t *testing.T) {
 	const ms, asked = time.Millisecond, time.Minute
 	entity, founded := besideALog(t, "when: t; expect: a; within: 1s", `when: t; until: count("a") >= 1; within: 1s`), time.Unix(1_700_000_000, 0)
-	for held := 0 * ms; held <= 500*ms; held += 50 * ms {
-		for took := 500 * ms; took < 2000*ms; took += 50 * ms {
+	for held := 0 * ms; held <= 1500*ms; held += 50 * ms {
+		for took := held; took < 2000*ms; took += 50 * ms {
 			events, m := script("orders.0123abcd/0#1:1 t; x:1 a orders.0123abcd/0#1:1"), load(t, entity, nil)
-			events[0].Arrived, events[1].Arrived = asked+held, asked+took
-			events[0].NoteWait(founded.Add(asked), founded.Add(asked+held))
+			events[1].Arrived = asked + took
+			events[0].NoteWait(founded.Add(asked), founded.Add(asked+min(held, 300*ms))) // a stalled node has it for the rest
+			events[0].Arrived = asked + min(held, 300*ms)
 			for _, e := range events {
-				m.Fold(&e, e.Arrived, time.Minute)
+				m.Fold(&e, max(e.Arrived, asked+held), time.Minute)
 			}
 			if got := m.Verdicts(); (len(got) == 2) != (took <= time.Second+limits.AnswerSlack) || len(got) == 1 {
 				t.Fatalf("a trigger that was held for %v, and answered after %v, has %+v", held, took, got)

@@ -23,7 +23,7 @@ type arrival struct {
 	time time.Time
 	// late is when the event first reached a node, if that may be too late for some deadline, and otherwise 0.
 	late time.Duration
-	// held is for how long a connector had the event that is being taken.
+	// held is for how long the event that is being taken was on its way from its record.
 	held  time.Duration
 	edges []place
 	// waited says that the event was not ready when it arrived, and closed that its instances
@@ -62,11 +62,7 @@ const recordOverhead = 64
 func (m *Monitor) take(e *event.Event, at place) {
 	c, h := &m.current, &m.history
 	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, m.format.digestOf(e.Digest), false, false
-	if m.classify(e); c.typ != nil && c.typ.Timed {
-		c.held = m.waitOf(e)
-	} else {
-		c.held = 0
-	}
+	m.classify(e)
 
 	ready := e.Seq == h.readyCount(at.source)+1
 	newSources, newBytes := 0, 0
@@ -141,13 +137,12 @@ func (m *Monitor) take(e *event.Event, at place) {
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
 	c.guards, c.raw, c.piece, c.time, c.late = c.guards[:0], c.raw[:0], none, time.Time{}, 0
-	c.typ = m.rules.Type(e.Type)
+	c.typ, c.held = m.rules.Type(e.Type), 0
 	if c.typ == nil {
 		return
 	}
-	if e.Replayed && c.typ.Timed && len(e.Time) > 0 {
-		c.time = e.Instant()
-		m.noteWallClock(e)
+	if c.typ.Timed && len(e.Time) > 0 {
+		m.date(e)
 	}
 	if c.typ.Timed && (m.MayBeLate(e.Arrived) || m.answersBacklog(c.typ)) {
 		c.late = e.Arrived

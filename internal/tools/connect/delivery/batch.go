@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 )
@@ -12,8 +13,6 @@ const (
 	// A batch is full at either of these.
 	batchEvents = 512
 	batchBytes  = 512 << 10
-	// liveWithin is how soon after its record was written an event must be sent, for its arrival to stand for its time.
-	liveWithin = 500 * time.Millisecond
 )
 
 // Batch is some events whose source wants to know when all are acknowledged.
@@ -50,7 +49,7 @@ func (it *item) size() int {
 func (it *item) appendTo(frames []byte, now time.Time) []byte {
 	if d := it.date; !d.at.IsZero() && !it.Dropped {
 		dated := it.Event
-		if d.witnessed && now.Sub(d.at) <= liveWithin {
+		if d.witnessed && now.Sub(d.at) <= limits.LiveWithin {
 			dated.NoteWait(d.at, now)
 		} else {
 			dated.Backdate(d.at, now)
