@@ -13,6 +13,7 @@ import (
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/connect/delivery"
 )
 
 const (
@@ -34,7 +35,7 @@ type answerer struct {
 	start func(partition int32)
 	// wanted has an entry for each partition that is being fetched.
 	wanted map[int32]map[causal.Record]bool
-	// A record is nil on a shelf if the brokers lack it.
+	// A record is nil on a shelf if the brokers lack it. One that was aborted has that marker in its place.
 	newer, older map[causal.Record]*kgo.Record
 	bytes        int
 }
@@ -74,6 +75,8 @@ func (a *answerer) Reply(q *clientproto.Question) (clientproto.Reply, bool) {
 func (a *answerer) tokenOf(r *kgo.Record) (token causal.Token) {
 	if r == nil {
 		return causal.Token{Lossy: true}
+	} else if aborts(r) {
+		return causal.Token{}
 	}
 	token.Lossy, _ = a.translator.translate(r, &partition{process: processOf(a.log, r.Partition)}, func(e *event.Event) {
 		token.Set(causal.Clock{Entity: e.Entity, Key: strings.Clone(e.Key), Latest: []event.ID{{Source: strings.Clone(e.Source), Seq: e.Seq}}})
@@ -114,28 +117,41 @@ func (a *answerer) serve(ctx context.Context, client *kgo.Client, log string, fa
 
 // fetchAll goes up through a partition's wanted records, so that one fetch serves many.
 func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, partition int32, failed func(error)) {
-	for name, more := a.next(partition, false); more; {
-		records, err := brokerLog{client, name.Topic, partition}.from(ctx, name.Offset)
+	var ends markers
+	for name, more := a.next(partition, 0, false); more; {
+		log := brokerLog{client, name.Topic, partition}
+		records, err := log.from(ctx, name.Offset)
+		var deciding []*kgo.Record
 		if err == nil {
-			a.shelve(name, records)
+			deciding, err = ends.deciding(ctx, log, records)
+		}
+		if err == nil {
+			a.shelve(name, records, deciding)
 		} else if ctx.Err() == nil {
 			failed(err)
 		}
-		name, more = a.next(partition, err != nil)
+		if len(deciding) > 0 && deciding[0] == nil { // it is wanted again at once
+			delivery.Rest(ctx, checkInterval)
+		}
+		name, more = a.next(partition, name.Offset+int64(len(records)), err != nil)
 	}
 }
 
-func (a *answerer) next(partition int32, giveUp bool) (causal.Record, bool) {
+// next returns the first wanted record from an offset on, or else the first of all.
+func (a *answerer) next(partition int32, from int64, giveUp bool) (causal.Record, bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if giveUp || len(a.wanted[partition]) == 0 {
 		delete(a.wanted, partition)
 		return causal.Record{}, false
 	}
-	return slices.MinFunc(slices.Collect(maps.Keys(a.wanted[partition])), func(x, y causal.Record) int { return cmp.Compare(x.Offset, y.Offset) }), true
+	return slices.MinFunc(slices.Collect(maps.Keys(a.wanted[partition])), func(x, y causal.Record) int {
+		return cmp.Compare(uint64(x.Offset-from), uint64(y.Offset-from))
+	}), true
 }
 
-func (a *answerer) shelve(sought causal.Record, records []*kgo.Record) {
+// shelve leaves out the records of open transactions, so that their questions wait.
+func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.newer == nil || a.bytes > shelfBytes {
@@ -146,8 +162,13 @@ func (a *answerer) shelve(sought causal.Record, records []*kgo.Record) {
 		delete(a.wanted[name.Partition], name)
 	}
 	put(sought, nil)
-	for _, r := range records {
-		put(causal.Record{Topic: sought.Topic, Partition: sought.Partition, Offset: r.Offset, Time: r.Timestamp.UnixMilli()}, r)
+	for i, r := range records {
+		name := causal.Record{Topic: sought.Topic, Partition: sought.Partition, Offset: r.Offset, Time: r.Timestamp.UnixMilli()}
+		if put(name, r); deciding[i] == nil {
+			delete(a.newer, name)
+		} else if aborts(deciding[i]) {
+			a.newer[name] = deciding[i]
+		}
 		a.bytes += len(r.Key) + len(r.Value)
 		for _, h := range r.Headers {
 			a.bytes += len(h.Key) + len(h.Value)

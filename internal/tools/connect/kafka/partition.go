@@ -24,6 +24,7 @@ type partition struct {
 	// Only the goroutine that reads uses these.
 	next    int64  // the offset that should come next
 	process string // the sources of its events, without the offset
+	markers markers
 	era     uint64 // differs for each spell, and after each break
 
 	// These are what the cluster has, which needs storing, and the metadata that the brokers have, which needs committing.

@@ -236,6 +236,13 @@ func (r *reader) take(ctx context.Context, fetches kgo.Fetches, partitions map[i
 // send needs a partition that stands, so any record that comes again is one that it has sent.
 func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *partition) error {
 	p.process = processOf(r.logOf(r.shape), fetched.Partition)
+	var deciding []*kgo.Record
+	if err := r.persist(ctx, func() (err error) {
+		deciding, err = p.markers.deciding(ctx, p.log, fetched.Records)
+		return err
+	}); err != nil {
+		return err
+	}
 	batch, seen, now := delivery.NewBatch(), r.ends.of(fetched.Partition), p.now()
 	for _, s := range seen {
 		p.heal(s.end, s.at, r.doubtFor)
@@ -252,7 +259,7 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 		if p.next++; !record.Attrs.IsControl() {
 			r.out.Records.Inc()
 			if p.Kept { // a cluster of an earlier format can't read such times
-				batch.Date(writtenAt(record, seen, now))
+				batch.Date(writtenAt(cmp.Or(deciding[i], record), seen, now))
 			}
 			unmarked, failure := r.translator.translate(record, p, add)
 			if failure != nil {
