@@ -8,9 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/engine/check"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/apiclient"
@@ -28,6 +30,9 @@ type EmitCmd struct {
 
 // Run sends the lines as they come, in order, and stops at the first batch that is refused.
 func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
+	if err := c.checkOrder(out); err != nil {
+		return err
+	}
 	client, err := c.Reach(ctx)
 	if err != nil {
 		return err
@@ -66,6 +71,30 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 		lines += bytes.Count(body, []byte{'\n'})
 		out.Progress("%d events acknowledged (%s)", total.Acked, in.Done())
 	}
+}
+
+// checkOrder looks through a file before any of it is sent. A pipe can't wait for its end, so its writer must keep the order.
+func (c *EmitCmd) checkOrder(out *Output) error {
+	if info, _ := os.Stat(c.File); c.File == "-" || info == nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	first, err := out.OpenInput(c.File)
+	if err != nil {
+		return err
+	}
+	defer first.Close()
+	if !check.MayResume(first) {
+		return nil
+	}
+	again, err := out.OpenInput(c.File)
+	if err != nil {
+		return err
+	}
+	defer again.Close()
+	if err := check.Sendable(again); err != nil {
+		return again.Wrap(err)
+	}
+	return nil
 }
 
 // send adds one body's answer to total, with line numbers that count from the start of the input.

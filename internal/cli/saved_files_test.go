@@ -111,3 +111,16 @@ func TestASourceWithASerialNumberIsNoConnectors(t *testing.T) {
 	}
 	known.Bug(t, broken, "comes from rove connect")
 }
+
+func TestEmitSendsNoFileWhoseGenerationsAreOutOfOrder(t *testing.T) {
+	earlier, later := eventLine("a", "p#9", 1, ""), eventLine("b", "p#10", 1, `,"resumes":true`)
+	for events, refused := range map[string]bool{later + earlier: true, earlier + later: false, earlier + later + earlier: false} {
+		path := filepath.Join(t.TempDir(), "events.jsonl")
+		if err := os.WriteFile(path, []byte(events), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, said := runOnFiles(t, "", "emit", "--url", "nowhere://", path); strings.Contains(said, "before that of line 1") != refused {
+			t.Errorf("%sgave %s", events, said)
+		}
+	}
+}

@@ -52,13 +52,20 @@ func (f *folder) release(set *rules.Set, b *batch) error {
 	return nil
 }
 
+// process is one key's events from all generations of a source. Its name is empty for a source that has none.
+type process struct{ entity, key, name string }
+
+func processOf(e *event.Event) process {
+	return process{e.Entity, e.Key, e.Source[:strings.LastIndexByte(e.Source, '#')+1]}
+}
+
+func compareGenerations(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
+
 // sortGenerations orders a key's events of each process that resumes by their generations, in the places that those had.
 func sortGenerations(events []event.Event) {
-	type process struct{ entity, key, name string }
 	places := map[process][]int{}
 	for i, e := range events {
-		if end := strings.LastIndexByte(e.Source, '#'); end >= 0 {
-			p := process{e.Entity, e.Key, e.Source[:end]}
+		if p := processOf(&e); p.name != "" {
 			places[p] = append(places[p], i)
 		}
 	}
@@ -70,9 +77,7 @@ func sortGenerations(events []event.Event) {
 		for k, i := range indexes {
 			own[k] = events[i]
 		}
-		slices.SortStableFunc(own, func(a, b event.Event) int {
-			return cmp.Or(len(a.Source)-len(b.Source), cmp.Compare(a.Source, b.Source))
-		})
+		slices.SortStableFunc(own, func(a, b event.Event) int { return compareGenerations(a.Source, b.Source) })
 		for k, i := range indexes {
 			events[i] = own[k]
 		}
