@@ -8,7 +8,8 @@ import (
 
 // Connected tells a command that reads a file what connectors tell a cluster.
 type Connected struct {
-	Connect []string `placeholder:"FILE" sep:"none" help:"A mapping of rove connect that gives some of the events. It may be repeated."`
+	Connect    []string `placeholder:"FILE" sep:"none" help:"A mapping of rove connect that gives some of the events. It may be repeated."`
+	OwnSources bool     `help:"Take any other sources that look like a connector's for your programs' own."`
 }
 
 // readRules returns the rules for a file of events, as they hold beside the connectors.
@@ -26,6 +27,9 @@ func (c *Connected) readRules(out *Output, path, eventsPath string) (*rules.Set,
 		for _, source := range sources {
 			all = append(all, source.Connector())
 		}
+	}
+	if c.OwnSources {
+		all = append(all, rules.NoOtherConnector)
 	}
 	return set.WithConnectors(all), nil
 }

@@ -13,13 +13,13 @@ import (
 )
 
 // checkUnder runs rove check with one rule.
-func checkUnder(t *testing.T, rule, events string) (code int, said string) {
+func checkUnder(t *testing.T, rule, events string, flags ...string) (code int, said string) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "rules.yaml")
 	if err := os.WriteFile(path, []byte("entity: e\nrules: [{name: r, "+rule+"}]"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	code, verdicts, notes := runOnFiles(t, events, "check", "--rules", path, "-")
+	code, verdicts, notes := runOnFiles(t, events, append([]string{"check", "--rules", path, "-"}, flags...)...)
 	return code, verdicts + notes
 }
 
@@ -105,11 +105,16 @@ func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
 }
 
 func TestASourceWithASerialNumberIsNoConnectors(t *testing.T) {
+	const rule = "when: a, forbid: b"
+	events := eventLine("a", "depot.00004711/3#1", 1, "")
+	if code, said := checkUnder(t, rule, events, "--own-sources"); code != 0 {
+		t.Errorf("exit %d: %s", code, said)
+	}
 	var broken error
-	if code, said := checkUnder(t, "when: a, forbid: b", eventLine("a", "depot.00004711/3#1", 1, "")); code != 0 {
+	if code, said := checkUnder(t, rule, events); code != 0 {
 		broken = errors.New(said)
 	}
-	known.Bug(t, broken, "comes from rove connect")
+	known.Bug(t, broken, "pass --own-sources")
 }
 
 func TestEmitSendsNoFileWhoseGenerationsAreOutOfOrder(t *testing.T) {

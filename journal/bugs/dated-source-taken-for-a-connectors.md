@@ -8,6 +8,6 @@
 
 **Fix.** Digits that spell a date from 1990 to 2099 are no id. The manual names the form.
 
-**Cost.** One topic in 100,000 gets no reminder of its mapping. A program's source with any other eight such digits in that form is still refused.
+**Cost.** One topic in 100,000 gets no reminder of its mapping. A program's source with any other eight such digits in that form is still refused, since [its lines can be exactly a connector's](../what-connectors-cannot-tell.md). `--own-sources` settles that.
 
 **Test.** `TestASourceWithADateIsNoConnectors` (internal/cli).

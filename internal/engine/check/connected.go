@@ -19,7 +19,8 @@ func Admit(entity *rules.Entity, e *event.Event) error {
 // checkConnector refuses the event of a connector that the rules know nothing of. Other events may follow it without naming it.
 func checkConnector(entity *rules.Entity, e *event.Event) error {
 	if topic, ok := rulebook.ConnectedBy(e.Source); ok && (topic != "" && !isDated(e.Source[len(topic)+1:]) || e.HasReferences()) && !entity.KnowsConnector(topic) {
-		return fmt.Errorf("the event of %.100q comes from rove connect, so no verdict can be trusted without its mapping: give that with --connect FILE", e.Source)
+		return fmt.Errorf("the event of %.100q comes from rove connect, so no verdict can be trusted without its mapping: "+
+			"give that with --connect FILE, or pass --own-sources if a program of yours has that source", e.Source)
 	}
 	return nil
 }

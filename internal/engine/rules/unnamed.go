@@ -91,9 +91,12 @@ func (r *Rule) noteFollowers() {
 	r.Followers = slices.DeleteFunc(terms, func(t *Term) bool { return t == nil })
 }
 
+// NoOtherConnector says among those of a file that there are no more, whatever its sources are called.
+var NoOtherConnector = rulebook.Connector{Name: "no other"}
+
 // KnowsConnector reports whether WithConnectors was given one for a topic, or for spans if that is empty.
 func (e *Entity) KnowsConnector(topic string) bool {
-	return slices.ContainsFunc(e.announced, func(c rulebook.Connector) bool { return c.Topic() == topic })
+	return slices.ContainsFunc(e.announced, func(c rulebook.Connector) bool { return c.Topic() == topic || c.Name == NoOtherConnector.Name })
 }
 
 // MayHaveBacklog reports whether a connector of a topic may send the entity's events. One whose events are followed does not list them.

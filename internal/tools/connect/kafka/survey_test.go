@@ -1,10 +1,13 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestGrowthShowsBeforeAnyKeyIsInTwoPartitions(t *testing.T) {
@@ -29,4 +32,17 @@ func TestGrowthShowsBeforeAnyKeyIsInTwoPartitions(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestGrowthShowsUnderAnyPartitioner(t *testing.T) {
+	played := make([]playedLog, 3)
+	for n := range 100 { // while there were two
+		l := &played[n%2]
+		l.records, l.next = append(l.records, &written{Record: &kgo.Record{Key: fmt.Append(nil, n), Offset: l.next}}), l.next+1
+	}
+	found, broken := isScattered(t.Context(), []partitionLog{&played[0], &played[1], &played[2]})
+	if !found && broken == nil {
+		broken = errors.New("the third partition is no break")
+	}
+	known.Bug(t, broken, "is no break")
 }

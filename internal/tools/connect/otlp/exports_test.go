@@ -189,3 +189,11 @@ func TestTheChildOfALostSpanIsNotItsTwins(t *testing.T) {
 	}
 	known.Bug(t, broken, "its twin's child")
 }
+
+func TestASkeletonNamesNoService(t *testing.T) {
+	var broken error
+	if k := sourceWith("none").mapAll(t, exportText("shop", spanText(1, 0, 1, 3, 4))).skeletons[0]; k.Service != "" {
+		broken = fmt.Errorf("a peer would learn of %s", k.Service)
+	}
+	known.Bug(t, broken, "would learn of shop")
+}
