@@ -129,3 +129,9 @@ func TestEmitSendsNoFileWhoseGenerationsAreOutOfOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestATypesetMinusMakesANumber(t *testing.T) {
+	if events := replayedCSV(t, "case;activity;n\nk;a;\u22123,75\n"); !strings.Contains(events, `"n":-3.75`) {
+		t.Error(events)
+	}
+}

@@ -126,6 +126,9 @@ func (c *column) weighMarks(line int, cell, number string) {
 
 // number spells a cell as a JSON number, or returns "" if it is text.
 func (c *column) number(cell string) (number string, sure bool) {
+	if size, negative := strings.CutPrefix(cell, "\u2212"); negative { // the minus sign of Nordic spreadsheets
+		cell = "-" + size
+	}
 	if !strings.ContainsAny(cell[:1], "+-.,0123456789") {
 		return "", true
 	}
