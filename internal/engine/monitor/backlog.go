@@ -63,6 +63,19 @@ func (m *Monitor) dueOf(rule *rules.Rule, g *instanceGroup) time.Duration {
 	return g.triggered.Add(cmp.Or(g.stated, rule.Within)).Sub(time.Unix(0, int64(m.wallClock)))
 }
 
+// MayTurnLate reports whether it could matter if an event had really arrived as late as some time.
+func (m *Monitor) MayTurnLate(e *event.Event, latest time.Duration) bool {
+	if missed := m.missesADeadline(latest); missed || m.wallClock == 0 || e.Replayed && !e.Instant().IsZero() {
+		return missed
+	}
+	for i, g := range m.instances.openFrom(0) {
+		if due := m.dueOf(m.rules.Rules[g.rules[i-g.first]], g); isLate(latest, due) && !isLate(e.Arrived, due) {
+			return true
+		}
+	}
+	return false
+}
+
 // expectsBacklog reports whether a connector is known that may send a trigger whose time has run out.
 func (m *Monitor) expectsBacklog() bool { return !m.format4 && m.rules.MayHaveBacklog() }
 

@@ -84,3 +84,21 @@ func TestALiveConnectorsWaitAddsNothingToADeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnAnswerNearABackdatedTriggersTimeNeedsItsArrivalChecked(t *testing.T) {
+	const s = time.Second
+	m, founded := load(t, besideALog(t, "when: t; expect: a; within: 100s"), nil), time.Unix(1_700_000_000, 0)
+	events := script("log#1:1 t; x:1 a log#1:1")
+	events[0].Arrived = 60 * s
+	events[0].Backdate(founded.Add(10*s), founded.Add(60*s))
+	m.Fold(&events[0], 60*s, time.Minute)
+	for arrived, want := range map[time.Duration]bool{61 * s: false, 110 * s: true, 120 * s: false} {
+		answer := events[1]
+		if answer.Arrived = arrived; m.MayTurnLate(&answer, arrived+s) != want {
+			t.Errorf("at %v it is not %v", arrived, want)
+		}
+		if answer.Backdate(founded.Add(20*s), founded.Add(arrived)); m.MayTurnLate(&answer, arrived+s) {
+			t.Errorf("at %v an answer with its own time is held", arrived)
+		}
+	}
+}

@@ -137,6 +137,11 @@ func isLate(arrived, deadline time.Duration) bool { return arrived-limits.Answer
 
 // MayBeLate reports whether an event that arrived at a time can be too late for an instance. Those that open later have later deadlines, unless they wait for a note.
 func (m *Monitor) MayBeLate(arrived time.Duration) bool {
+	return m.missesADeadline(arrived) || m.instances.count > 0 && m.wallClock != 0
+}
+
+// missesADeadline is MayBeLate for the triggers that have no time of their own.
+func (m *Monitor) missesADeadline(arrived time.Duration) bool {
 	if isLate(arrived, m.soonestUnopened()) {
 		return true
 	}
@@ -144,7 +149,7 @@ func (m *Monitor) MayBeLate(arrived time.Duration) bool {
 		return false
 	}
 	next := m.nextTimer().at
-	return next != 0 && isLate(arrived, next) || m.wallClock != 0
+	return next != 0 && isLate(arrived, next)
 }
 
 // tooLateFor reports whether the current event came after an instance's time. The instance then stays open,

@@ -39,7 +39,8 @@ func (h *Host) awaitsTime(s *resident, m *monitor.Monitor) bool {
 		return false
 	}
 	for i := range s.events {
-		if w := &s.events[i]; w.batch.delegation == 0 && h.env.Now < w.batch.since+timeCheck && h.mayAnswer(w.event()) {
+		if w := &s.events[i]; w.batch.delegation == 0 && h.env.Now < w.batch.since+timeCheck && h.mayAnswer(w.event()) &&
+			m.MayTurnLate(w.event(), h.env.Now+unnoticedStandstill) {
 			w.asksUntil = w.batch.since + timeCheck
 		}
 	}
