@@ -29,6 +29,7 @@ type ReplayCmd struct {
 	Case      string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the case, which becomes the key. Also for traces."`
 	Activity  string   `group:"CSV and XES" placeholder:"NAME" help:"The column or attribute that names the activity, which becomes the type."`
 	Text      []string `group:"CSV and XES" sep:"none" placeholder:"COLUMN" help:"Keep a CSV column as text even where it looks like a number. May be repeated."`
+	Lists     bool     `group:"CSV and XES" help:"Make one list of the CSV columns that have the same name."`
 	Decimal   string   `group:"CSV and XES" enum:",point,comma" default:"" placeholder:"MARK" help:"A CSV file's decimal mark, point or comma."`
 	Sort      bool     `group:"CSV and XES" help:"Order each case's events by their times."`
 	FileOrder bool     `group:"CSV and XES" help:"Take a case's events from top to bottom even where its times go backwards. With --sort, only where they are equal."`
@@ -138,7 +139,7 @@ func (c *ReplayCmd) format() (replay.Format, error) {
 	case "":
 		return nil, fmt.Errorf("say what kind of log %q is with --format csv, xes, shiviz, otlp, jaeger or zipkin", c.Log)
 	case "csv":
-		format := replay.CSV{Case: c.Case, Activity: c.Activity, Time: c.Time, Text: c.Text, Decimal: c.Decimal, Order: order, Times: times, Spans: spans}
+		format := replay.CSV{Case: c.Case, Activity: c.Activity, Time: c.Time, Text: c.Text, Lists: c.Lists, Decimal: c.Decimal, Order: order, Times: times, Spans: spans}
 		return format, c.checkFlags("csv")
 	case "xes":
 		return replay.XES{Case: c.Case, Activity: c.Activity, Time: timeName, Order: order, Times: times}, c.checkFlags("xes")

@@ -139,7 +139,7 @@ func (c *cases) sort() error {
 		key        string
 		start, end int64
 	}
-	latest, within := map[string]time.Time{}, map[period]time.Time{}
+	latest, within, zoneOfDays := map[string]time.Time{}, map[period]time.Time{}, time.UTC
 	for i := range c.held {
 		s := &c.held[i]
 		if s.at.IsZero() {
@@ -148,13 +148,17 @@ func (c *cases) sort() error {
 		if s.rank, s.until = s.at, s.end(); s.until.After(s.at) {
 			within[period{s.key, s.at.Unix(), s.until.Unix()}] = s.at
 		}
+		if s.until.Sub(s.at) > time.Minute {
+			zoneOfDays = s.at.Location()
+		}
 	}
 	for i := range c.held {
 		s := &c.held[i]
 		if rank, ok := within[period{s.key, s.at.Unix(), s.until.Unix()}]; ok {
 			s.rank = rank
 		}
-		day, minute := time.Date(s.at.Year(), s.at.Month(), s.at.Day(), 0, 0, 0, 0, s.at.Location()), s.rank.Truncate(time.Minute)
+		year, month, date := s.at.In(zoneOfDays).Date()
+		day, minute := time.Date(year, month, date, 0, 0, 0, 0, zoneOfDays), s.rank.Truncate(time.Minute)
 		for _, p := range [...]period{{s.key, day.Unix(), day.AddDate(0, 0, 1).Unix()}, {s.key, minute.Unix(), minute.Add(time.Minute).Unix()}} {
 			if rank, ok := within[p]; ok && s.rank.After(rank) {
 				within[p] = s.rank

@@ -186,9 +186,6 @@ func isLongCode(number string) bool {
 
 // finish warns about a column on which a comparison would fail.
 func (c *column) finish(to *Sink) {
-	if c.listed && c.index == c.first {
-		to.Note("several columns are named %q, so that attribute is a list of their values", c.name)
-	}
 	if c.hasNumbers && c.textLine > 0 {
 		to.Note("column %q has numbers and also text, first %.40q on line %d; --text makes all of it text",
 			c.name, c.firstText, c.textLine)

@@ -16,6 +16,8 @@ type CSV struct {
 	Time []string
 	// Text lists columns whose values are never numbers or booleans.
 	Text []string
+	// Lists says that columns with one name make a list. They could also be unrelated, as those of a join are.
+	Lists bool
 	// Decimal is the decimal mark, "point" or "comma". If empty, a number that could have either is an error.
 	Decimal string
 	Order   Order
@@ -136,6 +138,9 @@ type timeColumns struct {
 	front  []int
 	// date is joined to a time of day that has no date, unless it is -1.
 	date int
+	// joined and whole say that some time has needed that date, and that some has had its own. borrowed is a line that has had only that date, or 0.
+	joined, whole bool
+	borrowed      int
 	// zone is joined behind the time, unless it is -1. The columns in zones may hold one, but were not named.
 	zone  int
 	zones zoneColumns
@@ -187,11 +192,35 @@ func (t *timeColumns) read(r row) (string, error) {
 	if t.column >= r.width {
 		return "", fmt.Errorf("line %d ends before the column %q: it has lost a value, or was cut short", r.line, t.name)
 	}
-	text := t.join(r)
+	text, err := t.weighDate(r, t.join(r))
+	if err != nil {
+		return "", err
+	}
 	for _, i := range t.meridiems {
 		if changesHour(columnKey(r.cell(i)), text) {
 			return "", fmt.Errorf("line %d has %s in a column of its own: %s", r.line, r.cell(i), joinColumns)
 		}
+	}
+	return text, nil
+}
+
+// weighDate lets the column of dates stand in for a missing time only if it is a part of the other times.
+func (t *timeColumns) weighDate(r row, text string) (string, error) {
+	if len(t.front) > 0 || t.date < 0 || t.joined {
+		return text, nil
+	}
+	switch own := r.cell(t.column); {
+	case timeOfDay.MatchString(own):
+		t.joined = true
+	case !noValue.MatchString(own):
+		t.whole = true
+	case t.whole:
+		return "", nil
+	case text != "":
+		t.borrowed = r.line
+	}
+	if t.whole && t.borrowed > 0 {
+		return "", askForTime(t.borrowed, "has no time, but a date in another column")
 	}
 	return text, nil
 }
@@ -257,6 +286,9 @@ func changesHour(half, text string) bool {
 func (c CSV) columns(h header, taken ...int) (all columns, err error) {
 	for i, name := range h.names {
 		if same := h.named(name); name != "" && !slices.Contains(taken, i) {
+			if len(same) > 1 && !c.Lists {
+				return nil, fmt.Errorf("several columns are named %q: rename them, or pass --lists to make one list of their values", name)
+			}
 			all = append(all, &column{
 				index: i, name: name, decimal: c.Decimal, isText: slices.Contains(c.Text, name), mayGroupWithPoints: h.separator != ',',
 				listed: len(same) > 1, first: same[0],

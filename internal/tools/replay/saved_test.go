@@ -49,11 +49,14 @@ func TestADateAndItsTimeMayBeJoinedInManyWays(t *testing.T) {
 }
 
 func TestColumnsWithOneNameMakeAList(t *testing.T) {
-	got, err := read(CSV{}, "case,activity,tag,n,tag,tag\nA,a,x,1,,2\nA,b,,,y\nA,c\n", "")
-	if want := `A a {log 1}[] {"tag":["x",2],"n":1}` + "\n" + `A b {log 2}[] {"tag":["y"]}` + "\n" + `A c {log 3}[] {"tag":[]}` + "\nseveral"; !strings.HasPrefix(got, want) {
+	got, err := read(CSV{Lists: true}, "case,activity,tag,n,tag,tag\nA,a,x,1,,2\nA,b,,,y\nA,c\n", "")
+	if want := `A a {log 1}[] {"tag":["x",2],"n":1}` + "\n" + `A b {log 2}[] {"tag":["y"]}` + "\n" + `A c {log 3}[] {"tag":[]}`; !strings.HasPrefix(got, want) {
 		t.Errorf("got %s (%v)", got, err)
 	}
-	if got, err := read(CSV{Case: "id"}, "id,activity,id\nA,a,B\n", ""); err == nil {
+	if got, err := read(CSV{}, "case,activity,status,status\nA,a,x,y\n", ""); err == nil || !strings.Contains(err.Error(), "--lists") {
+		t.Errorf("the columns of a join give %s (%v)", got, err)
+	}
+	if got, err := read(CSV{Case: "id", Lists: true}, "id,activity,id\nA,a,B\n", ""); err == nil {
 		t.Errorf("two columns of cases give %s", got)
 	}
 }
@@ -67,5 +70,24 @@ func TestAWordForNoValueIsNoCase(t *testing.T) {
 		if _, err := read(CSV{Text: []string{"case"}}, log, ""); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAnotherColumnsDateStandsInOnlyBesideTimesOfDay(t *testing.T) {
+	const head, timed, untimed = "case,activity,timestamp,date\n", "A,a,2026-01-05 10:00:20,2026-01-01\n", "A,b,,2026-01-01\n"
+	for _, log := range []string{timed + untimed, untimed + timed} {
+		if got, err := read(CSV{Order: Order{Sort: true}}, head+log, ""); err == nil {
+			t.Errorf("a row with no time was sorted: %s", got)
+		}
+	}
+	if _, err := read(CSV{}, head+timed+untimed, ""); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADayHasTheTimesOfEveryZone(t *testing.T) {
+	format := CSV{Order: Order{Sort: true, File: true}, Times: Times{Zone: "Europe/Berlin"}}
+	if got, err := read(format, "case,activity,time\nA,a,2026-01-05T10:00:01Z\nA,b,2026-01-05\n", ""); !strings.HasPrefix(got, "A a {log 1}") {
+		t.Errorf("got %s (%v)", got, err)
 	}
 }
