@@ -178,11 +178,11 @@ func (l *leader) probe(id cluster.NodeID, timeout time.Duration) {
 	}
 }
 
-// excuse extends every deadline by a time in which this process did not run.
+// excuse extends every deadline by a time in which this process did not run. Patience does not begin again, or frequent stalls would make it endless.
 func (l *leader) excuse(gap time.Duration) {
 	for _, p := range l.peers {
 		if p.deadline != 0 {
-			p.deadline = max(p.deadline+gap, l.now+probeTimeout)
+			p.deadline = max(p.deadline+gap, l.now+probeTimeout-min(p.patience, l.strain.allowed))
 		}
 	}
 	for id, heard := range l.voterHeard {

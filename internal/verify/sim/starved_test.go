@@ -185,6 +185,30 @@ func TestPatienceWithALateNodeEnds(t *testing.T) {
 }
 
 // Every node falls behind now and then, each at its own times.
+func TestAFrozenNodeIsReplacedThoughTheOthersKeepStalling(t *testing.T) {
+	t.Parallel()
+	for i := range 3 {
+		s := newStage(t, 3, 1)
+		stall := func(nodes ...*Node) {
+			for _, n := range nodes {
+				n.Pause(true)
+				s.After(500*ms, func() { n.Pause(false) })
+			}
+			s.Run(1500 * ms)
+		}
+		for range 5 {
+			stall(s.Nodes...)
+		}
+		s.Nodes[i].Pause(true)
+		for range 10 {
+			stall(s.Nodes[(i+1)%3], s.Nodes[(i+2)%3])
+		}
+		a := s.submit(s.Nodes[(i+1)%3], ev("k", "a", "s", 1))
+		s.await(300*ms, "the event is answered", func() bool { return a.given })
+		s.expect(a, request.Acked)
+	}
+}
+
 func TestLateLeadersAreNotReplacedAgainAndAgain(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 8)
