@@ -130,6 +130,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if asks {
 			m.ask(e, references)
 		}
+		m.spreadDrops() // which makes other waiters the current event
 	}
 }
 

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -45,5 +46,29 @@ func TestWideQuestionsLeaveRoomForAllEvents(t *testing.T) {
 				t.Errorf("the home asks about %d of %d events", asked, events)
 			}
 		})
+	}
+}
+
+// The dropped event comes after all, so each of its followers must become ready, in whatever order they came.
+func TestAQuestionStaysWithItsEventBehindADrop(t *testing.T) {
+	rules := compile(t, "when: b; require: a")
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		m, events := load(t, rules, nil), script("pay:1 dropped; ship:1 b pay:1; door:1 b ship:1; door:2 c; desk:1 b door:2")
+		random.Shuffle(len(events), func(i, k int) { events[i], events[k] = events[k], events[i] })
+		var answers []event.Event
+		for _, e := range events {
+			if !e.Dropped && random.IntN(2) == 0 {
+				e.After, e.Told = event.JoinIDs(append(e.After, someReference), nil), &event.Told{Pending: true}
+				answers = append(answers, event.Event{ID: e.ID, Told: &event.Told{Answer: true}})
+			}
+			m.Fold(&e, time.Second, timeout)
+		}
+		for _, e := range append(answers, script("pay:1 a")...) {
+			m.Fold(&e, time.Second, timeout)
+		}
+		if m.Waiting() != 0 || m.AwaitsNotes() {
+			t.Fatalf("seed %d leaves %d events waiting", seed, m.Waiting())
+		}
 	}
 }

@@ -160,7 +160,6 @@ func (m *Monitor) wait(after []event.ID, blocked bool) {
 	if m.waiting.watching && c.at.seq == m.history.readyCount(c.at.source)+1 {
 		m.parkNext(c.at.source)
 	}
-	m.spreadDrops()
 }
 
 // watch builds the heaps of watchers, unless they are up to date or nothing waits.
