@@ -6,4 +6,4 @@
 
 **Fix.** It always does, after 6 s. That costs a sweep of the due keys every 6 s for as long as one is held.
 
-**Test.** `TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter`. Other changes had already shifted the two seeds, so they prove nothing.
+**Test.** `TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter`. Other changes had already shifted the two seeds, so a second reader applied just this fix to `4e200e32`. Both seeds fail there without it, and pass with it.

@@ -251,6 +251,13 @@ const typesAt = (node: FakeNode): string[] => [...new Set(node.events.map((e) =>
 const TERMINATE = `setInterval(() => {}, 1000); process.kill(process.pid);`;
 
 const signalled: Record<string, string> = {
+  "has no listener": TERMINATE,
+  "has had a listener": `process.on("SIGTERM", emit); await null; process.off("SIGTERM", emit); ${TERMINATE}`,
+  "repeats the signal if its listener is the only one": `
+    process.on("SIGTERM", function last() {
+      if (process.listenerCount("SIGTERM") === 1) process.off("SIGTERM", last).kill(process.pid);
+    });
+    ${TERMINATE}`,
   "has further steps that never yield": `process.kill(process.pid); console.error("the next step"); process.exit(0);`,
   "repeats the signal once its work has ended": `
     const work = setInterval(() => {}, 1000);

@@ -79,3 +79,21 @@ def test_sigterm_ends_a_program_that_dumps_its_stack_first(run):
     import faulthandler
     pay(""), faulthandler.register(signal.SIGTERM, sys.stdout, chain=True), signal.raise_signal(signal.SIGTERM)
     """)
+
+
+@known_bug("it has outlived the signal")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_sigterm_soon_ends_a_task_that_is_stuck_in_c_with_an_unsent_event(run):
+    run("""
+    near, far = context.Pipe()
+    def stick_at_once(pipe):
+        rove._link.Link.send = lambda link: time.sleep(99)
+        pay("stuck"); pipe.send(0); re.match("(a+)+b", "a" * 99)
+    with context.Pool(1) as pool:
+        pool.apply_async(stick_at_once, [far]), near.recv(), time.sleep(0.1)
+        [worker] = multiprocessing.active_children()
+        worker.terminate(), worker.join(2)
+        outlived = worker.is_alive()
+        worker.kill()
+    if outlived: sys.exit("it has outlived the signal")
+    """)

@@ -22,7 +22,19 @@ func (crowded) Monitor(context.Context, string, string) (m request.Monitor, _ er
 	for seq := range uint64(4000) {
 		m.Verdicts = append(m.Verdicts, verdict.Verdict{Key: longKey, Instance: verdict.Instance{Trigger: event.ID{Seq: seq + 1}}})
 	}
+	m.VerdictsTruncated = true
 	return m, nil
+}
+
+func TestALookupThatIsCutShortSaysSo(t *testing.T) {
+	m, err := (&Server{backend: crowded{newFake()}, dearCalls: newDearCalls()}).monitor(t.Context(), "parcel", "k", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, _ := marshal(m)
+	if end := string(text[len(text)-500:]); !strings.Contains(end, `"seq":4000}`) || !strings.Contains(end, `"verdicts_truncated":true`) {
+		t.Errorf("it ends with %s", end)
+	}
 }
 
 func TestFewLongLookupsAreAnsweredAtOnce(t *testing.T) {

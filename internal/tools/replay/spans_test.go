@@ -20,9 +20,15 @@ type testSpan struct {
 // writers spell one span in each format. One that has failed has timed out.
 var writers = map[string]func(testSpan) string{
 	"otlp": func(s testSpan) string {
+		status := `"code":0`
+		if s.failed {
+			status = `"code":2,"message":"timeout"`
+		} else if s.kind == "CLIENT" { // only a call must show that it was answered
+			status = `"code":1`
+		}
 		return fmt.Sprintf(`{"resourceSpans":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":%q}}]},"scopeSpans":[{"spans":[`+
 			`{"traceId":"T","spanId":%q,"name":%[2]q,"parentSpanId":%q,"kind":"SPAN_KIND_%s","startTimeUnixNano":"%d000","endTimeUnixNano":%d000,"status":{%s}}]}]}]}`,
-			s.service, s.id, s.parent, s.kind, s.start, s.end, map[bool]string{true: `"code":2,"message":"timeout"`, false: `"code":1`}[s.failed])
+			s.service, s.id, s.parent, s.kind, s.start, s.end, status)
 	},
 	"jaeger": func(s testSpan) string {
 		return fmt.Sprintf(`{"data":[{"processes":{"p":{"serviceName":%q}},"spans":[{"traceID":"T","spanID":%q,"operationName":%[2]q,"processID":"p",`+

@@ -148,6 +148,19 @@ func TestALostStateGivesNoExpiredVerdictAgain(t *testing.T) {
 	k.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
 }
 
+func TestARecoveredStateGivesNoExpiredVerdictAgain(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	k.goOn(60)
+	k.idleAlong()
+	k.wantVerdicts()
+	destroy(k.home, k.backup)
+	k.Run(k.Pending + 2*time.Minute)
+	k.ack(k.AnyReady(), k.sent[2], k.sent[5], k.sent[59], ev("k", "c", "regular", 32))
+	k.Run(k.Pending + 5*time.Second)
+	k.wantVerdicts("k * inconclusive missing_event", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
+}
+
 // Each event comes to any node, which must fetch the rows of the sources that have retired.
 func TestLapsedTriggersKeepTheirOneVerdictOnEveryMachine(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/verify/known"
+)
+
+func TestNewKeysAreMarkedForAsLongAsLostRulesKeptAKey(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	backup := s.snapshots()
+	s.home.Do(func(c *core.Core) {
+		c.PutRules(longWithin, func(uint64, error) {}, cluster.Retention{Entity: Entity, Within: 10 * time.Hour})
+	})
+	s.Run(time.Second)
+	s.restartAll(backup, true)
+	s.wantNewKeyAfter(0, "early", request.Inconclusive)
+	s.JumpClocks(9 * time.Hour)
+	s.Run(20 * time.Second)
+	s.ack(s.home, ev("k", "paid", "t", 1))
+	s.Run(time.Second)
+	known.Bug(t, s.unmarked("k"), "k is live with 1 events")
+}
+
+// unmarked returns an error unless the key is marked.
+func (s *stage) unmarked(key string) error {
+	m, err := s.lookup(s.home, key)
+	if err == nil && m.Status != request.Inconclusive {
+		err = fmt.Errorf("%s is %s with %d events", key, m.Status, m.Events)
+	}
+	return err
+}
