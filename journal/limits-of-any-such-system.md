@@ -1,0 +1,98 @@
+# Which limits hold for any such system
+
+**Problem.** The page of promises calls several things limits. For some the journal had a proof, and for others only a sentence.
+
+**Rule.** A limit needs two runs that nothing in the system can tell apart, and that need different answers. If one answer is right in both runs, even a wait or a mark, then it is a choice and no limit.
+The arguments below are on paper, from a reading of the journal and the manual. None of the fixes was built.
+
+| case | a true limit? |
+|---|---|
+| A restore that nobody declares | Yes, until a reader or sender shows evidence. After that, **no**. |
+| Two old disks, or a lost change of the view, while a node that has the data is absent | **No.** |
+| A dropped key that nobody can name | Yes. |
+| A key past its last horizon, or expired by `fd5eef8` | Yes. |
+| Marks that end before lost rules would have forgotten a key | **No.** |
+| An instance is judged again after a reset | Yes, as long as marked keys are judged. That one id then has two texts, **no**. |
+| A cursor repeats verdicts after a 410 | Yes for a bare cursor. For rove's own readers, **no**. |
+| `rove recover` behind a cut | Yes. |
+| Empty seeds behind a cut | Only because one command line both founds and restarts. |
+| Context that is dropped on the way, and a wrong `sync` | Yes. |
+| gRPC callers send no baggage | **No.** |
+| Two failures among three voters, a restart beside a silent voter, and guests | Yes. |
+
+## Disks that go back
+
+**All of them.** In run A the power fails at time T. In run B the cluster works on, and all disks are later put back to T. The nodes start from the same bytes.
+A must have no mark, since nothing was lost, and B needs one. [The first entry](bugs/undeclared-restore.md) says so, and `TestARestoreIsAPowerCutUntilItIsDeclared` runs both.
+
+That argument ends when a reader brings a cursor from after T. The runs then differ, and the node knows it, since it answers 410. Yet it marks nothing, because anyone could forge such a cursor.
+**A fix** is to sign each cursor's places with the cluster's secret, and to mark a shard that is shown a signed place which its log never had. Signed acknowledgements would let senders do the same. Only the verdicts before that moment are beyond help.
+
+**Two of a shard's five, while the third that had a commit is absent.** The four that are present look as they do after a power cut which killed one machine. But to wait is right in both runs, and so is a mark.
+After 10 s the shard does neither. That is a choice, which spares a common fault an operator and risks a silent loss in a rare one.
+**A fix** is to wait for the absent node or for `rove recover`, as the shard does when a disk is known to be old. Every power cut that kills a machine would then need an operator, and mark that machine's shards.
+
+A change of the view is the same. It is beyond help if all that had it are old, and a choice if one of them is only absent.
+
+## A key that nobody can name
+
+`Emit` returns at once, an outage has no bound, and a client's room has one. So there are more sets of dropped keys than states of the client, and two sets end in one state.
+Take a key that is in only one of them, and that nobody ever mentions again. One run owes it a verdict, and in the other it never existed. The nodes get the same bytes in both.
+[A disk would only move the bound](bugs/drop-filters-are-inexact.md). Where it lies, at about 55,000 notices, is a choice.
+
+## Keys that are forgotten
+
+**Past the horizon.** A bounded disk that sees ever new keys must end in one state for two sets of them. A key in only one set is old in one run and new in the other. Its next event needs `expired` in the first, and a true verdict in the second.
+The horizon is the operator's choice, and the manual promises that a key may be used afresh after it.
+
+**Expired by `fd5eef8`.** That release left nothing, so its disk is the same as if the key had never been.
+
+**Lost rules with longer times.** The backup does not show them, as [the entry](bugs/marking-ignores-lost-and-earlier-rules.md) says. But the cluster knows of the restore, and so that it may have lost rules. To go on marking is right in both runs.
+**A fix** is to mark new keys until `rove recover --stop-marking`, as is done where an earlier release may have stored the rules. Or the declaration could ask for the longest time in any rules since the backup.
+The first costs a marking that never ends if the operator forgets it.
+
+## Verdicts that come again
+
+**Judged again.** In run A an instance was judged, and every disk that knew is gone. In run B its trigger never arrived before the same loss. The trigger now comes.
+A allows no further verdict, and B owes one. So a system must risk a second verdict, or judge nothing on a marked key, which would end all checking in that shard for as long as new keys are marked.
+
+The second verdict need not have the first one's id. **A fix** is to put the shard's reset into the id, so that one id always has one text.
+[That was declined](ids-that-read-one-way.md), since ids would then differ from those of `rove check`. A reader could also no longer see by the id that two verdicts are of one instance.
+
+**Read again.** A backup can be from before any number of elections, and each may or may not have kept its predecessor's last entries. A bounded cursor is thus the same for two readers, of which only one has had an entry that the backup brings.
+To skip it loses a verdict for one, and to give it repeats one for the other. [The entry on cursors](cursors-that-remember-lost-logs.md) shows that.
+
+This binds only a reader whose whole memory is its cursor. **A fix** for `rove forward` and `rove verdicts` is to keep the ids that they have delivered, for as long as a backup is kept, and to drop repeats after a 410.
+That also covers an instance that two homes have each judged. It costs room for every delivered id.
+
+## Two clusters
+
+**`rove recover`.** Nodes that hear no majority get the same messages whether it is dead or cut off, and the command must go on if it is dead. The other side sees only a minority fail, and must go on too ([entry](bugs/recover-during-a-cut.md)).
+
+**Empty seeds.** At the first start, and behind a cut after all have lost their disks, the seeds have the same flags, the same empty disks and the same messages. They must found a cluster in the first run, and must not in the second.
+That holds only because the same line founds and restarts. **A fix** is a separate command that founds, which an operator runs once. It would break that promise of the interface, and every deployment that relies on it.
+Today the second cluster judges nothing until somebody gives it rules, which is nearly such a command unless a script does it.
+
+## Order that was not recorded
+
+**A dropped token.** In run A a payment and a release are really concurrent. In run B the payment's message caused the release, and a queue dropped its token. Both programs make the same calls with the same arguments.
+A is a violation and B is none. The verdict follows the recorded order, and `unlinked` lets a rule choose doubt for both.
+
+The same goes for a private host's answer that passed no middleware. It [has the bytes of a replaced one](edges-that-no-design-can-see.md), so either both are doubted or an edge is lost. Only `ROVE_UNINSTRUMENTED` tells them apart.
+
+**A wrong `sync`.** A server that answers early, and ends before its answer has been read, leaves the same spans as one that answers last, since their clocks can't be compared with the caller's. The setting is the operator's word for which it is, and its default is safe.
+
+**gRPC and baggage.** The operator has named the host, so the caller knows all that it needs, as an HTTP caller does. This is missing code.
+**The fix** is for the client interceptors to add the lossy, sealed token to `baggage` for those hosts, and to doubt their answers.
+
+## Voters
+
+**Two of three are silent.** They are dead in run A, and go on behind a cut in run B, as they must to outlive one failure. The third sees the same, so it waits in both ([entry](bugs/two-failures-among-three-voters.md)).
+
+**One restarts while another is silent.** In run A, X restarts and Y dies. In run B, Z is cut off while X and Y commit a change, and then Y dies and X returns with its earlier disk.
+X and Z see the same in both, and going on loses B's change. So a system that bears one old disk must wait in A too.
+
+A planned restart is no different, though the README lists it as a bug. In run B, X stops as planned, starts, commits with Y, and then returns with the disk of its planned stop.
+Only a bound on time, or a counter outside the disk, could rule that out. A group can escape by removing X before it stops, but Y and Z are then a majority only together, so Y's death stops it all the same.
+
+**Guests.** [Who votes](who-votes.md#what-cant-be-had) shows that one of three wishes must go. Which one is a choice, and `--stays` makes the other. The 10 s before a silent voter is removed are a choice too, which only moves the moment at which one risk becomes the other.
