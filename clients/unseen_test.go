@@ -220,10 +220,16 @@ func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
 	s.must(other.ExecContext(ctx, "ROLLBACK AND CHAIN; SELECT rove.emit('order', 'pq', 'shipped')"))
 	s.must(nil, events.Commit(other.Commit))
 
+	ctx, begun, err := s.caller.Begin(s.caller.Emit(t.Context(), "order", "whole", "paid"), s.DB, nil)
+	s.must(nil, err)
+	s.must(begun.Tx.ExecContext(ctx, "COMMIT AND CHAIN; SELECT rove.emit('order', 'whole', 'shipped'); COMMIT AND CHAIN"))
+	s.must(nil, begun.Commit())
+
 	s.Relay(s.cluster.URLs()...)
 	s.must(nil, s.shipping("committed", "inconclusive"))
 	s.must(nil, s.shipping("retried", "satisfied"))
 	s.must(nil, s.shipping("followed", "satisfied"))
+	t.Run("a whole transaction", func(t *testing.T) { known.Bug(t, s.shipping("whole", "satisfied", "inconclusive"), "is violated") })
 	t.Run("another driver", func(t *testing.T) { known.Bug(t, s.shipping("pq", "satisfied", "inconclusive"), "is violated") })
 }
 

@@ -11,6 +11,8 @@ Go and Node.js mark only such texts. Java marks every statement, since a prepare
 
 **What lost, on paper.** A setting of the session would reach other threads' and, behind a pooler, other programs' statements. A token in the comment would give an exact verdict, but a prepared statement's text is fixed.
 
+**What went wrong.** The schema at first had the mark in its own text, so events that were sent in one query with it were unsure. `TestARowThatIsRepeatedAfterItsKeyExpired` showed that, and we first blamed the machine's load.
+
 **Cost.** Under Java's auto-commit, a trigger's true violation is `inconclusive` too, unless the trigger gives a token.
 
 **Still open.** The flow's later events miss such an event unless it calls `follow`. By reading, a deferred trigger under auto-commit runs when there is no current query, and so is not marked. Python wraps no statements.

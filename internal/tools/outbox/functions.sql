@@ -125,9 +125,10 @@ CREATE OR REPLACE FUNCTION rove.is_wrapped() RETURNS boolean LANGUAGE plpgsql AS
 DECLARE
     began text := encode(timestamptz_send(statement_timestamp()), 'hex');
     known text := current_setting('rove.wrapped', true);
+    mark  text := '/*' || 'rove*/'; -- in parts, or a migration that has this text would be marked
 BEGIN
     IF substr(known, 2) IS DISTINCT FROM began THEN
-        known := set_config('rove.wrapped', concat(strpos(current_query(), '/*rove*/') > 0 IS TRUE, began), true);
+        known := set_config('rove.wrapped', concat(strpos(current_query(), mark) > 0 IS TRUE, began), true);
     END IF;
     RETURN left(known, 1);
 END $$;
