@@ -100,13 +100,13 @@ func (v *View) appendRules(text []byte) {
 
 // SkipVersions is for a draft that may lack the last versions of the rules. Monitors name theirs by number, so those
 // numbers count as freed, and never come again. The rules in force go on as a version after them.
-func (v *View) SkipVersions() {
+func (v *View) SkipVersions(more int) {
 	newest := uint64(len(v.Rules))
 	text, err := v.RulesText(newest)
 	if newest == 0 || err != nil {
 		return
 	}
-	v.Rules = slices.Concat(v.Rules, slices.Repeat([]string{freedMark}, skippedVersions))
+	v.Rules = slices.Concat(v.Rules, slices.Repeat([]string{freedMark}, skippedVersions+more))
 	v.appendRules(text)
 	v.extendWithdrawals(newest)
 }
@@ -128,7 +128,7 @@ func (v *View) RoomForRules(text []byte) error {
 	return fmt.Errorf("%w: the versions that monitors still use take %d MiB. The newest stays in force", ErrRulesFull, all>>20)
 }
 
-// RulesFreed reports whether a version is gone, since no monitor had it or a recover skipped it.
+// RulesFreed reports whether a version is gone, since no monitor had it or a recover or restore skipped it.
 func (v *View) RulesFreed(version uint64) bool {
 	if latest := rulebook.Latest(version); latest != version {
 		return v.RulesFreed(latest) || v.RulesFreed(rulebook.Base(version))

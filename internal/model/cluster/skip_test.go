@@ -10,7 +10,7 @@ func TestSkippedVersionsKeepTheRulesInForce(t *testing.T) {
 		var v View
 		v.AddRules([]byte(text))
 		v.Withdraw("e", "r")
-		v.SkipVersions()
+		v.SkipVersions(0)
 		newest := uint64(len(v.Rules))
 		if got, err := v.RulesText(newest); err != nil || string(got) != text || !v.Withdrawn("e", "r", newest) {
 			t.Errorf("the rules in force have changed: %.20q, %v, %v", got, err, v.Withdrawals)

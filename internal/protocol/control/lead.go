@@ -208,6 +208,9 @@ func (l *leader) propose(mark consensus.Mark) {
 		l.serve(next, r, now)
 	}
 	l.updateHistories(&old.View, &next.View, now)
+	if h := next.RestoredHistory(); h.ID != old.LastRestore() && h.Twin == 0 && !h.Absorbs {
+		skipVersions(next, h.ID, h.ID%restoreSpread)
+	}
 	l.planner.Plan(&next.View, now, l.now-l.lastDeath >= rebalanceHold)
 	add, remove := l.roster().Update(next)
 	l.retireNodes(next, now)

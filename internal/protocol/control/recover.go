@@ -21,6 +21,17 @@ const (
 	recoveryNodes   = 1 << 12
 )
 
+// restoreSpread is how many versions more a restore may skip, at random, since two restores of one backup know nothing of each other.
+const restoreSpread = 1000
+
+// skipVersions moves a draft past the versions that may have been lost. That overtakes the puts under way, which name their versions.
+func skipVersions(s *state.State, change, more uint64) {
+	if len(s.Rules) > 0 {
+		s.SkipVersions(int(more))
+		noteChange(s, request{ID: change})
+	}
+}
+
 // recovery gathers what the nodes in reach know, before this one founds the group anew.
 type recovery struct {
 	until    time.Duration
@@ -132,7 +143,7 @@ func (c *Control) refound(r *recovery) {
 	last := states[len(states)-1]
 	s := last.Draft()
 	s.LastNode += recoveryNodes
-	s.SkipVersions()
+	skipVersions(s, c.incarnation^last.Index, 0)
 	for i, n := range s.Nodes {
 		if _, answered := r.disks[n.Addr]; !answered && n.Working() {
 			s.Nodes[i].State, s.Nodes[i].DownAfter = cluster.Down, last.LastNode

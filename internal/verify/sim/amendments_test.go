@@ -153,14 +153,17 @@ func TestARestoreGivesNoVersionOfTheRulesAgain(t *testing.T) {
 	s := newStage(t, 3, 1)
 	backup := s.backUpStopped()
 	s.putRules(edition(1))
-	lost := len(s.View().Rules)
-	s.putBackDeclared(backup)
-	s.Run(15 * time.Second)
-	var err error
-	if s.putRules(edition(2)); len(s.View().Rules) <= lost {
-		err = fmt.Errorf("another file is version %d", lost)
+	lost := []int{len(s.View().Rules)}
+	for n := range 2 {
+		s.putBackDeclared(backup)
+		s.Run(15 * time.Second)
+		s.putRules(edition(2 + n))
+		version := len(s.View().Rules)
+		if slices.Contains(lost, version) {
+			t.Fatalf("another file is version %d", version)
+		}
+		lost = append(lost, version)
 	}
-	known.Bug(t, err, "another file is version 2")
 }
 
 func TestAShortenedWithinMovesTheDeadlineOfAnIdleKey(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+
+	"rove.example/rove/internal/model/cluster"
 )
 
 // RunDisasters runs one random cluster through restores and recovers, and a storm after each. That must lose nothing more.
@@ -28,7 +30,7 @@ func RunDisasters(seed uint64, log io.Writer) error {
 			l.loseThree()
 		} else {
 			if backup == nil {
-				versions = len(w.View().Rules)
+				versions = len(putsIn(w.View()))
 				backup = w.stopAndBackUp()
 			}
 			l.restore(backup, versions)
@@ -125,7 +127,7 @@ func (l *Workload) restore(backup map[*Node]Image, versions int) {
 		w.Failf("the restored cluster does not serve: %s", w.describe())
 	}
 	for _, n := range w.running() {
-		if n.Exited = nil; w.Err() == nil && len(n.Core.View().Rules) != versions {
+		if n.Exited = nil; w.Err() == nil && len(putsIn(n.Core.View())) != versions {
 			w.Failf("%s has rules that the restore took away", n.Name)
 		}
 	}
@@ -163,4 +165,15 @@ func (l *Workload) outlastStorm(mix Mix) error {
 		}
 	}
 	return w.Err()
+}
+
+// putsIn lists the versions of the rules that were put. It leaves out those that a restore or recover has skipped, and the copy that follows them.
+func putsIn(v *cluster.View) (puts []string) {
+	for before := range uint64(len(v.Rules)) {
+		copied := v.RulesFreed(before) && len(puts) > 0 && v.Rules[before] == puts[len(puts)-1]
+		if !copied && !v.RulesFreed(before+1) {
+			puts = append(puts, v.Rules[before])
+		}
+	}
+	return puts
 }

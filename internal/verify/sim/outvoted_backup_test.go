@@ -23,7 +23,7 @@ func outgrowSeededBackup(t *testing.T, seed uint64, restoredBefore bool) (s *sta
 	t.Helper()
 	s = stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 1, Timeouts: Timeouts}))
 	s.ack(s.home, ev("k", "a", "s", 1))
-	old, versions = slices.Clone(s.Nodes), len(s.View().Rules)
+	old, versions = slices.Clone(s.Nodes), len(putsIn(s.View()))
 	backup := s.backUpStopped()
 	if restoredBefore {
 		s.putBackDeclared(backup)
@@ -87,7 +87,7 @@ func TestARestoreWhoseBackupLacksMostVoters(t *testing.T) {
 				s.await(10*time.Second, "all nodes are one cluster", s.Healthy)
 				s.wantVerdicts("k * inconclusive state_lost")
 				for _, n := range s.Nodes {
-					if got := len(n.Core.View().Rules); got != versions {
+					if got := len(putsIn(n.Core.View())); got != versions {
 						t.Errorf("%s has %d versions of the rules, not %d", n.Name, got, versions)
 					}
 				}
@@ -131,7 +131,7 @@ func declareOutgrownBackupLater(t *testing.T, seed uint64) {
 	s.await(10*time.Second, "all nodes are one cluster", s.Healthy)
 	s.wantVerdicts("k * inconclusive state_lost")
 	s.wantMonitor(old[0], "k", request.Inconclusive, 2)
-	if got := len(s.View().Rules); got != versions+1 {
+	if got := len(putsIn(s.View())); got != versions+1 {
 		t.Errorf("there are %d versions of the rules, not %d", got, versions+1)
 	}
 }

@@ -90,7 +90,7 @@ func TestNodeOutsideABackupNeverBringsItsHistoryBack(t *testing.T) {
 					_ = s.PutRules(edition(2))
 					s.Run(time.Second)
 					for _, n := range s.running() {
-						if rules := n.Core.View().Rules; !slices.Equal(rules, []string{Rules, edition(2)}) {
+						if rules := putsIn(n.Core.View()); !slices.Equal(rules, []string{Rules, edition(2)}) {
 							t.Errorf("%s has other rules, in %d versions", n.Name, len(rules))
 						}
 					}
@@ -116,7 +116,7 @@ func TestNodeThatRunsThroughARestoreCatchesUp(t *testing.T) {
 	s.Nodes = all
 	s.Run(10 * time.Second)
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	if versions := len(outsider.Core.View().Rules); versions != 1 {
+	if versions := len(putsIn(outsider.Core.View())); versions != 1 {
 		t.Errorf("it has %d versions of the rules", versions)
 	}
 }
@@ -336,7 +336,7 @@ func TestANodeThatSleptThroughARestoreBringsNoLaterRulesBack(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 	for _, n := range s.Nodes {
-		if rules := n.Core.View().Rules; !slices.Equal(rules, []string{Rules}) {
+		if rules := putsIn(n.Core.View()); !slices.Equal(rules, []string{Rules}) {
 			t.Errorf("%s has %d versions of the rules", n.Name, len(rules))
 		}
 	}
