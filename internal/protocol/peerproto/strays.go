@@ -1,6 +1,7 @@
 package peerproto
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -15,6 +16,7 @@ type Stray struct {
 	Touched        time.Duration
 	Deadline       time.Duration
 	Batches        [][]byte // as they were stored, the oldest first
+	State          []byte   // if the leader may go on from it
 }
 
 // Strays offers them to a shard's leader. It answers with a KindAdopted and the ID, once it has committed what it lacked.
@@ -25,17 +27,28 @@ type Strays struct {
 
 // Append encodes the message.
 func (m *Strays) Append(b []byte, to Route) []byte {
-	return codec.AppendList(codec.Fixed64(to.Append(b, KindStrays), m.ID), m.Monitors, func(b []byte, s Stray) []byte {
+	b = codec.AppendList(codec.Fixed64(to.Append(b, KindStrays), m.ID), m.Monitors, func(b []byte, s Stray) []byte {
 		b = codec.Fixed64(codec.Bytes(b, s.Key), s.Version)
 		b = AppendTime(append(codec.Uint(codec.Uint(b, s.Rules), s.RulesDigest), byte(s.Flags)), s.Touched)
 		return codec.AppendList(AppendTime(b, s.Deadline), s.Batches, codec.Bytes)
 	})
+	if slices.ContainsFunc(m.Monitors, func(s Stray) bool { return len(s.State) > 0 }) { // format 4 has none
+		for _, s := range m.Monitors {
+			b = codec.Bytes(b, s.State)
+		}
+	}
+	return b
 }
 
 // Read decodes the fields.
 func (m *Strays) Read(r *codec.Reader) {
 	m.ID = r.Fixed64()
 	m.Monitors = codec.ReadList(r, func(r *codec.Reader) Stray {
-		return Stray{r.View(), r.Fixed64(), r.Uint(), uint32(r.Uint()), Flags(r.Byte()), ReadTime(r), ReadTime(r), codec.ReadList(r, (*codec.Reader).Bytes)}
+		return Stray{r.View(), r.Fixed64(), r.Uint(), uint32(r.Uint()), Flags(r.Byte()), ReadTime(r), ReadTime(r), codec.ReadList(r, (*codec.Reader).Bytes), nil}
 	})
+	if r.Len() > 0 {
+		for i := range m.Monitors {
+			m.Monitors[i].State = r.Bytes()
+		}
+	}
 }

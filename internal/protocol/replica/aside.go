@@ -141,6 +141,9 @@ func (a *Aside) Monitors(from string, most int) (found Headers, more bool) {
 	return found, false
 }
 
+// State returns a copy of a monitor's state, which is empty at a witness.
+func (a *Aside) State(key string) []byte { return bytes.Clone(a.tables.Committed(key).State) }
+
 // Batch is that of Replica.
 func (a *Aside) Batch(index uint64) Batch { return a.tables.Batch(index) }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 // Two histories of one monitor can't be merged, since a state does not have its events. So a monitor that a
 // returning disk has in another version is marked, and gets that disk's verdicts for the instances that have none.
+// One that the shard lacks goes on from that disk's state, if it was offered, and otherwise starts over.
 // If the monitor has expired here, the tombstones of its instances say which those are.
 
 // straysUntil is the time by which all that the shard's last reset gave up has expired.
@@ -72,10 +74,13 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	}
 	if rec.Version == 0 {
 		rec = stray
-		if h.adoptMark(s, &rec, 0) { // it now lacks its state, so it starts over
+		rec.State = bytes.Clone(s.State)
+		if h.adoptMark(s, &rec, 0) {
 			if rec, ok = h.current(s.Key); !ok {
 				return false
 			}
+		} else if s.Flags&peerproto.Marked != 0 { // its state would give no other mark
+			rec.State = nil
 		}
 	}
 	if rec.Flags&peerproto.Expired == 0 && !isMarkedForGood(&rec.Header) && !h.markStray(s.Key, &rec) {
@@ -169,6 +174,10 @@ func (h *home) markStray(key string, rec *replica.Record) (ok bool) {
 	m.Mark(verdict.StateLost, "this monitor's shard went on without machines that had taken events of this key")
 	c.Verdicts, rec.Touched = env.AppendVerdicts(nil, m), h.env.Now
 	env.Describe(&c, m)
+	if h.replica.Latest(key).Version == 0 { // no member has the state that it was loaded from
+		c.Keep = 0
+		c.Data, _ = m.State()
+	}
 	h.write(&c, rec, rec.Header)
 	return true
 }
@@ -201,6 +210,9 @@ func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, 
 	stamp.At = h.env.Now
 	rec.Flags &^= peerproto.Intact // its state does not know them
 	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Previous: rec.LastVerdict}
+	if h.replica.Latest(key).Version == 0 {
+		e.Keep, e.Data = 0, rec.State
+	}
 	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.placeVerdicts(&stamp)
 	e.Header, e.Verdicts = rec.Append(nil), append(stamp.Append(nil), verdicts...)
 	h.propose(&e)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
@@ -91,7 +92,7 @@ func (s *Set) handoverOf(shard int) int {
 
 func (s *Set) offer(o *handover) {
 	leader, route := s.env.Route(o.shard)
-	m, batches, size := o.read()
+	m, batches, size := o.read(s.env.View.Format >= cluster.FifthFormat)
 	s.strayBudget -= offerOverhead + len(m.Monitors) + batches
 	if transfer := (env.TransferID{Kind: peerproto.KindStrays, Route: route, ID: o.id}); s.env.Admits(leader, transfer, size) {
 		s.env.SendLarge(leader, transfer, size, func(b []byte) []byte { return m.Append(b, route) })
@@ -100,13 +101,20 @@ func (s *Set) offer(o *handover) {
 }
 
 // read returns the offer at the cursor, which is the same each time, and notes where the next begins.
-func (o *handover) read() (m peerproto.Strays, batches, size int) {
+func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int) {
 	m.ID = o.id
 	log := lostLogOf(o.tables)
 	monitors, more := o.tables.Monitors(o.at.key, straysPerOffer)
 	for !monitors.Empty() {
+		if size >= offerBytes {
+			return m, batches, size
+		}
 		key, rec := monitors.Pop()
 		stray := peerproto.Stray{Key: key, Version: rec.Version, Rules: rec.Rules, RulesDigest: rec.RulesDigest, Flags: rec.Flags, Touched: rec.Touched, Deadline: rec.Deadline}
+		state := o.usableState(key, &rec.Header)
+		if withStates {
+			stray.State = state
+		}
 		index := rec.LastVerdict
 		if key == o.at.key && o.at.batch != 0 {
 			index = o.at.batch
@@ -125,7 +133,7 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 			return m, batches, size
 		}
 		slices.Reverse(stray.Batches)
-		m.Monitors, size = append(m.Monitors, stray), size+len(key)
+		m.Monitors, size = append(m.Monitors, stray), size+len(key)+len(state) // in any format, which may change between two sendings
 		if index != 0 {
 			o.next = strayCursor{key: own(key), batch: index}
 			return m, batches, size
@@ -134,6 +142,18 @@ func (o *handover) read() (m peerproto.Strays, batches, size int) {
 	}
 	o.next.done = !more
 	return m, batches, size
+}
+
+// usableState returns a monitor's state, if that needs no rows or pieces, which are not kept aside, and has nothing open.
+// An open instance could time out before another disk has handed over the verdict that was published for it.
+func (o *handover) usableState(key string, h *replica.Header) []byte {
+	if h.HasParts() || h.Deadline != 0 || h.Flags&(peerproto.Open|peerproto.Expired) != 0 {
+		return nil
+	}
+	if state := o.tables.State(key); !monitor.HasCut(state) {
+		return state
+	}
+	return nil
 }
 
 // seekMark is for a marked monitor that takes several offers. Its mark has to come first, or the leader would give it another.
