@@ -53,8 +53,9 @@ type catalog struct {
 	open    block // the batches after closed
 	current bool  // open reaches the newest batch, and publish keeps it so
 
-	holds []hold
-	walk  spanWalk
+	holds    []hold
+	refusals []refusedMark
+	walk     spanWalk
 }
 
 // block is a run of batches.

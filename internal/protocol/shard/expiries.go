@@ -157,10 +157,27 @@ func (h *home) holdFor(reader, after uint64, behind bool) {
 	}
 }
 
+// refusedMark is a bookmark that is behind a loss, and when it last came.
+type refusedMark struct {
+	mark peerproto.Bookmark
+	at   time.Duration
+}
+
+// refusalMemory is how long after that it counts as a repeat.
+const refusalMemory = time.Minute
+
 // holdPastLoss gives a reader time to come back with a cursor past a loss. Its own holds may have kept
 // the verdicts up to the usual limit, where more expire at every moment.
-func (h *home) holdPastLoss(after uint64) {
-	h.catalog.holds = append(h.catalog.holds, hold{after: after, until: h.env.Now + holdLease, extra: holdLease})
+// All readers share that margin, so a bookmark that keeps coming back gets it only once.
+func (h *home) holdPastLoss(mark peerproto.Bookmark, after uint64) {
+	c, now := &h.catalog, h.env.Now
+	c.refusals = slices.DeleteFunc(c.refusals, func(r refusedMark) bool { return now-r.at > refusalMemory })
+	if i := slices.IndexFunc(c.refusals, func(r refusedMark) bool { return r.mark == mark }); i >= 0 {
+		c.refusals[i].at = now
+		return
+	}
+	c.refusals = append(c.refusals, refusedMark{mark, now})
+	c.holds = append(c.holds, hold{after: after, until: now + holdLease, extra: holdLease})
 }
 
 // heldFor returns how long a batch with some retention is kept past that for readers.

@@ -97,7 +97,7 @@ func (h *home) answerBarrier(to cluster.NodeID, id uint64, mark *peerproto.Bookm
 		h.holdFor(id, answer.Shared, answer.Shared < answer.LastVerdict)
 	}
 	if answer.ExpiredAt != 0 {
-		h.holdPastLoss(answer.Shared)
+		h.holdPastLoss(*mark, answer.Shared)
 	}
 	h.env.Out.Send(to, answer.Append(h.env.Out.Scratch()))
 }

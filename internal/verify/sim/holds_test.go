@@ -76,7 +76,13 @@ func TestAStuckReaderHoldsOnlyItsUnreadVerdictsAndEachForALimitedTime(t *testing
 	}
 }
 
-func TestACursorPastALossLastsThoughAHoldHasReachedItsLimit(t *testing.T) {
+func TestACursorPastALossLastsThoughAHoldHasReachedItsLimit(t *testing.T) { resumePastLoss(t, false) }
+
+func TestACursorPastALossLastsThoughAnotherClientRepeatsARefusedOne(t *testing.T) {
+	resumePastLoss(t, true)
+}
+
+func resumePastLoss(t *testing.T, repeats bool) {
 	t.Parallel()
 	timeouts := Timeouts
 	timeouts.Pending, timeouts.Retain = 2*time.Second, 10*time.Second
@@ -84,8 +90,18 @@ func TestACursorPastALossLastsThoughAHoldHasReachedItsLimit(t *testing.T) {
 	r := s.NewReader(violations, false)
 	r.Begin(s.home)
 	stuck := r.cursor
+	var other *Reader
+	if repeats {
+		s.endViolated("first", 8)
+		other = s.NewReader(violations, false)
+		other.Begin(s.home)
+	}
 	goOn := func(prefix string, seconds int) {
 		for i := range seconds {
+			if repeats && (i >= 25 || other.Ended != nil) {
+				other.Connect(s.home)
+				s.await(clientTimeout, "the other's cursor is refused", func() bool { return other.Ended != nil })
+			}
 			s.endViolated(fmt.Sprint(prefix, i, "-"), 4)
 			s.home.Do(func(c *core.Core) {
 				if err := c.Calls().Hold(stuck, cluster.Part{}); err != nil {
