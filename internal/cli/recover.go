@@ -140,10 +140,12 @@ func beginRecovery(ctx context.Context, client *apiclient.Client) error {
 
 // awaitRecovery waits until every shard serves. A cluster that had no leader
 // finds its lost shards only once it has one, and needs the word again for them.
+// So does a lone voter that restarts meanwhile, since no other disk can show that its own is the newest.
 func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client, acceptLoss bool) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	var last schema.Cluster
+	var alone bool // the last leader was the only voter
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-tick:
@@ -151,6 +153,11 @@ func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client, a
 			return fmt.Errorf("recovery has begun, but is not finished. %s", last.Problem)
 		}
 		state, err := client.Cluster(ctx)
+		if err == nil && state.Leader != "" {
+			alone = len(state.Voters) == 1
+		} else if acceptLoss && alone && (err == nil || apiclient.StatusOf(err) == http.StatusServiceUnavailable) {
+			_ = client.Recover(ctx) // a failure shows as no leader
+		}
 		if err != nil {
 			continue
 		}
