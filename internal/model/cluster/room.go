@@ -31,8 +31,10 @@ type Usage struct {
 const fullPercent, outgrownPercent = 90, 110
 
 // Gauge tells a disk that its tables have outgrown from one that another program has filled. Only the second gets room when that program gives it back.
+// It decides as the disk passes the limit, and what is written after that changes nothing.
 type Gauge struct {
-	before Usage // the last that was not Full, or else the first
+	before         Usage // the last that was not Full, or else the first
+	past, outgrown bool
 }
 
 // Read takes the next measurement, and sets its Outgrown.
@@ -40,9 +42,11 @@ func (g *Gauge) Read(u Usage) Usage {
 	if g.before == (Usage{}) || u.Room(Ample) < Full {
 		g.before = u
 	}
-	limit := u.Capacity * outgrownPercent / 100
-	grown, taken := int64(u.Used-g.before.Used), int64(g.before.Capacity-u.Capacity)
-	u.Outgrown = u.Used > limit && grown > taken
+	if past := u.Used > u.Capacity*outgrownPercent/100; past != g.past {
+		grown, taken := int64(u.Used-g.before.Used), int64(g.before.Capacity-u.Capacity)
+		g.past, g.outgrown = past, past && grown > taken
+	}
+	u.Outgrown = g.outgrown
 	return u
 }
 

@@ -93,3 +93,15 @@ func TestTablesOutgrowADiskThatAnotherProgramHasWrittenTo(t *testing.T) {
 		}
 	}
 }
+
+func TestTablesNeverOutgrowADiskThatAnotherProgramHasFilled(t *testing.T) {
+	var running, restarted Gauge
+	for capacity := uint64(1000); capacity >= 200; capacity -= 10 {
+		running.Read(Usage{Used: 250, Capacity: capacity})
+	}
+	for used := uint64(250); used < 600; used += 10 {
+		if u := (Usage{Used: used, Capacity: 200}); running.Read(u).Outgrown || restarted.Read(u).Outgrown {
+			t.Fatalf("%+v counts as outgrown", u)
+		}
+	}
+}
