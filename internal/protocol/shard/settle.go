@@ -26,7 +26,12 @@ func (h *home) forgetful(rec *replica.Record) bool {
 	if !h.env.Leaders()[h.Shard].WasReset || isMarkedForGood(&rec.Header) {
 		return false
 	}
-	return rec.ResetEpoch != h.placement.ResetEpoch || rec.Touched <= h.placement.ResetAt && rec.Flags&peerproto.Reborn == 0
+	otherEpoch, older := rec.ResetEpoch != h.placement.ResetEpoch, rec.Touched <= h.placement.ResetAt
+	if rec.Flags&peerproto.Reborn == 0 {
+		return otherEpoch || older
+	}
+	// Format 4 left the epoch as it was when it marked a monitor. Such a mark lasts for as long as the reset is swept for.
+	return otherEpoch && (older || h.mayOweFinished())
 }
 
 // isMarkedForGood reports whether a further loss would change nothing for a monitor. The mark of one that has had a cut expires.
