@@ -81,7 +81,7 @@ func awaitRemoval(ctx context.Context, client *apiclient.Client, name string) er
 		case state.Lost > 0:
 			return fmt.Errorf("keep the disk of %s. %s", name, state.Problem)
 		case state.Nodes[i].Strays && (state.Nodes[i].State == "down" || state.Nodes[i].State == "left"):
-			return fmt.Errorf("keep the disk of %s, and start the node again: it has monitors and verdicts that the cluster went on without", name)
+			return fmt.Errorf("keep the disk of %s, and start the node again: it may have monitors and verdicts that the cluster went on without", name)
 		case !state.Nodes[i].Removed: // it has started again
 			if err := client.RemoveNode(ctx, name); err != nil {
 				return err

@@ -1,5 +1,7 @@
 package cluster
 
+import "slices"
+
 // DiskNeed says why a node's disk may not be thrown away. Every tool and message that lets one go asks this.
 type DiskNeed struct {
 	// Shards counts those that have the node as a member, or have had it since they last had all their copies.
@@ -34,9 +36,16 @@ func (v *View) DiskNeeds() map[NodeID]DiskNeed {
 	}
 	needs := map[NodeID]DiskNeed{}
 	for _, n := range v.Nodes {
-		needs[n.ID] = DiskNeed{shards[n.ID], n.Voter, n.Strays || n.Holds && n.State == Leaving && v.Format < FifthFormat}
+		needs[n.ID] = DiskNeed{shards[n.ID], n.Voter, n.Strays || n.Holds && v.Format < FifthFormat && (n.State == Leaving || v.failedAfterReset(&n))}
 	}
 	return needs
+}
+
+// failedAfterReset reports whether a node has gone down while it may have been handing over what a reset went on without.
+func (v *View) failedAfterReset(n *Node) bool {
+	return n.State == Down && slices.ContainsFunc(v.Shards, func(s Shard) bool {
+		return s.Resets > 0 && n.GoneAt > s.ResetAt && n.GoneAt-s.ResetAt < v.Memory()
+	})
 }
 
 func (v *View) expectedHolders() (holders int) {
