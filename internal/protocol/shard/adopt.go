@@ -210,7 +210,7 @@ func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, 
 	stamp.At = h.env.Now
 	rec.Flags &^= peerproto.Intact // its state does not know them
 	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Previous: rec.LastVerdict}
-	if h.replica.Latest(key).Version == 0 {
+	if rec.LastVerdict == 0 && h.replica.Latest(key).Version == 0 {
 		e.Keep, e.Data = 0, rec.State
 	}
 	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.placeVerdicts(&stamp)

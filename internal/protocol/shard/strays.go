@@ -111,10 +111,6 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 		}
 		key, rec := monitors.Pop()
 		stray := peerproto.Stray{Key: key, Version: rec.Version, Rules: rec.Rules, RulesDigest: rec.RulesDigest, Flags: rec.Flags, Touched: rec.Touched, Deadline: rec.Deadline}
-		state := o.usableState(key, &rec.Header)
-		if withStates {
-			stray.State = state
-		}
 		index := rec.LastVerdict
 		if key == o.at.key && o.at.batch != 0 {
 			index = o.at.batch
@@ -128,12 +124,19 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 		if index != 0 && len(m.Monitors) > 0 { // a monitor should come in one offer with its mark
 			return m, batches, size
 		}
-		if first := key != o.at.key || o.at.batch == 0; seeks || first && index != 0 && rec.Flags&peerproto.Marked != 0 {
+		first := key != o.at.key || o.at.batch == 0
+		if seeks || first && index != 0 && rec.Flags&peerproto.Marked != 0 {
 			m.Monitors = o.seekMark(stray, index, rec.LastVerdict)
 			return m, batches, size
 		}
 		slices.Reverse(stray.Batches)
-		m.Monitors, size = append(m.Monitors, stray), size+len(key)+len(state) // in any format, which may change between two sendings
+		if first && index == 0 { // the leader pays for a state with each batch
+			state := o.usableState(key, &rec.Header)
+			if size += len(state); withStates { // it counts in any format, which may change between two sendings
+				stray.State = state
+			}
+		}
+		m.Monitors, size = append(m.Monitors, stray), size+len(key)
 		if index != 0 {
 			o.next = strayCursor{key: own(key), batch: index}
 			return m, batches, size
@@ -144,7 +147,7 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 	return m, batches, size
 }
 
-// usableState returns a monitor's state, if that needs no rows or pieces, which are not kept aside, and has nothing open.
+// usableState returns a monitor's state, if that needs no rows or pieces, which are not offered, and has nothing open.
 // An open instance could time out before another disk has handed over the verdict that was published for it.
 func (o *handover) usableState(key string, h *replica.Header) []byte {
 	if h.HasParts() || h.Deadline != 0 || h.Flags&(peerproto.Open|peerproto.Expired) != 0 {
