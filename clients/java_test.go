@@ -82,6 +82,13 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	for _, parcel := range ticketless {
 		localtest.Want(t, node, parcel, "ordered-first", verdict.Inconclusive)
 	}
+	t.Run("a trigger under auto-commit", func(t *testing.T) {
+		var broken error
+		if localtest.Verdict(t, node, "lone-statement", "ordered-first").Outcome != verdict.Satisfied {
+			broken = errors.New("its event is unsure")
+		}
+		known.Bug(t, broken, "is unsure")
+	})
 	t.Run("an event after a trigger under auto-commit", func(t *testing.T) {
 		var broken error
 		if localtest.Verdict(t, node, "lone-statement", "paid-first").Outcome == verdict.Violated {
