@@ -13,4 +13,5 @@
 **Test.** `TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAStandstill`. The random runs and the audit now allow 0.25 s.
 
 **A fault of the fix.** In an overload, requests are often over 0.1 s old, so the home doubted them whenever any timeout of their key had passed, even a gap's. Each doubt turns a delegation into a lease, and one seed of `TestWaitingHostsLetAShardRecover` took 3.1 s in place of 1.8. To doubt stamps only if an instance could be answered late did not help that seed, though it is kept.
-So **the fix is undone for delegations,** which are trusted for 0.6 s as before, and the seed takes 2.7 s. By reading, a crowded key's answer can therefore still pass up to 0.85 s late after a standstill. That has no test yet. To doubt only the delegations that hold a possible answer was not tried.
+So the fix was at first undone for delegations, which were trusted for 0.6 s. A crowded key's answer then still passed 0.5 s late, as `TestACrowdedKeysLateAnswerDoesNotPassAfterAStandstill` showed.
+Now a delegation is doubted from 0.1 s too, but only if it has an event of a type that some deadline concerns. No other stamp is ever read, so other delegations are never doubted.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -118,6 +120,21 @@ func (h *home) doubtsArrivals(hostTime time.Duration, key string, rec replica.Re
 		return true
 	}
 	return rec.Deadline <= now && h.set.monitor.MayBeLate(now+limits.AnswerSlack) // a gap's timeout makes no answer late
+}
+
+// doubtsDelegation is doubtsArrivals for one that has an event whose stamp counts. In an overload most delegations are old, and leases for them all would prolong it.
+func (h *home) doubtsDelegation(m *peerproto.Acquire, rec replica.Record) bool {
+	if !h.nearsDeadline(&rec) {
+		return false
+	}
+	entity, key := cluster.SplitKey(m.Key)
+	rules := h.env.Rules(rec.Rules).Entity(entity)
+	events, err := m.Delegation.Unpack(entity, key)
+	timed := rules == nil || err != nil || slices.ContainsFunc(events, func(e event.Event) bool {
+		typ := rules.Type(e.Type)
+		return typ != nil && typ.Timed
+	})
+	return timed && h.doubtsArrivals(m.HostTime, m.Key, rec)
 }
 
 // correctsArrivals reports whether a commit takes an event for late that had reached another node earlier. It then tells the host when.

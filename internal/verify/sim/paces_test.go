@@ -49,3 +49,33 @@ func TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAStandstill(t *testing.T) {
 		}
 	}
 }
+
+// The answer goes to the home in a delegation, since a crowd is waiting for the disks.
+func TestACrowdedKeysLateAnswerDoesNotPassAfterAStandstill(t *testing.T) {
+	for _, suspended := range []time.Duration{200 * ms, 350 * ms, 550 * ms} {
+		t.Run(suspended.String(), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 8, 1)
+			s.putRules(raceRules)
+			s.Run(5 * time.Second)
+			n, crowd := s.others[len(s.others)-1], s.others[:len(s.others)-1]
+			s.ack(n, askEvent)
+			late := raceWithin + promisedSlack + suspended/2
+			for round := range 30 {
+				s.After(late+time.Duration(round-20)*ms, func() {
+					for _, other := range crowd {
+						s.submit(other, ev("k", "other", other.Name, uint64(round+1)))
+					}
+					for _, member := range s.members() {
+						member.StickDisk(round >= 10 && round < 29)
+					}
+				})
+			}
+			s.Run(late - suspended)
+			s.suspend(n, suspended)
+			s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{n}, answerEvent))
+			s.Run(promisedLateness)
+			s.wantVerdicts("k answered inconclusive overdue")
+		})
+	}
+}
