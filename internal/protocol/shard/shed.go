@@ -178,7 +178,7 @@ func (h *home) shedBatches(x *shedding) {
 			if expectsStrays {
 				judged = replica.AppendJudged(judged, &v)
 			}
-			triggers.add(&v, rec.Flags&peerproto.Forgetful != 0)
+			triggers.add(&v, rec.Flags&peerproto.Forgetful != 0, h.env.View.Format)
 			if v.Rule != verdict.Monitor && v.Trigger.Seq == 0 && h.env.View.Format >= cluster.FifthFormat {
 				due.rules = append(due.rules, own(v.Rule))
 			}
@@ -229,6 +229,7 @@ func (h *home) renew(x *shedding, due renewal) bool {
 			m.BlameOverflow()
 		}
 		m.RenewMark(x.before)
+		delete(h.stranded, x.key) // a state of format 4 does not know that it is
 		rec.Flags, rec.Eras = rec.Flags&^peerproto.Marked, rec.Eras+1
 	}
 	if c.Verdicts = env.AppendVerdicts(nil, m); len(c.Verdicts) > 0 {

@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -15,7 +16,8 @@ import (
 
 // A long key's verdicts expire while it lives, and their ids must never come again, even if it loses its state.
 // So they leave numbers in the headers of rows, which the witness has too:
-//   - a source's is its last trigger whose verdict has expired,
+//   - a source's is its last trigger whose verdict has expired, among those that show that all before them had arrived,
+//   - the other triggers have a bit each for each rule, since one in a gap between them is still owed its verdicts,
 //   - a rule's counts its verdicts with no trigger that have,
 //   - and an instance has one if its monitor may have had no room to remember its trigger.
 
@@ -26,10 +28,27 @@ func instanceName(v *verdict.Verdict) string {
 	return string(codec.Uint(codec.Bytes([]byte{0xfd}, v.Rule), v.Trigger.Seq)) + v.Trigger.Source
 }
 
+// gapBit returns the place of an instance's bit.
+func gapBit(v *verdict.Verdict) (name string, bit uint64) {
+	return string(codec.Uint(codec.Bytes([]byte(gapPrefix), v.Rule), v.Trigger.Seq/64)) + v.Trigger.Source, 1 << (v.Trigger.Seq % 64)
+}
+
+const gapPrefix = "\xfa"
+
+// mayFollowGap reports whether a verdict's trigger may never have been ready.
+func mayFollowGap(v *verdict.Verdict) bool {
+	return v.Trigger.Seq > 0 && (v.Reason == verdict.MissingEvent || v.Reason == verdict.Dropped) || hadNoRoom(v)
+}
+
 // shedNumbers has some of them by name.
 type shedNumbers map[string]uint64
 
-func (s shedNumbers) add(v *verdict.Verdict, forgetful bool) {
+func (s shedNumbers) add(v *verdict.Verdict, forgetful bool, format uint64) {
+	if format >= cluster.FifthFormat && mayFollowGap(v) {
+		name, bit := gapBit(v)
+		s[name] |= bit
+		return
+	}
 	if v.Trigger.Seq > s[v.Trigger.Source] {
 		s[own(v.Trigger.Source)] = v.Trigger.Seq
 	}
@@ -52,7 +71,11 @@ func (h *home) shedNumber(key, name string) uint64 {
 func (h *home) noteShed(key string, numbers shedNumbers) {
 	prefix := new(replica.PiecesOf(key)).RowPrefix()
 	for _, name := range slices.Sorted(maps.Keys(numbers)) {
-		if n := numbers[name]; n > h.shedNumber(key, name) {
+		n, had := numbers[name], h.shedNumber(key, name)
+		if strings.HasPrefix(name, gapPrefix) {
+			n |= had
+		}
+		if n > had {
 			row := peerproto.Row{Key: monitor.JudgedRowKey(name), Bytes: codec.Uint(nil, n)}
 			h.writeRow(prefix, replica.RowWrite{Row: row, At: h.env.Now, Number: n})
 		}
@@ -71,6 +94,9 @@ func (h *home) withoutShed(key string, reborn bool, verdicts []byte) (kept []byt
 }
 
 func (h *home) mayBeShed(key string, reborn bool, v *verdict.Verdict) bool {
+	if name, bit := gapBit(v); h.shedNumber(key, name)&bit != 0 {
+		return true
+	}
 	if v.Trigger.Seq > h.shedNumber(key, v.Trigger.Source) {
 		return false
 	}
@@ -99,7 +125,7 @@ func (h *home) noteKnown(key string, newest uint64, numbers shedNumbers) {
 		return
 	}
 	for _, source := range slices.Sorted(maps.Keys(numbers)) {
-		if name := knownFromName(rebirth, source); h.shedNumber(key, name) == 0 {
+		if name := knownFromName(rebirth, source); !strings.HasPrefix(source, gapPrefix) && h.shedNumber(key, name) == 0 {
 			known[name] = h.shedNumber(key, source) + 1
 		}
 	}

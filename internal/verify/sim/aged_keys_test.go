@@ -296,3 +296,20 @@ func TestTheWitnessGetsTheRowsOfAnEarlierFormat(t *testing.T) {
 		t.Errorf("it lacks %d", lacked())
 	}
 }
+
+func TestALostStateLeavesATriggerThatWasNeverJudgedItsVerdicts(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	k.goOn(60)
+	k.ack(k.home, ev("k", "c", "gapped", 2), ev("k", "c", "gapped", 200))
+	k.Run(k.Pending + 5*time.Second)
+	k.idleAlong()
+	k.wantVerdicts()
+	k.ack(k.home, ev("k", "other", "web", 1), ev("k", "other", "web", 2))
+	k.Run(time.Minute) // so that no log has its whole state
+	destroy(k.home, k.backup)
+	k.Run(k.Pending + 2*time.Minute)
+	k.ack(k.AnyReady(), ev("k", "c", "gapped", 2), ev("k", "c", "gapped", 3), ev("k", "c", "gapped", 200))
+	k.Run(k.Pending + 5*time.Second)
+	k.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
+}
