@@ -18,6 +18,8 @@ type Retention struct {
 	Removed bool `proto:"4"`
 	// Within is the longest among the entity's rules.
 	Within time.Duration `proto:"5"`
+	// Kept says that no set gives the times any more, so they hold only where they are longer than the cluster's.
+	Kept bool `proto:"260"`
 }
 
 // SetRetentions gives a draft the retentions of all entities in its newest rules.
@@ -58,6 +60,10 @@ func (s *Settings) Memory() (sum time.Duration) {
 
 // over puts the entity's times in place of the cluster's. If it sets only one, the other gives way to it.
 func (r *Retention) over(t Timeouts) Timeouts {
+	if r.Kept {
+		t.Retain, t.RetainIdle = max(t.Retain, r.Retain), max(t.RetainIdle, r.RetainIdle, r.Retain)
+		return t
+	}
 	t.Retain = cmp.Or(r.Retain, min(t.Retain, r.RetainIdle))
 	t.RetainIdle = cmp.Or(r.RetainIdle, max(t.RetainIdle, r.Retain))
 	return t

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -197,5 +198,18 @@ func TestKeysTakeASwapOfRulesInOneStep(t *testing.T) {
 	theirs, err := rules.Load(text)
 	if e := theirs.Entity("order"); err != nil || len(e.Rules) != 2 || e.Rule("x").Set != "risk" || e.Rule("y").Set != "ops" {
 		t.Errorf("old orders have %q (%v)", text, err)
+	}
+}
+
+func TestAKeptRetentionGivesWayToALongerOneOfTheCluster(t *testing.T) {
+	h := start(t)
+	h.change(func(s *Standing) { s.View.Format = cluster.FifthFormat })
+	h.put(opsPath, orderRules("retain: 99h\n", "a"), 200)
+	h.put(riskPath, orderRules("", "b"), 200)
+	h.put(opsPath, orderRules("", "a"), 200)
+	raised := h.Standing().View.Settings
+	raised.Timeouts.Retain = 200 * time.Hour
+	if got := raised.TimeoutsOf("order"); got != raised.Timeouts {
+		t.Errorf("orders have %+v", got)
 	}
 }
