@@ -117,7 +117,7 @@ func (a *adoption) rewrite() {
 	a.renumberCut()
 	a.renumberShares()
 	a.rules = a.New
-	a.flags |= adopted
+	a.flags = a.flags&^stranded | adopted
 	a.compact()
 	if a.pieces.cache != nil {
 		a.Use(a.pieces.cache)
@@ -136,10 +136,18 @@ func (a *adoption) strand() {
 		}
 	}
 	a.EndWithdrawn()
+	lacks := false
 	for _, rule := range a.New.Rules {
-		if !had.has(rule.Index) {
+		if !had.has(rule.Index) && a.isLive(rule) {
+			lacks = true
 			a.markForNew(rule, " can't judge this key, whose state is too large to take other rules")
 		}
+	}
+	if lacks {
+		a.raiseNew(stranded)
+	} else if a.flags&stranded != 0 {
+		a.flags &^= stranded
+		a.compact()
 	}
 	a.tidy()
 }
@@ -158,8 +166,10 @@ func (a *adoption) markForNewRules() {
 	}
 }
 
+func (a *adoption) isLive(rule *rules.Rule) bool { return !rule.Shadow && !a.New.Withdrawn(rule) }
+
 func (a *adoption) markForNew(rule *rules.Rule, why string) {
-	if !rule.Shadow && !a.New.Withdrawn(rule) {
+	if a.isLive(rule) {
 		a.mark(verdict.NoStart, "rule "+clip(rule.Name)+why)
 	}
 }

@@ -63,6 +63,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 	c, h := &m.current, &m.history
 	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, m.format.digestOf(e.Digest), false, false
 	m.classify(e)
+	m.noteLostRules()
 
 	ready := e.Seq == h.readyCount(at.source)+1
 	newSources, newBytes := 0, 0

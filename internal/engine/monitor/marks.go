@@ -150,3 +150,15 @@ func (m *Monitor) noteLoss(rule *rules.Rule) {
 		m.markFor(rule, reason, "the key lacks some earlier events, so a match of rule "+clip(rule.Name)+" with event "+name(m.current.id)+" may go unseen")
 	}
 }
+
+// noteLostRules is due for each new event. The mark of a key that an adoption has left without a rule must last as long as it gets events.
+func (m *Monitor) noteLostRules() {
+	if m.flags&(marked|wasMarked) == 0 || m.flags&marked != 0 && m.hasFreshCause() {
+		return
+	}
+	if m.flags&stranded != 0 || slices.ContainsFunc(m.current.roles(), func(role *rules.Role) bool {
+		return m.instances.withdrawn.has(role.Rule.Index) && !role.Rule.Shadow && !m.rules.Withdrawn(role.Rule)
+	}) {
+		m.mark(verdict.NoStart, "event "+name(m.current.id)+" is not checked by a rule that this key could not take")
+	}
+}

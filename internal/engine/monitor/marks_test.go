@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -44,4 +45,31 @@ func TestASuspectedDropKeepsNoUnlinkedTriggerFromBeingJudged(t *testing.T) {
 	foldAll(m, script("gate:1 released"))
 	m.Expire(Forever)
 	wantVerdicts(t, m, "* dropped", "r0 gate:1 violated")
+}
+
+func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {
+	const had = "when: paid; require: opened"
+	for name, deprive := range map[string]func(m *Monitor, next *rules.Entity){
+		"an event waited in format 4": func(m *Monitor, next *rules.Entity) {
+			m.KeepToFormat4(true)
+			m.Adopt(next, 0)
+		},
+		"the state was too large": func(m *Monitor, next *rules.Entity) {
+			(&adoption{Monitor: m, Succession: next.Succeed(m.rules, m.legacy())}).strand()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := load(t, compile(t, had), nil)
+			foldAll(m, script("app:1 opened; app:3 other"))
+			deprive(m, compile(t, had, "when: paid; forbid: frozen -> not thawed"))
+			wantVerdicts(t, m, "* no_start")
+			foldAll(m, script("app:2 other"))
+			m = load(t, m.rules, stateOf(m))
+			m.RenewMark(time.Hour)
+			wantVerdicts(t, m)
+			m = load(t, m.rules, stateOf(m))
+			foldAll(m, script("app:4 frozen"))
+			wantVerdicts(t, m, "* no_start")
+		})
+	}
 }

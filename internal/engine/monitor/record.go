@@ -162,6 +162,7 @@ const (
 	overflowed   // an event has had no room. Without lostState, that is why it is forgetful, if it is
 	lostState    // has been marked for a lost state. Earlier releases raised only forgetful
 	untriggered  // of a rule: some older waiters may be its triggers, though their guards do not say so
+	stranded     // could not take a live rule
 	allFlags     = 1<<iota - 1
 )
 
