@@ -11,3 +11,5 @@
 **Cost.** If the hit is true, the trigger can be `violated` where the dropped event would have made it `unordered`. The key has its `*`.
 
 **Test.** `TestASuspectedDropKeepsNoUnlinkedTriggerFromBeingJudged`.
+
+**Why that cost stays.** A client that dropped events of X alone, and one that also dropped one of the colliding Y, send the same filter. Y's trigger must be `violated` in the first run, since a suspicion may keep no other source from being judged, and must not be in the second. Nothing in the cluster tells the runs apart.
