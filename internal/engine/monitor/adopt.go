@@ -116,6 +116,9 @@ func (a *adoption) rewrite() {
 	a.renumberWaiters(waiters)
 	a.renumberCut()
 	a.renumberShares()
+	for f, fact := range a.history.facts {
+		a.history.facts[f].typ = int32(a.descents[fact.typ].Type.Index)
+	}
 	a.rules = a.New
 	a.flags = a.flags&^stranded | adopted
 	a.compact()

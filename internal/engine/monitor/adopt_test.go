@@ -311,3 +311,14 @@ func TestATriggerThatWaitsThroughAdoptionsHasOneVerdict(t *testing.T) {
 		wantVerdicts(t, m, want...)
 	}
 }
+
+func TestALateAnswerOutlivesItsRule(t *testing.T) {
+	const stays = "when: a; require: b"
+	m, events := load(t, compile(t, stays, `when: t; until: 'count("z") > 0'; within: 2s`), nil), script("s:1 t; s:2 z")
+	m.Fold(&events[0], time.Second, timeout)
+	events[1].Arrived = 5 * time.Second
+	m.Fold(&events[1], events[1].Arrived, timeout)
+	m.Expire(Forever)
+	m.Verdicts()
+	adoptAll(t, m, []string{stays})
+}
