@@ -215,16 +215,30 @@ func (m *Monitor) compactQuestions(old []byte) {
 	}
 }
 
-// expireQuestions makes the open questions due if it is time, and sets a time for the next occasion, after as long again as they have waited.
+// expireQuestions makes the open questions due if it is time, and sets a time for the next occasion.
 func (m *Monitor) expireQuestions(now time.Duration) {
 	if q := &m.questions; len(q.open) > 0 && q.askAt <= now {
 		m.out.asks = true
-		pause := min(max(now-q.oldest(), limits.AskAtHome), LongestPause)
+		pause := min(max(m.pauseAt(now), limits.AskAtHome), LongestPause)
 		if len(m.askedTogether()) < len(q.open) {
 			pause = limits.AskAtHome
 		}
 		m.commit(codec.Uint(m.begin(tagAskAt), later(now, pause)))
 	}
+}
+
+// pauseAt is as long again as the oldest question has waited, or been overdue. A new home learns of it only at an occasion,
+// so one falls where its time is up, after half of its event's timeout.
+func (m *Monitor) pauseAt(now time.Duration) time.Duration {
+	pause := Forever
+	for _, q := range m.questions.open {
+		w := &m.waiting.waiters[q.waiter]
+		if due := q.since + (w.deadline-w.extended-q.since)/2; w.deadline != 0 {
+			pause = (now - due).Abs()
+			break
+		}
+	}
+	return min(pause, now-m.questions.oldest())
 }
 
 // askedTogether returns the oldest open questions, as many as one occasion takes.

@@ -72,3 +72,19 @@ func TestAQuestionStaysWithItsEventBehindADrop(t *testing.T) {
 		}
 	}
 }
+
+// A new home knows of a question only from its next occasion.
+func TestAQuestionHasAnOccasionWhenItsTimeIsUp(t *testing.T) {
+	for _, pending := range []time.Duration{10 * time.Second, 80 * time.Second, 10 * time.Minute} {
+		m, e := load(t, compile(t, "when: b; require: a"), nil), newEvent("s", 1, "b", "")
+		e.After, e.Told = []event.ID{someReference}, &event.Told{Pending: true}
+		m.Fold(&e, time.Second, pending)
+		due := time.Second + pending/2
+		for m.Summary().Deadline < due {
+			m.Expire(m.Summary().Deadline)
+		}
+		if late := m.Summary().Deadline - due; late > time.Second {
+			t.Errorf("under a timeout of %v, the occasion is %v late", pending, late)
+		}
+	}
+}
