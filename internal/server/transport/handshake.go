@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -64,7 +65,11 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		return nil, err
 	}
 	keys := t.keys.Load()
-	theirs, err := exchangePreambles(s, t.formats(), keys != nil)
+	var dismissal []byte
+	if dialled == "" {
+		dismissal = t.dismissal()
+	}
+	theirs, err := exchangePreambles(s, t.formats(), keys != nil, dismissal != nil)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +94,10 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		// A dial to a free port of this machine can be given that very port as its own.
 		return nil, errors.New("the connection met itself")
 	}
+	if err := t.formats().check(theirs); err != nil && dismissal != nil {
+		t.dismiss(stream, l.remote.addr, dismissal)
+		return nil, err
+	}
 	if t.config.Greeted != nil && l.remote.incarnation != t.incarnation {
 		t.config.Greeted(Greeting{l.remote.addr, theirs.newest, l.remote.about})
 	}
@@ -111,13 +120,22 @@ func (t *Transport) Probe(ctx context.Context, addr string) {
 	}
 }
 
-func exchangePreambles(conn io.ReadWriter, own formats, keyed bool) (theirs formats, _ error) {
-	sent := codec.Bool(append([]byte(magic), own.version()), keyed)
-	if _, err := conn.Write(sent); err != nil {
+// exchangePreambles lets the release before go on to its hello if that is to be dismissed.
+func exchangePreambles(conn io.ReadWriter, own formats, keyed, dismisses bool) (theirs formats, _ error) {
+	got := make([]byte, len(magic)+2)
+	unread := got
+	if dismisses {
+		if _, err := io.ReadFull(conn, got); err != nil {
+			return theirs, err
+		}
+		if unread = nil; formatsOf(got[len(magic)]).newest == cluster.OldestFormat {
+			own.oldest = cluster.OldestFormat
+		}
+	}
+	if _, err := conn.Write(codec.Bool(append([]byte(magic), own.version()), keyed)); err != nil {
 		return theirs, err
 	}
-	got := make([]byte, len(sent))
-	if _, err := io.ReadFull(conn, got); err != nil {
+	if _, err := io.ReadFull(conn, unread); err != nil {
 		return theirs, err
 	}
 	r := codec.NewReader(got)

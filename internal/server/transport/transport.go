@@ -63,6 +63,8 @@ type Config struct {
 	Unreachable func(addr string)
 	// Format is that of the node's disk: see UseFormat.
 	Format uint64
+	// Dismissal, if set, returns a frame for callers that UseFormat has shut out, or nil.
+	Dismissal func() []byte
 	// About, if set, returns a few bytes that each handshake tells the other end, which gives them to its Greeted.
 	About   func() []byte
 	Greeted func(Greeting)
@@ -96,7 +98,8 @@ type Transport struct {
 	stopPredial context.CancelFunc
 
 	mismatches mismatches
-	format     atomic.Uint64 // see UseFormat
+	format     atomic.Uint64             // see UseFormat
+	shutOutAt  atomic.Pointer[time.Time] // when that last closed a link
 
 	links sync.Map // has each open *link as a key
 

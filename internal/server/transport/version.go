@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )
@@ -63,6 +64,7 @@ func (t *Transport) UseFormat(format uint64) {
 
 func (l *link) checkFormat() {
 	if err := l.t.formats().check(l.remote.formats); err != nil {
+		l.t.shutOutAt.Store(new(time.Now()))
 		l.abort(err)
 	}
 }

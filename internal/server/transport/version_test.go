@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,4 +33,26 @@ func TestAFinalizedUpgradeShutsOutOnlyTheOlderRelease(t *testing.T) {
 	dialAsOld()
 	eventually(t, "it is refused", func() bool { return n.logLines("the upgrade was finalized") > 0 && n.Mismatch() != "" })
 	pass(t, start(t, Config{}), n, "from a new node that has yet to hear of it")
+}
+
+func TestAnOlderCallerIsDismissedUnlessItsLinkHasJustBeenClosed(t *testing.T) {
+	n, old := start(t, Config{Format: cluster.Format, Dismissal: func() []byte { return []byte("upgrade") }}), start(t, Config{})
+	isDismissed := func() bool {
+		conn, err := net.Dial("tcp", n.Addr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		fmt.Fprintf(conn, "%s%c\x00", magic, cluster.OldestFormat)
+		_ = writeHello(conn, hello{incarnation: 1, addr: old.Addr(), dialled: n.Addr()}) // it may have been refused already
+		got, _ := io.ReadAll(conn)
+		return strings.HasSuffix(string(got), "upgrade")
+	}
+	if !isDismissed() || n.Stats().Connections != 0 {
+		t.Error("it was not dismissed, or has a link")
+	}
+	n.shutOutAt.Store(new(time.Now().Add(time.Hour)))
+	if isDismissed() {
+		t.Error("it was dismissed for dialling again")
+	}
 }

@@ -146,3 +146,41 @@ func TestFinalizingShutsOutAnOlderNodeThatMissedIt(t *testing.T) {
 	u.eventually("it is not ready", func() bool { return guest.Client().Ready(u.Context()) != nil })
 	guest.Kill()
 }
+
+func TestLostMachinesThatMissedTheFinalizingFormNoSecondCluster(t *testing.T) {
+	u, this, next, format := startMixing(t)
+	u.run(0, dutyRules, "rules", "put", "-")
+	survivors, lost := u.Nodes[:2], u.Nodes[2:]
+	for _, n := range u.Nodes {
+		n.Kill()
+	}
+	disks := t.TempDir()
+	for _, n := range lost {
+		u.must(os.CopyFS(filepath.Join(disks, n.Name), os.DirFS(n.Dir)))
+	}
+	u.restartWith(next, u.Nodes...)
+	u.must(u.WaitHealthy(u.Context()))
+	u.run(0, "", "upgrade", "finalize")
+	u.wantFormat(format + 1)
+
+	u.install(this)
+	for _, n := range lost {
+		n.Kill()
+		u.must(os.RemoveAll(n.Dir))
+		u.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(disks, n.Name))))
+	}
+	for _, n := range lost {
+		u.must(n.Start())
+	}
+	for _, n := range lost {
+		u.eventually(n.Name+" ends", func() bool { return !n.Running() })
+		u.contains(n.LogTail(), "upgrade it")
+	}
+	u.wantFormatAt(format+1, survivors)
+
+	u.install(next)
+	for _, n := range lost {
+		u.must(n.Start())
+	}
+	u.wantFormat(format + 1)
+}
