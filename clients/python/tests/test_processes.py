@@ -122,6 +122,13 @@ TERMINATED = {
         signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
         pay(); signal.raise_signal(signal.SIGTERM)
     time.sleep(99)""",
+    "dumps its stack first": """
+    import faulthandler
+    pay(); faulthandler.register(signal.SIGTERM, sys.stdout, chain=True)
+    signal.raise_signal(signal.SIGTERM); time.sleep(99)""",
+    "dumps its stack and ends meanwhile": """
+    import faulthandler
+    pay(); faulthandler.register(signal.SIGTERM, sys.stdout, chain=True); signal.raise_signal(signal.SIGTERM)""",
     "has ended its children": """
     client.emit("parcel", sys.argv[1] + "other", "paid")
     for _ in range(20):
@@ -136,6 +143,19 @@ TERMINATED = {
 def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(cluster, tmp_path, key, name):
     assert run(tmp_path, key, TERMINATED[name]).returncode == -signal.SIGTERM
     assert monitor(key).get("events") == 1
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "register(15, 1, chain=True); signal.alarm(15)",
+        "register(15, 1); signal.alarm(15); signal.raise_signal(15)",
+        "unregister(15); register(15, 1, chain=True)",
+    ],
+)
+def test_a_program_that_uses_faulthandler_is_not_ended_unasked(cluster, tmp_path, key, steps):
+    program = f"pay(); {steps}; time.sleep(0.3)"
+    assert run(tmp_path, key, program, "from faulthandler import register, unregister").returncode == 0
 
 
 def test_sigterm_ends_a_process_in_which_no_thread_can_run(cluster, tmp_path, key):
