@@ -21,6 +21,8 @@ The first row is about the nodes. [A handler in the library](../last-events-at-s
 
 **A cache gives a caller with no library a response that lacks its token.** A tester saw 10 of 10 false violations when such a caller kept only each response's token, and a caller with no token had filled nginx's cache.
 `Vary: Rove-Context, Rove-Stream` on every answer to a `GET` was tried in Go. It mended the case, but failed `TestWrappersChangeNothingThatAProgramSees`, and would let no cache share an answer among flows, since each has another token.
+No mark in the token can replace `Vary`. The cached request reaches no service, so the caller's next one has the same bytes as that of a caller who began with the `GET` and truly violates the rule. Both could only be `inconclusive`.
+A narrower `Vary` was weighed on paper: `Rove-Stream` for a library, and `Rove-Context` for a caller with no token. Each kind would still share its answers, but every answer to a `GET` would change a standard header, which that test forbids.
 Such a caller must join the two tokens. A cache that ignores `Vary` is the opposite case, and [never giving a token back](responses-that-suited-only-new-callers.md) caused false violations.
 
 **A Python child that was forked in C and cancels alarms outlives `SIGTERM`.** None of the client's code has run in it. Its parent hears of the signal, but could only answer with `SIGKILL`, to an id that may by then be another process's.

@@ -196,7 +196,7 @@ export class Reply {
     const echoes = !keeps && !isReleased(stream) && !!request.headers[HEADER]; // this caller may put nothing back
     const sharesSecret = (!stream || keeps) && !rove.lacksSecret; // earlier releases have another
     const to = cacheable && sharesSecret && !echoes ? "anyone" : audienceBehind(request);
-    const varies = cacheable && (echoes || to === "insiders");
+    const varies = cacheable && (echoes || to === "insiders") && copied("vary") !== "*"; // nginx heeds only a bare star
     let past = rove.gainsOf(flow).join(written, echoes ? received : Token.empty);
     if (isReleased(stream)) past = past.withReferencesLost().join(whole ? Token.empty : Token.lost);
     const others = all.filter((entry) => !isOwn(entry));

@@ -302,3 +302,9 @@ test("a released client's streamed upload makes its handler unsure", async (t) =
     assert.equal(await pastOf("paid"), past);
   }
 });
+
+test("a response that varies on everything keeps its bare star, which alone stops a cache", async (t) => {
+  const { url } = await pair(t, (response) => response.writeHead(200, { vary: "*" }).end());
+  const response = await fetch(url, { headers: { [HEADER]: Token.lost.toString() } });
+  assert.equal(response.headers.get("vary"), "*");
+});
