@@ -84,6 +84,8 @@ type Summary struct {
 	Groups   []Group
 	TooLarge bool // Groups is then empty
 	Missing  int  // shards that did not answer
+	// Horizon is the minute from which no verdict of the filter's entity has expired, or 0.
+	Horizon int64
 
 	places map[string]int
 	size   int
@@ -123,7 +125,7 @@ func (s *Summary) Add(facets string, buckets ...Bucket) {
 
 // Append encodes a shard's summary.
 func (s *Summary) Append(b []byte) []byte {
-	return codec.AppendList(codec.Bool(b, s.TooLarge), s.Groups, func(b []byte, g Group) []byte {
+	b = codec.AppendList(codec.Bool(b, s.TooLarge), s.Groups, func(b []byte, g Group) []byte {
 		above := g.Buckets[0].Last
 		return codec.AppendList(codec.Uint(codec.Bytes(b, g.Facets), above), g.Buckets, func(b []byte, x Bucket) []byte {
 			b = codec.Uint(codec.Uint(codec.Uint(codec.Uint(b, above-x.Last), x.Last-x.First), x.First-x.Start), x.N)
@@ -131,6 +133,7 @@ func (s *Summary) Append(b []byte) []byte {
 			return b
 		})
 	})
+	return codec.Uint(b, s.Horizon)
 }
 
 // AddEncoded adds what Append wrote.
@@ -149,5 +152,8 @@ func (s *Summary) AddEncoded(encoded []byte) {
 			buckets = append(buckets, Bucket{Start: first - int64(r.Uint()), First: first, Last: last, N: r.Uint()})
 		}
 		s.Add(facets, buckets...)
+	}
+	if r.Len() > 0 { // release 4e200e32 sends none
+		s.Horizon = max(s.Horizon, int64(r.Uint()))
 	}
 }

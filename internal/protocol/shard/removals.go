@@ -119,6 +119,7 @@ func (h *home) proposeDeletions(d *deletions) {
 		h.closeSheet()
 	}
 	if d.gone.runs > 0 {
+		h.raiseHorizons(&d.gone)
 		d.entries[0].Edits = t.store(nil, encodeSeries(d.gone.series))
 	}
 	for i, key := range d.keys {

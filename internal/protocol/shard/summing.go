@@ -47,6 +47,7 @@ func (s *summing) step() *peerproto.Surveyed {
 	for {
 		switch last := len(s.unsure) - 1; {
 		case s.result.TooLarge, last < 0 && int(s.outcome) == verdict.NumOutcomes:
+			s.result.Horizon = s.home.horizon(s.Entity)
 			return &peerproto.Surveyed{Summary: s.result.Append(nil)}
 		case last >= 0:
 			s.scan(s.unsure[last], s.countOne)

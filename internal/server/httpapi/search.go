@@ -104,19 +104,23 @@ func (s *Server) getSummary(r *http.Request, filter request.Filter) (any, error)
 		return nil, refusal(schema.BadRequest, "this summary has too many groups to count: narrow the filter, group by less, or put more minutes in a group")
 	}
 	summary := schema.SummaryOf(&counted, by, limit)
-	summary.WholeSince = s.wholeSince(&filter)
+	summary.WholeSince = s.wholeSince(&filter, counted.Horizon)
 	return summary, err
 }
 
 // wholeSince returns the time before which some of a filter's verdicts may have expired, or else the zero time.
-func (s *Server) wholeSince(filter *request.Filter) time.Time {
+// The present retention does not tell what has gone under an earlier one, and the horizon of the shards does.
+func (s *Server) wholeSince(filter *request.Filter, horizon int64) time.Time {
 	view := s.backend.Standing().View
 	kept := view.ShortestRetention()
 	if t := view.TimeoutsOf(filter.Entity); filter.Entity != "" {
 		kept = min(t.Retain, t.RetainIdle)
 	}
 	if since := time.Now().Add(-kept); kept != 0 && filter.Since < since.UnixMilli() {
-		return since.UTC().Truncate(time.Minute).Add(time.Minute)
+		horizon = max(horizon, since.UnixMilli()/request.Minute+1)
+	}
+	if since := horizon * request.Minute; horizon > 0 && filter.Since < since {
+		return time.UnixMilli(since).UTC()
 	}
 	return time.Time{}
 }

@@ -235,3 +235,34 @@ func TestAnExpiryThatAnElectionInterruptsLeavesSummariesExact(t *testing.T) {
 	s.wantGone("k")
 	s.wantFinding()
 }
+
+func TestASummaryTellsHowFarItsEntitysVerdictsHaveExpired(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	horizon := func(entity string) int64 {
+		var sum *request.Summary
+		s.AnyReady().Do(func(c *core.Core) {
+			c.Calls().Summary(request.Filter{Entity: entity, Outcomes: violations}, 0, 1, func(got request.Summary) { sum = &got })
+		})
+		s.await(clientTimeout, "the summary ends", func() bool { return sum != nil })
+		return sum.Horizon
+	}
+	s.ack(s.home, ev("k", "c", "s", 1), ev("k", "end", "s", 2))
+	s.Run(100 * ms)
+	all, err := s.ReadAll()
+	if err != nil || len(all) == 0 || horizon("") != 0 {
+		t.Fatalf("there are %d verdicts, or a horizon before any expiry: %v", len(all), err)
+	}
+	s.JumpClocks(s.Retain * 3 / 2)
+	s.awaitSweep()
+	s.Run(time.Second)
+	s.restartAll(nil, false)
+	s.Run(3 * time.Second)
+	newest := slices.MinFunc(all, newestFirst)
+	minute := newest.UnixMilli/request.Minute + 1
+	for entity, want := range map[string]int64{"": minute, newest.Entity: minute, "other": 0} {
+		if got := horizon(entity); got != want {
+			t.Errorf("the horizon of %q is %d, want %d", entity, got, want)
+		}
+	}
+}
