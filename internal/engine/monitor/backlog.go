@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -63,17 +64,26 @@ func (m *Monitor) dueOf(rule *rules.Rule, g *instanceGroup) time.Duration {
 	return g.triggered.Add(cmp.Or(g.stated, rule.Within)).Sub(time.Unix(0, int64(m.wallClock)))
 }
 
-// MayTurnLate reports whether it could matter if an event had really arrived as late as some time.
-func (m *Monitor) MayTurnLate(e *event.Event, latest time.Duration) bool {
-	if missed := m.missesADeadline(latest); missed || m.wallClock == 0 || e.Replayed && !e.Instant().IsZero() {
-		return missed
-	}
-	for i, g := range m.instances.openFrom(0) {
-		if due := m.dueOf(m.rules.Rules[g.rules[i-g.first]], g); isLate(latest, due) && !isLate(e.Arrived, due) {
-			return true
+// MayTurnLate returns a test of whether it could matter if an event had really arrived as late as some time.
+// It goes through the open instances once, however many events are tested.
+func (m *Monitor) MayTurnLate(latest time.Duration) func(*event.Event) bool {
+	missed := m.missesADeadline(latest)
+	lastDue := sync.OnceValues(func() (last time.Duration, found bool) {
+		for i, g := range m.instances.openFrom(0) {
+			m.search.visits++
+			if due := m.dueOf(m.rules.Rules[g.rules[i-g.first]], g); isLate(latest, due) && (!found || due > last) {
+				last, found = due, true
+			}
 		}
+		return last, found
+	})
+	return func(e *event.Event) bool {
+		if missed || m.wallClock == 0 || e.Replayed && !e.Instant().IsZero() {
+			return missed
+		}
+		due, found := lastDue()
+		return found && !isLate(e.Arrived, due)
 	}
-	return false
 }
 
 // expectsBacklog reports whether a connector is known that may send a trigger whose time has run out.

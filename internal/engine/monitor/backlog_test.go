@@ -95,10 +95,10 @@ func TestOnlyAnAnswerNearABackdatedTriggersTimeNeedsItsArrivalChecked(t *testing
 	m.Fold(&events[0], 60*s, time.Minute)
 	for arrived, want := range map[time.Duration]bool{61 * s: false, 110 * s: true, 120 * s: false} {
 		answer := events[1]
-		if answer.Arrived = arrived; m.MayTurnLate(&answer, arrived+s) != want {
+		if answer.Arrived = arrived; m.MayTurnLate(arrived+s)(&answer) != want {
 			t.Errorf("at %v it is not %v", arrived, want)
 		}
-		if answer.Backdate(founded.Add(20*s), founded.Add(arrived)); m.MayTurnLate(&answer, arrived+s) {
+		if answer.Backdate(founded.Add(20*s), founded.Add(arrived)); m.MayTurnLate(arrived + s)(&answer) {
 			t.Errorf("at %v an answer with its own time is held", arrived)
 		}
 	}
@@ -114,4 +114,24 @@ func TestATimelyAnswerCountsThoughItsConnectorDies(t *testing.T) {
 	m.Expire(70 * s)
 	m.Fold(&events[1], 71*s, time.Minute)
 	known.Bug(t, firstInconclusive(m), "overdue")
+}
+
+func TestManyAnswersShareOneWalkOfTheOpenInstances(t *testing.T) {
+	const s, triggers, answers = time.Second, 500, 100
+	m, founded := load(t, besideALog(t, "when: t; expect: a; within: 1h"), nil), time.Unix(1_700_000_000, 0)
+	for i := range triggers {
+		e := newEvent("log#1", i+1, "t", "")
+		e.Arrived = 60 * s
+		e.Backdate(founded.Add(10*s), founded.Add(60*s))
+		m.Fold(&e, 60*s, time.Minute)
+	}
+	work := workOf(m, func() {
+		mayTurnLate := m.MayTurnLate(62 * s)
+		for i := range answers {
+			mayTurnLate(new(newEvent("x", i+1, "a", "")))
+		}
+	})
+	if work < triggers || work > 3*triggers {
+		t.Errorf("%d answers to %d triggers take %d steps", answers, triggers, work)
+	}
 }

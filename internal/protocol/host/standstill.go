@@ -38,9 +38,9 @@ func (h *Host) awaitsTime(s *resident, m *monitor.Monitor) bool {
 	if !m.MayBeLate(h.env.Now+unnoticedStandstill) || !h.isHome(s) {
 		return false
 	}
+	mayTurnLate := m.MayTurnLate(h.env.Now + unnoticedStandstill)
 	for i := range s.events {
-		if w := &s.events[i]; w.batch.delegation == 0 && h.env.Now < w.batch.since+timeCheck && h.mayAnswer(w.event()) &&
-			m.MayTurnLate(w.event(), h.env.Now+unnoticedStandstill) {
+		if w := &s.events[i]; w.batch.delegation == 0 && h.env.Now < w.batch.since+timeCheck && h.mayAnswer(w.event()) && mayTurnLate(w.event()) {
 			w.asksUntil = w.batch.since + timeCheck
 		}
 	}
