@@ -77,3 +77,35 @@ func TestACallerWithNoLibraryGetsItsTokenBackFromACache(t *testing.T) {
 	}
 	known.Bug(t, h.releaseFollows(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), "paid"), `follows ""`)
 }
+
+func TestARefusalByAnOuterLayerLeavesItsCallerSure(t *testing.T) {
+	for _, status := range []int{http.StatusUnauthorized, http.StatusTooManyRequests} {
+		refusedBy := func(outerLayer bool) error {
+			h, ctx := newHops(t), client.Fork(t.Context())
+			refuse := h.handler(func(s served) { s.WriteHeader(status) })
+			if outerLayer {
+				refuse = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
+			}
+			h.drain(h.get(ctx, h.plain(refuse)))
+			return h.releaseFollows(ctx, "")
+		}
+		if err := refusedBy(false); err != nil {
+			t.Fatal(err)
+		}
+		known.Bug(t, refusedBy(true), `follows "missing"`)
+	}
+}
+
+func TestAReleasedCallerIsSureAfterALongResponse(t *testing.T) {
+	download := func(bytes int) error {
+		h := newHops(t)
+		address := h.service(func(s served) { s.pay(); write(s, bytes) })
+		response := fetch(t.Context(), http.DefaultTransport, address, http.Header{"Rove-Stream": {"call", "@host"}})
+		h.drain(response)
+		return h.releaseFollows(h.caller.Import(t.Context(), response.Header.Get(client.HeaderName)), "paid")
+	}
+	if err := download(100); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, download(100_000), `follows "missing paid"`)
+}

@@ -1,8 +1,12 @@
 package dropfilter
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+
+	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestUnionOfAnyWholesKeepsEveryKey(t *testing.T) {
@@ -35,4 +39,27 @@ func TestInvalidWholes(t *testing.T) {
 			t.Errorf("a filter of %d bytes passes", len(f))
 		}
 	}
+}
+
+func TestAWholeOfMillionsOfKeysClaimsFewOthers(t *testing.T) {
+	short.Skip(t)
+	f, healthy := make(Whole, WholeSize), keys("P%07d", 2_990_000, 3_000_000)
+	drop := func(from, to int) error {
+		var bits []uint32
+		for _, key := range keys("P%07d", from, to) {
+			bits = appendBits(bits[:0], "parcel", key, WholeSize)
+			for _, bit := range bits {
+				f[bit/8] |= 1 << (bit % 8)
+			}
+		}
+		claimed := slices.DeleteFunc(slices.Clone(healthy), func(key string) bool { return !f.Has("parcel", key) })
+		if len(claimed) > len(healthy)/100 {
+			return fmt.Errorf("it claims %d of %d healthy keys", len(claimed), len(healthy))
+		}
+		return nil
+	}
+	if err := drop(2_500_000, 2_990_000); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, drop(0, 2_500_000), "healthy keys")
 }

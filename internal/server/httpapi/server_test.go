@@ -12,6 +12,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/storage/tracelog"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestEveryPathButReadyzNeedsTheToken(t *testing.T) {
@@ -131,6 +132,11 @@ func TestATraceThatIsCutShortHasTheNewestEvents(t *testing.T) {
 	if got := decode[nodeTrace](h, string(text)); !got.Truncated || string(got.Events[len(got.Events)-1].Event) != last {
 		t.Errorf("it has %d events, and is not cut short or lacks the last", len(got.Events))
 	}
+	entries, err := log.Find("parcel", "k")
+	if given := len(decode[nodeTrace](h, string(text)).Events); err == nil && given < len(entries) {
+		err = fmt.Errorf("an explanation gets %d of %d logged events", given, len(entries))
+	}
+	known.Bug(t, err, "logged events")
 }
 
 func TestRulesArePutAndRead(t *testing.T) {

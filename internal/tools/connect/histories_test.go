@@ -13,7 +13,9 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 	"github.com/twmb/franz-go/pkg/kversion"
 
+	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -127,6 +129,11 @@ func TestANamedRecordWithNoEventLeavesItsKeyInDoubt(t *testing.T) {
 	rove := service(t, cluster)
 	rove.Emit(rove.Import(t.Context(), nameOf(silent)), "parcel", "P", "handled")
 	wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
+	var broken error // the record follows the key's first, so the true outcome is a pass
+	if v := connecttest.Verdicts(t, cluster, 1)[0]; v.Outcome != verdict.Satisfied {
+		broken = fmt.Errorf("the consumer's event is %v: %v", v.Outcome, v.Reason)
+	}
+	known.Bug(t, broken, "inconclusive: missing_event")
 }
 
 func TestABacklogIsJudgedByItsOwnTimes(t *testing.T) {

@@ -3,11 +3,13 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/verify/known"
 )
 
-func TestARecoverUsesTheStatesThatAReturnedDiskHasSetAside(t *testing.T) {
-	s := newStage(t, 3, 1)
-	s.orderedPair()
+// recoverFromTablesAside loses every disk but that of the backup, just as it has set its tables aside for a copy.
+func (s *stage) recoverFromTablesAside() {
+	s.t.Helper()
 	s.hopAll(300, 1, 10_000, time.Minute)
 	s.backup.Kill()
 	s.Run(10 * time.Second)
@@ -28,6 +30,12 @@ func TestARecoverUsesTheStatesThatAReturnedDiskHasSetAside(t *testing.T) {
 	s.startAllBut()
 	s.Run(10 * time.Second)
 	s.recoverAt(s.backup)
+}
+
+func TestARecoverUsesTheStatesThatAReturnedDiskHasSetAside(t *testing.T) {
+	s := newStage(t, 3, 1)
+	s.orderedPair()
+	s.recoverFromTablesAside()
 	s.ack(s.backup, ev("k", "c", "s", 3))
 	s.Run(2 * s.Pending)
 	if err := differs(s.outcomesOf("k", "in-order"), "[satisfied]"); err != nil {
@@ -36,4 +44,22 @@ func TestARecoverUsesTheStatesThatAReturnedDiskHasSetAside(t *testing.T) {
 	if err := differs(s.outcomesOf("k", "*"), "[inconclusive]"); err != nil {
 		t.Errorf("its mark: %v", err)
 	}
+}
+
+func TestARecoverUsesAStateAsideThatHasAnOpenInstance(t *testing.T) {
+	t.Parallel()
+	judgedAfter := func(kind string) error {
+		s := newStage(t, 3, 1)
+		s.putRules(Rules + "  - {name: open, when: ask, expect: answer, within: 1h}\n")
+		s.orderedPair()
+		s.ack(s.home, ev("k", kind, "s", 3))
+		s.recoverFromTablesAside()
+		s.ack(s.backup, ev("k", "c", "s", 4))
+		s.Run(2 * s.Pending)
+		return differs(s.outcomesOf("k", "in-order"), "[satisfied]")
+	}
+	if err := judgedAfter("x"); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, judgedAfter("ask"), "got [inconclusive]")
 }

@@ -18,6 +18,7 @@ class ExitTest extends WithNode {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> {
       new Scanner(System.in).nextLine();
       rove.emit("parcel", "P1", "late");
+      System.out.print(rove.stats().buffered() + " unanswered");
     }));
     for (int i = 0; i < 5000; i++) rove.emit("parcel", "P" + i, "paid");
     System.out.println();
@@ -55,6 +56,15 @@ class ExitTest extends WithNode {
     release(program);
     assertEquals(5001, new HashSet<>(node.events).size());
     FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 2);
+  }
+
+  @Test
+  void knownBugAnEmitWaitsForItsAnswerOnceTheHookHasRun() throws Exception {
+    Process program = start("returns");
+    FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 1);
+    release(program);
+    String afterTheEmit = new String(program.getInputStream().readAllBytes(), UTF_8);
+    assertEquals("0 unanswered", afterTheEmit, "the known bug no longer shows");
   }
 
   @Test

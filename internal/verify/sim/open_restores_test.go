@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
+)
+
+func TestACursorThatShowsAnUndeclaredRestoreGetsItsKeysMarked(t *testing.T) {
+	t.Parallel()
+	restore := func(declared bool) error {
+		s := newStage(t, 3, 1)
+		reader := s.NewReader(violations, false)
+		s.ack(s.home, ev("k", "a", "s", 1))
+		backup := s.snapshots()
+		s.ack(s.home, ev("k", "c", "s", 2))
+		s.wantRead(reader, 0, map[string]int{"k": 1})
+		s.restartAll(backup, declared)
+		s.wantRead(reader, 1, map[string]int{})
+		s.Run(s.Pending + markWithin)
+		return s.silentLoss(s.home, "k")
+	}
+	if err := restore(true); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, restore(false), "lost an acknowledged event")
+}
+
+// The trigger's past arrives in time only after the restore.
+func TestAnInstanceThatIsJudgedAgainAfterARestoreGivesNoIDTwoTexts(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	judge := func() verdict.Verdict {
+		s.ack(s.AnyReady(), ev("k", "c", "s", 3))
+		s.Run(s.Pending + markWithin)
+		all, err := s.ReadAll()
+		i := slices.IndexFunc(all, func(v verdict.Verdict) bool { return v.Rule == "in-order" })
+		if err != nil || i < 0 {
+			t.Fatalf("the verdicts are %v (%v)", all, err)
+		}
+		return all[i]
+	}
+	backup := s.snapshots()
+	first := judge()
+	s.restartAll(backup, true)
+	s.orderedPair()
+	var broken error
+	if second := judge(); first.ID() == second.ID() && first.Outcome != second.Outcome {
+		broken = fmt.Errorf("%s was %v, and is %v", first.ID(), first.Outcome, second.Outcome)
+	}
+	known.Bug(t, broken, "was inconclusive, and is satisfied")
+}
+
+// Each restore draws one of a thousand versions, so two of about forty draw the same.
+func TestNoTwoRestoresOfOneBackupReachTheSameVersion(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	backup, inBackup, reached := s.backUpStopped(), len(s.View().Rules), map[int]bool{}
+	var broken error
+	for broken == nil && len(reached) < 200 {
+		s.putBackDeclared(backup)
+		s.await(time.Minute, "versions are skipped", func() bool { return s.View() != nil && len(s.View().Rules) > inBackup })
+		version := len(s.View().Rules)
+		if reached[version] {
+			broken = fmt.Errorf("restore %d reaches version %d again", len(reached)+1, version)
+		}
+		reached[version] = true
+	}
+	known.Bug(t, broken, "again")
+}
+
+// Only the second of two restores has the verdict, which the reader had before the first.
+func TestAReaderGetsNoVerdictAgainThatALaterRestoreBringsBack(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	reader, older := s.NewReader(violations, false), s.snapshots()
+	s.violate("k", 1)
+	newer := s.snapshots()
+	s.wantRead(reader, 0, map[string]int{"k": 1})
+	s.restartAll(older, true)
+	s.wantRead(reader, 1, map[string]int{})
+	s.restartAll(newer, true)
+	again, _ := s.readOn(reader)
+	known.Bug(t, differs(again, "[]"), "got [k0]")
+}
