@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/short"
 )
 
 // A write to a pipe ends only once the server has read it.
 func TestUnfinishedHeadersShareABoundOnTheirBytes(t *testing.T) {
+	short.Skip(t)
 	const room = 64 << 20 // what unfinished frames share
 	s, server, listener := New(newFake(), Options{}), &http.Server{ReadHeaderTimeout: time.Hour}, newReturnListener()
 	defer s.Close()
