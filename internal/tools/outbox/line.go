@@ -91,7 +91,7 @@ func (r *relay) inRuns(rows []row) (batch []row) {
 		if next.Forgotten.Seq > shortestRun {
 			long[next.Source] = true
 			s, known := r.stalled.all[next.Source]
-			if !known && len(r.stalled.all) >= window {
+			if !known && len(r.stalled.all) >= window && !r.ruleless.has(next) {
 				continue
 			}
 			s.probing = len(long) <= maxRuns && r.link.hasRoomToProbe() || r.ruleless.has(next)

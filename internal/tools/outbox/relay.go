@@ -215,6 +215,8 @@ func (r *relay) leaveNode() {
 		r.link.Close()
 		r.link = nil
 	}
+	r.stalled.endProbes()
+	r.ruleless.endProbes()
 }
 
 // settle deletes the acknowledged rows. If it fails, they are sent again.

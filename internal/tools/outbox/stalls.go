@@ -67,7 +67,15 @@ func (s stalls) add(r row) {
 	}
 }
 
-// probes returns a batch of the rows that are due, which the caller must send.
+// endProbes notes that no answer will come, also to the probes that were read and never sent.
+func (s stalls) endProbes() {
+	for name, known := range s.all {
+		known.probing = false
+		s.all[name] = known
+	}
+}
+
+// probes returns a batch of the rows that are due. The caller must send them, or call endProbes.
 func (s stalls) probes(ctx context.Context, t *table) ([]row, error) {
 	var due []string
 	for name, stall := range s.all {

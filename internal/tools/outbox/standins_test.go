@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +47,20 @@ func TestStandInsReachANodeThatNeverTakesManyInARow(t *testing.T) {
 	startRelay(t, db.URL, node.URL)
 	db.Await("rove.outbox", 0)
 	wantStandIns(t, node, 3000)
+}
+
+func TestAKeyIsSentAfterTheDatabaseFailsAmidItsProbe(t *testing.T) {
+	t.Parallel()
+	db, node := returnAfter(t, 600)
+	proxy := db.Proxy()
+	cut := sync.OnceFunc(func() { proxy.CutAt("json_object_agg(source") }) // which is asked between a probe's reading and its sending
+	node.SetPolicy(func(*event.Event) clientproto.Result {
+		cut()
+		return clientproto.Acked
+	})
+	startRelay(t, proxy.URL, node.URL)
+	db.Await("rove.outbox", 0)
+	wantStandIns(t, node, 600)
 }
 
 func TestAnOldRowWithNoRulesCostsNoOtherKeyItsStandIns(t *testing.T) {

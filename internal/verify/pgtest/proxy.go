@@ -27,6 +27,7 @@ type Proxy struct {
 	down atomic.Bool
 	late atomic.Int64
 	hide atomic.Bool
+	text atomic.Pointer[string]
 }
 
 // Proxy starts a proxy that ends with the test.
@@ -53,6 +54,9 @@ func (p *Proxy) CutNext(cut Cut) {
 	p.down.Store(false)
 	p.next.Store(int32(cut))
 }
+
+// CutAt breaks the connection of the next request that has the text.
+func (p *Proxy) CutAt(text string) { p.text.Store(&text) }
 
 // Delay makes every request late.
 func (p *Proxy) Delay(by time.Duration) { p.late.Store(int64(by)) }
@@ -90,6 +94,9 @@ func (p *Proxy) serve(client net.Conn, address string) {
 	for {
 		n, err := client.Read(buffer)
 		if err != nil || p.down.Load() {
+			return
+		}
+		if text := p.text.Load(); text != nil && bytes.Contains(buffer[:n], []byte(*text)) && p.text.CompareAndSwap(text, nil) {
 			return
 		}
 		time.Sleep(time.Duration(p.late.Load()))
