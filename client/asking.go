@@ -11,6 +11,20 @@ import (
 // askTimeout bounds a question whose transaction has outlived the context that began it.
 const askTimeout = 10 * time.Second
 
+// outlast returns a context that ends askTimeout after ctx, for the queries before a commit.
+// The commit may have a context of its own, and pgx closes the connection of a query that is cut short.
+func outlast(ctx context.Context) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		select {
+		case <-time.After(askTimeout):
+			cancel()
+		case <-longer.Done():
+		}
+	})
+	return longer, func() { stop(); cancel() }
+}
+
 // innerTx is what a Query from [SQL] or [QueryOf] shows of its transaction, by way of the context.
 type innerTx struct {
 	tx *sql.Tx
@@ -34,11 +48,8 @@ func (i *innerTx) ask(ctx context.Context, inside Query, k *ticket) (lost, goesO
 	if i.ping == nil || k == nil || k.gate == nil {
 		return false, false
 	}
-	if ctx.Err() != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
-		defer cancel()
-	}
+	ctx, cancel := outlast(ctx)
+	defer cancel()
 	defer func() { lost = recover() != nil || lost }() // a connection of pgx's pool panics once it is released
 	if err := i.ping(ctx); !isNoRows(err) {
 		return err != nil && strings.HasSuffix(err.Error(), "tx is closed"), false

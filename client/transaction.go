@@ -215,7 +215,9 @@ func (t *TxEvents) Commit(commit func() error) (err error) {
 	case goesOn:
 		t.handOver(t.ticket, false, nil)
 		t.gap = true
-		err = t.enter(context.WithoutCancel(t.ctx))
+		ctx, cancel := outlast(t.ctx)
+		err = t.enter(ctx)
+		cancel()
 	case lost:
 		t.handOver(t.ticket, false, nil)
 	default:

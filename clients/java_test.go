@@ -26,7 +26,7 @@ rules:
 `
 
 const javaSchema = `
-CREATE TABLE payments (parcel text);
+CREATE TABLE payments (parcel text PRIMARY KEY);
 CREATE FUNCTION paid() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM rove.emit('parcel', NEW.parcel, 'paid'); RETURN NULL; END $$;
 CREATE TRIGGER paid AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION paid();`
 
@@ -63,7 +63,9 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
 	ticketless := []string{"lone-statement", "lone-prepared", "lone-batch", "lone-call", "one-text"}
-	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, ticketless, []string{"pooled", "unwrapped", "paid-in-a-pool"})...)
+	unmarked := []string{"result-set", "backslash"}
+	astray := []string{"pooled", "unwrapped", "paid-in-a-pool", "lone-in-a-pool"}
+	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, ticketless, unmarked, astray)...)
 	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
@@ -81,6 +83,17 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	localtest.Want(t, node, "unwrapped", "paid-first", verdict.Inconclusive)
 	for _, parcel := range ticketless {
 		localtest.Want(t, node, parcel, "ordered-first", verdict.Inconclusive)
+	}
+	localtest.Want(t, node, "lone-in-a-pool", "ordered-first", verdict.Inconclusive)
+	localtest.Want(t, node, "migrated", "ordered-first", verdict.Violated)
+	for parcel, wrong := range map[string]verdict.Outcome{"result-set": verdict.Violated, "backslash": verdict.Violated, "migrated-prepared": verdict.Inconclusive} {
+		t.Run(parcel, func(t *testing.T) {
+			var broken error
+			if localtest.Verdict(t, node, parcel, "ordered-first").Outcome == wrong {
+				broken = errors.New("the mark does not show whether the statement has a flow")
+			}
+			known.Bug(t, broken, "the mark does not show")
+		})
 	}
 	t.Run("a trigger under auto-commit", func(t *testing.T) {
 		var broken error

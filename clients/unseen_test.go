@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -220,6 +221,25 @@ func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
 	s.must(other.ExecContext(ctx, "ROLLBACK AND CHAIN; SELECT rove.emit('order', 'pq', 'shipped')"))
 	s.must(nil, events.Commit(other.Commit))
 
+	wrapped := struct{ *sql.Tx }{s.begin()}
+	ctx, events = s.caller.Attach(s.caller.Emit(t.Context(), "order", "wrapped", "paid"), client.SQL(wrapped), nil)
+	s.must(wrapped.ExecContext(ctx, "ROLLBACK AND CHAIN; SELECT rove.emit('order', 'wrapped', 'shipped')"))
+	s.must(nil, events.Commit(wrapped.Commit))
+
+	for _, key := range []string{"exported", "attached-anew"} {
+		exporter := s.begin()
+		ctx, events := s.caller.Attach(t.Context(), client.SQL(exporter), nil)
+		s.must(exporter.ExecContext(ctx, "ROLLBACK AND CHAIN"))
+		if key == "attached-anew" {
+			_, events = s.caller.Attach(ctx, client.SQL(exporter), nil)
+		}
+		token, err := events.Export(ctx)
+		s.must(nil, err)
+		s.must(exporter.ExecContext(ctx, "SELECT rove.emit('order', $1::text, 'paid')", key))
+		s.must(nil, events.Commit(exporter.Commit))
+		s.caller.Emit(s.caller.Import(t.Context(), token), "order", key, "shipped")
+	}
+
 	ctx, begun, err := s.caller.Begin(s.caller.Emit(t.Context(), "order", "whole", "paid"), s.DB, nil)
 	s.must(nil, err)
 	s.must(begun.Tx.ExecContext(ctx, "COMMIT AND CHAIN; SELECT rove.emit('order', 'whole', 'shipped'); COMMIT AND CHAIN"))
@@ -229,8 +249,33 @@ func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
 	s.must(nil, s.shipping("committed", "inconclusive"))
 	s.must(nil, s.shipping("retried", "satisfied"))
 	s.must(nil, s.shipping("followed", "satisfied"))
+	s.must(nil, s.shipping("attached-anew", "satisfied"))
+	t.Run("an export", func(t *testing.T) { known.Bug(t, s.shipping("exported", "satisfied", "inconclusive"), "is violated") })
+	t.Run("a wrapper of pgx", func(t *testing.T) { known.Bug(t, s.shipping("wrapped", "satisfied", "inconclusive"), "is violated") })
 	t.Run("a whole transaction", func(t *testing.T) { known.Bug(t, s.shipping("whole", "satisfied", "inconclusive"), "is violated") })
 	t.Run("another driver", func(t *testing.T) { known.Bug(t, s.shipping("pq", "satisfied", "inconclusive"), "is violated") })
+}
+
+func TestAnAttachedCommitOutlivesTheContextOfAttach(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	conn, err := pgx.Connect(t.Context(), s.URL)
+	s.must(nil, err)
+	defer conn.Close(t.Context())
+	for _, left := range []int{2, 3} { // the first query is that of Attach
+		tx, err := conn.Begin(t.Context())
+		s.must(nil, err)
+		request, hangUp := context.WithCancel(t.Context())
+		t.Cleanup(hangUp)
+		_, events := s.caller.Attach(request, client.QueryOf(func(ctx context.Context, query string, args ...any) pgx.Row {
+			if left--; left == 0 {
+				time.AfterFunc(20*time.Millisecond, hangUp)
+				s.must(tx.Exec(ctx, "SELECT pg_sleep(0.2)"))
+			}
+			return tx.QueryRow(ctx, query, args...)
+		}), nil)
+		s.must(nil, events.Commit(func() error { return tx.Commit(t.Context()) }))
+	}
 }
 
 func TestAnEmptyCommitAfterThatOfAnAttachedSQLTxIsNoticed(t *testing.T) {

@@ -11,6 +11,10 @@ Both forms were known issues, one of them from a tester of the clients.
 Such a question had been [taken out](../edges-that-the-clients-could-not-see.md) for its cost and its dangers. Node.js now asks only a connection that is idle and still leased, so it waits for no cursor.
 Go again sends an empty query first, which pgx refuses with no harm while rows are open. It now knows pgx by its types, since the old probe failed on purpose, which a program's tracer would show at each commit.
 
+**What went wrong.** The question could [roll the transaction back](a-question-lost-its-transaction.md).
+The manual also came to say that pgx 5 needs no new `Attach` after a rollback, which a tester of this fix disproved. Only `Commit` asks, so `Export` gave the dead ticket and `Emit` failed, and a wrapper of `sql.Tx` or of the connector hides pgx.
+All that was so before, and we put the earlier instruction back. We tried no fix in code: a question in each call would add two round trips, and a wrapped driver can't be told from one that a question would harm.
+
 **Cost.** Two more round trips for each commit under Go's `Attach` with pgx. The others, and Go's `Begin`, pay only where reports are hidden.
 
 **Still open.** These are not asked: Go's other drivers, since lib/pq before 1.12 has no guard for open rows; a connection with open rows; and one that an ORM may have given back to its pool.

@@ -16,5 +16,7 @@ Go and Node.js mark only such texts. Java marks every statement, since a prepare
 **Cost.** Under Java's auto-commit, a trigger's true violation is `inconclusive` too, unless the trigger gives a token.
 
 **Still open.** The flow's later events miss such an event unless it calls `follow`. By reading, a deferred trigger under auto-commit runs when there is no current query, and so is not marked. Python wraps no statements.
+A tester of this fix found three more with no mark, which were falsely violated before it too: `insertRow`, `COPY`, and a statement after a string that ends in a backslash. We tried no fix in code. The wrapper never sees the SQL of the first two, and in the third a wrong guess at the string's end would change the program's data.
+That tester also found [work with no flow marked](auto-commit-with-no-flow-was-unsure.md).
 
 **Tests.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC`, `TestATransactionWithinOneTextIsNotMisjudged` and `eachStatementIsMarkedAndNoString`.

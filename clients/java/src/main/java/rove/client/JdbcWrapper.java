@@ -40,7 +40,7 @@ final class JdbcWrapper {
     return type == Connection.class ? connection : session.expose(proceed);
   }
 
-  /** Any statement may come to run with no ticket, as under auto-commit. */
+  /** Any statement may come to run with no ticket, as under auto-commit, and one that is kept for later in any flow. */
   private static void mark(List<Object> args) {
     if (!args.isEmpty() && args.get(0) instanceof String sql) args.set(0, SqlText.marked(sql));
   }
@@ -50,7 +50,7 @@ final class JdbcWrapper {
     return Proxies.around(type, base, (method, args, proceed) -> {
       String name = method.getName();
       String sql = !args.isEmpty() && args.get(0) instanceof String text ? text : null;
-      if (name.equals("addBatch") || name.startsWith("execute")) mark(args);
+      if (name.equals("addBatch") || name.startsWith("execute") && session.mayHaveAPast()) mark(args);
       if (name.equals("addBatch") && sql != null) batch.add(sql);
       if (name.equals("clearBatch")) batch.clear();
       if (!name.startsWith("execute")) return name.equals("getConnection") ? connection : proceed.call();

@@ -84,6 +84,11 @@ final class Session {
     }
   }
 
+  /** Whether the events of a statement that runs now may have anything to follow. */
+  boolean mayHaveAPast() {
+    return Flow.current() != null || tokens.strays.mayHaveAPast();
+  }
+
   /** Gives out something by which statements can pass the wrapper by. */
   Object expose(Flow.Work<Object, Exception> give) throws Exception {
     exposed = true;

@@ -117,6 +117,15 @@ final class Strays {
     return heardByFlows.has(key);
   }
 
+  private boolean flowsHaveAPast() {
+    return !heardByFlows.isEmpty() || !emittedByFlows.isEmpty();
+  }
+
+  /** Whether work with no flow has anything to follow or to doubt. */
+  boolean mayHaveAPast() {
+    return used || flowsHaveAPast();
+  }
+
   private Clock withReplies(Clock clock, Origin origin) {
     return origin.isStray ? replies.join(clock, origin.replies) : replies.doubt(clock, origin.replies);
   }
@@ -132,7 +141,7 @@ final class Strays {
 
   /** What another process follows if a unit of work calls it. */
   Token addToToken(Token given, Origin origin) {
-    boolean mayBeLost = origin.isStray && !(heardByFlows.isEmpty() && emittedByFlows.isEmpty());
+    boolean mayBeLost = origin.isStray && flowsHaveAPast();
     Token token = mayBeLost ? given.join(referToFlows()) : given;
     return used ? withHistories(token, origin) : token;
   }

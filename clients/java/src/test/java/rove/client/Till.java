@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
@@ -25,6 +26,8 @@ final class Till {
   public static void main(String[] parcels) throws Exception {
     Till till = new Till();
     try (Connection db = till.pool.getConnection()) { // a migration, which has no flow
+      Database.execute(db, "INSERT INTO payments VALUES ('migrated')");
+      db.prepareStatement("INSERT INTO payments VALUES ('migrated-prepared')").execute();
       db.setAutoCommit(false);
       Database.execute(db, "DO $$ BEGIN ASSERT current_setting('rove.flow', true) IS NULL; END $$");
     }
@@ -75,7 +78,11 @@ final class Till {
         for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
       }
       case "lone-statement", "after-read-only" -> payByTrigger(db, parcel);
-      case "lone-prepared", "lone-batch", "lone-call", "one-text" -> payWithNoTicket(db, parcel);
+      case "lone-prepared", "lone-batch", "lone-call", "one-text", "result-set", "backslash" -> payWithNoTicket(db, parcel);
+      case "lone-in-a-pool" -> {
+        db.setAutoCommit(true);
+        Flow.callIn(null, () -> payByTrigger(db, parcel));
+      }
       case "paid-in-a-pool" -> Flow.callIn(null, () -> payByTrigger(db, parcel));
       case "no-transaction" -> {
         db.setAutoCommit(true);
@@ -133,6 +140,14 @@ final class Till {
         call.registerOutParameter(1, Types.VARCHAR);
         call.execute();
       }
+      case "result-set" -> {
+        ResultSet rows = db.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
+            .executeQuery("SELECT * FROM payments");
+        rows.moveToInsertRow();
+        rows.updateString("parcel", parcel);
+        rows.insertRow();
+      }
+      case "backslash" -> Database.execute(db, "SELECT '\\'; " + insert);
       default -> Database.execute(db, "BEGIN; " + insert + "; COMMIT");
     }
   }
