@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -103,6 +104,19 @@ func (m *Monitor) RenewMark(before time.Duration) {
 	if last.at != 0 && last.at >= before {
 		m.mark(last.reason, "the key had a further cause for this verdict while it showed an earlier one, which has expired")
 	}
+}
+
+// SpentRules names the rules that give no further verdict with no trigger until they are renewed.
+func (m *Monitor) SpentRules() (names []string) {
+	for rule := range m.instances.decided.members() {
+		names = append(names, m.rules.Rules[rule].Name)
+	}
+	for _, name := range m.spent {
+		if !strings.HasSuffix(name, inTrial) {
+			names = append(names, strings.Clone(name))
+		}
+	}
+	return names
 }
 
 // RenewRules says that the verdicts with no trigger of the named rules have expired, so their next matches give others.

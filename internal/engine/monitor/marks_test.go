@@ -1,11 +1,13 @@
 package monitor
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestALossOutlastsItsMark(t *testing.T) {
@@ -72,4 +74,18 @@ func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {
 			wantVerdicts(t, m, "* no_start")
 		})
 	}
+}
+
+func TestAFiltersMarkOfFormat4OutlastsItsVerdict(t *testing.T) {
+	m := load(t, compile(t, "never: closed, closed"), nil)
+	m.KeepToFormat4(true)
+	m.Mark(verdict.Dropped, "")
+	m = load(t, m.rules, stateOf(m))
+	m.RenewMark(time.Hour)
+	foldAll(m, script("app:1 closed"))
+	var broken error
+	if !m.Summary().Marked {
+		broken = errors.New("the key has no mark")
+	}
+	known.Bug(t, broken, "has no mark")
 }

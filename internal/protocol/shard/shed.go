@@ -39,6 +39,9 @@ type shedding struct {
 	cursor string    // among its pieces and rows, or empty at their end
 	// witnessing says that it gives the witness every row on its way.
 	witnessing bool
+	// mute has the spent rules whose verdicts it has not come across. seeksMute says that they have yet to be listed.
+	mute      []string
+	seeksMute bool
 }
 
 // stretch is so many batches of a chain, from one on. One entry deletes them.
@@ -56,6 +59,17 @@ func (x *shedding) addOld(b *replica.Batch) {
 	last.batches, last.bytes = last.batches+1, last.bytes+len(b.Verdicts)
 }
 
+func (x *shedding) noteShown(b *replica.Batch) {
+	if len(x.mute) == 0 {
+		return
+	}
+	for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
+		if v.Trigger.Seq == 0 {
+			x.mute = slices.DeleteFunc(x.mute, func(rule string) bool { return rule == v.Rule })
+		}
+	}
+}
+
 // planShedding is due when a sweep comes to a monitor. The replica does not change.
 func (h *home) planShedding(key string, rec *replica.Record) {
 	if !monitor.HasCut(rec.State) || rec.Deadline == 0 && h.pastRetention(key, rec) || !h.isSheddingTurn(key) {
@@ -67,7 +81,7 @@ func (h *home) planShedding(key string, rec *replica.Record) {
 	x := shedding{key: own(key), prefix: keys.RowPrefix(), before: min(h.env.Now-retain, rec.Touched), cursor: keys.Prefix()}
 	x.witnessing = h.witnessesRows()
 	if rec.Flags&peerproto.Expired == 0 { // or its one verdict says why it has no others
-		x.next = rec.LastVerdict
+		x.next, x.seeksMute = rec.LastVerdict, h.env.View.Format >= cluster.FifthFormat
 	}
 	h.addShedding(x)
 }
@@ -110,8 +124,13 @@ func (h *home) shed() {
 	}
 	h.set.sweepBudget -= sweepOverhead
 	switch x := &h.sheddings[0]; {
+	case x.seeksMute:
+		h.listSpentRules(x)
 	case x.next != 0:
 		h.findOldBatches(x)
+	case len(x.mute) > 0:
+		h.renew(x, renewal{rules: x.mute})
+		x.mute = nil
 	case len(x.old) > 0:
 		h.shedBatches(x)
 	case x.cursor != "":
@@ -126,6 +145,15 @@ func (h *home) shed() {
 	}
 }
 
+// listSpentRules begins the check that each still has its verdict. Format 4 sheds those, and leaves their rules spent.
+func (h *home) listSpentRules(x *shedding) {
+	x.seeksMute = false
+	if rec := h.replica.Latest(x.key); !h.lost(&rec) && h.load(x.key, &rec) {
+		x.mute, x.next = h.set.monitor.SpentRules(), rec.LastVerdict
+		h.set.sweepBudget -= len(rec.State) / bytesPerStep
+	}
+}
+
 func (h *home) findOldBatches(x *shedding) {
 	read, bytes, from := 0, 0, x.next
 	if rec := h.replica.Latest(x.key); rec.Eras > 0 && rec.Flags&peerproto.Reborn != 0 && h.shedNumber(x.key, rebirthName) == 0 {
@@ -136,6 +164,7 @@ func (h *home) findOldBatches(x *shedding) {
 		if b.Key != x.key {
 			return
 		}
+		x.noteShown(&b)
 		if x.addOld(&b); !h.isStale(x, &b) {
 			x.old = x.old[:0] // a chain must have no gap
 		}

@@ -313,3 +313,26 @@ func TestALostStateLeavesATriggerThatWasNeverJudgedItsVerdicts(t *testing.T) {
 	k.Run(k.Pending + 5*time.Second)
 	k.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
 }
+
+func TestARuleIsBrokenAgainThoughItsVerdictExpiredInFormat4(t *testing.T) {
+	t.Parallel()
+	k := newEndlessKey(t, 0)
+	k.pretendFormat(cluster.FifthFormat - 1)
+	k.putRules("entity: job\nrules: [{name: honest, never: fraud}]")
+	k.ack(k.home, ev("k", "fraud", "bank", 1))
+	first := k.verdictsAt(k.home)[0].Instance
+	k.goOn(30)
+	k.idleAlong()
+	k.wantVerdicts()
+	k.pretendFormat(cluster.FifthFormat)
+	k.idleAlong()
+	k.ack(k.home, ev("k", "fraud", "bank", 2))
+	k.wantVerdicts("k honest violated")
+	if k.verdictsAt(k.home)[0].Instance == first {
+		t.Error("the expired verdict's id has come again")
+	}
+	k.JumpClocks(k.Retain / 2)
+	k.Run(5 * time.Second)
+	k.ack(k.home, ev("k", "fraud", "bank", 3))
+	k.wantVerdicts("k honest violated")
+}
