@@ -19,7 +19,20 @@ type lostDeadlines struct {
 const maxFiltered = 64
 
 // TimedTriggers returns the triggers whose time may be running, or whose verdicts have yet to be given. It is for a place that outlives the state.
+// The filter is inherited if it has lost ones too, whose deadlines are not in the Summary.
 func (m *Monitor) TimedTriggers() event.IDFilter {
+	if m.ExpectsLostTriggers() {
+		return m.filterOfOpen().Inherit(m.lost.triggers)
+	}
+	return m.filterOfOpen()
+}
+
+// ExpectsLostTriggers reports whether some may still be repeated.
+func (m *Monitor) ExpectsLostTriggers() bool {
+	return m.now < m.lost.until && m.lost.triggers != event.NoIDs
+}
+
+func (m *Monitor) filterOfOpen() event.IDFilter {
 	waiting := 0
 	if m.keepsOrigins() {
 		waiting = m.waiting.triggers
@@ -57,9 +70,9 @@ func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
 	return codec.Fixed64(codec.Uint(codec.Uint(m.begin(tagLostTriggers), l.due), l.until), uint64(l.triggers))
 }
 
-// latestDeadline bounds those of the current event. A client library, whose sources have generations, repeats nothing that was acknowledged.
+// latestDeadline bounds those of the current event.
 func (m *Monitor) latestDeadline() time.Duration {
-	if c := &m.current; c.origin < m.lost.until && processOf(c.id.Source) == "" && m.lost.triggers.MayHave(c.id) {
+	if c := &m.current; c.origin < m.lost.until && m.lost.triggers.MayHave(c.id) {
 		return m.lost.due
 	}
 	return Forever

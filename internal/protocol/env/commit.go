@@ -31,7 +31,10 @@ func Describe(c *peerproto.Commit, m *monitor.Monitor) {
 		c.Flags |= peerproto.Ended
 	}
 	if s.Open || s.Waiting {
-		c.Flags, c.Triggers = c.Flags|peerproto.Open, m.TimedTriggers()
+		c.Flags |= peerproto.Open
+	}
+	if s.Open || s.Waiting || m.ExpectsLostTriggers() {
+		c.Triggers = m.TimedTriggers()
 	}
 	if s.Marked {
 		c.Flags |= peerproto.Marked

@@ -169,7 +169,13 @@ func (s *Set) HasDeadlines() bool { return s.NextDeadline() != monitor.Forever }
 
 // allowForLostTriggers is due once a monitor has been marked for a loss. A header outlives its state, and says which triggers were open, and until when at least.
 func (h *home) allowForLostTriggers(m *monitor.Monitor, c *peerproto.Commit, old *replica.Record) {
-	if c.Flags&peerproto.Reborn != 0 && len(old.State) == 0 && old.Flags&peerproto.Open != 0 {
-		m.MayHaveLostTriggers(old.Triggers, old.Deadline, h.env.Now+h.env.View.TimeoutsOfKey(c.Key).Retain)
+	if c.Flags&peerproto.Reborn == 0 || len(old.State) > 0 {
+		return
+	}
+	switch until := h.env.Now + h.env.View.TimeoutsOfKey(c.Key).Retain; {
+	case old.Triggers.Inherited(): // only the state had the deadline of an earlier loss
+		m.MayHaveLostTriggers(old.Triggers, 0, until)
+	case old.Flags&peerproto.Open != 0:
+		m.MayHaveLostTriggers(old.Triggers, old.Deadline, until)
 	}
 }

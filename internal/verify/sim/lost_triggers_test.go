@@ -80,3 +80,27 @@ func TestANewTriggerIsJudgedAfterItsKeysStateWasLost(t *testing.T) {
 	s.ack(s.homeNow(), ev("k", "ask", "asker", 3), ev("k", "answer", "asker", 4))
 	s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive overdue", "k answered satisfied", "k answered satisfied")
 }
+
+func TestALostTriggerGetsNoNewDeadlineWhateverItsSourceAndHoweverOftenItIsLost(t *testing.T) {
+	for source, losses := range map[string]int{"worker-1#1": 1, "worker": 3} {
+		t.Run(source, func(t *testing.T) {
+			s := raceStage(t)
+			s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: 70s}, {name: slow, when: open, expect: close, within: 1h}]\n")
+			s.ack(s.home, ev("k", "ask", source, 1))
+			for loss := range losses {
+				if s.cast(); loss > 0 { // the header is first not open, and then has a later deadline
+					typ := []string{"other", "open"}[loss-1]
+					s.ack(s.home, ev("k", typ, typ, 1))
+				}
+				s.Run(time.Minute)
+				destroy(s.home, s.backup)
+				s.home.Start()
+				s.backup.Start()
+				s.Run(s.Pending + markWithin)
+			}
+			s.askAndAnswerAtOnce("k", source)
+			s.askAndAnswerAtOnce("k", "fresh#1")
+			s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive overdue", "k answered satisfied")
+		})
+	}
+}
