@@ -53,6 +53,7 @@ func (s *Set) listChores() {
 	s.chores.others = []chore{
 		{budget: &s.indexBudget, step: (*home).checkPieces},
 		{budget: &s.indexBudget, step: (*home).review},
+		{budget: &s.indexBudget, step: (*home).shortenDeadlines},
 		{budget: &s.copyBudget, step: (*home).sendKeyChunks, inOrder: true},
 		{budget: &s.sweepBudget, step: (*home).pruneSpans},
 		{budget: &s.findBudget, step: (*home).tendTimeline},

@@ -45,6 +45,7 @@ type home struct {
 	timeline   timeline
 	fired      fired
 	sheddings  []shedding
+	shortening shortening
 	expiring   []expiry          // that take several portions
 	pieceCheck *pieceCheck       // from a state recovery until it has ended
 	stranded   map[string]uint64 // the edition that each of some monitors can't take

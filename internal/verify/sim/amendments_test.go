@@ -173,11 +173,9 @@ func TestAShortenedWithinMovesTheDeadlineOfAnIdleKey(t *testing.T) {
 	s.ack(s.backup, ev("k", "asked", "a", 1))
 	s.putForExistingKeys(fmt.Sprintf(waits, "1s"))
 	s.Run(30 * time.Second)
-	var err error
 	if s.countOf("r", verdict.Inconclusive) == 0 {
-		err = errors.New("the instance is not overdue")
+		t.Error("the instance is not overdue")
 	}
-	known.Bug(t, err, "not overdue")
 	s.ack(s.backup, ev("k", "other", "a", 2))
 	if s.Run(5 * time.Second); s.countOf("r", verdict.Inconclusive) != 1 {
 		t.Error("the key's next event has not moved the deadline either")
