@@ -147,3 +147,13 @@ func (m *Surveyed) Read(r *codec.Reader) {
 		return MonitorCount{request.EntityVersion{Entity: r.Text(), Version: r.Uint()}, r.Uint()}
 	})
 }
+
+// Fitting returns how many of a list it takes to reach some bytes and go one further, or else limit.
+func Fitting(list []Listed, bytes, limit int) int {
+	for i := range list {
+		if bytes -= len(list[i].Encoded); bytes <= 0 {
+			return min(i+2, limit)
+		}
+	}
+	return limit
+}

@@ -12,6 +12,9 @@ import (
 // overAsk is how many pages' worth of verdicts one round of a search may bring.
 const overAsk = 8
 
+// pageBytes ends a page of large verdicts before its limit.
+const pageBytes = 2 << 20
+
 // search merges the shards' newest matches. It first asks every shard for the time of its newest.
 // Then it asks for verdicts, in rounds, only where the page could still gain some. One such round is usually enough.
 type search struct {
@@ -19,6 +22,7 @@ type search struct {
 	limit    int // one more than the page has, to tell whether it is the last
 	rests    []rest
 	found    []peerproto.Listed
+	taken    int // bytes, since found was trimmed
 	listing  bool
 }
 
@@ -38,7 +42,7 @@ func (c *Calls) Search(filter request.Filter, after request.Rank, limit int, don
 		rests: slices.Repeat([]rest{{after: after}}, len(c.env.View.Shards)),
 	}
 	c.beginSurvey(new(s.question), surveyTimeout, &survey{take: s.take, next: s.nextRound, done: func(missing int) {
-		page := request.Found{Missing: missing}
+		page, limit := request.Found{Missing: missing}, s.limit-1
 		for _, l := range s.found[:min(limit, len(s.found))] {
 			page.Verdicts = append(page.Verdicts, l.Verdict())
 			if len(s.found) > limit {
@@ -55,17 +59,26 @@ func (s *search) take(m *peerproto.Surveyed) {
 	r.more, r.first, r.through = m.More, request.Rank{Time: m.Newest, Shard: r.shard, Index: math.MaxUint64}, m.Through
 	for _, l := range m.Listed {
 		l.Encoded, r.after = bytes.Clone(l.Encoded), l.Rank
-		s.found = append(s.found, l)
+		s.found, s.taken = append(s.found, l), s.taken+len(l.Encoded)
+	}
+	if s.taken > pageBytes {
+		s.trim()
 	}
 	if !r.after.Precedes(r.first) {
 		r.first = r.after
 	}
 }
 
+// trim sorts what has been found, and keeps one page.
+func (s *search) trim() {
+	slices.SortFunc(s.found, func(a, b peerproto.Listed) int { return a.Compare(b.Rank) })
+	s.limit = peerproto.Fitting(s.found, pageBytes, s.limit)
+	s.found, s.taken = slices.Delete(s.found, min(len(s.found), s.limit), len(s.found)), 0
+}
+
 // nextRound asks the shards whose next verdict could be on the page.
 func (s *search) nextRound(ask func(shard int, question *peerproto.Survey)) {
-	slices.SortFunc(s.found, func(a, b peerproto.Listed) int { return a.Compare(b.Rank) })
-	s.found = s.found[:min(len(s.found), s.limit)]
+	s.trim()
 	full := len(s.found) == s.limit
 	wanted := slices.DeleteFunc(slices.Clone(s.rests), func(r rest) bool { return !r.more || full && r.first.Compare(s.found[s.limit-1].Rank) >= 0 })
 	slices.SortFunc(wanted, func(a, b rest) int { return a.first.Compare(b.first) })

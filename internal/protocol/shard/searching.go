@@ -119,6 +119,10 @@ func (s *searching) keep(rank request.Rank, key string, v verdict.Verdict) {
 		}
 		listed.Set(rank, key, &v)
 		s.found = slices.Insert(s.found, i, listed)
+		if len(listed.Encoded)*s.limit > listedBytes { // no answer has room for the rest
+			s.limit = peerproto.Fitting(s.found, listedBytes, s.limit)
+			s.found = slices.Delete(s.found, min(len(s.found), s.limit+1), len(s.found))
+		}
 	}
 }
 

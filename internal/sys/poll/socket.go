@@ -3,6 +3,7 @@ package poll
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +17,14 @@ type Socket struct {
 	*net.TCPConn
 	// Ceiling bounds the descriptors that the connection may move to.
 	Ceiling fdlimit.Ceiling
-	conn    *Conn // once adopted
+	// Meter, if set, may refuse the reads before an adoption.
+	Meter Meter
+	conn  *Conn // once adopted
+}
+
+// Meter makes a connection's reads for it.
+type Meter interface {
+	Read(from io.Reader, p []byte) (int, error)
 }
 
 // errDry ends a TLS read for now. TLS takes a temporary error as harmless.
@@ -24,6 +32,9 @@ var errDry net.Error = unix.EAGAIN
 
 // Read gives TLS what the poller has read.
 func (s *Socket) Read(p []byte) (int, error) {
+	if s.conn == nil && s.Meter != nil {
+		return s.Meter.Read(s.TCPConn, p)
+	}
 	if s.conn == nil {
 		return s.TCPConn.Read(p)
 	}
@@ -73,11 +84,17 @@ func (l Listener) Accept() (net.Conn, error) {
 
 // Below reports whether a connection that a poller could adopt has its descriptor below a ceiling.
 func Below(ceiling fdlimit.Ceiling, stream net.Conn) bool {
+	socket := SocketOf(stream)
+	return socket != nil && ceiling.Admits(socket)
+}
+
+// SocketOf returns that of a connection that a poller could adopt, or else nil.
+func SocketOf(stream net.Conn) *Socket {
 	if released, ok := stream.(*Released); ok {
 		stream = released.Conn
 	}
-	socket, _, err := socketUnder(stream)
-	return err == nil && ceiling.Admits(socket)
+	socket, _, _ := socketUnder(stream)
+	return socket
 }
 
 // socketUnder returns the socket that a stream is, or runs on.
