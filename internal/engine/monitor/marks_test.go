@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,4 +89,17 @@ func TestAFiltersMarkOfFormat4OutlastsItsVerdict(t *testing.T) {
 		broken = errors.New("the key has no mark")
 	}
 	known.Bug(t, broken, "has no mark")
+}
+
+// Here the filter is right: the event that it tells of is the clearance. The monitor gets the same as for a false hit, so only a filter with none could mend this.
+func TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation(t *testing.T) {
+	m := load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}"), nil)
+	foldAll(m, script("gate:1 released"))
+	m.Mark(verdict.Dropped, "")
+	m.Expire(Forever)
+	var broken error
+	if slices.Contains(outcomes(m.Verdicts()), "r0 gate:1 violated") {
+		broken = errors.New("the trigger is violated")
+	}
+	known.Bug(t, broken, "is violated")
 }

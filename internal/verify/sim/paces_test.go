@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestOneFastClockDoesNotSetTheClustersTime(t *testing.T) {
@@ -78,4 +81,19 @@ func TestACrowdedKeysLateAnswerDoesNotPassAfterAStandstill(t *testing.T) {
 			s.wantVerdicts("k answered inconclusive overdue")
 		})
 	}
+}
+
+func TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAShortStandstill(t *testing.T) {
+	const suspended, late = 70 * ms, promisedSlack + 20*ms
+	s := raceStage(t)
+	n, silent := s.backup, s.spares[0]
+	s.ack(n, askEvent)
+	s.Run(raceWithin)
+	silent.Pause(true) // so the deadline does not fire yet
+	s.Run(late - suspended)
+	s.suspend(n, suspended)
+	s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{n}, answerEvent))
+	silent.Pause(false)
+	s.Run(promisedLateness)
+	known.Bug(t, differs(s.countOf("answered", verdict.Satisfied), 0), "got 1, want 0")
 }
