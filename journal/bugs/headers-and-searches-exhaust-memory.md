@@ -10,4 +10,4 @@
 
 **Cost.** Pages of large verdicts are shorter than their `limit`. Callers with no token can take all the places, and so keep out others' long headers, but no short ones. Each connection can still hold 32 KiB, beside its buffers.
 
-**Tests.** `TestOnlyAFewRequestsAtATimeHaveLongHeaders` and `TestASearchAmongLargeVerdictsHasShortPagesAndMissesNone`. The memory of real nodes was not measured again.
+**Tests.** `TestUnfinishedHeadersShareABoundOnTheirBytes`, `TestOnlyAFewRequestsAtATimeHaveLongHeaders` and `TestASearchAmongLargeVerdictsHasShortPagesAndMissesNone`. The memory of real nodes was not measured again.
