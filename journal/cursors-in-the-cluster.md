@@ -30,10 +30,11 @@ The group's offsets keep a copy, which release `4e200e32` can read. It is believ
 ## Costs
 
 - Each busy connector changes the view once a second, and every node saves that. This was not measured on a large cluster.
-- A partition can't be assigned without the control group. Under `log` it [can't be read without it either](bugs/kill-between-commits-hid-a-loss.md).
+- A partition can't be assigned without the control group. One that is assigned is read on without it.
 - Each poll costs one more small fetch for each partition that brought records.
 
 ## Open
 
+- Cursors are stored after their records are sent. If a connector is killed within that second, and the broker loses just those records, there is no break. Storing first would put the control group on the path of every event.
 - Records that a broker loses before any connector has read them leave no sign.
 - A producer that takes over 15 minutes to learn of new partitions can split a key that seems whole. One partition shows nothing of that in time.

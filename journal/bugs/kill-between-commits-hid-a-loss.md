@@ -6,12 +6,14 @@
 
 **Cause.** A cursor's landmarks were stored once a second, after their records had been sent.
 
-**Fix.** Under `log`, no record is sent before the cluster has stored a landmark at or after it. A reader whose partition has gone to another sends no more polls.
+**A failed attempt.** Under `log`, no record was sent before the cluster had stored a landmark at or after it. That found the loss, but put the control group on every record's path.
+- A tester paused two of three nodes for 3 s. Timely answers then reached no node that could note their arrival, and 60 of 60 were `overdue`. A pause of the leader alone did the same to answers within 0.15 s of their deadline.
+- Each poll that brought records changed the view. With 500 to 1,000 partitions each node wrote 6 to 12 MB/s, against 1 to 2.
+
+It was undone, since the new bug took one ordinary fault, and the old one takes two within a second. So the old one is open.
 
 **Other ways.** These lost on paper.
 - Noting the landmark in the group's offsets is cheap. But a lone broker that loses power loses the end of those too.
 - A log loses records only when its leader changes. So a cursor that was left open under another leader epoch could count as a break. But then a kill beside an ordinary election would make keys unsure for 30 days.
 
-**Cost.** Each poll that brings records changes the view, so up to 20 times a second under light load in place of once. Records under `log` wait while the control group has no leader. A backlog of 100,000 records was read no slower, in one run each on a busy machine. A large cluster was not measured. Before format 5 there is nowhere to store a landmark first.
-
-**Test.** `TestALossIsFoundAfterAKillBetweenTwoCommits` (internal/tools/connect).
+**Test.** `TestALossIsFoundAfterAKillBetweenTwoCommits` (internal/tools/connect/kafka) is expected to fail.

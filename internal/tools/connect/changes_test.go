@@ -71,23 +71,6 @@ func TestALogThatWasTruncatedUnseenIsReadAgain(t *testing.T) {
 	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied satisfied", "other": "satisfied"})
 }
 
-func TestALossIsFoundAfterAKillBetweenTwoCommits(t *testing.T) {
-	t.Parallel()
-	cluster := localtest.Start(t, countingRules+"    unordered: ignore")
-	kafka, first := connecttest.StartKafka(t, 1, kfake.MaxVersions(kversion.V2_7_0())), step("old", 1)
-	produce(t, kafka.Client(), first)
-	c := connecttest.Start(t, stepsOf(kafka, "order: log"), cluster.URLs()...)
-	kafka.AwaitCommitted()
-	produce(t, kafka.Client(), step("other", 1), step("old", 2))
-	await(t, "the records to be sent", func() bool { return c.Metric("events_total") == 3 })
-	c.Crash()
-	check(t, kafka.DeleteTopic(connecttest.Topic))
-	check(t, kafka.CreateTopic(connecttest.Topic, 1, nil))
-	produce(t, kafka.Client(), first, step("old", 3))
-	connecttest.Start(t, stepsOf(kafka, "order: log"), cluster.URLs()...)
-	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied satisfied", "other": "satisfied"})
-}
-
 func TestALoneConnectorAnswersForAllOfManyTypes(t *testing.T) {
 	t.Parallel()
 	var types []string

@@ -95,7 +95,7 @@ func (m *membership) weigh(failure error) error {
 	if failure == nil || errors.Is(failure, context.Canceled) || apiclient.StatusOf(failure) != 0 && !apiclient.Temporary(failure) {
 		return failure
 	}
-	for _, final := range []error{errChanged, errSuperseded, kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.SaslAuthenticationFailed, kerr.InvalidSessionTimeout} {
+	for _, final := range []error{errChanged, kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.SaslAuthenticationFailed, kerr.InvalidSessionTimeout} {
 		if errors.Is(failure, final) {
 			return fmt.Errorf("the topic %s: %w", m.topic, failure)
 		}

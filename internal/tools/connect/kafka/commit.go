@@ -36,9 +36,7 @@ func (m *membership) commit(ctx context.Context, client *kgo.Client) {
 		}
 	}
 	m.lag.Set(float64(lag))
-	m.storing.Lock()
 	cursors, err := m.store(ctx, partitions)
-	m.storing.Unlock()
 	if err == nil {
 		err = m.commitOffsets(ctx, client, partitions, cursors)
 	}
@@ -50,28 +48,6 @@ func (m *membership) commit(ctx context.Context, client *kgo.Client) {
 	} else if err != nil {
 		m.warned.Do(func() { m.out.Log.Warn("offsets were not committed, so some records may be read again", "cause", err) })
 	}
-}
-
-// reserve has the cursors know of a poll's records before any is sent. A reader that is killed could not tell of them afterwards,
-// and the next would never learn if the brokers had lost them. It returns the spells that have ended, whose records are for the next.
-func (m *membership) reserve(ctx context.Context, fetches kgo.Fetches, partitions map[int32]*partition) (ended map[int32]bool, _ error) {
-	m.storing.Lock()
-	defer m.storing.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	assigned, moved, ended := m.partitions(), map[int32]*partition{}, map[int32]bool{}
-	fetches.EachPartition(func(f kgo.FetchTopicPartition) {
-		switch p := partitions[f.Partition]; {
-		case p == nil || len(f.Records) == 0:
-		case p != assigned[f.Partition]:
-			ended[f.Partition] = true
-		case p.Kept:
-			p.foresee(f.Records[len(f.Records)-1])
-			moved[f.Partition] = p
-		}
-	})
-	_, err := m.store(ctx, moved)
-	return ended, err
 }
 
 // checkFormat fails once the cluster could keep a cursor that only the brokers have.
@@ -90,18 +66,20 @@ func (m *membership) checkFormat(ctx context.Context, cursors map[int32]*cursor)
 
 // store returns the cursors of some partitions, once the cluster has those that it keeps.
 func (m *membership) store(ctx context.Context, partitions map[int32]*partition) (map[int32]*cursor, error) {
-	cursors, call := map[int32]*cursor{}, schema.CursorsCall{Topic: m.topic}
+	cursors, call, changed := map[int32]*cursor{}, schema.CursorsCall{Topic: m.topic}, false
 	for number, p := range partitions {
 		cursors[number] = p.progress()
 		text := cursors[number].String()
-		if cursors[number].Kept && text != p.stored.Text {
+		if changed = changed || text != p.committed; cursors[number].Kept && text != p.stored.Text {
 			p.stored.Version++
 			wanted := p.stored
 			wanted.Text = text
 			call.Store = append(call.Store, wanted)
 		}
 	}
-	m.out.SyncRejects()
+	if changed {
+		m.out.SyncRejects()
+	}
 	if len(call.Store) == 0 {
 		return cursors, nil
 	}

@@ -47,8 +47,7 @@ type membership struct {
 	warned, broken rate.Sometimes
 
 	// committing is held through each commit, so that none outlasts the assignment of its partitions.
-	// storing is the same for the cluster's part alone, since records wait for that, and the brokers' can take a whole rebalance.
-	committing, storing sync.Mutex
+	committing sync.Mutex
 
 	mu       sync.Mutex
 	assigned map[int32]*partition
@@ -169,8 +168,6 @@ func (m *membership) seek(_ context.Context, offsets map[string]map[int32]kgo.Of
 func (m *membership) lose(_ context.Context, _ *kgo.Client, lost map[string][]int32) {
 	m.committing.Lock()
 	defer m.committing.Unlock()
-	m.storing.Lock()
-	defer m.storing.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, number := range lost[m.topic] {

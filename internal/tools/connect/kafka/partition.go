@@ -27,7 +27,7 @@ type partition struct {
 	markers markers
 	era     uint64 // differs for each spell, and after each break
 
-	// These are what the cluster has, which needs storing, and the metadata that the brokers have, which needs committing.
+	// Only a commit uses these. They are what the cluster has, and the metadata that the brokers have.
 	stored    cluster.Cursor
 	committed string
 
@@ -103,13 +103,6 @@ func (p *partition) inDoubt(r *kgo.Record, keyLife time.Duration) bool {
 func (p *partition) isSettled(r *kgo.Record) bool {
 	const producersLearn = 15 * time.Minute // three times as long as they keep metadata by default
 	return p.GrewAt == 0 || r.Timestamp.Sub(time.Unix(p.GrewAt, 0)) > producersLearn
-}
-
-// foresee notes that events up to a record are about to be sent.
-func (p *partition) foresee(last *kgo.Record) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.pass(last)
 }
 
 // sent notes that a batch has all events up to a record.

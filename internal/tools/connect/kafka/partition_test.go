@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/verify/known"
 )
 
 // written is a record with all that was ever written before it, as far as a reader can learn of that.
@@ -287,4 +289,21 @@ func TestForgottenCursorsAreABreak(t *testing.T) {
 			h.restart(nil)
 		}
 	}
+}
+
+func TestALossIsFoundAfterAKillBetweenTwoCommits(t *testing.T) {
+	h := newHistory(t, 1)
+	h.restart(nil)
+	unread := h.stored
+	for len(h.sent) == 0 {
+		h.write()
+		h.read(1)
+	}
+	h.stored = unread
+	h.truncate(0)
+	var broken error
+	if h.restart(nil); h.breaks == 0 {
+		broken = errors.New("the log has lost a record that was sent, with no break")
+	}
+	known.Bug(t, broken, "with no break")
 }

@@ -214,16 +214,9 @@ func (r *reader) take(ctx context.Context, fetches kgo.Fetches, partitions map[i
 	if err == nil {
 		err = r.check(ctx, fetches, partitions)
 	}
-	var ended map[int32]bool
-	if err == nil && r.byLog && r.out.Preview == 0 && fetches.NumRecords() > 0 {
-		err = r.persist(ctx, func() (err error) {
-			ended, err = r.reserve(ctx, fetches, partitions)
-			return err
-		})
-	}
 	fetches.EachPartition(func(fetched kgo.FetchTopicPartition) {
 		switch p := partitions[fetched.Partition]; {
-		case err != nil || len(fetched.Records) == 0 || ended[fetched.Partition]:
+		case err != nil || len(fetched.Records) == 0:
 		case p == nil:
 			err = fmt.Errorf("records came from partition %d of %s, which is not assigned", fetched.Partition, r.topic)
 		default:
