@@ -28,7 +28,7 @@ rules:
 	slow, aborted, again, undone := step("slow", 1), step("again", 1), step("again", 1), step("undone", 1)
 	slow.Timestamp = time.Now().Add(-time.Hour)
 	transact(kgo.TryCommit, slow, func() {})
-	produce(t, kafka.Client(), step("slow", 2))
+	produce(t, kafka.Client(), step("slow", 2), step("undone", 1))
 	transact(kgo.TryAbort, aborted, func() {})
 	connecttest.Start(t, `
 - kafka: {brokers: "`+kafka.Brokers+`", topic: orders, order: log, followed: true}
@@ -41,5 +41,6 @@ rules:
 	}
 	transact(kgo.TryCommit, again, func() { handle("again", nameOf(aborted), nameOf(again)) })
 	transact(kgo.TryAbort, undone, func() { handle("undone", nameOf(undone)) })
-	wantOutcomes(t, cluster, map[string]string{"slow": "satisfied", "again": "satisfied", "undone": "violated"})
+	// A consumer of uncommitted records has read the key's first one too.
+	wantOutcomes(t, cluster, map[string]string{"slow": "satisfied", "again": "satisfied", "undone": "inconclusive"})
 }

@@ -35,9 +35,14 @@ type answerer struct {
 	start func(partition int32)
 	// wanted has an entry for each partition that is being fetched.
 	wanted map[int32]map[causal.Record]bool
-	// A record is nil on a shelf if the brokers lack it. One that was aborted has that marker in its place.
-	newer, older map[causal.Record]*kgo.Record
+	// These are the two halves of the shelf.
+	newer, older map[causal.Record]shelved
 	bytes        int
+}
+
+type shelved struct {
+	*kgo.Record // nil if the brokers lack it
+	aborted     bool
 }
 
 // Names implements delivery.Writer.
@@ -72,14 +77,16 @@ func (a *answerer) Reply(q *clientproto.Question) (clientproto.Reply, bool) {
 	return reply, true
 }
 
-func (a *answerer) tokenOf(r *kgo.Record) (token causal.Token) {
-	if r == nil {
+func (a *answerer) tokenOf(r shelved) (token causal.Token) {
+	if r.Record == nil {
 		return causal.Token{Lossy: true}
-	} else if aborts(r) {
+	} else if r.aborted && !a.translator.byLog {
 		return causal.Token{}
 	}
-	token.Lossy, _ = a.translator.translate(r, &partition{process: processOf(a.log, r.Partition)}, func(e *event.Event) {
-		token.Set(causal.Clock{Entity: e.Entity, Key: strings.Clone(e.Key), Latest: []event.ID{{Source: strings.Clone(e.Source), Seq: e.Seq}}})
+	token.Lossy, _ = a.translator.translate(r.Record, &partition{process: processOf(a.log, r.Partition)}, func(e *event.Event) {
+		if !r.aborted {
+			token.Set(causal.Clock{Entity: e.Entity, Key: strings.Clone(e.Key), Latest: []event.ID{{Source: strings.Clone(e.Source), Seq: e.Seq}}})
+		}
 	})
 	if a.translator.byLog {
 		a.forgetUnmapped(&token)
@@ -155,19 +162,17 @@ func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.newer == nil || a.bytes > shelfBytes {
-		a.newer, a.older, a.bytes = map[causal.Record]*kgo.Record{}, a.newer, 0
+		a.newer, a.older, a.bytes = map[causal.Record]shelved{}, a.newer, 0
 	}
-	put := func(name causal.Record, r *kgo.Record) {
+	put := func(name causal.Record, r shelved) {
 		a.newer[name], a.bytes = r, a.bytes+recordOverhead
 		delete(a.wanted[name.Partition], name)
 	}
-	put(sought, nil)
+	put(sought, shelved{})
 	for i, r := range records {
 		name := causal.Record{Topic: sought.Topic, Partition: sought.Partition, Offset: r.Offset, Time: r.Timestamp.UnixMilli()}
-		if put(name, r); deciding[i] == nil {
+		if put(name, shelved{r, deciding[i] != nil && aborts(deciding[i])}); deciding[i] == nil {
 			delete(a.newer, name)
-		} else if aborts(deciding[i]) {
-			a.newer[name] = deciding[i]
 		}
 		a.bytes += len(r.Key) + len(r.Value)
 		for _, h := range r.Headers {
