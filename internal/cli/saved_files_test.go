@@ -82,11 +82,14 @@ func TestAWindowTakesNoDateForItsMidnight(t *testing.T) {
 }
 
 func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
-	events := replayedCSV(t, "case,activity,date,stunde,limit\nk,a,2026-02-03,9,1h\nk,b,2026-02-03,17,1h\n")
+	events := replayedCSV(t, "case,activity,date,stunde,limit\nk,a,2026-02-03,9,48h\nk,b,2026-02-03,17,48h\n")
 	const pair, apart = "require: a as x, where: ", "(timestamp(y.time) - timestamp(x.time))"
 	for rule, want := range map[string]int{
 		pair + apart + ` <= duration("1h")`:                                            ExitFailure,
-		pair + apart + ` <= duration(x.limit)`:                                         ExitFailure,
+		pair + apart + `.getHours() <= (y.stunde > 9 ? 4 : 48)`:                        ExitFailure,
+		pair + apart + `.getHours() <= 8 || y.stunde > 1200`:                           ExitFailure,
+		pair + `8 >= ` + apart + `.getMinutes() / 60`:                                  ExitFailure,
+		pair + `int(timestamp(y.time)) <= int(timestamp(x.time)) + 8 * 3600`:           ExitFailure,
 		pair + apart + `.getMinutes() < 90`:                                            ExitFailure,
 		pair + `timestamp(y.date) < timestamp(x.date) + duration("36h")`:               ExitFailure,
 		pair + `int(timestamp(y.time)) - int(timestamp(x.time)) < 3600`:                ExitFailure,
@@ -96,11 +99,33 @@ func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
 		`given: 'a[timestamp(attrs.time).getHours() > 8]', require: c`:                 ExitFailure,
 		pair + apart + ` <= duration("2160h") && int(x.stunde) < 10`:                   0,
 		pair + apart + `.getHours() / 24 <= 90`:                                        0,
+		pair + apart + `.getSeconds() <= 30 * 24 * 3600`:                               0,
+		pair + `double(` + apart + `.getHours()) / 24.0 <= 30.0`:                       0,
+		pair + apart + ` <= duration("36h") + duration("12h")`:                         0,
+		pair + apart + ` <= duration(x.limit)`:                                         0,
+		pair + apart + `.getHours() <= 48 || y.stunde < 7`:                             0,
 		pair + `timestamp(x.time).getDayOfWeek() == 2`:                                 0,
 	} {
 		if code, said := checkUnder(t, "when: b as y, "+rule, events); code != want || want != 0 && !strings.Contains(said, "no time of day") {
 			t.Errorf("%s: exit %d: %s", rule, code, said)
 		}
+	}
+}
+
+func TestALimitFromAnAttributeTakesNoDateForItsMidnight(t *testing.T) {
+	events := replayedCSV(t, "case,activity,date,limit\nk,a,2026-02-03,1h\nk,b,2026-02-03,1h\n")
+	events = strings.ReplaceAll(events, `"limit":`, `"due":"2026-02-03T09:00:00Z","limit":`)
+	for name, where := range map[string]string{
+		"duration": "timestamp(y.time) - timestamp(x.time) <= duration(x.limit)",
+		"time":     "timestamp(y.time) <= timestamp(x.due)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			var broken error
+			if code, _ := checkUnder(t, "when: b as y, require: a as x, where: "+where, events); code == 0 {
+				broken = errors.New("a step that may be late passes")
+			}
+			known.Bug(t, broken, "may be late")
+		})
 	}
 }
 

@@ -8,7 +8,7 @@
 
 **Fix.** For the order, a day or a minute equals any time within it. So the file's order decides, and a shuffled file is refused. `rove check` refuses a window that reads a day's midnight, unless it is whole days, which count by the calendar.
 
-**Cost.** Two cases stayed open [until later](rules-read-hours-from-dates.md). A cluster makes no such check of what `replay --send` gives it. And a rule that subtracts two dates gets whole days, which `TestSubtractingTwoDatesPassesNoLateStep` shows.
+**Cost.** A cluster makes no such check of what `replay --send` gives it. A rule that subtracts two dates was [guarded later](rules-read-hours-from-dates.md).
 
 **Other ways.** Giving rules the date as text that `timestamp` refuses would close both. But it would break the manual's own rule for a daily log, since CEL can't tell days from hours.
 

@@ -6,10 +6,14 @@
 
 **Cause.** `attrs.time` has the day's start. Only `rove check` guarded that, and only for windows.
 
-**Fix.** No rule that is finer than days reads a day's start as a timestamp. The compiler lists the attributes that a condition turns into timestamps, if it also has a duration that is not whole days, or takes hours, minutes or seconds from a time. `rove check` refuses an event whose date is among them. A monitor reads that attribute as the whole day, which is no timestamp, so what depends on it is `inconclusive`. That begins with format 5.
+**Fix.** The compiler lists the attributes from which a condition takes a time of day, or which it compares as times with a constant that is not whole days. `rove check` refuses an event whose date is among them.
+
+**Failed attempts.** A tester broke two parts of the first version.
+- A monitor rewrote such a date as its whole day, which is no timestamp. But rules share what a monitor keeps, so even a shadow rule of hours changed what the others read. `s.time == p.time` became surely false, which gave false passes and false violations on 20 of 20 keys. That was undone, so a cluster judges dates as `4e200e32` does. A sound fix needs a value that is unknown to one rule alone.
+- Any multiple of 24 in a condition excused its hours, so `getHours() <= (y.urgent ? 4 : 48)` passed, while `getSeconds() <= 30 * 24 * 3600` was refused. Each comparison is now weighed alone, in its own unit, with its constants worked out. A duration from an attribute was refused too, though it may be whole days, and no longer is.
 
 **Other ways.** Intervals in place of timestamps would be exact, and would still decide steps that are weeks apart. But every comparison, index and total would need them, and the manual's rule of 90 days would no longer count by the calendar.
 
-**Cost.** A duration that comes from an attribute counts as finer than days. Rules share what a monitor keeps, so a rule of whole days loses that time too if a finer one reads it from the same event. Whole days still count by the calendar, as the manual says.
+**Cost.** `rove check` refuses a rule of hours on a daily log even if the steps are weeks apart. Two cases are open: a cluster, and a limit whose hours come from an attribute, such as `timestamp(x.due)`, or from more than plain arithmetic.
 
-**Test.** `TestSubtractingTwoDatesPassesNoLateStep` (internal/cli) and `TestAClustersWindowTakesNoDateForItsMidnight`.
+**Test.** `TestSubtractingTwoDatesPassesNoLateStep` (internal/cli) and `TestARuleOfHoursChangesNoOtherRulesDates`. `TestAClustersWindowTakesNoDateForItsMidnight` and `TestALimitFromAnAttributeTakesNoDateForItsMidnight` are expected to fail.

@@ -13,7 +13,7 @@ func checkDates(entity *rules.Entity, e *event.Event) error {
 		return nil
 	}
 	if typ := entity.Type(e.Type); typ != nil {
-		if rule, _ := typ.NeedsHour(e); rule != nil {
+		if rule := typ.NeedsHour(e); rule != nil {
 			return fmt.Errorf("this event has a date but no time of day, so the time in the rule %q can't be measured: "+
 				"give the log its hours, or the rule's window and durations whole days", rule.Name)
 		}

@@ -150,14 +150,10 @@ func (m *Monitor) classify(e *event.Event) {
 		c.late = e.Arrived
 	}
 	m.learnWithdrawals(e)
-	attrs := e.Attrs
-	if !m.format4 {
-		attrs = c.typ.AttrsOf(e)
-	}
 	for _, role := range c.typ.Roles {
 		guard := rules.False
 		if !m.leavesOut(role.Rule) {
-			guard = m.search.evaluator.NextGuard(role.Term.Guard, attrs)
+			guard = m.search.evaluator.NextGuard(role.Term.Guard, e.Attrs)
 		}
 		c.guards = append(c.guards, guard)
 	}
@@ -167,7 +163,7 @@ func (m *Monitor) classify(e *event.Event) {
 	for slot, path := range c.typ.Paths {
 		var raw []byte
 		if c.read.has(slot) {
-			raw = m.search.evaluator.Extract(path, attrs)
+			raw = m.search.evaluator.Extract(path, e.Attrs)
 		}
 		c.raw = append(c.raw, m.abridge(slot, raw))
 	}

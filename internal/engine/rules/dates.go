@@ -2,11 +2,13 @@ package rules
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 
@@ -14,68 +16,108 @@ import (
 )
 
 // An event with only a date has that day's start among its attributes. Whole days are then counted by the calendar,
-// but no rule may take that start for the event's time of day. See journal/bugs/rules-read-hours-from-dates.md.
+// and this file finds the rules whose text takes that start for the event's time of day. See journal/bugs/rules-read-hours-from-dates.md.
 
-// units has the functions that make a number of a time, with what they count.
+// units has the functions that make a number of a duration or a time of day, with what they count.
 var units = map[string]time.Duration{
 	overloads.TimeGetHours: time.Hour, overloads.TimeGetMinutes: time.Minute, overloads.TimeGetSeconds: time.Second,
-	overloads.TimeGetMilliseconds: time.Millisecond, overloads.TypeConvertInt: time.Second,
+	overloads.TimeGetMilliseconds: time.Millisecond,
 }
 
 func isTimestamp(e ast.Expr) bool { return e.AsCall().FunctionName() == overloads.TypeConvertTimestamp }
 
-// partsOf appends e and all below it.
-func partsOf(parts []ast.Expr, e ast.Expr) []ast.Expr {
+// callOf returns the function that e calls, if any, and its operands, of which there is then at least one.
+func callOf(e ast.Expr) (function string, operands []ast.Expr) {
 	for child := range children(e) {
-		parts = partsOf(parts, child)
+		function, operands = e.AsCall().FunctionName(), append(operands, child)
 	}
-	return append(parts, e)
+	return function, operands
 }
 
-// clockedIn lists the attributes that an expression reads as timestamps, if it measures time more finely than in days.
+// outermost returns the parts of e that pass a test, and lie in no other that does.
+func outermost(e ast.Expr, test func(ast.Expr) bool) (parts []ast.Expr) {
+	if test(e) {
+		return []ast.Expr{e}
+	}
+	for child := range children(e) {
+		parts = append(parts, outermost(child, test)...)
+	}
+	return parts
+}
+
+// clockedIn lists the attributes that an expression reads as timestamps where it measures time more finely than in days.
 func (c *celCompiler) clockedIn(e ast.Expr) (clocked []input) {
-	parts := partsOf(nil, e)
-	if !slices.ContainsFunc(parts, isTimestamp) || !isFinerThanDays(parts) {
+	if outermost(e, isTimestamp) == nil {
 		return nil
 	}
 	finder := celCompiler{scope: scope{names: append(slices.Clip(c.names), ownName)}} // a total's parts read that too
-	var visit func(e ast.Expr)
-	visit = func(e ast.Expr) {
-		if isTimestamp(e) {
-			finder.collectInputs(e, nil, nil, &clocked)
-			return
-		}
-		for child := range children(e) {
-			visit(child)
+	for _, fine := range outermost(e, isFinerThanDays) {
+		for _, timestamp := range outermost(fine, isTimestamp) {
+			finder.collectInputs(timestamp, nil, nil, &clocked)
 		}
 	}
-	visit(e)
 	return clocked
 }
 
-// isFinerThanDays takes a count of hours or seconds to mean days only beside a number that makes whole days of it, such as 48 or 86400.
-func isFinerThanDays(parts []ast.Expr) bool {
-	counted := map[time.Duration]bool{}
-	for _, e := range parts {
-		name := e.AsCall().FunctionName()
-		for operand := range children(e) {
-			text, isText := operand.AsLiteral().(types.String)
-			switch toInt := name == overloads.TypeConvertInt; {
-			case name == overloads.TypeConvertDuration && (!isText || parseDuration(string(text))%day != 0):
-				return true
-			case units[name] == 0, toInt && !isTimestamp(operand):
-			case !toInt && isTimestamp(operand):
-				return true
-			default:
-				counted[units[name]] = true
-			}
+// isFinerThanDays reports whether e is a time of day, or compares times with a constant that is not whole days.
+func isFinerThanDays(e ast.Expr) bool {
+	name, operands := callOf(e)
+	if name != operators.Equals && name != operators.NotEquals && !slices.Contains(orderings, name) {
+		return units[name] != 0 && isTimestamp(operands[0])
+	}
+	unit := cmp.Or(unitOf(operands[0]), unitOf(operands[1]))
+	return splitsADay(operands[0], unit) || splitsADay(operands[1], unit)
+}
+
+// unitOf returns the seconds that e counts in, which is 1 for a timestamp or a duration, or 0 if it is no measure of time.
+func unitOf(e ast.Expr) float64 {
+	name, operands := callOf(e)
+	switch name {
+	case overloads.TypeConvertTimestamp, overloads.TypeConvertDuration:
+		return 1
+	case overloads.TypeConvertInt, overloads.TypeConvertDouble:
+		return unitOf(operands[0])
+	case operators.Add, operators.Subtract:
+		return cmp.Or(unitOf(operands[0]), unitOf(operands[1]))
+	case operators.Divide:
+		if divisor := constantOf(operands[1]); !math.IsNaN(divisor) {
+			return unitOf(operands[0]) * divisor
 		}
 	}
-	for _, e := range parts {
-		n, _ := e.AsLiteral().(types.Int)
-		maps.DeleteFunc(counted, func(unit time.Duration, _ bool) bool { return n != 0 && int64(n)%int64(day/unit) == 0 })
+	return units[name].Seconds()
+}
+
+// splitsADay reports whether e is, adds or may choose a constant that is not whole days.
+func splitsADay(e ast.Expr, unit float64) bool {
+	if n := constantOf(e); !math.IsNaN(n) {
+		return math.Abs(math.Remainder(n*unit, day.Seconds())) >= time.Microsecond.Seconds() // less may be rounding
 	}
-	return len(counted) > 0
+	name, operands := callOf(e)
+	return (name == operators.Add || name == operators.Subtract || name == operators.Conditional) &&
+		slices.ContainsFunc(operands, func(operand ast.Expr) bool { return splitsADay(operand, unit) })
+}
+
+// constantOf returns the value of arithmetic on literals, with durations in seconds. Anything else is NaN.
+func constantOf(e ast.Expr) float64 {
+	switch literal := e.AsLiteral().(type) {
+	case types.Int:
+		return float64(literal)
+	case types.Double:
+		return float64(literal)
+	}
+	switch name, operands := callOf(e); name {
+	case overloads.TypeConvertDuration:
+		if text, ok := operands[0].AsLiteral().(types.String); ok {
+			return parseDuration(string(text)).Seconds()
+		}
+	case operators.Add:
+		return constantOf(operands[0]) + constantOf(operands[1])
+	case operators.Subtract:
+		return constantOf(operands[0]) - constantOf(operands[1])
+	case operators.Multiply:
+		return constantOf(operands[0]) * constantOf(operands[1])
+	}
+	return math.NaN()
 }
 
 // noteClocked sets clocked for a rule that has just been read.
@@ -105,32 +147,23 @@ func (r *Rule) noteClocked() {
 	}
 }
 
-// NeedsHour returns a rule that would read a time of day from an event that has only a date, and the JSON text that it would read. Otherwise both are nil.
-func (t *Type) NeedsHour(e *event.Event) (*Rule, []byte) {
+// NeedsHour returns a rule that would read a time of day from an event that has only a date, or nil.
+func (t *Type) NeedsHour(e *event.Event) *Rule {
 	if len(e.Time) == 0 || !slices.ContainsFunc(t.Roles, func(role *Role) bool { return role.Rule.clocked != nil }) {
-		return nil, nil
+		return nil
 	}
 	last := e.Instant()
 	first := event.Earliest(last)
 	if first.Equal(last) {
-		return nil, nil
+		return nil
 	}
 	start := event.AppendString(nil, first.Format(time.RFC3339Nano))
 	for _, role := range t.Roles {
 		for _, in := range role.Rule.clocked {
 			if (in.name == ownName || in.name == role.Term.Name) && bytes.Equal(in.path.Extract(e.Attrs), start) {
-				return role.Rule, start
+				return role.Rule
 			}
 		}
 	}
-	return nil, nil
-}
-
-// AttrsOf returns an event's attributes as rules may read them. If one NeedsHour, the date is written as its whole day, which is no timestamp.
-func (t *Type) AttrsOf(e *event.Event) []byte {
-	_, start := t.NeedsHour(e)
-	if start == nil {
-		return e.Attrs
-	}
-	return bytes.ReplaceAll(e.Attrs, start, slices.Concat(start[:len(start)-1], []byte(event.WholeDay+`"`)))
+	return nil
 }

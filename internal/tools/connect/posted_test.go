@@ -35,5 +35,13 @@ func TestAClusterTakesResumedEventsInAnyOrder(t *testing.T) {
 func TestAClustersWindowTakesNoDateForItsMidnight(t *testing.T) {
 	t.Parallel()
 	const used = `"type":"used","source":"log","replayed":true,"time":"2026-02-03T00:00:00Z/P1D","attrs":{"time":"2026-02-03T00:00:00Z"},"seq":`
-	check(t, violationAmong(t, 2, `when: used, assert: count("used") <= 1, window: {last: 1h, by: timestamp(attrs.time)}`, used+"1", used+"2"))
+	known.Bug(t, violationAmong(t, 2, `when: used, assert: count("used") <= 1, window: {last: 1h, by: timestamp(attrs.time)}`, used+"1", used+"2"), "a false violation")
+}
+
+func TestARuleOfHoursChangesNoOtherRulesDates(t *testing.T) {
+	t.Parallel()
+	const dated = `"source":"log","replayed":true,"time":"2026-02-03T00:00:00Z/P1D","attrs":{"time":"2026-02-03T00:00:00Z"},`
+	const rules = `when: shipped as s, require: paid as p, where: s.time == p.time},
+  {name: trial, mode: shadow, when: used, forbid: shipped, window: {last: 1h, by: timestamp(attrs.time)}`
+	check(t, violationAmong(t, 1, rules, dated+`"type":"paid","seq":1`, dated+`"type":"shipped","seq":2`))
 }
