@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"rove.example/rove/internal/sys/poll"
+	"rove.example/rove/internal/verify/short"
 )
 
 func TestOnlyAFewRequestsAtATimeHaveLongHeaders(t *testing.T) {
+	short.Skip(t)
 	for name, start := range map[string]func(*httptest.Server){"plain": (*httptest.Server).Start, "TLS": (*httptest.Server).StartTLS} {
 		t.Run(name, func(t *testing.T) {
 			server, closed := meteredServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -50,6 +52,7 @@ func TestOnlyAFewRequestsAtATimeHaveLongHeaders(t *testing.T) {
 }
 
 func TestUnfinishedHeadersShareABoundOnTheirBytes(t *testing.T) {
+	short.Skip(t)
 	const room, held = 64 << 20, 16 << 20
 	head := []byte("GET / HTTP/1.1\r\nLong: " + strings.Repeat("x", 200<<10))
 	callers := room/len(head) + 1
