@@ -88,3 +88,23 @@ func TestAStreamsMessagesCostTheSameHoweverManyCameBefore(t *testing.T) {
 		t.Errorf("the full flow is reported %d times", losses)
 	}
 }
+
+func TestABranchOfAFullStreamIsUnsureOfItsLaterMessages(t *testing.T) {
+	node := streamtest.Start(t, 1)
+	c, ctx := start(t, client.Options{}, node), client.Fork(t.Context())
+	c.Emit(ctx, "parcel", "mine", "ordered")
+	stream := c.OpenStream(ctx)
+	defer stream.Close()
+	read := func(key string) {
+		stream.Absorb(causal.Token{}.With("parcel", key, client.ID{Source: "feed", Seq: 1}, 0).String())
+	}
+	client.Fork(ctx)
+	for i := range 10_001 {
+		read(fmt.Sprint("P", i))
+	}
+	branch := client.Fork(ctx)
+	read("mine")
+	c.Emit(branch, "parcel", "mine", "released")
+	flush(c)
+	wantPast(t, node, "mine", "released", "missing", "ordered")
+}

@@ -216,10 +216,11 @@ func (t Token) Doubts(heard Token) Token {
 }
 
 // addDoubts joins into ids what stands for the entries that may have been heard of, unless they are known anyway.
+// Lost is never known, since it can stand for other events each time.
 func addDoubts(ids, known, heard []ID) []ID {
 	for _, id := range heard {
 		switch reference := event.IsReference(id.Source); {
-		case event.Covers(known, id) && (!reference || id.Seq != event.Unread):
+		case id != causal.Lost && event.Covers(known, id) && (!reference || id.Seq != event.Unread):
 		case reference:
 			ids = addIDs(ids, ID{Source: id.Source, Seq: event.Unread})
 		default:
