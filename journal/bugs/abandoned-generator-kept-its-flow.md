@@ -6,8 +6,15 @@
 
 **Cause.** asyncio closes such a generator in another task, whose context is a copy. So the block never ended in the first one.
 
-**Fix.** A block in a generator keeps weak references to the asynchronous generators that it runs under. Their callback runs in the task that lets go of one, and ends the block there. Tasks that began within the block keep its flow.
+**The fix that was undone.** A block in a generator kept weak references to the asynchronous generators that it ran under. Their callback ran in the task that let go of one, and ended the block there.
+A tester of the clients broke that in two ways:
 
-**Cost.** The generator's own cleanup then runs in the flow outside the block, which follows the inner one. If there is none, its events are unsure.
+- The callback runs before asyncio copies the context for the cleanup. So a `finally` within the block ran in the consumer's flow, and 20 of 20 races passed. The guess that the outer flow would do for a cleanup was wrong.
+- A helper generator that had merely advanced the owner ended its block when it was freed. Of 20 orderly keys, 15 were inconclusive.
 
-**Tests.** `test_an_abandoned_generator_leaves_its_task_no_flow` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.
+The first is a silent pass even with a block around the loop, which the old bug is not. On paper, watching only the owner mends just the second.
+A sound fix must give the consumer and the cleanup different flows from one context, so each use of the flow would have to look at the stack. That was not tried.
+
+**Still open.** `test_an_abandoned_generator_leaves_its_task_no_flow` is expected to fail.
+
+**Tests that a fix must keep.** `test_an_abandoned_generator_cleans_up_in_its_own_flow`, `test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.

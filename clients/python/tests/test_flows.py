@@ -199,6 +199,9 @@ def test_no_level_of_deep_flows_misses_an_event_unawares(bank, key):
     descend(0)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.RaisesExc(AssertionError, match="'satisfied' == "), reason="a known issue"
+)
 @pytest.mark.parametrize("nested", [False, True])
 def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested):
     async def pages():
@@ -238,5 +241,47 @@ def test_work_that_began_under_an_abandoned_generator_keeps_its_flow(bank, depot
     with bank.flow():
         bank.emit("parcel", key, "paid")
         token = bank.export()
+    asyncio.run(consume())
+    assert outcome(key) == "satisfied"
+
+
+def test_an_abandoned_generator_cleans_up_in_its_own_flow(bank, depot, key):
+    async def pages(closed):
+        with depot.flow(""):
+            try:
+                yield
+            finally:
+                depot.emit("parcel", key, "released")
+                closed.set()
+
+    async def consume():
+        closed = asyncio.Event()
+        with depot.flow(""):
+            with depot.flow(""):
+                bank.emit("parcel", key, "paid")
+            async for _ in pages(closed):
+                break
+        await closed.wait()
+
+    asyncio.run(consume())
+    assert outcome(key) == "violated"
+
+
+def test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended(bank, depot, key):
+    async def steps():
+        with bank.flow(""):
+            yield bank.emit("parcel", key, "paid")
+            yield depot.emit("parcel", key, "released")
+
+    async def first(source):
+        yield await anext(source)
+
+    async def consume():
+        source = steps()
+        async for _ in first(source):
+            pass
+        async for _ in source:
+            pass
+
     asyncio.run(consume())
     assert outcome(key) == "satisfied"
