@@ -6,7 +6,7 @@
 
 **Cause.** A worker left the signal alone for a whole task, so that a stuck one would end at once. uvicorn restores the default and repeats the signal, with no hook between.
 
-**Fix.** Within a task the signal is put off just while something is unacknowledged. uvicorn lets go of its handler between its two steps, and the callback of a weak reference to that sends the events.
+**Fix.** Within a task the signal is put off just while something is unacknowledged. uvicorn lets go of its handler between its two steps, and the callback of a weak reference to that sent the events, until [a later fix](uvicorn-lost-a-second-clients-events.md) replaced it.
 
 **What failed.** Watching the handler from the middleware missed a program whose events come from no request. It is now watched wherever SIGTERM is guarded.
 Doing so for any program's handler lost on paper: one that sets a handler for each job would wait after each.

@@ -73,6 +73,31 @@ def test_a_stopping_server_sends_what_it_has(proxy, key, command):
     assert [monitor(f"{key}-{i}").get("events") for i in range(4)] == [1] * 4
 
 
+DRAINING = """
+import contextlib, signal, sys, time, fastapi, rove, rove.asgi, uvicorn
+web, jobs, slow = rove.Client("web"), rove.Client("jobs"), False
+send = rove._link.Link.send
+rove._link.Link.send = lambda link: time.sleep(0.5 * slow * (link is jobs._carrier.sender._link)) or send(link)
+@contextlib.asynccontextmanager
+async def life(_):
+    global slow, earlier
+    if "handler" in sys.argv: earlier = signal.signal(signal.SIGTERM, lambda *heard: earlier(*heard))
+    jobs.emit("parcel", sys.argv[1], "paid"), jobs.flush(), signal.raise_signal(signal.SIGTERM)
+    yield
+    slow = True
+    jobs.emit("parcel", sys.argv[1], "paid")
+app = fastapi.FastAPI(lifespan=life)
+uvicorn.run(rove.asgi.Middleware(app, web) if "middleware" in sys.argv else app, port=0)
+"""
+
+
+@pytest.mark.parametrize("parts", ["handler", "middleware", "handler middleware"])
+def test_uvicorn_ends_only_once_every_client_has_sent(cluster, key, parts):
+    ended = subprocess.run([sys.executable, "-c", DRAINING, key, *parts.split()], timeout=PATIENCE, check=False)
+    assert ended.returncode == -signal.SIGTERM
+    assert monitor(key).get("events") == 2
+
+
 PRELOADED = """
 import os, threading, rove, rove.wsgi
 client = rove.Client("bank")

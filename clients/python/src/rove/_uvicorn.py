@@ -2,30 +2,27 @@
 
 import signal
 import sys
-import weakref
 from collections.abc import Callable
 from typing import Any
 
-from ._threads import handler_of
-
 
 class Uvicorn:
-    """Between those two steps it lets go of its handler, which a weak reference shows."""
+    """It has no hook between those two steps, so this stands in for the module `signal` in `uvicorn.server`."""
 
     def __init__(self, leave: Callable[[], None]) -> None:
-        self.has_lifespan = False
-        """The middleware hears of the shutdown, and sends the last events by itself."""
+        self.has_timed_out = False
+        """The middleware has already waited for the last events, in vain."""
         self._leave = leave
-        self._handler: Callable[[], object] = lambda: None
 
     def watch(self) -> None:
-        if "uvicorn.server" not in sys.modules or self.has_lifespan or self._handler():
-            return
-        handler: Any = handler_of(signal.SIGTERM)
-        signals = getattr(getattr(handler, "__self__", None), "_captured_signals", None)
-        if signals is not None:
-            self._handler = weakref.ref(handler, lambda _: self._dropped(signals))
+        server: Any = sys.modules.get("uvicorn.server")
+        if getattr(server, "signal", None) is signal:
+            server.signal = self
 
-    def _dropped(self, signals: list[int]) -> None:
-        if signal.SIGTERM in signals and not self.has_lifespan:
+    def __getattr__(self, name: str) -> object:
+        return getattr(signal, name)
+
+    def raise_signal(self, number: int) -> None:
+        if number == signal.SIGTERM and not self.has_timed_out:
             self._leave()
+        signal.raise_signal(number)

@@ -49,7 +49,7 @@ class Middleware:
 
     async def _live(self, scope: _Message, receive: _Receive, send: _Send) -> None:
         """Sends the last events at the shutdown. uvicorn then ends by the signal that it got, which skips `atexit`."""
-        listens, PROCESS.uvicorn.has_lifespan = False, True
+        listens = False
 
         async def listen() -> _Message:
             nonlocal listens
@@ -58,7 +58,7 @@ class Middleware:
 
         async def answer(message: _Message) -> None:
             if message["type"].startswith("lifespan.shutdown."):
-                await asyncio.to_thread(self._client._carrier.leave, EXIT_SECONDS)
+                PROCESS.uvicorn.has_timed_out = not await asyncio.to_thread(self._client._carrier.leave, EXIT_SECONDS)
             await send(message)
 
         try:
