@@ -129,6 +129,22 @@ TERMINATED = {
     "dumps its stack and ends meanwhile": """
     import faulthandler
     pay(); faulthandler.register(signal.SIGTERM, sys.stdout, chain=True); signal.raise_signal(signal.SIGTERM)""",
+    "gets it as the guard is first set": """
+    import faulthandler; register = faulthandler.register
+    threading.settrace(lambda *_: sys.settrace(None) or time.sleep(0.2))  # the client's threads are slow to start
+    faulthandler.register = lambda *a, **k: os.kill(os.getpid(), 15) or time.sleep(0.05) or register(*a, **k)
+    pay(); signal.alarm(0); time.sleep(20)""",
+    "gets it in another thread as the guard is set again": """
+    import faulthandler; register = faulthandler.register
+    serve_jobs(); pay(); client.flush(); signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    faulthandler.register = lambda *a, **k: in_thread(lambda: signal.raise_signal(15)) or register(*a, **k)
+    client.emit("parcel", sys.argv[1] + "other", "paid"); signal.alarm(0); time.sleep(20)""",
+    "has unregistered it and restored the default": """
+    import faulthandler
+    client.emit("parcel", sys.argv[1] + "other", "paid"); client.flush()
+    faulthandler.unregister(signal.SIGTERM), signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    with rove._process.LOCK: pay(); signal.raise_signal(signal.SIGTERM)
+    time.sleep(99)""",
     "has ended its children": """
     client.emit("parcel", sys.argv[1] + "other", "paid")
     for _ in range(20):
@@ -156,6 +172,16 @@ def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(cluster, tmp_
 def test_a_program_that_uses_faulthandler_is_not_ended_unasked(cluster, tmp_path, key, steps):
     program = f"pay(); {steps}; time.sleep(0.3)"
     assert run(tmp_path, key, program, "from faulthandler import register, unregister").returncode == 0
+
+
+def test_a_thread_of_the_client_is_born_with_sigterm_blocked(cluster, tmp_path, key):
+    program = """
+    blocks = lambda: signal.SIGTERM in signal.pthread_sigmask(signal.SIG_BLOCK, [])
+    threading.settrace(lambda *_: sys.settrace(None) or jobs.put(blocks()))
+    rove._threads.start_thread("test", int)
+    assert jobs.get() and not blocks()
+    """
+    assert run(tmp_path, key, program).returncode == 0
 
 
 def test_sigterm_ends_a_process_in_which_no_thread_can_run(cluster, tmp_path, key):

@@ -22,13 +22,14 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from ._threads import start_thread
+from ._threads import holding_sigterm, start_thread
 
 _TERM = int(signal.SIGTERM)
 _get_handler = partial(ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi)), _TERM)
 _set_handler = partial(
     ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int, ctypes.c_void_p)(("PyOS_setsig", ctypes.pythonapi)), _TERM
 )
+_sigaction = partial(ctypes.pythonapi.sigaction, _TERM)
 _ALARM = ctypes.cast(ctypes.pythonapi.alarm, ctypes.c_void_p).value
 _PASS_SENDER = socket.SO_PASSCRED
 """Tells our signal from that of a child that was forked in C. Where it is lacking, the signal is left alone."""
@@ -54,6 +55,7 @@ class Sigterm:
         self._leave = leave
         self._sockets: tuple[socket.socket, ...] = ()
         self._handler: int | None = None
+        self._action = _Action()
         self._is_held = self._is_flagged = False
         self._chained_in = 0
 
@@ -69,21 +71,30 @@ class Sigterm:
                 bell.setblocking(False)
                 start_thread("signal", partial(self._listen, heard))
                 self._sockets = heard, bell
-            steps: list[Callable[[], object]] = [
+            register = partial(faulthandler.register, _TERM, self._sockets[1].fileno(), all_threads=False, chain=True)
+            if not (self._handler and self._reinstall(register)):
+                self._install(register)
+
+    def _install(self, register: Callable[[], object]) -> None:
+        """A signal that came between these steps would be lost, so this thread holds it back."""
+        with holding_sigterm():
+            if _if_unhandled(
                 partial(faulthandler.unregister, _TERM),
                 partial(_set_handler, _ALARM),
-                partial(faulthandler.register, _TERM, self._sockets[1].fileno(), all_threads=False, chain=True),
+                register,
                 partial(signal.siginterrupt, _TERM, False),  # adds SA_RESTART
-                _get_handler,
-            ]
-            # No bytecode runs between the check and the last step, so no thread can set a handler of its own meanwhile.
-            results: list[object] = []
-            check_and_set: list[Callable[[], object]] = [
-                _get_handler,
-                partial(results.extend, map(operator.call, steps)),
-            ]
-            if not any(map(operator.call, check_and_set)) and isinstance(results[-1], int):
-                self._handler, self._is_flagged = results[-1], True
+                partial(_sigaction, None, ctypes.byref(self._action)),
+            ):
+                self._handler, self._is_flagged = self._action.handler, True
+
+    def _reinstall(self, register: Callable[[], object]) -> bool:
+        """Takes one system call, so no thread can lose a signal. Returns False if the program has unregistered it."""
+        results = _if_unhandled(register, _get_handler, partial(_sigaction, ctypes.byref(self._action), None))
+        if any(results):  # only a new registration sets a handler, and that one does not lead to the alarm
+            _set_handler(None)
+            return False
+        self._is_flagged |= bool(results)
+        return True
 
     def _listen(self, heard: socket.socket) -> None:
         with contextlib.suppress(OSError):
@@ -103,7 +114,7 @@ class Sigterm:
     def _has_chained(self) -> bool:
         """Whether the signal has passed through `faulthandler` to the alarm, wherever the bytes went."""
         action = _Action()
-        ctypes.pythonapi.sigaction(_TERM, None, ctypes.byref(action))
+        _sigaction(None, ctypes.byref(action))
         is_renewed = action.handler == self._handler and action.flags & (_SA_RESTART | _SA_NODEFER) == _SA_NODEFER
         if self._is_flagged and is_renewed:
             if 0 < signal.getitimer(signal.ITIMER_REAL)[0] <= _TERM:
@@ -133,6 +144,14 @@ class Sigterm:
         for end in self._sockets:
             end.close()
         self._sockets = ()
+
+
+def _if_unhandled(*steps: Callable[[], object]) -> list[object]:
+    """No bytecode runs between the check and the last step, so no thread can set a handler of its own meanwhile."""
+    results: list[object] = []
+    check_and_run: list[Callable[[], object]] = [_get_handler, partial(results.extend, map(operator.call, steps))]
+    any(map(operator.call, check_and_run))
+    return results
 
 
 def _first_ringer(heard: socket.socket, flags: int = 0) -> int:

@@ -1,12 +1,15 @@
 """Starts the client's threads, and keeps a fork from catching one of them with a lock that the child would need."""
 
+import _thread
+import contextlib
 import os
 import signal
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, wait
+from types import BuiltinFunctionType
 from typing import Any
 
 LOCK = threading.RLock()
@@ -34,6 +37,17 @@ def uwsgi_forbids_threads() -> bool:
     return not uwsgi.has_threads or (uwsgi.worker_id() == 0 and uwsgi.masterpid() in (0, os.getpid()))
 
 
+@contextlib.contextmanager
+def holding_sigterm() -> Iterator[None]:
+    """Blocks the signal in this thread meanwhile, and in those that it starts."""
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [])
+    try:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+
 def start_thread(job: str, work: Callable[[], object]) -> threading.Thread:
     """Raises RuntimeError if the process can have no more threads."""
     if sys.is_finalizing() or uwsgi_forbids_threads():
@@ -46,7 +60,10 @@ def start_thread(job: str, work: Callable[[], object]) -> threading.Thread:
         work()
 
     starter, thread = threading.get_native_id(), threading.Thread(target=run, name=f"rove-{job}", daemon=True)
-    thread.start()
+    # In a thread that has yet to run Python, `faulthandler` leaves no record of a signal.
+    has_own_mask = sys.platform != "win32" and isinstance(_thread.start_new_thread, BuiltinFunctionType)
+    with holding_sigterm() if has_own_mask else contextlib.nullcontext():
+        thread.start()
     return thread
 
 
