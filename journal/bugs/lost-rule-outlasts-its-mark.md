@@ -11,3 +11,5 @@
 **Cost.** Such a key stays marked for as long as it gets events. It does not get the rule back at the finalize.
 
 **Test.** `TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired`.
+
+**What the fix broke.** A tester of it removed an entity's last rules for existing keys. A long key that once had a mark then got a new one in each retention, since a rule that only its state has withdrawn passed for a lost one. The state now notes that it lacks none. Format 4 can't, so the needless mark stays after such a removal there. `TestARuleThatWasRemovedOnPurposeBringsNoMarkBack` has both.

@@ -120,7 +120,7 @@ func (a *adoption) rewrite() {
 		a.history.facts[f].typ = int32(a.descents[fact.typ].Type.Index)
 	}
 	a.rules = a.New
-	a.flags = a.flags&^stranded | adopted
+	a.flags = a.flags&^(stranded|pared) | adopted
 	a.compact()
 	if a.pieces.cache != nil {
 		a.Use(a.pieces.cache)
@@ -148,7 +148,7 @@ func (a *adoption) strand() {
 	}
 	if lacks {
 		a.raiseNew(stranded)
-	} else if a.flags&stranded != 0 {
+	} else if a.raiseNew(pared); a.flags&stranded != 0 {
 		a.flags &^= stranded
 		a.compact()
 	}

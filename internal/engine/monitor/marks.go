@@ -170,7 +170,7 @@ func (m *Monitor) noteLostRules() {
 	if m.flags&(marked|wasMarked) == 0 || m.flags&marked != 0 && m.hasFreshCause() {
 		return
 	}
-	if m.flags&stranded != 0 || slices.ContainsFunc(m.current.roles(), func(role *rules.Role) bool {
+	if m.flags&stranded != 0 || m.flags&pared == 0 && slices.ContainsFunc(m.current.roles(), func(role *rules.Role) bool {
 		return m.instances.withdrawn.has(role.Rule.Index) && !role.Rule.Shadow && !m.rules.Withdrawn(role.Rule)
 	}) {
 		m.mark(verdict.NoStart, "event "+name(m.current.id)+" is not checked by a rule that this key could not take")

@@ -103,3 +103,25 @@ func TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation(t *testing.T) {
 	}
 	known.Bug(t, broken, "is violated")
 }
+
+func TestARuleThatWasRemovedOnPurposeBringsNoMarkBack(t *testing.T) {
+	afterRemoval := func(format4 bool) error {
+		const stays = "when: paid; require: opened"
+		m := load(t, compile(t, stays, "when: sent; require: opened"), nil)
+		foldAll(m, script("app:1 opened; app:1 other"))
+		wantVerdicts(t, m, "* conflict")
+		m = load(t, m.rules, stateOf(m))
+		m.RenewMark(time.Hour)
+		m.KeepToFormat4(format4)
+		(&adoption{Monitor: m, Succession: compile(t, stays).Succeed(m.rules, m.legacy())}).strand()
+		m = load(t, m.rules, stateOf(m))
+		if foldAll(m, script("app:2 sent")); len(m.Verdicts()) > 0 {
+			return errors.New("the key is marked again")
+		}
+		return nil
+	}
+	if err := afterRemoval(false); err != nil {
+		t.Fatal(err)
+	}
+	t.Run("in format 4", func(t *testing.T) { known.Bug(t, afterRemoval(true), "marked again") })
+}

@@ -163,6 +163,7 @@ const (
 	lostState    // has been marked for a lost state. Earlier releases raised only forgetful
 	untriggered  // of a rule: some older waiters may be its triggers, though their guards do not say so
 	stranded     // could not take a live rule
+	pared        // could not take its newest rules, but lacks none of them
 	allFlags     = 1<<iota - 1
 )
 
