@@ -257,6 +257,7 @@ There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The fi
 | [real-input](real-input.md) | Other people's logs, on a cluster and in `rove check`. | history |
 | [times-with-a-precision](times-with-a-precision.md) | Why a date stands for its whole day. | current |
 | [many-rules-in-a-file](many-rules-in-a-file.md) | What a thousand rules cost in `rove check`. | current |
+| [what-connectors-cannot-tell](what-connectors-cannot-tell.md) | Cases that connectors and files can't tell apart. | current |
 
 ## Measuring and checking
 
@@ -294,3 +295,5 @@ There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The fi
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |
 | [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
 | [two-hours-with-expiry](two-hours-with-expiry.md) | Two hours with expiry and churn. | history |
+| [a-suite-that-starved-its-own-nodes](a-suite-that-starved-its-own-nodes.md) | Why tests of real nodes run apart from those that compute. | current |
+| [limits-of-any-such-system](limits-of-any-such-system.md) | Which supposed limits are real, and what would fix the others. | current |
