@@ -6,12 +6,12 @@
 
 **Cause.** `faulthandler` has one registration for each signal. The program's took the bytes that wake [the client's thread](../last-events-at-sigterm.md), and kept the client's alarm as the handler to chain to.
 
-**Fix.** After chaining, `faulthandler` sets its handler anew. The client adds `SA_RESTART` to it, and takes the loss of that flag, together with a running alarm, for the signal. The program gets its dump, sends its events, and ends by `SIGTERM`.
+**The attempt.** After chaining, `faulthandler` sets its handler anew. The client adds `SA_RESTART` to it, and takes the loss of that flag, together with a running alarm, for the signal. The program gets its dump, sends its events, and ends by `SIGTERM`.
 
 **Weighed on paper.** A finalizer on the client's file would see the takeover and could restore the default, but the last events would be lost. Relaying the dump through the socket would lose it in a stuck program, where it is wanted. The alarm alone can be the program's own.
 
-**Cost.** The thread looks ten times a second.
+**Why it was undone.** A tester of it saw a program killed that got no signal. A new registration or `siginterrupt` also clears the flag, and the alarm was the program's own. That is worse than an end that comes 15 s late.
 
-**Still open.** `faulthandler.unregister(SIGTERM)` leaves the bare alarm as the handler, which erases no flag. No fix was tried.
+**Still open.** So is the same delay after `faulthandler.unregister(SIGTERM)`. A program that also cancels alarms outlives the signal.
 
-**Tests.** The two cases that dump a stack in `test_sigterm_waits_for_the_events_and_then_ends_a_process_that`, and `test_a_program_that_uses_faulthandler_is_not_ended_unasked`.
+**Tests.** `test_sigterm_ends_a_program_that_gives_it_to_faulthandler` is expected to fail. `test_a_program_that_uses_faulthandler_is_not_ended_unasked` has the cases that the attempt broke.

@@ -122,13 +122,6 @@ TERMINATED = {
         signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
         pay(); signal.raise_signal(signal.SIGTERM)
     time.sleep(99)""",
-    "dumps its stack first": """
-    import faulthandler
-    pay(); faulthandler.register(signal.SIGTERM, sys.stdout, chain=True)
-    signal.raise_signal(signal.SIGTERM); time.sleep(99)""",
-    "dumps its stack and ends meanwhile": """
-    import faulthandler
-    pay(); faulthandler.register(signal.SIGTERM, sys.stdout, chain=True); signal.raise_signal(signal.SIGTERM)""",
     "gets it as the guard is first set": """
     import faulthandler; register = faulthandler.register
     threading.settrace(lambda *_: sys.settrace(None) or time.sleep(0.2))  # the client's threads are slow to start
@@ -167,6 +160,8 @@ def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(cluster, tmp_
         "register(15, 1, chain=True); signal.alarm(15)",
         "register(15, 1); signal.alarm(15); signal.raise_signal(15)",
         "unregister(15); register(15, 1, chain=True)",
+        "unregister(15); register(15, 1, chain=True); signal.alarm(10)",
+        "signal.siginterrupt(15, True); signal.alarm(10)",
     ],
 )
 def test_a_program_that_uses_faulthandler_is_not_ended_unasked(cluster, tmp_path, key, steps):

@@ -4,9 +4,6 @@ No handler in Python is involved, so the program still sees the default, and its
 `faulthandler` catches the signal and writes to a socket, which wakes a thread. It then calls the handler before it,
 which is C's `alarm`. That takes the signal's number for seconds, and so ends a process in which no thread can run.
 The bytes stay in the socket as the record of the signal, which the program can't erase as it can the alarm.
-
-A program's own `faulthandler.register` takes those bytes to its file. If it chains, the signal leaves two other traces:
-the alarm runs, and `faulthandler` has set its handler anew, without a flag that we had added.
 """
 
 import contextlib
@@ -34,8 +31,6 @@ _ALARM = ctypes.cast(ctypes.pythonapi.alarm, ctypes.c_void_p).value
 _PASS_SENDER = socket.SO_PASSCRED
 """Tells our signal from that of a child that was forked in C. Where it is lacking, the signal is left alone."""
 _LOOKS, _LOOK_SECONDS = 1000, 0.001
-_CHAIN_LOOK_MS = 100
-_SA_RESTART, _SA_NODEFER = 0x10000000, 0x40000000
 
 
 class _Action(ctypes.Structure):
@@ -56,8 +51,7 @@ class Sigterm:
         self._sockets: tuple[socket.socket, ...] = ()
         self._handler: int | None = None
         self._action = _Action()
-        self._is_held = self._is_flagged = False
-        self._chained_in = 0
+        self._is_held = False
 
     def stand_by(self) -> None:
         """Does nothing if the signal is handled or ignored, which for the first process is the default."""
@@ -82,10 +76,9 @@ class Sigterm:
                 partial(faulthandler.unregister, _TERM),
                 partial(_set_handler, _ALARM),
                 register,
-                partial(signal.siginterrupt, _TERM, False),  # adds SA_RESTART
                 partial(_sigaction, None, ctypes.byref(self._action)),
             ):
-                self._handler, self._is_flagged = self._action.handler, True
+                self._handler = self._action.handler
 
     def _reinstall(self, register: Callable[[], object]) -> bool:
         """Takes one system call, so no thread can lose a signal. Returns False if the program has unregistered it."""
@@ -93,42 +86,23 @@ class Sigterm:
         if any(results):  # only a new registration sets a handler, and that one does not lead to the alarm
             _set_handler(None)
             return False
-        self._is_flagged |= bool(results)
         return True
 
     def _listen(self, heard: socket.socket) -> None:
         with contextlib.suppress(OSError):
-            while ringer := self._await_ringer(heard):
+            while ringer := _first_ringer(heard):
                 if ringer == os.getpid():
                     self._leave()
                     time.sleep(_LOOK_SECONDS)
                 else:
                     heard.recv(1)
 
-    def _await_ringer(self, heard: socket.socket) -> int:
-        while not _poll(heard, _CHAIN_LOOK_MS):
-            if self._has_chained():
-                return os.getpid()
-        return _first_ringer(heard)
-
-    def _has_chained(self) -> bool:
-        """Whether the signal has passed through `faulthandler` to the alarm, wherever the bytes went."""
-        action = _Action()
-        _sigaction(None, ctypes.byref(action))
-        is_renewed = action.handler == self._handler and action.flags & (_SA_RESTART | _SA_NODEFER) == _SA_NODEFER
-        if self._is_flagged and is_renewed:
-            if 0 < signal.getitimer(signal.ITIMER_REAL)[0] <= _TERM:
-                self._chained_in = os.getpid()
-            self._is_flagged = False
-        return self._chained_in == os.getpid()
-
     def stand_down(self) -> None:
         """Restores the default, and obeys any signal that has come."""
-        has_chained = self._has_chained()
         if self._handler:  # as in `stand_by`, with no bytecode between the check and the change; False is the default
             is_replaced = map(partial(operator.ne, self._handler), map(operator.call, [_get_handler]))
             list(map(_set_handler, filter(operator.not_, is_replaced)))
-        if has_chained or (self._sockets and _has_rung(self._sockets[0])):
+        if self._sockets and _has_rung(self._sockets[0]):
             _obey()
 
     def before_fork(self) -> None:
@@ -173,13 +147,9 @@ def _has_rung(heard: socket.socket) -> bool:
 
 
 def _is_readable(end: socket.socket) -> bool:
-    return any(events & select.POLLIN for _, events in _poll(end, 0))
-
-
-def _poll(end: socket.socket, milliseconds: int) -> list[tuple[int, int]]:
     poll = select.poll()
     poll.register(end, select.POLLIN)
-    return poll.poll(milliseconds)
+    return any(events & select.POLLIN for _, events in poll.poll(0))
 
 
 def _obey() -> None:
