@@ -17,6 +17,10 @@
 | Telling the nodes that we dial too | An upgrade that is rehearsed on a backup would end the live cluster. For the same reason nobody is told within 3 s of a link's closing, which makes its peer dial again. |
 | A problem in `rove status` | The violations would still pass. |
 
-**Cost.** A finalized node reads a caller's preamble before it writes its own, which adds half a round trip to a connection. A backup can't be restored with the old binary while a finalized node runs at one of its addresses. Old machines that can reach no new one still go on alone, as after any recover.
+**Cost.** A finalized node reads a caller's preamble before it writes its own, which adds half a round trip to a connection. A backup can't be restored with the old binary while a finalized cluster runs at its addresses.
+
+**What the fix broke.** A tester restored four machines with the old binary, and then booted the fifth as it was. That stale node ended all four within 1.5 s. So only a process that a leader has admitted now dismisses others (`TestOnlyAnAdmittedNodeDismissesOthers`). Asking that it hear a leader was tried first, and failed the test below, whose old machines were most of the voters.
+
+**Still open.** If every node that the old machines knew has been replaced, they call nobody, and go on alone (`TestAnOlderNodeThatIsOnlyCalledIsDismissed`).
 
 **Tests.** `TestLostMachinesThatMissedTheFinalizingFormNoSecondCluster`, with the released binary and with an imitation of the next, and `TestAnOlderCallerIsDismissedUnlessItsLinkHasJustBeenClosed`.

@@ -13,13 +13,13 @@ func (n *node) useFormat(format uint64) {
 	n.peers.UseFormat(format)
 }
 
-// dismissal is that of transport.Config.
+// dismissal is that of transport.Config. A process that no leader has admitted gives none, since it may be the stale one.
 func (n *node) dismissal() []byte {
-	id := n.introduction().Cluster
-	if id == 0 {
+	view := n.standing.Load().View
+	if view == nil {
 		return nil
 	}
-	return append([]byte{peerproto.Control}, control.Dismissal(id, n.cfg.Advertise)...)
+	return append([]byte{peerproto.Control}, control.Dismissal(view.Cluster, n.cfg.Advertise)...)
 }
 
 // FinalizeUpgrade implements httpapi.Backend.

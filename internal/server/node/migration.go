@@ -56,16 +56,14 @@ func newMigration() *migration {
 	return &migration{words: make(chan chan<- error), over: make(chan struct{}), met: map[string]meeting{}}
 }
 
-func (n *node) introduce() []byte { return protostruct.Append(nil, n.introduction()) }
-
-func (n *node) introduction() introduction {
+func (n *node) introduce() []byte {
 	m := n.migration
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if view := n.standing.Load().View; view != nil {
 		m.self.Cluster = view.Cluster
 	}
-	return m.self
+	return protostruct.Append(nil, m.self)
 }
 
 func (m *migration) greeted(g transport.Greeting) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestAFinalizedUpgradeShutsOutOnlyTheOlderRelease(t *testing.T) {
@@ -55,4 +56,25 @@ func TestAnOlderCallerIsDismissedUnlessItsLinkHasJustBeenClosed(t *testing.T) {
 	if isDismissed() {
 		t.Error("it was dismissed for dialling again")
 	}
+}
+
+func TestAnOlderNodeThatIsOnlyCalledIsDismissed(t *testing.T) {
+	n := start(t, Config{Format: cluster.Format, Dismissal: func() []byte { return []byte("upgrade") }})
+	old, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer old.Close()
+	go n.Probe(t.Context(), old.Addr().String())
+	conn, err := old.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprintf(conn, "%s%c\x00", magic, cluster.OldestFormat)
+	_ = writeHello(conn, hello{incarnation: 1, addr: old.Addr().String()}) // it may have been refused already
+	if got, _ := io.ReadAll(conn); !strings.HasSuffix(string(got), "upgrade") {
+		err = fmt.Errorf("it is told only %q", got)
+	}
+	known.Bug(t, err, "it is told only")
 }
