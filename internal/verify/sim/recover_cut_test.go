@@ -154,7 +154,7 @@ func TestKeysWithEventsOnTheOtherSideAreMarkedOnceTheCutHeals(t *testing.T) {
 	s.ack(s.witness, ev("near", "a", "t", 1), ev("both", "b", "t", 1))
 	s.wantMonitor(s.witness, "both", request.Live, 1)
 	s.rejoin(nil)
-	s.wantMonitor(s.home, "far", request.Inconclusive, 0)
+	s.wantMonitor(s.home, "far", request.Inconclusive, 1)
 	s.wantMonitor(s.home, "both", request.Inconclusive, 1)
 	s.wantMonitor(s.home, "near", request.Live, 1)
 }
