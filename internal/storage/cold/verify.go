@@ -28,6 +28,11 @@ func (c *Tables) verify(v *version) error {
 			return err
 		}
 	}
+	if noNote == nil { // this comes first, since the background may write a new one
+		if err := c.options.FS.Remove(c.path(damagedName)); err != nil {
+			return err
+		}
+	}
 	c.workers.Go(func() {
 		work := c.pacer.begin()
 		goOn := func() bool {
@@ -44,8 +49,5 @@ func (c *Tables) verify(v *version) error {
 			c.release(v)
 		}
 	})
-	if noNote != nil {
-		return nil
-	}
-	return c.options.FS.Remove(c.path(damagedName))
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,6 +51,31 @@ func TestDamageAnywhereFailsTheDiskAndTheNextStartAndGivesNoWrongRow(t *testing.
 	}
 	c = must(Open(tiny(fs)))
 	check(errors.Join(m.compare(c, r), c.Close()))
+}
+
+type slowRemoval struct{ vfs.FS }
+
+func (fs slowRemoval) Remove(name string) error {
+	time.Sleep(200 * time.Millisecond)
+	return fs.FS.Remove(name)
+}
+
+func TestAStartRemovesNoNewNoteOfDamage(t *testing.T) {
+	fs := vfs.NewMem()
+	c := must(Open(tiny(fs)))
+	b := c.Begin()
+	model{}.change(b, rand.New(rand.NewPCG(1, 1)), allSpaces()...)
+	check(errors.Join(b.Commit(), c.Close(), c.writeFile(damagedName, MergeCategory, []byte("mended"))))
+	for table := range c.current.Load().tables {
+		flip(fs, c.path(table.name()), 0)
+	}
+	o, failed := tiny(fs), make(chan error, 1)
+	o.FS, o.checkedAtOnce, o.Failed = slowRemoval{fs}, 1, func(err error) { failed <- err }
+	c = must(Open(o))
+	t.Log(<-failed, c.Close())
+	if _, err := Open(o); err == nil {
+		t.Error("the next start has forgotten the damage")
+	}
 }
 
 func TestAStartReadsLittleOfLargeTables(t *testing.T) {
