@@ -73,13 +73,14 @@ def test_an_emit_does_not_wait_where_uwsgi_allows_no_thread(run):
 
 @known_bug("it has outlived the signal")
 @pytest.mark.parametrize("run", ["fork"], indirect=True)
-@pytest.mark.parametrize("call", ["unregister(15)", "register(15, sys.stdout, chain=True)"])
-def test_sigterm_ends_a_program_that_gives_it_to_faulthandler(run, call):
+@pytest.mark.parametrize("call", ["unregister(15)", "register(15, sys.stdout, all_threads=False, chain=True)"])
+def test_sigterm_ends_a_program_that_gives_it_to_faulthandler(run, key, call):
     run(f"""
-    if os.fork(): sys.exit(None if os.wait()[1] else "it has outlived the signal")
+    if os.fork(): sys.exit(None if os.wait()[1] == signal.SIGTERM else "it has outlived the signal")
     import faulthandler
-    pay(""), faulthandler.{call}, signal.raise_signal(signal.SIGTERM)
+    pay(""), faulthandler.{call}, signal.raise_signal(signal.SIGTERM), time.sleep(1)
     """)
+    assert monitor(key).get("events") == 1
 
 
 @known_bug("it has outlived the signal")
