@@ -25,3 +25,6 @@ With a real cluster behind TLS, on a loaded machine, an exit with one event took
 
 **Cost.** Events that were on their way are sent a second time. Under `--permission` with no `--allow-worker` the last events are lost, with a warning and no farewell, where `beforeExit` would have sent them.
 The 10 s no longer include a dial that is under way, so an exit with unreachable nodes took 11.5 s, against 10.2 s.
+
+**With no thread.** The exit now writes what is left to the open stream, which needs no callback. With a real cluster, 10 of 10 such programs delivered all, against none before. They still warn, since they can't read an answer.
+With no stream open, 0 of 10 did, and that stays open. Node.js has no blocking call to resolve a name or to shake hands.

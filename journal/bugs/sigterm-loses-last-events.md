@@ -6,7 +6,7 @@
 
 **Cause.** No code ran at the signal. The hang can be made at will by a signal that does not wake the worker's wait for its next task.
 
-**Fix.** See [the decision](../last-events-at-sigterm.md). Go is not fixed. A pool's worker with a handler now wakes four times a second while it is idle.
+**Fix.** See [the decision](../last-events-at-sigterm.md). Go is not fixed, and Node.js only while a stream with no TLS is open. A pool's worker with a handler now wakes four times a second while it is idle.
 
 **Cost.** See the same page.
 

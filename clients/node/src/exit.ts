@@ -1,5 +1,6 @@
 import { performance } from "node:perf_hooks";
 import { getEnvironmentData, isMainThread, setEnvironmentData } from "node:worker_threads";
+import { enlistMainThread } from "./main-thread.js";
 
 /** How long a process waits for its last events if it has run out of work, and if it was told to exit or has failed. */
 const [PATIENT_MS, HURRIED_MS] = [10_000, 2000];
@@ -14,8 +15,12 @@ export interface Leaver {
 const UNSENT_KEY = "rove: the items that worker threads have yet to send";
 /** One count for a thread and all that it starts from now on. */
 export const UNSENT_BY_THREADS = (getEnvironmentData(UNSENT_KEY) ??
+  enlistMainThread(UNSENT_KEY, PATIENT_MS, HURRIED_MS) ??
   new Int32Array(new SharedArrayBuffer(4))) as Int32Array;
 setEnvironmentData(UNSENT_KEY, UNSENT_BY_THREADS);
+
+const { permission } = process as { permission?: { has(scope: string): boolean } };
+export const HAS_NO_THREADS = permission?.has("worker") === false;
 
 const leavers = new Set<Leaver>();
 const hooks = [] as (() => void)[];
@@ -24,7 +29,7 @@ let [hasLeft, unflushed] = [false, false];
 
 // Nothing is done before "exit" if that can be helped, since keeping the event loop alive runs the program's own listeners again.
 process.once("beforeExit", () => (ranDry = true));
-if ((process as { permission?: { has(scope: string): boolean } }).permission?.has("worker") === false) {
+if (HAS_NO_THREADS) {
   let leftMs = PATIENT_MS;
   process.on("beforeExit", async () => {
     await Promise.resolve(); // the program's own listeners may emit

@@ -25,7 +25,10 @@ export interface Options {
   token?: string;
   /** For https URLs, such as `{ ca }`. */
   tls?: SecureContextOptions;
-  /** How long the first event of a batch waits for others, unless one can decide a verdict. Default: 1. */
+  /**
+   * How long the first event of a batch waits for others, unless one can decide a verdict. A signal with no listener
+   * loses those that wait. Default: 0, with which `emit` itself writes to an open stream.
+   */
   lingerMs?: number;
   /** Bounds the memory of unanswered events. Past it, new events are dropped. Default: 32 MiB. */
   bufferBytes?: number;
@@ -92,7 +95,7 @@ export function complete(options: Options): Settings {
     baggageHosts: (options.baggageHosts ?? listIn("ROVE_BAGGAGE_HOSTS")).map(parseHost),
     uninstrumented: options.uninstrumented ?? listIn("ROVE_UNINSTRUMENTED"),
     tls: options.tls ?? {},
-    lingerMs: number("lingerMs", 1, 0),
+    lingerMs: number("lingerMs", 0, 0),
     bufferBytes: number("bufferBytes", 32 << 20),
     dropBytes: number("dropBytes", 8 << 20),
     window: number("window", 16 << 10),

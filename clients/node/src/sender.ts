@@ -2,6 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "./connection.js";
 import { deliver } from "./courier.js";
 import { Escort } from "./escort.js";
+import { HAS_NO_THREADS } from "./exit.js";
 import { AnswerTimes } from "./lateness.js";
 import { CLOSED, type Ledger } from "./ledger.js";
 import { ANSWER_LIMIT_MS, Link, MIN_TIMEOUT_MS, SILENT } from "./link.js";
@@ -51,9 +52,12 @@ export class Sender {
     this.send();
   }
 
-  /** An event that can decide a verdict goes when the running code yields, but only once in a linger. */
+  /**
+   * What is written to a socket outlives a process that a signal ends. With a linger, an event that can decide a
+   * verdict goes when the running code yields, but only once in that time.
+   */
   sendSoon(type: string): void {
-    if (this.#escort) this.send();
+    if (this.#escort || (this.#link && this.settings.lingerMs === 0)) this.send();
     else if (this.#link?.decides(type) && performance.now() >= this.#nextRush) {
       this.#nextRush = performance.now() + this.settings.lingerMs;
       queueMicrotask(() => this.send());
@@ -101,6 +105,7 @@ export class Sender {
   leave(deadline: number, done: () => boolean): void {
     const link = this.#link;
     this.#escort?.recall();
+    if (HAS_NO_THREADS) this.#relief?.send(); // which is the only way out, though no answer will be read
     this.#relief?.close();
     link?.putBack();
     [this.#link, this.#relief] = [undefined, undefined];

@@ -272,6 +272,16 @@ for (const [name, work] of Object.entries(signalled)) {
   });
 }
 
+test("SIGTERM with no listener loses no event of a program whose stream is open", async (t) => {
+  const node = await FakeNode.start(t);
+  const arrived = new Set<string>();
+  node.policy = (event) => (arrived.add(event.type).size === 1 ? Result.acked : undefined);
+  const work = `emit("paid"); await rove.flush(); emit("packed"); emit("released"); process.kill(process.pid);`;
+  await assert.rejects(runAndEnd(work, [node.url]), { signal: "SIGTERM" });
+  await eventually(() => node.abandoned > 0);
+  assert.deepEqual([...arrived], ["paid", "packed", "released"]);
+});
+
 test("SIGTERM is left to a program that listens for it", async (t) => {
   const node = await FakeNode.start(t);
   const stop = `() => setTimeout(() => [emit("released"), process.exit()], 50)`;
@@ -297,6 +307,13 @@ test("known bug: process.exit() loses the events of a program that may start no 
   const node = await FakeNode.start(t);
   assert.match(await runAndEnd(`emit("paid"); process.exit();`, [node.url], "", NO_THREADS), /unsent/);
   assert.deepEqual(typesAt(node), [], "the known bug no longer shows");
+});
+
+test("process.exit() sends the events of a program that may start no thread on its open stream", async (t) => {
+  const node = await FakeNode.start(t);
+  await runAndEnd(`emit("paid"); await rove.flush(); emit("released"); process.exit();`, [node.url], "", NO_THREADS);
+  await eventually(() => node.abandoned > 0);
+  assert.deepEqual(typesAt(node), ["paid", "released"]);
 });
 
 test("a program that may start no thread loses no event", async (t) => {
@@ -350,9 +367,25 @@ test("the events of a worker thread that was terminated are reported", async (t)
   assert.match(await runAndEnd(work, [node.url]), /1 of worker threads/);
 });
 
-test("known bug: a main thread that has not imported the package ends with no word of a worker's events", async (t) => {
+test("a main thread that has not imported the package reports a worker's unsent events", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = () => undefined;
   const stderr = await runAndEnd("", [node.url], `${workerThat("await rove.flush();", node.url)} process.exit();`);
+  assert.match(stderr, /unsent: 1 of worker threads/);
+});
+
+test("a main thread that has not imported the package waits for a worker that blocks", async (t) => {
+  const node = await FakeNode.start(t);
+  const start = workerThat("Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);", node.url);
+  const args = ["--input-type=module", "--eval", `${start} worker.unref();`];
+  assert.equal((await promisify(execFile)(process.execPath, args)).stderr, "");
+  assert.deepEqual(typesAt(node), ["paid"]);
+});
+
+test("known bug: a worker that may not use the inspector can't have the main thread report its events", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  const program = `${workerThat("await rove.flush();", node.url)} process.exit();`;
+  const stderr = await runAndEnd("", [node.url], program, [...NO_THREADS, "--allow-worker"]);
   assert.doesNotMatch(stderr, /unsent/, "the known bug no longer shows");
 });
