@@ -15,3 +15,7 @@
 **Still open.** So is the same delay after `faulthandler.unregister(SIGTERM)`. A program that also cancels alarms outlives the signal.
 
 **Tests.** `test_sigterm_ends_a_program_that_gives_it_to_faulthandler` is expected to fail. `test_a_program_that_uses_faulthandler_is_not_ended_unasked` has the cases that the attempt broke.
+
+**Why that test once passed.** It took any status but 0 for the signal's. `signal.raise_signal` releases the interpreter's lock, so the dump of all threads reads frames that are changing, and CPython can crash.
+Of 3,000 runs, one ended by `SIGSEGV`, and none did with `all_threads=False`. With no rove and three busy threads, 72 of 3,000 did, and none when the signal was raised under the lock.
+The test now raises it in that way, with and without `all_threads` and a sleep. Only status 0 counts as the known bug.

@@ -13,6 +13,6 @@ In a thread that has yet to run Python, `faulthandler` writes no byte. So the cl
 
 **Why the earlier fix stays.** Undoing it would make `Pool.terminate` prompt in an outage, and for a task that is stuck in C. But it would again lose events unmarked, even those of tasks that had ended, and that is worse than a wait.
 
-**What remains.** Another thread of the program can still take a signal during the first setting, which a process does once. So can one that runs no Python, while the client starts a thread. Then only the alarm ends the process, or for an instant nothing does. No run has shown that.
+**What remains.** Another thread of the program can still take a signal during the first setting, which a process does once. So can one that runs no Python, while the client starts a thread. Then only the alarm ends the process, or for an instant nothing does. `test_sigterm_ends_a_program_although_a_thread_with_no_python_takes_it` shows such a thread, and is expected to fail.
 
 **Test.** The two cases about the guard in `test_sigterm_waits_for_the_events_and_then_ends_a_process_that`, and `test_a_thread_of_the_client_is_born_with_sigterm_blocked`.

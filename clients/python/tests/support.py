@@ -12,10 +12,15 @@ import wsgiref.simple_server
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pytest
 import requests
 
 PROJECT = Path(__file__).parent.parent
 PATIENCE = 60
+
+
+def known_bug(wrong):
+    return pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match=wrong), reason="a known issue")
 
 
 def until(done):

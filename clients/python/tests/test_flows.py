@@ -4,14 +4,17 @@ import asyncio
 import contextlib
 import datetime
 import decimal
+import random
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
 import rove
 from rove._attrs import to_json
-from support import events, outcome
+from rove._flow import ABANDONED, current_flow
+from support import events, known_bug, outcome
 
 
 def pay(bank, *keys, **options):
@@ -199,9 +202,6 @@ def test_no_level_of_deep_flows_misses_an_event_unawares(bank, key):
     descend(0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.RaisesExc(AssertionError, match="'satisfied' == "), reason="a known issue"
-)
 @pytest.mark.parametrize("nested", [False, True])
 def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested):
     async def pages():
@@ -222,6 +222,64 @@ def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested
         token = bank.export()
     asyncio.run(consume())
     assert outcome(key) == "inconclusive"
+
+
+def test_no_later_work_is_in_the_flow_of_an_abandoned_generator(depot):
+    abandoned, seen, cleanups = set(), set(), []
+
+    async def pages():
+        with depot.flow(""):
+            abandoned.add(flow := current_flow())
+            try:
+                yield
+            finally:
+                cleanups.append(current_flow() is flow)
+
+    async def lines():
+        async for page in pages():
+            yield page
+
+    async def look():
+        seen.add(current_flow())
+
+    async def abandon(generator):
+        outside = current_flow()
+        async for _ in generator():
+            assert current_flow() in abandoned
+            break
+        assert current_flow() is outside
+
+    async def in_block():
+        with depot.flow(""):
+            await abandon(pages)
+
+    async def consume():
+        steps = [partial(abandon, pages), partial(abandon, lines), in_block, lambda: asyncio.create_task(look())]
+        for step in random.Random(0).choices(steps, k=2000):
+            await step()
+            await look()
+            assert len(ABANDONED.get()) < 100
+
+    asyncio.run(consume())
+    assert seen == {None}
+    assert cleanups == [True] * len(abandoned)
+
+
+def test_a_loop_keeps_its_generators_flow_after_another_reader_has_ended(depot):
+    async def pages():
+        with depot.flow(""):
+            yield
+            yield current_flow()
+
+    async def first(source):
+        yield await anext(source)
+
+    async def consume():
+        source = pages()
+        [_ async for _ in first(source)]
+        return [flow is current_flow() is not None async for flow in source]
+
+    assert asyncio.run(consume()) == [True]
 
 
 def test_work_that_began_under_an_abandoned_generator_keeps_its_flow(bank, depot, key):
@@ -285,3 +343,25 @@ def test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended(bank, d
 
     asyncio.run(consume())
     assert outcome(key) == "satisfied"
+
+
+@pytest.mark.parametrize("nested", [False, pytest.param(True, marks=known_bug("'satisfied' == "))])
+def test_a_block_does_not_follow_that_of_an_abandoned_generator(bank, depot, key, nested):
+    async def pages():
+        with depot.flow(token):
+            yield
+
+    async def lines():
+        async for page in pages():
+            yield page
+
+    async def consume():
+        with depot.flow(""):
+            async for _ in lines() if nested else pages():
+                break
+            with depot.flow(""):
+                depot.emit("parcel", key, "released")
+
+    token = pay(bank, key)
+    asyncio.run(consume())
+    assert outcome(key) == "violated"

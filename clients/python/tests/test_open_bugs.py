@@ -2,12 +2,8 @@
 
 import pytest
 
-from support import monitor
+from support import known_bug, monitor
 from test_pools import run as run
-
-
-def known_bug(wrong):
-    return pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match=wrong), reason="a known issue")
 
 
 @known_bug("'satisfied'")
@@ -73,12 +69,19 @@ def test_an_emit_does_not_wait_where_uwsgi_allows_no_thread(run):
 
 @known_bug("it has outlived the signal")
 @pytest.mark.parametrize("run", ["fork"], indirect=True)
-@pytest.mark.parametrize("call", ["unregister(15)", "register(15, sys.stdout, all_threads=False, chain=True)"])
-def test_sigterm_ends_a_program_that_gives_it_to_faulthandler(run, key, call):
+@pytest.mark.parametrize("then", ["", "time.sleep(1)"])
+@pytest.mark.parametrize(
+    "call",
+    ["unregister(15)", "register(15, sys.stdout, chain=True)", "register(15, 1, all_threads=False, chain=True)"],
+)
+def test_sigterm_ends_a_program_that_gives_it_to_faulthandler(run, key, call, then):
+    """The signal is raised under the interpreter's lock, since CPython can crash in a dump of threads that run."""
     run(f"""
-    if os.fork(): sys.exit(None if os.wait()[1] == signal.SIGTERM else "it has outlived the signal")
+    if os.fork():
+        status = os.wait()[1]
+        sys.exit(None if status == signal.SIGTERM else str(status or "it has outlived the signal"))
     import faulthandler
-    pay(""), faulthandler.{call}, signal.raise_signal(signal.SIGTERM), time.sleep(1)
+    pay(""), faulthandler.{call}, ctypes.pythonapi["raise"](15), {then}
     """)
     assert monitor(key).get("events") == 1
 
@@ -98,4 +101,14 @@ def test_sigterm_soon_ends_a_task_that_is_stuck_in_c_with_an_unsent_event(run):
         outlived = worker.is_alive()
         worker.kill()
     if outlived: sys.exit("it has outlived the signal")
+    """)
+
+
+@known_bug("it has outlived the signal")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_sigterm_ends_a_program_although_a_thread_with_no_python_takes_it(run):
+    run("""
+    if os.fork(): sys.exit(None if os.wait()[1] == signal.SIGTERM else "it has outlived the signal")
+    c, thread = ctypes.CDLL(None), ctypes.c_void_p()
+    pay(""), c.pthread_create(ctypes.byref(thread), None, c["raise"], 15), c.pthread_join(thread, None)
     """)
