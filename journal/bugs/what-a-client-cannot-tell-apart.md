@@ -15,7 +15,22 @@ Testers of the clients found some of these, and the clients' authors the others.
 | A damaged token or a failed poll with no flow makes later forks unsure. | The fork goes on from that call. | It begins other work. | Both contexts are empty. [Dropping the doubt](failed-poll-leaves-forks-unsure.md) gave a false violation. |
 | Drops count twice after a change of node. | The first node counted them, and its answer was lost. | The count never arrived. | All that the client and the second node see, while the first is cut off. |
 
-The first row is about the nodes. [A handler in the library](../last-events-at-sigterm.md) fails in Go and Node.js for other reasons. A second process that shares the buffer could send it, and has not been tried.
+The first row is about the nodes. [A handler in the library](../last-events-at-sigterm.md) fails in Go and Node.js for other reasons. So does a second process, in a container.
+
+### Attempts at tasks that nobody waits for
+
+Each task got a flow of its own, which its submitter joins on reading the future. In a second form, the submitter is unsure of the task's keys until then. Python ran each program 20 times with a real cluster, and Java ran FlowTest.
+
+| program | now | joined on reading | unsure until then |
+|---|---|---|---|
+| A race with a task that is never read, in both | It passes. | It shows. | Unsure. |
+| `result()` or `wait` in Python, and `get()` in Java | Right. | Right. | Right. |
+| Python waits on a queue | Right. | Falsely violated. | Inconclusive. |
+| Python truly violates a rule, and reads a task on that key afterwards | Violated. | Violated. | Inconclusive. |
+| Java waits by `CompletableFuture.join` or a latch | Right. | The edge is lost unmarked. | Unsure. |
+
+Running Java's continuations in no flow took them out of the completing flow. But it made an ordinary chain unsure, and with a second client the chain lost its edge unmarked.
+Each form trades the hidden race for false violations or for doubt in ordinary use, so none was kept.
 
 ## Fixes that do more harm
 
