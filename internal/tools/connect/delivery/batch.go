@@ -17,6 +17,11 @@ const (
 
 // Batch is some events whose source wants to know when all are acknowledged.
 type Batch struct {
+	// Track, unless it is 0, is shared by batches whose source counts one as done only once all earlier ones are.
+	// Their events may wait for rules on disk, and only the first such batch then stays open.
+	Track uint64
+	// holds are the batches that stay open until this one is done.
+	holds []*Batch
 	// items is let go once a sender holds them, so that an event that waits keeps no other's memory.
 	items       []*item
 	bytes, left int
@@ -83,6 +88,15 @@ func (b *Batch) Add(e *event.Event, inOrder bool) {
 		it.lane = HashKey(e)
 	}
 	b.items, b.bytes = append(b.items, it), b.bytes+it.size()
+}
+
+func (b *Batch) finishOne() {
+	if b.left--; b.left == 0 {
+		close(b.done)
+		for _, held := range b.holds {
+			held.finishOne()
+		}
+	}
 }
 
 // Full reports whether the batch should be sent.

@@ -60,6 +60,9 @@ type Writer interface {
 
 // Sender is the Sink that sends each event again and again, to one node after another, until it is acknowledged.
 type Sender struct {
+	// SpoolDir is where events wait for rules.
+	SpoolDir string
+
 	cluster  apiclient.Config
 	nodes    *nodestream.Nodes
 	log      *slog.Logger
@@ -76,6 +79,9 @@ type Sender struct {
 	ready, resting []*item
 	lanes          map[uint64]*item // the last of each
 	held, open     load
+	heldOf         map[string]int // bytes, by entity
+	sidings        map[string]*siding
+	diverted       int // events
 	frames         []byte
 	unanswered     []clientproto.Question // of this stream, since the last tick
 
@@ -98,6 +104,7 @@ func NewSender(cluster apiclient.Config, log *slog.Logger, counters *Counters) (
 		return nil, err
 	}
 	s := &Sender{cluster: cluster, nodes: nodes, api: api, log: log, counters: counters, sealer: sealer, greeted: make(chan struct{}), batches: make(chan *Batch), lanes: map[uint64]*item{}}
+	s.heldOf, s.sidings = map[string]int{}, map[string]*siding{}
 	s.failures.Interval, s.refusals.Interval, s.conflicts.Interval = WarnInterval, WarnInterval, WarnInterval
 	return s, errors.Join(badNodes, badSecret)
 }
@@ -133,6 +140,7 @@ func (s *Sender) run(ctx context.Context, writer Writer) error {
 	tick := time.NewTicker(retryInterval)
 	defer tick.Stop()
 	defer s.api.Close()
+	defer s.closeSidings()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.keepAnnounced(ctx)
@@ -192,7 +200,7 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 	}
 	for ticks := 0; err == nil; {
 		batches := s.batches
-		if s.held.bytes >= heldBytes {
+		if !s.hasRoom() {
 			batches = nil
 		}
 		s.frames = s.frames[:0]
@@ -218,11 +226,15 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 				claimed = nil
 			}
 			claimed = s.claim(writer, claimed)
+			s.flushSidings()
 			err = stream.CheckProgress()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		s.counters.held.Set(float64(s.held.events))
+		if err == nil {
+			err = s.drainSidings()
+		}
+		s.counters.held.Set(float64(s.held.events + s.diverted))
 		if s.frameReady(stream); err == nil && len(s.frames) > 0 {
 			err = stream.Write(s.frames)
 		}
@@ -237,15 +249,26 @@ func (s *Sender) hold(b *Batch) {
 	items := b.items
 	b.items = nil
 	for _, it := range items {
-		s.held.add(it, 1)
-		if last := s.lanes[it.lane]; last != nil {
-			last.next = it
+		if d := s.sidings[it.Entity]; d != nil {
+			d.divert(it)
+			s.diverted++
 		} else {
-			s.ready = append(s.ready, it)
+			s.enqueue(it)
 		}
-		if it.lane != 0 {
-			s.lanes[it.lane] = it
-		}
+	}
+	s.flushSidings()
+}
+
+func (s *Sender) enqueue(it *item) {
+	s.held.add(it, 1)
+	s.heldOf[it.Entity] += it.size()
+	if last := s.lanes[it.lane]; last != nil {
+		last.next = it
+	} else {
+		s.ready = append(s.ready, it)
+	}
+	if it.lane != 0 {
+		s.lanes[it.lane] = it
 	}
 }
 
@@ -267,6 +290,9 @@ func (s *Sender) frameReady(stream *nodestream.Stream[*item]) {
 
 func (s *Sender) settle(a nodestream.Answer[*item]) {
 	s.open.add(a.Item, -1)
+	if a.Result != clientproto.Retry {
+		s.noteRules(a.Item, a.Result == clientproto.Refused)
+	}
 	switch a.Result {
 	case clientproto.Refused: // the event itself is valid, so its entity has no rules yet
 		s.refusals.Do(func() { s.log.Warn("events wait, since the cluster refuses them", "cause", a.Cause) })
@@ -286,15 +312,14 @@ func (s *Sender) settle(a nodestream.Answer[*item]) {
 
 func (s *Sender) release(it *item) {
 	s.held.add(it, -1)
+	s.heldOf[it.Entity] -= it.size()
 	s.counters.events.Inc()
 	if it.next != nil {
 		s.ready, it.next = append(s.ready, it.next), nil
 	} else if it.lane != 0 {
 		delete(s.lanes, it.lane)
 	}
-	if it.batch.left--; it.batch.left == 0 {
-		close(it.batch.done)
-	}
+	it.batch.finishOne()
 }
 
 func (s *Sender) claim(writer Writer, claimed []string) []string {

@@ -22,10 +22,12 @@ type partition struct {
 	broke func(offset int64, cause string, lost int64)
 
 	// Only the goroutine that reads uses these.
-	next    int64  // the offset that should come next
-	process string // the sources of its events, without the offset
-	markers markers
-	era     uint64 // differs for each spell, and after each break
+	next     int64  // the offset that should come next
+	process  string // the sources of its events, without the offset
+	markers  markers
+	era      uint64 // differs for each spell, and after each break
+	track    uint64 // of its batches
+	recalled bool   // the starts that earlier spells saw
 
 	// Only a commit uses these. They are what the cluster has, and the metadata that the brokers have.
 	stored    cluster.Cursor
@@ -44,7 +46,7 @@ type mark struct {
 }
 
 func newPartition(log partitionLog, broke func(offset int64, cause string, lost int64)) *partition {
-	return &partition{log: log, now: time.Now, broke: broke, era: rand.Uint64()}
+	return &partition{log: log, now: time.Now, broke: broke, era: rand.Uint64(), track: rand.Uint64() | 1}
 }
 
 // reach goes on to an offset, in a log that starts at another. If whole is set, each that it skips must be an aborted record's.
@@ -78,7 +80,7 @@ func (p *partition) noteBreak(cause string, lost int64) {
 	p.broke(p.next, cause, lost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.BrokeAt, p.HealedAt, p.era = p.now().Unix(), nil, rand.Uint64()
+	p.BrokeAt, p.HealedAt, p.Unbroken, p.era = p.now().Unix(), nil, new(p.next), rand.Uint64()
 }
 
 func (p *partition) outlived(at time.Time, keyLife time.Duration) bool {

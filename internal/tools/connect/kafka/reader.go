@@ -229,6 +229,9 @@ func (r *reader) take(ctx context.Context, fetches kgo.Fetches, partitions map[i
 // send needs a partition that stands, so any record that comes again is one that it has sent.
 func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *partition) error {
 	p.process = processOf(r.logOf(r.shape), fetched.Partition)
+	if err := r.persist(ctx, func() error { return r.translator.recallStarts(ctx, p) }); err != nil {
+		return err
+	}
 	var deciding []*kgo.Record
 	if err := r.persist(ctx, func() (err error) {
 		deciding, err = p.markers.deciding(ctx, p.log, fetched.Records)
@@ -263,6 +266,7 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 			}
 		}
 		if batch.Full() || i == len(fetched.Records)-1 {
+			batch.Track = p.track
 			p.sent(batch.Done(), record)
 			if err := r.out.Send(ctx, batch); err != nil {
 				return err

@@ -1,0 +1,69 @@
+package connect_test
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/localtest"
+)
+
+func TestNoAmountOfEventsWithNoRulesStopsASource(t *testing.T) {
+	t.Parallel()
+	const keys, steps = 50, 10
+	cluster, kafka := localtest.Start(t, "{entity: gift, rules: [{name: none, never: sent}]}"), connecttest.StartKafka(t, 2)
+	producer, want := kafka.Client(), map[string]string{}
+	for i := range keys * steps {
+		produce(t, producer, kgo.KeyStringRecord(fmt.Sprint(i%keys), fmt.Sprintf(`{"id":"%d","n":%d,"note":"%200000s"}`, i%keys, i/keys+1, "")))
+		want[fmt.Sprint("gift", i%keys)] = "violated"
+	}
+	mapping := strings.Replace(stepsOf(kafka, "order: log"), "{n: value.n}", "value", 1)
+	connecttest.Start(t, mapping+`    - {match: value.n == 10, entity: gift, key: '"gift" + value.id', type: '"sent"'}`, cluster.URLs()...)
+	wantOutcomes(t, cluster, want)
+	if kafka.Committed(0) > 0 || kafka.Committed(1) > 0 {
+		t.Error("an offset has passed events that wait")
+	}
+
+	_, err := cluster.Nodes[0].Client().PutRules(t.Context(), []byte(countingRules))
+	check(t, err)
+	for key := range keys {
+		produce(t, producer, step(fmt.Sprint(key), steps+1))
+		want[fmt.Sprint(key)] = strings.Repeat("satisfied ", steps) + "satisfied"
+	}
+	kafka.AwaitCommitted()
+	wantOutcomes(t, cluster, want)
+}
+
+func TestAConnectorGoesOnReadingWithNoLeader(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 1)
+	producer := kafka.Client()
+	produce(t, producer, step("P", 1))
+	c := connecttest.Start(t, stepsOf(kafka, "order: log"), cluster.Nodes[0].URL)
+	kafka.AwaitCommitted()
+	for _, node := range cluster.Nodes[1:] {
+		check(t, node.Signal(syscall.SIGSTOP))
+		t.Cleanup(func() { check(t, node.Signal(syscall.SIGCONT)) })
+	}
+	produce(t, producer, step("P", 2))
+	await(t, "the record to be read", func() bool { return c.Metric("records_total") == 2 })
+}
+
+func TestAKeyStaysWholeThroughARebalance(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 1)
+	for _, records := range [][]*kgo.Record{
+		{step("old", 1), kgo.StringRecord("a break"), step("whole", 1), step("skips", 1)},
+		{step("old", 2), step("whole", 2), step("skips", 3)},
+	} {
+		produce(t, kafka.Client(), records...)
+		c := connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
+		kafka.AwaitCommitted()
+		c.Stop()
+	}
+	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied", "whole": "satisfied satisfied", "skips": "satisfied violated"})
+}
