@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // DiskNeed says why a node's disk may not be thrown away. Every tool and message that lets one go asks this.
 type DiskNeed struct {
@@ -42,10 +45,23 @@ func (v *View) DiskNeeds() map[NodeID]DiskNeed {
 }
 
 // failedAfterReset reports whether a node has gone down while it may have been handing over what a reset went on without.
-func (v *View) failedAfterReset(n *Node) bool {
-	return n.State == Down && slices.ContainsFunc(v.Shards, func(s Shard) bool {
-		return s.Resets > 0 && n.GoneAt > s.ResetAt && n.GoneAt-s.ResetAt < v.Memory()
-	})
+func (v *View) failedAfterReset(n *Node) bool { return n.State == Down && v.followsReset(n.GoneAt) }
+
+func (v *View) followsReset(at time.Duration) bool {
+	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return s.Resets > 0 && at > s.ResetAt && at-s.ResetAt < v.Memory() })
+}
+
+// Finalize gives a draft its CommonFormat. Each holder that may have strays which were not noted then has some, until it says otherwise.
+func (v *View) Finalize(now time.Duration) {
+	format := v.CommonFormat()
+	if v.Format < FifthFormat && format >= FifthFormat {
+		needs, lately := v.DiskNeeds(), v.followsReset(now)
+		for i := range v.Nodes {
+			n := &v.Nodes[i]
+			n.Strays = needs[n.ID].Strays || lately && n.Holds && n.State != Left && n.GoneAt == 0 // it may have only just died
+		}
+	}
+	v.Format = format
 }
 
 func (v *View) expectedHolders() (holders int) {

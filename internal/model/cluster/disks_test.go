@@ -1,11 +1,8 @@
 package cluster
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestFormat4KeepsTheDiskOfAHolderThatFailsAfterAReset(t *testing.T) {
@@ -22,13 +19,21 @@ func TestFormat4KeepsTheDiskOfAHolderThatFailsAfterAReset(t *testing.T) {
 func TestFinalizingKeepsTheDiskOfAHolderThatFailedAfterAReset(t *testing.T) {
 	v := &View{Shards: []Shard{{Resets: 1, ResetAt: time.Minute}}}
 	v.Format, v.Timeouts.RetainIdle = FifthFormat-1, time.Hour
-	v.Nodes = []Node{{ID: 1, Holds: true, State: Down, Removed: true, GoneAt: 2 * time.Minute}}
+	v.Nodes = []Node{
+		{ID: 1, Holds: true, State: Down, Removed: true, GoneAt: 2 * time.Minute},
+		{ID: 2, Holds: true, State: Up, Format: FifthFormat},
+		{ID: 3, Holds: true, State: Down, Removed: true, GoneAt: time.Second},
+		{ID: 4, Holds: true, State: Left, GoneAt: 2 * time.Minute},
+	}
 	if !v.DiskNeeds()[1].Any() {
 		t.Fatal("format 4 lets the disk go")
 	}
-	var broken error
-	if v.Format = FifthFormat; !v.DiskNeeds()[1].Any() {
-		broken = errors.New("the disk is let go")
+	if v.Finalize(3 * time.Minute); v.Format != FifthFormat {
+		t.Fatalf("the format is %d", v.Format)
 	}
-	known.Bug(t, broken, "disk is let go")
+	for id, need := range v.DiskNeeds() {
+		if need.Any() != (id <= 2) {
+			t.Errorf("node %d has the need %+v", id, need)
+		}
+	}
 }

@@ -224,7 +224,7 @@ func (l *leader) onStatus(s status) {
 	p.answered, p.deadline, p.silent, p.leaving = sent, 0, false, s.Leaving
 	p.thirds, p.refused = 0, false
 	l.changed = l.changed || p.restarting != s.Restarting || n.Holds && (s.Usage.Room(n.Room) != n.Room || s.Usage.Outgrown != p.usage.Outgrown)
-	l.changed = l.changed || p.strays.Sure != s.Strays.Sure
+	l.changed = l.changed || p.strays.Sure != s.Strays.Sure || n.Strays && s.Strays.Shards == 0
 	p.usage, p.strays = s.Usage, s.Strays
 	p.restarting, p.waits, p.copyTime, p.patience = s.Restarting, s.Waits, s.Node.CopyTime, min(s.Patience, mostPatience)
 	p.pingAt = sent + beat

@@ -249,7 +249,7 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 	case opMovedSeen:
 		s.Seen = nil
 	case opFinalize:
-		s.Format = s.CommonFormat()
+		s.Finalize(now)
 	case opRemove:
 		remove(&s.View, r.Incarnation)
 	case opStopMarking:

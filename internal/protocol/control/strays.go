@@ -38,9 +38,9 @@ func (c *Control) straysStall() bool {
 	return c.strays.Stalled && c.now-c.follower.leaveAt > leaveLeaderless
 }
 
-// noteStrays puts in a draft what a node has last said for sure, so that it outlasts the node's process.
+// noteStrays puts in a draft what a node has last said for sure, so that it outlasts the node's process. Release 4e200e32 says nothing.
 func noteStrays(v *cluster.View, n *cluster.Node, p *peer) {
-	if v.Format >= cluster.FifthFormat && p.answered != 0 && (p.strays.Sure || p.strays.Shards == 0) {
+	if min(v.Format, n.Format) >= cluster.FifthFormat && p.answered != 0 && (p.strays.Sure || p.strays.Shards == 0) {
 		n.Strays = p.strays.Shards > 0
 	}
 }

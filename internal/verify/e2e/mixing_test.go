@@ -184,3 +184,28 @@ func TestLostMachinesThatMissedTheFinalizingFormNoSecondCluster(t *testing.T) {
 	}
 	u.wantFormat(format + 1)
 }
+
+func TestFinalizingKeepsOnlyTheDiskOfAnOlderNodeThatDiedAfterAReset(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("it needs -released-binary")
+	}
+	u, _, next, format := startMixing(t)
+	u.run(0, dutyRules, "rules", "put", "-")
+	u.run(0, "", "recover", "--restored", "--yes")
+	u.roll(next, u.Nodes[:4]...)
+	dead := u.Nodes[4]
+	dead.Kill()
+	u.eventually("its shards are copied", func() bool {
+		state, err := u.Nodes[0].Client().Cluster(u.Context())
+		n := u.describe(u.Nodes[0], dead)
+		return err == nil && state.UnderReplicated == 0 && n.State == "down" && !n.Awaited
+	})
+	u.run(0, "", "upgrade", "finalize")
+	u.wantFormatAt(format+1, u.Nodes[:4])
+	for _, n := range u.Nodes[:4] {
+		u.eventually(n.Name+" has no strays", func() bool { return !u.describe(u.Nodes[0], n).Strays })
+	}
+	if n := u.describe(u.Nodes[0], dead); !n.Strays || !n.DiskNeeded {
+		t.Errorf("the disk is let go: %+v", n)
+	}
+}
