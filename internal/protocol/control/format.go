@@ -2,11 +2,8 @@ package control
 
 import (
 	"fmt"
-	"math"
 
-	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/protocol/control/state"
 )
 
 // FinalizeUpgrade makes the newest format that every working or awaited node supports the active one. When done is called, View has it.
@@ -38,15 +35,4 @@ func checkFormat(v *cluster.View) error {
 		return newerFormatError(v.Format)
 	}
 	return nil
-}
-
-// Dismissal returns the message at which a cluster's node of the release before ends, and asks to be upgraded. No other may get it.
-// It has the smallest state that passes on to checkFormat. It names no index, so that no history is compared and no empty node joins.
-func Dismissal(id uint64, from string) []byte {
-	whole := state.Delta{
-		To: math.MaxUint64, Cluster: id, ShardCount: 1, Nodes: []cluster.Node{{ID: 1}}, Voters: []state.Voter{{ID: 1, Node: 1}},
-		Settings: &cluster.Settings{Format: cluster.Format},
-	}
-	body := protostruct.Append(nil, changeList{Changes: []state.Change{whole.Encode()}})
-	return seal(cluster.OldestFormat, &message{Kind: kindChanges, Cluster: id, From: from, Body: body})
 }

@@ -1,9 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"context"
 
-	"rove.example/rove/internal/protocol/control"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -13,13 +13,19 @@ func (n *node) useFormat(format uint64) {
 	n.peers.UseFormat(format)
 }
 
-// dismissal is that of transport.Config. A process that no leader has admitted gives none, since it may be the stale one.
-func (n *node) dismissal() []byte {
-	view := n.standing.Load().View
-	if view == nil {
+// answerOlder is that of transport.Config.
+func (n *node) answerOlder(ctx context.Context, frame []byte, called bool) []byte {
+	msg, isControl := bytes.CutPrefix(frame, []byte{peerproto.Control})
+	if frame != nil && !isControl {
 		return nil
 	}
-	return append([]byte{peerproto.Control}, control.Dismissal(view.Cluster, n.cfg.Advertise)...)
+	answer, _ := call(ctx, n, func(done func([]byte, error)) {
+		n.core.Enter().Control().AnswerOlder(msg, called, func(answer []byte) { done(answer, nil) })
+	})
+	if answer == nil {
+		return nil
+	}
+	return append([]byte{peerproto.Control}, answer...)
 }
 
 // FinalizeUpgrade implements httpapi.Backend.

@@ -65,12 +65,15 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		return nil, err
 	}
 	keys := t.keys.Load()
-	var dismissal []byte
-	if dialled == "" {
-		dismissal = t.dismissal()
+	own, dismisses := t.formats(), t.dismisses()
+	if dialled == dismissName {
+		own.oldest = cluster.OldestFormat
 	}
-	theirs, err := exchangePreambles(s, t.formats(), keys != nil, dismissal != nil)
+	theirs, err := exchangePreambles(s, own, keys != nil, dismisses && dialled == "")
 	if err != nil {
+		if dismisses && theirs.newest == cluster.OldestFormat && dialled != "" && makesLink(dialled) {
+			_ = t.greet(t.ctx, conn.RemoteAddr().String(), dismissName) // which ends in the same refusal
+		}
 		return nil, err
 	}
 	var stream net.Conn = s
@@ -94,14 +97,14 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		// A dial to a free port of this machine can be given that very port as its own.
 		return nil, errors.New("the connection met itself")
 	}
-	if err := t.formats().check(theirs); err != nil && dismissal != nil {
-		t.dismiss(stream, l.remote.addr, dismissal)
+	if err := t.formats().check(theirs); err != nil && dismisses {
+		t.dismiss(stream, l.remote.addr, !l.outbound)
 		return nil, err
 	}
 	if t.config.Greeted != nil && l.remote.incarnation != t.incarnation {
 		t.config.Greeted(Greeting{l.remote.addr, theirs.newest, l.remote.about})
 	}
-	if dialled == probeName || l.remote.dialled == probeName {
+	if !makesLink(dialled) || !makesLink(l.remote.dialled) {
 		return nil, io.EOF
 	}
 	l.since, l.remote.formats = time.Now(), theirs
@@ -111,13 +114,20 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 
 // Probe shakes hands with any node at addr, for what Config.Greeted, Mismatch and Refuses learn from that.
 func (t *Transport) Probe(ctx context.Context, addr string) {
-	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
-	if err == nil {
-		_, err = t.handshake(conn, probeName)
-	}
-	if isRefusal(err) {
+	if err := t.greet(ctx, addr, probeName); isRefusal(err) {
 		t.noteRefusal(addr, err)
 	}
+}
+
+func makesLink(dialled string) bool { return dialled != probeName && dialled != dismissName }
+
+// greet shakes hands under a name that makes no link.
+func (t *Transport) greet(ctx context.Context, addr, name string) error {
+	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		_, err = t.handshake(conn, name)
+	}
+	return err
 }
 
 // exchangePreambles lets the release before go on to its hello if that is to be dismissed.

@@ -63,8 +63,9 @@ type Config struct {
 	Unreachable func(addr string)
 	// Format is that of the node's disk: see UseFormat.
 	Format uint64
-	// Dismissal, if set, returns a frame for callers that UseFormat has shut out, or nil.
-	Dismissal func() []byte
+	// AnswerOlder, if set, gets nil and then each frame of a peer that UseFormat has shut out, and returns a frame for it or nil.
+	// called means that the peer has dialled.
+	AnswerOlder func(ctx context.Context, frame []byte, called bool) []byte
 	// About, if set, returns a few bytes that each handshake tells the other end, which gives them to its Greeted.
 	About   func() []byte
 	Greeted func(Greeting)

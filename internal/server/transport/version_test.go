@@ -1,15 +1,16 @@
 package transport
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAFinalizedUpgradeShutsOutOnlyTheOlderRelease(t *testing.T) {
@@ -37,7 +38,7 @@ func TestAFinalizedUpgradeShutsOutOnlyTheOlderRelease(t *testing.T) {
 }
 
 func TestAnOlderCallerIsDismissedUnlessItsLinkHasJustBeenClosed(t *testing.T) {
-	n, old := start(t, Config{Format: cluster.Format, Dismissal: func() []byte { return []byte("upgrade") }}), start(t, Config{})
+	n, old := start(t, Config{Format: cluster.Format, AnswerOlder: sayUpgrade}), start(t, Config{})
 	isDismissed := func() bool {
 		conn, err := net.Dial("tcp", n.Addr())
 		if err != nil {
@@ -58,23 +59,30 @@ func TestAnOlderCallerIsDismissedUnlessItsLinkHasJustBeenClosed(t *testing.T) {
 	}
 }
 
+func sayUpgrade(context.Context, []byte, bool) []byte { return []byte("upgrade") }
+
 func TestAnOlderNodeThatIsOnlyCalledIsDismissed(t *testing.T) {
-	n := start(t, Config{Format: cluster.Format, Dismissal: func() []byte { return []byte("upgrade") }})
+	n := start(t, Config{Format: cluster.Format, AnswerOlder: sayUpgrade})
 	old, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer old.Close()
-	go n.Probe(t.Context(), old.Addr().String())
-	conn, err := old.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	fmt.Fprintf(conn, "%s%c\x00", magic, cluster.OldestFormat)
-	_ = writeHello(conn, hello{incarnation: 1, addr: old.Addr().String()}) // it may have been refused already
-	if got, _ := io.ReadAll(conn); !strings.HasSuffix(string(got), "upgrade") {
-		err = fmt.Errorf("it is told only %q", got)
-	}
-	known.Bug(t, err, "it is told only")
+	var told atomic.Bool
+	go func() {
+		for conn, err := old.Accept(); err == nil; conn, err = old.Accept() {
+			go func() {
+				defer conn.Close()
+				fmt.Fprintf(conn, "%s%c\x00", magic, cluster.OldestFormat)
+				_ = writeHello(conn, hello{incarnation: 1, addr: old.Addr().String()}) // it may have been refused already
+				if got, _ := io.ReadAll(conn); strings.HasSuffix(string(got), "upgrade") && got[len(magic)] == version {
+					told.Store(true)
+				}
+			}()
+		}
+	}()
+	eventually(t, "it is told to upgrade", func() bool {
+		n.Send(old.Addr().String(), []byte("anything"))
+		return told.Load()
+	})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"testing"
 
 	"rove.example/rove/internal/base/protostruct"
@@ -9,7 +10,7 @@ import (
 )
 
 func TestADismissalIsAValidStateThatTheOlderReleaseOpens(t *testing.T) {
-	sealed := Dismissal(7, "here")
+	sealed := (&Control{cluster: 7}).dismissal()
 	m, err := openMessage(sealed)
 	if err != nil || sealed[0] != cluster.OldestFormat || m.Cluster != 7 || m.Index != 0 || m.Kind != kindChanges {
 		t.Fatalf("got %+v in format %d: %v", m, sealed[0], err)
@@ -19,3 +20,21 @@ func TestADismissalIsAValidStateThatTheOlderReleaseOpens(t *testing.T) {
 		t.Errorf("got %+v: %v", s, err)
 	}
 }
+
+// MessageOf returns a message from a line that is so related to this node's.
+func (c *Control) MessageOf(side string) []byte {
+	m := c.newMessage(kindStatus, nil)
+	switch side {
+	case "earlier":
+		m.Line = line{}
+	case "later":
+		m.Line = line{Restore: 1, Declared: m.Line.Declared + 1}
+	case "marked":
+		m.Line.Apart = true
+	case "foreign":
+		m.Cluster++
+	}
+	return seal(cluster.OldestFormat, &m)
+}
+
+func (c *Control) IsDismissal(msg []byte) bool { return bytes.Equal(msg, c.dismissal()) }

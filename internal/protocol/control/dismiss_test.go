@@ -1,0 +1,36 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyTheSideThatIsToGoOnDismissesOlderNodes(t *testing.T) {
+	for _, fate := range []string{"living", "restarted", "thawed"} {
+		for _, side := range []string{"same", "earlier", "later", "marked", "foreign"} {
+			for _, called := range []bool{false, true} {
+				w := running(t, 1, 3, 4)
+				n := w.nodes[0]
+				if err := w.await(func(done func(error)) { n.DeclareRestore(0, done) }); err != nil {
+					t.Fatal(err)
+				}
+				w.settle()
+				if fate != "living" {
+					n.paused = true
+					kill(w.nodes[1:]...)
+					w.run(5 * time.Second)
+					n.resume()
+				}
+				if fate == "restarted" {
+					n.start()
+				}
+				dismissed := false
+				n.AnswerOlder(n.MessageOf(side), called, func(answer []byte) { dismissed = n.IsDismissal(answer) })
+				w.run(10 * time.Second)
+				if want := side == "same" || called && side != "foreign" && (side == "earlier" || fate == "living"); dismissed != want {
+					t.Errorf("a %s node dismisses one of the %s line: %v. That has called: %v", fate, side, dismissed, called)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/tools/local"
+)
+
+// finalizeAfterABackup upgrades a cluster. putBack then kills some nodes, and gives them the old binary and their disks from before.
+func finalizeAfterABackup(t *testing.T) (u *upgrade, putBack func(...*local.Node)) {
+	u, this, next, format := startMixing(t)
+	u.run(0, dutyRules, "rules", "put", "-")
+	u.restartWith(next)
+	disks := t.TempDir()
+	for _, n := range u.Nodes {
+		u.must(os.CopyFS(filepath.Join(disks, n.Name), os.DirFS(n.Dir)))
+	}
+	u.restartWith(next, u.Nodes...)
+	u.must(u.WaitHealthy(u.Context()))
+	u.run(0, "", "upgrade", "finalize")
+	u.wantFormat(format + 1)
+	return u, func(nodes ...*local.Node) {
+		u.install(this)
+		for _, n := range nodes {
+			n.Kill()
+			u.must(os.RemoveAll(n.Dir))
+			u.must(os.CopyFS(n.Dir, os.DirFS(filepath.Join(disks, n.Name))))
+		}
+	}
+}
+
+func TestAFinalizedNodeWithNoLeaderEndsLostMachines(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	survivor, lost := u.Nodes[0], u.Nodes[1:]
+	for _, n := range u.Nodes {
+		n.Kill()
+	}
+	u.must(survivor.Start())
+	putBack(lost...)
+	for _, n := range lost {
+		u.must(n.Start())
+	}
+	for _, n := range lost {
+		u.eventually(n.Name+" ends", func() bool { return !n.Running() })
+		u.contains(n.LogTail(), "upgrade it")
+	}
+	if !survivor.Running() {
+		t.Errorf("the finalized node has ended: %s", survivor.LogTail())
+	}
+}
+
+func TestAFinalizedNodeThatThawsEndsNoRestoredNode(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	restored, stale := u.Nodes[:4], u.Nodes[4]
+	u.must(stale.Signal(syscall.SIGSTOP))
+	putBack(restored...)
+	for _, n := range restored {
+		u.must(os.WriteFile(filepath.Join(n.Dir, "RESTORED"), nil, 0o600))
+		u.must(n.Start())
+	}
+	awaitReady := func() {
+		for _, n := range restored {
+			u.eventually(n.Name+" is ready", func() bool { return !n.Running() || n.Client().Ready(u.Context()) == nil })
+			if !n.Running() {
+				t.Fatalf("%s has ended: %s", n.Name, n.LogTail())
+			}
+		}
+	}
+	awaitReady()
+	u.must(stale.Signal(syscall.SIGCONT))
+	time.Sleep(4 * time.Second) // each side dials the other several times
+	awaitReady()
+	stale.Kill()
+}
