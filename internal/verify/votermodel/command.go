@@ -37,6 +37,8 @@ var verbs = map[string]func(w *World, c command, nodes search.Set){
 
 	"leave": onEach(func(p *process) { p.leaving = !p.ended }),
 	"kill":  onEach(func(p *process) { p.ended = true }),
+	// Node n stops as planned, with the nodes as its witnesses.
+	"witness": func(w *World, c command, nodes search.Set) { w.processes[c.N-1].stopBefore(nodes) },
 	// An old disk is as at its last backup. The group bears only one that is old or empty, so a run must have no more.
 	"backup":        onEach(func(p *process) { p.backup = p.disk }),
 	"restart":       onRestart(func(m *machine) image { return m.disk }),

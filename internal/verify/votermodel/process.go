@@ -27,6 +27,8 @@ type image struct {
 	log     consensus.Log
 	logID   uint64
 	lineage []uint64
+	// stoppedAsPlanned is the last incarnation that did so before witnesses.
+	stoppedAsPlanned uint64
 }
 
 // process is one run of a node. It does with its voter what package control does.
@@ -40,6 +42,8 @@ type process struct {
 	commits        [][2]*state.State // from and to; they are checked afterwards, since the group recovers from panics
 	unsaved        bool
 	ended, leaving bool
+	vouchesFor     uint64 // an incarnation
+	vouched        bool
 }
 
 func (p *process) node() cluster.Node {
@@ -89,7 +93,7 @@ func (p *process) ownLog() consensus.Log {
 }
 
 func (p *process) save() {
-	p.disk, p.unsaved = image{p.state, p.ownLog(), p.logID, p.lineage}, false
+	p.disk, p.unsaved = image{p.state, p.ownLog(), p.logID, p.lineage, p.stoppedAsPlanned}, false
 	p.disk.log.Entries = slices.Clone(p.disk.log.Entries)
 }
 
@@ -139,8 +143,9 @@ func (p *process) rejoin() bool {
 		return false
 	}
 	var disks []consensus.Disk
+	vouched := p.isVouchedFor(nodes)
 	for _, other := range nodes {
-		disks = append(disks, consensus.Disk{Log: other.ownLog(), Lineage: other.lineage, Live: other.group != nil, Leads: other.leads()})
+		disks = append(disks, consensus.Disk{Log: other.ownLog(), Lineage: other.lineage, Live: other.group != nil || other == p && vouched, Leads: other.leads()})
 	}
 	log := consensus.Newest(id, p.state.Mark, disks)
 	certainty, _ := roster.Weigh(roster.StatesAlong(p.state, log), func(name string) (d consensus.Disk, logID uint64, answered bool) {
