@@ -45,4 +45,11 @@ For the first we also weighed measuring each side from the start of its branch. 
 ## A planned restart beside a silent voter
 
 A voter could tell the others where its log ends before it stops, and they could vouch for its disk. On paper that loses a commit with one old disk: the next process commits with one of them, its disk goes back, and the other still vouches.
-A single witness that vouches once would be safe among three, but it may be the one that falls silent. Nothing was built, and `TestAPlannedRestartGoesOnBesideAVoterThatFallsSilent` is expected to fail.
+We then built witnesses that vouch once into the model of the voters (`TestOneWitnessMayFallSilentAndTwoLoseACommit`). Node 2 of three restarts.
+
+| witnesses | what the search found |
+|---|---|
+| node 1, or node 3 | No commit is lost in 1,920 and 2,878 states. The next process can't vote without the witness's answer, which uses its word up. But nothing is committed if the witness is the silent one. |
+| both | Node 2 starts on the word of node 1, and commits with it. It then goes back to the disk of its stop, starts on the word of node 3, and commits another entry after the same state. |
+
+So one witness is safe, and helps only if the other voter is the one that fails. [No design helps in both cases](limits-of-any-such-system.md#voters). The product has no witness, and `TestAPlannedRestartGoesOnBesideAVoterThatFallsSilent` is expected to fail.

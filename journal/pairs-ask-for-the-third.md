@@ -36,3 +36,8 @@ If a third is heard and no leader can be elected, a pair takes events but answer
 A node that is new, or has an empty disk, delays its pair's verdicts by up to 420 ms once. Each of a few holders sends ten beats a second to each that is down, and a pair up to 20.
 
 Both allowances are gone from the check. The planted bug is `pair-ignores-the-third`.
+
+## A third that no leader can admit
+
+`TestThreeHoldersPublishAgainWhileThereIsNoLeader` is expected to fail. We tried having a third that has heard no leader for 5 s say that it can't take a seat. The hang ended, but the pair then published 300 verdicts on two disks beside it, so that was undone.
+A fix must let a process with no view store copies, and a later election must find them although no view names that process. That was not built.

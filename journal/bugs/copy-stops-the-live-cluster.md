@@ -16,3 +16,6 @@ Wrong answers are worse than a stop, so the rule became narrower. `TestARestoreT
 In the other, a live node has had no leader for 5 s, and sees what it would after a restore onto new machines. At `bb9736ec` such a node stopped at once.
 
 **Test.** `TestACopyAtAnAddressThatTheLiveClusterKnowsStopsNobody`, with a planted bug that takes the fix out.
+
+**A later attempt** no longer took a copy at a dead node's address for proof of a restore. `TestACopyAtItsDeadOriginalsAddressStopsNobody` then held, and so did the guard above.
+But a real restore that can reach one machine of five gives every node the same disk and the same messages, and its four originals went on beside the restored cluster. So no fix is possible. `TestARestoreThatKeptOneMachineStopsTheOtherOriginals` now has that run.

@@ -14,13 +14,26 @@
 |---|---|
 | Sending the real state | The old release rejects values that it does not know, and asks for the rules' texts before it looks at the format. |
 | Refusing and accepting in turns | Several callers share an address, and one could take every turn. |
-| Telling the nodes that we dial too | An upgrade that is rehearsed on a backup would end the live cluster. For the same reason nobody is told within 3 s of a link's closing, which makes its peer dial again. |
+| Telling every node that we dial too | An upgrade that is rehearsed on a backup would end the live cluster. For the same reason nobody is told within 3 s of a link's closing, which makes its peer dial again. |
 | A problem in `rove status` | The violations would still pass. |
 
 **Cost.** A finalized node reads a caller's preamble before it writes its own, which adds half a round trip to a connection. A backup can't be restored with the old binary while a finalized cluster runs at its addresses.
 
-**What the fix broke.** A tester restored four machines with the old binary, and then booted the fifth as it was. That stale node ended all four within 1.5 s. So only a process that a leader has admitted now dismisses others (`TestOnlyAnAdmittedNodeDismissesOthers`). Asking that it hear a leader was tried first, and failed the test below, whose old machines were most of the voters.
+**What the fix broke.** A tester restored four machines with the old binary, and then booted the fifth as it was. That stale node ended all four within 1.5 s. Asking that it hear a leader failed the first test below, whose old machines were most of the voters.
+So we let only an admitted process dismiss others. A tester of the fixes broke that both ways. A finalized node that had restarted with no leader let lost machines form a second cluster, and one that was frozen during a restore still ended all the restored nodes.
 
-**Still open.** If every node that the old machines knew has been replaced, they call nobody, and go on alone (`TestAnOlderNodeThatIsOnlyCalledIsDismissed`).
+**The invariant.** A node ends another only if its own side is to go on, by the order that holds between any two [lines](../the-later-restore-goes-on.md). Our mistake had been to look only at the finalized node, which has no quorum in either case.
+The cases differ in the old node's control messages, which name its last restore. So the finalized node now reads those first.
 
-**Tests.** `TestLostMachinesThatMissedTheFinalizingFormNoSecondCluster`, with the released binary and with an imitation of the next, and `TestAnOlderCallerIsDismissedUnlessItsLinkHasJustBeenClosed`.
+| the old node has | it is ended |
+|---|---|
+| the same restores | Always, even if it is only dialled. A second connection then asks it for its state. |
+| only earlier ones | If it has called. Otherwise this node may be a copy that is being tried out. |
+| a later one, or a disk that is marked as restored | If it has called, and a majority confirms this node's leader after its message. |
+
+**What can't be told apart.** Lost machines that return, and machines that are put back from a backup with no `RESTORED` file, start from the same bytes. Both are ended, since to go on would pass violations with no mark.
+For the same reason, a copy with the live key that nobody has marked ends the live nodes, if it is finalized out of their reach and then reaches them. If neither side dials the other, the old machines see only a power cut, and go on.
+
+**Not reproduced.** In one of the tester's runs the finalized node died too. The tests would fail if it did, and it has not.
+
+**Tests.** `TestLostMachinesThatMissedTheFinalizingFormNoSecondCluster` and the three in `e2e/dismissal_test.go` run with the released binary and with an imitation of the next. `TestOnlyTheSideThatIsToGoOnDismissesOlderNodes` has the whole table.

@@ -14,3 +14,5 @@ A tester of the change showed the opposite. The survivor booted from a copy of t
 **No fix is possible once it has ended.** In one run the survivor restarts on its own disk. In another, the group has grown with machines that are now silent, and the survivor starts from a copy of its earlier disk. It has the same disk in both, and hears the same from empty newcomers and from its old fellows. The first needs it to lead, and in the second that loses acknowledged rules. The command has by then failed with "not finished", and the status asks for it again.
 
 **Tests.** `TestRecoverRepeatsItsWordOnlyForALoneVoterThatRestarts`. `TestALoneSurvivorLeadsAgainAfterARestart` is expected to fail. `TestALoneSurvivorsOldDiskDoesNotOverruleTheGroupThatGrewFromIt` guards against that attempt.
+
+**A second attempt** let a lone voter on its own disk lead at once and with no new era, so that a group which had grown from it would not be outranked. The hang ended, but the guard failed, since the old disk gave an index that the group had used to another view.

@@ -8,7 +8,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 )
 
-// dismissName is dialled for a handshake with the release before, which makes no link.
+// dismissName is dialled for a handshake with the release before, of which this end makes no link.
 const dismissName = "/dismiss"
 
 // dismisses reports whether nodes of the release before are heard out, or merely refused.

@@ -104,7 +104,7 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 	if t.config.Greeted != nil && l.remote.incarnation != t.incarnation {
 		t.config.Greeted(Greeting{l.remote.addr, theirs.newest, l.remote.about})
 	}
-	if !makesLink(dialled) || !makesLink(l.remote.dialled) {
+	if !makesLink(dialled) || l.remote.dialled == probeName { // the next release dismisses this one over a link
 		return nil, io.EOF
 	}
 	l.since, l.remote.formats = time.Now(), theirs

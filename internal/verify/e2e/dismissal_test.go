@@ -14,6 +14,7 @@ import (
 func finalizeAfterABackup(t *testing.T) (u *upgrade, putBack func(...*local.Node)) {
 	u, this, next, format := startMixing(t)
 	u.run(0, dutyRules, "rules", "put", "-")
+	u.next = next
 	u.restartWith(next)
 	disks := t.TempDir()
 	for _, n := range u.Nodes {
@@ -35,11 +36,11 @@ func finalizeAfterABackup(t *testing.T) (u *upgrade, putBack func(...*local.Node
 
 func TestAFinalizedNodeWithNoLeaderEndsLostMachines(t *testing.T) {
 	u, putBack := finalizeAfterABackup(t)
-	survivor, lost := u.Nodes[0], u.Nodes[1:]
-	for _, n := range u.Nodes {
-		n.Kill()
-	}
-	u.must(survivor.Start())
+	u.restartWith(u.next, u.Nodes[0])
+	u.wantDismissed(putBack, u.Nodes[1:])
+}
+
+func (u *upgrade) wantDismissed(putBack func(...*local.Node), lost []*local.Node) {
 	putBack(lost...)
 	for _, n := range lost {
 		u.must(n.Start())
@@ -47,9 +48,7 @@ func TestAFinalizedNodeWithNoLeaderEndsLostMachines(t *testing.T) {
 	for _, n := range lost {
 		u.eventually(n.Name+" ends", func() bool { return !n.Running() })
 		u.contains(n.LogTail(), "upgrade it")
-	}
-	if !survivor.Running() {
-		t.Errorf("the finalized node has ended: %s", survivor.LogTail())
+		n.Kill() // so that its end does not count as a crash
 	}
 }
 
@@ -75,4 +74,14 @@ func TestAFinalizedNodeThatThawsEndsNoRestoredNode(t *testing.T) {
 	time.Sleep(4 * time.Second) // each side dials the other several times
 	awaitReady()
 	stale.Kill()
+}
+
+// The backup lacks the newcomer, so none of the lost machines calls it.
+func TestAFinalizedNodeEndsLostMachinesThatItCalls(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	lost := u.Nodes[:5]
+	newcomer, err := u.Add(u.Context())
+	u.must(err)
+	u.restartWith(u.next, newcomer)
+	u.wantDismissed(putBack, lost)
 }
