@@ -8,7 +8,10 @@
 A machine that returns with a view from a gap reports how long that view remembered a key. The marking lasts that long, and begins again if it had lapsed, but not if an operator had stopped it.
 If the cluster went on from a view of an earlier release, the lost rules may have had any `within`, so the marking then lasts until it is stopped.
 
-**What no fix can do.** The disks of a backup show nothing of later rules. The promises now say so.
+**The rest (J8).** The disks of a backup show nothing of later rules, and we took that for a limit. But the cluster knows that it may have lost rules, and to go on marking is right whatever they were.
+So from format 5 on, the marking after a restore, or after a recover without most voters, lasts until `rove recover --stop-marking`. A machine that returns does not end it, since it need not have the last view.
+The cost is that an operator who forgets the command has marks for good, where they ended after 60 days by default.
+`TestNewKeysAreMarkedForAsLongAsLostRulesKeptAKey` failed before. Six tests of the marking that ends by itself began with a restore or such a recover. They now clear the view's flag first, and assert what they did.
 
 **Cost.** One compilation of each version, once after an upgrade. Format 3 has five more fields.
 

@@ -77,6 +77,7 @@ type Control struct {
 	lineage     lineage
 	fatal       error
 	secret      string // see OfferContextSecret
+	signing     string // see OfferCursorSecret
 
 	started, now, ticked time.Duration // process time
 	offset               time.Duration // cluster time minus process time

@@ -41,6 +41,24 @@ func (c *Control) noteMissed(old, next *state.State) {
 		"shards", len(c.missed.Shards), "rules_version_here", len(old.Rules), "rules_version", len(next.Rules))
 }
 
+// WentBack takes evidence that disks were put back before shards left the history with this number. Those shards are reset.
+func (c *Control) WentBack(history uint64) {
+	if history >= uint64(len(c.state.Histories)) {
+		return
+	}
+	m, known := &c.missed, len(c.missed.Shards)
+	m.Since = max(m.Since, c.state.Histories[history].At)
+	for i, s := range c.state.Shards {
+		if shard := uint16(i); s.History > history && m.concerns(&c.state.View, shard) && !slices.Contains(m.Shards, shard) {
+			m.Shards = append(m.Shards, shard)
+		}
+	}
+	if len(m.Shards) > known {
+		c.log.Error("a reader's cursor shows a restore that nobody has declared: the monitors that may have lost events will be marked", "shards", len(m.Shards))
+		c.persist(true)
+	}
+}
+
 // noteMissedKeys keeps how long keys were remembered in a gap. Those keys may be in any shard.
 // A voter that has restarted may have an acknowledged change only in its log.
 func (c *Control) noteMissedKeys(old, next *state.State) {
@@ -72,7 +90,7 @@ func (c *Control) reportMissed() {
 	}
 }
 
-// missed lists the shards that had epochs in views that the group went on without, at cluster time Since.
+// missed lists the shards that had epochs in views that the group went on without, or entries that a restore gave up, at cluster time Since.
 type missed struct {
 	Since  time.Duration         `proto:"1"`
 	Shards []uint16              `proto:"2"`
@@ -91,6 +109,7 @@ func (m missed) force(v *cluster.View) {
 	for _, shard := range m.Shards {
 		if m.concerns(v, shard) {
 			placement.Lose(v, int(shard))
+			v.DoubtRules()
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,9 @@ func endsComparison(r cluster.Report) bool {
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	next.Histories = slices.Clone(next.Histories)
 	l.updateLongestWithin(next)
+	if next.Format >= cluster.FifthFormat {
+		next.CursorSecret = cmp.Or(next.CursorSecret, l.signing)
+	}
 	next.LapsedResetAt = max(next.LapsedResetAt, old.LapsedReset(now))
 	if next.MarkingMemory = 0; next.Format >= cluster.FifthFormat && (old.Marking(now) > 0 || old.AwaitsReset()) {
 		next.MarkingMemory = old.Memory() // a shorter retention would not have made the cluster forget the lost keys at once
@@ -80,6 +84,7 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		l.log.Warn(cause + ": every shard marks the monitors that may have lost events")
 		l.beginHistory(next, h)
 		placement.Restored(next)
+		next.DoubtRules()
 		if l.restore.Apart {
 			presumeNodes(old, next)
 		}

@@ -53,6 +53,9 @@ func timeoutsOf(t *cluster.Timeouts) [3]*time.Duration {
 // It comes before the first tick. Config.Rand is not fit to draw it, since others see what that gives.
 func (c *Control) OfferContextSecret(secret string) { c.secret = secret }
 
+// OfferCursorSecret does the same for the secret that signs cursors.
+func (c *Control) OfferCursorSecret(secret string) { c.signing = secret }
+
 // noteTimeouts logs the timeouts that have come into force for this process.
 func (c *Control) noteTimeouts(t cluster.Timeouts) {
 	values := []any{"pending-timeout", t.Pending.String(), "retain", t.Retain.String(), "retain-idle", t.RetainIdle.String()}

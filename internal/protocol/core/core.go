@@ -48,6 +48,8 @@ type Config struct {
 	StoredBytes func() uint64
 	// UseFormat, if set, is told the active format before anything is stored in it.
 	UseFormat func(uint64)
+	// ClusterKeys, if set, returns the keys by which nodes know each other.
+	ClusterKeys func() []string
 	// Usage, if set, says how full the disk is.
 	Usage func() cluster.Usage
 	// Replay passes the disk's WAL to apply.
@@ -165,6 +167,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.calls.ClusterKeys, c.calls.WentBack = cfg.ClusterKeys, c.control.WentBack
 	c.control.SetStrays(c.strays())
 	return c, nil
 }

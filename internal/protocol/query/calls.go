@@ -20,6 +20,11 @@ const (
 
 // Calls is the questions that a node has open. It is a state machine without I/O.
 type Calls struct {
+	// ClusterKeys, if set, returns the node's.
+	ClusterKeys func() []string
+	// WentBack is told that shards have left the history with this number from disks that were put back, which nobody has declared.
+	WentBack func(history uint64)
+
 	env      *env.Env
 	lookups  []*lookup
 	barriers []*barrier

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"crypto/hmac"
 	"encoding/base64"
 	"encoding/binary"
 	"hash/crc32"
@@ -15,8 +16,8 @@ import (
 
 const (
 	// A cursor of format 1 names no history. It was given in history 0, since the upgrade restarts every node.
-	// One of format 2 names no ballots, and one of format 3 no reigns or spots.
-	cursorFormat1, cursorFormat2, cursorFormat3, cursorFormat4 = 1, 2, 3, 4
+	// One of format 2 names no ballots, and one of format 3 no reigns or spots. Format 5 is format 4 with a signature.
+	cursorFormat1, cursorFormat2, cursorFormat3, cursorFormat4, cursorFormat5 = 1, 2, 3, 4, 5
 	// ancestors is how many of the newest histories a cursor names, so that a restored cluster finds one that it shares.
 	ancestors = 8
 )
@@ -30,6 +31,8 @@ type Cursor struct {
 	Histories []cluster.History
 	Places    []Place // by shard
 	Lost      Lost
+
+	key []byte // signs it, if the cluster vouches for its places
 }
 
 // Place is how far a reader has come in one shard: through a log index, in a history.
@@ -68,7 +71,11 @@ func (c *Cursor) String() string {
 			body, last = codec.Uint(codec.Uint(body, shard-last), p.History), shard
 		}
 	}
-	head := codec.Fixed32([]byte{cursorFormat4}, crc32.ChecksumIEEE(body))
+	format := byte(cursorFormat4)
+	if c.key != nil {
+		format, body = cursorFormat5, append(signature(c.key, body), body...)
+	}
+	head := codec.Fixed32([]byte{format}, crc32.ChecksumIEEE(body))
 	return base64.RawURLEncoding.EncodeToString(append(head, body...))
 }
 
@@ -95,13 +102,23 @@ func (l lineage) history(number uint64) *cluster.History {
 	return &l.named[uint64(len(l.named))-1-(l.newest-number)]
 }
 
-// decodeCursor leaves the cursor's Histories empty.
-func decodeCursor(text string, view *cluster.View) (Cursor, lineage, error) {
+// decodeCursor leaves the cursor's Histories empty. It keeps the key that has signed it, if that is among these.
+func decodeCursor(text string, view *cluster.View, keys [][]byte) (Cursor, lineage, error) {
 	c, l := Cursor{Cluster: view.Cluster, Places: make([]Place, len(view.Shards))}, lineage{}
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	r := codec.NewReader(b)
 	format, sum := r.Byte(), r.Fixed32()
-	if err != nil || sum != crc32.ChecksumIEEE(r.Rest()) || r.Fixed64() != view.Cluster {
+	if err != nil || sum != crc32.ChecksumIEEE(r.Rest()) {
+		return c, l, request.ErrBadCursor
+	}
+	if format == cursorFormat5 {
+		signed := r.Take(signatureBytes)
+		if i := slices.IndexFunc(keys, func(key []byte) bool { return hmac.Equal(signed, signature(key, r.Rest())) }); i >= 0 {
+			c.key = keys[i]
+		}
+		format = cursorFormat4
+	}
+	if r.Fixed64() != view.Cluster {
 		return c, l, request.ErrBadCursor
 	}
 	c.Since = peerproto.ReadTime(&r)
@@ -149,13 +166,20 @@ func readPlaces(r *codec.Reader, places []Place) {
 	}
 }
 
+// parting is where a cursor's histories part from the view's.
+type parting struct {
+	shared  uint64 // the number of the last history that both have
+	shards  []int  // those whose places are known to be in a later one
+	rewound bool
+}
+
 // parseCursor reads a cursor into the view's histories. A place in a history that was lost in a restore moves to the
 // newest one that the view shares, and the shard's home then finds where the logs part. Where that would not be safe,
 // the place goes back to the start, and rewound is set.
-func parseCursor(text string, view *cluster.View) (c Cursor, rewound bool, err error) {
-	c, theirs, err := decodeCursor(text, view)
+func parseCursor(text string, view *cluster.View, keys ...[]byte) (c Cursor, parted parting, err error) {
+	c, theirs, err := decodeCursor(text, view, keys)
 	if err != nil {
-		return c, false, err
+		return c, parted, err
 	}
 	c.Histories = view.Histories
 	ours := uint64(len(view.Histories))
@@ -172,17 +196,21 @@ func parseCursor(text string, view *cluster.View) (c Cursor, rewound bool, err e
 		c.Since = min(c.Since, max(0, view.Histories[shared].At-time.Millisecond))
 	}
 	if shared == theirs.newest {
-		return c, false, nil
+		return c, parted, nil
 	}
 	if shared == ours || slices.ContainsFunc(view.Shards, func(s cluster.Shard) bool { return s.Comparing() }) {
-		return c, false, request.ErrUnavailable // this node is behind, or the shards have yet to say where they go on from
+		return c, parted, request.ErrUnavailable // this node is behind, or the shards have yet to say where they go on from
 	}
 	// If this cluster kept more of the shared history than any of the reader's later ones, it has verdicts there that the reader never saw.
 	safe := found
 	for later := shared + 1; safe && later <= theirs.newest; later++ {
 		safe = view.Histories[shared].Extent <= theirs.history(later).Extent
 	}
+	parted.shared = shared
 	for i := range c.Places {
+		if found && c.Places[i].History > shared {
+			parted.shards = append(parted.shards, i)
+		}
 		if p := c.Places[i]; p.History > shared && theirs.history(p.History) != nil {
 			c.leave(i, peerproto.TagOfID(theirs.history(p.History).ID))
 		}
@@ -191,9 +219,9 @@ func parseCursor(text string, view *cluster.View) (c Cursor, rewound bool, err e
 		case safe:
 			*p = Place{History: shared, After: p.After} // the lost history may have used a ballot of this one
 		default:
-			rewound = rewound || p.After > 0
+			parted.rewound = parted.rewound || p.After > 0
 			*p = Place{}
 		}
 	}
-	return c, rewound, nil
+	return c, parted, nil
 }

@@ -34,6 +34,7 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), id: c.env.NewVersion(), wanted: wanted, fromStart: after == ""}
 	var loss request.Loss
 	var err error
+	c.vouchFor(&o.Cursor)
 	switch {
 	case after == present:
 		c.barrier(0, nil, giveUpAfter, func(barriers []peerproto.BarrierReply, complete bool) {
@@ -52,7 +53,7 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 		done(o, nil)
 		return
 	case after != "":
-		o.Cursor, loss.Restored, err = parseCursor(after, c.env.View)
+		o.Cursor, loss.Restored, err = c.resume(after)
 	}
 	switch {
 	case err != nil:
@@ -64,19 +65,42 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 	}
 }
 
+// resume reads a cursor, and heeds what it shows of histories that the cluster has lost.
+func (c *Calls) resume(text string) (cursor Cursor, rewound bool, err error) {
+	cursor, parted, err := parseCursor(text, c.env.View, c.signingKeys()...)
+	if cursor.key != nil {
+		c.vouchFor(&cursor) // its key may be on the way out
+	}
+	for _, shard := range parted.shards {
+		if c.heedLoss(&cursor, shard, parted.shared) {
+			break
+		}
+	}
+	return cursor, parted.rewound, err
+}
+
 // check asks every shard whether the reader would miss verdicts, and moves its places past any loss.
 func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done func(*Opening, error)) {
 	c.barrier(0, o, timeout, func(barriers []peerproto.BarrierReply, complete bool) {
 		o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(barriers))
-		since := c.env.Now
+		since, heeded := c.env.Now, false
 		for i, f := range barriers {
 			if f.ID == 0 {
 				continue
 			}
-			loss.Restored = loss.Restored || f.Shared < o.Places[i].After
+			if p := o.Places[i]; f.Shared < p.After {
+				if c.env.View.Shards[i].History < f.History { // this node can't tell yet whether the loss is known
+					done(nil, request.ErrUnavailable)
+					return
+				}
+				loss.Restored, heeded = true, heeded || c.heedLoss(&o.Cursor, i, p.History)
+			}
 			loss.Expired, since = loss.Expired || f.ExpiredAt != 0, max(since, f.ExpiredAt)
 			o.targets[i] = f.LastVerdict
 			o.moveTo(&f)
+		}
+		if o.key == nil && o.isWithin(barriers) {
+			c.vouchFor(&o.Cursor)
 		}
 		if o.fromStart {
 			o.Since, loss = since, request.Loss{}

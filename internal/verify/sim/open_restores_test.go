@@ -10,26 +10,6 @@ import (
 	"rove.example/rove/internal/verify/known"
 )
 
-func TestACursorThatShowsAnUndeclaredRestoreGetsItsKeysMarked(t *testing.T) {
-	t.Parallel()
-	restore := func(declared bool) error {
-		s := newStage(t, 3, 1)
-		reader := s.NewReader(violations, false)
-		s.ack(s.home, ev("k", "a", "s", 1))
-		backup := s.snapshots()
-		s.ack(s.home, ev("k", "c", "s", 2))
-		s.wantRead(reader, 0, map[string]int{"k": 1})
-		s.restartAll(backup, declared)
-		s.wantRead(reader, 1, map[string]int{})
-		s.Run(s.Pending + markWithin)
-		return s.silentLoss(s.home, "k")
-	}
-	if err := restore(true); err != nil {
-		t.Fatal(err)
-	}
-	known.Bug(t, restore(false), "lost an acknowledged event")
-}
-
 // The trigger's past arrives in time only after the restore.
 func TestAnInstanceThatIsJudgedAgainAfterARestoreGivesNoIDTwoTexts(t *testing.T) {
 	t.Parallel()

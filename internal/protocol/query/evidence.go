@@ -1,0 +1,65 @@
+package query
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+
+	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/peerproto"
+)
+
+// The disks of a restore look like those of a power cut, but a cursor from after the backup tells the two apart.
+// It is believed only if this cluster has signed it, so no reader can get keys marked with a cursor of its own making.
+
+const signatureBytes = 8
+
+func mac(key, text []byte) []byte {
+	sum := hmac.New(sha256.New, key)
+	sum.Write(text)
+	return sum.Sum(nil)
+}
+
+func signature(key, body []byte) []byte { return mac(key, body)[:signatureBytes] }
+
+// signingKeys has one key for each cluster key, since a backup that is being tried out differs from its original only in those.
+// There is none while an earlier release may have to read the cursor.
+func (c *Calls) signingKeys() (keys [][]byte) {
+	if c.env.View.Format < cluster.FifthFormat {
+		return nil
+	}
+	var clusterKeys []string
+	if c.ClusterKeys != nil {
+		clusterKeys = c.ClusterKeys()
+	}
+	if len(clusterKeys) == 0 {
+		clusterKeys = []string{""}
+	}
+	for _, key := range clusterKeys {
+		keys = append(keys, mac([]byte(c.env.View.CursorSecret), []byte(key)))
+	}
+	return keys
+}
+
+// vouchFor is for a cursor whose places this cluster has given out.
+func (c *Calls) vouchFor(cursor *Cursor) {
+	if keys := c.signingKeys(); len(keys) > 0 {
+		cursor.key = keys[0]
+	}
+}
+
+// isWithin reports whether every shard has answered, and has verdicts as far as the cursor claims.
+func (c *Cursor) isWithin(barriers []peerproto.BarrierReply) bool {
+	return !slices.ContainsFunc(barriers, func(f peerproto.BarrierReply) bool { return f.ID == 0 || c.Places[f.Shard].After > f.LastVerdict })
+}
+
+// heedLoss is for a cursor that has come further in a shard than where the shard left a history. Unless that loss is known,
+// every shard that has left the history is reset: a cursor shows only lost verdicts, and the others may have lost events.
+func (c *Calls) heedLoss(cursor *Cursor, shard int, history uint64) (unknown bool) {
+	view := c.env.View
+	if s := &view.Shards[shard]; cursor.key == nil || s.History <= history || view.RestoredSince(history) || s.ResetAt >= view.Histories[history].At {
+		return false
+	}
+	c.WentBack(history)
+	return true
+}
