@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
@@ -203,6 +204,45 @@ func (a *Aside) merge(newer *Aside) {
 			}
 			d.Put(r.monitors, key, appendValue(nil, nil, rec.Append(nil)))
 		}
+	}
+}
+
+// Erase deletes a monitor with its batches, pieces and rows, as far as the budget goes, and reports whether it is gone. A crash may bring it back.
+func (a *Aside) Erase(key string, budget *int) (gone bool) {
+	r, d := &a.tables, a.tables.disk
+	header, keys := r.Committed(key).Header, PiecesOf(key)
+	var parts []string
+	if header.HasParts() {
+		d.Scan(r.monitors, keys.Prefix(), func(part string, _ []byte) bool {
+			if !strings.HasPrefix(part, keys.Prefix()) {
+				return false
+			}
+			parts = append(parts, own(part))
+			return len(parts) < *budget
+		})
+	}
+	for _, part := range parts {
+		d.Delete(r.monitors, part)
+	}
+	for *budget -= len(parts); header.LastVerdict != 0 && *budget > 0; *budget-- {
+		index := header.LastVerdict
+		header.LastVerdict = r.Batch(index).Previous
+		d.Delete(r.batches, batchKey(&d.batchKey, index))
+	}
+	if d.asideBytes = nil; *budget <= 0 {
+		d.Put(r.monitors, key, appendValue(nil, nil, header.Append(nil)))
+		return false
+	}
+	d.Delete(r.monitors, key)
+	return true
+}
+
+// Empty is for tables that have no monitor left. It clears their catalog, and they keep their place.
+func (a *Aside) Empty() {
+	if r := &a.tables; a.Extent() != (Extent{}) {
+		r.disk.Clear(r.monitors)
+		r.disk.Clear(r.batches)
+		r.disk.asideBytes = nil
 	}
 }
 

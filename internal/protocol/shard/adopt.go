@@ -15,8 +15,14 @@ import (
 
 // Two histories of one monitor can't be merged, since a state does not have its events. So a monitor that a
 // returning disk has in another version is marked, and gets that disk's verdicts for the instances that have none.
-// One that the shard lacks goes on from that disk's state, if it was offered, and otherwise starts over.
+// One that the shard lacks starts over, and takes the first state that is offered before its next event.
 // If the monitor has expired here, the tombstones of its instances say which those are.
+
+const (
+	strayMessage = "this monitor's shard went on without machines that had taken events of this key"
+	// offersEndAfter is a pause that no running node makes between its offers.
+	offersEndAfter = 5 * offerResend
+)
 
 // straysUntil is the time by which all that the shard's last reset gave up has expired.
 func (h *home) straysUntil() time.Duration {
@@ -41,6 +47,9 @@ func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
 		all = h.adopt(&m.Monitors[i]) && all // so that what the later ones need is read meanwhile too
 	}
 	if all {
+		if h.awaitsOffers() {
+			h.offersEndAt = h.env.Now + offersEndAfter
+		}
 		h.afterBarrier(from, func() {
 			if h.mayShow(h.replica.LastVerdict) {
 				h.env.Out.Send(from, codec.Fixed64(h.Append(h.env.Out.Scratch(), peerproto.KindAdopted), id))
@@ -74,19 +83,58 @@ func (h *home) adopt(s *peerproto.Stray) (ok bool) {
 	}
 	if rec.Version == 0 {
 		rec = stray
-		rec.State = bytes.Clone(s.State)
 		if h.adoptMark(s, &rec, 0) {
 			if rec, ok = h.current(s.Key); !ok {
 				return false
 			}
-		} else if s.Flags&peerproto.Marked != 0 { // its state would give no other mark
-			rec.State = nil
 		}
 	}
 	if rec.Flags&peerproto.Expired == 0 && !isMarkedForGood(&rec.Header) && !h.markStray(s.Key, &rec) {
 		return false
 	}
-	return len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)
+	return (len(s.Batches) == 0 || h.adoptVerdicts(s.Key, s.Batches)) && (len(s.State) == 0 || h.adoptState(s, stray))
+}
+
+// adoptState has a marked monitor go on from a stray's state, if it has had no event of its own. It fails while rules are on their way.
+func (h *home) adoptState(s *peerproto.Stray, stray replica.Record) (ok bool) {
+	rec, m := h.replica.Latest(s.Key), &h.set.monitor
+	if len(rec.State) > wholeStateBytes || rec.HasParts() || rec.Flags&peerproto.Expired != 0 || h.rulesGone(&stray) {
+		return true
+	}
+	if !h.load(s.Key, &rec) {
+		return false
+	}
+	if own := m.Summary(); own.Events > 0 || own.Waiting || m.ExpectsLostTriggers() {
+		return true
+	}
+	if stray.State, stray.Deadline = bytes.Clone(s.State), s.Deadline; !h.load(s.Key, &stray) {
+		return false
+	}
+	if !h.guard(s.Key, func() {
+		if lead := h.leadOf(&stray.Header); lead > 0 {
+			m.Rewind(lead)
+		}
+		m.Mark(verdict.StateLost, strayMessage)
+	}) {
+		return true
+	}
+	env.AppendVerdicts(nil, m) // the key has its mark
+	c := peerproto.Commit{Key: s.Key, Version: h.env.NewVersion(), Flags: peerproto.Reborn}
+	env.Describe(&c, m)
+	c.Keep = 0
+	c.Data, _ = m.State()
+	if c.Deadline != 0 {
+		h.offersEndAt = h.env.Now + offersEndAfter
+	}
+	header := rec.Header
+	header.Rules, header.Touched = stray.Rules, h.env.Now
+	h.write(&c, &rec, header)
+	return true
+}
+
+// awaitsOffers reports whether an instance that is open in an adopted state may have a verdict in an offer to come. Its timeout would take that one's place.
+func (h *home) awaitsOffers() bool {
+	return h.offersEndAt != 0 && (h.env.Now < h.offersEndAt || h.placement.OneCopy)
 }
 
 // withoutJudged leaves out the verdicts whose instances have had one from the monitor that a tombstone stands for.
@@ -171,13 +219,9 @@ func (h *home) markStray(key string, rec *replica.Record) (ok bool) {
 		return false
 	}
 	m, c := &h.set.monitor, peerproto.Commit{Key: key, Version: h.env.NewVersion(), Flags: peerproto.Reborn}
-	m.Mark(verdict.StateLost, "this monitor's shard went on without machines that had taken events of this key")
+	m.Mark(verdict.StateLost, strayMessage)
 	c.Verdicts, rec.Touched = env.AppendVerdicts(nil, m), h.env.Now
 	env.Describe(&c, m)
-	if h.replica.Latest(key).Version == 0 { // no member has the state that it was loaded from
-		c.Keep = 0
-		c.Data, _ = m.State()
-	}
 	h.write(&c, rec, rec.Header)
 	return true
 }
@@ -210,9 +254,6 @@ func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, 
 	stamp.At = h.env.Now
 	rec.Flags &^= peerproto.Intact // its state does not know them
 	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Previous: rec.LastVerdict}
-	if rec.LastVerdict == 0 && h.replica.Latest(key).Version == 0 {
-		e.Keep, e.Data = 0, rec.State
-	}
 	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.placeVerdicts(&stamp)
 	e.Header, e.Verdicts = rec.Append(nil), append(stamp.Append(nil), verdicts...)
 	h.propose(&e)

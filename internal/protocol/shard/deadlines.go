@@ -60,6 +60,9 @@ func (h *home) passed() time.Duration {
 
 // dueThrough is the time up to which the shard's watermark lets deadlines fire too.
 func (h *home) dueThrough() time.Duration {
+	if h.awaitsOffers() {
+		return 0
+	}
 	return max(0, min(h.passed(), h.watermark()))
 }
 

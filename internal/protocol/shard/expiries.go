@@ -192,7 +192,7 @@ func (h *home) heldFor(index uint64, keep time.Duration) (longest time.Duration)
 
 // isHeld reports whether a monitor that is past its retention waits for a reader.
 func (h *home) isHeld(key string, rec *replica.Record) bool {
-	keep := h.retention(key, rec)
+	keep := h.set.retention(key, rec)
 	held := h.heldFor(rec.LastVerdict, keep)
 	return held > 0 && h.env.Now-rec.Touched-keep <= held
 }

@@ -51,6 +51,7 @@ type home struct {
 	stranded   map[string]uint64 // the edition that each of some monitors can't take
 
 	serviceProbe  serviceProbe
+	offersEndAt   time.Duration // see awaitsOffers
 	lapseReportAt time.Duration
 	suspicion     suspicion
 }

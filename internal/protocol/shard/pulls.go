@@ -114,13 +114,13 @@ func (s *Set) copiesDue(later time.Duration) time.Duration {
 }
 
 // hasRoomFor reports whether a copy may take so many bytes. On a packed disk it must give back as many, by replacing an older one.
-// Tables that are aside don't expire, so only that lets such a disk shrink.
+// What has expired from that one counts as given back.
 func (st *seat) hasRoomFor(bytes uint64) bool {
 	s := st.set
 	if s.pulls.room < cluster.Packed && s.env.View.Node(s.env.Self()).TakesCopies() {
 		return true
 	}
-	return len(s.disk.Asides(st.Shard)) > 0 && bytes <= s.disk.AsideBytesOf(st.Shard)
+	return len(s.disk.Asides(st.Shard)) > 0 && bytes <= max(s.disk.AsideBytesOf(st.Shard), s.asideSweep.sizes[st.Shard])
 }
 
 func (st *seat) beginPull() {

@@ -64,6 +64,7 @@ type Set struct {
 	// parkedBytes is the size of the requests that wait in all seats.
 	parkedBytes int
 
+	asideSweep    asideSweep
 	strayProgress strayProgress
 
 	budgets
@@ -206,6 +207,7 @@ func (s *Set) Tick() {
 	}
 	s.watchLeaders()
 	s.offerStrays()
+	s.expireAsides()
 	if slices.ContainsFunc(s.homes, (*home).seeksMarks) {
 		s.indexBudget += s.arrears(sweepPerTick)
 	}

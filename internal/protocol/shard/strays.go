@@ -130,7 +130,7 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 			return m, batches, size
 		}
 		slices.Reverse(stray.Batches)
-		if first && index == 0 { // the leader pays for a state with each batch
+		if index == 0 { // a state comes last, since the leader would pay for it with each batch
 			state := o.usableState(key, &rec.Header)
 			if size += len(state); withStates { // it counts in any format, which may change between two sendings
 				stray.State = state
@@ -147,10 +147,9 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 	return m, batches, size
 }
 
-// usableState returns a monitor's state, if that needs no rows or pieces, which are not offered, and has nothing open.
-// An open instance could time out before another disk has handed over the verdict that was published for it.
+// usableState returns a monitor's state, if that needs no rows or pieces, which are not offered.
 func (o *handover) usableState(key string, h *replica.Header) []byte {
-	if h.HasParts() || h.Deadline != 0 || h.Flags&(peerproto.Open|peerproto.Expired) != 0 {
+	if h.HasParts() || h.Flags&peerproto.Expired != 0 {
 		return nil
 	}
 	if state := o.tables.State(key); !monitor.HasCut(state) {

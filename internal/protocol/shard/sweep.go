@@ -193,7 +193,7 @@ func (h *home) inDoubt(key string, rec *replica.Record) bool {
 }
 
 func (h *home) pastRetention(key string, rec *replica.Record) bool {
-	return h.env.Now-rec.Touched > h.retention(key, rec)
+	return h.env.Now-rec.Touched > h.set.retention(key, rec)
 }
 
 // awaitsEvents reports whether a host has events for a monitor that came before its retention ran out,
@@ -207,11 +207,11 @@ func (h *home) awaitsEvents(key string, rec *replica.Record) bool {
 	if h.env.View.LacksRoom(h.placement) { // its events wait for expiry, so they may keep only the monitors that they name
 		held = h.env.Watermarks.OfKey(key)
 	}
-	return min(through, held)-rec.Touched <= h.retention(key, rec)
+	return min(through, held)-rec.Touched <= h.set.retention(key, rec)
 }
 
-func (h *home) retention(key string, rec *replica.Record) time.Duration {
-	timeouts := h.env.View.TimeoutsOfKey(key)
+func (s *Set) retention(key string, rec *replica.Record) time.Duration {
+	timeouts := s.env.View.TimeoutsOfKey(key)
 	if rec.Flags&peerproto.Ended != 0 {
 		return timeouts.Retain
 	}

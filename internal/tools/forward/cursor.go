@@ -27,6 +27,8 @@ type cursorState struct {
 	Format   int    `json:"format"`
 	Outcomes string `json:"outcomes"`
 	Cursor   string `json:"cursor"`
+	// PastLoss says that the cursor has gone past a loss, so verdicts may come again.
+	PastLoss bool `json:"past_loss,omitempty"`
 }
 
 func openCursorFile(path string, outcomes verdict.Outcomes) (*cursorFile, error) {
@@ -53,6 +55,7 @@ func (f *cursorFile) load(outcomes string) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		f.state = cursorState{Format: cursorFormat, Outcomes: outcomes}
+		return deliveredBeside(f.path).clear()
 	case err != nil:
 		return err
 	case json.Unmarshal(text, &f.state) != nil || f.state.Format != cursorFormat:

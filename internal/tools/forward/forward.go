@@ -135,7 +135,16 @@ func (c *Config) follow(ctx context.Context, file *cursorFile, loss error) error
 		if err := c.reportLoss(ctx, refused, fmt.Errorf("%w: it goes on with all that is left", loss)); err != nil {
 			return err
 		}
+		file.state.PastLoss = true
 		if err := file.advance(query.After); err != nil {
+			return err
+		}
+	}
+	sent := deliveredBeside(c.CursorFile)
+	var known digests
+	if file.state.PastLoss {
+		var err error
+		if known, err = sent.read(); err != nil {
 			return err
 		}
 	}
@@ -147,8 +156,12 @@ func (c *Config) follow(ctx context.Context, file *cursorFile, loss error) error
 			}
 		}
 		verdicts, cursor := takeRound(first, items)
+		verdicts = slices.DeleteFunc(verdicts, known.has)
 		if err := c.deliver(ctx, verdicts); err != nil {
 			return err
+		}
+		if err := sent.add(verdicts); err != nil {
+			return fmt.Errorf("storing what was delivered: %w", err)
 		}
 		if err := file.advance(cursor); err != nil {
 			return err

@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -58,8 +62,105 @@ func TestARecoverUsesAStateAsideThatHasAnOpenInstance(t *testing.T) {
 		s.Run(2 * s.Pending)
 		return differs(s.outcomesOf("k", "in-order"), "[satisfied]")
 	}
-	if err := judgedAfter("x"); err != nil {
-		t.Fatal(err)
+	for _, kind := range []string{"x", "ask"} {
+		if err := judgedAfter(kind); err != nil {
+			t.Errorf("after %s: %v", kind, err)
+		}
 	}
-	known.Bug(t, judgedAfter("ask"), "got [inconclusive]")
+}
+
+// handOverInTurn has a recover go on without the three keepers, and then has these hand over one after the other.
+func (s *stage) handOverInTurn(returning ...*Node) {
+	s.t.Helper()
+	for _, n := range []*Node{s.home, s.backup, s.witness} {
+		if n.Core != nil {
+			n.Kill()
+		}
+	}
+	s.Net.Dropped = nil
+	s.Run(time.Minute)
+	s.recoverAt(s.spares[0])
+	turn := -1
+	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
+		return kind == peerproto.KindStrays && slices.Index(returning, from) > turn
+	})
+	for _, n := range returning {
+		n.Start()
+	}
+	s.Run(2 * time.Second)
+	for turn = range returning {
+		s.Run(2 * time.Second)
+	}
+	s.Run(markWithin)
+}
+
+// stageWithIdleSpares has spares that hear of no entry.
+func stageWithIdleSpares(t *testing.T) *stage {
+	t.Helper()
+	s := newStage(t, 5, 1)
+	s.putRules(Rules + "  - {name: open, when: ask, expect: answer, within: 30s}\n")
+	s.drop(func(_, to *Node, kind peerproto.Kind) bool {
+		return kind == kindAppend && slices.Contains(s.spares, to)
+	})
+	return s
+}
+
+func TestARecoverUsesAStateWhoseKeyAWitnessHasNamedFirst(t *testing.T) {
+	t.Parallel()
+	s := stageWithIdleSpares(t)
+	s.orderedPair()
+	s.Run(time.Second)
+	s.handOverInTurn(s.witness, s.backup)
+	s.ack(s.spares[0], ev("k", "c", "s", 3))
+	s.Run(2 * s.Pending)
+	if err := errors.Join(differs(s.outcomesOf("k", "in-order"), "[satisfied]"), differs(s.outcomesOf("k", "*"), "[inconclusive]")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnInstanceThatIsOpenInAStateAsideKeepsItsPublishedVerdict(t *testing.T) {
+	t.Parallel()
+	s := stageWithIdleSpares(t)
+	s.ack(s.home, ev("k", "ask", "s", 1), ev("unanswered", "ask", "s", 1))
+	s.Run(time.Second)
+	older := s.backup.Snapshot()
+	s.ack(s.home, ev("k", "answer", "s", 2))
+	s.wantVerdicts("k open satisfied")
+	s.backup.Kill()
+	s.backup.Disk = older
+	s.handOverInTurn(s.backup, s.witness)
+	if err := errors.Join(differs(s.outcomesOf("k", "open"), "[satisfied]"), differs(s.outcomesOf("unanswered", "open"), "[inconclusive]")); err != nil {
+		t.Error(err)
+	}
+}
+
+// judgedAfterMany gives a key so many events of a type, and reports whether a recover from tables that are aside keeps its past.
+func judgedAfterMany(t *testing.T, kind string, count uint64) error {
+	t.Helper()
+	s := newStage(t, 3, 1)
+	s.putRules(Rules + "  - {name: each, when: x, require: a}\n")
+	s.orderedPair()
+	var events []event.Event
+	for seq := range count {
+		events = append(events, ev("k", kind, "s", 3+seq))
+	}
+	for some := range slices.Chunk(events, int(count/300)) {
+		s.ack(s.home, some...)
+	}
+	s.recoverFromTablesAside()
+	s.ack(s.backup, ev("k", "c", "s", 3+count))
+	s.Run(2 * s.Pending)
+	return differs(s.outcomesOf("k", "in-order"), "[satisfied]")
+}
+
+func TestARecoverUsesAStateAsideWhoseVerdictsTakeSeveralOffers(t *testing.T) {
+	t.Parallel()
+	if err := judgedAfterMany(t, "x", 300); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARecoverUsesAStateAsideThatHasRows(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, judgedAfterMany(t, "y", 30_000), "got [inconclusive]")
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replica"
-	"rove.example/rove/internal/verify/known"
 )
 
 // takesEventsFor reports whether any shard that a node keeps takes events.
@@ -138,11 +136,42 @@ func TestAnOlderCopyThatNoNewOneCanReplaceKeepsNoExpiredKey(t *testing.T) {
 	if _, err := s.lookup(s.home, "old1"); err == nil {
 		t.Fatal("the old keys have not expired")
 	}
-	var broken error
 	if (&replica.Disk{Disk: n.disk}).AsideBytes() > 0 {
-		broken = errors.New("the tables that are aside still have the expired keys")
+		t.Error("the tables that are aside still have the expired keys")
 	}
-	known.Bug(t, broken, "still have the expired keys")
+}
+
+func TestAnOlderCopyLosesOnlyTheKeysThatHaveExpired(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	for seq := range uint64(100) { // more batches than one step deletes
+		s.ack(s.home, ev("ended", "c", "s", seq+1))
+	}
+	s.ack(s.home, ev("ended", "end", "s", 101), ev("idle", "c", "s", 1))
+	n := s.witness
+	s.Run(time.Second)
+	s.returnWithoutACopy(n, (*Node).Kill, func(*Node) {})
+	wantAside := func(want string) {
+		t.Helper()
+		tables := (&replica.Disk{Disk: n.disk}).Aside(0)
+		var keys []string
+		for monitors, _ := tables.Monitors("", 10); !monitors.Empty(); {
+			key, _ := monitors.Pop()
+			keys = append(keys, key)
+		}
+		batches := 0
+		for index := range tables.Extent().End + 1 {
+			batches += min(1, len(tables.Batch(index).Verdicts))
+		}
+		if got := fmt.Sprint(len(keys), " keys with ", batches); got != want {
+			t.Errorf("it has %s batches, not %s", got, want)
+		}
+	}
+	s.Run(90 * time.Second)
+	wantAside("2 keys with 101")
+	s.JumpClocks(s.Retain)
+	s.Run(time.Minute)
+	wantAside("1 keys with 1")
 }
 
 func TestASpareThatIsPromotedPutsItsLogsVerdictsInItsTables(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -49,6 +50,21 @@ func TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline(t *testing.T) {
 		broken = errors.New("the late answer has passed")
 	}
 	known.Bug(t, broken, "late answer has passed")
+}
+
+func TestEventsThatAreReplayedAfterARestoreAreJudgedByTheirOwnTimes(t *testing.T) {
+	s := raceStage(t)
+	s.putBackDeclared(s.backUpStopped())
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	for key, delay := range map[string]time.Duration{"late": 3 * raceWithin, "timely": raceWithin / 2} {
+		for i, kind := range []string{"ask", "answer"} {
+			e := ev(key, kind, "asker", uint64(i+1))
+			e.Replayed, e.Time = true, fmt.Appendf(nil, "%q", time.Unix(1e9, 0).UTC().Add(time.Duration(i)*delay).Format(time.RFC3339Nano))
+			s.ack(s.homeNow(), e)
+		}
+	}
+	s.Run(2 * s.Pending)
+	s.wantVerdicts("late * inconclusive state_lost", "late answered inconclusive overdue", "timely * inconclusive state_lost", "timely answered satisfied")
 }
 
 // afterLostInstances has a key lose its state with so many instances open, and lets their time run out.
