@@ -3,17 +3,18 @@
 **Problem.** The page of promises calls several things limits. For some the journal had a proof, and for others only a sentence.
 
 **Rule.** A limit needs two runs that nothing in the system can tell apart, and that need different answers. If one answer is right in both runs, even a wait or a mark, then it is a choice and no limit.
-The arguments below are on paper, from a reading of the journal and the manual. None of the fixes was built.
+The arguments below are on paper, unless they say that something was built.
 
 | case | a true limit? |
 |---|---|
-| A restore that nobody declares | Yes, until a reader or sender shows evidence. After that, **no**. |
-| Two old disks, or a lost change of the view, while a node that has the data is absent | **No.** |
+| A restore that nobody declares | Yes, until a reader or sender shows evidence. After that, **no**. It is fixed for cursors. |
+| Two old disks, or a lost change of the view, while a node that has the data is absent | Yes, as long as a power cut that kills one machine must heal with no operator and no mark. |
 | A dropped key that nobody can name | Yes. |
 | A key past its last horizon, or expired by `fd5eef8` | Yes. |
-| Marks that end before lost rules would have forgotten a key | **No.** |
-| An instance is judged again after a reset | Yes, as long as marked keys are judged. That one id then has two texts, **no**. |
-| A cursor repeats verdicts after a 410 | Yes for a bare cursor. For rove's own readers, **no**. |
+| Marks that end before lost rules would have forgotten a key | **No.** It is fixed. |
+| A repeated trigger passes after a restore, by a new deadline or by older rules | Yes, as long as marked keys are judged and no verdict may read in two ways. |
+| An instance is judged again after a reset | Yes, as long as marked keys are judged. So is that one id then has two texts, as long as ids are those of `rove check`. |
+| A cursor repeats verdicts after a 410 | Yes for a bare cursor. For `rove forward`, **no**. It is fixed. |
 | `rove recover` behind a cut | Yes. |
 | Empty seeds behind a cut | Only because one command line both founds and restarts. |
 | Context that is dropped on the way, and a wrong `sync` | Yes. |
@@ -25,12 +26,17 @@ The arguments below are on paper, from a reading of the journal and the manual. 
 **All of them.** In run A the power fails at time T. In run B the cluster works on, and all disks are later put back to T. The nodes start from the same bytes.
 A must have no mark, since nothing was lost, and B needs one. [The first entry](bugs/undeclared-restore.md) says so, and `TestARestoreIsAPowerCutUntilItIsDeclared` runs both.
 
-That argument ends when a reader brings a cursor from after T. The runs then differ, and the node knows it, since it answers 410. Yet it marks nothing, because anyone could forge such a cursor.
-**A fix** is to sign each cursor's places with the cluster's secret, and to mark a shard that is shown a signed place which its log never had. Signed acknowledgements would let senders do the same. Only the verdicts before that moment are beyond help.
+That argument ends when a reader brings a cursor from after T. Cursors are now signed, and such a one gets the keys marked. Signed acknowledgements would let senders do the same, and were not built.
 
-**Two of a shard's five, while the third that had a commit is absent.** The four that are present look as they do after a power cut which killed one machine. But to wait is right in both runs, and so is a mark.
-After 10 s the shard does neither. That is a choice, which spares a common fault an operator and risks a silent loss in a rare one.
-**A fix** is to wait for the absent node or for `rove recover`, as the shard does when a disk is known to be old. Every power cut that kills a machine would then need an operator, and mark that machine's shards.
+**Two of a shard's five, while the third that had a commit is absent.** The four that are present look as they do after a power cut which killed one machine. To wait is safe in both runs, and so is a mark. But the promises say that one failed machine needs no operator and causes no `inconclusive`, and that four disks resume after 10 s.
+Both were built, and run against the simulator's 17 tests of power cuts and old disks.
+
+| what the shard does | what broke |
+|---|---|
+| It waits for the absent member. | With nothing lost and one machine dead, the key still answered 503 when the test gave up, about a minute later. It would until `rove recover`, which marks it. |
+| It goes on after 10 s, and is reset. | That key was `inconclusive`. So was one in `TestPowerCutWaitsForEveryDiskThatMayHaveACommit`, where every machine returns and nothing is lost. |
+
+The run with no loss allows only an answer with no mark, and the run with two old disks allows anything but that. `TestTwoOldDisksAreNoticedOnceTheAbsentMemberReturns` starts both from the same disks. So neither was kept.
 
 A change of the view is the same. It is beyond help if all that had it are old, and a choice if one of them is only absent.
 
@@ -48,8 +54,18 @@ The horizon is the operator's choice, and the manual promises that a key may be 
 **Expired by `fd5eef8`.** That release left nothing, so its disk is the same as if the key had never been.
 
 **Lost rules with longer times.** The backup does not show them, as [the entry](bugs/marking-ignores-lost-and-earlier-rules.md) says. But the cluster knows of the restore, and so that it may have lost rules. To go on marking is right in both runs.
-**A fix** is to mark new keys until `rove recover --stop-marking`, as is done where an earlier release may have stored the rules. Or the declaration could ask for the longest time in any rules since the backup.
-The first costs a marking that never ends if the operator forgets it.
+So new keys are now marked until `rove recover --stop-marking`. That costs a marking that never ends if the operator forgets it.
+
+## Passes on keys that may have lost something
+
+Take four runs with one backup. In A a trigger is answered in time, and is `satisfied`. In B it is answered late. In C it breaks rules that were put after the backup. In D it has not been sent yet.
+After the restore all have the same disks, and get the same trigger and answer. B and C must not pass. A allows only `satisfied` or silence, since a verdict reads the same every time. D is owed a verdict. No answer is right in all four.
+
+**Built.** A monitor that may have lost events gave `inconclusive`, `state_lost` in place of each `satisfied`. The late answer no longer passed, and the violation became `inconclusive`.
+But so did A and D, and the two tests in which a recover keeps a key's past lost their right verdicts. Every new key is marked, so no rule would pass until the operator stops the marking. It was undone.
+
+Sparing the instances that provably began after the restore was weighed on paper. A posted event proves nothing: its `time` is optional, is by another clock, and may be set anew in a repeat.
+A client library repeats nothing that was acknowledged, but relays and connectors use the same stream and do. The key has its `*` in all four runs, so the pass is never silent.
 
 ## Verdicts that come again
 
@@ -58,12 +74,12 @@ A allows no further verdict, and B owes one. So a system must risk a second verd
 
 The second verdict need not have the first one's id. **A fix** is to put the shard's reset into the id, so that one id always has one text.
 [That was declined](ids-that-read-one-way.md), since ids would then differ from those of `rove check`. A reader could also no longer see by the id that two verdicts are of one instance.
+With ids as they are, nothing else helps: in A the lost verdict was `missing_event`, and B owes `satisfied` under the same id.
 
 **Read again.** A backup can be from before any number of elections, and each may or may not have kept its predecessor's last entries. A bounded cursor is thus the same for two readers, of which only one has had an entry that the backup brings.
 To skip it loses a verdict for one, and to give it repeats one for the other. [The entry on cursors](cursors-that-remember-lost-logs.md) shows that.
 
-This binds only a reader whose whole memory is its cursor. **A fix** for `rove forward` and `rove verdicts` is to keep the ids that they have delivered, for as long as a backup is kept, and to drop repeats after a 410.
-That also covers an instance that two homes have each judged. It costs room for every delivered id.
+This binds only a reader whose whole memory is its cursor. `rove forward` now [keeps digests of what it has delivered](bugs/forwarder-repeats-after-a-restore.md). An instance that two homes have each judged has two texts, and both are delivered.
 
 ## Two clusters
 

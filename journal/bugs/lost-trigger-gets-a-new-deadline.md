@@ -10,4 +10,6 @@
 
 **What failed.** After a restore or a recover, no header says what was lost. At first every posted trigger of a marked key was then `overdue` for `--retain`. That stopped the late answers, but all new keys are marked, so the audit found 92 timely answers of new triggers `overdue`. It was undone. A cluster that has lost a trigger and one that never had it have the same disks and get the same bytes, so no rule can be right for both. Such an answer still passes, on a marked key.
 
+[A second attempt](../limits-of-any-such-system.md#passes-on-keys-that-may-have-lost-something) made every pass on such a key `inconclusive`, and was undone too. Events that are replayed keep their own times, and are judged right (`TestEventsThatAreReplayedAfterARestoreAreJudgedByTheirOwnTimes`).
+
 **Tests.** `TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline`, and `TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline`, which is expected to fail.

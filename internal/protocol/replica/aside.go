@@ -145,6 +145,26 @@ func (a *Aside) Monitors(from string, most int) (found Headers, more bool) {
 // State returns a copy of a monitor's state, which is empty at a witness.
 func (a *Aside) State(key string) []byte { return bytes.Clone(a.tables.Committed(key).State) }
 
+// HasParts is that of a Header, but counts the pieces with digests too, which only a repeated event needs.
+func (a *Aside) HasParts(key string, h *Header) bool {
+	return h.HasParts() || a.tables.Committed(new(PiecesOf(key)).Key(0)).Version != 0
+}
+
+// Parts returns copies of a monitor's pieces and rows, and their size. It fails if one is lost, or they are more or larger than this.
+func (a *Aside) Parts(key string, most, mostBytes int) (parts []peerproto.StrayPart, size int, ok bool) {
+	prefix := new(PiecesOf(key)).Prefix()
+	for part, rec := range a.tables.Records(prefix) {
+		if !strings.HasPrefix(part, prefix) {
+			break
+		}
+		if size += len(part) + len(rec.State); len(rec.State) == 0 || size > mostBytes || len(parts) == most {
+			return nil, 0, false
+		}
+		parts = append(parts, peerproto.StrayPart{Key: own(part[len(prefix):]), Header: rec.Append(nil), Data: bytes.Clone(rec.State)})
+	}
+	return parts, size, true
+}
+
 // Batch is that of Replica.
 func (a *Aside) Batch(index uint64) Batch { return a.tables.Batch(index) }
 
@@ -212,7 +232,7 @@ func (a *Aside) Erase(key string, budget *int) (gone bool) {
 	r, d := &a.tables, a.tables.disk
 	header, keys := r.Committed(key).Header, PiecesOf(key)
 	var parts []string
-	if header.HasParts() {
+	if a.HasParts(key, &header) {
 		d.Scan(r.monitors, keys.Prefix(), func(part string, _ []byte) bool {
 			if !strings.HasPrefix(part, keys.Prefix()) {
 				return false

@@ -101,7 +101,7 @@ func (h *home) adoptState(s *peerproto.Stray, stray replica.Record) (ok bool) {
 	if len(rec.State) > wholeStateBytes || rec.HasParts() || rec.Flags&peerproto.Expired != 0 || h.rulesGone(&stray) {
 		return true
 	}
-	if !h.load(s.Key, &rec) {
+	if h.full() || !h.load(s.Key, &rec) {
 		return false
 	}
 	if own := m.Summary(); own.Events > 0 || own.Waiting || m.ExpectsLostTriggers() {
@@ -110,12 +110,16 @@ func (h *home) adoptState(s *peerproto.Stray, stray replica.Record) (ok bool) {
 	if stray.State, stray.Deadline = bytes.Clone(s.State), s.Deadline; !h.load(s.Key, &stray) {
 		return false
 	}
+	keys := replica.PiecesOf(s.Key)
+	for _, part := range s.Parts { // before the state, so that no log has it without them
+		h.propose(&replica.Entry{Op: replica.Write, Key: keys.Prefix() + part.Key, Header: part.Header, Data: part.Data})
+	}
 	if !h.guard(s.Key, func() {
 		if lead := h.leadOf(&stray.Header); lead > 0 {
 			m.Rewind(lead)
 		}
 		m.Mark(verdict.StateLost, strayMessage)
-	}) {
+	}) || m.Lacks() {
 		return true
 	}
 	env.AppendVerdicts(nil, m) // the key has its mark
@@ -127,7 +131,10 @@ func (h *home) adoptState(s *peerproto.Stray, stray replica.Record) (ok bool) {
 		h.offersEndAt = h.env.Now + offersEndAfter
 	}
 	header := rec.Header
-	header.Rules, header.Touched = stray.Rules, h.env.Now
+	header.Rules, header.Touched, header.Eras = stray.Rules, h.env.Now, s.Eras
+	if s.Eras > 0 {
+		h.noteRebirth(s.Key)
+	}
 	h.write(&c, &rec, header)
 	return true
 }

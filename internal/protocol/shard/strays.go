@@ -19,6 +19,8 @@ const (
 	// An offer has up to straysPerOffer monitors and batchesPerOffer batches, or about offerBytes. It costs offerOverhead more.
 	straysPerOffer, batchesPerOffer, offerBytes, offerOverhead = 64, 256, 64 << 10, 8
 	offerResend                                                = time.Second
+	// Its last monitor may bring so many pieces and rows, of so many bytes.
+	partsPerOffer, partBytes = 2048, 4 << 20
 	// strayPatience is how long a node that is leaving waits for the next offer to be taken.
 	strayPatience = 30 * time.Second
 )
@@ -131,9 +133,9 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 		}
 		slices.Reverse(stray.Batches)
 		if index == 0 { // a state comes last, since the leader would pay for it with each batch
-			state := o.usableState(key, &rec.Header)
-			if size += len(state); withStates { // it counts in any format, which may change between two sendings
-				stray.State = state
+			state, parts, bytes := o.usableState(key, &rec.Header)
+			if size, batches = size+bytes, batches+len(parts); withStates { // it counts in any format, which may change between two sendings
+				stray.State, stray.Parts, stray.Eras = state, parts, rec.Eras
 			}
 		}
 		m.Monitors, size = append(m.Monitors, stray), size+len(key)
@@ -147,15 +149,21 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 	return m, batches, size
 }
 
-// usableState returns a monitor's state, if that needs no rows or pieces, which are not offered.
-func (o *handover) usableState(key string, h *replica.Header) []byte {
-	if h.HasParts() || h.Flags&peerproto.Expired != 0 {
-		return nil
+// usableState returns a monitor's state with its pieces and rows, if one offer can hold them.
+// In several, they could be mixed with those of another disk, or of the key's next events.
+func (o *handover) usableState(key string, h *replica.Header) (state []byte, parts []peerproto.StrayPart, size int) {
+	if h.Flags&peerproto.Expired != 0 {
+		return nil, nil, 0
 	}
-	if state := o.tables.State(key); !monitor.HasCut(state) {
-		return state
+	state = o.tables.State(key)
+	ok := h.Eras > 0 || !monitor.HasCut(state)
+	if ok && len(state) > 0 && o.tables.HasParts(key, h) {
+		parts, size, ok = o.tables.Parts(key, partsPerOffer, partBytes)
 	}
-	return nil
+	if !ok {
+		return nil, nil, 0
+	}
+	return state, parts, size + len(state)
 }
 
 // seekMark is for a marked monitor that takes several offers. Its mark has to come first, or the leader would give it another.

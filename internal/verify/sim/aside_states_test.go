@@ -2,7 +2,9 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,7 +150,9 @@ func judgedAfterMany(t *testing.T, kind string, count uint64) error {
 		s.ack(s.home, some...)
 	}
 	s.recoverFromTablesAside()
-	s.ack(s.backup, ev("k", "c", "s", 3+count))
+	s.ack(s.backup, events[0], ev("k", "c", "s", 3+count)) // only a row may know that repeat
+	s.await(time.Minute, "the shard is whole", s.Healthy)
+	s.CheckCopies()
 	s.Run(2 * s.Pending)
 	return differs(s.outcomesOf("k", "in-order"), "[satisfied]")
 }
@@ -162,5 +166,31 @@ func TestARecoverUsesAStateAsideWhoseVerdictsTakeSeveralOffers(t *testing.T) {
 
 func TestARecoverUsesAStateAsideThatHasRows(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, judgedAfterMany(t, "y", 30_000), "got [inconclusive]")
+	if err := judgedAfterMany(t, "y", 30_000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARecoverUsesAStateAsideHoweverLargeItsPiecesAre(t *testing.T) {
+	t.Parallel()
+	judgedAfter := func(count uint64) error {
+		s := newStage(t, 3, 1)
+		s.putRules(Rules + "  - {name: long, when: use as u, require: keep as k, where: k.text.startsWith(u.text)}\n")
+		with := func(kind string, seq uint64, text string) event.Event {
+			e := ev("k", kind, "s", seq)
+			e.Attrs = fmt.Appendf(nil, `{"text":%q}`, text)
+			return e
+		}
+		for i := range count {
+			s.ack(s.home, with("keep", i+1, fmt.Sprint(i, strings.Repeat("x", 200<<10))))
+		}
+		s.recoverFromTablesAside()
+		s.ack(s.backup, with("use", count+1, "1xx"))
+		s.Run(2 * s.Pending)
+		return differs(s.outcomesOf("k", "long"), "[satisfied]")
+	}
+	if err := judgedAfter(15); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, judgedAfter(25), "got [inconclusive]")
 }
