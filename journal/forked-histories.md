@@ -28,7 +28,7 @@ A shorter side that wins only because the other has no leader takes nothing in: 
 **A second way to two clusters.** If the newer side had been through a restore that the backup lacked, the backup's nodes took it for a copy, since they knew none of its addresses. They now also heed a cluster that has them as seeds.
 And the newer voters never elected, since they waited for the leader that the backup's nodes heard. A leader of an earlier line is no longer awaited.
 
-**Not done.** Frames of the shards name no branch or line. Only their epochs keep them apart until the fork ends.
+**Done later.** Frames of the shards [name their branch](bugs/shards-took-frames-of-another-history.md).
 
 ## Three races that other random streams showed
 

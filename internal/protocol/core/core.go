@@ -372,11 +372,14 @@ func (c *Core) receiveDetoured(frame []byte) error {
 
 func (c *Core) receiveData(channel peerproto.Channel, r *codec.Reader) error {
 	header := peerproto.ReadHeader(r)
-	switch {
-	case r.Err() != nil || c.env.View == nil:
+	if r.Err() != nil || c.env.View == nil {
 		return r.Err()
-	case header.Cluster != c.env.View.Cluster || header.To != c.env.Self():
+	}
+	switch sameCluster, sameBranch := c.env.View.Recognizes(header.Cluster); {
+	case !sameCluster || header.To != c.env.Self():
 		return ErrStranger
+	case !sameBranch && header.From != c.env.Self(): // as if it were lost, since one of the two may only have yet to hear of a new branch
+		return nil
 	}
 	defer c.settle()
 	if header.From == c.env.Self() && channel == peerproto.Data {
@@ -467,12 +470,12 @@ func (c *Core) noticeView() {
 	}
 	c.meet()
 	c.Advance(c.now)
-	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.Cluster, c.control.Self()
+	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.FrameID(), c.control.Self()
 	c.env.Timeouts = view.Timeouts
 	c.env.Out.KeepNodes(view)
 	c.repair.viewChanged(view)
 	for l := range c.visit() {
-		l.env.View, l.env.Timeouts, l.env.Out.Cluster, l.env.Out.Self = view, view.Timeouts, view.Cluster, c.env.Self()
+		l.env.View, l.env.Timeouts, l.env.Out.Cluster, l.env.Out.Self = view, view.Timeouts, view.FrameID(), c.env.Self()
 	}
 	for _, l := range c.lanes {
 		l.shards.ViewChanged()

@@ -26,7 +26,7 @@ const (
 
 // Header opens a Data frame.
 type Header struct {
-	Cluster  uint64
+	Cluster  uint64 // see cluster.View.FrameID
 	From, To cluster.NodeID
 }
 

@@ -110,7 +110,7 @@ func (h *host) sendAs(id uint64, more string, message []byte) {
 
 func (h *host) send(message []byte) {
 	h.leader.Do(func(c *core.Core) {
-		header := peerproto.Header{Cluster: c.View().Cluster, From: h.node.Core.Control().Self(), To: c.Control().Self()}
+		header := peerproto.Header{Cluster: c.View().FrameID(), From: h.node.Core.Control().Self(), To: c.Control().Self()}
 		h.must(c.Receive(codec.Bytes(header.Append(nil, peerproto.Data), message)))
 	})
 }

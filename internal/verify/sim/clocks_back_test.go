@@ -237,7 +237,7 @@ func TestAHomeThatIsAheadMakesNoTimeoutOfALargeCommitEarly(t *testing.T) {
 		route := peerproto.ReadRoute(&r)
 		c.Read(&r)
 		c.Pieces = []peerproto.Piece{{Bytes: make([]byte, peerproto.BulkBytes)}}
-		header := peerproto.Header{Cluster: s.View().Cluster, From: from.Core.Control().Self(), To: to.Core.Control().Self()}
+		header := peerproto.Header{Cluster: s.View().FrameID(), From: from.Core.Control().Self(), To: to.Core.Control().Self()}
 		frame := codec.Bytes(header.Append(nil, peerproto.Data), c.Append(nil, route))
 		s.After(ms, func() { to.input(func() { _ = to.Core.Receive(frame) }) })
 		return true
