@@ -11,7 +11,25 @@ Each of these has two runs that give rove the same input, and need different ans
 | `resumes` before an earlier generation | `p#1` has an event, which is posted later. | `p#1` has none for this key. | The event names no generation, and each key's first record in a topic is the second run. Only a sender knows, so `rove emit` checks its file. |
 | A stored last nanosecond | `bb9736ec` stored a trigger at `23:59:59.999999999`. | `4e200e32` stored one with only that date. | Run side by side, the two releases gave the same 30 bytes of state. An answer at 00:30 is within two hours in the first, and may be a day late in the second. `overdue` is the safe one. |
 | A source with a connector's form | A program's source is `depot.00004711/3#1`. | A topic `depot` has an id that begins so, under `order: tokens`. | The lines are the same. The second gives false violations without its mapping, so `rove check` asks. |
+| Growth under a partitioner of one's own | A topic had two partitions, and got a third. | It always had three, and no key has gone to the third. | The logs and the metadata are the same. Only the first is a break, and a break in the second makes a month of verdicts unsure. |
+| A timely answer whose connector is down | The answer is in the topic. | No answer was written. | The cluster hears nothing in both, for any length of time. The second must be `overdue` at its deadline, and a verdict is final. |
+| A key that a named record does not mention | A program acts on what it read of key B, but names only a later record of key A. | It never looked at B's record. | The tokens and the log are the same. The second is a violation, and the first breaks the promise of `followed: true`. |
 | A connector that is gone | It will never return. | It is down, and records pile up. | Both are silence, for any length of time. In the second, an absence is no violation. |
+
+## Attempts that failed
+
+Each of these was built, made its bug's test pass, and was undone.
+
+| bug | the change | what broke |
+|---|---|---|
+| A slow producer | No key's start counts for 30 days after new partitions. | A sound key that began an hour later was `inconclusive` from its second record on, as all would be. |
+| Growth under any partitioner | An empty partition after a used one is a break. | A topic of 48 partitions and 120 keys that never grew was a break under two of the three default partitioners. |
+| A key that a named record does not mention | Each answer under `log` doubts all other keys. | A consumer's real violation on another key became `inconclusive`, under a rule that has none of the topic's types. |
+| A lost twin span | No span follows its own children. | Sound traces lost those edges too. `TestAQuestionDoesNotWalkItsTrace` got an empty answer, and a service that was wrongly listed in `sync` no longer gave any false edge, so `sync` had lost its effect. |
+| A source with a serial number | Eight decimal digits are no topic's id. | A connector's file was judged with no mapping, and exited 0. One random id in 43 has only such digits. |
+| A timely answer whose connector is down | Deadlines wait 30 s longer beside a topic's connector. | No other test of backlogs failed. But each `overdue` then comes 30 s after its promised time, and a longer outage still shows the bug. |
+| An export that is repeated across an upgrade | References have the host's name and no fingerprint, as in `4e200e32`. | A client's span again followed its twin's child, and the name again depended on the host. A false edge is worse than one conflict. |
+| Services' names | Sources and skeletons have no service. | Every span's verdict named the service `unnamed`, which failed two random tests. |
 
 ## Open, with options that were only weighed
 
@@ -19,7 +37,6 @@ Each of these has two runs that give rove the same input, and need different ans
 Only the other partition shows the difference. So each connector would have to read all partitions to their ends before each poll's records, for the whole of `doubt-for`, and one with no leader would stop all.
 Exempting no key for that long is sound, but makes a month of verdicts `inconclusive` after an ordinary change. A check in the monitor helps only if the middle record happens to arrive first.
 
-**Events with no rules.** They must wait, and memory is bounded. Leaving them in the topic means reading it again once rules come, perhaps after the other entities' events have expired, and those would then count twice.
-A file would move the bound to the disk. So the source waits, and loses nothing.
+**Two mappings of one source.** While connectors are replaced one by one with a new mapping, either may answer for a record, with the events of its own mapping. This was found by reading, and has no test.
 
 **Services' names.** A span's service is a part of its events' identities, and the peer must name those. Taking it out would make each repeated export across that upgrade count twice, and `--service` would again find no span.

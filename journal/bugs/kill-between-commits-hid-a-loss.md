@@ -10,10 +10,20 @@
 - A tester paused two of three nodes for 3 s. Timely answers then reached no node that could note their arrival, and 60 of 60 were `overdue`. A pause of the leader alone did the same to answers within 0.15 s of their deadline.
 - Each poll that brought records changed the view. With 500 to 1,000 partitions each node wrote 6 to 12 MB/s, against 1 to 2.
 
-It was undone, since the new bug took one ordinary fault, and the old one takes two within a second. So the old one is open.
+It was undone, since the new bug took one ordinary fault, and the old one takes two within a second. `TestAConnectorGoesOnReadingWithNoLeader` hangs on that attempt.
+
+**A partial fix.** The monitor has the lost record, so it needs no cursor. A connector sends a key's records in the order of their offsets. So a new record that comes after a higher offset of its key is unsure, and so is all that follows it.
+On real processes, a connector was killed, and the broker lost offsets 1 and 2. A key's next record, at offset 1, was violated before the fix. After it no verdict was.
+
+No break is noted, and three cases remain.
+- A record at the lost one's offset, with the same key, type and attributes, counts as its repeat.
+- A record at a higher offset follows the lost one. That is its true past, unless it is the producer's retry of the lost one.
+- If a cut has retired the lost record and no later one, its offset may be forgotten.
 
 **Other ways.** These lost on paper.
 - Noting the landmark in the group's offsets is cheap. But a lone broker that loses power loses the end of those too.
 - A log loses records only when its leader changes. So a cursor that was left open under another leader epoch could count as a break. But then a kill beside an ordinary election would make keys unsure for 30 days.
 
-**Test.** `TestALossIsFoundAfterAKillBetweenTwoCommits` (internal/tools/connect/kafka) is expected to fail.
+**Cost.** An event that resumes goes through its process's generations once more. This was not measured.
+
+**Test.** `TestARecordBehindALaterOneIsUnsure`. `TestALossIsFoundAfterAKillBetweenTwoCommits` (internal/tools/connect/kafka) is expected to fail.

@@ -4,6 +4,9 @@ import (
 	"iter"
 	"slices"
 	"strings"
+
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 )
 
 // earlierGenerations appends the last known event of each earlier generation of a PROCESS#GENERATION source.
@@ -40,6 +43,31 @@ func (m *Monitor) earlierGenerations(edges []place, name string) []place {
 	}
 	needed := slices.DeleteFunc(edges[named:], func(edge place) bool { return implied.has(edge.source) })
 	return edges[:named+len(needed)]
+}
+
+// doubtIfBehind returns a new event, or an unsure copy of it if its log went back.
+func (m *Monitor) doubtIfBehind(e *event.Event) *event.Event {
+	if !e.Resumes || e.Unsure || !m.logWentBack(e.Source, m.readRow(m.rowOf(processRows, processOf(e.Source)))) {
+		return e
+	}
+	unsure := *e
+	unsure.Unsure = true
+	return &unsure
+}
+
+// logWentBack reports whether a new record comes after one with a higher offset. A connector sends a key's records in their order,
+// so the broker has lost that one, or it was read under another mapping. Either way the offsets no longer give the key's order.
+func (m *Monitor) logWentBack(source string, retired retiree) bool {
+	later := isEarlier(source, retired.heir)
+	for i := range m.history.generationsOf(processOf(source)) {
+		s := &m.history.sources[i]
+		later = later || s.top > 0 && isEarlier(source, s.name)
+	}
+	if !later {
+		return false
+	}
+	topic, _ := rulebook.ConnectedBy(source)
+	return topic != ""
 }
 
 // isEarlier compares two generations of a process. Those are numbers without leading zeros, so a shorter one is lower.

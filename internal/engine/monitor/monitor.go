@@ -198,7 +198,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	case e.Dropped:
 		m.drop(e.ID)
 	default:
-		m.take(e, at)
+		m.take(m.doubtIfBehind(e), at)
 		m.giveUpIfDue()
 	}
 	if result == Repeat && m.flags&portioned != 0 {
