@@ -69,63 +69,95 @@ func TestASourceWithADateIsNoConnectors(t *testing.T) {
 	}
 }
 
+// wantLastVerdict checks a file, and looks for an outcome or a reason in its last verdict.
+func wantLastVerdict(t *testing.T, rule, events, want string) {
+	t.Helper()
+	_, said := checkUnder(t, rule, events)
+	if last := said[max(0, strings.LastIndex(said, `"outcome"`)):]; !strings.Contains(last, `"`+want+`"`) {
+		t.Errorf("%s is not %s: %s", rule, want, said)
+	}
+}
+
+const needsHours = "rule_error"
+
 func TestAWindowTakesNoDateForItsMidnight(t *testing.T) {
-	events := replayedCSV(t, "case,activity,date,n\nk,a,2026-02-03,1\nk,a,2026-02-03,2\n")
-	for window, want := range map[string]int{
-		"last: 1h, by: timestamp(attrs.time)": ExitFailure, "last: 36h, by: timestamp(attrs.date)": ExitFailure,
-		"last: 2d, by: timestamp(attrs.time)": ExitFound, "last: 1h, by: attrs.n": ExitFound,
+	const by = ", by: timestamp(attrs.time)"
+	for _, c := range []struct{ first, second, window, want string }{
+		{"02-03", "02-03", "1h" + by, needsHours},
+		{"02-03", "02-03", "1h, by: int(timestamp(attrs.time))", needsHours},
+		{"02-03", "02-04", "1h" + by, needsHours},
+		{"02-03", "02-05", "1h" + by, "satisfied"},
+		{"02-03", "02-03", "36h, by: timestamp(attrs.date)", "violated"},
+		{"02-03", "02-04", "36h, by: timestamp(attrs.date)", needsHours},
+		{"02-03", "02-05", "36h" + by, needsHours},
+		{"02-03", "02-03", "2d" + by, "violated"},
+		{"02-03", "02-05", "2d" + by, "violated"},
+		{"02-03", "02-06", "2d" + by, "satisfied"},
+		{"10-24T00:00:00+02:00", "10-26T00:00:00+01:00", "2d" + by, "violated"},
+		{"02-03", "02-03", "1h, by: attrs.n", "violated"},
 	} {
-		if code, said := checkUnder(t, `when: a, assert: count("a") <= 1, window: {`+window+"}", events); code != want {
-			t.Errorf("%s: exit %d: %s", window, code, said)
+		events := replayedCSV(t, "case,activity,date,n\nk,a,2026-"+c.first+",1\nk,a,2026-"+c.second+",2\n")
+		for _, demand := range []string{`assert: count("a") <= 1`, "forbid: a"} {
+			wantLastVerdict(t, "when: a, "+demand+", window: {last: "+c.window+"}", events, c.want)
 		}
+	}
+}
+
+func TestSummerTimeAddsNothingToTheDaysBetweenTwoDates(t *testing.T) {
+	events := replayedCSV(t, "case,activity,date\nk,a,2026-10-24T00:00:00+02:00\nk,b,2026-10-26T00:00:00+01:00\n")
+	for limit, want := range map[string]string{"48h": "satisfied", "24h": "violated", "50h": needsHours, "1h": "violated"} {
+		wantLastVerdict(t, `when: b as y, require: a as x, where: timestamp(y.time) - timestamp(x.time) <= duration("`+limit+`")`, events, want)
 	}
 }
 
 func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
 	events := replayedCSV(t, "case,activity,date,stunde,limit\nk,a,2026-02-03,9,48h\nk,b,2026-02-03,17,48h\n")
 	const pair, apart = "require: a as x, where: ", "(timestamp(y.time) - timestamp(x.time))"
-	for rule, want := range map[string]int{
-		pair + apart + ` <= duration("1h")`:                                            ExitFailure,
-		pair + apart + `.getHours() <= (y.stunde > 9 ? 4 : 48)`:                        ExitFailure,
-		pair + apart + `.getHours() <= 8 || y.stunde > 1200`:                           ExitFailure,
-		pair + `8 >= ` + apart + `.getMinutes() / 60`:                                  ExitFailure,
-		pair + `int(timestamp(y.time)) <= int(timestamp(x.time)) + 8 * 3600`:           ExitFailure,
-		pair + apart + `.getMinutes() < 90`:                                            ExitFailure,
-		pair + `timestamp(y.date) < timestamp(x.date) + duration("36h")`:               ExitFailure,
-		pair + `int(timestamp(y.time)) - int(timestamp(x.time)) < 3600`:                ExitFailure,
-		`require: 'a[timestamp(attrs.time).getHours("UTC") < 8]'`:                      ExitFailure,
-		`assert: 'int(timestamp(y.time)) - max("a", int(timestamp(attrs.time))) < 60'`: ExitFailure,
-		`assert: 'count("a", timestamp(attrs.time).getHours() > 8) == 0'`:              ExitFailure,
-		`given: 'a[timestamp(attrs.time).getHours() > 8]', require: c`:                 ExitFailure,
-		pair + apart + ` <= duration("2160h") && int(x.stunde) < 10`:                   0,
-		pair + apart + `.getHours() / 24 <= 90`:                                        0,
-		pair + apart + `.getSeconds() <= 30 * 24 * 3600`:                               0,
-		pair + `double(` + apart + `.getHours()) / 24.0 <= 30.0`:                       0,
-		pair + apart + ` <= duration("36h") + duration("12h")`:                         0,
-		pair + apart + ` <= duration(x.limit)`:                                         0,
-		pair + apart + `.getHours() <= 48 || y.stunde < 7`:                             0,
-		pair + `timestamp(x.time).getDayOfWeek() == 2`:                                 0,
+	for rule, want := range map[string]string{
+		pair + apart + ` <= duration("1h")`:                                                    needsHours,
+		pair + apart + `.getHours() <= (y.stunde > 9 ? 4 : 48)`:                                needsHours,
+		pair + apart + `.getHours() <= 8 || y.stunde > 1200`:                                   needsHours,
+		pair + `8 >= ` + apart + `.getMinutes() / 60`:                                          needsHours,
+		pair + `int(timestamp(y.time)) <= int(timestamp(x.time)) + 8 * 3600`:                   needsHours,
+		pair + apart + `.getMinutes() < 90`:                                                    needsHours,
+		pair + `timestamp(y.date) < timestamp(x.date) + duration("36h")`:                       "satisfied",
+		pair + `int(timestamp(y.time)) - int(timestamp(x.time)) < 3600`:                        needsHours,
+		`require: 'a[timestamp(attrs.time).getHours("UTC") < 8]'`:                              needsHours,
+		`assert: 'int(timestamp(y.time)) - max("a", int(timestamp(attrs.time))) < 60'`:         needsHours,
+		`assert: 'count("a", timestamp(attrs.time).getHours() > 8) == 0'`:                      needsHours,
+		`given: 'a[timestamp(attrs.time).getHours() > 8]', require: c`:                         needsHours,
+		pair + apart + ` <= duration("2160h") && int(x.stunde) < 10`:                           "satisfied",
+		pair + apart + `.getHours() / 24 <= 90`:                                                "satisfied",
+		pair + apart + `.getSeconds() <= 30 * 24 * 3600`:                                       "satisfied",
+		pair + `double(` + apart + `.getHours()) / 24.0 <= 30.0`:                               "satisfied",
+		pair + apart + ` <= duration("36h") + duration("12h")`:                                 "satisfied",
+		pair + apart + ` <= duration(x.limit)`:                                                 "satisfied",
+		pair + apart + `.getHours() <= 48 || y.stunde < 7`:                                     "satisfied",
+		pair + `timestamp(x.time).getDayOfWeek() == 2`:                                         "satisfied",
+		pair + `timestamp(y.date) < timestamp(x.date) + duration("12h")`:                       needsHours,
+		pair + apart + `.getHours() <= x.stunde`:                                               needsHours,
+		pair + apart + `.getHours() * 60 <= 90`:                                                needsHours,
+		pair + apart + `.getSeconds() <= 7200 / 2`:                                             needsHours,
+		pair + apart + `.getMinutes() % 60 < 5`:                                                needsHours,
+		pair + apart + `.getHours() <= double(8)`:                                              needsHours,
+		pair + apart + `.getHours() <= 8u`:                                                     needsHours,
+		pair + `'` + apart + `.getHours() in [0, 1]'`:                                          needsHours,
+		pair + `'-` + apart + ` >= duration("-1h")'`:                                           needsHours,
+		pair + `'[duration("1h")].all(d, ` + apart + ` <= d)'`:                                 needsHours,
+		`assert: 'sum("a", (timestamp(y.time) - timestamp(attrs.time)).getHours()) <= 8'`:      needsHours,
+		`assert: 'sum("a", (timestamp(y.time) - timestamp(attrs.time)).getHours() / 24) == 0'`: "satisfied",
+		`assert: 'distinct("*", timestamp(attrs.time)) == 1'`:                                  "satisfied",
+		`assert: 'max("*", timestamp(attrs.time)) == min("*", timestamp(attrs.time))'`:         "satisfied",
 	} {
-		if code, said := checkUnder(t, "when: b as y, "+rule, events); code != want || want != 0 && !strings.Contains(said, "no time of day") {
-			t.Errorf("%s: exit %d: %s", rule, code, said)
-		}
+		wantLastVerdict(t, "when: b as y, "+rule, events, want)
 	}
 }
 
 func TestALimitFromAnAttributeTakesNoDateForItsMidnight(t *testing.T) {
 	events := replayedCSV(t, "case,activity,date,limit\nk,a,2026-02-03,1h\nk,b,2026-02-03,1h\n")
 	events = strings.ReplaceAll(events, `"limit":`, `"due":"2026-02-03T09:00:00Z","limit":`)
-	for name, where := range map[string]string{
-		"duration": "timestamp(y.time) - timestamp(x.time) <= duration(x.limit)",
-		"time":     "timestamp(y.time) <= timestamp(x.due)",
-	} {
-		t.Run(name, func(t *testing.T) {
-			var broken error
-			if code, _ := checkUnder(t, "when: b as y, require: a as x, where: "+where, events); code == 0 {
-				broken = errors.New("a step that may be late passes")
-			}
-			known.Bug(t, broken, "may be late")
-		})
+	for _, where := range []string{"timestamp(y.time) - timestamp(x.time) <= duration(x.limit)", "timestamp(y.time) <= timestamp(x.due)"} {
+		wantLastVerdict(t, "when: b as y, require: a as x, where: "+where, events, needsHours)
 	}
 }
 

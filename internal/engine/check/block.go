@@ -122,7 +122,8 @@ func appendEvent(b []byte, key name, e *event.Event) []byte {
 	}
 	b = codec.Uint(b, typ.Index+1)
 	if typ.ReadsAttrs {
-		b = codec.Bytes(b, e.Attrs)
+		e.Replayed = true // a file is judged by its own times
+		b = codec.Bytes(b, rules.AttrsOf(e))
 	}
 	if typ.Timed {
 		b = codec.Bytes(b, e.Time)

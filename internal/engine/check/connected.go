@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -11,13 +10,8 @@ import (
 	"rove.example/rove/internal/model/rulebook"
 )
 
-// Admit refuses an event that the rules would misjudge.
+// Admit refuses the event of a connector that the rules know nothing of. Other events may follow it without naming it.
 func Admit(entity *rules.Entity, e *event.Event) error {
-	return cmp.Or(checkConnector(entity, e), checkDates(entity, e))
-}
-
-// checkConnector refuses the event of a connector that the rules know nothing of. Other events may follow it without naming it.
-func checkConnector(entity *rules.Entity, e *event.Event) error {
 	if topic, ok := rulebook.ConnectedBy(e.Source); ok && (topic != "" && !isDated(e.Source[len(topic)+1:]) || e.HasReferences()) && !entity.KnowsConnector(topic) {
 		return fmt.Errorf("the event of %.100q comes from rove connect, so no verdict can be trusted without its mapping: "+
 			"give that with --connect FILE, or pass --own-sources if a program of yours has that source", e.Source)

@@ -130,7 +130,7 @@ func (q *inquiry) showProgress() {
 	var read []string
 	var last, late, unlinked *vertex
 	q.totals = q.totals[:0]
-	bound := map[string][]byte{q.rule.When.Name: q.trigger.event.Attrs}
+	bound := map[string][]byte{q.rule.When.Name: rules.AttrsOf(q.trigger.event)}
 	for _, total := range q.rule.Assertion.Totals {
 		var subtotal rules.Subtotal
 		for _, v := range q.eventsOf(total.Term).sure {

@@ -63,9 +63,9 @@ func (q *inquiry) walkBack(chain rules.Chain) {
 
 // seekBarrier looks between the picks, of which each step has one, for an event of a "not" term that reads them.
 func (q *inquiry) seekBarrier() {
-	bound, picked := map[string][]byte{q.rule.When.Name: q.trigger.event.Attrs}, map[*rules.Term]*vertex{}
+	bound, picked := map[string][]byte{q.rule.When.Name: rules.AttrsOf(q.trigger.event)}, map[*rules.Term]*vertex{}
 	for _, p := range q.picks {
-		bound[p.term.Name], picked[p.term] = p.event.Attrs, p.vertex
+		bound[p.term.Name], picked[p.term] = rules.AttrsOf(p.event), p.vertex
 	}
 	for _, chain := range q.rule.Pattern.Chains {
 		to := q.trigger

@@ -10,7 +10,7 @@ import (
 
 // sight says what a rule's "window" and "since" hide from the trigger in hand.
 type sight struct {
-	start time.Time
+	end   time.Time // of the window
 	timed bool
 	// unmarked has the events of its past that no sure marker there follows.
 	unmarked bitSet
@@ -30,8 +30,7 @@ func (q *inquiry) narrow() (widen func()) {
 	}
 	q.sight = sight{unmarked: q.clearBefore(q.trigger, q.rule.Since), hidden: map[*rules.Term]*vertex{}}
 	if q.rule.Window != nil {
-		q.sight.start, q.sight.timed = q.timeOf(q.rule.When, q.trigger)
-		q.sight.start = q.sight.start.Add(-q.rule.Window.Last)
+		q.sight.end, q.sight.timed = q.timeOf(q.rule.When, q.trigger)
 	}
 	whole := map[*rules.Term]*termEvents{}
 	for _, term := range q.rule.Demanded() {
@@ -64,7 +63,7 @@ func (q *inquiry) isTooOld(term *rules.Term, v *vertex) bool {
 		return false
 	}
 	at, known := q.timeOf(term, v)
-	return known && at.Before(q.sight.start)
+	return known && q.rule.Window.Shows(q.sight.end, at) == rules.False
 }
 
 // markerAfter returns the latest of some markers that lies between an event and the trigger, or nil.
@@ -86,7 +85,7 @@ func (q *inquiry) blameHidden(term *rules.Term) bool {
 	case in(q.sight.unmarked)(v):
 		at, _ := q.timeOf(term, v)
 		q.blame(schema.OutOfSight, "%v happened %v before %v by %s, and the rule sees only the last %v.",
-			v, q.sight.start.Add(q.rule.Window.Last).Sub(at), q.trigger, clip(q.rule.Window.Source, maxQuoted), q.rule.Window.Last)
+			v, q.sight.end.Sub(at), q.trigger, clip(q.rule.Window.Source, maxQuoted), q.rule.Window.Last)
 	default:
 		marker := q.markerAfter(v, q.eventsOf(q.rule.Since).sure)
 		q.mark(marker, schema.AsStep)
@@ -115,7 +114,12 @@ func (q *inquiry) blameUntimed(term *rules.Term, v *vertex) bool {
 	if term.By == nil {
 		return false
 	}
-	_, known := q.timeOf(term, v)
+	at, known := q.timeOf(term, v)
+	if known && v != q.trigger && q.rule.Window.Shows(q.sight.end, at) == rules.Unknown {
+		q.mark(v, schema.AsOffender)
+		q.blame(schema.GuardFailed, "%v may or may not be in the window of %v, since a date has no time of day.", v, q.trigger)
+		return true
+	}
 	if !known {
 		if v != q.trigger {
 			q.mark(v, schema.AsOffender)

@@ -24,7 +24,7 @@ func (q *inquiry) eventsOf(term *rules.Term) *termEvents {
 		if v.event == nil || !term.HasType(v.Type) {
 			continue
 		}
-		truth := q.evaluator.Guard(term.Guard, v.event.Attrs)
+		truth := q.evaluator.Guard(term.Guard, rules.AttrsOf(v.event))
 		if q.cut && term.Guard != nil {
 			break
 		}
@@ -167,7 +167,7 @@ func (q *inquiry) setOf(list []*vertex) bitSet {
 
 // guardWithTies evaluates all of a term's guard for an event, given the attributes of the bound names.
 func (q *inquiry) guardWithTies(term *rules.Term, v *vertex, bound map[string][]byte) rules.Truth {
-	return min(q.evaluator.Guard(term.Guard, v.event.Attrs), q.evaluator.Ties(term.Guard, v.event.Attrs, bound))
+	return min(q.evaluator.Guard(term.Guard, rules.AttrsOf(v.event)), q.evaluator.Ties(term.Guard, rules.AttrsOf(v.event), bound))
 }
 
 // loadArgs gives the evaluator the arguments of a check that reads only the trigger, totals and one other event.
@@ -182,7 +182,7 @@ func (q *inquiry) loadArgs(check *rules.Check, other pick) {
 		if arg.Level == rules.Trigger {
 			p = pick{q.rule.When, q.trigger}
 		}
-		q.evaluator.Args = append(q.evaluator.Args, new(rules.ParseValue(p.term.Paths[arg.Path].Extract(p.event.Attrs))))
+		q.evaluator.Args = append(q.evaluator.Args, new(rules.ParseValue(p.term.Paths[arg.Path].Extract(rules.AttrsOf(p.event)))))
 	}
 }
 

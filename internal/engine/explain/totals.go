@@ -40,7 +40,7 @@ func (q *inquiry) blameAssertion(read []string) {
 // describeTotal works a total out over the trigger and its past, and marks those events.
 func (q *inquiry) describeTotal(total *rules.Total) string {
 	var subtotal rules.Subtotal
-	bound := map[string][]byte{q.rule.When.Name: q.trigger.event.Attrs}
+	bound := map[string][]byte{q.rule.When.Name: rules.AttrsOf(q.trigger.event)}
 	for _, v := range q.eventsOf(total.Term).possible {
 		q.evaluator.Work++
 		if v != q.trigger && !v.before(q.trigger) || q.spent() {

@@ -150,10 +150,11 @@ func (m *Monitor) classify(e *event.Event) {
 		c.late = e.Arrived
 	}
 	m.learnWithdrawals(e)
+	attrs := rules.AttrsOf(e)
 	for _, role := range c.typ.Roles {
 		guard := rules.False
 		if !m.leavesOut(role.Rule) {
-			guard = m.search.evaluator.NextGuard(role.Term.Guard, e.Attrs)
+			guard = m.search.evaluator.NextGuard(role.Term.Guard, attrs)
 		}
 		c.guards = append(c.guards, guard)
 	}
@@ -163,7 +164,7 @@ func (m *Monitor) classify(e *event.Event) {
 	for slot, path := range c.typ.Paths {
 		var raw []byte
 		if c.read.has(slot) {
-			raw = m.search.evaluator.Extract(path, e.Attrs)
+			raw = m.search.evaluator.Extract(path, attrs)
 		}
 		c.raw = append(c.raw, m.abridge(slot, raw))
 	}

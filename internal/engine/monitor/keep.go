@@ -250,7 +250,7 @@ func (c *cutter) thinWindow(rule *rules.Rule) {
 	}
 	isStale := func(f int) bool {
 		for newest := range c.factsIn(c.futureOf(f)).common(timed, f>>6) {
-			return times[f].Before(times[newest].Add(-rule.Window.Last))
+			return times[f].Before(rule.Window.Start(times[newest]))
 		}
 		return false
 	}

@@ -73,7 +73,7 @@ func (m *Monitor) windowStart(rule *rules.Rule) (start time.Time, known bool) {
 	if !known {
 		return dawn, false
 	}
-	return at.Add(-rule.Window.Last), true
+	return rule.Window.Start(at), true
 }
 
 // inWindow reports whether the search counts a pick as in sight of its trigger, as far as any window goes.
@@ -82,9 +82,11 @@ func (m *Monitor) inWindow(term *rules.Term, p *pick) bool {
 	if term.By == nil {
 		return true
 	}
-	start, startKnown := m.windowStart(s.plan.Scope)
-	if at, known := m.timeOf(term, p); known && startKnown {
-		return !at.Before(start)
+	end, endKnown := m.timeOf(s.plan.Scope.When, &s.trigger)
+	if at, known := m.timeOf(term, p); known && endKnown {
+		if shown := s.plan.Scope.Window.Shows(end, at); shown != rules.Unknown {
+			return shown == rules.True
+		}
 	}
 	s.unsure = true
 	return !s.sure
@@ -111,7 +113,11 @@ func (m *Monitor) hide(hidden *set, rule *rules.Rule, term *rules.Term, sure boo
 
 func (m *Monitor) hideOld(hidden set, rule *rules.Rule, term *rules.Term, sure bool) {
 	t, members := m.timelineOf(term), m.matching(term, guardLayer, false).facts
-	start, known := m.windowStart(rule)
+	end, known := m.timeOf(rule.When, &m.search.trigger)
+	start := dawn
+	if known {
+		start = rule.Window.Start(end)
+	}
 	m.search.unsure = m.search.unsure || !known || len(t.untimed) > 0
 	reached := known || !sure
 	for block := len(members) - 1; block >= 0; block-- {
@@ -121,7 +127,11 @@ func (m *Monitor) hideOld(hidden set, rule *rules.Rule, term *rules.Term, sure b
 		}
 		reached = reached && !t.latest[block].Before(start)
 		for word := members[block] &^ t.untimed.word(block); reached && word != 0; word &= word - 1 {
-			if i := bits.TrailingZeros64(word); !t.at[block<<6+i].Before(start) {
+			i, shown := bits.TrailingZeros64(word), rules.Unknown
+			if known {
+				shown = rule.Window.Shows(end, t.at[block<<6+i])
+			}
+			if m.search.unsure = m.search.unsure || shown == rules.Unknown; shown == rules.True || shown == rules.Unknown && !sure {
 				seen |= 1 << i
 			}
 		}

@@ -59,7 +59,10 @@ func valueFunctions() []cel.EnvOption {
 	unary(withinLimitInUntil, limitDigits)
 	binary(inZone, wallClock)
 	for name, convert := range conversions {
-		unary(name, convert)
+		unary(name, converting(name, convert))
+	}
+	for _, name := range zonedFunctions {
+		unary(name, func(v ref.Val) ref.Val { return fieldOf(name, v) })
 	}
 	for op, name := range binaryOperators {
 		binary(name, func(a, b ref.Val) ref.Val { return calculate(operator(op), a, b) })
@@ -74,6 +77,9 @@ func valueFunctions() []cel.EnvOption {
 var orderings = []string{operators.Less, operators.LessEquals, operators.Greater, operators.GreaterEquals}
 
 func relate(relation Relation, left, right ref.Val) ref.Val {
+	if isVague(left) || isVague(right) {
+		return relateVaguely(relation, left, right)
+	}
 	a, b := valueOf(left), valueOf(right)
 	if order, ok := orderOf(&a, &b); ok {
 		return types.Bool(relation.holdsFor(order))
@@ -88,6 +94,9 @@ func orderOf(a, b *Value) (order int, ok bool) {
 	}
 	if x, y := a.rat(), b.rat(); x != nil && y != nil {
 		return x.Cmp(y), true
+	}
+	if isVague(a.other()) || isVague(b.other()) {
+		return rankVaguely(a.box(), b.box())
 	}
 	if a.kind != kindOther || b.kind != kindOther {
 		return 0, false
@@ -108,6 +117,9 @@ func limitDigits(v ref.Val) ref.Val {
 }
 
 func negate(v ref.Val) ref.Val {
+	if x, ok := v.(*vague); ok {
+		return x.through(negate, x.day)
+	}
 	if d, ok := v.(types.Duration); ok {
 		return d.Negate()
 	}
@@ -115,6 +127,9 @@ func negate(v ref.Val) ref.Val {
 }
 
 func calculate(op operator, left, right ref.Val) ref.Val {
+	if isVague(left) || isVague(right) {
+		return calculateVaguely(op, left, right)
+	}
 	a, b := valueOf(left), valueOf(right)
 	if result := calculateExactly(op, &a, &b); !result.Missing() {
 		return result.box()

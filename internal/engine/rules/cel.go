@@ -23,7 +23,7 @@ const inputPrefix = "@in"
 
 // environment is CEL's standard library with arithmetic by value. It never changes once built.
 var environment = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(slices.Concat(valueFunctions(), comparisonFunctions(), holdFunctions(), mapFunctions(), []cel.EnvOption{matchFunction(), readFunction(), cel.EnableMacroCallTracking()})...)
+	return cel.NewEnv(slices.Concat(valueFunctions(), comparisonFunctions(), holdFunctions(), mapFunctions(), []cel.EnvOption{matchFunction(), readFunction(), timeFunction(), cel.EnableMacroCallTracking()})...)
 })
 
 var (
@@ -135,9 +135,8 @@ func (c *celCompiler) split(e ast.Expr) {
 	if c.spelled {
 		source = c.spell(e)
 	}
-	clocked := c.clockedIn(e)
 	if condition := c.compile(e); condition != nil {
-		condition.source, condition.clocked = source, clocked
+		condition.source = source
 		c.conditions = append(c.conditions, condition)
 	}
 }
@@ -267,13 +266,19 @@ func (c *celCompiler) replaceFunction(e ast.Expr) {
 	case c.asMatch(e):
 	case name == operators.Index:
 		e.SetKindCase(ours(lookUp, args...))
-	case call.IsMemberFunction():
-		if len(args) == 1 && slices.Contains(zonedFunctions, name) {
-			e.SetKindCase(factory.NewMemberCall(id, name, ours(inZone, call.Target(), args[0])))
+	case slices.Contains(zonedFunctions, name):
+		if call.IsMemberFunction() {
+			args = append([]ast.Expr{call.Target()}, args...)
 		}
-	case len(args) == 2 && slices.Contains(zonedFunctions, name):
-		e.SetKindCase(factory.NewMemberCall(id, name, ours(inZone, args...)))
-	case accumulates(call):
+		if len(args) == 2 {
+			args = []ast.Expr{ours(inZone, args...)}
+		}
+		if len(args) == 1 {
+			e.SetKindCase(ours(name, args...))
+		}
+	case call.IsMemberFunction(), accumulates(call):
+	case name == overloads.TypeConvertTimestamp && len(args) == 1:
+		e.SetKindCase(ours(readTime, factory.NewIdent(id, accountVariable), args[0]))
 	case isArithmetic(name) && c.awaited:
 		e.SetKindCase(ours(withinLimitInUntil, ours(name, args...)))
 	case isArithmetic(name) && c.bounded:

@@ -49,6 +49,9 @@ func (ev *Evaluator) equals(a, b ref.Val) ref.Val {
 	if !ev.spend(comparisonWork(a)) {
 		return types.WrapErr(errStopped)
 	}
+	if isVague(a) || isVague(b) {
+		return relateVaguely(Equal, a, b)
+	}
 	if _, ok := b.(*fingerprint); ok {
 		a, b = b, a
 	}
@@ -113,9 +116,11 @@ func (ev *Evaluator) isIn(item, collection ref.Val) ref.Val {
 	work := comparisonWork(item)
 	if list, ok := collection.(traits.Lister); ok {
 		work *= int64(length(list))
-		if _, hasParts := item.(traits.Iterable); hasParts || work > SupervisedWork {
+		if _, hasParts := item.(traits.Iterable); hasParts || work > SupervisedWork || ev.dated {
 			return ev.isInList(item, list)
 		}
+	} else if isVague(item) {
+		return noHour()
 	}
 	if !ev.spend(work) {
 		return types.WrapErr(errStopped)
@@ -133,13 +138,13 @@ func (ev *Evaluator) isInList(item ref.Val, list traits.Lister) ref.Val {
 }
 
 // roomAfter returns how many bytes are left once v is written out, with each part as often as it occurs.
-// The result is negative if v does not fit, or if the evaluator is stopped.
+// The result is negative if v does not fit or needs the hour of a date, or if the evaluator is stopped.
 func (ev *Evaluator) roomAfter(v ref.Val, room int64) int64 {
 	size := itemBytes + textLength(v)
 	if r, ok := v.(rational); ok {
 		size += r.bytes()
 	}
-	if !ev.spend(size) {
+	if x, ok := v.(*vague); ok && x.day == 0 || !ev.spend(size) {
 		return -1
 	}
 	room -= size

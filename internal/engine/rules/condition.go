@@ -32,8 +32,7 @@ type Condition struct {
 	work           int64 // of its shortcut and those of its projections
 	// shortcut, if set, gives the program's result for plain values without running it.
 	shortcut *shortcut
-	source   string  // see scope.spelled
-	clocked  []input // see clockedIn
+	source   string // see scope.spelled
 }
 
 func inputIndex(variable string) (int, bool) {
@@ -75,6 +74,7 @@ type Evaluator struct {
 	// Mixed says that they may also come from one that did not, and gave no sign of that.
 	Mixed bool
 
+	dated             bool // some argument of the running program holds a date
 	values, projected []Value
 	seen              []*Value
 	parsed            map[*byte]*Value // by the start of their text
@@ -162,7 +162,7 @@ func (ev *Evaluator) evaluate(c *Condition) Value {
 	ev.outer.args = ev.Args
 	result, work := ev.run(c, &ev.outer)
 	ev.Work += work
-	return valueOf(result)
+	return ev.outer.valueOf(result)
 }
 
 // operands returns ev.Args as c sees them, through its projections. A nil argument stays nil.
@@ -209,6 +209,7 @@ func (ev *Evaluator) test(c *Condition, args []*Value) Truth {
 // run gives c to CEL's interpreter. The result is nil after an error.
 func (ev *Evaluator) run(c *Condition, a *activation) (result ref.Val, work int64) {
 	a.evaluator, a.iterations, a.items, a.held = ev, 0, 0, 0
+	ev.dated = slices.ContainsFunc(a.args, (*Value).holdsDate)
 	result, _, err := c.program.Eval(a)
 	for _, arg := range a.args {
 		if arg != nil {

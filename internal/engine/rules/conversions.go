@@ -10,14 +10,13 @@ import (
 	"cel.dev/cel-go/common/types/ref"
 )
 
-// conversions replace CEL's own, which round, know no rationals, or keep the machine's time zone.
+// conversions replace CEL's own, which round, or know no rationals.
 var conversions = map[string]func(ref.Val) ref.Val{
-	overloads.TypeConvertInt:       func(v ref.Val) ref.Val { return v.ConvertToType(types.IntType) },
-	overloads.TypeConvertUint:      func(v ref.Val) ref.Val { return v.ConvertToType(types.UintType) },
-	overloads.TypeConvertString:    toText,
-	overloads.TypeConvertDouble:    toNumber,
-	overloads.TypeConvertTimestamp: toTimestamp,
-	overloads.TypeConvertType:      typeOf,
+	overloads.TypeConvertInt:    func(v ref.Val) ref.Val { return v.ConvertToType(types.IntType) },
+	overloads.TypeConvertUint:   func(v ref.Val) ref.Val { return v.ConvertToType(types.UintType) },
+	overloads.TypeConvertString: toText,
+	overloads.TypeConvertDouble: toNumber,
+	overloads.TypeConvertType:   typeOf,
 }
 
 // toText writes a number out, with no exponent.

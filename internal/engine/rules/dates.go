@@ -2,168 +2,79 @@ package rules
 
 import (
 	"bytes"
-	"cmp"
-	"math"
 	"slices"
+	"strings"
 	"time"
 
-	"cel.dev/cel-go/common/ast"
-	"cel.dev/cel-go/common/operators"
-	"cel.dev/cel-go/common/overloads"
+	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 
 	"rove.example/rove/internal/model/event"
 )
 
-// An event with only a date has that day's start among its attributes. Whole days are then counted by the calendar,
-// and this file finds the rules whose text takes that start for the event's time of day. See journal/bugs/rules-read-hours-from-dates.md.
+// A replayed event with only a date has that day's start among its attributes. It stays the same string to every rule,
+// but timestamp() makes a vague time of it. See journal/bugs/rules-read-hours-from-dates.md.
 
-// units has the functions that make a number of a duration or a time of day, with what they count.
-var units = map[string]time.Duration{
-	overloads.TimeGetHours: time.Hour, overloads.TimeGetMinutes: time.Minute, overloads.TimeGetSeconds: time.Second,
-	overloads.TimeGetMilliseconds: time.Millisecond,
+// dateMark is how the "T" of such a string is spelled. Monitor states hold it, and earlier releases read it as the letter.
+const dateMark = `\u0054`
+
+// dateBits are the bits of a string that has it.
+const dateBits = 1
+
+func withDateMark(text string) string { return strings.Replace(text, "T", dateMark, 1) }
+
+// AttrsOf returns an event's attributes as rules must get them.
+func AttrsOf(e *event.Event) []byte {
+	start, ok := e.Day()
+	if !ok || !e.Replayed {
+		return e.Attrs
+	}
+	text := start.Format(`"` + time.RFC3339 + `"`)
+	return bytes.ReplaceAll(e.Attrs, []byte(text), []byte(withDateMark(text)))
 }
 
-func isTimestamp(e ast.Expr) bool { return e.AsCall().FunctionName() == overloads.TypeConvertTimestamp }
-
-// callOf returns the function that e calls, if any, and its operands, of which there is then at least one.
-func callOf(e ast.Expr) (function string, operands []ast.Expr) {
-	for child := range children(e) {
-		function, operands = e.AsCall().FunctionName(), append(operands, child)
-	}
-	return function, operands
+func hasDateMark(quoted string) bool {
+	return strings.Index(quoted, dateMark) == len(`"`+time.DateOnly)
 }
 
-// outermost returns the parts of e that pass a test, and lie in no other that does.
-func outermost(e ast.Expr, test func(ast.Expr) bool) (parts []ast.Expr) {
-	if test(e) {
-		return []ast.Expr{e}
-	}
-	for child := range children(e) {
-		parts = append(parts, outermost(child, test)...)
-	}
-	return parts
-}
-
-// clockedIn lists the attributes that an expression reads as timestamps where it measures time more finely than in days.
-func (c *celCompiler) clockedIn(e ast.Expr) (clocked []input) {
-	if outermost(e, isTimestamp) == nil {
-		return nil
-	}
-	finder := celCompiler{scope: scope{names: append(slices.Clip(c.names), ownName)}} // a total's parts read that too
-	for _, fine := range outermost(e, isFinerThanDays) {
-		for _, timestamp := range outermost(fine, isTimestamp) {
-			finder.collectInputs(timestamp, nil, nil, &clocked)
+// isDate reports whether a string is a date of one of the arguments.
+func (a *activation) isDate(v ref.Val) bool {
+	text, _ := v.(types.String)
+	return len(text) == len("2006-01-02T15:04:05Z") && slices.ContainsFunc(a.args, func(arg *Value) bool {
+		if arg != nil && arg.kind == kindJSON {
+			return arg.holdsDate() && a.evaluator.spend(int64(len(arg.text)/bytesPerWork)) && strings.Contains(arg.text, withDateMark(string(text)))
 		}
-	}
-	return clocked
+		return arg.holdsDate() && arg.text == string(text)
+	})
 }
 
-// isFinerThanDays reports whether e is a time of day, or compares times with a constant that is not whole days.
-func isFinerThanDays(e ast.Expr) bool {
-	name, operands := callOf(e)
-	if name != operators.Equals && name != operators.NotEquals && !slices.Contains(orderings, name) {
-		return units[name] != 0 && isTimestamp(operands[0])
-	}
-	unit := cmp.Or(unitOf(operands[0]), unitOf(operands[1]))
-	return splitsADay(operands[0], unit) || splitsADay(operands[1], unit)
+// holdsDate reports whether anything vague can be made of v, which may be nil.
+func (v *Value) holdsDate() bool {
+	return v != nil && ((v.kind == kindString || v.kind == kindJSON) && v.bits == dateBits || isVague(v.other()))
 }
 
-// unitOf returns the seconds that e counts in, which is 1 for a timestamp or a duration, or 0 if it is no measure of time.
-func unitOf(e ast.Expr) float64 {
-	name, operands := callOf(e)
-	switch name {
-	case overloads.TypeConvertTimestamp, overloads.TypeConvertDuration:
-		return 1
-	case overloads.TypeConvertInt, overloads.TypeConvertDouble:
-		return unitOf(operands[0])
-	case operators.Add, operators.Subtract:
-		return cmp.Or(unitOf(operands[0]), unitOf(operands[1]))
-	case operators.Divide:
-		if divisor := constantOf(operands[1]); !math.IsNaN(divisor) {
-			return unitOf(operands[0]) * divisor
+// valueOf converts a result, which stays a date if it is one.
+func (a *activation) valueOf(result ref.Val) Value {
+	v := valueOf(result)
+	if a.isDate(result) {
+		v.bits = dateBits
+	}
+	return v
+}
+
+// readTime is the function that the compiler puts in place of timestamp(), with the account as its first argument.
+const readTime = "readTime"
+
+func timeFunction() cel.EnvOption {
+	return declare(readTime, cel.BinaryBinding(func(a, v ref.Val) ref.Val {
+		if x, ok := v.(*vague); ok {
+			return x.through(toTimestamp, x.day)
 		}
-	}
-	return units[name].Seconds()
-}
-
-// splitsADay reports whether e is, adds or may choose a constant that is not whole days.
-func splitsADay(e ast.Expr, unit float64) bool {
-	if n := constantOf(e); !math.IsNaN(n) {
-		return math.Abs(math.Remainder(n*unit, day.Seconds())) >= time.Microsecond.Seconds() // less may be rounding
-	}
-	name, operands := callOf(e)
-	return (name == operators.Add || name == operators.Subtract || name == operators.Conditional) &&
-		slices.ContainsFunc(operands, func(operand ast.Expr) bool { return splitsADay(operand, unit) })
-}
-
-// constantOf returns the value of arithmetic on literals, with durations in seconds. Anything else is NaN.
-func constantOf(e ast.Expr) float64 {
-	switch literal := e.AsLiteral().(type) {
-	case types.Int:
-		return float64(literal)
-	case types.Double:
-		return float64(literal)
-	}
-	switch name, operands := callOf(e); name {
-	case overloads.TypeConvertDuration:
-		if text, ok := operands[0].AsLiteral().(types.String); ok {
-			return parseDuration(string(text)).Seconds()
+		result := toTimestamp(v)
+		if t, ok := result.(types.Timestamp); ok && accountOf(a).isDate(v) {
+			return &vague{start: t, least: t, most: types.Timestamp{Time: t.Time.Add(day - 1)}, day: day.Seconds()}
 		}
-	case operators.Add:
-		return constantOf(operands[0]) + constantOf(operands[1])
-	case operators.Subtract:
-		return constantOf(operands[0]) - constantOf(operands[1])
-	case operators.Multiply:
-		return constantOf(operands[0]) * constantOf(operands[1])
-	}
-	return math.NaN()
-}
-
-// noteClocked sets clocked for a rule that has just been read.
-func (r *Rule) noteClocked() {
-	var conditions []*Condition
-	for _, part := range []*Rule{r, r.Given} {
-		if part != nil && part.Where != nil {
-			conditions = append(conditions, part.Where.conditions...)
-		}
-	}
-	if r.Assertion != nil {
-		conditions = append(conditions, r.Assertion.conditions...)
-	}
-	for _, t := range r.Terms() {
-		if t.Guard != nil {
-			conditions = append(append(conditions, t.Guard.conditions...), t.Guard.ties...)
-		}
-	}
-	for _, c := range conditions {
-		r.clocked = append(r.clocked, c.clocked...)
-	}
-	if w := r.Window; w != nil && w.by != nil && w.Last%day != 0 {
-		r.clocked = append(r.clocked, w.by.inputs...)
-	}
-	if r.Given != nil {
-		r.Given.clocked = r.clocked
-	}
-}
-
-// NeedsHour returns a rule that would read a time of day from an event that has only a date, or nil.
-func (t *Type) NeedsHour(e *event.Event) *Rule {
-	if len(e.Time) == 0 || !slices.ContainsFunc(t.Roles, func(role *Role) bool { return role.Rule.clocked != nil }) {
-		return nil
-	}
-	last := e.Instant()
-	first := event.Earliest(last)
-	if first.Equal(last) {
-		return nil
-	}
-	start := event.AppendString(nil, first.Format(time.RFC3339Nano))
-	for _, role := range t.Roles {
-		for _, in := range role.Rule.clocked {
-			if (in.name == ownName || in.name == role.Term.Name) && bytes.Equal(in.path.Extract(e.Attrs), start) {
-				return role.Rule
-			}
-		}
-	}
-	return nil
+		return result
+	}), cel.DynType, cel.DynType)
 }

@@ -191,7 +191,6 @@ func (r *reader) readRule(n ast.Node, lines map[string]int) *Rule {
 		rule.Where = r.where(f, names, false)
 	}
 	r.options(rule, fields)
-	rule.noteClocked()
 	return rule
 }
 

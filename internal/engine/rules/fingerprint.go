@@ -60,6 +60,8 @@ func appendCanonical(b []byte, v ref.Val, rounded bool) []byte {
 	switch v := v.(type) {
 	case rational:
 		return codec.Bytes(append(b, '/'), v.RatString())
+	case *vague:
+		return appendCanonical(b, v.start, rounded)
 	case types.Null:
 		return append(b, 'n')
 	case types.Timestamp:

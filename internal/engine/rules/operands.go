@@ -32,7 +32,7 @@ func superviseOperands(e ast.Expr) {
 	call := e.AsCall()
 	name := strings.TrimPrefix(call.FunctionName(), byValue)
 	switch {
-	case relations[name] != 0 && slices.ContainsFunc(call.Args(), isLiteral): // which bounds the work
+	case slices.Contains(orderings, name) && slices.ContainsFunc(call.Args(), isLiteral): // which bounds the work
 	case comparisons[name] != nil:
 		id, factory := e.ID(), ast.NewExprFactory()
 		e.SetKindCase(factory.NewCall(id, byValue+name, factory.NewIdent(id, accountVariable), call.Args()[0], call.Args()[1]))

@@ -53,11 +53,11 @@ func (ev *Evaluator) Through(projection *Projection, v, scratch *Value) *Value {
 	}
 	more := v.extras()
 	if int64(more.projectedBytes)+inner.held > int64(2*len(v.text)+keptBytes) {
-		*scratch = valueOf(result)
+		*scratch = inner.valueOf(result)
 		return scratch
 	}
 	more.projectedBytes += int32(inner.held)
-	more.projections = append(more.projections, projected{projection.id, valueOf(result)})
+	more.projections = append(more.projections, projected{projection.id, inner.valueOf(result)})
 	return &more.projections[len(more.projections)-1].value
 }
 

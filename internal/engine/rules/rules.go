@@ -214,8 +214,6 @@ type Rule struct {
 	// Followers lists the terms, other than the trigger, for whose events it matters what they follow.
 	Followers []*Term
 
-	// clocked lists the attributes from which the rule reads a time of day.
-	clocked []input
 	// meaning is the same for two rules only if they give the same outcomes. So is course, but for their fixed "within".
 	meaning, course string
 }

@@ -72,12 +72,50 @@ func (r *Rule) windowed() []*Term {
 	return terms
 }
 
+// wholeDay is the location of an instant that stands for any moment of the 24 hours which it ends.
+var wholeDay = time.FixedZone("whole day", 0)
+
 // Instant evaluates a term's By on ev.Args. It reports false unless that gives a timestamp or a number of seconds.
+// For a date it is the last moment.
 func (ev *Evaluator) Instant(by *Check) (time.Time, bool) {
 	v := ev.evaluate(by.Condition)
+	if x, ok := v.other().(*vague); ok {
+		start, ok := new(valueOf(x.least)).instant()
+		return start.Add(day - 1).In(wholeDay), ok && x.day == day.Seconds() && x.fitsADay()
+	}
+	return v.instant()
+}
+
+func (v *Value) instant() (time.Time, bool) {
 	if d, ok := v.seconds(); ok {
 		return time.Unix(0, int64(d)), true
 	}
 	t, ok := v.other().(types.Timestamp)
 	return t.Time, ok
+}
+
+// Start returns the earliest Instant that may be in sight of a trigger's.
+func (w *Window) Start(trigger time.Time) time.Time {
+	if trigger.Location() == wholeDay {
+		trigger = trigger.Add(1 - day).UTC()
+	}
+	return trigger.Add(-w.Last)
+}
+
+// Shows says whether an Instant is in sight of a trigger's.
+func (w *Window) Shows(trigger, at time.Time) Truth {
+	earliest := at
+	if at.Location() == wholeDay {
+		if trigger.Location() == wholeDay && w.Last%day == 0 {
+			return truthOf(byCalendar(trigger.Sub(at)) <= w.Last)
+		}
+		earliest = at.Add(1 - day)
+	}
+	switch {
+	case !earliest.Before(trigger.Add(-w.Last)):
+		return True
+	case at.Before(w.Start(trigger)):
+		return False
+	}
+	return Unknown
 }

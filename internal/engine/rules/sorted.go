@@ -46,6 +46,9 @@ func newSortedMap(m traits.Mapper) ref.Val {
 	for it := m.Iterator(); it.HasNext() == types.True; {
 		keys = append(keys, it.Next())
 	}
+	if slices.ContainsFunc(keys, isVague) {
+		return noHour()
+	}
 	slices.SortFunc(keys, compareKeys)
 	for i := 1; i < len(keys); i++ {
 		if r, ok := keys[i].(rational); ok && r.Equal(keys[i-1]) == types.True {
@@ -85,6 +88,9 @@ func mapFunctions() []cel.EnvOption {
 		return v
 	})
 	get := cel.BinaryBinding(func(v, key ref.Val) ref.Val {
+		if x, ok := key.(*vague); ok && x.countsDays() {
+			key = x.start
+		}
 		_, unhashable := key.(types.Bytes)
 		if indexer, ok := v.(traits.Indexer); ok && !unhashable {
 			return indexer.Get(key)

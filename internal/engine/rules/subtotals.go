@@ -28,6 +28,8 @@ func (ev *Evaluator) Merge(t *Total, s *Subtotal, other Subtotal) {
 		s.different = s.different.union(other.different)
 	case other.residue == nil:
 		ev.addElement(t, s, other.value)
+	case isVague(s.value.other()):
+		s.unknown = true
 	case s.residue == nil:
 		s.value, s.residue = Value{}, addResidue(other.residue, s.value.rat())
 	default:
@@ -54,7 +56,7 @@ func (s *Subtotal) Differs(earlier *Subtotal) bool {
 
 // Append encodes the subtotal of an Additive total. Monitor states hold this.
 func (s *Subtotal) Append(b []byte) []byte {
-	b = codec.Bool(codec.Bool(codec.Uint(b, s.events), s.unknown), s.residue != nil)
+	b = codec.Bool(codec.Bool(codec.Uint(b, s.events), s.unknown || isVague(s.value.other())), s.residue != nil)
 	switch r := s.value.rat(); {
 	case s.residue != nil:
 		return codec.Bytes(b, s.residue.Bytes())

@@ -122,6 +122,11 @@ func (ev *Evaluator) addToSum(s *Subtotal, element *Value) {
 	if s.events == 1 {
 		s.value = Value{number: intNumber(0)}
 	}
+	if s.residue == nil && (isVague(s.value.other()) || isVague(element.other())) {
+		s.value = valueOf(calculate(add, s.value.box(), element.box()))
+		s.unknown = !isVague(s.value.other())
+		return
+	}
 	if s.residue == nil {
 		sum := calculateExactly(add, &s.value, element)
 		if sum.kind == kindOther {

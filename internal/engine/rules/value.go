@@ -29,7 +29,7 @@ const (
 
 // Value is an attribute's value. The zero Value is a missing attribute.
 type Value struct {
-	number // its kind is the value's, and its bits are 1 for true
+	number // its kind is the value's, and its bits are 1 for true, and dateBits for a text that holds a date
 	text   string
 	more   *extras
 }
@@ -71,6 +71,9 @@ func ParseValue(raw []byte) Value {
 		if mayBeInexact(text) && !isExact(raw) {
 			return Value{}
 		}
+		if strings.Contains(text, dateMark) {
+			return Value{number: number{kindJSON, dateBits}, text: text}
+		}
 		return Value{number: number{kind: kindJSON}, text: text}
 	case text[0] != '"':
 		return parseNumber(text)
@@ -80,6 +83,9 @@ func ParseValue(raw []byte) Value {
 	unescaped, ok := event.Unquote(raw)
 	if !ok {
 		return Value{}
+	}
+	if hasDateMark(text) {
+		return Value{number: number{kindString, dateBits}, text: unescaped}
 	}
 	return Value{number: number{kind: kindString}, text: unescaped}
 }
@@ -151,6 +157,9 @@ func (v *Value) other() ref.Val {
 
 // String spells a number, a string or a time for people.
 func (v *Value) String() string {
+	if x, ok := v.other().(*vague); ok {
+		return new(valueOf(x.start)).String()
+	}
 	if r := v.rat(); r != nil {
 		if scale, finite := r.FloatPrec(); finite {
 			return r.FloatString(scale)

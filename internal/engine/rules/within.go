@@ -51,6 +51,9 @@ func (s *Stated) plan(trigger *Term) {
 // Within evaluates a rule's Stated on ev.Args. It reports false unless that gives a positive time of at most r.Within.
 func (ev *Evaluator) Within(r *Rule) (time.Duration, bool) {
 	v := ev.evaluate(r.Stated.Condition)
+	if x, ok := v.other().(*vague); ok { // the deadline is counted from the day's start too
+		v = valueOf(x.start)
+	}
 	within, _ := v.seconds()
 	if d, ok := v.other().(types.Duration); ok {
 		within = d.Duration

@@ -38,6 +38,9 @@ const inZone = "inZone"
 
 // wallClock returns the moment in UTC whose date and hour are those of a timestamp in a zone.
 func wallClock(timestamp, zone ref.Val) ref.Val {
+	if x, ok := timestamp.(*vague); ok { // one offset serves all, so a day on which the clocks change stays one day
+		return calculate(add, x, calculate(subtract, wallClock(x.start, zone), x.start))
+	}
 	t, isTime := timestamp.(types.Timestamp)
 	name, isText := zone.(types.String)
 	if !isTime || !isText {

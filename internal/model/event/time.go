@@ -42,6 +42,15 @@ func (e *Event) Instant() time.Time {
 	return t
 }
 
+// Day returns the start of the event's day, if its Time is only that.
+func (e *Event) Day() (time.Time, bool) {
+	if text := codec.View(e.Time); text == "" || strings.Contains(text, ":") && !strings.ContainsAny(text, `Pp\`) {
+		return time.Time{}, false
+	}
+	t, day, _ := e.readTime()
+	return t, day
+}
+
 // Backdate makes the event one that happened at a time, and has waited until another. Its Time is then that interval, as in ISO 8601.
 func (e *Event) Backdate(happened, sent time.Time) {
 	e.NoteWait(happened, sent)

@@ -35,7 +35,7 @@ func TestAClusterTakesResumedEventsInAnyOrder(t *testing.T) {
 func TestAClustersWindowTakesNoDateForItsMidnight(t *testing.T) {
 	t.Parallel()
 	const used = `"type":"used","source":"log","replayed":true,"time":"2026-02-03T00:00:00Z/P1D","attrs":{"time":"2026-02-03T00:00:00Z"},"seq":`
-	known.Bug(t, violationAmong(t, 2, `when: used, assert: count("used") <= 1, window: {last: 1h, by: timestamp(attrs.time)}`, used+"1", used+"2"), "a false violation")
+	check(t, violationAmong(t, 2, `when: used, assert: count("used") <= 1, window: {last: 1h, by: timestamp(attrs.time)}`, used+"1", used+"2"))
 }
 
 func TestARuleOfHoursChangesNoOtherRulesDates(t *testing.T) {
