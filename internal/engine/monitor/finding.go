@@ -66,12 +66,10 @@ func (m *Monitor) pickOf(plan *rules.Plan, term *rules.Term) int {
 	return m.search.picks[level].fact
 }
 
-// blameMatch names the services of a match that a rule forbids: that of its first event, and the trigger's or else that of its last.
+// blameMatch names the services of a match that a never rule forbids: those of its first and last events.
 func (m *Monitor) blameMatch(rule *rules.Rule, plan *rules.Plan) {
 	f, chains := &m.out.finding, rule.Pattern.Chains
-	if f.From = m.serviceOf(m.pickOf(plan, chains[0][0].Term)); rule.When != nil {
-		return
-	}
+	f.From = m.serviceOf(m.pickOf(plan, chains[0][0].Term))
 	last := chains[len(chains)-1]
 	switch f.To = m.serviceOf(m.pickOf(plan, last[len(last)-1].Term)); {
 	case len(plan.Levels) == 1:

@@ -104,8 +104,19 @@ func TestRecordsNeverCostAKeyItsVerdicts(t *testing.T) {
 	}
 }
 
+func TestWhatAForbiddenMatchBlamesDoesNotDependOnArrival(t *testing.T) {
+	r := compile(t, "when: c; forbid: a")
+	one := findingsAfterHops(t, r, script("A:1 a; B:1 a; C:1 c A:1 B:1"), 0)
+	other := findingsAfterHops(t, r, script("B:1 a; A:1 a; C:1 c A:1 B:1"), 0)
+	if !slices.Equal(one, other) {
+		t.Errorf("one order blames %q, and the other %q", one, other)
+	}
+}
+
 func TestTheFindingsOfRandomHistoriesDoNotDependOnArrival(t *testing.T) {
-	r := compile(t, "when: c; require: a -> b", "when: c; require: b -> a -> d; record: {n: attrs.n}", "when: d; require: a -> not b")
+	r := compile(t, "when: c; require: a -> b", "when: c; require: b -> a -> d; record: {n: attrs.n}", "when: d; require: a -> not b",
+		"when: c; forbid: a; unordered: ignore", "when: d; forbid: a -> b; unordered: ignore", "when: c; forbid: b, a, b; unordered: ignore",
+		"when: d; forbid: a || a; unordered: ignore", "when: d; forbid: a as x -> not c, b as y; where: x.n < y.n; unordered: ignore")
 	random, causes := rand.New(rand.NewPCG(2, 2)), map[string]bool{}
 	for range 500 {
 		var events []event.Event
@@ -127,7 +138,7 @@ func TestTheFindingsOfRandomHistoriesDoNotDependOnArrival(t *testing.T) {
 			causes[strings.Split(line, ";")[0]] = true
 		}
 	}
-	if len(causes) != 3 {
+	if len(causes) != 4 {
 		t.Errorf("the histories have these causes: %v", causes)
 	}
 }

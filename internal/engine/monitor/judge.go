@@ -100,9 +100,11 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 	case m.cutSpoilsSearch(role, rule, found):
 		m.giveCutOff(rule)
 	case found == rules.True:
-		if m.sayMatch(rule, plan); rule.Kind == rules.Forbid {
-			m.blameMatch(rule, plan)
+		if rule.Kind == rules.Forbid {
+			plan = m.chooseCulprit(role, plan)
+			m.out.finding.From = m.firstService(rule, plan)
 		}
+		m.sayMatch(rule, plan)
 		m.give(rule, id, onMatch, verdict.Match)
 	case m.mayLackPast(rule):
 		m.giveUnsure(rule)

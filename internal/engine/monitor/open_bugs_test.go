@@ -28,17 +28,6 @@ func TestManyFlowsThatNeverMeetAreJudgedExactly(t *testing.T) {
 	known.Bug(t, judge(3000), "inconclusive: limit")
 }
 
-func TestWhatAForbiddenMatchBlamesDoesNotDependOnArrival(t *testing.T) {
-	r := compile(t, "when: c; forbid: a")
-	one := findingsAfterHops(t, r, script("A:1 a; B:1 a; C:1 c A:1 B:1"), 0)
-	other := findingsAfterHops(t, r, script("B:1 a; A:1 a; C:1 c A:1 B:1"), 0)
-	var broken error
-	if !slices.Equal(one, other) {
-		broken = fmt.Errorf("one order blames %q, and the other %q", one, other)
-	}
-	known.Bug(t, broken, "one order blames")
-}
-
 func TestALateJoinOfManyEndedFlowsIsJudgedExactly(t *testing.T) {
 	t.Parallel()
 	judge := func(flows int) error {

@@ -58,6 +58,7 @@ type notes struct {
 	stamps   stamps
 	timeline timeline
 	clarity  clarity
+	services services
 }
 
 // byTerm holds a value for each term and layer, for sure matches and for possible ones.
@@ -81,7 +82,7 @@ func (s *search) notesOn(term *rules.Term, l layer, sure bool) *notes {
 	n := s.notes.at(term.Index, l, sure)
 	if n.epoch != s.epoch {
 		n.epoch, n.kinds, n.stamps, n.loose = s.epoch, kinds{}, stamps{}, looseEnds{}
-		n.clarity = clarity{}
+		n.clarity, n.services = clarity{}, services{of: n.services.of[:0]}
 		n.triggers.reset()
 		n.precedents.reset()
 		n.total.reset()
