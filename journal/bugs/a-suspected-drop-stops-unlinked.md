@@ -13,3 +13,4 @@
 **Test.** `TestASuspectedDropKeepsNoUnlinkedTriggerFromBeingJudged`.
 
 **Why that cost stays.** A client that dropped events of X alone, and one that also dropped one of the colliding Y, send the same filter. Y's trigger must be `violated` in the first run, since a suspicion may keep no other source from being judged, and must not be in the second. Nothing in the cluster tells the runs apart.
+We tried it again by letting `mayLackEvents` read the suspicion. `TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation` then showed no violation, but the test above failed, so it was undone.

@@ -106,6 +106,16 @@ func (m *Monitor) RenewMark(before time.Duration) {
 	}
 }
 
+// SuspectedMessage is that of the mark which a drop filter gives, in every release.
+const SuspectedMessage = "a client's buffer overflowed, and may have dropped an event of this key"
+
+// KeepSuspicion is due after RenewMark if a drop filter gave the mark. A state of format 4 can't note that, so it gets another.
+func (m *Monitor) KeepSuspicion() {
+	if m.raiseNew(suspected); m.format4 {
+		m.mark(verdict.Dropped, SuspectedMessage)
+	}
+}
+
 // SpentRules names the rules that give no further verdict with no trigger until they are renewed.
 func (m *Monitor) SpentRules() (names []string) {
 	for rule := range m.instances.decided.members() {

@@ -77,20 +77,6 @@ func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {
 	}
 }
 
-func TestAFiltersMarkOfFormat4OutlastsItsVerdict(t *testing.T) {
-	m := load(t, compile(t, "never: closed, closed"), nil)
-	m.KeepToFormat4(true)
-	m.Mark(verdict.Dropped, "")
-	m = load(t, m.rules, stateOf(m))
-	m.RenewMark(time.Hour)
-	foldAll(m, script("app:1 closed"))
-	var broken error
-	if !m.Summary().Marked {
-		broken = errors.New("the key has no mark")
-	}
-	known.Bug(t, broken, "has no mark")
-}
-
 // Here the filter is right: the event that it tells of is the clearance. The monitor gets the same as for a false hit, so only a filter with none could mend this.
 func TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation(t *testing.T) {
 	m := load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}"), nil)

@@ -208,7 +208,7 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 	case rec.Version == 0 && h.marksNewKeys():
 		m.Mark(verdict.StateLost, env.ForgottenMessage)
 	case h.unmarkedSuspect(key, &rec.Header):
-		m.Mark(verdict.Dropped, "a client's buffer overflowed, and may have dropped an event of this key")
+		m.Mark(verdict.Dropped, monitor.SuspectedMessage)
 	case !withdrawn && lead == 0 && (rec.Deadline == 0 || rec.Deadline > deadlines):
 		if !h.replica.InTail(replica.HashKey(key)) {
 			h.schedule(key, &rec.Header)

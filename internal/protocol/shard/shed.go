@@ -16,7 +16,7 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// A monitor that has had a cut may never expire. So its home sheds its verdicts and digests by their own age,
+// A monitor that has had a cut may never expire. So its home sheds its verdicts by their own age,
 // and the pieces that it no longer names. See journal/rows-of-a-long-key.md.
 
 const (
@@ -202,7 +202,7 @@ func (h *home) shedBatches(x *shedding) {
 		gone.addApart(b)
 		for v := range peerproto.Verdicts(b.Key, b.Verdicts) {
 			if v.Rule == verdict.Monitor && v.Expiry == rec.MarkEra() {
-				due.mark, due.stateLost = true, v.Reason == verdict.StateLost
+				due.mark, due.stateLost, due.suspected = true, v.Reason == verdict.StateLost, v.Message == monitor.SuspectedMessage
 			}
 			if expectsStrays {
 				judged = replica.AppendJudged(judged, &v)
@@ -231,10 +231,10 @@ func (h *home) shedBatches(x *shedding) {
 	h.proposeDeletion(x.key, &replica.Entry{Op: replica.ShedBatches, Data: listed}, newest, &gone)
 }
 
-// renewal is a monitor's verdicts with no trigger that are about to go: perhaps its "*", which may be for a lost state, and those of some rules.
+// renewal is a monitor's verdicts with no trigger that are about to go: perhaps its "*", which may be for a lost state or a drop filter, and those of some rules.
 type renewal struct {
-	mark, stateLost bool
-	rules           []string
+	mark, stateLost, suspected bool
+	rules                      []string
 }
 
 // renew lets a monitor have others in their place. It fails unless the monitor is fit to run.
@@ -263,6 +263,12 @@ func (h *home) renew(x *shedding, due renewal) bool {
 	}
 	if c.Verdicts = env.AppendVerdicts(nil, m); len(c.Verdicts) > 0 {
 		rec.Touched = h.env.Now + time.Millisecond // so it lasts for one retention, and does not stay as what came last
+	}
+	if due.suspected { // a mark for that is no news, so it keeps no idle key alive
+		m.KeepSuspicion()
+		if len(c.Verdicts) == 0 {
+			c.Verdicts = env.AppendVerdicts(nil, m)
+		}
 	}
 	env.Describe(&c, m)
 	h.write(&c, &rec, rec.Header)
@@ -296,7 +302,7 @@ func (h *home) shedRecords(x *shedding) {
 		if row, isRow := strings.CutPrefix(key, x.prefix); !isRow && len(rec.State) > len(spentPiece) {
 			_, number := replica.SplitPieceKey(key)
 			pieces = append(pieces, number)
-		} else if stored, written := rec.Row(); isRow && written <= x.before && (x.key == "" || row[0] == monitor.DigestRows && len(rec.State) > 0) {
+		} else if stored, written := rec.Row(); isRow && written <= x.before && x.key == "" {
 			rows = append(rows, row...)
 		} else if isRow && x.witnessing && !rec.IsWitnessed() && len(stored) > 0 {
 			again := peerproto.Row{Key: monitor.RowKey([]byte(row)), Bytes: slices.Clone(stored)}

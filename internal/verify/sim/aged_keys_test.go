@@ -336,3 +336,46 @@ func TestARuleIsBrokenAgainThoughItsVerdictExpiredInFormat4(t *testing.T) {
 	k.ack(k.home, ev("k", "fraud", "bank", 3))
 	k.wantVerdicts("k honest violated")
 }
+
+func TestAFiltersMarkOfFormat4OutlastsItsVerdict(t *testing.T) {
+	t.Parallel()
+	for _, expiresInFormat4 := range []bool{false, true} {
+		k := suspectedInFormat4(t)
+		if expiresInFormat4 {
+			k.idleAlong()
+			k.wantVerdicts("k * inconclusive dropped")
+		}
+		k.pretendFormat(cluster.FifthFormat)
+		k.idleAlong()
+		k.wantVerdicts()
+		k.ack(k.home, ev("k", "closed", "desk", 1))
+		k.wantVerdicts("k * inconclusive dropped")
+	}
+}
+
+func TestAFiltersMarkOfFormat4KeepsNoIdleKeyAlive(t *testing.T) {
+	t.Parallel()
+	k := suspectedInFormat4(t)
+	for idle := time.Duration(0); idle < k.RetainIdle+2*k.Retain; idle += k.Retain / 2 {
+		k.JumpClocks(k.Retain / 2)
+		k.Run(5 * time.Second)
+	}
+	k.wantVerdicts()
+	if digests, others, _ := k.stored(); digests+others > 0 {
+		t.Error("the key has not expired")
+	}
+}
+
+// suspectedInFormat4 returns a long key that a filter has marked, which has ended since.
+func suspectedInFormat4(t *testing.T) *endlessKey {
+	k := newEndlessKey(t, 0)
+	k.pretendFormat(cluster.FifthFormat - 1)
+	k.putRules("entity: job\nrules: [{name: once, never: 'closed, closed'}]")
+	k.goOn(30)
+	k.addDrops("k")
+	k.Run(5 * time.Second)
+	k.wantVerdicts("k * inconclusive dropped")
+	k.filters(k.filters("")[0].ID())
+	k.goOn(3)
+	return k
+}
