@@ -73,4 +73,4 @@ A cut is quadratic in the old facts, at 64 to a word, and comes once in 5,000 ev
 | `rove check`, three rules, a new source for each event: 1 million; 10 million | 9.3; 8.2 µs an event. 120; 537 MiB, which grows by the index of the rows |
 | The same chain in `BenchmarkEndlessKey`; with seven sources | 7.1 µs and 410 kB; 5.0 µs and 110 kB |
 | Both before a lone edge was kept without working out its past | 9.6; 6.5 µs |
-| Both budgets full: 12,000 different ids and 14,000 open triggers | 49 µs an event, and 1.2 GB at the peak, since a cut's two tables are square. That is not yet improved. |
+| Both budgets full: 12,000 different ids and 14,000 open triggers | 49 µs an event, and 1.2 GB at the peak, while a cut's two tables [were square](bugs/the-tables-of-a-cut-are-square.md). |

@@ -33,11 +33,15 @@ func (m *Monitor) servicesOf(term *rules.Term) *services {
 	return known
 }
 
-// chooseCulprit replaces the sure match in the picks with the one to blame, and returns its plan.
+// blameCulprit replaces the sure match in the picks with the one that it blames, and returns its plan.
 // No verdict depends on that, so it settles for the best that a short search finds.
-func (m *Monitor) chooseCulprit(trigger *rules.Role, plan *rules.Plan) *rules.Plan {
-	rule, s := trigger.Rule, &m.search
-	known := m.servicesOf(rule.Pattern.Chains[0][0].Term)
+func (m *Monitor) blameCulprit(trigger *rules.Role, plan *rules.Plan) *rules.Plan {
+	rule, s, first := trigger.Rule, &m.search, trigger.Rule.Pattern.Chains[0][0].Term
+	if m.format4 { // both releases must write the same verdict
+		m.out.finding.From = m.serviceOf(m.pickOf(plan, first))
+		return plan
+	}
+	known := m.servicesOf(first)
 	s.allow(true)
 	for blamed := m.firstService(rule, plan); blamed > known.first; blamed = m.firstService(rule, plan) {
 		picks := slices.Clone(s.picks)
@@ -49,6 +53,7 @@ func (m *Monitor) chooseCulprit(trigger *rules.Role, plan *rules.Plan) *rules.Pl
 		}
 		plan = better
 	}
+	m.out.finding.From = m.firstService(rule, plan)
 	return plan
 }
 

@@ -193,9 +193,10 @@ type cutter struct {
 
 	stays set // the sources that are not retired
 	ports set // of steps
-	// futures has a row for each old step. That is a set of the ports at or after it, which takes portWords,
-	// and then one of the old facts after it.
-	futures          []uint64
+	// futures has one for each old step, in forest. Its row is a set of its ports, which takes portWords, and then one of its facts.
+	futures          []future
+	forest           forest
+	lastRow          set
 	portWords, width int
 
 	zones  []zone
@@ -210,8 +211,11 @@ type cutter struct {
 	numbers  map[string]int32 // see numberOf
 }
 
+// future is the ports at or after a step, and the old facts after it.
+type future struct{ ports, facts tree }
+
 type zone struct {
-	ports set
+	ports tree
 	// witness is a fact that is kept. It is in an event's past just if the zone is.
 	witness int
 }
@@ -250,12 +254,14 @@ func (c *cutter) latestOldSteps(past set) (steps []int32) {
 	return steps
 }
 
-func (c *cutter) futureOfStep(step int) set { return c.futures[step*c.width:][:c.width] }
-
-// futureOf returns the row of a fact. In such a row, a fact's bit is its column.
-func (c *cutter) futureOf(f int) set { return c.futureOfStep(int(c.history.facts[f].step)) }
-
-func (c *cutter) portsIn(row set) set { return row[:c.portWords] }
+// futureOf returns the row of a fact, which is valid until the next call. In such a row, a fact's bit is its column.
+func (c *cutter) futureOf(f int) set {
+	after := c.futures[c.history.facts[f].step]
+	c.lastRow = c.lastRow.emptied(c.width)
+	c.forest.spell(c.lastRow, after.ports)
+	c.forest.spell(c.factsIn(c.lastRow), after.facts)
+	return c.lastRow
+}
 
 func (c *cutter) factsIn(row set) set { return row[c.portWords:] }
 
@@ -263,19 +269,27 @@ func (c *cutter) findFutures() {
 	port := c.ports.count()
 	c.portWords = blocksFor(port)
 	c.width = c.portWords + blocksFor(c.facts)
-	c.futures = make([]uint64, c.steps*c.width)
+	c.futures, c.forest = make([]future, c.steps), newForest(max(port, c.facts))
+	children := make([][]int32, c.steps)
+	var ports, facts []tree
+	var members []int
 	for i := c.steps - 1; i > 0 && !c.search.stopped(); i-- {
-		row, f := c.futureOfStep(i), int(c.history.steps[i].fact)
-		if c.ports.has(i) {
-			port--
-			row.add(port)
-		}
-		for _, p := range c.parents[i] {
-			earlier := c.futureOfStep(int(p))
-			if earlier.include(row); f != none {
-				earlier.add(c.portWords*blockSize + f)
+		ports, facts, members = ports[:0], facts[:0], members[:0]
+		for _, child := range children[i] {
+			ports, facts = append(ports, c.futures[child].ports), append(facts, c.futures[child].facts)
+			if f := int(c.history.steps[child].fact); f != none {
+				members = append(members, f)
 			}
 			c.noteRow()
+		}
+		c.futures[i].facts, children[i] = c.forest.union(facts, members), nil
+		if members = members[:0]; c.ports.has(i) {
+			port--
+			members = append(members, port)
+		}
+		c.futures[i].ports = c.forest.union(ports, members)
+		for _, p := range c.parents[i] {
+			children[p] = append(children[p], int32(i))
 		}
 	}
 }
@@ -285,11 +299,13 @@ func (c *cutter) noteRow() { c.search.visits += int64(1 + c.width/4) }
 
 func (c *cutter) findZones() {
 	c.zoneOf, c.numbers = make([]int32, c.facts), map[string]int32{}
+	byPorts := map[tree]int32{}
 	for f := range c.facts {
-		ports := c.portsIn(c.futureOf(f))
-		if c.zoneOf[f] = c.numberOfSet(ports); int(c.zoneOf[f]) == len(c.zones) {
-			c.zones = append(c.zones, zone{ports, f})
+		ports := c.futures[c.history.facts[f].step].ports
+		if _, ok := byPorts[ports]; !ok {
+			byPorts[ports], c.zones = int32(len(c.zones)), append(c.zones, zone{ports, f})
 		}
+		c.zoneOf[f] = byPorts[ports]
 	}
 }
 
@@ -301,17 +317,6 @@ func (c *cutter) numberOf(text []byte) int32 {
 		c.numbers[string(text)] = n
 	}
 	return n
-}
-
-func (c *cutter) numberOfSet(s set) int32 {
-	b := c.current.encoded[:0]
-	for i, word := range s {
-		if i == 0 || word != s[i-1] {
-			b = codec.Fixed64(codec.Uint(b, i), word)
-		}
-	}
-	c.current.encoded = b
-	return c.numberOf(b)
 }
 
 // cover is a zone, wholeCut or lostPast. Whoever sees all of a step's covers for a share has that share's part of its past.
@@ -352,7 +357,7 @@ func (c *cutter) implies(a, b int32) bool {
 	if min(a, b) <= wholeCut {
 		return a <= b
 	}
-	return a == b || c.zones[a].ports.within(c.zones[b].ports)
+	return a == b || c.forest.within(c.zones[a].ports, c.zones[b].ports)
 }
 
 // withCover adds one to a list. For each share, it leaves out the zones that another implies.

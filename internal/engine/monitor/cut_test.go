@@ -329,22 +329,28 @@ func TestACutKeepsWhatAnAwaitedTotalHasCounted(t *testing.T) {
 	k.want("s", 1, verdict.Match)
 }
 
-// Twice the open triggers should take a cut no more than twice the memory.
+// Twice the open triggers should take a cut about twice the memory.
 func TestTheTablesOfACutAreLinearInItsOpenTriggers(t *testing.T) {
-	words := func(triggers int) int {
-		m := load(t, compile(t, "when: t; expect: a; within: 1h"), nil)
-		for seq := range triggers {
-			m.Fold(new(newEvent("s", seq+1, "t", "")), 0, timeout)
+	for _, shape := range []struct{ flows, joinEvery int }{{1, 0}, {7, 0}, {7, 10}, {100_000, 0}, {100_000, 1}} {
+		words := func(triggers int) int {
+			m := load(t, compile(t, "when: t; expect: a; within: 1h"), nil)
+			var last event.ID
+			for i := range triggers {
+				e := newEvent(fmt.Sprint("s", i%shape.flows), i/shape.flows+1, "t", "")
+				if i > 0 && shape.joinEvery > 0 && i%shape.joinEvery == 0 {
+					e.After = []event.ID{last}
+				}
+				m.Fold(&e, 0, timeout)
+				last = e.ID
+			}
+			c := cutter{Monitor: m, steps: len(m.history.steps), facts: len(m.history.facts)}
+			c.findParents()
+			c.pinTriggers()
+			c.findFutures()
+			return len(c.futures) + len(c.forest.forks.values) + bandBlocks*len(c.forest.leaves.values)
 		}
-		c := cutter{Monitor: m, steps: len(m.history.steps), facts: len(m.history.facts)}
-		c.findParents()
-		c.pinTriggers()
-		c.findFutures()
-		return len(c.futures)
+		if few, many := words(1000), words(8000); many > 12*few {
+			t.Errorf("%+v: they have %d words, and %d for eight times the triggers", shape, few, many)
+		}
 	}
-	var broken error
-	if few, many := words(1000), words(2000); many > 3*few {
-		broken = fmt.Errorf("they have %d words, and then %d", few, many)
-	}
-	known.Bug(t, broken, "words, and then")
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,7 @@ func TestGoldenStatesAndVerdicts(t *testing.T) {
 				if err := m.Load(set.Entity("job"), "k", nil); err != nil {
 					t.Fatal(err)
 				}
+				m.KeepToFormat4(strings.Contains(rule, "forbid")) // format 5 may name another match
 				for i, e := range pinnedHistory(uint64(seed), length) {
 					m.Fold(&e, time.Duration(i)*time.Millisecond, time.Minute)
 					for _, v := range m.Verdicts() {

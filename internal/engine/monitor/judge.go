@@ -101,8 +101,7 @@ func (m *Monitor) judgePattern(role *rules.Role) {
 		m.giveCutOff(rule)
 	case found == rules.True:
 		if rule.Kind == rules.Forbid {
-			plan = m.chooseCulprit(role, plan)
-			m.out.finding.From = m.firstService(rule, plan)
+			plan = m.blameCulprit(role, plan)
 		}
 		m.sayMatch(rule, plan)
 		m.give(rule, id, onMatch, verdict.Match)

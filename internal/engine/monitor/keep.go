@@ -50,7 +50,7 @@ type lossKey struct{ subject, zone, markerZone int }
 func (c *cutter) lose(subject int, l loss) {
 	key := lossKey{subject, int(c.zoneOf[l.fact]), none}
 	if l.marker > 0 {
-		if key.markerZone = int(c.zoneOf[l.marker-1]); c.zones[key.zone].ports.within(c.zones[key.markerZone].ports) {
+		if key.markerZone = int(c.zoneOf[l.marker-1]); c.forest.within(c.zones[key.zone].ports, c.zones[key.markerZone].ports) {
 			key.markerZone, l.kind = none, lostUnlinked
 		}
 	}

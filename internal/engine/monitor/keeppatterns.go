@@ -100,28 +100,29 @@ func (c *cutter) reach(row set, f int, b *blocking, sure bool) set {
 
 // fate numbers the sets of ports that have a blocker of some fact in their past: surely, and possibly.
 type fate struct {
-	sure, possible int32
+	sure, possible tree
 	dead           bool // no port is left that sees the fact
 }
 
 func (c *cutter) fateOf(f int, b *blocking) fate {
 	ports, blockers := c.zones[c.zoneOf[f]].ports, c.blockersOf(f, b)
 	if len(blockers) == 0 {
-		return fate{none, none, ports.within(nil)}
+		return fate{none, none, ports == emptyTree}
 	}
 	if x := blockers[0]; x.sure && c.zoneOf[x.fact] == c.zoneOf[f] {
 		return fate{none, none, true}
 	}
-	sure, possible := make(set, c.portWords), make(set, c.portWords)
+	var sure, possible []tree
 	for _, x := range blockers {
-		if possible.include(c.zones[c.zoneOf[x.fact]].ports); x.sure {
-			sure.include(c.zones[c.zoneOf[x.fact]].ports)
+		if possible = append(possible, c.zones[c.zoneOf[x.fact]].ports); x.sure {
+			sure = append(sure, c.zones[c.zoneOf[x.fact]].ports)
 		}
 	}
-	if ports.within(sure) {
+	blocked := c.forest.union(sure, nil)
+	if c.forest.within(ports, blocked) {
 		return fate{none, none, true}
 	}
-	return fate{sure: c.numberOfSet(sure), possible: c.numberOfSet(possible)}
+	return fate{sure: blocked, possible: c.forest.union(possible, nil)}
 }
 
 // keepBlockers keeps the members of b that stand between one of some facts and a port, or one of the facts in viewers.

@@ -313,7 +313,7 @@ func (a *anchoring) finish() {
 	for _, old := range slices.Backward(a.cut.anchors) {
 		z := a.zoneOf[old.fact]
 		if a.idByZone[z] != old.id {
-			if a.zones[z].ports.within(nil) || aliases == maxAliases {
+			if a.zones[z].ports == emptyTree || aliases == maxAliases {
 				continue
 			}
 			aliases++

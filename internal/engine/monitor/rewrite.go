@@ -102,17 +102,24 @@ func (r *renumbering) layOut(facts set) (old []oldStep, ok bool) {
 // link gives the steps of the new cut the fewest parents that keep their order.
 func (r *renumbering) link(old []oldStep) bool {
 	width, links := blocksFor(1+len(old)), 0
-	pasts := make([]uint64, r.steps*width)
-	pastOf := func(step int32) set { return pasts[int(step)*width:][:width] }
-	var ports, left set
+	pasts, all := make([]tree, r.steps), newForest(1+len(old))
+	var ports, left, past set
+	pastOf := func(step int32) set { // it is valid until the next call
+		past = past.emptied(width)
+		all.spell(past, pasts[step])
+		return past
+	}
+	var earlier []tree
+	var members []int
 	for i := int32(1); int(i) < r.steps && !r.search.stopped(); i++ {
-		past := pastOf(i)
+		earlier, members = earlier[:0], members[:0]
 		for _, p := range r.parents[i] {
-			if past.include(pastOf(p)); r.newStep[p] != none {
-				past.add(int(r.newStep[p]))
+			if earlier = append(earlier, pasts[p]); r.newStep[p] != none {
+				members = append(members, int(r.newStep[p]))
 			}
 			r.noteRow()
 		}
+		pasts[i] = all.union(earlier, members)
 		if r.ports.has(int(i)) && !r.history.steps[i].detached {
 			ports.add(int(r.newStep[i]))
 		}
