@@ -19,5 +19,7 @@ The key's later events would also have to be committed while the search runs on 
 But the bug was still there. Behind 1,000 events it took 1.4 s and grew with the square, which would be minutes behind 10,000. With `% 1000000` around the product it was cubic again: 24, 202 and 1,628 pauses behind 40, 80 and 160 events.
 We took it out, since it only mends the test's own expression, and a mistake in its rounding would miss a match.
 
+**Third failed attempt.** We bounded every search as those past 10,000 events are, and all three triggers of the test were taken in. But a product of three among only 200 events went from `violated` to `limit`, which breaks the promise of no `limit` at that size. It was not kept.
+
 **Test.** `TestAnEventIsTakenInBeforeItsLongSearchEnds` is expected to fail. Since that attempt it also searches for a product's remainder, and for 32 of 64 numbers with a given sum.
 It shows the bug for as long as any of those triggers waits for its search, so an index can't make it pass.
