@@ -23,11 +23,11 @@ A host's answers hold for one version only, since another host may retire a name
 
 `resumes` follows all earlier generations of a process, so each process has a row too. It leaves out what a later generation follows anyway.
 
-The rows of sources and [of digests](bugs/identity-reused-past-the-retention.md) stay until the key expires. That is the one part of such a key that is not bounded, and it is on disk. The witness, which has only headers, grew by 38 bytes for each source with its share of verdicts.
+The rows of sources stay until the key expires. That is the one part of such a key that is not bounded, and it is on disk. The witness, which has only headers, grew by 38 bytes for each source with its share of verdicts.
 
 ## Expiry by age
 
-Digests go into rows of 16, which at first expired too. Verdicts form a chain from the newest back, so a home walks it four times in a retention, and deletes from the old end, 128 batches an entry.
+Digests go into rows of 16, each with its time. Verdicts form a chain from the newest back, so a home walks it four times in a retention, and deletes from the old end, 128 batches an entry.
 It keeps what came last, since a drop filter could otherwise mark an idle key again and again, and keep it alive.
 
 A `*` is renewed when it expires, and not at each cut. So a key never shows two, and `rove check` still agrees with the oracle. The header counts the renewals, since a state that is lost can't.

@@ -1,15 +1,15 @@
-# An identity that a long key had outlived passed as a repeat
+# An identity that a long key has outlived passes as a repeat (open)
 
 **Found** by a reviewer of the tests and promises, by reading.
 
-**How it showed.** A key of over 10,000 events got a different event under an identity that was older than `--retain`. It was acknowledged and ignored, with no mark.
+**How it shows.** A key of over 10,000 events gets a different event under an identity that is older than `--retain`. It is acknowledged and ignored, with no mark.
 
-**Cause.** Rows of digests expired, and an event with no digest to compare counts as a repeat.
+**Cause.** Rows of digests expire, and an event with no digest to compare counts as a repeat.
 
 **Failed attempt.** `Monitor.conflicts` gave the key `*` `limit` whenever a ready event's digest was gone. That marks it for a true repeat too, though the manual promises that repeats are recognised for as long as the key lives. `TestAnEndlessKeyShedsWhatIsPastItsRetention` failed, and the change was undone.
 
-**Fix.** Digests last as long as their key, as they did in `bb9736ec`. Once a digest is gone, a true repeat and a reuse meet the same stored bytes. So one of three had to give way: a bounded disk, no mark for an old repeat, or finding every reuse. Only the first changes no answer, and the rows of past sources had already given it up.
+**Second attempt.** The home kept the rows of digests for as long as their key, at up to 17 bytes an event on each of three disks. In the simulator all 153 reused identities of an aged key were then conflicts, and its repeats gave no mark. But `TestARecoveredStateGivesNoExpiredVerdictAgain` gave `state_lost` where it expects a recovered state. We had not yet found why, so the change was undone.
 
-**Cost.** A key that never ends grows on disk by up to 17 bytes an event on each of three nodes. Its state and its memory stay bounded. The digests that `4e200e32` has deleted are gone, and a reuse of those identities still passes as a repeat.
+**Why it stays.** Once the digest is gone, a true repeat and a reuse meet the same stored bytes. So one of three must give way: a bounded disk, no mark for an old repeat, or finding every reuse.
 
-**Test.** `TestAnIdentityThatIsReusedPastTheRetentionIsAConflict` failed without the fix. It now runs in the simulator, since its first form deleted the rows by hand. `TestAnEndlessKeyShedsWhatIsPastItsRetention` now requires that the digests stay until the key expires.
+**Test.** `TestAnIdentityThatIsReusedPastTheRetentionIsAConflict` is expected to fail.

@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -327,6 +329,20 @@ func TestACutKeepsWhatAnAwaitedTotalHasCounted(t *testing.T) {
 	send(1200, "t", `{"n":1000000}`)
 	send(5000, "a", "")
 	k.want("s", 1, verdict.Match)
+}
+
+// A key in bounded space can't keep every digest, and marking it whenever one is gone would mark it for each old repeat.
+func TestAnIdentityThatIsReusedPastTheRetentionIsAConflict(t *testing.T) {
+	k := newAgeingKey(t, CutSizes{Recent: 10}, "never: a -> b")
+	for seq := range 200 {
+		k.send(newEvent("s", seq+1, "a", ""))
+	}
+	maps.DeleteFunc(k.home.rows, func(key RowKey, _ []byte) bool { return key[0] == DigestRows })
+	var broken error
+	if k.send(newEvent("s", 50, "b", "")) != Conflict {
+		broken = errors.New("it passes for a repeat")
+	}
+	known.Bug(t, broken, "passes for a repeat")
 }
 
 // Twice the open triggers should take a cut about twice the memory.

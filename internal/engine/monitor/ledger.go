@@ -24,7 +24,7 @@ type Row struct {
 
 // The kinds of row. Each is the first byte of their keys.
 const (
-	// DigestRows serve only to tell a conflict from a repeat.
+	// DigestRows serve only to tell a conflict from a repeat, and may expire.
 	DigestRows byte = iota
 	sourceRows
 	processRows

@@ -16,7 +16,7 @@ import (
 	"rove.example/rove/internal/protocol/replica"
 )
 
-// A monitor that has had a cut may never expire. So its home sheds its verdicts by their own age,
+// A monitor that has had a cut may never expire. So its home sheds its verdicts and digests by their own age,
 // and the pieces that it no longer names. See journal/rows-of-a-long-key.md.
 
 const (
@@ -302,7 +302,7 @@ func (h *home) shedRecords(x *shedding) {
 		if row, isRow := strings.CutPrefix(key, x.prefix); !isRow && len(rec.State) > len(spentPiece) {
 			_, number := replica.SplitPieceKey(key)
 			pieces = append(pieces, number)
-		} else if stored, written := rec.Row(); isRow && written <= x.before && x.key == "" {
+		} else if stored, written := rec.Row(); isRow && written <= x.before && (x.key == "" || row[0] == monitor.DigestRows && len(rec.State) > 0) {
 			rows = append(rows, row...)
 		} else if isRow && x.witnessing && !rec.IsWitnessed() && len(stored) > 0 {
 			again := peerproto.Row{Key: monitor.RowKey([]byte(row)), Bytes: slices.Clone(stored)}

@@ -112,31 +112,18 @@ func TestAnEndlessKeyKnowsItsOldEventsOnEveryMachine(t *testing.T) {
 	k.reuse(41, request.Conflict)
 }
 
-func TestAnIdentityThatIsReusedPastTheRetentionIsAConflict(t *testing.T) {
-	t.Parallel()
-	k := newEndlessKey(t, 0)
-	k.goOn(150)
-	k.age()
-	k.failOver()
-	k.ack(k.AnyReady(), k.sent...)
-	k.wantMonitor(k.AnyReady(), "k", request.Live, 153)
-	for n := range k.sent {
-		k.reuse(n, request.Conflict)
-	}
-}
-
 func TestAnEndlessKeyShedsWhatIsPastItsRetention(t *testing.T) {
 	t.Parallel()
 	k := newEndlessKey(t, monitor.EverythingApart)
 	k.goOn(450) // its verdicts take two entries to shed
 	k.reuse(41, request.Conflict)
 	_, first := k.verdicts()
-	filed, sources, pieces := k.stored()
+	_, sources, pieces := k.stored()
 	k.age()
 	if satisfied, marks := k.verdicts(); satisfied != 2 || len(marks) > 0 {
 		t.Fatalf("%d verdicts are left, and the marks %v", satisfied, marks)
 	}
-	if digests, others, left := k.stored(); digests < filed || others < sources || left > pieces/3 {
+	if digests, others, left := k.stored(); digests > 1 || others < sources || left > pieces/3 {
 		t.Fatalf("%d rows of digests are left, %d others of %d, and %d pieces of %d", digests, others, sources, left, pieces)
 	}
 	k.ack(k.AnyReady(), k.sent...)
