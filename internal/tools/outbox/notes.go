@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -260,12 +261,14 @@ func ship(rows []noted, cut bool) (all []shipment) {
 }
 
 // partsOf returns a ticket's note. If its rows need several, it adds those to the shipment, and refers to them.
+// The cluster keeps the first copy of each piece, so every relay must cut the same ones.
 func (s *shipment) partsOf(ticket event.Reference, rows []noted) (parts []clientproto.Part) {
+	slices.SortFunc(rows, func(a, b noted) int { return cmp.Or(strings.Compare(a.Source, b.Source), cmp.Compare(a.Seq, b.Seq)) })
 	all := pieces(rows)
 	if len(all) == 1 {
 		return partsOf(rows)
 	}
-	writer := fmt.Sprint(ticket.Writer, "#", ticket.Call)
+	writer := fmt.Sprint(ticket.Writer, "##", ticket.Call) // a relay of 4e200e32 cuts in any order, and uses one #
 	for call, piece := range all {
 		s.frames = clientproto.AppendNotes(s.frames, writer, []clientproto.Note{{First: uint64(call), Count: 1, Parts: partsOf(piece)}})
 		s.items++
