@@ -1,8 +1,11 @@
 package clients_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"rove.example/rove/internal/model/causal"
 )
 
 func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
@@ -49,5 +52,36 @@ func TestATransactionWithinOneTextIsNotMisjudged(t *testing.T) {
 		ship := query("COMMIT; BEGIN; SELECT rove.emit('order', 'O1', 'shipped'); COMMIT; BEGIN -- again")
 		s.do(s.till(s.URL), emit("paid", order("O1")), transaction(ship))
 		s.must(nil, s.shipping("O1", "inconclusive"))
+	})
+}
+
+// A rollback to a savepoint gives its events' numbers to later events.
+func TestAnExportedTokenHasASavepointsEventsOnlyIfTheyStand(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(s.URL)
+		for ending, outcome := range map[string]string{"ROLLBACK TO": "violated", "RELEASE": "satisfied"} {
+			for _, isOld := range []bool{false, true} {
+				key := fmt.Sprint(ending, isOld)
+				// A prepared statement outlasts the rollback, and so carries the token past it.
+				s.do(till, transaction(write("placed", order(key)),
+					query("CREATE FUNCTION pg_temp.keep(token text) RETURNS void LANGUAGE plpgsql AS "+
+						"$$ BEGIN EXECUTE 'PREPARE kept AS INSERT INTO messages SELECT ' || quote_literal(token); END $$"),
+					query("SAVEPOINT s"), write("paid", order(key)), export("SELECT pg_temp.keep($1)"), query("%s s", ending),
+					query("EXECUTE kept"), query("DEALLOCATE kept"), query("DROP FUNCTION pg_temp.keep")))
+				var text string
+				s.must(nil, s.DB.QueryRow("DELETE FROM messages RETURNING token").Scan(&text))
+				if isOld { // the libraries of bb9736ec overlook the references for all keys
+					token, err := causal.Parse(text)
+					if s.must(nil, err); !strings.HasPrefix(text, "r1.") {
+						s.Fatalf("the token is %s", text)
+					}
+					text = causal.Token{Clocks: token.Clocks}.String()
+				}
+				s.do(till, transaction(write("paid", order(key))))
+				s.caller.Emit(s.caller.Import(s.Context(), text), "order", key, "shipped")
+				s.must(nil, s.shipping(key, outcome))
+			}
+		}
 	})
 }

@@ -39,8 +39,9 @@ BEGIN
         ended  = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.ended ELSE k.ended || jsonb_build_object('source', k.source, 'seq', k.seq) END
     RETURNING k AS latest, k.writer = k.xmin AS stamped INTO taken;
     IF NOT taken.stamped THEN -- a savepoint has an id of its own, which shows only in a row that it wrote
-        INSERT INTO rove.keys AS k SELECT (taken.latest).* ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET writer = k.xmin;
-        PERFORM set_config('rove.nested', 'true', true); -- for rove.hand_over
+        INSERT INTO rove.keys AS k SELECT (taken.latest).* ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET writer = k.xmin
+        RETURNING k AS latest, true AS stamped INTO taken;
+        PERFORM set_config('rove.nested', 'true', true); -- for rove.pending and rove.hand_over
     END IF;
     -- The first release's rove.latest finds a long name only in a spare row, which an index may have no room for. That release took no such name.
     IF ((taken.latest).entity, (taken.latest).key) <> (entity, key) AND now() < rove.spares_until() THEN
@@ -202,6 +203,10 @@ BEGIN
     END LOOP;
     IF of_sql AND flow IS NULL AND coalesce(after::text, 'null') ~ '^(null|[{][^}]*[}])$' THEN
         entry := entry || jsonb_build_object('unlinked', place); -- for rove.link
+    END IF;
+
+    IF latest.writer <> pg_current_xact_id()::xid THEN -- for rove.pending: a savepoint's event, and the first ticket that surely has it
+        entry := entry || jsonb_build_object('revocable', substring(array_to_string(flow, ' ') || ' ' FROM ' ([^ +:]+)[ :]'));
     END IF;
 
     -- A local setting rolls back with a savepoint, and reading it takes no predicate lock.
@@ -391,13 +396,22 @@ BEGIN
 END $$;
 
 -- The transaction's id, and the events that a commit would publish. Given an id, it fails in any other transaction.
+-- A rollback to an open savepoint would give its events' numbers to others, so a reference to a ticket stands for each of those.
 CREATE OR REPLACE FUNCTION rove.pending(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    id text := pg_current_xact_id_if_assigned();
+    id      text := pg_current_xact_id_if_assigned();
+    events  json := rove.uncommitted();
+    tickets text[] := coalesce((rove.flow())[2:], '{}');
 BEGIN
     IF transaction_id::json #>> '{}' NOT IN ('', coalesce(id, '')) THEN
         RAISE invalid_transaction_state USING MESSAGE = 'rove: the events were written in another transaction, or in none';
     END IF;
-    RETURN rove.utf8(json_build_object('transaction', id, 'events', rove.uncommitted(),
+    IF tickets <> '{}' AND current_setting('rove.nested', true) = 'true' THEN
+        IF rove.savepoint() IS NOT NULL THEN
+            SELECT json_agg(CASE WHEN e ? 'revocable' THEN e || jsonb_build_object('source', coalesce(e ->> 'revocable', tickets[1]), 'seq', 3) ELSE e END ORDER BY place)
+            INTO events FROM jsonb_array_elements(events::jsonb) WITH ORDINALITY AS list(e, place);
+        END IF;
+    END IF;
+    RETURN rove.utf8(json_build_object('transaction', id, 'events', events, 'tickets', tickets,
         'deleted', current_setting('rove.deleted', true) IS NOT DISTINCT FROM 'true')::text);
 END $$;
