@@ -85,3 +85,15 @@ func TestAnExportedTokenHasASavepointsEventsOnlyIfTheyStand(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		pay := query("SELECT rove.emit('order', 'O1', 'paid')")
+		s.do(s.till(s.URL), plain(attached([]step{query("COMMIT")}, query("ROLLBACK AND CHAIN"), export("INSERT INTO messages VALUES ($1)"), pay)))
+		var text string
+		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
+		s.caller.Emit(s.caller.Import(s.Context(), text), "order", "O1", "shipped")
+		s.must(nil, s.shipping("O1", "satisfied", "inconclusive"))
+	})
+}

@@ -3,6 +3,7 @@ package clients_test
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"fmt"
 	"testing"
 	"time"
@@ -250,10 +251,84 @@ func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
 	s.must(nil, s.shipping("retried", "satisfied"))
 	s.must(nil, s.shipping("followed", "satisfied"))
 	s.must(nil, s.shipping("attached-anew", "satisfied"))
-	t.Run("an export", func(t *testing.T) { known.Bug(t, s.shipping("exported", "satisfied", "inconclusive"), "is violated") })
-	t.Run("a wrapper of pgx", func(t *testing.T) { known.Bug(t, s.shipping("wrapped", "satisfied", "inconclusive"), "is violated") })
+	s.must(nil, s.shipping("exported", "satisfied"))
+	s.must(nil, s.shipping("wrapped", "satisfied"))
+	s.must(nil, s.shipping("pq", "satisfied"))
 	t.Run("a whole transaction", func(t *testing.T) { known.Bug(t, s.shipping("whole", "satisfied", "inconclusive"), "is violated") })
-	t.Run("another driver", func(t *testing.T) { known.Bug(t, s.shipping("pq", "satisfied", "inconclusive"), "is violated") })
+}
+
+// tracedConnector hides its driver and that one's connections, as otelsql does.
+type tracedConnector struct {
+	base driver.Driver
+	url  string
+}
+
+func (c tracedConnector) Driver() driver.Driver { return struct{ driver.Driver }{c.base} }
+
+func (c tracedConnector) Connect(context.Context) (driver.Conn, error) {
+	type connection interface {
+		driver.Conn
+		driver.ConnBeginTx
+		driver.ExecerContext
+		driver.QueryerContext
+	}
+	conn, err := c.base.Open(c.url)
+	if err != nil {
+		return nil, err
+	}
+	return &struct{ connection }{conn.(connection)}, nil
+}
+
+func TestAHiddenRollbackIsNoticedThroughAWrappedConnector(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	for _, name := range []string{"pgx", "postgres"} {
+		db := sql.OpenDB(tracedConnector{s.openWith(name, "").Driver(), s.URL})
+		t.Cleanup(func() { _ = db.Close() })
+		for way, begin := range map[string]func(context.Context) (*sql.Tx, func() error){
+			"Begin": func(ctx context.Context) (*sql.Tx, func() error) {
+				_, tx, err := s.caller.Begin(ctx, db, nil)
+				s.must(nil, err)
+				return tx.Tx, tx.Commit
+			},
+			"Attach": func(ctx context.Context) (*sql.Tx, func() error) {
+				tx, err := db.BeginTx(ctx, nil)
+				s.must(nil, err)
+				_, events := s.caller.Attach(ctx, client.SQL(&struct{ *sql.Tx }{tx}), nil) // as sqlx has it
+				return tx, func() error { return events.Commit(tx.Commit) }
+			},
+		} {
+			for _, openRows := range []bool{false, true} {
+				key := fmt.Sprint(name, way, openRows)
+				ctx := s.caller.Emit(client.Fork(t.Context()), "order", key, "paid")
+				tx, commit := begin(ctx)
+				s.must(tx.Exec("ROLLBACK AND CHAIN"))
+				s.must(tx.Exec("SELECT rove.emit('order', $1::text, 'shipped'), rove.emit('order', 'next ' || $1, 'paid')", key))
+				if openRows {
+					s.must(tx.Query("SELECT generate_series(1, 100000)"))
+					s.must(nil, commit())
+					t.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
+					continue
+				}
+				s.must(nil, commit())
+				s.caller.Emit(ctx, "order", "next "+key, "shipped")
+				s.must(nil, s.shipping(key, "satisfied"))
+				s.must(nil, s.shipping("next "+key, "satisfied"))
+			}
+		}
+	}
+}
+
+func TestPlainSQLIsJudgedOnAConnectionThatALibraryHasUsed(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	db := s.openWith("pgx", "")
+	db.SetMaxOpenConns(1)
+	s.commit(db)
+	s.must(db.Exec("SELECT rove.emit('order', 'O1', 'shipped')"))
+	s.must(nil, s.shipping("O1", "violated"))
 }
 
 func TestAnAttachedCommitOutlivesTheContextOfAttach(t *testing.T) {

@@ -17,7 +17,13 @@ All that was so before, and we put the earlier instruction back. We tried no fix
 
 **Cost.** Two more round trips for each commit under Go's `Attach` with pgx. The others, and Go's `Begin`, pay only where reports are hidden.
 
-**Still open.** These are not asked: Go's other drivers, since lib/pq before 1.12 has no guard for open rows; a connection with open rows; and one that an ORM may have given back to its pool.
+**Any driver of `database/sql`.** A `sql.Tx` holds a read lock for as long as it has open rows, whatever its driver. Go now tries that lock, which it reaches by reflection, and so can ask through lib/pq, a wrapped connector or a type that embeds the `Tx`.
+That costs those drivers a round trip at each commit, and spares pgx one. If a release of Go changes the lock, only pgx is asked again, and `TestAHiddenRollbackIsNoticedThroughAWrappedConnector` fails.
+
+**Exports.** `rove.pending` now lists the open tickets, so an export sees a dead one with no further query. Go and Java then enter a new one. Node.js and Python had the same bug, and give a lossy token, since the connection may be another's.
+The test is `TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged`.
+
+**Still open.** These are not asked: a Go `Query` that is neither pgx's nor from `SQL`; a connection with open rows; and one that an ORM may have given back to its pool.
 A statement that commits by itself, after the attached transaction has ended, looks to the database like plain SQL.
 
 **Tests.** `TestAnAttachedCommitNoticesThatItsTransactionHasEnded`, `TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction`, `TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged`,

@@ -19,4 +19,11 @@ Go and Node.js mark only such texts. Java marks every statement, since a prepare
 A tester of this fix found three more with no mark, which were falsely violated before it too: `insertRow`, `COPY`, and a statement after a string that ends in a backslash. We tried no fix in code. The wrapper never sees the SQL of the first two, and in the third a wrong guess at the string's end would change the program's data.
 That tester also found [work with no flow marked](auto-commit-with-no-flow-was-unsure.md).
 
+**A mark on the session.** Java now gives a session the setting `rove.wrapped_session` before anything may run there under auto-commit with a past. PostgreSQL never forgets that a setting has existed, so `DISCARD ALL` leaves it.
+That covers `insertRow`, `COPY`, any text and deferred triggers, for two queries in a connection's life. The program's unwrapped statements on that connection are unsure too.
+
+A pooler would pass the mark to other programs, so a session gets it only if its process is the one that the driver was told of. Behind a pooler those four cases stay open.
+So does a `CopyManager` or an updatable result set that was taken before the client had any past, until the connection's next statement.
+A mark in `application_name` would follow its client through PgBouncer. It lost on paper, since audit triggers and row policies read that name.
+
 **Tests.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC`, `TestATransactionWithinOneTextIsNotMisjudged` and `eachStatementIsMarkedAndNoString`.

@@ -198,6 +198,24 @@ def test_a_retry_within_attach_is_not_misjudged(db, bank, key, by_orm):
         assert release(bank, key) == ("inconclusive" if by_orm else "satisfied")
 
 
+@pytest.mark.parametrize("stands", [True, False])
+def test_an_export_has_a_savepoints_events_only_if_they_stand(db, bank, key, stands):
+    with bank.flow(), transaction(db, bank) as events, db.transaction(force_rollback=not stands):
+        events.emit("parcel", key, "paid")
+        token = events.export()
+    with bank.flow(token):
+        assert release(bank, key) == ("satisfied" if stands else "violated")
+
+
+def test_an_export_after_a_retry_within_attach_is_not_misjudged(db, bank, key):
+    with bank.flow(), attach(db, bank, db.commit) as events:
+        db.rollback()
+        token = events.export()
+        pay_in_sql(db, key)
+    with bank.flow(token):
+        assert release(bank, key) == "inconclusive"
+
+
 def test_attach_needs_a_transaction(db, bank):
     db.autocommit = True
     with pytest.raises(psycopg.Error, match="needs an open transaction"), attach(db, bank):

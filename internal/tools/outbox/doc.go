@@ -29,7 +29,8 @@
 //
 // It leaves that database's tickets and probes out of "after" and of its note, since the database orders a key's events itself.
 //
-// A statement that may commit events with no ticket gets the comment /*rove*/. Those events are then unsure.
+// A statement that may commit events with no ticket gets the comment /*rove*/. Those events are then unsure,
+// as they are in a session that has ever had the setting rove.wrapped_session.
 //
 // # Commits that the client does not see
 //

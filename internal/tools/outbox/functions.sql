@@ -120,7 +120,7 @@ CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql
     SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
 $$;
 
--- Whether a client library has marked the running statement, so that its events have a flow even where no ticket names it.
+-- Whether a client library has marked the session or the running statement, so that its events have a flow even where no ticket names it.
 -- A statement may be long and have many events, so it is searched once.
 CREATE OR REPLACE FUNCTION rove.is_wrapped() RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -128,6 +128,9 @@ DECLARE
     known text := current_setting('rove.wrapped', true);
     mark  text := '/*' || 'rove*/'; -- in parts, or a migration that has this text would be marked
 BEGIN
+    IF current_setting('rove.wrapped_session', true) IS NOT NULL THEN
+        RETURN true;
+    END IF;
     IF substr(known, 2) IS DISTINCT FROM began THEN
         known := set_config('rove.wrapped', concat(strpos(current_query(), mark) > 0 IS TRUE, began), true);
     END IF;

@@ -1,8 +1,11 @@
 package rove.client;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.Reader;
+import java.io.StringReader;
 import java.sql.CallableStatement;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -20,6 +23,7 @@ import javax.sql.DataSource;
 final class Till {
   private final Rove rove = new Rove(new Options().tls(Trust.fromEnvironment().context()));
   private final DataSource pool = Outbox.wrap(rove, Database.at(System.getenv("DATABASE")));
+  private final PreparedStatement early = pool.getConnection().prepareStatement("INSERT INTO payments VALUES ('prepared-early')");
 
   private Till() throws Exception {}
 
@@ -73,12 +77,15 @@ final class Till {
           insert.getConnection().commit();
         }
       }
+      case "copy-in-a-transaction", "copy-by-a-pooler" -> payByCopy(db, parcel);
+      case "prepared-early" -> early.execute();
       case "sql" -> {
         db.setAutoCommit(true);
         for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
       }
       case "lone-statement", "after-read-only" -> payByTrigger(db, parcel);
-      case "lone-prepared", "lone-batch", "lone-call", "one-text", "result-set", "backslash" -> payWithNoTicket(db, parcel);
+      case "lone-prepared", "lone-batch", "lone-call", "one-text", "result-set", "backslash", "copy", "deferred", "reset" ->
+          payWithNoTicket(db, parcel);
       case "lone-in-a-pool" -> {
         db.setAutoCommit(true);
         Flow.callIn(null, () -> payByTrigger(db, parcel));
@@ -147,9 +154,28 @@ final class Till {
         rows.updateString("parcel", parcel);
         rows.insertRow();
       }
+      case "copy" -> copy(db, parcel);
+      case "deferred" -> db.prepareStatement("INSERT INTO deferred VALUES ('deferred')").execute();
+      case "reset" -> {
+        Database.execute(db, "DISCARD ALL");
+        copy(db, parcel);
+      }
       case "backslash" -> Database.execute(db, "SELECT '\\'; " + insert);
       default -> Database.execute(db, "BEGIN; " + insert + "; COMMIT");
     }
+  }
+
+  private void payByCopy(Connection db, String parcel) throws SQLException {
+    try (Connection shared = Outbox.wrap(rove, Database.at(System.getenv("POOLER"))).getConnection()) {
+      copy(parcel.equals("copy-by-a-pooler") ? shared : db, parcel);
+      db.commit();
+    }
+  }
+
+  private static void copy(Connection db, String parcel) throws SQLException {
+    Object copier = PgDriver.of(db).call("getCopyAPI");
+    assertDoesNotThrow(() -> copier.getClass().getMethod("copyIn", String.class, Reader.class)
+        .invoke(copier, "COPY payments FROM STDIN", new StringReader(parcel)));
   }
 
   private void payApart(Connection db, String parcel) throws SQLException {
