@@ -11,7 +11,7 @@ The arguments below are on paper, unless they say that something was built.
 | Two old disks, or a lost change of the view, while a node that has the data is absent | Yes, as long as a power cut that kills one machine must heal with no operator and no mark. |
 | A dropped key that nobody can name | Yes. |
 | A key past its last horizon, or expired by `fd5eef8` | Yes. |
-| Marks that end before lost rules would have forgotten a key | **No.** It is fixed. |
+| Marks that end before lost rules would have forgotten a key | **Yes,** if the marking is to end by itself. |
 | A repeated trigger passes after a restore, by a new deadline or by older rules | Yes, as long as marked keys are judged and no verdict may read in two ways. |
 | An instance is judged again after a reset | Yes, as long as marked keys are judged. So is that one id then has two texts, as long as ids are those of `rove check`. |
 | A cursor repeats verdicts after a 410 | Yes for a bare cursor. For `rove forward`, **no**. It is fixed. |
@@ -53,7 +53,7 @@ The horizon is the operator's choice, and the manual promises that a key may be 
 
 **Expired by `fd5eef8`.** That release left nothing, so its disk is the same as if the key had never been.
 
-**Lost rules with longer times.** The backup does not show them, as [the entry](bugs/marking-ignores-lost-and-earlier-rules.md) says. But the cluster knows of the restore, and so that it may have lost rules. To go on marking is right in both runs.
+**Lost rules with longer times.** The backup does not show them, as [the entry](bugs/marking-ignores-lost-and-earlier-rules.md) says. Only marking without end covers every such run. We built that and undid it, since it leaves all new keys `inconclusive` after any restore.
 So new keys are now marked until `rove recover --stop-marking`. That costs a marking that never ends if the operator forgets it.
 
 ## Passes on keys that may have lost something

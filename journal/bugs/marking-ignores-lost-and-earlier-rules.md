@@ -8,10 +8,12 @@
 A machine that returns with a view from a gap reports how long that view remembered a key. The marking lasts that long, and begins again if it had lapsed, but not if an operator had stopped it.
 If the cluster went on from a view of an earlier release, the lost rules may have had any `within`, so the marking then lasts until it is stopped.
 
-**The rest (J8).** The disks of a backup show nothing of later rules, and we took that for a limit. But the cluster knows that it may have lost rules, and to go on marking is right whatever they were.
-So from format 5 on, the marking after a restore, or after a recover without most voters, lasts until `rove recover --stop-marking`. A machine that returns does not end it, since it need not have the last view.
-The cost is that an operator who forgets the command has marks for good, where they ended after 60 days by default.
-`TestNewKeysAreMarkedForAsLongAsLostRulesKeptAKey` failed before. Six tests of the marking that ends by itself began with a restore or such a recover. They now clear the view's flag first, and assert what they did.
+**Still open (J8).** The disks of a backup show nothing of later rules, so the marking ends too soon if those had longer times. `TestNewKeysAreMarkedForAsLongAsLostRulesKeptAKey` is expected to fail.
+
+**Built and undone.** Commit `f1052d6a` set a flag in the view at every restore, and at a recover without most voters. New keys were then marked until `rove recover --stop-marking`, and that test passed.
+But the manual promises that the marking ends by itself. With the flag, every new key was `inconclusive` for good after any restore, even if the rules had never changed.
+Six tests of that promise passed only by clearing the flag, which no operator can do. That is a weaker promise and no fix, so we took the flag out and put the six tests back.
+A restore that lost longer rules and one that lost no rules start from the same bytes, so any marking that ends in the second ends in the first too.
 
 **Cost.** One compilation of each version, once after an upgrade. Format 3 has five more fields.
 

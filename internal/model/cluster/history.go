@@ -135,7 +135,7 @@ func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
 	if s.ResetEpoch != 0 {
 		now = min(now, s.ServedThrough)
 	}
-	unsure := (v.RulesInDoubt || !v.KnowsWithins) && s.ResetEpoch != 0 // a reset by an earlier release may be years old
+	unsure := !v.KnowsWithins && s.ResetEpoch != 0 // a reset by an earlier release may be years old
 	return s.ResetAt > v.LapsedResetAt && (unsure || now-s.ResetAt < v.Memory()) ||
 		slices.ContainsFunc(v.Gaps, func(g Gap) bool { return v.MarkingStoppedAt < g.At && g.At <= s.ResetAt && max(0, now-g.At) < g.Memory })
 }

@@ -29,8 +29,6 @@ type Settings struct {
 	LapsedResetAt time.Duration `proto:"24"`
 	// MarkingMemory is the longest Memory since the resets that new keys are marked for. It is set from format 5 on.
 	MarkingMemory time.Duration `proto:"151"`
-	// RulesInDoubt says that rules may have been lost, which may have kept keys for any time. So only an operator ends the marking. It is set from format 5 on.
-	RulesInDoubt bool `proto:"300"`
 	// CursorSecret is drawn at random in format 5, and signs cursors. No client is told it.
 	CursorSecret string `proto:"301"`
 	// ContextSecret is drawn at random. Clients seal their tokens for outsiders with it, unless they have one of their own.
@@ -43,9 +41,6 @@ type Settings struct {
 	// since that release's voters held the drop filters. Its number there is that of Amendments.
 	RefoundedIn uint64 `proto:"150" was:"70"`
 }
-
-// DoubtRules tells a draft that shards are reset for a loss which may include changes of the view.
-func (s *Settings) DoubtRules() { s.RulesInDoubt = s.Format >= FifthFormat }
 
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.
 const MaxTimeout = 100 * 365 * 24 * time.Hour

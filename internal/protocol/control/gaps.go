@@ -109,7 +109,6 @@ func (m missed) force(v *cluster.View) {
 	for _, shard := range m.Shards {
 		if m.concerns(v, shard) {
 			placement.Lose(v, int(shard))
-			v.DoubtRules()
 		}
 	}
 }

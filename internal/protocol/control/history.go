@@ -84,7 +84,6 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		l.log.Warn(cause + ": every shard marks the monitors that may have lost events")
 		l.beginHistory(next, h)
 		placement.Restored(next)
-		next.DoubtRules()
 		if l.restore.Apart {
 			presumeNodes(old, next)
 		}

@@ -253,7 +253,7 @@ func (l *leader) serve(s *state.State, r request, now time.Duration) {
 	case opRemove:
 		remove(&s.View, r.Incarnation)
 	case opStopMarking:
-		s.MarkingStoppedAt, s.RulesInDoubt = now, false
+		s.MarkingStoppedAt = now
 	case opForce:
 		placement.Force(&s.View)
 	case opMissed:

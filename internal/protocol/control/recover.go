@@ -158,7 +158,6 @@ func (c *Control) refound(r *recovery) {
 	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms+1)*recoveryTerms + rank*consensus.Era, Index: log.Last().Index + 1}
 	s.SetVoters([]state.Voter{{ID: s.Index, Node: me, Incarnation: c.incarnation}})
 	placement.Distrust(&s.View)
-	s.DoubtRules()
 	c.noteDisk(s, me, c.lineage)
 	c.log.Warn("founding the control group anew, on an operator's word", "answered", len(disks), "nodes", len(s.Nodes))
 	c.adopt(s, nil)

@@ -57,7 +57,7 @@ func TestACursorThatShowsAnUndeclaredRestoreGetsItsKeysMarked(t *testing.T) {
 		s.ack(s.home, ev("unknown", "a", "s", 1))
 		s.wantRead(s.NewReader(1<<verdict.Inconclusive, false), 0, map[string]int{"quiet": 20, "unknown": 1})
 
-		s.wantMarkingUntilStopped()
+		s.wantNewKeyAfter(9*time.Hour, "new", request.Live)
 		s.showCursor(cursor)
 		s.wantResetsOfEach(1)
 	})

@@ -65,7 +65,6 @@ func TestNewKeysAreMarkedForAWithinThatAnEarlierReleaseHadReplaced(t *testing.T)
 	s.putAsAnEarlierRelease(longWithin, shortWithin)
 	s.restoreInPlace()
 	s.Run(markWithin)
-	s.trustRules()
 	s.wantNewKeyAfter(10*time.Hour, "lost", request.Inconclusive)
 	s.wantNewKeyAfter(3*s.RetainIdle, "new", request.Live)
 }
@@ -95,7 +94,6 @@ func TestReturningMachinesTellHowLongTheLostRulesKeptAKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := recoverWithout(t, test.rules, test.times)
-			s.trustRules()
 			s.JumpClocks(test.away)
 			s.Run(20 * time.Second)
 			s.rejoin(nil)
@@ -118,7 +116,6 @@ func TestReturningMachinesBeginALapsedMarkingAlthoughTheirRulesWereStoredAgain(t
 	t.Parallel()
 	times := cluster.Retention{Entity: Entity, Within: 10 * time.Hour}
 	s := recoverWithout(t, longWithin, times)
-	s.trustRules()
 	s.JumpClocks(2 * time.Hour)
 	s.Run(20 * time.Second)
 	s.witness.Do(func(c *core.Core) { c.PutRules(longWithin, func(uint64, error) {}, times) })

@@ -129,7 +129,6 @@ func TestNewKeysAreMarkedAsLongAsALostOneWouldBeRemembered(t *testing.T) {
 	s := newStage(t, 3, 1)
 	s.restoreInPlace()
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	s.trustRules()
 	s.JumpClocks(s.Pending + within + 2*s.RetainIdle - time.Minute)
 	s.Run(5 * time.Second)
 	s.ack(s.home, ev("k", "a", "s", 1))
