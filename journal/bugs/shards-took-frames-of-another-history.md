@@ -11,6 +11,6 @@ A first script had three nodes and left the home alive, and showed nothing.
 
 **Cost.** Frames are lost between a node that has heard of a new branch, or of the finalizing, and one that has not. They are sent again as any lost frame is.
 
-**What is left.** `4e200e32` knows only the plain id, so nothing changes until the upgrade is finalized.
+**What is left.** `4e200e32` knows only the plain id, so nothing changes until the upgrade is finalized. `TestShardsTakeNoFramesOfAnotherHistoryBeforeFinalizing` is expected to fail.
 
 **Test.** `TestShardsTakeNoFramesOfAnotherHistory`.
