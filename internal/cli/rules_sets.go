@@ -236,7 +236,12 @@ func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
 	if c.IfVersion = cmp.Or(c.IfVersion, &at); c.Version != 0 {
 		candidates, present = []schema.Revision{{Version: c.Version}}, nil
 	}
-	if c.undoes = c.Version == 0; c.undoes && candidates[0].Rollback { // whose command may have failed after it was stored
+	c.undoes = true
+	if rolledBack := candidates[0].Rollback; rolledBack == nil && present != nil {
+		if err := c.checkNoReturn(ctx, client, candidates, present); err != nil {
+			return err
+		}
+	} else if rolledBack != nil && *rolledBack { // whose command may have failed after it was stored
 		out.Notef("Version %d is a rollback already, and stays. To put another file again, name its version.", at)
 		c.ExistingKeys = c.ExistingKeys || candidates[0].ExistingKeys
 		return c.store(ctx, out, client, present)
@@ -256,6 +261,23 @@ func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
 		}
 	}
 	return fmt.Errorf("the history of the set %q has no other file", c.Set)
+}
+
+// checkNoReturn fails if the present file had been replaced before, so that its put may have been a rollback.
+func (c *RulesRollbackCmd) checkNoReturn(ctx context.Context, client *apiclient.Client, revisions []schema.Revision, present []byte) error {
+	replaced := false
+	for _, earlier := range revisions[1:] {
+		switch text, err := client.RuleSet(ctx, c.Set, earlier.Version); {
+		case err != nil && apiclient.StatusOf(err) != http.StatusNotFound:
+			return err
+		case !bytes.Equal(text, present):
+			replaced = true
+		case replaced:
+			return fmt.Errorf("version %d has the file of version %d, and the cluster does not know whether it is a rollback: name a version from `rove rules history`",
+				revisions[0].Version, earlier.Version)
+		}
+	}
+	return nil
 }
 
 // RulesHistoryCmd is `rove rules history`.

@@ -10,6 +10,9 @@
 
 **Wrong guesses.** Taking any return to an earlier file for a rollback would need no note, but would refuse to undo a bad file that was put twice.
 
-**Cost.** To undo a rollback, name the version. A put through a node of the earlier release drops the note.
+**What the fix left.** Another tester got the bad file back in two ways: the first rollback named its version, which made no note, or a node of `4e200e32` stored any set, which drops every note.
+Now each rollback makes the note, and `rove rules put` notes that it is none. With neither note, a rollback asks for a version if the present file had been replaced before.
 
-**Tests.** `TestARepeatedRollbackKeepsItsFile` and `TestATeamOwnsItsRuleSet`.
+**Cost.** To undo a rollback, name the version. So too for a file that was put for the second time by the earlier release, or by plain HTTP.
+
+**Tests.** `TestARepeatedRollbackKeepsItsFile`, `TestARollbackUndoesNoPutThatMayHaveBeenOne`, `TestARollbackThatNamedItsVersionIsSafeToRepeat` and `TestATeamOwnsItsRuleSet`.

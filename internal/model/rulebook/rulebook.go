@@ -21,6 +21,8 @@ const (
 	maxSets, maxBytes = 1000, 16 << 20
 	// mark begins an encoded book. No YAML does.
 	mark = "\x02"
+	// forward comes before the name of a set that was not last rolled back. No name has it.
+	forward = ">"
 )
 
 // ErrFull refuses a book that is past the limits.
@@ -56,8 +58,9 @@ type Revision struct {
 	// Added, Changed and Removed count rules and entities.
 	Added, Changed, Removed int
 	ExistingKeys            bool
-	// Rollback says that it undid the put before. Only the newest of a set is stored as such.
-	Rollback bool
+	// Rollback says that it undid an earlier put, and Forward that it did not. Only the newest of a set is stored as either.
+	// A release up to 4e200e32 stores every set with neither.
+	Rollback, Forward bool
 }
 
 // IsEncoded tells what Encode returns from a plain rules file.
@@ -80,18 +83,19 @@ func Decode(stored []byte) (Book, error) {
 		return s
 	})
 	for r.Len() > 0 && r.Err() == nil {
-		if history := Book(book).Set(r.Text()).History; len(history) > 0 {
-			history[0].Rollback = true
+		name, isForward := strings.CutPrefix(r.Text(), forward)
+		if history := Book(book).Set(name).History; len(history) > 0 {
+			history[0].Rollback, history[0].Forward = !isForward, isForward
 		}
 	}
 	return book, r.Err()
 }
 
 func readRevision(r *codec.Reader) Revision {
-	return Revision{r.Uint(), int64(r.Uint()), r.Below(maxBytes), r.Below(maxBytes), r.Below(maxBytes), r.Bool(), false}
+	return Revision{r.Uint(), int64(r.Uint()), r.Below(maxBytes), r.Below(maxBytes), r.Below(maxBytes), r.Bool(), false, false}
 }
 
-// Encode returns what is stored. It ends with the names of the sets that were last rolled back, which releases up to 4e200e32 ignore.
+// Encode returns what is stored. It ends with the names of the sets whose last put is known to be a rollback or none, which releases up to 4e200e32 ignore.
 func (b Book) Encode() []byte {
 	stored := codec.AppendList([]byte(mark), b, func(out []byte, s Set) []byte {
 		if s.Latest().ExistingKeys {
@@ -103,6 +107,8 @@ func (b Book) Encode() []byte {
 	for _, s := range b {
 		if s.Latest().Rollback {
 			stored = codec.Bytes(stored, s.Name)
+		} else if s.Latest().Forward {
+			stored = codec.Bytes(stored, forward+s.Name)
 		}
 	}
 	return stored

@@ -59,9 +59,9 @@ type Revision struct {
 	Changed      int       `json:"changed"`
 	Removed      int       `json:"removed"`
 	ExistingKeys bool      `json:"existing_keys,omitempty"`
-	// Rollback says that the put undid the one before.
-	Rollback bool `json:"rollback,omitempty"`
+	// Rollback says whether the put undid an earlier one, if that is known.
+	Rollback *bool `json:"rollback,omitempty"`
 }
 
-// RollbackHeader is "true" on such a put.
+// RollbackHeader is "true" on such a put, and "false" on one that is known to be none.
 const RollbackHeader = "Rove-Rollback"

@@ -663,7 +663,7 @@ components:
     Version: {name: version, in: query, description: A version from the set's history., schema: {type: integer}}
     DryRun: {name: dry_run, in: query, description: Only check and say what would change., schema: {type: boolean, default: false}}
     ExistingKeys: {name: existing_keys, in: query, description: Live keys take the set at their next event., schema: {type: boolean, default: false}}
-    Rollback: {name: Rove-Rollback, in: header, description: The history is to say that this put undoes the one before., schema: {type: boolean, default: false}}
+    Rollback: {name: Rove-Rollback, in: header, description: The history is to say whether this put undoes an earlier one., schema: {type: boolean}}
     IfMatch: {name: If-Match, in: header, description: 'The ETag that the set must have. "0" stands for no set.', schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "`*` if the set must not exist.", schema: {type: string}}
   responses:
@@ -1034,7 +1034,7 @@ components:
         changed: {$ref: "#/components/schemas/Count"}
         removed: {$ref: "#/components/schemas/Count"}
         existing_keys: {type: boolean}
-        rollback: {type: boolean, description: The put undid the one before.}
+        rollback: {type: boolean, description: Whether the put undid an earlier one. It is absent if that is not known.}
     RulesVersions:
       type: object
       required: [version, in_use, shards_missing]

@@ -67,7 +67,10 @@ func (s *Server) getRuleSets(r *http.Request) (any, error) {
 }
 
 func describeRevision(r rulebook.Revision) schema.Revision {
-	described := schema.Revision{Version: r.Version, Added: r.Added, Changed: r.Changed, Removed: r.Removed, ExistingKeys: r.ExistingKeys, Rollback: r.Rollback}
+	described := schema.Revision{Version: r.Version, Added: r.Added, Changed: r.Changed, Removed: r.Removed, ExistingKeys: r.ExistingKeys}
+	if r.Rollback || r.Forward {
+		described.Rollback = &r.Rollback
+	}
 	if r.UnixMilli != 0 {
 		described.Time = time.UnixMilli(r.UnixMilli).UTC()
 	}
@@ -182,8 +185,9 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 	old, newest := book.Set(p.name), uint64(len(standing.View.Rules))
 	p.before = standing.Rules
 	p.describe(standing.Rules)
+	undoes := p.r.Header.Get(schema.RollbackHeader)
 	revision := rulebook.Revision{
-		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), ExistingKeys: p.existingKeys, Rollback: p.r.Header.Get(schema.RollbackHeader) == "true",
+		Version: newest + 1, UnixMilli: time.Now().UnixMilli(), ExistingKeys: p.existingKeys, Rollback: undoes == "true", Forward: undoes == "false",
 		Added: len(p.answer.Added), Changed: len(p.answer.Changed), Removed: len(p.answer.Removed),
 	}
 	retentions := p.retentions(standing.Rules)

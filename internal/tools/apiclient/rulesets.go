@@ -14,7 +14,7 @@ type Put struct {
 	Set                  string
 	Text                 []byte
 	DryRun, ExistingKeys bool
-	// Rollback says that it undoes the last put.
+	// Rollback says that it undoes an earlier put.
 	Rollback bool
 	// IfVersion, if set, is the version that the set must be at, or 0 if it must not exist.
 	IfVersion *uint64
@@ -32,9 +32,7 @@ func (c *Client) PutRuleSet(ctx context.Context, p Put) (schema.RulesPut, error)
 	if p.IfVersion != nil {
 		headers = []Header{{"If-Match", schema.ETag(*p.IfVersion)}}
 	}
-	if p.Rollback {
-		headers = append(headers, Header{schema.RollbackHeader, "true"})
-	}
+	headers = append(headers, Header{schema.RollbackHeader, strconv.FormatBool(p.Rollback)})
 	return Retry(ctx, func() (schema.RulesPut, error) {
 		return call[schema.RulesPut](ctx, c, method, setPath(p.Set)+"?"+query.Encode(), p.Text, headers...)
 	})

@@ -147,3 +147,17 @@ func TestExistingKeysTakeOneSetAndNoOther(t *testing.T) {
 	release("5")
 	u.contains(u.run(0, "", "verdicts", "--rule", "was-paid"), `"seq":5},"outcome":"satisfied"`)
 }
+
+func TestARollbackThatNamedItsVersionIsSafeToRepeat(t *testing.T) {
+	u := &upgrade{user: newUser(t), link: filepath.Join(t.TempDir(), "rove")}
+	u.start(u.binary)
+	u.run(0, dutyRules, "rules", "put", "-")
+	for _, first := range [][]string{{"rules", "rollback", "1"}, {"rules", "rollback"}} {
+		u.run(0, dutyRules+"# bad\n", "rules", "put", "-")
+		u.run(0, "", first...)
+		u.run(0, "", "rules", "rollback")
+		if u.run(0, "", "rules", "get") != dutyRules {
+			t.Errorf("a rollback has undone %q", first)
+		}
+	}
+}
