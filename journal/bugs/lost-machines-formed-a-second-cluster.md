@@ -27,7 +27,8 @@ The cases differ in the old node's control messages, which name its last restore
 
 | the old node has | it is ended |
 |---|---|
-| the same restores | Always, even if it is only dialled. A second connection then asks it for its state. |
+| the same restores, and a later recovery | Never. [The finalized node ends](finalized-nodes-ended-the-side-that-went-on.md). |
+| the same restores otherwise | Always, even if it is only dialled. A second connection then asks it for its state. |
 | only earlier ones | If it has called. Otherwise this node may be a copy that is being tried out. |
 | a later one, or a disk that is marked as restored | If it has called, and a majority confirms this node's leader after its message. |
 

@@ -41,6 +41,8 @@ type Config struct {
 	Restored func()
 	// Keeps means that the process has started with tables of shards.
 	Keeps bool
+	// Finalized means that it has started with a disk of the newest format.
+	Finalized bool
 	// Forget drops the shards' logs and tables, since a restore has given them up. It may be told to hand their monitors and verdicts over.
 	Forget func(handOver bool)
 	// Wall, if set, dates the declarations of restores.
@@ -75,6 +77,7 @@ type Control struct {
 	log         *slog.Logger
 	incarnation uint64
 	lineage     lineage
+	unfinalized bool
 	fatal       error
 	secret      string // see OfferContextSecret
 	signing     string // see OfferCursorSecret

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"math"
 
 	"rove.example/rove/internal/base/protostruct"
@@ -8,13 +9,41 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
-// A finalized node ends one of the release before only if its own side is the one that is to go on. As between any two lines,
-// that is the side with the later restore. Against a later one, only a leader's confirmation after the message counts.
+// A finalized node ends one of the release before only if its own side is the one that is to go on. As between nodes that can talk,
+// that is the side with the later restore, and then the one with the later recovery.
+// Against a later restore, only a leader's confirmation after the message counts. Against a later recovery, this node ends itself.
+
+// Unfinalized reports whether this node was finalized, and has since taken a state that is not. Its side has then not gone on.
+// The format of a saved state does not show that, since the disk is marked before the state is saved.
+func (c *Control) Unfinalized() bool { return c.unfinalized }
+
+// noteFormat is due with each new state. A node that is to yield does so at once, before the cluster comes to count on it.
+func (c *Control) noteFormat(old, next *state.State) {
+	otherSide := lineOf(next) != lineOf(old) || recoveredSince(old.Index, next.Index)
+	c.unfinalized = next.Format < cluster.Format && (c.unfinalized || old.Format == cluster.Format || c.cfg.Finalized && otherSide)
+	if !c.unfinalized || !c.cfg.Keeps {
+		return
+	}
+	for _, n := range next.Nodes {
+		if n.Working() && !n.Presumed && n.Format < cluster.Format && n.Name != c.cfg.Name {
+			c.yield(n.Addr)
+			return
+		}
+	}
+}
+
+func recoveredSince(index, later uint64) bool { return later/recoveryIndexes > index/recoveryIndexes }
+
+func (c *Control) yield(addr string) {
+	c.fail(fmt.Errorf("this data directory is from after `rove upgrade finalize`, but its cluster was recovered or restored without that, and runs the release before at %s: "+
+		"upgrade the nodes that run, and then start this one again", addr))
+}
 
 // AnswerOlder calls done with what to tell such a node, or nil. msg is nil before the node has said anything.
 // called means that the node has dialled this one. One that has not may be the original of a copy that is being tried out here.
 func (c *Control) AnswerOlder(msg []byte, called bool, done func([]byte)) {
 	m, err := openMessage(msg)
+	sameLine := m.Line == lineOf(c.state)
 	switch {
 	case c.state.Index == 0:
 		done(nil)
@@ -22,7 +51,12 @@ func (c *Control) AnswerOlder(msg []byte, called bool, done func([]byte)) {
 		done(c.questionForOlder())
 	case err != nil, m.Cluster != c.cluster, m.Index == 0:
 		done(nil)
-	case m.Line == lineOf(c.state):
+	case sameLine && !c.restore.Pending && (c.unfinalized || recoveredSince(c.state.Index, m.Index)):
+		c.yield(m.From)
+		done(nil)
+	case c.unfinalized:
+		done(nil)
+	case sameLine:
 		done(c.dismissal())
 	case !called, m.Kind == kindChanges: // which answers the question, though perhaps on a new connection
 		done(nil)

@@ -34,3 +34,19 @@ func TestOnlyTheSideThatIsToGoOnDismissesOlderNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinalizedNodeYieldsToASideThatHasGoneOnWithoutIt(t *testing.T) {
+	for _, side := range []string{"recovered", "same"} {
+		for _, called := range []bool{false, true} {
+			n := running(t, 1, 3, 4).nodes[0]
+			if side == "same" { // it has taken that side's view from an upgraded node
+				n.TakeUnfinalizedState()
+			}
+			dismissed := false
+			n.AnswerOlder(n.MessageOf(side), called, func(answer []byte) { dismissed = n.IsDismissal(answer) })
+			if dismissed || n.Fatal() == nil {
+				t.Errorf("a node of the %s side is dismissed: %v. This one ends with: %v", side, dismissed, n.Fatal())
+			}
+		}
+	}
+}

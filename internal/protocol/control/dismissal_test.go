@@ -29,6 +29,8 @@ func (c *Control) MessageOf(side string) []byte {
 		m.Line = line{}
 	case "later":
 		m.Line = line{Restore: 1, Declared: m.Line.Declared + 1}
+	case "recovered":
+		m.Index += recoveryIndexes
 	case "marked":
 		m.Line.Apart = true
 	case "foreign":
@@ -38,3 +40,9 @@ func (c *Control) MessageOf(side string) []byte {
 }
 
 func (c *Control) IsDismissal(msg []byte) bool { return bytes.Equal(msg, c.dismissal()) }
+
+func (c *Control) TakeUnfinalizedState() {
+	s := c.state.Draft()
+	s.Format = cluster.OldestFormat
+	c.adopt(s, nil)
+}

@@ -278,6 +278,7 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 	next.CountVotersBehind()
 	next.CountCrowdedZone()
 	c.noteMissed(old, next)
+	c.noteFormat(old, next)
 	if len(next.Voters) < len(old.Voters) { // a restart would wait for the one that has gone
 		c.persist(true)
 	}

@@ -20,7 +20,13 @@ func (n *node) answerOlder(ctx context.Context, frame []byte, called bool) []byt
 		return nil
 	}
 	answer, _ := call(ctx, n, func(done func([]byte, error)) {
-		n.core.Enter().Control().AnswerOlder(msg, called, func(answer []byte) { done(answer, nil) })
+		c := n.core.Enter()
+		if c.MayMix() {
+			n.peers.AdmitOlder()
+			done(nil, nil)
+			return
+		}
+		c.Control().AnswerOlder(msg, called, func(answer []byte) { done(answer, nil) })
 	})
 	if answer == nil {
 		return nil

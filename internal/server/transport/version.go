@@ -62,6 +62,9 @@ func (t *Transport) UseFormat(format uint64) {
 	}
 }
 
+// AdmitOlder undoes UseFormat.
+func (t *Transport) AdmitOlder() { t.format.Store(cluster.OldestFormat) }
+
 func (l *link) checkFormat() {
 	if err := l.t.formats().check(l.remote.formats); err != nil {
 		l.t.shutOutAt.Store(new(time.Now()))

@@ -85,3 +85,49 @@ func TestAFinalizedNodeEndsLostMachinesThatItCalls(t *testing.T) {
 	u.restartWith(u.next, newcomer)
 	u.wantDismissed(putBack, lost)
 }
+
+func TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	lost, survivor := u.Nodes[:4], u.Nodes[4]
+	u.restartWith(u.next)
+	putBack(survivor)
+	u.must(survivor.Start())
+	u.eventually("the survivor is recovered", func() bool {
+		_ = survivor.Client().Recover(u.Context()) // one node is too few to serve
+		return u.logs(survivor, "founding the control group anew, on")()
+	})
+
+	u.install(u.next)
+	for _, n := range lost {
+		u.must(n.Start())
+	}
+	for _, n := range lost {
+		u.eventually("one side ends", func() bool { return !n.Running() || !survivor.Running() })
+		if !survivor.Running() {
+			t.Fatalf("the survivor has ended: %s", survivor.LogTail())
+		}
+		u.contains(n.LogTail(), "upgrade the nodes that run")
+		n.Kill()
+	}
+}
+
+func TestAFinalizedNodeWithNoShardsJoinsARestoredClusterOfTwoReleases(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	restored := u.Nodes[:5]
+	outsider, err := u.Add(u.Context(), "--no-shards")
+	u.must(err)
+	u.restartWith(u.next)
+	putBack(restored...)
+	for i, n := range restored {
+		if i == 3 {
+			u.install(u.next)
+		}
+		u.must(os.WriteFile(filepath.Join(n.Dir, "RESTORED"), nil, 0o600))
+		u.must(n.Start())
+	}
+	for _, n := range restored {
+		u.must(n.WaitReady(u.Context()))
+	}
+	u.must(outsider.Start())
+	u.must(u.WaitHealthy(u.Context()))
+}
