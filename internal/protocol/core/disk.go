@@ -20,7 +20,7 @@ const (
 	// The idle writes also show within seconds that a disk hangs.
 	busyClock, idleClock = 500 * time.Millisecond, control.ClockLag - 500*time.Millisecond
 	// Some node saves it every timedClock. Time that a power cut takes back is time in which a late answer passes.
-	timedClock = limits.AnswerSlack
+	timedClock = limits.AnswerSlack + limits.ClockBehind
 	// probeClock applies to a node that waits for seats. It writes nothing else, and must not get them with a disk that hangs.
 	probeClock = 100 * time.Millisecond
 )

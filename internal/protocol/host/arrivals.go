@@ -20,6 +20,8 @@ const (
 	crowdedAfter = 250 * time.Millisecond
 	// senderPatience is how much of a try's wait here adds to its lease. Both together keep a timeout under 10 s late.
 	senderPatience = 3 * time.Second
+	// letterPatience is how long after its last try a stranded copy holds its key, if no letter gets through.
+	letterPatience = 25 * time.Second
 )
 
 func (h *Host) stamp(r request.Batch) {
@@ -101,11 +103,11 @@ func (h *Host) FoldAgain(a *watermark.LateAnswer) {
 }
 
 // isStranded reports whether a copy's lease has run out, while a shard that should have served it all that time has answered this host nothing.
-// Letters must get through, or another try may have been judged without the copy's earlier arrival.
+// It waits longer if no letter gets through, since another try may then have been judged without the copy's earlier arrival.
 func (h *Host) isStranded(key string, b *batch) bool {
 	now, shard := h.env.Now, h.env.View.ShardOf(key)
 	stall := h.stalls.of(shard)
-	return now-b.since > senderPatience+limits.RefusedLease && h.env.Watermarks.DeliveredSince(b.since) &&
+	return now-b.since > senderPatience+limits.RefusedLease && (h.env.Watermarks.DeliveredSince(b.since) || now-b.since > letterPatience) &&
 		h.serving(shard) && stall.stalled && now-max(stall.since, stall.unsettledUntil) > limits.RefusedLease
 }
 

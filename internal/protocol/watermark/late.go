@@ -57,7 +57,7 @@ func (n *Node) settle(digest, key uint64, by judgement, at time.Duration) {
 	}
 	isNews := a.judged.stamp == 0 || by.stamp < a.judged.stamp || by.from == 0
 	if a.judged = by; !a.misjudged() {
-		n.cameBack(a, at)
+		n.cameBack(a, at+nextRetry)
 		a.last, a.committed = at, true
 		if a.toldBy != by.from {
 			n.letters.tell(a.toldBy, digest, true)

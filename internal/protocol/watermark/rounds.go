@@ -49,7 +49,7 @@ func turnOf(round time.Duration) int {
 // Tick begins a round if its time has come, and ends those that have waited for long enough.
 func (n *Node) Tick(m Moment) {
 	r := &n.rounds
-	r.tree.study(m.View)
+	n.takeView(m)
 	n.ticks.note(m.Now)
 	n.quickRetries.tick(m)
 	round := m.Now.Truncate(slowRound)
@@ -76,7 +76,7 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 		return err
 	}
 	n.letters.speaker, n.letters.spokeAt = from, m.Now
-	n.rounds.tree.study(m.View)
+	n.takeView(m)
 	g := n.join(m, w.round)
 	switch {
 	case on == fromRoot:
@@ -97,6 +97,20 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 	return nil
 }
 
+// takeView notes a view that may be new. In an overload, a node tells no other of most events that it refuses.
+// If it then starts again, nobody knows their keys, so all keys wait out their lease.
+func (n *Node) takeView(m Moment) {
+	former := n.rounds.tree.view
+	n.rounds.tree.study(m.View)
+	restarted := func(was cluster.Node) bool {
+		is := m.View.Node(was.ID)
+		return is != nil && is.Incarnation != was.Incarnation
+	}
+	if former != nil && former != m.View && n.Crowded(m.Now) && slices.ContainsFunc(former.Nodes, restarted) {
+		n.AwaitSenders(max(m.Now-limits.RefusedLease, 1), m.Now+limits.RefusedLease-limits.DeadlineGrace)
+	}
+}
+
 // join returns a round's gathering, which begins with this node's own word.
 func (n *Node) join(m Moment, round time.Duration) *gathering {
 	r := &n.rounds
@@ -114,6 +128,7 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 		r.noteCrowded(m.Now)
 	}
 	n.speak(g.word, m.Now)
+	n.nameShutOut(m.View)
 	if r.belated != nil {
 		g.word.merge(r.belated)
 		r.belated = nil

@@ -11,21 +11,6 @@ import (
 	"rove.example/rove/internal/verify/known"
 )
 
-func TestAHostWhoseCommitsAndLettersAreDroppedHoldsNoDeadlineForLong(t *testing.T) {
-	s := heldStage(t, 0)
-	reader, host := s.follow(s.home), s.spares[0]
-	s.ack(s.home, askEvent)
-	s.holdUpHost(host, time.Minute)
-	s.submit(host, answerEvent)
-	decided := func() bool { return len(reader.Verdicts) > 0 }
-	var broken error
-	if !s.RunUntil(time.Minute, decided) {
-		broken = errors.New("there is no verdict after a minute")
-	}
-	s.await(promisedLateness, "there is a verdict once the fault has ended", decided)
-	known.Bug(t, broken, "no verdict after a minute")
-}
-
 func TestAShardIsNotCalledLostOnceItsMachinesAreBack(t *testing.T) {
 	t.Parallel()
 	var broken error

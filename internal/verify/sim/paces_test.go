@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestOneFastClockDoesNotSetTheClustersTime(t *testing.T) {
@@ -95,5 +94,7 @@ func TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAShortStandstill(t *testing.T
 	s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{n}, answerEvent))
 	silent.Pause(false)
 	s.Run(promisedLateness)
-	known.Bug(t, differs(s.countOf("answered", verdict.Satisfied), 0), "got 1, want 0")
+	if s.countOf("answered", verdict.Satisfied) > 0 {
+		t.Error("the late answer has passed")
+	}
 }
