@@ -78,6 +78,8 @@ func (h *Host) lateArrivals(s *resident, m *monitor.Monitor, folded []waiting) (
 		w, e := &s.events[i], folded[i].event()
 		if w.late = m.IsLateAnswer(e) && (w.lag == 0 || !h.isHome(s)); w.late { // a home would correct its own lag without end
 			late = h.env.Watermarks.Late(late, s.key(), e)
+			at := watermark.Moment{Now: h.env.Now, View: h.env.View, Self: h.env.Self()}
+			h.env.Watermarks.ShareLate(at, s.key(), &watermark.LateAnswer{Event: *e, TriedAt: w.batch.since}, h.env.Out.Send)
 		}
 	}
 	return late

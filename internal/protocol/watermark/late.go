@@ -27,6 +27,8 @@ type LateAnswer struct {
 	TriedAt time.Duration // when its sender last sent it
 }
 
+func (a *LateAnswer) size() int { return lateOverhead + a.Event.Size() }
+
 // misjudged reports whether an event came before the time that it was judged by. limits.AnswerSlack covers a small difference.
 func (a arrival) misjudged() bool { return a.first < a.judged.stamp-quickRound }
 
@@ -41,7 +43,7 @@ func (n *Node) CommittedLate(key string, e *event.Event, triedAt, now time.Durat
 	n.takeCopy(digest)
 	if _, known := n.events[digest]; known && n.lateBytes < maxLateBytes {
 		n.late[digest] = &LateAnswer{e.Clone(), triedAt}
-		n.lateBytes += lateOverhead + e.Size()
+		n.lateBytes += n.late[digest].size()
 	}
 }
 
@@ -72,7 +74,7 @@ func (s *arrivals) takeCopy(digest uint64) *LateAnswer {
 	kept := s.late[digest]
 	if kept != nil {
 		delete(s.late, digest)
-		s.lateBytes -= lateOverhead + kept.Event.Size()
+		s.lateBytes -= kept.size()
 	}
 	return kept
 }

@@ -59,6 +59,7 @@ func (n *Node) Tick(m Moment) {
 	if round > r.latest {
 		r.latest = round
 		n.join(m, round)
+		n.useSpares(m)
 	}
 	for _, g := range r.open {
 		n.passOn(m, g)

@@ -56,6 +56,7 @@ type Node struct {
 
 	arrivals
 	letters      letters
+	spares       spares
 	ticks        ticks
 	quickRetries quickRetries
 	rounds       rounds

@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // askAndAnswer opens a deadline on many keys. The function that it returns sends their answers, and again a pause after each refusal.
@@ -355,6 +354,9 @@ func (s *stage) wantEvenKeysSatisfied(keys int) {
 func retryAtAHostThatCrashes(t *testing.T, cut bool) error {
 	t.Helper()
 	return refuseBesideACut(t, cut, func(s *stage) {
+		if !cut { // the home's correction must then be enough
+			s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindLateAnswer })
+		}
 		s.ack(s.witness, answerEvent)
 		s.witness.PowerOff()
 		s.witness.Start()
@@ -362,12 +364,38 @@ func retryAtAHostThatCrashes(t *testing.T, cut bool) error {
 }
 
 func TestAnArrivalCountsThoughTheHostOfItsRetryCrashes(t *testing.T) {
-	t.Run("with no cut", func(t *testing.T) {
-		if err := retryAtAHostThatCrashes(t, false); err != nil {
-			t.Error(err)
-		}
+	withAndWithout(t, retryAtAHostThatCrashes)
+}
+
+func TestAnArrivalCountsThoughAHolderCrashesAfterItsRetry(t *testing.T) {
+	withAndWithout(t, func(t *testing.T, isHome bool) error {
+		return refuseBesideACut(t, true, func(s *stage) {
+			host := s.backup
+			if isHome {
+				host = s.home
+			}
+			s.ack(host, answerEvent)
+			host.PowerOff()
+			host.Start()
+		})
 	})
-	t.Run("with one", func(t *testing.T) { known.Bug(t, retryAtAHostThatCrashes(t, true), "in time is overdue") })
+}
+
+// Both tries are late, and the first is well before the second.
+func TestALateAnswerDoesNotPassOnceTheHostOfItsRetryHasCrashed(t *testing.T) {
+	s := raceStage(t)
+	first := s.followingSpare()
+	s.ack(s.home, askEvent)
+	first.Cut(true, true)
+	s.Run(raceWithin + promisedSlack)
+	first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+	s.Run(time.Second)
+	s.ack(s.witness, answerEvent)
+	s.witness.PowerOff()
+	s.witness.Start()
+	first.Cut(false, false)
+	s.Run(promisedLateness)
+	s.wantVerdicts("k answered inconclusive overdue")
 }
 
 // retryAfterASlowNodesDeath has a node with slow commits refuse a timely answer, and die with its copy.
