@@ -196,7 +196,7 @@ func TestPowerCutGivesARunningDeadlineNoMoreTime(t *testing.T) {
 			s := heldStage(t, 0)
 			s.ack(s.home, askEvent)
 			s.Run(quiet)
-			if lost := s.timeLostInAPowerCut(); lost > limits.AnswerSlack+2*limits.Tick {
+			if lost := s.timeLostInAPowerCut(); lost > promisedSlack+2*limits.Tick {
 				t.Errorf("cluster time went back by %v", lost)
 			}
 		})
@@ -211,7 +211,7 @@ func TestPowerCutGivesADistantDeadlineNoMoreTime(t *testing.T) {
 	s.ack(s.home, ev("k", "held", "s", 1))
 	for quiet := 5 * time.Second; quiet < 7*time.Second; quiet += 300 * ms {
 		s.Run(quiet)
-		if lost := s.timeLostInAPowerCut(); lost > limits.AnswerSlack+2*limits.Tick {
+		if lost := s.timeLostInAPowerCut(); lost > promisedSlack+2*limits.Tick {
 			t.Errorf("after %v of quiet, cluster time went back by %v", quiet, lost)
 		}
 	}
