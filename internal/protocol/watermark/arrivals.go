@@ -24,9 +24,6 @@ const maxArrivals, maxCorrections = 1 << 17, 1 << 14
 // manyArrivals is how many are worth the exact names of their keys.
 const manyArrivals = 2048
 
-// nextRetry is how long a sender gets for its next retry once one is committed. It has no reason to pause then, as it has after a refusal.
-const nextRetry = limits.RefusedLease / 2
-
 // arrival is an event that has waited for long, or has gone back to its sender.
 type arrival struct {
 	key         uint64
@@ -80,7 +77,7 @@ type arrivals struct {
 	overflow map[shardSecond]time.Duration
 	senders  map[time.Duration]time.Duration // stands for events that no node has read
 	unnamed  map[time.Duration]time.Duration // and this for those that are here, but not with a host
-	// returns has, by the second until which their return counts, when events that came back were last seen before.
+	// returns has, by the time until which their return counts, when events that came back were last seen before.
 	returns map[time.Duration]time.Duration
 	// returning is the least of those at all nodes.
 	returning  time.Duration
@@ -114,7 +111,7 @@ func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival,
 		if a.last-known.last < quickRound {
 			a.last = known.last
 		} else {
-			s.cameBack(known, min(a.last, now)+limits.RefusedLease)
+			s.cameBack(known, min(a.last, now).Truncate(time.Second)+limits.RefusedLease)
 		}
 		if a = known.merge(a); a.misjudged() && (a.committed || a.first < known.first-quickRound) {
 			a.committed, s.appeals = false, append(s.appeals, digest)
@@ -211,14 +208,14 @@ func earliestInGrace(holds map[time.Duration]time.Duration, now time.Duration) t
 // cameBack has the events that were last seen after this one wait until a time.
 func (s *arrivals) cameBack(a arrival, until time.Duration) {
 	if !a.committed {
-		lower(&s.returns, until.Truncate(time.Second), max(a.last, a.heard)) // a try that was stale when it was read shows no slow sender
+		lower(&s.returns, until, max(a.last, a.heard)) // a try that was stale when it was read shows no slow sender
 	}
 }
 
 // speak forgets what has lapsed, and adds the rest to this node's word.
 func (s *arrivals) speak(w *Word, now time.Duration) {
 	s.shardCount = w.shardCount
-	maps.DeleteFunc(s.returns, func(second, _ time.Duration) bool { return now > second })
+	maps.DeleteFunc(s.returns, func(until, _ time.Duration) bool { return now > until })
 	for _, last := range s.returns {
 		w.returning = min(w.returning, last)
 	}
