@@ -41,7 +41,7 @@ A planted bug switches each half of the fix off.
 
 ## Open
 
-- The copy is in memory. If its host crashes while the stamp is still cut off, the answer is `overdue`. A test of that is expected to fail.
+- The copy is in memory. If its host crashes while the stamp is still cut off, the answer was `overdue`. Registrars [now keep copies](bugs/a-late-answer-died-with-its-host.md).
 - Word of a late commit and a voucher were each sent once. They are [now repeated](bugs/a-corrected-clock-vouched-for-old-stamps.md).
 
 This supersedes the first open point of [First arrivals go to the home](arrivals-at-the-home.md).

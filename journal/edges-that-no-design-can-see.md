@@ -73,5 +73,7 @@ We found no fix for these either.
 
 - **A damaged token with no flow.** It may have named any key, and a later `Fork` may go on from that call. In its test the fork does wait for the call. To make it sure would lose that edge.
 - **A token that is older than its notes.** A time in the reference is not enough. A key that looks younger may have been forgotten together with a note that named its event.
-  Only keeping empty notes for ever tells the two apart. Keeping them for longer than others would narrow it, and was not built.
+  Only keeping empty notes for ever tells the two apart. Keeping them for longer than others only narrows it.
+  Two attempts were later built and taken back. With a note that nobody has taken for empty, the test passed, but seed 6 of `TestRandomProgramsRecordTheirTrueOrder` gave a false violation. A writer that died with its note looks like one whose note has expired.
+  With notes kept for twice `--retain-idle`, the test passed too, but only because its token is younger than that. It also broke the stated retention, in `TestStoredNotesLastWhileTheyAreRead`.
 - **A plain server's newer field.** Only a codec sees the bytes that a type drops, and forcing one would override a later interceptor's choice. Doubt that ends at the trailer would narrow it, but a released server's trailer does not repeat its messages' tokens.

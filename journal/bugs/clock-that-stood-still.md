@@ -27,3 +27,10 @@ If the shard has no quorum without the suspended machine, that time is an outage
 **Test.** `TestALateAnswerDoesNotPassAtANodeWhoseClockHasStoodStill` suspends a host or the home for 1.5 to 5 s, with and without a cut afterwards.
 
 A random run later found the reverse case: a home whose clock had jumped 0.77 s ahead gave a timely answer its own time, which made it `overdue`. The new stamp is now the home's time less 0.6 s, which is what a host that is never doubted may be behind.
+
+## A standstill too short to be noticed
+
+A reviewer of the tests found that the two allowances added up. A host may be 0.1 s behind without being doubted, and a stamp could be 0.25 s late. So after a standstill of 70 ms, an answer that was 0.27 s late passed.
+A stamp may now be only 0.15 s late, so the sum is the promised 0.25 s. A lower threshold of doubt was not tried, since healthy clocks differ by up to 50 ms and a message's delay.
+The cost is that answers which are 0.15 to 0.25 s late are `overdue`. Hosts of `4e200e32` keep the old slack. A grant's own delay still hides as much of a standstill.
+The test is `TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAShortStandstill`.

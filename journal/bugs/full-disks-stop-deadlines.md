@@ -9,3 +9,5 @@
 **Cost.** If disks refuse over 256 keys for longer than that, a timely answer among them can be `overdue`.
 
 **Tests.** `TestManyKeysThatFullDisksRefuseHoldNoDeadlineForGood` and `TestAQuestionEndsOnFullDisks`.
+
+That cost was [later removed](many-refused-keys-lose-their-holds.md).

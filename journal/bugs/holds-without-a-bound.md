@@ -13,3 +13,14 @@
 **Open.** The return of any refused event begins the lease of later ones anew, since they may have the same sender. That includes notes whose word of commit was lost when registrars changed. So in 4 of 2,000 storms a timeout came 10.1 to 11 s after the last fault. Shorter leases would make a slow sender's timely answers `overdue`, which is worse than a wait.
 
 **Tests.** Those of `bounded_holds_test.go` in the simulator. `TestRandomFaultsPassNoLateAnswer` now also measures how late each timeout is.
+
+## Two holds that were left
+
+**A copy whose letters are lost** now stops holding 25 s after its sender's last try. That is a bound, but it is not the 10 s that follow a failure which has ended. The host can't learn whether a retry was judged late, and `TestThousandsOfTimelyAnswersCountAfterTheirLateRetries` needs the hold for 20 s. Past 25 s such an answer is `overdue`.
+`TestAHostWhoseCommitsAndLettersAreDroppedHoldsNoDeadlineForLong` had no verdict after a minute, and now wants one in 27 s.
+
+**A return** prolonged later leases by 5 to 6 s, whether the event was committed or refused again. Only a refusal gives a sender reason to pause, so a commit now prolongs them by 2 s.
+`TestASenderThatComesBackProlongsNoOtherKeysWait` shows it. `TestRandomFaultsPassNoLateAnswer` has lost its excuse of 12 s. A first try with 2 to 3 s left one of its 2,000 storms 10.2 s late, in seed 1687.
+This replaces the open point above. The cost falls on a sender that pauses for over 2 s after an acknowledgement, while it has refused events that are over 6 s old. Their deadlines may fire.
+
+A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. The run with timeouts 42 s late was not repeated, and stays unexplained.
