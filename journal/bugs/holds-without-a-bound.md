@@ -20,7 +20,7 @@
 `TestAHostWhoseCommitsAndLettersAreDroppedHoldsNoDeadlineForLong` had no verdict after a minute, and now wants one in 27 s.
 
 **A return** prolonged later leases by 5 to 6 s, whether the event was committed or refused again. Only a refusal gives a sender reason to pause, so a commit now prolongs them by 2 s.
-`TestASenderThatComesBackProlongsNoOtherKeysWait` shows it. `TestRandomFaultsPassNoLateAnswer` has lost its excuse of 12 s. A first try with 2 to 3 s left one of its 2,000 storms 10.2 s late, in seed 1687.
-This replaces the open point above. The cost falls on a sender that pauses for over 2 s after an acknowledgement, while it has refused events that are over 6 s old. Their deadlines may fire.
+`TestASenderThatComesBackProlongsNoOtherKeysWait` shows it. `TestRandomFaultsPassNoLateAnswer` has lost its excuse of 12 s. One of its 2,000 storms is still 10.2 s late, in seed 1687, which is not among the default seeds. We blamed a first figure of 2 to 3 s, but it is as late with 2 s, and its cause is not known.
+The cost falls on a sender that pauses for over 2 s after an acknowledgement, while it has refused events that are over 6 s old. Their deadlines may fire.
 
-A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. The run with timeouts 42 s late was not repeated, and stays unexplained.
+A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. `TestASenderThatIsRefusedAgainProlongsNoOtherKeysWait` is expected to fail. The run with timeouts 42 s late was not repeated, and stays unexplained.

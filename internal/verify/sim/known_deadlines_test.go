@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -20,4 +22,10 @@ func TestATimelyAnswerCountsAtANodeThatHasLongBeenCutOff(t *testing.T) {
 	n.Cut(false, false)
 	s.await(time.Minute, "the answer is acknowledged", acked)
 	known.Bug(t, s.noneOverdue(t), "overdue")
+}
+
+func TestASenderThatIsRefusedAgainProlongsNoOtherKeysWait(t *testing.T) {
+	known.Bug(t, timeoutBesideAReturn(t, func(s *stage, e event.Event) {
+		s.home.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{e}, 0) })
+	}), "timeout is late")
 }

@@ -32,19 +32,27 @@ func TestAHostWhoseCommitsAndLettersAreDroppedHoldsNoDeadlineForLong(t *testing.
 	s.await(27*time.Second, "there is a verdict", func() bool { return len(reader.Verdicts) > 0 })
 }
 
-// Two events are refused just before the deadline. That of its key never comes again, and the other does as its lease ends.
 func TestASenderThatComesBackProlongsNoOtherKeysWait(t *testing.T) {
+	if err := timeoutBesideAReturn(t, func(s *stage, e event.Event) { s.ack(s.home, e) }); err != nil {
+		t.Error(err)
+	}
+}
+
+// timeoutBesideAReturn has two events refused just before the deadline. That of its key never comes again, and the other does as its lease ends.
+func timeoutBesideAReturn(t *testing.T, comeBack func(*stage, event.Event)) error {
+	t.Helper()
 	s := raceStage(t)
 	reader, other, due := s.follow(s.home), ev("other", "x", "s", 1), s.Now+raceWithin
 	s.ack(s.home, askEvent)
 	s.Run(raceWithin - 100*ms)
 	s.home.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{other, causeEvent}, 0) })
 	s.Run(limits.RefusedLease - 300*ms)
-	s.ack(s.home, other)
+	comeBack(s, other)
 	s.await(limits.RefusedLease+2*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 	if late := s.Now - due; late > promisedLateness {
-		t.Errorf("the timeout is late by %v", late)
+		return fmt.Errorf("the timeout is late by %v", late)
 	}
+	return nil
 }
 
 func TestATimelyAnswerCountsAmongManyKeysThatFullDisksRefuse(t *testing.T) {
