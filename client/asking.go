@@ -59,6 +59,17 @@ func (i *innerTx) ask(ctx context.Context, inside Query, k *ticket) (lost, goesO
 	return held == "false", held == "false"
 }
 
+// hasOnlyRead finds out whether a ticket's transaction is open and has no id, and so no deferred trigger either.
+// The query of a cursor WITH HOLD would run at the commit.
+func (i *innerTx) hasOnlyRead(ctx context.Context, inside Query, k *ticket) bool {
+	if k.wrote || k.gate == nil || i.checkIdle(ctx) != nil {
+		return false
+	}
+	answer, _ := inside(ctx, `SELECT (pg_current_xact_id_if_assigned() IS NULL AND NOT EXISTS (SELECT FROM pg_cursors WHERE is_holdable)
+		AND strpos(coalesce(current_setting('rove.flow', true), ''), $1) > 0)::text`, k.sources[0])
+	return answer == "true"
+}
+
 var (
 	errOpenRows = errors.New("the transaction has open rows")
 	errOpaque   = errors.New("nothing shows whether the transaction has open rows")

@@ -206,7 +206,9 @@ func (tx *Tx) Commit() error {
 			tx.gap = true
 		}
 	}
-	tx.resume(tx.ctx)
+	if tx.resume(tx.ctx); tx.ticket != nil {
+		tx.ticket.empty = tx.inner.hasOnlyRead(tx.ctx, tx.inside, tx.ticket)
+	}
 	tx.mu.Unlock()
 	return tx.commit(func() error { return tx.watch.Load().release(tx.Tx.Commit()) })
 }

@@ -134,6 +134,9 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 		return err
 	}
 	t.prove(ctx)
+	if t.ticket != nil {
+		t.ticket.wrote = true
+	}
 	object := string(appendAttrs(nil, attrs))
 	if err := checkText(keys, eventType, object); err != nil {
 		_, _ = callSQL[string](ctx, t.inside, "emit_all", []unnumberedEvent{{}}) // which fails the transaction, as any bad event does

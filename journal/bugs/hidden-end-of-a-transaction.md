@@ -23,6 +23,10 @@ That costs those drivers a round trip at each commit, and spares pgx one. If a r
 **Exports.** `rove.pending` now lists the open tickets, so an export sees a dead one with no further query. Go and Java then enter a new one. Node.js and Python had the same bug, and give a lossy token, since the connection may be another's.
 The test is `TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged`.
 
+**One rule in the database failed.** We made every event with no ticket or token unsure in any session that has ever had `rove.flow`. That is one line in `rove.is_wrapped`, and it ended all five false violations that the Go tests still expect.
+But a true violation in plain SQL became `inconclusive` on any pooled connection that a library had used (`TestPlainSQLIsJudgedOnAConnectionThatALibraryHasUsed`). That is ordinary use, and a pooler would spread it to other programs.
+The database gets the same statements from a flow that goes on after a rollback as from the pool's next user. Only Java, which wraps a whole connection, [has kept such a mark](ticketless-events-were-sure.md).
+
 **Still open.** These are not asked: a Go `Query` that is neither pgx's nor from `SQL`; a connection with open rows; and one that an ORM may have given back to its pool.
 A statement that commits by itself, after the attached transaction has ended, looks to the database like plain SQL.
 

@@ -67,6 +67,7 @@ class Ticket:
         self._flows = [current_flow()]
         self._sources: list[str] = []
         self._ended = False
+        self._wrote = False
         self._successor: Ticket | None = None
         self._gate = Gate(carrier.sender.notes, look, [])
         self._gained = Flow(NO_ORIGIN, carrier.spill)
@@ -108,6 +109,14 @@ class Ticket:
         if result == "0":
             with LOCK:
                 self._gate.escape()
+
+    def ask_if_only_read(self) -> Query | None:
+        """A transaction with no id has no deferred trigger either. A cursor WITH HOLD would run at the commit."""
+        sql = (
+            "SELECT (pg_current_xact_id_if_assigned() IS NULL AND NOT EXISTS (SELECT FROM pg_cursors WHERE is_holdable)"
+            " AND strpos(coalesce(current_setting('rove.flow', true), ''), %s) > 0)::text"
+        )
+        return (sql, self._sources[:1]) if self._sources and not self._wrote else None
 
     def lose(self, cause: str) -> None:
         with LOCK:
@@ -171,6 +180,7 @@ class Ticket:
         self.include()
         with LOCK:
             past = self._carrier.past(current_flow())
+        self._wrote = True
         shared = {"type": as_name(type), "attrs": to_json(attrs), "entered": True}
         afters = {name: self._without_tickets(past.only(name)).clock(name)[0] for name in names}
         return _call(
