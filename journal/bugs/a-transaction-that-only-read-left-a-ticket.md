@@ -11,6 +11,8 @@ The question also checks that the transaction is still the ticket's, and that it
 
 **Cost.** One more round trip in each such transaction.
 
+**Rerun.** In the tester's script, all 30 releases after a read are now satisfied. The 30 after a transaction with an event are still `inconclusive`.
+
 **Still open.** A transaction that writes rows, or is attached or Java's, still leaves a ticket, since `rove.enter` takes an id. Two ways were weighed on paper.
 To hide the ticket from old readers, as an export does, would give them false violations. To write a row for each empty ticket would store a note in the cluster for every transaction of a service.
 
