@@ -6,6 +6,6 @@
 
 **Fix.** Where their common clock shows that the linked span began later, the link orders the end and not the start. A circle that is left marks its trace.
 
-**Left as it is.** Between two processes a late link can't be told from a skewed clock, so it still orders the start.
+**Left as it is.** Between two processes a late link can't be told from a skewed clock, so it still ordered the start. That was [a bug of its own](late-link-ordered-earlier-work.md).
 
 **Test.** `TestALinkThatWasAddedLaterOrdersTheEnd` and `TestAFlawMarksItsTraceAndNoOther` got the refusal without the fix. They replace two cases of `TestTroubleInTracesIsNamed` that demanded it. The tester's script now holds, and so does its control.

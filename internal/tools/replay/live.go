@@ -96,8 +96,7 @@ func (s LiveSpan) Skeleton() Skeleton {
 	k := Skeleton{
 		Moment: Moment{Trace: s.id.trace, Span: s.id.span}, Parent: s.parent.span, Kind: string(s.kind),
 		Failed: s.failed || s.kind == kindClient && !s.showsAnswer(), From: s.start.UnixNano(), To: s.end.UnixNano(),
-		// By OpenTelemetry's conventions, such a span starts with its messages in hand.
-		LinkedAtStart: s.attrs.text("messaging.operation.type") == "process" || s.attrs.text("messaging.operation") == "process",
+		LinkedAtStart: s.linkedAtStart(),
 	}
 	if len(s.instance) > 0 && !s.start.IsZero() && !s.end.Before(s.start) {
 		k.Process = xxhash.Sum64String(s.process)

@@ -181,7 +181,7 @@ func (s *spanEvents) note(points int) {
 		if s.doubtedCalls {
 			advice += ". It may also be a span with a child in another process: pass --calls sync if it waited for that, or else --calls async"
 		}
-		s.to.Note("%d keys are inconclusive from where two spans are too close for their clock to order them or link to each other, or a server outlasts its call or may not have answered it, first on line %d%s", s.unsure.count, s.unsure.line, advice)
+		s.to.Note("%d keys are inconclusive from where two spans are too close for their clock to order them, a link may have been added late, or a server outlasts its call or may not have answered it, first on line %d%s", s.unsure.count, s.unsure.line, advice)
 	}
 	if s.oversized.count > 0 {
 		s.to.Note("%d events have too many attributes or causes for the limit of %d bytes, first on line %d; their keys are inconclusive", s.oversized.count, event.MaxBytes, s.oversized.line)

@@ -1,8 +1,11 @@
 package replay
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 // A subscriber's span and its acknowledgement's link to each other, and one acknowledgement covers several messages.
@@ -41,4 +44,48 @@ func TestASharedRootSpanLacksItsClientsHalf(t *testing.T) {
 	if _, marked := judged(events, "T"); err != nil || !marked {
 		t.Errorf("got %v, %v", events, err)
 	}
+}
+
+func TestALinkToALaterSpanDoesNotOrderEarlierWork(t *testing.T) {
+	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
+	const processes = `"attributes":[{"key":"messaging.operation.type","value":{"stringValue":"process"}}]`
+	depot, bank := []string{"service.name", "depot", "service.instance.id", "1"}, []string{"service.name", "bank"}
+	for _, c := range []struct {
+		name, job      string
+		shipper, payer []string
+		want           string // "" if it is open
+	}{
+		{"a server in the same process", `"kind":2`, depot, depot, "paid || shipped"},
+		{"a consumer in any replica", `"kind":5`, bank, bank, ""},
+		{"another process", `"kind":1`, depot, bank, ""},
+		{"a message's processing on a slow clock", processes, depot, bank, "paid < shipped"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			log := otlpOf(c.shipper, otlpSpanOf("T", "job", "", 10, 90, c.job, linkTo("U", "paid")), otlpSpanOf("T", "shipped", "job", 20, 30, order)) +
+				otlpOf(c.payer, otlpSpanOf("U", "paid", "", 60, 70, order))
+			events, _, err := readEvents(Traces{Case: "order"}, log, "")
+			ready, marked := judged(events, "o")
+			if err != nil || marked != (c.want == "") {
+				t.Fatalf("marked %v, with %v (%v)", marked, ready, err)
+			}
+			if !marked {
+				checkOrder(t, ready, c.want)
+			}
+		})
+	}
+}
+
+// The payment and its link came after the shipping, but the bank's clock is behind.
+func TestALateLinkShowsUnderAnyClocks(t *testing.T) {
+	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
+	log := otlpOf(shop, otlpSpanOf("T", "job", "", 30, 90, linkTo("U", "paid")), otlpSpanOf("T", "shipped", "job", 40, 50, order)) +
+		otlpOf([]string{"service.name", "bank"}, otlpSpanOf("U", "paid", "", 10, 20, order))
+	events, _, broken := readEvents(Traces{Case: "order"}, log, "")
+	ready, _ := judged(events, "o")
+	for _, e := range ready {
+		if e.Type == "shipped" && len(e.After) > 0 {
+			broken = errors.New("the shipping follows the payment")
+		}
+	}
+	known.Bug(t, broken, "follows the payment")
 }

@@ -22,7 +22,7 @@ type point struct {
 	// unsure says that the clock leaves open whether the point, or one in its past, follows some other.
 	unsure bool
 	flaw   *flaw // of its trace, or of one in its past
-	// mayFollow has the starts of the spans that its own links to, and that link back. Points inherit those.
+	// mayFollow has the starts of the spans that its own links to, but perhaps not from its start. Points inherit those.
 	mayFollow []*point
 	doubted   bool // an event of its key is behind one of them
 }
@@ -187,8 +187,7 @@ func (g *spanGraph) attach(n *spanNode) {
 	n.first.follow(n.up.first)
 }
 
-// followLinks puts a span's start after the starts of the spans that it links to. If its own clock shows
-// that one of them started later, the link was added on the way, and only the span's end follows.
+// followLinks puts a span after the starts of the spans that it links to.
 func (g *spanGraph) followLinks(n *spanNode) {
 	for _, id := range n.links {
 		if id.trace != n.id.trace {
@@ -200,12 +199,31 @@ func (g *spanGraph) followLinks(n *spanNode) {
 		case linked == nil, linked.isUnder(n, len(g.nodes)):
 		case slices.Contains(linked.links, n.id) && !n.isUnder(linked, len(g.nodes)):
 			n.followMutual(linked)
-		case !n.sharesClock(linked) || !linked.sharesClock(n) || n.start.IsZero() || linked.first.mayPrecede(n.first):
+		case n.start.IsZero() || linked.first.mayPrecede(n.first):
 			n.first.follow(linked.first)
-		case n.last != nil:
-			n.last.follow(linked.first)
+		default:
+			n.followLater(linked)
 		}
 	}
+}
+
+// followLater is for a linked span that seems to have started after this one. Either the link was added on the way, or their clocks differ.
+func (n *spanNode) followLater(linked *spanNode) {
+	if n.last != nil {
+		n.last.follow(linked.first)
+	}
+	switch {
+	case n.sharesClock(linked) && linked.sharesClock(n), len(n.instance) > 0 && len(linked.instance) > 0 && n.inProcessOf(linked.span):
+	case n.linkedAtStart():
+		n.first.follow(linked.first)
+	default:
+		n.first.mayFollow = append(n.first.mayFollow, linked.first)
+	}
+}
+
+// linkedAtStart reports whether OpenTelemetry's conventions have the span start with its messages in hand.
+func (s *span) linkedAtStart() bool {
+	return s.attrs.text("messaging.operation.type") == "process" || s.attrs.text("messaging.operation") == "process"
 }
 
 // followMutual is for two spans that link to each other. One of the links was added on the way, and only a common clock can say which.

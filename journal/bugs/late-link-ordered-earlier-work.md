@@ -1,0 +1,17 @@
+# A link that was added late ordered a span's earlier work
+
+**Found by.** A tester of the connectors and files.
+
+**How it showed.** A span shipped an order, heard of the payment a second later, and linked to that. `rove replay` and `rove check` found that the payment came first.
+
+**Cause.** A link ordered the start unless both spans shared a clock, and no server or consumer ever did, even with the same `service.instance.id`.
+
+**Fix.** A link to a span with a later start orders the end. If both name one instance, that is all. Otherwise the start is open, which marks a key only if it has an event on both sides. A `process` span starts with its links, as in `rove connect`, which did not have the bug.
+
+**Other ways.** Doubting every link between processes is sound. But it makes each ordinary consumer's link `inconclusive` unless it names its operation, so it was only weighed.
+
+**Still open.** If the linked span's clock is so far behind that it seems to start first, a late link still orders the start. An ordinary link under true clocks gives the same bytes.
+
+**Cost.** An ordinary link whose clocks are wrong the other way now gives `inconclusive`.
+
+**Test.** `TestALinkToALaterSpanDoesNotOrderEarlierWork`. `TestALateLinkShowsUnderAnyClocks` is expected to fail.
