@@ -14,6 +14,6 @@ Only the first such batch of each partition stays open. It holds the offset, so 
 **Other ways.** Leaving them in the topic means reading it again, perhaps after the other entities' events have expired. Those would count twice. This was only weighed.
 
 **Cost.** More allocations, and up to 64 MiB of memory for each entity with no rules. The file takes at most half of its disk's free space, and then the source waits. No finite machine can do without such a bound, unless it drops events or reads them again.
-The offset still stands while events wait, so a restart reads all records since then again.
+The offset still stands while events wait, so a restart reads all records since then again. It [sends only what waited](ruleless-record-pinned-a-cursor.md).
 
 **Test.** `TestEventsThatWaitForRulesHoldUpNoOthers`, `TestNoAmountOfEventsWithNoRulesStopsASource` (100 MB, which are then judged in their order) and `TestASpoolKeepsItsOrderThoughItsDiskFails`.

@@ -67,3 +67,25 @@ func TestAKeyStaysWholeThroughARebalance(t *testing.T) {
 	}
 	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied", "whole": "satisfied satisfied", "skips": "satisfied violated"})
 }
+
+func TestARestartSendsAgainOnlyTheEventsThatWaitForRules(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 1)
+	mapping := stepsOf(kafka, "order: log") + `    - {match: value.n == 1, entity: gift, key: '"gift"', type: '"sent"'}`
+	for n := range 2 {
+		produce(t, kafka.Client(), step("P", n+1))
+		c := connecttest.Start(t, mapping, cluster.URLs()...)
+		await(t, "the step to be acknowledged", func() bool { return c.Metric("events_total") > 0 })
+		c.Stop()
+	}
+
+	_, err := cluster.Nodes[0].Client().PutRules(t.Context(), []byte(countingRules+"\n---\n{entity: gift, rules: [{name: none, never: sent}]}"))
+	check(t, err)
+	produce(t, kafka.Client(), step("P", 3))
+	c := connecttest.Start(t, mapping, cluster.URLs()...)
+	kafka.AwaitCommitted()
+	if sent := c.Metric("events_total"); sent != 2 {
+		t.Errorf("%v events were sent for one gift and one new step", sent)
+	}
+	wantOutcomes(t, cluster, map[string]string{"P": "satisfied satisfied satisfied", "gift": "violated"})
+}

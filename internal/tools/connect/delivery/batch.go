@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"hash/maphash"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
@@ -22,6 +23,8 @@ type Batch struct {
 	Track uint64
 	// holds are the batches that stay open until this one is done.
 	holds []*Batch
+	// parts count each entity's events, and hold this batch open.
+	parts map[string]*Batch
 	// items is let go once a sender holds them, so that an event that waits keeps no other's memory.
 	items       []*item
 	bytes, left int
@@ -69,7 +72,7 @@ func (it *item) appendTo(frames []byte, now time.Time) []byte {
 }
 
 // NewBatch returns an empty batch.
-func NewBatch() *Batch { return &Batch{done: make(chan struct{})} }
+func NewBatch() *Batch { return &Batch{parts: map[string]*Batch{}, done: make(chan struct{})} }
 
 var seed = maphash.MakeSeed()
 
@@ -83,11 +86,22 @@ func (b *Batch) Date(at time.Time, witnessed bool) { b.date = date{at, witnessed
 
 // Add copies a sealed event. One that is inOrder is sent only once all earlier such events of its key are acknowledged.
 func (b *Batch) Add(e *event.Event, inOrder bool) {
-	it := &item{Event: e.Clone(), date: b.date, batch: b}
+	it := &item{Event: e.Clone(), date: b.date, batch: b.partOf(e.Entity)}
+	it.batch.left++
 	if inOrder {
 		it.lane = HashKey(e)
 	}
 	b.items, b.bytes = append(b.items, it), b.bytes+it.size()
+}
+
+func (b *Batch) partOf(entity string) *Batch {
+	part := b.parts[entity]
+	if part == nil {
+		part = &Batch{holds: []*Batch{b}, done: make(chan struct{})}
+		b.parts[strings.Clone(entity)] = part
+		b.left++
+	}
+	return part
 }
 
 func (b *Batch) finishOne() {
@@ -104,3 +118,11 @@ func (b *Batch) Full() bool { return len(b.items) >= batchEvents || b.bytes >= b
 
 // Done is closed once every event is acknowledged. It keeps none of the batch's memory.
 func (b *Batch) Done() <-chan struct{} { return b.done }
+
+// DoneOf is Done for one entity's events. It is nil if there are none.
+func (b *Batch) DoneOf(entity string) <-chan struct{} {
+	if part := b.parts[entity]; part != nil {
+		return part.done
+	}
+	return nil
+}

@@ -243,8 +243,11 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 }
 
 func (s *Sender) hold(b *Batch) {
-	if b.left = len(b.items); b.left == 0 {
+	if b.left == 0 {
 		close(b.done)
+	}
+	for _, part := range b.parts {
+		part.Track = b.Track
 	}
 	items := b.items
 	b.items = nil

@@ -14,6 +14,8 @@ import (
 type cursor struct {
 	// Offset is the one before which the cluster has acknowledged every event.
 	Offset int64 `json:"offset"`
+	// Ahead has a later such offset for each entity whose events have passed another's, which may wait for rules for any length of time.
+	Ahead map[string]int64 `json:"ahead,omitempty"`
 	shape
 	// Mapping is the digest of the one that the latest records were read under. Release 4e200e32 noted none.
 	Mapping uint64 `json:"mapping,omitempty"`

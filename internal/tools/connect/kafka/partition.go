@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -33,20 +34,14 @@ type partition struct {
 	stored    cluster.Cursor
 	committed string
 
-	// The goroutine that reads needs mu only to change the cursor, and leaves its Offset alone.
+	// The goroutine that reads needs mu only to change the cursor, and leaves its Offset and Ahead alone.
 	mu sync.Mutex
 	cursor
-	// marks are the ends of the batches that were sent, oldest first.
-	marks []mark
-}
-
-type mark struct {
-	done <-chan struct{}
-	end  int64
+	trails map[string]*trail // by entity
 }
 
 func newPartition(log partitionLog, broke func(offset int64, cause string, lost int64)) *partition {
-	return &partition{log: log, now: time.Now, broke: broke, era: rand.Uint64(), track: rand.Uint64() | 1}
+	return &partition{log: log, now: time.Now, broke: broke, era: rand.Uint64(), track: rand.Uint64() | 1, trails: map[string]*trail{}}
 }
 
 // reach goes on to an offset, in a log that starts at another. If whole is set, each that it skips must be an aborted record's.
@@ -107,20 +102,18 @@ func (p *partition) isSettled(r *kgo.Record) bool {
 	return p.GrewAt == 0 || r.Timestamp.Sub(time.Unix(p.GrewAt, 0)) > producersLearn
 }
 
-// sent notes that a batch has all events up to a record.
-func (p *partition) sent(done <-chan struct{}, last *kgo.Record) {
+// sent notes that a batch has all events of the mapping's entities up to a record.
+func (p *partition) sent(entities []string, doneOf func(entity string) <-chan struct{}, last *kgo.Record) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pass(last)
-	p.marks = append(p.marks, mark{done, last.Offset + 1})
-}
-
-func (m mark) isDone() bool {
-	select {
-	case <-m.done:
-		return true
-	default:
-		return false
+	for _, entity := range entities {
+		t := p.trails[entity]
+		if t == nil {
+			t = &trail{offset: p.Offset}
+			p.trails[entity] = t
+		}
+		t.marks = append(t.marks, mark{doneOf(entity), last.Offset + 1})
 	}
 }
 
@@ -128,19 +121,18 @@ func (m mark) isDone() bool {
 func (p *partition) progress() *cursor {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// Of several marks in a row that are done only the last counts, so few pile up behind a stalled one.
-	kept := p.marks[:0]
-	for _, m := range p.marks {
-		if len(kept) > 0 && kept[len(kept)-1].isDone() && m.isDone() {
-			kept = kept[:len(kept)-1]
-		}
-		kept = append(kept, m)
+	ahead := map[string]int64{}
+	maps.Copy(ahead, p.Ahead)
+	var offsets []int64
+	for entity, t := range p.trails {
+		t.advance()
+		offsets, ahead[entity] = append(offsets, t.offset), max(ahead[entity], t.offset)
 	}
-	if p.marks = kept; len(kept) > 0 && kept[0].isDone() {
-		p.Offset = kept[0].end
-		p.marks = slices.Delete(kept, 0, 1)
+	if len(offsets) > 0 {
+		p.Offset = slices.Min(offsets)
 	}
+	maps.DeleteFunc(ahead, func(_ string, offset int64) bool { return offset <= p.Offset })
 	c := p.cursor
-	c.Landmarks = slices.Clone(c.Landmarks)
+	c.Landmarks, c.Ahead = slices.Clone(c.Landmarks), ahead
 	return &c
 }

@@ -129,7 +129,7 @@ func (h *history) read(count int) {
 		if key = append(key, w); exempt && h.sent[w] == 0 {
 			h.wantWhole(key)
 		}
-		if p.sent(done, w.Record); h.sent[w] != 0 {
+		if sendOrders(p, done, w.Record); h.sent[w] != 0 {
 			continue
 		}
 		if h.sent[w] = h.mapping; p.inDoubt(w.Record, keyLife) {
@@ -232,16 +232,20 @@ func TestOnlyARecordWhosePastTheClusterHasIsSure(t *testing.T) {
 	}
 }
 
+func sendOrders(p *partition, done <-chan struct{}, last *kgo.Record) {
+	p.sent([]string{"order"}, func(string) <-chan struct{} { return done }, last)
+}
+
 func TestAStalledBatchHoldsTheOffsetButNotMemory(t *testing.T) {
 	p, stalled, done := newPartition(nil, nil), make(chan struct{}), make(chan struct{})
 	close(done)
-	p.sent(done, &kgo.Record{Offset: 0})
-	p.sent(stalled, &kgo.Record{Offset: 1})
+	sendOrders(p, done, &kgo.Record{Offset: 0})
+	sendOrders(p, stalled, &kgo.Record{Offset: 1})
 	for offset := int64(2); offset < 1000; offset++ {
-		p.sent(done, &kgo.Record{Offset: offset})
+		sendOrders(p, done, &kgo.Record{Offset: offset})
 	}
-	if c := p.progress(); c.Offset != 1 || len(p.marks) != 2 || len(c.Landmarks) != maxLandmarks {
-		t.Errorf("it stands at %s, with %d marks", c, len(p.marks))
+	if c := p.progress(); c.Offset != 1 || len(p.trails["order"].marks) != 2 || len(c.Landmarks) != maxLandmarks {
+		t.Errorf("it stands at %s, with %d marks", c, len(p.trails["order"].marks))
 	}
 	close(stalled)
 	if c := p.progress(); c.Offset != 1000 {

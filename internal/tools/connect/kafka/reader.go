@@ -243,7 +243,11 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 	for _, s := range seen {
 		p.heal(s.end, s.at, r.doubtFor)
 	}
-	add := func(e *event.Event) { batch.Add(e, r.byLog) }
+	add := func(e *event.Event) {
+		if p.next > p.Ahead[e.Entity] { // the cluster may have forgotten the others, and would judge them again
+			batch.Add(e, r.byLog)
+		}
+	}
 	for i, record := range fetched.Records {
 		if record.Offset < p.next {
 			continue
@@ -267,7 +271,7 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 		}
 		if batch.Full() || i == len(fetched.Records)-1 {
 			batch.Track = p.track
-			p.sent(batch.Done(), record)
+			p.sent(r.entities, batch.DoneOf, record)
 			if err := r.out.Send(ctx, batch); err != nil {
 				return err
 			}

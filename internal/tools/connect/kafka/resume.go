@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"maps"
 	"slices"
 )
 
@@ -29,7 +30,7 @@ const (
 func (p *partition) resume(ctx context.Context, from origin, now shape, mapping uint64) error {
 	if from.own != nil && from.own.Topic == now.Topic {
 		p.cursor, from.others = *from.own, []*cursor{from.own}
-		p.Landmarks = slices.Clone(p.Landmarks)
+		p.Landmarks, p.Ahead = slices.Clone(p.Landmarks), maps.Clone(p.Ahead)
 	} else if from.scattered {
 		p.grow("its keys show that it had fewer partitions")
 	}
@@ -57,6 +58,9 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 		p.noteBreak("its earlier records were read under another mapping, or one that is forgotten", 0)
 	}
 	if from.moved != nil && *from.moved != p.next {
+		if *from.moved < p.next {
+			p.Ahead = nil
+		}
 		if p.next = *from.moved; p.next > 0 {
 			p.noteBreak("something else has set the group's offset", 0)
 		}
@@ -89,6 +93,9 @@ func (p *partition) findPlace(ctx context.Context) error {
 	}
 	if len(p.Landmarks) < all || end < p.next {
 		p.next, p.Rewritten = min(p.next, p.reached()), end
+		for entity, offset := range p.Ahead {
+			p.Ahead[entity] = min(offset, p.reached())
+		}
 		p.noteBreak("the broker has lost the end of its log", 0)
 	}
 	if p.next <= p.reached() {

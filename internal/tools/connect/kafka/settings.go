@@ -38,6 +38,7 @@ type Source struct {
 	brokers      []string
 	connection   []kgo.Opt
 	entries      []*mapping.Entry
+	entities     []string // of the entries
 	// mapping is a digest of all that decides which events the records give, and what those follow.
 	mapping uint64
 
@@ -64,6 +65,11 @@ func Read(settings, events rules.Field) *Source {
 		byLog:    f["order"].Choice("tokens", "log") == "log",
 		followed: f["followed"].Choice("true", "false") == "true",
 		brokers:  readBrokers(f["brokers"]), lastSpells: map[int32]*partition{}, doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
+	}
+	for _, entry := range s.entries {
+		if !slices.Contains(s.entities, entry.Entity) {
+			s.entities = append(s.entities, entry.Entity)
+		}
 	}
 	s.readStarts(f["starts"])
 	s.mapping = xxhash.Sum64String(fmt.Sprint(s.byLog, mapping.Selection(s.entries)))
