@@ -10,6 +10,6 @@
 
 **Other ways.** Only taking that time off the deadline would make a timely answer `overdue` if it had waited behind its trigger.
 
-**Cost.** Such a trigger's `overdue` takes at least 5 s. Time on a link is still not counted, as for a library's events, since only two machines' clocks could measure it.
+**Cost.** Such a trigger's `overdue` takes at least 5 s. Time on a link was still not counted, which was [a bug of its own](busy-socket-hid-a-records-wait.md).
 
 **Test.** `TestALiveConnectorsWaitAddsNothingToADeadline`.

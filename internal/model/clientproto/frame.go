@@ -68,6 +68,8 @@ const (
 	Farewell
 	// SplitFilter holds an entity and a dropfilter.Filter of its keys, and is acknowledged once their shards have it.
 	SplitFilter
+	// Clock holds the milliseconds from the Hello until the client wrote the frames that follow. It is not an item. See Conn.Clocks.
+	Clock
 )
 
 // FromNode reports whether only a node sends frames of this kind.
@@ -96,7 +98,7 @@ func AppendFrame(b []byte, kind Kind, payload []byte) []byte {
 	return b
 }
 
-// AppendNumber appends a Drops, Deferral or Gap frame.
+// AppendNumber appends a Drops, Deferral, Gap or Clock frame.
 func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	start := len(b)
 	b = codec.Uint(Begin(b, kind), n)
@@ -104,7 +106,7 @@ func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	return b
 }
 
-// ReadNumber decodes the payload of a Deferral or Gap frame.
+// ReadNumber decodes the payload of a Deferral, Gap or Clock frame.
 func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()
@@ -135,7 +137,7 @@ func ReadGap(payload []byte) (gap, linger time.Duration, _ error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > SplitFilter {
+	if kind < Hello || kind > Clock {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

@@ -67,6 +67,15 @@ func (e *Event) NoteWait(happened, sent time.Time) {
 	e.Time = append(sent.UTC().Truncate(time.Millisecond).AppendFormat(append(text, '/'), time.RFC3339Nano), '"')
 }
 
+// Prolong moves the end of such an interval.
+func (e *Event) Prolong(by time.Duration) {
+	if sent := e.Sent(); !sent.IsZero() {
+		if happened, day, ok := e.readTime(); ok && !day {
+			e.NoteWait(happened, sent.Add(by))
+		}
+	}
+}
+
 // Waited returns the length of such an interval, or 0.
 func (e *Event) Waited() time.Duration {
 	sent := e.Sent()

@@ -97,6 +97,11 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		deferrable, err := clientproto.ReadNumber(f.payload)
 		st.setDeferrable(deferrable != 0)
 		return err
+	case clientproto.Clock:
+		defer s.recycleFrame(f)
+		written, err := clientproto.ReadNumber(f.payload)
+		st.transit.note(time.Duration(written)*time.Millisecond, st.conn.Arrived())
+		return err
 	case clientproto.Writer, clientproto.Replies:
 		return st.passOn(kind, f)
 	case clientproto.Notes:

@@ -28,7 +28,9 @@ func (st *Stream) submit(events []event.Event, sink request.Sink) {
 	st.queued += len(events)
 	st.mu.Unlock()
 	st.server.queued.Add(int64(len(events)))
-	st.server.node.Submit(request.Batch{Events: events, Sink: sink, Arrived: st.conn.Arrived()})
+	arrived := st.conn.Arrived()
+	st.transit.addTo(events, arrived)
+	st.server.node.Submit(request.Batch{Events: events, Sink: sink, Arrived: arrived})
 }
 
 // dequeued takes up a new quota. A stream that waits goes on only once most of that is free,

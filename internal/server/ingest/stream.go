@@ -32,6 +32,7 @@ type Stream struct {
 
 	// These belong to the poller's goroutine.
 	nextItem     uint64
+	transit      transit
 	left         int    // the bytes of an Events frame that have not been taken yet
 	next         intake // what is being admitted
 	room         share  // for that
@@ -66,7 +67,7 @@ type Stream struct {
 }
 
 func newStream(s *Server, conn *poll.Conn) *Stream {
-	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1))}
+	st := &Stream{server: s, conn: conn, sender: request.Sender(s.lastSender.Add(1)), transit: transit{opened: time.Now()}}
 	st.open, st.closed = context.WithCancel(context.Background())
 	st.flushNow = st.flush
 	st.setRation(minRation)

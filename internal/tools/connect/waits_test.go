@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -88,4 +89,23 @@ func TestARestartSendsAgainOnlyTheEventsThatWaitForRules(t *testing.T) {
 		t.Errorf("%v events were sent for one gift and one new step", sent)
 	}
 	wantOutcomes(t, cluster, map[string]string{"P": "satisfied satisfied satisfied", "gift": "violated"})
+}
+
+func TestOtherTrafficHidesNoWaitAtAPausedNode(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, "{entity: parcel, rules: [{name: soon, when: first, expect: step, within: 2s}]}"), connecttest.StartKafka(t, 1)
+	producer, node := kafka.Client(), cluster.Nodes[0]
+	produce(t, producer, step("other", 2))
+	connecttest.Start(t, stepsOf(kafka, "order: log"), node.URL)
+	kafka.AwaitCommitted()
+	check(t, node.Signal(syscall.SIGSTOP))
+	produce(t, producer, step("P", 1))
+	for i := range 20 {
+		time.Sleep(100 * time.Millisecond)
+		produce(t, producer, step(fmt.Sprint(i), 2))
+	}
+	check(t, node.Signal(syscall.SIGCONT))
+	time.Sleep(time.Second)
+	produce(t, producer, step("P", 2))
+	wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
 }

@@ -177,7 +177,7 @@ func (n *Node) take(conn *clientproto.Conn, kind clientproto.Kind, payload []byt
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch kind {
-	case clientproto.Deferral, clientproto.Awaited: // answering at once is always allowed
+	case clientproto.Deferral, clientproto.Awaited, clientproto.Clock: // answering at once is always allowed
 		return nil
 	case clientproto.Writer, clientproto.Replies, clientproto.Notes, clientproto.Farewell:
 		return n.takeNotes(conn, kind, payload, answer)

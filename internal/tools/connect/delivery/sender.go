@@ -184,6 +184,7 @@ func (s *Sender) probe(ctx context.Context, node int) error {
 
 // serve works with one node until that fails.
 func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], writer Writer, tick <-chan time.Time) error {
+	opened := time.Now()
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
 	go func(node int) { leave(s.probe(ctx, node)) }(s.nodes.Last())
@@ -235,7 +236,11 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 			err = s.drainSidings()
 		}
 		s.counters.held.Set(float64(s.held.events + s.diverted))
-		if s.frameReady(stream); err == nil && len(s.frames) > 0 {
+		now := time.Now()
+		if stream.Conn.Clocks && (len(s.frames) > 0 || s.maySend()) { // claims keep the node's measure fresh
+			s.frames = clientproto.AppendNumber(s.frames, clientproto.Clock, uint64(now.Sub(opened).Milliseconds()))
+		}
+		if s.frameReady(stream, now); err == nil && len(s.frames) > 0 {
 			err = stream.Write(s.frames)
 		}
 	}
@@ -275,10 +280,14 @@ func (s *Sender) enqueue(it *item) {
 	}
 }
 
+func (s *Sender) maySend() bool {
+	return len(s.ready) > 0 && s.open.events < openEvents && s.open.bytes < openBytes
+}
+
 // frameReady moves as many events to the stream as it has room for.
-func (s *Sender) frameReady(stream *nodestream.Stream[*item]) {
-	for len(s.ready) > 0 && s.open.events < openEvents && s.open.bytes < openBytes {
-		start, now := len(s.frames), time.Now()
+func (s *Sender) frameReady(stream *nodestream.Stream[*item], now time.Time) {
+	for s.maySend() {
+		start := len(s.frames)
 		s.frames = clientproto.Begin(s.frames, clientproto.Events)
 		for n := 0; len(s.ready) > 0 && n < batchEvents && len(s.frames)-start < batchBytes; n++ {
 			it := s.ready[0]
