@@ -37,6 +37,6 @@ Each of these was built, made its bug's test pass, and was undone.
 Only the other partition shows the difference. So each connector would have to read all partitions to their ends before each poll's records, for the whole of `doubt-for`, and one with no leader would stop all.
 Exempting no key for that long is sound, but makes a month of verdicts `inconclusive` after an ordinary change. A check in the monitor helps only if the middle record happens to arrive first.
 
-**Two mappings of one source.** While connectors are replaced one by one with a new mapping, either may answer for a record, with the events of its own mapping. This was found by reading, and has no test.
+**Two mappings of one source.** A connector may [answer for a record](bugs/another-mapping-answered-for-a-record.md) that one with a new mapping then reads.
 
 **Services' names.** A span's service is a part of its events' identities, and the peer must name those. Taking it out would make each repeated export across that upgrade count twice, and `--service` would again find no span.

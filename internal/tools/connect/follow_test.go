@@ -2,6 +2,7 @@ package connect_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,4 +78,25 @@ func TestAnyConnectorAnswersForAnyRecord(t *testing.T) {
 		}
 	}
 	wantOutcomes(t, cluster, want)
+}
+
+func TestNoMappingAnswersForARecordThatAnotherHasRead(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, mixedRules), connecttest.StartKafka(t, 1)
+	mapping := stepsOf(kafka, "order: tokens, followed: true")
+	before, after := withToken(step("before", 1), ""), withToken(step("after", 1), "")
+	produce(t, kafka.Client(), before)
+	first := connecttest.Start(t, mapping, cluster.URLs()...)
+	kafka.AwaitCommitted()
+	connecttest.Start(t, strings.Replace(mapping, "{entity:", `{match: 'key != "before"', entity:`, 1), cluster.URLs()...)
+	first.Stop()
+	produce(t, kafka.Client(), withToken(step("before", 2), ""))
+	kafka.AwaitCommitted()
+	produce(t, kafka.Client(), after)
+
+	rove := service(t, cluster)
+	for _, r := range []*kgo.Record{before, after} {
+		rove.Emit(rove.Import(t.Context(), nameOf(r)), "parcel", string(r.Key), "handled")
+	}
+	wantOutcomes(t, cluster, map[string]string{"before": "inconclusive", "after": "satisfied"})
 }

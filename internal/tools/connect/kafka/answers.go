@@ -23,7 +23,7 @@ const (
 )
 
 // answerer tells the nodes which events a record gives, for the programs that follow it.
-// Those depend on the record alone, so it asks the brokers, and needs nothing of the connector that read it.
+// Those depend on the record and its reader's mapping, so it asks the brokers, and answers for any reader with its own mapping.
 type answerer struct {
 	learned chan struct{}
 
@@ -40,7 +40,7 @@ type answerer struct {
 }
 
 type shelved struct {
-	*kgo.Record // nil if the brokers lack it
+	*kgo.Record // nil if the brokers lack it, or its mapping is in doubt
 	aborted     bool
 	// earlier has events that it follows, for keys to which it gives none.
 	earlier []causal.Clock
@@ -116,15 +116,15 @@ func (a *answerer) want(name causal.Record) {
 }
 
 // serve has records fetched until ctx ends.
-func (a *answerer) serve(ctx context.Context, client *kgo.Client, log string, failed func(error)) {
+func (a *answerer) serve(ctx context.Context, client *kgo.Client, known *readers, failed func(error)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.newer, a.older = nil, nil // which may be of a topic that is gone
-	a.log, a.start = log, func(partition int32) { go a.fetchAll(ctx, client, log, partition, failed) }
+	a.log, a.start = known.logOf(shape{Topic: known.topicID}), func(partition int32) { go a.fetchAll(ctx, client, known, a.log, partition, failed) }
 }
 
 // fetchAll goes up through a partition's wanted records, so that one fetch serves many.
-func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, sources string, number int32, failed func(error)) {
+func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, known *readers, sources string, number int32, failed func(error)) {
 	var ends markers
 	own := translator{Source: a.translator.Source}
 	for name, more := a.next(number, 0, false); more; {
@@ -138,8 +138,12 @@ func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, sources str
 		if err == nil && own.byLog {
 			earlier, err = own.latestBefore(ctx, &partition{log: log, process: processOf(sources, number)}, records, deciding)
 		}
+		var alikeFrom int64
 		if err == nil {
-			a.shelve(name, records, deciding, earlier)
+			alikeFrom, err = known.alikeFrom(ctx, number)
+		}
+		if err == nil {
+			a.shelve(name, records, deciding, earlier, alikeFrom)
 		} else if ctx.Err() == nil {
 			failed(err)
 		}
@@ -164,7 +168,7 @@ func (a *answerer) next(partition int32, from int64, giveUp bool) (causal.Record
 }
 
 // shelve leaves out the records of open transactions, so that their questions wait.
-func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record, earlier map[int64][]causal.Clock) {
+func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record, earlier map[int64][]causal.Clock, alikeFrom int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.newer == nil || a.bytes > shelfBytes {
@@ -179,6 +183,8 @@ func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record,
 		name := causal.Record{Topic: sought.Topic, Partition: sought.Partition, Offset: r.Offset, Time: r.Timestamp.UnixMilli()}
 		if put(name, shelved{r, deciding[i] != nil && aborts(deciding[i]), earlier[r.Offset]}); deciding[i] == nil {
 			delete(a.newer, name)
+		} else if r.Offset < alikeFrom {
+			a.newer[name] = shelved{}
 		}
 		a.bytes += len(r.Key) + len(r.Value) + recordOverhead*len(earlier[r.Offset])
 		for _, h := range r.Headers {

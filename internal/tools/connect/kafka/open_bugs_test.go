@@ -8,7 +8,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/connect/delivery"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -44,4 +47,23 @@ func TestANamedRecordLeavesAKeyThatItDoesNotMentionInDoubt(t *testing.T) {
 		broken = errors.New("another key of the partition follows nothing")
 	}
 	known.Bug(t, broken, "follows nothing")
+}
+
+func TestNoMappingAnswersForARecordThatAnotherMayYetRead(t *testing.T) {
+	stored := cursor{Offset: 5, shape: shape{Partitions: 1}, Mapping: 1}
+	r := readers{Source: &Source{mapping: stored.Mapping}, cluster: oneCursor{text: stored.String()}}
+	from, broken := r.alikeFrom(t.Context(), 0)
+	if broken == nil && from <= stored.Offset {
+		broken = errors.New("an unread record is answered for")
+	}
+	known.Bug(t, broken, "an unread record")
+}
+
+type oneCursor struct {
+	delivery.Sink
+	text string
+}
+
+func (c oneCursor) Cursors(context.Context, schema.CursorsCall) (schema.Cursors, error) {
+	return schema.Cursors{Cursors: []cluster.Cursor{{Text: c.text}}}, nil
 }

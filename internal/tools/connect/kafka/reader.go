@@ -126,7 +126,8 @@ func (r *reader) consume(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	others.Go(func() { r.ends.watch(ctx, r.lookups, r.topic, r.shape.Partitions) })
-	r.serve(ctx, r.lookups, r.logOf(r.shape), func(err error) {
+	known := &readers{Source: r.Source, cluster: r.out, connector: r.announced.Name, topicID: r.shape.Topic}
+	r.serve(ctx, r.lookups, known, func(err error) {
 		r.warned.Do(func() { r.out.Log.Warn("a record that a program follows can't be fetched", "cause", err) })
 	})
 	if err := r.persist(ctx, func() error { return r.survey(ctx) }); err != nil {
