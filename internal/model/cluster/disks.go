@@ -47,6 +47,11 @@ func (v *View) DiskNeeds() map[NodeID]DiskNeed {
 // failedAfterReset reports whether a node has gone down while it may have been handing over what a reset went on without.
 func (v *View) failedAfterReset(n *Node) bool { return n.State == Down && v.followsReset(n.GoneAt) }
 
+// ExpectsStrays reports whether a node that joins with tables counts as having strays, until it says otherwise.
+func (v *View) ExpectsStrays(now time.Duration) bool {
+	return v.Format >= FifthFormat && (v.followsReset(now) || v.AwaitsReset())
+}
+
 func (v *View) followsReset(at time.Duration) bool {
 	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return s.Resets > 0 && at > s.ResetAt && at-s.ResetAt < v.Memory() })
 }

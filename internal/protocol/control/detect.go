@@ -206,6 +206,7 @@ func (l *leader) onStatus(s status) {
 	}
 	if n == nil || n.Incarnation != s.Node.Incarnation {
 		if len(s.Lineage) > 0 && !s.Leaving && !s.Restarting && !s.Stalled {
+			s.Node.Strays = s.Strays.Shards > 0 && l.state.ExpectsStrays(l.Now(l.now))
 			l.noteJoiner(joiner{node: s.Node, lineage: s.Lineage, at: l.now}, sent)
 		}
 		return

@@ -131,3 +131,46 @@ func TestAZoneWhoseNodesWereRemovedNoLongerCounts(t *testing.T) {
 	}
 	w.until("all is well", time.Minute, func() bool { return w.newest.UnderReplicated() == 0 && !w.newest.HangsOnAZone })
 }
+
+func TestTheDiskOfANodeThatDiesAsItReturnsAfterAResetIsNeeded(t *testing.T) {
+	w := newWorld(t, 1, 5, 16)
+	for _, m := range w.nodes {
+		m.timeouts = cluster.Timeouts{Pending: time.Second, Retain: time.Hour, RetainIdle: time.Hour}
+		m.start()
+	}
+	w.settle()
+	m, id := w.nodes[4], w.nodes[4].Self()
+	if err := w.await(func(done func(error)) { m.DeclareRestore(0, done) }); err != nil {
+		t.Fatal(err)
+	}
+	w.settle()
+	kill(m)
+	w.run(10 * time.Second)
+	m.start()
+	m.SetStrays(control.Strays{Shards: 9})
+	w.until("it is admitted", time.Minute, func() bool { return w.newest.Node(id).Working() })
+	kill(m)
+	if w.run(10 * time.Second); !w.newest.DiskNeeds()[id].Strays {
+		t.Error("its disk may go, although it has not counted its strays")
+	}
+}
+
+// A leader of 4e200e32 lets a leaving node go once it has no seats.
+func TestBeforeFinalizingANodeLeavesOnlyAfterItsStrays(t *testing.T) {
+	for _, stalls := range []bool{false, true} {
+		w := running(t, 1, 5, 16)
+		for _, m := range w.nodes {
+			m.View().Format = cluster.FifthFormat - 1
+		}
+		m, id := w.nodes[4], w.nodes[4].Self()
+		m.SetStrays(control.Strays{Shards: 1, Sure: true, Stalled: stalls})
+		m.Leave()
+		if w.run(time.Minute); m.Left() != stalls || frees(m.Handover()) || w.newest.Node(id).State != cluster.Up {
+			t.Fatalf("it is %+v, with %+v", w.newest.Node(id), m.Handover())
+		}
+		m.SetStrays(control.Strays{})
+		if w.until("it has left", time.Minute, m.Left); !frees(m.Handover()) {
+			t.Errorf("it has stopped with %+v", m.Handover())
+		}
+	}
+}

@@ -55,6 +55,9 @@ func (c *Control) Handover() Handover {
 	}
 	d.count(c, me.ID)
 	h := Handover{Shards: max(d.need.Shards, c.strays.Shards)}
+	if c.staysForStrays() && c.straysStall() {
+		return Handover{Over: true, Shards: h.Shards, Err: c.strays.err()}
+	}
 	// Until two voters have let it go, their disks may still list it as the third.
 	votes := d.need.Vote || me.State == cluster.Leaving && len(c.state.Voters) < minVoters
 	switch h.Over, h.Err = c.departureEnds(me, votes); {
@@ -67,7 +70,7 @@ func (c *Control) Handover() Handover {
 		h.Err = cmp.Or(h.Err, errors.New("the cluster went on without it"))
 	case votes:
 		h.Err = cmp.Or(h.Err, errors.New("it still has its vote in the control group"))
-	case c.strays.Shards > 0 && c.strays.Sure && !c.straysStall(): // a leader of format 4 lets it go before that
+	case c.strays.Shards > 0 && c.strays.Sure && !c.straysStall(): // it may count as down, or have been the last to leave
 		h.Over, h.Err = false, nil
 	default:
 		h.Err = c.strays.err()

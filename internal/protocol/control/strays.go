@@ -44,3 +44,8 @@ func noteStrays(v *cluster.View, n *cluster.Node, p *peer) {
 		n.Strays = p.strays.Shards > 0
 	}
 }
+
+// staysForStrays reports whether a leaving node keeps that from the leader. A view of format 4 frees the disk of any node that has left.
+func (c *Control) staysForStrays() bool {
+	return c.admitted && c.state.Format < cluster.FifthFormat && c.strays.Shards > 0
+}
