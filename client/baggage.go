@@ -1,7 +1,7 @@
 package client
 
 import (
-	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 )
@@ -35,18 +35,24 @@ func splitBaggage(lines []string) (tokens, others []string) {
 	return tokens, others
 }
 
-func (c *Client) sendsBaggage(r *http.Request) bool {
-	return c != nil && slices.ContainsFunc(c.options.BaggageHosts, func(pattern string) bool { return isNamed(r.URL, pattern) })
+// SendsBaggage reports whether a host, which may have a port, is among [Options.BaggageHosts]. It is for adapters to other transports.
+func (c *Client) SendsBaggage(host string) bool {
+	return c != nil && slices.ContainsFunc(c.options.BaggageHosts, func(pattern string) bool { return isNamed(&url.URL{Host: host}, pattern) })
 }
 
 func isBadBaggageHost(pattern string) bool {
 	return strings.ContainsAny(strings.TrimPrefix(pattern, "*"), "*/") || strings.Count(pattern, ":") == 1
 }
 
-// putInBaggage makes the token lossy, since the service may hear more before it passes it on, and seals it,
+// Baggage returns the lines of a request's baggage as one, with the token in it.
+//
+// It makes the token lossy, since the service may hear more before it passes it on, and seals it,
 // since that may be to anyone. It comes first, since a propagator that has no room drops the last members.
-func (c *Client) putInBaggage(header http.Header, t Token) {
-	_, others := splitBaggage(header[baggageHeader])
+func (c *Client) Baggage(lines []string, t Token) string {
+	_, others := splitBaggage(lines)
 	own := baggageMember + "=" + c.textWith(t.Join(lostToken), nil, Anyone, baggageBytes)
-	header.Set(baggageHeader, strings.Join(append([]string{own}, others...), ","))
+	return strings.Join(append([]string{own}, others...), ",")
 }
+
+// BaggageReply returns the token to absorb for an answer from a service with only baggage, which does not come back.
+func (c *Client) BaggageReply() string { return c.Text(lostToken, Insiders) }

@@ -56,7 +56,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if library == "open" {
 		c.Lose(ctx, errTrailer)
 	}
-	if library == "" && c.sendsBaggage(r) {
+	if library == "" && c.SendsBaggage(r.URL.Host) {
 		c.absorb(f, lostToken, nil) // baggage does not come back
 	} else if c != nil && c.mayBeReplaced(r.URL, library != "" || !reply.empty(), isGRPC(response.Header)) {
 		c.Lose(ctx, fmt.Errorf("an answer from %s %w", r.URL.Host, errOuterAnswer))
@@ -91,8 +91,8 @@ func (c *Client) stampRequest(r *http.Request, given Token) Token {
 	c.nameCall(r.Header, k)
 	r.Header.Set(libraryHeader, "keeps")
 	sent := given.Join(c.ShortPast(r.Context()))
-	if c.sendsBaggage(r) {
-		c.putInBaggage(r.Header, sent)
+	if c.SendsBaggage(r.URL.Host) {
+		r.Header.Set(baggageHeader, c.Baggage(r.Header[baggageHeader], sent))
 	}
 	delete(r.Header, HeaderName)
 	budget := c.requestBytes(len(r.URL.RequestURI()) + headerSize(r.Header))

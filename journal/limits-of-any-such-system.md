@@ -18,7 +18,7 @@ The arguments below are on paper, unless they say that something was built.
 | `rove recover` behind a cut | Yes. |
 | Empty seeds behind a cut | Only because one command line both founds and restarts. |
 | Context that is dropped on the way, and a wrong `sync` | Yes. |
-| gRPC callers send no baggage | **No.** |
+| gRPC callers send no baggage | **No.** It is fixed. |
 | Two failures among three voters, a restart beside a silent voter, and guests | Yes. |
 
 ## Disks that go back
@@ -98,8 +98,7 @@ The same goes for a private host's answer that passed no middleware. It [has the
 
 **A wrong `sync`.** A server that answers early, and ends before its answer has been read, leaves the same spans as one that answers last, since their clocks can't be compared with the caller's. The setting is the operator's word for which it is, and its default is safe.
 
-**gRPC and baggage.** The operator has named the host, so the caller knows all that it needs, as an HTTP caller does. This is missing code.
-**The fix** is for the client interceptors to add the lossy, sealed token to `baggage` for those hosts, and to doubt their answers.
+**gRPC and baggage.** The operator has named the host, so the caller knows all that it needs, as an HTTP caller does. This was missing code, and [is fixed](bugs/grpc-callers-sent-no-baggage.md).
 
 ## Voters
 

@@ -23,4 +23,4 @@ The sender makes the token lossy, so a reader needs no rule of its own, and a st
 ## What it costs
 
 Across such a service, a rule that holds by the request's edge is satisfied, and a missing step is `inconclusive`. To prove that one is missing takes a client library there.
-A host that nobody names loses its edges unmarked, as before. gRPC callers send no baggage, though gRPC servers read it.
+A host that nobody names loses its edges unmarked, as before. gRPC callers [sent no baggage at first](bugs/grpc-callers-sent-no-baggage.md).

@@ -3,36 +3,98 @@ package rovegrpc_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/stats"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
-	"rove.example/rove/internal/verify/known"
-	"rove.example/rove/internal/verify/streamtest"
 )
 
+var kindsOfCall = map[string]func(*conversation){
+	"unary": func(c *conversation) {
+		_ = c.conn.Invoke(c.ctx, "/Parcels/Pay", wrapperspb.String(""), &wrapperspb.StringValue{}) // an error is an answer too
+	},
+	"stream": func(c *conversation) { c.receive(c.open(), 1) },
+}
+
+// forEachAnswer runs a test for each kind of call to a baggage host, with a reply and with an error.
+func forEachAnswer(t *testing.T, test func(t *testing.T, call func(*conversation), answer func(grpc.ServerStream) error)) {
+	t.Setenv("ROVE_BAGGAGE_HOSTS", "127.0.0.1")
+	for kind, call := range kindsOfCall {
+		t.Run(kind, func(t *testing.T) {
+			test(t, call, func(s grpc.ServerStream) error { return s.SendMsg(wrapperspb.String("")) })
+		})
+		t.Run(kind+" refused", func(t *testing.T) {
+			test(t, call, func(grpc.ServerStream) error { return errors.New("no") })
+		})
+	}
+}
+
+// propagator replaces a call's baggage, as OpenTelemetry's stats handler does.
+type propagator struct{}
+
+func (propagator) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
+	request, _ := metadata.FromOutgoingContext(ctx)
+	request.Set("baggage", "tenant=a")
+	return metadata.NewOutgoingContext(ctx, request)
+}
+func (propagator) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (propagator) HandleConn(context.Context, stats.ConnStats)                       {}
+func (propagator) HandleRPC(context.Context, stats.RPCStats)                         {}
+
 func TestACallerSendsBaggageToANamedHost(t *testing.T) {
-	t.Setenv("ROVE_BAGGAGE_HOSTS", "localhost")
-	caller, err := client.New(client.Options{Nodes: []string{streamtest.Start(t, 1).URL}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer caller.Close(t.Context())
-	conn, err := grpc.NewClient("localhost", grpc.WithTransportCredentials(insecure.NewCredentials())) // which is never dialled
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	invoke := func(ctx context.Context, _ string, _, _ any, _ *grpc.ClientConn, _ ...grpc.CallOption) error {
-		if sent, _ := metadata.FromOutgoingContext(ctx); len(sent["baggage"]) == 0 {
-			return errors.New("the call has no baggage")
+	forEachAnswer(t, func(t *testing.T, call func(*conversation), answer func(grpc.ServerStream) error) {
+		for _, alone := range []bool{false, true} {
+			c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+				c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
+				return stream.SendMsg(wrapperspb.String(""))
+			})
+			bank := c.dial(nil, c.conn.Target())
+			gateway := c.serve(grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+				baggage := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "baggage"), ",")
+				if strings.Count(baggage, "rove=") != 1 || !strings.HasSuffix(baggage, ",tenant=a") {
+					t.Errorf("the baggage is %q", baggage)
+				}
+				ctx := metadata.AppendToOutgoingContext(stream.Context(), "baggage", baggage)
+				must(0, bank.Invoke(ctx, "/Bank/Pay", wrapperspb.String(""), &wrapperspb.StringValue{}))
+				return answer(stream)
+			})))
+			options := append([]grpc.DialOption{grpc.WithStatsHandler(propagator{})}, rovegrpc.DialOptions(c.caller)...)
+			if alone {
+				options = []grpc.DialOption{grpc.WithUnaryInterceptor(rovegrpc.UnaryClient(c.caller)), grpc.WithStreamInterceptor(rovegrpc.StreamClient(c.caller))}
+			}
+			c.conn.Close()
+			c.conn, c.ctx = c.dial(options, gateway), metadata.AppendToOutgoingContext(c.ctx, "baggage", "tenant=a")
+			c.caller.Emit(c.ctx, "parcel", "P1", "cleared")
+			c.callee.Emit(t.Context(), "parcel", "P2", "cleared")
+			c.pastOfRelease() // both now have the cluster's secret
+			call(c)
+			c.caller.Emit(c.ctx, "parcel", "P1", "released")
+			c.wantReleaseAfter("cleared missing")
+			if past := fmt.Sprint(c.node.Past("P1", "paid")); past != "[cleared missing]" {
+				t.Errorf("the payment follows %s", past)
+			}
 		}
-		return nil
-	}
-	ctx := caller.Emit(t.Context(), "parcel", "P1", "cleared")
-	known.Bug(t, rovegrpc.UnaryClient(caller)(ctx, "/gateway/Pay", nil, nil, conn, invoke), "no baggage")
+	})
+}
+
+func TestANamedHostWithTheInterceptorsLeavesItsCallerSure(t *testing.T) {
+	forEachAnswer(t, func(t *testing.T, call func(*conversation), answer func(grpc.ServerStream) error) {
+		for _, past := range []string{"", "paid"} {
+			c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+				if past != "" {
+					c.callee.Emit(stream.Context(), "parcel", "P1", past)
+				}
+				return answer(stream)
+			})
+			call(c)
+			c.caller.Emit(c.ctx, "parcel", "P1", "released")
+			c.wantReleaseAfter(past)
+		}
+	})
 }

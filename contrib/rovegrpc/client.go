@@ -19,23 +19,30 @@ import (
 	"rove.example/rove/client"
 )
 
+// server is what a connection's target says of the other side.
+type server struct {
+	host     string
+	audience client.Audience
+}
+
 // serverOf trusts only targets that name a private host. Other resolvers may lead anywhere.
-func serverOf(conn *grpc.ClientConn) client.Audience {
+func serverOf(conn *grpc.ClientConn) server {
 	target, err := url.Parse(conn.CanonicalTarget())
 	if err != nil {
-		return client.Anyone
+		return server{audience: client.Anyone}
 	}
+	host := strings.TrimPrefix(target.Path, "/")
 	switch target.Scheme {
 	case "unix", "unix-abstract":
-		return client.Insiders
+		return server{host, client.Insiders}
 	case "dns", "passthrough":
-		return client.AudienceAt(strings.TrimPrefix(target.Path, "/"))
+		return server{host, client.AudienceAt(host)}
 	}
-	return client.Anyone
+	return server{host, client.Anyone}
 }
 
 // outgoing returns the request's metadata with the caller's past, which it joins with any token that a gateway has copied there.
-func outgoing(ctx context.Context, rove *client.Client, to client.Audience) metadata.MD {
+func (r *replies) outgoing(ctx context.Context, rove *client.Client, to server) metadata.MD {
 	request, ok := metadata.FromOutgoingContext(ctx)
 	if !ok {
 		request = metadata.MD{}
@@ -48,8 +55,12 @@ func outgoing(ctx context.Context, rove *client.Client, to client.Audience) meta
 		delete(request, key)
 	}
 	request.Set(libraryKey, "call")
-	if text := rove.RequestHeader(past, to); text != "" {
+	if text := rove.RequestHeader(past, to.audience); text != "" {
 		request.Set(MetadataKey, text)
+	}
+	if rove.SendsBaggage(to.host) {
+		r.baggage = &baggage{rove, past}
+		r.baggage.putIn(request)
 	}
 	return request
 }
@@ -59,6 +70,7 @@ type replies struct {
 	take func(texts ...string)
 	lose func(cause error)
 
+	baggage   *baggage     // nil unless the server is a baggage host
 	wireBytes atomic.Int64 // the size of the latest message, uncompressed and with its frame; 0 without DialOptions
 
 	mu   sync.Mutex
@@ -85,7 +97,17 @@ func (r *replies) absorb(from metadata.MD) {
 // attempts sees the trailer of every attempt of a call. Interceptors see only the last one's.
 type attempts struct{}
 
-func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
+// TagRPC puts the token in the baggage again, since OpenTelemetry's handler replaces that after all interceptors.
+func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
+	if call, ours := ctx.Value(repliesKey{}).(*replies); ours && call.baggage != nil {
+		if request, ok := metadata.FromOutgoingContext(ctx); ok {
+			call.baggage.putIn(request)
+			return metadata.NewOutgoingContext(ctx, request)
+		}
+	}
+	return ctx
+}
+
 func (attempts) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
 func (attempts) HandleConn(context.Context, stats.ConnStats)                       {}
 
@@ -96,7 +118,9 @@ func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
 		call.wireBytes.Store(int64(frameHeaderBytes + message.Length))
 	}
 	if end, ended := event.(*stats.End); ours && ended && !abandoned(ctx, end.Error) {
-		call.absorb(end.Trailer)
+		if call.absorb(end.Trailer); len(end.Trailer["content-type"]) > 0 { // so it has had no header, and may be retried
+			call.doubtIfPlain(end.Trailer)
+		}
 	}
 }
 
@@ -111,11 +135,12 @@ func abandoned(ctx context.Context, err error) bool {
 func UnaryClient(rove *client.Client) grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		call := &replies{take: func(texts ...string) { rove.Absorb(ctx, texts...) }, lose: func(cause error) { rove.Lose(ctx, cause) }}
-		sent := call.sending(ctx, outgoing(ctx, rove, serverOf(conn)))
+		sent := call.sending(ctx, call.outgoing(ctx, rove, serverOf(conn)))
 		var header, trailer metadata.MD
 		err := invoke(sent, method, request, response, conn, append([]grpc.CallOption{grpc.Header(&header), grpc.Trailer(&trailer)}, options...)...)
 		if !abandoned(ctx, err) {
 			call.absorb(header) // a server under the HTTP middleware has its token there
+			call.doubtIfPlain(header, trailer)
 			if isOpen(header) && !slices.Contains(trailer[libraryKey], "end") {
 				call.lose(errOpen)
 			}

@@ -39,6 +39,9 @@ func (call served) reply(past client.Token) metadata.MD {
 	if text := call.rove.ReplyHeader(past, call.caller, otherMetadataBytes); text != "" {
 		return metadata.Pairs(MetadataKey, text)
 	}
+	if wantsSign(call.ctx) {
+		return metadata.Pairs(libraryKey, "whole")
+	}
 	return nil
 }
 

@@ -21,10 +21,10 @@ func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 	return func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 		flows, to := rove.OpenStream(ctx), serverOf(conn)
 		s := &clientStream{ctx: ctx, desc: desc, options: options, replies: replies{take: flows.Absorb, lose: flows.Lose}}
-		s.messages = messages{rove: rove, flows: flows, to: to, protobuf: sendsProtobuf(options), wireBytes: &s.replies.wireBytes}
-		request := outgoing(ctx, rove, to)
+		s.messages = messages{rove: rove, flows: flows, to: to.audience, protobuf: sendsProtobuf(options), wireBytes: &s.replies.wireBytes}
+		request := s.replies.outgoing(ctx, rove, to)
 		if request.Set(messagesKey, "1"); desc.ClientStreams {
-			request.Set(referenceKey, rove.Text(flows.Reference(), to))
+			request.Set(referenceKey, rove.Text(flows.Reference(), to.audience))
 			request[promiseKey] = request[referenceKey]
 		} else {
 			flows.CloseSend()
@@ -111,13 +111,17 @@ func (s *clientStream) takeHeader(alone bool) {
 	s.taking.Do(func() {
 		s.header, _ = s.ClientStream.Header() // with an error there is none, and the caller gets that error
 		s.replies.absorb(s.header)
-		stamped := slices.ContainsFunc([]string{messagesKey, noteKey, libraryKey}, func(key string) bool { return len(s.header[key]) > 0 })
+		s.replies.doubtIfPlain(s.header)
 		if isOpen(s.header) {
 			s.messages.flows.Lose(errOpen)
-		} else if alone && !stamped {
+		} else if alone && !isStamped(s.header) {
 			s.messages.flows.Expect()
 		}
 	})
+}
+
+func isStamped(answer metadata.MD) bool {
+	return slices.ContainsFunc([]string{messagesKey, noteKey, libraryKey}, func(key string) bool { return len(answer[key]) > 0 })
 }
 
 func (s *clientStream) RecvMsg(message any) error {
@@ -132,6 +136,7 @@ func (s *clientStream) RecvMsg(message any) error {
 		return nil
 	}
 	trailer := s.Trailer()
+	s.replies.doubtIfPlain(s.header, trailer)
 	s.messages.flows.Expected(trailer[MetadataKey]...)
 	if !s.desc.ServerStreams {
 		s.replies.end(s.header, trailer, err)
