@@ -44,6 +44,9 @@ func (r *Record) check(end ending) *Report {
 		Wait("longest wait for a verdict", verdictWaits.Longest(), 0),
 		Wait("p99 wait for a verdict", verdictWaits.Percentile(99), 0),
 	}
+	if r.timeoutWaits.Count() > 0 {
+		report.Figures = append(report.Figures, Wait("longest wait for a timeout, past its deadline", r.timeoutWaits.Longest(), 0))
+	}
 	return report
 }
 
@@ -87,6 +90,9 @@ func (h *History) checkVerdicts(end ending, waits *Waits) {
 			if e.Trigger.Seq > 0 && record.rules.within[r.Rule] == 0 {
 				waits.Add(r.firstAt - e.pastSentAt)
 			}
+		}
+		if e != nil {
+			h.checkTimeout(r, e)
 		}
 		if e != nil && e.late {
 			record.Assert(Timely, r.outcome != verdict.Satisfied, "%s, and its answer was sent after its deadline", h.describe(r))

@@ -30,6 +30,7 @@ type story struct {
 	// responses holds each reader's responses. A zero verdict is a cursor.
 	responses [readers][][]verdict.Verdict
 	seenAt    time.Duration
+	lackedAt  time.Duration // when the last complete read before the responses was asked for
 	lookup    lookup
 	history   func(*History)
 }
@@ -76,6 +77,14 @@ func (s *story) timeOut() {
 	s.publish(decided(verdict.Inconclusive, verdict.MissingEvent), mark(verdict.MissingEvent))
 }
 
+// timeOutLate has a timeout that is due at 11 s and may be 2 s late, and that a complete read still lacks at a time.
+func (s *story) timeOutLate(lackedAt time.Duration) {
+	s.events[2].ackAt, s.seenAt, s.lackedAt = testTimeout, lackedAt+time.Second, lackedAt
+	s.events[2].sentAt = testTimeout - time.Second
+	s.history = func(h *History) { h.BoundLateness(2 * time.Second) }
+	s.timeOut()
+}
+
 // hold has the release answer a hold that was sent so long before it.
 func (s *story) hold(before time.Duration) {
 	held := event.Event{Entity: DefaultEntity, Key: "P", Type: "held", ID: event.ID{Source: "border", Seq: 1}}
@@ -100,7 +109,7 @@ func (s *story) play(t *testing.T) *Report {
 		s.history(h)
 	}
 	for who, responses := range s.responses {
-		subscriber := &subscriber{record: record, who: reader(who)}
+		subscriber := &subscriber{record: record, who: reader(who), completeAt: s.lackedAt}
 		for _, response := range responses {
 			subscriber.begin()
 			for _, v := range response {
@@ -153,6 +162,8 @@ func TestDoctoredRecords(t *testing.T) {
 		"timeout with no gap":   {(*story).timeOut, Caused},
 		"timeout after a gap":   {func(s *story) { s.events[2].ackAt = 20 * time.Second; s.timeOut() }, holds},
 		"timeout fired early":   {func(s *story) { s.events[2].ackAt, s.seenAt = 20*time.Second, 5*time.Second; s.timeOut() }, Caused},
+		"timeout in time":       {func(s *story) { s.timeOutLate(13 * time.Second) }, holds},
+		"timeout fired late":    {func(s *story) { s.timeOutLate(15 * time.Second) }, Prompt},
 		"gap silently passed":   {func(s *story) { s.events, s.lookup.Events = s.events[:2], 2 }, Order},
 		"gap left pending":      {func(s *story) { s.events, s.lookup.Events = s.events[:2], 2; s.publish(mark(verdict.MissingEvent)) }, Checked},
 		"drop not marked":       {func(s *story) { s.history = func(h *History) { h.dropped++ } }, Marked},

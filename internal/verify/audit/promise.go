@@ -31,6 +31,9 @@ const (
 // Timely has cases only where an answer is sent after its deadline.
 const Timely Promise = "A late answer never passes"
 
+// Prompt has cases only where a scenario bounds the lateness of a key's timeouts.
+const Prompt Promise = "A timeout fires no later than promised"
+
 var standard = []Promise{Order, Once, Checked, Kept, Published, Caused, Marked, Resumes, Complete, Answers, Recovers, Counted}
 
 const maxExamples = 5

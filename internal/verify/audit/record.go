@@ -36,6 +36,7 @@ type Record struct {
 	pendingTimeout time.Duration
 	tolerance      Tolerance
 	ackWaits       Waits
+	timeoutWaits   Waits // past their deadlines
 
 	mu    sync.RWMutex
 	byKey map[string]*History
@@ -87,7 +88,8 @@ type History struct {
 	sent, acked, dropped int
 	lastSent             time.Duration
 	finished, conflicted bool
-	spared               bool // known not to have lost both holders
+	spared               bool          // known not to have lost both holders
+	mayBeLate            time.Duration // see BoundLateness
 	truth                *truth
 	readings             []*reading
 }

@@ -15,27 +15,30 @@ import (
 
 // ruleBook is the rules of the audit's one entity.
 type ruleBook struct {
-	entity string
-	oracle *oracle.Rules
-	within map[string]time.Duration // for the expect rules
-	answer map[string]string        // and the type that each awaits
+	entity   string
+	oracle   *oracle.Rules
+	within   map[string]time.Duration // for the expect rules
+	answer   map[string]string        // and the type that each awaits
+	unlinked map[string]time.Duration // how long a trigger with no match waits
 }
 
 func newRuleBook(text []byte) (*ruleBook, error) {
 	var file struct {
 		Entity string
 		Rules  []struct {
-			Name   string
-			Expect string
-			Within time.Duration
+			Name     string
+			Expect   string
+			Within   time.Duration
+			Unlinked struct{ Wait time.Duration }
 		}
 	}
 	if err := yaml.Unmarshal(text, &file); err != nil {
 		return nil, fmt.Errorf("reading the audit's rules: %w", err)
 	}
-	book := &ruleBook{entity: file.Entity, within: map[string]time.Duration{}, answer: map[string]string{}}
+	book := &ruleBook{entity: file.Entity, within: map[string]time.Duration{}, answer: map[string]string{}, unlinked: map[string]time.Duration{}}
 	for _, rule := range file.Rules {
 		book.within[rule.Name], book.answer[rule.Name] = rule.Within, rule.Expect
+		book.unlinked[rule.Name] = rule.Unlinked.Wait
 	}
 	var err error
 	book.oracle, err = oracle.Compile(text)
@@ -64,10 +67,10 @@ type expectation struct {
 
 // span bounds how long an event may have waited for its past.
 type span struct {
-	sentAt     time.Duration
-	pastSentAt time.Duration // when it and its whole past had been sent
-	readyBy    time.Duration // when it and its whole past had been acknowledged
-	gap        time.Duration // from sentAt until its past had been acknowledged
+	sentAt, ackAt time.Duration
+	pastSentAt    time.Duration // when it and its whole past had been sent
+	readyBy       time.Duration // when it and its whole past had been acknowledged
+	gap           time.Duration // from sentAt until its past had been acknowledged
 }
 
 // settle works out the truth and forgets the events. The caller holds the lock.
@@ -128,12 +131,12 @@ func spansOf(sends []send) map[event.ID]span {
 		if known, ok := spans[id]; ok {
 			return known
 		}
-		spans[id] = span{never, never, never, never} // stands for an event not sent, and in a cycle
+		spans[id] = span{never, never, never, never, never} // stands for an event not sent, and in a cycle
 		s := byID[id]
 		if s == nil {
 			return spans[id]
 		}
-		result := span{sentAt: s.sentAt, pastSentAt: s.sentAt, readyBy: s.ackAt}
+		result := span{sentAt: s.sentAt, ackAt: s.ackAt, pastSentAt: s.sentAt, readyBy: s.ackAt}
 		follow := func(earlier event.ID) {
 			past := visit(earlier)
 			result.pastSentAt, result.readyBy = max(result.pastSentAt, past.pastSentAt), max(result.readyBy, past.readyBy)

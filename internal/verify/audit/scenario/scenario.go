@@ -53,6 +53,7 @@ func All() []Scenario {
 		{"aged", "A cluster with many ended parcels has nodes paused, restarted, added and removed.", prepareAged, agedUpkeep},
 		{"needed-node", "A node with events that others need is cut off, briefly and then too long.", prepareNeededNode, neededNode},
 		{"late-answers", "Answers come before and after their deadlines, while a frozen node holds the timeouts back.", prepareLateAnswers, lateAnswers},
+		{"rule-forms", "Every form of rule is judged and its timeouts are timed, in calm and while a node is killed.", prepareForms, ruleForms},
 		{"both-holders", "Two nodes are destroyed in a quiet cluster.", prepareBothHolders, bothHolders},
 		{"both-holders-busy", "Two nodes come back empty together, under load.", prepareBothHolders, bothHoldersBusy},
 		{"burst", "A tenfold burst draws 20,000 monitors to one node.", prepareBurst, burst},
