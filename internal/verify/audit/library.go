@@ -32,6 +32,8 @@ type acknowledgement struct {
 	key string
 	id  event.ID
 	at  time.Duration
+	// noticeOf is the client whose drop notice this was, or nil for an event.
+	noticeOf *emitter
 }
 
 // emitter is one client, and the audit's own count of what it did.
@@ -63,12 +65,15 @@ func (a *Audit) openLibrary() error {
 		}
 		options.OnError = func(error) {} // faults are expected, and the record shows what they cost
 		options.OnAck = func(ack client.Ack) {
-			if !ack.Dropped {
-				l.mu.Lock()
-				defer l.mu.Unlock()
-				l.acks = append(l.acks, acknowledgement{ack.Key, ack.ID, a.Now()})
+			heard := acknowledgement{key: ack.Key, id: ack.ID, at: a.Now()}
+			if ack.Dropped {
+				heard.noticeOf = e
+			} else {
 				e.acked.Add(1)
 			}
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.acks = append(l.acks, heard)
 		}
 		if a.config.Tune != nil {
 			a.config.Tune(i%machines, &options)
@@ -95,9 +100,16 @@ func (a *Audit) recordAcks() {
 	for _, ack := range acks {
 		h := a.History(ack.key)
 		h.change(func() {
-			if i := slices.IndexFunc(h.sends, func(s send) bool { return s.event.ID == ack.id }); i >= 0 {
+			switch i := slices.IndexFunc(h.sends, func(s send) bool { return s.event.ID == ack.id }); {
+			case ack.noticeOf != nil:
+				// A client resends for half of the retention. An earlier drop stays uncounted, which breaks Counted.
+				if retain := a.config.Retain; i >= 0 && retain > 0 && ack.at-h.sends[i].sentAt >= retain/2 && !slices.Contains(h.droppedIDs, ack.id) {
+					h.givenUp++
+					ack.noticeOf.dropped.Add(1)
+				}
+			case i >= 0:
 				h.ack(h.sent-len(h.sends)+i, ack.at)
-			} else {
+			default:
 				a.Assert(Counted, false, "%s: %v was acknowledged twice, or never emitted", h.Key, ack.id)
 			}
 		})
@@ -154,7 +166,7 @@ func (a *Audit) emit(by *emitter, h *History, after client.Token, e event.Event)
 	by.emitted.Add(1)
 	if receipt.Dropped {
 		by.dropped.Add(1)
-		h.dropped++
+		h.dropped, h.droppedIDs = h.dropped+1, append(h.droppedIDs, e.ID)
 	}
 	return token, e.ID
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/audit"
@@ -65,5 +66,28 @@ func TestUnexpectedLossFailsTheAudit(t *testing.T) {
 	}
 	if !slices.ContainsFunc(report.Findings, func(f audit.Finding) bool { return f.Promise == audit.Caused && f.Broken > 0 }) {
 		t.Errorf("two nodes were destroyed, and the audit found %+v", report.Findings)
+	}
+}
+
+// A swamped machine stalls the cluster in the same way.
+func TestEventsThatOutliveAShortRetentionBreakNoPromise(t *testing.T) {
+	t.Parallel()
+	stalled := Scenario{prepare: prepareRetention, play: func(s *stage) {
+		nodes := s.nodes()
+		for _, n := range nodes {
+			pause.start(s, n)
+		}
+		s.sleep(7600 * time.Millisecond)
+		for _, n := range nodes {
+			pause.end(s, n)
+		}
+		s.awaitHealth()
+	}}
+	report, err := stalled.Run(t.Context(), Options{Binary: local.Build(t), Dir: t.TempDir(), Seed: 1, Short: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !report.Held() || report.Dropped == 0 {
+		t.Errorf("%d events were dropped, and the audit found %+v", report.Dropped, report.Findings)
 	}
 }
