@@ -81,10 +81,11 @@ func (l *Workload) checkAmendedKey(k *key, m request.Monitor, got []verdict.Verd
 	got = slices.DeleteFunc(slices.Clone(got), func(v verdict.Verdict) bool {
 		return !isSteady(v) && v.Set == "" && v.Reason == verdict.NoStart
 	})
-	want := slices.DeleteFunc(l.truth(k, Rules+passingRules+othersRule), func(v verdict.Verdict) bool {
+	const text = Rules + passingRules + othersRule
+	want := slices.DeleteFunc(l.truth(text, l.taken(k)), func(v verdict.Verdict) bool {
 		return !isSteady(v) && !slices.ContainsFunc(got, func(given verdict.Verdict) bool { return given.Instance == v.Instance })
 	})
-	l.checkVerdicts(k, want, got)
+	l.checkVerdicts(k, text, want, got)
 	base, _ := l.world.View().RuleBook(rulebook.Base(m.Edition)) // which has no set if it can't be read
 	if len(base.Set("others").Text) == 0 && slices.ContainsFunc(got, func(v verdict.Verdict) bool { return v.Set != "" }) {
 		l.world.Failf("%s has taken a set that was put only for new keys", k.name)

@@ -101,8 +101,10 @@ func (l *Workload) checkFollower(r *Reader) {
 	if !w.RunUntil(20*time.Second, func() bool { return lacking() == 0 }) {
 		w.Failf("a follower lacks %d verdicts", lacking())
 	}
-	if len(r.repeats) > 0 && !l.restored {
-		w.Failf("a follower was given one judgement twice: %+v", r.repeats[0])
+	for _, again := range r.repeats {
+		if !again.afterLoss || again.loggedAt > l.backedUpAt[w.ShardOf(again.Key)] {
+			w.Failf("a follower was given one judgement twice: %+v", again)
+		}
 	}
 	for _, v := range r.Verdicts {
 		if final := l.final[instanceOf(v)]; final != v && l.byName[v.Key].fate != forsaken {
@@ -129,14 +131,14 @@ func (l *Workload) checkKey(k *key, m request.Monitor, err error, got []verdict.
 	case l.amends:
 		l.checkAmendedKey(k, m, got)
 	default:
-		l.checkVerdicts(k, l.truth(k, w.View().Rules[m.RulesVersion-1]), got)
+		text := w.View().Rules[m.RulesVersion-1]
+		l.checkVerdicts(k, text, l.truth(text, l.taken(k)), got)
 	}
 }
 
-// truth is what the oracle makes of the events that were acknowledged.
-func (l *Workload) truth(k *key, text string) (want []verdict.Verdict) {
+// taken lists the events that were acknowledged.
+func (l *Workload) taken(k *key) (events []event.Event) {
 	w := l.world
-	var events []event.Event
 	taken := map[event.ID]bool{}
 	for i, e := range k.events {
 		if k.results[i] != request.Acked {
@@ -150,18 +152,23 @@ func (l *Workload) truth(k *key, text string) (want []verdict.Verdict) {
 	if i := slices.IndexFunc(k.events, func(e event.Event) bool { return !taken[e.ID] }); i >= 0 {
 		w.Failf("%s %v was refused, and no other event has its identity", k.name, k.events[i].ID)
 	}
+	return events
+}
+
+// truth is what the oracle makes of some events.
+func (l *Workload) truth(text string, events []event.Event) (want []verdict.Verdict) {
 	rules, err := compileOracle([]byte(text))
 	if err == nil {
 		want, err = rules.Evaluate(events)
 	}
 	if err != nil {
-		w.Failf("the oracle: %v", err)
+		l.world.Failf("the oracle: %v", err)
 	}
 	return want
 }
 
-func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
-	w := l.world
+func (l *Workload) checkVerdicts(k *key, text string, want, got []verdict.Verdict) {
+	w, mayBeCut := l.world, l.cutExcuses(k, text)
 	marked := slices.ContainsFunc(got, isMark) || k.sheds && k.wasMarked
 	excused := k.fate != intact && marked
 	k.wasMarked = marked
@@ -172,14 +179,14 @@ func (l *Workload) checkVerdicts(k *key, want, got []verdict.Verdict) {
 		case i >= 0 && want[i].Outcome == v.Outcome && (v.Outcome != verdict.Inconclusive || want[i].Reason == v.Reason):
 		case v.Outcome != verdict.Inconclusive:
 			w.Failf("wrong verdict: %+v", v)
-		case v.Reason == verdict.Limit && w.Cuts.Recent > 0 && marked:
+		case v.Reason == verdict.Limit && marked && mayBeCut(v.Instance):
 		case excused, isMark(v) && caused, l.heldUp(k, v):
 		default:
 			w.Failf("inconclusive without a cause: %+v", v)
 		}
 	}
 	for _, t := range want {
-		cutOff := w.Cuts.Recent > 0 && marked && t.Trigger.Seq == 0
+		cutOff := marked && t.Trigger.Seq == 0 && mayBeCut(t.Instance)
 		if !excused && !k.sheds && !cutOff && !slices.ContainsFunc(got, func(v verdict.Verdict) bool { return t.Instance == v.Instance }) {
 			w.Failf("no verdict for %s %v, which should be %v", k.name, t.Instance, t.Outcome)
 		}

@@ -22,7 +22,7 @@ func RunDisasters(seed uint64, log io.Writer) error {
 		return err
 	}
 	l, mix := NewWorkload(w), Mix{Keys: 20, MaxEvents: 11, Hot: 0.05, Gaps: 0.15}
-	var backup map[*Node]Image
+	var backup *fullBackup
 	var versions int // of the rules in the backup
 	for range pick(r, 1, 1, 2) {
 		l.Add(mix, faultSpan)
@@ -42,15 +42,36 @@ func RunDisasters(seed uint64, log io.Writer) error {
 	return nil
 }
 
+// fullBackup is the disks of a stopped cluster, with its last view and cluster time.
+type fullBackup struct {
+	disks map[*Node]Image
+	view  *cluster.View
+	at    time.Duration
+}
+
+// putBack gives a node its disk from a backup. Only the verdicts on that disk may reach a follower again.
+func (l *Workload) putBack(n *Node, from *fullBackup) {
+	n.Disk = from.disks[n]
+	if l.backedUpAt == nil {
+		l.backedUpAt = map[int]time.Duration{}
+	}
+	for i, s := range from.view.Shards {
+		if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return from.view.Node(m.Node).Name == n.Name }) {
+			l.backedUpAt[i] = max(l.backedUpAt[i], from.at)
+		}
+	}
+}
+
 // stopAndBackUp takes a backup as the manual says.
-func (w *World) stopAndBackUp() map[*Node]Image {
+func (w *World) stopAndBackUp() *fullBackup {
 	w.Run(w.Between(0, faultSpan/2))
 	w.RunUntil(time.Minute, w.Healthy)
-	nodes := w.running()
+	nodes, backup := w.running(), &fullBackup{view: w.View()}
 	for _, n := range nodes {
+		backup.at = max(backup.at, n.clusterTime())
 		n.Kill()
 	}
-	backup := w.backUp()
+	backup.disks = w.backUp()
 	for _, n := range nodes {
 		n.Start()
 	}
@@ -70,7 +91,7 @@ func (l *Workload) loseThree() {
 	for _, n := range lost {
 		n.PowerOff()
 		if n.Disk = (Image{}); pick(w.Rand, false, true) {
-			n.Disk, l.restored = old[n], true
+			l.putBack(n, old)
 		}
 		w.After(w.Between(0, 5*time.Second), n.Start)
 	}
@@ -79,7 +100,7 @@ func (l *Workload) loseThree() {
 
 // restore lets the cluster grow and get other rules, and then puts a backup back. The nodes that it lacks start with the others, or later.
 // An operator empties the disk of any that is refused. The power may fail once more while the restore is being declared.
-func (l *Workload) restore(backup map[*Node]Image, versions int) {
+func (l *Workload) restore(backup *fullBackup, versions int) {
 	w := l.world
 	for range w.Rand.IntN(3) {
 		w.AddNode(w.chance(0.5))
@@ -91,14 +112,14 @@ func (l *Workload) restore(backup map[*Node]Image, versions int) {
 	for _, k := range l.keys {
 		k.fate = forsaken
 	}
-	l.lostLogs, l.restored = true, true
+	l.lostLogs = true
 	for _, n := range nodes {
 		n.PowerOff()
 	}
 	for _, n := range nodes {
 		late := w.Between(0, pick(w.Rand, time.Millisecond, time.Second, 3*time.Second))
-		if image, inBackup := backup[n]; inBackup {
-			n.Disk = image
+		if _, inBackup := backup.disks[n]; inBackup {
+			l.putBack(n, backup)
 			n.MarkRestored()
 		} else {
 			late = w.Between(0, pick(w.Rand, time.Millisecond, 8*time.Second))

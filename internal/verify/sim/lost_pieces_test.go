@@ -81,3 +81,36 @@ func TestASecondFailureDuringTheCopyOfPieces(t *testing.T) {
 	l.wantVerdicts("k * inconclusive state_lost")
 	l.ack(l.others[0], ev("k", "x", "t", 1))
 }
+
+// The second holder's disk goes after each number of chunks in turn, and both come back empty. Nothing reads the key before its mark is due.
+func TestALargeKeyIsWholeOrMarkedWhereverItsCopyEnds(t *testing.T) {
+	t.Parallel()
+	marks := 0
+	for passed, copied := 0, false; !copied; passed += 1 + passed/2 {
+		l, chunks := newLargeKeys(t, monitor.Pieces, "k"), 0
+		l.drop(func(_, _ *Node, kind peerproto.Kind) bool {
+			if kind == peerproto.KindChunk {
+				chunks++
+			}
+			return kind == peerproto.KindChunk && chunks > passed
+		})
+		destroy(l.backup)
+		l.backup.Start()
+		l.await(time.Minute, "the copy stops or ends", func() bool { return chunks > passed || chunks > 0 && l.Healthy() })
+		copied = chunks <= passed
+		destroy(l.home)
+		l.home.Start()
+		l.Net.Dropped = nil
+		l.Run(l.Pending + markWithin)
+		if unasked, _ := l.ReadAll(); len(unasked) > 0 && !copied { // the world keeps the error
+			l.wantVerdicts("k * inconclusive state_lost")
+			marks++
+			continue
+		}
+		l.searchAll(l.others[0])
+		l.wantVerdicts("k enough violated", "k in-order violated")
+	}
+	if marks < 3 {
+		t.Errorf("only %d copies were cut short", marks)
+	}
+}

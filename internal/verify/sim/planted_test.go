@@ -72,6 +72,11 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaultsWithCuts"},
 	},
 	{
+		name: "a-never-rule-gives-up-after-any-cut", file: "engine/monitor/judge.go",
+		old: "found == rules.True && m.cutSpoilsMatch(rule):", with: "found == rules.True && (PLANTED && m.HasCut() || m.cutSpoilsMatch(rule)):",
+		tests: []string{"TestRandomFaultsWithCuts"},
+	},
+	{
 		name: "the-inside-of-a-cut-passes-for-known", file: "engine/monitor/haze.go",
 		old: "m.uncovered(b); b.shares == 0 {", with: "m.uncovered(b); PLANTED || b.shares == 0 {",
 		tests: []string{"TestRandomFaultsWithCuts"},

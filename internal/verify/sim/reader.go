@@ -28,8 +28,22 @@ type Reader struct {
 	wanted  request.Selection
 	cursor  string
 	current *connection
-	stamps  map[verdict.Verdict]peerproto.Stamp
-	repeats []verdict.Verdict
+	stamps  map[verdict.Verdict]receipt
+	repeats []repeat
+	losses  int // how many it has accepted
+}
+
+// receipt is a verdict's stamp, and how many losses its reader had accepted when it came.
+type receipt struct {
+	peerproto.Stamp
+	losses int
+}
+
+// repeat is a verdict that came again.
+type repeat struct {
+	verdict.Verdict
+	loggedAt  time.Duration // the earlier of its two cluster times
+	afterLoss bool          // the reader was told of a loss in between
 }
 
 // connection is one read, on one node.
@@ -43,7 +57,7 @@ type connection struct {
 
 // NewReader returns a subscriber at the start of the verdicts, not yet connected.
 func (w *World) NewReader(outcomes verdict.Outcomes, follow bool) *Reader {
-	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}, stamps: map[verdict.Verdict]peerproto.Stamp{}}
+	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}, stamps: map[verdict.Verdict]receipt{}}
 }
 
 // Begin takes the cursor that a follower from the start is given first, and reads nothing.
@@ -87,6 +101,7 @@ func (r *Reader) AcceptLoss() *request.Loss {
 	if errors.As(r.Ended, &loss) {
 		r.Disconnect()
 		r.cursor, r.Ended = loss.Cursor, nil
+		r.losses++
 	}
 	return loss
 }
@@ -126,9 +141,9 @@ func (r *Reader) noteRepeats(items []byte) {
 		for v := range peerproto.Verdicts(key, batch) {
 			first, had := r.stamps[v]
 			if had && (first.Reign == stamp.Reign || (first.At-stamp.At).Abs() > 100*time.Millisecond) {
-				r.repeats = append(r.repeats, v)
+				r.repeats = append(r.repeats, repeat{v, min(first.At, stamp.At), r.losses > first.losses})
 			}
-			r.stamps[v] = stamp
+			r.stamps[v] = receipt{stamp, r.losses}
 		}
 	}
 }

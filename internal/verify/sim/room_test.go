@@ -14,8 +14,13 @@ import (
 
 // fillDisks gives each machine room for so many seats as a keeper, and has it report the seats that it has filled.
 func (s *stage) fillDisks(capacity func(*Node) uint64) {
+	s.fills++
+	fill := s.fills
 	var measure func()
 	measure = func() {
+		if fill != s.fills {
+			return
+		}
 		for _, n := range s.Nodes {
 			n.Usage = cluster.Usage{Used: 1, Capacity: 100*capacity(n) + 1}
 		}

@@ -22,6 +22,7 @@ const ms = time.Millisecond
 // stage is a founded cluster for a script, with the first roles in shard 0.
 type stage struct {
 	*World
+	fills                 int // calls of fillDisks, of which only the latest is in force
 	t                     *testing.T
 	home, backup, witness *Node
 	others                []*Node // the spares too

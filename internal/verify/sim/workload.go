@@ -31,12 +31,13 @@ type Workload struct {
 	byName    map[string]*key
 	open      int  // events and requests that have no answer yet
 	lostLogs  bool // committed entries were lost, so cursors may be refused
-	restored  bool // a disk was put back from a backup
 	amends    bool // see amendments.go
 	amended   []returnedPut
 	followers []*Reader
 	rules     uint64                       // the newest version whose PUT has returned
 	final     map[instance]verdict.Verdict // every verdict that a check has read
+	// backedUpAt has, by shard, the cluster time of the latest backup from which a member's disk was put back.
+	backedUpAt map[int]time.Duration
 }
 
 // fate is what the faults so far allow to become of a key.
