@@ -24,6 +24,7 @@ type bystanders struct {
 
 // goesFirst reports whether a new batch goes ahead of all shares. Those of modest groups do, up to half of all events.
 // A flood's new senders look modest until their edges are seen, so half of that is left to steady ones.
+// A steady sender in the flood's own group goes first until its habit is spent.
 func (q *queue) goesFirst(b *batch) bool {
 	s, now := b.sender, b.since
 	calm := !q.backedUp(now) && q.backlog(now) == 0
@@ -32,15 +33,19 @@ func (q *queue) goesFirst(b *batch) bool {
 		if now-s.calmUntil >= steadyAfter {
 			s.calmSince = now
 		}
-		s.calmUntil = now
+		s.calmUntil, s.habit = now, min(s.habit+len(b.Events), maxCredit)
 		return false
 	}
 	room := q.round() / 2
 	if !s.steady() {
 		room /= 2
 	}
-	if !modest || q.modest > float64(room) {
+	habitual := s.steady() && !b.backlogged && s.lead == 0 && len(b.Events) <= s.habit
+	if !modest && !habitual || q.modest > float64(room) {
 		return false
+	}
+	if !modest {
+		s.habit -= len(b.Events)
 	}
 	q.modest += float64(len(b.Events))
 	return true

@@ -10,12 +10,12 @@ import (
 )
 
 // A flood's senders have used none of their shares yet, so by shares alone the busier steady sender would go last.
-func TestOnlyAnotherGroupGoesAheadOfAFloodsOnset(t *testing.T) {
+func TestASteadySenderGoesAheadOfAFloodsOnset(t *testing.T) {
 	const batches, each = 60, 8
 	for name, c := range map[string]struct {
 		follows     string
 		least, most int
-	}{"another group": {"friend", batches, batches}, "the flood's group": {"hub", 0, batches / 4}} {
+	}{"another group": {"friend", batches, batches}, "the flood's group": {"hub", batches / 4, batches / 2}} {
 		h := newPacedHost()
 		h.wait(forgetSenderAfter)
 		for range 30 {

@@ -36,6 +36,7 @@ type sender struct {
 	watched      earlyEvent
 	// calmSince and calmUntil span its latest run of batches in calm.
 	calmSince, calmUntil time.Duration
+	habit                int // how many events it has sent in calm, up to maxCredit, less those that have gone first for that
 }
 
 // earlyEvent names the state in which an event was left waiting. It waits as long as no other commit follows.
