@@ -77,3 +77,4 @@ We found no fix for these either.
   Two attempts were later built and taken back. With a note that nobody has taken for empty, the test passed, but seed 6 of `TestRandomProgramsRecordTheirTrueOrder` gave a false violation. A writer that died with its note looks like one whose note has expired.
   With notes kept for twice `--retain-idle`, the test passed too, but only because its token is younger than that. It also broke the stated retention, in `TestStoredNotesLastWhileTheyAreRead`.
 - **A plain server's newer field.** Only a codec sees the bytes that a type drops, and forcing one would override a later interceptor's choice. Doubt that ends at the trailer would narrow it, but a released server's trailer does not repeat its messages' tokens.
+  Forcing the codec behind a later interceptor was then built. The test passed, but a stream whose later interceptor chooses JSON failed with `Internal`, since its message left as protobuf under JSON's content type. It works without the change, which was undone.

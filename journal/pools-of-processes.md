@@ -31,6 +31,17 @@ The parent can't see a result come back.
 A spawned child finds the table among its parent's descriptors, so that needs Linux. The first version used `os.memfd_create`, and four tests failed, since conda-forge's Python lacks it.
 Marks are never cleared, so after some 100,000 keys a tenth of the others are needlessly unsure too.
 
+Four slots for each key, as in a Bloom filter, were built and measured with 20,000 other keys. This is the share of those that look marked.
+
+| keys of the children | one slot | four slots |
+|---|---|---|
+| 100,000 | 9.3% | 0.9% |
+| 300,000 | 25% | 21% |
+| 1,000,000 | 61% | 91% |
+
+That helps a short job and harms a long one, so it was undone. No table of bounded size is exact, since two sets of keys must leave the same bytes.
+Take a key that is in only one of them, and let the parent release it after the child has ended. One run is a true violation, and in the other the child has paid. The parent sees the same in both, so it must be unsure in both.
+
 ## SIGTERM
 
 | option | finding |

@@ -14,4 +14,14 @@
 
 Both change the path of every commit, to spare an alert that is needless but not wrong. The client can't leave the join out, since it does not know that the key has expired.
 
+**An attempt that was built.** The first way needs no stored flag after all, since a revived record with no verdict shows that state. The home published the mark at the first commit with an event that is no join, which it told by the hash of a type that each commit has.
+
+| form | finding in the simulator |
+|---|---|
+| No revival publishes the mark. | The join gave no verdict. But a look-up of an expired key with a drop, and a handover of a tombstone, both lost their marks. |
+| Only a revival in `current` is quiet, and the host names its last event that is no join. | Those two passed, but the key that was only read got its mark again. |
+| A later commit with no event is quiet too. | The join gave no verdict, and 44 tests of expiry passed. Two new cases got no verdict where one is owed: a drop on a key that a join has revived, and an event whose type has the join's hash. |
+
+Both cases get their mark without the change, so it was undone. A real fix needs a bit in the commit, which older hosts do not send, and every reader of the flag `Marked` must learn that the mark may be unpublished. That is possible, and was not built.
+
 **Test.** `TestASilentJoinMarksNoExpiredKey` is expected to fail.

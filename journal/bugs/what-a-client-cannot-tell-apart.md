@@ -39,9 +39,14 @@ Each form trades the hidden race for false violations or for doubt in ordinary u
 No mark in the token can replace `Vary`. The cached request reaches no service, so the caller's next one has the same bytes as that of a caller who began with the `GET` and truly violates the rule. Both could only be `inconclusive`.
 A narrower `Vary` was weighed on paper: `Rove-Stream` for a library, and `Rove-Context` for a caller with no token. Each kind would still share its answers, but every answer to a `GET` would change a standard header, which that test forbids.
 Such a caller must join the two tokens. A cache that ignores `Vary` is the opposite case, and [never giving a token back](responses-that-suited-only-new-callers.md) caused false violations.
+That was run again in Go. `TestACacheThatIgnoresVaryReplaysNoCallersPast` passed, but a caller that keeps only the response's token lost its own payment unmarked, with no cache at all.
+The service gets the same request whether or not such a cache stores its answer. It must give the token back in one run, and must not in the other.
 
 **A Python child that was forked in C and cancels alarms outlives `SIGTERM`.** None of the client's code has run in it. Its parent hears of the signal, but could only answer with `SIGKILL`, to an id that may by then be another process's.
 
 **`emit` waits where uWSGI allows no thread.** Its master may never run Python again, so an event that `emit` leaves behind is lost. [A thread there hung the workers](uwsgi-workers-never-send.md).
 
 **`http.MaxBytesReader` can't close the connection.** It asks the writer for a private method of net/http, which no wrapper can have. Watching the body shows only that a handler stopped reading, and closing every such connection would change far more programs.
+A narrower watch was built. It closed the connection if the body's last read came from a `MaxBytesReader`, as the stack showed, and filled its buffer. `TestMaxBytesReaderClosesTheConnectionUnderTheMiddleware` passed.
+But take a handler that reads two bytes and stops, once with a limit of 1 and once with a limit of 100. In both runs the body saw one read of two bytes, into a buffer of that length and capacity. net/http closes only the first connection, and the watch closed both.
+So no wrapper can be exact. This one also hid the type of each body and looked at the stack in each read, and it was undone. A `MaxBytesHandler` outside the middleware has net/http's own writer.
