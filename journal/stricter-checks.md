@@ -24,7 +24,10 @@ Only that scenario sets a bound. In one run, its latest timeout was seen 3.98 s 
 
 The short tests take 16 minutes of processor time. Nine scripts failed under stream 1. One was a fault of `fillDisks`, whose second call left the first one running, so that disks were full and empty by turns.
 The other eight are in `.ci/stream-failures`, and their causes were not sought. Each may pass, or fail with its own words. It need not fail, since any change to the protocol shifts the draws.
+A later run added `TestRandomFaultsPassNoLateAnswer`, whose seed 17 has a timeout that is 10.09 s late.
 
 ## A large key that loses both holders
 
 A tester's script took the second disk 1.5 s after the first, and the copy now ends before that. `TestALargeKeyIsWholeOrMarkedWhereverItsCopyEnds` counts chunks in the simulator, so no speed of copying can skip its case.
+It is not yet as strict. In each copy that we saw cut short, the state was lost with the pieces, so the test passes with `markIfIncomplete` switched off. A pending timeout of 2 s, and a second for the partial copy to reach the disk, did not change that.
+The case of a state that outlives a piece is left to `TestAMonitorThatLostAPieceIsMarkedUnasked`, which deletes the piece by hand.
