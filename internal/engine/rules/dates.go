@@ -9,6 +9,7 @@ import (
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 
 	"rove.example/rove/internal/model/event"
 )
@@ -45,22 +46,54 @@ func (a *activation) isDate(v ref.Val) bool {
 		if arg != nil && arg.kind == kindJSON {
 			return arg.holdsDate() && a.evaluator.spend(int64(len(arg.text)/bytesPerWork)) && strings.Contains(arg.text, withDateMark(string(text)))
 		}
+		if dates := arg.datesWithin(); dates != nil {
+			return a.evaluator.spend(int64(len(dates))) && slices.Contains(dates, v)
+		}
 		return arg.holdsDate() && arg.text == string(text)
 	})
 }
 
 // holdsDate reports whether anything vague can be made of v, which may be nil.
 func (v *Value) holdsDate() bool {
-	return v != nil && ((v.kind == kindString || v.kind == kindJSON) && v.bits == dateBits || isVague(v.other()))
+	return v != nil && ((v.kind == kindString || v.kind == kindJSON) && v.bits == dateBits || isVague(v.other()) || v.datesWithin() != nil)
 }
 
-// valueOf converts a result, which stays a date if it is one.
+// datesWithin returns the dates and vague values in a list or map that a projection has built. v may be nil.
+func (v *Value) datesWithin() []ref.Val {
+	if v == nil || v.kind != kindOther {
+		return nil
+	}
+	return v.more.dates
+}
+
+// valueOf converts a result, whose dates stay dates.
 func (a *activation) valueOf(result ref.Val) Value {
 	v := valueOf(result)
 	if a.isDate(result) {
 		v.bits = dateBits
 	}
+	if _, hasParts := v.other().(traits.Iterable); hasParts && a.evaluator.dated {
+		v.more.dates = a.appendDates(nil, result)
+	}
 	return v
+}
+
+func (a *activation) appendDates(dates []ref.Val, v ref.Val) []ref.Val {
+	if isVague(v) || a.isDate(v) {
+		return append(dates, v)
+	}
+	parts, ok := v.(traits.Iterable)
+	if !ok {
+		return dates
+	}
+	for items := parts.Iterator(); items.HasNext() == types.True && a.evaluator.spend(1); {
+		item := items.Next()
+		dates = a.appendDates(dates, item)
+		if fields, ok := v.(traits.Mapper); ok {
+			dates = a.appendDates(dates, fields.Get(item))
+		}
+	}
+	return dates
 }
 
 // readTime is the function that the compiler puts in place of timestamp(), with the account as its first argument.

@@ -36,6 +36,7 @@ type Value struct {
 
 // extras holds what has been worked out from a value, each part when it was first needed.
 type extras struct {
+	dates       []ref.Val // see datesWithin
 	boxed       ref.Val
 	fingerprint *fingerprint
 	rounded     *fingerprint
