@@ -72,7 +72,7 @@ func (m *machine) Apply(index uint64, encoded []byte) {
 		m.st.outage = outage{}
 	}
 	if e.Op == replica.Expire || e.Op == replica.ShedBatches {
-		m.st.kept.expiry = index
+		m.st.noteExpiry(e.Key, index)
 	}
 	if h := m.st.home; h != nil && len(e.Verdicts) > 0 {
 		h.publish(e.Batch(index))

@@ -71,7 +71,9 @@ func TestARemovedEntitysRetentionShortensNoRestartsGrace(t *testing.T) {
 	if err := keepsSeat(); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, keepsSeat(cluster.Retention{Entity: "probe", Retain: time.Second}), "lost its seat")
+	if err := keepsSeat(cluster.Retention{Entity: "probe", Retain: time.Second}); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAHomeThatWasPausedCountsNoVerdictTwice(t *testing.T) {
