@@ -131,7 +131,9 @@ func (h *home) settlePrompted() {
 		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec):
 			t.clear(key)
 		case !h.full() && !h.givesWay(key, t.prompts[key]):
-			h.settle(key, &rec, 0)
+			if !h.endLostTrials(key, &rec) {
+				h.settle(key, &rec, 0)
+			}
 		}
 	}
 }
