@@ -89,6 +89,8 @@ type adoption struct {
 	waiterDescents map[*rules.Type]rules.Descent
 	unaware        set // of the new rules
 	missesTriggers set // likewise
+	closedTriggers []closedTrigger
+	skipsClosed    set // the new rules that may owe a closed waiter a verdict, and give none
 }
 
 func (a *adoption) rewrite() {
@@ -126,6 +128,10 @@ func (a *adoption) rewrite() {
 		a.Use(a.pieces.cache)
 	}
 	a.dropSparePieces()
+	for _, t := range a.closedTriggers {
+		a.out.say(CameLate)
+		a.give(t.rule, t.id, verdict.Inconclusive, verdict.NoStart)
+	}
 }
 
 // strand withdraws the rules that do not go on just as they are, and marks the key if it then lacks a live one.
@@ -163,7 +169,8 @@ func (a *adoption) markForNewRules() {
 		}
 	}
 	for _, rule := range a.New.Rules {
-		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.format4 && (a.unaware.has(rule.Index) || a.missesTriggers.has(rule.Index)) {
+		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.skipsClosed.has(rule.Index) ||
+			a.format4 && (a.unaware.has(rule.Index) || a.missesTriggers.has(rule.Index)) {
 			a.markForNew(rule, ": "+CameLate)
 		}
 	}

@@ -2,9 +2,11 @@ package monitor
 
 import (
 	"iter"
+	"strings"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
 )
 
 // present yields the waiters that have not left.
@@ -49,7 +51,9 @@ func (a *adoption) planWaiters() (size, growth int) {
 func (a *adoption) planType(old *rules.Type) rules.Descent {
 	d, unseen := a.DescentOfWaiter(old)
 	for _, rule := range unseen.MissesTriggers {
-		a.missesTriggers.add(rule.Index)
+		if a.missesTriggers.add(rule.Index); a.waiting.closed > 0 {
+			a.skipsClosed.add(rule.Index)
+		}
 	}
 	for _, rule := range unseen.Unaware {
 		if mindsUnseen(rule) {
@@ -75,12 +79,46 @@ func (a *adoption) waiter(i int) []byte {
 	for k, from := range d.Roles {
 		if from != rules.None {
 			guards[k] = c.guards[from]
-			trigger = trigger || guards[k] != rules.False && d.Type.Roles[k].Use == rules.AsTrigger
+		}
+		if role := d.Type.Roles[k]; guards[k] != rules.False && role.Use == rules.AsTrigger {
+			trigger = true
+			a.noteTrigger(role.Rule)
 		}
 	}
 	a.search.visits += int64(recordWork + len(guards))
 	b := append(codec.Uint(nil, d.Type.Index+1), a.setResultsApart(appendResults(nil, guards), trigger)...)
 	return append(a.appendValues(b, values, old, d), rest.Rest()...)
+}
+
+// closedTrigger is an instance that a new rule has in a closed waiter.
+type closedTrigger struct {
+	rule *rules.Rule
+	id   event.ID
+}
+
+// maxClosedTriggers keeps their verdicts well within a commit.
+const maxClosedTriggers = 1000
+
+// noteTrigger is due for each new rule that the current waiter triggers. A closed one gives no verdict later, so it does so now.
+// After an earlier adoption any name may have had its verdict, so then the key's mark stands for it.
+func (a *adoption) noteTrigger(rule *rules.Rule) {
+	switch c := &a.current; {
+	case !c.closed || a.triggeredNamesake(rule):
+	case a.flags&adopted == 0 && a.Old.Rule(rule.Name) == nil && len(a.closedTriggers) < maxClosedTriggers:
+		a.closedTriggers = append(a.closedTriggers, closedTrigger{rule, event.ID{Source: strings.Clone(c.id.Source), Seq: c.id.Seq}})
+	default:
+		a.skipsClosed.add(rule.Index)
+	}
+}
+
+// triggeredNamesake reports whether the current waiter was a trigger of the old rule with a new one's name.
+func (a *adoption) triggeredNamesake(rule *rules.Rule) bool {
+	was := a.Old.Rule(rule.Name)
+	if was == nil || was.When == nil {
+		return false
+	}
+	role := was.When.Role(a.current.typ)
+	return role != nil && a.current.guards[role.Index] != rules.False
 }
 
 // renumberWaiters gives them their new records, and notes which rules have not seen them. A state of format 4 can't
