@@ -57,3 +57,19 @@ func TestATrialsOpenInstanceGetsNoEndedKeyAMark(t *testing.T) {
 		t.Fatalf("a further event gives %v (%v)", marks, err)
 	}
 }
+
+func TestATrialThatHasGoneLiveGetsAnEndedKeyAMark(t *testing.T) {
+	s := threeStoringOfFive(t)
+	s.putRules(fmt.Sprintf(onTrial, "expect: a, within: 1h"))
+	s.ack(s.home, ev("k", "c", "s", 1), ev("k", "end", "s", 2))
+	s.putForExistingKeys("{name: in-order, when: c, expect: a, within: 1h}")
+	s.Run(5 * time.Second)
+	for _, n := range []*Node{s.home, s.backup} {
+		n.PowerOff()
+		n.Disk = Image{}
+	}
+	s.home.Start()
+	s.backup.Start()
+	s.Run(4 * s.Pending)
+	s.wantVerdicts("k * inconclusive state_lost")
+}
