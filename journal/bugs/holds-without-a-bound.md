@@ -24,3 +24,6 @@
 The cost falls on a sender that pauses for over 2 s after an acknowledgement, while it has refused events that are over 6 s old. Their deadlines may fire.
 
 A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. `TestASenderThatIsRefusedAgainProlongsNoOtherKeysWait` is expected to fail. The run with timeouts 42 s late was not repeated, and stays unexplained.
+
+A tester of deadlines traced seed 1687. Three nodes still counted some 19 events from the faults as waiting, and the return of an unrelated answer prolonged their leases by 6 s, although it was committed. Before these fixes, 4 of 1,500 storms were 10.1 to 12.5 s late.
+`TestATimeoutIsPromptThoughAHostsCommitsAndLettersAreDropped` holds the copy whose letters are lost to the promised 10 s, and is expected to fail.

@@ -13,3 +13,11 @@ On three real nodes whose disks refused 20,000 timely answers for 35 s, all were
 **Cost.** A key whose sender keeps retrying does not expire, so it makes no room. Keys past the 131,072 events that a node remembers still lose their holds. So do those of events that are no answers in an overload, which sends no letters for them.
 
 **Tests.** `TestATimelyAnswerCountsAmongManyKeysThatFullDisksRefuse`, `TestAKeyStaysThoughFullDisksRefuseItsEventAmongMany` and `TestKeysThatFullDisksRefuseHoldNoOtherKeysDeadline`.
+
+## What is still open
+
+A tester of deadlines showed the first two on real nodes. Each test here is expected to fail.
+
+- If every stored key has a refused event, nothing expires and the disks stay full. With 14,800 keys and a retention of 30 s, events were still refused after 90 s, where `4e200e32` took them after 18 s (`TestExpiryMakesRoomThoughFullDisksRefuseAnEventOfEveryKey`).
+- The home lists the keys once a round, but stops waiting for the shard as soon as the view calls it full. So disks that filled again made 841 of 1,000 timely answers `overdue` (`TestATimelyAnswerCountsThoughDisksFillAgainBetweenItsTries`).
+- `TestATimelyAnswerCountsThoughFullDisksRefuseMoreThanANodeRemembers` and `TestAKeyStaysThoughFullDisksRefuseMoreThanANodeRemembers` show the limit of 131,072 events.

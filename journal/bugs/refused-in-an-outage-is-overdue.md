@@ -22,3 +22,5 @@ A node that restarts forgets its refusals (`TestADeadlineWaitsForARefusalAtANode
 
 **More cost.** A tester of the fix saw that the hold also begins when one node returns from a cut. With one of three cut off for 6 s, the latest timeout fired 8.1 s late, where it was 2.6 s.
 With one of five flapping, 33% of the answers that were 2.5 s late passed, where 11% did. Kills and floods were no slower.
+
+**Open.** First arrivals are only in memory. A tester of deadlines restarted all three nodes while full disks refused 100 timely answers, and all were `overdue`, as with `4e200e32`. `TestARefusedAnswerCountsThoughAllNodesRestart` is expected to fail.

@@ -63,14 +63,14 @@ func TestATimelyAnswerCountsAmongManyKeysThatFullDisksRefuse(t *testing.T) {
 		}
 		s := raceStage(t)
 		s.ack(s.home, askEvent)
-		s.fillAllDisks()
+		free := s.fillDisksForAWhile()
 		for i := range others {
 			s.insist([]*Node{s.home}, ev(fmt.Sprint(i), "x", "s", 1))
 		}
 		s.Run(500 * ms)
 		acked := s.insist([]*Node{s.home}, answerEvent)
 		s.Run(20 * time.Second)
-		s.fillDisks(func(*Node) uint64 { return 1 << 40 })
+		free()
 		s.await(time.Minute, "the answer is acknowledged", acked)
 		return s.noneOverdue(t)
 	})
@@ -131,11 +131,11 @@ func TestKeysThatFullDisksRefuseHoldNoOtherKeysDeadline(t *testing.T) {
 	s.post(s.home, 1, asks)
 	s.Run(200 * ms)
 	s.ack(s.home, askEvent)
-	s.fillAllDisks()
+	free := s.fillDisksForAWhile()
 	acked := s.insist(s.spares, answers...)
 	s.await(20*time.Second, "the other key's deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 	s.Run(5 * time.Second)
-	s.fillDisks(func(*Node) uint64 { return 1 << 40 })
+	free()
 	s.await(time.Minute, "the answers are acknowledged", acked)
 	s.Run(time.Second)
 	if err := differs(s.countOf("answered", verdict.Satisfied), len(answers)); err != nil {
