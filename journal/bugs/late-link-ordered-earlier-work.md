@@ -6,7 +6,10 @@
 
 **Cause.** A link ordered the start unless both spans shared a clock, and no server or consumer ever did, even with the same `service.instance.id`.
 
-**Fix.** A link to a span with a later start orders the end. If both name one instance, that is all. Otherwise the start is open, which marks a key only if it has an event on both sides. A `process` span starts with its links, as in `rove connect`, which did not have the bug.
+**Fix.** A link to a span with a later start orders the end. If both name one instance, only marks and children that may be later than that start are open. Otherwise the start is open, which marks a key only if it has an event on both sides. A `process` span starts with its links, as in `rove connect`, which did not have the bug.
+
+**A first version** left nothing open within one process. A tester of the fix showed a server that waited for a payment, linked to it and then shipped, and was falsely `violated`.
+Internal spans had always had that. A link has no time, so such work is now `inconclusive`, as is a long poll between two services. `TestWorkAfterALinkedSpansStartIsOpen` failed for all three kinds of span.
 
 **Other ways.** Doubting every link between processes is sound. But it makes each ordinary consumer's link `inconclusive` unless it names its operation, so it was only weighed.
 

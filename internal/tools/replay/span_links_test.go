@@ -89,3 +89,16 @@ func TestALateLinkShowsUnderAnyClocks(t *testing.T) {
 	}
 	known.Bug(t, broken, "follows the payment")
 }
+
+// The link may have been added before the shipping, or after it.
+func TestWorkAfterALinkedSpansStartIsOpen(t *testing.T) {
+	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
+	for _, kind := range []string{`"kind":1`, `"kind":2`, `"kind":5`} {
+		log := otlpOf([]string{"service.name", "depot", "service.instance.id", "1"}, otlpSpanOf("T", "job", "", 10, 90, kind, linkTo("U", "paid")),
+			otlpSpanOf("U", "paid", "", 20, 30, order), otlpSpanOf("T", "shipped", "job", 60, 70, order))
+		events, _, err := readEvents(Traces{Case: "order"}, log, "")
+		if ready, marked := judged(events, "o"); err != nil || !marked {
+			t.Errorf("%s is not marked, with %v (%v)", kind, ready, err)
+		}
+	}
+}

@@ -214,10 +214,25 @@ func (n *spanNode) followLater(linked *spanNode) {
 	}
 	switch {
 	case n.sharesClock(linked) && linked.sharesClock(n), len(n.instance) > 0 && len(linked.instance) > 0 && n.inProcessOf(linked.span):
+		n.openAfter(linked.first)
 	case n.linkedAtStart():
 		n.first.follow(linked.first)
 	default:
 		n.first.mayFollow = append(n.first.mayFollow, linked.first)
+	}
+}
+
+// openAfter is for a linked start on the span's own clock. The link may have come before any mark or child that is not surely earlier.
+func (n *spanNode) openAfter(start *point) {
+	for _, mark := range n.marked {
+		if start.mayPrecede(mark) {
+			mark.mayFollow = append(mark.mayFollow, start)
+		}
+	}
+	for _, child := range n.children {
+		if !n.sharesClock(child) || start.mayPrecede(child.first) {
+			child.first.mayFollow = append(child.first.mayFollow, start)
+		}
 	}
 }
 
