@@ -10,4 +10,4 @@
 
 **Tests.** `TestManyKeysThatFullDisksRefuseHoldNoDeadlineForGood` and `TestAQuestionEndsOnFullDisks`.
 
-That cost was [later removed](many-refused-keys-lose-their-holds.md).
+An attempt to remove that cost was [built and undone](many-refused-keys-lose-their-holds.md).

@@ -19,11 +19,12 @@
 **A copy whose letters are lost** now stops holding 25 s after its sender's last try. That is a bound, but it is not the 10 s that follow a failure which has ended. The host can't learn whether a retry was judged late, and `TestThousandsOfTimelyAnswersCountAfterTheirLateRetries` needs the hold for 20 s. Past 25 s such an answer is `overdue`.
 `TestAHostWhoseCommitsAndLettersAreDroppedHoldsNoDeadlineForLong` had no verdict after a minute, and now wants one in 27 s.
 
-**A return** prolonged later leases by 5 to 6 s, whether the event was committed or refused again. Only a refusal gives a sender reason to pause, so a commit now prolongs them by 2 s.
-`TestASenderThatComesBackProlongsNoOtherKeysWait` shows it. `TestRandomFaultsPassNoLateAnswer` has lost its excuse of 12 s. One of its 2,000 storms is still 10.2 s late, in seed 1687, which is not among the default seeds. We blamed a first figure of 2 to 3 s, but it is as late with 2 s, and its cause is not known.
-The cost falls on a sender that pauses for over 2 s after an acknowledgement, while it has refused events that are over 6 s old. Their deadlines may fire.
+**A return** prolongs later leases by 5 to 6 s, whether the event is committed or refused again. An attempt to shorten that was built and undone. We guessed that only a refusal gives a sender reason to pause, and let a commit prolong them by 2 s.
+One of 2,000 storms of `TestRandomFaultsPassNoLateAnswer` was still 10.2 s late, in seed 1687. We blamed a first figure of 2 to 3 s, but it was as late with 2 s.
+A tester of deadlines then had a sender work off six refused bodies on real nodes, one every 3 s. In two runs, 100 and 20 of its 120 timely answers were `overdue`, and none were with `4e200e32`. A false alarm is worse than a late timeout, so a commit prolongs leases by 5 to 6 s again.
+`TestATimelyAnswerCountsThoughItsSenderPausesAfterEachAcknowledgement` failed under the attempt. The storms again allow 12 s after a return.
 
-A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. `TestASenderThatIsRefusedAgainProlongsNoOtherKeysWait` is expected to fail. The run with timeouts 42 s late was not repeated, and stays unexplained.
+A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. `TestASenderThatComesBackProlongsNoOtherKeysWait` is expected to fail. The run with timeouts 42 s late was not repeated, and stays unexplained.
 
 A tester of deadlines traced seed 1687. Three nodes still counted some 19 events from the faults as waiting, and the return of an unrelated answer prolonged their leases by 6 s, although it was committed. Before these fixes, 4 of 1,500 storms were 10.1 to 12.5 s late.
 `TestATimeoutIsPromptThoughAHostsCommitsAndLettersAreDropped` holds the copy whose letters are lost to the promised 10 s, and is expected to fail.

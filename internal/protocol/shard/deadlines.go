@@ -39,7 +39,6 @@ type firing struct {
 // fired is a home's part in that.
 type fired struct {
 	queued bool
-	held   int // timers that were due and waited for their keys' events. The front reads past them
 	// So many timers have fired in the log up to an index that is not applied yet.
 	count   int
 	through uint64
@@ -77,8 +76,7 @@ func (h *home) watermark() time.Duration {
 // watchDeadlines is due in each tick.
 func (h *home) watchDeadlines() {
 	s := h.set
-	h.fired.held = min(h.fired.held, len(h.replica.Front().Timers))
-	h.replica.AdvanceFront(h.env.Now, min(max(s.env.Share(frontRows)/len(s.homes), leastFrontRows), mostFrontRows)+2*h.fired.held)
+	h.replica.AdvanceFront(h.env.Now, min(max(s.env.Share(frontRows)/len(s.homes), leastFrontRows), mostFrontRows))
 	if f := h.replica.Front(); !h.fired.queued && len(f.Timers) > 0 && f.Earliest() <= h.dueThrough() {
 		h.fired.queued, s.firing.queue = true, append(s.firing.queue, h)
 	}
@@ -135,13 +133,10 @@ func (h *home) firesWaiting() int {
 // fireSome fires the deadlines whose monitors are in memory, and fetches the next. It reports whether more are due.
 func (h *home) fireSome(left *slice) (more bool) {
 	now, through, timers := h.env.Now, h.dueThrough(), h.replica.Front().Timers
-	h.fired.held = 0
 	for i := 0; i < len(timers) && timers[i].At() <= through; i++ {
 		t := &timers[i]
 		switch {
-		case now < t.RestUntil:
-		case t.At() > h.env.Watermarks.OfKey(t.Key()):
-			h.fired.held++
+		case now < t.RestUntil || t.At() > h.env.Watermarks.OfKey(t.Key()):
 		case left.over() || h.full():
 			return true
 		case h.replica.Fetch(t.Key()) != 0 || left.fires <= 0:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"math/bits"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,7 +76,7 @@ type arrivals struct {
 	overflow map[shardSecond]time.Duration
 	senders  map[time.Duration]time.Duration // stands for events that no node has read
 	unnamed  map[time.Duration]time.Duration // and this for those that are here, but not with a host
-	// returns has, by the time until which their return counts, when events that came back were last seen before.
+	// returns has, by the second in which events came back, when they were last seen before.
 	returns map[time.Duration]time.Duration
 	// returning is the least of those at all nodes.
 	returning  time.Duration
@@ -111,7 +110,7 @@ func (s *arrivals) note(digest uint64, a arrival, now time.Duration) (_ arrival,
 		if a.last-known.last < quickRound {
 			a.last = known.last
 		} else {
-			s.cameBack(known, min(a.last, now).Truncate(time.Second)+limits.RefusedLease)
+			s.cameBack(known, min(a.last, now))
 		}
 		if a = known.merge(a); a.misjudged() && (a.committed || a.first < known.first-quickRound) {
 			a.committed, s.appeals = false, append(s.appeals, digest)
@@ -205,17 +204,16 @@ func earliestInGrace(holds map[time.Duration]time.Duration, now time.Duration) t
 	return earliest
 }
 
-// cameBack has the events that were last seen after this one wait until a time.
-func (s *arrivals) cameBack(a arrival, until time.Duration) {
+func (s *arrivals) cameBack(a arrival, at time.Duration) {
 	if !a.committed {
-		lower(&s.returns, until, max(a.last, a.heard)) // a try that was stale when it was read shows no slow sender
+		lower(&s.returns, at.Truncate(time.Second), max(a.last, a.heard)) // a try that was stale when it was read shows no slow sender
 	}
 }
 
 // speak forgets what has lapsed, and adds the rest to this node's word.
 func (s *arrivals) speak(w *Word, now time.Duration) {
 	s.shardCount = w.shardCount
-	maps.DeleteFunc(s.returns, func(until, _ time.Duration) bool { return now > until })
+	maps.DeleteFunc(s.returns, func(second, _ time.Duration) bool { return now-second > limits.RefusedLease })
 	for _, last := range s.returns {
 		w.returning = min(w.returning, last)
 	}
@@ -271,26 +269,6 @@ func (s *arrivals) holder(w *Word) (hold func(arrival), flush func()) {
 			} else if x.any {
 				lower(&w.keys, x.key, x.since)
 			}
-		}
-	}
-}
-
-// nameShutOut lists, for each key of a shard that lacks room, when its oldest waiting event arrived.
-// Such a shard can't wait as a whole, and a word names too few keys. Its home has them all from letters.
-func (n *Node) nameShutOut(view *cluster.View) {
-	if n.shutOut = nil; len(n.events) == 0 {
-		return
-	}
-	full := make([]bool, len(view.Shards))
-	for i := range full {
-		full[i] = view.LacksRoom(&view.Shards[i])
-	}
-	if !slices.Contains(full, true) {
-		return
-	}
-	for _, a := range n.events {
-		if !a.committed && full[a.key%uint64(len(full))] {
-			lower(&n.shutOut, a.key, a.first)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package watermark
 import (
 	"time"
 
-	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 )
@@ -60,7 +59,7 @@ func (n *Node) settle(digest, key uint64, by judgement, at time.Duration) {
 	}
 	isNews := a.judged.stamp == 0 || by.stamp < a.judged.stamp || by.from == 0
 	if a.judged = by; !a.misjudged() {
-		n.cameBack(a, at.Truncate(quickRound)+limits.DeadlineGrace) // its sender has no reason to pause, as it has after a refusal
+		n.cameBack(a, at)
 		a.last, a.committed = at, true
 		if a.toldBy != by.from {
 			n.letters.tell(a.toldBy, digest, true)

@@ -129,7 +129,6 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 		r.noteCrowded(m.Now)
 	}
 	n.speak(g.word, m.Now)
-	n.nameShutOut(m.View)
 	if r.belated != nil {
 		g.word.merge(r.belated)
 		r.belated = nil

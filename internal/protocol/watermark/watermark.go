@@ -9,14 +9,14 @@
 //   - Its key, if it is in a hop, a fetch or a search, or is kept, until it is committed.
 //   - Its key, if it was refused, for as long as arrivals counts it as waiting.
 //   - All keys, while it is in the host's queue or waits for its entity's rules.
-//   - All keys, if it is with the senders of a node that has started again or heard no peer, for limits.DeadlineGrace, or limits.RefusedLease after an overload.
+//   - All keys, if it is with the senders of a node that has started again or heard no peer, for limits.DeadlineGrace.
 //   - All keys, if it came during a pause, for readingTicks.
 //   - All keys, if a silent node may have it, for limits.RefusedLease, unless that has left or announced a restart.
 //
 // The last three name no event, and a sick node can renew them without end. So they hold no deadline for over limits.RefusedLease of rounds.
 //
 // Expiry waits too, as do the memory of expired keys and of drops, and the marking of new keys after a restore.
-// On a full disk it waits only for the keys that a watermark or a letter names, since the events need it to make room.
+// On a full disk it waits only for the keys that a watermark names, since the events need it to make room.
 package watermark
 
 import (
@@ -61,7 +61,6 @@ type Node struct {
 	quickRetries quickRetries
 	rounds       rounds
 	standing     standing
-	shutOut      map[uint64]time.Duration // see nameShutOut
 }
 
 // OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.
@@ -70,19 +69,18 @@ func (n *Node) OfShard(shard int) time.Duration {
 	return min(s.through, max(s.unread, s.leaseStart()), s.ofShard(shard)) - clockDrift
 }
 
-// OfFullShard is OfShard for a shard that lacks room. Its events wait for expiry, which waits for deadlines. So they
-// hold other keys than their own for only fullPatience.
+// OfFullShard is OfShard for a shard that lacks room. Its events wait for expiry, which waits for deadlines. So those that
+// are too many to be named by their keys hold it for only fullPatience.
 func (n *Node) OfFullShard(shard int) time.Duration {
 	return max(n.OfShard(shard), n.standing.leaseStart()+limits.RefusedLease-fullPatience)
 }
 
 // OfKey is the time up to which a key's waiting events let its deadlines fire.
 func (n *Node) OfKey(key string) time.Duration {
-	if len(n.standing.keys)+len(n.shutOut) == 0 {
+	if len(n.standing.keys) == 0 {
 		return never
 	}
-	digest := keyDigest(key)
-	return min(n.standing.ofKey(digest), lookUp(n.shutOut, digest)) - clockDrift
+	return n.standing.ofKey(keyDigest(key)) - clockDrift
 }
 
 // HeldSince is when the oldest event arrived that is known to wait for a key or its shard, or a time that never comes.

@@ -100,103 +100,10 @@ func TestAnArrivalCountsThoughTheHostOfItsRetryCrashesInAnOverload(t *testing.T)
 	})
 }
 
-func (s *stage) fillDisksForAWhile() (free func()) {
-	s.t.Helper()
-	var capacity uint64
-	s.fillDisks(func(*Node) uint64 { return capacity })
-	s.await(time.Second, "the shard is full", func() bool { return s.shardsLackingRoom() == 1 })
-	return func() { capacity = 100 }
-}
-
-// crowdOut has the home refuse as many events as a node remembers, again and again for a time.
-func (s *stage) crowdOut(length time.Duration) {
-	events := make([]event.Event, 1<<17)
-	for i := range events {
-		events[i] = ev("other", "x", "s", uint64(i+1))
-	}
-	for at := time.Duration(0); at < length; at += 5 * time.Second {
-		s.After(at, func() { s.home.Do(func(c *core.Core) { c.NoteWaiting(events, 0) }) })
-	}
-	s.Run(100 * ms)
-}
-
-func TestATimelyAnswerCountsThoughFullDisksRefuseMoreThanANodeRemembers(t *testing.T) {
-	knownOnlyWith(t, "in time is overdue", func(t *testing.T, more bool) error {
-		const full = 20 * time.Second
-		s := raceStage(t)
-		s.ack(s.home, askEvent)
-		free := s.fillDisksForAWhile()
-		if more {
-			s.crowdOut(full)
-		}
-		acked := s.insist([]*Node{s.home}, answerEvent)
-		s.Run(full)
-		free()
-		s.await(time.Minute, "the answer is acknowledged", acked)
-		return s.noneOverdue(t)
-	})
-}
-
-const shortRetention = 10 * time.Second
-
-// expiringStage has a key that expires after shortRetention.
-func expiringStage(t *testing.T) *stage {
-	t.Helper()
-	t.Parallel()
-	timeouts := Timeouts
-	timeouts.Pending, timeouts.Retain, timeouts.RetainIdle = 3*time.Second, shortRetention, shortRetention
-	s := stageOn(t, New(Options{Seed: 1, Nodes: 5, Shards: 1, Timeouts: timeouts}))
-	s.Run(expiryDelay)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	return s
-}
-
-// refusePastRetention has full disks refuse the next event of that key, among those of more keys than a watermark names.
-func (s *stage) refusePastRetention() error {
-	s.t.Helper()
-	free := s.fillDisksForAWhile()
-	for i := range 300 {
-		s.insist([]*Node{s.home}, ev(fmt.Sprint(i), "x", "s", 1))
-	}
-	acked := s.insist([]*Node{s.home}, ev("k", "b", "s", 2))
-	s.Run(3 * shortRetention / 2)
-	free()
-	return s.inconclusiveFor(verdict.Expired, acked)
-}
-
-func TestAKeyStaysThoughFullDisksRefuseMoreThanANodeRemembers(t *testing.T) {
-	knownOnlyWith(t, "got expired", func(t *testing.T, more bool) error {
-		s := expiringStage(t)
-		if more {
-			s.crowdOut(shortRetention)
-		}
-		return s.refusePastRetention()
-	})
-}
-
-func TestExpiryMakesRoomThoughFullDisksRefuseAnEventOfEveryKey(t *testing.T) {
-	knownOnlyWith(t, "no monitor has expired", func(t *testing.T, refused bool) error {
-		const keys = 300
-		s := expiringStage(t)
-		s.ackMany(keys, func(i int) event.Event { return ev(fmt.Sprint(i), "a", "s", 1) })
-		s.fillAllDisks()
-		for i := 0; refused && i < keys; i++ {
-			s.insist([]*Node{s.home}, ev(fmt.Sprint(i), "b", "s", 2))
-		}
-		s.Run(6 * shortRetention)
-		for i := range keys {
-			if _, err := s.lookup(s.backup, fmt.Sprint(i)); err != nil {
-				return nil
-			}
-		}
-		return errors.New("no monitor has expired, so the disks stay full")
-	})
-}
-
 func TestATimelyAnswerCountsThoughDisksFillAgainBetweenItsTries(t *testing.T) {
-	knownOnlyWith(t, "in time is overdue", func(t *testing.T, again bool) error {
+	knownOnlyWith(t, "in time is overdue", func(t *testing.T, many bool) error {
 		s, events := raceStage(t), []event.Event{answerEvent}
-		for i := range 300 {
+		for i := 0; many && i < 300; i++ {
 			events = append(events, ev(fmt.Sprint(i), "x", "s", 1))
 		}
 		s.ack(s.home, askEvent)
@@ -204,9 +111,8 @@ func TestATimelyAnswerCountsThoughDisksFillAgainBetweenItsTries(t *testing.T) {
 		s.fillDisks(func(*Node) uint64 { return capacity })
 		for range 8 {
 			s.home.Do(func(c *core.Core) { c.NoteWaiting(events, 0) })
-			if s.Run(2030 * ms); again {
-				capacity = 100
-			}
+			s.Run(2030 * ms)
+			capacity = 100
 			s.Run(2 * time.Second)
 			capacity = 0
 			s.await(time.Second, "the shard is full", func() bool { return s.shardsLackingRoom() == 1 })
@@ -231,5 +137,29 @@ func TestARefusedAnswerCountsThoughAllNodesRestart(t *testing.T) {
 		s.await(time.Minute, "the cluster is healthy", s.Healthy)
 		s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{s.home}, answerEvent))
 		return s.noneOverdue(t)
+	})
+}
+
+// refuseOnFullDisks offers e to full disks for a minute, perhaps among the events of 300 other keys.
+func (s *stage) refuseOnFullDisks(e event.Event, amongMany bool) (acked func() bool) {
+	var capacity uint64
+	s.fillDisks(func(*Node) uint64 { return capacity })
+	s.await(time.Second, "the shard is full", func() bool { return s.shardsLackingRoom() == 1 })
+	for i := 0; amongMany && i < 300; i++ {
+		s.insist([]*Node{s.home}, ev(fmt.Sprint(i), "x", "s", 1))
+	}
+	acked = s.insist([]*Node{s.home}, e)
+	s.Run(time.Minute)
+	capacity = 100
+	return acked
+}
+
+func TestAKeyStaysThoughFullDisksRefuseItsEventAmongMany(t *testing.T) {
+	knownOnlyWith(t, "got expired", func(t *testing.T, amongMany bool) error {
+		timeouts := Timeouts
+		timeouts.Pending, timeouts.Retain, timeouts.RetainIdle = 3*time.Second, 40*time.Second, 40*time.Second
+		s := stageOn(t, New(Options{Seed: 1, Nodes: 3, Shards: 1, Timeouts: timeouts}))
+		s.ack(s.home, ev("k", "a", "s", 1))
+		return s.inconclusiveFor(verdict.Expired, s.refuseOnFullDisks(ev("k", "b", "s", 2), amongMany))
 	})
 }
