@@ -37,10 +37,10 @@ func finalizeAfterABackup(t *testing.T) (u *upgrade, putBack func(...*local.Node
 func TestAFinalizedNodeWithNoLeaderEndsLostMachines(t *testing.T) {
 	u, putBack := finalizeAfterABackup(t)
 	u.restartWith(u.next, u.Nodes[0])
-	u.wantDismissed(putBack, u.Nodes[1:])
+	u.wantDismissed(putBack, u.Nodes[0], u.Nodes[1:])
 }
 
-func (u *upgrade) wantDismissed(putBack func(...*local.Node), lost []*local.Node) {
+func (u *upgrade) wantDismissed(putBack func(...*local.Node), survivor *local.Node, lost []*local.Node) {
 	putBack(lost...)
 	for _, n := range lost {
 		u.must(n.Start())
@@ -49,6 +49,9 @@ func (u *upgrade) wantDismissed(putBack func(...*local.Node), lost []*local.Node
 		u.eventually(n.Name+" ends", func() bool { return !n.Running() })
 		u.contains(n.LogTail(), "upgrade it")
 		n.Kill() // so that its end does not count as a crash
+	}
+	if !survivor.Running() {
+		u.Errorf("the finalized node has ended: %s", survivor.LogTail())
 	}
 }
 
@@ -83,7 +86,7 @@ func TestAFinalizedNodeEndsLostMachinesThatItCalls(t *testing.T) {
 	newcomer, err := u.Add(u.Context())
 	u.must(err)
 	u.restartWith(u.next, newcomer)
-	u.wantDismissed(putBack, lost)
+	u.wantDismissed(putBack, newcomer, lost)
 }
 
 func TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor(t *testing.T) {
