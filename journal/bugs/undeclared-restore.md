@@ -17,7 +17,7 @@ A loss that a reset or a declaration has covered marks nothing again. The node r
 - A secret in the view is not enough either. A backup that is tried out has the same one, and its cursor would mark the live cluster. So the signature depends on a new secret and on the cluster key.
 - Signing every cursor that goes out would sign an invented place after one read. An unsigned cursor stays so until every shard has confirmed its place.
 
-**Cost.** A cursor is 11 characters longer. A node whose view is behind a shard's answer gives 503 for a moment, in place of 410.
+**Cost.** A cursor is about 17 characters longer. A node whose view is behind a shard's answer gives 503 for a moment, in place of 410.
 
 **Tests.** `TestACursorThatShowsAnUndeclaredRestoreGetsItsKeysMarked` failed before. The others in its file show what marks nothing.
 

@@ -16,8 +16,8 @@ import (
 
 const (
 	// A cursor of format 1 names no history. It was given in history 0, since the upgrade restarts every node.
-	// One of format 2 names no ballots, and one of format 3 no reigns or spots. Format 5 is format 4 with a signature.
-	cursorFormat1, cursorFormat2, cursorFormat3, cursorFormat4, cursorFormat5 = 1, 2, 3, 4, 5
+	// One of format 2 names no ballots, and one of format 3 no reigns or spots.
+	cursorFormat1, cursorFormat2, cursorFormat3, cursorFormat4 = 1, 2, 3, 4
 	// ancestors is how many of the newest histories a cursor names, so that a restored cluster finds one that it shares.
 	ancestors = 8
 )
@@ -71,11 +71,10 @@ func (c *Cursor) String() string {
 			body, last = codec.Uint(codec.Uint(body, shard-last), p.History), shard
 		}
 	}
-	format := byte(cursorFormat4)
 	if c.key != nil {
-		format, body = cursorFormat5, append(signature(c.key, body), body...)
+		body = append(body, signature(c.key, body, c.Places[last].History)...)
 	}
-	head := codec.Fixed32([]byte{format}, crc32.ChecksumIEEE(body))
+	head := codec.Fixed32([]byte{cursorFormat4}, crc32.ChecksumIEEE(body))
 	return base64.RawURLEncoding.EncodeToString(append(head, body...))
 }
 
@@ -108,17 +107,8 @@ func decodeCursor(text string, view *cluster.View, keys [][]byte) (Cursor, linea
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	r := codec.NewReader(b)
 	format, sum := r.Byte(), r.Fixed32()
-	if err != nil || sum != crc32.ChecksumIEEE(r.Rest()) {
-		return c, l, request.ErrBadCursor
-	}
-	if format == cursorFormat5 {
-		signed := r.Take(signatureBytes)
-		if i := slices.IndexFunc(keys, func(key []byte) bool { return hmac.Equal(signed, signature(key, r.Rest())) }); i >= 0 {
-			c.key = keys[i]
-		}
-		format = cursorFormat4
-	}
-	if r.Fixed64() != view.Cluster {
+	body := r.Rest()
+	if err != nil || sum != crc32.ChecksumIEEE(body) || r.Fixed64() != view.Cluster {
 		return c, l, request.ErrBadCursor
 	}
 	c.Since = peerproto.ReadTime(&r)
@@ -139,7 +129,12 @@ func decodeCursor(text string, view *cluster.View, keys [][]byte) (Cursor, linea
 			readEnds(&r, c.Places)
 			c.Lost = readSpots(&r, len(c.Places))
 		}
-		readPlaces(&r, c.Places)
+		tail, history := readPlaces(&r, c.Places)
+		for _, key := range keys {
+			if hmac.Equal(tail, signature(key, body[:len(body)-len(tail)], history)) {
+				c.key = key
+			}
+		}
 	default:
 		r.Fail()
 	}
@@ -149,21 +144,26 @@ func decodeCursor(text string, view *cluster.View, keys [][]byte) (Cursor, linea
 	return c, l, nil
 }
 
-func readPlaces(r *codec.Reader, places []Place) {
+// readPlaces returns the last two exceptions from the usual history, which may be a signature, and the history that the last one names.
+func readPlaces(r *codec.Reader, places []Place) (tail []byte, history uint64) {
 	usual := Place{History: r.Uint(), After: r.Uint()}
 	for i := range places {
 		difference, n := binary.Varint(r.Rest())
 		if n <= 0 {
 			r.Fail()
-			return
+			return nil, 0
 		}
 		r.Take(n)
 		places[i].History, places[i].After = usual.History, usual.After+uint64(difference)
 	}
+	var last []byte
 	for shard := 0; r.Len() > 0; {
+		tail, last = last, r.Rest()
 		shard += r.Below(len(places) - shard)
-		places[shard].History = r.Uint()
+		history = r.Uint()
+		places[shard].History = history
 	}
+	return tail, history
 }
 
 // parting is where a cursor's histories part from the view's.

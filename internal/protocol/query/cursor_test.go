@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/base64"
 	"reflect"
 	"slices"
 	"testing"
@@ -72,5 +73,28 @@ func TestACursorKeepsItsSpotsInFewBytes(t *testing.T) {
 	}
 	if each := float64(len(text)-plain) / 1000; each > 7 {
 		t.Errorf("a spot takes %.1f characters", each)
+	}
+}
+
+// A restore can take a finalized cluster back to a release that knows no later format.
+func TestASignedCursorIsOfFormatFour(t *testing.T) {
+	key := []byte("key")
+	view := &cluster.View{Cluster: 7, Shards: make([]cluster.Shard, 3)}
+	view.Histories = []cluster.History{{ID: 1}}
+	for bits := range uint64(8) {
+		c := startCursor(view, 0)
+		for i := range c.Places {
+			c.Places[i] = Place{History: bits >> i & 1, After: 9}
+		}
+		c.key = key
+		if b, _ := base64.RawURLEncoding.DecodeString(c.String()); b[0] != cursorFormat4 {
+			t.Fatalf("the format is %d", b[0])
+		}
+		for _, known := range [][]byte{key, []byte("another")} {
+			got, _, err := parseCursor(c.String(), view, known)
+			if err != nil || !slices.Equal(got.Places, c.Places) || (got.key != nil) != slices.Equal(known, key) {
+				t.Errorf("with the key %q, %+v comes back as %+v (%v)", known, c, got, err)
+			}
+		}
 	}
 }

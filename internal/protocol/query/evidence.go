@@ -3,8 +3,10 @@ package query
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
+	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -12,18 +14,21 @@ import (
 // The disks of a restore look like those of a power cut, but a cursor from after the backup tells the two apart.
 // It is believed only if this cluster has signed it, so no reader can get keys marked with a cursor of its own making.
 
-const signatureBytes = 8
-
 func mac(key, text []byte) []byte {
 	sum := hmac.New(sha256.New, key)
 	sum.Write(text)
 	return sum.Sum(nil)
 }
 
-func signature(key, body []byte) []byte { return mac(key, body)[:signatureBytes] }
+// signature ends a cursor, in the form of two more exceptions for the shard that it has named last, whose place is in this history.
+// The first has the code in place of a history, and the second undoes it. So a release that signs nothing reads the same places.
+func signature(key, body []byte, history uint64) []byte {
+	code := binary.LittleEndian.Uint64(mac(key, codec.Fixed64(slices.Clip(body), history)))
+	return codec.Uint(append(codec.Uint([]byte{0}, code), 0), history)
+}
 
 // signingKeys has one key for each cluster key, since a backup that is being tried out differs from its original only in those.
-// There is none while an earlier release may have to read the cursor.
+// There is none before format 5, which brings the secret.
 func (c *Calls) signingKeys() (keys [][]byte) {
 	if c.env.View.Format < cluster.FifthFormat {
 		return nil
