@@ -15,19 +15,22 @@ A tester of the clients broke that in two ways:
 The first is a silent pass even with a block around the loop, which the old bug is not. On paper, watching only the owner mends just the second.
 A sound fix must give the consumer and the cleanup different flows from one context, so each use of the flow would have to look at the stack.
 
-**Fix.** The callback only marks the block in its context, and only if the generator was suspended. Each use of a marked flow then asks whose code is running.
+**The second fix, also built and undone.** The callback only marked the block in its context, and only if the generator was suspended. Each use of a marked flow then asked whose code was running.
 
 | code | its flow |
 |---|---|
 | The generator's own, with its frame on the stack | The block's. |
 | The task that let go of the generator that holds the block | The one outside the block. |
-| Any other, which may serve the consumer or the cleanup | None, and so unsure. With a flow outside the block it keeps the block's, as before, since the outer one follows that anyway. |
+| Any other, which may serve the consumer or the cleanup | None, or the block's if there was a flow outside it. |
 
-**Cost.** With no flow outside the block, a task that the cleanup starts is now unsure. So is a loop that goes on with a generator after it has abandoned another that read it.
+It passed a random test of 2,000 steps. A tester of the clients and connectors then broke it in two ways, with no fault:
 
-**Still open.** In the last row, a later block under the same outer flow still follows the abandoned one. The callback of a reader can't tell whether the generator that it read has another holder.
-The nested case of `test_a_block_does_not_follow_that_of_an_abandoned_generator` is expected to fail. A generator that a variable still holds is not abandoned: the code after the `break` looks like the loop's body.
+- Python 3.11 ended by `SIGSEGV` in 8 of 10 runs in which the cyclic collector freed such generators. The collector can run within a `ContextVar.set`, and the callback called another. That cause is inferred from CPython's code.
+- The guess that work with no flow is merely unsure was wrong. Once it opens `with client.flow()`, it is sure and has no past. So 30 of 30 keys had a false violation and a false pass: in a cleanup under `asyncio.shield`, and in a loop that went on with a generator after leaving a wrapper of it, even with `aclosing`.
 
-**Tests.** `test_an_abandoned_generator_leaves_its_task_no_flow`, and the random `test_no_later_work_is_in_the_flow_of_an_abandoned_generator`.
+Both are worse than the old bug.
 
-The cases that the first fix broke are `test_an_abandoned_generator_cleans_up_in_its_own_flow`, `test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.
+**Still open.** `test_an_abandoned_generator_leaves_its_task_no_flow` is expected to fail.
+
+**Tests that a fix must keep.** `test_an_abandoned_generator_cleans_up_in_its_own_flow`, `test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.
+The second fix fails `test_collecting_a_generator_sets_no_context_variable`, `test_a_task_that_an_abandoned_generator_starts_has_its_past` and `test_a_loop_keeps_its_generators_past_after_it_leaves_a_wrapper`.

@@ -2,18 +2,17 @@
 
 import asyncio
 import contextlib
+import contextvars
 import datetime
 import decimal
-import random
+import gc
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 import pytest
 
 import rove
 from rove._attrs import to_json
-from rove._flow import ABANDONED, current_flow
 from support import events, known_bug, outcome
 
 
@@ -202,6 +201,7 @@ def test_no_level_of_deep_flows_misses_an_event_unawares(bank, key):
     descend(0)
 
 
+@known_bug("'satisfied' == ")
 @pytest.mark.parametrize("nested", [False, True])
 def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested):
     async def pages():
@@ -222,64 +222,6 @@ def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested
         token = bank.export()
     asyncio.run(consume())
     assert outcome(key) == "inconclusive"
-
-
-def test_no_later_work_is_in_the_flow_of_an_abandoned_generator(depot):
-    abandoned, seen, cleanups = set(), set(), []
-
-    async def pages():
-        with depot.flow(""):
-            abandoned.add(flow := current_flow())
-            try:
-                yield
-            finally:
-                cleanups.append(current_flow() is flow)
-
-    async def lines():
-        async for page in pages():
-            yield page
-
-    async def look():
-        seen.add(current_flow())
-
-    async def abandon(generator):
-        outside = current_flow()
-        async for _ in generator():
-            assert current_flow() in abandoned
-            break
-        assert current_flow() is outside
-
-    async def in_block():
-        with depot.flow(""):
-            await abandon(pages)
-
-    async def consume():
-        steps = [partial(abandon, pages), partial(abandon, lines), in_block, lambda: asyncio.create_task(look())]
-        for step in random.Random(0).choices(steps, k=2000):
-            await step()
-            await look()
-            assert len(ABANDONED.get()) < 100
-
-    asyncio.run(consume())
-    assert seen == {None}
-    assert cleanups == [True] * len(abandoned)
-
-
-def test_a_loop_keeps_its_generators_flow_after_another_reader_has_ended(depot):
-    async def pages():
-        with depot.flow(""):
-            yield
-            yield current_flow()
-
-    async def first(source):
-        yield await anext(source)
-
-    async def consume():
-        source = pages()
-        [_ async for _ in first(source)]
-        return [flow is current_flow() is not None async for flow in source]
-
-    assert asyncio.run(consume()) == [True]
 
 
 def test_work_that_began_under_an_abandoned_generator_keeps_its_flow(bank, depot, key):
@@ -345,23 +287,62 @@ def test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended(bank, d
     assert outcome(key) == "satisfied"
 
 
-@pytest.mark.parametrize("nested", [False, pytest.param(True, marks=known_bug("'satisfied' == "))])
-def test_a_block_does_not_follow_that_of_an_abandoned_generator(bank, depot, key, nested):
+def test_collecting_a_generator_sets_no_context_variable(depot):
+    """Python 3.11 may collect within another ContextVar.set, and then crashes."""
+
     async def pages():
-        with depot.flow(token):
+        with depot.flow(""):
             yield
 
-    async def lines():
-        async for page in pages():
-            yield page
+    async def consume():
+        cycle = [pages()]
+        cycle.append(cycle)
+        await anext(cycle[0])
+        before = dict(contextvars.copy_context())
+        del cycle
+        gc.collect()
+        assert dict(contextvars.copy_context()) == before
+
+    asyncio.run(consume())
+
+
+def test_a_task_that_an_abandoned_generator_starts_has_its_past(bank, depot, key):
+    async def pages(closed):
+        with depot.flow(token):
+            try:
+                yield
+            finally:
+                await asyncio.shield(asyncio.to_thread(release, depot, key))
+                closed.set()
 
     async def consume():
-        with depot.flow(""):
-            async for _ in lines() if nested else pages():
-                break
-            with depot.flow(""):
-                depot.emit("parcel", key, "released")
+        closed = asyncio.Event()
+        async for _ in pages(closed):
+            break
+        await closed.wait()
 
     token = pay(bank, key)
     asyncio.run(consume())
-    assert outcome(key) == "violated"
+    assert outcome(key) == "satisfied"
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_loop_keeps_its_generators_past_after_it_leaves_a_wrapper(bank, depot, key, closes):
+    async def rows():
+        with depot.flow(token):
+            yield "header"
+            yield "row"
+
+    async def consume():
+        source = rows()
+        wrapper = (row async for row in source)
+        await anext(wrapper)
+        if closes:
+            await wrapper.aclose()
+        del wrapper
+        async for _ in source:
+            release(depot, key)
+
+    token = pay(bank, key)
+    asyncio.run(consume())
+    assert outcome(key) == "satisfied"

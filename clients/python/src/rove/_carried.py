@@ -11,7 +11,7 @@ from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._carrier import Carrier, origin_of_message
 from ._family import FAMILY
-from ._flow import NO_ORIGIN, Flow, current_flow, run_in
+from ._flow import CURRENT, NO_ORIGIN, Flow, run_in
 from ._process import LOCK, PROCESS
 from ._token import EMPTY, FORGOTTEN, LOST, Entries, Token, join_all
 
@@ -40,7 +40,7 @@ class _Carried(Generic[P, T]):
 
     def __init__(self, work: Callable[P, T]) -> None:
         functools.update_wrapper(self, work)
-        self._work, self._flow = work, current_flow()
+        self._work, self._flow = work, CURRENT.get()
         self._on_main_thread = threading.current_thread() is threading.main_thread()
 
     def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> T:

@@ -13,7 +13,7 @@ from typing import Any, ParamSpec, TypeVar, cast
 from ._attrs import Key, as_name, distinct, name_each_other, to_json
 from ._carrier import Carrier
 from ._fields import REQUEST_HEAD_BYTES, Fields, token_text
-from ._flow import current_flow, run_in
+from ._flow import CURRENT, run_in
 from ._ledger import Stats
 from ._process import LOCK, PROCESS
 from ._reports import RoveError
@@ -102,7 +102,7 @@ class Client:
         PROCESS.before_emit()
         with LOCK:
             for name in names:
-                self._carrier.emit(current_flow(), name, as_name(type), text)
+                self._carrier.emit(CURRENT.get(), name, as_name(type), text)
         if self._carrier.sender.ledger.closed:  # no thread is left to do this
             self._carrier.sender.reports.deliver()
         else:
@@ -115,13 +115,13 @@ class Client:
         """
         message = self._read(tokens) if tokens else None
         with LOCK:
-            return Scope(self._carrier.begin(current_flow(), message))
+            return Scope(self._carrier.begin(CURRENT.get(), message))
 
     def absorb(self, *tokens: TokenSource) -> None:
         """Adds the token of a reply, or of a row that was read, to the current flow."""
         token = self._read(tokens)
         with LOCK:
-            self._carrier.follow(current_flow(), token)
+            self._carrier.follow(CURRENT.get(), token)
 
     def _read(self, tokens: Iterable[TokenSource]) -> Token:
         text = ",".join(map(_text_of, tokens))
@@ -140,7 +140,7 @@ class Client:
 
     def _write(self, sealed: bool, budget: int) -> str:
         with LOCK:
-            past = self._carrier.past(flow := current_flow())
+            past = self._carrier.past(flow := CURRENT.get())
         return self._carrier.write(flow, past, sealed, budget)
 
     def branch(self) -> Branch:
@@ -189,7 +189,7 @@ class Branch:
     def __init__(self, carrier: Carrier) -> None:
         self._carrier = carrier
         with LOCK:
-            self._flow = carrier.branch(current_flow())
+            self._flow = carrier.branch(CURRENT.get())
 
     def run(self, work: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
         """Calls a function in the branch, on any thread. If that gives a coroutine, it runs in the branch too."""
@@ -203,4 +203,4 @@ class Branch:
     def join(self) -> None:
         """Makes the current flow follow all that the branch has done. It does not wait for the branch's work."""
         with LOCK:
-            self._carrier.join(current_flow(), self._flow)
+            self._carrier.join(CURRENT.get(), self._flow)

@@ -17,7 +17,7 @@ import zlib
 from collections.abc import Iterable
 from typing import Any
 
-from ._flow import CURRENT, Origin, current_flow
+from ._flow import CURRENT, Origin
 from ._strays import COUNT
 from ._token import Clock, Name, Token, forget
 
@@ -122,7 +122,7 @@ class Family:
             self._ancestors.append(inherited)
             self._table = _new_table()
             # A child may go on from an earlier one's work, unless it is the worker of a server.
-            if any(inherited[_SLOTS:]) and (current_flow() or is_process):
+            if any(inherited[_SLOTS:]) and (CURRENT.get() or is_process):
                 self._table[:] = inherited[:]
         self._stamp, self._changed_at = bytes(_STAMP.size), 0
 

@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass
-from types import MappingProxyType
 from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 from ._gains import MAX_FLOW_KEYS, Gains, Spill, shed
@@ -186,15 +185,6 @@ def _references(bodies: Iterable[Body]) -> Entries:
 CURRENT: ContextVar[Flow | None] = ContextVar("rove.flow", default=None)
 BLOCKS: ContextVar[tuple[tuple[Any, Flow | None], ...]] = ContextVar("rove.blocks", default=())
 """The scopes that a context has entered and not left, outermost first, each with the flow before it."""
-ABANDONED: ContextVar[Mapping[Flow, Any]] = ContextVar("rove.abandoned", default=MappingProxyType({}))
-"""The scopes whose asynchronous generators the context has let go of, by their flows."""
-
-
-def current_flow() -> Flow | None:
-    flow, abandoned = CURRENT.get(), ABANDONED.get()
-    while flow and flow in abandoned and (other := abandoned[flow].flow_once_abandoned()) is not flow:
-        flow = other
-    return flow
 
 
 def run_in(flow: Flow | None, work: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from ._carrier import Carrier
 from ._fields import digest_of
-from ._flow import Body, Flow, current_flow
+from ._flow import CURRENT, Body, Flow
 from ._process import LOCK
 from ._token import Token, counted
 
@@ -31,7 +31,7 @@ class Reading:
         """Says that the current flow has seen a clean end."""
         self.close()
         if self._own:
-            flow = current_flow()
+            flow = CURRENT.get()
             with LOCK:
                 self._carrier.holder(flow).release(self._body)
                 self._carrier.follow(flow, Token.refer(dict.fromkeys(self._own, counted(self.size))))

@@ -12,7 +12,7 @@ from typing import Any
 
 from ._attrs import as_name, to_json
 from ._carrier import Carrier
-from ._flow import NO_ORIGIN, Body, Flow, current_flow
+from ._flow import CURRENT, NO_ORIGIN, Body, Flow
 from ._gate import FLAG, Gate, State
 from ._process import LOCK
 from ._text import encode_with
@@ -45,7 +45,7 @@ def ask_latest(names: Iterable[Name]) -> Query:
 
 def take_latest(carrier: Carrier, result: str) -> None:
     with LOCK:
-        carrier.follow(current_flow(), _token_after(json.loads(result)))
+        carrier.follow(CURRENT.get(), _token_after(json.loads(result)))
 
 
 def _token_after(events: list[dict[str, Any]]) -> Token:
@@ -64,7 +64,7 @@ class Ticket:
         self._carrier = carrier
         self._look = look
         self._database = database
-        self._flows = [current_flow()]
+        self._flows = [CURRENT.get()]
         self._sources: list[str] = []
         self._ended = False
         self._wrote = False
@@ -72,7 +72,7 @@ class Ticket:
         self._gate = Gate(carrier.sender.notes, look, [])
         self._gained = Flow(NO_ORIGIN, carrier.spill)
         with LOCK:
-            if flow := current_flow():
+            if flow := CURRENT.get():
                 flow.shorten(lambda own: _with_few_keys(own, carrier))
             self._note = carrier.open_call(self._gained)
             self._first = self._past()
@@ -169,7 +169,7 @@ class Ticket:
     def include(self) -> None:
         if self._ended:
             raise RuntimeError("rove: the transaction has ended")
-        flow = current_flow()
+        flow = CURRENT.get()
         with LOCK:
             if flow not in self._flows:
                 self._flows.append(flow)
@@ -179,7 +179,7 @@ class Ticket:
     def write(self, names: Iterable[Name], type: str, attrs: Mapping[str, object]) -> Query:
         self.include()
         with LOCK:
-            past = self._carrier.past(current_flow())
+            past = self._carrier.past(CURRENT.get())
         self._wrote = True
         shared = {"type": as_name(type), "attrs": to_json(attrs), "entered": True}
         afters = {name: self._without_tickets(past.only(name)).clock(name)[0] for name in names}
@@ -189,7 +189,7 @@ class Ticket:
 
     def export(self, pending: str) -> str:
         with LOCK:
-            past = self._carrier.past(current_flow()).without(lambda source: source in self._gate.body.refs)
+            past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._gate.body.refs)
         state = json.loads(pending)
         if self._sources and self._sources[-1] not in state.get("tickets", self._sources):
             past = past.join(LOST)  # no ticket has the later events

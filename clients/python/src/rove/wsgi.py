@@ -6,7 +6,7 @@ from typing import Any, BinaryIO, TypeVar
 
 from ._client import Client
 from ._fields import OWN, Fields
-from ._flow import CURRENT, Flow, current_flow
+from ._flow import CURRENT, Flow
 from ._reading import Reading
 from ._serving import MARKER, Serving
 
@@ -29,7 +29,7 @@ class Middleware:
         self._client = client
 
     def __call__(self, environ: dict[str, Any], start_response: _StartResponse) -> Iterable[bytes]:
-        if MARKER in environ and current_flow():
+        if MARKER in environ and CURRENT.get():
             return self.app(environ, start_response)
         request = Fields({n[5:].replace("_", "-").lower(): v for n, v in environ.items() if n.startswith("HTTP_")})
         serving = Serving(self._client, request, environ.get("REMOTE_ADDR") or "", environ.get("REQUEST_METHOD", "GET"))
