@@ -18,9 +18,14 @@
 
 The author of the fix recorded that none of the client's code then runs at the exit, so the last events were lost with no word.
 
-**Fix.** Such a worker adds the listener to the main thread through an inspector's session, which opens no port. With a real cluster, 36 of 36 programs delivered all, on Node.js 20 and 26.
+**The fix that was built and undone.** Such a worker added the listener to the main thread through an inspector's session, which opens no port. With a real cluster, 36 of 36 programs delivered all, on Node.js 20 and 26.
 So did 60 of 60 on Node.js 20 whose main threads were in a regular expression, in JSON, in `Atomics.wait` or changing listeners. Of 240 that exited or terminated their workers at random, none crashed or printed anything.
 
-**What failed.** Waiting for the inspector's answer in a callback lost the events of 16 of 16 workers that block, and the open session made the exit print "Waiting for the debugger to disconnect". So the session ends at once, and the import blocks for a message.
+**What failed.** Waiting for the inspector's answer in a callback lost the events of 16 of 16 workers that block, and the open session made the exit print "Waiting for the debugger to disconnect". So the session ended at once, and the import blocked for a message, for up to 2 s.
 
-**Cost.** That import waits while the main thread is in a native call such as `execSync`, for up to 2 s. After that, or where the inspector is missing or forbidden, the old loss remains.
+**Why it was undone.** A tester of the clients showed that it harmed programs in two ways:
+
+- The inspector's code runs as an interrupt within whatever the main thread runs. Beside scripts that `vm` timed out back to back, 2 of 10 programs crashed and 3 hung on Node.js 26, and 2 of 10 hung on Node.js 20. The timeout probably ends that code instead of the script.
+- After `worker.terminate()`, the count of unsent events never falls. So the exit took over 10 s instead of 0.4 s, and the event was still lost, in 3 of 3 runs. A main thread that imports the package itself still has that wait.
+
+**Still open.** The old loss is back, and a "known bug" test in clients/node/test/exit.test.ts shows it. The undone fix fails the test "a worker's import runs no code in the main thread, and adds nothing to its exit".

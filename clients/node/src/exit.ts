@@ -1,6 +1,5 @@
 import { performance } from "node:perf_hooks";
 import { getEnvironmentData, isMainThread, setEnvironmentData } from "node:worker_threads";
-import { enlistMainThread } from "./main-thread.js";
 
 /** How long a process waits for its last events if it has run out of work, and if it was told to exit or has failed. */
 const [PATIENT_MS, HURRIED_MS] = [10_000, 2000];
@@ -15,7 +14,6 @@ export interface Leaver {
 const UNSENT_KEY = "rove: the items that worker threads have yet to send";
 /** One count for a thread and all that it starts from now on. */
 export const UNSENT_BY_THREADS = (getEnvironmentData(UNSENT_KEY) ??
-  enlistMainThread(UNSENT_KEY, PATIENT_MS, HURRIED_MS) ??
   new Int32Array(new SharedArrayBuffer(4))) as Int32Array;
 setEnvironmentData(UNSENT_KEY, UNSENT_BY_THREADS);
 

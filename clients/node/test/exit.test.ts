@@ -367,25 +367,21 @@ test("the events of a worker thread that was terminated are reported", async (t)
   assert.match(await runAndEnd(work, [node.url]), /1 of worker threads/);
 });
 
-test("a main thread that has not imported the package reports a worker's unsent events", async (t) => {
+test("known bug: a main thread that has not imported the package ends with no word of a worker's events", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = () => undefined;
   const stderr = await runAndEnd("", [node.url], `${workerThat("await rove.flush();", node.url)} process.exit();`);
-  assert.match(stderr, /unsent: 1 of worker threads/);
+  assert.doesNotMatch(stderr, /unsent/, "the known bug no longer shows");
 });
 
-test("a main thread that has not imported the package waits for a worker that blocks", async (t) => {
-  const node = await FakeNode.start(t);
-  const start = workerThat("Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);", node.url);
-  const args = ["--input-type=module", "--eval", `${start} worker.unref();`];
-  assert.equal((await promisify(execFile)(process.execPath, args)).stderr, "");
-  assert.deepEqual(typesAt(node), ["paid"]);
-});
-
-test("known bug: a worker that may not use the inspector can't have the main thread report its events", async (t) => {
+test("a worker's import runs no code in the main thread, and adds nothing to its exit", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = () => undefined;
-  const program = `${workerThat("await rove.flush();", node.url)} process.exit();`;
-  const stderr = await runAndEnd("", [node.url], program, [...NO_THREADS, "--allow-worker"]);
-  assert.doesNotMatch(stderr, /unsent/, "the known bug no longer shows");
+  const program = `
+    const before = process.listenerCount("exit");
+    ${workerThat("await rove.flush();", node.url)}
+    await worker.terminate();
+    process.stdout.write(String(process.listenerCount("exit") - before));`;
+  const { stdout, stderr } = await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", program]);
+  assert.deepEqual([stdout, stderr], ["0", ""]);
 });
