@@ -8,9 +8,10 @@
 
 **Fix.** The answer doubts each key that an item finds in the record and gives no event, and all keys if there is no event at all.
 
-That made a consumer inconclusive even if its key's earlier record was the match. So the answer now also names the key's latest event among the 1,024 offsets before.
-The doubt stays, since only the partition's reader knows whether a break lies between the two. So a match decides, and an absence does not.
+**A search that was built and undone.** The true edge needs a search back through the partition. So the answer also named the key's latest event among the 1,024 offsets before, and such a consumer passed.
+But the search used today's mapping, even across a break. After a mapping had gained a type, it named events that were never sent. A tester of the connectors saw real violations become `missing_event` for 40 of 40 keys, which is worse than the doubt.
+A sound search must know which records were sent, and under which mapping.
 
-**Cost.** An answer maps all records of its fetch. If one of them lacks an event, it fetches and maps up to 1,024 more. A search with no bound would read a whole partition for each key's first record, while other questions time out. So an event that is further back is still not found.
+**Cost.** Those verdicts are inconclusive until the record is mapped. A key that the record does not mention still follows nothing of it.
 
-**Test.** `TestANamedRecordWithNoEventFollowsItsKeysEarlierOnes`, whose last part is expected to fail.
+**Test.** `TestANamedRecordWithNoEventLeavesItsKeyInDoubt`, whose last part is expected to fail. The search fails `TestAnAnswerNamesNoEventThatAnEarlierMappingLeftOut`.

@@ -6,10 +6,12 @@
 
 **Cause.** Only the memory of one spell had the keys that were seen to start.
 
-**Fix.** The cursor notes the offset of the last break. A spell that begins in doubt maps the records from there to its offset again, and sends nothing. The same code as for new records decides which starts count.
+**The fix that was built and undone.** The cursor noted the offset of the last break. A spell that began in doubt mapped up to 16,384 records since then again, and sent nothing. Keys that had started among them stayed whole.
+But its process read nothing else meanwhile, and the guess that this cost only time was wrong. A tester of the connectors restarted one with 64 full partitions of 1 KB records, on three cores of a loaded machine.
+It took 8 s instead of 1 s, and in two runs 256 and 244 of 2,304 timely answers were `overdue`. With 32 partitions of 0.5 KB records, none was. Most real topics have had a break, so that is worse than the old bug.
 
 **Other ways.** Keeping the keys in memory across spells helps only if a partition returns to the same process. The cursor has no room for them.
 
-**Cost.** Such a spell first reads up to 16,384 records, and its process reads nothing else meanwhile. With no bound that could be a month of records. So a key that started further back is still unsure.
+**Still open.** `TestAKeyStaysWholeThroughARebalance` is expected to fail.
 
-**Test.** `TestAKeyStaysWholeThroughARebalance`. `TestANewSpellLooksForStartsAsFarBackAsTheBreak` is expected to fail.
+**Test.** The undone fix fails `TestARestartAfterABreakDoesNotReadThePastAgain`.

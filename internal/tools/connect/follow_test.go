@@ -100,3 +100,23 @@ func TestNoMappingAnswersForARecordThatAnotherHasRead(t *testing.T) {
 	}
 	wantOutcomes(t, cluster, map[string]string{"before": "inconclusive", "after": "satisfied"})
 }
+
+func TestAnAnswerNamesNoEventThatAnEarlierMappingLeftOut(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, "{entity: parcel, rules: [{name: kept, when: shipped, forbid: seized}]}"), connecttest.StartKafka(t, 1)
+	mapping, silent := typedStepsOf(kafka, "order: log, followed: true"), step("P", 0)
+	produce(t, kafka.Client(), step("P", 1))
+	first := connecttest.Start(t, strings.Replace(mapping, "value.n == 1", "value.n < 0", 1), cluster.URLs()...)
+	kafka.AwaitCommitted()
+	first.Stop()
+	produce(t, kafka.Client(), step("other", 0))
+	connecttest.Start(t, mapping, cluster.URLs()...)
+	kafka.AwaitCommitted()
+	produce(t, kafka.Client(), silent)
+
+	rove := service(t, cluster)
+	flow := rove.Import(t.Context(), nameOf(silent))
+	rove.Emit(flow, "parcel", "P", "seized")
+	rove.Emit(flow, "parcel", "P", "shipped")
+	wantOutcomes(t, cluster, map[string]string{"P": "violated"})
+}

@@ -3,11 +3,13 @@ package connect_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"rove.example/rove/internal/verify/connecttest"
 	"rove.example/rove/internal/verify/localtest"
@@ -54,19 +56,32 @@ func TestAConnectorGoesOnReadingWithNoLeader(t *testing.T) {
 	await(t, "the record to be read", func() bool { return c.Metric("records_total") == 2 })
 }
 
-func TestAKeyStaysWholeThroughARebalance(t *testing.T) {
+// Reading a partition's past would hold up the answers in all the others.
+func TestARestartAfterABreakDoesNotReadThePastAgain(t *testing.T) {
 	t.Parallel()
 	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 1)
-	for _, records := range [][]*kgo.Record{
-		{step("old", 1), kgo.StringRecord("a break"), step("whole", 1), step("skips", 1)},
-		{step("old", 2), step("whole", 2), step("skips", 3)},
-	} {
-		produce(t, kafka.Client(), records...)
-		c := connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
-		kafka.AwaitCommitted()
-		c.Stop()
+	mapping, last := stepsOf(kafka, "order: log, starts: [first]"), step("P", 3)
+	produce(t, kafka.Client(), kgo.StringRecord("a break"), step("P", 1), step("P", 2), last)
+	first := connecttest.Start(t, mapping, cluster.URLs()...)
+	kafka.AwaitCommitted()
+	first.Stop()
+
+	var wentBack atomic.Bool
+	kafka.ControlKey(kmsg.Fetch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		for _, topic := range request.(*kmsg.FetchRequest).Topics {
+			for _, p := range topic.Partitions {
+				if p.FetchOffset < last.Offset {
+					wentBack.Store(true)
+				}
+			}
+		}
+		return nil, nil, false
+	})
+	produce(t, kafka.Client(), step("P", 4))
+	connecttest.Start(t, mapping, cluster.URLs()...)
+	if kafka.AwaitCommitted(); wentBack.Load() {
+		t.Error("records before the last committed one were fetched")
 	}
-	wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied", "whole": "satisfied satisfied", "skips": "satisfied violated"})
 }
 
 func TestARestartSendsAgainOnlyTheEventsThatWaitForRules(t *testing.T) {

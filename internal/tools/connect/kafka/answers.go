@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -42,8 +43,6 @@ type answerer struct {
 type shelved struct {
 	*kgo.Record // nil if the brokers lack it, or its mapping is in doubt
 	aborted     bool
-	// earlier has events that it follows, for keys to which it gives none.
-	earlier []causal.Clock
 }
 
 // Names implements delivery.Writer.
@@ -84,24 +83,24 @@ func (a *answerer) tokenOf(r shelved) (token causal.Token) {
 	} else if r.aborted && !a.translator.byLog {
 		return causal.Token{}
 	}
-	if token = a.translator.eventsOf(r.Record, &partition{process: processOf(a.log, r.Partition)}); r.aborted {
-		token.Clocks = nil
-	}
+	token.Lossy, _ = a.translator.translate(r.Record, &partition{process: processOf(a.log, r.Partition)}, func(e *event.Event) {
+		if !r.aborted {
+			token.Set(causal.Clock{Entity: e.Entity, Key: strings.Clone(e.Key), Latest: []event.ID{{Source: strings.Clone(e.Source), Seq: e.Seq}}})
+		}
+	})
 	if a.translator.byLog {
 		a.forgetUnmapped(&token)
-	}
-	for _, c := range r.earlier {
-		c.Latest = event.JoinIDs(slices.Clone(c.Latest), token.Clock(c.Entity, c.Key).Latest)
-		token.Set(c)
 	}
 	return token
 }
 
-// forgetUnmapped doubts the keys that the record in hand is about, but gives no event. It follows their earlier records, and only their reader knows of any break among those.
+// forgetUnmapped doubts the keys that the record in hand is about, but gives no event. It follows their earlier records, which only an event could name.
 func (a *answerer) forgetUnmapped(token *causal.Token) {
 	token.Lossy = token.Lossy || len(token.Clocks) == 0
-	for _, c := range a.translator.unmapped(*token) {
-		token.Set(c.Forget())
+	for _, entry := range a.translator.entries {
+		if key, err := a.translator.mapper.Key(entry, a.translator.inputs.get); err == nil && !token.Has(entry.Entity, key) {
+			token.Set(causal.Clock{Entity: entry.Entity, Key: strings.Clone(key)}.Forget())
+		}
 	}
 }
 
@@ -120,37 +119,32 @@ func (a *answerer) serve(ctx context.Context, client *kgo.Client, known *readers
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.newer, a.older = nil, nil // which may be of a topic that is gone
-	a.log, a.start = known.logOf(shape{Topic: known.topicID}), func(partition int32) { go a.fetchAll(ctx, client, known, a.log, partition, failed) }
+	a.log, a.start = known.logOf(shape{Topic: known.topicID}), func(partition int32) { go a.fetchAll(ctx, client, known, partition, failed) }
 }
 
 // fetchAll goes up through a partition's wanted records, so that one fetch serves many.
-func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, known *readers, sources string, number int32, failed func(error)) {
+func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, known *readers, partition int32, failed func(error)) {
 	var ends markers
-	own := translator{Source: a.translator.Source}
-	for name, more := a.next(number, 0, false); more; {
-		log := brokerLog{client, name.Topic, number}
+	for name, more := a.next(partition, 0, false); more; {
+		log := brokerLog{client, name.Topic, partition}
 		records, err := log.from(ctx, name.Offset)
 		var deciding []*kgo.Record
 		if err == nil {
 			deciding, err = ends.deciding(ctx, log, records)
 		}
-		var earlier map[int64][]causal.Clock
-		if err == nil && own.byLog {
-			earlier, err = own.latestBefore(ctx, &partition{log: log, process: processOf(sources, number)}, records, deciding)
-		}
 		var alikeFrom int64
 		if err == nil {
-			alikeFrom, err = known.alikeFrom(ctx, number)
+			alikeFrom, err = known.alikeFrom(ctx, partition)
 		}
 		if err == nil {
-			a.shelve(name, records, deciding, earlier, alikeFrom)
+			a.shelve(name, records, deciding, alikeFrom)
 		} else if ctx.Err() == nil {
 			failed(err)
 		}
 		if len(deciding) > 0 && deciding[0] == nil { // it is wanted again at once
 			delivery.Rest(ctx, checkInterval)
 		}
-		name, more = a.next(number, name.Offset+int64(len(records)), err != nil)
+		name, more = a.next(partition, name.Offset+int64(len(records)), err != nil)
 	}
 }
 
@@ -168,7 +162,7 @@ func (a *answerer) next(partition int32, from int64, giveUp bool) (causal.Record
 }
 
 // shelve leaves out the records of open transactions, so that their questions wait.
-func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record, earlier map[int64][]causal.Clock, alikeFrom int64) {
+func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record, alikeFrom int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.newer == nil || a.bytes > shelfBytes {
@@ -181,12 +175,12 @@ func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record,
 	put(sought, shelved{})
 	for i, r := range records {
 		name := causal.Record{Topic: sought.Topic, Partition: sought.Partition, Offset: r.Offset, Time: r.Timestamp.UnixMilli()}
-		if put(name, shelved{r, deciding[i] != nil && aborts(deciding[i]), earlier[r.Offset]}); deciding[i] == nil {
+		if put(name, shelved{r, deciding[i] != nil && aborts(deciding[i])}); deciding[i] == nil {
 			delete(a.newer, name)
 		} else if r.Offset < alikeFrom {
 			a.newer[name] = shelved{}
 		}
-		a.bytes += len(r.Key) + len(r.Value) + recordOverhead*len(earlier[r.Offset])
+		a.bytes += len(r.Key) + len(r.Value)
 		for _, h := range r.Headers {
 			a.bytes += len(h.Key) + len(h.Value)
 		}

@@ -25,8 +25,6 @@ type cursor struct {
 	// BrokeAt is the Unix time at which a break was last found: a place where any key may have had records that gave no event.
 	// For as long as keys live, only those that are seen to start after it have a sure past.
 	BrokeAt int64 `json:"broke_at,omitempty"`
-	// Unbroken is the offset from which all records were read after that break, if that is known.
-	Unbroken *int64 `json:"unbroken,omitempty"`
 	// HealedAt is the end of the log at a time when all keys from before that break had ended, once that is known.
 	HealedAt *int64 `json:"healed_at,omitempty"`
 	// GrewAt is the Unix time at which more partitions were last found.

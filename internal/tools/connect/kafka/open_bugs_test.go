@@ -15,28 +15,20 @@ import (
 	"rove.example/rove/internal/verify/known"
 )
 
-func TestANewSpellLooksForStartsAsFarBackAsTheBreak(t *testing.T) {
-	log := &askedLog{}
-	p := newPartition(log, func(int64, string, int64) {})
-	p.noteBreak("any cause", 0)
-	p.next = startsWithin + 1
+func TestAKeyStaysWholeThroughARebalance(t *testing.T) {
+	h := newHistory(t, 1)
+	h.restart(nil)
+	h.spell.noteBreak("any cause", 0)
+	h.stored = h.spell.progress().String()
 	reader := translator{Source: &Source{doubtFor: keyLife, starts: map[string][]string{"": {"placed"}}}}
-	broken := reader.recallStarts(t.Context(), p)
-	if broken == nil && log.asked > 0 {
-		broken = errors.New("the first start is not read again")
+	if reader.mayLackPast(&kgo.Record{}, h.spell, 1, &event.Event{Type: "placed"}) {
+		t.Fatal("a key's start is unsure")
 	}
-	known.Bug(t, broken, "not read again")
-}
-
-// askedLog is empty, and notes from where it was read.
-type askedLog struct {
-	playedLog
-	asked int64
-}
-
-func (l *askedLog) from(_ context.Context, offset int64) ([]*kgo.Record, error) {
-	l.asked = offset
-	return nil, nil
+	var broken error
+	if h.restart(nil); reader.mayLackPast(&kgo.Record{Offset: 1}, h.spell, 1, &event.Event{Type: "paid"}) {
+		broken = errors.New("its next event is unsure")
+	}
+	known.Bug(t, broken, "next event is unsure")
 }
 
 func TestANamedRecordLeavesAKeyThatItDoesNotMentionInDoubt(t *testing.T) {

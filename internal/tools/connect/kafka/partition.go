@@ -23,12 +23,11 @@ type partition struct {
 	broke func(offset int64, cause string, lost int64)
 
 	// Only the goroutine that reads uses these.
-	next     int64  // the offset that should come next
-	process  string // the sources of its events, without the offset
-	markers  markers
-	era      uint64 // differs for each spell, and after each break
-	track    uint64 // of its batches
-	recalled bool   // the starts that earlier spells saw
+	next    int64  // the offset that should come next
+	process string // the sources of its events, without the offset
+	markers markers
+	era     uint64 // differs for each spell, and after each break
+	track   uint64 // of its batches
 
 	// Only a commit uses these. They are what the cluster has, and the metadata that the brokers have.
 	stored    cluster.Cursor
@@ -75,7 +74,7 @@ func (p *partition) noteBreak(cause string, lost int64) {
 	p.broke(p.next, cause, lost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.BrokeAt, p.HealedAt, p.Unbroken, p.era = p.now().Unix(), nil, new(p.next), rand.Uint64()
+	p.BrokeAt, p.HealedAt, p.era = p.now().Unix(), nil, rand.Uint64()
 }
 
 func (p *partition) outlived(at time.Time, keyLife time.Duration) bool {

@@ -230,9 +230,6 @@ func (r *reader) take(ctx context.Context, fetches kgo.Fetches, partitions map[i
 // send needs a partition that stands, so any record that comes again is one that it has sent.
 func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *partition) error {
 	p.process = processOf(r.logOf(r.shape), fetched.Partition)
-	if err := r.persist(ctx, func() error { return r.translator.recallStarts(ctx, p) }); err != nil {
-		return err
-	}
 	var deciding []*kgo.Record
 	if err := r.persist(ctx, func() (err error) {
 		deciding, err = p.markers.deciding(ctx, p.log, fetched.Records)

@@ -34,9 +34,6 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 	} else if from.scattered {
 		p.grow("its keys show that it had fewer partitions")
 	}
-	if p.Unbroken == nil || from.remadeAt > p.BrokeAt {
-		p.Unbroken = new(p.Offset)
-	}
 	p.next, p.BrokeAt = p.Offset, max(p.BrokeAt, from.remadeAt)
 	for _, other := range from.others { // a partition with no cursor may be a new one, whose keys had records in the others
 		p.BrokeAt, p.GrewAt = max(p.BrokeAt, other.BrokeAt), max(p.GrewAt, other.GrewAt)
