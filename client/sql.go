@@ -22,7 +22,7 @@ type Querier interface {
 func SQL(db Querier) Query {
 	return QueryOf(func(ctx context.Context, query string, args ...any) *sql.Row {
 		if inner, ok := ctx.Value(innerKey{}).(*innerTx); ok {
-			inner.tx = txOf(db)
+			inner.tx, _ = db.(*sql.Tx)
 		}
 		return db.QueryRowContext(ctx, query, args...)
 	})
@@ -66,7 +66,7 @@ func (c *Client) Begin(ctx context.Context, db *sql.DB, options *sql.TxOptions) 
 // wrap takes the arguments of an [enterFunc].
 func (c *Client) wrap(ctx context.Context, tx *sql.Tx, database, proof string) *Tx {
 	t := c.newTxEvents(ctx, SQL(tx))
-	if t.inner.tx = tx; runsOnPgx(tx) {
+	if runsOnPgx(tx) {
 		t.inner.ping = pingOf(tx.QueryRowContext)
 	}
 	watch := new(atomic.Pointer[endWatch])
@@ -195,10 +195,8 @@ func (tx *Tx) QueryRow(query string, args ...any) *sql.Row {
 func (tx *Tx) Commit() error {
 	defer tx.end()
 	tx.mu.Lock()
-	if k := tx.ticket; k != nil && k.unproved {
-		if err := tx.inner.checkIdle(tx.ctx); err == nil || errors.Is(err, errOpaque) {
-			tx.prove(tx.ctx)
-		}
+	if k := tx.ticket; k != nil && k.unproved && (tx.inner.ping == nil || isNoRows(tx.inner.ping(tx.ctx))) {
+		tx.prove(tx.ctx)
 	}
 	if w := tx.watch.Load(); w != nil && !w.shown {
 		if _, goesOn := tx.inner.ask(tx.ctx, tx.inside, tx.ticket); goesOn {
@@ -206,9 +204,7 @@ func (tx *Tx) Commit() error {
 			tx.gap = true
 		}
 	}
-	if tx.resume(tx.ctx); tx.ticket != nil {
-		tx.ticket.empty = tx.inner.hasOnlyRead(tx.ctx, tx.inside, tx.ticket)
-	}
+	tx.resume(tx.ctx)
 	tx.mu.Unlock()
 	return tx.commit(func() error { return tx.watch.Load().release(tx.Tx.Commit()) })
 }

@@ -36,8 +36,6 @@ type ticket struct {
 	astray   bool  // the transaction may run in another database than the sources name
 	unproved bool  // nothing has shown yet that it does not
 	prepared bool  // its commit has a second phase, which no wrapper sees
-	wrote    bool  // the library has written an event
-	empty    bool  // the transaction has only read, so nobody needs the ticket
 	gate     *gate // nil if the transaction is read-only
 }
 
@@ -73,9 +71,6 @@ func (k *ticket) references(mark uint64) []ID {
 
 // held returns the token of one who holds the ticket with a mark.
 func (k *ticket) held(mark uint64) Token {
-	if k.empty {
-		return Token{}
-	}
 	return lostIf(refer(k.references(mark)...), k.astray || k.unproved)
 }
 

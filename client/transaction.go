@@ -134,9 +134,6 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 		return err
 	}
 	t.prove(ctx)
-	if t.ticket != nil {
-		t.ticket.wrote = true
-	}
 	object := string(appendAttrs(nil, attrs))
 	if err := checkText(keys, eventType, object); err != nil {
 		_, _ = callSQL[string](ctx, t.inside, "emit_all", []unnumberedEvent{{}}) // which fails the transaction, as any bad event does
@@ -188,11 +185,11 @@ func (t *TxEvents) include(ctx context.Context) *flow {
 func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	pending, err := t.pending(ctx)
-	if err == nil && pending.lacks(t.ticket) {
-		t.handOver(t.ticket, false, nil)
-		t.gap = true
-		pending, err = t.pending(ctx)
+	var pending struct{ Events []storedEvent }
+	err := t.enter(ctx)
+	if err == nil && t.client != nil {
+		t.prove(ctx)
+		pending, err = callSQL[struct{ Events []storedEvent }](ctx, t.inside, "pending", "")
 	}
 	if err != nil {
 		return "", err
@@ -207,30 +204,10 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	return past.expand().StringWith(committed.references()), nil
 }
 
-// pendingState is the result of rove.pending.
-type pendingState struct {
-	Events  []storedEvent
-	Tickets []string // nil in an earlier release's schema
-}
-
-// lacks reports whether the database has lost a ticket, to a commit, a rollback or a reset.
-func (p pendingState) lacks(k *ticket) bool {
-	return p.Tickets != nil && k != nil && k.gate != nil && !slices.Contains(p.Tickets, k.sources[len(k.sources)-1]) // the last is not a savepoint's
-}
-
-// pending needs mu.
-func (t *TxEvents) pending(ctx context.Context) (pendingState, error) {
-	if err := t.enter(ctx); err != nil || t.client == nil {
-		return pendingState{}, err
-	}
-	t.prove(ctx)
-	return callSQL[pendingState](ctx, t.inside, "pending", "")
-}
-
 // Commit calls commit, which must commit the transaction, and returns its error. The flow then follows
 // whatever was committed, also by an ORM's flush in that function or by a deferred trigger.
 //
-// With pgx or a [sql.Tx] that has no open rows, Commit first asks whether the transaction is still the one of Attach. If it is not, or the query of Attach has failed,
+// With pgx, Commit first asks whether the transaction is still the one of Attach. If it is not, or the query of Attach has failed,
 // Commit repeats that query. If that fails, the transaction is left for the caller to roll back.
 func (t *TxEvents) Commit(commit func() error) (err error) {
 	t.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
@@ -94,6 +95,45 @@ func TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged(t *test
 		var text string
 		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
 		s.caller.Emit(s.caller.Import(s.Context(), text), "order", "O1", "shipped")
-		s.must(nil, s.shipping("O1", "satisfied", "inconclusive"))
+		known.Bug(s.T, s.shipping("O1", "satisfied", "inconclusive"), "O1 is violated")
 	})
+}
+
+func TestAnExportAfterAResetDoesNotPutItsFlowAfterTheCommit(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	ctx, tx, err := s.caller.Begin(t.Context(), s.DB, nil)
+	s.must(nil, err)
+	s.must(nil, tx.Emit(ctx, "order", "O1", "paid"))
+	s.must(tx.Exec("RESET ALL"))
+	s.must(tx.Export(ctx))
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.must(nil, tx.Commit())
+	s.must(nil, s.shipping("O1", "violated", "inconclusive"))
+}
+
+func TestAnExportWorksOnceItsTransactionIsReadOnly(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	for key, c := range map[string]struct{ before, after, outcome string }{
+		"released before": {"RELEASE s", "SELECT", "satisfied"},
+		"released after":  {"SELECT", "RELEASE s", "satisfied"},
+		"rolled back":     {"SELECT", "ROLLBACK TO s", "violated"},
+	} {
+		ctx, tx, err := s.caller.Begin(t.Context(), s.DB, nil)
+		s.must(nil, err)
+		s.must(tx.Exec("SAVEPOINT s"))
+		s.must(nil, tx.Emit(ctx, "order", key, "paid"))
+		s.must(tx.Exec(c.before))
+		s.must(tx.Exec("SET TRANSACTION READ ONLY"))
+		token, err := tx.Export(ctx)
+		s.must(nil, err)
+		s.must(tx.Exec(c.after))
+		s.must(nil, tx.Commit())
+		s.must(s.DB.Exec("SELECT rove.emit('order', $1::text, 'paid')", key))
+		s.caller.Emit(s.caller.Import(t.Context(), token), "order", key, "shipped")
+		s.must(nil, s.shipping(key, c.outcome))
+	}
 }

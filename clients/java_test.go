@@ -64,12 +64,11 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 
 	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only", "copy-in-a-transaction"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
-	ticketless := []string{"lone-statement", "lone-prepared", "lone-batch", "lone-call", "one-text", "result-set", "backslash", "copy", "deferred", "reset", "prepared-early"}
-	unmarked := []string{"copy-by-a-pooler"}
+	ticketless := []string{"lone-statement", "lone-prepared", "lone-batch", "lone-call", "one-text", "prepared-early"}
+	unmarked := []string{"result-set", "backslash", "copy", "deferred"}
 	astray := []string{"pooled", "unwrapped", "paid-in-a-pool", "lone-in-a-pool"}
 	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, ticketless, unmarked, astray)...)
-	pooler := db.Pooler("default_pool_size = 1\nignore_startup_parameters = extra_float_digits")
-	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL, "POOLER=" + pooler.URL}, access...)
+	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
@@ -89,18 +88,19 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	}
 	localtest.Want(t, node, "lone-in-a-pool", "ordered-first", verdict.Inconclusive)
 	localtest.Want(t, node, "migrated", "ordered-first", verdict.Violated)
-	localtest.Want(t, node, "migrated-prepared", "ordered-first", verdict.Violated)
-	if _, err := pooler.DB.Exec("INSERT INTO payments VALUES ('of-another-program')"); err != nil {
-		t.Fatal(err)
+	localtest.Want(t, node, "plain-after-a-flow", "ordered-first", verdict.Violated)
+	for parcel, wrong := range map[string]verdict.Outcome{
+		"result-set": verdict.Violated, "backslash": verdict.Violated, "copy": verdict.Violated, "deferred": verdict.Violated,
+		"migrated-prepared": verdict.Inconclusive,
+	} {
+		t.Run(parcel, func(t *testing.T) {
+			var broken error
+			if localtest.Verdict(t, node, parcel, "ordered-first").Outcome == wrong {
+				broken = errors.New("the mark does not show whether the statement has a flow")
+			}
+			known.Bug(t, broken, "the mark does not show")
+		})
 	}
-	localtest.Want(t, node, "of-another-program", "ordered-first", verdict.Violated)
-	t.Run("a COPY under auto-commit behind a pooler", func(t *testing.T) {
-		var broken error
-		if localtest.Verdict(t, node, "copy-by-a-pooler", "ordered-first").Outcome == verdict.Violated {
-			broken = errors.New("its event follows no flow")
-		}
-		known.Bug(t, broken, "follows no flow")
-	})
 	t.Run("a trigger under auto-commit", func(t *testing.T) {
 		var broken error
 		if localtest.Verdict(t, node, "lone-statement", "ordered-first").Outcome != verdict.Satisfied {

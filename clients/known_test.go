@@ -32,12 +32,7 @@ func TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart(t *testing.T) {
 	s := openShop(t, "8s", nil)
 	s.Relay(s.cluster.URLs()...)
 	ctx := s.commit(s.DB)
-	reader, tx, err := s.caller.Begin(t.Context(), s.DB, nil)
-	s.must(nil, err)
-	s.must(nil, tx.Commit())
 	s.Restart()
-	s.caller.Emit(reader, "order", "read", "shipped")
-	s.must(nil, s.shipping("read", "violated"))
 	s.caller.Emit(ctx, "order", "O1", "shipped")
 	known.Bug(t, s.shipping("O1", "violated"), "O1 is inconclusive")
 }

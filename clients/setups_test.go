@@ -52,23 +52,6 @@ func TestTheGrantsOfAnEarlierManualServeANewDatabase(t *testing.T) {
 
 // The libraries of bb9736ec keep no event of any other token than "r1.".
 func TestATransactionThatOnlyReadsLeavesATokenThatOldLibrariesRead(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		till := s.till(s.URL)
-		s.do(till, emit("paid", order("O1")), transaction(query("SELECT FROM orders")), transaction(export("INSERT INTO messages VALUES ($1)")))
-		var text string
-		if s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text)); !strings.HasPrefix(text, "r1.") {
-			s.Fatalf("the token is %s", text)
-		}
-		s.do(till, transaction(query("SELECT FROM orders")), emit("shipped", order("no relay")))
-		s.must(nil, s.shipping("no relay", "violated"))
-
-		s.Relay(s.cluster.URLs()...)
-		s.do(till, transaction(query("DECLARE c CURSOR WITH HOLD FOR SELECT rove.emit('order', 'held', 'paid')")), emit("shipped", order("held")))
-		s.must(nil, s.shipping("held", "satisfied"))
-	})
-}
-
-func TestATransactionThatWritesLeavesATokenThatOldLibrariesRead(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "8s", nil)
 	var broken error

@@ -18,7 +18,6 @@ func (s shop) commit(db *sql.DB, keys ...string) context.Context {
 		s.must(nil, tx.Emit(ctx, "order", key, "placed"))
 		s.must(nil, tx.Emit(ctx, "order", key, "paid"))
 	}
-	s.must(tx.Exec("SELECT pg_current_xact_id()")) // as any write does, so that the flow gets a ticket
 	s.must(nil, tx.Commit())
 	return ctx
 }

@@ -251,10 +251,10 @@ func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
 	s.must(nil, s.shipping("retried", "satisfied"))
 	s.must(nil, s.shipping("followed", "satisfied"))
 	s.must(nil, s.shipping("attached-anew", "satisfied"))
-	s.must(nil, s.shipping("exported", "satisfied"))
-	s.must(nil, s.shipping("wrapped", "satisfied"))
-	s.must(nil, s.shipping("pq", "satisfied"))
+	t.Run("an export", func(t *testing.T) { known.Bug(t, s.shipping("exported", "satisfied", "inconclusive"), "is violated") })
+	t.Run("a wrapper of pgx", func(t *testing.T) { known.Bug(t, s.shipping("wrapped", "satisfied", "inconclusive"), "is violated") })
 	t.Run("a whole transaction", func(t *testing.T) { known.Bug(t, s.shipping("whole", "satisfied", "inconclusive"), "is violated") })
+	t.Run("another driver", func(t *testing.T) { known.Bug(t, s.shipping("pq", "satisfied", "inconclusive"), "is violated") })
 }
 
 // tracedConnector hides its driver and that one's connections, as otelsql does.
@@ -304,17 +304,12 @@ func TestAHiddenRollbackIsNoticedThroughAWrappedConnector(t *testing.T) {
 				ctx := s.caller.Emit(client.Fork(t.Context()), "order", key, "paid")
 				tx, commit := begin(ctx)
 				s.must(tx.Exec("ROLLBACK AND CHAIN"))
-				s.must(tx.Exec("SELECT rove.emit('order', $1::text, 'shipped'), rove.emit('order', 'next ' || $1, 'paid')", key))
+				s.must(tx.Exec("SELECT rove.emit('order', $1::text, 'shipped')", key))
 				if openRows {
 					s.must(tx.Query("SELECT generate_series(1, 100000)"))
-					s.must(nil, commit())
-					t.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
-					continue
 				}
 				s.must(nil, commit())
-				s.caller.Emit(ctx, "order", "next "+key, "shipped")
-				s.must(nil, s.shipping(key, "satisfied"))
-				s.must(nil, s.shipping("next "+key, "satisfied"))
+				t.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
 			}
 		}
 	}
@@ -329,6 +324,60 @@ func TestPlainSQLIsJudgedOnAConnectionThatALibraryHasUsed(t *testing.T) {
 	s.commit(db)
 	s.must(db.Exec("SELECT rove.emit('order', 'O1', 'shipped')"))
 	s.must(nil, s.shipping("O1", "violated"))
+}
+
+func TestAFlowFollowsAnUnseenCommitAfterATransactionThatOnlyReads(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	ctx, tx, err := s.caller.Begin(t.Context(), s.openWith("postgres", ""), nil)
+	s.must(nil, err)
+	s.must(tx.Exec("SELECT rove.emit('order', 'O1', 'paid')"))
+	s.must(tx.Tx.Exec("COMMIT"))
+	s.must(tx.Exec("BEGIN"))
+	s.must(tx.Exec("SELECT 1"))
+	s.must(nil, tx.Commit())
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.must(nil, s.shipping("O1", "satisfied"))
+}
+
+func TestACommitNeedsNoPreparedStatementAndNoViewOfCursors(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Exec("REVOKE SELECT ON pg_cursors FROM PUBLIC")
+	db := s.openWith("pgx", "")
+	db.SetMaxOpenConns(1)
+	for _, text := range []string{"SELECT 1", "DEALLOCATE ALL", "SET LOCAL ROLE pg_read_all_settings"} {
+		_, tx, err := s.caller.Begin(t.Context(), db, nil)
+		s.must(nil, err)
+		s.must(tx.Exec(text))
+		s.must(nil, tx.Commit())
+	}
+}
+
+// lockedTx stands for a wrapper whose queries take a lock that its owner holds around the commit.
+type lockedTx struct {
+	*sql.Tx
+	t      *testing.T
+	locked bool
+}
+
+func (l *lockedTx) QueryRowContext(ctx context.Context, text string, args ...any) *sql.Row {
+	if l.locked {
+		l.t.Errorf("%s would wait for the lock forever", text)
+	}
+	return l.Tx.QueryRowContext(ctx, text, args...)
+}
+
+func TestAnAttachedCommitWithNoEventDoesNotQueryThroughAWrapper(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	tx, err := s.DB.BeginTx(t.Context(), nil)
+	s.must(nil, err)
+	wrapper := &lockedTx{Tx: tx, t: t}
+	_, events := s.caller.Attach(t.Context(), client.SQL(wrapper), nil)
+	wrapper.locked = true
+	s.must(nil, events.Commit(tx.Commit))
 }
 
 func TestAnAttachedCommitOutlivesTheContextOfAttach(t *testing.T) {

@@ -10,6 +10,6 @@ Found by a tester of [the mark on statements](ticketless-events-were-sure.md), b
 
 **What lost, on paper.** To leave all work with no flow unmarked would bring false violations back, for a thread pool that has lost its flow. So would undoing the mark.
 
-**Still open.** A batched statement is always marked, since it may later run in a flow, and so is a prepared one whose session can't be marked when that happens. So is any statement once its client has a past.
+**Still open.** A prepared or batched statement is always marked, since it may later run in a flow. So is any statement once its client has a past.
 
-**Test.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC`.
+**Test.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC`, with an expected failure for a prepared statement.

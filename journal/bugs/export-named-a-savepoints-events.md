@@ -13,4 +13,7 @@ It lies in the key's own clock, which every release passes on. So the new SQL al
 
 **Cost.** If a flow attaches and exports inside a savepoint, and nothing had a ticket before, the reader is unsure of what savepoints wrote earlier. That flow itself always was.
 
+**A regression.** A tester of this fix found that an export failed its transaction after a savepoint's event and `SET TRANSACTION READ ONLY`, since it takes a write to learn whether a savepoint is open.
+A read-only transaction is now taken to have one open (`TestAnExportWorksOnceItsTransactionIsReadOnly`).
+
 **Test.** `TestAnExportedTokenHasASavepointsEventsOnlyIfTheyStand`.

@@ -17,17 +17,20 @@ All that was so before, and we put the earlier instruction back. We tried no fix
 
 **Cost.** Two more round trips for each commit under Go's `Attach` with pgx. The others, and Go's `Begin`, pay only where reports are hidden.
 
-**Any driver of `database/sql`.** A `sql.Tx` holds a read lock for as long as it has open rows, whatever its driver. Go now tries that lock, which it reaches by reflection, and so can ask through lib/pq, a wrapped connector or a type that embeds the `Tx`.
-That costs those drivers a round trip at each commit, and spares pgx one. If a release of Go changes the lock, only pgx is asked again, and `TestAHiddenRollbackIsNoticedThroughAWrappedConnector` fails.
+**Asking through any `sql.Tx` was built and undone** (`a0678b98`). A `sql.Tx` holds a read lock while it has open rows. Go tried that lock by reflection, and so could ask through lib/pq, a wrapped connector or a type that embeds the `Tx`.
+A tester of that fix showed that a wrapper which holds its own mutex in queries and around the commit then deadlocked, in both of two runs (`TestAnAttachedCommitWithNoEventDoesNotQueryThroughAWrapper`).
+`TestAHiddenRollbackIsNoticedThroughAWrappedConnector` stays as an expected failure.
 
-**Exports.** `rove.pending` now lists the open tickets, so an export sees a dead one with no further query. Go and Java then enter a new one. Node.js and Python had the same bug, and give a lossy token, since the connection may be another's.
-The test is `TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged`.
+**Noticing at an export was built and undone** (the same commit). `rove.pending` listed the open tickets, and an export took a missing one for an ended transaction. But `RESET ALL` also clears that list.
+In Go the flow then followed events that had yet to commit, and six of six releases before their payments were `satisfied` (`TestAnExportAfterAResetDoesNotPutItsFlowAfterTheCommit`).
+A silent pass is worse than the false violation, so we undid it in all four languages. The tester suggested handing such a ticket over as unread, which we did not try.
+`TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged` stays as an expected failure. Python has that bug too.
 
-**One rule in the database failed.** We made every event with no ticket or token unsure in any session that has ever had `rove.flow`. That is one line in `rove.is_wrapped`, and it ended all five false violations that the Go tests still expect.
+**One rule in the database failed.** We made every event with no ticket or token unsure in any session that has ever had `rove.flow`. That is one line in `rove.is_wrapped`, and it ended the false violations with open rows and in a whole bypassed transaction.
 But a true violation in plain SQL became `inconclusive` on any pooled connection that a library had used (`TestPlainSQLIsJudgedOnAConnectionThatALibraryHasUsed`). That is ordinary use, and a pooler would spread it to other programs.
-The database gets the same statements from a flow that goes on after a rollback as from the pool's next user. Only Java, which wraps a whole connection, [has kept such a mark](ticketless-events-were-sure.md).
+The database gets the same statements from a flow that goes on after a rollback as from the pool's next user.
 
-**Still open.** These are not asked: a Go `Query` that is neither pgx's nor from `SQL`; a connection with open rows; and one that an ORM may have given back to its pool.
+**Still open.** These are not asked: Go's other drivers, since lib/pq before 1.12 has no guard for open rows; a connection with open rows; and one that an ORM may have given back to its pool.
 A statement that commits by itself, after the attached transaction has ended, looks to the database like plain SQL.
 
 **Tests.** `TestAnAttachedCommitNoticesThatItsTransactionHasEnded`, `TestATriggerFollowsTheFlowAfterARollbackWithinAnAttachedTransaction`, `TestAnEventBetweenAnUnseenCommitAndAnEmptyOneIsNotMisjudged`,

@@ -19,11 +19,14 @@ Go and Node.js mark only such texts. Java marks every statement, since a prepare
 A tester of this fix found three more with no mark, which were falsely violated before it too: `insertRow`, `COPY`, and a statement after a string that ends in a backslash. We tried no fix in code. The wrapper never sees the SQL of the first two, and in the third a wrong guess at the string's end would change the program's data.
 That tester also found [work with no flow marked](auto-commit-with-no-flow-was-unsure.md).
 
-**A mark on the session.** Java now gives a session the setting `rove.wrapped_session` before anything may run there under auto-commit with a past. PostgreSQL never forgets that a setting has existed, so `DISCARD ALL` leaves it.
-That covers `insertRow`, `COPY`, any text and deferred triggers, for two queries in a connection's life. The program's unwrapped statements on that connection are unsure too.
+**A mark on the session was built and undone** (`a0678b98`). Java gave a session the setting `rove.wrapped_session` before anything could run there under auto-commit with a past. PostgreSQL never forgets that a setting has existed.
+That covered `insertRow`, `COPY`, any text and deferred triggers, except behind a pooler, which would pass the mark to other programs. A tester of that fix found three regressions.
 
-A pooler would pass the mark to other programs, so a session gets it only if its process is the one that the driver was told of. Behind a pooler those four cases stay open.
-So does a `CopyManager` or an updatable result set that was taken before the client had any past, until the connection's next statement.
+- The mark's query ran whatever the connection was doing. It deadlocked `unwrap` during a `COPY`, blocked `cancelQuery`, and made a failed transaction's `ROLLBACK` throw, in both of two runs.
+- One flow's `SELECT 1` marked the session for good. Six of six true violations in later work with no flow became `inconclusive`.
+- A statement that was prepared before any past had no comment, and got no mark if it was unwrapped or followed a `BEGIN` that `commit()` ended. Six of six releases were falsely violated.
+
+The JDBC test has a case of each, and expects `COPY` and deferred triggers to fail.
 A mark in `application_name` would follow its client through PgBouncer. It lost on paper, since audit triggers and row policies read that name.
 
 **Tests.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC`, `TestATransactionWithinOneTextIsNotMisjudged` and `eachStatementIsMarkedAndNoString`.

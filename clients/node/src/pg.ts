@@ -97,7 +97,6 @@ export async function transaction<C extends Connection, T>(
     await events.enter();
     const result = await work(including(db, events), events);
     await events.resume();
-    void events.askIfOnlyRead();
     settle = events.seal(true);
     events.end();
     await finish("COMMIT");

@@ -32,10 +32,6 @@ export class Ticket {
   astray = false;
   /** Its commit has a second phase, which no wrapper sees. */
   prepared = false;
-  /** The library has written an event. */
-  wrote = false;
-  /** The transaction has only read, so nobody needs the ticket. */
-  empty = false;
   readonly #first: Token;
   readonly #gained = new Flow(Token.empty, { follows: false, replies: Infinity, events: Infinity });
   readonly #note: Call;
@@ -102,7 +98,6 @@ export class Ticket {
     this.#note.end();
     abandoned.unregister(this);
     this.#gate?.end(committed);
-    if (this.empty) return Token.empty;
     if (this.prepared) return this.#references(UNREAD);
     return committed ? this.committed : this.#references(ENDED);
   }

@@ -112,19 +112,6 @@ export class TxEvents {
     if (answer?.rows[0]?.result === "0") ticket.gate.escape();
   }
 
-  /**
-   * @internal The commit must be queued next. A transaction with no id has no deferred trigger either, but the query
-   * of a cursor WITH HOLD would run at the commit.
-   */
-  async askIfOnlyRead(): Promise<void> {
-    const ticket = this.#ticket;
-    if (!ticket?.sources.length || ticket.wrote) return;
-    const sql = `SELECT (pg_current_xact_id_if_assigned() IS NULL AND NOT EXISTS (SELECT FROM pg_cursors WHERE is_holdable)
-      AND strpos(coalesce(current_setting('rove.flow', true), ''), '${ticket.sources[0]}') > 0)::text AS result`;
-    const answer = await Promise.resolve(this.inside.query(sql)).catch(() => {}); // the commit fails too
-    ticket.empty = answer?.rows[0]?.result === "true";
-  }
-
   #hasMovedOn(): boolean {
     return !!this.#ticket?.gate?.hasEscaped() && (this.inside.getTransactionStatus?.() ?? "T") === "T";
   }
@@ -192,7 +179,6 @@ export class TxEvents {
 
   async #write(keys: readonly Key[], type: string, attrs: string): Promise<void> {
     const entered = this.enter();
-    if (this.#ticket) this.#ticket.wrote = true;
     this.include();
     const past = this.rove.past();
     if (!this.#ownsStart) await entered; // `pg` keeps the order of queries, also of those that are not awaited
@@ -210,10 +196,8 @@ export class TxEvents {
    */
   async export(): Promise<string> {
     await this.enter();
-    const own = this.#ticket?.sources.at(-1); // the last is not a savepoint's
-    const { events, tickets } = await call<{ events: StoredEvent[]; tickets?: string[] }>(this.inside, "pending", "");
-    let past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id)));
-    if (own && tickets?.includes(own) === false) past = past.join(Token.lost); // no ticket has the later events
+    const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
+    const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id)));
     return past.join(tokenAfter(events)).toStringWith(this.#ticket?.committed.refs ?? []);
   }
 

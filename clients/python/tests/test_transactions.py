@@ -207,24 +207,6 @@ def test_an_export_has_a_savepoints_events_only_if_they_stand(db, bank, key, sta
         assert release(bank, key) == ("satisfied" if stands else "violated")
 
 
-def test_an_export_after_a_retry_within_attach_is_not_misjudged(db, bank, key):
-    with bank.flow(), attach(db, bank, db.commit) as events:
-        db.rollback()
-        token = events.export()
-        pay_in_sql(db, key)
-    with bank.flow(token):
-        assert release(bank, key) == "inconclusive"
-
-
-def test_a_transaction_that_only_reads_leaves_no_ticket(db, bank, key):
-    with bank.flow():
-        bank.emit("parcel", key, "paid")
-        before = bank.export()
-        with transaction(db, bank):
-            db.execute("SELECT 1")
-        assert bank.export() == before
-
-
 def test_attach_needs_a_transaction(db, bank):
     db.autocommit = True
     with pytest.raises(psycopg.Error, match="needs an open transaction"), attach(db, bank):

@@ -25,13 +25,11 @@
 //
 //   - For events, it calls rove.emit_all with a JSON list of "entity", "key", "type", "attrs" as text, "after" and "entered": true.
 //   - For Follow and Export, it calls rove.latest with a list of "entity" and "key", or rove.pending('""'), and reads the events' ids.
-//     The second also lists the transaction's tickets. If the library's is not among them, no ticket has the later events.
 //   - After the commit, it joins each ticket to the flows, with mark 3, or with 2 if the commit failed.
 //
 // It leaves that database's tickets and probes out of "after" and of its note, since the database orders a key's events itself.
 //
-// A statement that may commit events with no ticket gets the comment /*rove*/. Those events are then unsure,
-// as they are in a session that has ever had the setting rove.wrapped_session.
+// A statement that may commit events with no ticket gets the comment /*rove*/. Those events are then unsure.
 //
 // # Commits that the client does not see
 //

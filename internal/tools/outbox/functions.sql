@@ -120,7 +120,7 @@ CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql
     SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
 $$;
 
--- Whether a client library has marked the session or the running statement, so that its events have a flow even where no ticket names it.
+-- Whether a client library has marked the running statement, so that its events have a flow even where no ticket names it.
 -- A statement may be long and have many events, so it is searched once.
 CREATE OR REPLACE FUNCTION rove.is_wrapped() RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -128,9 +128,6 @@ DECLARE
     known text := current_setting('rove.wrapped', true);
     mark  text := '/*' || 'rove*/'; -- in parts, or a migration that has this text would be marked
 BEGIN
-    IF current_setting('rove.wrapped_session', true) IS NOT NULL THEN
-        RETURN true;
-    END IF;
     IF substr(known, 2) IS DISTINCT FROM began THEN
         known := set_config('rove.wrapped', concat(strpos(current_query(), mark) > 0 IS TRUE, began), true);
     END IF;
@@ -410,11 +407,12 @@ BEGIN
         RAISE invalid_transaction_state USING MESSAGE = 'rove: the events were written in another transaction, or in none';
     END IF;
     IF tickets <> '{}' AND current_setting('rove.nested', true) = 'true' THEN
-        IF rove.savepoint() IS NOT NULL THEN
+        -- Only a write can show that no savepoint is open.
+        IF (CASE WHEN current_setting('transaction_read_only')::boolean THEN true ELSE rove.savepoint() IS NOT NULL END) THEN
             SELECT json_agg(CASE WHEN e ? 'revocable' THEN e || jsonb_build_object('source', coalesce(e ->> 'revocable', tickets[1]), 'seq', 3) ELSE e END ORDER BY place)
             INTO events FROM jsonb_array_elements(events::jsonb) WITH ORDINALITY AS list(e, place);
         END IF;
     END IF;
-    RETURN rove.utf8(json_build_object('transaction', id, 'events', events, 'tickets', tickets,
+    RETURN rove.utf8(json_build_object('transaction', id, 'events', events,
         'deleted', current_setting('rove.deleted', true) IS NOT DISTINCT FROM 'true')::text);
 END $$;

@@ -16,7 +16,7 @@ from ._flow import CURRENT, NO_ORIGIN, Body, Flow
 from ._gate import FLAG, Gate, State
 from ._process import LOCK
 from ._text import encode_with
-from ._token import LOST, UNREAD, Name, Token, counted, join_all
+from ._token import UNREAD, Name, Token, counted, join_all
 
 _ENDED, _COMMITTED = 2, 3
 """The marks of a ticket. A commit can fail and yet take effect."""
@@ -67,7 +67,6 @@ class Ticket:
         self._flows = [CURRENT.get()]
         self._sources: list[str] = []
         self._ended = False
-        self._wrote = False
         self._successor: Ticket | None = None
         self._gate = Gate(carrier.sender.notes, look, [])
         self._gained = Flow(NO_ORIGIN, carrier.spill)
@@ -109,14 +108,6 @@ class Ticket:
         if result == "0":
             with LOCK:
                 self._gate.escape()
-
-    def ask_if_only_read(self) -> Query | None:
-        """A transaction with no id has no deferred trigger either. A cursor WITH HOLD would run at the commit."""
-        sql = (
-            "SELECT (pg_current_xact_id_if_assigned() IS NULL AND NOT EXISTS (SELECT FROM pg_cursors WHERE is_holdable)"
-            " AND strpos(coalesce(current_setting('rove.flow', true), ''), %s) > 0)::text"
-        )
-        return (sql, self._sources[:1]) if self._sources and not self._wrote else None
 
     def lose(self, cause: str) -> None:
         with LOCK:
@@ -180,7 +171,6 @@ class Ticket:
         self.include()
         with LOCK:
             past = self._carrier.past(CURRENT.get())
-        self._wrote = True
         shared = {"type": as_name(type), "attrs": to_json(attrs), "entered": True}
         afters = {name: self._without_tickets(past.only(name)).clock(name)[0] for name in names}
         return _call(
@@ -190,10 +180,7 @@ class Ticket:
     def export(self, pending: str) -> str:
         with LOCK:
             past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._gate.body.refs)
-        state = json.loads(pending)
-        if self._sources and self._sources[-1] not in state.get("tickets", self._sources):
-            past = past.join(LOST)  # no ticket has the later events
-        return encode_with(past.join(_token_after(state["events"])), self._references(_COMMITTED).refs)
+        return encode_with(past.join(_token_after(json.loads(pending)["events"])), self._references(_COMMITTED).refs)
 
     def _catch_up(self) -> None:
         self._gained.absorb(self._past().since(self._first))

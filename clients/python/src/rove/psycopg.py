@@ -98,8 +98,6 @@ def transaction(connection: Connection[Any], client: Client) -> Iterator[Events]
                     ticket.answered(_run(connection, question))
                 if entry := _next_entry(connection, ticket):
                     entry.take(_run(connection, entry.query))
-                elif (question := _last_question(connection, ticket)) and _run(connection, question) == "true":
-                    ticket.only_reads()
         if attempt.worked:
             return
 
@@ -123,10 +121,6 @@ async def async_transaction(connection: AsyncConnection[Any], client: Client) ->
                         ticket.answered(await _await(connection, question))
                     if entry := _next_entry(connection, ticket):
                         entry.take(await _await(connection, entry.query))
-                    elif question := _last_question(connection, ticket):
-                        answer = await _await(connection, question)
-                        if answer == "true":
-                            ticket.only_reads()
         if attempt.worked:
             return
 
@@ -227,10 +221,6 @@ def _outer_ticket(connection: AnyConnection, client: Client) -> Ticket | None:
 def _question(connection: AnyConnection, ticket: Ticket, is_ours: bool = True) -> Query | None:
     """Precedes `_next_entry`, since a server or a pooler may not report a transaction's end."""
     return ticket.question() if is_ours and connection.pgconn.transaction_status == TransactionStatus.INTRANS else None
-
-
-def _last_question(connection: AnyConnection, ticket: Ticket) -> Query | None:
-    return ticket.ask_if_only_read() if connection.pgconn.transaction_status == TransactionStatus.INTRANS else None
 
 
 def _next_entry(connection: AnyConnection, ticket: Ticket, is_ours: bool = True) -> _Entry | None:

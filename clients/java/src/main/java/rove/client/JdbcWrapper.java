@@ -20,18 +20,12 @@ final class JdbcWrapper {
     Object first = args.isEmpty() ? null : args.get(0);
     return switch (method.getName()) {
       case "createStatement", "prepareStatement", "prepareCall" -> {
-        SqlText text = first instanceof String sql ? SqlText.of(sql) : null;
-        // It may be kept for later, and run in any flow.
-        if (text != null && (text.ends() || session.mayHaveAPast() || !session.canMark())) mark(args);
-        yield statement(method.getReturnType(), proceed.call(), text);
+        mark(args);
+        yield statement(method.getReturnType(), proceed.call(), first instanceof String sql ? SqlText.of(sql) : null);
       }
       case "setSavepoint" -> session.run(SqlText.WORK, proceed);
       case "commit" -> session.commit(proceed);
-      case "setAutoCommit" -> {
-        Object result = (Boolean) first ? session.commit(proceed) : proceed.call();
-        session.mark();
-        yield result;
-      }
+      case "setAutoCommit" -> (Boolean) first ? session.commit(proceed) : proceed.call();
       case "rollback" -> first == null ? session.rollBack(proceed) : proceed.call();
       case "close", "abort" -> session.abandon(proceed);
       case "isWrapperFor" -> first == Session.class || (Boolean) proceed.call();
@@ -46,7 +40,7 @@ final class JdbcWrapper {
     return type == Connection.class ? connection : session.expose(proceed);
   }
 
-  /** Any statement may come to run with no ticket. Unlike a {@link SessionMark}, a comment also passes a pooler. */
+  /** Any statement may come to run with no ticket, as under auto-commit, and one that is kept for later in any flow. */
   private static void mark(List<Object> args) {
     if (!args.isEmpty() && args.get(0) instanceof String sql) args.set(0, SqlText.marked(sql));
   }

@@ -32,7 +32,6 @@ final class Session {
   private boolean gap;
   /** The program has a way to the driver's own connection. */
   private boolean exposed;
-  private SessionMark mark;
 
   private interface Row<T> {
     T read(ResultSet row) throws SQLException;
@@ -68,7 +67,6 @@ final class Session {
 
   /** Work with no flow, such as a migration or a poll, gets a ticket only if it has events. Flows would have to doubt each. */
   Object run(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
-    mark();
     boolean hasFlow = Flow.current() != null;
     if (hasFlow && text.works() && inTransaction() || ticket != null && !hasEscaped()) enter();
     if (hasFlow && text.hides() && (ticket == null || text.ends())) {
@@ -91,21 +89,9 @@ final class Session {
     return Flow.current() != null || tokens.strays.mayHaveAPast();
   }
 
-  /** Precedes whatever may run under auto-commit, where no ticket can bring its events their past. */
-  void mark() throws SQLException {
-    if (canMark() && mayHaveAPast()) mark.set(db); // in this order, since a first query during a COPY would hang
-  }
-
-  boolean canMark() throws SQLException {
-    if (inTransaction()) return false;
-    if (mark == null) mark = SessionMark.of(db);
-    return mark.isPossible(db);
-  }
-
   /** Gives out something by which statements can pass the wrapper by. */
   Object expose(Flow.Work<Object, Exception> give) throws Exception {
     exposed = true;
-    mark();
     return give.call();
   }
 
@@ -213,7 +199,6 @@ final class Session {
   }
 
   String export() throws SQLException {
-    askForTicket();
     Ticket entered = enter();
     Token pending = tokenAfter("json_to_recordset(rove.pending(?)::json -> 'events')", "");
     Token later = Token.of(List.of(new Clock(TokenReader.TUCKED, entered.committed().refs(), 0)));

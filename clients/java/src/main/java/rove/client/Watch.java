@@ -1,5 +1,6 @@
 package rove.client;
 
+import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 
@@ -9,20 +10,40 @@ import java.sql.SQLException;
  */
 final class Watch {
   private static final String FLAG = "default_transaction_read_only";
+  /** The driver's method that gives a reported setting, as some class sees it, or null. */
+  private static final ClassValue<Method> GETTERS = new ClassValue<>() {
+    @Override
+    protected Method computeValue(Class<?> type) {
+      try {
+        return Class.forName("org.postgresql.PGConnection", false, type.getClassLoader())
+            .getMethod("getParameterStatus", String.class);
+      } catch (ReflectiveOperationException absent) {
+        return type == Watch.class ? null : get(Watch.class);
+      }
+    }
+  };
 
-  private final PgDriver driver;
+  private final Method getter;
+  private final Object driver;
 
-  private Watch(PgDriver driver) {
+  private Watch(Method getter, Object driver) {
+    this.getter = getter;
     this.driver = driver;
   }
 
   /** Precedes a ticket's entry. Returns null if the driver shows no reports, or the flag is on already. */
   static Watch of(Connection db) throws SQLException {
-    Watch watch = new Watch(PgDriver.of(db));
-    return watch.driver == null || watch.isFlagged() ? null : watch;
+    Method getter = GETTERS.get(db.getClass());
+    if (getter == null || !db.isWrapperFor(getter.getDeclaringClass())) return null;
+    Watch watch = new Watch(getter, db.unwrap(getter.getDeclaringClass()));
+    return watch.isFlagged() ? null : watch;
   }
 
   boolean isFlagged() {
-    return "on".equals(driver.call("getParameterStatus", FLAG));
+    try {
+      return "on".equals(getter.invoke(driver, FLAG));
+    } catch (ReflectiveOperationException e) {
+      return false;
+    }
   }
 }

@@ -35,6 +35,7 @@ final class Till {
       db.setAutoCommit(false);
       Database.execute(db, "DO $$ BEGIN ASSERT current_setting('rove.flow', true) IS NULL; END $$");
     }
+    till.rollBackInTheFirstFlow();
     till.shareAConnection();
     for (String parcel : parcels) {
       Flow.fork().run(() -> {
@@ -47,6 +48,20 @@ final class Till {
         if (parcel.equals("pooled")) CompletableFuture.runAsync(release, task -> new Thread(task).start()).join();
         if (!parcel.equals("pooled") && !parcel.equals("unwrapped")) release.run();
       });
+    }
+  }
+
+  /** A query of the wrapper's own would fail here, and would hang during a COPY or another thread's query. */
+  private void rollBackInTheFirstFlow() throws Exception {
+    try (Connection own = Database.at(System.getenv("DATABASE")).getConnection()) {
+      Connection db = Outbox.wrap(rove, own);
+      assertThrows(SQLException.class, () -> Database.execute(db, "BEGIN; SELECT 1 / 0; COMMIT"));
+      Flow.fork().run(() -> {
+        db.getMetaData();
+        Database.execute(db, "ROLLBACK");
+        Database.execute(db, "SELECT 1");
+      });
+      Database.execute(own, "INSERT INTO payments VALUES ('plain-after-a-flow')");
     }
   }
 
@@ -77,14 +92,14 @@ final class Till {
           insert.getConnection().commit();
         }
       }
-      case "copy-in-a-transaction", "copy-by-a-pooler" -> payByCopy(db, parcel);
-      case "prepared-early" -> early.execute();
+      case "copy-in-a-transaction" -> copy(db, parcel);
+      case "prepared-early" -> early.unwrap(PreparedStatement.class).execute();
       case "sql" -> {
         db.setAutoCommit(true);
         for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
       }
       case "lone-statement", "after-read-only" -> payByTrigger(db, parcel);
-      case "lone-prepared", "lone-batch", "lone-call", "one-text", "result-set", "backslash", "copy", "deferred", "reset" ->
+      case "lone-prepared", "lone-batch", "lone-call", "one-text", "result-set", "backslash", "copy", "deferred" ->
           payWithNoTicket(db, parcel);
       case "lone-in-a-pool" -> {
         db.setAutoCommit(true);
@@ -156,26 +171,19 @@ final class Till {
       }
       case "copy" -> copy(db, parcel);
       case "deferred" -> db.prepareStatement("INSERT INTO deferred VALUES ('deferred')").execute();
-      case "reset" -> {
-        Database.execute(db, "DISCARD ALL");
-        copy(db, parcel);
-      }
       case "backslash" -> Database.execute(db, "SELECT '\\'; " + insert);
       default -> Database.execute(db, "BEGIN; " + insert + "; COMMIT");
     }
   }
 
-  private void payByCopy(Connection db, String parcel) throws SQLException {
-    try (Connection shared = Outbox.wrap(rove, Database.at(System.getenv("POOLER"))).getConnection()) {
-      copy(parcel.equals("copy-by-a-pooler") ? shared : db, parcel);
-      db.commit();
-    }
-  }
-
-  private static void copy(Connection db, String parcel) throws SQLException {
-    Object copier = PgDriver.of(db).call("getCopyAPI");
-    assertDoesNotThrow(() -> copier.getClass().getMethod("copyIn", String.class, Reader.class)
-        .invoke(copier, "COPY payments FROM STDIN", new StringReader(parcel)));
+  private static void copy(Connection db, String parcel) {
+    assertDoesNotThrow(() -> {
+      Class<?> driver = Class.forName("org.postgresql.PGConnection");
+      Object copier = driver.getMethod("getCopyAPI").invoke(db.unwrap(driver));
+      copier.getClass().getMethod("copyIn", String.class, Reader.class)
+          .invoke(copier, "COPY payments FROM STDIN", new StringReader(parcel));
+      if (!db.getAutoCommit()) db.commit();
+    });
   }
 
   private void payApart(Connection db, String parcel) throws SQLException {
