@@ -22,3 +22,9 @@ A loss that a reset or a declaration has covered marks nothing again. The node r
 **Tests.** `TestACursorThatShowsAnUndeclaredRestoreGetsItsKeysMarked` failed before. The others in its file show what marks nothing.
 
 With no such cursor, `TestARestoreIsAPowerCutUntilItIsDeclared` runs both histories from the same disks, and shows that a late declaration still marks the key.
+
+**Open.** A tester of the core found three cases in which a cursor gets 410 and keys stay unmarked. No fix was tried, and `open_cursor_evidence_test.go` has an expected failure for each.
+
+- A cursor names eight histories, so it can't say where an older backup parted from them.
+- A backup from before format 5 lacks the secret that signed the cursor.
+- A shard that starts late has not left the history when the cursor is heeded, and the next cursor need not show the loss.

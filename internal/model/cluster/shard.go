@@ -74,6 +74,9 @@ type Shard struct {
 	Interim bool `proto:"19"`
 	// ServedThrough is a time since which the shard has served for so long that the senders which it had refused have tried again.
 	ServedThrough time.Duration `proto:"20"`
+	// LossAccepted means that an operator has given up the missing machines, so no state recovery waits for them.
+	// It lasts until the shard has a leader, and is set from format 5 on.
+	LossAccepted bool `proto:"400"`
 }
 
 // Seal says that nothing more can commit in the first so many past epochs, and that a log which reaches End has all that did.

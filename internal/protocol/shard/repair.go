@@ -93,6 +93,9 @@ func newRepair(st *seat, last *repair) *repair {
 	default:
 		p.giveUp = last.giveUp
 	}
+	if st.placement.LossAccepted {
+		p.giveUp = min(p.giveUp, s.env.Now+fetchGrace)
+	}
 	for _, node := range append(st.others(), s.env.Self()) { // its own log may have been a commit's second copy
 		p.donors = append(p.donors, &donor{repair: p, node: node})
 	}

@@ -41,7 +41,7 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 		case r.Kind == cluster.Outpaced && m != nil && s.working(*m):
 			m.Away = false
 		case r.Kind == cluster.Started, r.Kind == cluster.Resumed:
-			s.Mode, s.Past, s.Seal, s.Lost = cluster.Normal, nil, cluster.Seal{}, false
+			s.Mode, s.Past, s.Seal, s.Lost, s.LossAccepted = cluster.Normal, nil, cluster.Seal{}, false, false
 			if r.Kind == cluster.Resumed {
 				s.Resumed = cluster.Resumption{Epoch: r.Epoch, Index: r.End}
 			}

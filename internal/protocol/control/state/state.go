@@ -149,7 +149,7 @@ func changedShards(old, next *State) (changed []int) {
 			a = &old.Shards[i]
 		}
 		if a.Epoch != b.Epoch || a.History != b.History ||
-			a.Mode != b.Mode || a.Lost != b.Lost || a.Resets != b.Resets || a.ResetAt != b.ResetAt || a.ServedThrough != b.ServedThrough ||
+			a.Mode != b.Mode || a.Lost != b.Lost || a.LossAccepted != b.LossAccepted || a.Resets != b.Resets || a.ResetAt != b.ResetAt || a.ServedThrough != b.ServedThrough ||
 			a.ResetEpoch != b.ResetEpoch || a.OneCopy != b.OneCopy || a.Interim != b.Interim || a.Seal != b.Seal || a.Resumed != b.Resumed || !slices.EqualFunc(a.Past, b.Past, cluster.Epoch.Equal) || !slices.Equal(a.Members, b.Members) || !slices.Equal(a.Former, b.Former) {
 			changed = append(changed, i)
 		}
