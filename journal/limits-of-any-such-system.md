@@ -54,7 +54,6 @@ The horizon is the operator's choice, and the manual promises that a key may be 
 **Expired by `fd5eef8`.** That release left nothing, so its disk is the same as if the key had never been.
 
 **Lost rules with longer times.** The backup does not show them, as [the entry](bugs/marking-ignores-lost-and-earlier-rules.md) says. Only marking without end covers every such run. We built that and undid it, since it leaves all new keys `inconclusive` after any restore.
-So new keys are now marked until `rove recover --stop-marking`. That costs a marking that never ends if the operator forgets it.
 
 ## Passes on keys that may have lost something
 
