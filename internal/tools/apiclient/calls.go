@@ -26,7 +26,24 @@ func (c *Client) Post(ctx context.Context, lines []byte) (schema.Acked, error) {
 
 // Send is Post, repeated until the events are acknowledged or refused for good, or ctx ends.
 func (c *Client) Send(ctx context.Context, lines []byte) (schema.Acked, error) {
-	return Retry(ctx, func() (schema.Acked, error) { return c.Post(ctx, lines) })
+	gaveUp := false // only once, so that slow nodes still get their time
+	post := func(node int) (answer []byte, err error) {
+		if gaveUp || len(c.urls) == 1 {
+			return c.doAt(ctx, node, http.MethodPost, eventsPath, lines)
+		}
+		watched, stop := c.untilSilent(ctx, node)
+		defer stop()
+		answer, err = c.doAt(watched, node, http.MethodPost, eventsPath, lines)
+		gaveUp = watched.Err() != nil
+		return answer, err
+	}
+	return Retry(ctx, func() (schema.Acked, error) {
+		answer, err := c.tryEach(ctx, eventsPath, post)
+		if err != nil {
+			return schema.Acked{}, err
+		}
+		return decode[schema.Acked](http.MethodPost, eventsPath, answer)
+	})
 }
 
 // SendTimeout returns how long Send may go on with some lines: most, or half the retention of their entities

@@ -174,12 +174,17 @@ func Temporary(err error) bool {
 
 // Do makes a call and returns the answer's body. It tries each node at most once.
 // A 409 counts as an answer; other refusals are an *Error.
-func (c *Client) Do(ctx context.Context, method, path string, body []byte, headers ...Header) (answer []byte, err error) {
+func (c *Client) Do(ctx context.Context, method, path string, body []byte, headers ...Header) ([]byte, error) {
+	return c.tryEach(ctx, path, func(node int) ([]byte, error) { return c.doAt(ctx, node, method, path, body, headers...) })
+}
+
+// tryEach goes round the nodes until one gives an answer that the next would not better.
+func (c *Client) tryEach(ctx context.Context, path string, try func(node int) ([]byte, error)) (answer []byte, err error) {
 	first := int(c.current.Load())
 	var refusal error // of a node that did answer, which says more than another's silence
 	for i := range c.urls {
 		node := (first + i) % len(c.urls)
-		answer, err = c.doAt(ctx, node, method, path, body, headers...)
+		answer, err = try(node)
 		if err == nil && path == eventsPath {
 			c.took.Store(&taking{node: node, at: time.Now()})
 		}
@@ -255,6 +260,10 @@ func call[T any](ctx context.Context, c *Client, method, path string, body []byt
 	if err != nil {
 		return value, err
 	}
+	return decode[T](method, path, answer)
+}
+
+func decode[T any](method, path string, answer []byte) (value T, err error) {
 	if err := json.Unmarshal(answer, &value); err != nil {
 		return value, fmt.Errorf("reading the answer to %s %s: %w", method, path, err)
 	}
