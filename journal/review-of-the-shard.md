@@ -69,7 +69,7 @@ Several bounds that their comments give for a node hold for each lane: parked me
 
 `TestNoWriterOfACrowdedKeyStarves` holds for its own seed only, in the case of 400 writers and 10% loss. With five of six other seeds it fails, alike before and after this review. The longest wait is up to 5.2 s against a bound of 3.2, and the least share 0.17 against 0.2. On later code, two of ten seeds failed by their waits, of 3.6 and 4.7 s.
 A trace of those writers' frames showed a loss in try after try, with the tries 0.75 s apart and not 0.4. That is the `ReminderGap` of a host that the shard has not served lately.
-It is what lets [a late shard recover](crowds-of-waiting-hosts.md), so it stayed, and the wait is a known issue. A fix might trust a shard after any answer, and not only after a commit. That was not tried.
+It is what lets [a late shard recover](crowds-of-waiting-hosts.md), so it stayed until [a later fix](bugs/a-new-writer-repeats-too-seldom.md).
 
 ## Invariants
 

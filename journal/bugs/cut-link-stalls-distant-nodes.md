@@ -30,3 +30,7 @@ Seven real nodes that shared one core at full load took no detour, with no delay
 **What remains.** That is still slower than the failover was. The probe takes four round trips, and a hop over the detour takes four or more.
 From 240 ms on, some later posts also get 503 while the cut lasts, as they did before. We did not find out why.
 No bound is promised for the wait beside a cut link, and a refused post may be sent again.
+
+**A later attempt** at `TestACutAmongVeryDistantNodesGetsNoEventRefused`. Probes never rested, went through a third node from their first round, and gave the direct ping only 80 ms more.
+In the simulator, the refusals among 120 events fell from 8 to 0 at round trips of 300 ms, and from 49 to 16 at 400 ms. It was not kept, since events were still refused, and it removes what spares an overloaded peer.
+With or without it, no event was refused once the cut was 10 s old, and none waited over 2.3 s. So the simulator shows only the cost of finding the detour, and not the later refusals of real nodes.

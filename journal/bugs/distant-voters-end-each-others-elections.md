@@ -19,3 +19,7 @@ The tester also saw that distance makes a host count as overloaded, which puts t
 **Test.** `TestDistantVotersLetEachOthersElectionsEnd` fails without the fix, and `TestNearVotersDoNotWaitLongForOneThatIsGoneWithADistantLeader` with its first form.
 
 **Rerun.** On real nodes the new leader came after about a second, no post got 503, and the longest waited 2.1 to 2.3 s.
+
+**Later attempts.** Over three seeds of the simulator, the longest wait is 1.88 to 1.94 s, where the open test allows 1.4. The loss of a node that does not lead already takes 1.24 to 1.34 s,
+which leaves less than one round trip for an election that needs two. Hosts that appealed after a fixed 0.3 s waited 1.67 to 1.92 s. Leaving an election alone for only two round trips changed nothing.
+Neither was kept. A fix probably has to let shards take over without waiting for the control group's election.

@@ -28,3 +28,14 @@ Pings have a new field, within format 3.
 which is what broke the promise. It and `TestPatienceWithALateNodeEnds` now have a second late node, and the same limits.
 
 **Rerun.** On real nodes, keys waited 0.5 s for a frozen node of three, and 0.6 s for a hung disk. Among five, with the leader frozen, a listing waited 0.6 s.
+
+## Attempts at the first 5 s
+
+Both ran in the simulator, and neither was kept.
+
+| change | the open test | deaths in `TestANodeThatIsOnlyLateIsNotDeclaredDownAgainAndAgain` | views in `TestLateLeadersAreNotReplacedAgainAndAgain` |
+|---|---|---|---|
+| Patience is 0.3 s. | still waits over 1 s | 31, and it fails | 152, and it fails |
+| Patience ends after 1.8 s with no stall. | holds | 17, and it fails | 207, and it fails |
+
+The second also only shortens the time in which a freeze is noticed late.

@@ -206,11 +206,9 @@ func TestANewWriterOfACrowdedKeySoonRepeatsLostRequests(t *testing.T) {
 	if wait := waitAmong(12); wait > limit {
 		t.Errorf("among 12 hosts it waits %v", wait)
 	}
-	var broken error
 	if wait := waitAmong(400); wait > limit {
-		broken = fmt.Errorf("among 400 hosts it waits %v", wait)
+		t.Errorf("among 400 hosts it waits %v", wait)
 	}
-	known.Bug(t, broken, "among 400 hosts it waits")
 }
 
 // Until the writers fall into step, one that gets a lease waits longer than those whose delegations it folds, and it may get several in a row.
