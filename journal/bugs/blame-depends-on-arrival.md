@@ -12,3 +12,4 @@
 A `never` rule gives its verdict at its first match. A run that ends there and one in which another match follows are the same until then, so its blame can't be independent of arrival.
 
 **Tests.** `TestWhatAForbiddenMatchBlamesDoesNotDependOnArrival` failed before. `TestTheFindingsOfRandomHistoriesDoNotDependOnArrival` now has five `forbid` rules.
+`TestNoMatchBlamesByArrival` is an expected failure for `never` and for the events of one service.

@@ -29,3 +29,4 @@ So did 60 of 60 on Node.js 20 whose main threads were in a regular expression, i
 - After `worker.terminate()`, the count of unsent events never falls. So the exit took over 10 s instead of 0.4 s, and the event was still lost, in 3 of 3 runs. A main thread that imports the package itself still has that wait.
 
 **Still open.** The old loss is back, and a "known bug" test in clients/node/test/exit.test.ts shows it. The undone fix fails the test "a worker's import runs no code in the main thread, and adds nothing to its exit".
+Another "known bug" test there shows the wait after `worker.terminate()`.

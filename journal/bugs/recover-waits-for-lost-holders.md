@@ -11,3 +11,4 @@ Skipping the wait after every reset passed the simulator's tests of resets too. 
 **Cost.** A holder that returns within the timeout after a recover is no longer waited for.
 
 **Test.** `TestARecoveredWitnessDoesNotWaitForLostHolders`.
+Before format 5 the wait remains, and `TestARecoveredWitnessDoesNotWaitForLostHoldersBeforeFinalize` is its expected failure.

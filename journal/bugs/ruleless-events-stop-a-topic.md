@@ -17,3 +17,4 @@ Only the first such batch of each partition stays open. It holds the offset, so 
 The offset still stands while events wait, so a restart reads all records since then again. It [sends only what waited](ruleless-record-pinned-a-cursor.md).
 
 **Test.** `TestEventsThatWaitForRulesHoldUpNoOthers`, `TestNoAmountOfEventsWithNoRulesStopsASource` (100 MB, which are then judged in their order) and `TestASpoolKeepsItsOrderThoughItsDiskFails`.
+`TestEventsWithNoRulesThatFillHalfTheDiskStopNoSource` is an expected failure for the bound.

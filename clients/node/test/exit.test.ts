@@ -367,6 +367,18 @@ test("the events of a worker thread that was terminated are reported", async (t)
   assert.match(await runAndEnd(work, [node.url]), /1 of worker threads/);
 });
 
+test("known bug: a program waits 10 s for the event of a worker that it has terminated", async (t) => {
+  const node = await FakeNode.start(t);
+  node.policy = () => undefined;
+  const work = `${workerThat("await rove.flush();", node.url)}
+    await worker.terminate();
+    console.error("terminated at " + Date.now());`;
+  const stderr = await runAndEnd(work, [node.url]);
+  const waitedMs = Date.now() - Number(/terminated at (\d+)/.exec(stderr)![1]);
+  assert.match(stderr, /1 of worker threads/);
+  assert.ok(waitedMs > 9500, "the known bug no longer shows");
+});
+
 test("known bug: a main thread that has not imported the package ends with no word of a worker's events", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = () => undefined;
