@@ -6,8 +6,9 @@
 
 **Cause.** The header said only that some instance was open, so the witness took the key for unfinished.
 
-**Fix.** In format 5 an ended monitor that waits only for shadow rules has a deadline and no `Open` flag. If its state is lost, the home clears the deadline and gives no mark. A further event still marks the key. So does a put for existing keys that it has not taken yet, since that may have made the rule live.
+**An attempt that was undone.** An ended monitor that waited only for shadow rules had a deadline and no `Open` flag. If its state was lost, the home cleared the deadline and gave no mark. On five real nodes 0 of 100 keys were then marked.
+But a tester of the fix sent the trigger again after the loss. It got a new deadline, so an answer that was 10 s late was `satisfied`, also under a rule that had gone live since. That is worse than a needless mark.
 
-**Cost.** The lost shadow instances get no verdict, even if their rule goes live later. A key with too many open instances for its header's filter of triggers is still marked.
+**What might work.** The home could keep the lost deadline, as it does for a marked key, and withhold only the mark.
 
-**Test.** `TestATrialsOpenInstanceGetsNoEndedKeyAMark` was an expected failure. On five real nodes 0 of 100 keys are now marked.
+**Test.** `TestATrialsOpenInstanceGetsNoEndedKeyAMark` is expected to fail.

@@ -116,19 +116,6 @@ func (s *instances) openFrom(from int) iter.Seq2[int, *instanceGroup] {
 	}
 }
 
-// AwaitsOnlyTrials reports whether no event waits, and all open instances are those of shadow rules. Format 4 does not tell.
-func (m *Monitor) AwaitsOnlyTrials() bool {
-	if m.format4 || m.waiting.count+len(m.owed)+len(m.questions.open) > 0 {
-		return false
-	}
-	for i, g := range m.instances.openFrom(m.instances.first) {
-		if !m.rules.Rules[g.rules[i-g.first]].Shadow {
-			return false
-		}
-	}
-	return true
-}
-
 // instanceIn returns instance i, which g has.
 func (m *Monitor) instanceIn(g *instanceGroup, i int) instance {
 	in := instance{deadline: g.start, stated: g.stated, record: g.record, rule: g.rules[i-g.first], fact: g.fact}

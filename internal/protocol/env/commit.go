@@ -30,11 +30,11 @@ func Describe(c *peerproto.Commit, m *monitor.Monitor) {
 	if s.Ended {
 		c.Flags |= peerproto.Ended
 	}
+	if s.Open || s.Waiting {
+		c.Flags |= peerproto.Open
+	}
 	if s.Open || s.Waiting || m.ExpectsLostTriggers() {
 		c.Triggers = m.TimedTriggers()
-	}
-	if (s.Open || s.Waiting) && (!s.Ended || s.Deadline == 0 || c.Triggers == 0 || !m.AwaitsOnlyTrials()) {
-		c.Flags |= peerproto.Open
 	}
 	if s.Marked {
 		c.Flags |= peerproto.Marked

@@ -12,14 +12,6 @@ func (h *Header) Finished() bool {
 	return h.Deadline == 0 && h.Flags&(peerproto.Ended|peerproto.Open) == peerproto.Ended
 }
 
-// AwaitsOnlyTrials reports whether a monitor would be finished but for instances of shadow rules. No format before 5 has Triggers.
-func (h *Header) AwaitsOnlyTrials() bool {
-	return h.Deadline != 0 && h.Triggers != 0 && h.Flags&(peerproto.Ended|peerproto.Open) == peerproto.Ended
-}
-
-// HasOpen reports whether an instance of any rule has no verdict yet, or an event is not ready.
-func (h *Header) HasOpen() bool { return h.Flags&peerproto.Open != 0 || h.AwaitsOnlyTrials() }
-
 // standing is how a monitor is counted. The numbers are stored.
 type standing uint8
 

@@ -178,7 +178,7 @@ func (h *home) allowForLostTriggers(m *monitor.Monitor, c *peerproto.Commit, old
 	switch until := h.env.Now + h.env.View.TimeoutsOfKey(c.Key).Retain; {
 	case old.Triggers.Inherited(): // only the state had the deadline of an earlier loss
 		m.MayHaveLostTriggers(old.Triggers, 0, until)
-	case old.HasOpen():
+	case old.Flags&peerproto.Open != 0:
 		m.MayHaveLostTriggers(old.Triggers, old.Deadline, until)
 	}
 }

@@ -30,7 +30,7 @@ func (f *floods) queue(key string, now time.Duration) {
 
 // settleInTurn fires a key's deadlines up to a time, unless it is a flood that must wait.
 func (h *home) settleInTurn(key string, rec *replica.Record, through time.Duration) {
-	if h.set.floods.rests(key, h.env.Now) || h.endLostTrials(key, rec) {
+	if h.set.floods.rests(key, h.env.Now) {
 		return
 	}
 	end, fit := h.replica.End(), true

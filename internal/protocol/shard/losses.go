@@ -26,19 +26,6 @@ func isOwed(rec *replica.Record) bool {
 	return rec.Version != 0 && len(rec.State) == 0 && !rec.Finished()
 }
 
-// endLostTrials finishes a monitor whose lost state only shadow rules were waiting on, since those earn no mark.
-// It reports whether it has. It leaves one whose rules may have gone live since.
-func (h *home) endLostTrials(key string, rec *replica.Record) bool {
-	if !isOwed(rec) || !rec.AwaitsOnlyTrials() || h.set.lacksRules() || h.rulesGone(rec) || h.dueEdition(key, rec) != 0 ||
-		h.forgetful(rec) || h.unmarkedSuspect(key, &rec.Header) {
-		return false
-	}
-	rec.Deadline = 0
-	h.restate(key, rec, h.env.NewVersion())
-	h.timers.losses.noteSettled(key)
-	return true
-}
-
 func (l *losses) noteSettled(key string) {
 	if l.owed.Empty() {
 		return
@@ -84,7 +71,7 @@ func (h *home) markRun(budget *int) bool {
 			continue
 		}
 		invariant.Check(!h.replica.InTail(replica.HashKey(key)) || h.replica.Latest(key).Version == rec.Version, "a mark builds on the latest version")
-		if rec.Listed = rec.Listing(); !h.endLostTrials(key, &rec) && !h.run(key, &rec, 0) {
+		if rec.Listed = rec.Listing(); !h.run(key, &rec, 0) {
 			h.prompt(key)
 		}
 		l.through = h.replica.End()

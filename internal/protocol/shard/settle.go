@@ -114,7 +114,7 @@ func (h *home) resolveDoubt(key string) (ok bool) {
 		case !tombstone.Marked:
 			return h.revive(key)
 		}
-	} else if rec.Version != 0 && h.inDoubt(key, &rec) && !h.endLostTrials(key, &rec) {
+	} else if rec.Version != 0 && h.inDoubt(key, &rec) {
 		h.settle(key, &rec, 0)
 	}
 	return !h.env.Compiling(rec.Rules) && !h.mayLackPiece(&rec)

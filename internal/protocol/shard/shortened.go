@@ -6,6 +6,7 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
 )
 
@@ -35,7 +36,7 @@ func (h *home) shortenDeadlines() {
 	case len(x.found) == 0:
 		x.walking = h.set.walkUnfinished(&h.replica, &x.cursor, func(key string, rec *replica.Record) {
 			entity, _ := cluster.SplitKey(key)
-			if rec.HasOpen() && slices.Contains(x.editions, request.EntityVersion{Entity: entity, Version: rec.Rules}) {
+			if rec.Flags&peerproto.Open != 0 && slices.Contains(x.editions, request.EntityVersion{Entity: entity, Version: rec.Rules}) {
 				x.found = append(x.found, own(key))
 			}
 		})

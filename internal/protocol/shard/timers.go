@@ -131,9 +131,7 @@ func (h *home) settlePrompted() {
 		case rec.Version == 0, h.lost(&rec) && !h.inDoubt(key, &rec):
 			t.clear(key)
 		case !h.full() && !h.givesWay(key, t.prompts[key]):
-			if !h.endLostTrials(key, &rec) {
-				h.settle(key, &rec, 0)
-			}
+			h.settle(key, &rec, 0)
 		}
 	}
 }
