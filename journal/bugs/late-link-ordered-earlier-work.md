@@ -11,6 +11,8 @@
 **A first version** left nothing open within one process. A tester of the fix showed a server that waited for a payment, linked to it and then shipped, and was falsely `violated`.
 Internal spans had always had that. A link has no time, so such work is now `inconclusive`, as is a long poll between two services. `TestWorkAfterALinkedSpansStartIsOpen` failed for all three kinds of span.
 
+**A second version** looked only at direct children, and at marks before those had been made. Its test had only a child, and the next tester found both gaps. Every point under the span is now weighed, once all exist.
+
 **Other ways.** Doubting every link between processes is sound. But it makes each ordinary consumer's link `inconclusive` unless it names its operation, so it was only weighed.
 
 **Still open.** If the linked span's clock is so far behind that it seems to start first, a late link still orders the start. An ordinary link under true clocks gives the same bytes.

@@ -93,12 +93,22 @@ func TestALateLinkShowsUnderAnyClocks(t *testing.T) {
 // The link may have been added before the shipping, or after it.
 func TestWorkAfterALinkedSpansStartIsOpen(t *testing.T) {
 	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
+	const mark = `"events":[{"name":"shipped","timeUnixNano":60000,` + order + `}]`
 	for _, kind := range []string{`"kind":1`, `"kind":2`, `"kind":5`} {
-		log := otlpOf([]string{"service.name", "depot", "service.instance.id", "1"}, otlpSpanOf("T", "job", "", 10, 90, kind, linkTo("U", "paid")),
-			otlpSpanOf("U", "paid", "", 20, 30, order), otlpSpanOf("T", "shipped", "job", 60, 70, order))
-		events, _, err := readEvents(Traces{Case: "order"}, log, "")
-		if ready, marked := judged(events, "o"); err != nil || !marked {
-			t.Errorf("%s is not marked, with %v (%v)", kind, ready, err)
+		job := func(more ...string) string {
+			return otlpSpanOf("T", "job", "", 10, 90, append(more, kind, linkTo("U", "paid"))...)
+		}
+		for name, spans := range map[string][]string{
+			"a child":                 {job(), otlpSpanOf("T", "shipped", "job", 60, 70, order)},
+			"a mark":                  {job(mark)},
+			"a running child's child": {job(), otlpSpanOf("T", "step", "job", 15, 80), otlpSpanOf("T", "shipped", "step", 60, 70, order)},
+			"a running child's mark":  {job(), otlpSpanOf("T", "step", "job", 15, 80, mark)},
+		} {
+			log := otlpOf([]string{"service.name", "depot", "service.instance.id", "1"}, append(spans, otlpSpanOf("U", "paid", "", 20, 30, order))...)
+			events, _, err := readEvents(Traces{Case: "order"}, log, "")
+			if ready, marked := judged(events, "o"); err != nil || !marked {
+				t.Errorf("%s under %s is not marked, with %v (%v)", name, kind, ready, err)
+			}
 		}
 	}
 }

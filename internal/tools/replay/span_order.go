@@ -36,6 +36,7 @@ type spanNode struct {
 	children    []*spanNode
 	first, last *point // last is nil if the span has no end
 	marked      []*point
+	linkedLater []*point // the linked starts that are after its own, by its own clock
 	// outlasts is the call that this span answered, if it took longer than that call.
 	outlasts *spanNode
 }
@@ -89,6 +90,9 @@ func newSpanGraph(spans []*span, o Spans, keyAttr string) (*spanGraph, error) {
 		g.orderWithin(n)
 	}
 	for _, n := range g.nodes {
+		for _, start := range n.linkedLater {
+			n.openAfter(start, n)
+		}
 		if n.outlasts != nil {
 			g.weighEarlyWork(n)
 		}
@@ -214,7 +218,7 @@ func (n *spanNode) followLater(linked *spanNode) {
 	}
 	switch {
 	case n.sharesClock(linked) && linked.sharesClock(n), len(n.instance) > 0 && len(linked.instance) > 0 && n.inProcessOf(linked.span):
-		n.openAfter(linked.first)
+		n.linkedLater = append(n.linkedLater, linked.first)
 	case n.linkedAtStart():
 		n.first.follow(linked.first)
 	default:
@@ -222,15 +226,19 @@ func (n *spanNode) followLater(linked *spanNode) {
 	}
 }
 
-// openAfter is for a linked start on the span's own clock. The link may have come before any mark or child that is not surely earlier.
-func (n *spanNode) openAfter(start *point) {
-	for _, mark := range n.marked {
-		if start.mayPrecede(mark) {
-			mark.mayFollow = append(mark.mayFollow, start)
+// openAfter is for a start that top links to, on its own clock. The link may have come before any point under top that is not surely earlier.
+func (n *spanNode) openAfter(start *point, top *spanNode) {
+	for _, p := range append([]*point{n.first, n.last}, n.marked...) {
+		if p != nil && start.mayPrecede(p) {
+			p.mayFollow = append(p.mayFollow, start)
 		}
 	}
 	for _, child := range n.children {
-		if !n.sharesClock(child) || start.mayPrecede(child.first) {
+		switch {
+		case child == top: // the parents form a circle
+		case n.sharesClock(child):
+			child.openAfter(start, top)
+		default:
 			child.first.mayFollow = append(child.first.mayFollow, start)
 		}
 	}
