@@ -29,6 +29,11 @@ func forEachAnswer(t *testing.T, test func(t *testing.T, call func(*conversation
 		t.Run(kind, func(t *testing.T) {
 			test(t, call, func(s grpc.ServerStream) error { return s.SendMsg(wrapperspb.String("")) })
 		})
+		t.Run(kind+" refused with a header", func(t *testing.T) {
+			test(t, call, func(s grpc.ServerStream) error {
+				return errors.Join(s.SetHeader(metadata.Pairs("a", "b")), errors.New("no"))
+			})
+		})
 		t.Run(kind+" refused", func(t *testing.T) {
 			test(t, call, func(grpc.ServerStream) error { return errors.New("no") })
 		})

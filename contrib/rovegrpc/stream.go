@@ -102,16 +102,18 @@ func (s *clientStream) close() {
 
 func (s *clientStream) Header() (metadata.MD, error) {
 	header, err := s.ClientStream.Header()
-	s.takeHeader(header != nil)
+	s.takeHeader(header != nil, false)
 	return header, err
 }
 
 // takeHeader is told whether the program has got the header alone. One with no stamp may have passed the server's interceptor by.
-func (s *clientStream) takeHeader(alone bool) {
+func (s *clientStream) takeHeader(alone, ended bool) {
 	s.taking.Do(func() {
 		s.header, _ = s.ClientStream.Header() // with an error there is none, and the caller gets that error
 		s.replies.absorb(s.header)
-		s.replies.doubtIfPlain(s.header)
+		if !ended { // or else the trailer may have the sign
+			s.replies.doubtIfPlain(s.header)
+		}
 		if isOpen(s.header) {
 			s.messages.flows.Lose(errOpen)
 		} else if alone && !isStamped(s.header) {
@@ -130,7 +132,7 @@ func (s *clientStream) RecvMsg(message any) error {
 		s.close()
 		return err
 	}
-	s.takeHeader(false)
+	s.takeHeader(false, err != nil)
 	if err == nil && s.desc.ServerStreams {
 		s.messages.take(message, s.header)
 		return nil

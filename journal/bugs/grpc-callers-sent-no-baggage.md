@@ -13,3 +13,6 @@ A pattern may also cover a server with the interceptors, which used to send noth
 **Cost.** A named server with an earlier library makes its caller needlessly unsure if it has no token. So does a named server whose outer interceptor sends a stream's header.
 
 **Tests.** `TestACallerSendsBaggageToANamedHost` and `TestANamedHostWithTheInterceptorsLeavesItsCallerSure`.
+
+**A mistake in the fix.** A tester found that a stream's caller was unsure if a server with the interceptors set a header and sent no message. Its sign is then in the trailer, and the caller had judged the header alone.
+At a stream's end it now judges both together. The case "refused with a header" failed without that.
