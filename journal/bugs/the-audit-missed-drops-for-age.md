@@ -4,6 +4,7 @@
 
 **Cause.** A client resends an event for half of `--retain`, and then drops it. The audit knew only the drops that `Emit` reports.
 
-**Fix.** The record counts a drop whose notice is acknowledged at least that long after the event was emitted. Such an event may have arrived, so its key may be marked and need not be. The scenario's times are unchanged.
+**An attempt that was undone.** The record counted a drop whose notice was acknowledged at least that long after the event was emitted, and the test below passed.
+A second reader found that looser than the old check: a premature drop during a stall is acknowledged late too, and would have been excused. A fix needs the time at which the client gave up.
 
-**Test.** `TestEventsThatOutliveAShortRetentionBreakNoPromise` freezes all nodes for 7.6 s.
+**Test.** `TestEventsThatOutliveAShortRetentionBreakNoPromise` freezes all nodes for 7.6 s, and is expected to fail.

@@ -33,7 +33,7 @@ func (r *Record) check(end ending) *Report {
 			h.checkReaders(end)
 			h.count(report)
 			if !r.tolerance.Unacknowledged {
-				r.Assert(Recovers, h.acked+h.dropped+h.givenUp >= h.sent, "%s: %d of %d events were acknowledged", h.Key, h.acked, h.sent)
+				r.Assert(Recovers, h.acked+h.dropped >= h.sent, "%s: %d of %d events were acknowledged", h.Key, h.acked, h.sent)
 			}
 		})
 	}
@@ -54,7 +54,7 @@ func (h *History) count(report *Report) {
 	report.Keys++
 	report.Events += h.sent
 	report.Acknowledged += h.acked
-	report.Dropped += h.dropped + h.givenUp
+	report.Dropped += h.dropped
 	for _, r := range h.readings {
 		report.Verdicts[r.outcome.String()]++
 		if r.outcome == verdict.Inconclusive {
@@ -148,7 +148,7 @@ func (h *History) hasCause(r *reading, e *expectation) bool {
 		return within > 0 && passed(r.firstAt-sentAt, within) &&
 			(e.reason == verdict.Overdue || passed(h.truth.lastAck-sentAt, within) || h.lostState())
 	case verdict.Dropped:
-		return h.dropped+h.givenUp > 0 || h.record.tolerance.OverMarking || e != nil && e.reason == verdict.Dropped
+		return h.dropped > 0 || h.record.tolerance.OverMarking || e != nil && e.reason == verdict.Dropped
 	case verdict.Conflict:
 		return h.conflicted
 	case verdict.StateLost:

@@ -32,8 +32,6 @@ type acknowledgement struct {
 	key string
 	id  event.ID
 	at  time.Duration
-	// noticeOf is the client whose drop notice this was, or nil for an event.
-	noticeOf *emitter
 }
 
 // emitter is one client, and the audit's own count of what it did.
@@ -65,15 +63,12 @@ func (a *Audit) openLibrary() error {
 		}
 		options.OnError = func(error) {} // faults are expected, and the record shows what they cost
 		options.OnAck = func(ack client.Ack) {
-			heard := acknowledgement{key: ack.Key, id: ack.ID, at: a.Now()}
-			if ack.Dropped {
-				heard.noticeOf = e
-			} else {
+			if !ack.Dropped {
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				l.acks = append(l.acks, acknowledgement{ack.Key, ack.ID, a.Now()})
 				e.acked.Add(1)
 			}
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.acks = append(l.acks, heard)
 		}
 		if a.config.Tune != nil {
 			a.config.Tune(i%machines, &options)
@@ -100,16 +95,9 @@ func (a *Audit) recordAcks() {
 	for _, ack := range acks {
 		h := a.History(ack.key)
 		h.change(func() {
-			switch i := slices.IndexFunc(h.sends, func(s send) bool { return s.event.ID == ack.id }); {
-			case ack.noticeOf != nil:
-				// A client resends for half of the retention. An earlier drop stays uncounted, which breaks Counted.
-				if retain := a.config.Retain; i >= 0 && retain > 0 && ack.at-h.sends[i].sentAt >= retain/2 && !slices.Contains(h.droppedIDs, ack.id) {
-					h.givenUp++
-					ack.noticeOf.dropped.Add(1)
-				}
-			case i >= 0:
+			if i := slices.IndexFunc(h.sends, func(s send) bool { return s.event.ID == ack.id }); i >= 0 {
 				h.ack(h.sent-len(h.sends)+i, ack.at)
-			default:
+			} else {
 				a.Assert(Counted, false, "%s: %v was acknowledged twice, or never emitted", h.Key, ack.id)
 			}
 		})
@@ -166,7 +154,7 @@ func (a *Audit) emit(by *emitter, h *History, after client.Token, e event.Event)
 	by.emitted.Add(1)
 	if receipt.Dropped {
 		by.dropped.Add(1)
-		h.dropped, h.droppedIDs = h.dropped+1, append(h.droppedIDs, e.ID)
+		h.dropped++
 	}
 	return token, e.ID
 }

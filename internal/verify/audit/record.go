@@ -86,8 +86,6 @@ type History struct {
 	mu                   sync.Mutex
 	sends                []send // dropped once the truth is worked out
 	sent, acked, dropped int
-	droppedIDs           []event.ID // of those that Emit dropped
-	givenUp              int        // events that a client dropped for their age, which may have arrived all the same
 	lastSent             time.Duration
 	finished, conflicted bool
 	spared               bool          // known not to have lost both holders
