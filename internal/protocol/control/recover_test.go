@@ -42,8 +42,8 @@ func TestARecoveryThatFailedInAPauseIsNotCarriedOut(t *testing.T) {
 	}
 }
 
-func recoverAlone(t *testing.T) (*world, *machine) {
-	w := running(t, 1, 3, 16)
+func recoverAlone(t *testing.T, nodes int) (*world, *machine) {
+	w := running(t, 1, nodes, 16)
 	m := w.nodes[0]
 	kill(w.nodes[1:]...)
 	w.run(5 * time.Second)
@@ -55,7 +55,7 @@ func recoverAlone(t *testing.T) (*world, *machine) {
 }
 
 func TestALoneSurvivorLeadsAgainAfterARestart(t *testing.T) {
-	w, m := recoverAlone(t)
+	w, m := recoverAlone(t, 3)
 	m.start()
 	var broken error
 	if w.run(time.Minute); m.Leader() == 0 {
@@ -65,7 +65,7 @@ func TestALoneSurvivorLeadsAgainAfterARestart(t *testing.T) {
 }
 
 func TestALoneSurvivorsOldDiskDoesNotOverruleTheGroupThatGrewFromIt(t *testing.T) {
-	w, m := recoverAlone(t)
+	w, m := recoverAlone(t, 3)
 	old, others := m.disk, []*machine{w.add(), w.add(), w.add(), w.add()}
 	start(others...)
 	w.run(20 * time.Second)

@@ -89,9 +89,7 @@ func TestAFinalizedNodeEndsLostMachinesThatItCalls(t *testing.T) {
 	u.wantDismissed(putBack, newcomer, lost)
 }
 
-func TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor(t *testing.T) {
-	u, putBack := finalizeAfterABackup(t)
-	lost, survivor := u.Nodes[:4], u.Nodes[4]
+func (u *upgrade) recoverAlone(putBack func(...*local.Node), survivor *local.Node) {
 	u.restartWith(u.next)
 	putBack(survivor)
 	u.must(survivor.Start())
@@ -99,6 +97,12 @@ func TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor(t *testing.T) {
 		_ = survivor.Client().Recover(u.Context()) // one node is too few to serve
 		return u.logs(survivor, "founding the control group anew, on")()
 	})
+}
+
+func TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	lost, survivor := u.Nodes[:4], u.Nodes[4]
+	u.recoverAlone(putBack, survivor)
 
 	u.install(u.next)
 	for _, n := range lost {
