@@ -13,3 +13,6 @@
 **Cost.** About 10 bytes for each write, and a new kind of frame, which only a node that offers it gets. A delay that every frame has for two minutes is not counted.
 
 **Test.** `TestOtherTrafficHidesNoWaitAtAPausedNode` and `TestAStatedWaitEndsAtItsArrivalThoughClocksDrift`.
+
+**A mistake in the fix.** The connector counted from after its check of receipts, and the node from its hello. A tester stalled that check for 2 s, and 40 of 40 timely answers were `overdue` up to 20 s later.
+Both now count from the hello. Only the tester's script shows this, and no test.

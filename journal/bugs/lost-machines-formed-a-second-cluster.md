@@ -38,3 +38,6 @@ For the same reason, a copy with the live key that nobody has marked ends the li
 **Not reproduced.** In one of the tester's runs the finalized node died too. The tests would fail if it did, and it has not.
 
 **Tests.** `TestLostMachinesThatMissedTheFinalizingFormNoSecondCluster` and the three in `e2e/dismissal_test.go` run with the released binary and with an imitation of the next. `TestOnlyTheSideThatIsToGoOnDismissesOlderNodes` has the whole table.
+
+**Both sides ended.** On busy cores `TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor` failed, when a node yielded and dismissed the survivor within a millisecond. A node that has failed now dismisses nobody.
+Our guess is that it had answered a message from before the recovery. If such a message comes first, it can still end the survivor.

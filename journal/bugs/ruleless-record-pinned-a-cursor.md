@@ -13,3 +13,6 @@
 **Cost.** A restart still fetches and maps the records since the oldest offset, and keeps their rejects again.
 
 **Test.** `TestARestartSendsAgainOnlyTheEventsThatWaitForRules`. The span connector has no cursor.
+
+**A mistake in the fix.** A tester corrected a mistyped `entity` to one that was ahead, and its waiting records were skipped: 20 of 20 violations never came.
+Another mapping now starts with no entity ahead (`TestNoEntityIsAheadUnderAnotherMapping`). That brings the first bug back for a restart that also changes the mapping, which has no test.

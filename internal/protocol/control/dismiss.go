@@ -45,7 +45,7 @@ func (c *Control) AnswerOlder(msg []byte, called bool, done func([]byte)) {
 	m, err := openMessage(msg)
 	sameLine := m.Line == lineOf(c.state)
 	switch {
-	case c.state.Index == 0:
+	case c.state.Index == 0, c.fatal != nil:
 		done(nil)
 	case msg == nil && !called:
 		done(c.questionForOlder())

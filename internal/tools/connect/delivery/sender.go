@@ -147,10 +147,11 @@ func (s *Sender) run(ctx context.Context, writer Writer) error {
 	for {
 		stream, err := nodestream.Dial[*item](ctx, s.nodes)
 		if err == nil {
+			opened := time.Now() // the node counts from its hello
 			s.nodes.Worked()
 			s.api.MoveTo(s.nodes.Last())
 			if err = s.checkReceipts(ctx); err == nil {
-				err = s.serve(ctx, stream, writer, tick.C)
+				err = s.serve(ctx, stream, writer, tick.C, opened)
 			}
 			s.ready, s.open = slices.AppendSeq(s.ready, stream.Unanswered), load{}
 			stream.Close()
@@ -183,8 +184,7 @@ func (s *Sender) probe(ctx context.Context, node int) error {
 }
 
 // serve works with one node until that fails.
-func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], writer Writer, tick <-chan time.Time) error {
-	opened := time.Now()
+func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], writer Writer, tick <-chan time.Time, opened time.Time) error {
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
 	go func(node int) { leave(s.probe(ctx, node)) }(s.nodes.Last())
