@@ -151,6 +151,7 @@ func TestOutagesLookLikeOutages(t *testing.T) {
 	send(t, cluster, "parcel", "P1", "released", "s", 1)
 	b := openTab(t, cluster.Nodes[0].URL+"/#entity=parcel&key=P1")
 	b.shows("#key-age", "up to date")
+	b.shows("#total", "in all") // Only counts that were read can be old.
 	signal := func(s syscall.Signal) {
 		if err := cluster.Nodes[0].Signal(s); err != nil {
 			t.Fatal(err)
