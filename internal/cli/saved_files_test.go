@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -69,16 +71,32 @@ func TestASourceWithADateIsNoConnectors(t *testing.T) {
 	}
 }
 
-// wantLastVerdict checks a file, and looks for an outcome or a reason in its last verdict.
-func wantLastVerdict(t *testing.T, rule, events, want string) {
+// lastVerdict checks a file, and returns the outcome, reason and message of its last verdict.
+func lastVerdict(t *testing.T, rule, events string) (v struct{ Outcome, Reason, Message string }) {
 	t.Helper()
 	_, said := checkUnder(t, rule, events)
-	if last := said[max(0, strings.LastIndex(said, `"outcome"`)):]; !strings.Contains(last, `"`+want+`"`) {
-		t.Errorf("%s is not %s: %s", rule, want, said)
+	if err := json.NewDecoder(strings.NewReader(said[max(0, strings.LastIndex(said, `{"id"`)):])).Decode(&v); err != nil {
+		t.Fatalf("%s gives no verdict: %s", rule, said)
 	}
+	return v
 }
 
+// needsHours is a rule error that only the dates cause, so the rule is decided once they are midnights.
 const needsHours = "rule_error"
+
+// wantLastVerdict takes an outcome, or needsHours.
+func wantLastVerdict(t *testing.T, rule, events, want string) {
+	t.Helper()
+	if v := lastVerdict(t, rule, events); v.Outcome != want && v.Reason != want {
+		t.Errorf("%s is not %s: %v", rule, want, v)
+	}
+	if want != needsHours {
+		return
+	}
+	if v := lastVerdict(t, rule, strings.ReplaceAll(events, event.WholeDay, "")); v.Outcome == "inconclusive" {
+		t.Errorf("%s is not decided by times of day either: %v", rule, v)
+	}
+}
 
 func TestAWindowTakesNoDateForItsMidnight(t *testing.T) {
 	const by = ", by: timestamp(attrs.time)"
@@ -125,7 +143,7 @@ func TestSubtractingTwoDatesPassesNoLateStep(t *testing.T) {
 		`require: 'a[timestamp(attrs.time).getHours("UTC") < 8]'`:                                       needsHours,
 		`assert: 'int(timestamp(y.time)) - max("a", int(timestamp(attrs.time))) < 60'`:                  needsHours,
 		`assert: 'count("a", timestamp(attrs.time).getHours() > 8) == 0'`:                               needsHours,
-		`given: 'a[timestamp(attrs.time).getHours() > 8]', require: c`:                                  needsHours,
+		`given: 'a[timestamp(attrs.time).getHours() < 8]', require: c`:                                  needsHours,
 		pair + apart + ` <= duration("2160h") && int(x.stunde) < 10`:                                    "satisfied",
 		pair + apart + `.getHours() / 24 <= 90`:                                                         "satisfied",
 		pair + apart + `.getSeconds() <= 30 * 24 * 3600`:                                                "satisfied",

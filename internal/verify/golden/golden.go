@@ -22,10 +22,22 @@ type Line func(pinned string) string
 // Check compares lines with those of the oldest format that this program works in.
 func Check(t *testing.T, lines map[string]Line) {
 	t.Helper()
-	if os.Getenv("ROVE_WRITE_GOLDEN") != "" {
-		write(t, lines)
+	writeIfAsked(t, lines)
+	compare(t, cluster.OldestFormat, lines)
+}
+
+// CheckEach is Check for lines that depend on the format. It compares those of each format that this program works in.
+func CheckEach(t *testing.T, linesIn func(format int) map[string]Line) {
+	t.Helper()
+	writeIfAsked(t, linesIn(cluster.Format))
+	for format := cluster.OldestFormat; format <= cluster.Format; format++ {
+		compare(t, format, linesIn(format))
 	}
-	text, err := os.ReadFile(path(cluster.OldestFormat))
+}
+
+func compare(t *testing.T, format int, lines map[string]Line) {
+	t.Helper()
+	text, err := os.ReadFile(path(format))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,14 +46,17 @@ func Check(t *testing.T, lines map[string]Line) {
 		if lines[name] == nil {
 			t.Errorf("%s is gone", name)
 		} else if got := lines[name](want); got != want {
-			t.Errorf("%s has changed within format %d:\n got %.500s\nwant %.500s", name, cluster.OldestFormat, got, want)
+			t.Errorf("%s has changed within format %d:\n got %.500s\nwant %.500s", name, format, got, want)
 		}
 	}
 }
 
 func path(format int) string { return fmt.Sprintf("testdata/format-%d.golden", format) }
 
-func write(t *testing.T, lines map[string]Line) {
+func writeIfAsked(t *testing.T, lines map[string]Line) {
+	if os.Getenv("ROVE_WRITE_GOLDEN") == "" {
+		return
+	}
 	var text []byte
 	for _, name := range slices.Sorted(maps.Keys(lines)) {
 		text = fmt.Appendf(text, "%s\t%s\n", name, lines[name](""))
