@@ -18,7 +18,8 @@ The first took four tries to show. Writers that wait for their acknowledgements 
 
 For the second, hosts could have stopped delegating until the monitor has the new rules. But one in which events wait can't take them, and its crowd would be left with leases for as long. So a try that fails is repeated after 10 ms, and then ever more rarely, up to 2 s.
 
-Two more were closed by reading, and have no test. Shedding could delete a row of digests that an uncommitted entry had just written again. And the headers that a repair lists could be used after an election had brought another leader's entries.
+Two more were closed by reading. Shedding could delete a row of digests that an uncommitted entry had just written again. And the headers that a repair lists could be used after an election had brought another leader's entries.
+Their tests came later, and each fails with its fix removed. In `TestSheddingSparesARowThatTheLogHasWrittenAgain` the fresh row is then deleted. In `TestAnElectionOutdatesTheHeadersThatARepairHasListed` the mark builds on the old header, and a lookup shows one of the key's three verdicts.
 
 ## A crash
 
