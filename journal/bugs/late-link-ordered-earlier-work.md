@@ -13,6 +13,10 @@ Internal spans had always had that. A link has no time, so such work is now `inc
 
 **A second version** looked only at direct children, and at marks before those had been made. Its test had only a child, and the next tester found both gaps. Every point under the span is now weighed, once all exist.
 
+**A third version** had two gaps, which a tester of the connectors found with OpenTelemetry's Python SDK. If the linked span linked back, nothing was left open, as at `4e200e32`.
+And a link that only looked late, on a clock 50 ms behind, lost the doubt of the linked trace: with a lost span there, `require` was falsely `violated`. That one was new.
+A mutual link now leaves the same points open, and a past that may be followed counts if it has an event of the key or is itself open. `TestWorkAfterALinkedSpansStartIsOpen` and `TestALinkThatLooksLateKeepsTheLinkedTracesDoubt` failed before that.
+
 **Other ways.** Doubting every link between processes is sound. But it makes each ordinary consumer's link `inconclusive` unless it names its operation, so it was only weighed.
 
 **Still open.** If the linked span's clock is so far behind that it seems to start first, a late link still orders the start. An ordinary link under true clocks gives the same bytes.

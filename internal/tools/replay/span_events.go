@@ -104,12 +104,13 @@ func (s *spanEvents) add(p *point) {
 	key.flaw, key.unsure = cmp.Or(key.flaw, p.flaw), key.unsure || p.unsure || p.doubted
 }
 
-// mayFollowKey reports whether a point may or may not follow some event of a key.
+// mayFollowKey reports whether a point may or may not follow some event of a key. A past that is open may hide one.
 func (s *spanEvents) mayFollowKey(p *point, key string) bool {
 	seen := map[*point]bool{}
 	for work := slices.Clone(p.mayFollow); len(work) > 0; work = work[1:] {
 		if q := work[0]; !seen[q] && !p.follows(q) {
-			if seen[q] = true; s.keyOf(q) == key {
+			open := s.matters(p.span.id, q.span.id) && (q.unsure || s.flaws[q.span.id.trace] != nil)
+			if seen[q] = true; open || s.keyOf(q) == key {
 				return true
 			}
 			work = append(append(work, q.before...), q.mayFollow...)

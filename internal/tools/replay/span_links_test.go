@@ -104,11 +104,35 @@ func TestWorkAfterALinkedSpansStartIsOpen(t *testing.T) {
 			"a running child's child": {job(), otlpSpanOf("T", "step", "job", 15, 80), otlpSpanOf("T", "shipped", "step", 60, 70, order)},
 			"a running child's mark":  {job(), otlpSpanOf("T", "step", "job", 15, 80, mark)},
 		} {
-			log := otlpOf([]string{"service.name", "depot", "service.instance.id", "1"}, append(spans, otlpSpanOf("U", "paid", "", 20, 30, order))...)
-			events, _, err := readEvents(Traces{Case: "order"}, log, "")
-			if ready, marked := judged(events, "o"); err != nil || !marked {
-				t.Errorf("%s under %s is not marked, with %v (%v)", name, kind, ready, err)
+			for _, paid := range []string{order, order + "," + linkTo("T", "job")} {
+				log := otlpOf([]string{"service.name", "depot", "service.instance.id", "1"}, append(spans, otlpSpanOf("U", "paid", "", 20, 30, paid))...)
+				events, _, err := readEvents(Traces{Case: "order"}, log, "")
+				if ready, marked := judged(events, "o"); err != nil || !marked {
+					t.Errorf("%s under %s is not marked beside %s, with %v (%v)", name, kind, paid, ready, err)
+				}
 			}
+		}
+	}
+}
+
+// The depot's clock is behind, so its link looks late. What the shop's trace leaves open may hide the order's payment.
+func TestALinkThatLooksLateKeepsTheLinkedTracesDoubt(t *testing.T) {
+	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
+	publish, depot := otlpSpanOf("U", "publish", "checkout", 80, 85, `"kind":4`), []string{"service.name", "depot"}
+	checkout := otlpSpanOf("U", "checkout", "", 50, 90)
+	for name, c := range map[string]struct {
+		trace  string
+		marked bool
+	}{
+		"a whole trace": {otlpOf(shop, checkout, publish), false},
+		"a lost span":   {otlpOf(shop, publish), true},
+		"a call with no outcome": {otlpOf(shop, checkout, publish, otlpSpanOf("U", "call", "checkout", 55, 70, `"kind":3`)) +
+			otlpOf([]string{"service.name", "bank"}, otlpSpanOf("U", "paid", "call", 60, 65, `"kind":2`, order)), true},
+	} {
+		log := c.trace + otlpOf(depot, otlpSpanOf("T", "consume", "", 10, 40, `"kind":5`, linkTo("U", "publish")), otlpSpanOf("T", "shipped", "consume", 20, 30, order))
+		events, _, err := readEvents(Traces{Case: "order"}, log, "")
+		if ready, marked := judged(events, "o"); err != nil || marked != c.marked {
+			t.Errorf("%s: marked %v, with %v (%v)", name, marked, ready, err)
 		}
 	}
 }

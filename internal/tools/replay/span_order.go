@@ -260,6 +260,8 @@ func (n *spanNode) followMutual(linked *spanNode) {
 		n.first.follow(linked.first)
 	case !timed || linked.first.mayPrecede(n.first):
 		n.first.mayFollow = append(n.first.mayFollow, linked.first)
+	default:
+		n.linkedLater = append(n.linkedLater, linked.first)
 	}
 }
 
