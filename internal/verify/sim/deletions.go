@@ -43,11 +43,10 @@ func (s *shadowShard) noteApplied(index uint64, encoded []byte) {
 			for keys, number := replica.PiecesOf(c.key), 0; number < e.Keep; number++ {
 				l.latest[strings.Clone(keys.Key(number))] = c.place()
 			}
-			l.purged[s.number] = max(l.purged[s.number], s.Purged)
 		}
 		l.latest[c.key] = c
 	}
-	if e.Op == replica.ShedBatches {
+	if e.Op == replica.Expire || e.Op == replica.ShedBatches { // the first to apply it may keep no verdicts
 		l.purged[s.number] = max(l.purged[s.number], s.Purged)
 	}
 	for key := range e.RowsShed() {
