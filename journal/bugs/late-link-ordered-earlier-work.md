@@ -17,6 +17,8 @@ Internal spans had always had that. A link has no time, so such work is now `inc
 And a link that only looked late, on a clock 50 ms behind, lost the doubt of the linked trace: with a lost span there, `require` was falsely `violated`. That one was new.
 A mutual link now leaves the same points open, and a past that may be followed counts if it has an event of the key or is itself open. `TestWorkAfterALinkedSpansStartIsOpen` and `TestALinkThatLooksLateKeepsTheLinkedTracesDoubt` failed before that.
 
+The same tester's random traces showed one more in 3 of 2,500, also new: a server that linked late, answered, and ended after its caller left that caller surely without the link. The call's end is now open (`TestALateLinkOfAServerThatOutlastsItsCallLeavesTheCallerOpen`).
+
 **Other ways.** Doubting every link between processes is sound. But it makes each ordinary consumer's link `inconclusive` unless it names its operation, so it was only weighed.
 
 **Still open.** If the linked span's clock is so far behind that it seems to start first, a late link still orders the start. An ordinary link under true clocks gives the same bytes.

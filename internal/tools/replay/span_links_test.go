@@ -136,3 +136,18 @@ func TestALinkThatLooksLateKeepsTheLinkedTracesDoubt(t *testing.T) {
 		}
 	}
 }
+
+// The server may have added its link before it answered, though it ended its span after its caller's.
+func TestALateLinkOfAServerThatOutlastsItsCallLeavesTheCallerOpen(t *testing.T) {
+	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
+	const answered = `"attributes":[{"key":"http.response.status_code","value":{"intValue":200}}]`
+	for paidAt, want := range map[int]bool{30: true, 150: false} {
+		log := otlpOf(shop, otlpSpanOf("T", "job", "", 1, 90), otlpSpanOf("T", "call", "job", 10, 50, `"kind":3`, answered), otlpSpanOf("T", "shipped", "job", 60, 70, order)) +
+			otlpOf([]string{"service.name", "bank", "service.instance.id", "1"},
+				otlpSpanOf("T", "wait", "call", 20, 200, `"kind":2`, linkTo("U", "paid")), otlpSpanOf("U", "paid", "", paidAt, paidAt+5, order))
+		events, _, err := readEvents(Traces{Case: "order"}, log, "")
+		if ready, marked := judged(events, "o"); err != nil || marked != want {
+			t.Errorf("paid at %d: marked %v, with %v (%v)", paidAt, marked, ready, err)
+		}
+	}
+}

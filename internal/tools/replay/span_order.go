@@ -390,6 +390,11 @@ func (g *spanGraph) weighEarlyWork(server *spanNode) {
 				g.followIfAwaited(call.last, p)
 			}
 		}
+		for _, start := range work[0].linkedLater {
+			if !start.at.After(latest) {
+				call.last.mayFollow = append(call.last.mayFollow, start)
+			}
+		}
 	}
 }
 
