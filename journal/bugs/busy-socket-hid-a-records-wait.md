@@ -15,4 +15,4 @@
 **Test.** `TestOtherTrafficHidesNoWaitAtAPausedNode` and `TestAStatedWaitEndsAtItsArrivalThoughClocksDrift`.
 
 **A mistake in the fix.** The connector counted from after its check of receipts, and the node from its hello. A tester stalled that check for 2 s, and 40 of 40 timely answers were `overdue` up to 20 s later.
-Both now count from the hello. Only the tester's script shows this, and no test.
+Both now count from the hello. `TestAStreamsClockCountsTheCheckOfReceipts` stalls that check for a second, and saw a clock of 0 without the fix.

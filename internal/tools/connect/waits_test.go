@@ -12,6 +12,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -123,4 +124,68 @@ func TestOtherTrafficHidesNoWaitAtAPausedNode(t *testing.T) {
 	time.Sleep(time.Second)
 	produce(t, producer, step("P", 2))
 	wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
+}
+
+func TestANewMappingSendsNoOtherEntitysEventsAgain(t *testing.T) {
+	t.Parallel()
+	if again := sentAgainAfterCorrecting(t, "gift"); again != 0 {
+		t.Errorf("%v steps were sent again", again)
+	}
+}
+
+// Leaving them out could hide a violation that needs both them and the corrected item's events.
+func TestANewItemSendsNoneOfItsEntitysEventsAgain(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if again := sentAgainAfterCorrecting(t, "parcel"); again != 0 {
+		broken = fmt.Errorf("%v steps were sent again", again)
+	}
+	known.Bug(t, broken, "2 steps were sent again")
+}
+
+// sentAgainAfterCorrecting mistypes an item's entity, so that its event waits while parcels pass it. That event must be judged in the end.
+func sentAgainAfterCorrecting(t *testing.T, entity string) float64 {
+	t.Helper()
+	const never = "{name: none, never: sent}"
+	cluster := localtest.Start(t, countingRules+"\n  - "+never+"\n---\n{entity: gift, rules: ["+never+"]}")
+	kafka := connecttest.StartKafka(t, 1)
+	start := func(entity string) *connecttest.Connector {
+		item := fmt.Sprintf(`    - {match: value.n == 1, entity: %s, key: '"waiting"', type: '"sent"'}`, entity)
+		return connecttest.Start(t, stepsOf(kafka, "order: log")+item, cluster.URLs()...)
+	}
+	produce(t, kafka.Client(), step("P", 1), step("P", 2))
+	mistyped := start("mis" + entity)
+	await(t, "the steps to be acknowledged", func() bool { return mistyped.Metric("events_total") == 2 })
+	mistyped.Stop()
+
+	corrected := start(entity)
+	kafka.AwaitCommitted()
+	wantOutcomes(t, cluster, map[string]string{"P": "satisfied satisfied", "waiting": "violated"})
+	return corrected.Metric("events_total") - 1
+}
+
+func TestNoNumberOfEntitiesThatAreAheadOutgrowsAnOffsetsMetadata(t *testing.T) {
+	t.Parallel()
+	const entities, brokersLimit = 300, 4096
+	cluster, kafka := localtest.Start(t, countingRules), connecttest.StartKafka(t, 1)
+	var mapping strings.Builder
+	mapping.WriteString(stepsOf(kafka, "order: log"))
+	for i := range entities { // only the first gets an event, which waits
+		fmt.Fprintf(&mapping, "    - {match: value.n == %d, entity: gift_of_kind_%d, key: value.id, type: '\"sent\"'}\n", 1+100*i, i)
+	}
+	produce(t, kafka.Client(), step("P", 1), step("P", 2))
+	first := connecttest.Start(t, mapping.String(), cluster.URLs()...)
+	await(t, "the steps to be acknowledged", func() bool { return first.Metric("events_total") == 2 })
+	first.Stop()
+	if size := len(kafka.GroupInfo("rove").Commits[connecttest.Topic][0].Metadata); size == 0 || size > brokersLimit {
+		t.Errorf("the metadata has %d bytes", size)
+	}
+
+	produce(t, kafka.Client(), step("P", 3))
+	second := connecttest.Start(t, mapping.String(), cluster.URLs()...)
+	wantOutcomes(t, cluster, map[string]string{"P": "satisfied satisfied satisfied"})
+	await(t, "the step to be acknowledged", func() bool { return second.Metric("events_total") > 0 })
+	if sent := second.Metric("events_total"); sent != 1 {
+		t.Errorf("%v events were sent for one new step", sent)
+	}
 }

@@ -110,7 +110,7 @@ func (m *membership) commitOffsets(ctx context.Context, client *kgo.Client, part
 	ctx = kgo.PreCommitFnContext(ctx, func(request *kmsg.OffsetCommitRequest) error {
 		for _, t := range request.Topics {
 			for i, p := range t.Partitions {
-				t.Partitions[i].Metadata = new(cursors[p.Partition].String())
+				t.Partitions[i].Metadata = new(cursors[p.Partition].metadata())
 			}
 		}
 		return nil

@@ -15,6 +15,7 @@ type cursor struct {
 	// Offset is the one before which the cluster has acknowledged every event.
 	Offset int64 `json:"offset"`
 	// Ahead has a later such offset for each entity whose events have passed another's, which may wait for rules for any length of time.
+	// It names them as Source.entities does, so an offset holds under any mapping that has the same items for its entity.
 	Ahead map[string]int64 `json:"ahead,omitempty"`
 	shape
 	// Mapping is the digest of the one that the latest records were read under. Release 4e200e32 noted none.
@@ -43,6 +44,19 @@ type cursor struct {
 func (c *cursor) String() string {
 	text, _ := json.Marshal(c) // numbers and strings can't fail
 	return string(text)
+}
+
+// maxMetadata is the most that brokers take with an offset, unless they are told otherwise.
+const maxMetadata = 4096
+
+// metadata returns the copy for the brokers. One that lacks Ahead only causes repeats.
+func (c *cursor) metadata() string {
+	if text := c.String(); len(text) <= maxMetadata {
+		return text
+	}
+	short := *c
+	short.Ahead = nil
+	return short.String()
 }
 
 // parseCursor returns nil for any other text.

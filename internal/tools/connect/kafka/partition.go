@@ -36,7 +36,7 @@ type partition struct {
 	// The goroutine that reads needs mu only to change the cursor, and leaves its Offset and Ahead alone.
 	mu sync.Mutex
 	cursor
-	trails map[string]*trail // by entity
+	trails map[string]*trail // by an entity's name in Ahead
 }
 
 func newPartition(log partitionLog, broke func(offset int64, cause string, lost int64)) *partition {
@@ -102,15 +102,15 @@ func (p *partition) isSettled(r *kgo.Record) bool {
 }
 
 // sent notes that a batch has all events of the mapping's entities up to a record.
-func (p *partition) sent(entities []string, doneOf func(entity string) <-chan struct{}, last *kgo.Record) {
+func (p *partition) sent(entities map[string]string, doneOf func(entity string) <-chan struct{}, last *kgo.Record) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pass(last)
-	for _, entity := range entities {
-		t := p.trails[entity]
+	for entity, name := range entities {
+		t := p.trails[name]
 		if t == nil {
 			t = &trail{offset: p.Offset}
-			p.trails[entity] = t
+			p.trails[name] = t
 		}
 		t.marks = append(t.marks, mark{doneOf(entity), last.Offset + 1})
 	}

@@ -233,7 +233,7 @@ func TestOnlyARecordWhosePastTheClusterHasIsSure(t *testing.T) {
 }
 
 func sendOrders(p *partition, done <-chan struct{}, last *kgo.Record) {
-	p.sent([]string{"order"}, func(string) <-chan struct{} { return done }, last)
+	p.sent(map[string]string{"order": "order"}, func(string) <-chan struct{} { return done }, last)
 }
 
 func TestAStalledBatchHoldsTheOffsetButNotMemory(t *testing.T) {

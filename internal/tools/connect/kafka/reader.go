@@ -242,7 +242,7 @@ func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *parti
 		p.heal(s.end, s.at, r.doubtFor)
 	}
 	add := func(e *event.Event) {
-		if p.next > p.Ahead[e.Entity] { // the cluster may have forgotten the others, and would judge them again
+		if p.next > p.Ahead[r.entities[e.Entity]] { // the cluster may have forgotten the others, and would judge them again
 			batch.Add(e, r.byLog)
 		}
 	}

@@ -51,9 +51,6 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 		}
 		p.Patchy = end
 	}
-	if p.Mapping != mapping { // which may give an entity records that it has not had
-		p.Ahead = nil
-	}
 	if remapped {
 		p.noteBreak("its earlier records were read under another mapping, or one that is forgotten", 0)
 	}

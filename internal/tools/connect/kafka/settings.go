@@ -7,6 +7,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,7 +39,8 @@ type Source struct {
 	brokers      []string
 	connection   []kgo.Opt
 	entries      []*mapping.Entry
-	entities     []string // of the entries
+	// entities has for each entity of the entries its name in a cursor, which is a digest of all that decides which events it gets.
+	entities map[string]string
 	// mapping is a digest of all that decides which events the records give, and what those follow.
 	mapping uint64
 
@@ -66,11 +68,7 @@ func Read(settings, events rules.Field) *Source {
 		followed: f["followed"].Choice("true", "false") == "true",
 		brokers:  readBrokers(f["brokers"]), lastSpells: map[int32]*partition{}, doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
 	}
-	for _, entry := range s.entries {
-		if !slices.Contains(s.entities, entry.Entity) {
-			s.entities = append(s.entities, entry.Entity)
-		}
-	}
+	s.entities = nameEntities(s.entries)
 	s.readStarts(f["starts"])
 	s.mapping = xxhash.Sum64String(fmt.Sprint(s.byLog, mapping.Selection(s.entries)))
 	s.answerer = &answerer{translator: translator{Source: s}, learned: make(chan struct{}, 1), wanted: map[int32]map[causal.Record]bool{}}
@@ -90,6 +88,17 @@ func Read(settings, events rules.Field) *Source {
 		s.connection = append(s.connection, kgo.SASL(readSASL(f["sasl"])))
 	}
 	return s
+}
+
+func nameEntities(entries []*mapping.Entry) map[string]string {
+	own, names := map[string][]*mapping.Entry{}, map[string]string{}
+	for _, entry := range entries {
+		own[entry.Entity] = append(own[entry.Entity], entry)
+	}
+	for entity, items := range own {
+		names[entity] = strconv.FormatUint(xxhash.Sum64String(mapping.Selection(items)), 36)
+	}
+	return names
 }
 
 // readStarts takes a plain list's type for the one entity that may have it. What begins an order does not begin its customer.
