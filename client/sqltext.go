@@ -11,7 +11,9 @@ const wrappedMark = "\n/*rove*/"
 const leadingSQL = `(?is)^(?:\s|--[^\n]*|/\*.*?\*/)*`
 
 var (
-	quotedSQL = regexp.MustCompile(`(?s)'.*?'|".*?"|--[^\n]*|/\*.*?\*/|\$[a-zA-Z_]*\$.*?\$[a-zA-Z_]*\$`)
+	// quotedSQL has a group for a dollar quote's first tag, and for a name with a dollar sign, which begins no string.
+	quotedSQL = regexp.MustCompile(`(?s)\b[eE]'(?:[^'\\]|\\.|'')*'|'.*?'|".*?"|--[^\n]*|/\*.*?\*/|` +
+		`(\$(?:[A-Za-z_[:^ascii:]][\w[:^ascii:]]*)?\$)|([\w[:^ascii:]]\$[\w$[:^ascii:]]*)`)
 	// controlSQL has a group for a statement that begins a transaction, and for one that prepares it. Any other match ends it.
 	controlSQL = regexp.MustCompile(leadingSQL + `(?:(begin|start)\b|(prepare\s+transaction)\b|` +
 		`(?:commit|end|rollback|abort)(?:\s+(?:work|transaction|and|no|chain))*\s*(?:$|--|/\*))`)
@@ -31,7 +33,7 @@ type sqlText struct {
 // readSQL is told whether the transaction before the text has a ticket.
 func readSQL(query string, ticketed bool) (text sqlText) {
 	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") {
-		query = quotedSQL.ReplaceAllString(query, " ")
+		query = unquotedSQL(query)
 	}
 	bare, open := false, true
 	for statement := range strings.SplitSeq(query, ";") {
@@ -48,4 +50,24 @@ func readSQL(query string, ticketed bool) (text sqlText) {
 		}
 	}
 	return text
+}
+
+// unquotedSQL gives a space for each string, quoted name and comment.
+func unquotedSQL(query string) string {
+	var bare strings.Builder
+	for {
+		at := quotedSQL.FindStringSubmatchIndex(query)
+		if at == nil {
+			return bare.String() + query
+		}
+		before, found, rest := query[:at[0]], query[at[0]:at[1]], query[at[1]:]
+		switch isTag, isName := at[2] >= 0, at[4] >= 0; {
+		case isTag:
+			_, rest, _ = strings.Cut(rest, found)
+		case isName:
+			before += found
+		}
+		bare.WriteString(before + " ")
+		query = rest
+	}
 }

@@ -1,4 +1,6 @@
-const QUOTED = /'.*?'|".*?"|--[^\n]*|\/\*.*?\*\/|\$[a-z_]*\$.*?\$[a-z_]*\$/gis;
+/** A dollar sign within a name begins no string. An unbounded repeat could overflow the stack. */
+const QUOTED =
+  /\b[eE](?:'.*?(?<!\\)(?:\\\\)*'){1,100000}|'.*?'|".*?"|--[^\n]*|\/\*.*?\*\/|(?<![\w$\x80-\uffff])(\$(?!\d)[\w\x80-\uffff]*\$).*?\1/gs;
 const BEGINS = /^(begin|start)\b/i;
 const ENDS = /^(commit|end|rollback|abort)(\s+(work|transaction|and|no|chain))*$/i;
 const PREPARES = /^prepare\s+transaction\b/i;

@@ -56,6 +56,7 @@ class TextTest {
   @Test
   void theEndsOfTransactionsAreFoundOutsideQuotes() {
     for (String sql : List.of("SELECT 'a; commit'", "DO $x$ BEGIN PERFORM $$;$$; END $x$", "SELECT E'\\'; commit; '",
+        "DO $fn1$ BEGIN NULL; END; $fn1$",
         "SELECT 1 -- ; commit", "ROLLBACK TO a", "SET ROLE a; SELECT 1", "SET CONSTRAINTS ALL IMMEDIATE",
         "SELECT '" + "a''".repeat(100_000) + "'")) {
       assertEquals(SqlText.WORK, SqlText.of(sql), sql);

@@ -1,0 +1,15 @@
+package client
+
+import "testing"
+
+func TestOnlyAnEndOutsideQuotesIsACommit(t *testing.T) {
+	for query, ends := range map[string]bool{
+		"SELECT $1,$2; COMMIT": true, `SELECT E'\\'; COMMIT; SELECT ''`: true, `SELECT date'\'; COMMIT; SELECT ''`: true,
+		"SELECT $$a$$; COMMIT; SELECT $$b$$": true, "SELECT 1 AS a$b$; END; SELECT 1 AS c$b$": true,
+		"DO $fn1$ BEGIN NULL; END; $fn1$": false, "SELECT $a$ $A$; END; $a$": false, `SELECT e'a''\'; END; '`: false,
+	} {
+		if readSQL(query, true).ends != ends {
+			t.Errorf("%s: ends is not %v", query, ends)
+		}
+	}
+}
