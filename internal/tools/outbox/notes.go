@@ -142,7 +142,9 @@ func columns(tickets []event.Reference) (sources, writers []string, calls []int6
 // unstored returns the database's names, and the rows of the tickets after one, in order. If there are more, its last ticket may lack some.
 func (t *table) unstored(ctx context.Context, after string) (_ []string, rows []noted, err error) {
 	var names []struct{ All []string }
-	err = t.run(ctx, into(&names, `SELECT rove.names()`), into(&rows, `
+	var none []struct{}
+	// The planner knows no LIMIT behind a view's barrier, and would often sort the whole backlog.
+	err = t.run(ctx, into(&names, `SELECT rove.names()`), into(&none, `SET LOCAL enable_sort = off`), into(&rows, `
 		SELECT ticket, entity, key, source, seq, mark FROM (
 			SELECT *, sum(octet_length(entity) + octet_length(key)) OVER (ORDER BY ticket ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
 			FROM rove.notes WHERE ticket > $1 ORDER BY ticket LIMIT $2

@@ -196,7 +196,8 @@ END $$;
 -- Whoever may write or relay events may do so with their notes, whenever that was granted.
 IF to_regclass('rove.service_notes') IS NULL THEN
     CREATE VIEW rove.service_notes AS SELECT * FROM rove.notes WHERE rove.require('INSERT') WITH CHECK OPTION;
-    CREATE VIEW rove.relay_notes WITH (security_barrier) AS SELECT * FROM rove.notes WHERE rove.require('DELETE');
+    -- A query's own order does not pass the barrier, so it could use no index.
+    CREATE VIEW rove.relay_notes WITH (security_barrier) AS SELECT * FROM rove.notes WHERE rove.require('DELETE') ORDER BY ticket;
     CREATE VIEW rove.relay_stored WITH (security_barrier) AS SELECT * FROM rove.stored WHERE rove.require('DELETE') WITH CHECK OPTION;
 END IF;
 GRANT INSERT ON rove.service_notes TO PUBLIC;
