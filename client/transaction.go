@@ -185,11 +185,11 @@ func (t *TxEvents) include(ctx context.Context) *flow {
 func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var pending struct{ Events []storedEvent }
+	var pending pendingState
 	err := t.enter(ctx)
 	if err == nil && t.client != nil {
 		t.prove(ctx)
-		pending, err = callSQL[struct{ Events []storedEvent }](ctx, t.inside, "pending", "")
+		pending, err = callSQL[pendingState](ctx, t.inside, "pending", "")
 	}
 	if err != nil {
 		return "", err
@@ -200,8 +200,19 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.gate.holding.unread, id) })
 		committed = k.held(markCommitted)
 	}
-	past = lostIf(past, committed.lossy()).Join(tokenAfter(pending.Events))
+	past = lostIf(past, committed.lossy() || pending.lacks(t.ticket)).Join(tokenAfter(pending.Events))
 	return past.expand().StringWith(committed.references()), nil
+}
+
+// pendingState is the result of rove.pending.
+type pendingState struct {
+	Events  []storedEvent
+	Tickets []string // nil in an earlier release's schema
+}
+
+// lacks reports whether the database has lost a ticket to a commit, a rollback or a reset, so that it won't have the later events.
+func (p pendingState) lacks(k *ticket) bool {
+	return p.Tickets != nil && k != nil && len(k.sources) > 0 && !slices.Contains(p.Tickets, k.sources[len(k.sources)-1]) // the last is not a savepoint's
 }
 
 // Commit calls commit, which must commit the transaction, and returns its error. The flow then follows

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/causal"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
@@ -56,6 +55,23 @@ func TestATransactionWithinOneTextIsNotMisjudged(t *testing.T) {
 	})
 }
 
+func TestAnEndWithinQuotesIsNoCommit(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(s.URL)
+		for key, text := range map[string]string{
+			"digit":  "DO $fn1$ BEGIN PERFORM 1; END; $fn1$",
+			"letter": "DO $é$ BEGIN PERFORM 1; END; $é$",
+			"nested": "DO $fn$ BEGIN PERFORM $$; END; $$; END; $fn$",
+			"escape": `SELECT E'\'; END; \''`,
+			"name":   "SELECT 1 AS a$b$, '$b$; END; '",
+		} {
+			s.do(till, transaction(write("paid", order(key)), query("%s", text), emit("shipped", order(key))))
+			s.must(nil, s.shipping(key, "violated"))
+		}
+	})
+}
+
 // A rollback to a savepoint gives its events' numbers to later events.
 func TestAnExportedTokenHasASavepointsEventsOnlyIfTheyStand(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
@@ -90,12 +106,16 @@ func TestAnExportedTokenHasASavepointsEventsOnlyIfTheyStand(t *testing.T) {
 func TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Relay(s.cluster.URLs()...)
-		pay := query("SELECT rove.emit('order', 'O1', 'paid')")
-		s.do(s.till(s.URL), plain(attached([]step{query("COMMIT")}, query("ROLLBACK AND CHAIN"), export("INSERT INTO messages VALUES ($1)"), pay)))
-		var text string
-		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
-		s.caller.Emit(s.caller.Import(s.Context(), text), "order", "O1", "shipped")
-		known.Bug(s.T, s.shipping("O1", "satisfied", "inconclusive"), "O1 is violated")
+		till := s.till(s.URL)
+		for _, key := range []string{"unknown", "in the flow", "in the transaction"} {
+			s.do(till, emit("placed", order("in the flow")), plain(attached([]step{query("COMMIT")}, query("ROLLBACK AND CHAIN"),
+				query("SELECT rove.emit('order', 'in the transaction', 'placed')"), export("INSERT INTO messages VALUES ($1)"),
+				query("SELECT rove.emit('order', '%s', 'paid')", key))))
+			var text string
+			s.must(nil, s.DB.QueryRow("DELETE FROM messages RETURNING token").Scan(&text))
+			s.caller.Emit(s.caller.Import(s.Context(), text), "order", key, "shipped")
+			s.must(nil, s.shipping(key, "satisfied", "inconclusive"))
+		}
 	})
 }
 

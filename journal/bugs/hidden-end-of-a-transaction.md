@@ -24,7 +24,9 @@ A tester of that fix showed that a wrapper which holds its own mutex in queries 
 **Noticing at an export was built and undone** (the same commit). `rove.pending` listed the open tickets, and an export took a missing one for an ended transaction. But `RESET ALL` also clears that list.
 In Go the flow then followed events that had yet to commit, and six of six releases before their payments were `satisfied` (`TestAnExportAfterAResetDoesNotPutItsFlowAfterTheCommit`).
 A silent pass is worse than the false violation, so we undid it in all four languages. The tester suggested handing such a ticket over as unread, which we did not try.
-`TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged` stays as an expected failure. Python has that bug too.
+
+**The export's fix.** That silent pass came from Go's handing the ticket over, which changed the flow. So `rove.pending` lists the tickets again, but a missing one now only makes the exported token lossy, in Go, Node.js and Python. Its reader is unsure, and the flow is untouched.
+It takes no further query, and needs this release's schema. The tests are `TestAnExportAfterARollbackWithinAnAttachedTransactionIsNotMisjudged` and `test_an_export_after_a_retry_within_attach_is_not_misjudged`, and both gave `violated` before.
 
 **One rule in the database failed.** We made every event with no ticket or token unsure in any session that has ever had `rove.flow`. That is one line in `rove.is_wrapped`, and it ended the false violations with open rows and in a whole bypassed transaction.
 But a true violation in plain SQL became `inconclusive` on any pooled connection that a library had used (`TestPlainSQLIsJudgedOnAConnectionThatALibraryHasUsed`). That is ordinary use, and a pooler would spread it to other programs.

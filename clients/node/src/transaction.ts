@@ -196,8 +196,10 @@ export class TxEvents {
    */
   async export(): Promise<string> {
     await this.enter();
-    const { events } = await call<{ events: StoredEvent[] }>(this.inside, "pending", "");
-    const past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id)));
+    const own = this.#ticket?.sources.at(-1); // the last is not a savepoint's
+    const { events, tickets } = await call<{ events: StoredEvent[]; tickets?: string[] }>(this.inside, "pending", "");
+    let past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id)));
+    if (own && tickets?.includes(own) === false) past = past.join(Token.lost); // no ticket has the later events
     return past.join(tokenAfter(events)).toStringWith(this.#ticket?.committed.refs ?? []);
   }
 

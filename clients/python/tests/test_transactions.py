@@ -207,6 +207,19 @@ def test_an_export_has_a_savepoints_events_only_if_they_stand(db, bank, key, sta
         assert release(bank, key) == ("satisfied" if stands else "violated")
 
 
+@pytest.mark.parametrize("known", [False, True])
+def test_an_export_after_a_retry_within_attach_is_not_misjudged(db, bank, key, known):
+    with bank.flow():
+        if known:
+            bank.emit("parcel", key, "placed")
+        with attach(db, bank, db.commit) as events:
+            db.rollback()
+            token = events.export()
+            pay_in_sql(db, key)
+    with bank.flow(token):
+        assert release(bank, key) == "inconclusive"
+
+
 def test_attach_needs_a_transaction(db, bank):
     db.autocommit = True
     with pytest.raises(psycopg.Error, match="needs an open transaction"), attach(db, bank):

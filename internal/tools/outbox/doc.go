@@ -25,6 +25,7 @@
 //
 //   - For events, it calls rove.emit_all with a JSON list of "entity", "key", "type", "attrs" as text, "after" and "entered": true.
 //   - For Follow and Export, it calls rove.latest with a list of "entity" and "key", or rove.pending('""'), and reads the events' ids.
+//     An export is lossy if the "tickets" of rove.pending lack the transaction's own.
 //   - After the commit, it joins each ticket to the flows, with mark 3, or with 2 if the commit failed.
 //
 // It leaves that database's tickets and probes out of "after" and of its note, since the database orders a key's events itself.

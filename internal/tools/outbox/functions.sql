@@ -413,6 +413,6 @@ BEGIN
             INTO events FROM jsonb_array_elements(events::jsonb) WITH ORDINALITY AS list(e, place);
         END IF;
     END IF;
-    RETURN rove.utf8(json_build_object('transaction', id, 'events', events,
+    RETURN rove.utf8(json_build_object('transaction', id, 'events', events, 'tickets', tickets,
         'deleted', current_setting('rove.deleted', true) IS NOT DISTINCT FROM 'true')::text);
 END $$;

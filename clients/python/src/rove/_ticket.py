@@ -16,7 +16,7 @@ from ._flow import CURRENT, NO_ORIGIN, Body, Flow
 from ._gate import FLAG, Gate, State
 from ._process import LOCK
 from ._text import encode_with
-from ._token import UNREAD, Name, Token, counted, join_all
+from ._token import LOST, UNREAD, Name, Token, counted, join_all
 
 _ENDED, _COMMITTED = 2, 3
 """The marks of a ticket. A commit can fail and yet take effect."""
@@ -180,7 +180,10 @@ class Ticket:
     def export(self, pending: str) -> str:
         with LOCK:
             past = self._carrier.past(CURRENT.get()).without(lambda source: source in self._gate.body.refs)
-        return encode_with(past.join(_token_after(json.loads(pending)["events"])), self._references(_COMMITTED).refs)
+        state = json.loads(pending)
+        if self._sources and self._sources[-1] not in state.get("tickets", self._sources):
+            past = past.join(LOST)  # no ticket has the later events
+        return encode_with(past.join(_token_after(state["events"])), self._references(_COMMITTED).refs)
 
     def _catch_up(self) -> None:
         self._gained.absorb(self._past().since(self._first))
