@@ -251,7 +251,7 @@ func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
 	s.must(nil, s.shipping("retried", "satisfied"))
 	s.must(nil, s.shipping("followed", "satisfied"))
 	s.must(nil, s.shipping("attached-anew", "satisfied"))
-	t.Run("an export", func(t *testing.T) { known.Bug(t, s.shipping("exported", "satisfied", "inconclusive"), "is violated") })
+	s.must(nil, s.shipping("exported", "satisfied", "inconclusive"))
 	t.Run("a wrapper of pgx", func(t *testing.T) { known.Bug(t, s.shipping("wrapped", "satisfied", "inconclusive"), "is violated") })
 	t.Run("a whole transaction", func(t *testing.T) { known.Bug(t, s.shipping("whole", "satisfied", "inconclusive"), "is violated") })
 	t.Run("another driver", func(t *testing.T) { known.Bug(t, s.shipping("pq", "satisfied", "inconclusive"), "is violated") })
@@ -415,10 +415,13 @@ func TestAnEmptyCommitAfterThatOfAnAttachedSQLTxIsNoticed(t *testing.T) {
 	s.must(nil, s.shipping("O1", "inconclusive"))
 }
 
+// hiddenCommit seems to be within a string, since the libraries know no nested comments.
+const hiddenCommit = `SELECT /* /* */ ' */ 1; COMMIT AND CHAIN; SELECT ''`
+
 // The wrappers' search for a COMMIT takes this one for quoted text.
 func TestACommitThatAWrapperPassesOnUnawaresIsNoticed(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
-		till, commit := s.till(s.URL), query(`SELECT E'\''; COMMIT AND CHAIN; SELECT ''`)
+		till, commit := s.till(s.URL), query(hiddenCommit)
 		s.do(till, transaction(write("paid", order("inside")), commit, emit("shipped", order("inside"))))
 		s.do(till, try(transaction(write("paid", order("failed")), commit, fail)), emit("shipped", order("failed")))
 		s.do(till, transaction(write("paid", order("again")), commit, query("BEGIN"), query("SELECT 1"), emit("shipped", order("again"))))
@@ -511,7 +514,7 @@ func TestAnAttachedCommitWorksWithEachDriverAndWithOpenRows(t *testing.T) {
 func TestAPoolerPassesTheReportOnAndKeepsNoFlag(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		pooler := s.Pooler("default_pool_size = 1")
-		till, commit := s.till(pooler.URL), query(`SELECT E'\''; COMMIT AND CHAIN; SELECT ''`)
+		till, commit := s.till(pooler.URL), query(hiddenCommit)
 		for n, ending := range [][]step{nil, {fail}, {query("SELECT 1/0")}, {write("paid", order("O1")), commit, emit("shipped", order("O1"))}} {
 			s.do(till, try(transaction(ending...)), query("INSERT INTO orders VALUES ('own %d')", n))
 			s.must(pooler.DB.Exec(fmt.Sprintf("INSERT INTO orders VALUES ('other %d')", n)))

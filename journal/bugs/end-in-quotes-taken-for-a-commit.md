@@ -13,4 +13,4 @@ The first pattern for Node.js overflowed its stack on a string with 8 million do
 
 **Not covered.** Nested comments, and backslashes under `standard_conforming_strings = off`, are still read wrongly. Java knows no tag with a letter outside ASCII.
 
-**Tests.** `TestAnEndWithinQuotesIsNoCommit` and `TestOnlyAnEndOutsideQuotesIsACommit`.
+**Tests.** `TestAnEndWithinQuotesIsNoCommit` and `TestOnlyAnEndOutsideQuotesIsACommit`. Two older tests hid a commit from the libraries behind an escaped string, and now hide it behind a nested comment.
