@@ -6,7 +6,7 @@ Each of these has two runs that give rove the same input, and need different ans
 
 | bug | one run | the other | why neither answer serves both |
 |---|---|---|---|
-| An event before its connector's first start | A record was written, and a consumer emitted `handled`. No connector has started yet. | There is no Kafka, and the step was skipped. | The cluster has the same rules and the same one event. The second must be `violated`, and the first can last longer than any wait. A field in the rules would only be a second way to say what a connector's start says. |
+| An event before its connector's first start | A record was written, and a consumer emitted `handled`. No connector has started yet. | There is no Kafka, and the step was skipped. | The cluster has the same rules and the same one event. The second must be `violated`, and the first can last longer than any wait. A field in the rules would only be a second way to say what a connector's start says. [The exact runs](bugs/event-before-a-connector-misleads.md) also rule out doubting unseen types. |
 | A lost twin span | Two spans had one id. The one with the child was lost. | There was one such span, and the child is its own. | The exports are the same bytes. To doubt the first is to take every edge from every trace. |
 | `resumes` before an earlier generation | `p#1` has an event, which is posted later. | `p#1` has none for this key. | The event names no generation, and each key's first record in a topic is the second run. Only a sender knows, so `rove emit` checks its file. |
 | A stored last nanosecond | `bb9736ec` stored a trigger at `23:59:59.999999999`. | `4e200e32` stored one with only that date. | Run side by side, the two releases gave the same 30 bytes of state. An answer at 00:30 is within two hours in the first, and may be a day late in the second. `overdue` is the safe one. |

@@ -22,7 +22,19 @@ No break is noted, and three cases remain.
 
 **Other ways.** These lost on paper.
 - Noting the landmark in the group's offsets is cheap. But a lone broker that loses power loses the end of those too.
-- A log loses records only when its leader changes. So a cursor that was left open under another leader epoch could count as a break. But then a kill beside an ordinary election would make keys unsure for 30 days.
+- A landmark on the connector's own disk would not reach the member that takes over its partition.
+
+**A second failed attempt.** A log loses records only when its leader changes. So each cursor noted the leader's epoch until its reader left in good order, and a cursor that was left open under another epoch was a break.
+It ran on real nodes and connectors, with 20 keys under way. The imitation of Kafka stood in for the loss with a topic that was made anew and had no id.
+
+| what happened | breaks | the keys' next records |
+|---|---|---|
+| a kill within a second of a record, its loss, and an election | 1 | 20 `inconclusive`, as they should be |
+| a kill | 0 | 20 `satisfied` |
+| a stop and an election | 0 | 20 `satisfied` |
+| a kill and an election, with no loss | 1 | 20 `inconclusive` |
+
+The last row is one machine's crash, if it has a connector and a broker, and its doubt lasts for `doubt-for`. The cursor and the log are the same as in the first row, so this was not kept.
 
 **Cost.** An event that resumes goes through its process's generations once more. This was not measured.
 
