@@ -279,6 +279,7 @@ There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The fi
 | [weaker-promises](weaker-promises.md) | The 35 places where the manual promised less than the brief, and their state. | history |
 | [bugs-or-limits](bugs-or-limits.md) | Which open ends are bugs, and which no design could avoid. | current |
 | [random-streams](random-streams.md) | What the simulator's scripts found under other random streams. | current |
+| [what-the-fixes-after-the-fourth-release-cost](what-the-fixes-after-the-fourth-release-cost.md) | Five nodes beside `4e200e32`, calm and under faults. | current |
 | [what-the-new-mechanisms-cost](what-the-new-mechanisms-cost.md) | Five and twenty nodes beside `bb9736ec`. | current |
 | [thousand-nodes](thousand-nodes.md) | What breaks first at 1,000 simulated nodes. | its relays superseded by [relays](relays.md) |
 | [bugs-the-checkers-found](bugs-the-checkers-found.md) | What the simulator and the audit found in the first protocol. | history |
