@@ -11,6 +11,6 @@
 **Wrong guesses.** Java was suspected too, but it already knew tags with digits, as its test now shows. Python reads no SQL.
 The first pattern for Node.js overflowed its stack on a string with 8 million doubled quotes, so that repeat has a bound.
 
-**Not covered.** Nested comments, and backslashes under `standard_conforming_strings = off`, are still read wrongly. Java knows no tag with a letter outside ASCII.
+**Still open.** Nested comments are still read wrongly (`TestAnEndWithinANestedCommentIsNoCommit`), and we tried no fix. By reading, so are backslashes under `standard_conforming_strings = off`. Java knows no tag with a letter outside ASCII.
 
 **Tests.** `TestAnEndWithinQuotesIsNoCommit` and `TestOnlyAnEndOutsideQuotesIsACommit`. Two older tests hid a commit from the libraries behind an escaped string, and now hide it behind a nested comment.
