@@ -53,3 +53,31 @@ Most of the rise is in `choosePorts` and `findViews`, which go through all steps
 We looked for the cause of `TestATotalStaysExactWhenVeryManyProcessesPartlyMix` by giving it more room. Ten times the idle sources changed nothing: it failed at request 2,001, with 653 zones and 538 ports.
 Room for 2,600 facts in place of 1,200 took it to 5,750, and room for 12,000 to 9,545. So the bound on zones, which drops the ports of processes that later return, is the likely cause.
 Lifting it would not do, since 779 zones with two counts each already pass the room for facts. It needs a stand-in that is smaller than a fact, which is not built.
+
+We then tried what such a stand-in would give, by not counting the facts of totals against the room. The test has 20,000 requests, and room for 1,200 facts.
+
+| change | first `limit`, at request | old facts | state, KB |
+|---|---|---|---|
+| none | 2,001 | 1,103 | 61 |
+| finer steps in dropping idle ports, at one fact for a zone | 2,001 | 1,103 | 61 |
+| totals take no room | 2,259 | 1,305 | 65 |
+| both | 5,765 | 2,464 | 114 |
+| totals take no room, and zones have no bound | 11,551 | 5,040 | 234 |
+| the same, and a port goes after 16 idle cuts | none | 5,260 | 249 |
+
+The last passes the test, with over four times the room. At the usual sizes that would be about 52,000 facts, and `maxWords` holds about 46,000.
+It also broke a slow flow beside a busy one, which got `limit` at event 22,728 of `TestAnEndlessKeyIsJudgedExactlyInBoundedSpace`. So none was kept.
+
+## More ports beside other shares
+
+We built three ways to give a share back what it loses beside others, and ran the 6,000 cases of the first table. These counts are of later code than that table's.
+
+| change, on a key with several shares | cases |
+|---|---|
+| none | 29 |
+| A likely source's true last step is a port, besides the first that the share can't tell from it | 27 |
+| No source is retired | 32 |
+| Each port brings the first step that the share can't tell from it | 30 |
+| The first and the third | 28 |
+
+The second shows that retirement is not the main cause, as we had thought. The gain of the first is too small for the zones that it adds, so none was kept.

@@ -58,6 +58,17 @@ The last took 45 s and 1.1 GB for 1,000 processes, against 27 s and 0.7 GB. So a
 We did not tell apart how much of that is lost stand-ins, and how much a process that returns after its last events were given up. Either way, all that follows has an unknown sum.
 1,000 flows that never meet had no `inconclusive`, and 3,000 had 30,233. One chain through 3,000 processes had none, with or without generations, and nor had ever new short flows, or a star round one old event.
 
+### More ports and more room, again
+
+We built these for the three tests of `open_bugs_test.go` about long keys, and for seed 6517 of `TestCutsLimitNoEventThatHasItsFlowsPast`. The first two tests have a tenth of the usual sizes. None of the changes was kept.
+
+| change | what it mended | why it was not kept |
+|---|---|---|
+| The ends of flows and of twigs share their room | Seed 6517 | The three tests still failed, and it only moves the bound. |
+| Those ends may be as many as half the room for facts | Seed 6517, and the late join of 500 flows | Their zones crowd out what live flows need. Four cases of `TestAnEndlessKeyIsJudgedExactlyInBoundedSpace` got `limit` by event 2,731, and `TestAKeyAgesThroughThousandsOfGaps` passed its bound with 251 sources. |
+| Every end is a port, and neither zones nor the facts of totals are bounded | 3,000 flows that never meet | The state has no bound. With the bound on facts left in, the test still failed. |
+| Three live shares may fill their room | The three sets, and no other short test of the engine failed | With the shadow rules' room that is 48,000 old facts, and `maxWords` holds about 46,000. A fourth set would show the bug again. We did not run it at full size. |
+
 ## Checks
 
 `TestNoCutFlipsAVerdict` holds random rules, histories and arrival orders to the oracle, with cuts after 1 to 12 events and tiny budgets. About one verdict in seven is `limit` there.

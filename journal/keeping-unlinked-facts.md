@@ -16,3 +16,19 @@ This puts the limit off until the share has 12,000 old facts. It does not remove
 The price is a larger state until then. Since most random cases now thin nothing, a second run of them sets the flag from the start.
 
 Of 1,500 further seeds of the restored test, 6517 fails, as it did before this change. It has no `unlinked`. A flow's next event arrives so late that its end is no port any more, probably since the test has room for six idle sources and three flows can have nine ends.
+
+## Facts that nothing leads to
+
+A cut that lacks room notes a loss for each last step of a chain that a `not` event has ended, and any trigger beside that flow then gets `limit`.
+We built a narrower loss. The cut works out which facts of each step an earlier step may lead to, taking every hazy one for such. Any other fact matters only once an arrow is loose.
+
+| check | before | with it |
+|---|---|---|
+| `TestUnlinkedJudgesBesideAFlowThatHasOutgrownItsRoom`, also with 2,000 events | `limit` | `violated` |
+| The same with a lead that only `where` rules out | `limit` | `limit` |
+| 4,000 random cases of thinned rules with an arrow: `limit` among 163,321 verdicts | 58,069 | 58,064 |
+| 6,000 cases of one long flow, with triggers and strays beside it: `limit` among 72,000 | 40,058 | 37,007 |
+
+No verdict differed from the oracle's. But we also planted a fault, by which no fact counts as led, and both random tests passed with that too.
+Perhaps the fault is harmless, since a zone keeps one fact for each truth of its prefix. We did not show that, so we can't tell whether those tests would catch a false `violated` here.
+It was not kept. It mends only a part of the bug, and a mistake in it would turn an honest `limit` into a false alarm.

@@ -28,6 +28,7 @@ Each of these was built, made its bug's test pass, and was undone.
 | A lost twin span | No span follows its own children. | Sound traces lost those edges too. `TestAQuestionDoesNotWalkItsTrace` got an empty answer, and a service that was wrongly listed in `sync` no longer gave any false edge, so `sync` had lost its effect. |
 | A source with a serial number | Eight decimal digits are no topic's id. | A connector's file was judged with no mapping, and exited 0. One random id in 43 has only such digits. |
 | A timely answer whose connector is down | Deadlines wait 30 s longer beside a topic's connector. | No other test of backlogs failed. But each `overdue` then comes 30 s after its promised time, and a longer outage still shows the bug. |
+| A stored last nanosecond | A whole day ends one nanosecond earlier, so a stored last nanosecond is exact. | On real nodes, the answer to `bb9736ec`'s trigger was `satisfied`. But so was the answer at 00:30 to a trigger that `4e200e32` had stored for the whole day before, which either release alone calls `overdue`. That is a silent pass. Only an upgrade straight from `bb9736ec` could know which it has, and rewriting states there was not tried. |
 | An export that is repeated across an upgrade | References have the host's name and no fingerprint, as in `4e200e32`. | A client's span again followed its twin's child, and the name again depended on the host. A false edge is worse than one conflict. |
 | Services' names | Sources and skeletons have no service. | Every span's verdict named the service `unnamed`, which failed two random tests. |
 

@@ -12,4 +12,7 @@
 
 [A second attempt](../limits-of-any-such-system.md#passes-on-keys-that-may-have-lost-something) made every pass on such a key `inconclusive`, and was undone too. Events that are replayed keep their own times, and are judged right (`TestEventsThatAreReplayedAfterARestoreAreJudgedByTheirOwnTimes`).
 
+A third attempt was narrower. On a key that may have lost events, an answer within 100 ms of its trigger gave `state_lost`, since a repeat tends to bring both at once. On three real nodes after a restore, none of the 50 late answers then passed.
+But all 50 passed again when the answers were repeated half a second after their triggers. And 50 new keys whose timely answers came in their triggers' request all lost their `satisfied`. It was undone.
+
 **Tests.** `TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline`, and `TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline`, which is expected to fail.
