@@ -22,6 +22,7 @@ def give_up(key): sys.exit(pay(key))
 def signal_aside(pipe): threading.Thread(target=lambda: pipe.recv() or signal.raise_signal(signal.SIGTERM)).start()
 def in_flow(work, key, *tokens):
     with client.flow(*tokens): work(key); return client.export()
+def delegate(key): child = context.Process(target=pay, args=[key]); child.start(), child.join()
 def linger(pipe, *keys): list(map(pay, keys)); pipe.send(0); time.sleep(99)
 def stick(pipe): pay("stuck"); client.flush(); pipe.send(0); re.match("(a+)+b", "a" * 99)
 def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
@@ -224,6 +225,30 @@ def test_a_spawned_child_marks_its_parent_outside_linux(run):
     with client.flow(""):
         child = context.Process(target=pay, args=["back"])
         child.start(), child.join(), release("back"), release("unpaid")
+    """
+    run(program, back="inconclusive", unpaid="violated")
+
+
+@pytest.mark.parametrize("platform", ["linux", "darwin"])
+def test_a_grandchild_marks_its_grandparent_through_a_child_that_emits_nothing(run, platform):
+    program = f"""
+    sys.platform = "{platform}"
+    rove._family.FAMILY.__init__()
+    sys.platform = "linux"
+    with client.flow(""):
+        child = context.Process(target=delegate, args=["back"])
+        child.start(), child.join(), release("back"), release("unpaid")
+    """
+    run(program, back="inconclusive", unpaid="violated")
+
+
+def test_a_child_marks_a_parent_whose_descriptors_it_may_not_see(run):
+    program = """
+    PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = 4, 24, 19
+    prctl = ctypes.CDLL(None).prctl
+    prctl(PR_SET_DUMPABLE, 0, 0, 0, 0), prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)  # as after setuid
+    with client.flow(""):
+        delegate("back"), release("back"), release("unpaid")
     """
     run(program, back="inconclusive", unpaid="violated")
 
