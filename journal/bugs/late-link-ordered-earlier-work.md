@@ -19,6 +19,9 @@ A mutual link now leaves the same points open, and a past that may be followed c
 
 The same tester's random traces showed one more in 3 of 2,500, also new: a server that linked late, answered, and ended after its caller left that caller surely without the link. The call's end is now open (`TestALateLinkOfAServerThatOutlastsItsCallLeavesTheCallerOpen`).
 
+**A tie** was taken for a link from the start, as at `4e200e32`. JavaScript's SDK cuts starts to the millisecond, and 19 of 20 orders that shipped before their payment were `satisfied`.
+A tie now counts as a late link, unless the span processes a message or `--awaited` is given (`TestALinkBetweenSpansOfOneMillisecondMayBeLate`). In random traces with steps of under a millisecond, that turned 9% of the `satisfied` into `inconclusive`.
+
 **Other ways.** Doubting every link between processes is sound. But it makes each ordinary consumer's link `inconclusive` unless it names its operation, so it was only weighed.
 
 **Still open.** If the linked span's clock is so far behind that it seems to start first, a late link still orders the start. An ordinary link under true clocks gives the same bytes.

@@ -151,3 +151,29 @@ func TestALateLinkOfAServerThatOutlastsItsCallLeavesTheCallerOpen(t *testing.T) 
 		}
 	}
 }
+
+// JavaScript's SDK cuts starts to the millisecond, so the payment may have begun after the shipping.
+func TestALinkBetweenSpansOfOneMillisecondMayBeLate(t *testing.T) {
+	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
+	const processes = `"attributes":[{"key":"messaging.operation.type","value":{"stringValue":"process"}}]`
+	const mark = `"events":[{"name":"shipped","timeUnixNano":2100000,` + order + `}]`
+	for name, c := range map[string]struct {
+		paidAt        int
+		job           string
+		awaited, open bool
+	}{
+		"a tie":                  {2000, `"kind":1`, false, true},
+		"with --awaited":         {2000, `"kind":1`, true, false},
+		"a message's processing": {2000, processes, false, false},
+		"a millisecond before":   {1000, `"kind":1`, false, false},
+	} {
+		log := otlpOf(shop, otlpSpanOf("T", "job", "", 2000, 9123, c.job, mark, linkTo("U", "paid")), otlpSpanOf("U", "paid", "", c.paidAt, 5123, order))
+		events, _, err := readEvents(Traces{Case: "order", Spans: Spans{Awaited: c.awaited}}, log, "")
+		ready, marked := judged(events, "o")
+		if err != nil || marked != c.open {
+			t.Errorf("%s: marked %v, with %v (%v)", name, marked, ready, err)
+		} else if !marked {
+			checkOrder(t, ready, "paid < shipped")
+		}
+	}
+}

@@ -203,7 +203,7 @@ func (g *spanGraph) followLinks(n *spanNode) {
 		case linked == nil, linked.isUnder(n, len(g.nodes)):
 		case slices.Contains(linked.links, n.id) && !n.isUnder(linked, len(g.nodes)):
 			n.followMutual(linked)
-		case n.start.IsZero() || linked.first.mayPrecede(n.first):
+		case n.start.IsZero() || g.startsFirst(linked, n):
 			n.first.follow(linked.first)
 		default:
 			n.followLater(linked)
@@ -211,7 +211,13 @@ func (g *spanGraph) followLinks(n *spanNode) {
 	}
 }
 
-// followLater is for a linked span that seems to have started after this one. Either the link was added on the way, or their clocks differ.
+// startsFirst reports whether a linked span started before the one that links to it. A coarse clock may leave that open.
+func (g *spanGraph) startsFirst(linked, n *spanNode) bool {
+	tied := linked.slack+n.slack > 0 && n.first.mayPrecede(linked.first)
+	return linked.first.mayPrecede(n.first) && (!tied || g.Awaited || n.linkedAtStart())
+}
+
+// followLater is for a linked span that may have started after this one. Either the link was added on the way, or their clocks differ.
 func (n *spanNode) followLater(linked *spanNode) {
 	if n.last != nil {
 		n.last.follow(linked.first)
