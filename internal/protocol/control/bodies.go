@@ -82,7 +82,8 @@ type abdication struct {
 }
 
 type diskQuestion struct {
-	Asker uint64 `proto:"1"` // its incarnation
+	Asker    uint64 `proto:"1"`   // its incarnation
+	Recovers bool   `proto:"420"` // it has an operator's word
 }
 
 // diskAnswer carries a consensus.Disk.

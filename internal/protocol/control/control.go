@@ -106,6 +106,7 @@ type Control struct {
 	disk      disk
 	texts     texts
 	restore   restore
+	dormancy  dormancy
 	fork      fork
 	founding  founding
 	twin      twin
@@ -151,6 +152,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 	if cfg.Restored != nil {
 		c.restore.savedRestore = savedRestore{Pending: true, Apart: c.state.Index > 0, Known: c.state.LastRestore()}
 	}
+	c.dormancy.on = c.startsDormant()
 	c.lineage = c.lineage.extend(c.incarnation, c.state.Named(cfg.Name))
 	return c, nil
 }
@@ -218,6 +220,7 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	if ours, err := c.checkCluster(&m); !ours {
 		return err
 	}
+	c.noteRival(&m)
 	handle := handlers[m.Kind]
 	switch haveViews := c.state.Index > 0 && m.Index > 0; {
 	case haveViews && m.Line != c.line():
@@ -315,6 +318,8 @@ func (c *Control) Why() string {
 		return "this node's disk is not finishing its writes"
 	case c.hearsStrangers():
 		return fmt.Sprintf(strangersAdvice, c.restore.strangers)
+	case c.hearsRival():
+		return fmt.Sprintf(dormantAdvice, c.dormancy.rival)
 	case !c.led():
 		return c.whyNoLeader()
 	case !c.admitted:

@@ -11,7 +11,8 @@ import (
 
 // A finalized node ends one of the release before only if its own side is the one that is to go on. As between nodes that can talk,
 // that is the side with the later restore, and then the one with the later recovery.
-// Against a later restore, only a leader's confirmation after the message counts. Against a later recovery, this node ends itself.
+// Against a later restore, only a leader's confirmation after the message counts. Against a later recovery, this node ends itself,
+// unless that was left unfinished.
 
 // Unfinalized reports whether this node was finalized, and has since taken a state that is not. Its side has then not gone on.
 // The format of a saved state does not show that, since the disk is marked before the state is saved.
@@ -43,22 +44,29 @@ func (c *Control) yield(addr string) {
 // called means that the node has dialled this one. One that has not may be the original of a copy that is being tried out here.
 func (c *Control) AnswerOlder(msg []byte, called bool, done func([]byte)) {
 	m, err := openMessage(msg)
-	sameLine := m.Line == lineOf(c.state)
+	sameLine, recovered := m.Line == lineOf(c.state), recoveredSince(c.state.Index, m.Index)
 	switch {
 	case c.state.Index == 0, c.fatal != nil:
 		done(nil)
 	case msg == nil && !called:
-		done(c.questionForOlder())
+		done(c.diskQuestionForOlder())
 	case err != nil, m.Cluster != c.cluster, m.Index == 0:
 		done(nil)
-	case sameLine && !c.restore.Pending && (c.unfinalized || recoveredSince(c.state.Index, m.Index)):
+	case sameLine && !c.restore.Pending && (c.unfinalized || recovered && (m.Led || m.Standing != starting)):
 		c.yield(m.From)
 		done(nil)
 	case c.unfinalized:
 		done(nil)
-	case sameLine:
+	case sameLine && !c.restore.Pending && recovered:
+		done(c.answerUnledRecovery(&m))
+	case sameLine && c.isAnswered(&m):
 		done(c.dismissal())
-	case !called, m.Kind == kindChanges: // which answers the question, though perhaps on a new connection
+	case sameLine: // the message may have waited for a connection since before a recovery
+		done(c.diskQuestionForOlder())
+	case c.awaitsRestoredSide(&m):
+		c.yield(m.From)
+		done(nil)
+	case !called, m.Kind == kindChanges, m.Kind == kindDisk: // which answer questions, though perhaps on a new connection
 		done(nil)
 	case !m.Line.Apart && c.line().after(m.Line):
 		done(c.dismissal())
@@ -75,9 +83,55 @@ func (c *Control) AnswerOlder(msg []byte, called bool, done func([]byte)) {
 	}
 }
 
-// questionForOlder makes a node show its line. It is in a line that no node has, so that none takes an index or a time from it.
-func (c *Control) questionForOlder() []byte {
-	return seal(cluster.OldestFormat, &message{Kind: kindFetch, Cluster: c.cluster, Index: 1, Line: line{Declared: 1}, From: c.cfg.Addr})
+// awaitsRestoredSide reports whether this process has found no leader of its own, and a machine of its cluster has one in a later restore.
+// With its shards it could not join that one, even if they could talk.
+func (c *Control) awaitsRestoredSide(m *message) bool {
+	return c.cfg.Keeps && !c.restore.Pending && c.follower.leaderKnownAt == 0 && c.now-c.started >= groupLost &&
+		m.Led && !m.Line.Apart && m.Line.after(c.line()) && c.knowsAddr(m.From)
+}
+
+// answerUnledRecovery judges a process that has started with a later recovery and found no leader by its whole state, once this side has a leader.
+func (c *Control) answerUnledRecovery(m *message) []byte {
+	if !c.led() {
+		return nil
+	}
+	if m.Kind != kindChanges {
+		return c.questionForOlder(kindFetch, nil)
+	}
+	list, _ := protostruct.Read[changeList](m.Body)
+	if len(list.Changes) != 1 {
+		return nil
+	}
+	d, err := protostruct.Read[state.Delta](list.Changes[0])
+	if err != nil || d.From != 0 {
+		return nil
+	}
+	d.RulePages, d.Texts = nil, nil // this node may lack those rules
+	switch s, err := new(state.State).Apply(d.Encode()); {
+	case err != nil:
+	case isUnfinishedRecovery(s):
+		return c.dismissal()
+	default:
+		c.yield(m.From)
+	}
+	return nil
+}
+
+func (c *Control) questionForOlder(k kind, body []byte) []byte {
+	return seal(cluster.OldestFormat, new(c.aloof(k, body)))
+}
+
+// diskQuestionForOlder makes a node show its present line and index.
+func (c *Control) diskQuestionForOlder() []byte {
+	return c.questionForOlder(kindCompare, protostruct.Append(nil, diskQuestion{Asker: c.incarnation}))
+}
+
+func (c *Control) isAnswered(m *message) bool {
+	if m.Kind != kindDisk {
+		return false
+	}
+	a, err := protostruct.Read[diskAnswer](m.Body)
+	return err == nil && a.Asker == c.incarnation
 }
 
 // dismissal returns the message at which a node of the release before ends, and asks to be upgraded. No other may get it.

@@ -7,7 +7,7 @@ import (
 
 func TestOnlyTheSideThatIsToGoOnDismissesOlderNodes(t *testing.T) {
 	for _, fate := range []string{"living", "restarted", "thawed"} {
-		for _, side := range []string{"same", "earlier", "later", "marked", "foreign"} {
+		for _, side := range []string{"same", "earlier", "later", "marked", "foreign", "empty"} {
 			for _, called := range []bool{false, true} {
 				w := running(t, 1, 3, 4)
 				n := w.nodes[0]
@@ -25,9 +25,10 @@ func TestOnlyTheSideThatIsToGoOnDismissesOlderNodes(t *testing.T) {
 					n.start()
 				}
 				dismissed := false
-				n.AnswerOlder(n.MessageOf(side), called, func(answer []byte) { dismissed = n.IsDismissal(answer) })
+				n.Meet(side, side, called, func() { dismissed = true })
 				w.run(10 * time.Second)
-				if want := side == "same" || called && side != "foreign" && (side == "earlier" || fate == "living"); dismissed != want {
+				stranger := side == "foreign" || side == "empty"
+				if want := side == "same" || called && !stranger && (side == "earlier" || fate == "living"); dismissed != want {
 					t.Errorf("a %s node dismisses one of the %s line: %v. That has called: %v", fate, side, dismissed, called)
 				}
 			}
@@ -43,10 +44,54 @@ func TestAFinalizedNodeYieldsToASideThatHasGoneOnWithoutIt(t *testing.T) {
 				n.TakeUnfinalizedState()
 			}
 			dismissed := false
-			n.AnswerOlder(n.MessageOf(side), called, func(answer []byte) { dismissed = n.IsDismissal(answer) })
+			n.Meet(side, side, called, func() { dismissed = true })
 			if dismissed || n.Fatal() == nil {
 				t.Errorf("a node of the %s side is dismissed: %v. This one ends with: %v", side, dismissed, n.Fatal())
 			}
+		}
+	}
+}
+
+func TestAMessageFromBeforeARecoveryDoesNotEndTheSurvivor(t *testing.T) {
+	n := running(t, 1, 3, 4).nodes[0]
+	n.Meet("same", "recovered", true, func() { t.Error("the survivor is dismissed") })
+	if n.Fatal() == nil {
+		t.Error("the finalized node goes on")
+	}
+	n.Meet("same", "same", true, func() { t.Error("a node that is ending dismisses another") })
+}
+
+func TestANodeWithNoStateDismissesNobody(t *testing.T) {
+	n := newWorld(t, 1, 3, 4).nodes[0]
+	n.start()
+	for _, side := range []string{"same", "earlier", "later", "marked"} {
+		n.Meet(side, side, true, func() { t.Errorf("it dismisses one of the %s line", side) })
+	}
+}
+
+func TestOnlyAnUnfinishedRecoveryIsDismissed(t *testing.T) {
+	for _, served := range []bool{false, true} {
+		w, lone := recoverAlone(t, 5)
+		w.forked, w.lenient = true, true
+		others := w.nodes[1:]
+		if served {
+			newcomers := []*machine{w.add(), w.add()}
+			start(newcomers...)
+			w.run(20 * time.Second)
+			kill(newcomers...)
+		}
+		for _, m := range others {
+			w.cut[[2]*machine{lone, m}], w.cut[[2]*machine{m, lone}] = true, true
+		}
+		lone.start()
+		start(others...)
+		n := others[0]
+		if n.MeetRecovery(lone.Control) || n.Fatal() != nil {
+			t.Fatalf("one side ends while neither has a leader: %v", n.Fatal())
+		}
+		w.run(30 * time.Second)
+		if dismissed := n.MeetRecovery(lone.Control); dismissed == served || (n.Fatal() != nil) != served {
+			t.Errorf("the recovery has served: %v, and is dismissed: %v. This node ends with: %v", served, dismissed, n.Fatal())
 		}
 	}
 }

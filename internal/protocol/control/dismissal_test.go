@@ -21,16 +21,50 @@ func TestADismissalIsAValidStateThatTheOlderReleaseOpens(t *testing.T) {
 	}
 }
 
-// MessageOf returns a message from a line that is so related to this node's.
-func (c *Control) MessageOf(side string) []byte {
-	m := c.newMessage(kindStatus, nil)
+// Meet has this node hear an older one whose line is so related to its own. Its first message is from the side that it was on then.
+func (c *Control) Meet(then, side string, called bool, dismiss func()) {
+	var hear func(msg []byte)
+	hear = func(msg []byte) {
+		c.AnswerOlder(msg, called, func(answer []byte) {
+			switch q, err := openMessage(answer); {
+			case err != nil:
+			case bytes.Equal(answer, c.dismissal()):
+				dismiss()
+			case q.Kind == kindCompare:
+				asked, _ := protostruct.Read[diskQuestion](q.Body)
+				hear(c.messageOf(side, kindDisk, diskAnswer{Asker: asked.Asker}))
+			}
+		})
+	}
+	if !called {
+		hear(nil)
+	}
+	hear(c.messageOf(then, kindStatus, nil))
+}
+
+// MeetRecovery has this node hear what another would say, were it of the release before.
+func (c *Control) MeetRecovery(older *Control) (dismissed bool) {
+	m := older.newMessage(kindStatus, nil)
+	c.AnswerOlder(seal(cluster.OldestFormat, &m), true, func(answer []byte) {
+		if q, err := openMessage(answer); err == nil && q.Kind == kindFetch {
+			m = older.newMessage(kindChanges, changeList{Changes: []state.Change{older.whole()}})
+			c.AnswerOlder(seal(cluster.OldestFormat, &m), true, func(answer []byte) { dismissed = bytes.Equal(answer, c.dismissal()) })
+		}
+	})
+	return dismissed
+}
+
+func (c *Control) messageOf(side string, k kind, body any) []byte {
+	m := c.newMessage(k, body)
 	switch side {
 	case "earlier":
 		m.Line = line{}
 	case "later":
 		m.Line = line{Restore: 1, Declared: m.Line.Declared + 1}
 	case "recovered":
-		m.Index += recoveryIndexes
+		m.Index, m.Led = m.Index+recoveryIndexes, true
+	case "empty":
+		m.Index = 0
 	case "marked":
 		m.Line.Apart = true
 	case "foreign":
@@ -38,8 +72,6 @@ func (c *Control) MessageOf(side string) []byte {
 	}
 	return seal(cluster.OldestFormat, &m)
 }
-
-func (c *Control) IsDismissal(msg []byte) bool { return bytes.Equal(msg, c.dismissal()) }
 
 func (c *Control) TakeUnfinalizedState() {
 	s := c.state.Draft()

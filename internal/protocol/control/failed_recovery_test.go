@@ -1,31 +1,56 @@
 package control_test
 
 import (
-	"errors"
+	"strings"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader(t *testing.T) {
-	w, lone := recoverAlone(t, 5)
-	w.forked, w.lenient = true, true
-	others := w.nodes[1:]
-	kill(lone)
-	start(others...)
-	w.run(30 * time.Second)
-	version, err := w.putRules(others[0], "kept")
-	if err != nil {
-		t.Fatal(err)
+	for _, boot := range []string{"before", "after", "after a second try"} {
+		t.Run(boot, func(t *testing.T) {
+			w, lone := recoverAlone(t, 5)
+			w.forked = true
+			others := w.nodes[1:]
+			if boot == "after a second try" {
+				lone.start()
+				w.recover(lone)
+			}
+			if kill(lone); boot == "before" {
+				lone.start()
+			}
+			start(others...)
+			w.run(30 * time.Second)
+			version, err := w.putRules(others[0], "kept")
+			if err != nil {
+				t.Fatal(err)
+			}
+			lone.start()
+			w.run(time.Minute)
+			if err := w.await(lone.Recover); err == nil {
+				t.Error("the node is recovered beside a leader")
+			}
+			w.run(10 * time.Second)
+			for _, m := range others {
+				if m.Why() != "" || uint64(len(m.View().Rules)) != version {
+					t.Errorf("%s has %d of %d versions of the rules, and says %q", m.name, len(m.View().Rules), version, m.Why())
+				}
+			}
+			if !strings.Contains(lone.Why(), "did not finish") {
+				t.Errorf("the lone node says %q", lone.Why())
+			}
+		})
 	}
-	lone.start()
-	w.run(time.Minute)
-	var broken error
-	if m := others[0]; m.Leader() == 0 {
-		broken = errors.New(m.Why())
-	} else if uint64(len(m.View().Rules)) != version {
-		broken = errors.New("acknowledged rules are lost")
+}
+
+func TestASecondWordGoesOnFromAnUnfinishedRecovery(t *testing.T) {
+	for asked := range 2 {
+		w, lone := recoverAlone(t, 5)
+		lone.start()
+		start(w.nodes[1], w.add())
+		w.run(20 * time.Second)
+		w.recover(w.nodes[asked])
+		w.recover(w.nodes[asked]) // for the shards that it then finds lost
+		w.until("three nodes that serve", time.Minute, w.serving)
 	}
-	known.Bug(t, broken, "it needs 1 of its voters")
 }

@@ -46,12 +46,17 @@ func recoverAlone(t *testing.T, nodes int) (*world, *machine) {
 	w := running(t, 1, nodes, 16)
 	m := w.nodes[0]
 	kill(w.nodes[1:]...)
+	w.recover(m)
+	return w, m
+}
+
+func (w *world) recover(m *machine) {
+	w.t.Helper()
 	w.run(5 * time.Second)
 	if err := w.await(m.Recover); err != nil {
-		t.Fatal(err)
+		w.t.Fatal(err)
 	}
 	w.run(3 * time.Second)
-	return w, m
 }
 
 func TestALoneSurvivorLeadsAgainAfterARestart(t *testing.T) {

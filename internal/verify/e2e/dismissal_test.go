@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 )
 
@@ -108,10 +109,35 @@ func TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor(t *testing.T) {
 	for _, n := range lost {
 		u.must(n.Start())
 	}
+	u.wantYielded(survivor, lost)
+}
+
+// The survivor's frames from before its recovery still wait for their connections when the others are back.
+func TestFinalizedMachinesYieldToASurvivorThatPausedAsItWasRecovered(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	lost, survivor := u.Nodes[:4], u.Nodes[4]
+	u.recoverAlone(putBack, survivor)
+	u.must(survivor.Signal(syscall.SIGSTOP))
+
+	u.install(u.next)
+	for _, n := range lost {
+		u.must(n.Start())
+	}
+	for _, n := range lost {
+		u.eventually(n.Name+" listens", func() bool {
+			err := n.Client().Ready(u.Context())
+			return err == nil || apiclient.StatusOf(err) != 0
+		})
+	}
+	u.must(survivor.Signal(syscall.SIGCONT))
+	u.wantYielded(survivor, lost)
+}
+
+func (u *upgrade) wantYielded(survivor *local.Node, lost []*local.Node) {
 	for _, n := range lost {
 		u.eventually("one side ends", func() bool { return !n.Running() || !survivor.Running() })
 		if !survivor.Running() {
-			t.Fatalf("the survivor has ended: %s", survivor.LogTail())
+			u.Fatalf("the survivor has ended: %s", survivor.LogTail())
 		}
 		u.contains(n.LogTail(), "upgrade the nodes that run")
 		n.Kill()

@@ -2,12 +2,11 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/known"
@@ -16,6 +15,9 @@ import (
 func TestARecoveryThatNeverServedEndsNoHealthyFinalizedCluster(t *testing.T) {
 	u, putBack := finalizeAfterABackup(t)
 	healthy, lone := u.Nodes[:4], u.Nodes[4]
+	state, err := lone.Client().Cluster(u.Context())
+	u.must(err)
+	format := int(state.Format)
 	u.recoverAlone(putBack, lone)
 	u.restartWith(u.next, healthy...)
 	for _, n := range healthy {
@@ -26,12 +28,19 @@ func TestARecoveryThatNeverServedEndsNoHealthyFinalizedCluster(t *testing.T) {
 	u.must(lone.Start())
 	ended := func(n *local.Node) bool { return !n.Running() }
 	u.eventually("one side ends", func() bool { return slices.ContainsFunc(u.Nodes, ended) })
-	var broken error
 	if i := slices.IndexFunc(healthy, ended); i >= 0 {
-		broken = fmt.Errorf("%s has ended: %s", healthy[i].Name, healthy[i].LogTail())
+		t.Fatalf("%s has ended: %s", healthy[i].Name, healthy[i].LogTail())
 	}
-	u.restartWith(u.next) // so that no end counts as a crash
-	known.Bug(t, broken, "upgrade the nodes that run")
+	u.contains(lone.LogTail(), "upgrade it")
+
+	u.install(u.next)
+	u.must(lone.Start())
+	u.eventually("the upgraded node says why it stays out", func() bool {
+		_, err := lone.Client().Cluster(u.Context())
+		return err != nil && strings.Contains(err.Error(), "did not finish on this node")
+	})
+	u.run(0, dutyRules+"# a change needs a leader\n", "rules", "put", "--url", healthy[0].URL, "-")
+	u.wantFormatAt(format, healthy)
 }
 
 func TestAFinalizedNodeThatReachesOnlyOldRestoredNodesJoinsOrEnds(t *testing.T) {
@@ -49,11 +58,27 @@ func TestAFinalizedNodeThatReachesOnlyOldRestoredNodesJoinsOrEnds(t *testing.T) 
 
 	u.install(u.next)
 	u.must(finalized.Start())
-	time.Sleep(5 * time.Second) // each side dials the other several times
-	var broken error
-	if finalized.Running() && finalized.Client().Ready(u.Context()) != nil {
-		broken = errors.New("it neither joins nor ends: " + finalized.LogTail())
+	u.eventually("the finalized node ends", func() bool { return !finalized.Running() })
+	u.contains(finalized.LogTail(), "upgrade the nodes that run")
+	finalized.Kill() // so that its end does not count as a crash
+}
+
+func TestLostMachinesFormNoSecondClusterBesideAFinalizedOneThatHasMoved(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	u.restartWith(u.next)
+	moved := local.StartTest(t, local.Options{
+		Binary:  u.next,
+		Prepare: func(n *local.Node) error { return os.CopyFS(n.Dir, os.DirFS(filepath.Join(u.Dir(), n.Name))) },
+	})
+	lost := u.Nodes[:4]
+	putBack(lost...)
+	for _, n := range lost {
+		u.must(n.Start())
 	}
-	finalized.Kill()
-	known.Bug(t, broken, "neither joins nor ends")
+	var broken error
+	if n := lost[0]; n.WaitReady(u.Context()) == nil {
+		u.must(moved.WaitReady(u.Context()))
+		broken = errors.New("both sides take events")
+	}
+	known.Bug(t, broken, "both sides take events")
 }
