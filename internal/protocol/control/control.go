@@ -225,6 +225,8 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	switch haveViews := c.state.Index > 0 && m.Index > 0; {
 	case haveViews && m.Line != c.line():
 		handle = (*Control).screen
+	case haveViews && c.recovery == nil && c.mayBeUnfinished(&m):
+		handle = (*Control).screenRecovery
 	case haveViews && !c.sharesHistory(&m):
 		handle = (*Control).screenBranch
 	case m.Cluster != 0 && c.cluster != 0:

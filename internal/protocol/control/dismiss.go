@@ -52,7 +52,7 @@ func (c *Control) AnswerOlder(msg []byte, called bool, done func([]byte)) {
 		done(c.diskQuestionForOlder())
 	case err != nil, m.Cluster != c.cluster, m.Index == 0:
 		done(nil)
-	case sameLine && !c.restore.Pending && (c.unfinalized || recovered && (m.Led || m.Standing != starting)):
+	case sameLine && !c.restore.Pending && (c.unfinalized || recovered && !c.mayBeUnfinished(&m)):
 		c.yield(m.From)
 		done(nil)
 	case c.unfinalized:
@@ -99,16 +99,8 @@ func (c *Control) answerUnledRecovery(m *message) []byte {
 		return c.questionForOlder(kindFetch, nil)
 	}
 	list, _ := protostruct.Read[changeList](m.Body)
-	if len(list.Changes) != 1 {
-		return nil
-	}
-	d, err := protostruct.Read[state.Delta](list.Changes[0])
-	if err != nil || d.From != 0 {
-		return nil
-	}
-	d.RulePages, d.Texts = nil, nil // this node may lack those rules
-	switch s, err := new(state.State).Apply(d.Encode()); {
-	case err != nil:
+	switch s := outline(list); {
+	case s == nil:
 	case isUnfinishedRecovery(s):
 		return c.dismissal()
 	default:

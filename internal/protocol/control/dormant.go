@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
@@ -15,8 +16,9 @@ import (
 type dormancy struct {
 	on bool
 	// rival is the address of a node that went on without that recovery, and heard a leader at rivalAt.
-	rival   string
-	rivalAt time.Duration
+	rival      string
+	rivalAt    time.Duration
+	fetchTimer timer // see screenRecovery
 }
 
 const dormantAdvice = "`rove recover` did not finish on this node, and its cluster runs without it, at %s. To add this node again, use an empty data directory. " +
@@ -48,6 +50,47 @@ func (c *Control) noteRival(m *message) {
 
 func (c *Control) hearsRival() bool {
 	return c.dormancy.rival != "" && c.now-c.dormancy.rivalAt < groupLost
+}
+
+// mayBeUnfinished reports whether a message is from a process that has started with a later recovery, and has found no leader.
+func (c *Control) mayBeUnfinished(m *message) bool {
+	return recoveredSince(c.state.Index, m.Index) && !m.Led && m.Standing == starting
+}
+
+// screenRecovery takes only the whole state of such a process, and no unfinished recovery, since release 4e200e32 is never dormant.
+func (c *Control) screenRecovery(m *message) error {
+	if m.Kind == kindChanges {
+		list, err := protostruct.Read[changeList](m.Body)
+		if s := outline(list); s == nil || isUnfinishedRecovery(s) {
+			return err
+		}
+		if !c.sharesHistory(m) {
+			return c.examineBranch(m, list)
+		}
+		c.hearTime(m)
+		return c.onChanges(m, list)
+	}
+	if c.dormancy.fetchTimer.due(c.now, callRetry) {
+		c.send(kindFetch, nil, m.From)
+	}
+	if m.Kind == kindCompare || m.Kind == kindTexts {
+		return handlers[m.Kind](c, m)
+	}
+	return nil
+}
+
+// outline returns the whole state that a list holds, or nil. It has no rules, since this node may lack their texts.
+func outline(list changeList) *state.State {
+	if len(list.Changes) != 1 {
+		return nil
+	}
+	d, err := protostruct.Read[state.Delta](list.Changes[0])
+	if err != nil || d.From != 0 {
+		return nil
+	}
+	d.RulePages = nil
+	s, _ := new(state.State).Apply(d.Encode())
+	return s
 }
 
 // aloof is a message in a line that no node has, so that none takes an index or a time from it. One with no cluster still learns that this one lives.

@@ -7,7 +7,7 @@ import (
 )
 
 func TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader(t *testing.T) {
-	for _, boot := range []string{"before", "after", "after a second try"} {
+	for _, boot := range []string{"before", "after", "after a second try", "with the old binary"} {
 		t.Run(boot, func(t *testing.T) {
 			w, lone := recoverAlone(t, 5)
 			w.forked = true
@@ -25,7 +25,9 @@ func TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			lone.start()
+			if lone.start(); boot == "with the old binary" {
+				lone.Wake()
+			}
 			w.run(time.Minute)
 			if err := w.await(lone.Recover); err == nil {
 				t.Error("the node is recovered beside a leader")
@@ -36,7 +38,7 @@ func TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader(t *testing.T) {
 					t.Errorf("%s has %d of %d versions of the rules, and says %q", m.name, len(m.View().Rules), version, m.Why())
 				}
 			}
-			if !strings.Contains(lone.Why(), "did not finish") {
+			if boot != "with the old binary" && !strings.Contains(lone.Why(), "did not finish") {
 				t.Errorf("the lone node says %q", lone.Why())
 			}
 		})
