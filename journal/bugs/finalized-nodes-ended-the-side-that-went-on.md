@@ -16,6 +16,6 @@ We also let a node yield only when it met an old one. Restarted during the rolli
 **Weighed on paper.** Merely sparing the recovered nodes leaves two clusters and no mark. Letting every finalized disk talk to them would hand them shards that they can't read.
 
 **Cost.** If `rove recover` runs on an old node behind a cut, the whole finalized cluster ends when the cut heals, until that node is upgraded.
-A finalized disk that has joined with no shards, has got some and restarts beside old nodes ends too. One that reaches only old nodes of a later restore waits until one of them is upgraded.
+A finalized disk that has joined with no shards, has got some and restarts beside old nodes ends too. One with no shards that reaches only old nodes of a later restore waits until one of them is upgraded.
 
 **Tests.** `TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor`, `TestAFinalizedNodeWithNoShardsJoinsARestoredClusterOfTwoReleases` and `TestAFinalizedNodeYieldsToASideThatHasGoneOnWithoutIt`.

@@ -27,8 +27,8 @@ The cases differ in the old node's control messages, which name its last restore
 
 | the old node has | it is ended |
 |---|---|
-| the same restores, and a later recovery | Never. [The finalized node ends](finalized-nodes-ended-the-side-that-went-on.md). |
-| the same restores otherwise | Always, even if it is only dialled. A second connection then asks it for its state. |
+| the same restores, and a later recovery | Only if that was [left unfinished](a-failed-recovery-is-carried-out-later.md). Otherwise [the finalized node ends](finalized-nodes-ended-the-side-that-went-on.md). |
+| the same restores otherwise | Always, even if it is only dialled. A second connection then asks it for its line. |
 | only earlier ones | If it has called. Otherwise this node may be a copy that is being tried out. |
 | a later one, or a disk that is marked as restored | If it has called, and a majority confirms this node's leader after its message. |
 
@@ -40,4 +40,14 @@ For the same reason, a copy with the live key that nobody has marked ends the li
 **Tests.** `TestLostMachinesThatMissedTheFinalizingFormNoSecondCluster` and the three in `e2e/dismissal_test.go` run with the released binary and with an imitation of the next. `TestOnlyTheSideThatIsToGoOnDismissesOlderNodes` has the whole table.
 
 **Both sides ended.** On busy cores `TestFinalizedMachinesThatReturnYieldToARecoveredSurvivor` failed, when a node yielded and dismissed the survivor within a millisecond. A node that has failed now dismisses nobody.
-Our guess is that it had answered a message from before the recovery. If such a message comes first, it can still end the survivor.
+That hid only one order of the two. Frames wait for a connection for 200 ms or more, so the first that a finalized node reads can be from before the recovery.
+Busy cores alone no longer showed it, in 14 runs. Pausing the survivor as it was recovered did, and a trace showed a dismissal for a frame with index 13.
+A node of the same line is now dismissed only on its answer to a question, which repeats the asker's incarnation. We ask for its disk, since a whole state might not cross a slow link in time. That costs a round trip.
+The tests are `TestAMessageFromBeforeARecoveryDoesNotEndTheSurvivor` and `TestFinalizedMachinesYieldToASurvivorThatPausedAsItWasRecovered`.
+
+**No fix is possible if neither side has an address of the other.** In one run, five machines of `4e200e32` lose power, and four start again. In another, the cluster has meanwhile moved to other addresses and been finalized.
+The four have the same disks and flags in both, and get no message in either. The first run needs them to serve, and the second forbids it. They run the released binary, and the finalized side can't tell the second run from one in which they stay off.
+`TestLostMachinesFormNoSecondClusterBesideAFinalizedOneThatHasMoved` is expected to fail.
+
+**A review of the table.** A developer who had not written it compared it with `TestOnlyAnAdmittedNodeDismissesOthers`, which it replaced. It keeps the case behind that test, a restarted node against a later restore.
+It reverses the rule for the same and earlier lines on purpose. It had no node without a state on either side, so those cases were added.
