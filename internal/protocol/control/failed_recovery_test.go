@@ -54,5 +54,8 @@ func TestASecondWordGoesOnFromAnUnfinishedRecovery(t *testing.T) {
 		w.recover(w.nodes[asked])
 		w.recover(w.nodes[asked]) // for the shards that it then finds lost
 		w.until("three nodes that serve", time.Minute, w.serving)
+		if gaps := lone.View().Gaps; len(gaps) != 2 {
+			t.Errorf("the second recovery does not follow the first: %+v", gaps)
+		}
 	}
 }
