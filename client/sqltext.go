@@ -8,11 +8,11 @@ import (
 // wrappedMark tells the database that a text's events have a flow, so that those with no ticket are unsure.
 const wrappedMark = "\n/*rove*/"
 
-const leadingSQL = `(?is)^(?:\s|--[^\n]*|/\*.*?\*/)*`
+const leadingSQL = `(?is)^(?:\s|--[^\r\n]*|/\*.*?\*/)*`
 
 var (
-	// quotedSQL has a group for a dollar quote's first tag, and for a name with a dollar sign, which begins no string.
-	quotedSQL = regexp.MustCompile(`(?s)\b[eE]'(?:[^'\\]|\\.|'')*'|'.*?'|".*?"|--[^\n]*|/\*.*?\*/|` +
+	// quotedSQL has a group for a dollar quote's first tag, and for a name with a dollar sign, which begins no string. Of a block comment it has only the start.
+	quotedSQL = regexp.MustCompile(`(?s)\b[eE]'(?:[^'\\]|\\.|'')*'|'.*?'|".*?"|--[^\r\n]*|/\*|` +
 		`(\$(?:[A-Za-z_[:^ascii:]][\w[:^ascii:]]*)?\$)|([\w[:^ascii:]]\$[\w$[:^ascii:]]*)`)
 	// controlSQL has a group for a statement that begins a transaction, and for one that prepares it. Any other match ends it.
 	controlSQL = regexp.MustCompile(leadingSQL + `(?:(begin|start)\b|(prepare\s+transaction)\b|` +
@@ -32,7 +32,7 @@ type sqlText struct {
 
 // readSQL is told whether the transaction before the text has a ticket.
 func readSQL(query string, ticketed bool) (text sqlText) {
-	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") {
+	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") || strings.Count(query, "/*") > 1 {
 		query = unquotedSQL(query)
 	}
 	bare, open := false, true
@@ -66,8 +66,25 @@ func unquotedSQL(query string) string {
 			_, rest, _ = strings.Cut(rest, found)
 		case isName:
 			before += found
+		case found == "/*":
+			rest = afterComment(rest)
 		}
 		bare.WriteString(before + " ")
 		query = rest
 	}
+}
+
+// afterComment takes what follows the start of a block comment, which may hold others.
+func afterComment(rest string) string {
+	for depth := 1; depth > 0 && rest != ""; {
+		switch {
+		case strings.HasPrefix(rest, "/*"):
+			depth, rest = depth+1, rest[2:]
+		case strings.HasPrefix(rest, "*/"):
+			depth, rest = depth-1, rest[2:]
+		default:
+			rest = rest[1:]
+		}
+	}
+	return rest
 }

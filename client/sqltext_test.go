@@ -7,6 +7,8 @@ func TestOnlyAnEndOutsideQuotesIsACommit(t *testing.T) {
 		"SELECT $1,$2; COMMIT": true, `SELECT E'\\'; COMMIT; SELECT ''`: true, `SELECT date'\'; COMMIT; SELECT ''`: true,
 		"SELECT $$a$$; COMMIT; SELECT $$b$$": true, "SELECT 1 AS a$b$; END; SELECT 1 AS c$b$": true,
 		"DO $fn1$ BEGIN NULL; END; $fn1$": false, "SELECT $a$ $A$; END; $a$": false, `SELECT e'a''\'; END; '`: false,
+		"/* /* */ */ COMMIT": true, "SELECT /* /* */ ' */ 1; END; SELECT ''": true, "SELECT '/*'; END; /*/ */": true, "-- a\rEND": true,
+		"/* /* */ END /* */ */ SELECT 1": false, "SELECT 1 /* /*/ */ ; END; */": false, "SELECT 1 /* ; END": false,
 	} {
 		if readSQL(query, true).ends != ends {
 			t.Errorf("%s: ends is not %v", query, ends)

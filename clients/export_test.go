@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"rove.example/rove/internal/model/causal"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
@@ -66,6 +65,7 @@ func TestAnEndWithinQuotesIsNoCommit(t *testing.T) {
 			"nested": "DO $fn$ BEGIN PERFORM $$; END; $$; END; $fn$",
 			"escape": `SELECT E'\'; END; \''`,
 			"name":   "SELECT 1 AS a$b$, '$b$; END; '",
+			"return": "SELECT -- a\r'\n; END; '",
 		} {
 			s.do(till, transaction(write("paid", order(key)), query("%s", text), emit("shipped", order(key))))
 			s.must(nil, s.shipping(key, "violated"))
@@ -77,7 +77,7 @@ func TestAnEndWithinANestedCommentIsNoCommit(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Relay(s.cluster.URLs()...)
 		s.do(s.till(s.URL), transaction(write("paid", order("O1")), query("SELECT 1 /* /* */ ; END; */"), emit("shipped", order("O1"))))
-		known.Bug(s.T, s.shipping("O1", "violated", "inconclusive"), "O1 is satisfied")
+		s.must(nil, s.shipping("O1", "violated"))
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/pgtest"
 )
 
 // An ORM commits when its closure returns, and runs its hooks afterwards.
@@ -415,13 +416,10 @@ func TestAnEmptyCommitAfterThatOfAnAttachedSQLTxIsNoticed(t *testing.T) {
 	s.must(nil, s.shipping("O1", "inconclusive"))
 }
 
-// hiddenCommit seems to be within a string, since the libraries know no nested comments.
-const hiddenCommit = `SELECT /* /* */ ' */ 1; COMMIT AND CHAIN; SELECT ''`
-
 // The wrappers' search for a COMMIT takes this one for quoted text.
 func TestACommitThatAWrapperPassesOnUnawaresIsNoticed(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
-		till, commit := s.till(s.URL), query(hiddenCommit)
+		till, commit := s.till(s.Proxy().URL), query(pgtest.HiddenCommit)
 		s.do(till, transaction(write("paid", order("inside")), commit, emit("shipped", order("inside"))))
 		s.do(till, try(transaction(write("paid", order("failed")), commit, fail)), emit("shipped", order("failed")))
 		s.do(till, transaction(write("paid", order("again")), commit, query("BEGIN"), query("SELECT 1"), emit("shipped", order("again"))))
@@ -514,7 +512,7 @@ func TestAnAttachedCommitWorksWithEachDriverAndWithOpenRows(t *testing.T) {
 func TestAPoolerPassesTheReportOnAndKeepsNoFlag(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		pooler := s.Pooler("default_pool_size = 1")
-		till, commit := s.till(pooler.URL), query(hiddenCommit)
+		till, commit := s.till(pooler.Proxy().URL), query(pgtest.HiddenCommit)
 		for n, ending := range [][]step{nil, {fail}, {query("SELECT 1/0")}, {write("paid", order("O1")), commit, emit("shipped", order("O1"))}} {
 			s.do(till, try(transaction(ending...)), query("INSERT INTO orders VALUES ('own %d')", n))
 			s.must(pooler.DB.Exec(fmt.Sprintf("INSERT INTO orders VALUES ('other %d')", n)))

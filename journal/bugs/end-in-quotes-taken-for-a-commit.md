@@ -11,6 +11,8 @@
 **Wrong guesses.** Java was suspected too, but it already knew tags with digits, as its test now shows. Python reads no SQL.
 The first pattern for Node.js overflowed its stack on a string with 8 million doubled quotes, so that repeat has a bound.
 
-**Still open.** Nested comments are still read wrongly (`TestAnEndWithinANestedCommentIsNoCommit`), and we tried no fix. By reading, so are backslashes under `standard_conforming_strings = off`. Java knows no tag with a letter outside ASCII.
+**Comments.** All three scanners ended a block comment at its first `*/`, so `SELECT 1 /* /* */ ; END; */` passed for a commit. They now count the depth. They also end a `--` comment at a carriage return, as the server does.
 
-**Tests.** `TestAnEndWithinQuotesIsNoCommit` and `TestOnlyAnEndOutsideQuotesIsACommit`. Two older tests hid a commit from the libraries behind an escaped string, and now hide it behind a nested comment.
+**Still open.** By reading, backslashes are read wrongly under `standard_conforming_strings = off`, and in the later lines of an `E'...'` string that is continued with new quotes. Java knows no tag with a letter outside ASCII.
+
+**Tests.** `TestAnEndWithinQuotesIsNoCommit`, `TestAnEndWithinANestedCommentIsNoCommit`, Java's `TextTest` and `TestOnlyAnEndOutsideQuotesIsACommit`. Two older tests hid a commit from the libraries behind an escaped string, and then behind a nested comment. Now a proxy takes the quotes from a plain string on its way, which no scanner can foresee.

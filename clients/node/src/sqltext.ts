@@ -1,6 +1,7 @@
 /** A dollar sign within a name begins no string. An unbounded repeat could overflow the stack. */
 const QUOTED =
-  /\b[eE](?:'.*?(?<!\\)(?:\\\\)*'){1,100000}|'.*?'|".*?"|--[^\n]*|\/\*.*?\*\/|(?<![\w$\x80-\uffff])(\$(?!\d)[\w\x80-\uffff]*\$).*?\1/gs;
+  /\b[eE](?:'.*?(?<!\\)(?:\\\\)*'){1,100000}|'.*?'|".*?"|--[^\r\n]*|\/\*|(?<![\w$\x80-\uffff])(\$(?!\d)[\w\x80-\uffff]*\$).*?\1/gs;
+const COMMENT_EDGE = /\/\*|\*\//g;
 const BEGINS = /^(begin|start)\b/i;
 const ENDS = /^(commit|end|rollback|abort)(\s+(work|transaction|and|no|chain))*$/i;
 const PREPARES = /^prepare\s+transaction\b/i;
@@ -20,9 +21,32 @@ export interface SqlText {
   loses?: boolean;
 }
 
+/** Finds the end of a block comment, which may hold others, from just after its start. */
+function endOfComment(sql: string, from: number): number {
+  COMMENT_EDGE.lastIndex = from;
+  for (let depth = 1; depth > 0;) {
+    const edge = COMMENT_EDGE.exec(sql);
+    if (!edge) return sql.length;
+    depth += edge[0] === "/*" ? 1 : -1;
+  }
+  return COMMENT_EDGE.lastIndex;
+}
+
+/** Gives a space for each string, quoted name and comment. */
+function unquoted(sql: string): string {
+  let [bare, from] = ["", 0];
+  for (;;) {
+    QUOTED.lastIndex = from;
+    const found = QUOTED.exec(sql);
+    if (!found) return bare + sql.slice(from);
+    bare += `${sql.slice(from, found.index)} `;
+    from = found[0] === "/*" ? endOfComment(sql, QUOTED.lastIndex) : QUOTED.lastIndex;
+  }
+}
+
 /** It is told whether the transaction before the text has a ticket. */
 export function readSQL(sql: string, ticketed: boolean): SqlText {
-  const statements = sql.replace(QUOTED, " ").split(";");
+  const statements = unquoted(sql).split(";");
   const text: SqlText = { hasSeveral: statements.length > 1 };
   let [bare, open] = [false, true];
   for (const statement of statements.map((part) => part.trim())) {

@@ -20,6 +20,9 @@ const (
 	CutServer      // as CutAnswer, and the server stays out of reach
 )
 
+// HiddenCommit only selects a string, but a proxy takes its quotes away. So it commits, and no client can tell from its text.
+const HiddenCommit = `SELECT '1; COMMIT AND CHAIN; SELECT 2'`
+
 // Proxy stands before a server, and breaks connections at their commits.
 type Proxy struct {
 	URL  string
@@ -31,12 +34,17 @@ type Proxy struct {
 }
 
 // Proxy starts a proxy that ends with the test.
-func (s *Server) Proxy() *Proxy {
+func (s *Server) Proxy() *Proxy { return s.proxy(s.URL, s.port) }
+
+// Proxy starts one before the pooler.
+func (p *Pooler) Proxy() *Proxy { return p.home.proxy(p.URL, p.port) }
+
+func (s *Server) proxy(url string, port int) *Proxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	s.check(err)
 	s.t.Cleanup(func() { _ = listener.Close() })
-	server := fmt.Sprint("127.0.0.1:", s.port)
-	p := &Proxy{URL: strings.Replace(s.URL, server, listener.Addr().String(), 1)}
+	server := fmt.Sprint("127.0.0.1:", port)
+	p := &Proxy{URL: strings.Replace(url, server, listener.Addr().String(), 1)}
 	go func() {
 		for {
 			conn, err := listener.Accept()
@@ -112,6 +120,7 @@ func (p *Proxy) serve(client net.Conn, address string) {
 			_ = client.Close()
 			time.Sleep(200 * time.Millisecond)
 		}
-		_, _ = server.Write(buffer[:n]) // a failure shows in answer
+		request := bytes.ReplaceAll(buffer[:n], []byte(HiddenCommit), []byte(strings.ReplaceAll(HiddenCommit, "'", " ")))
+		_, _ = server.Write(request) // a failure shows in answer
 	}
 }

@@ -17,7 +17,8 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
   static final SqlText WORK = new SqlText(true, false, false, false, false);
 
   private static final Pattern QUOTED = Pattern.compile(
-      "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|--[^\\n]*+|/\\*.*?\\*/|(\\$(?:[a-z_]\\w*)?\\$).*?\\1");
+      "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|--[^\\r\\n]*+|/\\*.*?\\*/|(\\$(?:[a-z_]\\w*)?\\$).*?\\1");
+  private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
   private static final Pattern BEGINS = Pattern.compile("(?is)(begin|start)\\b.*");
   private static final Pattern ENDS = Pattern.compile(
       "(?i)(commit|end|rollback|abort|prepare)(\\s+(work|transaction))?(\\s+and\\s+(no\\s+chain|(?<chain>chain)))?");
@@ -29,7 +30,7 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
 
   /** A statement up to its first word and any hints after that. Drivers and planners expect nothing before those. */
   private static final Pattern HEAD = Pattern.compile(
-      "(?is)(?:[\\s({?=]|--[^\\n]*+|/\\*.*?\\*/)*+[a-z]++\\b(?:\\s*+/\\*\\+.*?\\*/)?+");
+      "(?is)(?:[\\s({?=]|--[^\\r\\n]*+|/\\*.*?\\*/)*+[a-z]++\\b(?:\\s*+/\\*\\+.*?\\*/)?+");
   private static final Pattern QUOTED_OR_END =
       Pattern.compile("(?<=[\\w\\P{ASCII}])\\$|" + QUOTED.pattern() + "|;|\\$(?!\\d)");
 
@@ -58,6 +59,29 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
     return -1;
   }
 
+  /** Gives a space for each string, quoted name and comment. */
+  private static String unquoted(String sql) {
+    StringBuilder bare = new StringBuilder();
+    Matcher quoted = QUOTED.matcher(sql);
+    int from = 0;
+    while (quoted.find(from)) {
+      bare.append(sql, from, quoted.start()).append(' ');
+      from = sql.startsWith("/*", quoted.start()) ? endOfComment(sql, quoted.start()) : quoted.end();
+    }
+    return bare.append(sql, from, sql.length()).toString();
+  }
+
+  /** A block comment may hold others. */
+  private static int endOfComment(String sql, int start) {
+    Matcher edge = COMMENT_EDGE.matcher(sql).region(start, sql.length());
+    int depth = 0;
+    while (edge.find()) {
+      depth += edge.group().equals("/*") ? 1 : -1;
+      if (depth == 0) return edge.end();
+    }
+    return sql.length();
+  }
+
   static SqlText of(String sql) {
     boolean works = false;
     boolean ends = false;
@@ -65,7 +89,7 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
     boolean hides = false;
     boolean prepares = false;
     boolean barred = false;
-    for (String part : QUOTED.matcher(sql).replaceAll(" ").split(";")) {
+    for (String part : unquoted(sql).split(";")) {
       String statement = part.strip();
       Matcher end = ENDS.matcher(statement);
       if (end.matches()) {

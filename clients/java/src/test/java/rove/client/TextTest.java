@@ -56,7 +56,8 @@ class TextTest {
   @Test
   void theEndsOfTransactionsAreFoundOutsideQuotes() {
     for (String sql : List.of("SELECT 'a; commit'", "DO $x$ BEGIN PERFORM $$;$$; END $x$", "SELECT E'\\'; commit; '",
-        "DO $fn1$ BEGIN NULL; END; $fn1$",
+        "DO $fn1$ BEGIN NULL; END; $fn1$", "SELECT 1 /* /* */ ; END; */", "SELECT 1 /* /*/ */ ; END; */",
+        "SELECT -- a\r'\n; END; '",
         "SELECT 1 -- ; commit", "ROLLBACK TO a", "SET ROLE a; SELECT 1", "SET CONSTRAINTS ALL IMMEDIATE",
         "SELECT '" + "a''".repeat(100_000) + "'")) {
       assertEquals(SqlText.WORK, SqlText.of(sql), sql);
@@ -64,6 +65,7 @@ class TextTest {
     assertEquals(new SqlText(true, true, false, false, false), SqlText.of("DELETE FROM a; /* now */ Commit Work;"));
     assertEquals(new SqlText(false, true, true, false, false), SqlText.of("COMMIT AND CHAIN"));
     assertEquals(new SqlText(false, false, true, false, false), SqlText.of("BEGIN; LOCK TABLE a"));
+    assertTrue(SqlText.of("SELECT /* /* */ ' */ 1; COMMIT; SELECT ''").ends());
     assertTrue(SqlText.of("COMMIT; DELETE FROM a").hides());
     assertTrue(SqlText.of("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM a").hides());
   }
