@@ -16,6 +16,7 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/verify/known"
 )
 
 func paysInSecondMessage(c *conversation, stream grpc.ServerStream) error {
@@ -87,6 +88,41 @@ func TestAStreamSendsTheFlowThatJoinedIt(t *testing.T) {
 	must(0, stream.SendMsg(wrapperspb.String("paid")))
 	c.receive(stream, 1)
 	c.wantReleaseAfter("paid")
+}
+
+// pastOfAWatcher has one call's handler pay, and then send on another's stream.
+func pastOfAWatcher(t *testing.T, joins bool) string {
+	watchers := make(chan grpc.ServerStream, 1)
+	c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
+		var request wrapperspb.StringValue
+		if err := stream.RecvMsg(&request); err != nil || request.Value == "watch" {
+			watchers <- stream
+			<-stream.Context().Done()
+			return err
+		}
+		watcher := <-watchers
+		if c.callee.Emit(stream.Context(), "parcel", "P1", "paid"); joins {
+			client.Join(watcher.Context(), stream.Context())
+		}
+		return errors.Join(watcher.SendMsg(&request), stream.SendMsg(&request))
+	})
+	stream := c.open()
+	must(0, stream.SendMsg(wrapperspb.String("watch")))
+	must(0, c.conn.Invoke(client.Fork(t.Context()), "/Parcels/Pay", wrapperspb.String("pay"), &wrapperspb.StringValue{}))
+	must(0, stream.RecvMsg(&wrapperspb.StringValue{}))
+	c.caller.Emit(c.ctx, "parcel", "P1", "released")
+	return c.pastOfRelease()
+}
+
+func TestAHandlerThatSendsOnAnothersStreamKeepsItsEdge(t *testing.T) {
+	if past := pastOfAWatcher(t, true); past != "paid" {
+		t.Errorf("after Join, the release follows %q", past)
+	}
+	var broken error
+	if pastOfAWatcher(t, false) == "" {
+		broken = errors.New("the release does not follow the payment, and is not unsure")
+	}
+	known.Bug(t, broken, "does not follow the payment")
 }
 
 func TestAHandlersBranchMayReadItsStream(t *testing.T) {
