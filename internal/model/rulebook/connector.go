@@ -22,6 +22,8 @@ type Connector struct {
 	RemadeAt uint64 `json:"remade_at,omitempty" proto:"5"`
 	// Tracked says that the cluster has kept its cursors from its first start on.
 	Tracked bool `json:"tracked,omitempty" proto:"166"`
+	// Edited says that one which is not Tracked shows signs of another mapping than it had. Its first cursors name none.
+	Edited bool `json:"edited,omitempty" proto:"470"`
 	// Spare lists those of Unnamed that no process has claimed since a Unix time.
 	Spare      []Unnamed `json:"-" proto:"167"`
 	SpareSince uint64    `json:"-" proto:"168"`

@@ -92,6 +92,7 @@ func (m *membership) assign(ctx context.Context, client *kgo.Client, offsets *km
 		report := m.reporterOf(number)
 		p := newPartition(brokerLog{m.lookups, m.topic, number}, func(at int64, cause string, lost int64) { breaks[cause] = func() { report(at, cause, lost) } })
 		from := origin{own: m.recall(number, own[number]), others: all, moved: offset.moved, remadeAt: int64(m.announced.RemadeAt), scattered: m.scattered}
+		from.edited = m.announced.Edited
 		from.forgotten = slices.ContainsFunc(known.Cursors, func(c cluster.Cursor) bool { return c.Text == cluster.Forgotten })
 		if err := p.resume(ctx, from, m.shape, m.mapping); err != nil {
 			return fmt.Errorf("partition %d: %w", number, err)

@@ -19,6 +19,8 @@ type origin struct {
 	scattered bool
 	// forgotten says that the cluster has read the topic before, and has given up those cursors.
 	forgotten bool
+	// edited says that the mapping may have changed since a cursor that names none.
+	edited bool
 }
 
 const (
@@ -43,7 +45,7 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 			p.grow(causeGrown)
 		}
 	}
-	remapped := p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0 || from.forgotten && from.own == nil
+	remapped := p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0 || p.Mapping == 0 && p.Offset > 0 && from.edited || from.forgotten && from.own == nil
 	if remapped || p.BrokeAt != 0 && from.moved != nil && *from.moved < p.next {
 		end, err := p.log.end(ctx)
 		if err != nil {
