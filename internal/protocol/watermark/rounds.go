@@ -200,6 +200,7 @@ func (n *Node) conclude(m Moment, w *Word) {
 	if w.crowded {
 		n.rounds.noteCrowded(m.Now)
 	}
+	w.unread = min(w.unread, earliestInGrace(n.senders, m.Now)) // a new process may have spoken in a round that began before the hold
 	n.standing.take(w, m.View)
 	n.tellQuickRetries(m.Now)
 }

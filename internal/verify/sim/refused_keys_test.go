@@ -32,23 +32,29 @@ func TestAHostWhoseCommitsAndLettersAreDroppedHoldsNoDeadlineForLong(t *testing.
 }
 
 func TestARefusedCauseIsNotMissingIfItsOverloadedNodeDies(t *testing.T) {
-	withAndWithout(t, func(t *testing.T, overloaded bool) error {
-		s := heldStage(t, 0)
-		first := s.followingSpare()
-		first.Sick.Delay = 250 * ms
-		if overloaded {
-			s.flood("flood", []*Node{first}, 600, 10_000)
-		}
-		s.ack(s.home, effectEvent)
-		s.drop(func(from, _ *Node, kind peerproto.Kind) bool { return from == first && kind == peerproto.KindCommit })
-		refusal := s.submit(first, causeEvent)
-		s.await(time.Minute, "the cause is refused", func() bool { return refusal.given })
-		s.Run(time.Second)
-		first.PowerOff()
-		first.Start()
-		s.Run(4 * time.Second)
-		return s.inconclusiveFor(verdict.MissingEvent, s.insist([]*Node{s.home}, causeEvent))
-	})
+	for phase := time.Duration(0); phase < 500*ms; phase += 100 * ms { // of the restart, within a round of watermarks
+		t.Run(phase.String(), func(t *testing.T) {
+			t.Parallel()
+			withAndWithout(t, func(t *testing.T, overloaded bool) error {
+				s := heldStage(t, 0)
+				s.Run(phase)
+				first := s.followingSpare()
+				first.Sick.Delay = 250 * ms
+				if overloaded {
+					s.flood("flood", []*Node{first}, 600, 10_000)
+				}
+				s.ack(s.home, effectEvent)
+				s.drop(func(from, _ *Node, kind peerproto.Kind) bool { return from == first && kind == peerproto.KindCommit })
+				refusal := s.submit(first, causeEvent)
+				s.await(time.Minute, "the cause is refused", func() bool { return refusal.given })
+				s.Run(time.Second)
+				first.PowerOff()
+				first.Start()
+				s.Run(4 * time.Second)
+				return s.inconclusiveFor(verdict.MissingEvent, s.insist([]*Node{s.home}, causeEvent))
+			})
+		})
+	}
 }
 
 const shortRetention = 10 * time.Second
