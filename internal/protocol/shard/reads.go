@@ -65,7 +65,7 @@ func (h *home) publish(b replica.Batch) {
 		c.open.batches, c.open.through = c.open.batches+1, b.Index
 	}
 	if !h.mayShow(b.Index) {
-		h.watchers = nil // they ask again
+		h.dismissWatchers(b.Index)
 	}
 	if len(h.watchers) == 0 {
 		return
@@ -78,6 +78,15 @@ func (h *home) publish(b replica.Batch) {
 			h.push(w, b.Index, items)
 		}
 	}
+}
+
+// dismissWatchers shows each a gap, so that it asks again without waiting for its renewal.
+func (h *home) dismissWatchers(index uint64) {
+	for _, w := range h.watchers {
+		w.sent = index
+		h.push(&w, index, nil)
+	}
+	h.watchers = nil
 }
 
 func (h *home) push(w *watcher, index uint64, items []byte) {

@@ -206,15 +206,19 @@ func TestANodeThatIsAdmittedAsOneOfTwoFirstAsksForTheThird(t *testing.T) {
 
 // Such a node answers beats, but can't be the third copy.
 func TestTwoPublishBesideAThirdWhoseDiskHangs(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 3, 4)
-	s.WatchDisks()
-	third, friend := s.followers()
-	reader := s.follow(friend)
-	third.StickDisk(true)
-	s.awaitState(third, cluster.Down)
-	s.violateDensely(friend)
-	s.awaitKeys(reader, 100, 200*ms)
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 4, Timeouts: Timeouts}))
+			s.WatchDisks()
+			third, friend := s.followers()
+			reader := s.follow(friend)
+			third.StickDisk(true)
+			s.awaitState(third, cluster.Down)
+			s.violateDensely(friend)
+			s.awaitKeys(reader, 100, 200*ms)
+		})
+	}
 }
 
 // The third's answers stop for a round trip, which is longer than a node may be silent. Its own beats stop for only half of that.
