@@ -31,3 +31,22 @@ A later run added `TestRandomFaultsPassNoLateAnswer`, whose seed 17 has a timeou
 A tester's script took the second disk 1.5 s after the first, and the copy now ends before that. `TestALargeKeyIsWholeOrMarkedWhereverItsCopyEnds` counts chunks in the simulator, so no speed of copying can skip its case.
 It is not yet as strict. In each copy that we saw cut short, the state was lost with the pieces, so the test passes with `markIfIncomplete` switched off. A pending timeout of 2 s, and a second for the partial copy to reach the disk, did not change that.
 The case of a state that outlives a piece is left to `TestAMonitorThatLostAPieceIsMarkedUnasked`, which deletes the piece by hand.
+
+### The causes
+
+They were sought later, for the nine tests that the list then had. Two were bugs that are now fixed: [a hold that came a round late](bugs/an-overloaded-node-died-with-its-holds.md), and [a follower that was dropped without a word](bugs/a-dismissed-follower-waits-for-its-renewal.md).
+
+Four scripts were wrong. Their limits and expected verdicts are unchanged.
+
+- `TestOneFastClockDoesNotSetTheClustersTime` moved its fast clock in leaps of 1 ms, and the node gave the time up evenly. The others followed each peak, and it followed them in each trough. In steps of 0.01 ms, cluster time gains about 30 ms in a minute at most, where it gained 270. That is the 0.05% that the leader leaves alone.
+- `TestAKeyWithManyRowsWaitsForNoCopyOfThem` wanted each first try acknowledged, though the simulator lets one background fold in 100 take up to 5 s. It also counted one or two bytes that had been copied before the restart.
+- `TestARecoveredStateGivesNoExpiredVerdictAgain` needed a third machine that happened to have the state, as one had in 2 of 12 streams. It now commits once while the backup is away, so the witness's log has it.
+- `TestAllNodesCatchUpAtTheStartOfABacklogAndOnlyThen` had a sender that kept to its quota, so the backlog came and went every second or two, and the test sampled that flicker. Under a steady backlog, catching up lasts for 30.0 s.
+
+Three stay on the list.
+
+- `TestLargeEventsJamNoSlowLinks` has [repeats and appeals that lengthen a burst](bugs/repeats-jam-slow-links.md#what-is-left).
+- `TestAStarvedClusterMarksLostStatesInTime` has all marks after 26 to 33 s in nine streams, where 27 are promised. Each round trip takes a second there. The first mark comes after 23 to 30 s, and the rest need 3 or 4 s more. We did not trace the steps before the first, and tried no fix.
+- `TestPlannedChangesOfNodesHardlyDelayDeadlines` has a deadline over 1.5 s late in 4 of 40 streams, and 1.63 s at worst. Among 30 nodes a round of watermarks begins only every 0.5 s, and is lost if a node joins or leaves as it begins. Stream 1 loses two in a row.
+  The other three have a second cause. A word that is 1.6 s old takes the next watermark back. It probably comes from a new node that has waited for its row in vain.
+  Ignoring a belated word from a node that has been heard since mended those three, and the median fell from 1.2 s to 0.94 s. But it shifted the draws so that the test of large events failed in the first stream, and it was not kept.

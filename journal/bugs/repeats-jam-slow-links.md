@@ -17,3 +17,23 @@ The same run now sends 185 MB, and is over before the small events come.
 **Cost.** Large messages other than commits and log entries are hashed. A busy link takes a system call in each tick. A request that is lost just after a link was full is repeated some seconds later than before.
 
 **Test.** `TestLargeEventsJamNoSlowLinks` gives the simulator's machines slow uplinks, and fails any large commit or grant that is sent while its last copy waits.
+
+## What is left
+
+**The test passes in the first stream partly by luck.** It fails in 9 of 15 streams, and each failure that we looked at had five nodes and events of 100 KB. Every jam that we timed ended by itself.
+
+- In eight streams a queue was left after 20 s. A host can't see the home's queue, so it repeats commits that have arrived, and it appeals against a leader that is only busy.
+- In two, a commit was sent again while its copy waited. In the one that we traced, that was after 45 ms. The router lets that pass for 50 ms, since the copy may have arrived without TCP saying so.
+
+We timed 60 bursts of that size with each of these changes. A run has two bursts, which are 10 MB of events.
+
+| change | median | longest | sent in a run |
+|---|---|---|---|
+| none | 12 s | 22 s | 90 MB |
+| a large commit doubles its wait, by up to 3 s | 11 s | 27 s | 90 MB |
+| it is never repeated | 12 s | 30 s | 81 MB |
+| hosts never appeal | 11 s | 21 s | 83 MB |
+| no appeals, and the wait doubles | 11 s | 23 s | 81 MB |
+| no appeals and no repeats | 11 s | 18 s | 72 MB |
+
+So most of the time goes on the log's own entries, which are 54 MB at best. No change that could be kept shortened the longest by much, and none was kept.

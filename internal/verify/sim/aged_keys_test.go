@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -154,6 +155,8 @@ func TestARecoveredStateGivesNoExpiredVerdictAgain(t *testing.T) {
 	k.goOn(60)
 	k.idleAlong()
 	k.wantVerdicts()
+	k.stopForRestart(k.backup)
+	k.ack(k.home, ev("k", "other", "web", 1)) // so that the witness's log has its whole state
 	destroy(k.home, k.backup)
 	k.Run(k.Pending + 2*time.Minute)
 	k.ack(k.AnyReady(), k.sent[2], k.sent[5], k.sent[59], ev("k", "c", "regular", 32))
@@ -224,13 +227,16 @@ func TestAKeyWithManyRowsWaitsForNoCopyOfThem(t *testing.T) {
 	const sources = 20_000
 	sizes := env.Sizes{Cuts: monitor.CutSizes{Recent: 500, Idle: 1, Facts: 100, Open: 100}}
 	s := stageOn(t, New(Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: Timeouts, Sizes: sizes}))
+	for _, n := range s.Nodes { // the usual background lets a few folds outlast their senders' patience
+		n.Do(func(c *core.Core) { c.UseBackground(slowBackground{n, 0}) })
+	}
 	visit := func(n int) event.Event { return ev("k", "other", fmt.Sprint("visitor-", n), 1) }
 	s.ackMany(sources, visit)
 	s.Run(5 * time.Second)
-	holder := s.View().Shards[0].Members[1].Node
+	holder, copied := s.View().Shards[0].Members[1].Node, s.home.Core.Stats().CopyBytes
 	s.stopForRestart(s.backup)
 	s.ack(s.home, visit(sources))
-	if m := s.View().Shards[0].Member(holder); m == nil || m.Wants != cluster.States || s.home.Core.Stats().CopyBytes > 0 {
+	if m := s.View().Shards[0].Member(holder); m == nil || m.Wants != cluster.States || s.home.Core.Stats().CopyBytes > copied {
 		t.Errorf("the holder that restarts has got a successor: %+v", s.View().Shards[0].Members)
 	}
 	destroy(s.home, s.backup)

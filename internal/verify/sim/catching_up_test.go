@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -24,7 +25,15 @@ func (s *stage) flooder(n *Node) func(name string, length time.Duration) {
 // The node that is asked gets no events, and must still have its copies and merges stand aside.
 func TestAllNodesCatchUpAtTheStartOfABacklogAndOnlyThen(t *testing.T) {
 	s := heldStage(t, 0)
-	flood := s.flooder(s.spares[0])
+	n, sent, open := s.spares[0], 0, 0
+	n.Sick.Delay = 200 * ms
+	flood := func(length time.Duration) { // a sender that kept to its quota would let the backlog come and go
+		for end := s.Now + length; s.Now < end; s.Run(100 * ms) {
+			for ; open < 4000; open, sent = open+1, sent+1 {
+				n.Submit(ev(fmt.Sprint(sent), "scanned", "s", 1), func(request.Result) { open-- })
+			}
+		}
+	}
 	want := func(catchesUp bool, when string) {
 		t.Helper()
 		if s.backup.Core.CatchesUp() != catchesUp {
@@ -35,9 +44,9 @@ func TestAllNodesCatchUpAtTheStartOfABacklogAndOnlyThen(t *testing.T) {
 	s.Run(2 * time.Second)
 	want(false, "in calm")
 	for _, name := range []string{"first", "second"} {
-		flood(name, 10*time.Second)
+		flood(10 * time.Second)
 		want(true, "early in the "+name+" backlog")
-		flood(name, 30*time.Second)
+		flood(30 * time.Second)
 		want(false, "once that has lasted")
 		s.await(time.Minute, "the backlog is through", s.drained)
 		s.Run(2 * time.Second)

@@ -9,14 +9,15 @@ import (
 )
 
 func TestOneFastClockDoesNotSetTheClustersTime(t *testing.T) {
+	const step = ms / 10 // a clock that leaps by more than a frame's delay has the others follow each leap
 	for _, percent := range []time.Duration{1, 10} {
 		for i := range 4 {
 			t.Run(fmt.Sprintf("n%d by %d%%", i+1, int(percent)), func(t *testing.T) {
 				t.Parallel()
 				s := newStage(t, 4, 1)
 				run := func(length time.Duration) {
-					for end := s.Now + length; s.Now < end; s.Run(10 * ms) {
-						s.Nodes[i].boot -= 10 * ms * percent / 100
+					for end := s.Now + length; s.Now < end; s.Run(step) {
+						s.Nodes[i].boot -= step * percent / 100
 					}
 				}
 				run(10 * time.Second)
