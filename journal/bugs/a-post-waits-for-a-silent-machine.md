@@ -12,3 +12,6 @@ That happens once in a `Send`, so that a slow link can't keep a post from ever e
 **Test.** `TestSendSoonLeavesASilentMachine` waited 7 s without the fix. `TestSendStaysWithASlowNode` and `TestSendGivesUpEarlyOnlyOnce` guard its limits.
 
 **Rerun.** One of three real nodes was frozen under `rove emit`. The command of `4e200e32` waited 7.0 s, and this one 1.5 s, twice. The 300 events had one verdict each.
+
+**A command's first call** still waited 7 s for each silent machine, as a tester of the operator's tools found. So an answer that `rove emit` was given in time was `overdue`. The check that a node answers is now watched like a post.
+`TestACommandsFirstCallSoonLeavesSilentMachines` failed without that, and the tester's script takes 1.6 s.

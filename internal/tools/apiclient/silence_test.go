@@ -1,6 +1,7 @@
 package apiclient
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -32,6 +33,14 @@ func (machines) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func expectSendToTake(t *testing.T, least, most time.Duration, hosts ...string) {
 	t.Helper()
+	expectToTake(t, least, most, hosts, func(c *Client, ctx context.Context) error {
+		_, err := c.Send(ctx, nil)
+		return err
+	})
+}
+
+func expectToTake(t *testing.T, least, most time.Duration, hosts []string, call func(*Client, context.Context) error) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		client, err := New(Config{URLs: hosts})
 		if err != nil {
@@ -39,9 +48,9 @@ func expectSendToTake(t *testing.T, least, most time.Duration, hosts ...string) 
 		}
 		client.http.Transport = machines{}
 		began := time.Now()
-		_, err = client.Send(t.Context(), nil)
+		err = call(client, t.Context())
 		if took := time.Since(began); err != nil || took < least || took > most {
-			t.Errorf("the post to %v waited %v: %v", hosts, took, err)
+			t.Errorf("the call to %v waited %v: %v", hosts, took, err)
 		}
 	})
 }
@@ -58,4 +67,10 @@ func TestSendStaysWithASlowNode(t *testing.T) {
 
 func TestSendGivesUpEarlyOnlyOnce(t *testing.T) {
 	expectSendToTake(t, 4*time.Second, 6*time.Second, "distant", "refusing")
+}
+
+func TestACommandsFirstCallSoonLeavesSilentMachines(t *testing.T) {
+	expectToTake(t, 0, 2*time.Second, []string{"silent", "working"}, (*Client).Ready)
+	expectToTake(t, 0, 5*time.Second, []string{"silent", "silent", "working"}, (*Client).Ready)
+	expectToTake(t, 4*time.Second, 4*time.Second, []string{"distant", "silent"}, (*Client).Ready)
 }
