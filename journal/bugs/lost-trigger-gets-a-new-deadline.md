@@ -16,3 +16,7 @@ A third attempt was narrower. On a key that may have lost events, an answer with
 But all 50 passed again when the answers were repeated half a second after their triggers. And 50 new keys whose timely answers came in their triggers' request all lost their `satisfied`. It was undone.
 
 **Tests.** `TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline`, and `TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline`, which is expected to fail.
+
+**After a put for existing keys.** A tester of the core lost both holders of 50 keys, and then shortened `within` from an hour to 6 s. Answers that came 15 s after the triggers passed on all 50, as at `4e200e32`.
+The bound was the old deadline, which an adoption did not move. It now takes off the most that any rule's time has lost. A timed rule that is new ends the bound at once, since nothing says when the lost trigger came.
+So a repeat on such a marked key can be `overdue` under an unchanged rule too. `TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger` failed without it, and the tester's script holds.

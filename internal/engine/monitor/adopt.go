@@ -113,6 +113,7 @@ func (a *adoption) rewrite() {
 		s := &a.history.steps[a.history.facts[f].step]
 		s.tag, s.body = s.tag&^factBits|b.tag, a.stash(a.log[s.body.start:a.factStart(f)], b.bytes)
 	}
+	a.moveLostDeadlines()
 	a.renumberInstances()
 	a.renumberRules()
 	a.renumberWaiters(waiters)

@@ -70,6 +70,26 @@ func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
 	return codec.Fixed64(codec.Uint(codec.Uint(m.begin(tagLostTriggers), l.due), l.until), uint64(l.triggers))
 }
 
+// moveLostDeadlines takes from the bound the most that any rule's time has lost. It says nothing of a rule that is new.
+func (a *adoption) moveLostDeadlines() {
+	before := make([]time.Duration, len(a.New.Rules))
+	for _, rule := range a.Old.Rules {
+		if heir := a.Heirs[rule.Index]; heir != nil {
+			before[heir.Index] = rule.Within
+		}
+	}
+	due := a.lost.due
+	for _, rule := range a.New.Rules {
+		switch was := before[rule.Index]; {
+		case rule.Unlinked || rule.Within == 0:
+		case was == 0:
+			a.lost.due = 0
+		default:
+			a.lost.due = min(a.lost.due, max(due-max(was-rule.Within, 0), 0))
+		}
+	}
+}
+
 // latestDeadline bounds those of the current event.
 func (m *Monitor) latestDeadline() time.Duration {
 	if c := &m.current; c.origin < m.lost.until && m.lost.triggers.MayHave(c.id) {

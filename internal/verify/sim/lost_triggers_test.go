@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -30,6 +31,31 @@ func TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline(t *testing.
 			s.askAndAnswerAtOnce("k", "asker")
 			s.wantVerdicts("k * inconclusive state_lost", "k answered "+want)
 		})
+	}
+}
+
+func TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger(t *testing.T) {
+	for rule, want := range map[string]string{
+		"answered, within: 70s": "answered inconclusive overdue",
+		"answered, within: 30m": "answered satisfied",
+		"renamed, within: 70s":  "renamed inconclusive overdue",
+	} {
+		for _, putAfter := range []time.Duration{0, 40 * time.Second} {
+			t.Run(fmt.Sprint(rule, " ", putAfter), func(t *testing.T) {
+				s := raceStage(t)
+				s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: 1h}]\n")
+				s.ack(s.home, askEvent)
+				s.Run(time.Minute)
+				destroy(s.home, s.backup)
+				s.home.Start()
+				s.backup.Start()
+				s.Run(putAfter)
+				s.witness.Do(func(c *core.Core) { s.startPut(c, "{when: ask, expect: answer, name: "+rule+"}", func(uint64, error) {}) })
+				s.Run(s.Pending + markWithin)
+				s.askAndAnswerAtOnce("k", "asker")
+				s.wantVerdicts("k * inconclusive state_lost", "k "+want)
+			})
+		}
 	}
 }
 
