@@ -50,7 +50,9 @@ func TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger(t *testing.T) {
 				s.home.Start()
 				s.backup.Start()
 				s.Run(putAfter)
-				s.witness.Do(func(c *core.Core) { s.startPut(c, "{when: ask, expect: answer, name: "+rule+"}", func(uint64, error) {}) })
+				s.witness.Do(func(c *core.Core) {
+					s.startPut(c, "{when: ask, expect: answer, name: "+rule+"}", func(uint64, error) {})
+				})
 				s.Run(s.Pending + markWithin)
 				s.askAndAnswerAtOnce("k", "asker")
 				s.wantVerdicts("k * inconclusive state_lost", "k "+want)
