@@ -83,19 +83,20 @@ class BlockingSocket implements Socket {
   }
 }
 
-/** Sends a ledger's items to the nodes in turn, from the given one, until `done` or the deadline. */
-export function deliver(sender: Shared, first: number, deadline: number, done: () => boolean): void {
+/** Sends a ledger's items to the nodes in turn, from the given one, until `done` or the deadline. It returns the last one tried. */
+export function deliver(sender: Shared, first: number, deadline: number, done: () => boolean): number {
   const { nodes } = sender.settings;
-  let cause = "";
+  let [cause, index] = ["", first];
   for (let tries = 0; !done() && performance.now() < deadline; tries++) {
     if (tries >= nodes.length) pause(PAUSE_MS);
-    const node = nodes[(first + tries) % nodes.length]!;
+    index = (first + tries) % nodes.length;
+    const node = nodes[index]!;
     let socket: BlockingSocket;
     try {
       if (!thread) deadline += startThread(nodes); // it takes seconds on a swamped machine
       socket = new BlockingSocket(upgradeFor(node, sender.settings));
     } catch {
-      return; // the process may start no thread
+      return index; // the process may start no thread
     }
     const patience = MIN_TIMEOUT_MS * (1 + Math.floor(tries / nodes.length));
     const answer = socket.read(Math.min(performance.now() + patience, deadline));
@@ -104,6 +105,7 @@ export function deliver(sender: Shared, first: number, deadline: number, done: (
     else socket.destroy();
   }
   if (cause && !done()) sender.settings.onError(new RoveError("connection", cause));
+  return index;
 }
 
 function visit(

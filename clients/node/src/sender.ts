@@ -109,7 +109,7 @@ export class Sender {
     this.#relief?.close();
     link?.putBack();
     [this.#link, this.#relief] = [undefined, undefined];
-    deliver(this, this.#index, deadline, done);
+    this.#index = deliver(this, this.#index, deadline, done); // each event of a later listener comes here again
     link?.end(CLOSED, done());
     this.stop(done());
   }

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
 import { Result } from "../src/frames.js";
-import { eventually, FakeNode } from "./fake.js";
+import { eventually, FakeNode, serve } from "./fake.js";
 
 /** Runs a program that emits one event with default options and never closes its client. It returns standard error. */
 function emitAndEnd(...urls: string[]): Promise<string> {
@@ -294,6 +294,16 @@ test("a listener for exit may emit many events", async (t) => {
   const work = `process.on("exit", () => { for (let i = 0; i < 5000; i++) emit("paid"); }); await null; process.exit();`;
   assert.equal(await runAndEnd(work, [node.url]), "");
   assert.equal(new Set(node.events.map((e) => e.seq)).size, 5000);
+});
+
+test("the events of a listener for exit do not each try a failing node", async (t) => {
+  const node = await FakeNode.start(t);
+  const dialers = new Set<unknown>();
+  const failing = await serve(t, (request, response) => [dialers.add(request.socket), response.writeHead(503).end()]);
+  const work = `process.on("exit", () => { for (let i = 0; i < 12; i++) emit("paid"); }); process.exit();`;
+  await runAndEnd(work, [failing, node.url]);
+  assert.equal(new Set(node.events.map((e) => e.seq)).size, 12);
+  assert.ok(dialers.size < 6, `the failing node got ${dialers.size} dials`);
 });
 
 const isKnown = (flag: string): boolean => process.allowedNodeEnvironmentFlags.has(flag);
