@@ -174,6 +174,9 @@ BEGIN
     IF concat(current_setting('rove.closed', true), current_setting('rove.ticket', true)) <> '' THEN
         after := rove.during_commit(entry, earlier, after);
     END IF;
+    IF latest.written_before = now() THEN
+        entry := entry || '{"again": true}'; -- for rove.latest: the key has an earlier event of this transaction
+    END IF;
     IF latest.seq > 1 THEN
         previous := jsonb_build_object('source', latest.source, 'seq', latest.seq - 1);
     ELSIF latest.ended <> '[]' THEN
@@ -378,20 +381,35 @@ BEGIN
     RETURN to_json(array_remove(ARRAY[own, whole], NULL));
 END $$;
 
+-- The first number that this transaction has taken from a source, or null. It scans the outbox, so it is only for what RESET ALL has cleared from rove.uncommitted.
+CREATE OR REPLACE FUNCTION rove.first_taken(of_source text) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    top bigint := pg_current_xact_id_if_assigned()::text;
+BEGIN
+    IF top IS NULL THEN
+        RETURN NULL;
+    END IF;
+    -- A row that shows while its writer is in progress is this transaction's, or a savepoint's, whose id is higher.
+    RETURN (SELECT min(seq) FROM (SELECT seq, (xmin::text::bigint - top) & 4294967295 AS later FROM rove.outbox WHERE source = of_source OFFSET 0) own
+        WHERE CASE WHEN later < 2147483648 THEN pg_xact_status((top + later)::text::xid8) = 'in progress' END);
+END $$;
+
 -- The latest committed event of each of some keys.
 CREATE OR REPLACE FUNCTION rove.latest(wanted text) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     RETURN (
         SELECT coalesce(json_agg(committed), '[]') FROM (
-            SELECT w.entity, w.key, coalesce(own.previous ->> 'source', own.source, k.source) AS source,
-                coalesce((own.previous ->> 'seq')::bigint, own.seq - 1, k.seq) AS seq
+            SELECT w.entity, w.key, coalesce(earlier.previous ->> 'source', own.source, k.source) AS source,
+                coalesce((earlier.previous ->> 'seq')::bigint, unlisted.seq - 1, own.seq - 1, k.seq) AS seq
             FROM json_to_recordset(rove.utf8(wanted)::json) AS w(entity text, key text)
             CROSS JOIN LATERAL (SELECT * FROM rove.keys WHERE entity = rove.indexed(w.entity) AND key = rove.indexed(w.key) LIMIT 1) k
             LEFT JOIN (
                 SELECT DISTINCT ON (entity, key) *
-                FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint, previous json)) WITH ORDINALITY
+                FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint, previous jsonb, again boolean)) WITH ORDINALITY
                 ORDER BY entity, key, ordinality
             ) own ON own.entity = w.entity AND own.key = w.key
+            CROSS JOIN LATERAL (SELECT CASE WHEN own.again OR own.seq IS NULL AND k.written = now() THEN rove.first_taken(k.source) END AS seq OFFSET 0) unlisted
+            CROSS JOIN LATERAL (SELECT CASE unlisted.seq WHEN 1 THEN k.ended -> -1 ELSE own.previous END AS previous) earlier
         ) committed WHERE seq > 0);
 END $$;
 
