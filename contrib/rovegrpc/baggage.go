@@ -22,13 +22,16 @@ func (b *baggage) putIn(request metadata.MD) {
 }
 
 // doubtIfPlain takes a call's header and trailer. If a baggage host has answered with no sign of rove, what it has heard is lost.
-func (r *replies) doubtIfPlain(parts ...metadata.MD) {
+// It then returns the token that says so.
+func (r *replies) doubtIfPlain(parts ...metadata.MD) (doubt string) {
 	if r.baggage == nil {
-		return
+		return ""
 	}
 	if answer := metadata.Join(parts...); len(answer) > 0 && len(answer[MetadataKey]) == 0 && !isStamped(answer) {
-		r.take(r.baggage.rove.BaggageReply())
+		doubt = r.baggage.rove.BaggageReply()
+		r.take(doubt)
 	}
+	return doubt
 }
 
 // wantsSign reports whether a handler's caller would doubt an answer with no sign of rove.

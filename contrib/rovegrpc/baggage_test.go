@@ -20,6 +20,11 @@ var kindsOfCall = map[string]func(*conversation){
 		_ = c.conn.Invoke(c.ctx, "/Parcels/Pay", wrapperspb.String(""), &wrapperspb.StringValue{}) // an error is an answer too
 	},
 	"stream": func(c *conversation) { c.receive(c.open(), 1) },
+	"stream's header first": func(c *conversation) {
+		stream := c.open()
+		must(stream.Header())
+		c.receive(stream, 1)
+	},
 }
 
 // forEachAnswer runs a test for each kind of call to a baggage host, with a reply and with an error.
@@ -102,4 +107,28 @@ func TestANamedHostWithTheInterceptorsLeavesItsCallerSure(t *testing.T) {
 			c.wantReleaseAfter(past)
 		}
 	})
+}
+
+func TestAPlainHostsHeaderAloneLeavesItsCallerUnsure(t *testing.T) {
+	t.Setenv("ROVE_BAGGAGE_HOSTS", "127.0.0.1")
+	for messages := range 2 {
+		for reads := range 3 {
+			c := converse(t, nil)
+			c.conn.Close()
+			c.conn = c.dial(rovegrpc.DialOptions(c.caller), c.serve(grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, s grpc.ServerStream) error {
+				if must(0, s.SetHeader(metadata.Pairs("a", "b"))); messages == 0 {
+					return nil
+				}
+				return s.SendMsg(wrapperspb.String(""))
+			}))))
+			ctx, cancel := context.WithCancel(c.ctx)
+			stream := must(c.conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/Parcels/List"))
+			must(stream.Header())
+			c.caller.Emit(c.ctx, "parcel", "P1", "released")
+			c.receive(stream, reads)
+			cancel()
+			c.receive(stream, 1)
+			c.wantReleaseAfter("missing")
+		}
+	}
 }

@@ -102,24 +102,28 @@ func (s *clientStream) close() {
 
 func (s *clientStream) Header() (metadata.MD, error) {
 	header, err := s.ClientStream.Header()
-	s.takeHeader(header != nil, false)
+	s.takeHeader(header != nil)
 	return header, err
 }
 
 // takeHeader is told whether the program has got the header alone. One with no stamp may have passed the server's interceptor by.
-func (s *clientStream) takeHeader(alone, ended bool) {
+func (s *clientStream) takeHeader(alone bool) {
 	s.taking.Do(func() {
 		s.header, _ = s.ClientStream.Header() // with an error there is none, and the caller gets that error
 		s.replies.absorb(s.header)
-		if !ended { // or else the trailer may have the sign
-			s.replies.doubtIfPlain(s.header)
-		}
 		if isOpen(s.header) {
 			s.messages.flows.Lose(errOpen)
 		} else if alone && !isStamped(s.header) {
 			s.messages.flows.Expect()
 		}
 	})
+}
+
+// doubtIfPlain waits for the first message or the trailer, which may have the sign. Its doubt also goes to the events since the header.
+func (s *clientStream) doubtIfPlain(parts ...metadata.MD) {
+	if doubt := s.replies.doubtIfPlain(parts...); doubt != "" {
+		s.messages.flows.Expected(doubt)
+	}
 }
 
 func isStamped(answer metadata.MD) bool {
@@ -132,13 +136,16 @@ func (s *clientStream) RecvMsg(message any) error {
 		s.close()
 		return err
 	}
-	s.takeHeader(false, err != nil)
+	s.takeHeader(false)
 	if err == nil && s.desc.ServerStreams {
+		if s.messages.received == 0 {
+			s.doubtIfPlain(s.header)
+		}
 		s.messages.take(message, s.header)
 		return nil
 	}
 	trailer := s.Trailer()
-	s.replies.doubtIfPlain(s.header, trailer)
+	s.doubtIfPlain(s.header, trailer)
 	s.messages.flows.Expected(trailer[MetadataKey]...)
 	if !s.desc.ServerStreams {
 		s.replies.end(s.header, trailer, err)

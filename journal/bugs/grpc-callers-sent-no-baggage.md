@@ -16,3 +16,6 @@ A pattern may also cover a server with the interceptors, which used to send noth
 
 **A mistake in the fix.** A tester found that a stream's caller was unsure if a server with the interceptors set a header and sent no message. Its sign is then in the trailer, and the caller had judged the header alone.
 At a stream's end it now judges both together. The case "refused with a header" failed without that.
+
+Another tester showed that `Header` still judged the header alone, which made 20 of 20 true violations `inconclusive`. The caller now decides only at the first message or the trailer.
+Until then it is unsure, as after any header with no sign, and a plain host's doubt then goes to the events in between too. The tests are the case "stream's header first" and `TestAPlainHostsHeaderAloneLeavesItsCallerUnsure`.
