@@ -64,11 +64,13 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 
 	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only", "copy-in-a-transaction"}
 	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
-	ticketless := []string{"lone-statement", "lone-prepared", "lone-batch", "lone-call", "one-text", "prepared-early"}
-	unmarked := []string{"result-set", "backslash", "copy", "deferred"}
+	ticketless := []string{"lone-statement", "lone-prepared", "lone-batch", "lone-call", "one-text", "prepared-early", "prepared-early-and-unwrapped",
+		"lone-by-a-pooler", "lone-after-a-reset"}
+	unmarked := []string{"result-set", "backslash", "copy", "deferred", "copy-by-a-pooler", "copy-after-a-reset"}
 	astray := []string{"pooled", "unwrapped", "paid-in-a-pool", "lone-in-a-pool"}
 	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, ticketless, unmarked, astray)...)
-	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL}, access...)
+	pooler := db.Pooler("default_pool_size = 1\nignore_startup_parameters = extra_float_digits")
+	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL, "POOLER=" + pooler.URL}, access...)
 	if out, err := till.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
@@ -89,9 +91,13 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	localtest.Want(t, node, "lone-in-a-pool", "ordered-first", verdict.Inconclusive)
 	localtest.Want(t, node, "migrated", "ordered-first", verdict.Violated)
 	localtest.Want(t, node, "plain-after-a-flow", "ordered-first", verdict.Violated)
+	if _, err := pooler.DB.Exec("INSERT INTO payments VALUES ('of-another-program')"); err != nil {
+		t.Fatal(err)
+	}
+	localtest.Want(t, node, "of-another-program", "ordered-first", verdict.Violated)
 	for parcel, wrong := range map[string]verdict.Outcome{
 		"result-set": verdict.Violated, "backslash": verdict.Violated, "copy": verdict.Violated, "deferred": verdict.Violated,
-		"migrated-prepared": verdict.Inconclusive,
+		"copy-by-a-pooler": verdict.Violated, "copy-after-a-reset": verdict.Violated, "migrated-prepared": verdict.Inconclusive,
 	} {
 		t.Run(parcel, func(t *testing.T) {
 			var broken error

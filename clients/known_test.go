@@ -31,10 +31,12 @@ func TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "8s", nil)
 	s.Relay(s.cluster.URLs()...)
-	ctx := s.commit(s.DB)
+	reader, writer := s.commit(s.DB), s.commitAWrite()
 	s.Restart()
-	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.caller.Emit(reader, "order", "O1", "shipped")
+	s.caller.Emit(writer, "order", "O2", "shipped")
 	known.Bug(t, s.shipping("O1", "violated"), "O1 is inconclusive")
+	known.Bug(t, s.shipping("O2", "violated"), "O2 is inconclusive")
 }
 
 func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T) {

@@ -1,6 +1,7 @@
 package clients_test
 
 import (
+	"context"
 	"errors"
 	"net"
 	"strings"
@@ -51,12 +52,50 @@ func TestTheGrantsOfAnEarlierManualServeANewDatabase(t *testing.T) {
 }
 
 // The libraries of bb9736ec keep no event of any other token than "r1.".
+func oldLibrariesRead(token string) error {
+	if !strings.HasPrefix(token, "r1.") {
+		return errors.New("the token is " + token)
+	}
+	return nil
+}
+
 func TestATransactionThatOnlyReadsLeavesATokenThatOldLibrariesRead(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.do(s.till(s.URL), emit("paid", order("O1")), transaction(query("SELECT FROM orders")), transaction(export("INSERT INTO messages VALUES ($1)")))
+		var text string
+		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
+		known.Bug(s.T, oldLibrariesRead(text), "the token is r2.")
+	})
+}
+
+func TestATransactionThatWritesLeavesATokenThatOldLibrariesRead(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "8s", nil)
-	var broken error
-	if text := s.caller.Export(s.caller.Emit(s.commit(s.DB), "order", "O1", "paid")); !strings.HasPrefix(text, "r1.") {
-		broken = errors.New("the token is " + text)
-	}
-	known.Bug(t, broken, "the token is r2.")
+	known.Bug(t, oldLibrariesRead(s.caller.Export(s.caller.Emit(s.commitAWrite(), "order", "O1", "paid"))), "the token is r2.")
+}
+
+// commitAWrite returns a flow that follows a transaction with a row and no event.
+func (s shop) commitAWrite() context.Context {
+	ctx, tx, err := s.caller.Begin(client.Fork(s.Context()), s.DB, nil)
+	s.must(nil, err)
+	s.must(tx.Exec("INSERT INTO messages VALUES ('')"))
+	s.must(nil, tx.Commit())
+	return ctx
+}
+
+func TestAnEventAfterATransactionThatOnlyReadsIsJudgedOnceARelayRuns(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.do(s.till(s.URL), transaction(query("SELECT FROM orders")), emit("shipped", order("O1")))
+		s.Relay(s.cluster.URLs()...)
+		s.must(nil, s.shipping("O1", "violated"))
+	})
+}
+
+// Such a cursor's query runs at the commit.
+func TestAFlowFollowsTheEventsOfAHeldCursor(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		s.do(s.till(s.URL), transaction(query("DECLARE c CURSOR WITH HOLD FOR SELECT rove.emit('order', 'held', 'paid')")), emit("shipped", order("held")))
+		s.must(nil, s.shipping("held", "satisfied"))
+	})
 }

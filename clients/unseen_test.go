@@ -305,12 +305,15 @@ func TestAHiddenRollbackIsNoticedThroughAWrappedConnector(t *testing.T) {
 				ctx := s.caller.Emit(client.Fork(t.Context()), "order", key, "paid")
 				tx, commit := begin(ctx)
 				s.must(tx.Exec("ROLLBACK AND CHAIN"))
-				s.must(tx.Exec("SELECT rove.emit('order', $1::text, 'shipped')", key))
+				s.must(tx.Exec("SELECT rove.emit('order', $1::text, 'shipped'), rove.emit('order', 'next ' || $1, 'paid')", key))
 				if openRows {
 					s.must(tx.Query("SELECT generate_series(1, 100000)"))
 				}
 				s.must(nil, commit())
-				t.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
+				s.caller.Emit(ctx, "order", "next "+key, "shipped")
+				for _, key := range []string{key, "next " + key} {
+					t.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
+				}
 			}
 		}
 	}

@@ -23,10 +23,11 @@ The old binary still shows its state. So a node takes a later recovery from a pr
 **Cost.** The lone node stays unready, and needs an empty data directory to join again. Its status says so. An empty node beside it gets no state, so the second `rove recover` must go to a node with a disk.
 
 **What is left.** A lone node that keeps running keeps its word, as the command's "has begun" says. Machines that reach it then join its recovery, or end if they are finalized and it is not.
-Nodes of `4e200e32` still take the state from another of that release.
+If they have served meanwhile, behind a cut, they lose their later rules (`TestARecoveryThatNeverServedTakesNoRulesAwayAfterACut`, expected to fail).
+Nodes of `4e200e32` still take the state from another of that release. No code of today takes part in that, so it has no test.
 
 **A related wait.** A finalized node that reached only old nodes of a later restore neither joined nor ended. It now ends if it has shards, has known of no leader in the 5 s since its start, and one of its cluster's addresses has a leader in that restore.
-It would have ended had they been able to talk. One with no shards still waits until one of them is upgraded, and then joins.
+It would have ended had they been able to talk. One with no shards still waits until one of them is upgraded, and then joins (`TestAFinalizedNodeWithNoShardsThatReachesOnlyOldRestoredNodesJoinsOrEnds`, expected to fail).
 
 **Tests.** `TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader`, `TestASecondWordGoesOnFromAnUnfinishedRecovery`, `TestOnlyAnUnfinishedRecoveryIsDismissed`,
 `TestARecoveryThatNeverServedEndsNoHealthyFinalizedCluster` and `TestAFinalizedNodeThatReachesOnlyOldRestoredNodesJoinsOrEnds`.

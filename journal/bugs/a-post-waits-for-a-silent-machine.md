@@ -15,3 +15,4 @@ That happens once in a `Send`, so that a slow link can't keep a post from ever e
 
 **A command's first call** still waited 7 s for each silent machine, as a tester of the operator's tools found. So an answer that `rove emit` was given in time was `overdue`. The check that a node answers is now watched like a post.
 `TestACommandsFirstCallSoonLeavesSilentMachines` failed without that, and the tester's script takes 1.6 s.
+Any other call still waits 7 s if its machine falls silent later (`TestACommandsLaterCallSoonLeavesASilentMachine`, expected to fail). No fix was tried for those.

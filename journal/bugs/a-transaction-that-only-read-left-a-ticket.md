@@ -20,5 +20,6 @@ A query that can fail a good commit is worse than the doubt that it spared, so w
 **A released savepoint (K16) stays too.** We tried making the whole transaction's ticket sure. The expected failure passed, but an event between the release and the outer commit was then `satisfied` by a deferred trigger that had yet to run.
 With only a `Query`, the library gets the same calls in both runs. The test now has that case. A driver that reports the outer commit could tell them apart, which we did not build.
 
-**Tests.** `TestATransactionThatOnlyReadsLeavesATokenThatOldLibrariesRead` and `TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart` are expected to fail.
+**Tests.** `TestATransactionThatOnlyReadsLeavesATokenThatOldLibrariesRead` and `TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart` are expected to fail, as are `TestATransactionThatWritesLeavesATokenThatOldLibrariesRead` and Python's `test_a_transaction_that_only_reads_leaves_a_token_that_old_libraries_read`.
 `TestAFlowFollowsAnUnseenCommitAfterATransactionThatOnlyReads` and `TestACommitNeedsNoPreparedStatementAndNoViewOfCursors` have the regressions.
+A second reader found that the undoing had dropped cases. They are back, among them `TestAFlowFollowsTheEventsOfAHeldCursor`. The case with no relay now starts one after the event, since only the undone fix could do without.

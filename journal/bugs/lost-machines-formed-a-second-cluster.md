@@ -32,7 +32,7 @@ The cases differ in the old node's control messages, which name its last restore
 | only earlier ones | If it has called. Otherwise this node may be a copy that is being tried out. |
 | a later one, or a disk that is marked as restored | If it has called, and a majority confirms this node's leader after its message. |
 
-**What can't be told apart.** Lost machines that return, and machines that are put back from a backup with no `RESTORED` file, start from the same bytes. Both are ended, since to go on would pass violations with no mark.
+**What can't be told apart.** Lost machines that return, and machines that are put back from a backup with no `RESTORED` file, start from the same bytes. Both are ended, since to go on would pass violations with no mark (`TestAStaleFinalizedNodeEndsNoNodeOfAnUndeclaredRestore`, expected to fail).
 For the same reason, a copy with the live key that nobody has marked ends the live nodes, if it is finalized out of their reach and then reaches them. If neither side dials the other, the old machines see only a power cut, and go on.
 
 **Not reproduced.** In one of the tester's runs the finalized node died too. The tests would fail if it did, and it has not.

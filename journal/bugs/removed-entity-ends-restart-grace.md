@@ -8,6 +8,6 @@
 
 **Fix.** A seat notes the last expiry of each entity. A removed entity's retention counts only if the kept log has an expiry of that entity, so its data is erased as soon as before.
 
-**What is left.** An entry that sheds a long key's verdicts names no key. A home that did not propose it still takes the shortest retention of all. A removed entity also still sets the pace of sweeps and erasures.
+**What is left.** An entry that sheds a long key's verdicts names no key. A home that did not propose it still takes the shortest retention of all (`TestARemovedEntitysRetentionShortensNoGraceAtANewHome`, expected to fail). A removed entity also still sets the pace of sweeps and erasures.
 
 **Test.** `TestARemovedEntitysRetentionShortensNoRestartsGrace` was an expected failure. On four real nodes the restarted one now keeps 12 of 12 seats.

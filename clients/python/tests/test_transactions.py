@@ -11,7 +11,7 @@ from psycopg.rows import dict_row
 
 import rove.psycopg
 from rove.psycopg import async_attach, async_follow, async_transaction, attach, follow, transaction
-from support import outcome, running
+from support import known_bug, outcome, running
 
 DATABASE = os.environ.get("ROVE_OUTBOX_DATABASE")
 pytestmark = pytest.mark.skipif(not DATABASE, reason="ROVE_OUTBOX_DATABASE names no database with an outbox")
@@ -218,6 +218,23 @@ def test_an_export_after_a_retry_within_attach_is_not_misjudged(db, bank, key, k
             pay_in_sql(db, key)
     with bank.flow(token):
         assert release(bank, key) == "inconclusive"
+
+
+@known_bug("the token is r2")
+def test_a_transaction_that_only_reads_leaves_a_token_that_old_libraries_read(db, bank, key):
+    with bank.flow():
+        bank.emit("parcel", key, "paid")
+        with transaction(db, bank):
+            db.execute("SELECT 1")
+        token = bank.export()
+    assert token.startswith("r1."), f"the token is {token}"
+
+
+def test_a_flow_follows_the_events_of_a_held_cursor(db, bank, key):
+    with bank.flow():
+        with transaction(db, bank):
+            db.execute("DECLARE c CURSOR WITH HOLD FOR SELECT rove.emit('parcel', %s, 'paid')", [key])
+        assert release(bank, key) == "satisfied"
 
 
 def test_attach_needs_a_transaction(db, bank):

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader(t *testing.T) {
@@ -43,6 +45,30 @@ func TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARecoveryThatNeverServedTakesNoRulesAwayAfterACut(t *testing.T) {
+	w, lone := recoverAlone(t, 5)
+	w.forked, w.lenient = true, true
+	others := w.nodes[1:]
+	w.isolate(lone, true, true)
+	start(others...)
+	w.run(30 * time.Second)
+	if _, err := w.putRules(others[0], "kept"); err != nil {
+		t.Fatal(err)
+	}
+	w.isolate(lone, false, false)
+	var broken error
+	for _, m := range others {
+		m.afterInput = func() {
+			if err := m.Fatal(); err != nil {
+				broken = err
+				kill(m)
+			}
+		}
+	}
+	w.run(time.Minute)
+	known.Bug(t, broken, "the cluster has gone on without rules that this node has used")
 }
 
 func TestASecondWordGoesOnFromAnUnfinishedRecovery(t *testing.T) {

@@ -2,12 +2,15 @@ package apiclient
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"rove.example/rove/internal/verify/known"
 )
 
 // machines answers as each host's name says.
@@ -41,6 +44,13 @@ func expectSendToTake(t *testing.T, least, most time.Duration, hosts ...string) 
 
 func expectToTake(t *testing.T, least, most time.Duration, hosts []string, call func(*Client, context.Context) error) {
 	t.Helper()
+	if took := timeCall(t, hosts, call); took < least || took > most {
+		t.Errorf("the call to %v waited %v", hosts, took)
+	}
+}
+
+func timeCall(t *testing.T, hosts []string, call func(*Client, context.Context) error) (took time.Duration) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		client, err := New(Config{URLs: hosts})
 		if err != nil {
@@ -48,11 +58,12 @@ func expectToTake(t *testing.T, least, most time.Duration, hosts []string, call 
 		}
 		client.http.Transport = machines{}
 		began := time.Now()
-		err = call(client, t.Context())
-		if took := time.Since(began); err != nil || took < least || took > most {
-			t.Errorf("the call to %v waited %v: %v", hosts, took, err)
+		if err := call(client, t.Context()); err != nil {
+			t.Errorf("the call to %v failed: %v", hosts, err)
 		}
+		took = time.Since(began)
 	})
+	return took
 }
 
 func TestSendSoonLeavesASilentMachine(t *testing.T) {
@@ -73,4 +84,16 @@ func TestACommandsFirstCallSoonLeavesSilentMachines(t *testing.T) {
 	expectToTake(t, 0, 2*time.Second, []string{"silent", "working"}, (*Client).Ready)
 	expectToTake(t, 0, 5*time.Second, []string{"silent", "silent", "working"}, (*Client).Ready)
 	expectToTake(t, 4*time.Second, 4*time.Second, []string{"distant", "silent"}, (*Client).Ready)
+}
+
+func TestACommandsLaterCallSoonLeavesASilentMachine(t *testing.T) {
+	took := timeCall(t, []string{"silent", "working"}, func(c *Client, ctx context.Context) error {
+		_, err := c.Cluster(ctx)
+		return err
+	})
+	var broken error
+	if took > 2*time.Second {
+		broken = fmt.Errorf("the call waited %v", took)
+	}
+	known.Bug(t, broken, "waited 7s")
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/known"
@@ -45,7 +46,30 @@ func TestARecoveryThatNeverServedEndsNoHealthyFinalizedCluster(t *testing.T) {
 
 func TestAFinalizedNodeThatReachesOnlyOldRestoredNodesJoinsOrEnds(t *testing.T) {
 	u, putBack := finalizeAfterABackup(t)
-	restored, finalized := u.Nodes[:4], u.Nodes[4]
+	finalized := u.Nodes[4]
+	u.restoreBeside(finalized, putBack, u.Nodes[:4])
+	u.eventually("the finalized node ends", func() bool { return !finalized.Running() })
+	u.contains(finalized.LogTail(), "upgrade the nodes that run")
+	finalized.Kill() // so that its end does not count as a crash
+}
+
+func TestAFinalizedNodeWithNoShardsThatReachesOnlyOldRestoredNodesJoinsOrEnds(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	restored := u.Nodes[:5]
+	finalized, err := u.Add(u.Context(), "--no-shards")
+	u.must(err)
+	u.restoreBeside(finalized, putBack, restored)
+	time.Sleep(10 * time.Second) // twice as long as one with shards waits
+	var broken error
+	if finalized.Running() && finalized.Client().Ready(u.Context()) != nil {
+		broken = errors.New("it has neither joined nor ended")
+	}
+	known.Bug(t, broken, "neither joined nor ended")
+	finalized.Kill()
+}
+
+// restoreBeside restores nodes with the old binary, and then starts a finalized one as it was.
+func (u *upgrade) restoreBeside(finalized *local.Node, putBack func(...*local.Node), restored []*local.Node) {
 	finalized.Kill()
 	putBack(restored...)
 	for _, n := range restored {
@@ -58,9 +82,6 @@ func TestAFinalizedNodeThatReachesOnlyOldRestoredNodesJoinsOrEnds(t *testing.T) 
 
 	u.install(u.next)
 	u.must(finalized.Start())
-	u.eventually("the finalized node ends", func() bool { return !finalized.Running() })
-	u.contains(finalized.LogTail(), "upgrade the nodes that run")
-	finalized.Kill() // so that its end does not count as a crash
 }
 
 func TestLostMachinesFormNoSecondClusterBesideAFinalizedOneThatHasMoved(t *testing.T) {
@@ -81,4 +102,29 @@ func TestLostMachinesFormNoSecondClusterBesideAFinalizedOneThatHasMoved(t *testi
 		broken = errors.New("both sides take events")
 	}
 	known.Bug(t, broken, "both sides take events")
+}
+
+// The restored machines start from the same bytes as those of TestAFinalizedNodeWithNoLeaderEndsLostMachines, which must end.
+func TestAStaleFinalizedNodeEndsNoNodeOfAnUndeclaredRestore(t *testing.T) {
+	u, putBack := finalizeAfterABackup(t)
+	restored, stale := u.Nodes[:4], u.Nodes[4]
+	stale.Kill()
+	putBack(restored...)
+	for _, n := range restored {
+		u.must(n.Start())
+	}
+	u.must(restored[0].WaitReady(u.Context()))
+
+	u.install(u.next)
+	u.must(stale.Start())
+	ended := func(n *local.Node) bool { return !n.Running() }
+	u.eventually("one side ends", func() bool { return slices.ContainsFunc(u.Nodes, ended) })
+	var broken error
+	if i := slices.IndexFunc(restored, ended); i >= 0 {
+		broken = errors.New(restored[i].LogTail())
+	}
+	for _, n := range u.Nodes {
+		n.Kill() // so that no end counts as a crash
+	}
+	known.Bug(t, broken, "upgrade it")
 }

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -74,6 +76,38 @@ func TestARemovedEntitysRetentionShortensNoRestartsGrace(t *testing.T) {
 	if err := keepsSeat(cluster.Retention{Entity: "probe", Retain: time.Second}); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// A member that is not the home does not learn whose verdicts an entry sheds.
+func TestARemovedEntitysRetentionShortensNoGraceAtANewHome(t *testing.T) {
+	keepsSeat := func(removed ...cluster.Retention) error {
+		timeouts := Timeouts
+		timeouts.Retain = 20 * time.Second
+		sizes := env.Sizes{Cuts: monitor.CutSizes{Recent: 8, Idle: 1, Facts: 100, Open: 100}}
+		k := &endlessKey{stage: stageOn(t, New(Options{Seed: 1, Nodes: 4, Shards: 1, Timeouts: timeouts, Sizes: sizes}))}
+		k.putRules(Rules+"---\nentity: probe\nrules: []\n", removed...)
+		k.putRules(Rules)
+		load := func(seconds int) {
+			for range seconds {
+				k.goOn(3)
+				k.Run(time.Second)
+			}
+		}
+		load(40)
+		k.stopForRestart(k.witness)
+		if load(12); !k.keeps(k.witness) {
+			t.Fatal("the node has lost its seat under the first home")
+		}
+		k.suspend(k.home, 1500*ms)
+		if k.Run(2 * time.Second); !k.keeps(k.witness) {
+			return errors.New("the node has lost its seat")
+		}
+		return nil
+	}
+	if err := keepsSeat(); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, keepsSeat(cluster.Retention{Entity: "probe", Retain: time.Second}), "has lost its seat")
 }
 
 func TestAHomeThatWasPausedCountsNoVerdictTwice(t *testing.T) {

@@ -23,7 +23,7 @@ import javax.sql.DataSource;
 final class Till {
   private final Rove rove = new Rove(new Options().tls(Trust.fromEnvironment().context()));
   private final DataSource pool = Outbox.wrap(rove, Database.at(System.getenv("DATABASE")));
-  private final PreparedStatement early = pool.getConnection().prepareStatement("INSERT INTO payments VALUES ('prepared-early')");
+  private final PreparedStatement early = pool.getConnection().prepareStatement("INSERT INTO payments VALUES (?)");
 
   private Till() throws Exception {}
 
@@ -93,7 +93,9 @@ final class Till {
         }
       }
       case "copy-in-a-transaction" -> copy(db, parcel);
-      case "prepared-early" -> early.unwrap(PreparedStatement.class).execute();
+      case "prepared-early", "prepared-early-and-unwrapped" -> payEarly(parcel);
+      case "copy-by-a-pooler", "lone-by-a-pooler" -> payByAPooler(parcel);
+      case "copy-after-a-reset", "lone-after-a-reset" -> payAfterAReset(db, parcel);
       case "sql" -> {
         db.setAutoCommit(true);
         for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
@@ -129,6 +131,23 @@ final class Till {
         if (!parcel.equals("closed")) db.setAutoCommit(true);
       }
     }
+  }
+
+  private void payEarly(String parcel) throws SQLException {
+    early.setString(1, parcel);
+    (parcel.equals("prepared-early") ? early : early.unwrap(PreparedStatement.class)).execute();
+  }
+
+  private void payByAPooler(String parcel) throws SQLException {
+    try (Connection shared = Outbox.wrap(rove, Database.at(System.getenv("POOLER"))).getConnection()) {
+      payWithNoTicket(shared, parcel);
+    }
+  }
+
+  private static void payAfterAReset(Connection db, String parcel) throws SQLException {
+    db.setAutoCommit(true);
+    Database.execute(db, "DISCARD ALL");
+    payWithNoTicket(db, parcel);
   }
 
   private static int payByTrigger(Connection db, String parcel) throws SQLException {
@@ -169,7 +188,8 @@ final class Till {
         rows.updateString("parcel", parcel);
         rows.insertRow();
       }
-      case "copy" -> copy(db, parcel);
+      case "copy", "copy-by-a-pooler", "copy-after-a-reset" -> copy(db, parcel);
+      case "lone-by-a-pooler", "lone-after-a-reset" -> Database.execute(db, insert);
       case "deferred" -> db.prepareStatement("INSERT INTO deferred VALUES ('deferred')").execute();
       case "backslash" -> Database.execute(db, "SELECT '\\'; " + insert);
       default -> Database.execute(db, "BEGIN; " + insert + "; COMMIT");
