@@ -24,7 +24,7 @@ One of 2,000 storms of `TestRandomFaultsPassNoLateAnswer` was still 10.2 s late,
 A tester of deadlines then had a sender work off six refused bodies on real nodes, one every 3 s. In two runs, 100 and 20 of its 120 timely answers were `overdue`, and none were with `4e200e32`. A false alarm is worse than a late timeout, so a commit prolongs leases by 5 to 6 s again.
 `TestATimelyAnswerCountsThoughItsSenderPausesAfterEachAcknowledgement` failed under the attempt. The storms again allow 12 s after a return.
 
-A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. `TestASenderThatComesBackProlongsNoOtherKeysWait` is expected to fail. The run with timeouts 42 s late was not repeated, and stays unexplained.
+A chain of returns still prolongs other senders' leases for as long as it lasts. A node can't tell whose they are, since a sender may change its node and its connection. `TestASenderThatComesBackProlongsNoOtherKeysWait` is expected to fail. Such a chain [can make timeouts 42 s late](a-backlog-holds-other-timeouts.md), as they were in one run.
 
 A tester of deadlines traced seed 1687. Three nodes still counted some 19 events from the faults as waiting, and the return of an unrelated answer prolonged their leases by 6 s, although it was committed. Before these fixes, 4 of 1,500 storms were 10.1 to 12.5 s late.
 `TestATimeoutIsPromptThoughAHostsCommitsAndLettersAreDropped` holds the copy whose letters are lost to the promised 10 s, and is expected to fail.
