@@ -18,5 +18,6 @@ But all 50 passed again when the answers were repeated half a second after their
 **Tests.** `TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline`, and `TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline`, which is expected to fail.
 
 **After a put for existing keys.** A tester of the core lost both holders of 50 keys, and then shortened `within` from an hour to 6 s. Answers that came 15 s after the triggers passed on all 50, as at `4e200e32`.
-The bound was the old deadline, which an adoption did not move. It now takes off the most that any rule's time has lost. A timed rule that is new ends the bound at once, since nothing says when the lost trigger came.
-So a repeat on such a marked key can be `overdue` under an unchanged rule too. `TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger` failed without it, and the tester's script holds.
+The bound was the old deadline, which an adoption did not move. It now takes off the most that any live rule's time has lost, and measures a new rule against the longest before.
+A first version ended the bound at any new timed rule, and the next tester showed that a shadow rule then made a live one `overdue`. There is still one bound for all rules, so a shorter live rule can do that to a repeat on such a marked key, and a shadow rule can pass one late.
+`TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger` failed without it, and the tester's script holds.

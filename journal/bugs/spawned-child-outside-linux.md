@@ -8,8 +8,6 @@
 
 **Fix.** Where that can't work, the table is an arena of `multiprocessing`, and lies among the settings that each child inherits with its process object.
 
-Linux now [does the same](a-spawned-child-missed-its-ancestors-tables.md).
-
-**Cost.** Importing rove imports `multiprocessing`, and each child that it spawns imports rove.
+**Cost.** There, importing rove imports `multiprocessing`, and each child that it spawns imports rove.
 
 **Test.** `test_a_spawned_child_marks_its_parent_outside_linux` takes that path on Linux. It has not run on macOS or Windows.

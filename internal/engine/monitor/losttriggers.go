@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -70,24 +71,21 @@ func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
 	return codec.Fixed64(codec.Uint(codec.Uint(m.begin(tagLostTriggers), l.due), l.until), uint64(l.triggers))
 }
 
-// moveLostDeadlines takes from the bound the most that any rule's time has lost. It says nothing of a rule that is new.
+// moveLostDeadlines takes from the bound the most that any live rule's time has lost. One that is new, or was on trial, is measured against the longest before.
 func (a *adoption) moveLostDeadlines() {
-	before := make([]time.Duration, len(a.New.Rules))
+	before := slices.Repeat([]time.Duration{a.Old.LongestWithin()}, len(a.New.Rules))
 	for _, rule := range a.Old.Rules {
-		if heir := a.Heirs[rule.Index]; heir != nil {
+		if heir := a.Heirs[rule.Index]; heir != nil && !rule.Shadow {
 			before[heir.Index] = rule.Within
 		}
 	}
-	due := a.lost.due
+	var cut time.Duration
 	for _, rule := range a.New.Rules {
-		switch was := before[rule.Index]; {
-		case rule.Unlinked || rule.Within == 0:
-		case was == 0:
-			a.lost.due = 0
-		default:
-			a.lost.due = min(a.lost.due, max(due-max(was-rule.Within, 0), 0))
+		if rule.Within != 0 && !rule.Unlinked && !rule.Shadow {
+			cut = max(cut, before[rule.Index]-rule.Within)
 		}
 	}
+	a.lost.due = max(a.lost.due-cut, 0)
 }
 
 // latestDeadline bounds those of the current event.

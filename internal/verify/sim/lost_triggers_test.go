@@ -39,6 +39,8 @@ func TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger(t *testing.T) {
 		"answered, within: 70s": "answered inconclusive overdue",
 		"answered, within: 30m": "answered satisfied",
 		"renamed, within: 70s":  "renamed inconclusive overdue",
+		"renamed, within: 1h":   "renamed satisfied",
+		"answered, within: 1h}, {name: trial, mode: shadow, when: other, expect: answer, within: 70s": "answered satisfied",
 	} {
 		for _, putAfter := range []time.Duration{0, 40 * time.Second} {
 			t.Run(fmt.Sprint(rule, " ", putAfter), func(t *testing.T) {

@@ -15,8 +15,6 @@ import time
 import traceback
 import zlib
 from collections.abc import Iterable
-from multiprocessing import current_process, parent_process, reduction
-from multiprocessing.context import get_spawning_popen
 from typing import Any
 
 from ._flow import CURRENT, Origin
@@ -33,8 +31,6 @@ _STAMP = struct.Struct("QQ")
 _MAX_ANCESTORS = 8
 _POOLS = {"multiprocessing.pool", "concurrent.futures.process"}
 _LIBRARIES = f"{__package__}.", "multiprocessing.", "concurrent."
-_ARENAS: list[Any] = []
-"""The tables where there is no memfd."""
 
 
 def _new_table() -> mmap.mmap:
@@ -46,45 +42,46 @@ def _new_table() -> mmap.mmap:
                 file.truncate(_SLOTS + _STAMP.size)
                 return mmap.mmap(file.fileno(), 0)
     with contextlib.suppress(ImportError, AttributeError, OSError):
-        from multiprocessing import heap
-
-        _ARENAS.append(arena := heap.Arena(_SLOTS + _STAMP.size))
-        return arena.buffer
+        return _Heirloom().table
     return mmap.mmap(-1, _SLOTS + _STAMP.size)
 
 
 class _Heirloom:
-    """Stands for all of a process's tables, among the settings that multiprocessing passes to a spawned child."""
+    """A table among the settings that multiprocessing passes to each child that it spawns."""
+
+    def __init__(self) -> None:
+        from multiprocessing import current_process, heap
+
+        self._arena = heap.Arena(_SLOTS + _STAMP.size)
+        self.table = self._arena.buffer
+        current_process()._config[_NAME] = self  # type: ignore[attr-defined]
 
     def __reduce__(self) -> tuple[object, ...]:
-        if not type(get_spawning_popen()).__module__.startswith("multiprocessing."):
-            return bool, ()
-        return _inherit, (_ARENAS, [reduction.DupFd(int(path.name)) for path in _files_of("self")])
+        from multiprocessing.context import get_spawning_popen
+
+        can_pass = type(get_spawning_popen()).__module__.startswith("multiprocessing.")
+        return (_inherit, (self._arena,)) if can_pass else (bool, ())
 
 
-def _inherit(arenas: list[Any], files: list[Any]) -> _Heirloom:
-    _ARENAS.extend(arenas)
-    FAMILY._ancestors += [arena.buffer for arena in arenas] + _open_tables(file.detach() for file in files)
-    FAMILY._is_heir = True
-    return _Heirloom()
+def _inherit(arena: Any) -> None:
+    FAMILY._ancestors.append(arena.buffer)
 
 
-def _files_of(process: str) -> list[os.DirEntry[str]]:
-    """On Linux, the descriptors of a process's own table and its ancestors'."""
-    found = []
-    with contextlib.suppress(OSError), os.scandir(f"/proc/{process}/fd") as files:
-        for path in files:
-            with contextlib.suppress(OSError):
-                if os.readlink(path).startswith(f"/memfd:{_NAME} "):
-                    found.append(path)
-    return found
+def _parent() -> int | None:
+    """The process that has started this one with multiprocessing."""
+    find = getattr(sys.modules.get("multiprocessing"), "parent_process", None)
+    return parent.pid if find and (parent := find()) else None
 
 
-def _open_tables(files: Iterable[int | os.DirEntry[str]]) -> list[mmap.mmap]:
+def _tables_of(pid: int) -> list[mmap.mmap]:
+    """On Linux, a child that was not forked from its parent finds its tables by itself."""
     tables = []
-    for source in files:
-        with contextlib.suppress(OSError, ValueError), open(source, "r+b") as file:
-            tables.append(mmap.mmap(file.fileno(), _SLOTS + _STAMP.size))
+    with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as files:
+        for path in files:
+            with contextlib.suppress(OSError, ValueError):
+                if os.readlink(path).startswith(f"/memfd:{_NAME} "):
+                    with open(path, "r+b") as file:
+                        tables.append(mmap.mmap(file.fileno(), _SLOTS + _STAMP.size))
     return tables
 
 
@@ -111,8 +108,7 @@ class Family:
         self._ancestors: list[mmap.mmap] = []
         self._stamp = bytes(_STAMP.size)
         self._changed_at = 0
-        self._knows_parent = self._is_heir = False
-        current_process()._config[_NAME] = _Heirloom()  # type: ignore[attr-defined]
+        self._knows_parent = False
 
     def forked(self) -> None:
         inherited, callers = self._table, _modules_running(threading.get_ident())
@@ -134,10 +130,9 @@ class Family:
         if (stamp := self._table[_SLOTS:]) != self._stamp:
             self._stamp, self._changed_at = stamp, COUNT.next()
         # A spawned child imports the program, and so may use its client, before it knows its parent.
-        if not self._knows_parent and (parent := parent_process()):
+        if not self._knows_parent and (parent := _parent()):
             self._knows_parent = self.spawned = True
-            if not self._is_heir:  # as in another library's pool
-                self._ancestors += _open_tables(_files_of(str(parent.pid)))
+            self._ancestors += _tables_of(parent)
             self.in_pool = not _POOLS.isdisjoint(_modules_running(threading.main_thread().ident))
 
     def mark(self, name: Name, origin: Origin) -> None:
