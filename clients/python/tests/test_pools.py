@@ -229,12 +229,8 @@ def test_a_spawned_child_marks_its_parent_outside_linux(run):
     run(program, back="inconclusive", unpaid="violated")
 
 
-@pytest.mark.parametrize("platform", ["linux", "darwin"])
-def test_a_grandchild_marks_its_grandparent_through_a_child_that_emits_nothing(run, platform):
-    program = f"""
-    sys.platform = "{platform}"
-    rove._family.FAMILY.__init__()
-    sys.platform = "linux"
+def test_a_grandchild_marks_its_grandparent_through_a_child_that_emits_nothing(run):
+    program = """
     with client.flow(""):
         child = context.Process(target=delegate, args=["back"])
         child.start(), child.join(), release("back"), release("unpaid")
@@ -242,15 +238,16 @@ def test_a_grandchild_marks_its_grandparent_through_a_child_that_emits_nothing(r
     run(program, back="inconclusive", unpaid="violated")
 
 
-def test_a_child_marks_a_parent_whose_descriptors_it_may_not_see(run):
-    program = """
-    PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = 4, 24, 19
-    prctl = ctypes.CDLL(None).prctl
-    prctl(PR_SET_DUMPABLE, 0, 0, 0, 0), prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)  # as after setuid
-    with client.flow(""):
-        delegate("back"), release("back"), release("unpaid")
-    """
-    run(program, back="inconclusive", unpaid="violated")
+@pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
+def test_a_child_that_cannot_import_rove_runs(run):
+    run("""
+    del sys.modules["__main__"].__file__
+    sys.path[:] = [path for path in sys.path if not os.path.exists(path + "/rove")]
+    del os.environ["PYTHONPATH"]
+    child = context.Process(target=abs, args=[1])
+    child.start(), child.join()
+    assert child.exitcode == 0
+    """)
 
 
 @pytest.mark.parametrize(

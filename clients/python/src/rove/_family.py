@@ -15,6 +15,7 @@ import time
 import traceback
 import zlib
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
 from ._flow import CURRENT, Origin
@@ -28,7 +29,7 @@ _ANY_KEY = 0
 """The slot for what has no name, such as the events behind a reference."""
 _STAMP = struct.Struct("QQ")
 """Follows a table's slots, and differs after each mark."""
-_MAX_ANCESTORS = 8
+_MAX_FORKS = 8
 _POOLS = {"multiprocessing.pool", "concurrent.futures.process"}
 _LIBRARIES = f"{__package__}.", "multiprocessing.", "concurrent."
 
@@ -73,16 +74,26 @@ def _parent() -> int | None:
     return parent.pid if find and (parent := find()) else None
 
 
-def _tables_of(pid: int) -> list[mmap.mmap]:
-    """On Linux, a child that was not forked from its parent finds its tables by itself."""
-    tables = []
-    with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as files:
-        for path in files:
-            with contextlib.suppress(OSError, ValueError):
-                if os.readlink(path).startswith(f"/memfd:{_NAME} "):
-                    with open(path, "r+b") as file:
-                        tables.append(mmap.mmap(file.fileno(), _SLOTS + _STAMP.size))
-    return tables
+def _line_of(pid: int) -> list[int]:
+    """A process, and those above it for as long as multiprocessing has started each anew."""
+    line = [pid]
+    with contextlib.suppress(OSError):
+        while b"from multiprocessing." in Path(f"/proc/{pid}/cmdline").read_bytes():
+            line.append(pid := int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1]))
+    return line
+
+
+def _tables_of(pids: list[int]) -> list[mmap.mmap]:
+    """On Linux, a child that was not forked from its parent finds its ancestors' tables by itself."""
+    tables = {}
+    for pid in pids:
+        with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as files:
+            for path in files:
+                with contextlib.suppress(OSError, ValueError):
+                    if os.readlink(path).startswith(f"/memfd:{_NAME} "):
+                        with open(path, "r+b") as file:
+                            tables[os.fstat(file.fileno()).st_ino] = mmap.mmap(file.fileno(), _SLOTS + _STAMP.size)
+    return list(tables.values())
 
 
 def _slot(name: Name) -> int:
@@ -107,7 +118,7 @@ class Family:
         # These are never closed, since a daemon may have closed their descriptors and used the numbers again.
         self._ancestors: list[mmap.mmap] = []
         self._stamp = bytes(_STAMP.size)
-        self._changed_at = 0
+        self._changed_at = self._forks = 0
         self._knows_parent = False
 
     def forked(self) -> None:
@@ -118,7 +129,8 @@ class Family:
         if modules & _POOLS:
             self.in_pool = True
             CURRENT.set(None)  # whichever flow made the pool grow is not that of its tasks
-        if len(self._ancestors) < _MAX_ANCESTORS:
+        if self._forks < _MAX_FORKS:
+            self._forks += 1
             self._ancestors.append(inherited)
             self._table = _new_table()
             # A child may go on from an earlier one's work, unless it is the worker of a server.
@@ -132,7 +144,7 @@ class Family:
         # A spawned child imports the program, and so may use its client, before it knows its parent.
         if not self._knows_parent and (parent := _parent()):
             self._knows_parent = self.spawned = True
-            self._ancestors += _tables_of(parent)
+            self._ancestors += _tables_of(_line_of(parent))
             self.in_pool = not _POOLS.isdisjoint(_modules_running(threading.main_thread().ident))
 
     def mark(self, name: Name, origin: Origin) -> None:
