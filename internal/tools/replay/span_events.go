@@ -79,13 +79,10 @@ func (s *spanEvents) add(p *point) {
 	for _, earlier := range p.before {
 		if s.matters(p.span.id, earlier.span.id) {
 			p.flaw, p.unsure = cmp.Or(p.flaw, earlier.flaw), p.unsure || earlier.unsure
-			for _, q := range earlier.mayFollow {
-				if !p.follows(q) && !slices.Contains(p.mayFollow, q) {
-					p.mayFollow = append(p.mayFollow, q)
-				}
-			}
+			p.mayFollow = append(p.mayFollow, earlier.mayFollow...)
 		}
 	}
+	p.trimMayFollow()
 	name := s.keyOf(p)
 	if name == "" {
 		s.keyless.add(p.line)
@@ -102,6 +99,15 @@ func (s *spanEvents) add(p *point) {
 		s.spread.add(p.line)
 	}
 	key.flaw, key.unsure = cmp.Or(key.flaw, p.flaw), key.unsure || p.unsure || p.doubted
+}
+
+// trimMayFollow leaves each start that the point may follow once, and none that it surely follows.
+func (p *point) trimMayFollow() {
+	p.mayFollow = slices.Clone(slices.DeleteFunc(p.mayFollow, func(q *point) bool {
+		repeated := q.listedBy == p
+		q.listedBy = p
+		return repeated || p.follows(q)
+	}))
 }
 
 // mayFollowKey reports whether a point may or may not follow some event of a key. A past that is open may hide one.

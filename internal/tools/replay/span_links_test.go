@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/verify/known"
 )
@@ -176,4 +177,31 @@ func TestALinkBetweenSpansOfOneMillisecondMayBeLate(t *testing.T) {
 			checkOrder(t, ready, "paid < shipped")
 		}
 	}
+}
+
+// Each later child of a job lists all the starts that the job may have linked to by then.
+func TestThousandsOfLateLinksTakeNoQuadraticWork(t *testing.T) {
+	listed := func(count int) (total int) {
+		job := &span{id: spanID{"T", "job"}, process: "shop", start: time.Unix(0, 1), end: time.Unix(1, 1)}
+		spans := []*span{job}
+		for i := range count {
+			at := func(offset int64) time.Time { return time.Unix(0, int64(i)*100+offset) }
+			paid := &span{id: spanID{"U", fmt.Sprint("paid", i)}, process: "shop", start: at(10), end: at(20)}
+			shipped := &span{id: spanID{"T", fmt.Sprint("shipped", i)}, parent: job.id, process: "shop", start: at(30), end: at(40)}
+			job.links, spans = append(job.links, paid.id), append(spans, paid, shipped)
+		}
+		g, err := newSpanGraph(spans, Spans{}, "order")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, p := range g.points {
+			total += len(p.mayFollow)
+		}
+		return total
+	}
+	var broken error
+	if few, many := listed(100), listed(200); many > 3*few {
+		broken = fmt.Errorf("twice the links list %d starts in place of %d", many, few)
+	}
+	known.Bug(t, broken, "twice the links")
 }

@@ -24,7 +24,8 @@ type point struct {
 	flaw   *flaw // of its trace, or of one in its past
 	// mayFollow has the starts of the spans that its own links to, but perhaps not from its start. Points inherit those.
 	mayFollow []*point
-	doubted   bool // an event of its key is behind one of them
+	listedBy  *point // the last one in whose mayFollow it was found
+	doubted   bool   // an event of its key is behind one of them
 }
 
 func (p *point) follow(earlier *point) { p.before = append(p.before, earlier) }
