@@ -14,6 +14,8 @@ var (
 	// quotedSQL has a group for a dollar quote's first tag, and for a name with a dollar sign, which begins no string. Of a block comment it has only the start.
 	quotedSQL = regexp.MustCompile(`(?s)\b[eE]'(?:[^'\\]|\\.|'')*'|'.*?'|".*?"|--[^\r\n]*|/\*|` +
 		`(\$(?:[A-Za-z_[:^ascii:]][\w[:^ascii:]]*)?\$)|([\w[:^ascii:]]\$[\w$[:^ascii:]]*)`)
+	// bodySQL matches a function's body that has no quotes, and whose last statement is an END.
+	bodySQL = regexp.MustCompile(`(?is)\bbegin\s+atomic\b(?:.*?;)??\s*end\b`)
 	// controlSQL has a group for a statement that begins a transaction, and for one that prepares it. Any other match ends it.
 	controlSQL = regexp.MustCompile(leadingSQL + `(?:(begin|start)\b|(prepare\s+transaction)\b|` +
 		`(?:commit|end|rollback|abort)(?:\s+(?:work|transaction|and|no|chain))*\s*(?:$|--|/\*))`)
@@ -25,7 +27,7 @@ var (
 // sqlText is what a text of SQL does to its transaction.
 type sqlText struct {
 	begins, ends bool
-	prepares     bool // for a commit in two phases
+	prepares     bool // for a commit in two phases, or its end may be within a string
 	hides        bool // it leaves a transaction open that may have events, and has no ticket
 	loses        bool // it may commit such a one
 }
@@ -33,19 +35,20 @@ type sqlText struct {
 // readSQL is told whether the transaction before the text has a ticket.
 func readSQL(query string, ticketed bool) (text sqlText) {
 	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") || strings.Count(query, "/*") > 1 {
-		query = unquotedSQL(query)
+		query = bodySQL.ReplaceAllLiteralString(unquotedSQL(query), " ")
 	}
-	bare, open := false, true
+	bare, open, unsure := false, true, false
 	for statement := range strings.SplitSeq(query, ";") {
 		switch match := controlSQL.FindStringSubmatch(statement); {
 		case match == nil:
+			unsure = unsure || strings.Contains(statement, `\`)
 			if bare && !inertSQL.MatchString(statement) {
 				text.hides, text.loses = open, text.loses || !open
 			}
 		case match[1] != "":
 			text.begins, bare, open = true, bare || !ticketed, true
 		default:
-			text.ends, text.prepares, text.loses = true, text.prepares || match[2] != "", text.loses || text.hides
+			text.ends, text.prepares, text.loses = true, text.prepares || unsure || match[2] != "", text.loses || text.hides
 			text.hides, bare, open = false, true, chainSQL.MatchString(statement)
 		}
 	}
@@ -53,6 +56,7 @@ func readSQL(query string, ticketed bool) (text sqlText) {
 }
 
 // unquotedSQL gives a space for each string, quoted name and comment.
+// It keeps a backslash before a plain string's last quote, since only the server knows whether that string ends there.
 func unquotedSQL(query string) string {
 	var bare strings.Builder
 	for {
@@ -68,6 +72,8 @@ func unquotedSQL(query string) string {
 			before += found
 		case found == "/*":
 			rest = afterComment(rest)
+		case found[0] == '\'' && strings.HasSuffix(found, `\'`):
+			before += `\`
 		}
 		bare.WriteString(before + " ")
 		query = rest

@@ -66,9 +66,25 @@ func TestAnEndWithinQuotesIsNoCommit(t *testing.T) {
 			"escape": `SELECT E'\'; END; \''`,
 			"name":   "SELECT 1 AS a$b$, '$b$; END; '",
 			"return": "SELECT -- a\r'\n; END; '",
+			"atomic": "CREATE FUNCTION pg_temp.f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; END",
 		} {
 			s.do(till, transaction(write("paid", order(key)), query("%s", text), emit("shipped", order(key))))
 			s.must(nil, s.shipping(key, "violated"))
+		}
+	})
+}
+
+func TestAnEndThatMayBeWithinAStringIsNoSureCommit(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(s.URL)
+		for key, c := range map[string]struct{ conforming, text string }{
+			"continued": {"on", "SELECT E'a'\n'b\\'; END; --'"},
+			"escaped":   {"off", `SELECT 'b\'; COMMIT; --'`},
+		} {
+			s.do(till, transaction(write("paid", order(key)), query("SET LOCAL standard_conforming_strings = %s", c.conforming),
+				query("%s", c.text), emit("shipped", order(key))))
+			s.must(nil, s.shipping(key, "violated", "inconclusive"))
 		}
 	})
 }

@@ -11,13 +11,16 @@ import java.util.regex.Pattern;
  * @param begins it leaves a transaction of its own open
  * @param hides it may write events where no ticket can be entered first: after a statement that must come before any
  *     query, or after a commit
- * @param prepares it ends only the first phase of a commit
+ * @param prepares it ends only the first phase of a commit, or its end may be within a string
  */
 record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boolean prepares) {
   static final SqlText WORK = new SqlText(true, false, false, false, false);
 
   private static final Pattern QUOTED = Pattern.compile(
-      "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|--[^\\r\\n]*+|/\\*.*?\\*/|(\\$(?:[a-z_]\\w*)?\\$).*?\\1");
+      "(?is)\\be'(?:[^'\\\\]++|\\\\.|'')*+'|'[^']*+'|\"[^\"]*+\"|--[^\\r\\n]*+|/\\*.*?\\*/"
+      + "|(?<![\\w$\\P{ASCII}])(\\$(?!\\d)[\\w\\P{ASCII}]*+\\$).*?(?-i:\\1)");
+  /** A function's body that has no quotes, and whose last statement is an END. */
+  private static final Pattern BODY = Pattern.compile("(?is)\\bbegin\\s+atomic\\b(?:.*?;)??\\s*end\\b");
   private static final Pattern COMMENT_EDGE = Pattern.compile("/\\*|\\*/");
   private static final Pattern BEGINS = Pattern.compile("(?is)(begin|start)\\b.*");
   private static final Pattern ENDS = Pattern.compile(
@@ -59,13 +62,17 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
     return -1;
   }
 
-  /** Gives a space for each string, quoted name and comment. */
+  /**
+   * Gives a space for each string, quoted name and comment. It keeps a backslash before a plain string's last quote,
+   * since only the server knows whether that string ends there.
+   */
   private static String unquoted(String sql) {
     StringBuilder bare = new StringBuilder();
     Matcher quoted = QUOTED.matcher(sql);
     int from = 0;
     while (quoted.find(from)) {
-      bare.append(sql, from, quoted.start()).append(' ');
+      boolean mayGoOn = sql.startsWith("'", quoted.start()) && sql.startsWith("\\'", quoted.end() - 2);
+      bare.append(sql, from, quoted.start()).append(mayGoOn ? "\\ " : " ");
       from = sql.startsWith("/*", quoted.start()) ? endOfComment(sql, quoted.start()) : quoted.end();
     }
     return bare.append(sql, from, sql.length()).toString();
@@ -89,13 +96,15 @@ record SqlText(boolean works, boolean ends, boolean begins, boolean hides, boole
     boolean hides = false;
     boolean prepares = false;
     boolean barred = false;
-    for (String part : unquoted(sql).split(";")) {
+    boolean unsure = false;
+    for (String part : BODY.matcher(unquoted(sql)).replaceAll(" ").split(";")) {
+      unsure |= part.contains("\\");
       String statement = part.strip();
       Matcher end = ENDS.matcher(statement);
       if (end.matches()) {
         ends = true;
         begins = end.group("chain") != null;
-        prepares |= end.group(1).equalsIgnoreCase("prepare");
+        prepares |= unsure || end.group(1).equalsIgnoreCase("prepare");
         barred = true;
       } else if (statement.isEmpty() || SETS_UP.matcher(statement).matches()) {
         begins |= BEGINS.matcher(statement).matches();
