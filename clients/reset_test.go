@@ -23,7 +23,7 @@ func TestABegunTransactionWritesEventsAfterAReset(t *testing.T) {
 	s := openShop(t, "10m", nil)
 	ctx, tx, err := s.caller.Begin(t.Context(), s.DB, nil)
 	s.must(nil, err)
-	defer tx.Rollback()
+	defer func() { _ = tx.Rollback() }()
 	s.must(tx.Exec("RESET ALL"))
 	known.Bug(t, tx.Emit(ctx, "order", "O1", "paid"), "SQLSTATE 25000")
 }

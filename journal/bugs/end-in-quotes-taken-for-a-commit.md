@@ -13,6 +13,11 @@ The first pattern for Node.js overflowed its stack on a string with 8 million do
 
 **Comments.** All three scanners ended a block comment at its first `*/`, so `SELECT 1 /* /* */ ; END; */` passed for a commit. They now count the depth. They also end a `--` comment at a carriage return, as the server does.
 
-**Still open.** By reading, backslashes are read wrongly under `standard_conforming_strings = off`, and in the later lines of an `E'...'` string that is continued with new quotes. Java knows no tag with a letter outside ASCII.
+**Bodies with no quotes.** Another tester of the clients showed that the `END` of `BEGIN ATOMIC ...; END` passed for a commit, in 12 of 12 runs in Go and Node.js. Java did the same, and also with a tag such as `$é$`. All three now skip such a body, and Java reads tags as the others do.
 
-**Tests.** `TestAnEndWithinQuotesIsNoCommit`, `TestAnEndWithinANestedCommentIsNoCommit`, Java's `TextTest` and `TestOnlyAnEndOutsideQuotesIsACommit`. Two older tests hid a commit from the libraries behind an escaped string, and then behind a nested comment. Now a proxy takes the quotes from a plain string on its way, which no scanner can foresee.
+**Backslashes.** In a continued `E'...'` string, or under `standard_conforming_strings = off`, a `\'` does not end a string that looks plain. Every such misreading starts at a plain string that seems to end in a backslash. So any end after one in the same text now counts as the first phase of a commit, and the flow is unsure. Both forms were `satisfied`, and are no longer.
+The cost is that a true commit in a text such as `SELECT '\'; COMMIT` leaves the flow unsure too. By reading, a token exported before a misread end still misses the transaction's later events.
+
+**What lost, on paper.** We could trust a text of several statements only once the server reports the transaction's end. But lib/pq and PostgreSQL 13 show no such report, so an ordinary `UPDATE ...; COMMIT` would be unsure there.
+
+**Tests.** `TestAnEndWithinQuotesIsNoCommit`, `TestAnEndWithinANestedCommentIsNoCommit`, `TestAnEndThatMayBeWithinAStringIsNoSureCommit`, `TestOnlyAnEndAfterAPlainStringsBackslashIsUnsure`, Java's `TextTest` and `TestOnlyAnEndOutsideQuotesIsACommit`. Two older tests hid a commit from the libraries behind an escaped string, and then behind a nested comment. Now a proxy takes the quotes from a plain string on its way, which no scanner can foresee.
