@@ -61,8 +61,9 @@ func (n *Notes) renewClaims() {
 	}
 }
 
-// ViewChanged tells new desks of this node's writers.
+// ViewChanged tells new desks of this node's writers, and passes its inquiries on if it is about to stop.
 func (n *Notes) ViewChanged() {
+	n.bequeath()
 	for _, w := range n.writers.all {
 		if w.desks != desksOf(n.env.View, w.name) {
 			n.tellDesks(w, false)

@@ -46,6 +46,7 @@ type inquiry struct {
 	followed map[lead]bool // those that were found in notes
 	open     int           // questions
 	ended    bool
+	hasHeir  bool
 	spareOf  string // the writer whose spare room it has, if any
 	walk     walk
 
@@ -66,8 +67,9 @@ type inquiries struct {
 	paused []*inquiry
 	leads  int // followed in this tick
 	// forHomes has the events that this node asks about as their home.
-	forHomes map[event.Subject]bool
-	spare    map[string]int // in use, by writer
+	forHomes   map[event.Subject]*inquiry
+	spare      map[string]int // in use, by writer
+	bequeathed int            // bytes
 }
 
 // firstWriter returns the name of the process behind the first of some references.
@@ -136,17 +138,19 @@ func (n *Notes) AskAtHome(name string, questions []monitor.Question) {
 	all := &n.inquiries
 	for _, x := range questions {
 		switch s, giveUpAt := (event.Subject{Entity: entity, Key: key, ID: x.ID, Digest: x.Digest}), x.Since+n.env.Pending/2; {
-		case all.forHomes[s]:
+		case all.forHomes[s] != nil:
 		case all.hasRoom(x.After), len(x.After) == 0:
-			if all.forHomes == nil {
-				all.forHomes = map[event.Subject]bool{}
-			}
-			all.forHomes[s] = true
-			n.goOn(n.begin(&inquiry{storedAt: x.Since}, s, x.After, max(giveUpAt, n.env.Now+n.firstTry(x.Since))))
+			n.beginAtHome(s, x.After, x.Since, max(giveUpAt, n.env.Now+n.firstTry(x.Since)))
 		case n.env.Now >= giveUpAt:
 			n.host.Told(s, &event.Told{Unsure: true})
 		}
 	}
+}
+
+func (n *Notes) beginAtHome(s event.Subject, after []event.ID, storedAt, giveUpAt time.Duration) {
+	q := &inquiry{storedAt: storedAt}
+	n.inquiries.forHomes[s] = q
+	n.goOn(n.begin(q, s, after, giveUpAt))
 }
 
 func (n *Notes) begin(q *inquiry, s event.Subject, after []event.ID, giveUpAt time.Duration) *inquiry {

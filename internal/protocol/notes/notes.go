@@ -5,6 +5,8 @@
 package notes
 
 import (
+	"slices"
+
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
@@ -34,10 +36,10 @@ type Notes struct {
 
 // New returns a node's part. Only Tick and ViewChanged may be called before the node has a view.
 func New(env *env.Env, host Host) *Notes {
-	return &Notes{env: env, host: host, inquiries: inquiries{spare: map[string]int{}}}
+	return &Notes{env: env, host: host, inquiries: inquiries{forHomes: map[event.Subject]*inquiry{}, spare: map[string]int{}}}
 }
 
-// Receive handles a claim, a question or a reply.
+// Receive handles a claim, a question, a reply or an inquiry.
 func (n *Notes) Receive(from cluster.NodeID, message []byte) error {
 	r := codec.NewReader(message[1:])
 	switch message[0] {
@@ -56,6 +58,12 @@ func (n *Notes) Receive(from cluster.NodeID, message []byte) error {
 		if m.Read(&r); r.Err() == nil {
 			n.heardReply(from, &m)
 		}
+	case peerproto.KindInquiry:
+		var m peerproto.Inquiry
+		r = codec.NewReader(slices.Clone(message[1:])) // the inquiry keeps its names
+		if m.Read(&r); r.Err() == nil {
+			n.inherit(&m)
+		}
 	}
 	return r.Err()
 }
@@ -65,6 +73,7 @@ func (n *Notes) Tick() {
 	n.cache.tick(n.env.Now, n.env.RetainIdle)
 	n.resumeInquiries()
 	n.repeatQuestions()
+	n.bequeath()
 	n.renewClaims()
 	n.desk.tick(n.env.Now)
 }

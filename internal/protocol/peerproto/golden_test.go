@@ -9,7 +9,7 @@ import (
 func TestGoldenBytes(t *testing.T) {
 	golden.Check(t, golden.Appends(
 		Header{}, Stamp{}, &Acquire{}, &AskPieces{}, &BarrierReply{}, &Barrier{}, &Chunk{}, &Claim{}, &Commit{}, &Done{}, &Found{}, &Grant{},
-		&KeyChunk{}, &KeyCopied{}, &Lookup{}, &Moved{}, &Page{}, &Pieces{}, &Position{}, &Pull{}, &Question{}, &ReadNote{},
+		&Inquiry{}, &KeyChunk{}, &KeyCopied{}, &Lookup{}, &Moved{}, &Page{}, &Pieces{}, &Position{}, &Pull{}, &Question{}, &ReadNote{},
 		&Read{}, &Redirect{}, &Reply{}, &States{}, &Strays{}, &Surveyed{}, &Survey{}, &Watching{},
 	))
 }

@@ -6,6 +6,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 )
 
 // The kinds that concern notes. Only the first goes to a shard.
@@ -14,6 +15,7 @@ const (
 	KindClaim
 	KindQuestion
 	KindReply
+	KindInquiry Kind = 32 // from format 5
 )
 
 // ReadNote asks a home for a stored note. It gets a Reply.
@@ -78,3 +80,23 @@ func (m *Reply) Append(b []byte) []byte {
 
 // Read decodes what follows the kind.
 func (m *Reply) Read(r *codec.Reader) { *m = Reply{clientproto.ReadReply(r), r.Bool()} }
+
+// Inquiry has another node go on asking about an event's references, since the sender is about to stop.
+type Inquiry struct {
+	event.Subject
+	After              []event.ID
+	StoredAt, GiveUpAt time.Duration
+}
+
+// Append encodes the message.
+func (m *Inquiry) Append(b []byte) []byte {
+	b = codec.Bytes(codec.Bytes(append(b, KindInquiry), m.Entity), m.Key)
+	b = codec.Uint(codec.Uint(codec.Bytes(b, m.ID.Source), m.ID.Seq), m.Digest)
+	return AppendTime(AppendTime(event.AppendIDs(b, m.After), m.StoredAt), m.GiveUpAt)
+}
+
+// Read decodes what follows the kind.
+func (m *Inquiry) Read(r *codec.Reader) {
+	about := event.Subject{Entity: r.View(), Key: r.View(), ID: event.ID{Source: r.View(), Seq: r.Uint()}, Digest: r.Uint()}
+	*m = Inquiry{about, event.ReadIDs(r), ReadTime(r), ReadTime(r)}
+}
