@@ -82,8 +82,7 @@ type abdication struct {
 }
 
 type diskQuestion struct {
-	Asker    uint64 `proto:"1"`   // its incarnation
-	Recovers bool   `proto:"420"` // it has an operator's word
+	Asker uint64 `proto:"1"` // its incarnation
 }
 
 // diskAnswer carries a consensus.Disk.

@@ -106,7 +106,6 @@ type Control struct {
 	disk      disk
 	texts     texts
 	restore   restore
-	dormancy  dormancy
 	fork      fork
 	founding  founding
 	twin      twin
@@ -152,7 +151,6 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 	if cfg.Restored != nil {
 		c.restore.savedRestore = savedRestore{Pending: true, Apart: c.state.Index > 0, Known: c.state.LastRestore()}
 	}
-	c.dormancy.on = c.startsDormant()
 	c.lineage = c.lineage.extend(c.incarnation, c.state.Named(cfg.Name))
 	return c, nil
 }
@@ -220,13 +218,10 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 	if ours, err := c.checkCluster(&m); !ours {
 		return err
 	}
-	c.noteRival(&m)
 	handle := handlers[m.Kind]
 	switch haveViews := c.state.Index > 0 && m.Index > 0; {
 	case haveViews && m.Line != c.line():
 		handle = (*Control).screen
-	case haveViews && c.recovery == nil && c.mayBeUnfinished(&m):
-		handle = (*Control).screenRecovery
 	case haveViews && !c.sharesHistory(&m):
 		handle = (*Control).screenBranch
 	case m.Cluster != 0 && c.cluster != 0:
@@ -320,8 +315,6 @@ func (c *Control) Why() string {
 		return "this node's disk is not finishing its writes"
 	case c.hearsStrangers():
 		return fmt.Sprintf(strangersAdvice, c.restore.strangers)
-	case c.hearsRival():
-		return fmt.Sprintf(dormantAdvice, c.dormancy.rival)
 	case !c.led():
 		return c.whyNoLeader()
 	case !c.admitted:

@@ -6,6 +6,7 @@ import (
 
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -90,27 +91,27 @@ func (c *Control) awaitsRestoredSide(m *message) bool {
 		m.Led && !m.Line.Apart && m.Line.after(c.line()) && c.knowsAddr(m.From)
 }
 
-// answerUnledRecovery judges a process that has started with a later recovery and found no leader by its whole state, once this side has a leader.
+// answerUnledRecovery judges a process that has started with a later recovery and found no leader by its whole state.
 func (c *Control) answerUnledRecovery(m *message) []byte {
-	if !c.led() {
-		return nil
-	}
 	if m.Kind != kindChanges {
 		return c.questionForOlder(kindFetch, nil)
 	}
 	list, _ := protostruct.Read[changeList](m.Body)
 	switch s := outline(list); {
 	case s == nil:
-	case isUnfinishedRecovery(s):
-		return c.dismissal()
-	default:
+	case !isUnfinishedSince(s, c.state.Index):
 		c.yield(m.From)
+	case c.led():
+		return c.dismissal()
 	}
 	return nil
 }
 
+// questionForOlder is in a line that no node has, so that none takes an index or a time from it. One with no cluster still learns that this one lives.
 func (c *Control) questionForOlder(k kind, body []byte) []byte {
-	return seal(cluster.OldestFormat, new(c.aloof(k, body)))
+	return seal(cluster.OldestFormat, &message{
+		Kind: k, Cluster: c.cluster, Index: roster.FoundingIndex + 1, Time: c.agreedTime(c.now), Line: line{Declared: 1}, From: c.cfg.Addr, Body: body,
+	})
 }
 
 // diskQuestionForOlder makes a node show its present line and index.

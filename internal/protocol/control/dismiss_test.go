@@ -86,12 +86,14 @@ func TestOnlyAnUnfinishedRecoveryIsDismissed(t *testing.T) {
 		lone.start()
 		start(others...)
 		n := others[0]
-		if n.MeetRecovery(lone.Control) || n.Fatal() != nil {
-			t.Fatalf("one side ends while neither has a leader: %v", n.Fatal())
+		if dismissed := n.MeetRecovery(lone.Control); dismissed || (n.Fatal() != nil) != served {
+			t.Fatalf("the recovery has served: %v, and a node with no leader dismisses it: %v. That ends with: %v", served, dismissed, n.Fatal())
 		}
-		w.run(30 * time.Second)
-		if dismissed := n.MeetRecovery(lone.Control); dismissed == served || (n.Fatal() != nil) != served {
-			t.Errorf("the recovery has served: %v, and is dismissed: %v. This node ends with: %v", served, dismissed, n.Fatal())
+		if served {
+			continue
+		}
+		if w.run(30 * time.Second); !n.MeetRecovery(lone.Control) || n.Fatal() != nil {
+			t.Errorf("a node with a leader does not dismiss an unfinished recovery. It ends with: %v", n.Fatal())
 		}
 	}
 }

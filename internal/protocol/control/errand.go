@@ -65,7 +65,7 @@ func (c *Control) sendThrough(third string, k kind, body any, to string) {
 
 // passOn takes no detour, so a node that the leader hears is never more than one third away from it, as routing needs.
 func (c *Control) passOn(e errand, addr string) {
-	if m := c.newMessage(kindErrand, e); addr != c.cfg.Addr && !c.dormancy.on {
+	if m := c.newMessage(kindErrand, e); addr != c.cfg.Addr {
 		c.env.SendDirect(addr, seal(c.format(), &m))
 	}
 }

@@ -13,6 +13,3 @@ func IsClockCheck(msg []byte) bool {
 
 // SavedInFormat is a disk's state as a program with that format would seal it.
 func SavedInFormat(format byte) []byte { return seal(format, savedState{}) }
-
-// Wake makes a process behave as release 4e200e32 does with an unfinished recovery.
-func (c *Control) Wake() { c.dormancy.on = false }

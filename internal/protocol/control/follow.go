@@ -204,10 +204,6 @@ func (c *Control) seek() {
 		addrs = append(addrs, s.Node(s.Voters[f.seekRound%len(s.Voters)].Node).Addr, s.Nodes[c.cfg.Rand.IntN(len(s.Nodes))].Addr)
 		slices.Sort(addrs)
 	}
-	if c.dormancy.on { // a leader would admit it for its status
-		c.askDisks(slices.Compact(addrs)...)
-		return
-	}
 	c.sendStatus(0, 0, slices.Compact(addrs)...)
 }
 
@@ -286,7 +282,7 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 	if len(next.Voters) < len(old.Voters) { // a restart would wait for the one that has gone
 		c.persist(true)
 	}
-	c.state, f.fetchWait, c.dormancy = next, 0, dormancy{}
+	c.state, f.fetchWait = next, 0
 	f.remember(change)
 	c.noticeDeclaration()
 	me := next.Named(c.cfg.Name)

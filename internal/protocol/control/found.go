@@ -159,7 +159,7 @@ func (c *Control) found() {
 func (c *Control) join(id uint64, clock time.Duration) {
 	c.cluster, c.offset, c.state, c.admitted, c.self = id, clock-c.now, &state.State{}, false, 0
 	c.clock.noteBreak(c.now)
-	c.founding, c.voter, c.leader, c.dormancy = founding{}, voter{}, nil, dormancy{}
+	c.founding, c.voter, c.leader = founding{}, voter{}, nil
 	c.follower, c.clock.offers = follower{heard: c.now}, nil
 	c.clock.term, c.clock.disputedIn, c.clock.slowedFrom, c.disk.clockTerm = 0, 0, 0, 0
 }

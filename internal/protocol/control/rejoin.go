@@ -46,7 +46,7 @@ func (c *Control) ownDisk() consensus.Disk {
 }
 
 func (c *Control) askDisks(addrs ...string) {
-	c.send(kindCompare, diskQuestion{c.incarnation, c.recovery != nil}, addrs...)
+	c.send(kindCompare, diskQuestion{c.incarnation}, addrs...)
 }
 
 // meet adds to the addresses that a comparison asks, if one is under way.
@@ -59,9 +59,6 @@ func (j *rejoin) meet(addrs ...string) {
 }
 
 func (c *Control) onCompare(m *message, q diskQuestion) error {
-	if q.Recovers && !c.hearsRival() {
-		c.dormancy = dormancy{}
-	}
 	c.voter.rejoin.meet(m.From)
 	askers := append(slices.DeleteFunc(c.voter.askers, func(addr string) bool { return addr == m.From }), m.From)
 	c.voter.askers = askers[max(0, len(askers)-maxAskers):]

@@ -118,12 +118,6 @@ func (c *Control) newMessage(k kind, body any) message {
 
 func (c *Control) send(k kind, body any, addrs ...string) {
 	m := c.newMessage(k, body)
-	if c.dormancy.on {
-		if k != kindCompare && k != kindFetch && k != kindTexts {
-			return
-		}
-		m = c.aloof(k, m.Body)
-	}
 	if addrs = c.bulk.admit(m.Body, addrs, c.now); len(addrs) == 0 {
 		return
 	}
