@@ -34,7 +34,7 @@ type sqlText struct {
 
 // readSQL is told whether the transaction before the text has a ticket.
 func readSQL(query string, ticketed bool) (text sqlText) {
-	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") || strings.Count(query, "/*") > 1 {
+	if query = strings.TrimRight(query, "; \t\r\n"); strings.Contains(query, ";") || strings.Contains(query, "/*") || strings.Contains(query, "--") {
 		query = bodySQL.ReplaceAllLiteralString(unquotedSQL(query), " ")
 	}
 	bare, open, unsure := false, true, false

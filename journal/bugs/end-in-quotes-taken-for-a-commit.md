@@ -21,3 +21,6 @@ The cost is that a true commit in a text such as `SELECT '\'; COMMIT` leaves the
 **What lost, on paper.** We could trust a text of several statements only once the server reports the transaction's end. But lib/pq and PostgreSQL 13 show no such report, so an ordinary `UPDATE ...; COMMIT` would be unsure there.
 
 **Tests.** `TestAnEndWithinQuotesIsNoCommit`, `TestAnEndWithinANestedCommentIsNoCommit`, `TestAnEndThatMayBeWithinAStringIsNoSureCommit`, `TestOnlyAnEndAfterAPlainStringsBackslashIsUnsure`, Java's `TextTest` and `TestOnlyAnEndOutsideQuotesIsACommit`. Two older tests hid a commit from the libraries behind an escaped string, and then behind a nested comment. Now a proxy takes the quotes from a plain string on its way, which no scanner can foresee.
+
+**A comment after `ROLLBACK`.** A later tester found that Go took `ROLLBACK /* retry */ TO SAVEPOINT s` for the transaction's end, as at `4e200e32`, so a release before its payment's commit passed.
+Go spared a lone statement the removal of comments. Any text with a comment now has that. `TestACommentHidesNoRestOfAStatement` failed without it.
