@@ -11,6 +11,7 @@ But a tester of the fix found that a child then died at its start unless it coul
 With closed standard streams a table became the child's output. A child took 90 ms to start in place of 22, or far longer beside many descriptors. That is worse than the bug.
 
 **Fix, for the grandchild on Linux.** A child also looks at the processes above its parent, for as long as `multiprocessing` has started each anew. Only forks count towards the bound on tables.
+The next tester showed that a grandchild which such a child forks was still missed, so a process now also looks before it forks.
 
 **Still open.** A parent that has dropped root stays sure, and so does a daemon that has closed its descriptors, which the second tester found. So does a grandparent outside Linux. `rove.carry` and `rove.futures` avoid all three.
 Passing descriptors in an object of the standard library might work, but a child that never imports rove must hand them on. We did not build that.

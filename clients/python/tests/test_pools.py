@@ -23,6 +23,7 @@ def signal_aside(pipe): threading.Thread(target=lambda: pipe.recv() or signal.ra
 def in_flow(work, key, *tokens):
     with client.flow(*tokens): work(key); return client.export()
 def delegate(key): child = context.Process(target=pay, args=[key]); child.start(), child.join()
+def delegate_by_fork(key): child = multiprocessing.get_context("fork").Process(target=pay, args=[key]); child.start()
 def linger(pipe, *keys): list(map(pay, keys)); pipe.send(0); time.sleep(99)
 def stick(pipe): pay("stuck"); client.flush(); pipe.send(0); re.match("(a+)+b", "a" * 99)
 def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
@@ -229,10 +230,11 @@ def test_a_spawned_child_marks_its_parent_outside_linux(run):
     run(program, back="inconclusive", unpaid="violated")
 
 
-def test_a_grandchild_marks_its_grandparent_through_a_child_that_emits_nothing(run):
-    program = """
+@pytest.mark.parametrize("middle", ["delegate", "delegate_by_fork"])
+def test_a_grandchild_marks_its_grandparent_through_a_child_that_emits_nothing(run, middle):
+    program = f"""
     with client.flow(""):
-        child = context.Process(target=delegate, args=["back"])
+        child = context.Process(target={middle}, args=["back"])
         child.start(), child.join(), release("back"), release("unpaid")
     """
     run(program, back="inconclusive", unpaid="violated")

@@ -190,6 +190,7 @@ class Process:
     def before_fork(self) -> None:
         NATIVE.pause()
         LOCK.acquire()
+        FAMILY.look_around()  # the child inherits the ancestors that this process knows
         if self._sigterm:
             self._sigterm.before_fork()
 
