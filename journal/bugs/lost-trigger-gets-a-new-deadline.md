@@ -18,6 +18,8 @@ But all 50 passed again when the answers were repeated half a second after their
 **Tests.** `TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline`, and `TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline`, which is expected to fail.
 
 **After a put for existing keys.** A tester of the core lost both holders of 50 keys, and then shortened `within` from an hour to 6 s. Answers that came 15 s after the triggers passed on all 50, as at `4e200e32`.
-The bound was the old deadline, which an adoption did not move. It now takes off the most that any live rule's time has lost, and measures a new rule against the longest before.
-A first version ended the bound at any new timed rule, and the next tester showed that a shadow rule then made a live one `overdue`. There is still one bound for all rules, so a shorter live rule can do that to a repeat on such a marked key, and a shadow rule can pass one late.
+The bound was the old deadline, which an adoption did not move. A first fix ended the bound at any new timed rule, and the next tester showed that a shadow rule then made a live one `overdue`.
+A second took off each shortening of a live rule. A third tester undid a lengthening, which made timely answers `overdue`, and shortened a rule while it was a shadow, which passed late ones.
+Now each adoption keeps two things true: no live rule's lost deadline is before the bound, and no lost trigger came before the bound less the longest live `within`. `TestALostTriggersDeadlineFollowsSeveralPuts` has those cases.
+All rules still share one bound. So shortening or removing one can make a repeat `overdue` under another (`TestALostTriggerKeepsItsTimeIfALongerRuleIsRemoved` is expected to fail), which is new. A shadow rule's own verdict can still pass late on such a marked key.
 `TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger` failed without it, and the tester's script holds.

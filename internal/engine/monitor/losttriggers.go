@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 )
 
@@ -71,21 +72,41 @@ func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
 	return codec.Fixed64(codec.Uint(codec.Uint(m.begin(tagLostTriggers), l.due), l.until), uint64(l.triggers))
 }
 
-// moveLostDeadlines takes from the bound the most that any live rule's time has lost. One that is new, or was on trial, is measured against the longest before.
+// moveLostDeadlines keeps two things true: no live rule's deadline for a lost trigger is before the bound, and no such trigger
+// came before the bound less the longest live "within". The second gives a deadline to a rule that is new, or was on trial.
 func (a *adoption) moveLostDeadlines() {
-	before := slices.Repeat([]time.Duration{a.Old.LongestWithin()}, len(a.New.Rules))
+	if a.lost.due == 0 || a.lost.due == Forever {
+		return
+	}
+	longest := longestLiveWithin(a.Old)
+	before := slices.Repeat([]time.Duration{longest}, len(a.New.Rules))
 	for _, rule := range a.Old.Rules {
-		if heir := a.Heirs[rule.Index]; heir != nil && !rule.Shadow {
+		if heir := a.Heirs[rule.Index]; heir != nil && isLiveAndTimed(rule) {
 			before[heir.Index] = rule.Within
 		}
 	}
-	var cut time.Duration
+	move := longestLiveWithin(a.New) - longest
 	for _, rule := range a.New.Rules {
-		if rule.Within != 0 && !rule.Unlinked && !rule.Shadow {
-			cut = max(cut, before[rule.Index]-rule.Within)
+		switch {
+		case !isLiveAndTimed(rule):
+		case rule.Stated != nil: // a trigger may have stated any time
+			move = min(move, 0, rule.Within-before[rule.Index])
+		default:
+			move = min(move, rule.Within-before[rule.Index])
 		}
 	}
-	a.lost.due = max(a.lost.due-cut, 0)
+	a.lost.due = later(a.lost.due, move)
+}
+
+func isLiveAndTimed(rule *rules.Rule) bool { return rule.Within != 0 && !rule.Unlinked && !rule.Shadow }
+
+func longestLiveWithin(e *rules.Entity) (longest time.Duration) {
+	for _, rule := range e.Rules {
+		if isLiveAndTimed(rule) {
+			longest = max(longest, rule.Within)
+		}
+	}
+	return longest
 }
 
 // latestDeadline bounds those of the current event.

@@ -150,3 +150,49 @@ func TestALostTriggerGetsNoNewDeadlineWhateverItsSourceAndHoweverOftenItIsLost(t
 		})
 	}
 }
+
+func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
+	const trial = "1h}, {name: trial, mode: shadow, when: other, expect: answer, within: "
+	for name, c := range map[string]struct {
+		withins []string
+		want    string
+	}{
+		"undone":         {[]string{"2h", "1h"}, "satisfied"},
+		"a long trial":   {[]string{trial + "24h", "1h"}, "satisfied"},
+		"as a shadow":    {[]string{"70s, mode: shadow", "70s"}, "inconclusive overdue"},
+		"shadowed a bit": {[]string{"1h, mode: shadow", "1h"}, "satisfied"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := raceStage(t)
+			s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: 1h}]\n")
+			s.ack(s.home, askEvent)
+			s.Run(time.Minute)
+			destroy(s.home, s.backup)
+			s.home.Start()
+			s.backup.Start()
+			s.Run(s.Pending + markWithin)
+			for i, within := range c.withins {
+				s.putForExistingKeys("{name: answered, when: ask, expect: answer, within: " + within + "}")
+				s.ack(s.homeNow(), ev("k", "noise", "noisy", uint64(i+1)))
+			}
+			s.askAndAnswerAtOnce("k", "asker")
+			s.wantVerdicts("k * inconclusive state_lost", "k answered "+c.want)
+		})
+	}
+}
+
+// All rules share one bound, which can't tell whose deadline it was.
+func TestALostTriggerKeepsItsTimeIfALongerRuleIsRemoved(t *testing.T) {
+	const answered = "{name: answered, when: ask, expect: answer, within: 5m}"
+	s := raceStage(t)
+	s.putRules("entity: " + Entity + "\nrules: [" + answered + ", {name: slow, when: open, expect: close, within: 1h}]\n")
+	s.ack(s.home, askEvent)
+	s.Run(time.Minute)
+	destroy(s.home, s.backup)
+	s.home.Start()
+	s.backup.Start()
+	s.Run(s.Pending + markWithin)
+	s.putForExistingKeys(answered)
+	s.askAndAnswerAtOnce("k", "asker")
+	known.Bug(t, s.noneOverdue(t), "overdue")
+}
