@@ -8,7 +8,7 @@ import (
 func TestOnlyTheSideThatIsToGoOnDismissesOlderNodes(t *testing.T) {
 	for _, fate := range []string{"living", "restarted", "thawed"} {
 		for _, side := range []string{"same", "earlier", "later", "marked", "foreign", "empty"} {
-			for _, called := range []bool{false, true} {
+			for _, how := range []string{"called", "spoken", "silent"} {
 				w := running(t, 1, 3, 4)
 				n := w.nodes[0]
 				if err := w.await(func(done func(error)) { n.DeclareRestore(0, done) }); err != nil {
@@ -25,11 +25,11 @@ func TestOnlyTheSideThatIsToGoOnDismissesOlderNodes(t *testing.T) {
 					n.start()
 				}
 				dismissed := false
-				n.Meet(side, side, called, func() { dismissed = true })
+				n.Meet(side, side, how, func() { dismissed = true })
 				w.run(10 * time.Second)
 				stranger := side == "foreign" || side == "empty"
-				if want := side == "same" || called && !stranger && (side == "earlier" || fate == "living"); dismissed != want {
-					t.Errorf("a %s node dismisses one of the %s line: %v. That has called: %v", fate, side, dismissed, called)
+				if want := side == "same" || how == "called" && !stranger && (side == "earlier" || fate == "living"); dismissed != want {
+					t.Errorf("a %s node dismisses one of the %s line: %v. It is met as %q", fate, side, dismissed, how)
 				}
 			}
 		}
@@ -38,13 +38,13 @@ func TestOnlyTheSideThatIsToGoOnDismissesOlderNodes(t *testing.T) {
 
 func TestAFinalizedNodeYieldsToASideThatHasGoneOnWithoutIt(t *testing.T) {
 	for _, side := range []string{"recovered", "same"} {
-		for _, called := range []bool{false, true} {
+		for _, how := range []string{"called", "spoken", "silent"} {
 			n := running(t, 1, 3, 4).nodes[0]
 			if side == "same" { // it has taken that side's view from an upgraded node
 				n.TakeUnfinalizedState()
 			}
 			dismissed := false
-			n.Meet(side, side, called, func() { dismissed = true })
+			n.Meet(side, side, how, func() { dismissed = true })
 			if dismissed || n.Fatal() == nil {
 				t.Errorf("a node of the %s side is dismissed: %v. This one ends with: %v", side, dismissed, n.Fatal())
 			}
@@ -54,18 +54,18 @@ func TestAFinalizedNodeYieldsToASideThatHasGoneOnWithoutIt(t *testing.T) {
 
 func TestAMessageFromBeforeARecoveryDoesNotEndTheSurvivor(t *testing.T) {
 	n := running(t, 1, 3, 4).nodes[0]
-	n.Meet("same", "recovered", true, func() { t.Error("the survivor is dismissed") })
+	n.Meet("same", "recovered", "called", func() { t.Error("the survivor is dismissed") })
 	if n.Fatal() == nil {
 		t.Error("the finalized node goes on")
 	}
-	n.Meet("same", "same", true, func() { t.Error("a node that is ending dismisses another") })
+	n.Meet("same", "same", "called", func() { t.Error("a node that is ending dismisses another") })
 }
 
 func TestANodeWithNoStateDismissesNobody(t *testing.T) {
 	n := newWorld(t, 1, 3, 4).nodes[0]
 	n.start()
 	for _, side := range []string{"same", "earlier", "later", "marked"} {
-		n.Meet(side, side, true, func() { t.Errorf("it dismisses one of the %s line", side) })
+		n.Meet(side, side, "called", func() { t.Errorf("it dismisses one of the %s line", side) })
 	}
 }
 

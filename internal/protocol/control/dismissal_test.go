@@ -22,10 +22,11 @@ func TestADismissalIsAValidStateThatTheOlderReleaseOpens(t *testing.T) {
 }
 
 // Meet has this node hear an older one whose line is so related to its own. Its first message is from the side that it was on then.
-func (c *Control) Meet(then, side string, called bool, dismiss func()) {
+// The older one has "called", or was dialled and has "spoken", or was dialled and is "silent" until it is asked.
+func (c *Control) Meet(then, side, how string, dismiss func()) {
 	var hear func(msg []byte)
 	hear = func(msg []byte) {
-		c.AnswerOlder(msg, called, func(answer []byte) {
+		c.AnswerOlder(msg, how == "called", func(answer []byte) {
 			switch q, err := openMessage(answer); {
 			case err != nil:
 			case bytes.Equal(answer, c.dismissal()):
@@ -36,8 +37,9 @@ func (c *Control) Meet(then, side string, called bool, dismiss func()) {
 			}
 		})
 	}
-	if !called {
+	if how == "silent" {
 		hear(nil)
+		return
 	}
 	hear(c.messageOf(then, kindStatus, nil))
 }
