@@ -26,17 +26,7 @@ func (c *Client) Post(ctx context.Context, lines []byte) (schema.Acked, error) {
 
 // Send is Post, repeated until the events are acknowledged or refused for good, or ctx ends.
 func (c *Client) Send(ctx context.Context, lines []byte) (schema.Acked, error) {
-	gaveUp := false // only once, so that slow nodes still get their time
-	post := func(node int) (answer []byte, err error) {
-		if gaveUp || len(c.urls) == 1 {
-			return c.doAt(ctx, node, http.MethodPost, eventsPath, lines)
-		}
-		watched, stop := c.untilSilent(ctx, node)
-		defer stop()
-		answer, err = c.doAt(watched, node, http.MethodPost, eventsPath, lines)
-		gaveUp = watched.Err() != nil
-		return answer, err
-	}
+	post, _ := c.watching(ctx, http.MethodPost, eventsPath, lines)
 	return Retry(ctx, func() (schema.Acked, error) {
 		answer, err := c.tryEach(ctx, eventsPath, post)
 		if err != nil {

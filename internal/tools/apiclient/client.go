@@ -172,9 +172,12 @@ func Temporary(err error) bool {
 	return err != nil && (status == 0 || status == http.StatusTooManyRequests || status >= http.StatusInternalServerError)
 }
 
-// Do makes a call and returns the answer's body. It tries each node at most once.
+// Do makes a call and returns the answer's body. Except for a GET, it tries each node at most once.
 // A 409 counts as an answer; other refusals are an *Error.
 func (c *Client) Do(ctx context.Context, method, path string, body []byte, headers ...Header) ([]byte, error) {
+	if method == http.MethodGet { // a change is not given up early, since its node may yet make it, after a later one
+		return c.read(ctx, path, body, headers...)
+	}
 	return c.tryEach(ctx, path, func(node int) ([]byte, error) { return c.doAt(ctx, node, method, path, body, headers...) })
 }
 

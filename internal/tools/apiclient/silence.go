@@ -3,13 +3,41 @@ package apiclient
 import (
 	"context"
 	"errors"
+	"net/http"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
 )
 
-// probeGap is how long a post waits before its node is asked for a sign of life, and between such questions.
+// probeGap is how long a call waits before its node is asked for a sign of life, and between such questions.
 const probeGap = 500 * time.Millisecond
+
+// watching returns a call that gives up on a silent node, and the nodes that it has given up on.
+// It does so only once for each, so that slow nodes still get their time.
+func (c *Client) watching(ctx context.Context, method, path string, body []byte, headers ...Header) (try func(node int) ([]byte, error), gaveUp []bool) {
+	gaveUp = make([]bool, len(c.urls))
+	return func(node int) ([]byte, error) {
+		if gaveUp[node] || len(c.urls) == 1 {
+			return c.doAt(ctx, node, method, path, body, headers...)
+		}
+		watched, stop := c.untilSilent(ctx, node)
+		defer stop()
+		answer, err := c.doAt(watched, node, method, path, body, headers...)
+		gaveUp[node] = watched.Err() != nil
+		return answer, err
+	}, gaveUp
+}
+
+// read is Do for a GET. If no node answers, those that it gave up on get their full time.
+func (c *Client) read(ctx context.Context, path string, body []byte, headers ...Header) ([]byte, error) {
+	try, gaveUp := c.watching(ctx, http.MethodGet, path, body, headers...)
+	answer, err := c.tryEach(ctx, path, try)
+	if Temporary(err) && ctx.Err() == nil && slices.Contains(gaveUp, true) {
+		return c.tryEach(ctx, path, try)
+	}
+	return answer, err
+}
 
 // untilSilent returns a context that ends once a node answers nothing at all, while another is ready.
 // A node that is only slow to store events still answers, and keeps them.

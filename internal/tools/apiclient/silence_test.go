@@ -23,7 +23,7 @@ func (machines) RoundTrip(r *http.Request) (*http.Response, error) {
 		delay = time.Hour
 	case host == "distant", host == "busy" && post:
 		delay = 4 * time.Second
-	case host == "refusing" && post:
+	case host == "refusing" && r.URL.Path != "/readyz":
 		status = http.StatusServiceUnavailable
 	}
 	select {
@@ -68,6 +68,7 @@ func timeCall(t *testing.T, hosts []string, call func(*Client, context.Context) 
 
 func TestSendSoonLeavesASilentMachine(t *testing.T) {
 	expectSendToTake(t, 0, 2*time.Second, "silent", "working")
+	expectSendToTake(t, 0, 5*time.Second, "silent", "silent", "working")
 }
 
 func TestSendStaysWithASlowNode(t *testing.T) {
@@ -86,11 +87,24 @@ func TestACommandsFirstCallSoonLeavesSilentMachines(t *testing.T) {
 	expectToTake(t, 4*time.Second, 4*time.Second, []string{"distant", "silent"}, (*Client).Ready)
 }
 
+func read(c *Client, ctx context.Context) error {
+	_, err := c.Cluster(ctx)
+	return err
+}
+
 func TestACommandsLaterCallSoonLeavesASilentMachine(t *testing.T) {
-	took := timeCall(t, []string{"silent", "working"}, func(c *Client, ctx context.Context) error {
-		_, err := c.Cluster(ctx)
-		return err
-	})
+	expectToTake(t, 0, 2*time.Second, []string{"silent", "working"}, read)
+	expectToTake(t, 0, 5*time.Second, []string{"silent", "silent", "working"}, read)
+}
+
+func TestAReadGetsTheAnswerOfASlowNodeIfNoOtherHasOne(t *testing.T) {
+	expectToTake(t, 4*time.Second, 4*time.Second, []string{"distant", "silent"}, read)
+	expectToTake(t, 4*time.Second, 6*time.Second, []string{"distant", "refusing"}, read)
+	expectToTake(t, 4*time.Second, 6*time.Second, []string{"refusing", "distant"}, read)
+}
+
+func TestACommandsChangeSoonLeavesASilentMachine(t *testing.T) {
+	took := timeCall(t, []string{"silent", "working"}, (*Client).StopMarking)
 	var broken error
 	if took > 2*time.Second {
 		broken = fmt.Errorf("the call waited %v", took)
