@@ -296,6 +296,7 @@ There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The fi
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |
 | [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
 | [two-hours-with-expiry](two-hours-with-expiry.md) | Two hours with expiry and churn. | history |
+| [last-attempts-at-the-clients](last-attempts-at-the-clients.md) | Attempts at the clients' needless doubts, waits and losses at exit, none of which was kept. | history |
 | [last-attempts-at-waits](last-attempts-at-waits.md) | Attempts at nine waits and costs, none of which was kept. | history |
 | [a-suite-that-starved-its-own-nodes](a-suite-that-starved-its-own-nodes.md) | Why tests of real nodes run apart from those that compute. | current |
 | [limits-of-any-such-system](limits-of-any-such-system.md) | Which supposed limits are real, and what would fix the others. | current |

@@ -87,7 +87,7 @@ func TestACommandsFirstCallSoonLeavesSilentMachines(t *testing.T) {
 	expectToTake(t, 4*time.Second, 4*time.Second, []string{"distant", "silent"}, (*Client).Ready)
 }
 
-func read(c *Client, ctx context.Context) error {
+var read = func(c *Client, ctx context.Context) error {
 	_, err := c.Cluster(ctx)
 	return err
 }
