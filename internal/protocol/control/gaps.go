@@ -41,20 +41,25 @@ func (c *Control) noteMissed(old, next *state.State) {
 		"shards", len(c.missed.Shards), "rules_version_here", len(old.Rules), "rules_version", len(next.Rules))
 }
 
-// WentBack takes evidence that disks were put back before shards left the history with this number. Those shards are reset.
+// WentBack takes evidence that disks were put back before shards left the history with this number. Those shards are reset,
+// and so are those that are about to leave it.
 func (c *Control) WentBack(history uint64) {
 	if history >= uint64(len(c.state.Histories)) {
 		return
 	}
-	m, known := &c.missed, len(c.missed.Shards)
+	m, known := &c.missed, len(c.missed.Shards)+len(c.missed.Comparing)
 	m.Since = max(m.Since, c.state.Histories[history].At)
 	for i, s := range c.state.Shards {
-		if shard := uint16(i); s.History > history && m.concerns(&c.state.View, shard) && !slices.Contains(m.Shards, shard) {
+		switch shard := uint16(i); {
+		case !m.concerns(&c.state.View, shard) || slices.Contains(m.Shards, shard) || slices.Contains(m.Comparing, shard):
+		case s.History > history:
 			m.Shards = append(m.Shards, shard)
+		case s.Comparing():
+			m.Comparing = append(m.Comparing, shard)
 		}
 	}
-	if len(m.Shards) > known {
-		c.log.Error("a reader's cursor shows a restore that nobody has declared: the monitors that may have lost events will be marked", "shards", len(m.Shards))
+	if all := len(m.Shards) + len(m.Comparing); all > known {
+		c.log.Error("a reader's cursor shows a restore that nobody has declared: the monitors that may have lost events will be marked", "shards", all)
 		c.persist(true)
 	}
 }
@@ -83,6 +88,13 @@ func (c *Control) noteMissedKeys(old, next *state.State) {
 // reportMissed tells the leader until the view shows that each of those shards has been reset, and has the Memory of those gaps.
 func (c *Control) reportMissed() {
 	m := &c.missed
+	m.Comparing = slices.DeleteFunc(m.Comparing, func(i uint16) bool {
+		started := !m.concerns(&c.state.View, i) || !c.state.Shards[i].Comparing()
+		if started {
+			m.Shards = append(m.Shards, i)
+		}
+		return started
+	})
 	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(g cluster.Gap) bool { return !c.state.LacksMemory(g) })
 	if len(m.Shards)+len(m.Gaps) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
@@ -96,6 +108,8 @@ type missed struct {
 	Shards []uint16              `proto:"2"`
 	Drops  []cluster.StoredDrops `proto:"3"` // of those views, as an earlier release saved them
 	Gaps   []cluster.Gap         `proto:"4"` // each with the Memory of this node's view in it
+	// Comparing join Shards once they have started. A reset before that would not wait for a machine whose disk was not put back.
+	Comparing []uint16 `proto:"500"`
 }
 
 func (m missed) concerns(v *cluster.View, shard uint16) bool {

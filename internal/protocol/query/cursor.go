@@ -171,6 +171,8 @@ type parting struct {
 	shared  uint64 // the number of the last history that both have
 	shards  []int  // those whose places are known to be in a later one
 	rewound bool
+	// remote means that they part before the oldest history that the cursor names, or else the view is far behind.
+	remote bool
 }
 
 // parseCursor reads a cursor into the view's histories. A place in a history that was lost in a restore moves to the
@@ -206,7 +208,7 @@ func parseCursor(text string, view *cluster.View, keys ...[]byte) (c Cursor, par
 	for later := shared + 1; safe && later <= theirs.newest; later++ {
 		safe = view.Histories[shared].Extent <= theirs.history(later).Extent
 	}
-	parted.shared = shared
+	parted.shared, parted.remote = shared, !found
 	for i := range c.Places {
 		if found && c.Places[i].History > shared {
 			parted.shards = append(parted.shards, i)

@@ -68,3 +68,17 @@ func (c *Calls) heedLoss(cursor *Cursor, shard int, history uint64) (unknown boo
 	c.WentBack(history)
 	return true
 }
+
+// heedRemoteLoss is for a cursor that names no history of the view. A node that has long been cut off has such a view too,
+// but takes no answer from a later history. It is not known where the two parted, so any earlier reset passes for this loss.
+func (c *Calls) heedRemoteLoss(o *Opening, barriers []peerproto.BarrierReply) {
+	silent := func(f peerproto.BarrierReply) bool { return f.ID == 0 }
+	if o.remoteFrom == 0 || o.remoteFrom != len(c.env.View.Histories) || slices.ContainsFunc(barriers, silent) {
+		return
+	}
+	for shard := range barriers {
+		if c.heedLoss(&o.Cursor, shard, 0) {
+			return
+		}
+	}
+}

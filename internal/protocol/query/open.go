@@ -25,6 +25,8 @@ type Opening struct {
 	targets []uint64 // without Follow: each shard's newest verdicts
 	// fromStart means that the reading begins only once the homes keep their verdicts for it.
 	fromStart bool
+	// remoteFrom is the number of histories in a view that had none of those which the cursor names, or 0.
+	remoteFrom int
 }
 
 // Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
@@ -53,7 +55,7 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 		done(o, nil)
 		return
 	case after != "":
-		o.Cursor, loss.Restored, err = c.resume(after)
+		loss.Restored, err = c.resume(o, after)
 	}
 	switch {
 	case err != nil:
@@ -66,7 +68,7 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 }
 
 // resume reads a cursor, and heeds what it shows of histories that the cluster has lost.
-func (c *Calls) resume(text string) (cursor Cursor, rewound bool, err error) {
+func (c *Calls) resume(o *Opening, text string) (rewound bool, err error) {
 	cursor, parted, err := parseCursor(text, c.env.View, c.signingKeys()...)
 	if cursor.key != nil {
 		c.vouchFor(&cursor) // its key may be on the way out
@@ -76,7 +78,10 @@ func (c *Calls) resume(text string) (cursor Cursor, rewound bool, err error) {
 			break
 		}
 	}
-	return cursor, parted.rewound, err
+	if o.Cursor = cursor; parted.remote && cursor.key != nil {
+		o.remoteFrom = len(c.env.View.Histories)
+	}
+	return parted.rewound, err
 }
 
 // check asks every shard whether the reader would miss verdicts, and moves its places past any loss.
@@ -99,6 +104,7 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			o.targets[i] = f.LastVerdict
 			o.moveTo(&f)
 		}
+		c.heedRemoteLoss(o, barriers)
 		if o.key == nil && o.isWithin(barriers) {
 			c.vouchFor(&o.Cursor)
 		}

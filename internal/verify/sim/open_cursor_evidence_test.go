@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,27 +18,92 @@ func (s *stage) everyShardIsReset() error {
 	return nil
 }
 
-func TestACursorShowsTheRestoreOfABackupFromManyRestartsAgo(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 3, 4)
+// restoreFromManyRestartsAgo ends with a cursor that names none of the backup's histories.
+func (s *stage) restoreFromManyRestartsAgo(declared bool) {
 	backup := s.snapshots()
 	for range 10 {
 		s.restartAll(nil, false)
 	}
 	s.violate("lost", 10)
 	cursor := s.cursorAtEnd()
-	s.restartAll(backup, false)
+	s.restartAll(backup, declared)
 	s.showCursor(cursor)
-	known.Bug(t, s.everyShardIsReset(), "marks no key")
+	s.restartAll(nil, false)
+	s.showCursor(cursor)
+}
+
+func TestACursorShowsTheRestoreOfABackupFromManyRestartsAgo(t *testing.T) {
+	t.Parallel()
+	for _, declared := range []bool{false, true} {
+		s := newStage(t, 3, 4)
+		s.restoreFromManyRestartsAgo(declared)
+		s.wantResetsOfEach(1)
+	}
+}
+
+func TestACursorShowsASecondRestoreFromManyRestartsAgo(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	s.restartAll(s.snapshots(), true)
+	s.restoreFromManyRestartsAgo(false)
+	var broken error
+	if s.View().Shards[0].Resets < 2 {
+		broken = errors.New("the second restore resets nothing")
+	}
+	known.Bug(t, broken, "resets nothing")
+}
+
+func TestANodeThatHasMissedManyRestartsTakesNoCursorForEvidence(t *testing.T) {
+	t.Parallel()
+	for _, backAfter := range []time.Duration{0, 200 * ms, 3 * time.Second} {
+		s := newStage(t, 5, 4)
+		s.restartAll(nil, false)
+		apart, others := s.Nodes[4], s.Nodes[:4]
+		apart.Cut(true, true)
+		for range 10 {
+			for _, n := range others {
+				n.PowerOff()
+			}
+			for _, n := range others {
+				n.Start()
+			}
+			s.Run(15 * time.Second)
+		}
+		if missed := len(others[0].Core.Control().View().Histories) - len(apart.Core.Control().View().Histories); missed < 10 {
+			t.Fatalf("it has missed only %d histories", missed)
+		}
+		s.ack(others[0], ev("k", "c", "s", 1))
+		r := s.NewReader(violations, false)
+		r.Connect(others[0])
+		s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
+		r.Connect(apart)
+		s.Run(backAfter)
+		apart.Cut(false, false)
+		s.Run(markWithin + clientTimeout)
+		s.wantResetsOfEach(0)
+	}
 }
 
 func TestACursorShowsARestoreToShardsThatStartLate(t *testing.T) {
 	t.Parallel()
+	if err := showCursorToLateShards(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+// A shard that needs two elections to start logs an entry in place of the one that it has lost.
+func TestACursorShowsTheLossOfOneEntryInAShardThatStartsLate(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, showCursorToLateShards(t, false), "marks no key")
+}
+
+// showCursorToLateShards has each node start late in turn. It judges the turns in which a shard that has started refuses the cursor, or the others.
+func showCursorToLateShards(t *testing.T, refused bool) error {
 	s := newStage(t, 7, 16)
 	backup := s.snapshots()
 	s.violate("lost", 2)
 	cursor := s.cursorAtEnd()
-	var broken error
+	judged := 0
 	for _, late := range s.Nodes {
 		for i, n := range s.Nodes {
 			n.PowerOff()
@@ -50,15 +116,22 @@ func TestACursorShowsARestoreToShardsThatStartLate(t *testing.T) {
 		s.await(time.Minute, "a node is ready", func() bool { return s.AnyReady() != nil })
 		r.Connect(s.AnyReady())
 		s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
-		_ = r.AcceptLoss() // for the cursor that comes with it
+		loss := r.AcceptLoss()
 		late.Start()
 		s.await(time.Minute, "the cluster is whole", s.Healthy)
 		s.showCursor(r.cursor)
-		if broken = s.everyShardIsReset(); broken != nil {
-			break
+		if (loss != nil) != refused {
+			continue
 		}
+		if err := s.everyShardIsReset(); err != nil {
+			return err
+		}
+		judged++
 	}
-	known.Bug(t, broken, "marks no key")
+	if judged == 0 {
+		t.Fatal("no turn is of that kind")
+	}
+	return nil
 }
 
 // A backup from before format 5 has no secret, so the restored cluster draws another.
