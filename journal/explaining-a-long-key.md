@@ -21,3 +21,6 @@ A resuming source follows only the generations that no other has resumed, which 
 With part of the past absent, a cause is given only if the events at hand prove it: one came between, was out of sight or late, or failed a `where` that no `not` could have preempted.
 
 **Left.** A cluster still reads 16 MiB from each node, so it gives no totals past that, and no cause for an older verdict. After a cut, a new source's trigger that the monitor has not yet taken is not listed as `pending`.
+
+**An attempt at the 16 MiB (J22).** With no bound, the explanation got all 281 events of `TestATraceThatIsCutShortHasTheNewestEvents`. But one node then allocated 386 MiB in 0.9 s for an answer of 48 MiB, and 601 MiB in 1.4 s for one of 64 MiB. With the bound it was at most 203 MiB and 0.4 s.
+A frame holds 64 MiB, a trace has 4 s, and the asking node holds every node's answer. So it was undone. Pages would lift the first limit only, and were not built.

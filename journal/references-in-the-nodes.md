@@ -55,3 +55,7 @@ Four planted bugs are found within 50 seeds each: any mark counts as sure, an op
 - A node that has cached nothing follows a chain of notes that are not empty one round trip at a time.
 - `rove explain` reads answers from the trace logs. If two nodes answered a repeat differently, it shows both answers' edges.
 - The silent joins of released clients still mark a key that has expired. No present client sends one.
+
+**An attempt at the edges that did not count (J22).** If the events shown had a match that the monitor did not find, the key was explained again without the logged answers. `TestAnAnswerThatDidNotCountLeavesAViolationItsCause` then held.
+But in a chain of three events with one answer that had counted and one that had not, it blamed both links, and one of them was sound. That is a false cause in place of today's `undetermined`, so it was undone.
+The logs are the same whichever of the two counted. A fix needs the commit to record the answer that it took, which was not built.

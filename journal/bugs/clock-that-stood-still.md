@@ -34,3 +34,17 @@ A reviewer of the tests found that the two allowances added up. A host may be 0.
 A stamp may now be only 0.15 s late, so the sum is the promised 0.25 s. A lower threshold of doubt was not tried, since healthy clocks differ by up to 50 ms and a message's delay.
 The cost is that answers which are 0.15 to 0.25 s late are `overdue`. Hosts of `4e200e32` keep the old slack. A grant's own delay still hides as much of a standstill.
 The test is `TestAnAnswerThatIsSlightlyLateDoesNotPassAfterAShortStandstill`.
+
+## A standstill behind a slow link (J10)
+
+**Two attempts failed.** The host holds the home's time against its own at the grant's arrival, which gives the least that it can be behind. Both attempts took more, and both made `TestALateAnswerDoesNotPassAfterAStandstillBehindASlowLink` hold.
+
+| The home's time is held against | What broke, of 24 tests of deadlines and standstills |
+|---|---|
+| the event's arrival, which is the most that the host can be behind | 8 tests of timely answers on slow or cut links, in 28 cases |
+| the middle of the round trip, as NTP does | 4 of them, in 16 cases |
+
+Each trades a late answer that passes for timely ones that are `overdue`, so both were undone.
+
+**Why no estimate can do it.** In one run the host stands still for 0.5 s, and the link to it gets 0.5 s slower. In another it keeps running, and the link from it gets 0.5 s slower.
+Every node sees the same messages at the same times of its own clock. An answer with one stamp is 0.4 s late in the first run, and 0.1 s early in the second. This holds while the link stays slow, and leaves only an `inconclusive` for both, which was not built.

@@ -11,3 +11,6 @@
 **Left.** While the control group has a leader, a shard that was rightly called lost stays so until its election ends, up to a second after its machines are back.
 
 **Test.** `TestAnOutageThatIsOverIsNotALostShard` failed without the fix. On real processes, three of six such outages showed it before the fix, and none of six after. Kills and restarts of three to five nodes did not show it before the fix either.
+
+**An attempt at what is left (J23).** A candidate whose shard was called lost asked the silent every 100 ms, and not every second. In eight simulated outages the shard was found after 60 to 240 ms, where it had taken 60 to 300 ms.
+`TestAShardIsNotCalledLostOnceItsMachinesAreBack` allows 200 ms, and still failed. The election, its first commit and a change of the view all come after the machines are back, and each lost shard would ask ten times as often for the whole outage. It was undone.

@@ -14,3 +14,8 @@ A first script had three nodes and left the home alive, and showed nothing.
 **What is left.** `4e200e32` knows only the plain id, so nothing changes until the upgrade is finalized. `TestShardsTakeNoFramesOfAnotherHistoryBeforeFinalizing` is expected to fail.
 
 **Test.** `TestShardsTakeNoFramesOfAnotherHistory`.
+
+**A prototype for format 4 (J2) worked, and was held back.** Frames named the branch as soon as every working or awaited node supported format 5. That is one condition in `FrameID`, and none of the 8 seeds then had a verdict of the other history.
+Five real nodes with branched frames then went back to `4e200e32` one by one under load. All 1,413 verdicts were right, and the slowest took 243 and 294 ms in two runs, against 255 ms without the change.
+It covers only the time between the last node's upgrade and the finalizing. A node that goes back can exchange no shard's frames with one whose view does not show that yet, and going back was not tried under faults.
+The condition also walks the view for each frame, so it would have to be kept with the view.
