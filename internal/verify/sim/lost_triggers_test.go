@@ -17,16 +17,23 @@ func (s *stage) askAndAnswerAtOnce(key, source string) {
 	s.ack(s.homeNow(), ev(key, "ask", source, 1), ev(key, "answer", source, 2))
 }
 
+// loseAnOpenTrigger has a key lose both of its holders a minute after a trigger.
+func loseAnOpenTrigger(t *testing.T, rules string) *stage {
+	t.Helper()
+	s := raceStage(t)
+	s.putRules("entity: " + Entity + "\nrules: [" + rules + "]\n")
+	s.ack(s.home, askEvent)
+	s.Run(time.Minute)
+	destroy(s.home, s.backup)
+	s.home.Start()
+	s.backup.Start()
+	return s
+}
+
 func TestATriggerThatIsRepeatedAfterItsStateWasLostGetsNoNewDeadline(t *testing.T) {
 	for within, want := range map[string]string{"70s": "inconclusive overdue", "5m": "satisfied"} {
 		t.Run(within, func(t *testing.T) {
-			s := raceStage(t)
-			s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: " + within + "}]\n")
-			s.ack(s.home, askEvent)
-			s.Run(time.Minute)
-			destroy(s.home, s.backup)
-			s.home.Start()
-			s.backup.Start()
+			s := loseAnOpenTrigger(t, "{name: answered, when: ask, expect: answer, within: "+within+"}")
 			s.Run(s.Pending + markWithin)
 			s.askAndAnswerAtOnce("k", "asker")
 			s.wantVerdicts("k * inconclusive state_lost", "k answered "+want)
@@ -44,13 +51,7 @@ func TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger(t *testing.T) {
 	} {
 		for _, putAfter := range []time.Duration{0, 40 * time.Second} {
 			t.Run(fmt.Sprint(rule, " ", putAfter), func(t *testing.T) {
-				s := raceStage(t)
-				s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: 1h}]\n")
-				s.ack(s.home, askEvent)
-				s.Run(time.Minute)
-				destroy(s.home, s.backup)
-				s.home.Start()
-				s.backup.Start()
+				s := loseAnOpenTrigger(t, "{name: answered, when: ask, expect: answer, within: 1h}")
 				s.Run(putAfter)
 				s.witness.Do(func(c *core.Core) {
 					s.startPut(c, "{when: ask, expect: answer, name: "+rule+"}", func(uint64, error) {})
@@ -163,13 +164,7 @@ func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
 		"shadowed a bit": {[]string{"1h, mode: shadow", "1h"}, "satisfied"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := raceStage(t)
-			s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: 1h}]\n")
-			s.ack(s.home, askEvent)
-			s.Run(time.Minute)
-			destroy(s.home, s.backup)
-			s.home.Start()
-			s.backup.Start()
+			s := loseAnOpenTrigger(t, "{name: answered, when: ask, expect: answer, within: 1h}")
 			s.Run(s.Pending + markWithin)
 			for i, within := range c.withins {
 				s.putForExistingKeys("{name: answered, when: ask, expect: answer, within: " + within + "}")
@@ -184,13 +179,7 @@ func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
 // All rules share one bound, which can't tell whose deadline it was.
 func TestALostTriggerKeepsItsTimeIfALongerRuleIsRemoved(t *testing.T) {
 	const answered = "{name: answered, when: ask, expect: answer, within: 5m}"
-	s := raceStage(t)
-	s.putRules("entity: " + Entity + "\nrules: [" + answered + ", {name: slow, when: open, expect: close, within: 1h}]\n")
-	s.ack(s.home, askEvent)
-	s.Run(time.Minute)
-	destroy(s.home, s.backup)
-	s.home.Start()
-	s.backup.Start()
+	s := loseAnOpenTrigger(t, answered+", {name: slow, when: open, expect: close, within: 1h}")
 	s.Run(s.Pending + markWithin)
 	s.putForExistingKeys(answered)
 	s.askAndAnswerAtOnce("k", "asker")
