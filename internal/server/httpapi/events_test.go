@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/verify/known"
 )
 
 func TestPostAcknowledgesLines(t *testing.T) {
@@ -188,6 +190,23 @@ func TestNodeInTroubleIsNotReadyAndStillTries(t *testing.T) {
 
 // A deadline waits only for events that the core knows of, and a retry keeps its first arrival only then.
 func TestABodyThatGets429KeepsItsFirstArrival(t *testing.T) {
+	escaped := strings.Replace(line("last", "paid"), "paid", `p\u0061id`, 1)
+	if noted := notedOf429(t, line("first", "paid"), escaped); !slices.Equal(noted, []string{"first", "last"}) {
+		t.Errorf("the core has heard of the answers %q", noted)
+	}
+}
+
+// Another event may wait for it, and get missing_event before it is sent again.
+func TestACauseInABodyThatGets429HoldsItsKey(t *testing.T) {
+	var broken error
+	if !slices.Contains(notedOf429(t, line("cause", "scanned"), ""), "cause") {
+		broken = errors.New("the core has not heard of the cause")
+	}
+	known.Bug(t, broken, "has not heard")
+}
+
+// notedOf429 has a large body with a first and a last line refused for want of room, and returns the keys that the core has heard of.
+func notedOf429(t *testing.T, first, last string) (noted []string) {
 	h := start(t)
 	_, err := h.PutRules(t.Context(), 0, testRules+"  - {name: soon, when: cleared, expect: paid, within: 1s}\n")
 	h.must(err)
@@ -197,13 +216,9 @@ func TestABodyThatGets429KeepsItsFirstArrival(t *testing.T) {
 		wg.Go(func() { _, _ = h.client.Post(t.Context(), []byte(stalling)) })
 	}
 	h.eventually("four bodies are waiting", func() bool { return h.waiting() == 4*64 })
-	escaped := strings.Replace(line("last", "paid"), "paid", `p\u0061id`, 1)
-	h.refused(h.post(line("first", "paid")+strings.Repeat(paddedLine("cleared", 64<<10), 63)+escaped, 429), schema.Busy, 0)
-	h.locked(func() {
-		if !slices.Equal(h.noted, []string{"first", "last"}) {
-			t.Errorf("the core has heard of the answers %q", h.noted)
-		}
-	})
+	h.refused(h.post(first+strings.Repeat(paddedLine("cleared", 64<<10), 63)+last, 429), schema.Busy, 0)
+	h.locked(func() { noted = slices.Clone(h.noted) })
 	h.release()
 	wg.Wait()
+	return noted
 }
