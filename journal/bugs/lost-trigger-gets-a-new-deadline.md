@@ -20,6 +20,7 @@ But all 50 passed again when the answers were repeated half a second after their
 **After a put for existing keys.** A tester of the core lost both holders of 50 keys, and then shortened `within` from an hour to 6 s. Answers that came 15 s after the triggers passed on all 50, as at `4e200e32`.
 The bound was the old deadline, which an adoption did not move. A first fix ended the bound at any new timed rule, and the next tester showed that a shadow rule then made a live one `overdue`.
 A second took off each shortening of a live rule. A third tester undid a lengthening, which made timely answers `overdue`, and shortened a rule while it was a shadow, which passed late ones.
-Now each adoption keeps two things true: no live rule's lost deadline is before the bound, and no lost trigger came before the bound less the longest live `within`. `TestALostTriggersDeadlineFollowsSeveralPuts` has those cases.
-All rules still share one bound. So shortening or removing one can make a repeat `overdue` under another (`TestALostTriggerKeepsItsTimeIfALongerRuleIsRemoved` is expected to fail), which is new. A shadow rule's own verdict can still pass late on such a marked key.
+Now each adoption keeps two things true: no live rule's lost deadline is before the bound, and no lost trigger came before the bound less the longest `within`. `TestALostTriggersDeadlineFollowsSeveralPuts` has those cases.
+At first only live rules counted as the longest. But the bound begins as the earliest deadline of any rule, so a fourth tester ended a trial and got twice the time (`TestALostTriggerGetsNoMoreTimeWhenItsRulesTrialEnds`). Counting all rules costs one case that had passed, the end of a long trial, which is now among the expected failures.
+All rules still share one bound. So adding, changing or removing one can make a repeat `overdue` under another, or a new trigger if over 64 instances were lost (`TestALostTriggerKeepsItsTimeAsOtherRulesChange` is expected to fail). That is new, and we keep it because a late pass is worse. A bound for each rule would need room in the header. A shadow rule's own verdict can still pass late on such a marked key.
 `TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger` failed without it, and the tester's script holds.

@@ -73,19 +73,19 @@ func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
 }
 
 // moveLostDeadlines keeps two things true: no live rule's deadline for a lost trigger is before the bound, and no such trigger
-// came before the bound less the longest live "within". The second gives a deadline to a rule that is new, or was on trial.
+// came before the bound less the longest "within" of any rule. The second gives a deadline to a rule that is new, or was on trial.
 func (a *adoption) moveLostDeadlines() {
 	if a.lost.due == 0 || a.lost.due == Forever {
 		return
 	}
-	longest := longestLiveWithin(a.Old)
+	longest := a.Old.LongestWithin()
 	before := slices.Repeat([]time.Duration{longest}, len(a.New.Rules))
 	for _, rule := range a.Old.Rules {
 		if heir := a.Heirs[rule.Index]; heir != nil && isLiveAndTimed(rule) {
 			before[heir.Index] = rule.Within
 		}
 	}
-	move := longestLiveWithin(a.New) - longest
+	move := a.New.LongestWithin() - longest
 	for _, rule := range a.New.Rules {
 		switch {
 		case !isLiveAndTimed(rule):
@@ -99,15 +99,6 @@ func (a *adoption) moveLostDeadlines() {
 }
 
 func isLiveAndTimed(rule *rules.Rule) bool { return rule.Within != 0 && !rule.Unlinked && !rule.Shadow }
-
-func longestLiveWithin(e *rules.Entity) (longest time.Duration) {
-	for _, rule := range e.Rules {
-		if isLiveAndTimed(rule) {
-			longest = max(longest, rule.Within)
-		}
-	}
-	return longest
-}
 
 // latestDeadline bounds those of the current event.
 func (m *Monitor) latestDeadline() time.Duration {

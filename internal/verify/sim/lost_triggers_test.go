@@ -153,13 +153,11 @@ func TestALostTriggerGetsNoNewDeadlineWhateverItsSourceAndHoweverOftenItIsLost(t
 }
 
 func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
-	const trial = "1h}, {name: trial, mode: shadow, when: other, expect: answer, within: "
 	for name, c := range map[string]struct {
 		withins []string
 		want    string
 	}{
 		"undone":         {[]string{"2h", "1h"}, "satisfied"},
-		"a long trial":   {[]string{trial + "24h", "1h"}, "satisfied"},
 		"as a shadow":    {[]string{"70s, mode: shadow", "70s"}, "inconclusive overdue"},
 		"shadowed a bit": {[]string{"1h, mode: shadow", "1h"}, "satisfied"},
 	} {
@@ -176,12 +174,33 @@ func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
 	}
 }
 
+func TestALostTriggerGetsNoMoreTimeWhenItsRulesTrialEnds(t *testing.T) {
+	for _, within := range []string{"70s", "1h"} {
+		s := loseAnOpenTrigger(t, "{name: answered, mode: shadow, when: ask, expect: answer, within: "+within+"}")
+		s.Run(s.Pending + markWithin)
+		s.putForExistingKeys("{name: answered, when: ask, expect: answer, within: 70s}")
+		s.askAndAnswerAtOnce("k", "asker")
+		s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive overdue")
+	}
+}
+
 // All rules share one bound, which can't tell whose deadline it was.
-func TestALostTriggerKeepsItsTimeIfALongerRuleIsRemoved(t *testing.T) {
-	const answered = "{name: answered, when: ask, expect: answer, within: 5m}"
-	s := loseAnOpenTrigger(t, answered+", {name: slow, when: open, expect: close, within: 1h}")
-	s.Run(s.Pending + markWithin)
-	s.putForExistingKeys(answered)
-	s.askAndAnswerAtOnce("k", "asker")
-	known.Bug(t, s.noneOverdue(t), "overdue")
+func TestALostTriggerKeepsItsTimeAsOtherRulesChange(t *testing.T) {
+	const answered, other = "{name: answered, when: ask, expect: answer, within: 5m}", ", {name: other, when: open, expect: close, within: "
+	for name, versions := range map[string][]string{
+		"a longer one goes":   {other + "1h}", ""},
+		"a shorter one comes": {"", other + "5s}"},
+		"a long trial":        {"", other + "24h, mode: shadow}", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := loseAnOpenTrigger(t, answered+versions[0])
+			s.Run(s.Pending + markWithin)
+			for i, others := range versions[1:] {
+				s.putForExistingKeys(answered + others)
+				s.ack(s.homeNow(), ev("k", "noise", "noisy", uint64(i+1)))
+			}
+			s.askAndAnswerAtOnce("k", "asker")
+			known.Bug(t, s.noneOverdue(t), "overdue")
+		})
+	}
 }
