@@ -176,11 +176,13 @@ func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
 
 func TestALostTriggerGetsNoMoreTimeWhenItsRulesTrialEnds(t *testing.T) {
 	for _, within := range []string{"70s", "1h"} {
-		s := loseAnOpenTrigger(t, "{name: answered, mode: shadow, when: ask, expect: answer, within: "+within+"}")
-		s.Run(s.Pending + markWithin)
-		s.putForExistingKeys("{name: answered, when: ask, expect: answer, within: 70s}")
-		s.askAndAnswerAtOnce("k", "asker")
-		s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive overdue")
+		t.Run(within, func(t *testing.T) {
+			s := loseAnOpenTrigger(t, "{name: answered, mode: shadow, when: ask, expect: answer, within: "+within+"}")
+			s.Run(s.Pending + markWithin)
+			s.putForExistingKeys("{name: answered, when: ask, expect: answer, within: 70s}")
+			s.askAndAnswerAtOnce("k", "asker")
+			s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive overdue")
+		})
 	}
 }
 
