@@ -62,12 +62,13 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	db.RelayEnv = access
 	db.Relay(node.URL)
 
-	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only", "copy-in-a-transaction"}
-	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed"}
+	paid := []string{"auto-commit", "prepared-batch", "sql", "savepoint", "followed", "exported", "after-read-only", "copy-in-a-transaction",
+		"started-and-committed", "started-and-rolled-back", "started-and-switched", "after-a-refused-rollback"}
+	unpaid := []string{"rolled-back", "closed", "no-transaction", "not-followed", "released-after-a-switch", "released-after-a-refused-commit"}
 	ticketless := []string{"lone-statement", "lone-prepared", "lone-batch", "lone-call", "one-text", "prepared-early", "prepared-early-and-unwrapped",
 		"lone-by-a-pooler", "lone-after-a-reset"}
 	unmarked := []string{"result-set", "backslash", "copy", "deferred", "copy-by-a-pooler", "copy-after-a-reset"}
-	astray := []string{"pooled", "unwrapped", "paid-in-a-pool", "lone-in-a-pool"}
+	astray := []string{"pooled", "unwrapped", "paid-in-a-pool", "lone-in-a-pool", "stranger", "stranger-after-unwrap"}
 	till := exec.CommandContext(t.Context(), command[0], slices.Concat(command[1:], paid, unpaid, ticketless, unmarked, astray)...)
 	pooler := db.Pooler("default_pool_size = 1\nignore_startup_parameters = extra_float_digits")
 	till.Env = append([]string{"ROVE_URL=" + node.URL, "DATABASE=" + db.URL, "POOLER=" + pooler.URL}, access...)
@@ -89,6 +90,7 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 		localtest.Want(t, node, parcel, "ordered-first", verdict.Inconclusive)
 	}
 	localtest.Want(t, node, "lone-in-a-pool", "ordered-first", verdict.Inconclusive)
+	localtest.Want(t, node, "stranger", "ordered-first", verdict.Violated)
 	localtest.Want(t, node, "migrated", "ordered-first", verdict.Violated)
 	localtest.Want(t, node, "plain-after-a-flow", "ordered-first", verdict.Violated)
 	if _, err := pooler.DB.Exec("INSERT INTO payments VALUES ('of-another-program')"); err != nil {
@@ -107,6 +109,13 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 			known.Bug(t, broken, "the mark does not show")
 		})
 	}
+	t.Run("BEGIN under auto-commit and COMMIT on the driver's own connection", func(t *testing.T) {
+		var broken error
+		if localtest.Verdict(t, node, "stranger-after-unwrap", "ordered-first").Outcome == verdict.Satisfied {
+			broken = errors.New("a trigger's event follows an unrelated flow")
+		}
+		known.Bug(t, broken, "follows an unrelated flow")
+	})
 	t.Run("a trigger under auto-commit", func(t *testing.T) {
 		var broken error
 		if localtest.Verdict(t, node, "lone-statement", "ordered-first").Outcome != verdict.Satisfied {

@@ -96,7 +96,16 @@ final class Session {
   }
 
   Object commit(Flow.Work<Object, Exception> commit) throws Exception {
-    return commit(commit, false);
+    return outlastsTheCall() ? commit.call() : commit(commit, false);
+  }
+
+  /**
+   * Precedes a call of JDBC that ends a transaction, whatever began it. Under auto-commit the driver ignores or refuses
+   * such a call, so one that SQL has begun stays open.
+   */
+  private boolean outlastsTheCall() throws SQLException {
+    begun = begun && !db.isClosed() && db.getAutoCommit();
+    return begun;
   }
 
   private Object commit(Flow.Work<Object, Exception> commit, boolean prepares) throws Exception {
@@ -154,6 +163,7 @@ final class Session {
   }
 
   Object rollBack(Flow.Work<Object, Exception> rollback) throws Exception {
+    if (outlastsTheCall()) return rollback.call();
     if (hasEscaped()) return commit(rollback);
     Ticket ending = takeTicket();
     gap = false;

@@ -46,7 +46,7 @@ final class Till {
         }
         Runnable release = () -> till.rove.emit("parcel", parcel, "released");
         if (parcel.equals("pooled")) CompletableFuture.runAsync(release, task -> new Thread(task).start()).join();
-        if (!parcel.equals("pooled") && !parcel.equals("unwrapped")) release.run();
+        if (!parcel.matches("pooled|unwrapped|released-after-.*")) release.run();
       });
     }
   }
@@ -84,14 +84,7 @@ final class Till {
 
   private void pay(Connection db, String parcel) throws SQLException {
     switch (parcel) {
-      case "prepared-batch" -> {
-        try (PreparedStatement insert = db.prepareStatement("INSERT INTO payments VALUES (?)")) {
-          insert.setString(1, parcel);
-          insert.addBatch();
-          insert.executeBatch();
-          insert.getConnection().commit();
-        }
-      }
+      case "prepared-batch" -> payInABatch(db, parcel);
       case "copy-in-a-transaction" -> copy(db, parcel);
       case "prepared-early", "prepared-early-and-unwrapped" -> payEarly(parcel);
       case "copy-by-a-pooler", "lone-by-a-pooler" -> payByAPooler(parcel);
@@ -100,6 +93,9 @@ final class Till {
         db.setAutoCommit(true);
         for (String sql : List.of("BEGIN", "INSERT INTO payments VALUES ('sql')", "COMMIT")) Database.execute(db, sql);
       }
+      case "started-and-committed", "started-and-rolled-back", "started-and-switched", "stranger", "stranger-after-unwrap" ->
+          payAfterAMixedTransaction(db, parcel);
+      case "released-after-a-switch", "released-after-a-refused-commit", "after-a-refused-rollback" -> payInSql(db, parcel);
       case "lone-statement", "after-read-only" -> payByTrigger(db, parcel);
       case "lone-prepared", "lone-batch", "lone-call", "one-text", "result-set", "backslash", "copy", "deferred" ->
           payWithNoTicket(db, parcel);
@@ -131,6 +127,53 @@ final class Till {
         if (!parcel.equals("closed")) db.setAutoCommit(true);
       }
     }
+  }
+
+  private static void payInABatch(Connection db, String parcel) throws SQLException {
+    try (PreparedStatement insert = db.prepareStatement("INSERT INTO payments VALUES (?)")) {
+      insert.setString(1, parcel);
+      insert.addBatch();
+      insert.executeBatch();
+      insert.getConnection().commit();
+    }
+  }
+
+  /** SQL begins the first transaction, and something other than SQL through the wrapper ends it. */
+  private void payAfterAMixedTransaction(Connection db, String parcel) throws SQLException {
+    Flow.callIn(null, () -> {
+      db.setAutoCommit(parcel.equals("stranger-after-unwrap"));
+      Database.execute(db, "START TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      switch (parcel) {
+        case "started-and-rolled-back" -> db.rollback();
+        case "started-and-switched" -> db.setAutoCommit(true);
+        case "stranger-after-unwrap" -> Database.execute(db.getMetaData().getConnection(), "COMMIT");
+        default -> db.commit();
+      }
+      db.setAutoCommit(true);
+      return null;
+    });
+    Database.execute(db, "SELECT 1");
+    db.setAutoCommit(false);
+    if (parcel.startsWith("stranger")) {
+      Flow.callIn(null, () -> rove.importFlow("")).run(() -> payByTrigger(db, parcel));
+    } else {
+      Outbox.emit(db, "parcel", parcel, "paid");
+      db.commit();
+    }
+  }
+
+  /** Under auto-commit, no call of JDBC ends the transaction that SQL has begun. */
+  private void payInSql(Connection db, String parcel) throws SQLException {
+    db.setAutoCommit(true);
+    Database.execute(db, "BEGIN");
+    Outbox.emit(db, "parcel", parcel, "paid");
+    switch (parcel) {
+      case "released-after-a-switch" -> db.setAutoCommit(true);
+      case "released-after-a-refused-commit" -> assertThrows(SQLException.class, db::commit);
+      default -> assertThrows(SQLException.class, db::rollback);
+    }
+    if (parcel.startsWith("released")) rove.emit("parcel", parcel, "released");
+    Database.execute(db, "COMMIT");
   }
 
   private void payEarly(String parcel) throws SQLException {
