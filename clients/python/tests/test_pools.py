@@ -24,6 +24,15 @@ def in_flow(work, key, *tokens):
     with client.flow(*tokens): work(key); return client.export()
 def delegate(key): child = context.Process(target=pay, args=[key]); child.start(), child.join()
 def delegate_by_fork(key): child = multiprocessing.get_context("fork").Process(target=pay, args=[key]); child.start()
+def fork_unnoticed():
+    rove._process.PROCESS.notice_fork = lambda **_: None
+    if os.fork(): os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    del rove._process.PROCESS.notice_fork
+def own_pool():
+    with multiprocessing.get_context("fork").Pool(1): in_flow(release, "unpaid")
+def own_executor():
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        pool.submit(int).result(), in_flow(release, "unpaid")
 def linger(pipe, *keys): list(map(pay, keys)); pipe.send(0); time.sleep(99)
 def stick(pipe): pay("stuck"); client.flush(); pipe.send(0); re.match("(a+)+b", "a" * 99)
 def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
@@ -236,6 +245,34 @@ def test_a_grandchild_marks_its_grandparent_through_a_child_that_emits_nothing(r
     with client.flow(""):
         child = context.Process(target={middle}, args=["back"])
         child.start(), child.join(), release("back"), release("unpaid")
+    """
+    run(program, back="inconclusive", unpaid="violated")
+
+
+@pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
+@pytest.mark.parametrize("owner", ["own_pool", "own_executor"])
+def test_a_spawned_child_that_makes_a_pool_is_not_its_worker(run, owner):
+    run(f"child = context.Process(target={owner}); child.start(), child.join()", unpaid="violated")
+
+
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+@pytest.mark.parametrize("owner", ["own_pool", "own_executor"])
+def test_a_child_of_an_unnoticed_fork_that_makes_a_pool_is_not_its_worker(run, owner):
+    program = f"""
+    fork_unnoticed()
+    {owner}()
+    """
+    run(program, unpaid="violated")
+
+
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_a_child_of_an_unnoticed_fork_sees_the_marks_of_its_own_child(run):
+    program = """
+    fork_unnoticed()
+    near, far = context.Pipe()
+    with client.flow(""):
+        child = context.Process(target=lambda: pay(far.recv()))
+        child.start(), near.send("back"), child.join(), release("back"), release("unpaid")
     """
     run(program, back="inconclusive", unpaid="violated")
 

@@ -30,7 +30,8 @@ _ANY_KEY = 0
 _STAMP = struct.Struct("QQ")
 """Follows a table's slots, and differs after each mark."""
 _MAX_FORKS = 8
-_POOLS = {"multiprocessing.pool", "concurrent.futures.process"}
+_POOLS = {"multiprocessing.pool": "worker", "concurrent.futures.process": "_process_worker"}
+"""Each kind of pool's module, and the function in it that a worker runs."""
 _LIBRARIES = f"{__package__}.", "multiprocessing.", "concurrent."
 
 
@@ -100,10 +101,10 @@ def _slot(name: Name) -> int:
     return 1 + zlib.crc32("\0".join(name).encode(errors="replace")) % (_SLOTS - 1)
 
 
-def _modules_running(thread: int | None) -> list[str]:
-    """Those of a thread's frames, from the innermost on."""
+def _calls_of(thread: int | None) -> list[tuple[str, str]]:
+    """The module and function of each of a thread's frames, from the innermost on."""
     frames = traceback.walk_stack(sys._current_frames().get(thread or 0))
-    return [frame.f_globals.get("__name__", "") for frame, _ in frames]
+    return [(frame.f_globals.get("__name__", ""), frame.f_code.co_name) for frame, _ in frames]
 
 
 class Family:
@@ -121,12 +122,14 @@ class Family:
         self._changed_at = self._forks = 0
         self._knows_parent = False
 
-    def forked(self) -> None:
-        inherited, callers = self._table, _modules_running(threading.get_ident())
+    def forked(self, forks_again: bool) -> None:
+        """The callers tell what has made this process, unless they are about to make another."""
+        inherited = self._table
+        callers = [] if forks_again else [module for module, _ in _calls_of(threading.get_ident())]
         modules = set(itertools.takewhile(lambda name: name.startswith(_LIBRARIES), callers))
         is_process = "multiprocessing.popen_fork" in modules
         self._knows_parent |= is_process
-        if modules & _POOLS:
+        if modules & _POOLS.keys():
             self.in_pool = True
             CURRENT.set(None)  # whichever flow made the pool grow is not that of its tasks
         if self._forks < _MAX_FORKS:
@@ -145,7 +148,7 @@ class Family:
         if not self._knows_parent and (parent := _parent()):
             self._knows_parent = self.spawned = True
             self._ancestors += _tables_of(_line_of(parent))
-            self.in_pool = not _POOLS.isdisjoint(_modules_running(threading.main_thread().ident))
+            self.in_pool = not _POOLS.items().isdisjoint(_calls_of(threading.main_thread().ident))
 
     def mark(self, name: Name, origin: Origin) -> None:
         """Tells of an event, unless its work began with a message to this process, whose answer can have a token."""

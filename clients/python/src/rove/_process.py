@@ -60,10 +60,10 @@ class Process:
         self._sees_tasks = self._in_task = False
         self._was_threadless = uwsgi_forbids_threads()
 
-    def notice_fork(self) -> None:
+    def notice_fork(self, forks_again: bool = False) -> None:
         """A server may fork in C, and run none of Python's hooks."""
         if self._pid != os.getpid():
-            self._forked()
+            self._forked(forks_again)
 
     def after_emit(self) -> None:
         """The caller does not hold the lock."""
@@ -188,6 +188,7 @@ class Process:
             self._impatient_until = time.monotonic() + 10 * EXIT_SECONDS
 
     def before_fork(self) -> None:
+        self.notice_fork(forks_again=True)
         NATIVE.pause()
         LOCK.acquire()
         FAMILY.look_around()  # the child inherits the ancestors that this process knows
@@ -205,7 +206,7 @@ class Process:
             with contextlib.suppress(RuntimeError):  # uWSGI can run this hook alone
                 LOCK.release()
 
-    def _forked(self) -> None:
+    def _forked(self, forks_again: bool) -> None:
         with LOCK:
             if self._renewed_in == os.getpid():  # by another thread, or further up in this one
                 return
@@ -215,7 +216,7 @@ class Process:
             NATIVE.renew()
             for resident in self.residents:
                 resident.renew()
-            FAMILY.forked()
+            FAMILY.forked(forks_again)
             self._begin()
 
 
