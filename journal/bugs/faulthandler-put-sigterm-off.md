@@ -19,3 +19,4 @@
 **Why that test once passed.** It took any status but 0 for the signal's. `signal.raise_signal` releases the interpreter's lock, so the dump of all threads reads frames that are changing, and CPython can crash.
 Of 3,000 runs, one ended by `SIGSEGV`, and none did with `all_threads=False`. With no rove and three busy threads, 72 of 3,000 did, and none when the signal was raised under the lock.
 The test now raises it in that way, with and without `all_threads` and a sleep. Only status 0 counts as the known bug.
+One of those cases crashed once on Python 3.14, as its own `faulthandler` dumped a thread that was running. A program without rove crashed too, in 2 of 300 runs with many dumps. So that case now dumps only its own thread.

@@ -158,7 +158,7 @@ def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(cluster, tmp_
     "steps",
     [
         "register(15, 1, chain=True); signal.alarm(15)",
-        "register(15, 1); signal.alarm(15); signal.raise_signal(15)",
+        "register(15, 1, all_threads=False); signal.alarm(15); signal.raise_signal(15)",
         "unregister(15); register(15, 1, chain=True)",
         "unregister(15); register(15, 1, chain=True); signal.alarm(10)",
         "signal.siginterrupt(15, True); signal.alarm(10)",
