@@ -22,5 +22,6 @@ The bound was the old deadline, which an adoption did not move. A first fix ende
 A second took off each shortening of a live rule. A third tester undid a lengthening, which made timely answers `overdue`, and shortened a rule while it was a shadow, which passed late ones.
 Now each adoption keeps two things true: no live rule's lost deadline is before the bound, and no lost trigger came before the bound less the longest `within`. `TestALostTriggersDeadlineFollowsSeveralPuts` has those cases.
 At first only live rules counted as the longest. But the bound begins as the earliest deadline of any rule, so a fourth tester ended a trial and got twice the time (`TestALostTriggerGetsNoMoreTimeWhenItsRulesTrialEnds`). Counting all rules costs one case that had passed, the end of a long trial, which is now among the expected failures.
-All rules still share one bound. So adding, changing or removing one can make a repeat `overdue` under another, or a new trigger if over 64 instances were lost (`TestALostTriggerKeepsItsTimeAsOtherRulesChange` is expected to fail). That is new, and we keep it because a late pass is worse. A bound for each rule would need room in the header. A shadow rule's own verdict can still pass late on such a marked key.
+That tester also revived a deadline that had run out, by lengthening `within`. So the bound never moves later, and a lengthening that is undone went back among the expected failures too.
+All rules still share one bound. So adding, changing or removing one can make a repeat `overdue`, or a new trigger if over 64 instances were lost (`TestALostTriggerKeepsItsTimeAsOtherRulesChange` is expected to fail). That is new, and we keep it because a late pass is worse. A bound for each rule would need room in the header. A shadow rule's own verdict can still pass late on such a marked key.
 `TestAPutForExistingKeysMovesTheDeadlineOfALostTrigger` failed without it, and the tester's script holds.

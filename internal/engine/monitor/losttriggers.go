@@ -75,7 +75,7 @@ func (m *Monitor) appendLostTriggers(l lostDeadlines) []byte {
 // moveLostDeadlines keeps two things true: no live rule's deadline for a lost trigger is before the bound, and no such trigger
 // came before the bound less the longest "within" of any rule. The second gives a deadline to a rule that is new, or was on trial.
 func (a *adoption) moveLostDeadlines() {
-	if a.lost.due == 0 || a.lost.due == Forever {
+	if a.lost.due == Forever {
 		return
 	}
 	longest := a.Old.LongestWithin()
@@ -85,17 +85,13 @@ func (a *adoption) moveLostDeadlines() {
 			before[heir.Index] = rule.Within
 		}
 	}
-	move := a.New.LongestWithin() - longest
+	cut := max(longest-a.New.LongestWithin(), 0) // the bound never moves later, since its time may have run out before the put
 	for _, rule := range a.New.Rules {
-		switch {
-		case !isLiveAndTimed(rule):
-		case rule.Stated != nil: // a trigger may have stated any time
-			move = min(move, 0, rule.Within-before[rule.Index])
-		default:
-			move = min(move, rule.Within-before[rule.Index])
+		if isLiveAndTimed(rule) {
+			cut = max(cut, before[rule.Index]-rule.Within)
 		}
 	}
-	a.lost.due = later(a.lost.due, move)
+	a.lost.due = max(a.lost.due-cut, 0)
 }
 
 func isLiveAndTimed(rule *rules.Rule) bool { return rule.Within != 0 && !rule.Unlinked && !rule.Shadow }

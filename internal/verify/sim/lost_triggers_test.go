@@ -157,7 +157,7 @@ func TestALostTriggersDeadlineFollowsSeveralPuts(t *testing.T) {
 		withins []string
 		want    string
 	}{
-		"undone":         {[]string{"2h", "1h"}, "satisfied"},
+		"revived":        {[]string{"70s", "1h"}, "inconclusive overdue"},
 		"as a shadow":    {[]string{"70s, mode: shadow", "70s"}, "inconclusive overdue"},
 		"shadowed a bit": {[]string{"1h, mode: shadow", "1h"}, "satisfied"},
 	} {
@@ -190,9 +190,10 @@ func TestALostTriggerGetsNoMoreTimeWhenItsRulesTrialEnds(t *testing.T) {
 func TestALostTriggerKeepsItsTimeAsOtherRulesChange(t *testing.T) {
 	const answered, other = "{name: answered, when: ask, expect: answer, within: 5m}", ", {name: other, when: open, expect: close, within: "
 	for name, versions := range map[string][]string{
-		"a longer one goes":   {other + "1h}", ""},
-		"a shorter one comes": {"", other + "5s}"},
-		"a long trial":        {"", other + "24h, mode: shadow}", ""},
+		"a longer one goes":       {other + "1h}", ""},
+		"a shorter one comes":     {"", other + "5s}"},
+		"a lengthening is undone": {other + "5m}", other + "2h}", other + "5m}"},
+		"a long trial":            {"", other + "24h, mode: shadow}", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := loseAnOpenTrigger(t, answered+versions[0])
