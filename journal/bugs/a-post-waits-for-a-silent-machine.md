@@ -25,3 +25,5 @@ A read that no node answers can now take a few seconds longer to fail.
 
 **Still open.** Calls other than GETs and the posts of `Send` wait 7 s (`TestACommandsChangeSoonLeavesASilentMachine`, expected to fail). The same watch would serve them, but a node that wakes might make an abandoned change after a later one, and giving up early opens that to shorter pauses.
 We tried to show that with a put of rules that was abandoned at a frozen node after 1.5 s. The later put stood in 5 of 5 runs, so the risk is neither shown nor ruled out.
+
+That first call could give up on every node in turn, so on a link that stalls, 10 of 200 commands ended with "it has fallen silent". A tester of the fix found it. The call is now an ordinary read, which gives those nodes their full time in a second round (`TestACommandStartsOnALinkThatStalls`).

@@ -207,11 +207,7 @@ func (c *Client) EndDropFilter(ctx context.Context, id string) error {
 
 // Ready returns nil if a node takes events.
 func (c *Client) Ready(ctx context.Context) error {
-	_, err := c.tryEach(ctx, "/readyz", func(node int) ([]byte, error) {
-		watched, stop := c.untilSilent(ctx, node)
-		defer stop()
-		return nil, c.ReadyAt(watched, node)
-	})
+	_, err := c.Do(ctx, http.MethodGet, "/readyz", nil)
 	return err
 }
 

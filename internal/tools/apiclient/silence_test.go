@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -110,4 +111,22 @@ func TestACommandsChangeSoonLeavesASilentMachine(t *testing.T) {
 		broken = fmt.Errorf("the call waited %v", took)
 	}
 	known.Bug(t, broken, "waited 7s")
+}
+
+// stalls delays two requests in three, so that each node seems silent in its turn while the other is ready.
+type stalls struct{ requests atomic.Int32 }
+
+func (s *stalls) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	if r.URL.Host = "distant"; s.requests.Add(1)%3 == 0 {
+		r.URL.Host = "working"
+	}
+	return machines{}.RoundTrip(r)
+}
+
+func TestACommandStartsOnALinkThatStalls(t *testing.T) {
+	timeCall(t, []string{"one", "other"}, func(c *Client, ctx context.Context) error {
+		c.http.Transport = &stalls{}
+		return c.Ready(ctx)
+	})
 }
