@@ -18,15 +18,20 @@ func (s *stage) everyShardIsReset() error {
 	return nil
 }
 
-// restoreFromManyRestartsAgo ends with a cursor that names none of the backup's histories.
-func (s *stage) restoreFromManyRestartsAgo(declared bool) {
+// loseManyRestarts restores a backup, and returns a cursor that names none of its histories.
+func (s *stage) loseManyRestarts(declared bool) (cursor string) {
 	backup := s.snapshots()
 	for range 10 {
 		s.restartAll(nil, false)
 	}
 	s.violate("lost", 10)
-	cursor := s.cursorAtEnd()
+	cursor = s.cursorAtEnd()
 	s.restartAll(backup, declared)
+	return cursor
+}
+
+func (s *stage) restoreFromManyRestartsAgo(declared bool) {
+	cursor := s.loseManyRestarts(declared)
 	s.showCursor(cursor)
 	s.restartAll(nil, false)
 	s.showCursor(cursor)
@@ -53,29 +58,78 @@ func TestACursorShowsASecondRestoreFromManyRestartsAgo(t *testing.T) {
 	known.Bug(t, broken, "resets nothing")
 }
 
+func TestReadersOfPartsShowARestoreFromManyRestartsAgo(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	cursor := s.loseManyRestarts(false)
+	for i := range 2 {
+		r := s.NewReader(violations, false)
+		r.cursor, r.wanted.Part = cursor, cluster.Part{Index: i, Of: 2}
+		s.readOn(r)
+	}
+	s.Run(markWithin)
+	known.Bug(t, s.everyShardIsReset(), "marks no key")
+}
+
+func TestACursorShowsARestoreFromManyRestartsAgoThoughItsNodeIsCutOff(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	r := s.NewReader(violations, false)
+	r.cursor = s.loseManyRestarts(false)
+	apart := s.Nodes[0]
+	apart.Cut(true, true)
+	r.Connect(apart)
+	s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
+	_ = r.AcceptLoss()
+	apart.Cut(false, false)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.showCursor(r.cursor)
+	known.Bug(t, s.everyShardIsReset(), "marks no key")
+}
+
+// missManyRestarts leaves one node cut off, and returns it with a reader whose cursor names none of its histories.
+func (s *stage) missManyRestarts() (*Node, *Reader) {
+	s.t.Helper()
+	s.restartAll(nil, false)
+	apart, others := s.Nodes[len(s.Nodes)-1], s.Nodes[:len(s.Nodes)-1]
+	apart.Cut(true, true)
+	for range 10 {
+		for _, n := range others {
+			n.PowerOff()
+		}
+		for _, n := range others {
+			n.Start()
+		}
+		s.Run(15 * time.Second)
+	}
+	if missed := len(others[0].Core.Control().View().Histories) - len(apart.Core.Control().View().Histories); missed < 10 {
+		s.t.Fatalf("it has missed only %d histories", missed)
+	}
+	s.ack(others[0], ev("k", "c", "s", 1))
+	r := s.NewReader(violations, false)
+	r.Connect(others[0])
+	s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
+	return apart, r
+}
+
+func TestANodeThatHasMissedManyRestartsTellsOfNoRestore(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 4)
+	apart, r := s.missManyRestarts()
+	r.Connect(apart)
+	s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
+	var broken error
+	if loss := r.AcceptLoss(); loss != nil && loss.Restored {
+		broken = errors.New("the reader is told of a restore")
+	}
+	known.Bug(t, broken, "told of a restore")
+}
+
 func TestANodeThatHasMissedManyRestartsTakesNoCursorForEvidence(t *testing.T) {
 	t.Parallel()
 	for _, backAfter := range []time.Duration{0, 200 * ms, 3 * time.Second} {
 		s := newStage(t, 5, 4)
-		s.restartAll(nil, false)
-		apart, others := s.Nodes[4], s.Nodes[:4]
-		apart.Cut(true, true)
-		for range 10 {
-			for _, n := range others {
-				n.PowerOff()
-			}
-			for _, n := range others {
-				n.Start()
-			}
-			s.Run(15 * time.Second)
-		}
-		if missed := len(others[0].Core.Control().View().Histories) - len(apart.Core.Control().View().Histories); missed < 10 {
-			t.Fatalf("it has missed only %d histories", missed)
-		}
-		s.ack(others[0], ev("k", "c", "s", 1))
-		r := s.NewReader(violations, false)
-		r.Connect(others[0])
-		s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
+		apart, r := s.missManyRestarts()
 		r.Connect(apart)
 		s.Run(backAfter)
 		apart.Cut(false, false)
