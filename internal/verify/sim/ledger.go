@@ -25,6 +25,7 @@ type ledger struct {
 	// It is moved up to leaveAt, when one of three was last told to leave, if a shard's past shows that this took effect.
 	pairAt, leaveAt time.Duration
 	shown           *cluster.View // the last that was checked
+	joins           joins
 	// resetAt is, by shard, when a node last worked under a view in which it had one copy after a reset.
 	resetAt map[int]time.Duration
 
@@ -125,6 +126,7 @@ func isPair(view *cluster.View, besides string) bool {
 
 // noteView is due before each input of a node, and as its iteration ends.
 func (l *ledger) noteView(view *cluster.View) {
+	l.joins.note(view, l.world.Now)
 	l.checkShowsPairs(view)
 	if isPair(view, "") {
 		l.pairAt = l.world.Now

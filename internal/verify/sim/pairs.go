@@ -59,7 +59,7 @@ func (t *troubles) calm(a, b *Node, since time.Duration) bool {
 }
 
 // checkPair requires that neither of the two machines that publish a verdict alone can hear a third that stores shards.
-// One that has restarted counts before it has a view, but a machine that has yet to join does not.
+// One that has restarted counts before it has a view, but a machine that had yet to join when the verdict was logged does not.
 func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 	w, pair, since := l.world, stored.machines, stored.since-heardWithin
 	if !w.troubles.couldHear(pair[0], pair[1], since) {
@@ -72,10 +72,34 @@ func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 			}
 			return w.troubles.couldHear(n, third, since)
 		}
-		joined := slices.ContainsFunc(w.View().Nodes, func(n cluster.Node) bool { return n.Name == third.Name && n.State != cluster.Left })
+		joined := isMember(w.View(), third.Name) && l.joins.at[third.Name] <= stored.since
 		if third.holds && joined && !slices.Contains(pair, third) && slices.ContainsFunc(pair, hears) {
 			w.Failf("%s and %s have published alone, though one of them hears %s: %.200v", pair[0].Name, pair[1].Name, third.Name, v)
 		}
+	}
+}
+
+// joins is when each machine was last admitted after it had been no member.
+type joins struct {
+	newest *cluster.View
+	at     map[string]time.Duration
+}
+
+func isMember(view *cluster.View, name string) bool {
+	return slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Name == name && n.State != cluster.Left })
+}
+
+func (j *joins) note(view *cluster.View, now time.Duration) {
+	switch {
+	case j.newest == nil:
+		j.newest, j.at = view, map[string]time.Duration{}
+	case view.Index > j.newest.Index:
+		for _, n := range view.Nodes {
+			if n.State != cluster.Left && !isMember(j.newest, n.Name) {
+				j.at[n.Name] = now
+			}
+		}
+		j.newest = view
 	}
 }
 

@@ -1,0 +1,9 @@
+# The check of pairs counted a machine that had only just joined
+
+**Found by** the simulator's seeds 801236 and 806897 at `52059f0b`, two of 30,000.
+
+**How it showed.** Two nodes published a verdict alone, though one of them heard a third. That third had left for good, started again, and been admitted 2 ms before.
+
+**Cause.** The check was wrong. It spares a machine that has yet to join, but asked that at the publication. The pair had logged the verdict before the admission, while the cluster had only two members.
+
+**Fix.** The check asks whether the machine was a member when the verdict was logged. One that only restarts stays a member, and counts as before. Both seeds pass.
