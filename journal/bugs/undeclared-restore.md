@@ -31,7 +31,7 @@ A tester of the core found three cases in which a cursor got 410 and keys stayed
 The first attempt took any such signed cursor for evidence. A node that had been cut off through 12 restarts then had a healthy cluster reset, since its view looks like that backup.
 So the cursor now counts only once every shard has answered within the view's histories. On three real nodes, 60 of 60 keys were marked, where none had been, and none without a restore.
 The tests are `TestACursorShowsTheRestoreOfABackupFromManyRestartsAgo` and `TestANodeThatHasMissedManyRestartsTakesNoCursorForEvidence`.
-The place of the parting is unknown, so an earlier declared restore or reset passes for this loss. `TestACursorShowsASecondRestoreFromManyRestartsAgo` is expected to fail. A reader that follows only some shards, or gets its 410 while one is silent, marks nothing either.
+The place of the parting is unknown, so an earlier declared restore or reset passes for this loss. `TestACursorShowsASecondRestoreFromManyRestartsAgo` is expected to fail. A reader that follows only some shards, or gets its 410 while one is silent, [marks nothing either](cursor-from-many-restarts-away.md).
 
 **Shards that start late: fixed once the cursor is refused.** Such a shard had not left the history when the cursor was heeded, and the next cursor need not show the loss.
 Resetting all shards at once worked in the simulator, but would not wait for a machine whose disk is newer. So the node saves which shards are still comparing, and reports each once it has started.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
@@ -114,6 +115,8 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 		switch lost := loss.Restored || loss.Expired; {
 		case lost && !complete && timeout == followCheck:
 			c.check(o, loss, lossCheck, done)
+		case lost && o.mayBeFarAhead(barriers):
+			done(nil, request.ErrUnavailable)
 		case lost:
 			o.Since = since
 			loss.Cursor = o.String()
@@ -124,6 +127,13 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			done(o, nil)
 		}
 	})
+}
+
+// mayBeFarAhead reports whether a cursor that named no history of the view may only show that this node is behind.
+// One answer is enough, and the reader of a part waits for none, so that a lost shard holds up nobody while another serves.
+func (o *Opening) mayBeFarAhead(barriers []peerproto.BarrierReply) bool {
+	answered := slices.ContainsFunc(barriers, func(f peerproto.BarrierReply) bool { return f.ID != 0 })
+	return o.remoteFrom != 0 && !answered && o.wanted.Part.Count() == 1
 }
 
 // moveTo puts a shard's place in the log that its home has now.

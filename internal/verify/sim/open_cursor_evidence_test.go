@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -84,6 +85,48 @@ func TestACursorShowsARestoreFromManyRestartsAgoThoughItsNodeIsCutOff(t *testing
 	apart.Cut(false, false)
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 	s.showCursor(r.cursor)
+	s.wantResetsOfEach(1)
+}
+
+// followPastALostShard restores a backup from many restarts ago, switches off the first shard's nodes, and has a follower go on from its 410.
+func (s *stage) followPastALostShard(part cluster.Part) (r *Reader, off []*Node) {
+	s.t.Helper()
+	r = s.NewReader(violations, true)
+	r.cursor, r.wanted.Part = s.loseManyRestarts(false), part
+	for _, m := range s.View().Shards[0].Members {
+		off = append(off, s.Node(m.Node))
+		s.Node(m.Node).PowerOff()
+	}
+	s.Run(10 * time.Second)
+	r.Connect(s.AnyReady())
+	s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
+	if r.AcceptLoss() == nil {
+		s.t.Fatalf("the follower of %v gets %v", part, r.Ended)
+	}
+	r.Connect(s.AnyReady())
+	if s.Run(5 * time.Second); r.Ended != nil {
+		s.t.Fatalf("the follower of %v resumes with %v", part, r.Ended)
+	}
+	return r, off
+}
+
+func TestALostShardHoldsUpNoCursorFromManyRestartsAway(t *testing.T) {
+	t.Parallel()
+	for _, part := range []cluster.Part{{}, {Index: 0, Of: 8}} {
+		newStage(t, 11, 8).followPastALostShard(part)
+	}
+}
+
+func TestACursorShowsARestoreFromManyRestartsAgoThoughAShardIsSilent(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 11, 8)
+	r, off := s.followPastALostShard(cluster.Part{})
+	r.Disconnect()
+	for _, n := range off {
+		n.Start()
+	}
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.showCursor(r.cursor)
 	known.Bug(t, s.everyShardIsReset(), "marks no key")
 }
 
@@ -116,6 +159,20 @@ func TestANodeThatHasMissedManyRestartsTellsOfNoRestore(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 4)
 	apart, r := s.missManyRestarts()
+	for _, r.wanted.Follow = range []bool{false, true} {
+		r.Connect(apart)
+		s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
+		if !errors.Is(r.Ended, request.ErrUnavailable) {
+			t.Errorf("with follow %v, the read ends with %v", r.wanted.Follow, r.Ended)
+		}
+	}
+}
+
+func TestANodeThatHasMissedManyRestartsTellsAPartOfNoRestore(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 4)
+	apart, r := s.missManyRestarts()
+	r.wanted.Part = cluster.Part{Index: 0, Of: 2}
 	r.Connect(apart)
 	s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
 	var broken error
