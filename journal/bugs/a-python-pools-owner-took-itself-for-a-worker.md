@@ -13,3 +13,6 @@ uWSGI forks with none of Python's hooks. Its worker noticed that only after its 
 **A wrong turn.** The first tests forked in C beside the client's threads, and hung with and without the fix. They now fork in Python and keep the hook from noticing. The tester's script for real uWSGI holds.
 
 **Tests.** `test_a_spawned_child_that_makes_a_pool_is_not_its_worker`, `test_a_child_of_an_unnoticed_fork_that_makes_a_pool_is_not_its_worker` and `test_a_child_of_an_unnoticed_fork_sees_the_marks_of_its_own_child` all failed without the fix.
+
+**A pool with its own loop.** The next tester found that this fix made a mapped task sure in a subclass of `Pool` that does not run `worker`, and so falsely `violated`. The functions that run mapped tasks now count too (`test_a_mapped_task_is_unsure_in_a_pool_with_its_own_loop`).
+A task of `apply` in such a pool, or one of billiard or pebble, shows no such frame, and never did. `test_any_task_is_unsure_in_a_pool_with_its_own_loop` is expected to fail. No fix was tried.

@@ -14,3 +14,6 @@
 **Still open.** If `BEGIN` goes through the wrapper under auto-commit and `COMMIT` goes to the driver's own connection, the wrapper still takes the transaction to be open. The next transaction's triggers can then follow an unrelated flow. No fix was built. The driver's flag looks the same for a transaction that has ended, one that has failed and one behind a pooler that reports nothing, so a fix would need a new query or the driver's internals.
 
 **Test.** `TestAJavaProgramFollowsWhatItCommitsOverJDBC` has seven new parcels for the fix, and an expected failure for what is open. Without the fix, the program threw at the first of the three `started-and-` parcels, and the other four had wrong verdicts.
+
+**A tester of the fix** ran 2,500 random sequences, in which false passes fell from 126 to 0. With HikariCP and DBCP one case got worse, in 6 of 480: `BEGIN` under auto-commit, an event, a refused `rollback()` and `close()`.
+That leaves an open transaction in the pool, and a later release now passes. Other such leaks passed before too, so the fix stays. This has no test, and no fix was tried.

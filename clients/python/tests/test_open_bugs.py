@@ -3,6 +3,7 @@
 import pytest
 
 from support import known_bug, monitor
+from test_pools import OWN_POOL
 from test_pools import run as run
 
 
@@ -145,3 +146,9 @@ def test_a_spawned_grandchild_marks_its_grandparent_outside_linux(run):
         child.start(), child.join(), release("back")
     """
     run(program, back="inconclusive")
+
+
+@known_bug("'violated'")
+@pytest.mark.parametrize("run", ["spawn"], indirect=True)
+def test_any_task_is_unsure_in_a_pool_with_its_own_loop(run):
+    run(OWN_POOL.format(call='apply(release_anew, ["own"])'), own="inconclusive")

@@ -33,6 +33,9 @@ def own_pool():
 def own_executor():
     with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
         pool.submit(int).result(), in_flow(release, "unpaid")
+def own_loop(tasks, results, *_):
+    while task := tasks.get(): results.put((*task[:2], (True, task[2](*task[3]))))
+def release_anew(key): in_flow(release, key)
 def linger(pipe, *keys): list(map(pay, keys)); pipe.send(0); time.sleep(99)
 def stick(pipe): pay("stuck"); client.flush(); pipe.send(0); re.match("(a+)+b", "a" * 99)
 def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
@@ -312,3 +315,18 @@ def test_a_worker_that_inherits_a_handler_in_c_loses_no_finished_tasks_event(run
     with context.Pool(1, stall) as pool: pool.apply(pay, [""])
     """)
     assert monitor(key).get("events") == 1
+
+
+OWN_POOL = """
+    import multiprocessing.pool
+    class Pool(multiprocessing.pool.Pool):
+        Process = staticmethod(lambda context, target, args: context.Process(target=own_loop, args=args))
+    pool = Pool(1, context=context)
+    with client.flow(""): pay("own"), pool.{call}
+    pool.close(), pool.join()
+"""
+
+
+@pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
+def test_a_mapped_task_is_unsure_in_a_pool_with_its_own_loop(run):
+    run(OWN_POOL.format(call='map(release_anew, ["own"])'), own="inconclusive")

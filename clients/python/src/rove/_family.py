@@ -30,8 +30,11 @@ _ANY_KEY = 0
 _STAMP = struct.Struct("QQ")
 """Follows a table's slots, and differs after each mark."""
 _MAX_FORKS = 8
-_POOLS = {"multiprocessing.pool": "worker", "concurrent.futures.process": "_process_worker"}
-"""Each kind of pool's module, and the function in it that a worker runs."""
+_POOLS = {
+    "multiprocessing.pool": {"worker", "mapstar", "starmapstar"},
+    "concurrent.futures.process": {"_process_worker", "_process_chunk"},
+}
+"""Each kind of pool's module, and the functions in it that only a worker runs."""
 _LIBRARIES = f"{__package__}.", "multiprocessing.", "concurrent."
 
 
@@ -148,7 +151,8 @@ class Family:
         if not self._knows_parent and (parent := _parent()):
             self._knows_parent = self.spawned = True
             self._ancestors += _tables_of(_line_of(parent))
-            self.in_pool = not _POOLS.items().isdisjoint(_calls_of(threading.main_thread().ident))
+            calls = _calls_of(threading.main_thread().ident)
+            self.in_pool = any(function in _POOLS.get(module, ()) for module, function in calls)
 
     def mark(self, name: Name, origin: Origin) -> None:
         """Tells of an event, unless its work began with a message to this process, whose answer can have a token."""
