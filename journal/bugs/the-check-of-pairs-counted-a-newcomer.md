@@ -6,4 +6,4 @@
 
 **Cause.** The check was wrong. It spares a machine that has yet to join, but asked that at the publication. The pair had logged the verdict before the admission, while the cluster had only two members.
 
-**Fix.** The check asks whether the machine was a member when the verdict was logged. One that only restarts stays a member, and counts as before. Both seeds pass.
+**Fix.** The check asks whether the machine was a member when the verdict was logged, or has been one for the 200 ms that hearing it may take. A second reader agreed that the check was wrong, asked for those 200 ms, and saw both checks catch a planted bug in the same 10 of 90 seeds. One that only restarts stays a member, and counts as before. Both seeds pass.

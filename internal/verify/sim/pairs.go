@@ -59,7 +59,7 @@ func (t *troubles) calm(a, b *Node, since time.Duration) bool {
 }
 
 // checkPair requires that neither of the two machines that publish a verdict alone can hear a third that stores shards.
-// One that has restarted counts before it has a view, but a machine that had yet to join when the verdict was logged does not.
+// One that has restarted counts before it has a view, but a machine that has only just joined, after the verdict was logged, does not.
 func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 	w, pair, since := l.world, stored.machines, stored.since-heardWithin
 	if !w.troubles.couldHear(pair[0], pair[1], since) {
@@ -72,7 +72,7 @@ func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {
 			}
 			return w.troubles.couldHear(n, third, since)
 		}
-		joined := isMember(w.View(), third.Name) && l.joins.at[third.Name] <= stored.since
+		joined := isMember(w.View(), third.Name) && l.joins.at[third.Name] <= max(stored.since, w.Now-heardWithin)
 		if third.holds && joined && !slices.Contains(pair, third) && slices.ContainsFunc(pair, hears) {
 			w.Failf("%s and %s have published alone, though one of them hears %s: %.200v", pair[0].Name, pair[1].Name, third.Name, v)
 		}
