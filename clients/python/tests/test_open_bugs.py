@@ -152,3 +152,16 @@ def test_a_spawned_grandchild_marks_its_grandparent_outside_linux(run):
 @pytest.mark.parametrize("run", ["spawn"], indirect=True)
 def test_any_task_is_unsure_in_a_pool_with_its_own_loop(run):
     run(OWN_POOL.format(call='apply(release_anew, ["own"])'), own="inconclusive")
+
+
+@known_bug("None == 1")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_a_worker_that_inherits_a_handler_in_c_loses_no_finished_tasks_event(run, key):
+    run("""
+    libc = ctypes.CDLL(None)
+    libc.signal(signal.SIGTERM, libc._exit)  # as under uWSGI
+    rove._link.Link.send = lambda link, send=rove._link.Link.send: time.sleep(5) or send(link)
+    with context.Pool(1) as pool: pool.apply(pay, [""])
+    os._exit(0)
+    """)
+    assert monitor(key).get("events") == 1

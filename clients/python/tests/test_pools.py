@@ -307,16 +307,6 @@ def test_a_worker_that_is_terminated_within_a_task_loses_no_event(run, key, task
     assert monitor(key).get("events") == 1
 
 
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_a_worker_that_inherits_a_handler_in_c_loses_no_finished_tasks_event(run, key):
-    run("""
-    libc = ctypes.CDLL(None)
-    libc.signal(signal.SIGTERM, libc._exit)  # as under uWSGI
-    with context.Pool(1, stall) as pool: pool.apply(pay, [""])
-    """)
-    assert monitor(key).get("events") == 1
-
-
 OWN_POOL = """
     import multiprocessing.pool
     class Pool(multiprocessing.pool.Pool):

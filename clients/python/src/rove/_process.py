@@ -178,7 +178,7 @@ class Process:
         with LOCK:
             self._in_task = False
             self.guard_events()
-        if not self._sigterm or self._sigterm.is_handled_in_c():
+        if not self._sigterm:
             self._flush()
 
     def _flush(self) -> None:

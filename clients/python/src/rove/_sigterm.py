@@ -19,7 +19,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from ._threads import handler_of, holding_sigterm, start_thread
+from ._threads import holding_sigterm, start_thread
 
 _TERM = int(signal.SIGTERM)
 _get_handler = partial(ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi)), _TERM)
@@ -68,10 +68,6 @@ class Sigterm:
             register = partial(faulthandler.register, _TERM, self._sockets[1].fileno(), all_threads=False, chain=True)
             if not (self._handler and self._reinstall(register)):
                 self._install(register)
-
-    def is_handled_in_c(self) -> bool:
-        """Whether a handler is set that is neither this one nor Python's, and so may end the process with no hook."""
-        return _get_handler() not in (None, signal.SIG_IGN, self._handler) and not callable(handler_of(signal.SIGTERM))
 
     def _install(self, register: Callable[[], object]) -> None:
         """A signal that came between these steps would be lost, so this thread holds it back."""
