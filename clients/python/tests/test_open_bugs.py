@@ -1,4 +1,4 @@
-"""Bugs that the README lists. Each test is expected to fail."""
+"""Bugs that docs/known-issues.md lists. Each test is expected to fail."""
 
 import pytest
 

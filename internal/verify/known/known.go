@@ -1,4 +1,4 @@
-// Package known marks tests that show a bug which is still open. The README lists them.
+// Package known marks tests that show a bug which is still open. docs/known-issues.md lists them.
 package known
 
 import "strings"
@@ -17,7 +17,7 @@ func Bug(t Reporter, broken error, symptom string) {
 	t.Helper()
 	switch {
 	case broken == nil:
-		t.Errorf("the known bug no longer shows: make this an ordinary test, and remove its entry from the README")
+		t.Errorf("the known bug no longer shows: make this an ordinary test, and remove its entry from docs/known-issues.md")
 	case symptom == "" || !strings.Contains(broken.Error(), symptom):
 		t.Errorf("the known bug shows as %q, but this is another failure: %v", symptom, broken)
 	default:
