@@ -7,13 +7,15 @@ import "slices"
 // if View.Format has reached it, and is read always. So nodes of two releases work together, and can go back.
 const (
 	// Format is the newest that this program can work in.
-	Format = 5
+	Format = 6
 	// OldestFormat is the oldest. Disks of earlier ones are migrated when the whole cluster has stopped.
 	OldestFormat = max(Format-1, FirstMixingFormat)
 	// FirstMixingFormat is that of the first release whose nodes work beside those of the next.
 	FirstMixingFormat = 4
 	// FifthFormat is the first that release 4e200e32 can't work in.
 	FifthFormat = 5
+	// SixthFormat is the first that release 5a0151f3 can't work in.
+	SixthFormat = 6
 )
 
 // CommonFormat is the newest format that every working or awaited node can work in. It is never below the active one.
