@@ -31,9 +31,10 @@ def measure(threads: int, rate: int, seconds: int = 10) -> None:
     client.close()
     cpu = time.process_time() - cpu
     times = sorted(took / 1000 for some in lists for took in some)
-    median, p99, p999 = (times[int(share * len(times))] for share in (0.5, 0.99, 0.999))
+    median, p99, p9999 = (times[int(share * len(times))] for share in (0.5, 0.99, 0.9999))
     print(
-        f"{rate:6} events/s from {threads} threads: median {median:.1f} µs, p99 {p99:.0f}, p99.9 {p999:.0f};"
+        f"{rate:6} events/s from {threads} threads: median {median:.1f} µs, p99 {p99:.0f}, p99.99 {p9999:.0f},"
+        f" {sum(took > 1000 for took in times)} over 1 ms;"
         f" {1e6 * cpu / len(times):.0f} µs of CPU in all for each of {client.stats().acked} acknowledged events"
     )
 

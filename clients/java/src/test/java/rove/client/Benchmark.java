@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 /** Times each emit, at several rates, against the node at ROVE_URL. Its rules must have the entity "parcel". */
 final class Benchmark {
   private static final int EVENTS_IN_FLOW = 4;
-  private static final int SECONDS = 5;
+  private static final int SECONDS = 10;
 
   private Benchmark() {}
 
@@ -26,23 +26,30 @@ final class Benchmark {
     try (Rove rove = new Rove(new Options().name("bench"))) {
       System.out.print("warming up: ");
       run(rove, 1, 20_000);
-      for (int rate : List.of(100, 2000, 20_000)) run(rove, 1, rate);
+      for (int rate : List.of(200, 5000, 20_000)) run(rove, 1, rate);
       run(rove, 8, 20_000);
       System.out.println(rove.stats());
     }
   }
 
   private static void run(Rove rove, int threads, int rate) throws Exception {
+    Duration before = cpu();
     ExecutorService pool = Executors.newFixedThreadPool(threads);
     Callable<long[]> emitter = () -> emit(rove, rate / threads);
     LongStream.Builder all = LongStream.builder();
     for (Future<long[]> times : pool.invokeAll(Collections.nCopies(threads, emitter))) Arrays.stream(times.get()).forEach(all);
     pool.shutdown();
     rove.flush(Duration.ofMinutes(1));
+    Duration cpu = cpu().minus(before);
     double[] micros = all.build().sorted().mapToDouble(nanos -> nanos / 1e3).toArray();
     int count = micros.length;
-    System.out.printf("%d threads, %d events/s: median %.2f us, p99 %.1f, p99.9 %.1f, max %.0f%n",
-        threads, rate, micros[count / 2], micros[count * 99 / 100], micros[count * 999 / 1000], micros[count - 1]);
+    System.out.printf("%d threads, %d events/s: median %.2f us, p99 %.1f, p99.99 %.0f, %d over 1 ms; %.1f us of CPU for each%n",
+        threads, rate, micros[count / 2], micros[(int) (count * 0.99)], micros[(int) (count * 0.9999)],
+        Arrays.stream(micros).filter(took -> took > 1000).count(), cpu.toNanos() / 1e3 / count);
+  }
+
+  private static Duration cpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
   }
 
   /** One flow in five is for one of a few busy keys, and the others are for new ones. */
