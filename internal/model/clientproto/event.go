@@ -1,6 +1,8 @@
 package clientproto
 
 import (
+	"time"
+
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/event"
 )
@@ -11,11 +13,18 @@ const (
 	flagTime
 	flagReplayed
 	flagUnsure
+	flagAged
 	flagsKnown = 1<<iota - 1
 )
 
-// AppendEvent appends every field of e but its digest.
+// AppendEvent appends every field of e but its digest and its age.
 func AppendEvent(b []byte, e *event.Event) []byte { return append(AppendHead(b, e), e.Attrs...) }
+
+// AddAge states how long ago the last event in b was emitted, which begins at start. It needs Conn.Ages.
+func AddAge(b []byte, start int, age time.Duration) []byte {
+	b[start] |= flagAged
+	return codec.Uint(b, max(age, 0).Milliseconds())
+}
 
 // AppendHead appends all of an event that comes before the text of its attributes.
 func AppendHead(b []byte, e *event.Event) []byte {
@@ -62,16 +71,23 @@ func ReadEntity(r *codec.Reader) string {
 // e.After at the end of arena (which may be nil), and returns the longer arena.
 // The caller checks r.Err, and then e.Seal if the sender is not trusted.
 func ReadEvent(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
-	arena = ReadHead(r, e, arena)
+	flags := r.Byte()
+	arena = readHead(r, flags, e, arena)
 	if attrs := r.Bytes(); len(attrs) > 0 {
 		e.Attrs = attrs
+	}
+	if flags&flagAged != 0 {
+		e.Age = max(time.Duration(min(r.Uint(), uint64(event.MaxAge.Milliseconds())))*time.Millisecond, 1)
 	}
 	return arena
 }
 
 // ReadHead is ReadEvent, but stops before the attributes and their length.
 func ReadHead(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
-	flags := r.Byte()
+	return readHead(r, r.Byte(), e, arena)
+}
+
+func readHead(r *codec.Reader, flags byte, e *event.Event, arena []event.ID) []event.ID {
 	if flags&^flagsKnown != 0 {
 		r.Fail()
 	}

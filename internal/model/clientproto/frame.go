@@ -70,11 +70,20 @@ const (
 	SplitFilter
 	// Clock holds the milliseconds from the Hello until the client wrote the frames that follow. It is not an item. See Conn.Clocks.
 	Clock
+	// Sender holds the name of the store from which the client sends, which is the same on all its streams.
+	// It and the next three kinds need Conn.Ages, and none is an item.
+	Sender
+	// Roll holds a number, and asks a client that has given a name for all the events that it has.
+	Roll
+	// Heard holds the number of a Roll, and says that all which the client had when that came has its final answer.
+	Heard
+	// Finished holds the name of a store that is empty, and gets no more events.
+	Finished
 )
 
 // FromNode reports whether only a node sends frames of this kind.
 func (k Kind) FromNode() bool {
-	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Gap || k == Questions
+	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Gap || k == Questions || k == Roll
 }
 
 const (
@@ -98,7 +107,7 @@ func AppendFrame(b []byte, kind Kind, payload []byte) []byte {
 	return b
 }
 
-// AppendNumber appends a Drops, Deferral, Gap or Clock frame.
+// AppendNumber appends a frame that holds one number.
 func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	start := len(b)
 	b = codec.Uint(Begin(b, kind), n)
@@ -106,7 +115,7 @@ func AppendNumber(b []byte, kind Kind, n uint64) []byte {
 	return b
 }
 
-// ReadNumber decodes the payload of a Deferral, Gap or Clock frame.
+// ReadNumber decodes the payload of such a frame.
 func ReadNumber(payload []byte) (uint64, error) {
 	r := codec.NewReader(payload)
 	n := r.Uint()
@@ -137,7 +146,7 @@ func ReadGap(payload []byte) (gap, linger time.Duration, _ error) {
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
 	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Clock {
+	if kind < Hello || kind > Finished {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	if size > MaxPayload {

@@ -29,6 +29,7 @@ const (
 	secretHeader = "Rove-Context-Secret"
 	idleHeader   = "Rove-Retain-Idle"
 	clockHeader  = "Rove-Clock"
+	agesHeader   = "Rove-Ages"
 )
 
 // Greeting is what a node says in its Hello, and in the answer before that.
@@ -107,6 +108,8 @@ type Conn struct {
 	Greeting
 	// Clocks says that the node reads Clock frames.
 	Clocks bool
+	// Ages says that it reads ages too, and the frames from Sender on.
+	Ages bool
 }
 
 // Close never waits. It leaves out TLS's farewell, which waits 5 s for a frozen node, and which whole frames don't need.
@@ -132,7 +135,7 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	}
 	head := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
 	head += idleHeader + ": " + strconv.FormatInt(g.RetainIdle.Milliseconds(), 10) + "\r\n"
-	head += clockHeader + ": 1\r\n"
+	head += clockHeader + ": 1\r\n" + agesHeader + ": 1\r\n"
 	if g.Notes {
 		head += notesHeader + ": 1\r\n"
 	}
@@ -237,7 +240,7 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 	}
 	c.Greeting, err = readHello(c.Reader)
 	c.RetainIdle, _ = time.ParseDuration(response.Header.Get(idleHeader) + "ms") // an earlier release gives none
-	c.Clocks = response.Header.Get(clockHeader) != ""
+	c.Clocks, c.Ages = response.Header.Get(clockHeader) != "", response.Header.Get(agesHeader) != ""
 	c.Secret, c.Notes = response.Header.Get(secretHeader), response.Header.Get(notesHeader) != ""
 	return err
 }

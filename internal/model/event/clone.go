@@ -26,8 +26,8 @@ func (e *Event) Size() int {
 	return n
 }
 
-// Name returns a Clone of only what names the event.
+// Name returns a Clone of only what names the event, and its age.
 func (e *Event) Name() Event {
-	name := Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID}
+	name := Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, Age: e.Age}
 	return name.Clone()
 }

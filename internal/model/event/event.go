@@ -13,6 +13,9 @@ const (
 	MaxBodyBytes = limits.BodyBytes  // one HTTP body or stream frame
 )
 
+// MaxAge stands for any greater age.
+const MaxAge = 10 * 365 * 24 * time.Hour
+
 // JoinType is the type of the silent events with which earlier client libraries stand for a wide clock.
 const JoinType = "rove.join"
 
@@ -59,6 +62,8 @@ type Event struct {
 	Digest uint64
 	// Told is set by the node that takes the event in, if After has references. Without it they make the event unsure.
 	Told *Told
+	// Age is how long before this try reached its node the event was emitted, or 0 if its sender does not say.
+	Age time.Duration
 	// Arrived is the cluster time by which the event first reached a node. Its host sets it, and without a cluster it is 0.
 	Arrived time.Duration
 	// Trimmed, if set, says that Attrs has only what rules read. It never changes.

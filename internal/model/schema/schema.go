@@ -55,6 +55,9 @@ type Mistake struct {
 	Hint    string `json:"hint,omitempty"`
 }
 
+// AgeHeader states for POST /v1/events how many seconds ago the body's youngest event was emitted.
+const AgeHeader = "Rove-Age"
+
 // Acked answers POST /v1/events. The count leaves out the conflicts.
 type Acked struct {
 	Acked     int        `json:"acked"`

@@ -55,6 +55,7 @@ type Node struct {
 	FoldAgain func(*LateAnswer)
 
 	arrivals
+	wanted       time.Duration
 	letters      letters
 	spares       spares
 	ticks        ticks

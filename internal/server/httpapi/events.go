@@ -82,6 +82,9 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	if err := checkLength(r); err != nil {
 		return nil, arrived, deadline, err
 	}
+	if p.Age, err = statedAge(r); err != nil {
+		return nil, arrived, deadline, err
+	}
 	standing = s.backend.Standing()
 	var place ingest.Place
 	if err = s.readBody(w, r, p, &place); err == nil {
@@ -116,6 +119,19 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		}
 	}
 	return standing, arrived, deadline, err
+}
+
+// statedAge is how long ago the youngest event of a body was emitted, or 0.
+func statedAge(r *http.Request) (time.Duration, error) {
+	text := r.Header.Get(schema.AgeHeader)
+	if text == "" {
+		return 0, nil
+	}
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(seconds >= 0 && seconds <= event.MaxAge.Seconds()) {
+		return 0, refusal(schema.BadRequest, "%s must be a number of seconds from 0 to ten years, such as 1.25, not %.40q", schema.AgeHeader, text)
+	}
+	return time.Duration(seconds * float64(time.Second)), nil
 }
 
 // timeLeft is how long a body may wait for its answer, if it arrived so long ago. It may have waited

@@ -139,6 +139,9 @@ func (x *expressLane) readHead(data []byte) (*http.Request, int) {
 	if err != nil || !x.suits(r) || !validHead(r) {
 		return nil, 0
 	}
+	if _, err := statedAge(r); err != nil {
+		return nil, 0
+	}
 	return r, len(data) - x.head.Len() - x.reader.Buffered()
 }
 

@@ -39,6 +39,7 @@ type expressConn struct {
 	lane *expressLane
 	conn *poll.Conn
 	from string
+	age  time.Duration // that its latest request has stated. It belongs to the poller's goroutine
 
 	mu        sync.Mutex
 	stage     expressStage
@@ -66,6 +67,7 @@ func (c *expressConn) enter(stage expressStage, limit time.Duration) {
 func (c *expressConn) begin(r *http.Request) {
 	r.Body = http.NoBody
 	c.request, c.body, c.filled = r, ingest.NewBuffer(int(r.ContentLength)), 0
+	c.age, _ = statedAge(r) // readHead has checked it
 	c.enter(receiving, bodyTimeout)
 }
 
@@ -156,6 +158,7 @@ func (c *expressConn) release(unused []byte) error {
 func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p := s.ingest.NewBody()
+	p.Age = c.age
 	if standing, arrived := s.backend.Standing(), c.conn.Arrived(); standing.Ready && time.Since(arrived) < answerTimeout && s.prepareAtOnce(standing, p, body) {
 		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Arrived: arrived})
 		return

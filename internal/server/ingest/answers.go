@@ -39,6 +39,7 @@ func (s *Server) Answers(ctx context.Context, types []string, b *Body, rest func
 		for _, line := range event.Lines(lines.Bytes()) {
 			var e event.Event
 			if (all || mayName(line, types)) && parser.Parse(line, &e) == nil && (all || slices.Contains(types, e.Type)) {
+				e.Age = b.Age
 				names = append(names, e.Name())
 			}
 			parser.Reset()

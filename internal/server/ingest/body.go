@@ -31,6 +31,8 @@ func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Number,
 type Body struct {
 	request.Unpaced
 
+	// Age is what the sender has stated for all its events.
+	Age time.Duration
 	// TakeIn sets Events, and the Lines that they are on. Done sets their Results.
 	Events  []event.Event
 	Lines   []int
@@ -51,7 +53,7 @@ var bodies = sync.Pool{New: func() any { return &Body{answered: make(chan struct
 // NewBody returns an empty one, which holds no room yet.
 func (s *Server) NewBody() *Body {
 	b := bodies.Get().(*Body)
-	b.budget, b.quota = s.budget, s.bodyQuota
+	b.budget, b.quota, b.Age = s.budget, s.bodyQuota, 0
 	return b
 }
 
@@ -96,6 +98,7 @@ func (b *Body) parse() error {
 		if err := b.parser.Parse(line, &b.Events[len(b.Events)-1]); err != nil {
 			return &LineError{Number: number, TooLarge: len(line) > event.MaxBytes, Cause: err}
 		}
+		b.Events[len(b.Events)-1].Age = b.Age
 	}
 	return nil
 }

@@ -111,6 +111,9 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		s.recycleFrame(f)
 		st.owesFarewell = false
 		return nil
+	case clientproto.Sender, clientproto.Heard, clientproto.Finished:
+		s.recycleFrame(f)
+		return nil
 	case clientproto.Awaited:
 		s.recycleFrame(f)
 		st.awaited = true

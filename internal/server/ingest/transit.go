@@ -31,14 +31,16 @@ func (t *transit) note(written time.Duration, arrived time.Time) {
 	t.written, t.known, t.least = written, true, min(t.least, now-written)
 }
 
-// addTo makes the waits that some events state last until their arrival.
+// addTo makes the waits and ages that some events state last until their arrival.
 func (t *transit) addTo(events []event.Event, arrived time.Time) {
 	if !t.known {
 		return
 	}
 	if took := arrived.Sub(t.opened) - t.written - min(t.least, t.leastBefore); took >= notableTransit {
 		for i := range events {
-			events[i].Prolong(took)
+			if events[i].Prolong(took); events[i].Age > 0 {
+				events[i].Age += took
+			}
 		}
 	}
 }

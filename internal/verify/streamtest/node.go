@@ -179,6 +179,8 @@ func (n *Node) take(conn *clientproto.Conn, kind clientproto.Kind, payload []byt
 	switch kind {
 	case clientproto.Deferral, clientproto.Awaited, clientproto.Clock: // answering at once is always allowed
 		return nil
+	case clientproto.Sender, clientproto.Heard, clientproto.Finished: // it calls no roll
+		return nil
 	case clientproto.Writer, clientproto.Replies, clientproto.Notes, clientproto.Farewell:
 		return n.takeNotes(conn, kind, payload, answer)
 	case clientproto.SplitFilter, clientproto.Filter:
