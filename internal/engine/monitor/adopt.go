@@ -154,8 +154,8 @@ func (a *adoption) strand() {
 		}
 	}
 	if lacks {
-		a.raiseNew(stranded)
-	} else if a.raiseNew(pared); a.flags&stranded != 0 {
+		a.raise(stranded)
+	} else if a.raise(pared); a.flags&stranded != 0 {
 		a.flags &^= stranded
 		a.compact()
 	}
@@ -170,8 +170,7 @@ func (a *adoption) markForNewRules() {
 		}
 	}
 	for _, rule := range a.New.Rules {
-		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.skipsClosed.has(rule.Index) ||
-			a.format4 && (a.unaware.has(rule.Index) || a.missesTriggers.has(rule.Index)) {
+		if a.Standing[rule.Index]&rules.LostTriggers != 0 || a.skipsClosed.has(rule.Index) {
 			a.markForNew(rule, ": "+CameLate)
 		}
 	}

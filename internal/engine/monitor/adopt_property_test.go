@@ -81,10 +81,9 @@ func (e *edition) judge(t *testing.T, history []event.Event) map[verdict.Instanc
 // adopter runs one key through several editions.
 type adopter struct {
 	*generator
-	store   pieceStore
-	state   []byte
-	now     *edition
-	format4 bool
+	store pieceStore
+	state []byte
+	now   *edition
 	// cameAt says how many events had arrived when each rule came, if it came later. A reworded one does not come anew.
 	cameAt, rewordedAt map[string]int
 	// waited has those of them that were not ready then.
@@ -110,7 +109,6 @@ func (a *adopter) step(work func(m *Monitor)) (problem string) {
 		return err.Error()
 	}
 	a.store.serve(m)
-	m.format4 = a.format4
 	if a.apart && a.chance(50) {
 		m.WriteAtMost(EverythingApart)
 	}
@@ -140,9 +138,6 @@ func (a *adopter) step(work func(m *Monitor)) (problem string) {
 		}
 		v.Trigger.Source = strings.Clone(v.Trigger.Source)
 		a.given[v.Instance] = true
-	}
-	if a.format4 && (m.waiting.countOlder() > 0 || slices.ContainsFunc(m.ruleFlags, func(f flags) bool { return f&(unaware|misled|untriggered) != 0 })) {
-		return "format 4 can't hold the state"
 	}
 	a.store.save(m)
 	a.state = stateOf(m)
@@ -198,7 +193,7 @@ func (a *adopter) run(t *testing.T, editions []*edition, history []event.Event) 
 func (a *adopter) isOwed(t *testing.T, in verdict.Instance, history []event.Event) bool {
 	before := history[:a.cameAt[in.Rule]]
 	switch {
-	case in == theMark, a.given[theMark] && (in.Trigger.Seq == 0 || a.format4 && a.isNew(in.Rule)):
+	case in == theMark, a.given[theMark] && in.Trigger.Seq == 0:
 		return false
 	case in.Trigger.Seq > 0:
 		at := slices.IndexFunc(history, func(e event.Event) bool { return e.ID == in.Trigger })
@@ -234,7 +229,7 @@ func TestNoAdoptionFlipsOrRepeatsAVerdict(t *testing.T) {
 			g.Shuffle(len(chunk), func(i, j int) { chunk[i], chunk[j] = chunk[j], chunk[i] })
 		}
 		a := adopter{
-			generator: g, now: editions[0], format4: seed%7 == 0, inexact: seed%3 == 0,
+			generator: g, now: editions[0], inexact: seed%3 == 0,
 			cameAt: map[string]int{}, rewordedAt: map[string]int{}, waited: map[string][]event.ID{}, given: map[verdict.Instance]bool{}, seen: seen,
 		}
 		if seed%3 == 0 {

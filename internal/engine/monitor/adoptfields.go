@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/verdict"
 )
 
 // A state says only that some start or end has come, and not which. If new rules drop a type from those, the facts must show it anew.
@@ -31,11 +30,7 @@ func (a *adoption) findStarts() {
 		return
 	}
 	h := &a.history
-	switch {
-	case !a.cut.retired:
-	case a.format4:
-		a.mark(verdict.NoStart, "the entity's starts came to this key after its first events, some of which may follow none")
-	default:
+	if a.cut.retired {
 		a.flags |= restarted
 		a.cut.lineup++
 	}

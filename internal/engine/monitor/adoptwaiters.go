@@ -121,8 +121,7 @@ func (a *adoption) triggeredNamesake(rule *rules.Rule) bool {
 	return role != nil && a.current.guards[role.Index] != rules.False
 }
 
-// renumberWaiters gives them their new records, and notes which rules have not seen them. A state of format 4 can't
-// say that. Its key has been marked, and loses the rules that could go wrong.
+// renumberWaiters gives them their new records, and notes which rules have not seen them.
 func (a *adoption) renumberWaiters(records [][]byte) {
 	if a.waiting.countOlder() == 0 {
 		for i := range a.ruleFlags {
@@ -130,18 +129,12 @@ func (a *adoption) renumberWaiters(records [][]byte) {
 		}
 	}
 	for i := range a.unaware.members() {
-		if rule := a.New.Rules[i]; !a.format4 {
-			a.ruleFlags[i] |= unaware
-		} else if rule.Waits() || !rule.Monotone() {
-			a.instances.withdrawn.add(i)
-		}
+		a.ruleFlags[i] |= unaware
 	}
 	for i := range a.missesTriggers.members() {
-		if !a.format4 {
-			a.ruleFlags[i] |= untriggered
-		}
+		a.ruleFlags[i] |= untriggered
 	}
-	anyUnaware := a.unaware.count()+a.missesTriggers.count() > 0 && !a.format4
+	anyUnaware := a.unaware.count()+a.missesTriggers.count() > 0
 	for i, w := range a.waiting.present() {
 		w.body, w.older = a.stash(records[i]), w.older || anyUnaware
 	}

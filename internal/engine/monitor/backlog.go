@@ -31,7 +31,7 @@ func (m *Monitor) date(e *event.Event) {
 
 // waitOf returns how long the event of a connector that is caught up has waited, there and at nodes. That is a part of any time that the event allows.
 func (m *Monitor) waitOf(e *event.Event) time.Duration {
-	if m.format4 || e.Replayed || len(e.Time) == 0 {
+	if e.Replayed || len(e.Time) == 0 {
 		return 0
 	}
 	if topic, _ := rulebook.ConnectedBy(e.Source); topic == "" || e.Sent().IsZero() {
@@ -43,7 +43,7 @@ func (m *Monitor) waitOf(e *event.Event) time.Duration {
 // noteWallClock keeps the Unix time at which cluster time was 0. A delay can only make that seem earlier, so the latest counts.
 func (m *Monitor) noteWallClock(e *event.Event) {
 	sent := e.Sent()
-	if m.format4 || sent.IsZero() {
+	if sent.IsZero() {
 		return
 	}
 	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - cmp.Or(e.Arrived, m.current.now)
@@ -87,9 +87,9 @@ func (m *Monitor) MayTurnLate(latest time.Duration) func(*event.Event) bool {
 }
 
 // expectsBacklog reports whether a connector is known that may send a trigger whose time has run out.
-func (m *Monitor) expectsBacklog() bool { return !m.format4 && m.rules.MayHaveBacklog() }
+func (m *Monitor) expectsBacklog() bool { return m.rules.MayHaveBacklog() }
 
 // answersBacklog reports whether events of a type may answer such a trigger though they are ready before it. Its connector may be yet to start.
 func (m *Monitor) answersBacklog(typ *rules.Type) bool {
-	return !m.format4 && slices.ContainsFunc(typ.Roles, func(role *rules.Role) bool { return role.Use == rules.AsAwaited && role.Rule.AnyOrder })
+	return slices.ContainsFunc(typ.Roles, func(role *rules.Role) bool { return role.Use == rules.AsAwaited && role.Rule.AnyOrder })
 }

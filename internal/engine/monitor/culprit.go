@@ -37,10 +37,6 @@ func (m *Monitor) servicesOf(term *rules.Term) *services {
 // No verdict depends on that, so it settles for the best that a short search finds.
 func (m *Monitor) blameCulprit(trigger *rules.Role, plan *rules.Plan) *rules.Plan {
 	rule, s, first := trigger.Rule, &m.search, trigger.Rule.Pattern.Chains[0][0].Term
-	if m.format4 { // both releases must write the same verdict
-		m.out.finding.From = m.serviceOf(m.pickOf(plan, first))
-		return plan
-	}
 	known := m.servicesOf(first)
 	s.allow(true)
 	for blamed := m.firstService(rule, plan); blamed > known.first; blamed = m.firstService(rule, plan) {

@@ -124,7 +124,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		if unsure {
 			m.noteUnsure()
 		}
-		if !m.format4 && c.typ != nil && c.typ.Timed { // it may answer a trigger from a backlog
+		if c.typ != nil && c.typ.Timed { // it may answer a trigger from a backlog
 			c.late = e.Arrived
 		}
 		m.wait(after, stuck || asks)

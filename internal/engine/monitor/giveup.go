@@ -53,7 +53,7 @@ func (m *Monitor) makeRoom() bool {
 
 // giveUpBeyond gives up the oldest closed waiters and notices that an allowance has no room for, and reports whether there were any.
 func (m *Monitor) giveUpBeyond(a allowance) bool {
-	if m.format4 || m.search.abandoned { // which may have left a cut half made
+	if m.search.abandoned { // which may have left a cut half made
 		return false
 	}
 	w, before := &m.waiting, m.waiting.size()

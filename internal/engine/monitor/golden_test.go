@@ -9,7 +9,6 @@ import (
 
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/golden"
@@ -57,7 +56,7 @@ func pinnedHistory(seed uint64, length int) []event.Event {
 // A monitor hops between nodes of two releases, so both must make the same states and verdicts of the same events.
 func TestGoldenStatesAndVerdicts(t *testing.T) {
 	t.Parallel()
-	judged := func(format int, rule string, keys, length int) golden.Line {
+	judged := func(rule string, keys, length int) golden.Line {
 		return func(string) string {
 			set, err := rules.Parse(fmt.Appendf(nil, "entity: job\nrules:\n  - {name: rule, %s}\n", rule))
 			if err != nil {
@@ -69,7 +68,6 @@ func TestGoldenStatesAndVerdicts(t *testing.T) {
 				if err := m.Load(set.Entity("job"), "k", nil); err != nil {
 					t.Fatal(err)
 				}
-				m.KeepToFormat4(format < cluster.FifthFormat)
 				for i, e := range pinnedHistory(uint64(seed), length) {
 					m.Fold(&e, time.Duration(i)*time.Millisecond, time.Minute)
 					for _, v := range m.Verdicts() {
@@ -83,10 +81,10 @@ func TestGoldenStatesAndVerdicts(t *testing.T) {
 			return fmt.Sprintf("%v verdicts %.12x states %.12x", outcomes, verdicts.Sum(nil), states.Sum(nil))
 		}
 	}
-	golden.CheckEach(t, func(format int) map[string]golden.Line {
-		lines := map[string]golden.Line{"a key that is cut": judged(format, pinnedRules[1], 1, 30000)}
+	golden.CheckEach(t, func(int) map[string]golden.Line {
+		lines := map[string]golden.Line{"a key that is cut": judged(pinnedRules[1], 1, 30000)}
 		for _, rule := range pinnedRules {
-			lines[rule] = judged(format, rule, 100, 30)
+			lines[rule] = judged(rule, 100, 30)
 		}
 		return lines
 	})

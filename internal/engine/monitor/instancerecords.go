@@ -16,7 +16,7 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 		list = list[1:]
 		start, count, last := first.deadline-m.sharedWithin(first, triggered), 1, first.rule
 		steps := codec.Uint(room[:0], int(first.rule))
-		for ; len(list) > 0 && start >= 0 && (first.stated == 0 || !m.format4) && first.record == ""; list = list[1:] {
+		for ; len(list) > 0 && start >= 0 && first.record == ""; list = list[1:] {
 			in := list[0]
 			if in.rule <= last || in.stated != first.stated || in.record != "" || in.deadline != later(start, m.sharedWithin(in, triggered)) {
 				break

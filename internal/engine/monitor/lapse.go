@@ -140,7 +140,7 @@ const neverReady = ", whose own past the monitor no longer waits for"
 const NoRoom = "the key has too many sources or unready events"
 
 func (m *Monitor) overflow() {
-	m.raiseNew(overflowed)
+	m.raise(overflowed)
 	m.lapse(verdict.Limit, NoRoom+", so event "+name(m.current.id)+" is not checked")
 }
 
@@ -150,8 +150,6 @@ func (m *Monitor) lapse(reason verdict.Reason, message string) {
 	m.mark(reason, message)
 	m.endInstances(reason, message)
 	switch {
-	case m.format4:
-		m.raise(forgetful)
 	case !m.mayRemember(c.id.Source):
 		m.raise(forgetful)
 		m.commit(codec.Uint(m.begin(tagLapsedCount), 1)) // so that a cut comes, and makes room
@@ -161,17 +159,9 @@ func (m *Monitor) lapse(reason verdict.Reason, message string) {
 	}
 }
 
-// mostSources bounds those that an event's own source may join.
-func (m *Monitor) mostSources() int {
-	if m.format4 {
-		return maxSources
-	}
-	return maxKnownSources
-}
-
 // mayRemember reports whether there is room for a source's lapses. They may use what others must leave.
 func (m *Monitor) mayRemember(source string) bool {
-	return (len(m.history.sources) < m.mostSources() || m.history.find(source) != none) && len(m.log)-m.garbage+len(source)+recordOverhead <= promisedBytes
+	return (len(m.history.sources) < maxKnownSources || m.history.find(source) != none) && len(m.log)-m.garbage+len(source)+recordOverhead <= promisedBytes
 }
 
 // addNotice keeps of a dropped event only that its source has got so far. It then counts as merely missing.
@@ -183,9 +173,9 @@ func (l *lapses) addNotice(seq uint64) {
 
 // lapseNotice takes in one for which there is no room.
 func (m *Monitor) lapseNotice(id event.ID) {
-	if m.format4 || !m.mayRemember(id.Source) {
+	if !m.mayRemember(id.Source) {
 		m.raise(forgetful)
-		m.raiseNew(overflowed)
+		m.raise(overflowed)
 		return
 	}
 	m.raise(unnamedDrops)

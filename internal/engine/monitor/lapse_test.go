@@ -261,14 +261,14 @@ func TestAFloodOfSourcesLeavesAKeyAbleToJudge(t *testing.T) {
 	wantVerdicts(t, k.Monitor, "* limit")
 }
 
-// overflowedInFormat4 returns a key that then went on to format 5, and whose mark has expired.
+// overflowedInFormat4 returns a key as that format stored it, whose mark has expired since.
 func overflowedInFormat4(t *testing.T) *ageingKey {
 	k := newAgeingKey(t, CutSizes{}, "when: c; require: a", "never: closed, closed")
-	k.KeepToFormat4(true)
-	for seq := range maxWaiting + 1 {
+	for seq := range maxWaiting {
 		k.send(newEvent("old", seq+2, "other", ""))
 	}
-	k.KeepToFormat4(false)
+	k.mark(verdict.Limit, "")
+	k.raise(forgetful) // which was all that it noted of the next event
 	k.pass(timeout)
 	k.BlameOverflow()
 	k.RenewMark(Forever)

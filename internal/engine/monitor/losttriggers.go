@@ -39,7 +39,7 @@ func (m *Monitor) filterOfOpen() event.IDFilter {
 	if m.keepsOrigins() {
 		waiting = m.waiting.triggers
 	}
-	if m.format4 || m.instances.count+len(m.owed)+waiting > maxFiltered {
+	if m.instances.count+len(m.owed)+waiting > maxFiltered {
 		return 0
 	}
 	filter := event.NoIDs
@@ -63,7 +63,7 @@ func (m *Monitor) filterOfOpen() event.IDFilter {
 
 // MayHaveLostTriggers has these triggers take no answer after due, if they come before until.
 func (m *Monitor) MayHaveLostTriggers(triggers event.IDFilter, due, until time.Duration) {
-	if !m.format4 && until > m.lost.until {
+	if until > m.lost.until {
 		m.commit(m.appendLostTriggers(lostDeadlines{due, until, triggers}))
 	}
 }

@@ -35,17 +35,10 @@ func (m *Monitor) Mark(reason verdict.Reason, message string) {
 	switch reason {
 	case verdict.StateLost:
 		m.raise(forgetful)
-		m.raiseNew(lostState)
+		m.raise(lostState)
 	case verdict.Dropped:
-		m.raiseNew(suspected)
+		m.raise(suspected)
 	default:
-	}
-}
-
-// raiseNew raises a flag that format 4 lacks, if it may.
-func (m *Monitor) raiseNew(f flags) {
-	if !m.format4 {
-		m.raise(f)
 	}
 }
 
@@ -54,7 +47,7 @@ func (m *Monitor) BlameOverflow() {
 	if m.flags&(forgetful|lostState) != forgetful {
 		return
 	}
-	if m.raiseNew(overflowed); m.cause.reason == verdict.StateLost {
+	if m.raise(overflowed); m.cause.reason == verdict.StateLost {
 		m.cause.reason = verdict.Limit
 	}
 }
@@ -70,7 +63,7 @@ func (m *Monitor) mark(reason verdict.Reason, message string) {
 
 // hasFreshCause reports whether noteCause would change nothing.
 func (m *Monitor) hasFreshCause() bool {
-	return m.format4 || m.cause.at != 0 && m.now-m.cause.at < causeStep
+	return m.cause.at != 0 && m.now-m.cause.at < causeStep
 }
 
 func (m *Monitor) noteCause(reason verdict.Reason) {
@@ -109,12 +102,8 @@ func (m *Monitor) RenewMark(before time.Duration) {
 // SuspectedMessage is that of the mark which a drop filter gives, in every release.
 const SuspectedMessage = "a client's buffer overflowed, and may have dropped an event of this key"
 
-// KeepSuspicion is due after RenewMark if a drop filter gave the mark. A state of format 4 can't note that, so it gets another.
-func (m *Monitor) KeepSuspicion() {
-	if m.raiseNew(suspected); m.format4 {
-		m.mark(verdict.Dropped, SuspectedMessage)
-	}
-}
+// KeepSuspicion is due after RenewMark if a drop filter gave the mark.
+func (m *Monitor) KeepSuspicion() { m.raise(suspected) }
 
 // SpentRules names the rules that give no further verdict with no trigger until they are renewed.
 func (m *Monitor) SpentRules() (names []string) {

@@ -54,8 +54,10 @@ func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {
 	const had = "when: paid; require: opened"
 	for name, deprive := range map[string]func(m *Monitor, next *rules.Entity){
 		"an event waited in format 4": func(m *Monitor, next *rules.Entity) {
-			m.KeepToFormat4(true)
 			m.Adopt(next, 0)
+			m.mark(verdict.NoStart, "")
+			m.instances.withdrawn.add(1)
+			m.compact()
 		},
 		"the state was too large": func(m *Monitor, next *rules.Entity) {
 			(&adoption{Monitor: m, Succession: next.Succeed(m.rules, m.legacy())}).strand()
@@ -98,8 +100,11 @@ func TestARuleThatWasRemovedOnPurposeBringsNoMarkBack(t *testing.T) {
 		wantVerdicts(t, m, "* conflict")
 		m = load(t, m.rules, stateOf(m))
 		m.RenewMark(time.Hour)
-		m.KeepToFormat4(format4)
 		(&adoption{Monitor: m, Succession: compile(t, stays).Succeed(m.rules, m.legacy())}).strand()
+		if format4 { // which did not store this flag
+			m.flags &^= pared
+			m.compact()
+		}
 		m = load(t, m.rules, stateOf(m))
 		if foldAll(m, script("app:2 sent")); len(m.Verdicts()) > 0 {
 			return errors.New("the key is marked again")

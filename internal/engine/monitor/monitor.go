@@ -64,7 +64,6 @@ type Monitor struct {
 	portion   int           // 0 for no bound
 	mixed     bool          // see AllowForBothReleases
 	wallClock time.Duration // see noteWallClock
-	format4   bool          // see KeepToFormat4
 	now       time.Duration // of the call in hand
 
 	log       []byte // the state
@@ -109,7 +108,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 		*m = Monitor{}
 	}
 	m.rules, m.key, m.encoding, m.portion, m.mixed = r, key, Pieces, 0, false
-	m.sizes, m.ledger.read, m.format4, m.now = usualCuts, nil, false, 0
+	m.sizes, m.ledger.read, m.now = usualCuts, nil, 0
 	m.pieces.cache, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
 	m.reset()
@@ -172,7 +171,7 @@ func (m *Monitor) Fold(e *event.Event, now, pendingTimeout time.Duration) Result
 	if at.source == none && m.cut.retired {
 		row := m.rowOf(sourceRows, e.Source)
 		if retired = m.readRow(row); !retired.has(e.Seq) && !e.IsAnswer() {
-			at.source = m.revive(e.Source, row, m.mostSources())
+			at.source = m.revive(e.Source, row, maxKnownSources)
 		}
 	}
 	switch arrived := m.arrived(at) || retired.has(e.Seq); {

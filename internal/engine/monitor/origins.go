@@ -64,7 +64,7 @@ func (m *Monitor) askingSince() time.Duration {
 }
 
 func (m *Monitor) keepsOrigins() bool {
-	return !m.format4 && (len(m.questions.open) > 0 || m.current.answering.since != 0)
+	return len(m.questions.open) > 0 || m.current.answering.since != 0
 }
 
 // came returns when the event would have been here, with all that it has waited for, if no connector had held it.
@@ -78,7 +78,7 @@ func (c *arrival) came() time.Duration {
 // findOrigin is due for the current event once it is ready.
 func (m *Monitor) findOrigin() {
 	c := &m.current
-	if c.origin = c.came(); m.format4 || c.answering.since == 0 {
+	if c.origin = c.came(); c.answering.since == 0 {
 		m.noteOrigin(c.origin)
 		return
 	}

@@ -22,7 +22,7 @@ func (m *Monitor) unnamed(rule *rules.Rule) *rulebook.Connector {
 
 // predatesConnector reports whether a fact can be a sure match for a role only because it came before a connector was known.
 func (m *Monitor) predatesConnector(role *rules.Role, f int) bool {
-	return role.Term.NeedsSure && m.rules.AnyUnnamed() && !m.format4 && m.rules.Unnamed(role.Rule, m.history.factID(f).Source) != nil
+	return role.Term.NeedsSure && m.rules.AnyUnnamed() && m.rules.Unnamed(role.Rule, m.history.factID(f).Source) != nil
 }
 
 // followsOutsider reports whether the current event's past may have one.
@@ -34,8 +34,7 @@ func (m *Monitor) followsOutsider(rule *rules.Rule) bool {
 	return m.flagsOf(rule)&outsiders != 0 || m.inPast(m.outsidersOf(rule), nil)
 }
 
-// racesOutsider reports whether the current event may only seem to be concurrent with one. An outsider that came
-// before its connector was known is still a sure match in format 4.
+// racesOutsider reports whether the current event may only seem to be concurrent with one.
 func (m *Monitor) racesOutsider(rule *rules.Rule) bool {
 	return rule.Pattern.Concurrent && m.rules.Unnamed(rule, "") != nil && m.hasOutsider(rule)
 }

@@ -93,7 +93,7 @@ func (m *Monitor) ExtendWaits(from, until, most time.Duration) {
 
 func (m *Monitor) compactExtended() {
 	for _, w := range m.waiting.waiters {
-		if !m.format4 && w.deadline != 0 && w.extended != 0 {
+		if w.deadline != 0 && w.extended != 0 {
 			m.log = codec.Uint(appendPlace(m.begin(tagExtended), w.at), w.extended)
 		}
 	}

@@ -90,13 +90,10 @@ func (m *Monitor) mayAnswer(w *waiter) bool {
 
 // toAsk returns what a question keeps of an event's After, or nil if it has no room beside so many other bytes.
 func (m *Monitor) toAsk(e *event.Event, beside int) []byte {
-	ids := e.After
-	if !m.format4 { // the waiter has the rest, in a piece if that is much
-		ids = slices.DeleteFunc(slices.Clone(ids), event.ID.NamesEvent)
-	}
+	ids := slices.DeleteFunc(slices.Clone(e.After), event.ID.NamesEvent) // the waiter has the rest, in a piece if that is much
 	after := event.AppendIDs(nil, ids)
 	taken := len(after)
-	for i := 0; !m.format4 && len(after) > inlineBytes && i < len(m.questions.open); i++ {
+	for i := 0; len(after) > inlineBytes && i < len(m.questions.open); i++ {
 		taken += len(m.questions.open[i].after)
 	}
 	if taken > maxQuestionBytes || !m.fits(beside+2*len(after)) {

@@ -18,10 +18,6 @@ func (m *Monitor) WriteAtMost(e Encoding) { m.encoding = e }
 // whether two lists or objects that they abridged differ. That holds until the next Load.
 func (m *Monitor) AllowForBothReleases(both bool) { m.mixed = both }
 
-// KeepToFormat4 says whether release 4e200e32 may yet run the state. If so, m writes nothing that it would refuse or misread.
-// That holds until the next Load.
-func (m *Monitor) KeepToFormat4(keep bool) { m.format4 = keep }
-
 // abridge returns what to keep of one of the current event's attributes, so that no rule can tell the difference.
 func (m *Monitor) abridge(slot int, raw []byte) []byte {
 	if m.flags&abridged == 0 && len(m.log) < largeState {

@@ -57,7 +57,7 @@ func (r *reader) read(text []byte) (*Set, error) {
 	for _, e := range set.entities {
 		e.link()
 	}
-	set.Lapses, set.Merges = r.lapses, r.merged != nil
+	set.Lapses = r.lapses
 	return set, nil
 }
 

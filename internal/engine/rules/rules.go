@@ -17,8 +17,6 @@ import (
 type Set struct {
 	// Lapses lists the places where a stored file was misread when it was taken, and so still is.
 	Lapses Errors
-	// Merges says that a parsed file has YAML's merge key, which release 4e200e32 can't read.
-	Merges bool
 
 	entities []*Entity
 	byName   map[string]*Entity

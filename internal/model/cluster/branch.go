@@ -41,17 +41,10 @@ func (v *View) Succeeds(branch Branch, index uint64) bool {
 	return branch.ID == own || v.GaveUp(index) || next == 0 && len(v.Branches) == maxBranches
 }
 
-// FrameID is what the shards' frames bear. Two histories of a cluster can have the same epochs, so from format 5 on its lower half names the branch.
-func (v *View) FrameID() uint64 {
-	if v.Format < FifthFormat {
-		return v.Cluster
-	}
-	return v.branchedID()
-}
+// FrameID is what the shards' frames bear. Two histories of a cluster can have the same epochs, so its lower half names the branch.
+func (v *View) FrameID() uint64 { return v.Cluster ^ v.Branch().ID>>32 }
 
-func (v *View) branchedID() uint64 { return v.Cluster ^ v.Branch().ID>>32 }
-
-// Recognizes says whose a FrameID is. Its sender may have heard of a finalized upgrade first.
+// Recognizes says whose a FrameID is.
 func (v *View) Recognizes(id uint64) (sameCluster, sameBranch bool) {
-	return (id^v.Cluster)>>32 == 0, id == v.FrameID() || id == v.branchedID()
+	return (id^v.Cluster)>>32 == 0, id == v.FrameID()
 }

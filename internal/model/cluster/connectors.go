@@ -42,8 +42,8 @@ func (v *View) Announce(c rulebook.Connector) {
 	if v.Rival(c) != "" {
 		return
 	}
-	c.Tracked = old.Tracked || old.Name == "" && c.Tracked && v.Format >= FifthFormat
-	c.Edited = old.Edited || !c.Tracked && old.Log != "" && !old.Says(c) && v.Format >= FifthFormat
+	c.Tracked = old.Tracked || old.Name == "" && c.Tracked
+	c.Edited = old.Edited || !c.Tracked && old.Log != "" && !old.Says(c)
 	if old.Log == "" || old.Log == c.Log {
 		c.RemadeAt = old.RemadeAt
 	}
@@ -60,7 +60,7 @@ func (v *View) Announce(c rulebook.Connector) {
 	}
 	if !old.Says(c) && size <= MaxConnectorBytes && (len(v.Rules) == 0 || v.repeatRules()) {
 		for i, other := range all { // the sign must outlast a connector that is merged into another
-			all[i].Edited = other.Edited || other.Log == old.Log && v.Format >= FifthFormat && v.SeemsEdited(other)
+			all[i].Edited = other.Edited || other.Log == old.Log && v.SeemsEdited(other)
 		}
 		v.Connectors = append([]rulebook.Connector(nil), all...)
 		if old.Name == "" {

@@ -20,7 +20,7 @@ func TestAMergedConnectorSeemsEditedAndALoneOneDoesNot(t *testing.T) {
 		}
 		kept, gone, lone := draw("kept", "orders"), draw("gone", "orders"), draw("lone", "returns")
 		var v cluster.View
-		v.Format, v.Connectors = cluster.FifthFormat, []rulebook.Connector{kept, gone, lone}
+		v.Connectors = []rulebook.Connector{kept, gone, lone}
 		start := func(c rulebook.Connector) bool {
 			c.Tracked = true
 			v.Announce(v.Connector(c.Name).Hearing(c, false, 1))

@@ -86,7 +86,7 @@ func (v *View) StoreCursors(wanted []Cursor) {
 		stored := FindCursor(v.Cursors, c)
 		return !c.Follows(stored) || c.Version <= stored.Version || c.Text == "" || v.Connector(c.Connector).Name == ""
 	})
-	if v.Format >= FifthFormat && v.CursorsFit(wanted) {
+	if v.CursorsFit(wanted) {
 		v.Cursors = WithCursors(v.Cursors, wanted)
 	}
 }

@@ -12,7 +12,7 @@ type DiskNeed struct {
 	Shards int
 	// Vote means that the control group counts on its log.
 	Vote bool
-	// Strays is as in Node. Format 4 does not note them, so there any holder may have some until it has left.
+	// Strays is as in Node.
 	Strays bool
 }
 
@@ -39,34 +39,18 @@ func (v *View) DiskNeeds() map[NodeID]DiskNeed {
 	}
 	needs := map[NodeID]DiskNeed{}
 	for _, n := range v.Nodes {
-		needs[n.ID] = DiskNeed{shards[n.ID], n.Voter, n.Strays || n.Holds && v.Format < FifthFormat && (n.State == Leaving || v.failedAfterReset(&n))}
+		needs[n.ID] = DiskNeed{shards[n.ID], n.Voter, n.Strays}
 	}
 	return needs
 }
 
-// failedAfterReset reports whether a node has gone down while it may have been handing over what a reset went on without.
-func (v *View) failedAfterReset(n *Node) bool { return n.State == Down && v.followsReset(n.GoneAt) }
-
 // ExpectsStrays reports whether a node that joins with tables counts as having strays, until it says otherwise.
 func (v *View) ExpectsStrays(now time.Duration) bool {
-	return v.Format >= FifthFormat && (v.followsReset(now) || v.AwaitsReset())
+	return v.followsReset(now) || v.AwaitsReset()
 }
 
 func (v *View) followsReset(at time.Duration) bool {
 	return slices.ContainsFunc(v.Shards, func(s Shard) bool { return s.Resets > 0 && at > s.ResetAt && at-s.ResetAt < v.Memory() })
-}
-
-// Finalize gives a draft its CommonFormat. Each holder that may have strays which were not noted then has some, until it says otherwise.
-func (v *View) Finalize(now time.Duration) {
-	format := v.CommonFormat()
-	if v.Format < FifthFormat && format >= FifthFormat {
-		needs, lately := v.DiskNeeds(), v.followsReset(now)
-		for i := range v.Nodes {
-			n := &v.Nodes[i]
-			n.Strays = needs[n.ID].Strays || lately && n.Holds && n.State != Left && n.GoneAt == 0 // it may have only just died
-		}
-	}
-	v.Format = format
 }
 
 func (v *View) expectedHolders() (holders int) {
@@ -76,4 +60,14 @@ func (v *View) expectedHolders() (holders int) {
 		}
 	}
 	return holders
+}
+
+// SuspectStrays is due as a draft leaves a format that noted none. Each holder that may have some then does, until it says otherwise.
+func (v *View) SuspectStrays(now time.Duration) {
+	for i := range v.Nodes {
+		n := &v.Nodes[i]
+		failedAfterReset := n.State == Down && v.followsReset(n.GoneAt)
+		mayHaveJustDied := n.State != Left && n.GoneAt == 0 && v.followsReset(now)
+		n.Strays = n.Holds && (n.State == Leaving || failedAfterReset || mayHaveJustDied)
+	}
 }

@@ -9,11 +9,7 @@ const (
 	// Format is the newest that this program can work in.
 	Format = 6
 	// OldestFormat is the oldest. Disks of earlier ones are migrated when the whole cluster has stopped.
-	OldestFormat = max(Format-1, FirstMixingFormat)
-	// FirstMixingFormat is that of the first release whose nodes work beside those of the next.
-	FirstMixingFormat = 4
-	// FifthFormat is the first that release 4e200e32 can't work in.
-	FifthFormat = 5
+	OldestFormat = Format - 1
 	// SixthFormat is the first that release 5a0151f3 can't work in.
 	SixthFormat = 6
 )

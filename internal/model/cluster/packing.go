@@ -20,7 +20,7 @@ func (v *View) pack(text []byte, against uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if v.Format < FifthFormat || len(text) <= bySetAbove {
+	if len(text) <= bySetAbove {
 		return compress(text, base)
 	}
 	book, ofText := rulebook.Decode(text)

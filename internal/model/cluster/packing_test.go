@@ -16,7 +16,6 @@ func TestASmallChangeOfALargeBookTakesLittleRoom(t *testing.T) {
 		book = append(book, rulebook.Set{Name: fmt.Sprintf("set%02d", i), Text: text, History: []rulebook.Revision{{Version: 1, Rollback: i%2 == 0}}})
 	}
 	v := &View{}
-	v.Format = FifthFormat
 	for version := uint64(1); version <= 3; version++ {
 		book[0].Text = next()
 		v.AddRules(book.Encode())

@@ -41,8 +41,6 @@ type Config struct {
 	Restored func()
 	// Keeps means that the process has started with tables of shards.
 	Keeps bool
-	// Finalized means that it has started with a disk of the newest format.
-	Finalized bool
 	// Forget drops the shards' logs and tables, since a restore has given them up. It may be told to hand their monitors and verdicts over.
 	Forget func(handOver bool)
 	// Wall, if set, dates the declarations of restores.
@@ -77,7 +75,6 @@ type Control struct {
 	log         *slog.Logger
 	incarnation uint64
 	lineage     lineage
-	unfinalized bool
 	fatal       error
 	secret      string // see OfferContextSecret
 	signing     string // see OfferCursorSecret
@@ -93,7 +90,7 @@ type Control struct {
 	// admitted means that the state names this very process.
 	admitted                         bool
 	leaving, restarting, diskStalled bool
-	newer                            newerFormatError // of a peer's message
+	otherFormat                      error // of a peer's message
 	usage                            cluster.Usage
 	strays                           Strays
 	gauge                            cluster.Gauge
@@ -208,8 +205,8 @@ func (c *Control) settle() {
 // Receive takes a peer's message, and keeps nothing that aliases it.
 func (c *Control) Receive(now time.Duration, msg []byte) error {
 	m, err := openMessage(msg)
-	if newer, is := errors.AsType[newerFormatError](err); is {
-		c.newer = newer
+	if _, newer := errors.AsType[newerFormatError](err); newer || errors.Is(err, errOlderFormat) {
+		c.otherFormat = err
 	}
 	if err != nil || c.fatal != nil {
 		return err
@@ -307,8 +304,8 @@ func (c *Control) Why() string {
 	switch {
 	case c.fatal != nil:
 		return c.fatal.Error()
-	case c.newer != 0 && !c.led():
-		return c.newer.Error()
+	case c.otherFormat != nil && !c.led():
+		return c.otherFormat.Error()
 	case c.state.Index == 0:
 		return c.whyNoCluster()
 	case c.diskStalled:

@@ -57,7 +57,7 @@ func (c *Control) flushDisk() {
 	}
 	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
 	d.clockTerm = term
-	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, c.restore.savedRestore, term + 1, c.unfinalized}))
+	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, c.restore.savedRestore, term + 1}))
 }
 
 // savedState is all that a node keeps of the control group.
@@ -71,8 +71,7 @@ type savedState struct {
 	Lineage []uint64            `proto:"7"`
 	Restore savedRestore        `proto:"8"`
 	// ClockTerm is one more than the clock's term, or 0 if an earlier release wrote it. A node can have a leader's state before it has its time.
-	ClockTerm   uint64 `proto:"20"`
-	Unfinalized bool   `proto:"365"`
+	ClockTerm uint64 `proto:"20"`
 }
 
 func readSaved(blob []byte) (savedState, error) {
@@ -100,7 +99,7 @@ func (c *Control) load(blob []byte) error {
 	if c.state, err = c.texts.Apply(c.state, saved.State); err != nil {
 		return err
 	}
-	c.missed, c.lineage, c.restore.savedRestore, c.unfinalized = saved.Missed, saved.Lineage, saved.Restore, saved.Unfinalized
+	c.missed, c.lineage, c.restore.savedRestore = saved.Missed, saved.Lineage, saved.Restore
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
 	if c.clock.term = c.state.Mark.Term; saved.ClockTerm != 0 {
 		c.clock.term = saved.ClockTerm - 1

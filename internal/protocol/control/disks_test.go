@@ -154,23 +154,3 @@ func TestTheDiskOfANodeThatDiesAsItReturnsAfterAResetIsNeeded(t *testing.T) {
 		t.Error("its disk may go, although it has not counted its strays")
 	}
 }
-
-// A leader of 4e200e32 lets a leaving node go once it has no seats.
-func TestBeforeFinalizingANodeLeavesOnlyAfterItsStrays(t *testing.T) {
-	for _, stalls := range []bool{false, true} {
-		w := running(t, 1, 5, 16)
-		for _, m := range w.nodes {
-			m.View().Format = cluster.FifthFormat - 1
-		}
-		m, id := w.nodes[4], w.nodes[4].Self()
-		m.SetStrays(control.Strays{Shards: 1, Sure: true, Stalled: stalls})
-		m.Leave()
-		if w.run(time.Minute); m.Left() != stalls || frees(m.Handover()) || w.newest.Node(id).State != cluster.Up {
-			t.Fatalf("it is %+v, with %+v", w.newest.Node(id), m.Handover())
-		}
-		m.SetStrays(control.Strays{})
-		if w.until("it has left", time.Minute, m.Left); !frees(m.Handover()) {
-			t.Errorf("it has stopped with %+v", m.Handover())
-		}
-	}
-}

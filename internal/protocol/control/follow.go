@@ -58,7 +58,7 @@ func (c *Control) node() cluster.Node {
 }
 
 func (c *Control) status(term uint64, stamp time.Duration) status {
-	return status{c.node(), c.leaving && !c.staysForStrays(), c.diskStalled, term, stamp, clockStatus{c.now, c.clock.drag}, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.observer.unheard, c.strays}
+	return status{c.node(), c.leaving, c.diskStalled, term, stamp, clockStatus{c.now, c.clock.drag}, c.restarting, c.stopwatch.last, c.offeredLineage(), c.strain.asks(), c.usage, c.observer.unheard, c.strays}
 }
 
 func (c *Control) sendStatus(term uint64, stamp time.Duration, addrs ...string) {
@@ -278,7 +278,6 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 	next.CountVotersBehind()
 	next.CountCrowdedZone()
 	c.noteMissed(old, next)
-	c.noteFormat(old, next)
 	if len(next.Voters) < len(old.Voters) { // a restart would wait for the one that has gone
 		c.persist(true)
 	}

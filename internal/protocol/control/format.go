@@ -30,6 +30,8 @@ func (e newerFormatError) Error() string {
 	return fmt.Sprintf("the cluster has format %d, but this version of rove reads formats up to %d: upgrade it", uint64(e), cluster.Format)
 }
 
+var errOlderFormat = fmt.Errorf("the cluster has format %d, and this version of rove needs format %d: first run `rove upgrade finalize` with the release before", cluster.OldestFormat-1, cluster.OldestFormat)
+
 func checkFormat(v *cluster.View) error {
 	if v.Format > cluster.Format {
 		return newerFormatError(v.Format)

@@ -49,11 +49,9 @@ func endsComparison(r cluster.Report) bool {
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	next.Histories = slices.Clone(next.Histories)
 	l.updateLongestWithin(next)
-	if next.Format >= cluster.FifthFormat {
-		next.CursorSecret = cmp.Or(next.CursorSecret, l.signing)
-	}
+	next.CursorSecret = cmp.Or(next.CursorSecret, l.signing)
 	next.LapsedResetAt = max(next.LapsedResetAt, old.LapsedReset(now))
-	if next.MarkingMemory = 0; next.Format >= cluster.FifthFormat && (old.Marking(now) > 0 || old.AwaitsReset()) {
+	if next.MarkingMemory = 0; old.Marking(now) > 0 || old.AwaitsReset() {
 		next.MarkingMemory = old.Memory() // a shorter retention would not have made the cluster forget the lost keys at once
 	}
 	for _, r := range l.reports {

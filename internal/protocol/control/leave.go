@@ -55,9 +55,6 @@ func (c *Control) Handover() Handover {
 	}
 	d.count(c, me.ID)
 	h := Handover{Shards: max(d.need.Shards, c.strays.Shards)}
-	if c.staysForStrays() && c.straysStall() {
-		return Handover{Over: true, Shards: h.Shards, Err: c.strays.err()}
-	}
 	// Until two voters have let it go, their disks may still list it as the third.
 	votes := d.need.Vote || me.State == cluster.Leaving && len(c.state.Voters) < minVoters
 	switch h.Over, h.Err = c.departureEnds(me, votes); {

@@ -44,7 +44,7 @@ func (l *leader) updateNodes(next *state.State) {
 			l.setState(n, want)
 		}
 		n.CopyTime = cmp.Or(p.copyTime, n.CopyTime)
-		noteStrays(&next.View, n, p)
+		noteStrays(n, p)
 	}
 	rest := circleOf(&next.View)
 	for i := range next.Nodes {

@@ -103,7 +103,7 @@ func (c *Control) Announce(connector rulebook.Connector, done func(version uint6
 
 // StoreCursors stores those that follow the stored ones. When done is called, View shows which did.
 func (c *Control) StoreCursors(cursors []cluster.Cursor, done func(error)) {
-	if len(cursors) == 0 || c.state.Format < cluster.FifthFormat {
+	if len(cursors) == 0 {
 		c.Confirm(done)
 		return
 	}

@@ -38,14 +38,9 @@ func (c *Control) straysStall() bool {
 	return c.strays.Stalled && c.now-c.follower.leaveAt > leaveLeaderless
 }
 
-// noteStrays puts in a draft what a node has last said for sure, so that it outlasts the node's process. Release 4e200e32 says nothing.
-func noteStrays(v *cluster.View, n *cluster.Node, p *peer) {
-	if min(v.Format, n.Format) >= cluster.FifthFormat && p.answered != 0 && (p.strays.Sure || p.strays.Shards == 0) {
+// noteStrays puts in a draft what a node has last said for sure, so that it outlasts the node's process.
+func noteStrays(n *cluster.Node, p *peer) {
+	if p.answered != 0 && (p.strays.Sure || p.strays.Shards == 0) {
 		n.Strays = p.strays.Shards > 0
 	}
-}
-
-// staysForStrays reports whether a leaving node keeps that from the leader. A view of format 4 frees the disk of any node that has left.
-func (c *Control) staysForStrays() bool {
-	return c.admitted && c.state.Format < cluster.FifthFormat && c.strays.Shards > 0
 }

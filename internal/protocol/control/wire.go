@@ -92,10 +92,10 @@ func openMessage(msg []byte) (message, error) {
 	if err != nil {
 		return message{}, fmt.Errorf("control message: %w", err)
 	}
-	if format < cluster.FirstMixingFormat { // a node of the release before sends in its own oldest format until it has a view
-		return message{}, fmt.Errorf("a control message has format %d, and this node needs %d or more", format, cluster.FirstMixingFormat)
-	}
 	m, err := protostruct.Read[message](content)
+	if format < cluster.OldestFormat && m.Index > 0 { // a node of the release before sends in its own oldest format until it has a view
+		return message{}, errOlderFormat
+	}
 	if err == nil && m.Kind >= kinds {
 		err = fmt.Errorf("control message of unknown kind %d", m.Kind)
 	}

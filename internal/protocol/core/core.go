@@ -48,8 +48,6 @@ type Config struct {
 	StoredBytes func() uint64
 	// UseFormat, if set, is told the active format before anything is stored in it.
 	UseFormat func(uint64)
-	// Finalized is that of control.Config.
-	Finalized bool
 	// ClusterKeys, if set, returns the keys by which nodes know each other.
 	ClusterKeys func() []string
 	// Usage, if set, says how full the disk is.
@@ -164,7 +162,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Stays: cfg.Stays, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
 		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget,
-		Keeps: slices.ContainsFunc(c.lanes, (*lane).keepsShards), Finalized: cfg.Finalized, RefusedPeer: cfg.RefusedPeer, Refuses: cfg.Refuses, Wall: cfg.Wall,
+		Keeps: slices.ContainsFunc(c.lanes, (*lane).keepsShards), RefusedPeer: cfg.RefusedPeer, Refuses: cfg.Refuses, Wall: cfg.Wall,
 	}, c.saver, c.disk.saved(recordControlState), now)
 	if err != nil {
 		return nil, err
@@ -459,11 +457,6 @@ func (c *Core) Idle() time.Duration {
 func (c *Core) Campaign(shard int) {
 	l := c.laneOf(shard)
 	l.give(func() { l.shards.Campaign(shard) })
-}
-
-// MayMix reports whether a node with a finalized disk may work with the release before: its cluster does, and it has no shard that those could not read.
-func (c *Core) MayMix() bool {
-	return c.control.Unfinalized() && c.strays().Shards == 0 && !slices.ContainsFunc(slices.Collect(c.visit()), (*lane).keepsShards)
 }
 
 func (l *lane) keepsShards() bool { return len(l.shards.Replicas()) > 0 }

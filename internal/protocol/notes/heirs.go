@@ -16,7 +16,7 @@ func staysUp(n *cluster.Node) bool { return n != nil && n.State == cluster.Up &&
 
 func (n *Notes) bequeath() {
 	view, all := n.env.View, &n.inquiries
-	if len(all.forHomes) == 0 || view.Format < cluster.FifthFormat {
+	if len(all.forHomes) == 0 {
 		return
 	}
 	if self := view.Node(n.env.Self()); self == nil || !self.Restarting && self.State != cluster.Leaving {

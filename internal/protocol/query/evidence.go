@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -28,11 +27,7 @@ func signature(key, body []byte, history uint64) []byte {
 }
 
 // signingKeys has one key for each cluster key, since a backup that is being tried out differs from its original only in those.
-// There is none before format 5, which brings the secret.
 func (c *Calls) signingKeys() (keys [][]byte) {
-	if c.env.View.Format < cluster.FifthFormat {
-		return nil
-	}
 	var clusterKeys []string
 	if c.ClusterKeys != nil {
 		clusterKeys = c.ClusterKeys()

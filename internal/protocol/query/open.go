@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -33,7 +32,6 @@ type Opening struct {
 // Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
 // If the cursor would skip verdicts, the error is a *request.Loss.
 func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening, error)) {
-	wanted.LiveOnly = wanted.LiveOnly && c.env.View.Format >= cluster.FifthFormat
 	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), id: c.env.NewVersion(), wanted: wanted, fromStart: after == ""}
 	var loss request.Loss
 	var err error

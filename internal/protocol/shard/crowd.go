@@ -83,7 +83,6 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	m.Supervise(func() bool { pauses++; return pauses < mostPauses })
 	m.WriteAtMost(cmp.Or(h.env.Encoding, monitor.Pieces))
 	m.CutAt(h.env.Cuts)
-	m.KeepToFormat4(h.env.View.Format < cluster.FifthFormat)
 	m.Consult(h.rowsOf(t.key))
 	m.Portion(cmp.Or(h.env.Portion, env.PortionBytes))
 	m.AllowForBothReleases(h.env.View.HasRunFormat2())

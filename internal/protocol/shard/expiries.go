@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -114,11 +113,7 @@ func (h *home) recordExpiry(newest newestByOutcome) {
 
 func (h *home) writeExpiries(x *expiries) {
 	var record []byte
-	stored := x[:]
-	if h.env.View.Format < cluster.FifthFormat {
-		stored = x[:liveOnly]
-	}
-	for _, steps := range stored {
+	for _, steps := range x {
 		record = codec.AppendList(record, steps, func(b []byte, s step) []byte { return codec.Uint(codec.Uint(b, s.index), s.at) })
 	}
 	h.editCatalog(replica.Edits{}.Set(expiriesKey, record))

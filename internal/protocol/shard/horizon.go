@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/replica"
 )
@@ -15,9 +14,6 @@ const horizonPrefix = "Z"
 
 // raiseHorizons is due before the entries that delete the verdicts of a sheet.
 func (h *home) raiseHorizons(gone *sheet) {
-	if h.env.View.Format < cluster.FifthFormat {
-		return
-	}
 	minutes := map[string]int64{}
 	for _, s := range gone.series {
 		entity := request.ReadFacets(s.facets).Entity

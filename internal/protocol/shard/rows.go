@@ -7,15 +7,13 @@ import (
 )
 
 // A key's rows grow for as long as it lives, so no hop can wait for them to be copied when a holder fails.
-// From format 5 on the witness keeps them too. Older ones are written again as their key sheds.
+// So the witness keeps them too. Those from before format 5 are written again as their key sheds.
 
 // witnessedName is that of a shedNumber which says that the witness has all of a key's rows.
 const witnessedName = "\xfc"
 
-func (h *home) witnessesRows() bool { return h.env.View.Format >= cluster.FifthFormat }
-
 func (h *home) writeRow(prefix string, row replica.RowWrite) {
-	row.Witnessed = h.witnessesRows()
+	row.Witnessed = true
 	h.propose(new(row.Entry(prefix, monitor.PieceHash)))
 }
 

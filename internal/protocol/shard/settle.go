@@ -131,7 +131,6 @@ func (h *home) load(name string, rec *replica.Record) bool {
 		return false
 	}
 	defer h.set.monitor.SetTime(h.env.Now)
-	defer h.set.monitor.KeepToFormat4(h.env.View.Format < cluster.FifthFormat)
 	if err := h.set.monitor.Load(rules, key, rec.State); err != nil {
 		h.env.Log.Error("a monitor's state is unreadable", "entity", entity, "key", key, "error", err)
 		rec.State = nil

@@ -9,7 +9,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
@@ -79,9 +78,9 @@ func (h *home) planShedding(key string, rec *replica.Record) {
 	keys := replica.PiecesOf(key)
 	// What came last stays, or an idle key could be kept alive by ever new marks.
 	x := shedding{key: own(key), prefix: keys.RowPrefix(), before: min(h.env.Now-retain, rec.Touched), cursor: keys.Prefix()}
-	x.witnessing = h.witnessesRows()
+	x.witnessing = true
 	if rec.Flags&peerproto.Expired == 0 { // or its one verdict says why it has no others
-		x.next, x.seeksMute = rec.LastVerdict, h.env.View.Format >= cluster.FifthFormat
+		x.next, x.seeksMute = rec.LastVerdict, true
 	}
 	h.addShedding(x)
 }
@@ -207,8 +206,8 @@ func (h *home) shedBatches(x *shedding) {
 			if expectsStrays {
 				judged = replica.AppendJudged(judged, &v)
 			}
-			triggers.add(&v, rec.Flags&peerproto.Forgetful != 0, h.env.View.Format)
-			if v.Rule != verdict.Monitor && v.Trigger.Seq == 0 && h.env.View.Format >= cluster.FifthFormat {
+			triggers.add(&v, rec.Flags&peerproto.Forgetful != 0)
+			if v.Rule != verdict.Monitor && v.Trigger.Seq == 0 {
 				due.rules = append(due.rules, own(v.Rule))
 			}
 		}

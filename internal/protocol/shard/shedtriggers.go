@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -43,8 +42,8 @@ func mayFollowGap(v *verdict.Verdict) bool {
 // shedNumbers has some of them by name.
 type shedNumbers map[string]uint64
 
-func (s shedNumbers) add(v *verdict.Verdict, forgetful bool, format uint64) {
-	if format >= cluster.FifthFormat && mayFollowGap(v) {
+func (s shedNumbers) add(v *verdict.Verdict, forgetful bool) {
+	if mayFollowGap(v) {
 		name, bit := gapBit(v)
 		s[name] |= bit
 		return

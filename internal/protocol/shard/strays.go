@@ -94,7 +94,7 @@ func (s *Set) handoverOf(shard int) int {
 
 func (s *Set) offer(o *handover) {
 	leader, route := s.env.Route(o.shard)
-	m, batches, size := o.read(s.env.View.Format >= cluster.FifthFormat)
+	m, batches, size := o.read()
 	s.strayBudget -= offerOverhead + len(m.Monitors) + batches
 	if transfer := (env.TransferID{Kind: peerproto.KindStrays, Route: route, ID: o.id}); s.env.Admits(leader, transfer, size) {
 		s.env.SendLarge(leader, transfer, size, func(b []byte) []byte { return m.Append(b, route) })
@@ -103,7 +103,7 @@ func (s *Set) offer(o *handover) {
 }
 
 // read returns the offer at the cursor, which is the same each time, and notes where the next begins.
-func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int) {
+func (o *handover) read() (m peerproto.Strays, batches, size int) {
 	m.ID = o.id
 	log := lostLogOf(o.tables)
 	monitors, more := o.tables.Monitors(o.at.key, straysPerOffer)
@@ -134,9 +134,8 @@ func (o *handover) read(withStates bool) (m peerproto.Strays, batches, size int)
 		slices.Reverse(stray.Batches)
 		if index == 0 { // a state comes last, since the leader would pay for it with each batch
 			state, parts, bytes := o.usableState(key, &rec.Header)
-			if size, batches = size+bytes, batches+len(parts); withStates { // it counts in any format, which may change between two sendings
-				stray.State, stray.Parts, stray.Eras = state, parts, rec.Eras
-			}
+			size, batches = size+bytes, batches+len(parts)
+			stray.State, stray.Parts, stray.Eras = state, parts, rec.Eras
 		}
 		m.Monitors, size = append(m.Monitors, stray), size+len(key)
 		if index != 0 {

@@ -27,7 +27,7 @@ type spare struct {
 
 // ShareLate sends its registrars an answer that is about to be committed as late. Lanes may call it at the same time.
 func (n *Node) ShareLate(m Moment, key string, a *LateAnswer, send func(cluster.NodeID, []byte)) {
-	if m.View.Format < cluster.FifthFormat || a.Event.Replayed || n.Crowded(m.Now) {
+	if a.Event.Replayed || n.Crowded(m.Now) {
 		return
 	}
 	var packed peerproto.Delegation

@@ -31,7 +31,7 @@ func (s *Server) postCursors(c *change) (any, error) {
 		return nil, err
 	}
 	answer := schema.Cursors{
-		Kept: view.Format >= cluster.FifthFormat, Cursors: []cluster.Cursor{},
+		Kept: true, Cursors: []cluster.Cursor{},
 		Inherited: slices.ContainsFunc(view.Connectors, func(c rulebook.Connector) bool { return c.Topic() == call.Topic && !c.Tracked }),
 	}
 	for _, cursor := range view.Cursors {

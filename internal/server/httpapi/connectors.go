@@ -81,9 +81,7 @@ func (s *Server) announce(c *change, said schema.Announcement) error {
 // afterHearing returns what a view should have of a connector, and whether it lacks that.
 func afterHearing(view *cluster.View, said schema.Announcement) (wanted rulebook.Connector, changed bool) {
 	old, now := view.Connector(said.Name), uint64(time.Now().Unix())
-	if wanted = old.Hearing(said.Connector, said.Again, now); view.Format < cluster.FifthFormat {
-		wanted.Spare, wanted.SpareSince = nil, 0
-	}
+	wanted = old.Hearing(said.Connector, said.Again, now)
 	wanted.RemadeAt = now
 	return wanted, !old.Says(wanted) || !old.SparesLike(wanted)
 }

@@ -50,7 +50,6 @@ func (f *fake) StoreCursors(_ context.Context, cursors []cluster.Cursor) (*clust
 
 func TestOnlyItsLatestReaderMovesACursor(t *testing.T) {
 	h := start(t)
-	h.change(func(s *Standing) { s.View.Format = cluster.FifthFormat })
 	h.call("POST", connectorsPath, `{"name":"c","log":"orders.0123abcd/"}`, 200)
 	for i, c := range []struct{ reader, after, version, want int }{
 		{1, 0, 1, 0}, {1, 0, 2, 1}, {1, 0, 1, 1}, {2, 1, 2, 1}, {2, 2, 3, 4}, {1, 2, 4, 4}, {2, 7, 8, 4},
@@ -69,7 +68,6 @@ func TestOnlyItsLatestReaderMovesACursor(t *testing.T) {
 
 func TestARemovalWithLittleRoomLeavesASignOfItsCursors(t *testing.T) {
 	v := cluster.View{}
-	v.Format = cluster.FifthFormat
 	v.Announce(rulebook.Connector{Name: "c", Log: "orders.0123abcd/"})
 	v.StoreCursors([]cluster.Cursor{{Connector: "c", Version: 1, Text: strings.Repeat("x", cluster.MaxCursorBytes/2)}})
 	v.Announce(rulebook.Connector{Name: "c"})

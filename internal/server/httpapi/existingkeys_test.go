@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -203,7 +202,6 @@ func TestKeysTakeASwapOfRulesInOneStep(t *testing.T) {
 
 func TestAKeptRetentionGivesWayToALongerOneOfTheCluster(t *testing.T) {
 	h := start(t)
-	h.change(func(s *Standing) { s.View.Format = cluster.FifthFormat })
 	h.put(opsPath, orderRules("retain: 99h\n", "a"), 200)
 	h.put(riskPath, orderRules("", "b"), 200)
 	h.put(opsPath, orderRules("", "a"), 200)

@@ -47,9 +47,6 @@ func (s *Server) readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rul
 	if err != nil {
 		return nil, nil, badRules(err)
 	}
-	if view := s.backend.Standing().View; set.Merges && (view == nil || view.Format < cluster.FifthFormat) {
-		return nil, nil, refusal(schema.BadRules, "nodes of the last release can't read the merge key <<: write its fields out, or first run `rove upgrade finalize`")
-	}
 	return text, set, nil
 }
 

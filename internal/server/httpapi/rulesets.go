@@ -335,7 +335,7 @@ func (p *put) keepLongRetentions(list []cluster.Retention, view *cluster.View) {
 		if had.RetainIdle > max(view.Timeouts.RetainIdle, r.Retain) {
 			r.RetainIdle, kept = had.RetainIdle, append(kept, "retain-idle "+rules.FormatDuration(had.RetainIdle))
 		}
-		r.Kept = kept != nil && view.Format >= cluster.FifthFormat
+		r.Kept = kept != nil
 		for k, c := range p.answer.Changed {
 			if kept != nil && c.Entity == r.Entity && c.Rule == "" {
 				p.answer.Changed[k].After += ", " + strings.Join(kept, " and ") + " until a set gives its fields"

@@ -32,11 +32,11 @@ var errRestartAsked = errors.New("it was told to restart")
 type introduction struct {
 	Name    uint64 `proto:"1"` // a hash of it
 	Cluster uint64 `proto:"2"`
-	// Migrated means that no release before format 4 can read its disk.
+	// Migrated means that its disk has left the formats that this release does not work in.
 	Migrated bool `proto:"3"`
 }
 
-// migration is a node's wait for the moment at which its disk may leave a format that does not mix.
+// migration is a node's wait for the moment at which its disk may leave a format that this release does not work in.
 type migration struct {
 	// words takes an operator's word to go on without the missing machines, as a channel for the answer.
 	words chan chan<- error
@@ -70,10 +70,7 @@ func (m *migration) greeted(g transport.Greeting) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	peer, _ := protostruct.Read[introduction](g.About) // a malformed one says nothing
-	if g.Format < cluster.FifthFormat {                // which says nothing either, and migrates as soon as it has met this node
-		peer = introduction{Cluster: m.self.Cluster, Migrated: true}
-	}
-	if !m.self.Migrated {
+	if !m.self.Migrated && g.OldestFormat >= cluster.OldestFormat {
 		m.met[g.Addr] = meeting{peer, time.Now()}
 	}
 }

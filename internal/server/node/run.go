@@ -289,7 +289,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 	}
 	n.peers, err = transport.Listen(transport.Config{
 		Listen: listen, Advertise: cfg.Advertise, Keys: n.secrets.ClusterKeys(), Log: cfg.Log, Poller: n.poller, Deliver: n.deliver,
-		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling, Format: uint64(n.store.Format()), AnswerOlder: n.answerOlder, About: n.introduce, Greeted: n.migration.greeted,
+		BulkBytes: peerproto.BulkBytes, Ceiling: ceiling, Format: uint64(n.store.Format()), About: n.introduce, Greeted: n.migration.greeted,
 		Unreachable: func(addr string) { n.poller.Post(func() { n.core.Enter().Control().Unreachable(addr) }) },
 	})
 	if err != nil {
@@ -301,8 +301,7 @@ func (n *node) connect(listen string, ceiling fdlimit.Ceiling, trace *tracelog.S
 		Disk:     n.store, StoredBytes: n.store.TableBytes, Usage: n.diskUsage, UseFormat: n.useFormat, Replay: n.store.Replay, Send: n.send, SendingBulk: n.peers.SendingBulk, Log: cfg.Log,
 		Progress: n.peers.Progress, Asked: n.receiveAsk, Restored: restored, RefusedPeer: n.peers.Mismatch, Wall: time.Now, Rand: newRand(), Aside: n.aside, Compile: n.loader.Load,
 		Sizes: env.Sizes{Memory: cfg.Memory}, Lanes: n.coreLanes(), Runner: &n.runner, Refuses: n.peers.Refuses, ClusterKeys: n.secrets.ClusterKeys,
-		Finalized: n.store.Format() == cluster.Format,
-		Trace:     func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
+		Trace: func(answer *event.Event) { trace.Append([]event.Event{*answer}) },
 	}, func() time.Duration { return time.Since(n.began) })
 	if err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), n.peers.Close())

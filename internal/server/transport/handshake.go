@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/sys/poll"
 )
 
@@ -34,15 +33,15 @@ type hello struct {
 	incarnation uint64
 	addr        string  // its advertised address
 	dialled     string  // the address that it dialled, or "" if it accepted
-	about       []byte  // see Config; release 4e200e32 sends none
+	about       []byte  // see Config
 	formats     formats // from the preamble
 }
 
 // Greeting is what a peer has said of itself, after proving that it has a cluster key.
 type Greeting struct {
-	Addr   string
-	Format uint64 // the newest of its program
-	About  []byte
+	Addr         string
+	OldestFormat uint64 // that it can still work in
+	About        []byte
 }
 
 // handshake makes a link of conn, or closes it. dialled is "" for a connection that was accepted.
@@ -65,15 +64,8 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		return nil, err
 	}
 	keys := t.keys.Load()
-	own, dismisses := t.formats(), t.dismisses()
-	if dialled == dismissName {
-		own.oldest = cluster.OldestFormat
-	}
-	theirs, err := exchangePreambles(s, own, keys != nil, dismisses && dialled == "")
+	theirs, err := exchangePreambles(s, t.formats(), keys != nil)
 	if err != nil {
-		if dismisses && theirs.newest == cluster.OldestFormat && dialled != "" && makesLink(dialled) {
-			_ = t.greet(t.ctx, conn.RemoteAddr().String(), dismissName) // which ends in the same refusal
-		}
 		return nil, err
 	}
 	var stream net.Conn = s
@@ -97,14 +89,10 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		// A dial to a free port of this machine can be given that very port as its own.
 		return nil, errors.New("the connection met itself")
 	}
-	if err := t.formats().check(theirs); err != nil && dismisses {
-		t.dismiss(stream, l.remote.addr, !l.outbound)
-		return nil, err
-	}
 	if t.config.Greeted != nil && l.remote.incarnation != t.incarnation {
-		t.config.Greeted(Greeting{l.remote.addr, theirs.newest, l.remote.about})
+		t.config.Greeted(Greeting{l.remote.addr, theirs.oldest, l.remote.about})
 	}
-	if !makesLink(dialled) || l.remote.dialled == probeName { // the next release dismisses this one over a link
+	if dialled == probeName || l.remote.dialled == probeName {
 		return nil, io.EOF
 	}
 	l.since, l.remote.formats = time.Now(), theirs
@@ -114,38 +102,21 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 
 // Probe shakes hands with any node at addr, for what Config.Greeted, Mismatch and Refuses learn from that.
 func (t *Transport) Probe(ctx context.Context, addr string) {
-	if err := t.greet(ctx, addr, probeName); isRefusal(err) {
+	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		_, err = t.handshake(conn, probeName)
+	}
+	if isRefusal(err) {
 		t.noteRefusal(addr, err)
 	}
 }
 
-func makesLink(dialled string) bool { return dialled != probeName && dialled != dismissName }
-
-// greet shakes hands under a name that makes no link.
-func (t *Transport) greet(ctx context.Context, addr, name string) error {
-	conn, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", addr)
-	if err == nil {
-		_, err = t.handshake(conn, name)
-	}
-	return err
-}
-
-// exchangePreambles lets the release before go on to its hello if that is to be dismissed.
-func exchangePreambles(conn io.ReadWriter, own formats, keyed, dismisses bool) (theirs formats, _ error) {
+func exchangePreambles(conn io.ReadWriter, own formats, keyed bool) (theirs formats, _ error) {
 	got := make([]byte, len(magic)+2)
-	unread := got
-	if dismisses {
-		if _, err := io.ReadFull(conn, got); err != nil {
-			return theirs, err
-		}
-		if unread = nil; formatsOf(got[len(magic)]).newest == cluster.OldestFormat {
-			own.oldest = cluster.OldestFormat
-		}
-	}
 	if _, err := conn.Write(codec.Bool(append([]byte(magic), own.version()), keyed)); err != nil {
 		return theirs, err
 	}
-	if _, err := io.ReadFull(conn, unread); err != nil {
+	if _, err := io.ReadFull(conn, got); err != nil {
 		return theirs, err
 	}
 	r := codec.NewReader(got)

@@ -63,9 +63,6 @@ type Config struct {
 	Unreachable func(addr string)
 	// Format is that of the node's disk: see UseFormat.
 	Format uint64
-	// AnswerOlder, if set, gets nil and then each frame of a peer that UseFormat has shut out, and returns a frame for it or nil.
-	// called means that the peer has dialled.
-	AnswerOlder func(ctx context.Context, frame []byte, called bool) []byte
 	// About, if set, returns a few bytes that each handshake tells the other end, which gives them to its Greeted.
 	About   func() []byte
 	Greeted func(Greeting)
@@ -99,8 +96,7 @@ type Transport struct {
 	stopPredial context.CancelFunc
 
 	mismatches mismatches
-	format     atomic.Uint64             // see UseFormat
-	shutOutAt  atomic.Pointer[time.Time] // when that last closed a link
+	format     atomic.Uint64 // see UseFormat
 
 	links sync.Map // has each open *link as a key
 

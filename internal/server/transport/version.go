@@ -2,13 +2,12 @@ package transport
 
 import (
 	"fmt"
-	"time"
 
 	"rove.example/rove/internal/model/cluster"
 )
 
 // A preamble's version is the program's newest format. A node that can no longer work in the one before adds finalized to it.
-// Release 4e200e32 refuses that too, so it neither works under an old view nor founds a second cluster beside such nodes.
+// So the release before neither works under an old view nor founds a second cluster beside such nodes.
 const (
 	version   = cluster.Format
 	finalized = 100
@@ -21,7 +20,7 @@ func formatsOf(version byte) formats {
 	if version > finalized {
 		return formats{uint64(version - finalized), uint64(version - finalized)}
 	}
-	if version > cluster.FirstMixingFormat {
+	if version >= cluster.OldestFormat {
 		return formats{uint64(version - 1), uint64(version)}
 	}
 	return formats{uint64(version), uint64(version)}
@@ -62,12 +61,8 @@ func (t *Transport) UseFormat(format uint64) {
 	}
 }
 
-// AdmitOlder undoes UseFormat.
-func (t *Transport) AdmitOlder() { t.format.Store(cluster.OldestFormat) }
-
 func (l *link) checkFormat() {
 	if err := l.t.formats().check(l.remote.formats); err != nil {
-		l.t.shutOutAt.Store(new(time.Now()))
 		l.abort(err)
 	}
 }

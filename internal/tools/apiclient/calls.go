@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
@@ -88,16 +87,7 @@ func (c *Client) Announce(ctx context.Context, connector schema.Announcement) (r
 // Cursors stores and lists those of a topic's connectors. A node of a release that had none says that none are kept.
 func (c *Client) Cursors(ctx context.Context, asked schema.CursorsCall) (schema.Cursors, error) {
 	body, _ := json.Marshal(asked) // texts and numbers can't fail
-	answer, err := call[schema.Cursors](ctx, c, http.MethodPost, "/v1/connectors/cursors", body)
-	if StatusOf(err) == http.StatusNotFound || StatusOf(err) == http.StatusForbidden { // there, unknown paths are for administrators
-		var picture schema.Cluster
-		refusal := err
-		if picture, err = c.Cluster(ctx); err == nil && picture.Format >= cluster.FifthFormat {
-			err = refusal
-		}
-		return schema.Cursors{Inherited: true}, err
-	}
-	return answer, err
+	return call[schema.Cursors](ctx, c, http.MethodPost, "/v1/connectors/cursors", body)
 }
 
 // RulesVersions counts the live monitors of each version of the rules.

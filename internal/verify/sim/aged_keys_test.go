@@ -268,7 +268,7 @@ func TestATriggerThatItsMonitorForgotGetsOneVerdict(t *testing.T) {
 	k := &endlessKey{stage: newStage(t, 3, 1)}
 	k.putRules("entity: job\nrules: [{name: first, when: c, require: a}]")
 	k.Run(time.Minute)
-	k.pretendFormat(cluster.FifthFormat - 1)
+	k.pretendFormat(cluster.OldestFormat - 1)
 	k.ackMany(1<<16, func(n int) event.Event { return ev("k", "other", "old", uint64(n+2)) })
 	trigger := ev("k", "c", "bank", 1, event.ID{Source: "desk", Seq: 1})
 	late := ev("k", "c", "shop", 1, trigger.After...)
@@ -293,11 +293,11 @@ func TestTheWitnessGetsTheRowsOfAnEarlierFormat(t *testing.T) {
 		return rows
 	}
 	k.Run(time.Minute)
-	k.pretendFormat(cluster.FifthFormat - 1)
+	k.pretendFormat(cluster.OldestFormat - 1)
 	if k.goOn(90); lacked() == 0 {
 		t.Fatal("the witness has them too soon")
 	}
-	k.pretendFormat(cluster.FifthFormat)
+	k.pretendFormat(cluster.OldestFormat)
 	if k.idleAlong(); lacked() > 0 {
 		t.Errorf("it lacks %d", lacked())
 	}
@@ -323,14 +323,14 @@ func TestALostStateLeavesATriggerThatWasNeverJudgedItsVerdicts(t *testing.T) {
 func TestARuleIsBrokenAgainThoughItsVerdictExpiredInFormat4(t *testing.T) {
 	t.Parallel()
 	k := newEndlessKey(t, 0)
-	k.pretendFormat(cluster.FifthFormat - 1)
+	k.pretendFormat(cluster.OldestFormat - 1)
 	k.putRules("entity: job\nrules: [{name: honest, never: fraud}]")
 	k.ack(k.home, ev("k", "fraud", "bank", 1))
 	first := k.verdictsAt(k.home)[0].Instance
 	k.goOn(30)
 	k.idleAlong()
 	k.wantVerdicts()
-	k.pretendFormat(cluster.FifthFormat)
+	k.pretendFormat(cluster.OldestFormat)
 	k.idleAlong()
 	k.ack(k.home, ev("k", "fraud", "bank", 2))
 	k.wantVerdicts("k honest violated")
@@ -351,7 +351,7 @@ func TestAFiltersMarkOfFormat4OutlastsItsVerdict(t *testing.T) {
 			k.idleAlong()
 			k.wantVerdicts("k * inconclusive dropped")
 		}
-		k.pretendFormat(cluster.FifthFormat)
+		k.pretendFormat(cluster.OldestFormat)
 		k.idleAlong()
 		k.wantVerdicts()
 		k.ack(k.home, ev("k", "closed", "desk", 1))
@@ -375,7 +375,7 @@ func TestAFiltersMarkOfFormat4KeepsNoIdleKeyAlive(t *testing.T) {
 // suspectedInFormat4 returns a long key that a filter has marked, which has ended since.
 func suspectedInFormat4(t *testing.T) *endlessKey {
 	k := newEndlessKey(t, 0)
-	k.pretendFormat(cluster.FifthFormat - 1)
+	k.pretendFormat(cluster.OldestFormat - 1)
 	k.putRules("entity: job\nrules: [{name: once, never: 'closed, closed'}]")
 	k.goOn(30)
 	k.addDrops("k")

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
@@ -60,15 +59,6 @@ func TestALateAnswerDoesNotPassAfterAStandstillBehindASlowLink(t *testing.T) {
 			return errors.New("the late answer has passed")
 		}
 		return nil
-	})
-}
-
-func TestAnArrivalCountsThoughTheHostOfItsRetryCrashesInFormat4(t *testing.T) {
-	knownOnlyWith(t, "in time is overdue", func(t *testing.T, crashes bool) error {
-		return refuseBesideACut(t, true, func(s *stage) {
-			s.pretendFormat(cluster.FifthFormat - 1)
-			s.retryAtTheWitness(crashes)
-		})
 	})
 }
 

@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 )
 
-// recoverFromWitness destroys both holders of a shard, and has an operator reset it in a format.
-func recoverFromWitness(t *testing.T, format uint64) *stage {
+// recoverFromWitness destroys both holders of a shard, and has an operator reset it.
+func recoverFromWitness(t *testing.T) *stage {
 	t.Helper()
 	timeouts := Timeouts
 	timeouts.Pending = 5 * time.Minute
@@ -25,7 +22,6 @@ func recoverFromWitness(t *testing.T, format uint64) *stage {
 	s.Run(10 * time.Second)
 	survivor.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
 	s.await(time.Minute, "the shard is lost", func() bool { return s.View().Shards[0].Lost })
-	s.pretendFormat(format)
 	survivor.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
 	s.awaitReset()
 	return s
@@ -33,22 +29,11 @@ func recoverFromWitness(t *testing.T, format uint64) *stage {
 
 func TestARecoveredWitnessDoesNotWaitForLostHolders(t *testing.T) {
 	t.Parallel()
-	s := recoverFromWitness(t, cluster.FifthFormat)
+	s := recoverFromWitness(t)
 	s.await(20*time.Second, "the shard is whole", s.Healthy)
 	s.Run(markWithin)
 	s.wantRead(s.NewReader(1<<verdict.Inconclusive, false), 0, map[string]int{"key": 20})
 	if s.View().Shards[0].LossAccepted {
 		t.Error("the operator's word would count for a later outage too")
 	}
-}
-
-func TestARecoveredWitnessDoesNotWaitForLostHoldersBeforeFinalize(t *testing.T) {
-	t.Parallel()
-	s := recoverFromWitness(t, cluster.FifthFormat-1)
-	var broken error
-	if !s.RunUntil(4*time.Minute, s.Healthy) {
-		broken = errors.New("the shard waits for minutes")
-	}
-	s.await(2*time.Minute, "the timeout ends the wait", s.Healthy)
-	known.Bug(t, broken, "waits for minutes")
 }

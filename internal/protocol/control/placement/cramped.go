@@ -36,7 +36,7 @@ func HeedRoom(v *cluster.View, usage func(*cluster.Node) cluster.Usage) {
 		if n.Room = u.Room(n.Room); n.Cramped {
 			u.Capacity = u.Capacity / 100 * returnPercent
 		}
-		n.Outgrown = n.Room == cluster.Packed && (n.Outgrown || u.Outgrown && v.Format >= cluster.FifthFormat)
+		n.Outgrown = n.Room == cluster.Packed && (n.Outgrown || u.Outgrown)
 		if n.State == cluster.Up {
 			disks = append(disks, disk{n, u.Capacity})
 		}
@@ -52,9 +52,7 @@ func HeedRoom(v *cluster.View, usage func(*cluster.Node) cluster.Usage) {
 	for i, d := range disks {
 		d.node.Cramped = d.node.Cramped && (i >= kept || unknown) || i >= kept && d.node.Room >= cluster.Low
 	}
-	if v.Format >= cluster.FifthFormat {
-		markIndispensable(v)
-	}
+	markIndispensable(v)
 }
 
 // markIndispensable finds the full disks that could be a shard's second failure.

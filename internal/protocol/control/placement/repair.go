@@ -247,7 +247,7 @@ func Force(v *cluster.View) {
 	for i := range v.Shards {
 		edit(v, i, func(s shard) {
 			if s.Mode == cluster.Normal && (s.Lost || !v.CanElect(s.Shard)) {
-				s.Mode, s.LossAccepted = cluster.Force, v.Format >= cluster.FifthFormat
+				s.Mode, s.LossAccepted = cluster.Force, true
 			}
 		})
 	}
