@@ -98,34 +98,6 @@ func TestLostMachinesJoinARecoveryThatServedBeforeASecondOne(t *testing.T) {
 	}
 }
 
-func TestFinalizedMachinesYieldToARecoveryThatServedBeforeASecondOne(t *testing.T) {
-	w, lone, lost := recoverTwice(t)
-	w.isolate(lone, true, true)
-	start(append(lost, lone)...)
-	w.run(30 * time.Second)
-	if dismissed := lost[0].MeetRecovery(lone.Control); dismissed || lost[0].Fatal() == nil {
-		t.Errorf("the survivor is dismissed: %v. This node ends with: %v", dismissed, lost[0].Fatal())
-	}
-}
-
-func TestARecoveryThatFailedBesideANodeWithNoShardsEndsNoFinalizedNode(t *testing.T) {
-	w := running(t, 1, 5, 16)
-	w.forked = true
-	lone, others, bystander := w.nodes[0], w.nodes[1:], w.add()
-	bystander.holds = false
-	bystander.start()
-	w.settle()
-	kill(others...)
-	w.recover(lone)
-	kill(bystander)
-	w.isolate(lone, true, true)
-	lone.start()
-	start(others...)
-	w.run(30 * time.Second)
-	others[0].MeetRecovery(lone.Control)
-	known.Bug(t, others[0].Fatal(), "upgrade the nodes that run")
-}
-
 func TestTwoSurvivorsThatWereEachRecoveredAloneGoOnTogether(t *testing.T) {
 	for first := range 2 {
 		w := running(t, 1, 5, 16)

@@ -712,6 +712,7 @@ components:
         log: {type: string, description: "What the sources of its events begin with."}
         ordered: {type: boolean, description: "The events of that log do name each other."}
         remade_at: {type: integer, format: int64, description: "The Unix time at which `log` last changed. The node sets it."}
+        edited: {type: boolean, description: "It is not `tracked`, and its announcement has changed. The node sets it."}
         tracked: {type: boolean, description: "It has stored its cursors in the cluster from its first start on."}
         again: {type: boolean, description: "The process has announced this before, so it takes nothing back."}
     ConnectorCursor:

@@ -67,7 +67,7 @@ func TestANodeThatIsAboutToGoIsAProblem(t *testing.T) {
 		"keep their disks: ": func(s *Standing) { s.View.Nodes[0].State = cluster.Leaving },
 		"Handing over":       func(s *Standing) { s.View.Nodes[0].Strays = true },
 		"disks: bare": func(s *Standing) {
-			s.View.Format, s.View.Nodes = cluster.OldestFormat, append(s.View.Nodes, cluster.Node{ID: 9, Name: "bare", Holds: true, State: cluster.Leaving})
+			s.View.Nodes = append(s.View.Nodes, cluster.Node{ID: 9, Name: "bare", Holds: true, State: cluster.Leaving, Strays: true})
 		},
 		"Restarting: ":          func(s *Standing) { s.View.Nodes[0].Restarting = true },
 		"This node is stopping": func(s *Standing) { s.Stopping = true },

@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
-	"rove.example/rove/internal/protocol/replica"
 )
 
 // wantMark requires that the key shows one, and returns it.
@@ -246,13 +245,6 @@ func TestAKeyWithManyRowsWaitsForNoCopyOfThem(t *testing.T) {
 	s.wantMonitor(s.AnyReady(), "k", request.Live, sources+1)
 }
 
-// pretendFormat has every node write as it would in a format, until its view changes.
-func (s *stage) pretendFormat(format uint64) {
-	for _, n := range s.Nodes {
-		n.Core.Control().View().Format = format
-	}
-}
-
 // ackMany sends the home so many events, a few hundred at a time.
 func (s *stage) ackMany(events int, nth func(int) event.Event) {
 	s.t.Helper()
@@ -268,7 +260,6 @@ func TestATriggerThatItsMonitorForgotGetsOneVerdict(t *testing.T) {
 	k := &endlessKey{stage: newStage(t, 3, 1)}
 	k.putRules("entity: job\nrules: [{name: first, when: c, require: a}]")
 	k.Run(time.Minute)
-	k.pretendFormat(cluster.OldestFormat - 1)
 	k.ackMany(1<<16, func(n int) event.Event { return ev("k", "other", "old", uint64(n+2)) })
 	trigger := ev("k", "c", "bank", 1, event.ID{Source: "desk", Seq: 1})
 	late := ev("k", "c", "shop", 1, trigger.After...)
@@ -278,28 +269,6 @@ func TestATriggerThatItsMonitorForgotGetsOneVerdict(t *testing.T) {
 	k.ack(k.home, late)
 	if satisfied, _ := k.verdicts(); satisfied > 0 {
 		t.Error("an instance whose verdict has expired has another")
-	}
-}
-
-func TestTheWitnessGetsTheRowsOfAnEarlierFormat(t *testing.T) {
-	t.Parallel()
-	k := newEndlessKey(t, 0)
-	lacked := func() (rows int) {
-		for key, rec := range k.Node(k.View().Shards[0].Members[2].Node).tables(0).Records(replica.FirstPiece) {
-			if replica.RowIn(key) != "" && len(rec.State) == 0 {
-				rows++
-			}
-		}
-		return rows
-	}
-	k.Run(time.Minute)
-	k.pretendFormat(cluster.OldestFormat - 1)
-	if k.goOn(90); lacked() == 0 {
-		t.Fatal("the witness has them too soon")
-	}
-	k.pretendFormat(cluster.OldestFormat)
-	if k.idleAlong(); lacked() > 0 {
-		t.Errorf("it lacks %d", lacked())
 	}
 }
 
@@ -318,70 +287,4 @@ func TestALostStateLeavesATriggerThatWasNeverJudgedItsVerdicts(t *testing.T) {
 	k.ack(k.AnyReady(), ev("k", "c", "gapped", 2), ev("k", "c", "gapped", 3), ev("k", "c", "gapped", 200))
 	k.Run(k.Pending + 5*time.Second)
 	k.wantVerdicts("k * inconclusive state_lost", "k in-order inconclusive missing_event", "k enough inconclusive missing_event")
-}
-
-func TestARuleIsBrokenAgainThoughItsVerdictExpiredInFormat4(t *testing.T) {
-	t.Parallel()
-	k := newEndlessKey(t, 0)
-	k.pretendFormat(cluster.OldestFormat - 1)
-	k.putRules("entity: job\nrules: [{name: honest, never: fraud}]")
-	k.ack(k.home, ev("k", "fraud", "bank", 1))
-	first := k.verdictsAt(k.home)[0].Instance
-	k.goOn(30)
-	k.idleAlong()
-	k.wantVerdicts()
-	k.pretendFormat(cluster.OldestFormat)
-	k.idleAlong()
-	k.ack(k.home, ev("k", "fraud", "bank", 2))
-	k.wantVerdicts("k honest violated")
-	if k.verdictsAt(k.home)[0].Instance == first {
-		t.Error("the expired verdict's id has come again")
-	}
-	k.JumpClocks(k.Retain / 2)
-	k.Run(5 * time.Second)
-	k.ack(k.home, ev("k", "fraud", "bank", 3))
-	k.wantVerdicts("k honest violated")
-}
-
-func TestAFiltersMarkOfFormat4OutlastsItsVerdict(t *testing.T) {
-	t.Parallel()
-	for _, expiresInFormat4 := range []bool{false, true} {
-		k := suspectedInFormat4(t)
-		if expiresInFormat4 {
-			k.idleAlong()
-			k.wantVerdicts("k * inconclusive dropped")
-		}
-		k.pretendFormat(cluster.OldestFormat)
-		k.idleAlong()
-		k.wantVerdicts()
-		k.ack(k.home, ev("k", "closed", "desk", 1))
-		k.wantVerdicts("k * inconclusive dropped")
-	}
-}
-
-func TestAFiltersMarkOfFormat4KeepsNoIdleKeyAlive(t *testing.T) {
-	t.Parallel()
-	k := suspectedInFormat4(t)
-	for idle := time.Duration(0); idle < k.RetainIdle+2*k.Retain; idle += k.Retain / 2 {
-		k.JumpClocks(k.Retain / 2)
-		k.Run(5 * time.Second)
-	}
-	k.wantVerdicts()
-	if digests, others, _ := k.stored(); digests+others > 0 {
-		t.Error("the key has not expired")
-	}
-}
-
-// suspectedInFormat4 returns a long key that a filter has marked, which has ended since.
-func suspectedInFormat4(t *testing.T) *endlessKey {
-	k := newEndlessKey(t, 0)
-	k.pretendFormat(cluster.OldestFormat - 1)
-	k.putRules("entity: job\nrules: [{name: once, never: 'closed, closed'}]")
-	k.goOn(30)
-	k.addDrops("k")
-	k.Run(5 * time.Second)
-	k.wantVerdicts("k * inconclusive dropped")
-	k.filters(k.filters("")[0].ID())
-	k.goOn(3)
-	return k
 }

@@ -22,9 +22,13 @@ type endlessKey struct {
 	sent []event.Event
 }
 
-func newEndlessKey(t *testing.T, encoding monitor.Encoding) *endlessKey {
+func endlessOptions(encoding monitor.Encoding) Options {
 	sizes := env.Sizes{Encoding: encoding, Cuts: monitor.CutSizes{Recent: 8, Idle: 1, Facts: 100, Open: 100}}
-	k := &endlessKey{stage: stageOn(t, New(Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: Timeouts, Sizes: sizes}))}
+	return Options{Seed: 1, Nodes: 7, Shards: 1, Timeouts: Timeouts, Sizes: sizes}
+}
+
+func newEndlessKey(t *testing.T, encoding monitor.Encoding) *endlessKey {
+	k := &endlessKey{stage: stageOn(t, New(endlessOptions(encoding)))}
 	k.WatchDisks()
 	return k
 }
