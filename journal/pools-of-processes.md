@@ -28,7 +28,7 @@ The parent can't see a result come back.
 | The keys' names in a pipe or a shared ring | A pipe costs a system call in `emit` and fills up. A ring needs atomic writes, which Python lacks. |
 | **A shared table of bytes, by the key's hash** | Writers can't undo each other, and only the parent's events on those keys are unsure. Its tokens are unsure of the keys that they don't list. |
 
-A spawned child finds the table among its parent's descriptors, so that needs Linux. The first version used `os.memfd_create`, and four tests failed, since conda-forge's Python lacks it.
+The first version used `os.memfd_create`, and four tests failed, since conda-forge's Python lacks it.
 Marks are never cleared, so after some 100,000 keys a tenth of the others are needlessly unsure too.
 
 Four slots for each key, as in a Bloom filter, were built and measured with 20,000 other keys. This is the share of those that look marked.
@@ -41,6 +41,17 @@ Four slots for each key, as in a Bloom filter, were built and measured with 20,0
 
 That helps a short job and harms a long one, so it was undone. No table of bounded size is exact, since two sets of keys must leave the same bytes.
 Take a key that is in only one of them, and let the parent release it after the child has ended. One run is a true violation, and in the other the child has paid. The parent sees the same in both, so it must be unsure in both.
+
+### How a spawned child gets the table
+
+| option | finding |
+|---|---|
+| Search the parent's descriptors in `/proc` | This was the way on Linux. It found nothing once the parent had dropped root or closed its descriptors, and the parent then stayed sure. |
+| A file that the environment names | It needs no descriptor. But `SIGKILL` leaves it behind, a full disk turns a mark into `SIGBUS`, it must be writable by any user, and every subprocess inherits it. Not built. |
+| **Among the settings that multiprocessing pickles for its child** | It was already the way outside Linux, and now passes all ancestors' tables. The parent sees at that moment whether a table can still be passed, and makes a new one if not. A spawned child now imports rove, which its program nearly always does anyway. |
+
+A pool with a loop of its own is still not recognised. A parent could mark its own keys for its children, but a task may also follow a sibling's result.
+If siblings' marks counted, the flows with no token of any job on several processes would all become unsure as the table fills.
 
 ## SIGTERM
 

@@ -117,39 +117,6 @@ def test_sigterm_ends_a_program_although_a_thread_with_no_python_takes_it(run):
 
 @known_bug("'violated'")
 @pytest.mark.parametrize("run", ["spawn"], indirect=True)
-@pytest.mark.parametrize(
-    "hiding",
-    [
-        "prctl(PR_SET_DUMPABLE, 0, 0, 0, 0), prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)  # as after setuid",
-        "[os.close(int(f.name)) for f in os.scandir('/proc/self/fd') if 'rove-children' in os.readlink(f)]",
-    ],
-)
-def test_a_spawned_child_marks_a_parent_whose_descriptors_it_cannot_see(run, hiding):
-    program = f"""
-    prctl, PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = ctypes.CDLL(None).prctl, 4, 24, 19
-    {hiding}
-    with client.flow(""):
-        delegate("back"), release("back")
-    """
-    run(program, back="inconclusive")
-
-
-@known_bug("'violated'")
-@pytest.mark.parametrize("run", ["spawn"], indirect=True)
-def test_a_spawned_grandchild_marks_its_grandparent_outside_linux(run):
-    program = """
-    sys.platform = "darwin"
-    rove._family.FAMILY.__init__()
-    sys.platform = "linux"
-    with client.flow(""):
-        child = context.Process(target=delegate, args=["back"])
-        child.start(), child.join(), release("back")
-    """
-    run(program, back="inconclusive")
-
-
-@known_bug("'violated'")
-@pytest.mark.parametrize("run", ["spawn"], indirect=True)
 def test_any_task_is_unsure_in_a_pool_with_its_own_loop(run):
     run(OWN_POOL.format(call='apply(release_anew, ["own"])'), own="inconclusive")
 

@@ -23,6 +23,8 @@ def signal_aside(pipe): threading.Thread(target=lambda: pipe.recv() or signal.ra
 def in_flow(work, key, *tokens):
     with client.flow(*tokens): work(key); return client.export()
 def delegate(key): child = context.Process(target=pay, args=[key]); child.start(), child.join()
+def close_tables(): [os.close(int(f.name)) for f in os.scandir("/proc/self/fd") if "rove-children" in os.readlink(f)]
+def delegate_as_daemon(key): close_tables(), delegate(key)
 def delegate_by_fork(key): child = multiprocessing.get_context("fork").Process(target=pay, args=[key]); child.start()
 def fork_unnoticed():
     rove._process.PROCESS.notice_fork = lambda **_: None
@@ -240,6 +242,47 @@ def test_a_spawned_child_marks_its_parent_outside_linux(run):
         child.start(), child.join(), release("back"), release("unpaid")
     """
     run(program, back="inconclusive", unpaid="violated")
+
+
+@pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
+@pytest.mark.parametrize(
+    "hiding",
+    [
+        "prctl(PR_SET_DUMPABLE, 0, 0, 0, 0), prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0)  # as after setuid",
+        "close_tables()",
+    ],
+)
+def test_a_spawned_child_marks_a_parent_whose_descriptors_it_cannot_see(run, hiding):
+    program = f"""
+    prctl, PR_SET_DUMPABLE, PR_CAPBSET_DROP, CAP_SYS_PTRACE = ctypes.CDLL(None).prctl, 4, 24, 19
+    {hiding}
+    with client.flow(""):
+        delegate("back"), release("back"), release("unpaid")
+    """
+    run(program, back="inconclusive", unpaid="violated")
+
+
+@pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
+def test_a_spawned_grandchild_marks_its_grandparent_outside_linux(run):
+    program = """
+    sys.platform = "darwin"
+    rove._family.FAMILY.__init__()
+    sys.platform = "linux"
+    with client.flow(""):
+        child = context.Process(target=delegate, args=["back"])
+        child.start(), child.join(), release("back"), release("unpaid")
+    """
+    run(program, back="inconclusive", unpaid="violated")
+
+
+@pytest.mark.parametrize("run", ["spawn"], indirect=True)
+def test_a_child_that_cannot_pass_its_parents_table_on_makes_that_unsure(run):
+    program = """
+    with client.flow(""):
+        child = context.Process(target=delegate_as_daemon, args=["back"])
+        child.start(), child.join(), release("back")
+    """
+    run(program, back="inconclusive")
 
 
 @pytest.mark.parametrize("middle", ["delegate", "delegate_by_fork"])

@@ -15,11 +15,13 @@ import time
 import traceback
 import zlib
 from collections.abc import Iterable
-from pathlib import Path
+from multiprocessing import current_process, parent_process
+from multiprocessing.context import get_spawning_popen
 from typing import Any
 
 from ._flow import CURRENT, Origin
 from ._strays import COUNT
+from ._threads import LOCK
 from ._token import Clock, Name, Token, forget
 
 _NAME = "rove-children"
@@ -38,70 +40,63 @@ _POOLS = {
 _LIBRARIES = f"{__package__}.", "multiprocessing.", "concurrent."
 
 
-def _new_table() -> mmap.mmap:
-    if sys.platform == "linux":
-        with contextlib.suppress(ImportError, AttributeError, OSError, ValueError):
-            import ctypes  # since portable builds of Python lack os.memfd_create
+class _Table:
+    """Memory that a fork shares, and that multiprocessing can pass to a child that it spawns."""
 
-            with open(ctypes.CDLL(None).memfd_create(_NAME.encode(), _CLOSE_ON_EXEC), "r+b") as file:
-                file.truncate(_SLOTS + _STAMP.size)
-                return mmap.mmap(file.fileno(), 0)
-    with contextlib.suppress(ImportError, AttributeError, OSError):
-        return _Heirloom().table
-    return mmap.mmap(-1, _SLOTS + _STAMP.size)
+    def __init__(self, arena: Any = None) -> None:
+        self.arena, self._file = arena, None
+        with contextlib.suppress(ImportError, AttributeError, OSError, ValueError):
+            self.arena = arena or _new_arena()
+            self._file = os.fstat(self.arena.fd)
+            os.set_inheritable(self.arena.fd, False)
+        self.slots: mmap.mmap = self.arena.buffer if self.arena else mmap.mmap(-1, _SLOTS + _STAMP.size)
+
+    @property
+    def can_pass(self) -> bool:
+        """A daemon may have closed its descriptor, and used the number again."""
+        try:
+            return os.path.samestat(os.fstat(self.arena.fd), self._file) if self._file else bool(self.arena)
+        except OSError:
+            return False
+
+
+def _new_arena() -> Any:
+    from multiprocessing import heap
+
+    if sys.platform != "linux":
+        return heap.Arena(_SLOTS + _STAMP.size)
+    import ctypes  # since portable builds of Python lack os.memfd_create
+
+    fd = ctypes.CDLL(None).memfd_create(_NAME.encode(), _CLOSE_ON_EXEC)  # which a full /dev/shm does not affect
+    os.ftruncate(fd, _SLOTS + _STAMP.size)
+    return heap.Arena(_SLOTS + _STAMP.size, fd)
 
 
 class _Heirloom:
-    """A table among the settings that multiprocessing passes to each child that it spawns."""
-
-    def __init__(self) -> None:
-        from multiprocessing import current_process, heap
-
-        self._arena = heap.Arena(_SLOTS + _STAMP.size)
-        self.table = self._arena.buffer
-        current_process()._config[_NAME] = self  # type: ignore[attr-defined]
+    """One of the settings that multiprocessing passes to each child. Pickling it passes the tables on."""
 
     def __reduce__(self) -> tuple[object, ...]:
-        from multiprocessing.context import get_spawning_popen
-
         can_pass = type(get_spawning_popen()).__module__.startswith("multiprocessing.")
-        return (_inherit, (self._arena,)) if can_pass else (bool, ())
+        finders = [finder for finder in sys.meta_path if hasattr(finder, "find_spec")]
+        can_import = any(finder.find_spec(__name__.partition(".")[0], None) for finder in finders)
+        return (_inherit, (FAMILY.bequeath(),)) if can_pass and can_import else (bool, ())
 
 
-def _inherit(arena: Any) -> None:
-    FAMILY._ancestors.append(arena.buffer)
-
-
-def _parent() -> int | None:
-    """The process that has started this one with multiprocessing."""
-    find = getattr(sys.modules.get("multiprocessing"), "parent_process", None)
-    return parent.pid if find and (parent := find()) else None
-
-
-def _line_of(pid: int) -> list[int]:
-    """A process, and those above it for as long as multiprocessing has started each anew."""
-    line = [pid]
-    with contextlib.suppress(OSError):
-        while b"from multiprocessing." in Path(f"/proc/{pid}/cmdline").read_bytes():
-            line.append(pid := int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1]))
-    return line
-
-
-def _tables_of(pids: list[int]) -> list[mmap.mmap]:
-    """On Linux, a child that was not forked from its parent finds its ancestors' tables by itself."""
-    tables = {}
-    for pid in pids:
-        with contextlib.suppress(OSError), os.scandir(f"/proc/{pid}/fd") as files:
-            for path in files:
-                with contextlib.suppress(OSError, ValueError):
-                    if os.readlink(path).startswith(f"/memfd:{_NAME} "):
-                        with open(path, "r+b") as file:
-                            tables[os.fstat(file.fileno()).st_ino] = mmap.mmap(file.fileno(), _SLOTS + _STAMP.size)
-    return list(tables.values())
+def _inherit(arenas: list[Any]) -> _Heirloom:
+    FAMILY._ancestors += map(_Table, arenas)
+    return _Heirloom()
 
 
 def _slot(name: Name) -> int:
     return 1 + zlib.crc32("\0".join(name).encode(errors="replace")) % (_SLOTS - 1)
+
+
+def _mark(tables: list[_Table], slots: Iterable[int]) -> None:
+    for slot, table in itertools.product(slots, tables):
+        table.slots[slot] = 1
+    stamp = _STAMP.pack(os.getpid(), time.monotonic_ns())
+    for table in tables:
+        table.slots[_SLOTS:] = stamp
 
 
 def _calls_of(thread: int | None) -> list[tuple[str, str]]:
@@ -118,16 +113,27 @@ class Family:
         """This process is a pool's worker, so any of its work may be for a flow of its parent."""
         self.spawned = False
         """It has inherited nothing of the flow that started it."""
-        self._table = _new_table()
         # These are never closed, since a daemon may have closed their descriptors and used the numbers again.
-        self._ancestors: list[mmap.mmap] = []
-        self._stamp = bytes(_STAMP.size)
+        self._tables = [_Table()]
+        self._ancestors: list[_Table] = []
+        self._stamps = [bytes(_STAMP.size)]
         self._changed_at = self._forks = 0
         self._knows_parent = False
+        current_process()._config[_NAME] = _Heirloom()  # type: ignore[attr-defined]
+
+    def bequeath(self) -> list[Any]:
+        """The tables for a child to mark. An ancestor whose table can't reach it is unsure of all keys from now on."""
+        with LOCK:
+            if not self._tables[-1].can_pass and (table := _Table()).can_pass:
+                self._tables.append(table)
+                self._stamps.append(bytes(_STAMP.size))
+            tables = [*self._ancestors, self._tables[-1]]
+            _mark([table for table in tables if not table.can_pass], [_ANY_KEY])
+            return [table.arena for table in tables if table.can_pass]
 
     def forked(self, forks_again: bool) -> None:
         """The callers tell what has made this process, unless they are about to make another."""
-        inherited = self._table
+        inherited = self._tables
         callers = [] if forks_again else [module for module, _ in _calls_of(threading.get_ident())]
         modules = set(itertools.takewhile(lambda name: name.startswith(_LIBRARIES), callers))
         is_process = "multiprocessing.popen_fork" in modules
@@ -137,20 +143,20 @@ class Family:
             CURRENT.set(None)  # whichever flow made the pool grow is not that of its tasks
         if self._forks < _MAX_FORKS:
             self._forks += 1
-            self._ancestors.append(inherited)
-            self._table = _new_table()
+            self._ancestors.append(inherited[-1])
+            self._tables = [_Table() for _ in inherited]
             # A child may go on from an earlier one's work, unless it is the worker of a server.
-            if any(inherited[_SLOTS:]) and (CURRENT.get() or is_process):
-                self._table[:] = inherited[:]
-        self._stamp, self._changed_at = bytes(_STAMP.size), 0
+            for table, earlier in zip(self._tables, inherited, strict=True):
+                if any(earlier.slots[_SLOTS:]) and (CURRENT.get() or is_process):
+                    table.slots[:] = earlier.slots[:]
+        self._stamps, self._changed_at = [bytes(_STAMP.size) for _ in self._tables], 0
 
     def look_around(self) -> None:
-        if (stamp := self._table[_SLOTS:]) != self._stamp:
-            self._stamp, self._changed_at = stamp, COUNT.next()
+        if (stamps := [table.slots[_SLOTS:] for table in self._tables]) != self._stamps:
+            self._stamps, self._changed_at = stamps, COUNT.next()
         # A spawned child imports the program, and so may use its client, before it knows its parent.
-        if not self._knows_parent and (parent := _parent()):
+        if not self._knows_parent and parent_process():
             self._knows_parent = self.spawned = True
-            self._ancestors += _tables_of(_line_of(parent))
             calls = _calls_of(threading.main_thread().ident)
             self.in_pool = any(function in _POOLS.get(module, ()) for module, function in calls)
 
@@ -165,14 +171,12 @@ class Family:
 
     def _mark(self, slots: Iterable[int], origin: Origin) -> None:
         if self._ancestors and origin.received_by != os.getpid():
-            for slot, table in itertools.product(slots, self._ancestors):
-                table[slot] = 1
-            stamp = _STAMP.pack(os.getpid(), time.monotonic_ns())
-            for table in self._ancestors:
-                table[_SLOTS:] = stamp
+            _mark(self._ancestors, slots)
 
     def add_to_clock(self, name: Name, clock: Clock, origin: Origin) -> Clock:
-        is_marked = self._changed_at > origin.since and (self._table[_ANY_KEY] or self._table[_slot(name)])
+        if self._changed_at <= origin.since:
+            return clock
+        is_marked = any(table.slots[_ANY_KEY] or table.slots[_slot(name)] for table in self._tables)
         return forget(clock) if is_marked else clock
 
     def add_to_token(self, token: Token, origin: Origin) -> Token:
