@@ -16,7 +16,7 @@ checked in full, whatever mechanisms that takes.
 The files in [bugs/](bugs) are not listed below. Each tells of one bug: who found it, how it showed, its cause, its fix or why there is none, and its test.
 Their ids, such as core-3 or R7, are those of the list of known bugs at `160ee38`.
 
-There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The first to fourth "releases" in older entries are stages before those. Those entries also use words that have since changed:
+There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a0151f3`. The first to fourth "releases" in older entries are stages before those. Those entries also use words that have since changed:
 
 | then | now | then | now |
 |---|---|---|---|
@@ -183,6 +183,7 @@ There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The fi
 | [who-votes](who-votes.md) | Which nodes vote, and how votes move. | current |
 | [the-later-restore-goes-on](the-later-restore-goes-on.md) | Why a restore ends as one cluster. | current |
 | [releases-that-mix](releases-that-mix.md) | An active format, so that adjacent releases work together. | current |
+| [leaving-format-4](leaving-format-4.md) | What went with format 4, and why the two sides of an upgrade only refuse each other. | current |
 | [forked-histories](forked-histories.md) | Which side goes on after an undeclared restore. | current |
 | [a-lost-zone](a-lost-zone.md) | Why a zone's loss swamped the leader. | current |
 | [removing-nodes-and-forecasting-disks](removing-nodes-and-forecasting-disks.md) | `rove node remove`, reboots, and where a disk levels off. | current |
@@ -236,14 +237,15 @@ There are four releases, `fd5eef8`, `160ee38`, `bb9736ec` and `4e200e32`. The fi
 | entry | subject | status |
 |---|---|---|
 | [verdict-streams-and-forwarding](verdict-streams-and-forwarding.md) | Reading and forwarding verdicts without loss. | cursors superseded by [cursors-and-histories](cursors-and-histories.md) |
-| [cursors-and-histories](cursors-and-histories.md) | Cursors that notice expiry and restores. | current |
+| [cursors-and-histories](cursors-and-histories.md) | Cursors that notice expiry and restores. | restores superseded by [a-cursor-is-exact-or-gone](a-cursor-is-exact-or-gone.md) |
 | [listing-the-newest-verdicts](listing-the-newest-verdicts.md) | The catalog behind totals and the list of the newest verdicts. | partly superseded by [finding-verdicts](finding-verdicts.md) |
 | [the-page](the-page.md) | The page that every node serves. | current |
-| [reigns](reigns.md) | How a cursor knows which verdicts a reset has kept. | in part superseded by [verdicts-that-come-twice](verdicts-that-come-twice.md) |
+| [reigns](reigns.md) | How a cursor knows which verdicts a reset has kept. | superseded by [a-cursor-is-exact-or-gone](a-cursor-is-exact-or-gone.md) |
 | [verdicts-that-come-twice](verdicts-that-come-twice.md) | Which verdicts can come twice after a recover. | partly superseded by [cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) |
 | [finding-verdicts](finding-verdicts.md) | The index behind searches and summaries. | current |
 | [the-cause-of-a-verdict](the-cause-of-a-verdict.md) | How a verdict gets its cause and services. | current |
-| [cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) | No repeats after a recover. | current |
+| [cursors-that-remember-lost-logs](cursors-that-remember-lost-logs.md) | No repeats after a recover. | superseded by [a-cursor-is-exact-or-gone](a-cursor-is-exact-or-gone.md) |
+| [a-cursor-is-exact-or-gone](a-cursor-is-exact-or-gone.md) | Why a cursor may repeat verdicts after a 410, and when it proves a restore. | current |
 | [explaining-a-long-key](explaining-a-long-key.md) | Explanations among very many events. | current |
 
 ## Files and logs

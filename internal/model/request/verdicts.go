@@ -75,16 +75,21 @@ func (v EntityVersion) Compare(o EntityVersion) int {
 type Loss struct {
 	Expired  bool // unread verdicts have expired
 	Restored bool // the cluster has gone back to older disks
+	// Refounded means that the cursor is from a cluster with another identity.
+	Refounded bool
 	// Cursor resumes with every unread verdict that the cluster still has.
 	Cursor string
 }
 
 func (l *Loss) Error() string {
+	const restored = "the cluster has gone back to older disks since this cursor was given. If that was a restore which nobody has declared, run `rove recover --restored`"
 	switch {
+	case l.Refounded:
+		return "this cursor is from before the cluster was restored or recovered, or from another cluster"
 	case l.Restored && l.Expired:
-		return "the cluster has gone back to older disks since this cursor was given, and unread verdicts have expired"
+		return "unread verdicts have expired, and " + restored
 	case l.Restored:
-		return "the cluster has gone back to older disks since this cursor was given"
+		return restored
 	}
 	return "verdicts that this cursor has not read have expired"
 }

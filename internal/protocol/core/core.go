@@ -167,7 +167,7 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.calls.ClusterKeys, c.calls.WentBack = cfg.ClusterKeys, c.control.WentBack
+	c.calls.Confirm, c.calls.ClusterKeys, c.calls.WentBack = c.Confirm, cfg.ClusterKeys, c.control.WentBack
 	c.control.SetStrays(c.strays())
 	return c, nil
 }

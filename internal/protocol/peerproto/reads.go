@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/replication"
 )
 
 // Lookup asks a home about one monitor.
@@ -76,22 +77,31 @@ func (m *Found) Read(r *codec.Reader) {
 
 // Bookmark is a reader's place in one shard, with what decides whether it has missed verdicts.
 type Bookmark struct {
-	History, After uint64     // it has read the log of this history through this index
-	Provenance     Provenance // zero if the cursor names none
+	History, After uint64 // it has read the log of this history through this index
 	Outcomes       verdict.Outcomes
 	Since          time.Duration // verdicts that had expired by then are not owed to it
 	LiveOnly       bool          // nor are those of rules on trial
 }
 
-// liveOnlyBit is in the byte of the outcomes, from format 5 on.
+// appendUnused writes two zero ballots and an empty list, where nodes of format 5 say whose log a place is in.
+func appendUnused(b []byte) []byte { return append(b, 0, 0, 0, 0, 0) }
+
+func skipUnused(r *codec.Reader) {
+	replication.ReadBallot(r)
+	replication.ReadBallot(r)
+	r.Bytes()
+}
+
+// liveOnlyBit is in the byte of the outcomes.
 const liveOnlyBit = 1 << 7
 
 func (m *Bookmark) append(b []byte) []byte {
-	return AppendTime(append(m.Provenance.append(codec.Uint(codec.Uint(b, m.History), m.After)), byte(m.Outcomes)|bit(m.LiveOnly, liveOnlyBit)), m.Since)
+	return AppendTime(append(appendUnused(codec.Uint(codec.Uint(b, m.History), m.After)), byte(m.Outcomes)|bit(m.LiveOnly, liveOnlyBit)), m.Since)
 }
 
 func (m *Bookmark) read(r *codec.Reader) {
-	m.History, m.After, m.Provenance = r.Uint(), r.Uint(), readProvenance(r)
+	m.History, m.After = r.Uint(), r.Uint()
+	skipUnused(r)
 	wanted := r.Byte()
 	m.Outcomes, m.LiveOnly, m.Since = verdict.Outcomes(wanted&^liveOnlyBit), wanted&liveOnlyBit != 0, ReadTime(r)
 }
@@ -118,25 +128,24 @@ type BarrierReply struct {
 	ID                   uint64
 	Shard                int
 	History, LastVerdict uint64
-	Provenance           Provenance
 	// Shared is the bookmark's After, or less if the log that it has read was lost from there on.
 	Shared uint64
 	// ExpiredAt is when a verdict that the bookmark is owed last expired, or 0.
 	ExpiredAt time.Duration
-	// Adopts says that the log may have, or yet get, verdicts of one that was lost.
-	Adopts bool
 }
 
 // Append encodes the message.
 func (m *BarrierReply) Append(b []byte) []byte {
-	b = m.Provenance.append(codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard))
-	return codec.Bool(AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt), m.Adopts)
+	b = appendUnused(codec.Uint(codec.Uint(append(b, KindBarrierReply), m.ID), m.Shard))
+	return codec.Bool(AppendTime(codec.Uint(codec.Uint(codec.Uint(b, m.History), m.LastVerdict), m.Shared), m.ExpiredAt), false)
 }
 
 // Read decodes the fields.
 func (m *BarrierReply) Read(r *codec.Reader) {
-	m.ID, m.Shard, m.Provenance = r.Uint(), r.Below(cluster.MaxShards), readProvenance(r)
-	m.History, m.LastVerdict, m.Shared, m.ExpiredAt, m.Adopts = r.Uint(), r.Uint(), r.Uint(), ReadTime(r), r.Bool()
+	m.ID, m.Shard = r.Uint(), r.Below(cluster.MaxShards)
+	skipUnused(r)
+	m.History, m.LastVerdict, m.Shared, m.ExpiredAt = r.Uint(), r.Uint(), r.Uint(), ReadTime(r)
+	r.Bool() // unused
 }
 
 // SmallPage is the Limit of a first Read. Only with a larger one must the home's Page make progress.
@@ -170,8 +179,7 @@ type Page struct {
 	Shard          int
 	After, Through uint64
 	History        uint64 // that the log is in
-	Provenance     Provenance
-	Answer         bool // it answers a Read
+	Answer         bool   // it answers a Read
 	More           bool
 	Gone           bool   // the bookmark would skip verdicts, and the page is empty
 	Items          []byte // see AppendItem
@@ -180,14 +188,14 @@ type Page struct {
 // Append encodes the message.
 func (m *Page) Append(b []byte) []byte {
 	b = codec.Uint(codec.Uint(append(b, KindPage), m.ID), m.Shard)
-	b = m.Provenance.append(codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.History))
+	b = appendUnused(codec.Uint(codec.Uint(codec.Uint(b, m.After), m.Through), m.History))
 	return append(codec.Bool(codec.Bool(codec.Bool(b, m.Answer), m.More), m.Gone), m.Items...)
 }
 
 // Read decodes the fields.
 func (m *Page) Read(r *codec.Reader) {
 	m.ID, m.Shard, m.After, m.Through, m.History = r.Uint(), r.Below(cluster.MaxShards), r.Uint(), r.Uint(), r.Uint()
-	m.Provenance = readProvenance(r)
+	skipUnused(r)
 	m.Answer, m.More, m.Gone, m.Items = r.Bool(), r.Bool(), r.Bool(), r.Take(r.Len())
 }
 

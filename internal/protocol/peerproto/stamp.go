@@ -11,9 +11,9 @@ import (
 
 // One of these marks begins a stamp. No verdict begins with any, since they are no outcomes.
 const (
-	releasedStamp = 0xff // has no History, Reign or Origins
-	plainStamp    = 0xfe
-	adoptedStamp  = 0xfd // has Origins
+	shortStamp   = 0xff
+	plainStamp   = 0xfe // of formats 4 and 5, where a number and a ballot come first
+	adoptedStamp = 0xfd // which has a list before those
 )
 
 // Stamp is what a home stores before the verdicts of one commit. Those of format 1 have none.
@@ -21,22 +21,11 @@ type Stamp struct {
 	Rules uint64        // the latest version that the monitor had taken
 	At    time.Duration // cluster time
 	Wall  int64         // Unix milliseconds, by which verdicts are searched
-	// History and Reign are those in which the batch was logged.
-	History HistoryTag
-	Reign   replication.Ballot
-	// Origins is where it stood in logs that were lost, if it has been handed over.
-	Origins Spots
 }
 
 // Append encodes the stamp.
 func (s Stamp) Append(b []byte) []byte {
-	if s.Origins == "" {
-		b = append(b, plainStamp)
-	} else {
-		b = codec.Bytes(append(b, adoptedStamp), string(s.Origins))
-	}
-	b = s.Reign.Append(codec.Uint(b, uint32(s.History)))
-	return codec.Uint(AppendTime(codec.Uint(b, s.Rules), s.At), uint64(max(s.Wall, 0)))
+	return codec.Uint(AppendTime(codec.Uint(append(b, shortStamp), s.Rules), s.At), uint64(max(s.Wall, 0)))
 }
 
 // StampOf returns the stamp that encoded verdicts begin with, if any. It aliases them.
@@ -59,10 +48,11 @@ func (s *Stamp) read(r *codec.Reader) bool {
 	}
 	mark := r.Byte()
 	if mark == adoptedStamp {
-		s.Origins = Spots(r.View())
+		r.Bytes()
 	}
-	if mark != releasedStamp {
-		s.History, s.Reign = HistoryTag(r.Uint()), replication.ReadBallot(r)
+	if mark != shortStamp {
+		r.Uint()
+		replication.ReadBallot(r)
 	}
 	s.Rules, s.At, s.Wall = r.Uint(), ReadTime(r), int64(r.Uint())
 	return true

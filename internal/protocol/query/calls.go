@@ -20,6 +20,8 @@ const (
 
 // Calls is the questions that a node has open. It is a state machine without I/O.
 type Calls struct {
+	// Confirm calls done once the view has all that was committed before.
+	Confirm func(done func(error))
 	// ClusterKeys, if set, returns the node's.
 	ClusterKeys func() []string
 	// WentBack is told that shards have left the history with this number from disks that were put back, which nobody has declared.

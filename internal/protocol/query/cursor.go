@@ -15,10 +15,9 @@ import (
 )
 
 const (
-	// A cursor of format 1 names no history. It was given in history 0, since the upgrade restarts every node.
-	// One of format 2 names no ballots, and one of format 3 no reigns or spots.
-	cursorFormat1, cursorFormat2, cursorFormat3, cursorFormat4 = 1, 2, 3, 4
-	// ancestors is how many of the newest histories a cursor names, so that a restored cluster finds one that it shares.
+	// cursorFormat is the one that is written. Readers may still have cursors of the formats up to lastCursorFormat.
+	cursorFormat, lastCursorFormat = 2, 4
+	// ancestors is how many of the newest histories a cursor names, so that a restored cluster can tell where it parted from them.
 	ancestors = 8
 )
 
@@ -30,16 +29,12 @@ type Cursor struct {
 	// Histories are the view's, through the newest that a place is in.
 	Histories []cluster.History
 	Places    []Place // by shard
-	Lost      Lost
 
 	key []byte // signs it, if the cluster vouches for its places
 }
 
 // Place is how far a reader has come in one shard: through a log index, in a history.
-type Place struct {
-	History, After uint64
-	Provenance     peerproto.Provenance // zero if it is not known
-}
+type Place struct{ History, After uint64 }
 
 // startCursor is before all verdicts that are kept now.
 func startCursor(view *cluster.View, now time.Duration) Cursor {
@@ -54,12 +49,8 @@ func startCursor(view *cluster.View, now time.Duration) Cursor {
 func (c *Cursor) String() string {
 	body := codec.Uint(peerproto.AppendTime(codec.Fixed64(nil, c.Cluster), c.Since), len(c.Histories))
 	for _, h := range c.Histories[max(0, len(c.Histories)-ancestors):] {
-		if h.Lossy {
-			h.Extent = 0 // a reader can't be taken to have seen anything that came before it
-		}
-		body = codec.Uint(codec.Fixed64(body, h.ID), h.Extent)
+		body = append(codec.Fixed64(body, h.ID), 0) // the number is unused
 	}
-	body = appendSpots(appendEnds(appendProvenances(body, c.Places), c.Places), len(c.Places), c.Lost.of)
 	usual := Place{History: c.median(func(p Place) uint64 { return p.History }), After: c.median(func(p Place) uint64 { return p.After })}
 	body = codec.Uint(codec.Uint(body, usual.History), usual.After)
 	for _, p := range c.Places {
@@ -74,7 +65,7 @@ func (c *Cursor) String() string {
 	if c.key != nil {
 		body = append(body, signature(c.key, body, c.Places[last].History)...)
 	}
-	head := codec.Fixed32([]byte{cursorFormat4}, crc32.ChecksumIEEE(body))
+	head := codec.Fixed32([]byte{cursorFormat}, crc32.ChecksumIEEE(body))
 	return base64.RawURLEncoding.EncodeToString(append(head, body...))
 }
 
@@ -87,61 +78,63 @@ func (c *Cursor) median(of func(Place) uint64) uint64 {
 	return values[len(values)/2]
 }
 
-// lineage is what a cursor's text says of the histories that led to it.
-type lineage struct {
-	newest uint64            // the number of the last
-	named  []cluster.History // the last few, with only ID and Extent
+// given is a cursor as a reader gave it. Its Histories are empty.
+type given struct {
+	Cursor
+	histories uint64   // how many the view had that gave it
+	newest    []uint64 // the ids of the last few
 }
 
-// history returns the one with this number, or nil if the cursor doesn't name it.
-func (l lineage) history(number uint64) *cluster.History {
-	if number > l.newest || l.newest-number >= uint64(len(l.named)) {
-		return nil
+// sharedWith returns how many of its histories a view is known to have too.
+func (g *given) sharedWith(view *cluster.View) uint64 {
+	for i, id := range slices.Backward(g.newest) {
+		if number := g.histories - uint64(len(g.newest)-1-i); number <= uint64(len(view.Histories)) && view.Histories[number-1].ID == id {
+			return number
+		}
 	}
-	return &l.named[uint64(len(l.named))-1-(l.newest-number)]
+	return 0
 }
 
-// decodeCursor leaves the cursor's Histories empty. It keeps the key that has signed it, if that is among these.
-func decodeCursor(text string, view *cluster.View, keys [][]byte) (Cursor, lineage, error) {
-	c, l := Cursor{Cluster: view.Cluster, Places: make([]Place, len(view.Shards))}, lineage{}
+// isOf reports whether a view has the history that the cursor was given in.
+func (g *given) isOf(view *cluster.View) bool {
+	return g.Cluster == view.Cluster && g.sharedWith(view) == g.histories
+}
+
+// decodeCursor keeps the key that has signed it, if that is among these. Of another cluster's cursor it reads only the identity.
+func decodeCursor(text string, view *cluster.View, keys [][]byte) (g given, _ error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	r := codec.NewReader(b)
 	format, sum := r.Byte(), r.Fixed32()
 	body := r.Rest()
-	if err != nil || sum != crc32.ChecksumIEEE(body) || r.Fixed64() != view.Cluster {
-		return c, l, request.ErrBadCursor
+	if g.Cluster = r.Fixed64(); err != nil || r.Err() != nil || sum != crc32.ChecksumIEEE(body) || format < 1 || format > lastCursorFormat {
+		return g, request.ErrBadCursor
 	}
-	c.Since = peerproto.ReadTime(&r)
-	switch format {
-	case cursorFormat1:
-		for i := range c.Places {
-			c.Places[i].After = r.Uint()
+	if g.Cluster != view.Cluster {
+		return g, nil
+	}
+	g.Since, g.Places = peerproto.ReadTime(&r), make([]Place, len(view.Shards))
+	if format == 1 { // which was given in history 0, since the upgrade restarts every node
+		for i := range g.Places {
+			g.Places[i].After = r.Uint()
 		}
-	case cursorFormat2, cursorFormat3, cursorFormat4:
-		l.newest = r.Uint()
-		for range min(l.newest, ancestors) {
-			l.named = append(l.named, cluster.History{ID: r.Fixed64(), Extent: r.Uint()})
+	} else {
+		g.histories = r.Uint()
+		for range min(g.histories, ancestors) {
+			g.newest = append(g.newest, r.Fixed64())
+			r.Uint()
 		}
-		if format >= cursorFormat3 {
-			readProvenances(&r, c.Places, format == cursorFormat4)
-		}
-		if format == cursorFormat4 {
-			readEnds(&r, c.Places)
-			c.Lost = readSpots(&r, len(c.Places))
-		}
-		tail, history := readPlaces(&r, c.Places)
+		skipUnused(&r, format, len(g.Places))
+		tail, history := readPlaces(&r, g.Places)
 		for _, key := range keys {
 			if hmac.Equal(tail, signature(key, body[:len(body)-len(tail)], history)) {
-				c.key = key
+				g.key = key
 			}
 		}
-	default:
-		r.Fail()
 	}
-	if r.Err() != nil || r.Len() > 0 || slices.ContainsFunc(c.Places, func(p Place) bool { return p.History > l.newest }) {
-		return c, l, request.ErrBadCursor
+	if r.Err() != nil || r.Len() > 0 || slices.ContainsFunc(g.Places, func(p Place) bool { return p.History > g.histories }) {
+		return g, request.ErrBadCursor
 	}
-	return c, l, nil
+	return g, nil
 }
 
 // readPlaces returns the last two exceptions from the usual history, which may be a signature, and the history that the last one names.
@@ -164,66 +157,4 @@ func readPlaces(r *codec.Reader, places []Place) (tail []byte, history uint64) {
 		places[shard].History = history
 	}
 	return tail, history
-}
-
-// parting is where a cursor's histories part from the view's.
-type parting struct {
-	shared  uint64 // the number of the last history that both have
-	shards  []int  // those whose places are known to be in a later one
-	rewound bool
-	// remote means that they part before the oldest history that the cursor names, or else the view is far behind.
-	remote bool
-}
-
-// parseCursor reads a cursor into the view's histories. A place in a history that was lost in a restore moves to the
-// newest one that the view shares, and the shard's home then finds where the logs part. Where that would not be safe,
-// the place goes back to the start, and rewound is set.
-func parseCursor(text string, view *cluster.View, keys ...[]byte) (c Cursor, parted parting, err error) {
-	c, theirs, err := decodeCursor(text, view, keys)
-	if err != nil {
-		return c, parted, err
-	}
-	c.Histories = view.Histories
-	ours := uint64(len(view.Histories))
-	shared := min(ours, theirs.newest)
-	for theirs.history(shared) != nil && theirs.history(shared).ID != view.Histories[shared-1].ID {
-		shared--
-	}
-	// found is false if the histories parted before the oldest that the cursor names.
-	found := theirs.history(shared) != nil || shared == 0 && theirs.newest <= ancestors
-	if !found {
-		shared = 0
-	}
-	if shared < ours { // cluster time may have gone back there
-		c.Since = min(c.Since, max(0, view.Histories[shared].At-time.Millisecond))
-	}
-	if shared == theirs.newest {
-		return c, parted, nil
-	}
-	if shared == ours || slices.ContainsFunc(view.Shards, func(s cluster.Shard) bool { return s.Comparing() }) {
-		return c, parted, request.ErrUnavailable // this node is behind, or the shards have yet to say where they go on from
-	}
-	// If this cluster kept more of the shared history than any of the reader's later ones, it has verdicts there that the reader never saw.
-	safe := found
-	for later := shared + 1; safe && later <= theirs.newest; later++ {
-		safe = view.Histories[shared].Extent <= theirs.history(later).Extent
-	}
-	parted.shared, parted.remote = shared, !found
-	for i := range c.Places {
-		if found && c.Places[i].History > shared {
-			parted.shards = append(parted.shards, i)
-		}
-		if p := c.Places[i]; p.History > shared && theirs.history(p.History) != nil {
-			c.leave(i, peerproto.TagOfID(theirs.history(p.History).ID))
-		}
-		switch p := &c.Places[i]; {
-		case p.History <= shared:
-		case safe:
-			*p = Place{History: shared, After: p.After} // the lost history may have used a ballot of this one
-		default:
-			parted.rewound = parted.rewound || p.After > 0
-			*p = Place{}
-		}
-	}
-	return c, parted, nil
 }

@@ -42,38 +42,17 @@ func (c *Calls) signingKeys() (keys [][]byte) {
 }
 
 // vouchFor is for a cursor whose places this cluster has given out.
-func (c *Calls) vouchFor(cursor *Cursor) {
-	if keys := c.signingKeys(); len(keys) > 0 {
-		cursor.key = keys[0]
-	}
-}
+func (c *Calls) vouchFor(cursor *Cursor) { cursor.key = c.signingKeys()[0] }
 
 // isWithin reports whether every shard has answered, and has verdicts as far as the cursor claims.
 func (c *Cursor) isWithin(barriers []peerproto.BarrierReply) bool {
 	return !slices.ContainsFunc(barriers, func(f peerproto.BarrierReply) bool { return f.ID == 0 || c.Places[f.Shard].After > f.LastVerdict })
 }
 
-// heedLoss is for a cursor that has come further in a shard than where the shard left a history. Unless that loss is known,
-// every shard that has left the history is reset: a cursor shows only lost verdicts, and the others may have lost events.
-func (c *Calls) heedLoss(cursor *Cursor, shard int, history uint64) (unknown bool) {
-	view := c.env.View
-	if s := &view.Shards[shard]; cursor.key == nil || s.History <= history || view.RestoredSince(history) || s.ResetAt >= view.Histories[history].At {
-		return false
-	}
-	c.WentBack(history)
-	return true
-}
-
-// heedRemoteLoss is for a cursor that names no history of the view. A node that has long been cut off has such a view too,
-// but takes no answer from a later history. It is not known where the two parted, so any earlier reset passes for this loss.
-func (c *Calls) heedRemoteLoss(o *Opening, barriers []peerproto.BarrierReply) {
-	silent := func(f peerproto.BarrierReply) bool { return f.ID == 0 }
-	if o.remoteFrom == 0 || o.remoteFrom != len(c.env.View.Histories) || slices.ContainsFunc(barriers, silent) {
-		return
-	}
-	for shard := range barriers {
-		if c.heedLoss(&o.Cursor, shard, 0) {
-			return
-		}
+// heedLoss is for a cursor that has come further than the cluster did from the history with this number. Unless a declared restore accounts
+// for that, every shard that has left the history with no reset gets one: a cursor shows only lost verdicts, and others may have lost events.
+func (c *Calls) heedLoss(cursor *Cursor, history uint64) {
+	if cursor.key != nil && !c.env.View.RestoredSince(history) {
+		c.WentBack(history)
 	}
 }

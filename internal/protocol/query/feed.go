@@ -39,7 +39,6 @@ type Feed struct {
 	// As in Cursor:
 	since     time.Duration
 	histories []cluster.History
-	lost      Lost
 
 	// beginBy is until when a reading from the start may still count as just beginning, and so as not owed what has expired.
 	beginBy time.Duration
@@ -63,14 +62,13 @@ type Feed struct {
 
 // feedShard is a feed's place in one shard.
 type feedShard struct {
-	history    uint64               // that after is in
-	after      uint64               // the reader has all through this index
-	provenance peerproto.Provenance // as in Place
-	known      uint64               // the home has sent all through this one, since the last read
-	target     uint64               // without follow: where to stop
-	stage      stage
-	askAt      time.Duration // when it is asked next, unless it is behind
-	read       read          // the latest
+	history uint64 // that after is in
+	after   uint64 // the reader has all through this index
+	known   uint64 // the home has sent all through this one, since the last read
+	target  uint64 // without follow: where to stop
+	stage   stage
+	askAt   time.Duration // when it is asked next, unless it is behind
+	read    read          // the latest
 }
 
 // stage is what a feed waits for in one shard.
@@ -85,7 +83,7 @@ const (
 // Subscribe feeds a reader the verdicts after an opening: all that were final then, or with Follow also all to come.
 func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f := &Feed{
-		Selection: from.wanted, calls: c, id: from.id, reader: reader, since: from.Since, histories: from.Histories, lost: from.Lost,
+		Selection: from.wanted, calls: c, id: from.id, reader: reader, since: from.Since, histories: from.Histories,
 		queued: true, window: window{flow: &c.flow},
 		shards: make([]feedShard, len(from.Places)), giveUp: c.env.Now + giveUpAfter, holdAt: c.env.Now + holdEvery,
 	}
@@ -95,7 +93,7 @@ func (c *Calls) Subscribe(from *Opening, reader Reader) *Feed {
 	f.lastAsked = int(f.id % uint64(len(f.shards))) // so that short visits don't all favour the same shards
 	for i, p := range from.Places {
 		s := &f.shards[i]
-		s.history, s.after, s.provenance = p.History, p.After, p.Provenance
+		s.history, s.after = p.History, p.After
 		if !f.Follow && s.after < from.targets[i] {
 			s.target = from.targets[i]
 			f.unread++
@@ -199,12 +197,11 @@ func (f *Feed) offer(p *peerproto.Page) bool {
 			break
 		}
 	}
-	items = withoutPassed(items, f.lost.of(p.Shard))
-	if !f.reader.Offer(p.Shard, Place{p.History, p.Through, p.Provenance}, items) {
+	if !f.reader.Offer(p.Shard, Place{p.History, p.Through}, items) {
 		return false
 	}
 	last := s.after < s.target && p.Through >= s.target
-	s.history, s.after, s.provenance, f.offered = p.History, p.Through, p.Provenance, f.offered || len(items) > 0
+	s.history, s.after, f.offered = p.History, p.Through, f.offered || len(items) > 0
 	if last {
 		f.unread--
 		f.release(p.Shard)

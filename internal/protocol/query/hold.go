@@ -8,8 +8,8 @@ import (
 // Hold asks the homes to keep the verdicts beyond a cursor for a while. A feed does that for what it has yet
 // to send, but only the reader knows how much of the rest still waits in sockets, proxies and its own queues.
 func (c *Calls) Hold(after string, part cluster.Part) error {
-	cursor, _, err := parseCursor(after, c.env.View)
-	if err != nil {
+	cursor, err := decodeCursor(after, c.env.View, nil)
+	if err != nil || !cursor.isOf(c.env.View) {
 		return err
 	}
 	id := c.env.NewVersion()

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/request"
@@ -25,16 +24,12 @@ type Opening struct {
 	targets []uint64 // without Follow: each shard's newest verdicts
 	// fromStart means that the reading begins only once the homes keep their verdicts for it.
 	fromStart bool
-	// remoteFrom is the number of histories in a view that had none of those which the cursor names, or 0.
-	remoteFrom int
 }
 
 // Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
 // If the cursor would skip verdicts, the error is a *request.Loss.
 func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening, error)) {
 	o := &Opening{Cursor: startCursor(c.env.View, c.env.Now), id: c.env.NewVersion(), wanted: wanted, fromStart: after == ""}
-	var loss request.Loss
-	var err error
 	c.vouchFor(&o.Cursor)
 	switch {
 	case after == present:
@@ -44,66 +39,96 @@ func (c *Calls) Open(after string, wanted request.Selection, done func(*Opening,
 				return
 			}
 			for i, f := range barriers {
-				o.Places[i] = Place{f.History, f.LastVerdict, f.Provenance}
+				o.Places[i] = Place{f.History, f.LastVerdict}
 			}
 			o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(barriers))
 			done(o, nil)
 		})
-		return
-	case after == "" && wanted.Follow:
-		done(o, nil)
-		return
 	case after != "":
-		loss.Restored, err = c.resume(o, after)
-	}
-	switch {
-	case err != nil:
-		done(nil, err)
+		c.resume(o, after, done)
 	case wanted.Follow:
-		c.check(o, loss, followCheck, done)
+		done(o, nil)
 	default:
-		c.check(o, loss, giveUpAfter, done)
+		c.check(o, request.Loss{}, giveUpAfter, done)
 	}
 }
 
-// resume reads a cursor, and heeds what it shows of histories that the cluster has lost.
-func (c *Calls) resume(o *Opening, text string) (rewound bool, err error) {
-	cursor, parted, err := parseCursor(text, c.env.View, c.signingKeys()...)
-	if cursor.key != nil {
-		c.vouchFor(&cursor) // its key may be on the way out
+// resume goes on from a cursor. One that this node's view does not account for is judged by a view that the leader has confirmed.
+func (c *Calls) resume(o *Opening, text string, done func(*Opening, error)) {
+	g, err := decodeCursor(text, c.env.View, c.signingKeys())
+	switch {
+	case err != nil:
+		done(nil, err)
+	case g.isOf(c.env.View):
+		c.resumeInPlace(o, &g, done)
+	default:
+		c.Confirm(func(err error) {
+			switch {
+			case err != nil:
+				done(nil, request.ErrUnavailable)
+			case g.isOf(c.env.View):
+				c.resumeInPlace(o, &g, done)
+			default:
+				done(nil, c.startOver(&g))
+			}
+		})
 	}
-	for _, shard := range parted.shards {
-		if c.heedLoss(&cursor, shard, parted.shared) {
-			break
-		}
+}
+
+func (c *Calls) resumeInPlace(o *Opening, g *given, done func(*Opening, error)) {
+	o.Cursor, o.Histories = g.Cursor, c.env.View.Histories
+	if g.key != nil {
+		c.vouchFor(&o.Cursor) // its key may be on the way out
 	}
-	if o.Cursor = cursor; parted.remote && cursor.key != nil {
-		o.remoteFrom = len(c.env.View.Histories)
+	if g.histories < uint64(len(o.Histories)) { // cluster time may have gone back there
+		o.Since = min(o.Since, max(0, o.Histories[g.histories].At-time.Millisecond))
 	}
-	return parted.rewound, err
+	timeout := giveUpAfter
+	if o.wanted.Follow {
+		timeout = followCheck
+	}
+	c.check(o, request.Loss{}, timeout, done)
+}
+
+// startOver refuses a cursor from a history that the cluster does not have. Nothing tells which verdicts its reader has had.
+func (c *Calls) startOver(g *given) error {
+	view := c.env.View
+	start := startCursor(view, c.env.Now)
+	c.vouchFor(&start)
+	if g.Cluster != view.Cluster {
+		return &request.Loss{Refounded: true, Cursor: start.String()}
+	}
+	shared := g.sharedWith(view)
+	if shared == uint64(len(view.Histories)) {
+		return request.ErrUnavailable // no shard has gone on from the restored disks yet
+	}
+	c.heedLoss(&g.Cursor, shared)
+	return &request.Loss{Restored: true, Cursor: start.String()}
 }
 
 // check asks every shard whether the reader would miss verdicts, and moves its places past any loss.
 func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done func(*Opening, error)) {
 	c.barrier(0, o, timeout, func(barriers []peerproto.BarrierReply, complete bool) {
 		o.Histories, o.targets = c.env.View.Histories, make([]uint64, len(barriers))
-		since, heeded := c.env.Now, false
+		since := c.env.Now
 		for i, f := range barriers {
 			if f.ID == 0 {
 				continue
 			}
 			if p := o.Places[i]; f.Shared < p.After {
-				if c.env.View.Shards[i].History < f.History { // this node can't tell yet whether the loss is known
+				s := &c.env.View.Shards[i]
+				if s.History < f.History { // this node can't tell yet whether the loss is known
 					done(nil, request.ErrUnavailable)
 					return
 				}
-				loss.Restored, heeded = true, heeded || c.heedLoss(&o.Cursor, i, p.History)
+				if loss.Restored = true; s.ResetAt < o.Histories[p.History].At { // or else a reset accounts for it
+					c.heedLoss(&o.Cursor, p.History)
+				}
 			}
 			loss.Expired, since = loss.Expired || f.ExpiredAt != 0, max(since, f.ExpiredAt)
 			o.targets[i] = f.LastVerdict
-			o.moveTo(&f)
+			o.Places[i] = Place{f.History, f.Shared}
 		}
-		c.heedRemoteLoss(o, barriers)
 		if o.key == nil && o.isWithin(barriers) {
 			c.vouchFor(&o.Cursor)
 		}
@@ -113,8 +138,6 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 		switch lost := loss.Restored || loss.Expired; {
 		case lost && !complete && timeout == followCheck:
 			c.check(o, loss, lossCheck, done)
-		case lost && o.mayBeFarAhead(barriers):
-			done(nil, request.ErrUnavailable)
 		case lost:
 			o.Since = since
 			loss.Cursor = o.String()
@@ -127,31 +150,7 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 	})
 }
 
-// mayBeFarAhead reports whether a cursor that named no history of the view may only show that this node is behind.
-// One answer is enough, and the reader of a part waits for none, so that a lost shard holds up nobody while another serves.
-func (o *Opening) mayBeFarAhead(barriers []peerproto.BarrierReply) bool {
-	answered := slices.ContainsFunc(barriers, func(f peerproto.BarrierReply) bool { return f.ID != 0 })
-	return o.remoteFrom != 0 && !answered && o.wanted.Part.Count() == 1
-}
-
-// moveTo puts a shard's place in the log that its home has now.
-func (o *Opening) moveTo(f *peerproto.BarrierReply) {
-	p := &o.Places[f.Shard]
-	switch {
-	case f.Adopts && f.Shared < p.After:
-		o.leave(f.Shard, peerproto.TagOf(o.Histories, p.History))
-	case !f.Adopts && o.Lost != nil:
-		o.Lost[f.Shard] = nil
-	}
-	// A place that stays keeps its provenance, since the earlier that is, the more a reset can tell from it.
-	if p.History != f.History || p.After != f.Shared || p.Provenance == (peerproto.Provenance{}) {
-		*p = Place{f.History, f.Shared, f.Provenance}
-	} else if p.Provenance.Reign == f.Provenance.Reign {
-		p.Provenance.Ends = f.Provenance.Ends // which only get fewer
-	}
-}
-
 func (o *Opening) bookmark(shard int) peerproto.Bookmark {
 	p := o.Places[shard]
-	return peerproto.Bookmark{History: p.History, After: p.After, Provenance: p.Provenance, Outcomes: o.wanted.Outcomes, LiveOnly: o.wanted.LiveOnly, Since: o.Since}
+	return peerproto.Bookmark{History: p.History, After: p.After, Outcomes: o.wanted.Outcomes, LiveOnly: o.wanted.LiveOnly, Since: o.Since}
 }

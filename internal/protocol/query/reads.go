@@ -96,7 +96,7 @@ func (f *Feed) sendRead(shard int, after uint64, limit int) {
 	env, s := f.calls.env, &f.shards[shard]
 	home, route := env.Route(shard)
 	m := peerproto.Read{ID: f.id, Limit: limit, Follow: f.Follow}
-	m.Bookmark = peerproto.Bookmark{History: s.history, After: after, Provenance: s.provenance, Outcomes: f.Outcomes, LiveOnly: f.LiveOnly, Since: f.since}
+	m.Bookmark = peerproto.Bookmark{History: s.history, After: after, Outcomes: f.Outcomes, LiveOnly: f.LiveOnly, Since: f.since}
 	env.Out.Send(home, m.Append(env.Out.Scratch(), route))
 }
 

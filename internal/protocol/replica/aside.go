@@ -24,9 +24,8 @@ func (r *Replica) SetAside() {
 	}
 	r.AbandonCopy()
 	next, _ := r.disk.emptyPlace(r.shard)
-	decided := r.Log.Decided()
-	r.disk.AppendWAL(codec.Uint(append(r.beginRecord(recordAside), byte(next)), decided))
-	r.setAside(next, decided)
+	r.disk.AppendWAL(append(r.beginRecord(recordAside), byte(next), 0))
+	r.setAside(next)
 }
 
 func (r *Replica) logHasVerdicts() bool {
@@ -49,14 +48,14 @@ func (r *Replica) applyRest() {
 }
 
 // setAside goes on in the next place, or in the same one if that is 0. In a replay the next may still have tables, whose deletion was not logged.
-func (r *Replica) setAside(next place, decided uint64) {
+func (r *Replica) setAside(next place) {
 	r.applyRest()
 	r.Truncated()
 	d, p := r.disk, r.disk.placesOf(r.shard)
 	if next == 0 {
 		d.asideAt(r.shard, p.asides[len(p.asides)-1]).merge(d.asideAt(r.shard, asidePlace{place: r.place}))
 	} else {
-		d.asideAt(r.shard, asidePlace{place: r.place}).setExtent(Extent{decided, r.End()})
+		d.asideAt(r.shard, asidePlace{place: r.place}).setExtent(Extent{r.End()})
 		for kind := asideTables; kind < tableCount; kind++ {
 			d.Clear(r.place.space(r.shard, kind))
 		}
@@ -173,20 +172,21 @@ func (a *Aside) CatalogRecord(key string) []byte {
 	return a.tables.disk.Get(a.tables.batches, catalogPrefix+key)
 }
 
-// Extent says that the batches through End are at their indexes in the log, and that those through Decided were known to be committed.
+// Extent says that the batches through End are at their indexes in the log.
 // It is zero if an earlier release set the tables aside.
-type Extent struct{ Decided, End uint64 }
+type Extent struct{ End uint64 }
 
 const extentKey = "A" // in the catalog
 
 // Extent returns that of the tables.
 func (a *Aside) Extent() Extent {
 	in := codec.NewReader(a.CatalogRecord(extentKey))
-	return Extent{in.Uint(), in.Uint()}
+	in.Uint() // unused
+	return Extent{in.Uint()}
 }
 
 func (a *Aside) setExtent(e Extent) {
-	a.tables.editCatalog(Edits{}.Set(extentKey, codec.Uint(codec.Uint(nil, e.Decided), e.End)))
+	a.tables.editCatalog(Edits{}.Set(extentKey, codec.Uint([]byte{0}, e.End)))
 }
 
 // merge copies the monitors and verdicts of newer tables into these. It holds the node up, and is for when no place is free.
@@ -198,8 +198,7 @@ func (a *Aside) merge(newer *Aside) {
 		last = binary.BigEndian.Uint64(codec.Unview(key))
 		return true
 	})
-	extent := a.Extent()
-	a.setExtent(Extent{extent.Decided, min(extent.End, last)})
+	a.setExtent(Extent{min(a.Extent().End, last)})
 	for from, more := "", true; more; {
 		var monitors Headers
 		for monitors, more = newer.Monitors(from, perScan); !monitors.Empty(); {

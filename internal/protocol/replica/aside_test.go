@@ -50,7 +50,7 @@ func (mapDisk) Checkpoints() uint64 { return 0 }
 
 func (r *Replica) setAsideUnlogged() {
 	next, _ := r.disk.emptyPlace(r.shard)
-	r.setAside(next, 0)
+	r.setAside(next)
 }
 
 func TestNoTwoTablesThatAreKeptTogetherShareASpace(t *testing.T) {

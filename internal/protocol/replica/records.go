@@ -57,9 +57,10 @@ func (r *Replica) Redo(tag byte, in *codec.Reader) error {
 		r.assume(in.Uint())
 	case recordRingAside, recordRingMerge:
 		next, _ := r.disk.emptyPlace(r.shard)
-		r.setAside(next, 0)
+		r.setAside(next)
 	case recordAside:
-		r.setAside(place(in.Byte()), in.Uint())
+		r.setAside(place(in.Byte()))
+		in.Uint() // unused
 	default:
 		in.Fail()
 	}

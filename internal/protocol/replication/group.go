@@ -85,9 +85,8 @@ type Group struct {
 	inquiredAt time.Duration
 	testimony  Commit // the latest that other nodes have told it of
 	diverged   bool
-	assumed    uint64 // during a jump: how many entries it has applied that no quorum may have
-	behind     bool   // it has been in that state, in this epoch
-	restored   bool   // see ExpectOldDisks
+	behind     bool // it has been in that state, in this epoch
+	restored   bool // see ExpectOldDisks
 }
 
 // NewGroup gives the node an empty log for a shard.

@@ -27,24 +27,6 @@ func (g *Group) EndsReset() bool {
 	return g.placement.Resetting() && g.placement.Home() == g.node.self && g.predatesReset(g.election.best.Last)
 }
 
-// Undecided is the end of a log that a reset commits. The machines that it gave up may have committed other entries there,
-// but only in a ballot after this one: its leader had every commit of its own and of earlier ballots.
-type Undecided struct {
-	After, Through uint64
-	Ballot         Ballot // of the entry at Through
-}
-
-// Undecided returns the entries that are not known to be committed. It leaves out the empty ones at the end, since a leader
-// may have added those after an earlier reset, and so without having every commit.
-func (g *Group) Undecided() *Undecided {
-	l := &g.log
-	through := l.end()
-	for through > l.applied && len(l.entry(through)) == 0 {
-		through--
-	}
-	return &Undecided{l.applied, through, l.ballotAt(through)}
-}
-
 // EndReset is for a member that has won an election. If that ends a reset, it goes on from
 // its own log even where another reaches further. It reports whether the member has no tables, and so begins with empty ones.
 func (g *Group) EndReset() (blank bool) {
@@ -60,16 +42,12 @@ func (g *Group) EndReset() (blank bool) {
 	return true
 }
 
-// Decided returns the index through which the tables have only entries that a quorum has committed.
-func (g *Group) Decided() uint64 { return min(g.log.applied, g.log.end()-g.assumed) }
-
 // jump applies the whole log, sets aside what it holds, and goes on from a far index. So no other log matches this one,
 // and the other members are copied to afresh.
 func (g *Group) jump(index uint64) {
-	g.assumed, g.commit = g.log.end()-g.log.applied, g.log.end()
+	g.commit = g.log.end()
 	g.apply()
 	g.keepCopy()
-	g.assumed = 0
 	g.write(g.promised.Append(codec.Uint(g.beginRecord(recordJump), index)))
 	g.redoRestartLog(index, g.promised)
 }

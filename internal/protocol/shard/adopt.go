@@ -32,11 +32,6 @@ func (h *home) straysUntil() time.Duration {
 // expectsStrays reports whether machines may still return with monitors and verdicts that the shard went on without.
 func (h *home) expectsStrays() bool { return h.placement.Resets > 0 && h.env.Now < h.straysUntil() }
 
-// mayHaveAdopted reports whether the log may have such verdicts, now or later.
-func (h *home) mayHaveAdopted() bool {
-	return h.placement.Resets > 0 && h.env.Now-h.env.View.Memory() < h.straysUntil()
-}
-
 // adoptAll takes what the shard lacks of an offer. If it can't take all now, it gives no answer, and the offer comes again.
 func (h *home) adoptAll(from cluster.NodeID, m *peerproto.Strays) {
 	id, all := m.ID, true
@@ -261,7 +256,7 @@ func (h *home) logAgain(key string, rec *replica.Record, stamp peerproto.Stamp, 
 	stamp.At = h.env.Now
 	rec.Flags &^= peerproto.Intact // its state does not know them
 	e := replica.Entry{Op: replica.Write, Key: key, Keep: len(rec.State), Previous: rec.LastVerdict}
-	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.placeVerdicts(&stamp)
+	rec.Version, rec.Touched, rec.LastVerdict = h.env.NewVersion(), h.env.Now, h.replica.End()+1
 	e.Header, e.Verdicts = rec.Append(nil), append(stamp.Append(nil), verdicts...)
 	h.propose(&e)
 }

@@ -17,7 +17,8 @@ const (
 	totalsKey   = "T"
 	branchesKey = "B"
 	expiriesKey = "E"
-	reignKey    = "R"
+	// reignKey is of format 5, whose nodes would trust a record that nobody keeps up to date. So a home deletes it.
+	reignKey = "R"
 	// checkedOriginKey has the last origin for which a pieceCheck has ended.
 	checkedOriginKey = "O"
 	// serviceKey has the last service while no leader was heard.
@@ -41,7 +42,6 @@ type catalog struct {
 	// inherited is the log's end when this home began. Verdicts up to there may be published already.
 	inherited uint64
 	branches  []branch
-	reigns    reignReview
 
 	loaded   bool // the fields below are read from the replica
 	expiries expiries

@@ -7,7 +7,6 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
-	"rove.example/rove/internal/protocol/replication"
 )
 
 // branch says that the shard's log entered one of the view's histories after an index. A reader
@@ -15,36 +14,15 @@ import (
 type branch struct {
 	history, after uint64
 	at             time.Duration // when it did, or 0 if an earlier release logged it
-	// A reset has committed so many more entries. Their provenance has the ballot of the last.
-	unsure     uint64
-	provenance peerproto.Provenance
-	// tag is the history's, and entry the index at which the log names it. Both are 0 if an earlier release logged it.
-	tag   peerproto.HistoryTag
-	entry uint64
-}
-
-// sharedWith returns how far a log of an earlier history, whose entries are committed, agrees with this one.
-// It has all the unsure entries if its ballot is no later than theirs, and otherwise those of the reigns that both have.
-func (b *branch) sharedWith(p peerproto.Provenance) uint64 {
-	var none replication.Ballot
-	index, end := b.after, b.after+b.unsure
-	if p.Ballot != none && !p.Ballot.After(b.provenance.Ballot) {
-		return end
-	}
-	for ours := range b.provenance.Through(0, end) {
-		for theirs := range p.Through(0, ours.Index) {
-			if ours.Reign != none && theirs.Reign == ours.Reign {
-				index = max(index, theirs.Index)
-			}
-		}
-	}
-	return index
 }
 
 // enterHistory logs the shard's present history, unless an earlier home has.
 func (h *home) enterHistory() {
-	c, placement, unsure := &h.catalog, h.placement, h.unsure
-	h.unsure = nil
+	c, placement, decided := &h.catalog, h.placement, h.decided
+	h.decided = nil
+	if len(h.replica.CatalogRecord(reignKey)) > 0 {
+		h.editCatalog(replica.Edits{}.Set(reignKey, nil))
+	}
 	if placement.History == 0 {
 		return
 	}
@@ -52,51 +30,30 @@ func (h *home) enterHistory() {
 	if h.history() == placement.History {
 		return
 	}
-	next := branch{history: placement.History, after: h.replica.End(), at: h.env.Now, tag: peerproto.TagOf(h.env.View.Histories, placement.History)}
-	if h.log.JustJumped() {
-		next.after = h.replica.LastVerdict
-	} else if unsure != nil {
-		next.provenance = readReigns(h.replica.CatalogRecord(reignKey)).provenance()
-		next.after, next.unsure, next.provenance.Ballot = unsure.After, min(unsure.Through, h.replica.End())-unsure.After, unsure.Ballot
+	// No reader has come beyond the last verdict. An empty entry behind it may stand where a lost verdict stood.
+	next := branch{history: placement.History, after: h.replica.LastLoggedVerdict(), at: h.env.Now}
+	if decided != nil && !h.log.JustJumped() {
+		next.after = min(next.after, *decided)
 	}
 	// A control group that has lost changes gives a number again.
 	if i := slices.IndexFunc(c.branches, func(b branch) bool { return b.history >= next.history }); i >= 0 {
-		end := min(next.after+next.unsure, c.branches[i].after)
-		c.branches, next.after = c.branches[:i], min(next.after, end)
-		next.unsure = end - next.after
+		c.branches, next.after = c.branches[:i], min(next.after, c.branches[i].after)
 	}
 	h.rewindExpiries()
-	next.entry = h.replica.End() + 1
 	c.branches = append(c.branches, next)
 	record := codec.AppendList(nil, c.branches, func(b []byte, br branch) []byte { return codec.Uint(codec.Uint(b, br.history), br.after) })
 	for _, br := range c.branches {
 		record = codec.Uint(record, br.at)
 	}
-	for _, br := range c.branches {
-		record = br.provenance.Ballot.Append(codec.Uint(record, br.unsure))
-	}
-	for _, br := range c.branches {
-		record = codec.Bytes(br.provenance.Reign.Append(record), string(br.provenance.Ends))
-		record = codec.Uint(codec.Uint(record, uint32(br.tag)), br.entry)
-	}
 	h.editCatalog(replica.Edits{}.Set(branchesKey, record))
 }
 
-func (st *seat) loggedBranches() []branch { return readBranches(st.replica.CatalogRecord(branchesKey)) }
-
-func readBranches(record []byte) []branch {
-	in := codec.NewReader(record)
+// loggedBranches ignores what formats 3 to 5 have behind the times.
+func (st *seat) loggedBranches() []branch {
+	in := codec.NewReader(st.replica.CatalogRecord(branchesKey))
 	branches := codec.ReadList(&in, func(in *codec.Reader) branch { return branch{history: in.Uint(), after: in.Uint()} })
 	for i := 0; i < len(branches) && in.Len() > 0; i++ {
 		branches[i].at = time.Duration(in.Uint())
-	}
-	for i := 0; i < len(branches) && in.Len() > 0; i++ {
-		branches[i].unsure, branches[i].provenance.Ballot = in.Uint(), replication.ReadBallot(&in)
-	}
-	for i := 0; i < len(branches) && in.Len() > 0; i++ {
-		b := &branches[i]
-		b.provenance.Reign, b.provenance.Ends = replication.ReadBallot(&in), peerproto.Spots(in.Text())
-		b.tag, b.entry = peerproto.HistoryTag(in.Uint()), in.Uint()
 	}
 	return branches
 }
@@ -123,7 +80,7 @@ func (h *home) shared(mark *peerproto.Bookmark) uint64 {
 	index := mark.After
 	for _, b := range h.catalog.branches {
 		if b.history > mark.History {
-			index = min(index, b.sharedWith(mark.Provenance))
+			index = min(index, b.after)
 		}
 	}
 	return index

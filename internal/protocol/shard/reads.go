@@ -91,7 +91,7 @@ func (h *home) dismissWatchers(index uint64) {
 
 func (h *home) push(w *watcher, index uint64, items []byte) {
 	out := &h.env.Out
-	page := peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, History: h.history(), Provenance: h.provenance(), Items: items}
+	page := peerproto.Page{ID: w.id, Shard: h.Shard, After: w.sent, Through: index, History: h.history(), Items: items}
 	w.sent = index
 	out.Rush(w.node)
 	out.Send(w.node, page.Append(out.Scratch()))
@@ -99,9 +99,8 @@ func (h *home) push(w *watcher, index uint64, items []byte) {
 
 // answerBarrier answers a Barrier, once its empty entry is committed.
 func (h *home) answerBarrier(to cluster.NodeID, id uint64, mark *peerproto.Bookmark) {
-	answer := peerproto.BarrierReply{ID: id, Shard: h.Shard, History: h.history(), Provenance: h.provenance(), LastVerdict: h.replica.LastVerdict}
+	answer := peerproto.BarrierReply{ID: id, Shard: h.Shard, History: h.history(), LastVerdict: h.replica.LastVerdict}
 	answer.Shared, answer.ExpiredAt = h.check(mark)
-	answer.Adopts = h.mayHaveAdopted()
 	if mark.Outcomes != 0 { // its feed comes next, or else its return with a cursor past a loss
 		h.holdFor(id, answer.Shared, answer.Shared < answer.LastVerdict)
 	}
@@ -134,7 +133,7 @@ func (h *home) read(from cluster.NodeID, m *peerproto.Read) {
 		h.holdFor(m.ID, m.After, true)
 		return
 	}
-	page := peerproto.Page{ID: m.ID, Shard: h.Shard, After: m.After, Through: m.After, History: h.history(), Provenance: h.provenance(), Answer: true}
+	page := peerproto.Page{ID: m.ID, Shard: h.Shard, After: m.After, Through: m.After, History: h.history(), Answer: true}
 	place, watches := slices.BinarySearchFunc(h.watchers, watcher{node: from, id: m.ID}, watcher.compare)
 	upToDate := watches && h.watchers[place].sent <= m.After
 	shared, expiredAt := h.check(&m.Bookmark)

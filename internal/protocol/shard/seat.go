@@ -35,8 +35,8 @@ type seat struct {
 	kept      kept
 	offer     offer
 	pull      *pull
-	reign     reign
-	unsure    *replication.Undecided // from a reset until the home logs its history
+	// decided is set from a reset until the home logs its history. The machines that were given up may have committed other entries beyond it.
+	decided *uint64
 }
 
 // machine gives a seat the methods that replication needs.
@@ -142,7 +142,7 @@ func (st *seat) takeUpRole() {
 		st.timers = nil
 	}
 	if st.log.Follows() {
-		st.owed, st.unsure = replica.Headers{}, nil
+		st.owed, st.decided = replica.Headers{}, nil
 	}
 	if st.replica.Has != cluster.Keys || st.log.Follows() || st.placement.Home() != st.set.env.Self() {
 		st.suspendRepair()
@@ -164,11 +164,10 @@ func (st *seat) takeUpRole() {
 // won goes on from an election: it leads with every state, and otherwise first recovers those.
 func (st *seat) won() {
 	r, self := &st.replica, st.placement.Member(st.set.env.Self())
-	if st.log.EndsReset() && st.unsure == nil {
-		st.unsure = st.log.Undecided()
+	if st.log.EndsReset() && st.decided == nil {
+		st.decided = new(st.replica.Applied())
 	}
 	if blank := st.log.EndReset(); blank {
-		st.unsure.Through = st.unsure.After // its verdicts go with the tables
 		r.Clear()
 		r.Assume(st.set.env.NewVersion())
 	}
@@ -178,7 +177,6 @@ func (st *seat) won() {
 		if st.log.Position().Compare(st.owedAt) != 0 { // the election has brought another leader's entries
 			st.owed = replica.Headers{}
 		}
-		st.renewReign()
 		st.log.Lead()
 	case r.Has == cluster.Keys && self.Node == st.placement.Home():
 		st.repair = newRepair(st, st.repair)

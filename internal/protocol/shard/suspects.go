@@ -135,7 +135,6 @@ func (h *home) mayOweMarks() {
 func (h *home) beforeWriting(key string, header *replica.Header) {
 	if !h.log.AppliedInherited() && h.recall() == inherited && h.replica.InheritsFilter() || h.unmarkedSuspect(key, header) {
 		h.mayOweMarks()
-		h.suspicion.owingAt++ // its reign may be logged first
 	}
 }
 

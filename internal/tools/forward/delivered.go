@@ -13,8 +13,8 @@ import (
 	"rove.example/rove/internal/model/verdict"
 )
 
-// After a restore, the cluster can give verdicts again that a cursor has no room to remember. So the forwarder keeps their digests.
-// A digest covers the whole text, since an instance that was judged again has the same id and may be news.
+// After a 410, the cluster can give verdicts again. So the forwarder keeps their digests.
+// A digest covers the outcome too, since an instance that was judged again has the same id and may be news.
 
 const (
 	digestBytes = 16
@@ -25,7 +25,12 @@ const (
 type digest [digestBytes]byte
 
 func digestOf(v *verdict.Verdict) digest {
-	sum := sha256.Sum256(verdict.AppendJSON(nil, v))
+	id := v.BinaryID()
+	return digestOfText(append(id[:], byte(v.Outcome)))
+}
+
+func digestOfText(text []byte) digest {
+	sum := sha256.Sum256(text)
 	return digest(sum[:])
 }
 
@@ -39,6 +44,9 @@ func (d digests) has(v verdict.Verdict) bool {
 		return false
 	}
 	_, found := slices.BinarySearchFunc(d, digestOf(&v), digest.compare)
+	if !found { // files from before format 6 have digests of the whole text
+		_, found = slices.BinarySearchFunc(d, digestOfText(verdict.AppendJSON(nil, &v)), digest.compare)
+	}
 	return found
 }
 

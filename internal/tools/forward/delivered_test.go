@@ -37,13 +37,15 @@ func (r *tape) Deliver(_ context.Context, verdicts []verdict.Verdict) error {
 func TestAReaderGetsNoVerdictAgainThatALaterRestoreBringsBack(t *testing.T) {
 	judgedAgain := violation(2)
 	judgedAgain.Outcome, judgedAgain.Reason = verdict.Inconclusive, verdict.MissingEvent
+	reworded := violation(1)
+	reworded.Message, reworded.UnixMilli = "it was judged again", 7
 	streams := map[string]struct {
 		verdicts []*verdict.Verdict
 		cursor   int
 	}{
 		"":  {[]*verdict.Verdict{violation(1), violation(2)}, 1},
 		"2": {nil, 3}, // the repeats come only after a restart of the forwarder
-		"3": {[]*verdict.Verdict{violation(1), judgedAgain, violation(3)}, 4},
+		"3": {[]*verdict.Verdict{violation(1), reworded, judgedAgain, violation(3)}, 4},
 	}
 	var restored atomic.Bool
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

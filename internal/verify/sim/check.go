@@ -102,7 +102,7 @@ func (l *Workload) checkFollower(r *Reader) {
 		w.Failf("a follower lacks %d verdicts", lacking())
 	}
 	for _, again := range r.repeats {
-		if !again.afterLoss || again.loggedAt > l.backedUpAt[w.ShardOf(again.Key)] {
+		if !again.afterLoss {
 			w.Failf("a follower was given one judgement twice: %+v", again)
 		}
 	}

@@ -111,8 +111,10 @@ func TestCursorBeyondARestoreIsRefusedOnce(t *testing.T) {
 		s.violate("first", 20)
 		s.wantRead(early, 0, map[string]int{"first": 20})
 		backup := s.snapshots()
+		wanted := map[string]int{"after": 30}
 		for range s.Rand.IntN(3) {
 			s.restartAll(nil, false)
+			wanted["first"] = 20 // a cursor from a lost history starts over
 		}
 		s.violate("lost", 60)
 		s.wantRead(late, 0, map[string]int{"first": 20, "lost": 60})
@@ -122,7 +124,7 @@ func TestCursorBeyondARestoreIsRefusedOnce(t *testing.T) {
 			s.restartAll(nil, false)
 		}
 		s.wantRead(early, 0, map[string]int{"after": 30})
-		s.wantRead(late, 1, map[string]int{"after": 30})
+		s.wantRead(late, 1, wanted)
 	})
 }
 

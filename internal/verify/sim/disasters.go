@@ -42,24 +42,10 @@ func RunDisasters(seed uint64, log io.Writer) error {
 	return nil
 }
 
-// fullBackup is the disks of a stopped cluster, with its last view and cluster time.
+// fullBackup is the disks of a stopped cluster, with its last view.
 type fullBackup struct {
 	disks map[*Node]Image
 	view  *cluster.View
-	at    time.Duration
-}
-
-// putBack gives a node its disk from a backup. Only the verdicts on that disk may reach a follower again.
-func (l *Workload) putBack(n *Node, from *fullBackup) {
-	n.Disk = from.disks[n]
-	if l.backedUpAt == nil {
-		l.backedUpAt = map[int]time.Duration{}
-	}
-	for i, s := range from.view.Shards {
-		if slices.ContainsFunc(s.Members, func(m cluster.Member) bool { return from.view.Node(m.Node).Name == n.Name }) {
-			l.backedUpAt[i] = max(l.backedUpAt[i], from.at)
-		}
-	}
 }
 
 // stopAndBackUp takes a backup as the manual says.
@@ -68,7 +54,6 @@ func (w *World) stopAndBackUp() *fullBackup {
 	w.RunUntil(time.Minute, w.Healthy)
 	nodes, backup := w.running(), &fullBackup{view: w.View()}
 	for _, n := range nodes {
-		backup.at = max(backup.at, n.clusterTime())
 		n.Kill()
 	}
 	backup.disks = w.backUp()
@@ -91,7 +76,7 @@ func (l *Workload) loseThree() {
 	for _, n := range lost {
 		n.PowerOff()
 		if n.Disk = (Image{}); pick(w.Rand, false, true) {
-			l.putBack(n, old)
+			n.Disk = old.disks[n]
 		}
 		w.After(w.Between(0, 5*time.Second), n.Start)
 	}
@@ -119,7 +104,7 @@ func (l *Workload) restore(backup *fullBackup, versions int) {
 	for _, n := range nodes {
 		late := w.Between(0, pick(w.Rand, time.Millisecond, time.Second, 3*time.Second))
 		if _, inBackup := backup.disks[n]; inBackup {
-			l.putBack(n, backup)
+			n.Disk = backup.disks[n]
 			n.MarkRestored()
 		} else {
 			late = w.Between(0, pick(w.Rand, time.Millisecond, 8*time.Second))

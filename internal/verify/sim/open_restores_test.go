@@ -53,8 +53,8 @@ func TestNoTwoRestoresOfOneBackupReachTheSameVersion(t *testing.T) {
 	known.Bug(t, broken, "again")
 }
 
-// Only the second of two restores has the verdict, which the reader had before the first. No cursor can remember that, so a reader has to know the text.
-func TestABareCursorGetsNoVerdictAgainThatALaterRestoreBringsBack(t *testing.T) {
+// Only the second of two restores has the verdict, which the reader had before the first.
+func TestAVerdictThatALaterRestoreBringsBackComesAgainOnlyAfterA410(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 1)
 	reader, older := s.NewReader(violations, false), s.snapshots()
@@ -65,9 +65,8 @@ func TestABareCursorGetsNoVerdictAgainThatALaterRestoreBringsBack(t *testing.T) 
 	s.restartAll(older, true)
 	s.wantRead(reader, 1, map[string]int{})
 	s.restartAll(newer, true)
-	again, _ := s.readOn(reader)
+	s.wantRead(reader, 1, map[string]int{"k": 1})
 	if slices.ContainsFunc(reader.Verdicts, func(v verdict.Verdict) bool { return !slices.Contains(first, v) }) {
 		t.Errorf("the reader had %v, and now gets %v", first, reader.Verdicts)
 	}
-	known.Bug(t, differs(again, "[]"), "got [k0]")
 }

@@ -127,19 +127,19 @@ var bugs = []bug{
 		tests: []string{"TestRandomFaults"},
 	},
 	{
-		name: "any-reign-will-do", file: "protocol/shard/history.go",
-		old: "theirs.Reign == ours.Reign", with: "(PLANTED || theirs.Reign == ours.Reign)",
+		name: "undecided-entries-count-as-read", file: "protocol/shard/history.go",
+		old: "decided != nil &&", with: "!PLANTED && decided != nil &&",
 		tests: []string{"TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted"},
 	},
 	{
-		name: "handover-forgets-origins", file: "protocol/shard/origins.go",
-		old: "if b.Index <= l.End &&", with: "if !PLANTED && b.Index <= l.End &&",
-		tests: []string{"TestRandomHandovers"},
+		name: "a-cursor-outruns-its-history", file: "protocol/shard/history.go",
+		old: "b.history > mark.History", with: "!PLANTED && b.history > mark.History",
+		tests: []string{"TestRandomDisasters"},
 	},
 	{
-		name: "lost-log-is-all-decided", file: "protocol/shard/origins.go",
-		old: "committed := index <= l.Decided", with: "committed := PLANTED || index <= l.Decided",
-		tests: []string{"TestAHandoverOfAnUndecidedCommitIsNotSkipped"},
+		name: "any-history-will-do", file: "protocol/query/cursor.go",
+		old: "view.Histories[number-1].ID == id", with: "(PLANTED || view.Histories[number-1].ID == id)",
+		tests: []string{"TestRestoringANewerBackupAfterAnOlderOneSkipsNothing"},
 	},
 	{
 		name: "earlier-restore-goes-on", file: "protocol/control/restore.go",

@@ -24,26 +24,19 @@ type Reader struct {
 	// Refusing is the share of offers that the reader is too busy for.
 	Refusing float64
 
-	world   *World
-	wanted  request.Selection
-	cursor  string
-	current *connection
-	stamps  map[verdict.Verdict]receipt
-	repeats []repeat
-	losses  int // how many it has accepted
-}
-
-// receipt is a verdict's stamp, and how many losses its reader had accepted when it came.
-type receipt struct {
-	peerproto.Stamp
-	losses int
+	world    *World
+	wanted   request.Selection
+	cursor   string
+	current  *connection
+	lossesAt map[verdict.Verdict]int // how many it had accepted when each came
+	repeats  []repeat
+	losses   int // how many it has accepted
 }
 
 // repeat is a verdict that came again.
 type repeat struct {
 	verdict.Verdict
-	loggedAt  time.Duration // the earlier of its two cluster times
-	afterLoss bool          // the reader was told of a loss in between
+	afterLoss bool // the reader was told of a loss in between
 }
 
 // connection is one read, on one node.
@@ -57,7 +50,7 @@ type connection struct {
 
 // NewReader returns a subscriber at the start of the verdicts, not yet connected.
 func (w *World) NewReader(outcomes verdict.Outcomes, follow bool) *Reader {
-	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}, stamps: map[verdict.Verdict]receipt{}}
+	return &Reader{world: w, wanted: request.Selection{Outcomes: outcomes, Follow: follow}, lossesAt: map[verdict.Verdict]int{}}
 }
 
 // Begin takes the cursor that a follower from the start is given first, and reads nothing.
@@ -133,17 +126,15 @@ func (c *connection) Offer(shard int, through query.Place, items []byte) bool {
 	return true
 }
 
-// noteRepeats finds the verdicts that have come before, down to their time. Two homes that each judge an instance at the same moment make none.
+// noteRepeats finds the verdicts that have come before, down to their time.
 func (r *Reader) noteRepeats(items []byte) {
 	for in := codec.NewReader(items); in.Len() > 0; {
 		_, key, batch := peerproto.ReadItem(&in)
-		stamp, _ := peerproto.StampOf(batch)
 		for v := range peerproto.Verdicts(key, batch) {
-			first, had := r.stamps[v]
-			if had && (first.Reign == stamp.Reign || (first.At-stamp.At).Abs() > 100*time.Millisecond) {
-				r.repeats = append(r.repeats, repeat{v, min(first.At, stamp.At), r.losses > first.losses})
+			if losses, had := r.lossesAt[v]; had {
+				r.repeats = append(r.repeats, repeat{v, r.losses > losses})
 			}
-			r.stamps[v] = receipt{stamp, r.losses}
+			r.lossesAt[v] = r.losses
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"rove.example/rove/internal/model/verdict"
 )
@@ -21,9 +20,9 @@ func (s *stage) followFirstCommit() *Reader {
 	return r
 }
 
-// recoverAndResume recovers at the witness, and adds verdicts. It requires that the reader then misses none, and returns those
-// that it has got twice, and how often it was refused.
-func (s *stage) recoverAndResume(r *Reader, restart bool) (repeats []verdict.Verdict, refusals int) {
+// recoverAndResume recovers at the witness, and adds verdicts. It requires that the reader then misses none, is refused at most once,
+// and only then gets a verdict again: that of the key "k", whose commit the witness did not know of.
+func (s *stage) recoverAndResume(r *Reader, restart bool) (refusals int) {
 	s.t.Helper()
 	r.Disconnect()
 	seen := r.Verdicts
@@ -42,16 +41,19 @@ func (s *stage) recoverAndResume(r *Reader, restart bool) (repeats []verdict.Ver
 	all, _ := s.ReadAll()
 	for _, v := range all {
 		switch before, after := slices.Contains(seen, v), slices.Contains(r.Verdicts, v); {
-		case before && after:
-			repeats = append(repeats, v)
+		case before && after && (len(losses) == 0 || v.Key != "k"):
+			s.t.Errorf("after the losses %v, the reader gets %+v again", losses, v)
 		case !before && !after:
 			s.t.Errorf("the reader has skipped %+v", v)
 		}
 	}
-	return repeats, len(losses)
+	if len(losses) > 1 {
+		s.t.Errorf("the reader is told of these losses: %v", losses)
+	}
+	return len(losses)
 }
 
-func TestAFollowerGetsNoVerdictAgainAfterARecover(t *testing.T) {
+func TestAFollowerGetsAVerdictAgainOnlyAfterA410(t *testing.T) {
 	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
@@ -59,15 +61,13 @@ func TestAFollowerGetsNoVerdictAgainAfterARecover(t *testing.T) {
 			s := newStage(t, 5, 1)
 			r := s.followFirstCommit()
 			destroy(s.home, s.backup, s.spares[1])
-			if repeats, refusals := s.recoverAndResume(r, restart); len(repeats) > 0 || refusals > 0 {
-				t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
-			}
+			s.recoverAndResume(r, restart)
 		})
 	}
 }
 
 // The home goes on without the witness, so the follower has read further than the log that is recovered.
-func TestACursorBeyondARecoveredLogResumesAtItsEnd(t *testing.T) {
+func TestACursorBeyondARecoveredLogIsRefused(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	r := s.followFirstCommit()
@@ -76,14 +76,14 @@ func TestACursorBeyondARecoveredLogResumesAtItsEnd(t *testing.T) {
 	s.ack(s.home, ev("lost", "c", "s", 1))
 	s.await(clientTimeout, "the follower has more verdicts", func() bool { return len(r.Verdicts) > had })
 	destroy(s.home, s.backup, s.spares[1])
-	if repeats, refusals := s.recoverAndResume(r, false); len(repeats) > 0 || refusals != 1 {
-		t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
+	if s.recoverAndResume(r, false) == 0 {
+		t.Error("the follower is not refused")
 	}
 }
 
-// followAnUnknownHome has a follower go on with a later home, which may or may not have kept the witness's last entry, and then recovers at the witness.
-func followAnUnknownHome(t *testing.T) (repeats []verdict.Verdict, refusals int) {
-	t.Helper()
+// The follower goes on with a later home, which may or may not have kept the witness's last entry.
+func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("decided", "c", "s", 1))
 	s.Run(clientTimeout)
@@ -97,50 +97,29 @@ func followAnUnknownHome(t *testing.T) (repeats []verdict.Verdict, refusals int)
 	destroy(s.backup, s.spares[0], s.spares[1])
 	s.Net.Blocked = nil
 	s.home.Start()
-	return s.recoverAndResume(r, false)
-}
-
-func wantNoRepeats(t *testing.T, repeats []verdict.Verdict) {
-	t.Helper()
-	if len(repeats) > 0 {
-		t.Errorf("the follower gets these twice: %+v", repeats)
+	if s.recoverAndResume(r, false) == 0 {
+		t.Error("the follower is not refused")
 	}
 }
 
-func TestACursorFromAnUnknownHomeRepeatsNothing(t *testing.T) {
-	t.Parallel()
-	repeats, _ := followAnUnknownHome(t)
-	wantNoRepeats(t, repeats)
-}
-
 // The follower has had verdicts that the recover gives up, and the missing machines then bring those back.
-func TestAHandoverRepeatsNothingToACursorThatHasReadIt(t *testing.T) {
+func TestAHandoverRepeatsVerdictsOnlyAfterA410(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.cutOff(s.witness, s.spares[0])
 	r := s.followFirstCommit()
 	s.Run(clientTimeout)
 	r.Disconnect()
-	seen := r.Verdicts
 	s.loseThree()
 	s.bringAllBack()
 	r.wanted.Follow = false
 	if _, losses := s.readOn(r); len(losses) != 1 {
 		t.Errorf("the follower is told of these losses: %v", losses)
 	}
-	wantNoRepeats(t, slices.DeleteFunc(r.Verdicts, func(v verdict.Verdict) bool { return !slices.Contains(seen, v) }))
-}
-
-func TestACursorFromAnUnknownHomeRepeatsOnlyTheUndecidedCommits(t *testing.T) {
-	t.Parallel()
-	repeats, refusals := followAnUnknownHome(t)
-	if refusals != 1 || slices.ContainsFunc(repeats, func(v verdict.Verdict) bool { return v.Key != "k" }) {
-		t.Errorf("the follower is refused %d times, and gets these twice: %+v", refusals, repeats)
-	}
 }
 
 // The witness has a commit from the follower's home, but has missed that home's next election.
-func TestACursorFromAHomeThatWasElectedAgainRepeatsNothing(t *testing.T) {
+func TestACursorFromAHomeThatWasElectedAgainSkipsNothing(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	r := s.followFirstCommit()
@@ -151,13 +130,11 @@ func TestACursorFromAHomeThatWasElectedAgainRepeatsNothing(t *testing.T) {
 	destroy(s.home, s.backup, s.spares[0], s.spares[1])
 	s.Net.Blocked = nil
 	s.home.Start()
-	if repeats, _ := s.recoverAndResume(r, false); len(repeats) > 0 {
-		t.Errorf("the follower gets these twice: %+v", repeats)
-	}
+	s.recoverAndResume(r, false)
 }
 
 // The follower's home has inherited the verdict, and the witness has heard of no commit.
-func TestACursorFromAHomeThatHasJustTakenOverRepeatsNothing(t *testing.T) {
+func TestACursorFromAHomeThatHasJustTakenOverSkipsNothing(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.ack(s.home, ev("k", "c", "s", 1))
@@ -167,9 +144,7 @@ func TestACursorFromAHomeThatHasJustTakenOverRepeatsNothing(t *testing.T) {
 	r.Connect(s.backup)
 	s.await(clientTimeout, "the follower has a verdict", func() bool { return len(r.Verdicts) > 0 })
 	destroy(s.home, s.backup, s.spares[1])
-	if repeats, _ := s.recoverAndResume(r, false); len(repeats) > 0 {
-		t.Errorf("the follower gets these twice: %+v", repeats)
-	}
+	s.recoverAndResume(r, false)
 }
 
 // The first home logs a verdict alone, and the next has others at that index, which the follower gets. Both logs are then given up, and handed over.
@@ -196,20 +171,22 @@ func TestAHandoverOfAnUndecidedCommitIsNotSkipped(t *testing.T) {
 	s.Run(clientTimeout)
 	s.recoverAt(s.witness)
 	s.bringAllBack()
-	s.readOn(r)
+	if _, losses := s.readOn(r); len(losses) != 1 {
+		t.Errorf("the reader is told of these losses: %v", losses)
+	}
 	all, _ := s.ReadAll()
 	for _, key := range []string{"undecided", "lost"} {
 		if !slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Key == key && !isMark(v) }) {
 			t.Errorf("%s was not handed over", key)
 		}
 	}
-	if got := slices.Concat(seen, r.Verdicts); len(got) != len(all) || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return !slices.Contains(got, v) }) {
+	if got := slices.Concat(seen, r.Verdicts); slices.ContainsFunc(all, func(v verdict.Verdict) bool { return !slices.Contains(got, v) }) {
 		t.Errorf("the reader got %d verdicts, and there are %d", len(got), len(all))
 	}
 }
 
 // The follower goes past the loss first, and reads on, before the missing machines return.
-func TestACursorRemembersALostLogUntilItIsHandedOver(t *testing.T) {
+func TestACursorPastALossGetsWhatIsHandedOverLater(t *testing.T) {
 	t.Parallel()
 	s := recoverAcrossACut(t)
 	r := s.NewReader(verdict.AllOutcomes, false)
@@ -217,31 +194,16 @@ func TestACursorRemembersALostLogUntilItIsHandedOver(t *testing.T) {
 	s.Run(clientTimeout)
 	seen := r.Verdicts
 	s.rejoin(withoutOffers)
-	s.readOn(r)
+	_, losses := s.readOn(r)
+	got := slices.Concat(seen, r.Verdicts)
 	s.restartAll(nil, false)
 	s.readOn(r)
+	got = append(got, r.Verdicts...)
 	s.rejoin(nil)
 	s.wantHandedOver(seen)
 	s.readOn(r)
-	wantNoRepeats(t, slices.DeleteFunc(r.Verdicts, func(v verdict.Verdict) bool { return !slices.Contains(seen, v) }))
-}
-
-func TestACursorNamesAReignsEndOnlyWhileAMemberMayNotKnowIt(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 5, 1)
-	r := s.NewReader(verdict.AllOutcomes, false)
-	namesAnEnd := func() bool {
-		s.readOn(r)
-		return r.current.cursor.Places[0].Provenance.Ends != ""
-	}
-	s.violate("first", 1)
-	s.home.Kill()
-	s.Run(3 * time.Second)
-	if s.violate("second", 1); !namesAnEnd() {
-		t.Error("it names none while the first home is down")
-	}
-	s.home.Start()
-	if s.Run(10 * time.Second); namesAnEnd() {
-		t.Error("it names one although all members are back")
+	all, _ := s.ReadAll()
+	if got = append(got, r.Verdicts...); len(losses) != 1 || slices.ContainsFunc(all, func(v verdict.Verdict) bool { return !slices.Contains(got, v) }) {
+		t.Errorf("after the losses %v the reader has %v, and there are %v", losses, got, all)
 	}
 }

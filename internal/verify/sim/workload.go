@@ -36,8 +36,6 @@ type Workload struct {
 	followers []*Reader
 	rules     uint64                       // the newest version whose PUT has returned
 	final     map[instance]verdict.Verdict // every verdict that a check has read
-	// backedUpAt has, by shard, the cluster time of the latest backup from which a member's disk was put back.
-	backedUpAt map[int]time.Duration
 }
 
 // fate is what the faults so far allow to become of a key.

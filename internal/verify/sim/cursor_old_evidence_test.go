@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 )
 
 func (s *stage) everyShardIsReset() error {
@@ -47,16 +47,22 @@ func TestACursorShowsTheRestoreOfABackupFromManyRestartsAgo(t *testing.T) {
 	}
 }
 
-func TestACursorShowsASecondRestoreFromManyRestartsAgo(t *testing.T) {
+// wantDeclarationAsked requires a 410 that tells the operator to declare the restore.
+func (s *stage) wantDeclarationAsked(cursor string) {
+	s.t.Helper()
+	r := s.NewReader(violations, false)
+	r.cursor = cursor
+	if _, losses := s.readOn(r); len(losses) != 1 || !strings.Contains(losses[0].Error(), "rove recover --restored") {
+		s.t.Errorf("the reader is told of these losses: %v", losses)
+	}
+}
+
+// The cursor does not name the history in which the two parted, so the first restore may account for its loss.
+func TestACursorThatIsTooOldToProveASecondRestoreAsksForItsDeclaration(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 4)
 	s.restartAll(s.snapshots(), true)
-	s.restoreFromManyRestartsAgo(false)
-	var broken error
-	if s.View().Shards[0].Resets < 2 {
-		broken = errors.New("the second restore resets nothing")
-	}
-	known.Bug(t, broken, "resets nothing")
+	s.wantDeclarationAsked(s.loseManyRestarts(false))
 }
 
 func TestReadersOfPartsShowARestoreFromManyRestartsAgo(t *testing.T) {
@@ -69,7 +75,7 @@ func TestReadersOfPartsShowARestoreFromManyRestartsAgo(t *testing.T) {
 		s.readOn(r)
 	}
 	s.Run(markWithin)
-	known.Bug(t, s.everyShardIsReset(), "marks no key")
+	s.wantResetsOfEach(1)
 }
 
 func TestACursorShowsARestoreFromManyRestartsAgoThoughItsNodeIsCutOff(t *testing.T) {
@@ -88,12 +94,20 @@ func TestACursorShowsARestoreFromManyRestartsAgoThoughItsNodeIsCutOff(t *testing
 	s.wantResetsOfEach(1)
 }
 
-// followPastALostShard restores a backup from many restarts ago, switches off the first shard's nodes, and has a follower go on from its 410.
-func (s *stage) followPastALostShard(part cluster.Part) (r *Reader, off []*Node) {
+// followPastALostShard restores a backup from many restarts ago, switches off the nodes of a shard that has at most one voter, and has a follower go on from its 410.
+func (s *stage) followPastALostShard(inParts bool) (r *Reader, off []*Node) {
 	s.t.Helper()
 	r = s.NewReader(violations, true)
-	r.cursor, r.wanted.Part = s.loseManyRestarts(false), part
-	for _, m := range s.View().Shards[0].Members {
+	r.cursor = s.loseManyRestarts(false)
+	view := s.View()
+	lost := slices.IndexFunc(view.Shards, func(p cluster.Shard) bool {
+		return len(slices.DeleteFunc(slices.Clone(p.Members), func(m cluster.Member) bool { return !view.Node(m.Node).Voter })) <= 1
+	})
+	if inParts {
+		r.wanted.Part = cluster.Part{Index: lost, Of: len(view.Shards)}
+	}
+	part := r.wanted.Part
+	for _, m := range view.Shards[lost].Members {
 		off = append(off, s.Node(m.Node))
 		s.Node(m.Node).PowerOff()
 	}
@@ -112,22 +126,24 @@ func (s *stage) followPastALostShard(part cluster.Part) (r *Reader, off []*Node)
 
 func TestALostShardHoldsUpNoCursorFromManyRestartsAway(t *testing.T) {
 	t.Parallel()
-	for _, part := range []cluster.Part{{}, {Index: 0, Of: 8}} {
-		newStage(t, 11, 8).followPastALostShard(part)
+	for _, inParts := range []bool{false, true} {
+		newStage(t, 11, 8).followPastALostShard(inParts)
 	}
 }
 
 func TestACursorShowsARestoreFromManyRestartsAgoThoughAShardIsSilent(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 11, 8)
-	r, off := s.followPastALostShard(cluster.Part{})
+	r, off := s.followPastALostShard(false)
 	r.Disconnect()
 	for _, n := range off {
 		n.Start()
 	}
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 	s.showCursor(r.cursor)
-	known.Bug(t, s.everyShardIsReset(), "marks no key")
+	if err := s.everyShardIsReset(); err != nil {
+		t.Error(err)
+	}
 }
 
 // missManyRestarts leaves one node cut off, and returns it with a reader whose cursor names none of its histories.
@@ -175,11 +191,9 @@ func TestANodeThatHasMissedManyRestartsTellsAPartOfNoRestore(t *testing.T) {
 	r.wanted.Part = cluster.Part{Index: 0, Of: 2}
 	r.Connect(apart)
 	s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
-	var broken error
-	if loss := r.AcceptLoss(); loss != nil && loss.Restored {
-		broken = errors.New("the reader is told of a restore")
+	if !errors.Is(r.Ended, request.ErrUnavailable) {
+		t.Errorf("the read ends with %v", r.Ended)
 	}
-	known.Bug(t, broken, "told of a restore")
 }
 
 func TestANodeThatHasMissedManyRestartsTakesNoCursorForEvidence(t *testing.T) {
@@ -195,26 +209,13 @@ func TestANodeThatHasMissedManyRestartsTakesNoCursorForEvidence(t *testing.T) {
 	}
 }
 
+// Each node starts late in turn. A shard that needs two elections to start logs an empty entry in place of the one that it has lost.
 func TestACursorShowsARestoreToShardsThatStartLate(t *testing.T) {
 	t.Parallel()
-	if err := showCursorToLateShards(t, true); err != nil {
-		t.Error(err)
-	}
-}
-
-// A shard that needs two elections to start logs an entry in place of the one that it has lost.
-func TestACursorShowsTheLossOfOneEntryInAShardThatStartsLate(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, showCursorToLateShards(t, false), "marks no key")
-}
-
-// showCursorToLateShards has each node start late in turn. It judges the turns in which a shard that has started refuses the cursor, or the others.
-func showCursorToLateShards(t *testing.T, refused bool) error {
 	s := newStage(t, 7, 16)
 	backup := s.snapshots()
 	s.violate("lost", 2)
 	cursor := s.cursorAtEnd()
-	judged := 0
 	for _, late := range s.Nodes {
 		for i, n := range s.Nodes {
 			n.PowerOff()
@@ -227,26 +228,18 @@ func showCursorToLateShards(t *testing.T, refused bool) error {
 		s.await(time.Minute, "a node is ready", func() bool { return s.AnyReady() != nil })
 		r.Connect(s.AnyReady())
 		s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
-		loss := r.AcceptLoss()
+		r.AcceptLoss()
 		late.Start()
 		s.await(time.Minute, "the cluster is whole", s.Healthy)
 		s.showCursor(r.cursor)
-		if (loss != nil) != refused {
-			continue
-		}
 		if err := s.everyShardIsReset(); err != nil {
-			return err
+			t.Errorf("with %s late, %v", late.Name, err)
 		}
-		judged++
 	}
-	if judged == 0 {
-		t.Fatal("no turn is of that kind")
-	}
-	return nil
 }
 
 // A backup from before format 5 has no secret, so the restored cluster draws another.
-func TestACursorShowsTheRestoreOfABackupWithoutItsSecret(t *testing.T) {
+func TestACursorThatABackupsSecretDoesNotSignAsksForADeclaration(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 4)
 	backup := s.snapshots()
@@ -256,6 +249,5 @@ func TestACursorShowsTheRestoreOfABackupWithoutItsSecret(t *testing.T) {
 	s.violate("lost", 10)
 	cursor := s.cursorAtEnd()
 	s.restartAll(backup, false)
-	s.showCursor(cursor)
-	known.Bug(t, s.everyShardIsReset(), "marks no key")
+	s.wantDeclarationAsked(cursor)
 }

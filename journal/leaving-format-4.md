@@ -1,0 +1,26 @@
+# Leaving format 4
+
+## The problem
+
+Format 6 begins, and a program works in two formats. So every branch on format 4 became dead: 73 tests of the format in 48 files, among them 24 in the engine. Other work was about to change the same files.
+
+Much larger was the code by which a finalized node ended a node of the release before, or itself. It had to judge which side was to go on after restores and recoveries, had twelve cases, and had caused four known issues, two of which ended healthy nodes.
+
+## What we chose
+
+- **A cluster of format 4 migrates in one stop,** as those of formats 1 to 3 do. The step that `finalize` took from 4 to 5, which keeps the disks that may have strays, now runs in that migration.
+- **The two sides of a finalized upgrade refuse each other, and nothing more.** Each says why to its callers and in its log.
+
+An old node that returns alone has no quorum, so it does no harm. Old nodes have a quorum only if most voters were put back from a backup, or if their side was recovered. The first is a restore that nobody has declared, and the second has another identity.
+Ending them was never safe either: a stale finalized node looks the same to a restored cluster. `TestOldDisksFormNoSecondClusterBesideAFinalizedOne` shows what is left.
+
+## Two traps
+
+- `5a0151f3` tells its peers that it has migrated as soon as its disk has format 4. A new node would have believed that, raised its disk, and joined a cluster that was never finalized. So it now counts only peers whose handshake shows format 5. It can't refuse the others there, since an empty node of `5a0151f3` says the same. It refuses a control message that has both format 4 and a view.
+- Six tests made stored data of format 4 by switching the live writer back. The code that mends such data stays, so they had to stay too. Four now start the simulator from disks that `5a0151f3` wrote in format 4, which take 36 KB. The engine's tests set the few flags themselves.
+
+| option for those tests | finding |
+|---|---|
+| Keep the writer's switch for tests | It keeps all 24 branches in the engine. |
+| Build the old release in the test | It takes a minute, and needs the repository's history. |
+| **Store the disks** | Chosen. They run in under a second, and will also test a migration. |
