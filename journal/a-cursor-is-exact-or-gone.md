@@ -15,7 +15,7 @@ They used to excuse a repeat that two homes had each judged, with or without a 4
 ## The design
 
 - If the view has the cursor's newest history, each home cuts the place back to the last decided verdict with which it left that history. A place that moves means 410.
-- If not, the leader confirms the view. If the history is still unknown, or the identity differs, the cursor gets 410 and starts over.
+- If not, the leader confirms the view. If the history is still unknown, the cursor gets 410 and starts over.
 - **One rule proves a restore:** a signed cursor has come further than the cluster did from some history. Every shard that has left that history with no reset then gets one.
 
 A cursor names its last eight histories, which tell where it parted from the view. If the view has none of them, they count as parting at the founding. An earlier reset then passes for this one, so that cursor is too old to prove anything, and the 410 tells the operator to declare the restore.
@@ -27,7 +27,7 @@ A cursor names its last eight histories, which tell where it parted from the vie
 | Let no cursor mark keys | It deletes 70 more lines. But a reader is the only witness of a restore that nobody has declared, so that restore would stay a silent loss. |
 | Name only the newest history | On paper: nothing then says whether a reset came before or after the two parted, so each showing of an old cursor would mark all keys again. |
 | Note in the view each lost history that has caused a reset | On paper: it is exact at any age, but needs a new list in the view that grows, and marks again for each reader that was in another lost history. |
-| Give 410 only to a predecessor's cursor, and 400 to a stranger's | On paper: two restores of one backup are siblings, and a cluster that was wiped has no predecessor. Both have lost verdicts. A reader that is pointed at the wrong cluster still gets a notice. |
+| Give 410 to the cursor of any other identity | Built first, since two restores of one backup are siblings and no list of predecessors would name them. But every reader would then start over after every restore, and a reader that is pointed at the wrong cluster would go on. A cursor names its cluster's first identity instead, which restores inherit with the histories. |
 | A new format for the text | Not needed. Format 2 has just what is left, and `5a0151f3` reads it with its signature. Nodes of both releases therefore serve each other's cursors during an upgrade. |
 
 ## What it costs

@@ -15,7 +15,7 @@ var (
 	ErrUnavailable = errors.New("part of the cluster is not answering")
 	ErrNotFound    = errors.New("no such monitor")
 	ErrGone        = errors.New("the cursor would skip verdicts")
-	ErrBadCursor   = errors.New("that is no cursor, or it is damaged")
+	ErrBadCursor   = errors.New("the cursor is not from this cluster")
 	ErrOvertaken   = errors.New("the rules were changed while this change was on its way, so it was not made")
 	ErrNotLost     = errors.New("nothing was given up, since the missing machines are not all lost")
 )

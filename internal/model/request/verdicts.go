@@ -75,8 +75,6 @@ func (v EntityVersion) Compare(o EntityVersion) int {
 type Loss struct {
 	Expired  bool // unread verdicts have expired
 	Restored bool // the cluster has gone back to older disks
-	// Refounded means that the cursor is from a cluster with another identity.
-	Refounded bool
 	// Cursor resumes with every unread verdict that the cluster still has.
 	Cursor string
 }
@@ -84,8 +82,6 @@ type Loss struct {
 func (l *Loss) Error() string {
 	const restored = "the cluster has gone back to older disks since this cursor was given. If that was a restore which nobody has declared, run `rove recover --restored`"
 	switch {
-	case l.Refounded:
-		return "this cursor is from before the cluster was restored or recovered, or from another cluster"
 	case l.Restored && l.Expired:
 		return "unread verdicts have expired, and " + restored
 	case l.Restored:

@@ -96,21 +96,16 @@ func (g *given) sharedWith(view *cluster.View) uint64 {
 }
 
 // isOf reports whether a view has the history that the cursor was given in.
-func (g *given) isOf(view *cluster.View) bool {
-	return g.Cluster == view.Cluster && g.sharedWith(view) == g.histories
-}
+func (g *given) isOf(view *cluster.View) bool { return g.sharedWith(view) == g.histories }
 
-// decodeCursor keeps the key that has signed it, if that is among these. Of another cluster's cursor it reads only the identity.
+// decodeCursor keeps the key that has signed it, if that is among these.
 func decodeCursor(text string, view *cluster.View, keys [][]byte) (g given, _ error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	r := codec.NewReader(b)
 	format, sum := r.Byte(), r.Fixed32()
 	body := r.Rest()
-	if g.Cluster = r.Fixed64(); err != nil || r.Err() != nil || sum != crc32.ChecksumIEEE(body) || format < 1 || format > lastCursorFormat {
+	if g.Cluster = r.Fixed64(); err != nil || g.Cluster != view.Cluster || sum != crc32.ChecksumIEEE(body) || format < 1 || format > lastCursorFormat {
 		return g, request.ErrBadCursor
-	}
-	if g.Cluster != view.Cluster {
-		return g, nil
 	}
 	g.Since, g.Places = peerproto.ReadTime(&r), make([]Place, len(view.Shards))
 	if format == 1 { // which was given in history 0, since the upgrade restarts every node

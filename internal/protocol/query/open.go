@@ -93,16 +93,13 @@ func (c *Calls) resumeInPlace(o *Opening, g *given, done func(*Opening, error)) 
 // startOver refuses a cursor from a history that the cluster does not have. Nothing tells which verdicts its reader has had.
 func (c *Calls) startOver(g *given) error {
 	view := c.env.View
-	start := startCursor(view, c.env.Now)
-	c.vouchFor(&start)
-	if g.Cluster != view.Cluster {
-		return &request.Loss{Refounded: true, Cursor: start.String()}
-	}
 	shared := g.sharedWith(view)
 	if shared == uint64(len(view.Histories)) {
 		return request.ErrUnavailable // no shard has gone on from the restored disks yet
 	}
 	c.heedLoss(&g.Cursor, shared)
+	start := startCursor(view, c.env.Now)
+	c.vouchFor(&start)
 	return &request.Loss{Restored: true, Cursor: start.String()}
 }
 

@@ -69,6 +69,9 @@ func (f *flaggedKeys) catchUp(ctx context.Context, b Backend) error {
 	if loss, lost := errors.AsType[*request.Loss](err); lost {
 		feed, err = b.Subscribe(loss.Cursor, wanted)
 	}
+	if errors.Is(err, request.ErrBadCursor) {
+		feed, err = b.Subscribe("", wanted)
+	}
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (n *node) Subscribe(after string, wanted request.Selection) (httpapi.Subscr
 			done(err)
 		})
 	})
-	if loss, _ := errors.AsType[*request.Loss](err); loss != nil && loss.Refounded { // it may be of the real cluster
+	if errors.Is(err, request.ErrBadCursor) { // it may be of the real cluster
 		err = cmp.Or(n.checkRuled(context.Background()), err)
 	}
 	if err != nil {

@@ -117,8 +117,7 @@ func TestAMistypedCursorOrAnotherClustersMarksNothing(t *testing.T) {
 	t.Parallel()
 	s, other := newStage(t, 3, 1), stageOn(t, New(Options{Seed: 77, Nodes: 3, Shards: 1, Timeouts: Timeouts}))
 	other.violate("theirs", 3)
-	own, theirs := s.cursorAtEnd(), other.cursorAtEnd()
-	var cursors []string
+	own, cursors := s.cursorAtEnd(), []string{other.cursorAtEnd()}
 	for i := 2; i < len(own)-1; i++ {
 		if own[i] != 'x' {
 			cursors = append(cursors, fmt.Sprint(own[:i], "x", own[i+1:]))
@@ -133,10 +132,6 @@ func TestAMistypedCursorOrAnotherClustersMarksNothing(t *testing.T) {
 			t.Errorf("the cursor %s gives %v", cursor, r.Ended)
 		}
 	}
-	s.violate("ours", 3)
-	r := s.NewReader(violations, false)
-	r.cursor = theirs
-	s.wantRead(r, 1, map[string]int{"ours": 3})
 	s.Run(5 * time.Second)
 	s.wantResetsOfEach(0)
 }
