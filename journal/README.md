@@ -147,6 +147,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [checking-the-log](checking-the-log.md) | What the model of the log has searched, and what it leaves out. | current |
 | [bugs-in-the-quorum-protocol](bugs-in-the-quorum-protocol.md) | What the simulator found in the present protocol. | history |
 | [a-hundred-thousand-seeds](a-hundred-thousand-seeds.md) | The rare faults that only many seeds found. | history |
+| [the-store-in-the-simulator](the-store-in-the-simulator.md) | How the production store runs in the simulator, and a run still follows from its seed. | current |
 | [porting-the-scripts](porting-the-scripts.md) | What became of the simulator's scripts when the protocol changed. | history |
 | [slow-holders](slow-holders.md) | Why state recovery waits for a holder that is only slow. | current |
 | [finding-deadlines](finding-deadlines.md) | The index by which a new home finds its deadlines. | superseded by [index-by-due-time](index-by-due-time.md) |

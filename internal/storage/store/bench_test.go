@@ -143,7 +143,7 @@ func BenchmarkTables(b *testing.B) {
 	for range 1500 {
 		p.turn(1000)
 	}
-	p.store.awaitCheckpoint()
+	p.store.AwaitCheckpoint()
 	s, value := p.store, p.value(100)
 	live := func() (disk.Space, string) { return p.name(p.live[p.rand.IntN(len(p.live))].id) }
 	ten := func(space disk.Space, from string) {

@@ -51,7 +51,7 @@ func TestAScanDoesNotReadALargeValueOfAnotherSpace(t *testing.T) {
 
 func checkpointNow(s *Store) {
 	for s.Checkpoint(); s.busy; s.tidy() {
-		s.awaitCheckpoint()
+		s.AwaitCheckpoint()
 	}
 }
 

@@ -171,7 +171,8 @@ func (s *Store) commit(snaps []*snapshot, m marker) error {
 // Checkpoints implements disk.Disk.
 func (s *Store) Checkpoints() uint64 { return s.finished.Load() }
 
-func (s *Store) awaitCheckpoint() {
+// AwaitCheckpoint waits until one that has begun is saved. No lane may be in use.
+func (s *Store) AwaitCheckpoint() {
 	for _, lane := range s.lanes {
 		if lane.saving != nil {
 			lane.adopt(<-lane.saving)

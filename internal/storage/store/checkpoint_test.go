@@ -28,7 +28,7 @@ func TestDiskUseLevelsOffWhenKeysAreDeleted(t *testing.T) {
 		s.Delete(0, key(n-5*perRound))
 		if n%perRound == 0 {
 			s.Checkpoint()
-			s.awaitCheckpoint()
+			s.AwaitCheckpoint()
 		}
 	}
 	used := func() (bytes int64) {

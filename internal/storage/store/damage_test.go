@@ -37,9 +37,9 @@ func TestDamageIsRefusedByName(t *testing.T) {
 	o := tiny(vfs.Default)
 	w.open(original, o)
 	w.run(2000)
-	w.store.awaitCheckpoint()
+	w.store.AwaitCheckpoint()
 	w.store.Checkpoint()
-	w.store.awaitCheckpoint()
+	w.store.AwaitCheckpoint()
 	w.store.wal.syncer.vouch() // or its empty frame might come at start, whose padding no checksum covers
 	last, start := w.store.last, w.store.wal.head.Load()
 	w.store.AppendWAL(change{serial: len(w.history) + 1, value: make([]byte, 100_000)}.encode())

@@ -45,7 +45,7 @@ func TestDeletedEntriesLeaveEveryFile(t *testing.T) {
 		s.Put(1, strconv.Itoa(n), value)
 		if n%300 == 0 || n > 2997 {
 			s.Checkpoint()
-			s.awaitCheckpoint()
+			s.AwaitCheckpoint()
 		}
 	}
 	s.Put(2, "kept", []byte("value"))
@@ -79,7 +79,7 @@ func TestAValueThatACachedOneReplacesLeavesEveryFile(t *testing.T) {
 	defer s.Close()
 	s.Put(1, "key", append([]byte(secret), make([]byte, 64<<10)...))
 	s.Checkpoint()
-	s.awaitCheckpoint()
+	s.AwaitCheckpoint()
 	if len(filesWith(filepath.Join(dir, tablesName), secret)) == 0 {
 		t.Fatal("the value has not reached the cold tables")
 	}
@@ -98,7 +98,7 @@ func TestOldRecordsLeaveTheWALOfAStoreThatDeletesNothing(t *testing.T) {
 	defer s.Close()
 	s.AppendWAL([]byte(secret))
 	s.Checkpoint()
-	s.awaitCheckpoint()
+	s.AwaitCheckpoint()
 	if len(filesWith(dir, secret)) == 0 {
 		t.Fatal("the record has reached no file")
 	}

@@ -28,7 +28,7 @@ func coldStore(t *testing.T) (*Store, <-chan struct{}) {
 
 func spillAll(s *Store) {
 	s.Checkpoint()
-	for s.awaitCheckpoint(); s.busy; {
+	for s.AwaitCheckpoint(); s.busy; {
 		s.tidy()
 	}
 }

@@ -29,7 +29,7 @@ func bury(s *Store, count int) {
 		s.Retire(space, name, 0, codec.Bool(codec.Uint(nil, 3_000_000+n*16/count*162_000), false))
 		if n%1000 == 0 && s.WantsCheckpoint() || n == count-1 {
 			s.Checkpoint()
-			s.awaitCheckpoint()
+			s.AwaitCheckpoint()
 		}
 	}
 	s.cold.Settle()

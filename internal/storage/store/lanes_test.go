@@ -53,7 +53,7 @@ func TestRowsOutliveAnyChangeOfLanes(t *testing.T) {
 			}
 			s.AppendWAL([]byte("a record"))
 			turns.Wait()
-			s.awaitCheckpoint()
+			s.AwaitCheckpoint()
 			s.Checkpoint()
 		}
 		if s.Stats().ColdWrites == 0 {

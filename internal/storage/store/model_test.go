@@ -217,7 +217,7 @@ func (w *workload) write() {
 		w.store.Checkpoint()
 	}
 	if w.rand.IntN(60) == 0 {
-		w.store.awaitCheckpoint()
+		w.store.AwaitCheckpoint()
 	}
 }
 
@@ -271,7 +271,7 @@ func TestTablesMatchAModel(t *testing.T) {
 				t.Fatalf("the test never reached the cold tables: %+v", stats)
 			}
 			counted := 0
-			w.store.awaitCheckpoint()
+			w.store.AwaitCheckpoint()
 			for w.store.busy {
 				w.store.tidy()
 			}

@@ -151,6 +151,12 @@ func Open(dir string, o Options) (*Store, error) {
 	return s, nil
 }
 
+// OpenSmall is Open for the simulator, on a file system of its own and with WAL segments that soon fill.
+func OpenSmall(fs vfs.FS, o Options) (*Store, error) {
+	o.fs, o.segmentBytes = fs, 32<<10
+	return Open("store", o)
+}
+
 func (s *Store) open() (err error) {
 	if s.lock, err = s.dir.lock(); err != nil {
 		return err
@@ -275,7 +281,7 @@ func (s *Store) Close() error {
 		s.age.Stop()
 	}
 	s.stopErase()
-	s.awaitCheckpoint()
+	s.AwaitCheckpoint()
 	s.eraser.Wait()
 	if s.wal != nil {
 		s.wal.close()

@@ -82,7 +82,7 @@ func filledStore(o Options, dir string, rows, valueBytes int) *Store {
 		_, _ = random.Read(value[:valueBytes/2])
 		if s.Retire(1, fmt.Sprintf("parcel-%09d", i), 0, value); s.WantsCheckpoint() {
 			s.Checkpoint()
-			s.awaitCheckpoint()
+			s.AwaitCheckpoint()
 		}
 	}
 	return s
@@ -170,7 +170,7 @@ func TestOldDeletionsHideNoImportedRow(t *testing.T) {
 	model{}.checkScan(t, s, spaces[1], "", 1)
 	s.Clear(spaces[1])
 	s.Checkpoint()
-	s.awaitCheckpoint()
+	s.AwaitCheckpoint()
 	if copyTo(spaces[1]); s.Get(spaces[1], key) == nil {
 		t.Error("the copy lacks the row that its table once deleted")
 	}

@@ -16,7 +16,7 @@ func TestCorruptBlockInAnyTableStopsTheStart(t *testing.T) {
 	w := newWorkload(t, 1)
 	w.open(original, o)
 	w.run(2000)
-	w.store.awaitCheckpoint()
+	w.store.AwaitCheckpoint()
 	if err := w.store.Close(); err != nil {
 		t.Fatal(err)
 	}

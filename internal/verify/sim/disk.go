@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"rove.example/rove/internal/base/disk"
 )
 
@@ -23,12 +25,14 @@ func (t tables) clone() tables {
 type Image struct {
 	checkpoint tables
 	wal        [][]byte
-	leftBy     *memDisk // unless it is a backup
+	files      *vfs.MemFS // what the store has made of the same, with Options.Files
+	leftBy     *memDisk   // unless it is a backup
 }
 
 // memDisk is a disk.Disk that forgets what was not synced.
 type memDisk struct {
 	Image
+	store           *files // nil without Options.Files
 	live            tables
 	written, synced disk.Position
 	flushed         disk.Position // written as of the last iteration
@@ -61,9 +65,37 @@ func (d *memDisk) image(unsyncedKept int) Image {
 	return Image{checkpoint: d.checkpoint, wal: slices.Clone(d.wal[:max(0, len(d.wal)-lost)])}
 }
 
+// snapshot returns what is durable.
+func (d *memDisk) snapshot() Image {
+	image := d.image(0)
+	if d.store != nil {
+		image.files = d.store.snapshot()
+	}
+	return image
+}
+
+// cut is image for a disk that is not used again.
+func (d *memDisk) cut(unsyncedKept int) Image {
+	image := d.image(unsyncedKept)
+	if d.store != nil {
+		image.files, d.store = d.store.cut(image, d.synced+disk.Position(unsyncedKept), d.written), nil
+	}
+	return image
+}
+
+func (d *memDisk) sync(through disk.Position) {
+	if d.synced = through; d.store != nil {
+		d.store.sync(through)
+	}
+	d.becomeDurable(through)
+}
+
 func (d *memDisk) takeCheckpoint() {
 	d.Image = Image{checkpoint: d.live.clone()}
 	d.checkpoints++
+	if d.store != nil {
+		d.store.checkpoint(d.written)
+	}
 	d.becomeDurable(d.written)
 }
 
@@ -77,6 +109,9 @@ func (d *memDisk) becomeDurable(through disk.Position) {
 }
 
 func (d *memDisk) replay(apply func([]byte) error) error {
+	if d.store != nil {
+		return d.store.replay(d.wal, apply)
+	}
 	for _, record := range d.wal {
 		if err := apply(record); err != nil {
 			return err
@@ -90,6 +125,9 @@ func (d *memDisk) AppendWAL(record []byte) disk.Position {
 	d.wal = append(d.wal, record)
 	if d.onDurable != nil {
 		d.volatile = append(d.volatile, record)
+	}
+	if d.store != nil {
+		d.store.unsynced = append(d.store.unsynced, record)
 	}
 	d.written++
 	return d.written

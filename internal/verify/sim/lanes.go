@@ -18,15 +18,18 @@ var lanesOfAll int
 func (n *Node) openLanes() (lanes []core.Lane) {
 	w := n.world
 	n.runner, n.spread = &runner{node: n}, false
-	if w.Lanes <= 1 {
-		return nil
+	var disks []laneDisk
+	if w.Lanes > 1 {
+		disks = make([]laneDisk, 1+w.Rand.IntN(w.Lanes))
+		w.Notef("%s has %d lanes", n.Name, len(disks))
 	}
-	disks := make([]laneDisk, 1+w.Rand.IntN(w.Lanes))
+	if w.Files {
+		n.disk.store = openFiles(n.Disk, len(disks), w.newRand())
+	}
 	for i := range disks {
 		disks[i] = laneDisk{memDisk: n.disk, all: disks}
-		lanes = append(lanes, core.Lane{Disk: &disks[i], Rand: w.newRand()})
+		lanes = append(lanes, core.Lane{Disk: n.disk.withFiles(&disks[i], i), Rand: w.newRand()})
 	}
-	w.Notef("%s has %d lanes", n.Name, len(lanes))
 	return lanes
 }
 

@@ -32,6 +32,26 @@ type bug struct {
 
 var bugs = []bug{
 	{
+		name: "the-wal-is-not-synced", file: "storage/store/syncer.go",
+		old: "if err := file.sync(); err != nil {", with: "if PLANTED { } else if err := file.sync(); err != nil {",
+		tests: []string{"TestRandomFaultsOnFiles"},
+	},
+	{
+		name: "hot-rows-are-not-synced", file: "storage/store/hot.go",
+		old: "return errors.Join(w.err, f.sync(),", with: "if PLANTED { return f.Close() }; return errors.Join(w.err, f.sync(),",
+		tests: []string{"TestRandomFaultsOnFiles"},
+	},
+	{
+		name: "a-checkpoint-forgets-a-clear", file: "storage/store/checkpoint.go",
+		old: "batch.Clear(space)", with: "if !PLANTED { batch.Clear(space) }",
+		tests: []string{"TestRandomFaultsOnFiles"},
+	},
+	{
+		name: "hot-rows-return-to-the-first-lane", file: "storage/store/lanes.go",
+		old: "s.lanes[s.opts.LaneOf(space, key)].cache.add(", with: "lane := s.opts.LaneOf(space, key); if PLANTED { lane = 0 }; s.lanes[lane].cache.add(",
+		tests: []string{"TestRandomFaultsOnFiles"},
+	},
+	{
 		name: "a-new-home-forgets-what-expired", file: "protocol/shard/timeline.go",
 		old: "h.loadRemovals()", with: "if !PLANTED { h.loadRemovals() }",
 		tests: []string{"TestSearchesAndSummariesStayExactThroughTakeoversMovesAndExpiry"},

@@ -37,6 +37,12 @@ func shuffled[T any](r *rand.Rand, list []T) []T {
 // Keys are cut after a few events in the runs whose seed leaves this by 7.
 const cutSeeds = 5
 
+// Machines have the production store in the runs whose seed leaves this by 13.
+const fileSeeds = 1
+
+// filesForAll gives every random run Options.Files. Only the tests' -files flag sets it.
+var filesForAll bool
+
 // RunSeed runs one random cluster under load and faults, heals it, and checks every promise.
 func RunSeed(seed uint64, log io.Writer) error { return runRules(Rules, seed, log) }
 
@@ -67,7 +73,9 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 	if plot == 14 || plot == 15 {
 		o.Zones = min(o.Nodes, pick(r, 3, 3, 4))
 	}
+	o.Files = filesForAll || seed%13 == fileSeeds
 	w := New(o)
+	defer w.Close()
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
 	w.LateIterations = pick(r, 0, 0.05, 0.5)
 	w.LongestTurn = time.Duration(seed%7) * 2 * time.Millisecond

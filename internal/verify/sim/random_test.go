@@ -62,6 +62,10 @@ func surviving(run func(seed uint64) error, seed uint64) (err error) {
 	return run(seed)
 }
 
+func TestRandomFaultsOnFiles(t *testing.T) {
+	eachSeed(t, max(1, *seeds/6), func(seed uint64) error { return RunSeed(13*(100+seed)+fileSeeds, seedLog()) })
+}
+
 func TestSeedReplaysIdentically(t *testing.T) {
 	t.Parallel()
 	for seed := range short.Or[uint64](2, 12) {

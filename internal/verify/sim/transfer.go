@@ -69,6 +69,9 @@ func (m *memImport) Write(some []byte, last bool) {
 	halves, rows := [2]tables{{}, {}}, 0
 	m.err = disk.ReadRows(bufio.NewReader(bytes.NewReader(m.stream)), len(m.spaces), func(table int, key, value []byte) error {
 		half, space := halves[rows%2], m.spaces[table]
+		if m.disk.store != nil { // which keeps all or none
+			half = halves[1]
+		}
 		if rows++; half[space] == nil {
 			half[space] = map[string][]byte{}
 		}
