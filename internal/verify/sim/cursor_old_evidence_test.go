@@ -228,7 +228,7 @@ func TestACursorShowsARestoreToShardsThatStartLate(t *testing.T) {
 		s.await(time.Minute, "a node is ready", func() bool { return s.AnyReady() != nil })
 		r.Connect(s.AnyReady())
 		s.await(clientTimeout, "a read ends", func() bool { return r.Ended != nil })
-		r.AcceptLoss()
+		_ = r.AcceptLoss()
 		late.Start()
 		s.await(time.Minute, "the cluster is whole", s.Healthy)
 		s.showCursor(r.cursor)
