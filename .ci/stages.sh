@@ -54,13 +54,37 @@ stage_lint() {
 		(cd "$package" && npm run check)
 	done
 	for module in $modules; do
-		(cd "$module" && "$lint" run --allow-parallel-runners ./...)
+		(cd "$module" && go vet ./... && "$lint" run --allow-parallel-runners ./...)
 	done
 }
 
-stage_gate() { .ci/suite -short; }
+stage_quick() { .ci/quick; }
 
-stage_tests() { ROVE_PYTHON=$old_python/bin/python .ci/suite; }
+# The next stages together run `go test` on every package. The cache does not see changes to a binary that a test builds.
+all_tests=(-count=1 -timeout 2h)
+computing=(./internal/{base,engine,model,protocol,verify/logmodel,verify/votermodel}/...)
+
+# on_real_nodes runs such tests a few at a time.
+on_real_nodes() { ROVE_PYTHON=$old_python/bin/python go test "${all_tests[@]}" -p $(($(nproc) / 4 + 1)) -parallel $(($(nproc) / 3 + 2)) "$@"; }
+
+stage_computing() { go test "${all_tests[@]}" "${computing[@]}"; }
+stage_simulator() { go test "${all_tests[@]}" ./internal/verify/sim; }
+stage_scenarios() { go test "${all_tests[@]}" ./internal/verify/audit/scenario; }
+stage_e2e() { on_real_nodes ./internal/verify/e2e; }
+stage_clients() { on_real_nodes ./clients; }
+stage_kit() { on_real_nodes ./clients/kit; }
+
+stage_packages() {
+	local others
+	mapfile -t others < <(go list ./... | grep -vxFf <(go list "${computing[@]}" ./internal/verify/{sim,audit/scenario,e2e} ./clients ./clients/kit))
+	on_real_nodes "${others[@]}"
+}
+
+stage_modules() {
+	for module in $modules; do
+		[ "$module" = . ] || (cd "$module" && on_real_nodes ./...)
+	done
+}
 
 # The simulator's short tests under a second random stream. Those in .ci/stream-failures may fail there, but only with the words after their names.
 stage_stream() {
@@ -85,7 +109,7 @@ stage_nodejs() {
 	done
 }
 
-# The suite has run the Python client on the oldest Python, against every other language. This is the newest.
+# Other stages run the Python client on the oldest Python, against every other language. This is the newest.
 stage_python() {
 	install_python "$tools/python-3.14" python=3.14
 	export ROVE_PYTHON=$tools/python-3.14/bin/python

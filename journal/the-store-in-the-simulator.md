@@ -27,7 +27,7 @@ If that has no further record, the node restarts from the torn files, and otherw
 
 ## Figures
 
-Thirty seeds took 32 s of CPU with the store and 21 s without, on a busy machine. One seed in 13 of the random faults now has it.
+Thirty seeds took 32 s of CPU with the store and 21 s without, on a busy machine. 1,500 seeds passed with it, so it found no bug. One seed in 13 of the random faults now has it.
 Four bugs were planted in the store: no sync of the log, none of the hot rows, a clear that a checkpoint forgets, and hot rows that return to the wrong lane. Each was found within 8 s.
 
 ## What it does not cover
