@@ -6,7 +6,7 @@
 
 **Fix.** Nothing is sent again while its last copy is queued (`routing/queue.go`). The transport counts the bytes that each link has taken and delivered, and the router turns that into a waiting time.
 
-- A host adds that time to its timeouts for repeats and appeals, and three times as much again, up to 3 s. That needs no record of single messages, so it covers small ones too.
+- A host adds that time to its timeouts for repeats ([and at first for appeals](an-appeal-that-receded.md)), and three times as much again, up to 3 s. That needs no record of single messages, so it covers small ones too.
 - The router drops a message of 4 KiB or more whose copy still waits. It does so for every kind, since the node that asks again can't see the queue of the one that answers.
 - A link that is full and delivers is not taken for cut.
 

@@ -80,12 +80,12 @@ func (l *Workload) loseMajority() (lost []*Node, held map[string]bool) {
 		})
 	}
 	w.Run(w.Between(0, faultSpan))
-	w.Net.Blocked = func(from, to *Node, _ []byte) bool { return slices.Contains(lost, from) != slices.Contains(lost, to) }
+	w.Net.Cut = func(from, to *Node) bool { return slices.Contains(lost, from) != slices.Contains(lost, to) }
 	w.Run(w.Between(0, faultSpan))
 	for _, n := range lost {
 		n.PowerOff()
 	}
-	w.Net.Blocked = nil
+	w.Net.Cut = nil
 	return lost, held
 }
 

@@ -273,7 +273,7 @@ func (l *Workload) loseZone(mix Mix) {
 	w.Notef("zone %s is lost: cut off %v, wiped %v", zone, cut, wiped && !cut)
 	lost := slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n.Zone != zone })
 	if cut {
-		w.Net.Blocked = func(from, to *Node, _ []byte) bool { return (from.Zone == zone) != (to.Zone == zone) }
+		w.Net.Cut = func(from, to *Node) bool { return (from.Zone == zone) != (to.Zone == zone) }
 		lost = nil
 	}
 	for _, n := range lost {
@@ -286,7 +286,7 @@ func (l *Workload) loseZone(mix Mix) {
 		w.Failf("%d events are unanswered without zone %s: %s", l.open, zone, w.describe())
 	}
 	w.Run(w.Between(0, w.Pending+markWithin))
-	w.Net.Blocked = nil
+	w.Net.Cut = nil
 	for _, n := range lost {
 		w.After(w.Between(0, time.Second), n.Start)
 	}

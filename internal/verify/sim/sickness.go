@@ -81,8 +81,8 @@ func (s *storm) cutLink(n *Node) {
 	w := s.world
 	other := pick(w.Rand, w.Nodes...)
 	w.Notef("the link between %s and %s is cut", n.Name, other.Name)
-	w.Net.Blocked = func(from, to *Node, _ []byte) bool { return from == n && to == other || from == other && to == n }
-	s.lingering(func() { w.Net.Blocked = nil })
+	w.Net.Cut = func(from, to *Node) bool { return from == n && to == other || from == other && to == n }
+	s.lingering(func() { w.Net.Cut = nil })
 }
 
 // absence keeps a machine away for long enough that the others move the log that it lacks to their disks.

@@ -128,12 +128,12 @@ func (s *storm) partition(*Node) {
 		side[n] = 1 + w.Rand.IntN(sides)
 		w.Notef("%s is on side %d, one way=%v", n.Name, side[n], oneWay)
 	}
-	w.Net.Blocked = func(from, to *Node, _ []byte) bool {
+	w.Net.Cut = func(from, to *Node) bool {
 		return side[from] == 1 && side[to] == 2 || !oneWay && side[from] == 2 && side[to] == 1
 	}
 	s.lasting(func() {
 		w.Notef("the partition heals")
-		w.Net.Blocked = nil
+		w.Net.Cut = nil
 	})
 }
 

@@ -201,3 +201,22 @@ func TestEvenOverloadSeldomBringsInTheSpares(t *testing.T) {
 		t.Errorf("an event takes %.0f bytes, and %.0f in a calm cluster", bytes, needed)
 	}
 }
+
+// The host's queue to the home only grows, which must hold up its repeats but not its appeals.
+func TestAQueueOnACutLinkDelaysNoTakeover(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 7, 1)
+	s.SyncTime = 10 * ms // so the queue has grown before a commit is late
+	host, slowest := s.outsider(), time.Duration(0)
+	for i := range 2000 {
+		if i == 1000 {
+			s.home.Cut(true, true)
+		}
+		sentAt := s.Now
+		host.Submit(sized(fmt.Sprint(i), 1, 4000), func(request.Result) { slowest = max(slowest, s.Now-sentAt) })
+		s.Run(ms / 2)
+	}
+	if s.Run(clientTimeout); slowest > 150*ms {
+		t.Errorf("an event waited for %v", slowest)
+	}
+}

@@ -38,7 +38,7 @@ func (t *trial) doomedZone() string {
 func (t *trial) loseZone(zone string) {
 	w, cut := t.world, map[*Node]bool{}
 	rest := slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n.Zone == zone })
-	w.Net.Blocked = func(from, to *Node, _ []byte) bool {
+	w.Net.Cut = func(from, to *Node) bool {
 		return cut[from] && to.Zone != zone || cut[to] && from.Zone != zone
 	}
 	for _, n := range w.Nodes {
