@@ -81,6 +81,7 @@ linters:
             - rove.example/rove/internal/engine/
             - rove.example/rove/internal/protocol/
             - rove.example/rove/internal/storage/
+            - rove.example/rove/internal/spool/
             - rove.example/rove/internal/server/
           deny:
             - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
@@ -104,6 +105,7 @@ linters:
             - rove.example/rove/internal/engine/
             - rove.example/rove/internal/protocol/
             - rove.example/rove/internal/storage/
+            - rove.example/rove/internal/spool/
             - rove.example/rove/internal/server/
             - rove.example/rove/internal/tools/
             - rove.example/rove/internal/verify/
@@ -111,10 +113,11 @@ linters:
             - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
         client:
           list-mode: lax
-          files: ["**/client/**", "!$test"]
+          files: ["**/client/**", "**/internal/spool/**", "!$test"]
           allow:
             - rove.example/rove/internal/base/
             - rove.example/rove/internal/model/
+            - rove.example/rove/internal/spool/
           deny:
             - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
     misspell:

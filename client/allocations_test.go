@@ -3,27 +3,28 @@ package client
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"runtime"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/spool/ring"
 	"rove.example/rove/internal/verify/known"
 )
 
 // withoutSender returns a client whose events wait for answerAll.
 func withoutSender(keys int) *Client {
-	c := &Client{timer: time.NewTimer(time.Hour), keys: newKeyStripes("p", keys, 0)}
-	c.process, c.notes.wake, c.intake.events.limit = "p", c.wake, 32<<20
+	c := newClient(Options{Spool: ring.Off, Keys: keys, BufferBytes: 32 << 20}, nil)
+	c.openRing([]*url.URL{{Host: "nowhere"}})
 	return c
 }
 
 func answerAll(c *Client) {
-	items, _ := c.intake.take()
-	for it := items.pop(); it != nil; it = items.pop() {
-		c.finish(it)
-	}
+	c.ring.SetProgress(&ring.Progress{Free: c.ring.Tail()})
+	c.ring.Prepare()
+	c.releaseHeld()
 }
 
 // restock does the work of supply.
@@ -74,7 +75,7 @@ func TestEmitNeverAllocates(t *testing.T) {
 			return ctx
 		},
 	} {
-		for state, between := range map[string]func(*Client){"answered": answerAll, "in a backlog": func(*Client) {}} {
+		for state, between := range map[string]func(*Client){"answered": answerAll, "in a backlog": func(c *Client) { c.ring.Prepare(); c.releaseHeld() }} {
 			for _, keys := range []int{16, 2*stripeKeys - 1} { // a full table, and one that is still filling
 				c, shared := withoutSender(keys), Fork(t.Context())
 				if n := usualAllocations(c, 50, func() context.Context { return begin(c, shared) }, func(ctx context.Context, key string) {
@@ -88,7 +89,7 @@ func TestEmitNeverAllocates(t *testing.T) {
 }
 
 func TestAClientFillsAStockThatRunsLow(t *testing.T) {
-	c, err := New(Options{Nodes: []string{"http://127.0.0.1:1"}}) // with nothing to send, it does not dial
+	c, err := New(Options{Nodes: []string{"http://127.0.0.1:1"}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,7 +114,7 @@ func TestABurstThatOutrunsTheStocksAllocatesNothing(t *testing.T) {
 	known.Bug(t, broken, "events allocate")
 }
 
-// The goroutine that reads answers can lose its processor while it releases a key.
+// The drainer can lose its processor while it releases a key.
 func TestEmitDoesNotWaitForAStalledRelease(t *testing.T) {
 	c, done := withoutSender(16), make(chan struct{})
 	c.keys[0].mu.Lock()

@@ -1,13 +1,15 @@
 package client
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"rove.example/rove/internal/base/spin"
+)
 
 const (
-	// heldPerBucket is how many keys a bucket has, on average, when the buffers are full of items that each have their own.
-	heldPerBucket = 8
 	// maxBuckets bounds a table's buckets to 4 MiB, whatever the options are.
 	maxBuckets = 1 << 18
-	// maxSpareStates bounds the states that a table keeps for new keys. Answers evict many at once.
+	// maxSpareStates bounds the states that a table keeps for new keys.
 	maxSpareStates = 256
 )
 
@@ -20,7 +22,7 @@ type keyIndex struct {
 
 // bucket is a list of states. Its lock covers their numbering too.
 type bucket struct {
-	mu    spinMutex
+	mu    spin.Mutex
 	first *keyState
 }
 

@@ -16,12 +16,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/spool/drain"
+	"rove.example/rove/internal/spool/ring"
 )
 
 // ID names an event within its key: Source is its writer, and Seq counts that writer's events for the key from 1.
@@ -29,8 +33,8 @@ type ID = event.ID
 
 // Errors that [Options.OnError] hears of, to be tested with [errors.Is].
 var (
-	ErrDropped   = errors.New("events were dropped")
-	ErrRefused   = errors.New("the node refused an event")
+	ErrDropped   = drain.ErrDropped
+	ErrRefused   = drain.ErrRefused
 	ErrForgotten = errors.New("causal context was lost")
 	ErrDamaged   = causal.ErrDamaged
 )
@@ -59,32 +63,31 @@ type Stats struct {
 // Client is one process's writer of events. It is safe for concurrent use.
 // A nil *Client emits nothing and still passes context along.
 type Client struct {
-	options          Options
-	process          string
-	started          time.Time
-	node             atomic.Uint32 // the id of the node last connected to
-	timer            *time.Timer   // fires when the next batch is due
-	wakeup           chan struct{} // wakes the sender at once
-	stop             context.CancelFunc
-	stopped          chan struct{} // closed once the sender is gone
-	keys             keyStripes
-	unnamed          unnamedKeys
-	intake           intake
-	problems         problemLog
-	strays           strays
-	stamping         stampingHosts
-	seals            *causal.Sealer
-	unopened         unopened
-	notes            noteTable
-	resent, connects atomic.Uint64
+	options            Options
+	process            string
+	started            time.Time
+	node               atomic.Uint32 // the id of the node last connected to
+	ring               *ring.Writer
+	drainer            *drain.Drainer
+	stop               context.CancelFunc
+	stopped            chan struct{} // closed once the drainer is gone
+	keys               keyStripes
+	held               chan *keyState
+	unnamed            unnamedKeys
+	drops              drops
+	problems           problemLog
+	strays             strays
+	stamping           stampingHosts
+	seals              *causal.Sealer
+	unopened           unopened
+	notes              noteTable
+	emitted, forgotten atomic.Uint64
+	noted              atomic.Uint32 // problems for the drainer to report, since Emit runs no hooks
+	closed             atomic.Bool
 
 	mu       sync.Mutex // Emit never takes it
-	stats    Stats      // but for what is counted atomically
-	finished uint64     // queued events for which the client has nothing left to send
-	reported dropCounts // what nodes have acknowledged
-	stored   uint64     // the ended calls whose notes they have acknowledged
-	filters  int        // frames of the report on its way that are not acknowledged
-	flushes  []*flush
+	progress ring.Progress
+	waits    []*wait
 }
 
 // New returns a client at once, whether or not a node is up. It fails only for bad options.
@@ -97,24 +100,26 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c := newClient(options, seals)
+	run := c.openRing(nodes)
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{
-		options: options,
-		seals:   seals,
-		process: processName(options.Name),
-		started: time.Now(),
-		timer:   time.NewTimer(0),
-		wakeup:  make(chan struct{}, 1),
-		stop:    stop,
-		stopped: make(chan struct{}),
-	}
-	c.unopened.waits.Store(options.Token != "")
-	c.notes.wake = c.wake
-	c.keys = newKeyStripes(c.process, options.Keys, options.BufferBytes/minItemCost+options.DropBytes/minItemCost)
-	c.intake.events.limit, c.intake.notices.limit = int64(options.BufferBytes), int64(options.DropBytes)
+	c.stop = stop
 	go supply(ctx)
-	go newSender(c, nodes).run(ctx)
+	go func() {
+		defer close(c.stopped)
+		run(ctx)
+		c.reportNoted()
+		c.ring.Close(c.settledForGood())
+	}()
 	return c, nil
+}
+
+func newClient(options Options, seals *causal.Sealer) *Client {
+	c := &Client{options: options, seals: seals, process: processName(options.Name), started: time.Now(), stopped: make(chan struct{})}
+	c.unopened.waits.Store(options.Token != "")
+	c.keys, c.held = newKeyStripes(c.process, options.Keys), make(chan *keyState, maxHeld)
+	c.notes.client, c.drops.timer = c, stoppedTimer(c.reportDropsNow)
+	return c
 }
 
 // Stats returns the client's counters.
@@ -122,22 +127,22 @@ func (c *Client) Stats() Stats {
 	if c == nil {
 		return Stats{}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	stats, in, drops := c.stats, &c.intake, c.dropCounts() // before Emitted, which they must not pass
-	stats.Dropped, stats.Filtered, stats.Forgotten = drops.dropped, drops.filtered, in.forgotten.Load()
-	stats.Emitted, stats.BufferedBytes, stats.Evicted = in.queued.Load()+in.unqueued.Load(), uint64(in.events.used.Load()), c.keys.evicted()
-	stats.Resent, stats.Connects = c.resent.Load(), c.connects.Load()
-	stats.Buffered = stats.Emitted - stats.Acked - stats.Conflicts - stats.Dropped
-	if c.intake.closed.Load() {
+	p, more := c.drainer.Progress(), c.drainer.Stats()
+	stats := Stats{
+		Acked: p.Acked, Conflicts: p.Conflicts, Refused: p.Refused, Filtered: more.Filtered + c.drops.filtered.Load(),
+		Forgotten: c.forgotten.Load(), Evicted: c.keys.evicted(), Resent: more.Resent, Connects: more.Connects,
+	}
+	stats.Dropped = p.Dropped + c.drops.count.Load()
+	stats.Emitted = c.emitted.Load() // last, so that no other count passes it
+	stats.Buffered, stats.BufferedBytes = stats.Emitted-stats.Acked-stats.Conflicts-stats.Dropped, c.ring.Tail()-p.Free
+	if c.closed.Load() {
 		stats.Dropped, stats.Buffered, stats.BufferedBytes = stats.Dropped+stats.Buffered, 0, 0
 	}
 	return stats
 }
 
-// Close flushes until ctx ends, and then stops the client. Events that are
-// still unanswered, or are emitted later, count as dropped, but the cluster
-// cannot be told: it sees only the gaps that other events reveal.
+// Close flushes until ctx ends, and then stops the client. Events that are emitted later count as dropped.
+// So do those that are still unanswered, although they stay in the ring's file, for a node, an agent or the next start to deliver.
 // Close returns nil only if no event was ever dropped. After a drop the error is an [ErrDropped], and after a refusal also an [ErrRefused].
 func (c *Client) Close(ctx context.Context) error {
 	if c == nil {
@@ -149,7 +154,9 @@ func (c *Client) Close(ctx context.Context) error {
 		k.end()
 	}
 	err := c.Flush(ctx)
-	c.stop()
+	if !c.closed.Swap(true) {
+		c.end(ctx, err == nil)
+	}
 	<-c.stopped
 	if errors.Is(err, ErrClosed) {
 		err = nil // an earlier call has closed it, and the drops tell how that went
@@ -163,12 +170,33 @@ func (c *Client) Close(ctx context.Context) error {
 	return err
 }
 
-// abandon is the sender's last act.
-func (c *Client) abandon() {
-	c.intake.closed.Store(true)
-	c.intake.take()
-	c.reportNoted()
-	close(c.stopped)
+// endTime is how long the cluster gets to learn that a client has ended, even after the context of its Close.
+const endTime = 500 * time.Millisecond
+
+// end writes the ring's last records, and stops the drainer.
+func (c *Client) end(ctx context.Context, flushed bool) {
+	defer c.stop()
+	c.reportDrops(true)
+	if c.ring.Append(ring.NoLimit, clientproto.Farewell, nil, nil); flushed && c.drainer.Stats().Connects > 0 {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endTime)
+		defer cancel()
+		_ = c.awaitSettled(ctx) // or else the ring stays, and its next drainer tells of the end
+	}
+}
+
+// settledForGood is how far the ring needs no other drainer. The end of a client that no node has heard of needs none.
+func (c *Client) settledForGood() uint64 {
+	if c.drainer.Stats().Connects == 0 {
+		return ring.Overhead
+	}
+	return c.drainer.Progress().Settled
+}
+
+// stoppedTimer runs f after each Reset.
+func stoppedTimer(f func()) *time.Timer {
+	timer := time.AfterFunc(math.MaxInt64, f)
+	timer.Stop()
+	return timer
 }
 
 func (c *Client) now() time.Duration { return time.Since(c.started) }

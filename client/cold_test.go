@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 )
 
 // BenchmarkColdKeys times the life of an event, but for its sending, in 40
@@ -13,20 +12,14 @@ import (
 func BenchmarkColdKeys(b *testing.B) {
 	clients := make([]*Client, 40)
 	for i := range clients {
-		clients[i] = &Client{timer: time.NewTimer(time.Hour)}
-		clients[i].intake.events.limit = 32 << 20
-		clients[i].keys = newKeyStripes("p", 8000, 0)
+		clients[i] = withoutSender(8000)
 	}
 	attrs, random := Object([]byte(`{"note":"`+strings.Repeat("x", 450)+`"}`)), rand.New(rand.NewPCG(1, 1))
 	step := func(n int) {
 		key := n/12 + random.IntN(80_000)
 		clients[(key*7+random.IntN(4))%len(clients)].EmitAfter(Token{}, "parcel", strconv.Itoa(key), "scanned", attrs)
 		if n%200 == 0 {
-			c := clients[n/200%len(clients)]
-			items, _ := c.intake.take()
-			for it := items.pop(); it != nil; it = items.pop() {
-				c.finish(it)
-			}
+			answerAll(clients[n/200%len(clients)])
 		}
 	}
 	n := 0

@@ -1,69 +1,105 @@
 package client
 
 import (
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/spool/ring"
 )
 
-// dropCounts counts all drops, and those of them that went into filters.
-type dropCounts struct{ dropped, filtered uint64 }
+// reportEvery is how often the count of drops and the filters go into the ring.
+const reportEvery = 250 * time.Millisecond
 
-func (a dropCounts) cover(b dropCounts) bool {
-	return a.dropped >= b.dropped && a.filtered >= b.filtered
+// drops has the events that found no room in the ring.
+type drops struct {
+	count    atomic.Uint64
+	filtered atomic.Uint64 // of those, the ones whose keys went into a filter
+	timer    *time.Timer
+	timerSet atomic.Bool
+
+	reporting sync.Mutex
+	reported  uint64 // of count
+
+	mu sync.Mutex
+	// The entities with keys in a filter that is not in the ring. Those in taken are on their way there.
+	unreported, taken []string
 }
 
-func (c *Client) dropCounts() dropCounts {
-	filtered := c.intake.filtered.Load() // first, so that it does not pass the other
-	return dropCounts{c.intake.dropped.Load(), filtered}
+// drop tells the cluster of an event that does not go into the ring: by a notice if there is room, and otherwise by its key.
+func (c *Client) drop(e *event.Event, why problem) {
+	if !c.closed.Load() && len(e.Entity)+len(e.Key)+len(e.Source) <= event.MaxBytes { // or else no monitor has such a name
+		var room [usualHeadBytes]byte
+		notice := clientproto.AppendHead(room[:0], &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
+		if !c.ring.Append(c.noticeLimit(), clientproto.Events, notice, nil) && e.Entity != "" && e.Key != "" {
+			c.filter(e.Entity, e.Key)
+		}
+	}
+	c.drops.count.Add(1)
+	c.note(why)
+	c.reportDropsSoon()
 }
 
-// noticeSize is room enough for the notice of e.
-func noticeSize(e *event.Event) int { return 24 + len(e.Entity) + len(e.Key) + len(e.Source) }
-
-// newNotice returns the notice that e was dropped, or nil if there is no room for one.
-func (c *Client) newNotice(e *event.Event, key *keyState) *item {
-	if noticeSize(e) > event.MaxBytes {
-		return nil
+// filter remembers a dropped event's key. The ring's header names its entity, in case the process dies before its report.
+func (c *Client) filter(entity, key string) {
+	d := &c.drops
+	c.unnamed.add(entity, key)
+	d.filtered.Add(1)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.unreported) >= maxUnnamedEntities {
+		entity = ""
 	}
-	it := c.intake.notices.newItem(noticeSize(e))
-	if it != nil {
-		it.kind, it.key = itemNotice, key
-		it.data = clientproto.AppendEvent(it.data, &event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true})
-	}
-	return it
-}
-
-// filter puts the key of a dropped event in the filters, unless no monitor can have such a name.
-func (c *Client) filter(e *event.Event) {
-	if e.Entity != "" && e.Key != "" && len(e.Entity)+len(e.Key)+len(e.Source) <= event.MaxBytes {
-		c.unnamed.add(e.Entity, e.Key)
-		c.intake.filtered.Add(1)
+	if !slices.Contains(d.unreported, entity) {
+		d.unreported = append(d.unreported, strings.Clone(entity))
+		c.ring.SetUnreported(slices.Concat(d.taken, d.unreported))
 	}
 }
 
-// giveUp ends the sending of a queued event or notice that was refused, or is too old, and has the sender tell of the drop.
-func (c *Client) giveUp(it *item, refused bool) {
-	e, kind := it.event(), it.kind
-	var notice *item
-	if kind == itemEvent {
-		c.intake.dropped.Add(1)
-		notice = c.newNotice(&e, it.key)
+func (c *Client) reportDropsSoon() {
+	if d := &c.drops; !d.timerSet.Load() && !d.timerSet.Swap(true) {
+		d.timer.Reset(reportEvery)
 	}
-	if notice == nil { // a refused notice's entity has no rules now, but the key may have a monitor or get one
-		c.filter(&e)
+}
+
+func (c *Client) reportDropsNow() {
+	if c.drops.timerSet.Store(false); !c.closed.Load() && !c.reportDrops(false) {
+		c.reportDropsSoon()
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if notice == nil {
-		c.finish(it)
-	} else {
-		notice.order = it.order
-		c.intake.events.free(it)
-		c.intake.push(notice)
+}
+
+// reportDrops appends the filters and the count, and reports whether all drops so far are in the ring. Only the last report may overfill it.
+func (c *Client) reportDrops(last bool) bool {
+	d := &c.drops
+	d.reporting.Lock()
+	defer d.reporting.Unlock()
+	count := d.count.Load() // before the filters are taken, which then have them all
+	if count == d.reported {
+		return true
 	}
-	if kind == itemEvent && refused {
-		c.stats.Refused++
+	if c.ring.Used()/2 > c.noticeLimit() && !last {
+		return false
 	}
-	c.endFlushes()
-	c.wake()
+	d.mu.Lock()
+	d.taken, d.unreported = d.unreported, nil
+	d.mu.Unlock()
+	for _, frame := range c.unnamed.takeFrames() {
+		c.appendFrame(ring.NoLimit, frame)
+	}
+	c.appendFrame(ring.NoLimit, clientproto.AppendDrops(nil, clientproto.DropCount{New: count - d.reported, Total: count, Process: c.process}))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reported, d.taken = count, nil
+	c.ring.SetUnreported(d.unreported)
+	return true
+}
+
+// appendFrame makes a record of a stream's frame.
+func (c *Client) appendFrame(limit uint64, frame []byte) {
+	c.ring.Append(limit, clientproto.Kind(frame[clientproto.HeaderBytes-1]), frame[clientproto.HeaderBytes:], nil)
+	c.drainer.Arm()
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
@@ -11,6 +12,14 @@ import (
 // JoinType is the type of the silent events with which earlier releases stood for a wide clock.
 const JoinType = event.JoinType
 
+// An event whose head and attributes fit these is put together on the stack.
+const usualHeadBytes, usualAttrsBytes = 512, 768
+
+// maxHeld is how many keys may wait for their release.
+const maxHeld = 1024
+
+var largeAttrs = sync.Pool{New: func() any { return new([]byte) }}
+
 // Receipt says what Emit made of an event.
 type Receipt struct {
 	ID
@@ -19,8 +28,8 @@ type Receipt struct {
 }
 
 // Emit records an event that follows the key's events in ctx, and this client's
-// earlier ones. It copies the event into a buffer and returns: it never waits
-// for a socket or a disk.
+// earlier ones. It copies the event into a ring, which outlives the process,
+// and never waits for a socket or a disk.
 //
 // It returns a context that holds the event. That is ctx itself if ctx
 // already carries a flow, as it does after Emit, Fork, Import or Middleware.
@@ -59,19 +68,44 @@ func (c *Client) EmitAfter(after Token, entity, key, eventType string, attrs ...
 func (c *Client) emit(past []ID, hint uint32, entity, name, eventType string, attrs []Attr) Receipt {
 	e, key := event.Event{Entity: entity, Key: name, Type: eventType, Hint: hint}, hashKey(entity, name)
 	var room [usualIDs]ID
-	it, why := c.intake.events.itemWith(attrs, c.headSize(&e, past))
+	var head [usualHeadBytes]byte
+	var usual [usualAttrsBytes]byte
+	if attrsSize(attrs) <= len(usual) {
+		e.Attrs = appendAttrs(usual[:0], attrs)
+	} else {
+		large := largeAttrs.Get().(*[]byte)
+		*large = appendAttrs((*large)[:0], attrs)
+		if e.Attrs = *large; cap(*large) <= 2*event.MaxBytes {
+			defer largeAttrs.Put(large)
+		}
+	}
 	place := c.keys.next(entity, key, past, c.now())
 	e.After = c.stamp(&e, place, past, room[:0])
-	return Receipt{ID: place.ID, Dropped: c.submit(&e, place.state, it, why)}
+	c.emitted.Add(1)
+	encoded, kept := clientproto.AppendHead(head[:0], &e), false
+	if len(encoded)+len(e.Attrs) > event.MaxBytes {
+		c.drop(&e, tooLarge)
+	} else if kept = !c.closed.Load() && c.ring.Append(uint64(c.options.BufferBytes), clientproto.Events, encoded, e.Attrs); !kept {
+		c.drop(&e, overflow)
+	}
+	c.releaseLater(place.state)
+	c.drainer.Alert(eventType, c.ring.Used())
+	return Receipt{ID: place.ID, Dropped: !kept}
 }
 
-// headSize is very likely room enough for e's head once it is stamped.
-func (c *Client) headSize(e *event.Event, after []ID) int {
-	size := 24 + len(c.process) + len(e.Entity) + len(e.Key) + len(e.Type)
-	for _, id := range after {
-		size += len(id.Source) + 4
+// releaseLater leaves the end of a hold to the drainer, since it may evict a key, which takes a lock and memory.
+func (c *Client) releaseLater(k *keyState) {
+	select {
+	case c.held <- k:
+	default:
+		c.keys.release(k)
 	}
-	return size
+}
+
+func (c *Client) releaseHeld() {
+	for range len(c.held) {
+		c.keys.release(<-c.held)
+	}
 }
 
 // stamp gives e its place in the key's order, and appends its After list to after.
@@ -89,54 +123,4 @@ func (c *Client) stamp(e *event.Event, place place, past, after []ID) []ID {
 		e.Hint = c.node.Load() // this client's own event is the latest
 	}
 	return after
-}
-
-// submit queues or drops a stamped event. The item holds its attributes, or is nil for the reason given.
-func (c *Client) submit(e *event.Event, key *keyState, it *item, why problem) (dropped bool) {
-	in := &c.intake
-	decides := in.deciding.Load().Has(e.Type)
-	if it != nil {
-		e.Attrs, it.key, it.decides = it.data, key, decides
-		it.data = clientproto.AppendHead(it.data, e)
-		if len(it.data) > event.MaxBytes || in.closed.Load() {
-			in.events.free(it)
-			it, why = nil, tooLarge
-		}
-	}
-	dropped = it == nil
-	if dropped && in.closed.Load() { // Stats counts it as dropped
-		in.unqueued.Add(1)
-		c.keys.release(key)
-		return true
-	}
-	if dropped {
-		in.note(why)
-		it = c.newNotice(e, key)
-	}
-	if it == nil {
-		in.unqueued.Add(1)
-		in.dropped.Add(1)
-		c.filter(e)
-		c.keys.release(key)
-	} else {
-		it.order = in.queued.Add(1)
-		if dropped {
-			in.dropped.Add(1)
-		}
-		in.push(it)
-	}
-	c.alert(decides)
-	return dropped
-}
-
-// finish ends the client's duty for an event or a notice. The caller holds mu.
-func (c *Client) finish(it *item) {
-	c.keys.release(it.key)
-	c.finished++
-	for _, f := range c.flushes {
-		if it.order <= f.upTo {
-			f.open--
-		}
-	}
-	c.intake.arenaOf(it).free(it)
 }

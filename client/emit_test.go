@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/streamtest"
 )
@@ -90,22 +91,37 @@ func TestABusyKeyKeepsItsSource(t *testing.T) {
 	}
 }
 
-func TestUnacknowledgedKeysAreNotEvicted(t *testing.T) {
+func TestAKeyIsResumedOnlyAfterItsEarlierEventsAreAcknowledged(t *testing.T) {
 	node := streamtest.Start(t, 1)
 	node.SetDown(true)
+	tried := map[string]bool{}
+	node.SetPolicy(func(e *event.Event) clientproto.Result {
+		if e.Type == "paid" && !tried[e.Key] {
+			tried[e.Key] = true
+			return clientproto.Retry
+		}
+		return clientproto.Acked
+	})
 	c := start(t, client.Options{Keys: 2}, node)
 	for _, eventType := range []string{"paid", "released"} {
 		for i := range 50 {
 			c.Emit(t.Context(), "parcel", fmt.Sprint("P", i), eventType)
 		}
+		eventually(t, "the keys are forgotten", func() bool { return c.Stats().Evicted >= 48 })
 	}
 	node.SetDown(false)
 	flush(c)
-	for i := range 50 {
-		wantPast(t, node, fmt.Sprint("P", i), "released", "paid")
+	paid, resumed := map[string]bool{}, 0
+	for _, e := range node.Events() {
+		if paid[e.Key] = paid[e.Key] || e.Type == "paid"; e.Resumes {
+			resumed++
+		}
+		if e.Type == "released" && e.Seq != 2 && (!e.Resumes || !paid[e.Key]) {
+			t.Errorf("%+v does not follow its key's payment", e)
+		}
 	}
-	if evicted := c.Stats().Evicted; evicted != 48 {
-		t.Errorf("evicted %d keys", evicted)
+	if resumed < 48 {
+		t.Errorf("%d keys were resumed", resumed)
 	}
 }
 
@@ -205,7 +221,7 @@ func TestOneProblemDoesNotHideAnother(t *testing.T) {
 func TestEmitAllocatesNothingForTheUsualToken(t *testing.T) {
 	node := streamtest.Start(t, 1)
 	node.SetPolicy(always(streamtest.Silence))
-	c, note := start(t, client.Options{Linger: time.Hour, BufferBytes: 2 << 20, DropBytes: 400 << 10}, node), strings.Repeat("x", 500)
+	c, note := start(t, client.Options{Linger: time.Hour, BufferBytes: 1600 << 10, DropBytes: 100 << 10}, node), strings.Repeat("x", 500)
 	eventually(t, "it is connected", func() bool { return c.Stats().Connects == 1 })
 	ctx, token := client.Fork(t.Context()), client.Token{}
 	for _, where := range []string{"buffer", "notices", "filter"} {

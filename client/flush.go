@@ -6,13 +6,10 @@ import (
 	"slices"
 )
 
-// flush is a call of Flush that waits.
-type flush struct {
-	upTo  uint64      // the order of the last event that it waits for
-	open  int         // how many of those are not finished
-	notes uint64      // the ended calls whose notes it waits for
-	drops *dropCounts // what must be reported too, known once open is 0
-	done  chan struct{}
+// wait is a caller that waits for a position of the ring to be settled.
+type wait struct {
+	upTo uint64
+	done chan struct{}
 }
 
 // Flush waits until every event emitted before the call is acknowledged, or the cluster knows that it was dropped.
@@ -21,54 +18,51 @@ func (c *Client) Flush(ctx context.Context) error {
 	if c == nil {
 		return nil
 	}
-	c.mu.Lock()
-	if c.intake.closed.Load() {
-		c.mu.Unlock()
+	if c.closed.Load() {
 		return ErrClosed
 	}
-	queued := c.intake.queued.Load()
-	f := &flush{upTo: queued, open: int(queued - c.finished), notes: c.notes.hurry(), done: make(chan struct{})}
-	c.flushes = append(c.flushes, f)
-	c.endFlushes()
-	waiting := slices.Contains(c.flushes, f)
-	c.mu.Unlock()
-	if !waiting {
+	for {
+		reported := c.reportDrops(false) // if the ring is too full for that, it won't be after the wait
+		if err := c.awaitSettled(ctx); err != nil || reported {
+			return err
+		}
+	}
+}
+
+// awaitSettled waits until all that is in the ring has its final answer.
+func (c *Client) awaitSettled(ctx context.Context) error {
+	w := &wait{upTo: c.ring.Tail(), done: make(chan struct{})}
+	c.mu.Lock()
+	if c.progress.Settled >= w.upTo {
+		c.mu.Unlock()
 		return nil
 	}
-	c.wake()
+	c.waits = append(c.waits, w)
+	c.mu.Unlock()
+	c.drainer.Hurry(w.upTo)
 	select {
-	case <-f.done:
+	case <-w.done:
 		return nil
 	case <-c.stopped:
 		return ErrClosed
 	case <-ctx.Done():
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.flushes = slices.DeleteFunc(c.flushes, func(other *flush) bool { return other == f })
-		c.endFlushes()
-		if f.open == 0 && f.notes > c.stored {
-			return fmt.Errorf("the notes of %d calls are not stored: %w", f.notes-c.stored, ctx.Err())
-		}
-		return fmt.Errorf("%d events or drop notices are not acknowledged: %w", f.open, ctx.Err())
 	}
+	c.mu.Lock()
+	c.waits = slices.DeleteFunc(c.waits, func(other *wait) bool { return other == w })
+	c.mu.Unlock()
+	if events := c.Stats().Buffered; events > 0 {
+		return fmt.Errorf("%d events are not acknowledged: %w", events, ctx.Err())
+	}
+	return fmt.Errorf("notes or the reports of drops are not stored: %w", ctx.Err())
 }
 
-// endFlushes releases the calls of Flush whose wait is over. The caller holds mu.
-func (c *Client) endFlushes() {
-	c.flushes = slices.DeleteFunc(c.flushes, func(f *flush) bool {
-		if f.open > 0 || f.notes > c.stored {
+// endWaits releases the callers whose wait is over. The caller holds mu.
+func (c *Client) endWaits() {
+	c.waits = slices.DeleteFunc(c.waits, func(w *wait) bool {
+		if c.progress.Settled < w.upTo {
 			return false
 		}
-		if f.drops == nil {
-			f.drops = new(c.dropCounts())
-		}
-		if !c.reported.cover(*f.drops) {
-			return false
-		}
-		close(f.done)
+		close(w.done)
 		return true
 	})
-	if flushing := len(c.flushes) > 0; c.intake.flushing.Load() != flushing {
-		c.intake.flushing.Store(flushing)
-	}
 }

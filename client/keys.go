@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rove.example/rove/internal/base/spin"
 	"rove.example/rove/internal/model/clientproto"
 )
 
@@ -23,7 +24,7 @@ func hashKey(entity, key string) keyHash {
 // keyState is this process's place in one key's order.
 type keyState struct {
 	key   keyHash
-	holds atomic.Int32 // unfinished items; it rises under the bucket's lock, and falls under the ring's
+	holds atomic.Int32 // events on their way into the ring of records; it rises under the bucket's lock, and falls under the ring's
 
 	// Under the bucket's lock:
 	followed uint32 // a hash of the other sources' events that the latest event followed
@@ -48,9 +49,8 @@ const maxSpared = 16
 
 // keyTable numbers each key's events, in bounded memory.
 //
-// A key enters a ring once it has nothing unanswered, and takes the place of the
-// oldest one there that was not used lately. Keys outside the ring need no
-// bound of their own, since each has an item in a bounded buffer.
+// A key enters a ring once its event is recorded, and takes the place of the
+// oldest one there that was not used lately.
 // A key that returns after its eviction gets a source of a later generation, whose
 // first event asks the monitor to put it after the earlier generations.
 type keyTable struct {
@@ -62,8 +62,8 @@ type keyTable struct {
 	retired  retiredKeys
 	evicted  atomic.Uint64
 
-	// mu is the ring's lock, and comes before a bucket's. Emit takes it only for an event that it can't queue.
-	mu       spinMutex
+	// mu is the ring's lock, and comes before a bucket's.
+	mu       spin.Mutex
 	ring     []*keyState
 	hand     int // the oldest place in a full ring
 	limit    int

@@ -21,9 +21,9 @@ func followsLostContext(c *Client, key string) bool {
 
 // A monitor lives for as long as anybody sends it events.
 func TestAnUnnamedDropIsRememberedForGood(t *testing.T) {
-	c := &Client{started: time.Now(), keys: newKeyStripes("p", 1, 0)}
+	c := withoutSender(1)
 	followsLostContext(c, "dropped")
-	c.filter(&event.Event{Entity: "parcel", Key: "dropped"})
+	c.filter("parcel", "dropped")
 	followsLostContext(c, "whole")
 	followsLostContext(c, "another")
 	c.started = c.started.Add(-10 * year)
@@ -34,7 +34,7 @@ func TestAnUnnamedDropIsRememberedForGood(t *testing.T) {
 
 func TestANewKeyIsJudgedLongAfterMillionsOfDrops(t *testing.T) {
 	const drops = 4_000_000
-	c := &Client{started: time.Now(), keys: newKeyStripes("p", stripeKeys, 0)}
+	c := &Client{started: time.Now(), keys: newKeyStripes("p", stripeKeys)}
 	for key := range drops / maxStripes { // one stripe's share
 		followsLostContext(c, strconv.Itoa(key))
 	}

@@ -10,19 +10,17 @@ import (
 )
 
 const (
-	// storeEvery is how often the notes of ended calls go to the cluster, where they outlive the process.
-	storeEvery = time.Second
-	// maxNoteMemory bounds the notes that are kept to answer from. One that goes before it is stored makes its readers unsure.
+	// probeEvery is how often a client with open calls makes sure that the node which passes questions on is alive, and not cut off.
+	probeEvery = time.Second
+	// maxNoteMemory bounds the notes that are kept to answer from. The nodes have the others, unless the ring was full.
 	maxNoteMemory = 8 << 20
 	noteOverhead  = 128
-	// One frame looks at so many new calls, and takes so many notes and bytes.
-	frameCalls, frameNotes, frameBytes = 1 << 16, 900, 1 << 20
 )
 
-// noteTable numbers a client's calls, answers questions about them, and chooses the notes to store.
+// noteTable numbers a client's calls, answers questions about them, and puts their final notes in the ring.
 // Most notes are empty, and take no room: a call that is neither open nor kept has one, unless it is before forgotten.
 type noteTable struct {
-	wake func() // the sender
+	client *Client
 
 	mu        sync.Mutex
 	next      uint64
@@ -32,12 +30,6 @@ type noteTable struct {
 	keptBytes int
 	forgotten uint64
 
-	unseen   uint64   // the first call that no frame has looked at
-	overdue  []uint64 // earlier calls that have ended since
-	ended    uint64   // counts the calls that have
-	taken    uint64   // of those, how many the frames so far cover
-	sending  bool     // a frame is on its way
-	due      bool     // the next one need not wait
 	timer    *time.Timer
 	timerSet bool
 }
@@ -48,34 +40,23 @@ func (t *noteTable) open(k *call) {
 	defer t.mu.Unlock()
 	if t.calls == nil {
 		t.calls, t.kept = map[uint64]*call{}, map[uint64][]clientproto.Part{}
-		t.timer = stoppedTimer(t.makeDue)
-		t.wake() // to tell a node that this process answers for its name
+		t.timer = stoppedTimer(t.probe)
+		t.client.drainer.Claim([]string{t.client.process})
 	}
 	k.number, t.calls[t.next] = t.next, k
 	t.next++
 	t.setTimer()
 }
 
-// inUse reports whether nodes may have questions.
-func (t *noteTable) inUse() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.next > 0
-}
-
 func (t *noteTable) end(number uint64, parts []clientproto.Part) {
+	t.store(clientproto.Note{First: number, Count: 1, Parts: parts})
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.calls, number)
-	if len(parts) > 0 || number < t.unseen { // a long call's empty note is kept too, or it could pass for forgotten
+	if len(parts) > 0 || number < t.forgotten { // a long call's empty note is kept too, or it could pass for forgotten
 		t.kept[number], t.keptOrder, t.keptBytes = parts, append(t.keptOrder, number), t.keptBytes+sizeOf(parts)
 		t.forget()
 	}
-	if number < t.unseen && len(t.overdue) < frameCalls {
-		t.overdue = append(t.overdue, number)
-	}
-	t.ended++
-	t.setTimer()
 }
 
 func sizeOf(parts []clientproto.Part) int {
@@ -118,76 +99,27 @@ func (t *noteTable) answer(q *clientproto.Question) clientproto.Reply {
 	return clientproto.Reply{ID: q.ID}
 }
 
-// setTimer has a frame sent within storeEvery. The caller holds mu.
+// setTimer has a probe sent within probeEvery. The caller holds mu.
 func (t *noteTable) setTimer() {
 	if !t.timerSet {
 		t.timerSet = true
-		t.timer.Reset(storeEvery)
+		t.timer.Reset(probeEvery)
 	}
 }
 
-func (t *noteTable) makeDue() {
+func (t *noteTable) probe() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.timerSet, t.due = false, true
-	t.wake()
-}
-
-// hurry has the notes so far sent with the next batch, and returns how many calls have ended.
-func (t *noteTable) hurry() uint64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.due = t.due || t.taken < t.ended
-	return t.ended
-}
-
-// take returns the next frame if one is due, as an item whose order is the count of ended calls that are then stored.
-// While a call is open it returns even an empty frame, whose answer shows that the node which passes questions on is alive and not cut off.
-func (t *noteTable) take(writer string) *item {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.due || t.sending {
-		return nil
-	}
-	var notes []clientproto.Note
-	for bytes, last := 0, min(t.next, t.unseen+frameCalls); len(notes) < frameNotes && bytes < frameBytes; {
-		number, overdue := t.unseen, len(t.overdue) > 0
-		if !overdue && number == last {
-			break
-		}
-		if overdue {
-			number, t.overdue = t.overdue[0], t.overdue[1:]
-		} else {
-			t.unseen++
-		}
-		parts, known := t.final(number)
-		if n := len(notes) - 1; known && !overdue && parts == nil && n >= 0 && notes[n].Parts == nil && notes[n].First+notes[n].Count == number {
-			notes[n].Count++
-		} else if known {
-			notes, bytes = append(notes, clientproto.Note{First: number, Count: 1, Parts: parts}), bytes+sizeOf(parts)
+	if t.timerSet = false; len(t.calls) > 0 && !t.client.closed.Load() {
+		if t.setTimer(); t.client.ring.Used() == 0 { // anything else that is on its way serves too
+			t.store()
 		}
 	}
-	if t.due = t.unseen < t.next || len(t.overdue) > 0; !t.due {
-		t.taken = t.ended
-	}
-	if len(t.calls) > 0 {
-		t.setTimer()
-	}
-	t.sending = true
-	it := &item{kind: itemNotes, order: t.taken, data: clientproto.AppendNotes(nil, writer, notes)}
-	if notes == nil {
-		it.kind = itemProbe
-	}
-	return it
 }
 
-// stored follows the acknowledgement of a frame.
-func (t *noteTable) stored() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.sending = false; t.due {
-		t.wake()
-	}
+func (t *noteTable) store(notes ...clientproto.Note) {
+	var room [usualHeadBytes]byte
+	t.client.appendFrame(t.client.noticeLimit(), clientproto.AppendNotes(room[:0], t.client.process, notes))
 }
 
 // openCalls lists the calls that have not ended.

@@ -104,9 +104,10 @@ func TestALargeFlowStoresEachKeyOnce(t *testing.T) {
 	}
 }
 
-// The nodes are down while a client makes more notes than it keeps.
+// The nodes are down while a client makes more notes than it keeps, or its ring takes.
 func TestAForgottenNoteIsNeverTakenForEmpty(t *testing.T) {
 	h, ctx := newHops(t), client.Fork(t.Context())
+	h.caller = h.process(client.Options{BufferBytes: 1 << 20, DropBytes: 1 << 20})
 	h.node.SetDown(true)
 	for i := range 2000 {
 		h.caller.Emit(ctx, "parcel", fmt.Sprintf("%060d", i), "loaded")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/spool/ring"
 )
 
 // Options configures a client. Zero values mean the defaults.
@@ -30,21 +31,24 @@ type Options struct {
 	// TLS configures https URLs. The default trusts the system's authorities.
 	TLS *tls.Config
 
+	// Spool is the directory, on tmpfs, of the ring in which events outlive this process. With "off" the ring is in memory.
+	// The default is ROVE_SPOOL, or else a place in /run/rove or /dev/shm where a node on this machine finds it.
+	Spool string
+
 	// Linger is how long the first event of a batch waits for others. Negative means no wait. The default
 	// adapts: no wait after 3 ms with no events, else 300 µs, or up to 100 ms while the node is slow to answer.
 	// An event that can decide a verdict ends the wait, though only once in each such time.
 	Linger time.Duration
-	// BufferBytes bounds the memory of unanswered events. Past it, new events are dropped.
-	// Those of stalled keys go first, once it is seven eighths full. The default is 32 MiB.
-	// The memory can pass this by an eighth, and for a few seconds double, if a part of a full buffer stalls.
+	// BufferBytes bounds the ring's unanswered events. Past it, new events are dropped.
+	// Those of stalled keys go first, once they fill half of it. The default is 32 MiB.
 	BufferBytes int
 	// DropBytes bounds the memory of the notices that name dropped events.
 	// Past it, only their keys are remembered, in a filter. The default is 8 MiB.
-	// A notice takes about 150 bytes, and the filters take up to 64 MiB more.
+	// A notice takes about 70 bytes, and the filters take up to 64 MiB more.
 	DropBytes int
 	// Window is the most events that are sent and not yet answered. The default is 16,384.
 	Window int
-	// Keys is how many keys with nothing unanswered are remembered. A key that
+	// Keys is how many keys are remembered. A key that
 	// comes back after that keeps its order, under a new source. The default is 32,768.
 	// Each takes about 100 bytes, and a filter of the forgotten ones takes 2 to 26 MiB.
 	Keys int
@@ -94,6 +98,7 @@ const maxName = 20
 // complete fills in defaults, checks the options and parses the URLs.
 func (o *Options) complete() ([]*url.URL, error) {
 	o.Token = strings.TrimSpace(cmp.Or(o.Token, os.Getenv("ROVE_TOKEN")))
+	o.Spool = cmp.Or(o.Spool, os.Getenv(ring.Variable))
 	o.BufferBytes = cmp.Or(o.BufferBytes, 32<<20)
 	o.DropBytes = cmp.Or(o.DropBytes, 8<<20)
 	o.Window = cmp.Or(o.Window, 16<<10)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/spool/drain"
 )
 
 // problem is what went wrong where no hook may run.
@@ -17,39 +18,37 @@ type problem uint8
 const (
 	overflow problem = iota
 	tooLarge
-	tooOld
 	tooWide
 	noteTooLarge
 )
 
 var problemErrors = [...]error{
-	overflow:     fmt.Errorf("%w: the buffer is full", ErrDropped),
+	overflow:     drain.ErrFull,
 	tooLarge:     fmt.Errorf("%w: an event passes the limit of %d bytes", ErrDropped, event.MaxBytes),
-	tooOld:       fmt.Errorf("%w: no node acknowledged them in time", ErrDropped),
 	tooWide:      fmt.Errorf("%w: one context holds %d keys; give each unit of work its own, with Fork", ErrForgotten, maxFlowKeys),
 	noteTooLarge: fmt.Errorf("%w: a header or a streamed body stands for more keys than a note holds; send the token in the body", ErrForgotten),
 }
 
-// note leaves a problem for the sender to report.
-func (in *intake) note(p problem) {
-	if in.problems.Load()&(1<<p) == 0 {
-		in.problems.Or(1 << p)
+// note leaves a problem for the drainer to report.
+func (c *Client) note(p problem) {
+	if c.noted.Load()&(1<<p) == 0 {
+		c.noted.Or(1 << p)
 	}
 }
 
 // noteLoss is forgot for where no hook may run.
 func (c *Client) noteLoss(p problem) {
-	c.intake.forgotten.Add(1)
-	c.intake.note(p)
-	c.arm()
+	c.forgotten.Add(1)
+	c.note(p)
+	c.drainer.Arm()
 }
 
 // reportNoted reports each problem that was noted since the last call.
 func (c *Client) reportNoted() {
-	if c.intake.problems.Load() == 0 {
+	if c.noted.Load() == 0 {
 		return
 	}
-	noted := c.intake.problems.Swap(0)
+	noted := c.noted.Swap(0)
 	for p, err := range problemErrors {
 		if noted&(1<<p) != 0 {
 			c.report(err)
@@ -96,6 +95,6 @@ func (c *Client) forgot(cause error) {
 	if c == nil {
 		return
 	}
-	c.intake.forgotten.Add(1)
+	c.forgotten.Add(1)
 	c.report(fmt.Errorf("%w: %w", ErrForgotten, cause))
 }

@@ -18,13 +18,13 @@ func newKeysThatResume(stripes keyStripes, others int) (resuming int) {
 }
 
 func TestANewKeyResumesNothing(t *testing.T) {
-	if n := newKeysThatResume(newKeyStripes("p", maxStripes*stripeKeys, 0), 500_000); n > 100 { // about 20
+	if n := newKeysThatResume(newKeyStripes("p", maxStripes*stripeKeys), 500_000); n > 100 { // about 20
 		t.Errorf("%d of 10,000 new keys resume a source", n)
 	}
 }
 
 func TestANewKeyResumesNothingAfterMillionsOfOthers(t *testing.T) {
-	if n := newKeysThatResume(newKeyStripes("p", stripeKeys, 0), 10_000_000/maxStripes); n > 100 { // one stripe's share
+	if n := newKeysThatResume(newKeyStripes("p", stripeKeys), 10_000_000/maxStripes); n > 100 { // one stripe's share
 		t.Errorf("%d of 10,000 new keys resume a source, so after a restore they would not be judged", n)
 	}
 }

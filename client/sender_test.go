@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/verify/streamtest"
@@ -165,7 +164,7 @@ func TestRefusalIsADrop(t *testing.T) {
 	node.SetPolicy(nil) // the entity gets rules
 	c.Emit(t.Context(), "crate", "C1", "released")
 	flush(c)
-	if last := node.Events()[1]; !slices.Contains(last.After, causal.Lost) {
+	if last := node.Events()[1]; !last.Unsure {
 		t.Fatalf("%+v hides the refused event", last)
 	}
 }

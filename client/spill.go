@@ -28,8 +28,6 @@ type spill struct {
 func (c *Client) spill(t Token) ID {
 	k, mark := c.newCall(), event.Counted(0)
 	c.notes.end(k.number, c.appendPart(nil, mark, t, clientproto.MaxNoteBytes))
-	c.notes.hurry()
-	c.arm()
 	return c.reference(k.number, mark)
 }
 

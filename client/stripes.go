@@ -14,10 +14,10 @@ const stripeKeys, maxStripes = 2048, 16
 // A table's locks may be taken under the client's, and never the other way round.
 type keyStripes []keyTable
 
-// newKeyStripes remembers so many keys, beside those of the items that fit the buffers.
-func newKeyStripes(process string, keys, items int) keyStripes {
+// newKeyStripes remembers so many keys.
+func newKeyStripes(process string, keys int) keyStripes {
 	stripes := make(keyStripes, min(max(keys/stripeKeys, 1), maxStripes))
-	buckets := min(max(keys, items/heldPerBucket)/len(stripes), maxBuckets)
+	buckets := min(keys/len(stripes), maxBuckets)
 	for i := range stripes {
 		stripes[i].init(process, (keys+i)/len(stripes), buckets)
 	}

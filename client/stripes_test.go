@@ -17,7 +17,7 @@ func TestAKeyThatReturnsToItsStripeNeverRepeatsAnID(t *testing.T) {
 		key int
 		ID
 	}
-	stripes, seen := newKeyStripes("p", remembered, 0), map[named]bool{}
+	stripes, seen := newKeyStripes("p", remembered), map[named]bool{}
 	for round := range 3 {
 		for key := range keys {
 			hash := hashKey("parcel", strconv.Itoa(key))
@@ -36,7 +36,7 @@ func TestAKeyThatReturnsToItsStripeNeverRepeatsAnID(t *testing.T) {
 
 // Answers come in batches, and each evicts many keys.
 func TestNewKeysTakeTheStatesOfEvictedOnes(t *testing.T) {
-	stripes, batch, key := newKeyStripes("p", stripeKeys, 0), make([]*keyState, 100), keyHash(0)
+	stripes, batch, key := newKeyStripes("p", stripeKeys), make([]*keyState, 100), keyHash(0)
 	round := func() {
 		for i := range batch {
 			key++
@@ -57,7 +57,7 @@ func TestNewKeysTakeTheStatesOfEvictedOnes(t *testing.T) {
 // Evictions, and the ends of sources by age, race with the keys' next events.
 func TestKeysThatAreEvictedAsTheyReturnKeepTheirOrder(t *testing.T) {
 	const writers, each, keys = 8, 20_000, 24
-	stripes := newKeyStripes("p", 4, 0)
+	stripes := newKeyStripes("p", 4)
 	stripes.setRetain(&clientproto.Greeting{Retain: 50})
 	var (
 		clock  atomic.Int64

@@ -33,6 +33,7 @@ type NodeCmd struct {
 	Lanes          int           `placeholder:"N" help:"How many cores may work on monitors at once. By default it is half of them up to 4, and then a fifth of them up to 8."`
 	Memory         byteSize      `default:"128MiB" help:"The memory that it sizes its caches for. More makes events for sleeping monitors cheaper."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
+	Spool          string        `env:"ROVE_SPOOL" placeholder:"DIR" help:"One more directory whose rings it drains. With off it drains none."`
 
 	TokenFile      string `env:"ROVE_TOKEN_FILE" placeholder:"FILE" help:"Tokens that allow everything, one to a line, beside ROVE_TOKEN."`
 	EmitTokenFile  string `env:"ROVE_EMIT_TOKEN_FILE" placeholder:"FILE" help:"Tokens that only send events, beside ROVE_EMIT_TOKEN."`
@@ -85,7 +86,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 		return err
 	}
 	err = node.Run(ctx, node.Config{
-		Name: c.ID, Zone: zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds,
+		Name: c.ID, Zone: zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds, Spool: c.Spool,
 		Access: c.access(), Reload: reload, Restart: restart,
 		NoShards: c.NoShards, Stays: c.Stays, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
 		Lanes: c.Lanes, Memory: memory.Budget(c.Memory), TraceBytes: int64(c.TraceSize), Version: Version(), Log: log,

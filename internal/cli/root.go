@@ -26,6 +26,7 @@ type root struct {
 	Upgrade   UpgradeCmd   `cmd:"" help:"End an upgrade."`
 	Rules     RulesCmd     `cmd:"" help:"List, store, withdraw and test rules."`
 	Emit      EmitCmd      `cmd:"" help:"Send events to a cluster."`
+	Agent     AgentCmd     `cmd:"" help:"Deliver the events of programs that have no node on their machine."`
 	Outbox    OutboxCmd    `cmd:"" help:"Send the events that PostgreSQL transactions commit."`
 	Connect   ConnectCmd   `cmd:"" help:"Make events of Kafka's records or OpenTelemetry's spans."`
 	Verdicts  VerdictsCmd  `cmd:"" help:"Print a cluster's verdicts."`

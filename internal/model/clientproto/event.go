@@ -26,6 +26,9 @@ func AddAge(b []byte, start int, age time.Duration) []byte {
 	return codec.Uint(b, max(age, 0).Milliseconds())
 }
 
+// MakeUnsure sets Unsure on the event with which b begins.
+func MakeUnsure(b []byte) { b[0] |= flagUnsure }
+
 // AppendHead appends all of an event that comes before the text of its attributes.
 func AppendHead(b []byte, e *event.Event) []byte {
 	var flags byte

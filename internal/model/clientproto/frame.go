@@ -81,6 +81,23 @@ const (
 	Finished
 )
 
+// The kinds that only a line between a ring's writer and a drainer has. docs/reference/ring.md describes them.
+const (
+	Again Kind = iota + 32
+	Open
+	Poll
+	RingBytes
+	Progress
+	Secret
+	Problem
+	AckedEvent
+	Look
+	FileBytes
+	Delivered
+	RingRoll
+	RingTail
+)
+
 // FromNode reports whether only a node sends frames of this kind.
 func (k Kind) FromNode() bool {
 	return k == Hello || k == Answers || k == Goodbye || k == Deciding || k == Gap || k == Questions || k == Roll
@@ -145,10 +162,14 @@ func ReadGap(payload []byte) (gap, linger time.Duration, _ error) {
 
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
-	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
-	if kind < Hello || kind > Finished {
+	if kind := Kind(header[4]); kind < Hello || kind > Finished {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
+	return parseAnyHeader(header)
+}
+
+func parseAnyHeader(header []byte) (Kind, int, error) {
+	size, kind := binary.LittleEndian.Uint32(header), Kind(header[4])
 	if size > MaxPayload {
 		return 0, 0, fmt.Errorf("frame of %d bytes, past the limit of %d: %w", size, MaxPayload, codec.ErrMalformed)
 	}
@@ -157,12 +178,19 @@ func ParseHeader(header []byte) (Kind, int, error) {
 
 // ReadFrame reads the next frame. Its payload uses buf if it fits there.
 // It returns io.EOF if the stream ends between frames.
-func ReadFrame(r io.Reader, buf []byte) (Kind, []byte, error) {
+func ReadFrame(r io.Reader, buf []byte) (Kind, []byte, error) { return readFrame(r, buf, ParseHeader) }
+
+// ReadLineFrame is ReadFrame for a line, whose reader skips the kinds that it does not know.
+func ReadLineFrame(r io.Reader, buf []byte) (Kind, []byte, error) {
+	return readFrame(r, buf, parseAnyHeader)
+}
+
+func readFrame(r io.Reader, buf []byte, parse func([]byte) (Kind, int, error)) (Kind, []byte, error) {
 	buf = append(buf[:0], make([]byte, HeaderBytes)...)
 	if _, err := io.ReadFull(r, buf); err != nil {
 		return 0, nil, err
 	}
-	kind, size, err := ParseHeader(buf)
+	kind, size, err := parse(buf)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -26,6 +26,10 @@ const (
 	Path     = "/v1/stream"
 	Protocol = "rove-stream/1"
 
+	// LineProtocol is the same for a pump's line.
+	LineProtocol = "rove-ring/1"
+
+	switching    = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "
 	secretHeader = "Rove-Context-Secret"
 	idleHeader   = "Rove-Retain-Idle"
 	clockHeader  = "Rove-Clock"
@@ -133,7 +137,7 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("take over the connection: %w", err)
 	}
-	head := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
+	head := switching + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
 	head += idleHeader + ": " + strconv.FormatInt(g.RetainIdle.Milliseconds(), 10) + "\r\n"
 	head += clockHeader + ": 1\r\n" + agesHeader + ": 1\r\n"
 	if g.Notes {
@@ -144,6 +148,24 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 		return nil, fmt.Errorf("say hello: %w", err)
 	}
 	return &Conn{Conn: conn, Reader: buffered.Reader, Greeting: g}, nil
+}
+
+// WantsLine reports whether a request for a stream is a pump's.
+func WantsLine(r *http.Request) bool {
+	return r.ProtoMajor == 1 && strings.EqualFold(r.Header.Get("Upgrade"), LineProtocol)
+}
+
+// AcceptLine takes over such a request's connection, and answers 101. The connection has no deadlines.
+func AcceptLine(w http.ResponseWriter) (*Conn, error) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, fmt.Errorf("take over the connection: %w", err)
+	}
+	if _, err := io.WriteString(conn, switching+LineProtocol+"\r\n\r\n"); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return &Conn{Conn: conn, Reader: buffered.Reader}, nil
 }
 
 // StatusError is the HTTP answer of a node that did not open a stream.

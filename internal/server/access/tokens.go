@@ -4,6 +4,7 @@ package access
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -96,6 +97,21 @@ func (t *Tokens) RightsOf(token string) Rights {
 		return All
 	}
 	return t.current.Load().rights[sha256.Sum256([]byte(token))]
+}
+
+// Find returns a token that has some of the rights, and fits. Where no token is needed, the empty one serves.
+func (t *Tokens) Find(rights Rights, fits func(token string) bool) (token string, found bool) {
+	if t == nil {
+		return "", true
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for given, list := range t.lists {
+		if i := slices.IndexFunc(list, fits); given&rights != 0 && i >= 0 {
+			return list[i], true
+		}
+	}
+	return "", false
 }
 
 // AwaitLoss returns true once the token has none of the rights any more, or false if ctx ends first.

@@ -103,16 +103,16 @@ func (s *Server) refuse(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set("Connection", "close")
 		writeJSON(w, status, body)
 		_ = control.Flush()
-		drain(w, r)
+		discardBody(w, r)
 		return
-	case errors.Is(err, errStalled), r.ContentLength != 0 && r.Header.Get("Expect") == "" && !drain(w, r):
+	case errors.Is(err, errStalled), r.ContentLength != 0 && r.Header.Get("Expect") == "" && !discardBody(w, r):
 		w.Header().Set("Connection", "close")
 	}
 	writeJSON(w, status, body)
 }
 
-// drain throws away the rest of a body, and reports whether it reached the end.
-func drain(w http.ResponseWriter, r *http.Request) bool {
+// discardBody throws away the rest of a body, and reports whether it reached the end.
+func discardBody(w http.ResponseWriter, r *http.Request) bool {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(drainTimeout)) // not every ResponseWriter has deadlines
 	_, err := io.CopyN(io.Discard, r.Body, drainBytes)
 	return errors.Is(err, io.EOF)

@@ -59,14 +59,14 @@ func (s *Server) Attach(server *http.Server) error {
 	go func() { _ = server.Serve(lane.returns) }() // it ends when the server does
 	s.spawn(func() {
 		<-s.ctx.Done()
-		lane.drain()
+		lane.discardBody()
 		stopPolling()
 	})
 	return nil
 }
 
-// drain returns once every request that has begun is answered, and every connection closed.
-func (x *expressLane) drain() {
+// discardBody returns once every request that has begun is answered, and every connection closed.
+func (x *expressLane) discardBody() {
 	x.joining.Lock()
 	for c := range x.conns.Range {
 		c.(*expressConn).finishUp()

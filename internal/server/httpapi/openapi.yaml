@@ -54,7 +54,7 @@ paths:
       operationId: openStream
       summary: Switch to the client libraries' binary protocol
       parameters:
-        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [rove-stream/1]}}
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [rove-stream/1, rove-ring/1]}}
       responses:
         "101": {description: Binary frames follow.}
         "400": {$ref: "#/components/responses/Bad"}

@@ -21,6 +21,7 @@ import (
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/server/access"
 	"rove.example/rove/internal/server/ingest"
+	"rove.example/rove/internal/spool/agent"
 	"rove.example/rove/internal/storage/store"
 	"rove.example/rove/internal/storage/tracelog"
 	"rove.example/rove/internal/sys/fdlimit"
@@ -88,6 +89,7 @@ type Server struct {
 	overdue   atomic.Int64 // see admitOverdue
 
 	ingest   *ingest.Server
+	rings    *agent.Agent
 	seen     *seenTypes
 	drops    dropCounter
 	greeted  greetedStreams
@@ -112,6 +114,7 @@ func New(b Backend, o Options) *Server {
 	s.options.Loader = cmp.Or(o.Loader, new(rules.Loader))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ingest = ingest.New(s.ctx, streamNode{b, s}, o.Poller, s.log)
+	s.rings = agent.New(s.ctx, s.log)
 	s.metrics = newMetrics(s)
 	s.addRoutes()
 	b.Handle(statsTopic, s.answerStats)

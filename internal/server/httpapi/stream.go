@@ -24,6 +24,10 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, r, notReady(standing))
 		return
 	}
+	if clientproto.WantsLine(r) {
+		s.getLine(w, r)
+		return
+	}
 	hello := s.hello(standing)
 	hello.Secret, hello.Notes = standing.View.ContextSecret, clientproto.WantsNotes(r)
 	conn, err := clientproto.Accept(w, r, hello)
@@ -34,24 +38,33 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		s.log.Debug("stream not opened", "from", r.RemoteAddr, "error", err)
 		return
 	}
-	early, _ := conn.Reader.Peek(conn.Reader.Buffered())
-	stream, err := s.ingest.Serve(conn.Conn, early, hello.Notes)
-	if err != nil {
+	if err := s.serveStream(conn, standing, bearer(r), clientproto.WantsDeciding(r), clientproto.WantsGaps(r)); err != nil {
 		s.log.Warn("stream not opened", "from", r.RemoteAddr, "error", err)
-		return
 	}
-	token := bearer(r)
-	told := &greeting{hello: hello}
-	if clientproto.WantsDeciding(r) {
+}
+
+// serveStream takes over a connection whose client has had its greeting.
+func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token string, deciding, gaps bool) error {
+	var early []byte
+	if conn.Reader != nil {
+		early, _ = conn.Reader.Peek(conn.Reader.Buffered())
+	}
+	stream, err := s.ingest.Serve(conn.Conn, early, conn.Notes)
+	if err != nil {
+		return err
+	}
+	told := &greeting{hello: conn.Greeting}
+	if deciding {
 		told.deciding = s.deciding.of(standing.Rules)
 		stream.Tell(told.deciding)
 	}
-	if clientproto.WantsGaps(r) {
+	if gaps {
 		stream.UseGaps()
 	}
 	if !s.spawn(func() { s.attend(stream, token, told) }) {
 		stream.Abort(ingest.ErrStopping)
 	}
+	return nil
 }
 
 // attend counts a stream while it lasts, and ends it when the server closes or its token is withdrawn.

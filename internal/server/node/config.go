@@ -35,6 +35,7 @@ type Config struct {
 	Advertise string // peer address as others dial it, if that is not Listen
 	HTTP      string
 	Seeds     []string
+	Spool     string // a directory of rings beside the usual ones, or "off" for none at all
 
 	Access access.Config
 	// Reload, if set, has the secrets' files read at once.

@@ -196,6 +196,7 @@ func run(ctx context.Context, cfg Config) error {
 		Lasting: descriptors.Lasting, Loader: &n.loader, Listen: cfg.HTTP,
 	})
 	n.lingering.tell = handler.SetLinger
+	defer drainRings(&cfg, listener.Addr().(*net.TCPAddr), handler)()
 	server := &http.Server{
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes, ConnState: meterHeaders(),
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),

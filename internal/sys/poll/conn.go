@@ -61,15 +61,22 @@ type Conn struct {
 // Adopt takes over a TCP connection, or a TLS one over a Socket. Only the Conn
 // may be used afterwards. Nothing is read until Serve.
 func (p *Poller) Adopt(stream net.Conn) (*Conn, error) {
+	if end, ok := stream.(*net.UnixConn); ok {
+		return p.adopt(end, new(Socket), nil)
+	}
 	socket, secure, err := socketUnder(stream)
 	if err != nil {
 		return nil, errors.Join(err, stream.Close())
 	}
+	return p.adopt(socket, socket, secure)
+}
+
+func (p *Poller) adopt(from descriptor, socket *Socket, secure *tls.Conn) (_ *Conn, err error) {
 	if len(p.team) > 0 {
 		p = p.team[p.adopted.Add(1)%uint32(len(p.team))]
 	}
 	c := &Conn{poller: p, secure: secure, ceiling: socket.Ceiling, ration: readBytes}
-	if c.fd, err = socket.detach(); err != nil {
+	if c.fd, err = detach(from, socket.Ceiling); err != nil {
 		return nil, err
 	}
 	socket.conn = c

@@ -24,7 +24,7 @@ func TestAnAdoptedConnectionKeepsALowDescriptor(t *testing.T) {
 	if err := raw.Control(func(fd uintptr) { before = int(fd) }); err != nil {
 		t.Fatal(err)
 	}
-	after, err := socket.detach()
+	after, err := detach(socket, socket.Ceiling)
 	if err != nil || after > before {
 		t.Errorf("it moved from descriptor %d to %d (%v)", before, after, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -115,9 +116,15 @@ func socketUnder(stream net.Conn) (*Socket, *tls.Conn, error) {
 	return nil, nil, errors.New("a poller takes only TCP, or TLS over its own Socket")
 }
 
-// detach moves the connection to a descriptor that Go's own poller does not watch. That is no higher
+// descriptor is a connection that shows its own.
+type descriptor interface {
+	syscall.Conn
+	io.Closer
+}
+
+// detach moves a connection to a descriptor that Go's own poller does not watch. That is no higher
 // than the old one, unless something else takes its number first, since the ceilings go by numbers.
-func (s *Socket) detach() (fd int, err error) {
+func detach(s descriptor, ceiling fdlimit.Ceiling) (fd int, err error) {
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return 0, errors.Join(err, s.Close())
@@ -131,7 +138,7 @@ func (s *Socket) detach() (fd int, err error) {
 		_ = unix.Close(max(fd, other))
 		fd = min(fd, other)
 	}
-	if !s.Ceiling.Allows(fd) {
+	if !ceiling.Allows(fd) {
 		return 0, errors.Join(fdlimit.ErrFull, unix.Close(fd))
 	}
 	return fd, nil

@@ -11,6 +11,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
+	_ "rove.example/rove/internal/verify/nospool" // keeps rings in memory
 )
 
 // Start starts three nodes, with the given rules and extra arguments, until the test ends.
@@ -27,7 +28,7 @@ func Start(t *testing.T, rules string, args ...string) *local.Cluster {
 func StartService(t *testing.T, node *local.Node, binary string, args ...string) string {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), binary, args...)
-	cmd.Env, cmd.Stderr = []string{"ROVE_URL=" + node.URL}, os.Stderr
+	cmd.Env, cmd.Stderr = []string{"ROVE_URL=" + node.URL, "ROVE_SPOOL=" + os.Getenv("ROVE_SPOOL")}, os.Stderr
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()

@@ -2,7 +2,9 @@
 package streamtest
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,10 +15,13 @@ import (
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/spool/agent"
 )
 
 // Silence is a policy's result for an event that is never answered.
 const Silence clientproto.Result = 255
+
+var errDown = errors.New("the node is down")
 
 // Policy chooses the result of a valid event.
 type Policy func(e *event.Event) clientproto.Result
@@ -25,21 +30,26 @@ type Policy func(e *event.Event) clientproto.Result
 type Node struct {
 	URL string
 
-	mu       sync.Mutex
-	greeting clientproto.Greeting
-	policy   Policy
-	down     bool
-	conns    []*clientproto.Conn
-	events   []event.Event
-	drops    []dropfilter.Report
-	dropped  uint64
-	frames   int
-	deciding []string
+	mu           sync.Mutex
+	greeting     clientproto.Greeting
+	policy       Policy
+	down         bool
+	conns, lines []*clientproto.Conn
+	pumps        *agent.Agent
+	senders      map[string]bool
+	heard        int
+	events       []event.Event
+	drops        []dropfilter.Report
+	dropped      uint64
+	frames       int
+	deciding     []string
 	notes
 }
 
 // New returns a node that acknowledges every valid event, for the caller to serve.
-func New(id uint32) *Node { return &Node{greeting: clientproto.Greeting{Node: id}, notes: newNotes()} }
+func New(id uint32) *Node {
+	return &Node{greeting: clientproto.Greeting{Node: id}, notes: newNotes(), pumps: agent.New(context.Background(), slog.Default()), senders: map[string]bool{}}
+}
 
 // Start serves a new node on loopback until the test ends.
 func Start(tb testing.TB, id uint32) *Node {
@@ -99,10 +109,10 @@ func (n *Node) SetSecret(secret string) {
 func (n *Node) SetDown(down bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, conn := range n.conns {
+	for _, conn := range slices.Concat(n.conns, n.lines) {
 		conn.Close()
 	}
-	n.down, n.conns = down, nil
+	n.down, n.conns, n.lines = down, nil, nil
 }
 
 // ShowLife does what an overloaded node does for the streams that wait. No answer may be on its way.
@@ -128,14 +138,23 @@ func (n *Node) sendGap(gap, linger time.Duration) {
 	}
 }
 
-// ServeHTTP serves one stream.
+// ServeHTTP serves one stream or line.
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if clientproto.WantsLine(r) {
+		n.serveLine(w)
+		return
+	}
 	conn, err := n.accept(w, r)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	n.serve(conn)
+}
+
+func (n *Node) serve(conn *clientproto.Conn) {
 	defer conn.Close()
+	var err error
 	var answers clientproto.AnswerWriter
 	for number := uint64(0); err == nil; {
 		var kind clientproto.Kind
@@ -159,7 +178,7 @@ func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*clientproto.Conn
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.down {
-		return nil, errors.New("the node is down")
+		return nil, errDown
 	}
 	greeting := n.greeting
 	greeting.Notes = clientproto.WantsNotes(r)
@@ -179,7 +198,11 @@ func (n *Node) take(conn *clientproto.Conn, kind clientproto.Kind, payload []byt
 	switch kind {
 	case clientproto.Deferral, clientproto.Awaited, clientproto.Clock: // answering at once is always allowed
 		return nil
-	case clientproto.Sender, clientproto.Heard, clientproto.Finished: // it calls no roll
+	case clientproto.Sender, clientproto.Finished:
+		n.senders[string(payload)] = kind == clientproto.Finished
+		return nil
+	case clientproto.Heard:
+		n.heard++
 		return nil
 	case clientproto.Writer, clientproto.Replies, clientproto.Notes, clientproto.Farewell:
 		return n.takeNotes(conn, kind, payload, answer)

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/url"
+	"time"
+
+	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/model/clientproto"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/spool/agent"
+	"rove.example/rove/internal/spool/drain"
+	"rove.example/rove/internal/spool/ring"
+)
+
+// reportRoom is what a ring's file has for reports, beyond the buffers.
+const reportRoom = 4 << 20
+
+// ownRing is the client as its drainer sees it. It implements drain.Ring.
+type ownRing struct {
+	*Client
+	cursor    ring.Cursor
+	greetings chan struct{} // says that a node was reached
+}
+
+// openRing makes the ring and its drainer, and returns what runs that.
+func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
+	o := &c.options
+	id := ring.Identity{
+		Salt: rand.Uint32(), WantsAcks: o.OnAck != nil, OwnDrainer: true,
+		Process: c.process, Address: ring.AddressOf(urls[0]), Boot: ring.Boot(), Proof: ring.Prove(o.Token, c.process),
+		Buffer: o.BufferBytes, Window: o.Window, GiveUp: o.GiveUp,
+	}
+	prefix, placeErr := ring.Prefix(o.Spool, id.Address)
+	stem := ""
+	if prefix != "" {
+		stem = prefix + c.process
+	}
+	var fileErr error
+	c.ring, fileErr = ring.NewWriter(id, stem, int(min(c.noticeLimit(), 1<<30))+reportRoom)
+	own := &ownRing{Client: c, cursor: ring.Cursor{Salt: id.Salt}, greetings: make(chan struct{}, 1)}
+	nodes := drain.NodesAt(urls, o.Token, o.TLS)
+	c.drainer = drain.New(own, drain.Config{Identity: id, Nodes: nodes, Memory: int(^uint(0) >> 1), Linger: o.Linger, Alerts: true})
+	return func(ctx context.Context) {
+		if err := errors.Join(placeErr, fileErr); err != nil && o.Spool != "" {
+			c.report(fmt.Errorf("the ring is in memory, so events can die with this process: %w", err))
+		}
+		if c.ring.InFile() {
+			go own.adopt(ctx, prefix, nodes)
+		}
+		c.drainer.Run(ctx)
+	}
+}
+
+// noticeLimit is how much of the ring may be in use with a new notice or note.
+func (c *Client) noticeLimit() uint64 {
+	return uint64(c.options.BufferBytes) + uint64(c.options.DropBytes)
+}
+
+// adopt delivers the rings of dead neighbours, whenever a node was reached.
+func (r *ownRing) adopt(ctx context.Context, prefix string, nodes []drain.Node) {
+	neighbours := agent.New(ctx, slog.Default())
+	for {
+		select {
+		case <-r.greetings:
+			neighbours.Adopt(prefix, agent.WithToken(r.options.Token, nodes))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Look also does the chores that Emit leaves.
+func (r *ownRing) Look() (time.Duration, bool) {
+	r.ring.Prepare()
+	r.releaseHeld()
+	r.reportNoted()
+	return ring.Now(), true
+}
+
+func (r *ownRing) Next() (ring.Record, bool) { return r.cursor.Next(r.ring) }
+
+func (r *ownRing) Remains() *drain.Remains { return nil }
+
+func (r *ownRing) Sleep() {}
+
+func (r *ownRing) Again(bodies [][]byte) {
+	for _, body := range bodies {
+		r.ring.AppendAgain(body)
+	}
+	r.drainer.Wake()
+}
+
+func (r *ownRing) Tail(found func(uint64)) {
+	if r.reportDrops(false) {
+		found(r.ring.Tail())
+	}
+}
+
+func (r *ownRing) Greeted(g *clientproto.Greeting) {
+	r.node.Store(g.Node)
+	r.keys.setRetain(g)
+	r.takeSecret(g.Secret)
+	select {
+	case r.greetings <- struct{}{}:
+	default:
+	}
+}
+
+func (r *ownRing) Ask(questions []clientproto.Question, reply func([]clientproto.Reply)) {
+	replies := make([]clientproto.Reply, len(questions))
+	for i := range questions {
+		if replies[i].ID = questions[i].ID; questions[i].Writer == r.process {
+			replies[i] = r.notes.answer(&questions[i])
+		}
+	}
+	reply(replies)
+}
+
+func (r *ownRing) Acked(data []byte) {
+	var e event.Event
+	in := codec.NewReader(bytes.Clone(data))
+	clientproto.ReadHead(&in, &e, nil)
+	r.options.OnAck(Ack{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, After: e.After, Resumes: e.Resumes, Dropped: e.Dropped})
+}
+
+func (r *ownRing) Report(err error) { r.report(err) }
+
+func (r *ownRing) Progressed() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.progress = r.drainer.Progress()
+	r.ring.SetProgress(&r.progress)
+	r.endWaits()
+}

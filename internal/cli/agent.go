@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"rove.example/rove/internal/spool/agent"
+	"rove.example/rove/internal/spool/drain"
+	"rove.example/rove/internal/spool/ring"
+)
+
+// AgentCmd is `rove agent`.
+type AgentCmd struct {
+	Spool string `required:"" env:"ROVE_SPOOL" placeholder:"DIR" help:"The directory, on tmpfs, in which programs have their rings."`
+	Logging
+	Connection
+}
+
+// Help is the long part of the command's help.
+func (*AgentCmd) Help() string {
+	return "Give the programs the same ROVE_SPOOL, and the same ROVE_TOKEN if the cluster has tokens. " +
+		"The agent delivers what they emit, also after they have died. A node does the same for its own machine.\n\n" +
+		"At SIGTERM it first delivers the rings of programs that have ended, for up to " + agent.LastRingsTime.String() + ". What is left stays in the directory."
+}
+
+// Run drains until ctx ends.
+func (c *AgentCmd) Run(ctx context.Context, out *Output) error {
+	if c.Spool == ring.Off || c.Spool == "" {
+		return errors.New("--spool or ROVE_SPOOL must name a directory")
+	}
+	config := c.apiConfig()
+	urls, err := config.ParseURLs()
+	if err != nil {
+		return err
+	}
+	trust, err := config.TLS()
+	if err != nil {
+		return err
+	}
+	if err := agent.Provide(c.Spool); err != nil {
+		return fmt.Errorf("--spool: %w", err)
+	}
+	log, token := c.Logger(out), strings.TrimSpace(c.Token)
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	place, route := agent.Place{Prefix: c.Spool + "/"}, agent.WithToken(token, drain.NodesAt(urls, token, trust))
+	wait, err := agent.New(running, log).Watch([]agent.Place{place}, route)
+	if err != nil {
+		return err
+	}
+	log.Info("agent started", "spool", c.Spool)
+	<-ctx.Done()
+	left := place.AwaitDeadRings(running)
+	stop()
+	if wait(); left > 0 {
+		return ExitError{Code: ExitFound, Err: fmt.Errorf("the rings of %d programs that have ended are not delivered, and stay in %s", left, c.Spool)}
+	}
+	return nil
+}

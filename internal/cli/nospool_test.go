@@ -1,0 +1,3 @@
+package cli
+
+import _ "rove.example/rove/internal/verify/nospool" // keeps rings in memory

@@ -1,0 +1,302 @@
+package agent
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"rove.example/rove/internal/spool/ring"
+)
+
+const (
+	// retryEvery is how often a ring is tried that another drainer has, whose writer has no valid token, or whose socket takes no connection.
+	retryEvery = time.Second
+	// abandonedAfter is the age at which the files of a writer that died while it made them are removed.
+	abandonedAfter = time.Minute
+
+	oPath = 0x200000
+)
+
+// ringFile is a ring's file, open for reading and writing.
+type ringFile struct {
+	*os.File
+	stem  string
+	owner uint32
+}
+
+// openRing follows no link, since the directory's other users may have made one to any file.
+func openRing(stem string) (*ringFile, ring.Header, error) {
+	file, err := os.OpenFile(stem+ring.RingSuffix, os.O_RDWR|syscall.O_NOFOLLOW|syscall.O_NONBLOCK|syscall.O_NOCTTY, 0)
+	if err != nil {
+		return nil, ring.Header{}, err
+	}
+	var stat syscall.Stat_t
+	if syscall.Fstat(int(file.Fd()), &stat) != nil || stat.Mode&syscall.S_IFMT != syscall.S_IFREG || stat.Nlink != 1 {
+		file.Close()
+		return nil, ring.Header{}, errors.New("it is no plain file with one name")
+	}
+	h, err := ring.NewFile(file).Header()
+	if err != nil {
+		file.Close()
+		return nil, h, err
+	}
+	return &ringFile{file, stem, stat.Uid}, h, nil
+}
+
+func (f *ringFile) removed() bool {
+	var stat syscall.Stat_t
+	return syscall.Fstat(int(f.Fd()), &stat) == nil && stat.Nlink == 0
+}
+
+// lock reports whether no other drainer has the file.
+func (f *ringFile) lock() bool {
+	return syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil
+}
+
+func pathOf(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
+
+var errDead = errors.New("the writer is dead")
+
+// connect opens a line to the socket at a stem, if that is the given user's own.
+func connect(stem string, owner uint32) (net.Conn, error) {
+	socket, err := syscall.Open(stem+ring.SocketSuffix, oPath|syscall.O_NOFOLLOW|syscall.O_CLOEXEC, 0)
+	if errors.Is(err, syscall.ENOENT) {
+		return nil, errDead
+	} else if err != nil {
+		return nil, err
+	}
+	defer syscall.Close(socket)
+	var stat syscall.Stat_t
+	if err := syscall.Fstat(socket, &stat); err != nil {
+		return nil, err
+	}
+	if stat.Mode&syscall.S_IFMT != syscall.S_IFSOCK || stat.Uid != owner {
+		return nil, errDead
+	}
+	conn, err := net.Dial("unix", pathOf(socket))
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, errDead
+	}
+	return conn, err
+}
+
+// follow gives each connection with the writer to serve, until the writer is dead or ctx ends. It reports the former.
+func (f *ringFile) follow(ctx context.Context, serve func(net.Conn)) (dead bool) {
+	for pause := time.Duration(0); sleep(ctx, pause); pause = min(4*pause+time.Millisecond, retryEvery) {
+		conn, err := connect(f.stem, f.owner)
+		if errors.Is(err, errDead) {
+			return true
+		} else if err == nil {
+			stop := context.AfterFunc(ctx, func() { conn.Close() })
+			serve(conn)
+			stop()
+		}
+	}
+	return false
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// serveFile drains a ring until it is delivered and removed, or the agent stops. bell has a function called at each write to the file.
+func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ringFile, func()) (stop func(), _ error)) error {
+	ctx, cancel := context.WithCancel(a.ctx)
+	defer cancel()
+	if h.OwnDrainer && !f.follow(ctx, func(conn net.Conn) {
+		defer conn.Close()
+		_, _ = io.Copy(io.Discard, conn)
+	}) {
+		return nil
+	}
+	s := newSession(&h.Identity, nil, a.reporter(h.Process))
+	for pause := time.Duration(0); ; pause = retryEvery {
+		if !sleep(ctx, pause) || f.removed() {
+			return nil
+		}
+		var err error
+		if s.nodes, err = route(&h.Identity); err != nil {
+			s.report(err)
+		} else if f.lock() {
+			break
+		}
+	}
+	h, err := ring.NewFile(f).Header()
+	if err != nil || f.removed() {
+		return err
+	}
+	s.file, s.stored, s.sameBoot = f, f, h.Boot != "" && h.Boot == ring.Boot()
+	stopBell, err := bell(f, func() {
+		if current := s.current.Load(); current != nil {
+			current.drainer.Arm()
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("watch it: %w", err)
+	}
+	defer stopBell()
+	var following sync.WaitGroup
+	delivered := a.deliverFile(ctx, s, h, func() {
+		following.Go(func() {
+			if f.follow(ctx, s.serveLocal) {
+				s.died()
+			}
+		})
+	})
+	cancel()
+	following.Wait()
+	if !delivered {
+		return nil
+	}
+	return ring.Remove(f.stem)
+}
+
+func (s *session) serveLocal(conn net.Conn) {
+	l := &line{conn: conn}
+	s.mu.Lock()
+	s.line.Store(l)
+	s.greet()
+	s.mu.Unlock()
+	l.close(s.converse(bufio.NewReaderSize(conn, 512)))
+	s.line.Store(nil)
+}
+
+// Adopt delivers the rings of the dead writers whose stems have a prefix. It passes over those that it may not open, and those that a drainer has.
+func (a *Agent) Adopt(prefix string, route Route) {
+	place := Place{Prefix: prefix}
+	for _, stem := range place.list() {
+		f, h, err := openRing(stem)
+		if err != nil {
+			continue
+		}
+		if _, refusal := route(&h.Identity); refusal == nil && isDead(stem, ring.RingSuffix) && f.lock() {
+			if err := a.serveFile(f, h, route, func(*ringFile, func()) (func(), error) { return func() {}, nil }); err != nil {
+				a.log.Warn("a dead neighbour's ring stays", "ring", f.Name(), "error", err)
+			}
+		}
+		f.Close()
+	}
+}
+
+// list returns the stems of the place's rings, and removes what writers have left that died before they had one.
+func (p *Place) list() (stems []string) {
+	entries, _ := os.ReadDir(p.directory()) // what can't be listed has no rings for this process
+	for _, entry := range entries {
+		if stem, ok := p.stemOf(entry.Name(), ring.RingSuffix); ok {
+			stems = append(stems, stem)
+		} else if stem, ok := p.stemOf(entry.Name(), ring.SocketSuffix); ok && isAbandoned(stem, entry) {
+			_ = ring.Remove(stem) // it may be another user's
+		}
+	}
+	return stems
+}
+
+func isAbandoned(stem string, socket fs.DirEntry) bool {
+	info, err := socket.Info()
+	if err != nil || info.Mode().Type() != fs.ModeSocket || time.Since(info.ModTime()) < abandonedAfter {
+		return false
+	}
+	if _, err := os.Lstat(stem + ring.RingSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	return isDead(stem, ring.SocketSuffix)
+}
+
+// isDead reports whether the writer that owns one of a stem's files is.
+func isDead(stem, suffix string) bool {
+	info, err := os.Lstat(stem + suffix)
+	if err != nil {
+		return false
+	}
+	conn, err := connect(stem, info.Sys().(*syscall.Stat_t).Uid)
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, errDead)
+}
+
+// AwaitDeadRings returns once the place has no rings of dead writers, or else after LastRingsTime with their number.
+func (p *Place) AwaitDeadRings(ctx context.Context) (left int) {
+	ctx, cancel := context.WithTimeout(ctx, LastRingsTime)
+	defer cancel()
+	for {
+		left = len(slices.DeleteFunc(p.list(), func(stem string) bool { return !isDead(stem, ring.RingSuffix) }))
+		if left == 0 || !sleep(ctx, 20*time.Millisecond) {
+			return left
+		}
+	}
+}
+
+// Provide checks a directory for rings that the operator has named, and shares it with all programs if it has to make it.
+func Provide(directory string) error {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(directory), 0o755), share(directory)); err != nil {
+			return err
+		}
+	}
+	return ring.CheckDirectory(directory)
+}
+
+// Occupy shares a node's own directory with all programs. It first removes the empty ones that killed nodes have left. leave does the same for this one.
+func Occupy(directory string) (leave func(), _ error) {
+	others, _ := filepath.Glob(ring.PortDirectories) // the pattern is good
+	for _, other := range others {
+		if info, err := os.Lstat(other); err == nil && info.IsDir() && time.Since(info.ModTime()) > abandonedAfter {
+			removeIfVacant(other)
+		}
+	}
+	if err := share(directory); err != nil {
+		return func() {}, err
+	}
+	d, err := os.Open(directory)
+	if err != nil {
+		return func() {}, err
+	}
+	_ = syscall.Flock(int(d.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) // without it, programs may have to do without the directory
+	return func() {
+		d.Close()
+		removeIfVacant(directory)
+	}, nil
+}
+
+func removeIfVacant(directory string) {
+	d, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return
+	}
+	defer d.Close()
+	if syscall.Flock(int(d.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil {
+		_ = syscall.Rmdir(directory) // it stays if it has rings
+	}
+}
+
+// share makes a directory in which all users' programs may put rings that only this process's group can read.
+func share(directory string) error {
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	d, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	if err := d.Chown(os.Geteuid(), os.Getegid()); err != nil {
+		return fmt.Errorf("%s is another user's, who can read the events that programs put there: %w", directory, err)
+	}
+	return d.Chmod(0o777 | fs.ModeSetgid | fs.ModeSticky)
+}

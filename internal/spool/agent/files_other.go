@@ -1,0 +1,24 @@
+//go:build !linux
+
+package agent
+
+import (
+	"context"
+
+	"rove.example/rove/internal/spool/ring"
+)
+
+// Watch fails, since only Linux has rings in files.
+func (*Agent) Watch([]Place, Route) (wait func(), _ error) { return nil, ring.CheckDirectory("") }
+
+// Adopt finds nothing.
+func (*Agent) Adopt(string, Route) {}
+
+// AwaitDeadRings finds none.
+func (*Place) AwaitDeadRings(context.Context) (left int) { return 0 }
+
+// Provide fails as Watch does.
+func Provide(string) error { return ring.CheckDirectory("") }
+
+// Occupy fails as Watch does.
+func Occupy(string) (leave func(), _ error) { return func() {}, ring.CheckDirectory("") }

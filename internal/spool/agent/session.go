@@ -1,0 +1,234 @@
+package agent
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"rove.example/rove/internal/spool/drain"
+	"rove.example/rove/internal/spool/ring"
+)
+
+const (
+	// memoryLimit bounds what the drainer of one ring holds, whatever its header says.
+	memoryLimit = 64 << 20
+	// A progress is stored, and sent unasked, once it has come so many bytes further. It is also stored within storeWithin.
+	progressBytes = 128 << 10
+	storeWithin   = 250 * time.Millisecond
+)
+
+// session delivers the ring of another process, from its file, from what its pump sends, or from both.
+type session struct {
+	nodes    []drain.Node
+	identity ring.Identity
+	file     io.ReaderAt  // nil on a dialled line
+	stored   ring.Storage // nil unless it is the writer's own file
+	sameBoot bool         // this process has the clock of the records
+	pumped   pumped
+	dead     atomic.Bool
+	line     atomic.Pointer[line]
+	current  atomic.Pointer[attempt]
+	report   func(error) // hears of problems while there is no line
+
+	mu sync.Mutex
+	conversation
+	storedFree uint64
+	storing    *time.Timer // is set while the stored progress is behind
+}
+
+func newSession(id *ring.Identity, nodes []drain.Node, report func(error)) *session {
+	s := &session{nodes: nodes, identity: *id, report: report}
+	s.nextQuestion = rand.Uint64N(1 << 48) // so that a reply to another drainer fits no question
+	return s
+}
+
+// attempt is one drainer's reading of the ring. It implements drain.Ring, with the session.
+type attempt struct {
+	*session
+	drainer *drain.Drainer
+	stop    context.CancelFunc
+
+	// These belong to the drainer's goroutine.
+	cursor    ring.Cursor
+	blocks    *ring.File // nil with no file
+	wasDead   bool       // at the last Look
+	overtaken bool
+	scanned   bool // it has searched the rest of the file
+	rolls     []func(uint64)
+	dry       atomic.Bool // the last Next found nothing
+}
+
+// start makes the drainer that goes on from a header.
+func (s *session) start(ctx context.Context, h *ring.Header) (run func()) {
+	ctx, stop := context.WithCancel(ctx)
+	a := &attempt{session: s, stop: stop, cursor: ring.Cursor{At: h.Progress.Free, Salt: s.identity.Salt}}
+	if s.file != nil {
+		a.blocks = ring.NewFile(s.file)
+	}
+	s.pumped.consume(h.Progress.Free)
+	a.drainer = drain.New(a, drain.Config{Identity: s.identity, From: h.Progress, Drained: h.Drained, Nodes: s.nodes, Memory: memoryLimit})
+	s.mu.Lock()
+	s.current.Store(a)
+	a.drainer.Claim(s.claims)
+	s.mu.Unlock()
+	return func() {
+		defer stop()
+		a.drainer.Run(ctx)
+	}
+}
+
+// drainFile runs until the writer is dead and its file is delivered, or ctx ends. started follows the start of the first drainer.
+func (s *session) drainFile(ctx context.Context, h ring.Header, started func()) (delivered, lossy bool) {
+	for ctx.Err() == nil && !delivered {
+		run := s.start(ctx, &h)
+		s.store()
+		started()
+		started = func() {}
+		run()
+		s.store()
+		delivered, lossy = s.current.Load().drainer.Delivered()
+		if later, err := ring.NewFile(s.file).Header(); err == nil {
+			h = later
+		}
+	}
+	return delivered, lossy
+}
+
+// died follows the writer's end.
+func (s *session) died() {
+	s.dead.Store(true)
+	s.current.Load().drainer.Wake()
+}
+
+// isOvertaken reports whether a pump has got further than this drainer has read, so that the next record may be overwritten.
+func (a *attempt) isOvertaken(read uint64) bool {
+	h, err := ring.NewFile(a.file).Header()
+	return err == nil && h.Progress.Free > read
+}
+
+// Look implements drain.Ring.
+func (a *attempt) Look() (time.Duration, bool) {
+	a.pumped.consume(a.cursor.At)
+	a.wasDead = a.dead.Load()
+	a.mu.Lock()
+	a.rolls, a.tails = append(a.rolls, a.tails...), nil
+	a.mu.Unlock()
+	if a.sameBoot {
+		return ring.Now(), true
+	}
+	return a.pumped.clock()
+}
+
+// Next implements drain.Ring.
+func (a *attempt) Next() (r ring.Record, ok bool) {
+	a.dry.Store(false)
+	if a.blocks != nil {
+		r, ok = a.cursor.Next(a.blocks)
+	}
+	if !ok {
+		r, ok = a.cursor.Next(&a.pumped)
+	}
+	if !ok && a.wasDead && !a.scanned {
+		if a.overtaken = a.isOvertaken(a.cursor.At); a.overtaken {
+			a.stop()
+		} else if a.cursor.Scan(a.blocks) {
+			return a.cursor.Next(a.blocks)
+		}
+		a.scanned = true
+	}
+	if !ok {
+		a.dry.Store(true)
+		a.answerRolls()
+	}
+	return r, ok
+}
+
+// answerRolls follows a reading of the file to its end. Only the writer knows of what is not in the file.
+func (a *attempt) answerRolls() {
+	if len(a.rolls) == 0 {
+		return
+	}
+	h, err := a.blocks.Header()
+	whole := err == nil && !h.InMemory && len(h.Unreported) == 0 && h.Progress.Free <= a.cursor.At
+	for _, found := range a.rolls {
+		if whole {
+			go found(a.cursor.At)
+		} else {
+			go a.askForTail(found)
+		}
+	}
+	a.rolls = nil
+}
+
+// Tail implements drain.Ring.
+func (a *attempt) Tail(found func(uint64)) {
+	if a.file == nil {
+		a.askForTail(found)
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.tails = append(a.tails[:min(len(a.tails), maxRolls)], found)
+	a.drainer.Wake()
+}
+
+// Remains implements drain.Ring.
+func (a *attempt) Remains() *drain.Remains {
+	if !a.wasDead || a.overtaken {
+		return nil
+	}
+	h, err := a.blocks.Header()
+	return &drain.Remains{Lossy: err != nil || h.InMemory || a.blocks.Cut(), Unreported: h.Unreported}
+}
+
+// Sleep implements drain.Ring.
+func (a *attempt) Sleep() {
+	if a.stored != nil {
+		ring.AskForBell(a.stored)
+	}
+}
+
+// Progressed implements drain.Ring.
+func (a *attempt) Progressed() {
+	if delivered, _ := a.drainer.Delivered(); delivered {
+		a.stop()
+	}
+	a.mu.Lock()
+	p := a.progress()
+	far := p.Free-a.storedFree >= a.step()
+	if !far && a.storing == nil && a.stored != nil {
+		a.storing = time.AfterFunc(storeWithin, a.store)
+	}
+	a.tellProgress(&p)
+	a.mu.Unlock()
+	if far {
+		a.store()
+	}
+}
+
+// step is how far the drainer comes before its writer needs to know.
+func (s *session) step() uint64 { return uint64(max(min(progressBytes, s.identity.Buffer/16), 1)) }
+
+func (s *session) progress() ring.Progress {
+	p := s.current.Load().drainer.Progress()
+	p.Room = p.Read + roomAhead
+	return p
+}
+
+// store writes the progress into the file.
+func (s *session) store() {
+	if s.stored == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.storing != nil {
+		s.storing.Stop()
+	}
+	p := s.progress()
+	s.storedFree, s.storing = p.Free, nil
+	ring.StoreProgress(s.stored, &p)
+}

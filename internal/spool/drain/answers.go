@@ -1,0 +1,216 @@
+package drain
+
+import (
+	"fmt"
+
+	"rove.example/rove/internal/model/clientproto"
+)
+
+// answered is an item that has left the window.
+type answered struct {
+	*item
+	result clientproto.Result
+	cause  string
+}
+
+// readAnswers runs until the stream fails.
+func (l *link) readAnswers() error {
+	var (
+		payload []byte
+		answers []clientproto.Answer
+		done    []answered
+	)
+	for {
+		kind, frame, err := clientproto.ReadFrame(l.conn.Reader, payload)
+		if err != nil {
+			return fmt.Errorf("read answers: %w", err)
+		}
+		payload = frame
+		switch kind {
+		case clientproto.Answers:
+		case clientproto.Deciding:
+			types, err := clientproto.ReadDeciding(payload)
+			if err != nil {
+				return fmt.Errorf("read the deciding types: %w", err)
+			}
+			l.drainer.pace.deciding.Store(types)
+			continue
+		case clientproto.Gap:
+			if err := l.takeGap(payload); err != nil {
+				return err
+			}
+			continue
+		case clientproto.Questions:
+			if err := l.takeQuestions(payload); err != nil {
+				return err
+			}
+			continue
+		case clientproto.Roll:
+			number, err := clientproto.ReadNumber(payload)
+			if err != nil {
+				return fmt.Errorf("read a roll: %w", err)
+			}
+			l.takeRoll(number)
+			continue
+		case clientproto.Goodbye:
+			return fmt.Errorf("it ended the stream: %q", payload)
+		default:
+			return fmt.Errorf("it sent a frame of kind %d", kind)
+		}
+		if answers, err = clientproto.ReadAnswers(answers[:0], payload); err != nil {
+			return fmt.Errorf("read answers: %w", err)
+		}
+		done, err = l.match(answers, done[:0])
+		l.drainer.settle(done)
+		if err != nil {
+			return err
+		}
+		l.wakeWriter()
+		clear(done)
+		if cap(done) > 1024 {
+			done = nil
+		}
+	}
+}
+
+// takeGap follows a node that has become saturated, or has caught up.
+func (l *link) takeGap(payload []byte) error {
+	gap, linger, err := clientproto.ReadGap(payload)
+	if err != nil {
+		return fmt.Errorf("read the gap: %w", err)
+	}
+	now := l.drainer.now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if gap != l.askedGap { // events that waited under the old one are not late
+		l.excusedUntil = max(l.excusedUntil, now)
+	}
+	l.askedGap, l.askedLinger = gap, linger
+	return nil
+}
+
+// match takes the answered items out of the window, and appends to done those that need no resending.
+func (l *link) match(answers []clientproto.Answer, done []answered) ([]answered, error) {
+	now := l.drainer.now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.silent = false
+	if len(answers) == 0 { // the node is overloaded, and acknowledges others' events
+		l.progressed, l.excusedUntil = true, now+overloadExcuse
+		l.drainer.showLife()
+	}
+	for _, a := range answers {
+		for number := a.First; number < a.First+a.Count; number++ {
+			i := number - l.base
+			if i >= uint64(len(l.sent)) || l.sent[i] == nil {
+				return done, fmt.Errorf("it answered item %d, which is not awaited", number)
+			}
+			it := l.sent[i]
+			l.sent[i] = nil
+			l.inFlight--
+			wasStalled := l.stalledItems[number]
+			if wasStalled {
+				delete(l.stalledItems, number)
+			}
+			l.answeredUpTo = max(l.answeredUpTo, number+1)
+			if it == handedOver {
+				l.progressed = l.progressed || a.Result != clientproto.Retry
+				continue
+			}
+			l.taking = false
+			if took, timed := l.batchInterval.answered(number, now); timed {
+				l.drainer.answerTimes.add(took)
+			} else if l.deferrable && l.awaited(number, it) {
+				l.drainer.answerTimes.add(now - it.sentAt)
+			}
+			if a.Result == clientproto.Retry {
+				if !it.isReport() {
+					l.drainer.stall.retried(now)
+				}
+				l.later.push(it)
+				l.retried++
+				continue
+			}
+			done = append(done, answered{it, a.Result, a.Cause})
+			if it.kind < itemProbe { // a node takes those even if it can store nothing
+				l.progressed, l.acknowledged = true, true
+			}
+			if !it.isReport() {
+				l.drainer.stall.taken(wasStalled || now-it.sentAt >= minTimeout, now)
+			}
+		}
+	}
+	gone := 0
+	for gone < len(l.sent) && l.sent[gone] == nil {
+		gone++
+	}
+	l.base += uint64(gone)
+	if gone == len(l.sent) && cap(l.sent) <= 1024 {
+		l.sent = l.sent[:0]
+	} else {
+		l.sent = l.sent[gone:]
+	}
+	l.setAlarm(now)
+	return done, nil
+}
+
+// wakeWriter follows answers, which may have made room for what waits.
+func (l *link) wakeWriter() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting || l.drainer.stall.proven.Load() {
+		l.drainer.Wake()
+	}
+}
+
+// settle tells the writer of answered items, and then finishes them.
+func (s *Drainer) settle(done []answered) {
+	if len(done) == 0 {
+		return
+	}
+	for _, a := range done {
+		s.announce(a)
+	}
+	now := s.now()
+	s.mu.Lock()
+	for _, a := range done {
+		if a.kind < itemProbe {
+			s.waitingSince = now
+		}
+		switch {
+		case a.kind == itemTally:
+			s.tally.counting = noPosition
+			continue
+		case a.kind == itemEvent && a.result == clientproto.Refused:
+			s.drop(a.item, refused)
+			s.released.push(a.item)
+			continue
+		case a.kind == itemNotice && a.result == clientproto.Refused: // its entity has no rules now, but the key may have a monitor or get one
+			s.refused.push(a.item)
+			continue
+		case a.kind == itemEvent && a.result == clientproto.Acked:
+			s.ledger.decide(a.item, acked)
+		case a.kind == itemEvent:
+			s.ledger.decide(a.item, conflict)
+		}
+		s.finish(a.item)
+	}
+	s.mu.Unlock()
+	s.progressed()
+}
+
+// announce tells the writer how an item ended.
+func (s *Drainer) announce(a answered) {
+	switch {
+	case a.result == clientproto.Acked && s.config.WantsAcks && !a.isReport():
+		s.ring.Acked(a.data)
+	case a.result != clientproto.Acked && a.kind == itemEvent:
+		if a.result == clientproto.Conflict {
+			a.cause = "its identity was used with other content"
+		}
+		e := a.event()
+		s.ring.Report(fmt.Errorf("%w: %.100q of %.100q %.100q: %s", ErrRefused, e.Type, e.Entity, e.Key, a.cause))
+	case a.result == clientproto.Refused && a.isReport():
+		s.ring.Report(fmt.Errorf("the node refused a report: %s", a.cause))
+	}
+}

@@ -1,0 +1,8 @@
+package ring
+
+import "time"
+
+var startedAt, started = monotonic(), time.Now()
+
+// Now is the time that records have. All processes of one boot share it.
+func Now() time.Duration { return startedAt + time.Since(started) }

@@ -1,0 +1,162 @@
+package ring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+	"unsafe"
+)
+
+const (
+	tmpfsMagic = 0x01021994
+	// spareShare is the part of a tmpfs that rings leave to other programs.
+	spareShare = 4
+	// growthPause is how long a file does not try to grow after it has failed to.
+	growthPause = 100 * time.Millisecond
+)
+
+// files is a ring's file, mapped at its greatest size, and the socket that shows that its writer lives.
+type files struct {
+	stem     string
+	file     *os.File
+	mapped   []byte
+	slots    int
+	retryAt  time.Duration
+	turn     bool
+	listener *net.UnixListener
+	hangUp   context.CancelFunc
+}
+
+func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
+	header, err := id.header()
+	if err != nil {
+		return nil, err
+	}
+	directory := filepath.Dir(stem)
+	if err := CheckDirectory(directory); err != nil {
+		return nil, err
+	}
+	mode := fs.FileMode(0o600)
+	if info, err := os.Stat(directory); err == nil && info.Mode()&fs.ModeSetgid != 0 {
+		mode = 0o660
+	}
+	f := &files{stem: stem}
+	if f.listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: stem + SocketSuffix}); err != nil {
+		return nil, err
+	}
+	f.serve()
+	defer func() {
+		if err != nil {
+			f.close(true)
+		}
+	}()
+	if f.file, err = os.OpenFile(stem+NewSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return nil, err
+	}
+	if !f.hasRoom() {
+		return nil, fmt.Errorf("%s is over three quarters full", directory)
+	}
+	if _, err := f.file.Write(header); err != nil {
+		return nil, err
+	}
+	if f.mapped, err = syscall.Mmap(int(f.file.Fd()), 0, int(slotAt(min(slots, maxSlots))), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED); err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	if err := errors.Join(f.file.Chmod(mode), os.Chmod(stem+SocketSuffix, mode)); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(stem+NewSuffix, stem+RingSuffix); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// CheckDirectory refuses all but tmpfs, since a store to any other file can wait for a disk.
+func CheckDirectory(directory string) error {
+	var system syscall.Statfs_t
+	if err := syscall.Statfs(directory, &system); err != nil {
+		return &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	if system.Type != tmpfsMagic {
+		return fmt.Errorf("%s is not on tmpfs", directory)
+	}
+	return nil
+}
+
+// serve keeps each connection until either end goes, by which a drainer learns of this process's death.
+func (f *files) serve() {
+	var open context.Context
+	open, f.hangUp = context.WithCancel(context.Background())
+	go func() {
+		for open.Err() == nil {
+			conn, err := f.listener.Accept()
+			if err != nil {
+				time.Sleep(growthPause) // descriptors may have run out
+				continue
+			}
+			go func() {
+				defer conn.Close()
+				defer context.AfterFunc(open, func() { conn.Close() })()
+				_, _ = io.Copy(io.Discard, conn)
+			}()
+		}
+	}()
+}
+
+func (f *files) hasRoom() bool {
+	var system syscall.Statfs_t
+	if syscall.Fstatfs(int(f.file.Fd()), &system) != nil {
+		return false
+	}
+	return system.Blocks == 0 || system.Bavail >= system.Blocks/spareShare+slotBytes/uint64(system.Bsize) // one with no size has no limit
+}
+
+// grow returns nil if the file may not grow.
+func (f *files) grow() []byte {
+	start := slotAt(f.slots)
+	if start == int64(len(f.mapped)) || Now() < f.retryAt {
+		return nil
+	}
+	if !f.hasRoom() || syscall.Fallocate(int(f.file.Fd()), 0, start, slotBytes) != nil {
+		f.retryAt = Now() + growthPause
+		return nil
+	}
+	f.slots++
+	slot := f.mapped[start : start+slotBytes]
+	for at := 0; at < len(slot); at += 4096 { // so that no record waits for a page
+		slot[at] = 0
+	}
+	return slot
+}
+
+func (f *files) close(remove bool) {
+	if remove {
+		_ = Remove(f.stem) // a drainer removes what stays
+	}
+	if f.mapped != nil {
+		_ = syscall.Munmap(f.mapped)
+	}
+	f.file.Close()
+	f.listener.Close()
+	f.hangUp()
+}
+
+func networkNamespace() (inode uint64, ok bool) {
+	var stat syscall.Stat_t
+	err := syscall.Stat("/proc/self/ns/net", &stat)
+	return stat.Ino, err == nil
+}
+
+// monotonic reads CLOCK_MONOTONIC, which package time does not show.
+func monotonic() time.Duration {
+	var now syscall.Timespec
+	_, _, _ = syscall.RawSyscall(syscall.SYS_CLOCK_GETTIME, 1, uintptr(unsafe.Pointer(&now)), 0)
+	return time.Duration(now.Nano())
+}

@@ -1,0 +1,27 @@
+//go:build !linux
+
+package ring
+
+import (
+	"errors"
+	"time"
+)
+
+// files is never made, so every ring is in memory.
+type files struct {
+	mapped []byte
+	turn   bool
+}
+
+func createFiles(*Identity, string, int) (*files, error) { return nil, CheckDirectory("") }
+
+// CheckDirectory refuses every directory.
+func CheckDirectory(string) error { return errors.New("only Linux keeps rings in files") }
+
+func (*files) grow() []byte { return nil }
+
+func (*files) close(bool) {}
+
+func networkNamespace() (inode uint64, ok bool) { return 0, false }
+
+func monotonic() time.Duration { return 0 }

@@ -1,0 +1,221 @@
+package ring
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"rove.example/rove/internal/base/spin"
+	"rove.example/rove/internal/model/clientproto"
+)
+
+// NoLimit lets a record go in however full the ring is.
+const NoLimit = math.MaxInt64
+
+// Writer appends to a ring whose drainer is in the same process. It is safe for concurrent use.
+type Writer struct {
+	salt       uint32
+	tail, free atomic.Uint64
+	growing    spin.Mutex // guards the size of files, and comes after mu
+
+	mu       spin.Mutex
+	files    *files // nil if the ring is all in memory
+	blocks   []block
+	first    uint64   // the number of blocks[0]
+	spare    [][]byte // slots of the file that hold no block, the oldest first
+	unused   []byte   // the same for memory
+	inMemory int      // of the blocks
+	closed   bool
+}
+
+type block struct {
+	slot     []byte
+	inMemory bool
+}
+
+// NewWriter makes a ring at a stem. If that is empty, or there is an error, the ring is in memory and works all the same.
+// The files grow to about size bytes at most.
+func NewWriter(id Identity, stem string, size int) (w *Writer, err error) {
+	w = &Writer{salt: id.Salt, blocks: make([]block, 0, 16)}
+	if stem != "" {
+		w.files, err = createFiles(&id, stem, size/blockBytes+2)
+	}
+	w.Prepare()
+	return w, err
+}
+
+// InFile reports whether the ring has a file.
+func (w *Writer) InFile() bool { return w.files != nil }
+
+// Tail is where the next record will begin.
+func (w *Writer) Tail() uint64 { return w.tail.Load() }
+
+// Used is how many bytes are not free.
+func (w *Writer) Used() uint64 {
+	free := w.free.Load()
+	return w.tail.Load() - free
+}
+
+// Append adds a record whose payload is in two parts, unless more than limit bytes would then be in use, or the ring is closed.
+func (w *Writer) Append(limit uint64, kind clientproto.Kind, payload, more []byte) bool {
+	var head [Overhead - prefixBytes]byte
+	binary.LittleEndian.PutUint64(head[:], uint64(Now().Microseconds()))
+	head[8] = byte(kind)
+	return w.appendBody(limit, head[:], payload, more)
+}
+
+// AppendAgain adds a body from Record.AppendMoved.
+func (w *Writer) AppendAgain(body []byte) { w.appendBody(NoLimit, body, nil, nil) }
+
+func (w *Writer) appendBody(limit uint64, a, b, c []byte) bool {
+	length := len(a) + len(b) + len(c)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at := w.tail.Load()
+	end := at + prefixBytes + uint64(length)
+	if end-w.free.Load() > limit || w.closed {
+		return false
+	}
+	for (w.first+uint64(len(w.blocks)))*blockBytes < end {
+		w.addBlock()
+	}
+	w.store(w.store(w.store(at+prefixBytes, a), b), c)
+	var sum uint32
+	for from := at + prefixBytes; from < end; { // of the copy, which lets the parts stay on their caller's stack
+		part := w.bytesAt(from, end)
+		sum, from = crc32.Update(sum, crc32.IEEETable, part), from+uint64(len(part))
+	}
+	var prefix [prefixBytes]byte
+	binary.LittleEndian.PutUint32(prefix[:], uint32(length))
+	binary.LittleEndian.PutUint32(prefix[4:], sum^w.salt^uint32(at))
+	w.store(at, prefix[:])
+	w.tail.Store(end)
+	return true
+}
+
+// bytesAt returns the ring's own bytes between two positions, as far as one block has them. The caller holds mu.
+func (w *Writer) bytesAt(from, to uint64) []byte {
+	rest := w.blocks[from/blockBytes-w.first].slot[8+from%blockBytes:]
+	return rest[:min(uint64(len(rest)), to-from)]
+}
+
+func (w *Writer) store(at uint64, b []byte) (end uint64) {
+	for end = at + uint64(len(b)); at < end; {
+		n := copy(w.bytesAt(at, end), b)
+		at, b = at+uint64(n), b[n:]
+	}
+	return end
+}
+
+func (w *Writer) addBlock() {
+	var next block
+	if len(w.spare) > 0 {
+		next.slot = w.spare[0]
+		w.spare = slices.Delete(w.spare, 0, 1)
+	} else if next.slot = w.grow(); next.slot == nil {
+		if next.slot, w.unused = w.unused, nil; next.slot == nil {
+			next.slot = make([]byte, slotBytes)
+		}
+		next.inMemory = true
+		w.countInMemory(1)
+	}
+	binary.LittleEndian.PutUint64(next.slot, w.first+uint64(len(w.blocks))+1)
+	w.blocks = append(w.blocks, next)
+}
+
+// grow returns a new slot of the file, or nil.
+func (w *Writer) grow() []byte {
+	if w.files == nil {
+		return nil
+	}
+	w.growing.Lock()
+	defer w.growing.Unlock()
+	return w.files.grow()
+}
+
+func (w *Writer) countInMemory(change int) {
+	if w.inMemory += change; w.files != nil {
+		w.files.mapped[inMemoryAt] = byte(min(w.inMemory, 1))
+	}
+}
+
+// Prepare gets the next block's slot ready once that is near, which spares an Append the system calls. Only the drainer calls it.
+func (w *Writer) Prepare() {
+	w.mu.Lock()
+	due := len(w.spare) == 0 && w.unused == nil && (w.first+uint64(len(w.blocks)))*blockBytes-w.tail.Load() < blockBytes/2
+	w.mu.Unlock()
+	if !due {
+		return
+	}
+	slot, unused := w.grow(), []byte(nil)
+	if slot == nil {
+		unused = make([]byte, slotBytes)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.unused = unused; slot != nil {
+		w.spare = append(w.spare, slot)
+	}
+}
+
+// Read implements Bytes for positions that are not free. It never goes past the last record.
+func (w *Writer) Read(p []byte, at uint64) int {
+	tail := w.tail.Load()
+	if at >= tail {
+		return 0
+	}
+	w.mu.Lock()
+	whole := w.bytesAt(at, tail)
+	w.mu.Unlock()
+	return copy(p, whole)
+}
+
+// SetProgress stores the drainer's progress, and takes back the blocks that are free.
+func (w *Writer) SetProgress(p *Progress) {
+	if w.files != nil {
+		b := p.Encode()
+		at := drainedAt // the two places take turns, so that a kill tears only one
+		if w.files.turn = !w.files.turn; w.files.turn {
+			at = pumpedAt
+		}
+		copy(w.files.mapped[at:], b[:])
+	}
+	if w.free.Swap(p.Free)/blockBytes == p.Free/blockBytes {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	freed := int(p.Free/blockBytes - w.first)
+	for _, b := range w.blocks[:freed] {
+		if b.inMemory {
+			w.unused = b.slot
+			w.countInMemory(-1)
+		} else {
+			w.spare = append(w.spare, b.slot)
+		}
+	}
+	w.blocks, w.first = slices.Delete(w.blocks, 0, freed), w.first+uint64(freed)
+}
+
+// SetUnreported lists the entities with dropped keys that are in no record.
+func (w *Writer) SetUnreported(entities []string) {
+	list := appendUnreported(nil, entities)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.files != nil && !w.closed {
+		copy(w.files.mapped[unreportedAt+1:], list[1:])
+		w.files.mapped[unreportedAt] = list[0]
+	}
+}
+
+// Close follows the drainer's end. The files stay for another drainer, unless they are settled up to their end.
+func (w *Writer) Close(settled uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.files != nil && !w.closed {
+		w.files.close(settled >= w.tail.Load())
+	}
+	w.closed, w.blocks, w.spare, w.unused = true, nil, nil, nil
+}

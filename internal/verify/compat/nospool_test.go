@@ -1,0 +1,3 @@
+package compat
+
+import _ "rove.example/rove/internal/verify/nospool" // keeps rings in memory
