@@ -116,6 +116,7 @@ func (a *adoption) rewrite() {
 	a.moveLostDeadlines()
 	a.renumberInstances()
 	a.renumberRules()
+	settler{a.Monitor}.adopt(a)
 	a.renumberWaiters(waiters)
 	a.renumberCut()
 	a.renumberShares()

@@ -32,7 +32,7 @@ func (a *adoption) part() bool {
 			a.end(rule, i, verdict.Inconclusive, verdict.NoStart)
 		}
 	}
-	return true
+	return settler{a.Monitor}.part(a)
 }
 
 // mayHaveSkippedAnswer reports whether an event may have been too late for an instance, and in time for its heir.

@@ -46,6 +46,7 @@ func (m *Monitor) compact() {
 		m.log = m.appendLostTriggers(m.lost)
 	}
 	m.compactUnsure()
+	settler{m}.compact()
 	m.compactUnstarted()
 	m.compactRuleFlags()
 	m.compactSpent()

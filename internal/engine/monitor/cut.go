@@ -174,7 +174,9 @@ func (m *Monitor) evict(rule *rules.Rule, i, trigger int) {
 	m.markFor(rule, verdict.Limit, message)
 	m.out.say(message)
 	m.out.finding.Record = m.instances.groupOf(i).record
-	m.commit(m.appendOwed(owed{rule.Index, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit, m.out.putAside()}))
+	if !(settler{m}).takes(rule, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit) {
+		m.commit(m.appendOwed(owed{rule.Index, m.history.placeOf(trigger), verdict.Inconclusive, verdict.Limit, m.out.putAside()}))
+	}
 	m.settle(i)
 }
 

@@ -320,6 +320,8 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 		m.decodeLapsedCount(r)
 	case tagCause:
 		m.decodeCause(r)
+	case tagDoubtStatus, tagDoubtCause, tagRaiser, tagRoot, tagRootsSettled, tagRoots, tagRuleDoubt, tagHold, tagFill, tagRelease:
+		settler{m}.decode(r, tag)
 	case tagRecent:
 		m.decodeRecent(r)
 	default:

@@ -30,6 +30,8 @@ type arrival struct {
 	// got their verdicts while it waited.
 	waited, closed bool
 	older          bool // if it has waited: see waiter
+	// raiser is the zero value unless it raises a doubt that may settle.
+	raiser raiser
 
 	typ    *rules.Type   // nil if no rule names it
 	guards []rules.Truth // for each of typ.Roles
@@ -47,6 +49,11 @@ type arrival struct {
 	values            []rules.Value
 	marks             []mark // for each role up to the last kept one
 
+	// beside has the facts that it does not follow, if the key has roots.
+	beside set
+	// A trigger is judged warily, and then perhaps again as if it were sure. See judgeTrigger.
+	wary, undecided, trusted bool
+
 	past, needed set         // scratch memory for dropImplied
 	read         set         // for findRead
 	encoded      []byte      // for writeWait
@@ -62,6 +69,7 @@ const recordOverhead = 64
 func (m *Monitor) take(e *event.Event, at place) {
 	c, h := &m.current, &m.history
 	c.id, c.at, c.digest, c.waited, c.closed = e.ID, at, m.format.digestOf(e.Digest), false, false
+	c.raiser = raiser{}
 	m.classify(e)
 	m.noteLostRules()
 
@@ -71,7 +79,7 @@ func (m *Monitor) take(e *event.Event, at place) {
 		newSources, newBytes = 1, len(e.Source)+recordOverhead
 	}
 	c.edges = c.edges[:0]
-	after, unsure := pastOfEvent(e)
+	after, doubt := pastOfEvent(e)
 	for _, id := range after {
 		edge := place{m.findSource(id.Source), id.Seq}
 		if edge.source == none {
@@ -98,7 +106,9 @@ func (m *Monitor) take(e *event.Event, at place) {
 	var references []byte
 	if asks {
 		references = m.toAsk(e, c.size()+newBytes)
-		asks, unsure = references != nil, unsure || references == nil
+		if asks = references != nil; !asks {
+			doubt.source = max(doubt.source, byLibrary)
+		}
 	}
 
 	ready, size := ready && !stuck && !asks, c.size()+newBytes+len(c.edges)*4
@@ -112,22 +122,19 @@ func (m *Monitor) take(e *event.Event, at place) {
 	case !room && (!ready || newSources > 0):
 		m.overflow()
 	case ready:
-		if unsure {
-			m.noteUnsure()
-		}
+		m.takeDoubt(doubt, e.Arrived)
 		m.watch()
 		m.admit()
 		if m.waiting.count > 0 {
 			m.release(h.previous)
 		}
 	default:
-		if unsure {
-			m.noteUnsure()
-		}
+		m.takeDoubt(doubt, e.Arrived)
 		if c.typ != nil && c.typ.Timed { // it may answer a trigger from a backlog
 			c.late = e.Arrived
 		}
 		m.wait(after, stuck || asks)
+		settler{m}.noteRaiser()
 		if asks {
 			m.ask(e, references)
 		}
@@ -229,14 +236,14 @@ func (m *Monitor) admit() {
 	m.weighHaze(own)
 	m.search.edges += int64(len(c.edges)) + h.filled/fillsPerEdge
 	h.filled %= fillsPerEdge
-	isFact := false
+	isFact := !blind && settler{m}.raise()
 	if c.typ != nil && !blind {
 		m.doubtGuards()
 		c.values = c.values[:0]
 		for _, raw := range c.raw {
 			c.values = append(c.values, m.search.evaluator.Parse(raw))
 		}
-		isFact = m.worthKeeping(own)
+		isFact = m.worthKeeping(own, isFact)
 	}
 	if isFact || len(c.steps) > 0 || c.newHaze {
 		blind = blind || h.full() || !m.fits(c.size()+c.linksSize()) || m.instances.count >= h.room*maxOpen && m.opensInstances()
@@ -245,13 +252,19 @@ func (m *Monitor) admit() {
 	switch {
 	case blind:
 		m.admitBlind(own)
+	case c.typ == nil && isFact:
+		m.passUnseen()
+		settler{m}.writeBlank()
+		settler{m}.noteRoot()
 	case c.typ == nil:
 		m.passUnseen()
 		m.writeReady(0)
 	default:
+		settler{m}.lookBeside()
 		m.judge()
 		m.passUnseen()
 		m.writeReady(c.kind(isFact))
+		settler{m}.noteRoot()
 		m.setPrecedents()
 		m.followUp()
 	}
@@ -298,12 +311,12 @@ func (m *Monitor) endInstances(reason verdict.Reason, message string) {
 	}
 }
 
-// worthKeeping reports whether a rule can still use the current event. It drops from c.raw the
+// worthKeeping reports whether a rule can still use the current event, unless that is needed anyway. It drops from c.raw the
 // attributes that only the event's own instances read.
-func (m *Monitor) worthKeeping(own int32) bool {
+func (m *Monitor) worthKeeping(own int32, needed bool) bool {
 	c := &m.current
 	kept := m.format.keptOf(c.typ).Roles
-	if !m.isWanted(kept) {
+	if !needed && !m.isWanted(kept) {
 		return false
 	}
 	c.findRead(kept, false)
@@ -313,7 +326,7 @@ func (m *Monitor) worthKeeping(own int32) bool {
 		}
 	}
 	enough := m.rules.Copies(c.typ)
-	if enough == 0 || len(c.steps) > 0 || c.newHaze {
+	if needed || enough == 0 || len(c.steps) > 0 || c.newHaze || m.rules.Settle > 0 { // in a file, any of them may be the one beside a trigger
 		return true
 	}
 	// It adds nothing to a run that already has enough facts just like it.

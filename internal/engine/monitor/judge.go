@@ -59,6 +59,16 @@ func (m *Monitor) judge() {
 
 // judgeTrigger judges the current event as a trigger, unless it has had its verdicts. It returns whether it has an instance.
 func (m *Monitor) judgeTrigger(role *rules.Role, guard rules.Truth) rules.Truth {
+	c := &m.current
+	c.wary, c.undecided = m.doubts.flags != 0 && (c.unsure || m.doubts.flags&connected != 0) && role.Rule.MindsOrder(), false
+	truth := m.judgeOnce(role, guard)
+	if c.wary = false; c.undecided {
+		return settler{m}.judgeAgain(role, guard)
+	}
+	return truth
+}
+
+func (m *Monitor) judgeOnce(role *rules.Role, guard rules.Truth) rules.Truth {
 	rule, given := role.Rule, m.weighGiven(role)
 	switch {
 	case given == rules.False || m.current.closed:
@@ -169,20 +179,24 @@ func (m *Monitor) judgeNever(role *rules.Role, bound rules.Truth) {
 		m.cutOff(rule)
 	case found == rules.True && m.isMisled(rule):
 		m.doubt(rule)
+	case found == rules.True && m.isTried(rule):
+		m.markAfterTrial(rule, "a match")
+		m.endNever(rule)
 	case found == rules.True:
-		if m.isTried(rule) {
-			m.markAfterTrial(rule, "a match")
-		} else {
-			m.sayMatch(rule, role.Term.Whole)
-			m.blameMatch(rule, role.Term.Whole)
+		if !(settler{m}).holdsMatch(role) {
 			m.give(rule, event.ID{}, verdict.Violated, verdict.Match)
-		}
-		m.decide(rule)
-		if i := m.instances.doubt(rule); i != none {
-			m.settle(i)
+			m.endNever(rule)
 		}
 	case found == rules.Unknown:
 		m.doubt(rule)
+	}
+}
+
+// endNever is due once a never rule has its verdict.
+func (m *Monitor) endNever(rule *rules.Rule) {
+	m.decide(rule)
+	if i := m.instances.doubt(rule); i != none {
+		m.settle(i)
 	}
 }
 

@@ -66,6 +66,7 @@ func (m *Monitor) give(rule *rules.Rule, trigger event.ID, outcome verdict.Outco
 	switch {
 	case rule != nil && m.isWithdrawn(rule):
 		m.out.putAside()
+	case m.current.trusted && trigger.Seq > 0 && settler{m}.takes(rule, m.current.at, outcome, reason):
 	case full && trigger.Seq > 0:
 		m.owe(rule, trigger, outcome, reason, m.out.putAside())
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -52,6 +53,10 @@ type Summary struct {
 	Incomplete bool
 	// Deadline is the earliest time at which Expire has work, or 0.
 	Deadline time.Duration
+	// Settling says that some instance waits for a doubt to settle.
+	Settling bool
+	// Doubted is when the latest doubt that has yet to settle was raised, or 0.
+	Doubted time.Duration
 }
 
 // Monitor is one key's checker. Load must come first, and can be called again to reuse
@@ -65,6 +70,8 @@ type Monitor struct {
 	mixed     bool          // see AllowForBothReleases
 	wallClock time.Duration // see noteWallClock
 	now       time.Duration // of the call in hand
+	setting   Setting
+	heard     cluster.Heard
 
 	log       []byte // the state
 	decoded   int    // how much of log the fields below reflect
@@ -91,6 +98,7 @@ type Monitor struct {
 	origins   origins
 	lost      lostDeadlines
 	instances instances
+	doubts    doubtState
 	owed      []owed
 	memos     [][]byte    // they alias the log
 	timers    heap[timer] // a timer stays after its owner is done, until it comes to the top
@@ -109,6 +117,7 @@ func (m *Monitor) Load(r *rules.Entity, key string, state []byte) error {
 	}
 	m.rules, m.key, m.encoding, m.portion, m.mixed = r, key, Pieces, 0, false
 	m.sizes, m.ledger.read, m.now = usualCuts, nil, 0
+	m.setting, m.heard, m.current.wary, m.current.trusted = InFile, cluster.Heard{}, false, false
 	m.pieces.cache, m.pieces.lacked, m.pieces.readBytes = nil, 0, 0
 	m.search.goOn, m.search.abandoned = nil, false // not in reset, which a compaction also calls
 	m.reset()
@@ -148,6 +157,7 @@ func (m *Monitor) reset() {
 	m.questions.open, m.memos = m.questions.open[:0], nil
 	m.origins, m.lost, m.wallClock = nil, lostDeadlines{}, 0
 	m.instances.reset()
+	m.doubts.reset()
 	m.search.reset()
 	m.owed, m.timers = nil, m.timers[:0]
 }
@@ -245,10 +255,12 @@ func (m *Monitor) Summary() Summary {
 		Events:     m.events,
 		Ended:      m.flags&ended != 0,
 		Waiting:    m.waiting.count > 0,
-		Open:       m.waiting.triggers > 0 || m.instances.count > 0 || len(m.owed) > 0,
+		Open:       m.waiting.triggers > 0 || m.instances.count > 0 || len(m.owed) > 0 || len(m.doubts.open()) > 0,
 		Marked:     m.flags&marked != 0,
 		Forgetful:  m.flags&forgetful != 0,
 		Incomplete: incomplete,
 		Deadline:   deadline,
+		Settling:   len(m.doubts.open()) > 0,
+		Doubted:    m.doubts.raised,
 	}
 }

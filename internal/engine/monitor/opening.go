@@ -155,7 +155,9 @@ func (m *Monitor) end(rule *rules.Rule, i int, outcome verdict.Outcome, reason v
 func (m *Monitor) giveOpen(rule *rules.Rule, i int, outcome verdict.Outcome, reason verdict.Reason) {
 	g := m.instances.groupOf(i)
 	m.out.finding.Record = g.record
-	m.give(rule, m.history.factID(int(g.fact)), outcome, reason)
+	if !(settler{m}).takes(rule, m.history.placeOf(int(g.fact)), outcome, reason) {
+		m.give(rule, m.history.factID(int(g.fact)), outcome, reason)
+	}
 }
 
 // giveUp ends an open instance whose search has run out of work.

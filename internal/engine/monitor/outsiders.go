@@ -22,7 +22,7 @@ func (m *Monitor) unnamed(rule *rules.Rule) *rulebook.Connector {
 
 // predatesConnector reports whether a fact can be a sure match for a role only because it came before a connector was known.
 func (m *Monitor) predatesConnector(role *rules.Role, f int) bool {
-	return role.Term.NeedsSure && m.rules.AnyUnnamed() && m.rules.Unnamed(role.Rule, m.history.factID(f).Source) != nil
+	return role.Term.NeedsSure && m.rules.AnyUnnamed() && m.doubts.flags&connected == 0 && m.rules.Unnamed(role.Rule, m.history.factID(f).Source) != nil
 }
 
 // followsOutsider reports whether the current event's past may have one.

@@ -184,6 +184,11 @@ func (c *cutter) pinTriggers() {
 	for _, v := range c.owed {
 		c.stays.add(v.trigger.source)
 	}
+	for _, h := range c.doubts.open() {
+		if h.trigger.seq > 0 {
+			c.stays.add(h.trigger.source)
+		}
+	}
 }
 
 // choosePorts takes what recent or waiting events follow, and where sources may go on.

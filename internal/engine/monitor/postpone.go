@@ -30,6 +30,7 @@ func (m *Monitor) Rewind(by time.Duration) {
 		g := &m.instances.groups[i]
 		g.start = later(g.start, -by)
 	}
+	m.doubts.rewind(by)
 	if m.wallClock != 0 {
 		m.wallClock += by
 	}

@@ -51,7 +51,7 @@ const precedentAfter = 4
 // may not, since its result would depend on whether the state had just been loaded.
 func (m *Monitor) followsPrecedents() bool {
 	s := &m.search
-	return s.fixed == 0 && !s.beside && !s.plan.ReadsTrigger && s.limit == math.MaxInt64 && m.history.large()
+	return s.fixed == 0 && !m.current.wary && !s.beside && !s.plan.ReadsTrigger && s.limit == math.MaxInt64 && m.history.large()
 }
 
 // ruledOut returns two facts between which level 0 can take none.

@@ -151,11 +151,14 @@ func (m *Monitor) answer(at place, told *event.Told) bool {
 	m.recallWhole(i)
 	c.edges = slices.DeleteFunc(c.edges, func(edge place) bool { return edge == at })
 	room := len(h.sources)+len(told.After) <= maxSources && m.fits(event.SizeOfIDs(told.After)+len(told.After)*recordOverhead+len(c.edges)*4)
-	if told.Unsure || !room {
-		m.noteUnsure()
+	after, doubt := pastOfEvent(&event.Event{Told: told})
+	if !room {
+		after, doubt.source = nil, byProducer // no wait would bring these edges back
 	}
-	for k := 0; room && k < len(told.After); k++ {
-		c.edges = append(c.edges, place{m.intern(told.After[k].Source), told.After[k].Seq})
+	m.takeDoubt(doubt, q.arrived)
+	settler{m}.noteRaiser()
+	for _, id := range after {
+		c.edges = append(c.edges, place{m.intern(id.Source), id.Seq})
 	}
 	m.relink()
 	m.releaseFor(q)

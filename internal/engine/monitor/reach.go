@@ -34,6 +34,11 @@ func (m *Monitor) Reach() (r Reach) {
 			r = append(codec.Fixed64(r, hashOfInstance(rule, event.ID{Source: m.history.sources[at.source].name, Seq: at.seq})), 0)
 		}
 	}
+	for _, h := range m.doubts.open() {
+		if h.trigger.seq > 0 && h.content != void && len(r) < sources+maxReach {
+			r = append(codec.Fixed64(r, hashOfInstance(m.rules.Rules[h.rule], event.ID{Source: m.history.sources[h.trigger.source].name, Seq: h.trigger.seq})), 0)
+		}
+	}
 	return r
 }
 

@@ -365,7 +365,16 @@ func (r *renumbering) renumberSources() {
 	}
 }
 
+// standInFor returns the new number of a fact, or else of one that lies in the same pasts.
+func (r *renumbering) standInFor(f int) int {
+	if f = min(f, len(r.newFact)-1); r.newFact[f] == none {
+		return int(r.witnessOf(r.zoneOf[f]))
+	}
+	return int(r.newFact[f])
+}
+
 func (r *renumbering) renumberFacts() {
+	r.doubts.renumber(r.standInFor, r.newPlace)
 	for i := range r.instances.groups {
 		if g := &r.instances.groups[i]; g.fact != none {
 			g.fact = r.newFact[g.fact]

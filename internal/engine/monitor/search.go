@@ -105,6 +105,9 @@ func (s *search) reset() {
 	s.values, s.rulings, s.indexed = s.values[:0], s.rulings[:0], 0
 }
 
+// forgetSelections is for a change in what the marks of facts mean.
+func (s *search) forgetSelections() { s.epoch, s.indexed = s.epoch+1, 0 }
+
 func (s *search) start(plan *rules.Plan, sure bool) {
 	n := len(plan.Levels)
 	s.plan, s.sure = plan, sure
@@ -196,6 +199,9 @@ func (m *Monitor) prepare(plan *rules.Plan, wanted rules.Truth) bool {
 		}
 		if l.floor = 0; plan.Scope != nil {
 			l.floor = m.hide(&l.dropped, plan.Scope, step.Term, s.sure)
+		}
+		if m.current.wary && s.sure && step.Term.NeedsSure {
+			settler{m}.dropDoubted(&l.dropped, step.Term)
 		}
 		if i == 0 {
 			continue

@@ -59,6 +59,7 @@ type notes struct {
 	timeline timeline
 	clarity  clarity
 	services services
+	doubted  doubtedFacts
 }
 
 // byTerm holds a value for each term and layer, for sure matches and for possible ones.
@@ -83,6 +84,7 @@ func (s *search) notesOn(term *rules.Term, l layer, sure bool) *notes {
 	if n.epoch != s.epoch {
 		n.epoch, n.kinds, n.stamps, n.loose = s.epoch, kinds{}, stamps{}, looseEnds{}
 		n.clarity, n.services = clarity{}, services{of: n.services.of[:0]}
+		n.doubted = doubtedFacts{}
 		n.triggers.reset()
 		n.precedents.reset()
 		n.total.reset()

@@ -56,6 +56,9 @@ func (m *Monitor) nextTimer() timer {
 // nextDeadline returns when Expire has work next, or 0.
 func (m *Monitor) nextDeadline() time.Duration {
 	at, q := m.nextTimer().at, &m.questions
+	if settles := m.doubts.deadline(); settles != 0 && (at == 0 || settles < at) {
+		at = settles
+	}
 	if len(q.open) > 0 && (at == 0 || at >= q.askAt || at >= m.holdFrom()) {
 		return q.askAt
 	}
@@ -92,5 +95,6 @@ func (m *Monitor) Expire(now time.Duration) {
 		m.mark(verdict.MissingEvent, message)
 		m.closeWaiter(t.index, verdict.MissingEvent, message)
 	}
+	settler{m}.expire(now)
 	m.tidy()
 }

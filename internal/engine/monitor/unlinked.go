@@ -14,7 +14,7 @@ const ButForLinks = ", but for missing links"
 
 // mayLackEvents reports whether an event that was dropped, or was acknowledged and could be ready, may be missing among the facts.
 func (m *Monitor) mayLackEvents() bool {
-	return m.flags&forgetful != 0 || m.history.blind || m.hasDrops() || m.lapsed > 0
+	return m.flags&(forgetful|suspected) != 0 || m.history.blind || m.hasDrops() || m.lapsed > 0
 }
 
 // judgeLinkable ends the open instances that have a linkable match with the current event in the role of a step.

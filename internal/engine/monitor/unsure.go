@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
@@ -18,11 +19,24 @@ import (
 // MayHaveMorePast is in the message of every verdict that doubt has made inconclusive.
 const MayHaveMorePast = " may have more past than is recorded"
 
+const undecided = "it" + MayHaveMorePast + ", and what is recorded does not decide"
+
 // UnnamedEvent comes before a connector's name in such a message, if that is the only cause.
 const UnnamedEvent = ": it may follow, without naming it, an event of the connector "
 
 func (h *history) isUnsure(at place) bool {
 	return at.source != none && h.sources[at.source].unsureFrom-1 < at.seq
+}
+
+// takeDoubt records any that the current event, which was emitted at a time or else now, has of itself.
+func (m *Monitor) takeDoubt(doubt eventDoubt, emitted time.Duration) {
+	if doubt.source == noDoubt {
+		return
+	}
+	if c := &m.current; (settler{m}).take(doubt) {
+		c.raiser = raiser{max(cmp.Or(emitted, c.now), 1), cmp.Or(c.raiser.cause, doubt.cause)}
+	}
+	m.noteUnsure()
 }
 
 // noteUnsure records that the current event is unsure.
@@ -57,8 +71,9 @@ func (m *Monitor) weighDoubt() {
 }
 
 // doubtGuards makes an unsure event, whose past is gathered, no sure match for a term that more past could spoil.
+// If its doubt may settle, searches see to that instead.
 func (m *Monitor) doubtGuards() {
-	c := &m.current
+	c, s := &m.current, settler{m}
 	if !c.unsure && !m.rules.AnyUnnamed() {
 		return
 	}
@@ -66,15 +81,16 @@ func (m *Monitor) doubtGuards() {
 		if c.guards[i] == rules.False || m.isWithdrawn(role.Rule) || !m.isUnsureFor(role.Rule) && !m.racesOutsider(role.Rule) {
 			continue
 		}
-		// These rules look for matches among all of the key's events, and no trigger would show that one was missed.
+		rule := m.rules.Rules[role.Rule.Index]
+		settles := s.tracksDoubtOf(rule)
 		switch {
 		case !role.Term.UsesPast || role.Rule.Kind != rules.Never && !role.Rule.Unordered:
-		case role.Rule.Shadow: // whose one instance a sure match may yet decide
-			m.doubt(role.Rule)
+		case settles:
+			s.raiseFor(rule, watchful)
 		default:
-			m.mark(verdict.MissingEvent, "event "+name(c.id)+MayHaveMorePast+", so a match of rule "+clip(role.Rule.Name)+" may go unseen")
+			s.markUnseenMatch(rule, "event "+name(c.id))
 		}
-		if role.Term.NeedsSure {
+		if role.Term.NeedsSure && !settles {
 			c.guards[i] = rules.Unknown
 		}
 	}
@@ -82,7 +98,7 @@ func (m *Monitor) doubtGuards() {
 
 // isUnsureFor reports whether the current event, which is ready, is unsure as far as a rule can tell.
 func (m *Monitor) isUnsureFor(rule *rules.Rule) bool {
-	return m.current.unsure || m.rules.AnyUnnamed() && m.unnamed(rule) != nil
+	return !m.current.trusted && (m.current.unsure || m.rules.AnyUnnamed() && m.unnamed(rule) != nil)
 }
 
 // mayLackPast reports whether the past of the current event, which is ready, may have events that a rule can't see.
@@ -97,29 +113,38 @@ func (m *Monitor) giveUnsure(rule *rules.Rule) {
 		m.give(rule, m.current.id, verdict.Inconclusive, verdict.NoStart)
 		return
 	}
-	m.out.say("it", MayHaveMorePast, ", and what is recorded does not decide")
-	if !m.current.unsure {
-		if c := cmp.Or(m.unnamed(rule), m.unnamed(rule.Given)); c != nil {
-			m.out.say(UnnamedEvent, clip(c.Name))
-		}
+	s, connector := settler{m}, cmp.Or(m.unnamed(rule), m.unnamed(rule.Given))
+	if m.current.undecided = s.maySettle(rule); m.current.undecided {
+		return
 	}
-	m.give(rule, m.current.id, verdict.Inconclusive, verdict.MissingEvent)
+	if m.current.unsure || connector == nil {
+		s.sayUndecided(false)
+	} else if m.out.say(undecided, UnnamedEvent, clip(connector.Name)); !s.inFormat5() {
+		m.out.blame(verdict.Doubt, connectorCause(connector))
+	}
+	m.give(rule, m.current.id, verdict.Inconclusive, s.reason())
 }
 
 // pastOfEvent returns the events that e directly follows, and whether it may follow others.
-func pastOfEvent(e *event.Event) (after []event.ID, unsure bool) {
-	after, unsure = e.After, e.Unsure
+func pastOfEvent(e *event.Event) (after []event.ID, doubt eventDoubt) {
+	if after = e.After; e.Told != nil && len(e.Told.After) > 0 {
+		after = event.JoinIDs(after, e.Told.After)
+	}
 	if slices.ContainsFunc(after, namesNoEvent) {
-		unsure = unsure || e.Told == nil || slices.ContainsFunc(after, func(id event.ID) bool { return id.Source == event.Lost.Source })
+		for _, id := range after {
+			cause, isCause := id.Cause()
+			if isCause || id.Source == event.Lost.Source || e.Told == nil && !id.NamesEvent() {
+				doubt = eventDoubt{byLibrary, cmp.Or(doubt.cause, cause)}
+			}
+		}
 		after = slices.DeleteFunc(slices.Clone(after), namesNoEvent)
 	}
-	if e.Told != nil {
-		unsure = unsure || e.Told.Unsure
-		if len(e.Told.After) > 0 {
-			after = event.JoinIDs(after, e.Told.After)
-		}
+	if e.Unsure {
+		doubt.source = byProducer
+	} else if e.Told != nil && e.Told.Unsure {
+		doubt.source = byLibrary
 	}
-	return after, unsure
+	return after, doubt
 }
 
 func namesNoEvent(id event.ID) bool { return !id.NamesEvent() }

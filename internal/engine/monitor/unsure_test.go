@@ -108,22 +108,22 @@ func TestWhatAnUnsureEventStillDecides(t *testing.T) {
 	const lost = " lost-context:1"
 	for _, c := range []struct{ rule, events, want string }{
 		{"when: t; require: a -> b", "s:1 a; s:2 b" + lost + "; s:3 t", "r0 s:3 satisfied"},
-		{"when: t; require: a", "s:1 a; u:1 t" + lost, "r0 u:1 missing_event"},
+		{"when: t; require: a", "s:1 a; u:1 t" + lost, "r0 u:1 unsure"},
 		{"when: t; require: a", "s:1 a" + lost + "; u:1 t", "r0 u:1 violated"},
 		{"when: t; require: a -> not x -> b", "s:1 a; s:2 b; s:3 t" + lost, "r0 s:3 satisfied"},
-		{"when: t; require: a -> not x -> b", "s:1 a; s:2 b" + lost + "; s:3 t", "r0 s:3 missing_event"},
-		{"when: t; require: a -> not x", "s:1 a; s:2 t" + lost, "r0 s:2 missing_event"},
+		{"when: t; require: a -> not x -> b", "s:1 a; s:2 b" + lost + "; s:3 t", "r0 s:3 unsure"},
+		{"when: t; require: a -> not x", "s:1 a; s:2 t" + lost, "r0 s:2 unsure"},
 		{"when: t; forbid: a", "s:1 a; s:2 t" + lost, "r0 s:2 violated"},
 		{"when: t; forbid: a", "s:1 t; u:1 a" + lost, "r0 s:1 satisfied, r0 unordered"},
-		{"when: t; forbid: a -> b", "s:1 t; u:1 a; v:1 b" + lost, "* missing_event, r0 s:1 satisfied"},
+		{"when: t; forbid: a -> b", "s:1 t; u:1 a; v:1 b" + lost, "* unsure, r0 s:1 satisfied"},
 		{"when: t; expect: a; within: 1s", "s:1 t" + lost + "; s:2 a", "r0 s:1 satisfied"},
-		{`when: t; assert: count("t") <= 1`, "s:1 t" + lost + "; s:2 t", "r0 s:1 missing_event, r0 s:2 violated"},
+		{`when: t; assert: count("t") <= 1`, "s:1 t" + lost + "; s:2 t", "r0 s:1 unsure, r0 s:2 violated"},
 		{`when: t; assert: max("t", attrs.n) > 1`, "s:1 t" + lost + ` {"n":2}`, "r0 s:1 satisfied"},
-		{`when: t; assert: sum("t", attrs.n) > 1`, "s:1 t" + lost + ` {"n":2}`, "r0 s:1 missing_event"},
+		{`when: t; assert: sum("t", attrs.n) > 1`, "s:1 t" + lost + ` {"n":2}`, "r0 s:1 unsure"},
 		{"never: a, a", "s:1 a" + lost + "; u:1 a", "r0 violated"},
 		{"never: a -> b", "s:1 a" + lost, ""},
-		{"never: a -> b", "s:1 a; u:1 b" + lost, "* missing_event"},
-		{"never: a || b", "s:1 a; u:1 b" + lost, "* missing_event"},
+		{"never: a -> b", "s:1 a; u:1 b" + lost, "* unsure"},
+		{"never: a || b", "s:1 a; u:1 b" + lost, "* unsure"},
 	} {
 		m := load(t, compile(t, c.rule), nil)
 		foldAll(m, script(c.events))

@@ -236,7 +236,7 @@ func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
 	c.time, c.late = w.time, w.late
-	c.older = w.older
+	c.older, c.raiser = w.older, m.doubts.raisers[i]
 	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:w.body.end])
 	if typ := r.Uint(); typ > 0 {

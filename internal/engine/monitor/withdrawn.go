@@ -47,5 +47,11 @@ func (m *Monitor) EndWithdrawn() (ended bool) {
 			ended = true
 		}
 	}
+	for i, h := range m.doubts.open() {
+		if h.content != void && m.isWithdrawn(m.rules.Rules[h.rule]) {
+			settler{m}.fill(m.doubts.released+i, void, 0, 0)
+			ended = true
+		}
+	}
 	return ended
 }

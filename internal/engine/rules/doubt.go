@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"time"
 
 	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/operators"
@@ -9,6 +10,28 @@ import (
 )
 
 // An unsure event may have more past than is recorded. This file says what in a rule more past could change.
+
+// DefaultSettle is how long a doubt that a client library has raised waits, unless its entity says otherwise.
+const DefaultSettle = 5 * time.Second
+
+// NeverSettle is the Settle time that "settle: never" gives.
+const NeverSettle time.Duration = -1
+
+func (r *Rule) noteSought() {
+	r.Sought = append(r.Given.Demanded(), r.Since)
+	if !r.Kind.looksAhead() {
+		r.Sought = append(r.Sought, r.Demanded()...)
+	}
+	r.Sought = slices.DeleteFunc(r.Sought, func(t *Term) bool { return t == nil })
+	for _, t := range r.Sought {
+		t.Sought = true
+	}
+}
+
+// MindsOrder reports whether the order among the events that the rule seeks can matter.
+func (r *Rule) MindsOrder() bool {
+	return len(r.Followers) > 0 || r.Given != nil && len(r.Given.Followers) > 0
+}
 
 // EndsWithNot reports whether more past of a trigger could undo any match.
 func (p Pattern) EndsWithNot() bool {

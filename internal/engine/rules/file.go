@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml/ast"
 
@@ -69,7 +70,7 @@ func (r *reader) entity(document ast.Node, set *Set) {
 		r.report(startOf(document), "a document must be a mapping", `start with "entity: NAME" and a list of rules`)
 		return
 	}
-	fields := r.known(entries, "entity", "starts", "ends", "rules", "retain", "retain-idle", "labels", "annotations")
+	fields := r.known(entries, "entity", "starts", "ends", "rules", "retain", "retain-idle", "settle", "labels", "annotations")
 	e := &Entity{Sets: []string{cmp.Or(r.set, rulebook.Default)}}
 	if f, ok := fields["entity"]; !ok {
 		r.report(startOf(document), `missing field "entity"`, `add "entity: NAME", as in the events`)
@@ -117,7 +118,22 @@ func (r *reader) settings(e *Entity, fields map[string]field) {
 			r.report(f.at, "retain-idle is shorter than retain", "a key that has not ended must be kept at least as long as one that has")
 		}
 	}
+	if f, ok := fields["settle"]; ok {
+		e.Settle = r.settle(f)
+	}
 	e.Labels, e.Annotations = r.labelsAndAnnotations(fields)
+}
+
+func (r *reader) settle(f field) time.Duration {
+	text, ok := r.text(f)
+	d := parseDuration(text)
+	switch {
+	case text == "never":
+		return NeverSettle
+	case ok && d <= 0:
+		r.report(startOf(f.value), fmt.Sprintf("settle must be a positive duration or never, not %.40q", text), "write, for example, 5s or 2m")
+	}
+	return d
 }
 
 func (r *reader) types(f field, hint string) (types []string) {

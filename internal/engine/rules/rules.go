@@ -70,6 +70,8 @@ type Settings struct {
 	Starts []string
 	// Retain and RetainIdle replace the cluster's times for this entity's monitors, unless they are 0.
 	Retain, RetainIdle time.Duration
+	// Settle is how long a doubt waits before the recorded order decides. It is 0 if the document does not say, or else may be NeverSettle.
+	Settle time.Duration
 	// Labels and Annotations go with the "*" verdicts.
 	Labels, Annotations verdict.Labels
 
@@ -211,6 +213,8 @@ type Rule struct {
 	Plans []*Plan
 	// Followers lists the terms, other than the trigger, for whose events it matters what they follow.
 	Followers []*Term
+	// Sought lists the terms whose events the rule or its Given looks for in a past.
+	Sought []*Term
 
 	// meaning is the same for two rules only if they give the same outcomes. So is course, but for their fixed "within".
 	meaning, course string
@@ -306,6 +310,8 @@ type Term struct {
 	Alike int
 	// NeedsSure says that more past of the term's event could undo a match, and UsesPast that it could undo or make one.
 	NeedsSure, UsesPast bool
+	// Sought and Follower say that the term is on those lists of its rule, or of that rule's Given.
+	Sought, Follower bool
 	// Label is the term without its name, for messages.
 	Label string
 	// Paths lists the attributes of the term's event that are read after it has arrived: by "where", a tie or an assertion.

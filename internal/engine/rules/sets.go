@@ -130,6 +130,8 @@ func (e *Entity) describeIn(set string) string {
 	say(len(e.Ends) > 0, "ends "+strings.Join(e.Ends, " | "))
 	say(e.Retain != 0, "retain "+FormatDuration(e.Retain))
 	say(e.RetainIdle != 0, "retain-idle "+FormatDuration(e.RetainIdle))
+	say(e.Settle > 0, "settle "+FormatDuration(e.Settle))
+	say(e.Settle == NeverSettle, "settle never")
 	say(e.Labels != "", "labels "+string(e.Labels))
 	say(e.Annotations != "", "annotations "+string(e.Annotations))
 	return text

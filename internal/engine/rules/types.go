@@ -107,6 +107,7 @@ func (e *Entity) link() {
 			g.plan()
 			g.noteFollowers()
 		}
+		rule.noteSought()
 		if rule.Window != nil {
 			rule.Window.plan(rule)
 		}

@@ -62,6 +62,11 @@ func (r *Rule) soughtInPasts() []*Term {
 // AnyUnnamed reports whether Unnamed can return a connector.
 func (e *Entity) AnyUnnamed() bool { return e.connectors != nil }
 
+// MayMissConnector reports whether Unnamed can return a connector for a rule or its Given.
+func (e *Entity) MayMissConnector(r *Rule) bool {
+	return e.connectors != nil && (e.connectors[r] != nil || e.connectors[r.Given] != nil)
+}
+
 // Unnamed returns a connector whose events a rule may miss in the past of a source's event, or nil.
 func (e *Entity) Unnamed(r *Rule, source string) *rulebook.Connector {
 	for _, c := range e.connectors[r] {
@@ -89,6 +94,9 @@ func (r *Rule) noteFollowers() {
 		}
 	}
 	r.Followers = slices.DeleteFunc(terms, func(t *Term) bool { return t == nil })
+	for _, t := range r.Followers {
+		t.Follower = true
+	}
 }
 
 // NoOtherConnector says among those of a file that there are no more, whatever its sources are called.

@@ -45,6 +45,26 @@ func ReferenceOf(id ID) (Reference, bool) {
 	return Reference{writer, call, id.Seq}, true
 }
 
+// causePrefix begins the writer of a reference that names the cause of a doubt. No note is behind it.
+const causePrefix = "lost:"
+
+// CauseOf returns the entry of a clock that makes events unsure, and says where that doubt began.
+func CauseOf(text string) ID {
+	text = strings.ToValidUTF8(strings.ReplaceAll(text[:min(len(text), MaxWriter-len(causePrefix))], "?", "_"), "")
+	return Reference{Writer: causePrefix + text, Mark: Counted(0)}.ID()
+}
+
+// Cause is the reverse of CauseOf, and reports false for any other entry.
+func (id ID) Cause() (text string, ok bool) {
+	if text, ok = strings.CutPrefix(id.Source, "?"+causePrefix); ok {
+		text, ok = strings.CutSuffix(text, "?0")
+	}
+	if !ok || strings.Contains(text, "?") {
+		return "", false
+	}
+	return text, true
+}
+
 // IsReference reports whether a source is that of a reference.
 func IsReference(source string) bool {
 	_, ok := ReferenceOf(ID{Source: source})

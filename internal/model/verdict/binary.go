@@ -12,8 +12,8 @@ const (
 	allFlags = 4<<iota - 4
 )
 
-// withFinding is set in the byte of the reason, if a finding comes last.
-const withFinding = 0x80
+// These are set in the byte of the reason: if a finding comes last, and for Settled.
+const withFinding, settled = 0x80, 0x40
 
 // AppendBinary appends v without its entity and key, which the container holds once.
 func AppendBinary(b []byte, v *Verdict) []byte {
@@ -36,6 +36,9 @@ func AppendBinary(b []byte, v *Verdict) []byte {
 	second := byte(v.Reason)
 	if v.Finding != "" {
 		second |= withFinding
+	}
+	if v.Settled {
+		second |= settled
 	}
 	b = append(b, first, second)
 	b = codec.Bytes(b, v.Rule)
@@ -70,7 +73,8 @@ func ReadBinary(r *codec.Reader, entity, key string) Verdict {
 		v.Outcome = Inconclusive
 	}
 	second := r.Byte()
-	if v.Reason = Reason(second &^ withFinding); int(v.Reason) >= NumReasons {
+	v.Settled = second&settled != 0
+	if v.Reason = Reason(second &^ (withFinding | settled)); int(v.Reason) >= NumReasons {
 		r.Fail()
 		v.Reason = Match
 	}

@@ -21,6 +21,8 @@ const (
 	Absent
 	Reversed
 	Unlinked
+	// Doubt has as its step where the doubt began, if that is known.
+	Doubt
 )
 
 // Finding is what a verdict that is not satisfied tells whoever must act on it.

@@ -58,6 +58,9 @@ func AppendJSON(b []byte, v *Verdict) []byte {
 	}
 	b = append(append(b, `,"outcome":"`...), v.Outcome.String()...)
 	b = event.AppendString(append(b, `","reason":`...), v.ReasonCode())
+	if v.Settled {
+		b = append(b, `,"settled":true`...)
+	}
 	b = event.AppendString(append(b, `,"message":`...), v.Message)
 	if v.Finding != "" {
 		b = new(v.Finding.Unpack()).appendJSON(b)
@@ -106,6 +109,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 		FindingJSON
 		Set          string
 		Shadow       bool
+		Settled      bool
 		RulesVersion uint64 `json:"rules_version"`
 		Time         time.Time
 	}
@@ -118,7 +122,7 @@ func (v *Verdict) UnmarshalJSON(data []byte) error {
 	*v = Verdict{
 		Entity: in.Entity, Key: in.Key, Instance: Instance{Rule: in.Rule, Trigger: in.Trigger, Expiry: in.Expiry},
 		Outcome: *in.Outcome, Message: in.Message, Labels: LabelsOf(in.Labels), RulesVersion: in.RulesVersion,
-		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow,
+		Annotations: LabelsOf(in.Annotations), Set: in.Set, Shadow: in.Shadow, Settled: in.Settled,
 	}
 	v.Finding = in.Pack()
 	if !in.Time.IsZero() {

@@ -8,10 +8,10 @@ import (
 
 var (
 	outcomeNames = []string{"satisfied", "violated", "inconclusive"}
-	causeNames   = []string{"none", "absent", "reversed", "unlinked"}
+	causeNames   = []string{"none", "absent", "reversed", "unlinked", "doubt"}
 	reasonNames  = []string{
 		"match", "no_match", "missing_event", "dropped", "conflict", "state_lost", "overdue", "rule_error", "limit",
-		"unordered", "expired", "no_start",
+		"unordered", "expired", "no_start", "unsure",
 	}
 )
 

@@ -46,13 +46,14 @@ const (
 	Unordered
 	Expired
 	NoStart
+	Unsure
 
 	// Unknown stands for a reason that a newer program gave. It is never stored.
 	Unknown Reason = 255
 )
 
 // NumReasons is how many reasons can be stored.
-const NumReasons = int(NoStart) + 1
+const NumReasons = int(Unsure) + 1
 
 // Monitor is the rule name of the verdict that says a monitor may have missed something.
 const Monitor = "*"
@@ -74,6 +75,8 @@ type Verdict struct {
 	Instance
 	Outcome Outcome
 	Reason  Reason
+	// Settled says that doubt left it undecided until the recorded order was known to be enough.
+	Settled bool
 	Message string
 	// Finding is empty if it is Satisfied, and if a release before format 4 gave it.
 	Finding PackedFinding

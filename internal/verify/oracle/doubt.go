@@ -24,7 +24,7 @@ func (n *node) doubt() verdict.Reason {
 	if n.unstarted {
 		return verdict.NoStart
 	}
-	return verdict.MissingEvent
+	return verdict.Unsure
 }
 
 // noteStarts sets the ready events' unstarted.
@@ -50,13 +50,7 @@ func (r *rule) mayMissMatch(h *history) bool {
 	if r.kind != never && (r.kind != forbid || !r.unordered) {
 		return false
 	}
-	for i, t := range r.pattern.terms {
-		usesPast := r.pattern.concurrent || slices.ContainsFunc(r.pattern.arrows, func(a arrow) bool { return a.to == i })
-		if usesPast && len(h.readyWhere(func(n *node) bool { return n.unsure && t.matches(n, nil) != no })) > 0 {
-			return true
-		}
-	}
-	return false
+	return len(h.readyWhere(func(n *node) bool { return n.unsure && fitsAny(r.pattern.usersOfPast(), n) })) > 0
 }
 
 // moves says whether a value can rise or fall when totals take in more events.

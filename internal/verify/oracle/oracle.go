@@ -42,14 +42,25 @@ func (r *Rules) Evaluate(events []event.Event) ([]verdict.Verdict, error) {
 	}
 	var all []verdict.Verdict
 	for _, n := range names {
-		h := record(byName[n])
-		h.noteStarts(r.starts[n.entity])
-		for _, v := range judge(r.entities[n.entity], h) {
+		for _, v := range r.judgeKey(n.entity, byName[n]) {
 			v.Entity, v.Key = n.entity, n.key
 			all = append(all, v)
 		}
 	}
 	return all, nil
+}
+
+func (r *Rules) judgeKey(entity string, events []*event.Event) []verdict.Verdict {
+	h := record(events)
+	if h.noteStarts(r.starts[entity]); !r.settles(entity, h) {
+		return judge(r.entities[entity], h)
+	}
+	sure := record(events)
+	sure.noteStarts(r.starts[entity])
+	for _, n := range sure.nodes {
+		n.unsure = false
+	}
+	return judgeSettled(r.entities[entity], h, sure)
 }
 
 // judge gives one key's verdicts. Of several causes for the "*" verdict, a drop
@@ -64,7 +75,7 @@ func judge(rules []*rule, h *history) []verdict.Verdict {
 			continue
 		}
 		if out = append(out, verdicts...); r.mayMissMatch(h) {
-			hidden = append(hidden, verdict.MissingEvent)
+			hidden = append(hidden, verdict.Unsure)
 		}
 		if isUnknown {
 			unknowns = append(unknowns, verdict.RuleError)
@@ -111,7 +122,7 @@ func (r *rule) onTrial(h *history, out []verdict.Verdict, isUnknown bool) []verd
 	}
 	why := verdict.RuleError
 	if slices.ContainsFunc(h.nodes, func(n *node) bool { return n.ready && n.unsure }) {
-		why = verdict.MissingEvent
+		why = verdict.Unsure
 	}
 	return append(out, r.verdict(event.ID{}, verdict.Inconclusive, why))
 }

@@ -12,8 +12,10 @@ import (
 
 // Rules is a compiled rules file. It is safe for concurrent use.
 type Rules struct {
-	entities map[string][]*rule
-	starts   map[string][]string
+	entities  map[string][]*rule
+	starts    map[string][]string
+	settle    map[string]string
+	inCluster bool
 }
 
 type kind int
@@ -57,13 +59,13 @@ type ruleText struct {
 // Compile reads a rules file. It refuses what it cannot give a meaning to, but
 // is no validator: it takes some files that the rules package refuses.
 func Compile(rulesYAML []byte) (*Rules, error) {
-	rules := &Rules{entities: map[string][]*rule{}, starts: map[string][]string{}}
+	rules := &Rules{entities: map[string][]*rule{}, starts: map[string][]string{}, settle: map[string]string{}}
 	decoder := yaml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(rulesYAML, []byte("\uFEFF"))))
 	for {
 		var doc struct {
-			Entity string
-			Starts []string
-			Rules  []ruleText
+			Entity, Settle string
+			Starts         []string
+			Rules          []ruleText
 		}
 		if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
 			return rules, nil
@@ -78,7 +80,7 @@ func Compile(rulesYAML []byte) (*Rules, error) {
 			}
 			compiled = append(compiled, r)
 		}
-		rules.entities[doc.Entity], rules.starts[doc.Entity] = compiled, doc.Starts
+		rules.entities[doc.Entity], rules.starts[doc.Entity], rules.settle[doc.Entity] = compiled, doc.Starts, doc.Settle
 	}
 }
 

@@ -1,0 +1,211 @@
+package monitor
+
+import (
+	"slices"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/verdict"
+)
+
+// A missing edge leads from an event that is recorded beside a root to that root. Such an event is a stray. It matters to a rule
+// that seeks it if it is also beside a trigger, or beside an unsure event whose past the rule reads, which makes a knot.
+// While a doubt is pending, every event counts as a stray. Of two events one becomes ready last, so it is enough to look then.
+
+// lookBeside is due before the current event is judged. It spoils the holds and the settled verdicts that it may lie in the true past of.
+func (s settler) lookBeside() {
+	c, d := &s.current, &s.doubts
+	if c.beside = c.beside[:0]; !d.hasRoots() && d.raised == 0 || d.flags&lasting != 0 && len(d.rules) == 0 && len(d.open()) == 0 {
+		return
+	}
+	if s.findBeside(); len(c.beside) == 0 {
+		return
+	}
+	var seeking set
+	for _, role := range c.roles() {
+		if rule := s.rules.Rules[role.Rule.Index]; role.Term.Sought && c.guards[role.Index] != rules.False && !s.isWithdrawn(rule) {
+			seeking.add(rule.Index)
+			s.markIfSettled(rule)
+			s.seekKnot(rule, role.Term)
+		}
+	}
+	for i, h := range d.open() {
+		if s.search.visits++; seeking.has(h.rule) && h.trigger.seq > 0 && h.content < spoiled && c.beside.has(h.fact) {
+			s.sayStray(len(s.history.facts))
+			s.fill(d.released+i, spoiled, verdict.Inconclusive, verdict.Unordered)
+		}
+	}
+}
+
+// findBeside lists the facts that are not known to lie in the current event's past.
+func (s settler) findBeside() {
+	c, facts := &s.current, len(s.history.facts)
+	if s.history.large() && s.history.followsAll(c.links, facts) {
+		return
+	}
+	c.beside = s.appendShadow(c.beside, facts, nil)[:blocksFor(facts)]
+	for block, word := range c.beside {
+		c.beside[block] = bitsBelow(block, facts) &^ word
+	}
+	c.beside = c.beside.trimmed()
+}
+
+// markIfSettled marks the key if a rule's settled verdict did not allow for the current event, which the rule seeks.
+func (s settler) markIfSettled(rule *rules.Rule) {
+	c, x := &s.current, s.doubts.of(rule.Index)
+	if c.beside.meets(x.anchors) || x.flags&reliant != 0 && c.beside.meets(s.doubts.settled) {
+		s.markInDoubt(rule, "event ", name(c.id), CameAfterSettling, clip(rule.Name), " has been judged without it")
+	}
+}
+
+// CameAfterSettling is in the message of the mark for an event that a settled verdict did not allow for.
+const CameAfterSettling = " may lie in the past of an unsure event, but came only after that doubt had settled, so rule "
+
+// seekKnot looks for one between the current event, which may match a term, and a fact.
+func (s settler) seekKnot(rule *rules.Rule, term *rules.Term) {
+	c, d := &s.current, &s.doubts
+	if !rule.MindsOrder() || !s.tracksDoubtOf(rule) {
+		return
+	}
+	anyUnsure := s.rules.MayMissConnector(rule)
+	if term.Follower && (c.unsure || anyUnsure) {
+		if _, found := s.strayBeside(rule); found {
+			s.knot(rule, term)
+		}
+	}
+	if d.raised == 0 && !c.beside.meets(d.settled) {
+		return
+	}
+	for _, follower := range rule.Sought {
+		if !follower.Follower {
+			continue
+		}
+		found := s.lostBesideCurrent(rule)
+		for f := range s.matching(follower, guardLayer, false).facts.common(c.beside, 0) {
+			if s.search.visits++; anyUnsure || s.isOld(f) || s.history.isUnsure(s.history.placeOf(f)) {
+				found = true
+				break
+			}
+		}
+		if found {
+			s.knot(rule, follower)
+		}
+	}
+}
+
+func (s settler) knot(rule *rules.Rule, follower *rules.Term) {
+	if s.raiseFor(rule, knotted); follower.UsesPast && (rule.Kind == rules.Never || rule.Unordered) && !slices.Contains(rule.Given.Demanded(), follower) {
+		s.markUnseenMatch(rule, "an event")
+	}
+}
+
+// strayBeside reports whether a rule seeks a stray beside the current event, and returns it unless a cut has taken it.
+func (s settler) strayBeside(rule *rules.Rule) (f int, found bool) {
+	if len(s.current.beside) == 0 {
+		return none, false
+	}
+	for _, term := range rule.Sought {
+		for f := range s.matching(term, guardLayer, false).facts.common(s.current.beside, 0) {
+			if s.doubts.raised != 0 || s.isStray(f) {
+				return f, true
+			}
+		}
+	}
+	return none, s.lostBesideCurrent(rule)
+}
+
+// isStray takes an old fact for one, since it may stand in for others.
+func (s settler) isStray(f int) bool {
+	if s.isOld(f) {
+		return true
+	}
+	s.current.past = s.appendShadow(s.current.past[:0], f, nil)
+	for block, word := range s.doubts.settled {
+		if word&bitsBelow(block, f)&^s.current.past.word(block) != 0 {
+			return true
+		}
+	}
+	for root := s.doubts.settled.nextFrom(f + 1); root != none; root = s.doubts.settled.nextFrom(root + 1) {
+		if s.search.visits += candidateWork; !s.happenedBefore(f, root) {
+			return true
+		}
+	}
+	return false
+}
+
+// lostBesideCurrent reports whether a cut has taken facts that a rule seeks, and that may lie beside the current event.
+func (s settler) lostBesideCurrent(rule *rules.Rule) bool {
+	beside := func(l loss) bool { return l.kind != lostTriggers && s.current.beside.has(l.fact) }
+	return slices.ContainsFunc(s.lossesOf(rule), beside) || rule.Given != nil && slices.ContainsFunc(s.lossesOf(rule.Given), beside)
+}
+
+// sayBeside writes why a missing edge could change a rule's verdict on the current event, and reports whether it could.
+func (s settler) sayBeside(rule *rules.Rule) bool {
+	f, found := s.strayBeside(rule)
+	switch {
+	case f != none:
+		s.sayStray(f)
+	case found || s.doubts.of(rule.Index).flags&knotted != 0:
+		s.out.say("it", MayHaveMorePast, ", and some events that the rule looks for have no recorded order")
+		s.blameDoubt()
+	default:
+		return false
+	}
+	return true
+}
+
+// sayStray names one that is beside a trigger: a fact, or the current event.
+func (s settler) sayStray(f int) {
+	s.out.say("it", MayHaveMorePast, ", and nothing orders it with ")
+	s.sayEvent(f)
+	s.blameDoubt()
+}
+
+// doubtedFacts has those below seen that are no sure match for a term which NeedsSure, though their marks say so.
+type doubtedFacts struct {
+	facts set
+	seen  int
+}
+
+// dropDoubted adds them to a set.
+func (s settler) dropDoubted(dropped *set, term *rules.Term) {
+	x := &s.search.notesOn(term, guardLayer, true).doubted
+	for ; x.seen < len(s.history.facts); x.seen++ {
+		if s.isDoubtedFact(term, x.seen) {
+			x.facts.add(x.seen)
+		}
+	}
+	*dropped = append(*dropped, make(set, max(0, len(x.facts)-len(*dropped)))...)
+	dropped.include(x.facts)
+}
+
+func (s settler) isDoubtedFact(term *rules.Term, f int) bool {
+	role := term.Role(s.typeOf(f))
+	return role != nil && (s.history.isUnsure(s.history.placeOf(f)) || s.doubts.flags&connected != 0 && s.rules.MayMissConnector(s.rules.Rules[role.Rule.Index]))
+}
+
+// doubtsMatch reports whether doubt may undo the match of a never rule that the search has just found.
+func (s settler) doubtsMatch(role *rules.Role) bool {
+	if s.doubts.flags == 0 {
+		return false
+	}
+	for i, level := range s.search.plan.Levels {
+		if level.Term.NeedsSure && (i == 0 && s.isUnsureFor(role.Rule) || i > 0 && s.isDoubtedFact(level.Term, s.search.picks[i].fact)) {
+			return true
+		}
+	}
+	return false
+}
+
+// findSureMatch replaces that match with one that no doubt can undo, and reports whether there is one.
+func (s settler) findSureMatch(role *rules.Role) bool {
+	if role.Term.NeedsSure && s.isUnsureFor(role.Rule) {
+		return false
+	}
+	picks := slices.Clone(s.search.picks)
+	s.current.wary = true
+	found := s.matchEndingHere(role.Term.Whole, role, rules.True) == rules.True && !s.search.exhausted() && !s.cutSpoilsMatch(role.Rule)
+	if s.current.wary = false; !found {
+		copy(s.search.picks, picks)
+	}
+	return found
+}
