@@ -67,7 +67,7 @@ func (q *inquiry) findings(in *Input) []schema.Finding {
 		}
 		list = append(list, schema.Finding{
 			Rule: v.Rule, Trigger: v.Trigger, Outcome: v.Outcome.String(), VerdictID: v.ID(), Reason: v.ReasonCode(), Message: v.Message,
-			Shadow: v.Shadow, Annotations: v.Annotations.Map(),
+			Settled: v.Settled, Shadow: v.Shadow, Annotations: v.Annotations.Map(),
 		})
 	}
 	byName, definitions := map[string]*rules.Rule{}, map[string]string{}
@@ -140,9 +140,13 @@ func (q *inquiry) investigate() {
 	}
 	is := func(r verdict.Reason) bool { return f.Reason == r.String() }
 	switch {
+	case q.trigger == nil && (is(verdict.Unsure) || is(verdict.MissingEvent) && strings.Contains(f.Message, monitor.MayHaveMorePast)):
+		q.showDoubt()
 	case q.rule == nil:
 	case is(verdict.Unordered) && q.work > maxWork:
 		q.blame(schema.Undetermined, tooLong)
+	case is(verdict.Unordered) && q.trigger != nil && strings.Contains(f.Message, monitor.MayHaveMorePast):
+		q.showStray()
 	case is(verdict.Unordered) && q.rule.Unlinked:
 		q.showMissingLinks()
 	case is(verdict.Unordered):
@@ -156,17 +160,18 @@ func (q *inquiry) investigate() {
 		q.blame(schema.Undetermined, tooLong)
 	case is(verdict.NoStart):
 		q.showNoStart()
-	case is(verdict.MissingEvent) && strings.Contains(f.Message, monitor.MayHaveMorePast):
+	case is(verdict.Unsure), is(verdict.MissingEvent) && strings.Contains(f.Message, monitor.MayHaveMorePast): // the reason before format 6
 		q.showDoubt()
 	case is(verdict.MissingEvent) || is(verdict.Dropped) || f.Outcome == schema.Pending && q.trigger.stuck:
 		q.showWait()
 	case is(verdict.Limit) || is(verdict.StateLost) || is(verdict.Conflict):
+	case f.Outcome == schema.Pending && !q.rule.Waits() && q.firstUnsure() != nil:
+		q.blame(schema.Awaiting, "%v waits until its doubt has settled.", q.trigger)
+		q.showDoubt()
 	case f.Outcome == schema.Pending && !q.rule.Waits():
 		q.blame(schema.Awaiting, "%v has reached a node, but the monitor has not decided it yet.", q.trigger)
 	case is(verdict.RuleError) && q.trigger.event != nil && q.rule.Stated != nil && strings.HasPrefix(f.Message, monitor.NoWithin):
 		q.blameWithin()
-	case q.trigger.hazy && q.firstUnsure() != nil:
-		q.showDoubt()
 	case q.trigger.hazy:
 		q.seekInPart()
 		q.admitAbsence()
@@ -311,36 +316,6 @@ func (q *inquiry) showWait() {
 	case !q.trigger.hazy:
 		q.blame(schema.Late, "The past of %v has all arrived by now, but the verdict was given before that, and stands.", q.trigger)
 	}
-}
-
-// firstUnsure returns the event that makes the trigger unsure, if the graph shows one.
-func (q *inquiry) firstUnsure() *vertex {
-	q.evaluator.Work += int64(q.trigger.index)
-	for _, v := range q.order[:q.trigger.index+1] {
-		if v.Unsure && (v == q.trigger || v.before(q.trigger)) {
-			return v
-		}
-	}
-	return nil
-}
-
-// showDoubt names the event at which some of the trigger's past may have been lost.
-func (q *inquiry) showDoubt() {
-	if _, name, found := strings.Cut(q.finding.Message, monitor.UnnamedEvent); found {
-		q.blame(schema.Undetermined, "The rule looks for events of the connector %s, and %v may follow one without naming it. "+
-			"No program can name a span. For a topic, have every program follow the records that it reads or writes, and then set followed: true.", name, q.trigger)
-		return
-	}
-	v := q.firstUnsure()
-	if v == nil {
-		q.blame(schema.Undetermined, "%v or an event in its past may have more past than is recorded.", q.trigger)
-		return
-	}
-	if v != q.trigger {
-		q.mark(v, schema.AsAwaited)
-	}
-	q.blame(schema.Undetermined, "%v may follow events that it does not name. Look at the call or the token that reached %s before it: "+
-		"its sender may have emitted after its last write, or ended with no farewell, or the token was damaged or cut short.", v, process(v.source()))
 }
 
 // showUnknown points at a guard or a where that could not be evaluated.

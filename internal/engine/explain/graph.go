@@ -116,15 +116,26 @@ func (g *graph) addArrivals(arrivals []Arrival) (added []*vertex) {
 func (g *graph) addAnswers(all []*vertex, in *Input) {
 	for _, v := range all {
 		if e := v.event; e != nil {
-			v.after = slices.DeleteFunc(slices.Clone(e.After), func(id event.ID) bool { return !id.NamesEvent() })
-			v.Unsure = e.Unsure || event.Covers(e.After, event.Lost) || in.Monitor.Host == "" && e.HasReferences()
+			v.follow(e.After, e.Unsure || in.Monitor.Host == "" && e.HasReferences())
 		}
 	}
 	for i := range in.Arrivals {
 		if a, v := &in.Arrivals[i], g.byID[in.Arrivals[i].ID]; a.Type == event.AnswerType && v != nil {
-			v.after, v.Unsure = event.JoinIDs(v.after, a.After), v.Unsure || a.Unsure
+			v.follow(a.After, a.Unsure)
 		}
 	}
+}
+
+// follow adds the entries of a clock to what an event names.
+func (v *vertex) follow(after []event.ID, unsure bool) {
+	for _, id := range after {
+		cause, isCause := id.Cause()
+		if unsure = unsure || isCause || id == event.Lost; isCause && v.Doubt == "" {
+			v.Doubt = cause
+		}
+	}
+	v.after = slices.DeleteFunc(event.JoinIDs(v.after, after), func(id event.ID) bool { return !id.NamesEvent() })
+	v.Unsure = v.Unsure || unsure
 }
 
 // addStandIns adds a vertex for each absent event that the monitor or another event names.
@@ -209,7 +220,7 @@ func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
 		}
 		// Nothing names an earlier generation's events, so absent ones leave no stand-in.
 		// The answer to an event's references may be in a log that was not read.
-		v.hazy = v.Unsure || v.event.Resumes && g.unseen > 0 || g.unread && v.event.HasReferences()
+		v.hazy = v.event.Resumes && g.unseen > 0 || g.unread && v.event.HasReferences()
 	}
 	generations := map[string][]string{}
 	for source := range bySource {

@@ -53,12 +53,10 @@ func (s settler) findBeside() {
 func (s settler) markIfSettled(rule *rules.Rule) {
 	c, x := &s.current, s.doubts.of(rule.Index)
 	if c.beside.meets(x.anchors) || x.flags&reliant != 0 && c.beside.meets(s.doubts.settled) {
-		s.markInDoubt(rule, "event ", name(c.id), CameAfterSettling, clip(rule.Name), " has been judged without it")
+		s.markInDoubt(rule, "event ", name(c.id), " may lie in the past of an unsure event, but came only after that doubt had settled, so rule ",
+			clip(rule.Name), " has been judged without it")
 	}
 }
-
-// CameAfterSettling is in the message of the mark for an event that a settled verdict did not allow for.
-const CameAfterSettling = " may lie in the past of an unsure event, but came only after that doubt had settled, so rule "
 
 // seekKnot looks for one between the current event, which may match a term, and a fact.
 func (s settler) seekKnot(rule *rules.Rule, term *rules.Term) {
@@ -153,9 +151,12 @@ func (s settler) sayBeside(rule *rules.Rule) bool {
 	return true
 }
 
+// NothingOrders stands before the event that keeps a trigger's doubt from settling.
+const NothingOrders = ", and nothing orders it with "
+
 // sayStray names one that is beside a trigger: a fact, or the current event.
 func (s settler) sayStray(f int) {
-	s.out.say("it", MayHaveMorePast, ", and nothing orders it with ")
+	s.out.say("it", MayHaveMorePast, NothingOrders)
 	s.sayEvent(f)
 	s.blameDoubt()
 }

@@ -417,13 +417,16 @@ func (s settler) sayUndecided(unheard bool) {
 // NotAllHeard is in the message of a verdict whose doubt has not settled in time.
 const NotAllHeard = "a node or a sender that may hold an earlier event was not heard in time"
 
+// BeganAt stands before the cause of a doubt, which ends its message.
+const BeganAt = "; the doubt began at "
+
 // blameDoubt ends a message with the doubt's cause, if that is known.
 func (s settler) blameDoubt() {
 	if s.inFormat5() {
 		return
 	}
 	if s.out.blame(verdict.Doubt, s.doubts.cause); s.doubts.cause != "" {
-		s.out.say("; the doubt began at ", s.doubts.cause)
+		s.out.say(BeganAt, s.doubts.cause)
 	}
 }
 

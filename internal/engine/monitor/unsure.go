@@ -134,7 +134,10 @@ func pastOfEvent(e *event.Event) (after []event.ID, doubt eventDoubt) {
 		for _, id := range after {
 			cause, isCause := id.Cause()
 			if isCause || id.Source == event.Lost.Source || e.Told == nil && !id.NamesEvent() {
-				doubt = eventDoubt{byLibrary, cmp.Or(doubt.cause, cause)}
+				doubt.source = byLibrary
+			}
+			if isCause && doubt.cause == "" {
+				doubt.cause = cause
 			}
 		}
 		after = slices.DeleteFunc(slices.Clone(after), namesNoEvent)

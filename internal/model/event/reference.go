@@ -32,8 +32,13 @@ func (r Reference) ID() ID {
 	return ID{Source: "?" + r.Writer + "?" + strconv.FormatUint(r.Call, 10), Seq: r.Mark}
 }
 
-// ReferenceOf is the reverse of Reference.ID, and reports false for any other entry.
+// ReferenceOf is the reverse of Reference.ID. It reports false for a cause, and for any other entry.
 func ReferenceOf(id ID) (Reference, bool) {
+	r, ok := parseReference(id)
+	return r, ok && !strings.HasPrefix(r.Writer, causePrefix)
+}
+
+func parseReference(id ID) (Reference, bool) {
 	if len(id.Source) == 0 || id.Source[0] != '?' {
 		return Reference{}, false
 	}
@@ -56,18 +61,13 @@ func CauseOf(text string) ID {
 
 // Cause is the reverse of CauseOf, and reports false for any other entry.
 func (id ID) Cause() (text string, ok bool) {
-	if text, ok = strings.CutPrefix(id.Source, "?"+causePrefix); ok {
-		text, ok = strings.CutSuffix(text, "?0")
-	}
-	if !ok || strings.Contains(text, "?") {
-		return "", false
-	}
-	return text, true
+	r, _ := parseReference(id)
+	return strings.CutPrefix(r.Writer, causePrefix)
 }
 
-// IsReference reports whether a source is that of a reference.
+// IsReference reports whether a source is that of a reference or a cause. Tokens carry both alike.
 func IsReference(source string) bool {
-	_, ok := ReferenceOf(ID{Source: source})
+	_, ok := parseReference(ID{Source: source})
 	return ok
 }
 
@@ -90,7 +90,7 @@ func Covers(ids []ID, id ID) bool {
 
 // Told is what the notes behind an event's references say of its key. It never changes.
 type Told struct {
-	After  []ID // more events that it surely follows, sorted by source
+	After  []ID // more events that it surely follows, and any cause of its doubt, sorted by source
 	Unsure bool
 	// Pending says that the notes are not known yet. The event waits in its monitor for an answer.
 	Pending bool
@@ -109,7 +109,7 @@ func (e *Event) IsAnswer() bool { return e.Told != nil && e.Told.Answer }
 
 // HasReferences reports whether After has any.
 func (e *Event) HasReferences() bool {
-	return slices.ContainsFunc(e.After, func(id ID) bool { return IsReference(id.Source) })
+	return slices.ContainsFunc(e.After, func(id ID) bool { _, ok := ReferenceOf(id); return ok })
 }
 
 // AppendIDs appends a count, and then each source and seq.

@@ -58,6 +58,8 @@ type GraphEvent struct {
 	Type  string     `json:"type,omitempty"`
 	// Unsure says that the event may have more past than is recorded. So may all that follow it.
 	Unsure bool `json:"unsure,omitempty"`
+	// Doubt says where that doubt began, if its library knew.
+	Doubt string `json:"doubt,omitempty"`
 	// Follows holds places in Explanation.Events. It leaves out what others imply.
 	Follows []int `json:"follows"`
 	// Attrs is JSON text, cut short if it is long.
@@ -94,6 +96,7 @@ type Finding struct {
 	VerdictID string  `json:"verdict_id,omitempty"`
 	Reason    string  `json:"reason,omitempty"`
 	Message   string  `json:"message,omitempty"`
+	Settled   bool    `json:"settled,omitempty"`
 	Causes    []Cause `json:"causes"`
 	Marks     []Mark  `json:"marks"`
 }

@@ -3,6 +3,7 @@ package env
 import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -12,6 +13,14 @@ const PortionBytes = limits.VerdictBytes
 
 // ForgottenMessage is that of the mark on a key that a reset may have lost.
 const ForgottenMessage = "an operator gave up data in this monitor's shard, which may have held its earlier events"
+
+// MonitorSetting returns the one for the cluster's format.
+func (e *Env) MonitorSetting() monitor.Setting {
+	if e.View.Format < cluster.SixthFormat {
+		return monitor.InFormat5
+	}
+	return monitor.InFile
+}
 
 // AppendVerdicts drains the monitor's new verdicts onto b.
 func AppendVerdicts(b []byte, m *monitor.Monitor) []byte {

@@ -52,6 +52,7 @@ type inquiry struct {
 
 	sure, maybe []event.ID
 	unsure      bool
+	cause       event.ID // of that, if a note gives one
 
 	// The usual inquiry takes one allocation.
 	room struct {
@@ -200,7 +201,9 @@ func (q *inquiry) learn(l lead, parts []part) {
 			case isReference:
 				q.follow(lead{ref, sure})
 			case !id.NamesEvent():
-				q.unsure = true
+				if q.unsure = true; id != event.Lost && q.cause.Seq == 0 {
+					q.cause = id
+				}
 			case id.Source == q.ID.Source && id.Seq <= q.ID.Seq, event.Covers(q.after, id):
 			case sure && id.Source != q.ID.Source:
 				q.sure = append(q.sure, id)
@@ -237,6 +240,9 @@ func (n *Notes) end(q *inquiry) *event.Told {
 	unsure := q.unsure || q.open+len(q.todo) > 0 || slices.ContainsFunc(q.maybe, func(id event.ID) bool { return !event.Covers(sure, id) })
 	if len(sure) == 0 && !unsure {
 		return nothingNew
+	}
+	if q.cause.Seq != 0 && n.env.View.Format >= cluster.SixthFormat { // release 5a0151f3 would wait for it
+		sure = event.JoinIDs(sure, []event.ID{q.cause})
 	}
 	told := &event.Told{After: sure, Unsure: unsure}
 	if q.done == nil {

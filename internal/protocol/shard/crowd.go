@@ -83,6 +83,7 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	m.Supervise(func() bool { pauses++; return pauses < mostPauses })
 	m.WriteAtMost(cmp.Or(h.env.Encoding, monitor.Pieces))
 	m.CutAt(h.env.Cuts)
+	m.RunIn(h.env.MonitorSetting())
 	m.Consult(h.rowsOf(t.key))
 	m.Portion(cmp.Or(h.env.Portion, env.PortionBytes))
 	m.AllowForBothReleases(h.env.View.HasRunFormat2())

@@ -45,7 +45,7 @@ func (h *home) describe(key string, from uint64) (found peerproto.Found, ok bool
 	switch {
 	case !survived || len(rec.State) == 0 || h.set.monitor.Lacks() || h.forgetful(&rec) || rec.Flags&peerproto.Marked != 0 || summary.Incomplete:
 		found.Status = request.Inconclusive
-	case summary.Waiting:
+	case summary.Waiting || summary.Settling:
 		found.Status = request.Pending
 	case rec.Flags&peerproto.Ended != 0:
 		found.Status = request.Ended

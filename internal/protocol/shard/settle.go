@@ -131,6 +131,7 @@ func (h *home) load(name string, rec *replica.Record) bool {
 		return false
 	}
 	defer h.set.monitor.SetTime(h.env.Now)
+	defer h.set.monitor.RunIn(h.env.MonitorSetting())
 	if err := h.set.monitor.Load(rules, key, rec.State); err != nil {
 		h.env.Log.Error("a monitor's state is unreadable", "entity", entity, "key", key, "error", err)
 		rec.State = nil

@@ -47,6 +47,10 @@ func (s *Server) readRules(w http.ResponseWriter, r *http.Request) ([]byte, *rul
 	if err != nil {
 		return nil, nil, badRules(err)
 	}
+	settles := slices.ContainsFunc(set.Entities(), func(e *rules.Entity) bool { return e.Settle != 0 })
+	if view := s.backend.Standing().View; settles && (view == nil || view.Format < cluster.SixthFormat) {
+		return nil, nil, refusal(schema.BadRules, "nodes of the last release can't read the field settle: first run `rove upgrade finalize`")
+	}
 	return text, set, nil
 }
 
