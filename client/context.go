@@ -1,6 +1,12 @@
 package client
 
-import "context"
+import (
+	"cmp"
+	"context"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
+)
 
 // TokenOf returns the causal past that ctx holds now.
 func TokenOf(ctx context.Context) Token { return flowOf(ctx).past(unchanged) }
@@ -110,6 +116,20 @@ func (c *Client) Absorb(ctx context.Context, texts ...string) {
 func (c *Client) Lose(ctx context.Context, cause error) {
 	c.forgot(cause)
 	c.absorb(flowOf(ctx), lostToken, nil)
+}
+
+// LoseAt is Lose for an answer from a host. Verdicts name that host, beside this service.
+func (c *Client) LoseAt(ctx context.Context, host string, cause error) {
+	c.forgot(cause)
+	c.absorb(flowOf(ctx), c.lostAt(host), nil)
+}
+
+func (c *Client) lostAt(host string) Token {
+	service := "unnamed"
+	if c != nil {
+		service = cmp.Or(c.options.Name, service)
+	}
+	return tokenOf(causal.Token{Lossy: true, Refs: []ID{event.CauseOf(service + " -> " + host)}})
 }
 
 // absorb keeps the token from one of the flow's followers, unless that is nil.

@@ -43,7 +43,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := t.base.RoundTrip(r)
 	if err != nil {
 		if answers.Load() > 0 && ctx.Err() == nil {
-			c.Lose(ctx, fmt.Errorf("the answer from %s could not be read: %w", r.URL.Host, err))
+			c.LoseAt(ctx, r.URL.Host, fmt.Errorf("the answer from %s could not be read: %w", r.URL.Host, err))
 		}
 		return nil, err
 	}
@@ -54,16 +54,16 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		c.putBack(response.Header, beyondRequest(ctx, sent), r)
 	}
 	if library == "open" {
-		c.Lose(ctx, errTrailer)
+		c.LoseAt(ctx, r.URL.Host, errTrailer)
 	}
 	if library == "" && c.SendsBaggage(r.URL.Host) {
-		c.absorb(f, lostToken, nil) // baggage does not come back
+		c.absorb(f, c.lostAt(r.URL.Host), nil) // baggage does not come back
 	} else if c != nil && c.mayBeReplaced(r.URL, library != "" || !reply.empty(), isGRPC(response.Header)) {
-		c.Lose(ctx, fmt.Errorf("an answer from %s %w", r.URL.Host, errOuterAnswer))
+		c.LoseAt(ctx, r.URL.Host, fmt.Errorf("an answer from %s %w", r.URL.Host, errOuterAnswer))
 	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
 	if answers.Load() > 1 && (library != "" || response.StatusCode >= http.StatusInternalServerError) {
-		c.Lose(ctx, errHiddenAnswers)
+		c.LoseAt(ctx, r.URL.Host, errHiddenAnswers)
 	}
 	if response.StatusCode == http.StatusSwitchingProtocols { // its body is the connection
 		return response, nil

@@ -134,7 +134,7 @@ func abandoned(ctx context.Context, err error) bool {
 // UnaryClient sends the caller's past, and adds the handler's to the caller's flow.
 func UnaryClient(rove *client.Client) grpc.UnaryClientInterceptor {
 	return func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		call := &replies{take: func(texts ...string) { rove.Absorb(ctx, texts...) }, lose: func(cause error) { rove.Lose(ctx, cause) }}
+		call := &replies{take: func(texts ...string) { rove.Absorb(ctx, texts...) }, lose: func(cause error) { rove.LoseAt(ctx, conn.Target(), cause) }}
 		sent := call.sending(ctx, call.outgoing(ctx, rove, serverOf(conn)))
 		var header, trailer metadata.MD
 		err := invoke(sent, method, request, response, conn, append([]grpc.CallOption{grpc.Header(&header), grpc.Trailer(&trailer)}, options...)...)

@@ -305,6 +305,13 @@ export class Client {
     this.follow(standIn);
   }
 
+  /** `Token.lost`, with a reference that tells verdicts which call has caused the doubt. */
+  lostAt(host: string): Token {
+    const service = /^(.+)\./.exec(this.#settings.process)?.[1] ?? "unnamed";
+    const writer = `lost:${service} -> ${host}`.slice(0, 200);
+    return Token.of([], true, [{ source: `?${writer}?0`, seq: counted(0) }]);
+  }
+
   /** `Token.parse`, which also reads sealed tokens and reports damage. */
   parse(text: TokenText): Token {
     return Token.parse(joinText(text), (cause) => this.#forgot(cause), this.#settings.sealer);

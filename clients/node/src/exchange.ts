@@ -56,7 +56,7 @@ export class Exchange {
       const cause =
         `an answer from ${this.url.host} has passed no middleware, so a handler's events may be missing; ` +
         "put rove's handler outermost, or list a service that has no events in ROVE_UNINSTRUMENTED";
-      inFlow(this.#flow, () => rove.lose(cause));
+      inFlow(this.#flow, () => this.#lose(cause));
     }
     if (!isNew) return;
     this.#text = text;
@@ -67,6 +67,10 @@ export class Exchange {
     });
   }
 
+  #lose(cause: string): void {
+    this.rove.lose(cause, this.rove.lostAt(this.url.host));
+  }
+
   /** Says that the request has baggage, whose sender doubts an answer with no report. */
   expectNoStamp(): void {
     this.#lost = true;
@@ -75,7 +79,7 @@ export class Exchange {
   answered(response: Response): Response {
     const field: Fields = (name) => response.headers.get(name) ?? "";
     this.#take(field, response.status);
-    if (field(STREAM_HEADER) === "open") this.rove.lose("a service with an earlier client has streamed its response");
+    if (field(STREAM_HEADER) === "open") this.#lose("a service with an earlier client has streamed its response");
     this.#body = { stream: field(NOTE_HEADER) ? response.body : null };
     return field(NOTE_HEADER) ? this.#counted(response) : response;
   }
@@ -84,7 +88,7 @@ export class Exchange {
     this.#body = { stream: null };
     const code = (error as { cause?: { code?: unknown } } | undefined)?.cause?.code;
     if (code === "UND_ERR_HEADERS_OVERFLOW" || String(code).startsWith("HPE_")) {
-      this.rove.lose(`an answer could not be read: ${code}`);
+      this.#lose(`an answer could not be read: ${code}`);
     }
   }
 

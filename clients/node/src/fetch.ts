@@ -137,7 +137,7 @@ async function send(
     headers.set(STREAM_HEADER, exchange.name);
     const body = upload && atEnd(streamed as AsyncIterable<Uint8Array>, () => upload.end());
     const response = exchange.answered(await base(input, { ...init, ...(body && { body }), headers }));
-    if (baggage && !response.headers.has(STREAM_HEADER)) rove.follow(Token.lost); // none comes back
+    if (baggage && !response.headers.has(STREAM_HEADER)) rove.follow(rove.lostAt(url.host)); // none comes back
     if (!response.headers.has(STREAM_HEADER) || sent.isEmpty) return response;
     const request = flows.getStore()?.request ?? Token.empty;
     rove.follow(given.beyond(request)); // which the response has left out

@@ -212,10 +212,10 @@ class Carrier:
             self._strays.absorb(token)
             self.forgot(f"a token came back, but {_NO_FLOW}")
 
-    def lose(self, flow: Flow | None, cause: str) -> None:
+    def lose(self, flow: Flow | None, cause: str, stand_in: Token = LOST) -> None:
         """Records that some work has heard from another process, but did not get its token."""
         self.forgot(cause)
-        self.follow(flow, LOST)
+        self.follow(flow, stand_in)
 
     def read(self, text: str) -> Token:
         """Damage makes whatever follows unsure. What the cluster's secret may yet open becomes a reference."""

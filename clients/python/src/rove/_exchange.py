@@ -11,7 +11,7 @@ from ._flow import CURRENT
 from ._process import LOCK
 from ._reading import Reading
 from ._text import fit, is_plain, parse
-from ._token import EMPTY, LOST
+from ._token import EMPTY, LOST, Token, lost_at
 
 
 class Exchange:
@@ -24,7 +24,7 @@ class Exchange:
         hosts.add(host := target.netloc.rpartition("@")[2])
         trusted = len(hosts) == 1 and fields.is_private(host) and fields.is_private(request["host"])
         self._sealed = settings.always_seal or not trusted
-        self._target = target
+        self._target, self._host = target, host
         self._has_baggage = baggage.is_named(target.hostname or "", settings.baggage_hosts)
         self.fields = {LIBRARY: KEEPS}
         """What to set in the request, once any copies of rove's own fields are removed."""
@@ -57,7 +57,10 @@ class Exchange:
 
     def lose(self, cause: str) -> None:
         with LOCK:
-            self._carrier.lose(self._flow, cause)
+            self._carrier.lose(self._flow, cause, self._lost())
+
+    def _lost(self) -> Token:
+        return lost_at(self._carrier.settings.name, self._host)
 
     def answered(self, reply: Fields) -> Reading | None:
         """Takes a response's header, and returns what must count its body, if anything."""
@@ -72,10 +75,10 @@ class Exchange:
             if reply[LIBRARY] == "open":
                 self.lose("a service with an earlier client has streamed its response")
             elif not reply[LIBRARY] and self._has_baggage:
-                carrier.follow(flow, LOST)
+                carrier.follow(flow, self._lost())
             elif replaced:
                 self.lose(
-                    f"an answer from {self._target.hostname} has passed no middleware, so a handler's events may be "
+                    f"an answer from {self._host} has passed no middleware, so a handler's events may be "
                     "missing; put rove's outermost, or list a service that has no events in ROVE_UNINSTRUMENTED"
                 )
             return Reading(carrier, flow, token, reply[NOTE]) if reply[NOTE] and token.refs else None

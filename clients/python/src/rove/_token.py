@@ -148,6 +148,12 @@ LOST = Token({}, True, NOTHING)
 """Makes whatever follows it unsure."""
 
 
+def lost_at(service: str, host: str) -> Token:
+    """`LOST`, with a reference that tells verdicts which call has caused the doubt."""
+    writer = f"lost:{service or 'unnamed'} -> {host}".encode("ascii", "replace").decode().replace("?", "_")[:200]
+    return Token({}, True, {f"?{writer}?0": counted(0)})
+
+
 def join_all(tokens: list[Token]) -> Token:
     if len(tokens) < 2:
         return tokens[0] if tokens else EMPTY

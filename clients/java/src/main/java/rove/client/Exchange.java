@@ -25,7 +25,11 @@ final class Exchange {
   private volatile Token sent = Token.EMPTY;
 
   /** Where a request goes. */
-  record Target(String host, int port, String path) {}
+  record Target(String host, int port, String path) {
+    String authority() {
+      return port == 80 || port == 443 ? host : host + ":" + port;
+    }
+  }
 
   Exchange(Rove rove, Flow flow, Target target, boolean streamed) {
     this.rove = rove;
@@ -65,10 +69,10 @@ final class Exchange {
     String library = response.get(Fields.STREAM);
     boolean stamped = !library.isEmpty() || !reply.isEmpty();
     if (!stamped && baggage) {
-      tokens.follow(flow, Token.LOST);
+      tokens.follow(flow, tokens.lostAt(target.authority()));
     } else if (rove.hosts.mayBeReplaced(target, stamped)) {
-      tokens.lose(flow, "an answer from " + target.host + " has passed no middleware, so a handler's events may be missing;"
-          + " put RoveFilter first, or list a service that has no events in ROVE_UNINSTRUMENTED");
+      tokens.lose(flow, "an answer from " + target.authority() + " has passed no middleware, so a handler's events may be missing;"
+          + " put RoveFilter first, or list a service that has no events in ROVE_UNINSTRUMENTED", tokens.lostAt(target.authority()));
     }
     if (!stamped) return null;
     Token news = newsIn(reply);

@@ -137,7 +137,18 @@ final class Tokens {
 
   /** Records that some work has heard from another process, but did not get its token. */
   void lose(Flow flow, String cause) {
+    lose(flow, cause, Token.LOST);
+  }
+
+  void lose(Flow flow, String cause, Token standIn) {
     settings.errors().forgot(cause);
-    follow(flow, Token.LOST);
+    follow(flow, standIn);
+  }
+
+  /** {@link Token#LOST}, with a reference that tells verdicts which call has caused the doubt. */
+  Token lostAt(String host) {
+    int dot = settings.process().lastIndexOf('.');
+    String writer = "lost:" + (dot < 0 ? "unnamed" : settings.process().substring(0, dot)) + " -> " + host;
+    return Token.LOST.join(Token.refer(new Entry("?" + writer.substring(0, Math.min(writer.length(), 200)) + "?0", Entry.counted(0))));
   }
 }
