@@ -159,6 +159,17 @@ groups:
           summary: "The certificate of {{ $labels.instance }} expires within a week"
           description: Replace its files. The node takes them up without a restart.
 
+      - alert: RoveManyInconclusive
+        # An overdue verdict tells of the business, and the other reasons of what rove could not see.
+        expr: >-
+          sum by (job, entity) (increase(rove_verdicts_total{outcome="inconclusive", reason!="overdue"}[30m]))
+          / (sum by (job, entity) (increase(rove_verdicts_total[30m])) >= 100) > 0.01
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the verdicts on {{ $labels.entity }} are inconclusive"
+          description: Bugs can hide among them. `rove verdicts --since 1h --outcome inconclusive --group-by reason,cause` says why.
+
       - alert: RoveTriggerNeverSeen
         expr: max by (job, entity, rule) (rove_rule_trigger_seen) == 0
         for: 24h

@@ -11,6 +11,9 @@ tests:
       - {series: 'rove_voters_behind{job="rove",instance="a"}', values: 0x26 1x3}
       - {series: 'rove_events_dropped_total{job="rove",instance="a"}', values: 7x30}
       - {series: 'rove_syncs_total{job="rove",instance="a"}', values: 0+6000x30}
+      - {series: 'rove_verdicts_total{job="rove",entity="parcel",outcome="satisfied"}', values: 0+1000x30}
+      - {series: 'rove_verdicts_total{job="rove",entity="parcel",outcome="inconclusive",reason="overdue"}', values: 0+100x30}
+      - {series: 'rove_verdicts_total{job="rove",entity="parcel",outcome="inconclusive",reason="unsure"}', values: 0+5x30}
       - {series: 'rove_sync_seconds_total{job="rove",instance="a"}', values: 0+6x30}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 30m, exp_samples: []}
@@ -38,11 +41,13 @@ tests:
       - {series: 'rove_http_refusals_total{job="rove",instance="a",code="busy"}', values: 0+1x1500}
       - {series: 'rove_syncs_total{job="rove",instance="a"}', values: 0+600x1500}
       - {series: 'rove_sync_seconds_total{job="rove",instance="a"}', values: 0+59x1500}
+      - {series: 'rove_verdicts_total{job="rove",entity="parcel",outcome="satisfied"}', values: 0+100x1500}
+      - {series: 'rove_verdicts_total{job="rove",entity="parcel",outcome="inconclusive",reason="unsure"}', values: 0+2x1500}
       - {series: 'rove_rule_trigger_seen{job="rove",instance="a",entity="parcel",rule="typo"}', values: 0x1500}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 21}]
 
   - name: counts that have risen before the first scrape after a long outage raise their alerts
     interval: 1m

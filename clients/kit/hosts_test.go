@@ -3,6 +3,7 @@ package kit
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -33,6 +34,10 @@ func TestAPrivateHostsAnswerThatPassedNoMiddlewareIsDoubtedUnlessItIsListed(t *t
 			a.must(s.T, step{Do: "begin", Name: name})
 			s.get(a, name, server.URL+call[0])
 			s.emit(a, name, name, "released", call[1])
+			service, named := strings.CutSuffix(strings.Join(s.node.Causes(name), ","), " -> "+server.Listener.Addr().String())
+			if named != (call[1] != "") || named && !slices.Contains([]string{"go", "python", "node", "java"}, service) {
+				s.Errorf("the call of %s gives the causes %q", call[0], s.node.Causes(name))
+			}
 		}
 	})
 }

@@ -37,6 +37,7 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
+	client.Ordered = c.isFile()
 	timeout, err := client.SendTimeout(ctx, c.Timeout)
 	if err != nil {
 		return err
@@ -73,9 +74,14 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 	}
 }
 
-// checkOrder looks through a file before any of it is sent. A pipe can't wait for its end, so its writer must keep the order.
+func (c *EmitCmd) isFile() bool {
+	info, _ := os.Stat(c.File)
+	return c.File != "-" && info != nil && info.Mode().IsRegular()
+}
+
+// checkOrder looks through a file before any of it is sent. A pipe can't wait for its end, so the nodes doubt its order.
 func (c *EmitCmd) checkOrder(out *Output) error {
-	if info, _ := os.Stat(c.File); c.File == "-" || info == nil || !info.Mode().IsRegular() {
+	if !c.isFile() {
 		return nil
 	}
 	first, err := out.OpenInput(c.File)

@@ -8,9 +8,10 @@ import (
 
 // RulesCheckCmd looks for mistakes in a rules file, with no cluster.
 type RulesCheckCmd struct {
-	File   string `arg:"" help:"The rules."`
-	Events string `placeholder:"FILE" help:"Real events to compare the rules with, as for rove check."`
-	Strict bool   `help:"Exit with 1 if there are warnings."`
+	File   string   `arg:"" help:"The rules."`
+	Events string   `placeholder:"FILE" help:"Real events to compare the rules with, as for rove check."`
+	Beside []string `placeholder:"FILE" sep:"none" help:"Another set's file, which may give the ends of an entity that they share."`
+	Strict bool     `help:"Exit with 1 if there are warnings."`
 }
 
 // Run prints the warnings. Mistakes are an error.
@@ -19,7 +20,19 @@ func (c *RulesCheckCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	warnings := ruletest.Lint(set)
+	var ended []string
+	for _, file := range c.Beside {
+		_, other, err := readRules(out, file)
+		if err != nil {
+			return err
+		}
+		for _, entity := range other.Entities() {
+			if len(entity.Ends) > 0 {
+				ended = append(ended, entity.Name)
+			}
+		}
+	}
+	warnings := ruletest.Lint(set, ended...)
 	if c.Events != "" {
 		in, err := out.OpenInput(c.Events)
 		if err != nil {

@@ -42,26 +42,26 @@ type SetChange struct {
 }
 
 // store replaces the set, or deletes it if text is nil, and prints what that changed.
-func (c *SetChange) store(ctx context.Context, out *Output, client *apiclient.Client, text []byte) error {
+func (c *SetChange) store(ctx context.Context, out *Output, client *apiclient.Client, text []byte) (done schema.RulesPut, err error) {
 	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
 	defer cancel()
 	put := apiclient.Put{Set: c.Set, Text: text, IfVersion: c.IfVersion, ExistingKeys: c.ExistingKeys, Rollback: c.undoes}
 	if !c.RemoveEntities {
 		if err := keepsEntities(ctx, client, put); err != nil {
-			return err
+			return done, err
 		}
 	}
-	done, err := client.PutRuleSet(ctx, put)
+	done, err = client.PutRuleSet(ctx, put)
 	if err != nil {
-		return err
+		return done, err
 	}
 	defer c.noteOlderKeys(out, done.OlderKeys)
 	if !out.Terminal {
-		return out.JSON(done)
+		return done, out.JSON(done)
 	}
 	printChanges(out, &done)
 	out.Printf("New monitors now get these rules, as version %d.\n", cmp.Or(done.SetVersion, done.Version))
-	return nil
+	return done, nil
 }
 
 func (c *SetChange) noteOlderKeys(out *Output, keys *uint64) {
@@ -148,10 +148,11 @@ func (c *RulesPutCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	if err := c.store(ctx, out, client, text); err != nil {
+	done, err := c.store(ctx, out, client, text)
+	if err != nil {
 		return err
 	}
-	for _, w := range ruletest.Lint(set) {
+	for _, w := range ruletest.Lint(set, done.EndedElsewhere...) {
 		out.Notef("warning: %s", w)
 	}
 	return nil
@@ -205,7 +206,8 @@ func (c *RulesDeleteCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil {
 		return err
 	}
-	return c.store(ctx, out, client, nil)
+	_, err = c.store(ctx, out, client, nil)
+	return err
 }
 
 // RulesRollbackCmd is `rove rules rollback`.
@@ -244,7 +246,8 @@ func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
 	} else if rolledBack != nil && *rolledBack { // whose command may have failed after it was stored
 		out.Notef("Version %d is a rollback already, and stays. To put another file again, name its version.", at)
 		c.ExistingKeys = c.ExistingKeys || candidates[0].ExistingKeys
-		return c.store(ctx, out, client, present)
+		_, err = c.store(ctx, out, client, present)
+		return err
 	}
 	for i, earlier := range candidates {
 		if later := candidates[max(i-1, 0)]; later.Time.IsZero() && later.Version > earlier.Version+1 { // without sets, each version was a put
@@ -257,7 +260,8 @@ func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
 		case !bytes.Equal(text, present):
 			reachedThem := func(r schema.Revision) bool { return r.Version > earlier.Version && r.ExistingKeys }
 			c.ExistingKeys = c.ExistingKeys || slices.ContainsFunc(history.Revisions, reachedThem)
-			return c.store(ctx, out, client, text)
+			_, err = c.store(ctx, out, client, text)
+			return err
 		}
 	}
 	return fmt.Errorf("the history of the set %q has no other file", c.Set)

@@ -52,14 +52,16 @@ func showCluster(ctx context.Context, out *Output, client *apiclient.Client) err
 		}
 	}
 	stats, _ := client.Stats(ctx) // without them the table has dashes
+	doubts := recentDoubts(ctx, client, &state)
 	if out.Terminal {
-		err = errors.Join(printCluster(out, &state, stats), printDropFilters(out, drops.Filters))
+		err = errors.Join(printCluster(out, &state, stats), printDropFilters(out, drops.Filters), printDoubts(out, doubts))
 	} else {
 		err = out.JSON(struct {
 			schema.Cluster
 			DropFilters []schema.DropFilter     `json:"drop_filters,omitempty"`
 			Disks       map[string]*schema.Disk `json:"disks,omitempty"`
-		}{state, drops.Filters, disksOf(&state, stats)})
+			Doubts      []doubtCount            `json:"doubts,omitempty"`
+		}{state, drops.Filters, disksOf(&state, stats), doubts})
 	}
 	if err == nil && state.Problem != "" {
 		return ExitError{Code: ExitFound}

@@ -19,7 +19,7 @@ type VerdictFilter struct {
 	Label   []string `placeholder:"NAME=VALUE" sep:"none" help:"With this label. May be repeated."`
 	Record  []string `placeholder:"NAME=VALUE" sep:"none" help:"With this recorded attribute. May be repeated."`
 	Reason  string   `help:"With one of these reasons, such as overdue,unordered."`
-	Cause   string   `help:"With one of these causes: absent, reversed, unlinked or none."`
+	Cause   string   `help:"With one of these causes: absent, reversed, unlinked, unmet, doubt or none."`
 	Step    string   `help:"Whose cause is about this step."`
 	Service string   `help:"That name this service."`
 	Link    string   `help:"With this link, such as \"payments -> shipping\"."`

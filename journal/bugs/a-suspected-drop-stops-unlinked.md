@@ -14,3 +14,6 @@
 
 **Why that cost stays.** A client that dropped events of X alone, and one that also dropped one of the colliding Y, send the same filter. Y's trigger must be `violated` in the first run, since a suspicion may keep no other source from being judged, and must not be in the second. Nothing in the cluster tells the runs apart.
 We tried it again by letting `mayLackEvents` read the suspicion. `TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation` then showed no violation, but the test above failed, so it was undone.
+
+**Reversed.** Of the two runs' promises, the one against a false violation matters more. `mayLackEvents` now reads the suspicion, so that violation is `missing_event` on a key which has its `*` anyway. Every other verdict of the key is still given.
+`TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation` checks both, and replaces the test above.

@@ -82,7 +82,7 @@ func (m *Monitor) findDoomed(closes bool) {
 			return
 		}
 		if d.todo = d.todo[:len(d.todo)-1]; x.deadline != 0 {
-			m.closeWaiter(t.waiter, verdict.Dropped, "its past has event "+name(m.history.id(t.cause))+", which was dropped")
+			m.closeWaiter(t.waiter, verdict.Dropped, m.blameSource(t.cause.source, "its past has event "+name(m.history.id(t.cause))+", which was dropped"))
 		}
 		m.condemn(x.at, t.cause)
 	}

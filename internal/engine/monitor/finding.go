@@ -45,7 +45,10 @@ func (o *outbox) resume(text string) {
 // takeFinding ends the finding of a verdict whose message has been taken.
 func (o *outbox) takeFinding(trigger event.ID, outcome verdict.Outcome) (packed verdict.PackedFinding) {
 	if f := &o.finding; outcome != verdict.Satisfied {
-		if f.To = cmp.Or(f.To, verdict.ServiceOf(trigger.Source)); *f != (verdict.Finding{}) {
+		if f.To = cmp.Or(f.To, verdict.ServiceOf(trigger.Source)); f.To == "" {
+			f.From, f.To = "", f.From
+		}
+		if *f != (verdict.Finding{}) {
 			o.text = f.Append(o.text)
 			packed = verdict.PackedFinding(o.take())
 		}

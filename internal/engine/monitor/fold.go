@@ -305,7 +305,7 @@ func (m *Monitor) endInstances(reason verdict.Reason, message string) {
 	m.endUnseenInstances()
 	for _, role := range m.current.roles() {
 		if m.current.triggers(role) {
-			m.out.say(message)
+			m.out.resume(message)
 			m.give(role.Rule, m.current.id, verdict.Inconclusive, reason)
 		}
 	}

@@ -54,7 +54,7 @@ func (m *Monitor) BlameOverflow() {
 
 func (m *Monitor) mark(reason verdict.Reason, message string) {
 	if m.flags&marked == 0 && m.rules.Name != event.NotesEntity {
-		m.out.say(message)
+		m.out.resume(message)
 		m.give(nil, event.ID{}, verdict.Inconclusive, reason)
 	}
 	m.raise(marked)

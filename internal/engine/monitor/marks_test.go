@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -42,12 +41,13 @@ func TestADroppedEventMayBeTheOneThatLacksALink(t *testing.T) {
 	wantVerdicts(t, m, "* dropped", "r0 gate:1 missing_event")
 }
 
-func TestASuspectedDropKeepsNoUnlinkedTriggerFromBeingJudged(t *testing.T) {
-	m := load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}"), nil)
+// The monitor gets the same from a filter that is right as from a false hit. Only the violation of "unlinked" says that no such event exists anywhere.
+func TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation(t *testing.T) {
+	m := load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}", "when: released; require: cleared"), nil)
 	m.Mark(verdict.Dropped, "")
-	foldAll(m, script("gate:1 released"))
+	foldAll(m, script("gate:1 released; gate:2 cleared; gate:3 released"))
 	m.Expire(Forever)
-	wantVerdicts(t, m, "* dropped", "r0 gate:1 violated")
+	wantVerdicts(t, m, "* dropped", "r0 gate:1 missing_event", "r0 gate:3 satisfied", "r1 gate:1 violated", "r1 gate:3 satisfied")
 }
 
 func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {
@@ -77,19 +77,6 @@ func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {
 			wantVerdicts(t, m, "* no_start")
 		})
 	}
-}
-
-// Here the filter is right: the event that it tells of is the clearance. The monitor gets the same as for a false hit, so only a filter with none could mend this.
-func TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation(t *testing.T) {
-	m := load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}"), nil)
-	foldAll(m, script("gate:1 released"))
-	m.Mark(verdict.Dropped, "")
-	m.Expire(Forever)
-	var broken error
-	if slices.Contains(outcomes(m.Verdicts()), "r0 gate:1 violated") {
-		broken = errors.New("the trigger is violated")
-	}
-	known.Bug(t, broken, "is violated")
 }
 
 func TestARuleThatWasRemovedOnPurposeBringsNoMarkBack(t *testing.T) {

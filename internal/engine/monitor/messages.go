@@ -187,6 +187,9 @@ func (m *Monitor) sayNoMatch(rule *rules.Rule) {
 			}
 		}
 	}
+	if (rule.Where != nil || !rule.Monotone()) && !(settler{m}).inFormat5() {
+		o.blame(verdict.Unmet, rule.Wanted)
+	}
 	for _, chain := range chains {
 		if m.sayBrokenChain(rule, chain) {
 			return
@@ -256,6 +259,7 @@ func (m *Monitor) sayBrokenLink(rule *rules.Rule, chain rules.Chain, k int) {
 	case m.hasPair(first, guardLayer, second):
 		o.say("no ", b, " in its past follows a match of ", clip(chain[:k].String()))
 	case first.Label == second.Label:
+		o.blame(verdict.Absent, rule.Wanted)
 		o.say("no ", b, " in its past follows another")
 	case m.hasPair(second, guardLayer, first):
 		m.blameArrow(verdict.Reversed, first, second)
@@ -307,7 +311,14 @@ func (m *Monitor) blockerOf(i int, g *gaps) place {
 	return blocker
 }
 
-// describeGap names an event that keeps a waiter from being ready.
+// blameSource returns a message that is put aside, with a finding that names the service which owes an event.
+func (m *Monitor) blameSource(source int, message string) string {
+	m.out.say(message)
+	m.out.finding.From = verdict.ServiceOf(m.history.id(place{source, 1}).Source)
+	return m.out.putAside()
+}
+
+// describeGap names an event that keeps a waiter from being ready. Its text is one that is put aside.
 func (m *Monitor) describeGap(i int, g *gaps) string {
 	h, start := &m.history, m.waiting.waiters[i].at
 	prefix := "event " + name(h.id(start))
@@ -326,11 +337,11 @@ func (m *Monitor) describeGap(i int, g *gaps) string {
 			return prefix + " is in its own past: its after entries form a cycle"
 		}
 		if h.lapsesOf(blocker.source).has(blocker.seq) {
-			return prefix + " follows " + name(h.id(blocker)) + neverReady
+			return m.blameSource(blocker.source, prefix+" follows "+name(h.id(blocker))+neverReady)
 		}
 		i = m.waiting.find(blocker)
 		if i == none {
-			return prefix + " follows " + name(h.id(blocker)) + ", which did not arrive in time"
+			return m.blameSource(blocker.source, prefix+" follows "+name(h.id(blocker))+", which did not arrive in time")
 		}
 	}
 	return prefix + " follows " + name(h.id(blocker)) + ", whose own past is incomplete"

@@ -447,8 +447,7 @@ func (s settler) markNow(rule *rules.Rule, subject string) {
 func (s settler) markInDoubt(rule *rules.Rule, message ...string) {
 	s.out.say(message...)
 	s.blameDoubt()
-	s.markFor(rule, s.reason(), s.out.take())
-	s.out.finding = verdict.Finding{}
+	s.markFor(rule, s.reason(), s.out.putAside())
 }
 
 // part ends the holds of rules that have no heir. It reports false if the portion has no room for all.

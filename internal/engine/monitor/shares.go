@@ -131,7 +131,7 @@ func (m *Monitor) markFor(rule *rules.Rule, reason verdict.Reason, message strin
 		m.mark(reason, message)
 	case (rule.Kind == rules.Never || rule.Unordered) && !m.isMarkedFor(rule):
 		if !m.isTried(rule) {
-			m.out.say(message)
+			m.out.resume(message)
 			m.give(rule, event.ID{}, verdict.Inconclusive, reason)
 		}
 		m.decide(rule)

@@ -66,7 +66,7 @@ func TestShadowVerdictsEqualBruteForce(t *testing.T) {
 			g.Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
 		}
 	}
-	if spared[verdict.RuleError] == 0 || spared[verdict.MissingEvent] == 0 {
+	if spared[verdict.RuleError] == 0 || spared[verdict.Unsure] == 0 {
 		t.Errorf("that tests too little: %v", spared)
 	}
 }

@@ -171,8 +171,8 @@ func TestOnlyAnOutsiderInItsPastMakesALogsEventUnsure(t *testing.T) {
 		{"when: t; require: r; since: a", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1", "r0 log/#2:1 satisfied"},
 		{"never: r -> r", "x:1 a; log/#1:1 r x:1", ""},
 		{"never: r -> not s -> t", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 violated"},
-		{"when: t; require: r -> a", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 log/#2:1 missing_event"},
-		{"when: t; require: r -> s", "x:1 s; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 log/#2:1 missing_event"},
+		{"when: t; require: r -> a", "x:1 a; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 log/#2:1 unsure"},
+		{"when: t; require: r -> s", "x:1 s; log/#1:1 r; log/#2:1 t log/#1:1 x:1", "r0 log/#2:1 unsure"},
 	} {
 		t.Run(c.rule, func(t *testing.T) {
 			events := script(c.events)
@@ -215,6 +215,6 @@ func TestCutsChangeNoDoubtOfALogsEvent(t *testing.T) {
 		for offset := 3; offset < 99; offset++ {
 			fold(entity, fmt.Sprintf("log/#%d:1 s resumes", offset))
 		}
-		fold(entity, "log/#99:1 t resumes", "r0 log/#99:1 satisfied", "r1 log/#99:1 missing_event", "r3 log/#99:1 missing_event")
+		fold(entity, "log/#99:1 t resumes", "r0 log/#99:1 satisfied", "r1 log/#99:1 unsure", "r3 log/#99:1 unsure")
 	}
 }

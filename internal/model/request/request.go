@@ -156,7 +156,7 @@ type Stats struct {
 	Homes         uint64 // shards of which this node is the home
 	Seats         uint64 // shards of which it is a member
 	Subscribers   uint64
-	Verdicts      map[RuleOutcome]uint64 // published as a home
+	Verdicts      map[RuleReason]uint64 // published as a home
 	BadMessages   uint64
 	PeerSentBytes uint64
 	Peers         uint64 // open peer connections
@@ -169,6 +169,12 @@ type RuleOutcome struct {
 	Entity, Rule string
 	Outcome      verdict.Outcome
 	Shadow       bool
+}
+
+// RuleReason is a RuleOutcome, with the reason if that is inconclusive.
+type RuleReason struct {
+	RuleOutcome
+	Reason verdict.Reason
 }
 
 // Selection says which verdicts a subscriber wants.

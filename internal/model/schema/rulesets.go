@@ -20,6 +20,8 @@ type RulesPut struct {
 	Removed    []RuleChange `json:"removed"`
 	// EntitiesRemoved lists those that no set has any more, so that their events are refused.
 	EntitiesRemoved []string `json:"entities_removed,omitempty"`
+	// EndedElsewhere lists the file's entities whose "ends" another set gives.
+	EndedElsewhere []string `json:"ended_elsewhere,omitempty"`
 	// OlderKeys counts the live keys that have other rules of the set, if they can be counted.
 	OlderKeys *uint64 `json:"older_keys,omitempty"`
 }

@@ -55,6 +55,9 @@ type Mistake struct {
 	Hint    string `json:"hint,omitempty"`
 }
 
+// ResumesHeader, with the value Ordered, says for POST /v1/events that each event with "resumes" comes after its earlier generations.
+const ResumesHeader, Ordered = "Rove-Resumes", "ordered"
+
 // AgeHeader states for POST /v1/events how many seconds ago the body's youngest event was emitted.
 const AgeHeader = "Rove-Age"
 
@@ -111,6 +114,8 @@ type Arrival struct {
 	Node  string          `json:"node"`
 	At    time.Time       `json:"at"` // by that node's clock
 	Event json.RawMessage `json:"event"`
+	// Resolved is the event with what its references stood for in their place, if a trace log has that.
+	Resolved json.RawMessage `json:"resolved,omitempty"`
 }
 
 // RulesVersions answers GET /v1/rules/versions.

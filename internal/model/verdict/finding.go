@@ -23,6 +23,8 @@ const (
 	Unlinked
 	// Doubt has as its step where the doubt began, if that is known.
 	Doubt
+	// Unmet says that each step has an event, and that a "where" or a "not" rules them out.
+	Unmet
 )
 
 // Finding is what a verdict that is not satisfied tells whoever must act on it.

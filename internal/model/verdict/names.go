@@ -8,7 +8,7 @@ import (
 
 var (
 	outcomeNames = []string{"satisfied", "violated", "inconclusive"}
-	causeNames   = []string{"none", "absent", "reversed", "unlinked", "doubt"}
+	causeNames   = []string{"none", "absent", "reversed", "unlinked", "doubt", "unmet"}
 	reasonNames  = []string{
 		"match", "no_match", "missing_event", "dropped", "conflict", "state_lost", "overdue", "rule_error", "limit",
 		"unordered", "expired", "no_start", "unsure",

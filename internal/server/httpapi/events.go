@@ -93,6 +93,9 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		deadline = now.Add(timeLeft(now.Sub(arrived)))
 		err = takeIn(r.Context(), p, min(quotaTimeout, time.Until(deadline)))
 	}
+	if err == nil && r.Header.Get(schema.ResumesHeader) != schema.Ordered {
+		doubtResumed(p.Events)
+	}
 	if standing.Alone && err == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0 {
 		return standing, arrived, time.Now(), nil // it is kept for when the others are back, while its sender tries them at once
 	}
@@ -119,6 +122,13 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		}
 	}
 	return standing, arrived, deadline, err
+}
+
+// doubtResumed makes the events unsure that follow earlier generations, some of which may be yet to come.
+func doubtResumed(events []event.Event) {
+	for i := range events {
+		events[i].Unsure = events[i].Unsure || events[i].Resumes
+	}
 }
 
 // statedAge is how long ago the youngest event of a body was emitted, or 0.

@@ -314,7 +314,10 @@ func (f *fake) Survey(_ context.Context, filter request.Filter, limit int) (requ
 func (f *fake) Stats(context.Context) (request.Stats, error) {
 	return request.Stats{
 		EventsAcked: uint64(len(f.taken())), Hops: 5, HopsFrom: map[cluster.NodeID]uint64{2: 5}, PeerSentBytes: 99,
-		Verdicts: map[request.RuleOutcome]uint64{{Entity: "parcel", Rule: "order", Outcome: verdict.Violated}: 3},
+		Verdicts: map[request.RuleReason]uint64{
+			{RuleOutcome: request.RuleOutcome{Entity: "parcel", Rule: "order", Outcome: verdict.Violated}}:                            3,
+			{RuleOutcome: request.RuleOutcome{Entity: "parcel", Rule: "order", Outcome: verdict.Inconclusive}, Reason: verdict.Limit}: 2,
+		},
 	}, nil
 }
 

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 )
@@ -82,7 +84,7 @@ func (c scraper) Collect(out chan<- prometheus.Metric) {
 		stats := s.describeStats(&counts)
 		page.stats(stats)
 		page.internals(standing.View, &counts.Internals)
-		page.verdicts(standing, countsByRule(counts.Verdicts))
+		page.verdicts(standing, counts.Verdicts)
 	}
 }
 
@@ -176,24 +178,32 @@ func (p page) stats(s *schema.Stats) {
 }
 
 // verdicts gives every rule its zeros, or Prometheus would miss the increase to its first violation.
-func (p page) verdicts(standing *Standing, published []schema.RuleCounts) {
-	counts := map[ruleName]schema.Counts{}
+func (p page) verdicts(standing *Standing, published map[request.RuleReason]uint64) {
+	counts := map[request.RuleReason]uint64{}
+	zeros := func(entity, rule string) {
+		for _, outcome := range []verdict.Outcome{verdict.Satisfied, verdict.Violated} {
+			counts[request.RuleReason{RuleOutcome: request.RuleOutcome{Entity: entity, Rule: rule, Outcome: outcome}}] = 0
+		}
+		for _, reason := range []verdict.Reason{verdict.MissingEvent, verdict.Overdue, verdict.Unsure} { // the others are too rare to be worth a series each
+			counts[request.RuleReason{RuleOutcome: request.RuleOutcome{Entity: entity, Rule: rule, Outcome: verdict.Inconclusive}, Reason: reason}] = 0
+		}
+	}
 	for _, entity := range standing.Rules.Entities() {
-		counts[ruleName{entity.Name, verdict.Monitor, false}] = schema.Counts{}
+		zeros(entity.Name, verdict.Monitor)
 		for _, rule := range entity.Rules {
-			counts[ruleName{entity.Name, rule.Name, rule.Shadow}] = schema.Counts{}
+			if !rule.Shadow {
+				zeros(entity.Name, rule.Name)
+			}
 		}
 	}
-	for _, c := range published {
-		counts[ruleName{c.Entity, c.Rule, c.Shadow}] = c.Counts
-	}
-	for name, c := range counts {
-		if name.shadow { // no alert may follow from it
-			continue
+	maps.Copy(counts, published)
+	for key, n := range counts {
+		labels := []string{"entity", key.Entity, "rule", key.Rule, "outcome", key.Outcome.String()}
+		if key.Outcome == verdict.Inconclusive {
+			labels = append(labels, "reason", key.Reason.String())
 		}
-		for outcome, n := range [...]uint64{verdict.Satisfied: c.Satisfied, verdict.Violated: c.Violated, verdict.Inconclusive: c.Inconclusive} {
-			p.counter("rove_verdicts_total", "Verdicts that this node published as a home.", n,
-				"entity", name.entity, "rule", name.rule, "outcome", verdict.Outcome(outcome).String())
+		if !key.Shadow { // no alert may follow from it
+			p.counter("rove_verdicts_total", "Verdicts that this node published as a home.", n, labels...)
 		}
 	}
 }

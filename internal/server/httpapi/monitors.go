@@ -34,7 +34,7 @@ func (s *Server) getMonitor(r *http.Request) (any, error) {
 				if err := s.traces.take(r.Context(), turnWait); err != nil {
 					return nil, err
 				}
-				return s.trace(r.Context(), entity, key)
+				return s.rawEvents(r.Context(), entity, key)
 			case "explanation":
 				return s.explanation(r.Context(), entity, key, shadow)
 			}

@@ -656,7 +656,7 @@ components:
     Label: {name: label, in: query, description: NAME=VALUE. A verdict must have all., schema: {type: array, items: {type: string}}}
     Record: {name: record, in: query, description: NAME=VALUE of a recorded attribute. A verdict must have all., schema: {type: array, items: {type: string}}}
     Reasons: {name: reason, in: query, explode: false, schema: {type: array, items: {type: string}}}
-    Causes: {name: cause, in: query, explode: false, schema: {type: array, items: {type: string, enum: [none, absent, reversed, unlinked]}}}
+    Causes: {name: cause, in: query, explode: false, schema: {type: array, items: {type: string, enum: [none, absent, reversed, unlinked, doubt, unmet]}}}
     Step: {name: step, in: query, schema: {type: string}}
     Link: {name: link, in: query, description: "As a summary names it: `payments -> shipping`, or one service.", schema: {type: string}}
     Service: {name: service, in: query, description: A service at either end of the link., schema: {type: string}}
@@ -752,9 +752,9 @@ components:
         attrs: {type: object, additionalProperties: true}
         time: {description: "For display only, unless the event is replayed."}
         replayed: {type: boolean, description: "Set by rove replay. Between two such events, `within` is also measured by `time`."}
-        unsure: {type: boolean, description: "The event may have more past than `after` says. Verdicts that this could change are inconclusive."}
+        unsure: {type: boolean, description: "The event may have more past than `after` says. Verdicts that this could change are inconclusive, unless the entity has a settle time."}
         dropped: {type: boolean, description: Says that the event with this source and seq was dropped.}
-        resumes: {type: boolean, description: Set by client libraries. The event follows all those of its process's earlier generations.}
+        resumes: {type: boolean, description: Set by client libraries. The event follows all those of its process's earlier generations. It is unsure unless the header Rove-Resumes is `ordered`.}
         hint: {type: integer, description: Set by client libraries. The node where the monitor last ran.}
     Acked:
       type: object
@@ -785,9 +785,9 @@ components:
         reason:
           type: string
           description: A later release may add reasons, so pass on any that you don't know.
-          enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired, no_start]
+          enum: [match, no_match, missing_event, dropped, conflict, state_lost, overdue, rule_error, limit, unordered, expired, no_start, unsure]
         message: {type: string}
-        cause: {type: string, description: What the recorded order shows of step. A later release may add causes., enum: [absent, reversed, unlinked]}
+        cause: {type: string, description: What the recorded order shows of step. A later release may add causes., enum: [absent, reversed, unlinked, doubt, unmet]}
         step: {type: string, description: The part of the rule that the cause is about.}
         services: {type: array, maxItems: 2, items: {type: string}, description: "The two services concerned, or the trigger's alone. A satisfied verdict has none."}
         record: {type: object, description: "The attributes of the trigger that its rule records, unless it is satisfied."}
@@ -796,6 +796,7 @@ components:
         annotations: {type: object, additionalProperties: {type: string}, description: "Likewise, unless it is satisfied."}
         set: {type: string, description: "Its rule set, unless that is default."}
         shadow: {type: boolean, description: Its rule is on trial.}
+        settled: {type: boolean, description: It waited for a doubt to settle.}
         rules_version: {type: integer, description: The latest version that the monitor had taken. Verdicts stored in format 1 have none.}
         time: {type: string, format: date-time, description: "When it was committed, by one node's clock, for display. Verdicts stored in format 1 have none."}
     Found:
@@ -928,6 +929,7 @@ components:
         at: {type: string, format: date-time}
         conflict: {type: boolean}
         unsure: {type: boolean, description: "It may have more past than is recorded, as may all that follow it."}
+        doubt: {type: string, description: "The call at which that doubt began, such as `front -> tax:8400`."}
     Finding:
       type: object
       required: [rule, outcome, causes, marks]
@@ -940,6 +942,7 @@ components:
         outcome: {type: string, enum: [violated, inconclusive, pending, satisfied]}
         verdict_id: {type: string}
         reason: {type: string}
+        settled: {type: boolean}
         message: {type: string}
         causes:
           type: array
@@ -981,6 +984,7 @@ components:
               node: {type: string}
               at: {type: string, format: date-time, description: By that node's clock.}
               event: {$ref: "#/components/schemas/Event"}
+              resolved: {$ref: "#/components/schemas/Event"}
         unreachable: {$ref: "#/components/schemas/Names"}
         truncated: {$ref: "#/components/schemas/Names"}
     RulesPut:
@@ -996,6 +1000,7 @@ components:
         removed: {$ref: "#/components/schemas/RuleChanges"}
         older_keys: {type: integer, description: "The live keys that have other rules of this set, if they could be counted."}
         entities_removed: {$ref: "#/components/schemas/Names"}
+        ended_elsewhere: {$ref: "#/components/schemas/Names"}
     RuleChanges:
       type: array
       items:

@@ -288,6 +288,11 @@ func (p *put) describe(inForce *rules.Set) {
 			p.answer.EntitiesRemoved = append(p.answer.EntitiesRemoved, c.Entity)
 		}
 	}
+	for _, e := range p.file.Entities() {
+		if had := inForce.Entity(e.Name); had != nil && had.Owner != p.name && len(had.Ends) > 0 {
+			p.answer.EndedElsewhere = append(p.answer.EndedElsewhere, e.Name)
+		}
+	}
 }
 
 // retentions has what the files say of each entity's after the put.

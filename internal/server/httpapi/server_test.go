@@ -218,7 +218,8 @@ func TestMetrics(t *testing.T) {
 	h.contains(h.get("/metrics", 200),
 		"\nrove_events_acked_total 1\n", "\nrove_events_dropped_total 0\n", "\nrove_hops_total 5\n", "\nrove_peer_sent_bytes_total 99\n",
 		`rove_verdicts_total{entity="parcel",outcome="violated",rule="order"} 3`,
-		`rove_verdicts_total{entity="parcel",outcome="inconclusive",rule="*"} 0`,
+		`rove_verdicts_total{entity="parcel",outcome="inconclusive",reason="limit",rule="order"} 2`,
+		`rove_verdicts_total{entity="parcel",outcome="inconclusive",reason="unsure",rule="*"} 0`,
 		`rove_http_refusals_total{code="bad_event"} 1`, `rove_cluster_nodes{state="up"} 3`)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,38 @@ func (s *Server) trace(ctx context.Context, entity, key string) (schema.Trace, e
 	}
 	slices.SortStableFunc(trace.Events, func(a, b schema.Arrival) int { return a.At.Compare(b.At) })
 	return trace, err
+}
+
+// rawEvents is trace for a user. It folds each answer to an event's references into that event's arrivals.
+func (s *Server) rawEvents(ctx context.Context, entity, key string) (schema.Trace, error) {
+	trace, err := s.trace(ctx, entity, key)
+	if err != nil {
+		return trace, err
+	}
+	var parser event.Parser
+	events, answers := make([]event.Event, len(trace.Events)), map[event.ID]*event.Event{}
+	for i, arrival := range trace.Events {
+		if err := parser.Parse(arrival.Event, &events[i]); err != nil {
+			return trace, fmt.Errorf("the trace log of %s has a bad event: %w", arrival.Node, err)
+		}
+		if events[i].Type == event.AnswerType {
+			answers[events[i].ID] = &events[i]
+		}
+	}
+	arrivals := trace.Events[:0]
+	for i, arrival := range trace.Events {
+		e := events[i]
+		if answer := answers[e.ID]; answer != nil && e.HasReferences() {
+			e.After = slices.DeleteFunc(event.JoinIDs(e.After, answer.After), func(id event.ID) bool { _, refers := event.ReferenceOf(id); return refers })
+			e.Unsure = e.Unsure || answer.Unsure
+			arrival.Resolved = traceLine(e)
+		}
+		if e.Type != event.AnswerType {
+			arrivals = append(arrivals, arrival)
+		}
+	}
+	trace.Events = arrivals
+	return trace, nil
 }
 
 func (s *Server) answerTrace(ctx context.Context, question []byte) ([]byte, error) {

@@ -79,6 +79,9 @@ func (c Config) TLS() (*tls.Config, error) {
 // Client calls one node, and moves to the next when that one can't answer.
 // It is safe for concurrent use.
 type Client struct {
+	// Ordered says that each event with "resumes" is sent after its earlier generations.
+	Ordered bool
+
 	urls    []string
 	shown   []string // the same with no passwords, for messages
 	token   string
@@ -237,6 +240,9 @@ func (c *Client) open(ctx context.Context, node int, method, path string, body [
 	}
 	for _, h := range headers {
 		req.Header.Set(h.Name, h.Value)
+	}
+	if c.Ordered {
+		req.Header.Set(schema.ResumesHeader, schema.Ordered)
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)

@@ -6,7 +6,6 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/connecttest"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -28,8 +27,8 @@ func violationAmong(t *testing.T, verdicts int, rule string, lines ...string) er
 
 func TestAClusterTakesResumedEventsInAnyOrder(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, violationAmong(t, 1, "when: shipped, require: paid",
-		`"type":"shipped","source":"p#2","seq":1,"resumes":true`, `"type":"paid","source":"p#1","seq":1`), "a false violation")
+	check(t, violationAmong(t, 1, "when: shipped, require: paid",
+		`"type":"shipped","source":"p#2","seq":1,"resumes":true`, `"type":"paid","source":"p#1","seq":1`))
 }
 
 func TestAClustersWindowTakesNoDateForItsMidnight(t *testing.T) {

@@ -35,14 +35,14 @@ func (ws *warnings) add(entity *rules.Entity, rule *rules.Rule, format string, a
 	}
 }
 
-// Lint looks for likely mistakes in the rules alone.
-func Lint(set *rules.Set) []Warning {
+// Lint looks for likely mistakes in the rules alone. It takes the entities whose "ends" another set gives.
+func Lint(set *rules.Set, endedElsewhere ...string) []Warning {
 	var ws warnings
 	for _, entity := range set.Entities() {
 		if len(entity.Rules) == 0 {
 			ws.add(entity, nil, "it has no rules")
 		}
-		if len(entity.Ends) == 0 {
+		if len(entity.Ends) == 0 && !slices.Contains(endedElsewhere, entity.Name) {
 			ws.add(entity, nil, `it has no "ends", so every key counts as live until it has been idle for --retain-idle`)
 		}
 		ws.nearTypes(entity)

@@ -281,6 +281,9 @@ func (n *Node) Past(key, eventType string) []string {
 	seen := map[event.ID]bool{start: true}
 	for todo := []event.ID{start}; len(todo) > 0; todo = todo[1:] {
 		e, arrived := byID[todo[0]]
+		if _, isCause := todo[0].Cause(); isCause {
+			continue
+		}
 		if !arrived {
 			past = append(past, "missing")
 			continue
@@ -296,4 +299,16 @@ func (n *Node) Past(key, eventType string) []string {
 	}
 	slices.Sort(past)
 	return past
+}
+
+// Causes lists those that a key's events give for their doubts.
+func (n *Node) Causes(key string) (causes []string) {
+	for _, e := range n.Events() {
+		for _, id := range e.After {
+			if cause, ok := id.Cause(); ok && e.Key == key {
+				causes = append(causes, cause)
+			}
+		}
+	}
+	return causes
 }

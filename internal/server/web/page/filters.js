@@ -19,7 +19,7 @@ function filterQuery() {
     outcome: fields.get("outcome") ?? USUAL_OUTCOMES,
     entity: fields.get("of") ?? "",
     since: fields.get("since") ?? USUAL_SINCE,
-    shadow: String(fields.has("shadow")),
+    shadow: String(fields.has("shadow") || fields.has("rule")), // whoever chooses a rule asks for its verdicts
   });
   for (const [name, value] of fields) if (["rule", "until", ...CHIP_FIELDS].includes(name)) query.append(name, value);
   return query;
