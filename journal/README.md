@@ -52,7 +52,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [versions-of-the-rules](versions-of-the-rules.md) | Why old rules are packed and never dropped. | release tags superseded by [one-format-number](one-format-number.md) |
 | [noticing-unseen-triggers](noticing-unseen-triggers.md) | How a misspelled trigger is noticed. | current |
 | [explaining-a-verdict](explaining-a-verdict.md) | How `rove explain` says more than a monitor can. | current |
-| [unsure-events](unsure-events.md) | How an event with a missing edge is still judged. | current |
+| [unsure-events](unsure-events.md) | How an event with a missing edge is still judged. | current, but [settling-doubt](settling-doubt.md) supersedes its marks and its lowered guards |
+| [settling-doubt](settling-doubt.md) | How doubt ends, and where its cause travels. | current |
 | [rounded-values-are-unknown](rounded-values-are-unknown.md) | Why values that the first release rounded are not guessed at. | current |
 | [rules-by-hash](rules-by-hash.md) | Why the view holds only the hashes of the rules. | current |
 | [cuts](cuts.md) | How a key that never ends is judged in bounded space. | current |

@@ -47,7 +47,8 @@ func TestFindingsDoNotDependOnArrivalHopsOrPortions(t *testing.T) {
 		{"when: c; require: a -> b", "B:1 b; A:1 a B:1; C:1 c A:1", "reversed; a -> b; A -> B; "},
 		{"when: c; require: a -> b", "B0:1 b; B:1 b; A0:1 a; A1:1 a B:1; C:1 c A0:1 A1:1 B0:1", "reversed; a -> b; A1 -> B; "},
 		{"when: c; require: a -> b", "pay.eu.x1y2#3:1 a; z:1 a; db.77:1 b; C:1 c db.77:1 pay.eu.x1y2#3:1 z:1", "unlinked; a -> b; pay.eu -> db; "},
-		{"when: c; require: a -> not b", "A:1 a; A:2 b; C:1 c A:2", "absent; a -> not b; C; "},
+		{"when: c; require: a -> not b", "A:1 a; A:2 b; C:1 c A:2", "unmet; a -> not b; C; "},
+		{"when: c; require: a as a; where: a.n > 1", `A:1 a {"n":1}; C:1 c A:1`, "unmet; a as a where a.n > 1; C; "},
 		{"when: c; require: a; unlinked: {wait: 1s}", "A:1 a; C:1 c", "unlinked; a -> c; A -> C; "},
 		{"when: c; require: a -> b; unlinked: {wait: 1s}; record: {n: attrs.n}", `A:1 a; B:1 b; C:1 c B:1 {"n":1}`, `unlinked; a -> b; A -> B; {"n":1}`},
 		{"when: c; forbid: a", "A:1 a; C:1 c A:1", "none; ; A -> C; "},
@@ -70,6 +71,17 @@ func TestFindingsDoNotDependOnArrivalHopsOrPortions(t *testing.T) {
 				t.Errorf("%s on %s, try %d:\ngot  %q\nwant %q", c.rule, c.events, try, got, c.want)
 				break
 			}
+		}
+	}
+}
+
+func TestAMissingOrDroppedEventIsPutOnTheServiceThatOwesIt(t *testing.T) {
+	for events, want := range map[string][]string{
+		"gate:1 c bank:1":                 {"none; ; bank; ", "none; ; bank -> gate; "},
+		"gate:1 c bank:1; bank:1 dropped": {"none; ; ; ", "none; ; bank -> gate; "},
+	} {
+		if got := findingsAfterHops(t, compile(t, "when: c; require: a"), script(events), 0); !slices.Equal(got, want) {
+			t.Errorf("%s: got %q, want %q", events, got, want)
 		}
 	}
 }

@@ -195,3 +195,21 @@ func TestScreenshot(t *testing.T) {
 	time.Sleep(3 * time.Second) // for the map's hops
 	b.photograph("page")
 }
+
+func TestTheTablesBlameTheRightCauseAndServiceAndShowAChosenShadowRule(t *testing.T) {
+	prepareCluster(t)
+	cluster := localtest.Start(t, `entity: order
+rules:
+  - {name: covered, when: shipped, require: paid as p, where: p.by == "nobody"}
+  - {name: trial, mode: shadow, when: shipped, require: scanned}
+`, "--pending-timeout", "2s")
+	sendOrders(t, cluster, 0, 3, "bank", "paid", true)
+	if _, err := cluster.Nodes[0].Client().Send(t.Context(), []byte(`{"entity":"order","key":"gap","type":"shipped","source":"gate","seq":1,"after":{"bank":1}}`)); err != nil {
+		t.Fatal(err)
+	}
+	b := openTab(t, cluster.Nodes[1].URL)
+	b.hasRow("#by-cause", `unmet paid as p where p.by == "nobody"`, "3")
+	b.hasRow("#by-link", "bank -> gate", "1")
+	b.write("#filter-rule", "order trial")
+	b.shows("#total", "4 in all")
+}

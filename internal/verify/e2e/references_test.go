@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"net/url"
 	"slices"
 	"strconv"
@@ -131,6 +132,11 @@ func TestReferencesAreAnsweredByTheirWriterAndThenByTheStore(t *testing.T) {
 		if x, err := nodes[2].Client().Explain(t.Context(), "parcel", key); err != nil || len(x.Events) != 2 || !slices.ContainsFunc(x.Events, want) {
 			t.Errorf("the explanation of %s lacks what the note told: %+v (%v)", key, x.Events, err)
 		}
+	}
+
+	trace, err := nodes[2].Client().Trace(t.Context(), "parcel", "stored")
+	if err != nil || len(trace.Events) != 2 || trace.Events[0].Resolved != nil || !bytes.Contains(trace.Events[1].Resolved, []byte(`"after":{"paid":1}}`)) {
+		t.Errorf("the raw events are %s (%v)", trace.Events, err)
 	}
 
 	for _, bad := range [][]byte{clientproto.AppendFrame(nil, clientproto.Writer, []byte("?")), clientproto.AppendFrame(nil, clientproto.Replies, []byte{1, 9})} {

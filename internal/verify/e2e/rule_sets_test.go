@@ -37,7 +37,9 @@ func TestATeamOwnsItsRuleSet(t *testing.T) {
 	}
 	team.contains(team.run(2, riskRules, "rules", "put", "-"), "another rule set")
 	team.contains(own(1, riskRules, "diff", "-"), `"rule":"scanned"`, "--if-version 0")
-	own(0, riskRules, "put", "-", "--if-version", "0")
+	if said := own(0, riskRules, "put", "-", "--if-version", "0"); strings.Count(said, `no "ends"`) != 1 {
+		t.Errorf("only the card has no ends in any set: %s", said)
+	}
 	own(0, riskRules, "diff", "-")
 	team.contains(own(2, strings.Replace(riskRules, "name: trial", "name: misspelled", 1), "put", "-"), "line 4", `the set "default"`, "hint")
 
@@ -87,6 +89,15 @@ func TestATeamOwnsItsRuleSet(t *testing.T) {
 	if strings.Contains(raised, "trial") {
 		t.Errorf("the trial raised an alert: %s", raised)
 	}
+}
+
+func TestAFileThatSharesAnEntityNeedsNoEndsOfItsOwn(t *testing.T) {
+	u, dir := newUser(t), t.TempDir()
+	first, second := filepath.Join(dir, "first"), filepath.Join(dir, "second")
+	u.must(os.WriteFile(first, []byte(dutyRules), 0o600))
+	u.must(os.WriteFile(second, []byte("entity: parcel\nrules: [{name: scanned, when: released, require: scanned}]"), 0o600))
+	u.run(1, "", "rules", "check", "--strict", second)
+	u.run(0, "", "rules", "check", "--strict", second, "--beside", first)
 }
 
 func TestCheckCountsNoShadowVerdict(t *testing.T) {
