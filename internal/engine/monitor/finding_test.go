@@ -150,7 +150,7 @@ func TestTheFindingsOfRandomHistoriesDoNotDependOnArrival(t *testing.T) {
 			causes[strings.Split(line, ";")[0]] = true
 		}
 	}
-	if len(causes) != 4 {
+	if len(causes) != 5 {
 		t.Errorf("the histories have these causes: %v", causes)
 	}
 }

@@ -41,7 +41,7 @@ func TestAPutNamesItsChangesAndLeavesOtherSetsAlone(t *testing.T) {
 	next := strings.Replace(orderRules("", "c", "d", "f"), "require: d", "require: x, mode: shadow", 1)
 	const changes = `"added":[{"entity":"order","rule":"f","after":"when shipped, require f"}],` +
 		`"changed":[{"entity":"order","rule":"d","before":"when shipped, require d","after":"when shipped, require x, mode shadow"}],` +
-		`"removed":[{"entity":"order","rule":"e","before":"when shipped, require e"}],"older_keys":0}`
+		`"removed":[{"entity":"order","rule":"e","before":"when shipped, require e"}],"ended_elsewhere":["order"],"older_keys":0}`
 	h.contains(h.put(opsPath+"?dry_run=true", next, 200), `{"version":4,"set":"ops","set_version":3,"dry_run":true,`+changes)
 	h.contains(h.put(opsPath, next, 200), `{"version":5,"set":"ops","set_version":5,`+changes)
 	h.contains(h.put(opsPath, next, 200), `{"version":5,"set":"ops","set_version":5,"added":[],"changed":[],"removed":[],`)

@@ -133,7 +133,7 @@ func TestANamedRecordWithNoEventLeavesItsKeyInDoubt(t *testing.T) {
 	if v := connecttest.Verdicts(t, cluster, 1)[0]; v.Outcome != verdict.Satisfied {
 		broken = fmt.Errorf("the consumer's event is %v: %v", v.Outcome, v.Reason)
 	}
-	known.Bug(t, broken, "inconclusive: missing_event")
+	known.Bug(t, broken, "inconclusive: unsure")
 }
 
 func TestABacklogIsJudgedByItsOwnTimes(t *testing.T) {
