@@ -42,6 +42,9 @@ func (m *Monitor) Hear(heard cluster.Heard) { m.heard = heard }
 // Expire looks again whether everyone has been heard after half the time that it has waited for that, within these bounds.
 const leastRetry, mostRetry = 250 * time.Millisecond, time.Minute
 
+// rollCall is the least time that everyone gets to be heard, once the "settle" time is over.
+const rollCall = 3 * time.Second
+
 // settler has the monitor's methods that end doubt.
 type settler struct{ *Monitor }
 
@@ -273,7 +276,9 @@ func (s settler) holdsMatch(role *rules.Role) bool {
 }
 
 func (s settler) hold(key holdKey, record string) {
-	h := hold{holdKey: key, fact: len(s.history.facts), since: s.doubts.raised, giveUpAt: later(s.current.now, s.current.timeout), record: record}
+	c, d := &s.current, &s.doubts
+	giveUpAt := max(later(c.now, c.timeout), later(later(d.raised, d.wait), rollCall))
+	h := hold{holdKey: key, fact: len(s.history.facts), since: d.raised, giveUpAt: giveUpAt, record: record}
 	s.commit(h.append(s.begin(tagHold)))
 }
 
