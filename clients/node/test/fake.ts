@@ -131,6 +131,7 @@ export class FakeNode {
     const [sure, maybe, seen] = [[] as EventID[], [] as EventID[], new Set<string>()];
     const walk = async (ids: readonly EventID[], into: EventID[]): Promise<void> => {
       for (const id of ids) {
+        if (id.source.startsWith("?lost:")) continue; // a cause, which comes beside LOST
         const name = `${id.source} ${id.seq} ${into === sure}`;
         if (!isReference(id)) into.push(id);
         if (!isReference(id) || seen.has(name)) continue;

@@ -53,7 +53,7 @@ func (q *inquiry) showDoubt() {
 			"Such doubt settles only if the entity has a settle time.", v)
 	default:
 		q.blame(schema.Undetermined, "%v may follow events that it does not name, and its library gave no cause. Look at what %s and its callers did before it: "+
-			"an answer may have come with no token, a sender may have emitted after its last write or been killed, or a token was damaged or cut short.", v, process(v.source()))
+			"an answer may have come with no token, a sender may have emitted after its last write or been killed, a relay or a connector may have been down, or a token was damaged or cut short.", v, process(v.source()))
 	}
 	if strings.Contains(message, monitor.NotAllHeard) {
 		q.blame(schema.Late, "The doubt did not settle, since %s.", monitor.NotAllHeard)

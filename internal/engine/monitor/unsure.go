@@ -142,10 +142,8 @@ func pastOfEvent(e *event.Event) (after []event.ID, doubt eventDoubt) {
 		}
 		after = slices.DeleteFunc(slices.Clone(after), namesNoEvent)
 	}
-	if e.Unsure {
+	if e.Unsure || e.Told != nil && e.Told.Unsure {
 		doubt.source = byProducer
-	} else if e.Told != nil && e.Told.Unsure {
-		doubt.source = byLibrary
 	}
 	return after, doubt
 }

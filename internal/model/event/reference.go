@@ -90,7 +90,8 @@ func Covers(ids []ID, id ID) bool {
 
 // Told is what the notes behind an event's references say of its key. It never changes.
 type Told struct {
-	After  []ID // more events that it surely follows, and any cause of its doubt, sorted by source
+	// After has more events that it surely follows, sorted by source. As in an Event, it may have Lost or a cause, and Unsure is for a producer's doubt.
+	After  []ID
 	Unsure bool
 	// Pending says that the notes are not known yet. The event waits in its monitor for an answer.
 	Pending bool

@@ -64,7 +64,9 @@ func (n *Notes) ask(q *inquiry, l lead) {
 	}
 	*x = question{id: a.lastID, lead: l, inquiry: q, since: n.env.Now, repeatAt: replication.Never}
 	a.byID[x.id], a.all = x, append(a.all, x)
-	q.open++
+	if q.open++; l.toProducer() {
+		q.openToProducers++
+	}
 	n.line(x)
 }
 
@@ -198,6 +200,9 @@ func (n *Notes) heardReply(from cluster.NodeID, m *peerproto.Reply) {
 func (n *Notes) answer(x *question, parts []part) []*question {
 	q := x.inquiry
 	behind := n.asking.close(x)
+	if x.toProducer() {
+		q.openToProducers--
+	}
 	if q.open--; !q.ended && !n.learnFromCache(q, x.lead) {
 		q.learn(x.lead, parts)
 	}

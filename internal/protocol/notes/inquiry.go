@@ -1,12 +1,14 @@
 package notes
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 )
@@ -32,6 +34,11 @@ type lead struct {
 	sure bool
 }
 
+// toProducer reports whether its writer stands for a database or a topic, whose events may be held where rove can't see.
+func (l lead) toProducer() bool {
+	return strings.HasPrefix(l.Writer, "db.") || strings.HasPrefix(l.Writer, causal.RecordWriter(""))
+}
+
 // inquiry follows references until it knows all that their notes say of one key.
 type inquiry struct {
 	event.Subject
@@ -45,10 +52,12 @@ type inquiry struct {
 	todo     []lead
 	followed map[lead]bool // those that were found in notes
 	open     int           // questions
-	ended    bool
-	hasHeir  bool
-	spareOf  string // the writer whose spare room it has, if any
-	walk     walk
+	// openToProducers counts those of them whose leads are toProducer.
+	openToProducers int
+	ended           bool
+	hasHeir         bool
+	spareOf         string // the writer whose spare room it has, if any
+	walk            walk
 
 	sure, maybe []event.ID
 	unsure      bool
@@ -241,21 +250,23 @@ func (n *Notes) end(q *inquiry) *event.Told {
 	if len(sure) == 0 && !unsure {
 		return nothingNew
 	}
-	if q.cause.Seq != 0 && n.env.View.Format >= cluster.SixthFormat { // release 5a0151f3 would wait for it
-		sure = event.JoinIDs(sure, []event.ID{q.cause})
-	}
 	told := &event.Told{After: sure, Unsure: unsure}
+	// Such doubt is a library's, and may settle, unless a database or a connector has not answered. Release 5a0151f3 would wait for these entries.
+	if unsure && n.env.View.Format >= cluster.SixthFormat {
+		told.After = event.JoinIDs(sure, []event.ID{cmp.Or(q.cause, event.Lost)})
+		told.Unsure = q.openToProducers > 0 || slices.ContainsFunc(q.todo, lead.toProducer)
+	}
+	if unsure && q.done == nil {
+		n.env.Stats.UnsureAnswers++
+	}
 	if q.done == nil {
 		n.record(q.Subject, told)
 	}
 	return told
 }
 
-// record counts an answer that says something, and has it put in the trace log.
+// record has an answer that says something put in the trace log.
 func (n *Notes) record(s event.Subject, told *event.Told) {
-	if told.Unsure {
-		n.env.Stats.UnsureAnswers++
-	}
 	if n.env.Trace != nil {
 		n.env.Trace(&event.Event{Entity: s.Entity, Key: s.Key, ID: s.ID, Type: event.AnswerType, After: told.After, Unsure: told.Unsure})
 	}

@@ -17,7 +17,7 @@ func TestAQuestionEndsOnFullDisks(t *testing.T) {
 	s.ack(s.witness, ev("k", "effect", "t", 1, reference("gone", 0)))
 	s.fillAllDisks()
 	s.Run(s.Pending + 2*time.Second)
-	s.wantVerdicts("k caused inconclusive missing_event")
+	s.wantVerdicts("k caused inconclusive unsure")
 }
 
 func TestManyKeysThatFullDisksRefuseHoldNoDeadlineForGood(t *testing.T) {

@@ -81,7 +81,7 @@ func TestAKilledWriterDelaysOnlyItsEventsAndMakesThemUnsure(t *testing.T) {
 	}
 	s.wantVerdicts("other in-order violated", "other enough violated")
 	s.Run(s.Pending/2 + time.Second)
-	s.wantVerdicts("other in-order violated", "other enough violated", "k in-order inconclusive missing_event", "k enough satisfied", "k * inconclusive missing_event")
+	s.wantVerdicts("other in-order violated", "other enough violated", "k in-order inconclusive unsure", "k enough satisfied", "k * inconclusive unsure")
 }
 
 func TestAnAnswerThatWaitsForANoteHasMetItsDeadline(t *testing.T) {
@@ -216,7 +216,7 @@ func TestATokenThatIsOlderThanItsNotesLeavesANewKeySure(t *testing.T) {
 		t.Fatalf("there is no verdict: %v", err)
 	}
 	var broken error
-	if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Reason == verdict.MissingEvent }) {
+	if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Reason == verdict.Unsure }) {
 		broken = errors.New("the new key's event is unsure")
 	}
 	known.Bug(t, broken, "event is unsure")

@@ -160,7 +160,7 @@ final class FakeNode implements AutoCloseable {
     }
 
     private void add(Entry entry, boolean surely) throws ProtocolException {
-      if (!visited.add(List.of(entry, surely))) return;
+      if (!visited.add(List.of(entry, surely)) || entry.source().startsWith("?lost:")) return; // a cause comes beside LOST
       if (entry.isReference()) {
         ask(entry, surely);
       } else if (!surely || entry.equals(Entry.LOST)) {
