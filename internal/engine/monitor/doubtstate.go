@@ -191,7 +191,7 @@ func (d *doubtState) renumber(fact func(int) int, trigger func(place) place) {
 	}
 }
 
-func (s doubtStatus) append(b []byte) []byte {
+func (s doubtStatus) appendStatus(b []byte) []byte {
 	b = append(b, byte(s.flags))
 	for _, t := range [...]time.Duration{s.from, s.raised, s.wait, s.retryAt, s.heard, s.barrier} {
 		b = codec.Uint(b, t)
@@ -342,7 +342,7 @@ func (s settler) compact() {
 	if d.flags == 0 {
 		return
 	}
-	s.log = d.doubtStatus.append(s.begin(tagDoubtStatus))
+	s.log = d.appendStatus(s.begin(tagDoubtStatus))
 	s.log = codec.Bytes(s.begin(tagDoubtCause), d.cause)
 	s.log = appendFacts(appendFacts(s.begin(tagRoots), d.pending), d.settled)
 	for _, i := range slices.Sorted(maps.Keys(d.raisers)) {

@@ -101,7 +101,7 @@ func (s settler) tracksDoubtOf(rule *rules.Rule) bool {
 
 func (s settler) update(status doubtStatus) {
 	if status.flags |= tracked; status != s.doubts.doubtStatus {
-		s.commit(status.append(s.begin(tagDoubtStatus)))
+		s.commit(status.appendStatus(s.begin(tagDoubtStatus)))
 	}
 }
 

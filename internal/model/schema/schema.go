@@ -56,7 +56,10 @@ type Mistake struct {
 }
 
 // ResumesHeader, with the value Ordered, says for POST /v1/events that each event with "resumes" comes after its earlier generations.
-const ResumesHeader, Ordered = "Rove-Resumes", "ordered"
+const (
+	ResumesHeader = "Rove-Resumes"
+	Ordered       = "ordered"
+)
 
 // AgeHeader states for POST /v1/events how many seconds ago the body's youngest event was emitted.
 const AgeHeader = "Rove-Age"

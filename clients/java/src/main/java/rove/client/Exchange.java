@@ -71,8 +71,9 @@ final class Exchange {
     if (!stamped && baggage) {
       tokens.follow(flow, tokens.lostAt(target.authority()));
     } else if (rove.hosts.mayBeReplaced(target, stamped)) {
-      tokens.lose(flow, "an answer from " + target.authority() + " has passed no middleware, so a handler's events may be missing;"
-          + " put RoveFilter first, or list a service that has no events in ROVE_UNINSTRUMENTED", tokens.lostAt(target.authority()));
+      String cause = "an answer from " + target.authority() + " has passed no middleware, so a handler's events may be"
+          + " missing; put RoveFilter first, or list a service that has no events in ROVE_UNINSTRUMENTED";
+      tokens.lose(flow, cause, tokens.lostAt(target.authority()));
     }
     if (!stamped) return null;
     Token news = newsIn(reply);

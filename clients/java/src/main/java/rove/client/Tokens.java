@@ -149,6 +149,7 @@ final class Tokens {
   Token lostAt(String host) {
     int dot = settings.process().lastIndexOf('.');
     String writer = "lost:" + (dot < 0 ? "unnamed" : settings.process().substring(0, dot)) + " -> " + host;
-    return Token.LOST.join(Token.refer(new Entry("?" + writer.substring(0, Math.min(writer.length(), 200)) + "?0", Entry.counted(0))));
+    String source = "?" + writer.substring(0, Math.min(writer.length(), 200)) + "?0";
+    return Token.LOST.join(Token.refer(new Entry(source, Entry.counted(0))));
   }
 }
