@@ -109,7 +109,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [edges-that-no-design-can-see](edges-that-no-design-can-see.md) | Three lost edges that stay, and doubt raised by the callee, which lost. | partly superseded by [replaced-answers-guessed-by-route](bugs/replaced-answers-guessed-by-route.md) |
 | [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | partly superseded by [last-events-at-sigterm](last-events-at-sigterm.md) |
 | [last-events-at-sigterm](last-events-at-sigterm.md) | How a library sends its last events at a `SIGTERM` that has no handler. | current |
-| [cursors-in-the-cluster](cursors-in-the-cluster.md) | Why the cluster stores how far a topic has been read. | current |
+| [cursors-in-the-cluster](cursors-in-the-cluster.md) | Why the cluster stores how far a topic has been read. | current, but for its upgrades |
+| [mappings-and-offsets](mappings-and-offsets.md) | How records are bound to mappings, and what a record may say of itself. | current |
 
 ## Hops and load
 

@@ -25,6 +25,8 @@ The first version read the node's published view after a write. That lags the co
 
 ## Upgrades
 
+[Mappings and offsets](mappings-and-offsets.md) supersedes this section.
+
 The group's offsets keep a copy, which release `4e200e32` can read. It is believed only for a connector that the cluster knew before it stored cursors, and only until the first one is stored. Before format 5 the copy is all there is.
 
 ## Costs

@@ -1,5 +1,7 @@
 # A Kafka mapping that changed in the upgrade was no break
 
+[Mappings and offsets](../mappings-and-offsets.md#what-else-went) supersedes this fix.
+
 **Found by.** A tester of the operator's tools, who followed the changelog's steps.
 
 **How it showed.** Two connectors of `4e200e32` read one topic in two groups. They were stopped 2 s apart, and merged in the group that was further on. The records between the two offsets never reached the other source's entity. Of the 20 keys with such records, all passed a `forbid` and falsely violated a `require`, unmarked.

@@ -59,8 +59,6 @@ func processOf(e *event.Event) process {
 	return process{e.Entity, e.Key, e.Source[:strings.LastIndexByte(e.Source, '#')+1]}
 }
 
-func compareGenerations(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
-
 // sortGenerations orders a key's events of each process that resumes by their generations, in the places that those had.
 func sortGenerations(events []event.Event) {
 	places := map[process][]int{}
@@ -77,7 +75,7 @@ func sortGenerations(events []event.Event) {
 		for k, i := range indexes {
 			own[k] = events[i]
 		}
-		slices.SortStableFunc(own, func(a, b event.Event) int { return compareGenerations(a.Source, b.Source) })
+		slices.SortStableFunc(own, func(a, b event.Event) int { return event.CompareGenerations(a.Source, b.Source) })
 		for k, i := range indexes {
 			events[i] = own[k]
 		}

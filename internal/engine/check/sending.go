@@ -53,7 +53,7 @@ func Sendable(in io.Reader) error {
 				continue
 			}
 			seen[id] = true
-			if r, found := latest[p]; found && compareGenerations(e.Source, r.source) < 0 {
+			if r, found := latest[p]; found && !event.IsUnnumbered(e.Source) && event.CompareGenerations(e.Source, r.source) < 0 {
 				return fmt.Errorf("line %d: this event must come before that of line %d, which resumes it: sort the lines by the number after the # of their source", n, r.line)
 			} else if e.Resumes {
 				latest[process{strings.Clone(p.entity), strings.Clone(p.key), strings.Clone(p.name)}] = resumption{strings.Clone(e.Source), n}

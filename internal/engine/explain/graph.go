@@ -222,14 +222,19 @@ func (g *graph) linkSources(all []*vertex, bySource map[string][]*vertex) {
 		// The answer to an event's references may be in a log that was not read.
 		v.hazy = v.event.Resumes && g.unseen > 0 || g.unread && v.event.HasReferences()
 	}
-	generations := map[string][]string{}
+	generations, places := map[string][]string{}, map[string]int{}
+	for i, v := range slices.Backward(all) {
+		places[v.Source] = i
+	}
 	for source := range bySource {
 		if process(source) != source {
 			generations[process(source)] = append(generations[process(source)], source)
 		}
 	}
 	for _, sources := range generations {
-		slices.SortFunc(sources, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
+		slices.SortFunc(sources, func(a, b string) int {
+			return cmp.Or(event.CompareGenerations(a, b), bySource[a][0].At.Compare(bySource[b][0].At), places[a]-places[b])
+		})
 		var ends []*vertex // of the generations that no later one has resumed
 		for _, source := range sources {
 			own := bySource[source]

@@ -29,6 +29,14 @@ func (m *Monitor) date(e *event.Event) {
 	m.noteWallClock(e)
 }
 
+// answeredAt returns the current event's own time, if it is known. As a trigger, one whose time is unknown counts from the earliest.
+func (m *Monitor) answeredAt() time.Time {
+	if m.wallClock != 0 && m.current.time.Equal(event.UnknownTime) {
+		return time.Time{}
+	}
+	return m.current.time
+}
+
 // waitOf returns how long the event of a connector that is caught up has waited, there and at nodes. That is a part of any time that the event allows.
 func (m *Monitor) waitOf(e *event.Event) time.Duration {
 	if e.Replayed || len(e.Time) == 0 {

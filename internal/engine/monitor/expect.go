@@ -107,7 +107,7 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 	if rule.AnyOrder {
 		anchor = none
 	}
-	c, at := &s.spare, periodOf(m.current.time)
+	c, at := &s.spare, periodOf(m.answeredAt())
 	x := m.openTriggers(c, rule, len(m.history.facts), anchor)
 	if m.worthJoining() {
 		m.join(c, s.plan.Levels[0].Checks, rule.When, rules.Trigger, 1)
@@ -157,7 +157,7 @@ func (m *Monitor) missesADeadline(arrived time.Duration) bool {
 func (m *Monitor) tooLateFor(rule *rules.Rule, i int) bool {
 	g := m.instances.groupOf(i)
 	if !g.triggered.IsZero() {
-		return m.excludes(g, rule, m.current.time) || m.current.time.IsZero() && isLate(cmp.Or(m.current.late, m.current.now), m.dueOf(rule, g))
+		return m.excludes(g, rule, m.answeredAt()) || m.answeredAt().IsZero() && isLate(cmp.Or(m.current.late, m.current.now), m.dueOf(rule, g))
 	}
 	return isLate(m.current.late, m.instanceIn(g, i).deadline)
 }

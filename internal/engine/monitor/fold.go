@@ -176,7 +176,7 @@ func (m *Monitor) classify(e *event.Event) {
 		c.raw = append(c.raw, m.abridge(slot, raw))
 	}
 	if c.typ.Stamp != rules.None {
-		c.stamp()
+		c.stamp(m.answeredAt())
 	}
 }
 

@@ -58,10 +58,10 @@ func (m *Monitor) doubtIfBehind(e *event.Event) *event.Event {
 // logWentBack reports whether a new record comes after one with a higher offset. A connector sends a key's records in their order,
 // so the broker has lost that one, or it was read under another mapping. Either way the offsets no longer give the key's order.
 func (m *Monitor) logWentBack(source string, retired retiree) bool {
-	later := isEarlier(source, retired.heir)
+	later := isHigher(retired.heir, source)
 	for i := range m.history.generationsOf(processOf(source)) {
 		s := &m.history.sources[i]
-		later = later || s.top > 0 && isEarlier(source, s.name)
+		later = later || s.top > 0 && isHigher(s.name, source)
 	}
 	if !later {
 		return false
@@ -70,8 +70,13 @@ func (m *Monitor) logWentBack(source string, retired retiree) bool {
 	return topic != ""
 }
 
-// isEarlier compares two generations of a process. Those are numbers without leading zeros, so a shorter one is lower.
-func isEarlier(a, b string) bool { return len(a) < len(b) || len(a) == len(b) && a < b }
+// isEarlier reports whether a generation that is known, or else none, comes before another of its process.
+func isEarlier(known, other string) bool {
+	return known != other && (event.IsUnnumbered(other) || event.CompareGenerations(known, other) < 0)
+}
+
+// isHigher reports whether two generations have numbers, and the first has the higher.
+func isHigher(a, b string) bool { return !event.IsUnnumbered(b) && event.CompareGenerations(a, b) > 0 }
 
 // processOf returns a source's name up to its last "#", or nothing.
 func processOf(name string) string { return name[:strings.LastIndexByte(name, '#')+1] }

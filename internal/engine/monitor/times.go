@@ -14,14 +14,14 @@ import (
 // decides whether it was in time: the time of a replayed event among its values, and the arrival of one that missed a deadline.
 
 // stamp puts the current event's time among its values.
-func (c *arrival) stamp() {
+func (c *arrival) stamp(at time.Time) {
 	stamp := c.raw[c.typ.Stamp:]
 	stamp[0], stamp[1] = nil, nil
-	if c.time.IsZero() {
+	if at.IsZero() {
 		return
 	}
-	stamp[0] = strconv.AppendInt(c.digits[0][:0], c.time.Unix(), 10)
-	if nanos := c.time.Nanosecond(); nanos != 0 {
+	stamp[0] = strconv.AppendInt(c.digits[0][:0], at.Unix(), 10)
+	if nanos := at.Nanosecond(); nanos != 0 {
 		stamp[1] = strconv.AppendInt(c.digits[1][:0], int64(nanos), 10)
 	}
 }

@@ -28,13 +28,6 @@ func (s *Settings) Rival(c rulebook.Connector) string {
 	return ""
 }
 
-// SeemsEdited reports whether a connector's announcement has changed, or would not change if it took over the items of another on its log.
-func (s *Settings) SeemsEdited(c rulebook.Connector) bool {
-	return c.Edited || !c.Tracked && c.Log != "" && slices.ContainsFunc(s.Connectors, func(other rulebook.Connector) bool {
-		return other.Log == c.Log && other.Name != c.Name && (len(c.Unnamed) == 0 || c.Covers(other))
-	})
-}
-
 // Announce replaces a connector in a draft if it has room and no rival, and removes one that says nothing. Its RemadeAt counts only if its Log is new.
 // Like a withdrawal, a change makes a version of the rules. The keys that it bears on take that, so no node judges them without it.
 func (v *View) Announce(c rulebook.Connector) {
@@ -43,7 +36,6 @@ func (v *View) Announce(c rulebook.Connector) {
 		return
 	}
 	c.Tracked = old.Tracked || old.Name == "" && c.Tracked
-	c.Edited = old.Edited || !c.Tracked && old.Log != "" && !old.Says(c)
 	if old.Log == "" || old.Log == c.Log {
 		c.RemadeAt = old.RemadeAt
 	}
@@ -59,9 +51,6 @@ func (v *View) Announce(c rulebook.Connector) {
 		v.Connectors[slices.IndexFunc(v.Connectors, func(other rulebook.Connector) bool { return other.Name == c.Name })] = c
 	}
 	if !old.Says(c) && size <= MaxConnectorBytes && (len(v.Rules) == 0 || v.repeatRules()) {
-		for i, other := range all { // the sign must outlast a connector that is merged into another
-			all[i].Edited = other.Edited || other.Log == old.Log && v.SeemsEdited(other)
-		}
 		v.Connectors = append([]rulebook.Connector(nil), all...)
 		if old.Name == "" {
 			v.handCursors(unread+c.Topic(), c.Name)

@@ -16,7 +16,7 @@ const (
 // MaxAge stands for any greater age.
 const MaxAge = 10 * 365 * 24 * time.Hour
 
-// JoinType is the type of the silent events with which earlier client libraries stand for a wide clock.
+// JoinType is the type of silent events, which only take a place in the order.
 const JoinType = "rove.join"
 
 // ForgottenType is the type of the silent events that stand in for those with their IDs, which were acknowledged

@@ -51,6 +51,9 @@ func (e *Event) Day() (time.Time, bool) {
 	return t, day
 }
 
+// UnknownTime is that of a backdated event which may have happened at any time before it was sent.
+var UnknownTime = time.Unix(0, 0).UTC()
+
 // Backdate makes the event one that happened at a time, and has waited until another. Its Time is then that interval, as in ISO 8601.
 func (e *Event) Backdate(happened, sent time.Time) {
 	e.NoteWait(happened, sent)
@@ -61,7 +64,7 @@ func (e *Event) Backdate(happened, sent time.Time) {
 func (e *Event) NoteWait(happened, sent time.Time) {
 	const lastYear = 9999
 	if happened = happened.UTC(); happened.Unix() < 0 || happened.Year() > lastYear {
-		happened = time.Unix(0, 0).UTC()
+		happened = UnknownTime
 	}
 	text := happened.AppendFormat(append(make([]byte, 0, 2*len(time.RFC3339Nano)), '"'), time.RFC3339Nano)
 	e.Time = append(sent.UTC().Truncate(time.Millisecond).AppendFormat(append(text, '/'), time.RFC3339Nano), '"')

@@ -22,8 +22,6 @@ type Connector struct {
 	RemadeAt uint64 `json:"remade_at,omitempty" proto:"5"`
 	// Tracked says that the cluster has kept its cursors from its first start on.
 	Tracked bool `json:"tracked,omitempty" proto:"166"`
-	// Edited says that one which is not Tracked shows signs of another mapping than it had. Its first cursors name none.
-	Edited bool `json:"edited,omitempty" proto:"470"`
 	// Spare lists those of Unnamed that no process has claimed since a Unix time.
 	Spare      []Unnamed `json:"-" proto:"167"`
 	SpareSince uint64    `json:"-" proto:"168"`
@@ -58,7 +56,7 @@ func (c Connector) Orders(source string) bool {
 	return c.Ordered && strings.HasPrefix(source, c.Log)
 }
 
-var connectedSource = regexp.MustCompile(`^(?:([\w.-]+)\.[0-9a-f]{8}/\d+#\d+|.*/[0-9a-f]{32}/[0-9a-f]{16}(?:\.end)?)$`)
+var connectedSource = regexp.MustCompile(`^(?:([\w.-]+)\.[0-9a-f]{8}/(?:\d+|id|seq)#(?:\d+|~[^/#]+)|.*/[0-9a-f]{32}/[0-9a-f]{16}(?:\.end)?)$`)
 
 // ConnectedBy reports whether a source has the form of a record's or a span's, and returns a record's topic.
 func ConnectedBy(source string) (topic string, ok bool) {

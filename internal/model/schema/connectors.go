@@ -22,10 +22,8 @@ type CursorsCall struct {
 
 // Cursors answers that call.
 type Cursors struct {
-	// Kept is false until the cluster's format has cursors.
+	// Kept is always true. A connector of release 5a0151f3 stores no cursor without it.
 	Kept bool `json:"kept"`
-	// Inherited says that a connector of the topic is older than that, so only the brokers may know how far it has read.
-	Inherited bool `json:"inherited"`
 	// Cursors has those of all topics with the name, sorted by connector and partition.
 	Cursors []cluster.Cursor `json:"cursors"`
 }

@@ -1,10 +1,7 @@
 package httpapi
 
 import (
-	"slices"
-
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -30,10 +27,7 @@ func (s *Server) postCursors(c *change) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer := schema.Cursors{
-		Kept: true, Cursors: []cluster.Cursor{},
-		Inherited: slices.ContainsFunc(view.Connectors, func(c rulebook.Connector) bool { return c.Topic() == call.Topic && !c.Tracked }),
-	}
+	answer := schema.Cursors{Kept: true, Cursors: []cluster.Cursor{}}
 	for _, cursor := range view.Cursors {
 		if view.Connector(cursor.Connector).Topic() == call.Topic {
 			answer.Cursors = append(answer.Cursors, cursor)

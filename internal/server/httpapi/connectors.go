@@ -55,7 +55,7 @@ func (s *Server) postConnector(c *change) (any, error) {
 	if !stored.Covers(said.Connector) || !said.Again && (stored.Log != said.Log || stored.Ordered != said.Ordered) {
 		return nil, refusal(schema.TooLarge, "all connectors together would pass %d bytes, or another has just taken this name", cluster.MaxConnectorBytes)
 	}
-	stored.Name, stored.Edited = said.Name, view.SeemsEdited(stored)
+	stored.Name = said.Name
 	return stored, nil
 }
 

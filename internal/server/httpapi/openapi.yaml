@@ -474,10 +474,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [kept, inherited, cursors]
+                required: [kept, cursors]
                 properties:
-                  kept: {type: boolean, description: "The cluster's format has cursors."}
-                  inherited: {type: boolean, description: "A connector of the topic is older than that format."}
+                  kept: {type: boolean, description: "It is always true."}
                   cursors: {type: array, items: {$ref: "#/components/schemas/ConnectorCursor"}}
         "400": {$ref: "#/components/responses/Bad"}
         "401": {$ref: "#/components/responses/Unauthorized"}
@@ -712,7 +711,6 @@ components:
         log: {type: string, description: "What the sources of its events begin with."}
         ordered: {type: boolean, description: "The events of that log do name each other."}
         remade_at: {type: integer, format: int64, description: "The Unix time at which `log` last changed. The node sets it."}
-        edited: {type: boolean, description: "It is not `tracked`, and its announcement has changed. The node sets it."}
         tracked: {type: boolean, description: "It has stored its cursors in the cluster from its first start on."}
         again: {type: boolean, description: "The process has announced this before, so it takes nothing back."}
     ConnectorCursor:

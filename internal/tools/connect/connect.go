@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,7 +54,6 @@ func Run(ctx context.Context, sources []Source, config Config) error {
 				if err != nil {
 					return err
 				}
-				sender.SpoolDir = filepath.Dir(config.Rejects)
 				both, running := errgroup.WithContext(ctx)
 				both.Go(func() error { return sender.Run(running, source) })
 				both.Go(func() error { return source.Run(running, delivery.NewOutlet(sender, counters, log, rejects)) })

@@ -54,6 +54,8 @@ func TestEachMistakeHasItsLineCauseAndHint(t *testing.T) {
 		{"value.status", "placed", 8, `unknown name "placed"`, `'"placed"'`},
 		{"value.status", "value.status\n      attrs: {a: key, a: key}", 9, "appears twice", "delete one"},
 		{"value.status", `value.ok ? "a" : "b"`, 8, "bad YAML", "single quotes"},
+		{"value.status", "value.status\n      seq: value.n\n      id: key", 10, "needs no id", "delete id"},
+		{"value.status\n", "value.status\n    - {entity: order, key: key, type: key, seq: value.n}\n", 9, "only some items", "give seq"},
 		{"value.status\n", "value.status\n- {kafka: {brokers: 'a:1', topic: orders, order: log}, events: [{entity: e, key: key, type: key}]}\n", 9, "appears twice", "one list"},
 	} {
 		text := strings.Replace(goodFile, c.good, c.bad, 1)

@@ -46,7 +46,7 @@ func TestWhatAMappingMakesOfARecord(t *testing.T) {
 		{`key: key, type: key, attrs: 'value.items[1]'`, head + `,"attrs":{"n":2}}`, ""},
 		{`key: key, type: key, attrs: '{"b": duration("1m"), "a": [null, true]}'`, head + `,"attrs":{"a":[null,true],"b":"60s"}}`, ""},
 		{`key: key, type: key}, {entity: e, key: key, type: key`, head + "}\n" + strings.Replace(head, `"seq":1`, `"seq":2}`, 1), ""},
-		{`key: value.absent, type: key, match: has(value.absent) && value.absent > 1`, "", ""},
+		{`key: value.absent, type: key, match: has(value.absent) && value.absent > 1`, "", `fields="[big id items price]"`},
 		{`key: value.absent, type: key`, "", "key: value.absent has no value"},
 		{`key: value.items, type: key`, "", "key: the result must be a number, or a string"},
 		{`key: value.big, type: key`, "", "over the limit"},

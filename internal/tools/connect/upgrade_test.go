@@ -1,7 +1,6 @@
 package connect_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -11,22 +10,21 @@ import (
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/connecttest"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
 // afterUpgrade judges the second step of the key P, which must not follow a first one.
-// It starts from what release 4e200e32 has left of a source of some entity, to which the first step of some key gave no event.
-func afterUpgrade(t *testing.T, entity, skipped string) verdict.Outcome {
+// It starts from what release 4e200e32 has left of a source to which P's first step gave no event.
+func afterUpgrade(t *testing.T) verdict.Outcome {
 	cluster, kafka := localtest.Start(t, "{entity: parcel, rules: [{name: r, when: step, forbid: first}]}"), connecttest.StartKafka(t, 1)
 	client := kafka.Client()
-	produce(t, client, step(skipped, 1), step("P", 2))
+	produce(t, client, step("P", 1), step("P", 2))
 	brokers, err := kmsg.NewPtrMetadataRequest().RequestWith(t.Context(), client)
 	check(t, err)
 	id := fmt.Sprintf("%x", brokers.Topics[0].TopicID[:4])
 	_, err = cluster.Nodes[0].Client().Announce(t.Context(), schema.Announcement{Connector: rulebook.Connector{
 		Name: "rove/orders@" + *brokers.ClusterID, Log: "orders." + id + "/", Ordered: true,
-		Unnamed: []rulebook.Unnamed{{Entity: entity, Type: "first"}, {Entity: entity, Type: "step"}},
+		Unnamed: []rulebook.Unnamed{{Entity: "parcel", Type: "first"}, {Entity: "parcel", Type: "step"}},
 	}})
 	check(t, err)
 	commit := kmsg.NewPtrOffsetCommitRequest()
@@ -40,20 +38,10 @@ func afterUpgrade(t *testing.T, entity, skipped string) verdict.Outcome {
 	return connecttest.Verdicts(t, cluster, 1)[0].Outcome
 }
 
-func TestOnlyAnUpgradeThatChangesTheTypesIsABreak(t *testing.T) {
-	t.Parallel()
-	for entity, want := range map[string]verdict.Outcome{"parcel": verdict.Satisfied, "invoice": verdict.Inconclusive} {
-		if got := afterUpgrade(t, entity, "other"); got != want {
-			t.Errorf("after a source of the entity %s, the verdict is %v", entity, got)
-		}
-	}
-}
-
+// That release left no word of its mapping, so any might have been widened.
 func TestAMatchThatIsWidenedInAnUpgradeIsABreak(t *testing.T) {
 	t.Parallel()
-	var broken error
-	if afterUpgrade(t, "parcel", "P") == verdict.Satisfied {
-		broken = errors.New("a violation has passed")
+	if got := afterUpgrade(t); got != verdict.Inconclusive {
+		t.Errorf("the verdict is %v", got)
 	}
-	known.Bug(t, broken, "has passed")
 }

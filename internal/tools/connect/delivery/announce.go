@@ -2,8 +2,8 @@ package delivery
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,6 +16,17 @@ import (
 // Announce implements Sink.
 func (s *Sender) Announce(ctx context.Context, c rulebook.Connector) (rulebook.Connector, error) {
 	warned := rate.Sometimes{Interval: WarnInterval}
+	for c.Log != "" {
+		err := s.checkCluster(ctx)
+		if err == nil {
+			break
+		} else if !apiclient.Temporary(err) && !errors.Is(err, errUnfinalized) {
+			return c, fmt.Errorf("announcing %s: %w", c.Name, err)
+		}
+		if warned.Do(func() { s.log.Warn("the source waits for the cluster", "cause", err) }); !Rest(ctx, retryInterval) {
+			return c, ctx.Err()
+		}
+	}
 	stored, err := apiclient.Retry(ctx, func() (rulebook.Connector, error) {
 		stored, err := s.announce(ctx, c, false)
 		if apiclient.Temporary(err) {
@@ -32,17 +43,9 @@ func (s *Sender) Announce(ctx context.Context, c rulebook.Connector) (rulebook.C
 	return stored, nil
 }
 
-// announce tries once. A node of release 4e200e32 refuses the newer fields, and would take a repeat for a first start.
 func (s *Sender) announce(ctx context.Context, c rulebook.Connector, again bool) (rulebook.Connector, error) {
-	whole := schema.Announcement{Connector: c, Again: again}
-	whole.Tracked = c.Log != ""
-	switch stored, err := s.api.Announce(ctx, whole); {
-	case apiclient.StatusOf(err) != http.StatusBadRequest:
-		return stored, err
-	case again:
-		return c, nil
-	}
-	return s.api.Announce(ctx, schema.Announcement{Connector: c})
+	c.Tracked = c.Log != ""
+	return s.api.Announce(ctx, schema.Announcement{Connector: c, Again: again})
 }
 
 // keepAnnounced claims the source's types until ctx ends, since the cluster may be made anew, or hear of fewer from another process.

@@ -18,12 +18,11 @@ const (
 
 // Batch is some events whose source wants to know when all are acknowledged.
 type Batch struct {
-	// Track, unless it is 0, is shared by batches whose source counts one as done only once all earlier ones are.
-	// Their events may wait for rules on disk, and only the first such batch then stays open.
-	Track uint64
-	// holds are the batches that stay open until this one is done.
-	holds []*Batch
-	// parts count each entity's events, and hold this batch open.
+	// MayWait says that its source sends no more events of an entity while that waits for rules, so these need not hold up others.
+	MayWait bool
+	// whole stays open until this part of it is done.
+	whole *Batch
+	// parts count each entity's events.
 	parts map[string]*Batch
 	// items is let go once a sender holds them, so that an event that waits keeps no other's memory.
 	items       []*item
@@ -36,6 +35,18 @@ type Batch struct {
 type date struct {
 	at        time.Time
 	witnessed bool
+}
+
+// Believe returns a time that a record states, or event.UnknownTime if that can't be true, as when it is absent or in another unit.
+func Believe(stated, now time.Time) time.Time {
+	const firstYear, fastClock = 1990, 2 * time.Second
+	switch {
+	case stated.Year() < firstYear, stated.Sub(now) > fastClock:
+		return event.UnknownTime
+	case stated.After(now):
+		return now
+	}
+	return stated
 }
 
 // item is one event.
@@ -97,7 +108,7 @@ func (b *Batch) Add(e *event.Event, inOrder bool) {
 func (b *Batch) partOf(entity string) *Batch {
 	part := b.parts[entity]
 	if part == nil {
-		part = &Batch{holds: []*Batch{b}, done: make(chan struct{})}
+		part = &Batch{whole: b, done: make(chan struct{})}
 		b.parts[strings.Clone(entity)] = part
 		b.left++
 	}
@@ -106,9 +117,8 @@ func (b *Batch) partOf(entity string) *Batch {
 
 func (b *Batch) finishOne() {
 	if b.left--; b.left == 0 {
-		close(b.done)
-		for _, held := range b.holds {
-			held.finishOne()
+		if close(b.done); b.whole != nil {
+			b.whole.finishOne()
 		}
 	}
 }

@@ -14,6 +14,8 @@ import (
 // ErrStartOver has a source run again with a new sender, and leaves the others alone.
 var ErrStartOver = errors.New("the source starts over")
 
+var errUnfinalized = errors.New("this connector needs `rove upgrade finalize` first")
+
 // receipts is what a cluster has told a source of its past. Its events may go only to a cluster that still has that past.
 type receipts struct {
 	mu             sync.Mutex
@@ -32,16 +34,18 @@ func (s *Sender) Cursors(ctx context.Context, call schema.CursorsCall) (schema.C
 	return answer, err
 }
 
-// ClusterID implements Sink.
-func (s *Sender) ClusterID(ctx context.Context) (string, error) {
+// checkCluster notes which cluster the source reads into, and fails while that can't take its events.
+func (s *Sender) checkCluster(ctx context.Context) error {
 	picture, err := s.api.Cluster(ctx)
-	r := &s.receipts
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.cluster == "" {
-		r.cluster = picture.ID
+	if err != nil {
+		return err
+	} else if picture.Format < cluster.SixthFormat {
+		return errUnfinalized
 	}
-	return picture.ID, err
+	s.receipts.mu.Lock()
+	defer s.receipts.mu.Unlock()
+	s.receipts.cluster = picture.ID
+	return nil
 }
 
 // checkReceipts is due before a new connection is used, since it may lead to a cluster that was made anew or restored.
@@ -56,6 +60,9 @@ func (s *Sender) checkReceipts(ctx context.Context) error {
 		return err
 	} else if picture.ID != id {
 		return fmt.Errorf("%w: the cluster is another than before", ErrStartOver)
+	}
+	if len(cursors) == 0 {
+		return nil
 	}
 	for _, local := range []bool{true, false} {
 		answer, err := s.api.Cursors(ctx, schema.CursorsCall{Topic: topic, Local: local})

@@ -44,5 +44,5 @@ func (*Preview) Cursors(context.Context, schema.CursorsCall) (schema.Cursors, er
 	return schema.Cursors{}, errors.ErrUnsupported
 }
 
-// ClusterID implements Sink.
-func (*Preview) ClusterID(context.Context) (string, error) { return "", errors.ErrUnsupported }
+// Waits implements Sink.
+func (*Preview) Waits(string) bool { return false }

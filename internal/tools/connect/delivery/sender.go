@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,9 +41,10 @@ const (
 type Sink interface {
 	// Announce waits until the cluster knows of the source, and returns what it has stored.
 	Announce(ctx context.Context, c rulebook.Connector) (rulebook.Connector, error)
-	// Cursors stores and lists those of a topic. It tries once, and so does ClusterID.
+	// Cursors stores and lists those of a topic. It tries once.
 	Cursors(ctx context.Context, call schema.CursorsCall) (schema.Cursors, error)
-	ClusterID(ctx context.Context) (string, error)
+	// Waits reports whether the cluster refuses an entity's events, since it has no rules for them. Only a batch that MayWait shows that.
+	Waits(entity string) bool
 	// Send waits until there is room for the batch.
 	Send(ctx context.Context, b *Batch) error
 	// Sealer waits until sealed tokens can be read.
@@ -60,9 +62,6 @@ type Writer interface {
 
 // Sender is the Sink that sends each event again and again, to one node after another, until it is acknowledged.
 type Sender struct {
-	// SpoolDir is where events wait for rules.
-	SpoolDir string
-
 	cluster  apiclient.Config
 	nodes    *nodestream.Nodes
 	log      *slog.Logger
@@ -80,8 +79,7 @@ type Sender struct {
 	lanes          map[uint64]*item // the last of each
 	held, open     load
 	heldOf         map[string]int // bytes, by entity
-	sidings        map[string]*siding
-	diverted       int // events
+	waiting        sync.Map       // has the entities that wait for rules
 	frames         []byte
 	unanswered     []clientproto.Question // of this stream, since the last tick
 
@@ -104,7 +102,7 @@ func NewSender(cluster apiclient.Config, log *slog.Logger, counters *Counters) (
 		return nil, err
 	}
 	s := &Sender{cluster: cluster, nodes: nodes, api: api, log: log, counters: counters, sealer: sealer, greeted: make(chan struct{}), batches: make(chan *Batch), lanes: map[uint64]*item{}}
-	s.heldOf, s.sidings = map[string]int{}, map[string]*siding{}
+	s.heldOf = map[string]int{}
 	s.failures.Interval, s.refusals.Interval, s.conflicts.Interval = WarnInterval, WarnInterval, WarnInterval
 	return s, errors.Join(badNodes, badSecret)
 }
@@ -140,7 +138,6 @@ func (s *Sender) run(ctx context.Context, writer Writer) error {
 	tick := time.NewTicker(retryInterval)
 	defer tick.Stop()
 	defer s.api.Close()
-	defer s.closeSidings()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go s.keepAnnounced(ctx)
@@ -227,15 +224,11 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 				claimed = nil
 			}
 			claimed = s.claim(writer, claimed)
-			s.flushSidings()
 			err = stream.CheckProgress()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if err == nil {
-			err = s.drainSidings()
-		}
-		s.counters.held.Set(float64(s.held.events + s.diverted))
+		s.counters.held.Set(float64(s.held.events))
 		now := time.Now()
 		if stream.Conn.Clocks && (len(s.frames) > 0 || s.maySend()) { // claims keep the node's measure fresh
 			s.frames = clientproto.AppendNumber(s.frames, clientproto.Clock, uint64(now.Sub(opened).Milliseconds()))
@@ -251,20 +244,25 @@ func (s *Sender) hold(b *Batch) {
 	if b.left == 0 {
 		close(b.done)
 	}
-	for _, part := range b.parts {
-		part.Track = b.Track
+	for _, it := range b.items {
+		s.enqueue(it)
 	}
-	items := b.items
 	b.items = nil
-	for _, it := range items {
-		if d := s.sidings[it.Entity]; d != nil {
-			d.divert(it)
-			s.diverted++
-		} else {
-			s.enqueue(it)
-		}
+}
+
+// Waits implements Sink.
+func (s *Sender) Waits(entity string) bool {
+	_, waits := s.waiting.Load(entity)
+	return waits
+}
+
+// hasRoom leaves out the events that wait for rules, since no more join them.
+func (s *Sender) hasRoom() bool {
+	bytes := s.held.bytes
+	for entity := range s.waiting.Range {
+		bytes -= s.heldOf[entity.(string)]
 	}
-	s.flushSidings()
+	return bytes < heldBytes
 }
 
 func (s *Sender) enqueue(it *item) {
@@ -302,12 +300,12 @@ func (s *Sender) frameReady(stream *nodestream.Stream[*item], now time.Time) {
 
 func (s *Sender) settle(a nodestream.Answer[*item]) {
 	s.open.add(a.Item, -1)
-	if a.Result != clientproto.Retry {
-		s.noteRules(a.Item, a.Result == clientproto.Refused)
-	}
 	switch a.Result {
 	case clientproto.Refused: // the event itself is valid, so its entity has no rules yet
 		s.refusals.Do(func() { s.log.Warn("events wait, since the cluster refuses them", "cause", a.Cause) })
+		if a.Item.batch.whole.MayWait && !s.Waits(a.Item.Entity) {
+			s.waiting.Store(strings.Clone(a.Item.Entity), nil)
+		}
 		fallthrough
 	case clientproto.Retry:
 		s.resting = append(s.resting, a.Item)
@@ -325,7 +323,9 @@ func (s *Sender) settle(a nodestream.Answer[*item]) {
 func (s *Sender) release(it *item) {
 	s.held.add(it, -1)
 	s.heldOf[it.Entity] -= it.size()
-	s.counters.events.Inc()
+	if s.counters.events.Inc(); s.Waits(it.Entity) {
+		s.waiting.Delete(it.Entity)
+	}
 	if it.next != nil {
 		s.ready, it.next = append(s.ready, it.next), nil
 	} else if it.lane != 0 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -80,15 +81,16 @@ func (a *answerer) Reply(q *clientproto.Question) (clientproto.Reply, bool) {
 func (a *answerer) tokenOf(r shelved) (token causal.Token) {
 	if r.Record == nil {
 		return causal.Token{Lossy: true}
-	} else if r.aborted && !a.translator.byLog {
+	} else if r.aborted && !a.translator.mapping.ByLog {
 		return causal.Token{}
 	}
-	token.Lossy, _ = a.translator.translate(r.Record, &partition{process: processOf(a.log, r.Partition)}, func(e *event.Event) {
+	unbroken := &partition{now: time.Now, process: processOf(a.log, r.Partition)}
+	token.Lossy, _ = a.translator.translate(r.Record, unbroken, a.translator.mapping.Entities(), func(e *event.Event, _ time.Time) {
 		if !r.aborted {
 			token.Set(causal.Clock{Entity: e.Entity, Key: strings.Clone(e.Key), Latest: []event.ID{{Source: strings.Clone(e.Source), Seq: e.Seq}}})
 		}
 	})
-	if a.translator.byLog {
+	if a.translator.mapping.ByLog {
 		a.forgetUnmapped(&token)
 	}
 	return token
@@ -97,7 +99,7 @@ func (a *answerer) tokenOf(r shelved) (token causal.Token) {
 // forgetUnmapped doubts the keys that the record in hand is about, but gives no event. It follows their earlier records, which only an event could name.
 func (a *answerer) forgetUnmapped(token *causal.Token) {
 	token.Lossy = token.Lossy || len(token.Clocks) == 0
-	for _, entry := range a.translator.entries {
+	for _, entry := range a.translator.mapping.Entries {
 		if key, err := a.translator.mapper.Key(entry, a.translator.inputs.get); err == nil && !token.Has(entry.Entity, key) {
 			token.Set(causal.Clock{Entity: entry.Entity, Key: strings.Clone(key)}.Forget())
 		}
@@ -115,15 +117,15 @@ func (a *answerer) want(name causal.Record) {
 }
 
 // serve has records fetched until ctx ends.
-func (a *answerer) serve(ctx context.Context, client *kgo.Client, known *readers, failed func(error)) {
+func (a *answerer) serve(ctx context.Context, client *kgo.Client, known *delivery.Promiser, failed func(error)) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.newer, a.older = nil, nil // which may be of a topic that is gone
-	a.log, a.start = known.logOf(shape{Topic: known.topicID}), func(partition int32) { go a.fetchAll(ctx, client, known, partition, failed) }
+	a.log, a.start = known.Log, func(partition int32) { go a.fetchAll(ctx, client, known, partition, failed) }
 }
 
 // fetchAll goes up through a partition's wanted records, so that one fetch serves many.
-func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, known *readers, partition int32, failed func(error)) {
+func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, known *delivery.Promiser, partition int32, failed func(error)) {
 	var ends markers
 	for name, more := a.next(partition, 0, false); more; {
 		log := brokerLog{client, name.Topic, partition}
@@ -132,12 +134,12 @@ func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, known *read
 		if err == nil {
 			deciding, err = ends.deciding(ctx, log, records)
 		}
-		var alikeFrom int64
+		var bound []bool
 		if err == nil {
-			alikeFrom, err = known.alikeFrom(ctx, partition)
+			bound, err = known.Bind(ctx, partition, offsetsOf(records))
 		}
 		if err == nil {
-			a.shelve(name, records, deciding, alikeFrom)
+			a.shelve(name, records, deciding, bound)
 		} else if ctx.Err() == nil {
 			failed(err)
 		}
@@ -146,6 +148,13 @@ func (a *answerer) fetchAll(ctx context.Context, client *kgo.Client, known *read
 		}
 		name, more = a.next(partition, name.Offset+int64(len(records)), err != nil)
 	}
+}
+
+func offsetsOf(records []*kgo.Record) (offsets []int64) {
+	for _, r := range records {
+		offsets = append(offsets, r.Offset)
+	}
+	return offsets
 }
 
 // next returns the first wanted record from an offset on, or else the first of all.
@@ -162,7 +171,7 @@ func (a *answerer) next(partition int32, from int64, giveUp bool) (causal.Record
 }
 
 // shelve leaves out the records of open transactions, so that their questions wait.
-func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record, alikeFrom int64) {
+func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record, bound []bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.newer == nil || a.bytes > shelfBytes {
@@ -177,7 +186,7 @@ func (a *answerer) shelve(sought causal.Record, records, deciding []*kgo.Record,
 		name := causal.Record{Topic: sought.Topic, Partition: sought.Partition, Offset: r.Offset, Time: r.Timestamp.UnixMilli()}
 		if put(name, shelved{r, deciding[i] != nil && aborts(deciding[i])}); deciding[i] == nil {
 			delete(a.newer, name)
-		} else if r.Offset < alikeFrom {
+		} else if !bound[i] {
 			a.newer[name] = shelved{}
 		}
 		a.bytes += len(r.Key) + len(r.Value)

@@ -15,13 +15,11 @@ import (
 
 const (
 	commitInterval = time.Second
-	commitTimeout  = 5 * time.Second
+	// commitTimeout leaves a revocation time for two commits.
+	commitTimeout = sessionTimeout * 2 / 5
 )
 
-var (
-	errSuperseded = errors.New("the cluster has another cursor than this connector stored")
-	errUpgraded   = errors.New("the cluster has begun to keep cursors")
-)
+var errSuperseded = errors.New("the cluster has another cursor than this connector stored")
 
 // commit stores the cursors, and then has the group's offsets show them. It may fail, since that only causes repeats.
 func (m *membership) commit(ctx context.Context, client *kgo.Client) {
@@ -36,71 +34,51 @@ func (m *membership) commit(ctx context.Context, client *kgo.Client) {
 		}
 	}
 	m.lag.Set(float64(lag))
-	cursors, err := m.store(ctx, partitions)
+	cursors, _, err := m.store(ctx, partitions)
 	if err == nil {
 		err = m.commitOffsets(ctx, client, partitions, cursors)
 	}
-	if err == nil {
-		err = m.checkFormat(ctx, cursors)
-	}
-	if errors.Is(err, errSuperseded) || errors.Is(err, errUpgraded) {
+	if errors.Is(err, errSuperseded) {
 		m.fail(err)
 	} else if err != nil {
 		m.warned.Do(func() { m.out.Log.Warn("offsets were not committed, so some records may be read again", "cause", err) })
 	}
 }
 
-// checkFormat fails once the cluster could keep a cursor that only the brokers have.
-func (m *membership) checkFormat(ctx context.Context, cursors map[int32]*cursor) error {
-	for _, c := range cursors {
-		if !c.Kept {
-			known, err := m.out.Cursors(ctx, schema.CursorsCall{Topic: m.topic, Local: true})
-			if known.Kept {
-				return errUpgraded
-			}
-			return err
-		}
-	}
-	return nil
-}
-
-// store returns the cursors of some partitions, once the cluster has those that it keeps.
-func (m *membership) store(ctx context.Context, partitions map[int32]*partition) (map[int32]*cursor, error) {
-	cursors, call, changed := map[int32]*cursor{}, schema.CursorsCall{Topic: m.topic}, false
+// store returns the cursors of some partitions once the cluster has them, and all that it then has, if any has changed.
+func (m *membership) store(ctx context.Context, partitions map[int32]*partition) (map[int32]*cursor, []cluster.Cursor, error) {
+	cursors, call := map[int32]*cursor{}, schema.CursorsCall{Topic: m.topic}
 	for number, p := range partitions {
 		cursors[number] = p.progress()
-		text := cursors[number].String()
-		if changed = changed || text != p.committed; cursors[number].Kept && text != p.stored.Text {
+		if text := cursors[number].String(); text != p.stored.Text {
 			p.stored.Version++
 			wanted := p.stored
 			wanted.Text = text
 			call.Store = append(call.Store, wanted)
 		}
 	}
-	if changed {
-		m.out.SyncRejects()
-	}
 	if len(call.Store) == 0 {
-		return cursors, nil
+		return cursors, nil, nil
 	}
+	m.out.SyncRejects()
 	answer, err := m.out.Cursors(ctx, call)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, wanted := range call.Store {
 		if cluster.FindCursor(answer.Cursors, wanted) != wanted {
-			return nil, errSuperseded
+			return nil, nil, errSuperseded
 		}
 		wanted.After = wanted.Version
 		partitions[int32(wanted.Partition)].stored = wanted
 	}
-	return cursors, nil
+	return cursors, answer.Cursors, nil
 }
 
 func (m *membership) commitOffsets(ctx context.Context, client *kgo.Client, partitions map[int32]*partition, cursors map[int32]*cursor) (failure error) {
 	offsets := map[int32]kgo.EpochOffset{}
 	for number, c := range cursors {
-		if c.String() != partitions[number].committed {
+		if c.metadata() != partitions[number].committed {
 			offsets[number] = kgo.EpochOffset{Epoch: -1, Offset: c.Offset}
 		}
 	}
@@ -118,7 +96,7 @@ func (m *membership) commitOffsets(ctx context.Context, client *kgo.Client, part
 	client.CommitOffsetsSync(ctx, map[string]map[int32]kgo.EpochOffset{m.topic: offsets},
 		func(_ *kgo.Client, _ *kmsg.OffsetCommitRequest, response *kmsg.OffsetCommitResponse, err error) {
 			if failure = err; err == nil {
-				failure = eachCommitted(response, func(number int32) { partitions[number].committed = cursors[number].String() })
+				failure = eachCommitted(response, func(number int32) { partitions[number].committed = cursors[number].metadata() })
 			}
 		})
 	return failure

@@ -8,37 +8,19 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/tools/connect/progress"
 )
 
-// cursor is what a partition's next reader must know. The cluster keeps it, and the group's offset has a copy as its metadata.
+// cursor is what a partition's next reader must know. The cluster keeps it.
 type cursor struct {
-	// Offset is the one before which the cluster has acknowledged every event.
-	Offset int64 `json:"offset"`
-	// Ahead has a later such offset for each entity whose events have passed another's, which may wait for rules for any length of time.
-	// It names them as Source.entities does, so an offset holds under any mapping that has the same items for its entity.
-	Ahead map[string]int64 `json:"ahead,omitempty"`
+	progress.Cursor
 	shape
-	// Mapping is the digest of the one that the latest records were read under. Release 4e200e32 noted none.
-	Mapping uint64 `json:"mapping,omitempty"`
 	// Landmarks are some of the records that were read, ever fewer with their age. The last is the furthest of all.
 	Landmarks []landmark `json:"landmarks,omitempty"`
-
-	// BrokeAt is the Unix time at which a break was last found: a place where any key may have had records that gave no event.
-	// For as long as keys live, only those that are seen to start after it have a sure past.
-	BrokeAt int64 `json:"broke_at,omitempty"`
-	// HealedAt is the end of the log at a time when all keys from before that break had ended, once that is known.
-	HealedAt *int64 `json:"healed_at,omitempty"`
 	// GrewAt is the Unix time at which more partitions were last found.
 	GrewAt int64 `json:"grew_at,omitempty"`
 	// Rewritten is the end of the log when it was found to have lost records. Their place is unknown, but lies before it.
 	Rewritten int64 `json:"rewritten,omitempty"`
-	// Patchy is the end of the log when a reader last began that may send what an earlier one left out.
-	// The events that the cluster has by then never come to follow those, so no start before it makes a key whole.
-	Patchy int64 `json:"patchy,omitempty"`
-
-	// Cluster is the one that has acknowledged the events, and Kept says that it stores cursors.
-	Cluster string `json:"cluster,omitempty"`
-	Kept    bool   `json:"kept,omitempty"`
 }
 
 func (c *cursor) String() string {
@@ -46,17 +28,9 @@ func (c *cursor) String() string {
 	return string(text)
 }
 
-// maxMetadata is the most that brokers take with an offset, unless they are told otherwise.
-const maxMetadata = 4096
-
-// metadata returns the copy for the brokers. One that lacks Ahead only causes repeats.
+// metadata goes with the group's offset, and shows that a connector has set that.
 func (c *cursor) metadata() string {
-	if text := c.String(); len(text) <= maxMetadata {
-		return text
-	}
-	short := *c
-	short.Ahead = nil
-	return short.String()
+	return (&cursor{Cursor: progress.Cursor{Offset: c.Offset}, shape: c.shape}).String()
 }
 
 // parseCursor returns nil for any other text.
@@ -66,6 +40,14 @@ func parseCursor(text string) *cursor {
 		return nil
 	}
 	return &c
+}
+
+// cursorOf returns nil unless a text is a cursor in this topic.
+func (s shape) cursorOf(text string) *progress.Cursor {
+	if c := parseCursor(text); c != nil && c.Topic == s.Topic {
+		return &c.Cursor
+	}
+	return nil
 }
 
 // landmark tells a record from any other. Two logs that share a record are alike up to it.

@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+
+	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/connect/delivery"
 )
 
 const (
@@ -60,18 +64,20 @@ func (e *ends) of(partition int32) []sighting {
 
 // writtenAt returns a record's time, and whether the sightings vouch for it. They correct a producer's wrong clock.
 func writtenAt(r *kgo.Record, seen []sighting, now time.Time) (at time.Time, witnessed bool) {
+	stamp, before := delivery.Believe(r.Timestamp, now), now
 	for _, s := range slices.Backward(seen) {
 		switch {
 		case s.end > r.Offset:
-		case now.Sub(s.at) > witnessedWithin:
-			return r.Timestamp, false
+			before = s.at
+		case now.Sub(s.at) > witnessedWithin, stamp.Equal(event.UnknownTime) && before.Sub(s.at) > limits.LiveWithin:
+			return stamp, false
 		case r.Timestamp.Before(s.at) || r.Timestamp.After(now):
 			return s.at, true
 		default:
-			return r.Timestamp, true
+			return stamp, true
 		}
 	}
-	return r.Timestamp, false
+	return stamp, false
 }
 
 // every does something at once, and then at an interval until ctx ends.

@@ -2,8 +2,11 @@ package kafka
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -20,40 +23,59 @@ type translator struct {
 	*Source
 	sealer *causal.Sealer
 
-	mapper  mapping.Mapper
-	inputs  inputs
-	event   event.Event
-	started keySet
-	source  []byte
-	keys    []uint64 // of the record's events so far
+	// alone says that no monitor gets its events, and that it reads from the start. It then needs no gates.
+	alone bool
+
+	mapper mapping.Mapper
+	inputs inputs
+	event  event.Event
+	gated  keySet
+	source []byte
+	given  []given // the record's events so far
 }
 
-// translate gives a record's events to add. With an error, it says whether some key may lack an event without a drop notice.
-func (t *translator) translate(r *kgo.Record, p *partition, add func(*event.Event)) (unmarked bool, failure error) {
+type given struct {
+	key uint64
+	own mapping.Own // without the time
+}
+
+// translate gives add a record's events for some entities, each with the time that its item names, if any.
+// With an error, it says whether some key may lack an event without a drop notice.
+func (t *translator) translate(r *kgo.Record, p *partition, entities []string, add func(*event.Event, time.Time)) (unmarked bool, failure error) {
 	t.inputs.reset(r)
-	t.source, t.keys = strconv.AppendInt(append(t.source[:0], p.process...), r.Offset, 10), t.keys[:0]
+	t.given = t.given[:0]
+	m := cmp.Or(p.mappingAt(r), t.mapping)
 	text, hasToken := tokensOf(r)
 	token, _ := t.sealer.Parse(text) // a damaged one is lossy, which makes its events unsure
-	for _, entry := range t.entries {
+	for _, entry := range m.Entries {
+		if !slices.Contains(entities, entry.Entity) {
+			continue
+		}
 		e := &t.event
 		found, err := t.mapper.Apply(entry, t.inputs.get, e)
+		var own mapping.Own
 		if found {
+			var unknown, invalid error
 			key := delivery.HashKey(e)
-			e.ID = t.nextID(key)
-			if !e.Dropped {
+			if own, unknown = t.mapper.Own(entry, t.inputs.get); unknown == nil {
+				unknown = t.checkSeq(key, own)
+			}
+			if unknown != nil {
+				*e, own = mapping.NoticeOf(e), mapping.Own{}
+			}
+			if e.ID = t.identify(r, p, key, own, m.ByLog); !e.Dropped {
 				clock := token.Clock(e.Entity, e.Key)
-				e.After, e.Hint, e.Unsure = clock.Latest, clock.Hint, !hasToken
+				e.After, e.Hint, e.Unsure = clock.Latest, clock.Hint, !hasToken && !m.ByLog
 			}
-			if !e.Dropped && t.byLog {
-				scattered := len(r.Key) == 0 && p.Partitions > 1
-				e.Resumes, e.Unsure = e.Seq == 1, scattered || t.mayLackPast(r, p, key, e)
+			if !e.Dropped && m.ByLog && own.Seq == 0 {
+				e.Resumes = e.Seq == 1
+				t.doubt(r, p, key, e, add)
 			}
-			var invalid error
 			found, invalid = mapping.Seal(e)
-			err = cmp.Or(err, invalid)
+			err = cmp.Or(err, unknown, invalid)
 		}
 		if found {
-			add(e)
+			add(e, own.Time)
 		}
 		if err != nil {
 			unmarked, failure = unmarked || !found, cmp.Or(failure, t.inputs.explain(err))
@@ -62,30 +84,54 @@ func (t *translator) translate(r *kgo.Record, p *partition, add func(*event.Even
 	return unmarked, failure
 }
 
-// nextID numbers the events that one record gives one key.
-func (t *translator) nextID(key uint64) event.ID {
-	id := event.ID{Source: codec.View(t.source)}
-	t.keys = append(t.keys, key)
-	for _, earlier := range t.keys {
-		if earlier == key {
-			id.Seq++
+func (t *translator) checkSeq(key uint64, own mapping.Own) error {
+	if own.Seq != 0 && slices.Contains(t.given, given{key, mapping.Own{Seq: own.Seq}}) {
+		return errors.New("seq: an earlier item has given the key an event with the same")
+	}
+	return nil
+}
+
+// identify takes what the record says of itself, or else its offset. It numbers the events that one record gives one key.
+func (t *translator) identify(r *kgo.Record, p *partition, key uint64, own mapping.Own, byLog bool) event.ID {
+	log := p.process[:strings.LastIndexByte(p.process, '/')+1]
+	switch t.source = t.source[:0]; {
+	case own.Seq != 0:
+		t.source = append(append(t.source, log...), "seq#1"...)
+	case own.ID == "":
+		t.source = strconv.AppendInt(append(t.source, p.process...), r.Offset, 10)
+	case byLog:
+		t.source = append(append(append(t.source, p.process...), event.Unnumbered...), own.ID...)
+	default: // a record that is written again may go to another partition
+		t.source = append(append(append(t.source, log...), "id#"+event.Unnumbered...), own.ID...)
+	}
+	own.Time = time.Time{}
+	t.given = append(t.given, given{key, own})
+	var count uint64
+	for _, earlier := range t.given {
+		if earlier == (given{key, own}) {
+			count++
 		}
 	}
-	return id
+	return event.ID{Source: codec.View(t.source), Seq: cmp.Or(own.Seq, count)}
 }
 
-// mayLackPast reports whether a record's event may fail to follow an earlier one of its key, or follow two that are not in order.
-func (t *translator) mayLackPast(r *kgo.Record, p *partition, key uint64, e *event.Event) bool {
-	return r.Offset < p.Rewritten || p.inDoubt(r, t.doubtFor) && !t.seenWhole(key^p.era, e, p.isSettled(r) && r.Offset >= p.Patchy)
-}
-
-// seenWhole reports whether a key has been read without a break from its start on.
-func (t *translator) seenWhole(key uint64, e *event.Event, settled bool) bool {
-	whole := slices.Contains(t.starts[e.Entity], e.Type) || t.started.has(key)
-	if whole && settled {
-		t.started.add(key)
+// doubt makes a record's event unsure if it may fail to follow an earlier one of its key, or follow two that are not in order.
+// Where only the key's monitor can know that, it gives add a gate.
+func (t *translator) doubt(r *kgo.Record, p *partition, key uint64, e *event.Event, add func(*event.Event, time.Time)) {
+	starts := t.starts[e.Entity]
+	isStart := slices.Contains(starts, e.Type)
+	switch key ^= p.Era; {
+	case len(r.Key) == 0 && p.Partitions > 1, r.Offset < p.Rewritten:
+		e.Unsure = true
+	case !p.InDoubt(r.Offset, p.now(), t.doubtFor), t.gated.has(key), isStart && (!p.isSettled(r) || !p.IsWholeFrom(r.Offset)):
+	case len(starts) == 0, t.alone && !isStart:
+		e.Unsure = true
+	default:
+		if gate := p.Gate(p.process, e, isStart); !t.alone && gate.Seal() == nil { // otherwise the event is invalid too
+			add(gate, time.Time{})
+		}
+		t.gated.add(key)
 	}
-	return whole
 }
 
 // keySet remembers at least the latest so many keys.

@@ -18,6 +18,8 @@ import (
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/connect/delivery"
+	"rove.example/rove/internal/tools/connect/mapping"
+	"rove.example/rove/internal/tools/connect/progress"
 )
 
 const (
@@ -42,9 +44,9 @@ type membership struct {
 	// fail has the source start over.
 	fail context.CancelCauseFunc
 
-	lag            prometheus.Gauge
-	breaks, lost   prometheus.Counter
-	warned, broken rate.Sometimes
+	lag                     prometheus.Gauge
+	breaks, lost            prometheus.Counter
+	warned, broken, undated rate.Sometimes
 
 	// committing is held through each commit, so that none outlasts the assignment of its partitions.
 	committing sync.Mutex
@@ -60,8 +62,8 @@ func (m *membership) options() []kgo.Opt {
 		// Only the group's leader can hand out a new partition, and it may read another topic.
 		kgo.MetadataMinAge(sweepInterval / 2), kgo.MetadataMaxAge(sweepInterval),
 		kgo.AdjustFetchOffsetsFn(m.seek), kgo.OnPartitionsLost(m.lose),
-		kgo.OnOffsetsFetched(func(ctx context.Context, client *kgo.Client, offsets *kmsg.OffsetFetchResponse) error {
-			return m.persist(ctx, func() error { return m.assign(ctx, client, offsets) })
+		kgo.OnOffsetsFetched(func(ctx context.Context, _ *kgo.Client, offsets *kmsg.OffsetFetchResponse) error {
+			return m.persist(ctx, func() error { return m.assign(ctx, offsets) })
 		}),
 		kgo.OnPartitionsRevoked(func(ctx context.Context, client *kgo.Client, revoked map[string][]int32) {
 			m.commit(ctx, client)
@@ -71,41 +73,45 @@ func (m *membership) options() []kgo.Opt {
 }
 
 // assign begins a spell for each of some partitions. The cluster has its cursor before it reads, which stops any earlier reader.
-func (m *membership) assign(ctx context.Context, client *kgo.Client, offsets *kmsg.OffsetFetchResponse) error {
+func (m *membership) assign(ctx context.Context, offsets *kmsg.OffsetFetchResponse) error {
 	known, err := m.out.Cursors(ctx, schema.CursorsCall{Topic: m.topic})
 	if err != nil {
 		return err
 	}
-	id, err := m.out.ClusterID(ctx)
-	if err != nil {
-		return err
-	}
-	var inherited map[int32]committed
-	if known.Inherited {
-		if inherited, err = fetchCommitted(ctx, client, m.group, m.topic); err != nil {
-			return err
-		}
-	}
-	own, all := believed(known.Cursors, inherited, m.announced.Name, id)
+	own, all := parseCursors(known.Cursors, m.announced.Name)
 	spells, breaks := map[int32]*partition{}, map[string]func(){}
-	for number, offset := range committedIn(offsets, m.topic) {
+	for number, group := range committedIn(offsets, m.topic) {
 		report := m.reporterOf(number)
-		p := newPartition(brokerLog{m.lookups, m.topic, number}, func(at int64, cause string, lost int64) { breaks[cause] = func() { report(at, cause, lost) } })
-		from := origin{own: m.recall(number, own[number]), others: all, moved: offset.moved, remadeAt: int64(m.announced.RemadeAt), scattered: m.scattered}
-		from.edited = m.announced.Edited
+		p := m.newPartition(number)
+		p.broke = func(at int64, cause string, lost int64) { breaks[cause] = func() { report(at, cause, lost) } }
+		from := origin{own: m.recall(number, own[number]), others: all, remadeAt: int64(m.announced.RemadeAt), scattered: m.scattered}
 		from.forgotten = slices.ContainsFunc(known.Cursors, func(c cluster.Cursor) bool { return c.Text == cluster.Forgotten })
+		// A connector from before the cluster kept cursors has left only this offset, and no word of its mapping.
+		if group.offset >= 0 && (!group.ours || !m.announced.Tracked && from.own == nil) {
+			from.moved = &group.offset
+		}
 		if err := p.resume(ctx, from, m.shape, m.mapping); err != nil {
 			return fmt.Errorf("partition %d: %w", number, err)
 		}
 		p.stored = cluster.Cursor{Connector: m.announced.Name, Partition: uint32(number), Reader: rand.Uint32()}
 		p.stored.After = cluster.FindCursor(known.Cursors, p.stored).Version
-		spells[number], p.broke, p.stored.Version, p.Cluster, p.Kept = p, report, p.stored.After, id, known.Kept
+		spells[number], p.broke, p.stored.Version = p, report, p.stored.After
 	}
 	for _, report := range breaks {
 		report()
 	}
-	if _, err := m.store(ctx, spells); err != nil {
+	_, view, err := m.store(ctx, spells)
+	if err != nil {
 		return err
+	}
+	promises := delivery.PromisesIn(view, m.announced.Name, m.logOf(m.shape))
+	others, err := m.compile(promises)
+	if err != nil {
+		return err
+	}
+	for number, p := range spells {
+		promises.Honour(number, &p.Cursor)
+		p.promises, p.others = promises, others
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -114,20 +120,34 @@ func (m *membership) assign(ctx context.Context, client *kgo.Client, offsets *km
 	return nil
 }
 
-// believed returns a connector's cursors, and those of all connectors.
-// A copy on the brokers counts only if it is from before this cluster kept cursors.
-func believed(stored []cluster.Cursor, inherited map[int32]committed, connector, clusterID string) (own map[int32]*cursor, all []*cursor) {
+func (m *membership) newPartition(number int32) *partition {
+	p := newPartition(brokerLog{m.lookups, m.topic, number}, m.reporterOf(number))
+	p.number, p.process, p.waits = number, processOf(m.logOf(m.shape), number), m.out.Waits
+	return p
+}
+
+// compile returns the other mappings to which some records are bound.
+func (m *membership) compile(promises *progress.Promises) (_ map[uint64]*mapping.Mapping, err error) {
+	others := map[uint64]*mapping.Mapping{}
+	for digest, text := range promises.Texts {
+		if digest == m.mapping.Digest {
+			continue
+		}
+		if others[digest], err = mapping.Parse(text, inputNames); err != nil {
+			return nil, fmt.Errorf("some records are bound to a mapping that this connector can't read: %w", err)
+		}
+	}
+	return others, nil
+}
+
+// parseCursors returns a connector's cursors, and those of all connectors.
+func parseCursors(stored []cluster.Cursor, connector string) (own map[int32]*cursor, all []*cursor) {
 	own = map[int32]*cursor{}
 	for _, s := range stored {
 		if c := parseCursor(s.Text); c != nil {
 			if all = append(all, c); s.Connector == connector {
 				own[int32(s.Partition)] = c
 			}
-		}
-	}
-	for number, offset := range inherited {
-		if c := offset.cursor; c != nil && own[number] == nil && !c.Kept && (c.Cluster == "" || c.Cluster == clusterID) {
-			own[number], all = c, append(all, c)
 		}
 	}
 	return own, all
@@ -159,8 +179,8 @@ func (m *membership) seek(_ context.Context, offsets map[string]map[int32]kgo.Of
 	partitions := m.partitions()
 	for number := range offsets[m.topic] {
 		offsets[m.topic][number] = kgo.NewOffset().AtStart()
-		if p := partitions[number]; p != nil && p.progress().Offset > 0 {
-			offsets[m.topic][number] = kgo.NewOffset().At(p.progress().Offset)
+		if p := partitions[number]; p != nil && p.front() > 0 {
+			offsets[m.topic][number] = kgo.NewOffset().At(p.front())
 		}
 	}
 	return offsets, nil

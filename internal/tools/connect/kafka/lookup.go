@@ -4,17 +4,22 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"rove.example/rove/internal/tools/connect/delivery"
 )
 
 const (
 	lookupBytes   = 256 << 10
 	lookupTimeout = 3 * time.Second
+	// remoteWait is how long a broker may take to read from its remote tier.
+	remoteWait = 2 * time.Second
 	// leaderAge is for how long a lookup trusts what it knows of a partition's leader.
 	leaderAge = time.Second
 	// In a request for offsets, these times stand for a log's end and its start.
@@ -27,6 +32,7 @@ type partitionLog interface {
 	from(ctx context.Context, offset int64) ([]*kgo.Record, error)
 	// at returns the record at an offset, or nil.
 	at(ctx context.Context, offset int64) (*kgo.Record, error)
+	start(ctx context.Context) (int64, error)
 	end(ctx context.Context) (int64, error)
 }
 
@@ -41,9 +47,7 @@ func (l brokerLog) from(ctx context.Context, offset int64) ([]*kgo.Record, error
 	for {
 		records, next, err := l.fetch(ctx, offset, lookupBytes)
 		if errors.Is(err, kerr.OffsetOutOfRange) {
-			var starts map[int32]int64
-			starts, err = fetchOffsets(ctx, l.client, l.topic, earliest, l.partition)
-			next = starts[l.partition]
+			next, err = l.start(ctx)
 		}
 		if err != nil || len(records) > 0 || next <= offset {
 			return records, err
@@ -62,13 +66,20 @@ func (l brokerLog) at(ctx context.Context, offset int64) (record *kgo.Record, er
 	return record, err
 }
 
+func (l brokerLog) start(ctx context.Context) (int64, error) {
+	found, err := fetchOffsets(ctx, l.client, l.topic, earliest, l.partition)
+	return found[l.partition], err
+}
+
 func (l brokerLog) end(ctx context.Context) (int64, error) {
 	found, err := fetchOffsets(ctx, l.client, l.topic, latest, l.partition)
 	return found[l.partition], err
 }
 
+// fetch gives no records only at the log's end, or past batches that are empty. A broker also gives none to a client
+// that is over its quota, and when a read from its remote tier times out.
 func (l brokerLog) fetch(ctx context.Context, offset int64, bytes int32) (_ []*kgo.Record, next int64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout+remoteWait)
 	defer cancel()
 	id, leader, err := l.findLeader(ctx)
 	if err != nil {
@@ -77,16 +88,26 @@ func (l brokerLog) fetch(ctx context.Context, offset int64, bytes int32) (_ []*k
 	request, partition := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
 	partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = l.partition, offset, bytes
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: l.topic, TopicID: id, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
-	response, err := request.RequestWith(ctx, l.client.Broker(int(leader)))
-	if err != nil {
-		return nil, 0, err
-	}
-	if len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
-		return nil, 0, errors.Join(kerr.UnknownTopicOrPartition, kerr.ErrorForCode(response.ErrorCode))
-	}
+	request.MaxWaitMillis = int32(remoteWait.Milliseconds()) // it asks for no least size, so only a remote tier waits
 	options := kgo.ProcessFetchPartitionOpts{Topic: l.topic, Partition: l.partition, Offset: offset, KeepControlRecords: true}
-	fetched, next := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], decompressor, nil)
-	return fetched.Records, next, fetched.Err
+	for {
+		response, err := request.RequestWith(ctx, l.client.Broker(int(leader)))
+		if err == nil {
+			err = kerr.ErrorForCode(response.ErrorCode)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		if len(response.Topics) == 1 && len(response.Topics[0].Partitions) == 1 {
+			fetched, next := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], decompressor, nil)
+			if fetched.Err != nil || next > offset || fetched.HighWatermark <= offset {
+				return fetched.Records, next, fetched.Err
+			}
+		}
+		if !delivery.Rest(ctx, max(time.Duration(response.ThrottleMillis)*time.Millisecond, checkInterval)) {
+			return nil, 0, fmt.Errorf("the broker gives no records at %s/%d@%d, as when it throttles this client or its remote tier is slow", l.topic, l.partition, offset)
+		}
+	}
 }
 
 var decompressor = kgo.DefaultDecompressor()

@@ -2,8 +2,6 @@ package kafka
 
 import (
 	"context"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -11,88 +9,87 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/tools/connect/mapping"
+	"rove.example/rove/internal/tools/connect/progress"
 )
 
 // partition is one spell of reading a partition. A new assignment makes a new one, so nothing of an earlier spell is committed.
-//
-// It keeps one invariant: a record is read without doubt only if this cluster has been sent every earlier one under this mapping,
-// or the keys that may lack one have ended. See journal/cursors-in-the-cluster.md.
 type partition struct {
-	log   partitionLog
-	now   func() time.Time
-	broke func(offset int64, cause string, lost int64)
-
-	// Only the goroutine that reads uses these.
-	next    int64  // the offset that should come next
+	log     partitionLog
+	now     func() time.Time
+	broke   func(offset int64, cause string, lost int64)
+	waits   func(entity string) bool
+	number  int32
 	process string // the sources of its events, without the offset
-	markers markers
-	era     uint64 // differs for each spell, and after each break
-	track   uint64 // of its batches
+	// promises, which may be nil, binds some records to the mappings in others.
+	promises *progress.Promises
+	others   map[uint64]*mapping.Mapping
+
+	// Only the goroutine that reads uses these, at the front and behind it.
+	markers, pastMarkers markers
 
 	// Only a commit uses these. They are what the cluster has, and the metadata that the brokers have.
 	stored    cluster.Cursor
 	committed string
 
-	// The goroutine that reads needs mu only to change the cursor, and leaves its Offset and Ahead alone.
+	// The goroutine that reads needs no lock to look at the cursor, but for the fields that the reader advances.
 	mu sync.Mutex
 	cursor
-	trails map[string]*trail // by an entity's name in Ahead
+	reader progress.Reader
 }
 
 func newPartition(log partitionLog, broke func(offset int64, cause string, lost int64)) *partition {
-	return &partition{log: log, now: time.Now, broke: broke, era: rand.Uint64(), track: rand.Uint64() | 1, trails: map[string]*trail{}}
+	return &partition{log: log, now: time.Now, broke: broke, waits: func(string) bool { return false }}
 }
 
-// reach goes on to an offset, in a log that starts at another. If whole is set, each that it skips must be an aborted record's.
-func (p *partition) reach(ctx context.Context, offset, logStart int64, whole bool) error {
-	if deleted := min(offset, logStart) - p.next; deleted > 0 {
-		if p.next == 0 {
-			p.noteBreak("its earliest records are gone", 0)
-		} else {
-			p.noteBreak("the broker deleted records before they were read", deleted)
-		}
-		p.next = offset
+// mappingAt returns the mapping that a record is read under, if that is not the source's.
+func (p *partition) mappingAt(r *kgo.Record) *mapping.Mapping {
+	if len(p.others) == 0 {
+		return nil
 	}
-	for whole && p.next < offset {
-		skipped, err := p.log.from(ctx, p.next)
+	return p.others[p.promises.MappingAt(r.Partition, r.Offset)]
+}
+
+// skip goes on from one offset to a later one, in a log that starts at a third. If whole is set, each that it skips must be an aborted record's.
+func (p *partition) skip(ctx context.Context, next, offset, logStart int64, whole bool) error {
+	if deleted := min(offset, logStart) - next; deleted > 0 {
+		if next == 0 {
+			p.noteBreak(offset, "its earliest records are gone", 0)
+		} else {
+			p.noteBreak(offset, "the broker deleted records before they were read", deleted)
+		}
+		return nil
+	}
+	for whole && next < offset {
+		skipped, err := p.log.from(ctx, next)
 		if err != nil {
 			return err
 		}
-		if len(skipped) == 0 || skipped[0].Offset != p.next {
-			p.noteBreak("records are missing, as after compaction", 0)
+		if len(skipped) == 0 || skipped[0].Offset != next {
+			p.noteBreak(offset, "records are missing, as after compaction", 0)
 			break
 		}
-		for ; len(skipped) > 0 && skipped[0].Offset == p.next; skipped = skipped[1:] {
-			p.next++
+		for ; len(skipped) > 0 && skipped[0].Offset == next; skipped = skipped[1:] {
+			next++
 		}
 	}
-	p.next = offset
 	return nil
 }
 
-func (p *partition) noteBreak(cause string, lost int64) {
-	p.broke(p.next, cause, lost)
+// noteBreak notes one before an offset.
+func (p *partition) noteBreak(offset int64, cause string, lost int64) {
+	p.broke(offset, cause, lost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.BrokeAt, p.HealedAt, p.era = p.now().Unix(), nil, rand.Uint64()
+	p.Break(offset, p.now())
 }
 
-func (p *partition) outlived(at time.Time, keyLife time.Duration) bool {
-	return at.Sub(time.Unix(p.BrokeAt+1, 0)) >= keyLife
-}
-
-// heal takes note that all records from an offset on were written after a time.
-func (p *partition) heal(end int64, at time.Time, keyLife time.Duration) {
+func (p *partition) heal(seen []sighting, keyLife time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.BrokeAt != 0 && p.HealedAt == nil && p.outlived(at, keyLife) {
-		p.HealedAt = &end
+	for _, s := range seen {
+		p.Heal(s.end, s.at, keyLife)
 	}
-}
-
-// inDoubt reports whether a record's key may be from before a break. That depends on when it was written, and not on when it is read.
-func (p *partition) inDoubt(r *kgo.Record, keyLife time.Duration) bool {
-	return p.BrokeAt != 0 && (p.HealedAt == nil || r.Offset < *p.HealedAt || !p.outlived(p.now(), keyLife))
 }
 
 // isSettled reports whether all producers knew of all partitions by a record's time. Until then, one key's records can go to two.
@@ -101,37 +98,51 @@ func (p *partition) isSettled(r *kgo.Record) bool {
 	return p.GrewAt == 0 || r.Timestamp.Sub(time.Unix(p.GrewAt, 0)) > producersLearn
 }
 
-// sent notes that a batch has all events of the mapping's entities up to a record.
-func (p *partition) sent(entities map[string]string, doneOf func(entity string) <-chan struct{}, last *kgo.Record) {
+// front returns the offset that should come next from the group.
+func (p *partition) front() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.pass(last)
-	for entity, name := range entities {
-		t := p.trails[name]
-		if t == nil {
-			t = &trail{offset: p.Offset}
-			p.trails[name] = t
-		}
-		t.marks = append(t.marks, mark{doneOf(entity), last.Offset + 1})
+	return p.reader.Next
+}
+
+// readersAt lists the entities that should read an offset next.
+func (p *partition) readersAt(offset int64) []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.reader.At(offset, p.waits)
+}
+
+// nextReader returns the lowest offset above another that an entity should read next.
+func (p *partition) nextReader(above int64) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.reader.Above(above)
+}
+
+// behind returns an offset that some entity can read now to catch up, if there is one, and whether any has to.
+func (p *partition) behind() (offset int64, found, lags bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	offset, found = p.reader.Behind(p.waits)
+	return offset, found, p.reader.Lags(p.waits)
+}
+
+// sent notes that a batch has all events of some entities before an offset. last, which may be nil, is its last record.
+func (p *partition) sent(entities []string, doneOf func(entity string) <-chan struct{}, end int64, last *kgo.Record) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last != nil {
+		p.pass(last)
 	}
+	p.reader.Sent(entities, end, doneOf)
 }
 
 // progress returns the cursor as it is now.
 func (p *partition) progress() *cursor {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	ahead := map[string]int64{}
-	maps.Copy(ahead, p.Ahead)
-	var offsets []int64
-	for entity, t := range p.trails {
-		t.advance()
-		offsets, ahead[entity] = append(offsets, t.offset), max(ahead[entity], t.offset)
-	}
-	if len(offsets) > 0 {
-		p.Offset = slices.Min(offsets)
-	}
-	maps.DeleteFunc(ahead, func(_ string, offset int64) bool { return offset <= p.Offset })
+	p.reader.Advance(&p.Cursor, p.waits)
 	c := p.cursor
-	c.Landmarks, c.Ahead = slices.Clone(c.Landmarks), ahead
+	c.Landmarks = slices.Clone(c.Landmarks)
 	return &c
 }

@@ -13,6 +13,7 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/tools/connect/mapping"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -27,7 +28,7 @@ type written struct {
 type playedLog struct {
 	records     []*written
 	past        []*written
-	start, next int64
+	first, next int64
 }
 
 func (l *playedLog) from(_ context.Context, offset int64) (some []*kgo.Record, _ error) {
@@ -47,7 +48,8 @@ func (l *playedLog) at(ctx context.Context, offset int64) (record *kgo.Record, e
 	return record, err
 }
 
-func (l *playedLog) end(context.Context) (int64, error) { return l.next, nil }
+func (l *playedLog) start(context.Context) (int64, error) { return l.first, nil }
+func (l *playedLog) end(context.Context) (int64, error)   { return l.next, nil }
 
 // history is a broker, a connector and a cluster.
 type history struct {
@@ -67,13 +69,17 @@ type history struct {
 	// turn numbers the records in the order in which the cluster first got them.
 	turn  map[*written]int
 	turns int
+	// key has the records of the latest one. Its monitor has got the gates, and may have found it unsure.
+	key    []*written
+	gates  map[string]bool
+	unsure bool
 }
 
 const keyLife = time.Minute
 
 func newHistory(t *testing.T, seed uint64) *history {
 	t.Helper()
-	return &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), clock: time.Unix(1e9, 0), shape: shape{"id", 1}, mapping: 1, sent: map[*written]uint64{}, turn: map[*written]int{}}
+	return &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), clock: time.Unix(1e9, 0), shape: shape{"id", 1}, mapping: 1, sent: map[*written]uint64{}, turn: map[*written]int{}, gates: map[string]bool{}}
 }
 
 func (h *history) check(err error) {
@@ -104,7 +110,7 @@ func (h *history) restart(moved *int64) {
 	if from.own != nil {
 		from.others = []*cursor{from.own}
 	}
-	h.check(h.spell.resume(h.t.Context(), from, h.shape, h.mapping))
+	h.check(h.spell.resume(h.t.Context(), from, h.shape, &mapping.Mapping{Entries: []*mapping.Entry{{Entity: "order"}}, Digest: h.mapping}))
 	h.stored = h.spell.progress().String()
 }
 
@@ -112,27 +118,35 @@ func (h *history) read(count int) {
 	if h.spell.shape != h.shape || h.spell.check(h.t.Context()) != nil {
 		h.restart(nil)
 	}
-	p, done := h.spell, make(chan struct{})
-	close(done)
-	reader := translator{Source: &Source{doubtFor: keyLife, starts: map[string][]string{"": {"0"}}}}
-	var key []*written // those of one that starts here
+	p := h.spell
+	reader := translator{Source: &Source{doubtFor: keyLife, starts: map[string][]string{"order": {"0"}}}}
+	inDoubt := func(w *written) bool { return p.InDoubt(w.Offset, h.clock, keyLife) }
+	if h.random.IntN(2) == 0 { // otherwise the key goes on, perhaps under another reader
+		h.key, h.gates, h.unsure = nil, map[string]bool{}, false
+	}
 	for _, w := range h.log.records {
-		if w.Offset < p.next || w.aborted || count == 0 {
+		if w.Offset < p.front() || w.aborted || count == 0 {
 			continue
 		}
-		h.check(p.reach(h.t.Context(), w.Offset, h.log.start, true))
-		p.next, count = p.next+1, count-1
-		if h.sent[w] == 0 {
+		h.check(p.skip(h.t.Context(), p.front(), w.Offset, h.log.first, true))
+		if count--; h.sent[w] == 0 {
 			h.turn[w], h.turns = h.turns, h.turns+1
 		}
-		exempt := !reader.mayLackPast(w.Record, p, 0, &event.Event{Type: fmt.Sprint(len(key))}) && p.inDoubt(w.Record, keyLife)
-		if key = append(key, w); exempt && h.sent[w] == 0 {
-			h.wantWhole(key)
+		if len(h.key) > 0 && h.key[len(h.key)-1].Offset >= w.Offset {
+			h.key, h.gates, h.unsure = nil, map[string]bool{}, false
 		}
-		if sendOrders(p, done, w.Record); h.sent[w] != 0 {
+		e := &event.Event{Entity: "order", Key: "k", Type: fmt.Sprint(len(h.key))}
+		reader.doubt(w.Record, p, 0, e, func(gate *event.Event, _ time.Time) {
+			h.unsure = h.unsure || !h.gates[gate.Source] && gate.Unsure
+			h.gates[gate.Source] = true
+		})
+		if h.key, h.unsure = append(h.key, w), h.unsure || e.Unsure; !h.unsure && inDoubt(w) && h.sent[w] == 0 {
+			h.wantWhole(h.key)
+		}
+		if p.sent([]string{"order"}, func(string) <-chan struct{} { return nil }, w.Offset+1, w.Record); h.sent[w] != 0 {
 			continue
 		}
-		if h.sent[w] = h.mapping; p.inDoubt(w.Record, keyLife) {
+		if h.sent[w] = h.mapping; inDoubt(w) {
 			continue
 		}
 		h.sure++
@@ -142,13 +156,15 @@ func (h *history) read(count int) {
 			}
 		}
 	}
-	p.heal(h.log.next, h.clock, keyLife)
-	h.stored = p.progress().String()
+	p.Heal(h.log.next, h.clock, keyLife)
+	if h.stored = p.progress().String(); len(p.Landmarks) > maxLandmarks {
+		h.t.Fatalf("the landmarks pile up: %s", h.stored)
+	}
 }
 
 func (h *history) wantWhole(key []*written) {
 	for i, w := range key[1:] {
-		if h.sent[key[i]] != h.mapping || h.turn[key[i]] > h.turn[w] {
+		if h.sent[key[i]] != h.mapping || h.turn[key[i]] > h.turn[w] || len(w.past) == 0 || w.past[len(w.past)-1] != key[i] {
 			h.t.Fatalf("a key counts as whole, but its record %d does not follow %d: %s", w.Offset, key[i].Offset, h.stored)
 		}
 	}
@@ -157,17 +173,17 @@ func (h *history) wantWhole(key []*written) {
 // mishap has the connector look after a log has gone back. A later deletion could otherwise remove the evidence.
 func (h *history) mishap() {
 	l := &h.log
-	between := l.start + h.random.Int64N(l.next-l.start+1)
+	between := l.first + h.random.Int64N(l.next-l.first+1)
 	switch h.random.IntN(8) {
 	case 0:
-		l.records, l.start = slices.DeleteFunc(l.records, func(w *written) bool { return w.Offset < between }), between
+		l.records, l.first = slices.DeleteFunc(l.records, func(w *written) bool { return w.Offset < between }), between
 	case 1:
 		l.records = slices.DeleteFunc(l.records, func(*written) bool { return h.random.IntN(3) == 0 })
 	case 2:
 		h.shape.Topic += "'"
 		fallthrough
 	case 3: // made anew, with no id
-		between, l.start = 0, 0
+		between, l.first = 0, 0
 		fallthrough
 	case 4:
 		h.truncate(between)
@@ -181,7 +197,7 @@ func (h *history) mishap() {
 	case 6:
 		h.restart(new(h.random.Int64N(l.next + 3)))
 	case 7: // another cluster
-		h.sent, h.stored = map[*written]uint64{}, ""
+		h.sent, h.stored, h.key, h.gates = map[*written]uint64{}, "", nil, map[string]bool{}
 		l.past = nil
 		for _, w := range l.records {
 			if w.past = slices.Clip(l.past); !w.aborted {
@@ -232,27 +248,6 @@ func TestOnlyARecordWhosePastTheClusterHasIsSure(t *testing.T) {
 	}
 }
 
-func sendOrders(p *partition, done <-chan struct{}, last *kgo.Record) {
-	p.sent(map[string]string{"order": "order"}, func(string) <-chan struct{} { return done }, last)
-}
-
-func TestAStalledBatchHoldsTheOffsetButNotMemory(t *testing.T) {
-	p, stalled, done := newPartition(nil, nil), make(chan struct{}), make(chan struct{})
-	close(done)
-	sendOrders(p, done, &kgo.Record{Offset: 0})
-	sendOrders(p, stalled, &kgo.Record{Offset: 1})
-	for offset := int64(2); offset < 1000; offset++ {
-		sendOrders(p, done, &kgo.Record{Offset: offset})
-	}
-	if c := p.progress(); c.Offset != 1 || len(p.trails["order"].marks) != 2 || len(c.Landmarks) != maxLandmarks {
-		t.Errorf("it stands at %s, with %d marks", c, len(p.trails["order"].marks))
-	}
-	close(stalled)
-	if c := p.progress(); c.Offset != 1000 {
-		t.Errorf("it stands at %d", c.Offset)
-	}
-}
-
 func TestOnlyARecordThatWasSeenToComeGetsTheConnectorsClock(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	before, wrong := now.Add(-endInterval), now.Add(-time.Hour)
@@ -268,15 +263,6 @@ func TestOnlyARecordThatWasSeenToComeGetsTheConnectorsClock(t *testing.T) {
 	} {
 		if at, witnessed := writtenAt(&kgo.Record{Offset: 5, Timestamp: wrong}, c.seen, now); !at.Equal(c.want) || witnessed != c.witnessed {
 			t.Errorf("%v gave %v, %v", c.seen, at, witnessed)
-		}
-	}
-}
-
-func TestTheBrokersCopyCountsOnlyFromBeforeThisClusterKeptCursors(t *testing.T) {
-	for more, want := range map[string]bool{``: true, `,"cluster":"this"`: true, `,"cluster":"other"`: false, `,"cluster":"this","kept":true`: false} {
-		inherited := map[int32]committed{0: readCommitted(7, new(`{"offset":7,"topic":"id","partitions":1,"broke_at":9`+more+`}`))}
-		if own, _ := believed(nil, inherited, "c", "this"); (own[0] != nil && own[0].Offset == 7 && own[0].BrokeAt == 9) != want {
-			t.Errorf("with %q it resumes from %v", more, own[0])
 		}
 	}
 }

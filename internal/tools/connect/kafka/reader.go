@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"rove.example/rove/internal/model/cluster"
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/connect/delivery"
@@ -36,19 +35,23 @@ type reader struct {
 	client     *kgo.Client
 	// checkedAt is when the topic was last checked, and sweptAt when all partitions were.
 	checkedAt, sweptAt time.Time
+	// mapped counts the records, and fruitful says that one has given an event.
+	mapped   int
+	fruitful bool
 }
 
 // Run reads the topic until ctx ends, or at a failure. Only one at its very start needs an operator.
 func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
 	r := &reader{translator: translator{Source: s}, membership: &membership{
 		Source: s, out: out, assigned: map[int32]*partition{}, ends: ends{seen: map[int32][]sighting{}},
-		warned: rate.Sometimes{Interval: delivery.WarnInterval}, broken: rate.Sometimes{First: 100, Interval: delivery.WarnInterval},
+		warned: rate.Sometimes{Interval: delivery.WarnInterval}, undated: rate.Sometimes{Interval: delivery.WarnInterval},
+		broken: rate.Sometimes{First: 100, Interval: delivery.WarnInterval},
 		breaks: out.Counter("breaks_total", "Places in a partition where any key may lack an event."),
 		lost:   out.Counter("lost_records_total", "Offsets that the broker deleted before they were read."),
 		lag:    out.Gauge("lag_records", "Offsets of this process's partitions that are not yet acknowledged."),
 	}}
 	err := r.run(ctx)
-	if s.begun = s.begun || errors.Is(err, errChanged) || errors.Is(err, errSuperseded) || errors.Is(err, errUpgraded); s.begun && ctx.Err() == nil {
+	if s.begun = s.begun || errors.Is(err, errChanged) || errors.Is(err, errSuperseded); s.begun && ctx.Err() == nil {
 		return fmt.Errorf("%w: %w", delivery.ErrStartOver, err)
 	}
 	return err
@@ -81,7 +84,7 @@ func (r *reader) announce(ctx context.Context) (err error) {
 	if r.announced, err = r.out.Announce(ctx, r.announcement(r.shape, brokers)); err != nil || r.begun {
 		return err
 	}
-	if slices.ContainsFunc(r.announced.Unnamed, func(u rulebook.Unnamed) bool { return u.Type == rulebook.AnyType }) && !r.byLog {
+	if slices.ContainsFunc(r.announced.Unnamed, func(u rulebook.Unnamed) bool { return u.Type == rulebook.AnyType }) && !r.mapping.ByLog {
 		r.out.Log.Warn("an item may give any type, so no rule of its entity can find a step missing: list the item's types")
 	}
 	if len(r.unclearStarts) > 0 {
@@ -102,7 +105,7 @@ func (s *Source) examine(ctx context.Context) (found shape, brokers string, err 
 	if found, err = fetchShape(ctx, client, s.topic); err == nil {
 		brokers, err = fetchCluster(ctx, client)
 	}
-	if err == nil && s.byLog && !s.begun {
+	if err == nil && s.mapping.ByLog && !s.begun {
 		err = checkNotCompacted(ctx, client, s.topic)
 	}
 	if errors.Is(err, io.EOF) {
@@ -126,7 +129,7 @@ func (r *reader) consume(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	others.Go(func() { r.ends.watch(ctx, r.lookups, r.topic, r.shape.Partitions) })
-	known := &readers{Source: r.Source, cluster: r.out, connector: r.announced.Name, topicID: r.shape.Topic}
+	known := &delivery.Promiser{Sink: r.out, Connector: r.announced.Name, Topic: r.topic, Log: r.logOf(r.shape), Mapping: r.mapping, CursorOf: r.shape.cursorOf}
 	r.serve(ctx, r.lookups, known, func(err error) {
 		r.warned.Do(func() { r.out.Log.Warn("a record that a program follows can't be fetched", "cause", err) })
 	})
@@ -139,8 +142,8 @@ func (r *reader) consume(ctx context.Context) error {
 	defer r.client.CloseAllowingRebalance()
 	others.Go(func() { every(ctx, commitInterval, func() { r.commit(ctx, r.client) }) })
 	r.out.Log.Info("reading a topic", "topic", r.topic, "partitions", r.shape.Partitions, "group", r.group)
-	for {
-		patience, cancel := context.WithTimeout(ctx, sweepInterval)
+	for rest := sweepInterval; ; {
+		patience, cancel := context.WithTimeout(ctx, rest)
 		fetches := r.client.PollFetches(patience)
 		cancel()
 		// These are the spells that the records belong to. From here on, a rebalance need not wait for the cluster.
@@ -152,6 +155,12 @@ func (r *reader) consume(ctx context.Context) error {
 		if err := r.take(ctx, fetches, partitions); err != nil {
 			return err
 		}
+		lags, err := r.catchUp(ctx, partitions)
+		if rest = sweepInterval; err != nil {
+			return err
+		} else if lags {
+			rest = time.Millisecond
+		}
 		member, _ := r.client.GroupMetadata()
 		r.begun = r.begun || member != ""
 	}
@@ -159,11 +168,11 @@ func (r *reader) consume(ctx context.Context) error {
 
 // survey looks through a topic that this cluster has yet to read.
 func (r *reader) survey(ctx context.Context) error {
-	if !r.byLog || r.shape.Partitions == 1 {
+	if !r.mapping.ByLog || r.shape.Partitions == 1 {
 		return nil
 	}
 	known, err := r.out.Cursors(ctx, schema.CursorsCall{Topic: r.topic})
-	if err != nil || known.Inherited || slices.ContainsFunc(known.Cursors, func(stored cluster.Cursor) bool {
+	if err != nil || !r.announced.Tracked || slices.ContainsFunc(known.Cursors, func(stored cluster.Cursor) bool {
 		c := parseCursor(stored.Text)
 		return c != nil && c.Topic == r.shape.Topic
 	}) {
@@ -188,9 +197,11 @@ func (r *reader) preview(ctx context.Context) error {
 	defer r.client.Close()
 	partitions := map[int32]*partition{}
 	for number := range int32(r.shape.Partitions) {
-		partitions[number] = newPartition(brokerLog{r.lookups, r.topic, number}, r.reporterOf(number))
-		partitions[number].shape = r.shape
+		p := r.newPartition(number)
+		p.reader.Begin(&p.Cursor, r.mapping.Entities())
+		partitions[number], p.shape = p, r.shape
 	}
+	r.translator.alone = true
 	for left := r.out.Preview; left > 0; {
 		patience, cancel := context.WithTimeout(ctx, previewPatience)
 		fetches := r.client.PollRecords(patience, left)
@@ -202,6 +213,9 @@ func (r *reader) preview(ctx context.Context) error {
 		if err := r.take(ctx, fetches, partitions); err != nil {
 			return err
 		}
+	}
+	if !r.fruitful && r.mapped > 0 && r.mapped < barrenRecords {
+		r.warnOfNoEvents()
 	}
 	return ctx.Err()
 }
@@ -221,60 +235,8 @@ func (r *reader) take(ctx context.Context, fetches kgo.Fetches, partitions map[i
 		case p == nil:
 			err = fmt.Errorf("records came from partition %d of %s, which is not assigned", fetched.Partition, r.topic)
 		default:
-			err = r.send(ctx, &fetched.FetchPartition, p)
+			err = r.sendFetched(ctx, &fetched.FetchPartition, p)
 		}
 	})
 	return err
-}
-
-// send needs a partition that stands, so any record that comes again is one that it has sent.
-func (r *reader) send(ctx context.Context, fetched *kgo.FetchPartition, p *partition) error {
-	p.process = processOf(r.logOf(r.shape), fetched.Partition)
-	var deciding []*kgo.Record
-	if err := r.persist(ctx, func() (err error) {
-		deciding, err = p.markers.deciding(ctx, p.log, fetched.Records)
-		return err
-	}); err != nil {
-		return err
-	}
-	batch, seen, now := delivery.NewBatch(), r.ends.of(fetched.Partition), p.now()
-	for _, s := range seen {
-		p.heal(s.end, s.at, r.doubtFor)
-	}
-	add := func(e *event.Event) {
-		if p.next > p.Ahead[r.entities[e.Entity]] { // the cluster may have forgotten the others, and would judge them again
-			batch.Add(e, r.byLog)
-		}
-	}
-	for i, record := range fetched.Records {
-		if record.Offset < p.next {
-			continue
-		} else if record.Offset > p.next {
-			if err := r.persist(ctx, func() error { return p.reach(ctx, record.Offset, fetched.LogStartOffset, r.byLog) }); err != nil {
-				return err
-			}
-		}
-		if p.next++; !record.Attrs.IsControl() {
-			r.out.Records.Inc()
-			if p.Kept { // a cluster of an earlier format can't read such times
-				batch.Date(writtenAt(cmp.Or(deciding[i], record), seen, now))
-			}
-			unmarked, failure := r.translator.translate(record, p, add)
-			if failure != nil {
-				r.out.Reject(nameOf(record), failure, contentOf(record))
-			}
-			if unmarked {
-				p.noteBreak("the key of the record before it can't be told", 0)
-			}
-		}
-		if batch.Full() || i == len(fetched.Records)-1 {
-			batch.Track = p.track
-			p.sent(r.entities, batch.DoneOf, record)
-			if err := r.out.Send(ctx, batch); err != nil {
-				return err
-			}
-			batch = delivery.NewBatch()
-		}
-	}
-	return nil
 }

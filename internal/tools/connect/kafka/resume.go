@@ -2,8 +2,9 @@ package kafka
 
 import (
 	"context"
-	"maps"
 	"slices"
+
+	"rove.example/rove/internal/tools/connect/mapping"
 )
 
 // origin is all that is known of a partition's earlier readers.
@@ -19,8 +20,6 @@ type origin struct {
 	scattered bool
 	// forgotten says that the cluster has read the topic before, and has given up those cursors.
 	forgotten bool
-	// edited says that the mapping may have changed since a cursor that names none.
-	edited bool
 }
 
 const (
@@ -29,24 +28,24 @@ const (
 )
 
 // resume finds where to go on with a topic of some shape under a mapping. Whatever differs from the cursor is a break.
-func (p *partition) resume(ctx context.Context, from origin, now shape, mapping uint64) error {
+func (p *partition) resume(ctx context.Context, from origin, now shape, m *mapping.Mapping) error {
 	if from.own != nil && from.own.Topic == now.Topic {
 		p.cursor, from.others = *from.own, []*cursor{from.own}
-		p.Landmarks, p.Ahead = slices.Clone(p.Landmarks), maps.Clone(p.Ahead)
+		p.Landmarks, p.Ahead = slices.Clone(p.Landmarks), m.RenameEntities(p.Ahead)
 	} else if from.scattered {
 		p.grow("its keys show that it had fewer partitions")
 	}
-	p.next, p.BrokeAt = p.Offset, max(p.BrokeAt, from.remadeAt)
+	p.BrokeAt = max(p.BrokeAt, from.remadeAt)
 	for _, other := range from.others { // a partition with no cursor may be a new one, whose keys had records in the others
 		p.BrokeAt, p.GrewAt = max(p.BrokeAt, other.BrokeAt), max(p.GrewAt, other.GrewAt)
 		if other.Topic != now.Topic {
-			p.noteBreak(causeRemade, 0)
+			p.noteBreak(p.Offset, causeRemade, 0)
 		} else if other.Partitions != now.Partitions {
 			p.grow(causeGrown)
 		}
 	}
-	remapped := p.Mapping != mapping && p.Mapping != 0 && p.reached() > 0 || p.Mapping == 0 && p.Offset > 0 && from.edited || from.forgotten && from.own == nil
-	if remapped || p.BrokeAt != 0 && from.moved != nil && *from.moved < p.next {
+	remapped := p.Mapping != m.Digest && p.reached() > 0 || from.forgotten && from.own == nil
+	if remapped || p.BrokeAt != 0 && from.moved != nil && *from.moved < p.Offset {
 		end, err := p.log.end(ctx)
 		if err != nil {
 			return err
@@ -54,24 +53,25 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, mapping 
 		p.Patchy = end
 	}
 	if remapped {
-		p.noteBreak("its earlier records were read under another mapping, or one that is forgotten", 0)
+		p.noteBreak(p.Offset, "its earlier records were read under another mapping, or one that is forgotten", 0)
 	}
-	if from.moved != nil && *from.moved != p.next {
-		if *from.moved < p.next {
+	if from.moved != nil && *from.moved != p.Offset {
+		if *from.moved < p.Offset {
 			p.Ahead = nil
 		}
-		if p.next = *from.moved; p.next > 0 {
-			p.noteBreak("something else has set the group's offset", 0)
+		if p.Offset = *from.moved; p.Offset > 0 {
+			p.noteBreak(p.Offset, "something else has set the group's offset", 0)
 		}
 	}
 	err := p.findPlace(ctx)
-	p.Offset, p.shape, p.Mapping = p.next, now, mapping
+	p.shape, p.Mapping = now, m.Digest
+	p.reader.Begin(&p.Cursor, m.Entities())
 	return err
 }
 
 func (p *partition) grow(cause string) {
 	p.GrewAt = p.now().Unix()
-	p.noteBreak(cause, 0)
+	p.noteBreak(p.Offset, cause, 0)
 }
 
 // findPlace goes back to the last landmark that stands, if the log has lost a later one.
@@ -90,17 +90,17 @@ func (p *partition) findPlace(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(p.Landmarks) < all || end < p.next {
-		p.next, p.Rewritten = min(p.next, p.reached()), end
+	if len(p.Landmarks) < all || end < p.Offset {
+		p.Offset, p.Rewritten = min(p.Offset, p.reached()), end
 		for entity, offset := range p.Ahead {
 			p.Ahead[entity] = min(offset, p.reached())
 		}
-		p.noteBreak("the broker has lost the end of its log", 0)
+		p.noteBreak(p.Offset, "the broker has lost the end of its log", 0)
 	}
-	if p.next <= p.reached() {
+	if p.Offset <= p.reached() {
 		return nil
 	}
-	last, err := p.log.at(ctx, p.next-1)
+	last, err := p.log.at(ctx, p.Offset-1)
 	if last != nil {
 		p.pass(last)
 	}

@@ -7,11 +7,9 @@ import (
 	"net"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -38,17 +36,11 @@ type Source struct {
 	topic, group string
 	brokers      []string
 	connection   []kgo.Opt
-	entries      []*mapping.Entry
-	// entities has for each entity of the entries its name in a cursor, which is a digest of all that decides which events it gets.
-	entities map[string]string
-	// mapping is a digest of all that decides which events the records give, and what those follow.
-	mapping uint64
+	mapping      *mapping.Mapping
 
-	// byLog says that an event follows its key's earlier ones in the partition.
-	byLog bool
 	// followed says that every program names the records that it acts after.
 	followed bool
-	// starts has for each entity the types with which a key begins, and doubtFor is how long a key lives. See cursor.BrokeAt.
+	// starts has for each entity the types with which a key begins, and doubtFor is how long a key lives. See progress.Breaks.
 	starts   map[string][]string
 	doubtFor time.Duration
 	// unclearStarts were listed for no entity, and several may have them.
@@ -63,19 +55,17 @@ type Source struct {
 func Read(settings, events rules.Field) *Source {
 	f := settings.Mapping(settingsHint, []string{"brokers", "topic", "order"}, "group", "followed", "starts", "doubt-for", "tls", "sasl")
 	s := &Source{
-		topic: f["topic"].Text(), group: cmp.Or(f["group"].Text(), defaultGroup), entries: mapping.Read(events, inputNames),
-		byLog:    f["order"].Choice("tokens", "log") == "log",
+		topic: f["topic"].Text(), group: cmp.Or(f["group"].Text(), defaultGroup),
+		mapping:  mapping.ReadRecords(events, inputNames, f["order"].Choice("tokens", "log") == "log"),
 		followed: f["followed"].Choice("true", "false") == "true",
 		brokers:  readBrokers(f["brokers"]), lastSpells: map[int32]*partition{}, doubtFor: cmp.Or(f["doubt-for"].Duration(), defaultDoubtFor),
 	}
-	s.entities = nameEntities(s.entries)
 	s.readStarts(f["starts"])
-	s.mapping = xxhash.Sum64String(fmt.Sprint(s.byLog, mapping.Selection(s.entries)))
 	s.answerer = &answerer{translator: translator{Source: s}, learned: make(chan struct{}, 1), wanted: map[int32]map[causal.Record]bool{}}
 	if s.topic != "" && !topicName.MatchString(s.topic) {
 		f["topic"].Report(fmt.Sprintf("%.40q is not a topic's name", s.topic), "give each topic a source of its own")
 	}
-	if !s.byLog {
+	if !s.mapping.ByLog {
 		for _, name := range []string{"starts", "doubt-for"} {
 			f[name].Report(name+" has no effect here", "it goes with order: log")
 		}
@@ -90,22 +80,11 @@ func Read(settings, events rules.Field) *Source {
 	return s
 }
 
-func nameEntities(entries []*mapping.Entry) map[string]string {
-	own, names := map[string][]*mapping.Entry{}, map[string]string{}
-	for _, entry := range entries {
-		own[entry.Entity] = append(own[entry.Entity], entry)
-	}
-	for entity, items := range own {
-		names[entity] = strconv.FormatUint(xxhash.Sum64String(mapping.Selection(items)), 36)
-	}
-	return names
-}
-
 // readStarts takes a plain list's type for the one entity that may have it. What begins an order does not begin its customer.
 func (s *Source) readStarts(field rules.Field) {
 	const hint = "write starts: [placed], or starts: {order: [placed]}"
 	s.starts = map[string][]string{}
-	kinds := mapping.Kinds(s.entries)
+	kinds := mapping.Kinds(s.mapping.Entries)
 	if entities, isMapping := field.Entries(); isMapping {
 		for _, entity := range entities {
 			if !slices.ContainsFunc(kinds, func(u rulebook.Unnamed) bool { return u.Entity == entity.Name() }) {
@@ -146,9 +125,9 @@ func (s *Source) Connector() rulebook.Connector {
 }
 
 func (s *Source) announcement(now shape, cluster string) rulebook.Connector {
-	c := rulebook.Connector{Name: s.Name() + "@" + cluster, Log: s.logOf(now), Ordered: s.byLog}
+	c := rulebook.Connector{Name: s.Name() + "@" + cluster, Log: s.logOf(now), Ordered: s.mapping.ByLog}
 	if !s.followed {
-		c.Unnamed = mapping.Kinds(s.entries)
+		c.Unnamed = mapping.Kinds(s.mapping.Entries)
 	}
 	return c
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -67,20 +68,12 @@ func checkNotCompacted(ctx context.Context, client *kgo.Client, topic string) er
 	return nil
 }
 
-// committed is what a group has for a partition: the copy of a cursor, an offset that something else has set, or neither.
+// committed is what a group has for a partition.
 type committed struct {
-	cursor *cursor
-	moved  *int64
-}
-
-func fetchCommitted(ctx context.Context, client *kgo.Client, group, topic string) (map[int32]committed, error) {
-	request := kmsg.NewPtrOffsetFetchRequest()
-	request.Group = group
-	response, err := request.RequestWith(ctx, client)
-	if err != nil {
-		return nil, err
-	}
-	return committedIn(response, topic), kerr.ErrorForCode(response.ErrorCode)
+	// offset is negative if it has none.
+	offset int64
+	// ours says that a connector has set it.
+	ours bool
 }
 
 func committedIn(response *kmsg.OffsetFetchResponse, topic string) map[int32]committed {
@@ -88,21 +81,10 @@ func committedIn(response *kmsg.OffsetFetchResponse, topic string) map[int32]com
 	for _, t := range response.Topics {
 		for _, p := range t.Partitions {
 			if t.Topic == topic {
-				all[p.Partition] = readCommitted(p.Offset, p.Metadata)
+				c := parseCursor(*cmp.Or(p.Metadata, new(string)))
+				all[p.Partition] = committed{p.Offset, c != nil && c.Offset == p.Offset}
 			}
 		}
 	}
 	return all
-}
-
-func readCommitted(offset int64, metadata *string) committed {
-	if offset < 0 {
-		return committed{}
-	}
-	if metadata != nil {
-		if c := parseCursor(*metadata); c != nil && c.Offset == offset {
-			return committed{cursor: c}
-		}
-	}
-	return committed{moved: &offset}
 }

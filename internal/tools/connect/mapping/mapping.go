@@ -25,11 +25,13 @@ type Entry struct {
 	// attrs gives all attributes at once. Otherwise there are members.
 	attrs   *rules.Expression
 	members []member
+	// Only the item of a log may have these.
+	id, seq, time *rules.Expression
 }
 
 type member struct {
-	name  string
-	value *rules.Expression
+	name, text string
+	value      *rules.Expression
 }
 
 // Read compiles a list of entries, whose CEL may read the given names, and which may have some more fields.
@@ -46,7 +48,10 @@ func Read(list rules.Field, names []string, more ...string) (entries []*Entry) {
 		}
 		members, isMapping := f["attrs"].Entries()
 		for _, m := range members {
-			e.members = append(e.members, member{m.Name(), m.Expression(names...)})
+			e.members = append(e.members, member{m.Name(), "", m.Expression(names...)})
+			if last := &e.members[len(e.members)-1]; last.value != nil { // otherwise its mistake is reported already
+				last.text = m.Text()
+			}
 		}
 		if !isMapping {
 			e.attrs = f["attrs"].Expression(names...)
@@ -69,14 +74,20 @@ func Kinds(entries []*Entry) (all []rulebook.Unnamed) {
 	return all
 }
 
-// Selection returns a text that differs for any two lists of entries that may give a record other keys or types.
+// Selection returns a text that differs for any two lists of entries that may give a record other keys, types or identities.
 func Selection(entries []*Entry) string {
 	var items []string
 	for _, e := range entries {
 		if e.key == nil || e.typ == nil || e.match == nil && e.Fields["match"].Given() { // a mistake that is reported already
 			continue
 		}
-		items = append(items, fmt.Sprintf("%q", []string{e.Entity, e.Fields["match"].Text(), e.Fields["key"].Text(), e.Fields["type"].Text()}))
+		parts := []string{e.Entity, e.Fields["match"].Text(), e.Fields["key"].Text(), e.Fields["type"].Text()}
+		if e.id != nil {
+			parts = append(parts, "id", e.Fields["id"].Text())
+		} else if e.seq != nil {
+			parts = append(parts, "seq", e.Fields["seq"].Text())
+		}
+		items = append(items, fmt.Sprintf("%q", parts))
 	}
 	slices.Sort(items)
 	return fmt.Sprint(items)
@@ -106,7 +117,7 @@ func (m *Mapper) Apply(entry *Entry, inputs rules.Inputs, e *event.Event) (found
 		err = m.fill(entry, inputs, e)
 	}
 	if err != nil {
-		*e = noticeOf(e)
+		*e = NoticeOf(e)
 	}
 	return true, err
 }
@@ -150,11 +161,12 @@ func Seal(e *event.Event) (found bool, err error) {
 	if err = e.Seal(); err == nil {
 		return true, nil
 	}
-	*e = noticeOf(e)
+	*e = NoticeOf(e)
 	return e.Seal() == nil, err
 }
 
-func noticeOf(e *event.Event) event.Event {
+// NoticeOf returns the notice that an event was dropped.
+func NoticeOf(e *event.Event) event.Event {
 	return event.Event{Entity: e.Entity, Key: e.Key, ID: e.ID, Dropped: true}
 }
 

@@ -1,10 +1,11 @@
-package kafka
+package progress
 
 import "slices"
 
-// trail is how far the cluster has acknowledged the events that a spell has sent of one entity.
+// trail is how far a spell has come with one entity.
 type trail struct {
-	offset int64
+	// next is the offset that it should read next, and acked the one before which the cluster has its events.
+	next, acked int64
 	// marks are the ends of the later batches, oldest first.
 	marks []mark
 }
@@ -33,7 +34,7 @@ func (t *trail) advance() {
 		kept = append(kept, m)
 	}
 	if t.marks = kept; len(kept) > 0 && kept[0].isDone() {
-		t.offset = kept[0].end
+		t.acked = kept[0].end
 		t.marks = slices.Delete(kept, 0, 1)
 	}
 }

@@ -1,0 +1,54 @@
+package progress
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+)
+
+// Breaks has what is known of the places where any key may have had records that gave no event.
+type Breaks struct {
+	// BrokeAt is the Unix time at which one was last found. For as long as keys live, only those that start after it have a sure past.
+	BrokeAt int64 `json:"broke_at,omitempty"`
+	// Era is drawn for each, and BrokeBefore is the furthest offset that had one before it.
+	Era         uint64 `json:"era,omitempty"`
+	BrokeBefore int64  `json:"broke_before,omitempty"`
+	// HealedAt is the end of the log at a time when all keys from before the last had ended, once that is known.
+	HealedAt *int64 `json:"healed_at,omitempty"`
+	// Patchy is the end of the log when a reader last began that may send what an earlier one left out.
+	// The events that the cluster has by then never come to follow those, so no start before it makes a key whole.
+	Patchy int64 `json:"patchy,omitempty"`
+}
+
+// Break notes one before an offset.
+func (b *Breaks) Break(offset int64, now time.Time) {
+	b.BrokeAt, b.Era, b.BrokeBefore, b.HealedAt = now.Unix(), rand.Uint64(), max(b.BrokeBefore, offset), nil
+}
+
+func (b *Breaks) outlived(at time.Time, keyLife time.Duration) bool {
+	return at.Sub(time.Unix(b.BrokeAt+1, 0)) >= keyLife
+}
+
+// Heal takes note that all records from an offset on were written after a time.
+func (b *Breaks) Heal(end int64, at time.Time, keyLife time.Duration) {
+	if b.BrokeAt != 0 && b.HealedAt == nil && b.outlived(at, keyLife) {
+		b.HealedAt = &end
+	}
+}
+
+// InDoubt reports whether a record's key may be from before a break. That depends on when it was written, and not on when it is read.
+func (b *Breaks) InDoubt(offset int64, now time.Time, keyLife time.Duration) bool {
+	return b.BrokeAt != 0 && (b.HealedAt == nil || offset < *b.HealedAt || !b.outlived(now, keyLife))
+}
+
+// IsWholeFrom reports whether a key that starts at an offset lacks none of its records.
+func (b *Breaks) IsWholeFrom(offset int64) bool { return offset >= max(b.BrokeBefore, b.Patchy) }
+
+// Gate returns the silent event that goes before a key's first record since the last break, and that all later ones of a process follow.
+// It is sure only before the key's start. The first that arrives stands, so the key's monitor remembers this for any later reader.
+func (b *Breaks) Gate(process string, before *event.Event, whole bool) *event.Event {
+	source := process + event.Unnumbered + "break@" + strconv.FormatInt(b.BrokeAt, 10) + "." + strconv.FormatUint(b.Era, 36)
+	return &event.Event{Entity: before.Entity, Key: before.Key, Type: event.JoinType, ID: event.ID{Source: source, Seq: 1}, Unsure: !whole}
+}
