@@ -16,8 +16,6 @@ import (
 type call struct {
 	client *Client
 	number uint64
-	// reply, if set, answers in its place while it is open.
-	reply func(*clientproto.Question) clientproto.Reply
 
 	written flow                              // what was gained before the last write, which a reader of the whole body follows
 	later   flow                              // what has been gained since
@@ -71,6 +69,15 @@ func (k *call) follow(f *flow) {
 		f.setFollower(&k.later, true)
 		_, readings := f.known(unchanged)
 		k.later.hold(readings...)
+	}
+}
+
+// leaveOut picks the references that the note lacks.
+func (k *call) leaveOut(omit func(ID) bool) {
+	if k != nil {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.omit = omit
 	}
 }
 
@@ -148,9 +155,6 @@ func (k *call) parts(view func(*flow) Token) (parts []clientproto.Part) {
 
 // answer replies to a question while the call is open.
 func (k *call) answer(q *clientproto.Question) clientproto.Reply {
-	if k.reply != nil {
-		return k.reply(q)
-	}
 	return clientproto.Reply{ID: q.ID, State: clientproto.SoFar, Parts: k.soFar(q.Entity, q.Key)}
 }
 

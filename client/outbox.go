@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"reflect"
+	"strings"
 	"unicode/utf8"
 
 	"rove.example/rove/internal/model/causal"
@@ -14,13 +14,19 @@ import (
 // It is all that the client needs of a PostgreSQL driver. [SQL] makes one from package database/sql.
 type Query func(ctx context.Context, sql, parameter string) (string, error)
 
+// rowsMayBeOpen is a context's key. While the program has rows open, a prepared statement breaks pgx's connection.
+// It refuses a text with no parameters unharmed, so an empty one goes first.
+type rowsMayBeOpen struct{}
+
 // QueryOf returns the Query that calls a driver's method for reading one row, such as pgx's QueryRow.
 func QueryOf[Row interface{ Scan(...any) error }](queryRow func(context.Context, string, ...any) Row) Query {
 	return func(ctx context.Context, sql, parameter string) (result string, err error) {
-		err = queryRow(ctx, sql, parameter).Scan(&result)
-		if inner, ok := ctx.Value(innerKey{}).(*innerTx); ok && (isOfPgx(reflect.TypeFor[Row]()) || inner.tx != nil && runsOnPgx(inner.tx)) {
-			inner.ping = pingOf(queryRow)
+		if ctx.Value(rowsMayBeOpen{}) != nil {
+			if err := queryRow(ctx, "").Scan(); err != nil && !strings.HasSuffix(err.Error(), "no rows in result set") {
+				return "", err
+			}
 		}
+		err = queryRow(ctx, sql, parameter).Scan(&result)
 		return result, err
 	}
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/event"
@@ -14,8 +13,6 @@ import (
 type reading struct {
 	unread []ID // or just Lost
 	ticket bool // it stands for an open transaction
-	// look is that of the transaction's TxEvents. A token that is taken while that is open follows nothing of it.
-	look func(time.Duration) txState
 
 	count atomic.Uint64        // the bytes that have been read
 	whole atomic.Bool          // those are all, though the reader may have yet to see the end
@@ -68,7 +65,6 @@ func tokenOfReadings(readings []heldReading) (all Token) {
 		switch {
 		case h.stream != nil:
 			all = all.Join(h.known.Doubts(h.stream.heard.Load().update(unchanged)))
-		case h.look != nil && h.final.Load() == nil && h.look(glance) == txOpen:
 		case slices.Contains(h.references(), causal.Lost):
 			all = all.Join(lostToken)
 		default:

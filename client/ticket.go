@@ -3,7 +3,11 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"runtime"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -11,101 +15,273 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
+// Only the database knows a transaction's events, because of triggers and savepoints. So flows refer to it, and a relay answers.
+// internal/tools/outbox/doc.go describes entries, probes, seals and tickets.
+
 // The marks of a reference to a transaction.
 const (
-	markEnded     = 2 // its commit failed, which it can do and yet take effect
+	markEnded     = 2 // it is over, and may have committed
 	markCommitted = 3
 )
 
-// ticketTokenBytes bounds the token that each event from SQL has in its row.
-const ticketTokenBytes = 4 << 10
+const failedTransaction = "25P02"
+
+// What follows a seal.
+const (
+	beforeCommit   = "commit"
+	beforeFunction = "function"
+	beforeRelease  = "release"
+	beforeExport   = "export"
+)
+
+const (
+	// sealTokenBytes bounds the token that a relay reads with each event from SQL.
+	sealTokenBytes = 4 << 10
+	// maxProbes bounds the transactions that a flow refers to anew at each event. The driver's own rollback ends none.
+	maxProbes = 8
+	// sealTimeout bounds a seal whose transaction has outlived the context that began it.
+	sealTimeout = 10 * time.Second
+)
 
 // A process names its tickets at random, and numbers them. Its own name may not be fit for SQL.
 var (
 	ticketProcess = rand.Text()[:12]
 	ticketCount   atomic.Uint64
+	unfitForSQL   = regexp.MustCompile(`[^\w.-]`)
 )
 
-// ticket stands for a transaction, whose events only the database knows, because of triggers and savepoints.
-// The flow gets it as a reference, for which a relay answers. In turn, the events that SQL writes refer to a note of the flow.
-type ticket struct {
-	number   uint64
-	sources  []string
-	token    string // the flow's past, with the reference to the note
-	note     *call
-	astray   bool  // the transaction may run in another database than the sources name
-	unproved bool  // nothing has shown yet that it does not
-	prepared bool  // its commit has a second phase, which no wrapper sees
-	gate     *gate // nil if the transaction is read-only
+// txEntry is a transaction that has no seal yet. Its flows hold its probe, in case the program commits past the library.
+type txEntry struct {
+	call    uint64
+	Probe   string
+	Nested  bool // it was made in a savepoint
+	holding *reading
 }
 
-// newTicket has no sources yet.
-func (t *TxEvents) newTicket() *ticket {
-	t.flows[0].update(t.client.withFewKeys)
-	k := &ticket{number: ticketCount.Add(1), note: t.client.openCall(t.flows[0])}
-	runtime.AddCleanup(k, (*call).end, k.note) // a rollback needs no call
-	past := withoutTickets(t.client.ShortPast(t.ctx), t.database)
-	reference := refer(t.client.reference(k.note.number, event.Counted(1)))
-	if k.token = past.Join(reference).String(); len(k.token) > ticketTokenBytes {
-		k.token = refer(t.client.spill(past)).Join(reference).String()
+// service is the name for the sources of the transaction's events.
+func (t *TxEvents) service() string {
+	return unfitForSQL.ReplaceAllString(t.client.process[:max(strings.LastIndexByte(t.client.process, '.'), 0)], "_")
+}
+
+// enterAtStart takes no snapshot and needs no privilege, unlike a query. So the program may still choose an isolation level or a role.
+func (t *TxEvents) enterAtStart(ctx context.Context, database string) error {
+	e := &txEntry{call: ticketCount.Add(1)}
+	e.Probe = fmt.Sprint("?", database, "/", ticketProcess, "~?", e.call)
+	_, err := t.begun.ExecContext(ctx, "SET LOCAL rove.entries = '"+e.Probe+"'; SET LOCAL rove.service = '"+t.service()+"'")
+	if err == nil {
+		t.replaceEntry(e)
 	}
+	return err
+}
+
+// enter makes an entry in a transaction that is under way. The caller holds mu, as for all methods below.
+func (t *TxEvents) enter(ctx context.Context) error {
+	call := ticketCount.Add(1)
+	e, err := callSQL[txEntry](ctx, t.inside, "open", map[string]any{"process": ticketProcess, "call": call, "service": t.service(), "attached": t.begun == nil})
+	if e.call = call; err == nil && e.Probe != "" {
+		t.replaceEntry(&e)
+	}
+	return err
+}
+
+func (t *TxEvents) replaceEntry(e *txEntry) {
+	t.leave(event.Unread)
+	t.entry, t.database = e, databaseOf(e.Probe)
+	e.holding = t.hold(e.Probe)
+}
+
+// leave ends an entry that no seal covers. Its flows keep the probe.
+func (t *TxEvents) leave(mark uint64) {
+	if e := t.entry; e != nil {
+		e.holding.end([]ID{{Source: e.Probe, Seq: mark}})
+		t.entry = nil
+	}
+}
+
+// probe returns what the database has while the flows are sure to hear of an event.
+func (t *TxEvents) probe() string {
+	if t.entry == nil {
+		return t.ticket
+	}
+	return t.entry.Probe
+}
+
+// hold has the flows add a reference to each event and token, until the reading ends.
+func (t *TxEvents) hold(source string) *reading {
+	r := &reading{unread: []ID{{Source: source, Seq: event.Unread}}, ticket: true}
+	for _, f := range t.flows {
+		t.client.holdTicket(f, r)
+	}
+	return r
+}
+
+func (c *Client) holdTicket(f *flow, r *reading) {
+	held := slices.DeleteFunc(slices.Clone(f.settle()), func(h heldReading) bool { return !h.ticket })
+	if len(held) >= maxProbes {
+		held[0].end(held[0].unread)
+		f.settle()
+	}
+	f.update(c.withFewReferences)
+	f.hold(heldReading{r, true})
+}
+
+// sealed is the result of rove.seal.
+type sealed struct {
+	Ticket  string
+	Covered bool
+	Missed  bool
+}
+
+func (t *TxEvents) sealOf(before string, call uint64, token string) map[string]any {
+	return map[string]any{"process": ticketProcess, "call": call, "service": t.service(), "probe": t.probe(), "before": before, "token": token}
+}
+
+// sealAttached runs in a transaction whose state is unknown.
+func (t *TxEvents) sealAttached(before string, call uint64, token string) (s sealed, err error) {
+	ctx, cancel := outlast(t.ctx)
+	defer cancel()
+	defer func() {
+		if failure := recover(); failure != nil { // a connection of pgx's pool panics once it is released
+			err = fmt.Errorf("calling rove.seal: %v", failure)
+		}
+	}()
+	return callSQL[sealed](context.WithValue(ctx, rowsMayBeOpen{}, true), t.inside, "seal", t.sealOf(before, call, token))
+}
+
+// sealBegun sends a text with no parameters, which spares the round trip of rowsMayBeOpen while the transaction holds its locks.
+func (t *TxEvents) sealBegun(call uint64, token string) (s sealed, err error) {
+	given, _ := json.Marshal(t.sealOf(beforeCommit, call, token)) // none of its texts has a quote or a backslash
+	likely := fmt.Sprint("?", t.database, ticketProcess, "?", call)
+	result, err := t.begun.ExecContext(t.ctx, "SELECT FROM rove.seal_in_rows('"+string(given)+"', '"+likely+"')")
+	if err != nil {
+		return s, err
+	}
+	rows, err := result.RowsAffected()
+	switch s.Covered = rows%2 == 1; rows / 2 {
+	case 1:
+		s.Ticket = likely
+	case 2:
+		s.Ticket, err = t.inside(t.ctx, "SELECT current_setting($1)", "rove.sealed")
+	}
+	s.Covered = s.Covered && err == nil
+	return s, err
+}
+
+// sealToken is what the events that SQL writes follow. They exist only from the commit, so that is all that the flows have by now.
+func (t *TxEvents) sealToken(note *call) string {
+	var past, later Token
+	for _, f := range t.flows {
+		f.update(t.client.withFewKeys)
+		past = past.Join(withoutReferences(t.client.ShortPast(f), t.isOwn()))
+	}
+	if note != nil {
+		later = note.token()
+	}
+	if text := past.Join(later).String(); len(text) <= sealTokenBytes {
+		return text
+	}
+	return refer(t.client.spill(past)).Join(later).String()
+}
+
+// seal also returns a note of what the flows gain until the commit, if they can.
+func (t *TxEvents) seal() (_ sealed, note *call, _ error) {
+	e := t.entry
+	if e == nil {
+		e = &txEntry{call: ticketCount.Add(1)}
+	}
+	if t.begun != nil {
+		s, err := t.sealBegun(e.call, t.sealToken(nil))
+		return s, nil, err
+	}
+	note = t.client.openCall(t.flows[0]) // an ORM's hooks may emit in the function, before the commit or after it
+	note.leaveOut(t.isOwn())
 	for _, f := range t.flows[1:] {
-		k.include(t.client, f)
+		note.follow(f)
 	}
-	return k
-}
-
-func (k *ticket) include(c *Client, f *flow) {
-	k.note.follow(f)
-	k.note.later.gather(c.Past(f))
-	k.gate.warn(f)
-}
-
-func (k *ticket) references(mark uint64) []ID {
-	references := make([]ID, len(k.sources))
-	for i, source := range k.sources {
-		references[i] = ID{Source: source, Seq: mark}
+	before := beforeFunction
+	if e.Nested {
+		before = beforeRelease
 	}
-	return event.JoinIDs(references, nil)
+	s, err := t.sealAttached(before, e.call, t.sealToken(note))
+	return s, note, err
 }
 
-// held returns the token of one who holds the ticket with a mark.
-func (k *ticket) held(mark uint64) Token {
-	return lostIf(refer(k.references(mark)...), k.astray || k.unproved)
-}
+// commit seals the transaction, runs the function that ends it, and gives the flows its ticket. It lets go of mu meanwhile.
+func (t *TxEvents) commit(commit func() error) error {
+	s, note, refusal := t.seal()
+	if s.Covered {
+		t.entry.holding.end(nil)
+	}
+	t.leave(event.Unread)
+	if s.Ticket != "" {
+		t.ticket, t.database = s.Ticket, databaseOf(s.Ticket)
+		note.leaveOut(t.isOwn())
+		defer t.hold(s.Ticket).end(nil)
+	}
 
-// prove checks the name of a database that gave no proof at the start. Its query takes the snapshot. The caller holds mu.
-func (t *TxEvents) prove(ctx context.Context) {
-	if k := t.ticket; k != nil && k.unproved {
-		name, err := t.inside(ctx, "SELECT rove.database() || $1", "")
-		if k.unproved = err != nil; err == nil && name != t.database {
-			k.astray = true
-			k.gate.later.join(lostToken)
+	err := t.unlocked(commit)
+	switch state := sqlState(refusal); {
+	case err != nil || refusal == nil || state == failedTransaction:
+	case state != "": // the seal has failed the transaction, and a COMMIT statement seems to pass then
+		err = refusal
+	default: // nothing shows that the probe is of what was committed
+		for _, f := range t.flows {
+			t.client.Lose(f, refusal)
 		}
 	}
-}
-
-// isTicket reports whether an entry refers to a transaction of a database. An event there needs no such
-// reference, since it follows all that the database has for its key. It could even come to follow itself.
-func isTicket(id ID, database string) bool {
-	r, ok := event.ReferenceOf(id)
-	return ok && database != "" && strings.HasPrefix(r.Writer, database+"/")
-}
-
-// needless returns a test for the references that this transaction's events leave out. The caller holds mu.
-func (t *TxEvents) needless() func(ID) bool {
-	database, gate := t.database, ID{}
-	if t.ticket != nil && t.ticket.gate != nil {
-		gate = t.ticket.gate.reference()
+	t.ticket = ""
+	if note.end(); s.Ticket != "" {
+		ticket := ID{Source: s.Ticket, Seq: markCommitted}
+		if err != nil {
+			ticket.Seq = markEnded
+		}
+		for _, f := range t.flows {
+			t.client.absorb(f, refer(ticket), nil)
+		}
 	}
-	return func(id ID) bool { return id.Source == gate.Source || isTicket(id, database) }
+	return err
 }
 
-func withoutTickets(past Token, database string) Token {
-	if database == "" {
-		return past
+// sqlState is empty unless the error is the database's own.
+func sqlState(err error) string {
+	var refusal interface{ SQLState() string }
+	if errors.As(err, &refusal) {
+		return refusal.SQLState()
 	}
-	return withoutReferences(past, func(id ID) bool { return isTicket(id, database) })
+	return ""
+}
+
+func (t *TxEvents) unlocked(run func() error) error {
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	return run()
+}
+
+// outlast returns a context that ends sealTimeout after ctx.
+// The commit may have a context of its own, and pgx closes the connection of a query that is cut short.
+func outlast(ctx context.Context) (context.Context, context.CancelFunc) {
+	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() {
+		select {
+		case <-time.After(sealTimeout):
+			cancel()
+		case <-longer.Done():
+		}
+	})
+	return longer, func() { stop(); cancel() }
+}
+
+// databaseOf returns what all of a database's probes and tickets have in their names, given one of them.
+func databaseOf(source string) string {
+	end := strings.LastIndexByte(source, '/')
+	return source[strings.LastIndexAny(source[:end], "?/")+1 : end+1]
+}
+
+// isOwn returns a test for references to this database's transactions. An event there needs none, since it follows
+// all that the database has for its key. It could even come to follow itself.
+func (t *TxEvents) isOwn() func(ID) bool {
+	database := t.database
+	return func(id ID) bool { return database != "" && !id.NamesEvent() && strings.Contains(id.Source, database) }
 }
 
 func withoutReferences(past Token, unwanted func(ID) bool) Token {
@@ -113,63 +289,4 @@ func withoutReferences(past Token, unwanted func(ID) bool) Token {
 		return past
 	}
 	return tokenOf(past.many.Without(unwanted))
-}
-
-// commit runs the function that ends the ticket's transaction, and then gives the ticket to the flows.
-func (t *TxEvents) commit(commit func() error) error {
-	t.mu.Lock()
-	k := t.ticket
-	sealed := k != nil && t.seal(k)
-	t.mu.Unlock()
-	err := commit()
-	if k != nil {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.handOver(k, sealed, err)
-	}
-	return err
-}
-
-// seal precedes the commit, and reports whether the transaction counts as open until now. The caller holds mu.
-func (t *TxEvents) seal(k *ticket) bool {
-	state := t.look(time.Second)
-	if !state.countsAsOpen() || k.gate != nil && k.gate.probed.Load() {
-		return false
-	}
-	k.note.wrote(1) // the events exist only from the commit, so they follow all that the flows have by now
-	if g := k.gate; g != nil {
-		g.wavers.Store(state == txHidden)
-		g.later.drain()
-		if t.attached { // an ORM's hooks may emit in the function, before the commit or after it
-			t.hold(g, g.ticket)
-		}
-	}
-	return true
-}
-
-// handOver gives the flows a ticket, after a commit or a rollback with that error. The caller holds mu.
-func (t *TxEvents) handOver(k *ticket, sealed bool, err error) {
-	mark := uint64(markCommitted)
-	if k.prepared {
-		mark = event.Unread
-	} else if err != nil {
-		mark = markEnded
-	}
-	t.dropTicket()
-	gained := k.held(mark)
-	for _, f := range t.flows {
-		t.client.absorb(f, gained, nil)
-	}
-	if sealed && err == nil {
-		gained = Token{}
-	}
-	k.gate.close(gained)
-}
-
-// dropTicket needs mu.
-func (t *TxEvents) dropTicket() {
-	if t.ticket != nil {
-		t.ticket.note.end()
-	}
-	t.ticket, t.entered = nil, false
 }

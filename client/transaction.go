@@ -3,16 +3,18 @@ package client
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
-	"time"
 
 	"rove.example/rove/internal/model/event"
 )
 
-var errTransactionEnded = errors.New("the transaction has ended")
+var (
+	errTransactionEnded = errors.New("the transaction has ended")
+	errNoTransaction    = errors.New("rove: an event needs an open transaction that is not read-only")
+)
 
 // TxEvents writes events inside one PostgreSQL transaction, so that they exist exactly if it commits.
 // `rove outbox relay` takes them to the cluster. With package database/sql, use [Client.Begin].
@@ -22,19 +24,13 @@ type TxEvents struct {
 	client *Client
 	inside Query
 	ctx    context.Context
-	// announce tells the database of a ticket, and gives that its sources.
-	announce func(context.Context, *ticket) error
-	// look tells whether the ticket's transaction has ended.
-	look     func(patience time.Duration) txState
-	attached bool
-	inner    *innerTx
+	begun  *sql.Tx // nil if it is attached
 
 	mu       sync.Mutex
-	flows    []*flow // that of ctx, and any other that emitted or ran a statement
-	database string  // its name, once that is known
-	ticket   *ticket
-	entered  bool // the database has the ticket
-	gap      bool // statements may have run in an open transaction that has none
+	flows    []*flow  // that of ctx, and any other that emitted or ran a statement
+	database string   // see databaseOf; empty until that is known
+	entry    *txEntry // nil if the transaction has none
+	ticket   string   // from the seal until the commit has returned
 	ended    bool
 }
 
@@ -44,61 +40,15 @@ type TxEvents struct {
 // A rollback, whole or to a later savepoint, needs no call. Like Emit, it returns ctx itself if ctx has a flow.
 func (c *Client) Attach(ctx context.Context, inside, _ Query) (context.Context, *TxEvents) {
 	t := c.newTxEvents(ctx, inside)
-	t.look, t.attached = t.inner.look, true
-	t.announce = func(ctx context.Context, k *ticket) error {
-		return t.announceLate(context.WithValue(ctx, innerKey{}, t.inner), k)
+	if c != nil {
+		_ = t.enter(t.ctx) // Emit tries again, and returns the error
 	}
-	_ = t.enter(t.ctx) // Emit and Commit try again, and return the error
 	return t.ctx, t
-}
-
-// announceLate gives a ticket to a transaction that is under way, and to the events that it has so far.
-func (t *TxEvents) announceLate(ctx context.Context, k *ticket) (err error) {
-	given := map[string]any{"process": ticketProcess, "call": k.number, "token": k.token, "flag": !t.attached}
-	if k.sources, err = callSQL[[]string](ctx, t.inside, "enter", given); len(k.sources) == 0 {
-		return err
-	}
-	t.database, _, _ = strings.Cut(k.sources[0][1:], "/")
-	if t.openGate(k); t.attached {
-		t.hold(k.gate, k.gate.probes(event.Unread))
-	} else {
-		t.hold(k.gate, []ID{k.gate.entrance()})
-	}
-	return err
-}
-
-// lose makes the transaction's flows unsure.
-func (t *TxEvents) lose(cause error) {
-	t.client.forgot(cause)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, f := range t.flows {
-		f.join(lostToken)
-	}
 }
 
 func (c *Client) newTxEvents(ctx context.Context, inside Query) *TxEvents {
 	ctx, f := ensureFlow(ctx)
-	return &TxEvents{client: c, inside: inside, inner: new(innerTx), ctx: ctx, flows: []*flow{f}}
-}
-
-// enter makes sure that the database has a ticket. The caller holds mu.
-func (t *TxEvents) enter(ctx context.Context) error {
-	switch {
-	case t.ended:
-		return errTransactionEnded
-	case t.entered || t.client == nil || t.announce == nil:
-		return nil
-	case t.ticket == nil:
-		t.ticket = t.newTicket()
-	}
-	err := t.announce(ctx, t.ticket)
-	t.entered = err == nil
-	note := t.ticket.note
-	note.mu.Lock()
-	defer note.mu.Unlock()
-	note.omit = t.needless()
-	return err
+	return &TxEvents{client: c, inside: inside, ctx: ctx, flows: []*flow{f}}
 }
 
 // Emit writes an event that follows the key's events in ctx, and all that this database has for the key.
@@ -117,10 +67,9 @@ func (t *TxEvents) EmitAll(ctx context.Context, keys []Key, eventType string, at
 // unnumberedEvent is an event to which the database has yet to give its ID.
 type unnumberedEvent struct {
 	Key
-	Type    string            `json:"type"`
-	Attrs   string            `json:"attrs"`
-	After   map[string]uint64 `json:"after"`
-	Entered bool              `json:"entered"` // it fails in a transaction with no ticket
+	Type  string            `json:"type"`
+	Attrs string            `json:"attrs"`
+	After map[string]uint64 `json:"after"`
 }
 
 func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attrs []Attr) error {
@@ -129,22 +78,34 @@ func (t *TxEvents) write(ctx context.Context, keys []Key, eventType string, attr
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	own := t.include(ctx)
-	if err := t.enter(ctx); err != nil {
-		return err
+	if t.ended {
+		return errTransactionEnded
 	}
-	t.prove(ctx)
-	object := string(appendAttrs(nil, attrs))
+	own, object := t.include(ctx), string(appendAttrs(nil, attrs))
 	if err := checkText(keys, eventType, object); err != nil {
 		_, _ = callSQL[string](ctx, t.inside, "emit_all", []unnumberedEvent{{}}) // which fails the transaction, as any bad event does
 		return err
 	}
-	events := make([]unnumberedEvent, len(keys))
-	for i, k := range keys {
-		events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: t.after(k, t.flows[0], own), Entered: t.entered}
+	try := func() (written bool, _ error) {
+		events := make([]unnumberedEvent, len(keys))
+		for i, k := range keys {
+			events[i] = unnumberedEvent{Key: k, Type: eventType, Attrs: object, After: t.after(k, t.flows[0], own)}
+		}
+		return callSQL[bool](ctx, t.inside, "emit_entered", map[string]any{"probe": t.probe(), "events": events})
 	}
-	_, err := callSQL[string](ctx, t.inside, "emit_all", events)
-	return err
+	if t.probe() != "" {
+		if written, err := try(); written || err != nil {
+			return err
+		}
+	}
+	// A reset or a rollback has taken the entry, or the transaction is another one.
+	if err := t.enter(ctx); err != nil {
+		return err
+	}
+	if written, err := try(); written || err != nil {
+		return err
+	}
+	return errNoTransaction
 }
 
 // after returns what an event for the key follows in the flows.
@@ -155,7 +116,7 @@ func (t *TxEvents) after(k Key, flows ...*flow) map[string]uint64 {
 		ids, _ := f.addPast(nil, k.Entity, k.Key)
 		ids = t.client.strays.addPast(ids, k.Entity, k.Key, f.origin)
 		f.mu.Unlock()
-		for _, id := range slices.DeleteFunc(ids, t.needless()) {
+		for _, id := range slices.DeleteFunc(ids, t.isOwn()) {
 			after[id.Source] = max(after[id.Source], id.Seq)
 		}
 	}
@@ -173,8 +134,8 @@ func (t *TxEvents) Include(ctx context.Context) {
 func (t *TxEvents) include(ctx context.Context) *flow {
 	own := cmp.Or(flowOf(ctx), t.flows[0])
 	if !t.ended && own != t.flows[len(t.flows)-1] && !slices.Contains(t.flows, own) {
-		if t.flows = append(t.flows, own); t.ticket != nil {
-			t.ticket.include(t.client, own)
+		if t.flows = append(t.flows, own); t.entry != nil {
+			t.client.holdTicket(own, t.entry.holding)
 		}
 	}
 	return own
@@ -185,67 +146,41 @@ func (t *TxEvents) include(ctx context.Context) *flow {
 func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var pending pendingState
-	err := t.enter(ctx)
-	if err == nil && t.client != nil {
-		t.prove(ctx)
-		pending, err = callSQL[pendingState](ctx, t.inside, "pending", "")
+	if t.ended {
+		return "", errTransactionEnded
 	}
+	past := t.client.Past(t.ctx).Join(t.client.Past(ctx))
+	if t.client == nil {
+		return past.String(), nil
+	}
+	s, err := callSQL[sealed](ctx, t.inside, "seal", t.sealOf(beforeExport, ticketCount.Add(1), ""))
 	if err != nil {
 		return "", err
 	}
-	past := t.client.Past(t.ctx).Join(t.client.Past(ctx))
-	var committed Token
-	if k := t.ticket; k != nil && k.gate != nil { // the token's reader has seen the commit
-		past = withoutReferences(past, func(id ID) bool { return slices.Contains(k.gate.holding.unread, id) })
-		committed = k.held(markCommitted)
+	if s.Covered { // the token's reader has seen the commit
+		past = withoutReferences(past, func(id ID) bool { return id.Source == t.probe() })
 	}
-	past = lostIf(past, committed.lossy() || pending.lacks(t.ticket)).Join(tokenAfter(pending.Events))
-	return past.expand().StringWith(committed.references()), nil
+	if s.Ticket != "" {
+		past = past.Join(refer(ID{Source: s.Ticket, Seq: markCommitted}))
+	}
+	return lostIf(past, s.Missed).String(), nil
 }
 
-// pendingState is the result of rove.pending.
-type pendingState struct {
-	Events  []storedEvent
-	Tickets []string // nil in an earlier release's schema
-}
-
-// lacks reports whether the database has lost a ticket to a commit, a rollback or a reset, so that it won't have the later events.
-func (p pendingState) lacks(k *ticket) bool {
-	return p.Tickets != nil && k != nil && len(k.sources) > 0 && !slices.Contains(p.Tickets, k.sources[len(k.sources)-1]) // the last is not a savepoint's
-}
-
-// Commit calls commit, which must commit the transaction, and returns its error. The flow then follows
+// Commit seals the transaction with a query, and then calls commit, which must commit the transaction, and returns its error. The flow then follows
 // whatever was committed, also by an ORM's flush in that function or by a deferred trigger.
-//
-// With pgx, Commit first asks whether the transaction is still the one of Attach. If it is not, or the query of Attach has failed,
-// Commit repeats that query. If that fails, the transaction is left for the caller to roll back.
-func (t *TxEvents) Commit(commit func() error) (err error) {
+// If the query can't run, as while rows are open, the flow is unsure instead.
+func (t *TxEvents) Commit(commit func() error) error {
 	t.mu.Lock()
-	switch lost, goesOn := t.inner.ask(t.ctx, t.inside, t.ticket); {
-	case goesOn:
-		t.handOver(t.ticket, false, nil)
-		t.gap = true
-		ctx, cancel := outlast(t.ctx)
-		err = t.enter(ctx)
-		cancel()
-	case lost:
-		t.handOver(t.ticket, false, nil)
-	default:
-		err = t.enter(t.ctx)
+	defer t.mu.Unlock()
+	if t.client == nil || t.ended {
+		return t.unlocked(commit)
 	}
-	t.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	defer t.end()
+	defer t.end(event.Unread)
 	return t.commit(commit)
 }
 
-// end refuses further events.
-func (t *TxEvents) end() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+// end refuses further events. The caller holds mu.
+func (t *TxEvents) end(mark uint64) {
 	t.ended = true
-	t.dropTicket()
+	t.leave(mark)
 }

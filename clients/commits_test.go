@@ -65,7 +65,6 @@ func TestATriggersEventLiesBetweenTheFlowsOthersHoweverItIsCommitted(t *testing.
 			"after own rollback": func(pay step) step { return transaction(query("ROLLBACK"), begin, pay) },
 			"chained":            func(pay step) step { return transaction(query("COMMIT AND CHAIN"), pay) },
 			"after an error":     func(pay step) step { return transaction(try(query("SELECT 1/0")), commit, begin, pay) },
-			"among others":       func(pay step) step { return try(transaction(query("%s; COMMIT", pay.SQL), fail)) },
 			"no commit":          func(pay step) step { return transaction(query("DO $$ BEGIN PERFORM ';commit;'; END; $$"), pay) },
 			"serializable":       func(pay step) step { return transaction(query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"), pay) },
 		})...)
@@ -92,8 +91,11 @@ func TestATriggersEventLiesBetweenTheFlowsOthersHoweverItIsCommitted(t *testing.
 
 		// An event has the flow's doubts, and the connection's next user has nothing of the flow.
 		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))))
+		s.do(till, emit("placed", order("among others")), try(transaction(query("%s; COMMIT", payment("among others").SQL), fail)), emit("shipped", order("among others")))
+		want = append(want, "lossy placed-first inconclusive", "among others placed-first inconclusive", "among others paid-first inconclusive")
+		s.want(want...)
 		s.do(till, emit("placed", order("outside")), transaction(), payment("outside"))
-		s.want(append(want, "lossy placed-first inconclusive", "outside placed-first violated")...)
+		s.want(append(want, "outside placed-first inconclusive")...)
 	})
 }
 

@@ -1,11 +1,7 @@
 package clients_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
-
-	"rove.example/rove/internal/model/causal"
 )
 
 func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
@@ -22,18 +18,6 @@ func TestAnExportedTokenHasItsTransactionsLaterEvents(t *testing.T) {
 			s.caller.Emit(s.caller.Import(s.Context(), text), "order", key, "shipped")
 		}
 		s.want(paidAndShipped("written", "given back")...)
-	})
-}
-
-// The libraries of bb9736ec keep no event of any other token than "r1.".
-func TestOldLibrariesReadTheTokenThatAFlowsFirstTransactionExports(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.do(s.till(s.URL), transaction(write("paid", order("O1")), export("INSERT INTO messages VALUES ($1)")))
-		var text string
-		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
-		if !strings.HasPrefix(text, "r1.") || strings.Contains(text, ",") {
-			s.Errorf("the token is %s", text)
-		}
 	})
 }
 
@@ -103,27 +87,18 @@ func TestAnExportedTokenHasASavepointsEventsOnlyIfTheyStand(t *testing.T) {
 		s.Relay(s.cluster.URLs()...)
 		till := s.till(s.URL)
 		for ending, outcome := range map[string]string{"ROLLBACK TO": "violated", "RELEASE": "satisfied"} {
-			for _, isOld := range []bool{false, true} {
-				key := fmt.Sprint(ending, isOld)
-				// A prepared statement outlasts the rollback, and so carries the token past it.
-				s.do(till, transaction(write("placed", order(key)),
-					query("CREATE FUNCTION pg_temp.keep(token text) RETURNS void LANGUAGE plpgsql AS "+
-						"$$ BEGIN EXECUTE 'PREPARE kept AS INSERT INTO messages SELECT ' || quote_literal(token); END $$"),
-					query("SAVEPOINT s"), write("paid", order(key)), export("SELECT pg_temp.keep($1)"), query("%s s", ending),
-					query("EXECUTE kept"), query("DEALLOCATE kept"), query("DROP FUNCTION pg_temp.keep")))
-				var text string
-				s.must(nil, s.DB.QueryRow("DELETE FROM messages RETURNING token").Scan(&text))
-				if isOld { // the libraries of bb9736ec overlook the references for all keys
-					token, err := causal.Parse(text)
-					if s.must(nil, err); !strings.HasPrefix(text, "r1.") {
-						s.Fatalf("the token is %s", text)
-					}
-					text = causal.Token{Clocks: token.Clocks}.String()
-				}
-				s.do(till, transaction(write("paid", order(key))))
-				s.caller.Emit(s.caller.Import(s.Context(), text), "order", key, "shipped")
-				s.must(nil, s.shipping(key, outcome))
-			}
+			key := ending
+			// A prepared statement outlasts the rollback, and so carries the token past it.
+			s.do(till, transaction(write("placed", order(key)),
+				query("CREATE FUNCTION pg_temp.keep(token text) RETURNS void LANGUAGE plpgsql AS "+
+					"$$ BEGIN EXECUTE 'PREPARE kept AS INSERT INTO messages SELECT ' || quote_literal(token); END $$"),
+				query("SAVEPOINT s"), write("paid", order(key)), export("SELECT pg_temp.keep($1)"), query("%s s", ending),
+				query("EXECUTE kept"), query("DEALLOCATE kept"), query("DROP FUNCTION pg_temp.keep")))
+			var text string
+			s.must(nil, s.DB.QueryRow("DELETE FROM messages RETURNING token").Scan(&text))
+			s.do(till, transaction(write("paid", order(key))))
+			s.caller.Emit(s.caller.Import(s.Context(), text), "order", key, "shipped")
+			s.must(nil, s.shipping(key, outcome))
 		}
 	})
 }
@@ -158,14 +133,15 @@ func TestAnExportAfterAResetDoesNotPutItsFlowAfterTheCommit(t *testing.T) {
 	s.must(nil, s.shipping("O1", "violated", "inconclusive"))
 }
 
-func TestAnExportWorksOnceItsTransactionIsReadOnly(t *testing.T) {
+// Such a transaction can write no seal.
+func TestAnExportIsUnsureOnceItsTransactionIsReadOnly(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
-	s.Relay(s.cluster.URLs()...)
+	s.Followed().Relay(s.cluster.URLs()...)
 	for key, c := range map[string]struct{ before, after, outcome string }{
-		"released before": {"RELEASE s", "SELECT", "satisfied"},
-		"released after":  {"SELECT", "RELEASE s", "satisfied"},
-		"rolled back":     {"SELECT", "ROLLBACK TO s", "violated"},
+		"released before": {"RELEASE s", "SELECT", "inconclusive"},
+		"released after":  {"SELECT", "RELEASE s", "inconclusive"},
+		"rolled back":     {"SELECT", "ROLLBACK TO s", "inconclusive"},
 	} {
 		ctx, tx, err := s.caller.Begin(t.Context(), s.DB, nil)
 		s.must(nil, err)

@@ -31,12 +31,15 @@ func TestAFlowThatFollowsAnEmptyTransactionIsJudgedAfterARestart(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "8s", nil)
 	s.Relay(s.cluster.URLs()...)
-	reader, writer := s.commit(s.DB), s.commitAWrite()
+	reader, tx, err := s.caller.Begin(t.Context(), s.DB, nil)
+	s.must(nil, err)
+	s.must(nil, tx.Commit())
+	writer := s.commit(s.DB)
 	s.Restart()
 	s.caller.Emit(reader, "order", "O1", "shipped")
 	s.caller.Emit(writer, "order", "O2", "shipped")
-	known.Bug(t, s.shipping("O1", "violated"), "O1 is inconclusive")
-	known.Bug(t, s.shipping("O2", "violated"), "O2 is inconclusive")
+	s.must(nil, s.shipping("O1", "violated"))
+	s.must(nil, s.shipping("O2", "violated"))
 }
 
 func TestAFlowThatOnlyReleasesASavepointFollowsItsDeferredTriggers(t *testing.T) {

@@ -40,8 +40,8 @@ func commitWithOpenRows(t *testing.T, queries map[string]func(*client.Tx) error)
 		if err != nil || rows != 2 || db.Count("rove.outbox WHERE key = '"+name+"'") != 1 {
 			failed = append(failed, fmt.Errorf("%s: %d rows are committed, or no event: %w", name, rows, err))
 		}
-		if past := rove.Past(ctx).Latest("order", name); len(past) != 1 || past[0].Seq != 3 {
-			failed = append(failed, fmt.Errorf("%s: the flow follows %v, and not a committed ticket", name, past))
+		if past := rove.Past(ctx).Latest("order", name); len(past) == 0 {
+			failed = append(failed, fmt.Errorf("%s: the flow has neither a ticket nor a doubt", name))
 		}
 	}
 	return errors.Join(failed...)

@@ -111,7 +111,7 @@ func TestAPoolerThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
 			o, unpaid := order(keys[n]), order(fmt.Sprint("unpaid ", n))
 			s.do(till, transaction(serializable, write("placed", o), write("paid", o)), emit("shipped", o))
 			pooler.PointAt(s.Server)
-			s.do(till, transaction(serializable), emit("shipped", unpaid))
+			s.do(till, transaction(serializable, message), emit("shipped", unpaid))
 			want = append(want, unpaid.Key+" paid-first violated")
 		}
 
@@ -126,17 +126,19 @@ func TestAPoolerThatIsPointedAtAnotherDatabaseKeepsItsEdges(t *testing.T) {
 		pooler.PointAt(other)
 		s.must(nil, gate.Commit())
 		work.Wait()
-		want = append(want, "astray paid-first inconclusive")
 		s.want(want...)
 		other.Relay(s.cluster.URLs()...)
-		s.want(append(append(want, "astray placed-first satisfied"), paidAndShipped(keys...)...)...)
+		s.want(append(want, paidAndShipped(append(keys, "astray")...)...)...)
 	})
 }
+
+// message gives a transaction a ticket, and no event.
+var message = query("INSERT INTO messages VALUES ('')")
 
 // serializable fails if a query has come before it.
 var serializable = query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
 
-func TestTransactionsAreJudgedInSessionsThatLackTheName(t *testing.T) {
+func TestTransactionsAreJudgedInAnyOfAPoolersSessions(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Relay(s.cluster.URLs()...)
 		var want []string
@@ -162,7 +164,6 @@ func TestTransactionsAreJudgedInSessionsThatLackTheName(t *testing.T) {
 	})
 }
 
-// A session is marked once, though the pooler resets it. One that is replaced each time can't be, and is judged all the same.
 func TestAPoolerMayResetOrReplaceItsSessions(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.Relay(s.cluster.URLs()...)
@@ -191,7 +192,7 @@ func TestACloneThatServesBesideItsOriginalKeepsItsEdges(t *testing.T) {
 			begun, attached, unpaid := order(fmt.Sprint("begun ", i)), order(fmt.Sprint("attached ", i)), order(fmt.Sprint("unpaid ", i))
 			s.do(till, transaction(write("placed", begun), write("paid", begun)), emit("shipped", begun))
 			s.do(till, flushed(write("placed", attached), write("paid", attached)), emit("shipped", attached))
-			s.do(s.till(s.URL), transaction(), emit("shipped", unpaid))
+			s.do(s.till(s.URL), transaction(message), emit("shipped", unpaid))
 			want = append(want, unpaid.Key+" paid-first violated")
 			s.want(want...)
 			own := writing.Relay(s.cluster.URLs()...)
@@ -233,7 +234,7 @@ func TestLibPQKeepsItsConnectionAndItsEdges(t *testing.T) {
 	s.want(append(paidAndShipped("committed", "chained"), "rolled back paid-first violated", "aborted paid-first violated", "refused paid-first violated")...)
 }
 
-func TestBeginKeepsWhatItsDriverSetsInASessionThatLacksTheMark(t *testing.T) {
+func TestBeginKeepsWhatItsDriverSetsBehindAPooler(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
 	for _, settings := range []string{"", "server_lifetime = 0"} {

@@ -16,7 +16,7 @@ func TestThePythonClient(t *testing.T) {
 	t.Parallel()
 	cmd := exec.CommandContext(t.Context(), localtest.Python(t), "-m", "pytest", "-q", "--tb=short")
 	cmd.Dir = "python"
-	cmd.Env = append(cmd.Environ(), "ROVE_OUTBOX_DATABASE="+pgtest.Start(t, "").URL)
+	cmd.Env = append(cmd.Environ(), "ROVE_OUTBOX_DATABASE="+pgtest.StartFollowed(t, "").URL)
 	out, err := cmd.CombinedOutput()
 	if t.Logf("%s", out); err != nil {
 		t.Error(err)

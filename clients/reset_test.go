@@ -1,9 +1,8 @@
 package clients_test
 
 import (
+	"errors"
 	"testing"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestATokenExportedBeforeAResetHasTheLaterEvents(t *testing.T) {
@@ -14,7 +13,7 @@ func TestATokenExportedBeforeAResetHasTheLaterEvents(t *testing.T) {
 		var text string
 		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
 		s.caller.Emit(s.caller.Import(s.Context(), text), "order", "O1", "shipped")
-		known.Bug(s.T, s.shipping("O1", "satisfied", "inconclusive"), "O1 is violated")
+		s.must(nil, s.shipping("O1", "satisfied"))
 	})
 }
 
@@ -25,5 +24,8 @@ func TestABegunTransactionWritesEventsAfterAReset(t *testing.T) {
 	s.must(nil, err)
 	defer func() { _ = tx.Rollback() }()
 	s.must(tx.Exec("RESET ALL"))
-	known.Bug(t, tx.Emit(ctx, "order", "O1", "paid"), "SQLSTATE 25000")
+	s.must(nil, errors.Join(tx.Emit(ctx, "order", "O1", "paid"), tx.Commit()))
+	s.caller.Emit(ctx, "order", "O1", "shipped")
+	s.Relay(s.cluster.URLs()...)
+	s.must(nil, s.shipping("O1", "satisfied"))
 }

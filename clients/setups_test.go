@@ -1,14 +1,12 @@
 package clients_test
 
 import (
-	"context"
 	"errors"
 	"net"
 	"strings"
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestARelayGoesOnToTheNextHostIfOneIsSilent(t *testing.T) {
@@ -33,10 +31,12 @@ func TestTheGrantsOfAnEarlierManualServeANewDatabase(t *testing.T) {
 	s.must(nil, err)
 	s.must(tx.ExecContext(ctx, "SET LOCAL ROLE old_service"))
 	s.must(nil, errors.Join(tx.Emit(ctx, "order", "O1", "paid"), tx.Commit()))
-	s.Exec("INSERT INTO rove.stored VALUES ('other', 0, 0::bit(1024))")
+	s.Exec("INSERT INTO rove.stored VALUES ('other', 0, 0::bit(1024)); INSERT INTO rove.notes VALUES ('other', '', '', '', 0, 0)")
 	for _, statement := range []string{
 		"INSERT INTO rove.service_notes VALUES ('', '', '', '', 1, 1)", "TABLE rove.relay_notes", "DELETE FROM rove.relay_notes",
 		"TABLE rove.relay_stored", "INSERT INTO rove.relay_stored VALUES ('', 0, 0::bit(1024))", "UPDATE rove.relay_stored SET block = 1",
+		"TABLE rove.relay_seals", "UPDATE rove.relay_seals SET noted = true", "DELETE FROM rove.relay_seals", "TABLE rove.relay_unsealed",
+		"INSERT INTO rove.relay_unsealed VALUES ('', '')", "INSERT INTO rove.relay_new_notes VALUES ('', '', '', '', 1, 1)",
 	} {
 		if _, err := s.DB.Exec("SET LOCAL ROLE stranger; " + statement); err == nil || !strings.Contains(err.Error(), "on rove.outbox") {
 			t.Errorf("a role with no grant gets %v for %s", err, statement)
@@ -44,49 +44,16 @@ func TestTheGrantsOfAnEarlierManualServeANewDatabase(t *testing.T) {
 	}
 	s.URL = strings.Replace(s.URL, "rove@", "old_relay@", 1)
 	s.Relay(s.cluster.URLs()...)
-	s.Await("pg_stat_activity WHERE usename = 'old_relay'", 2)
+	s.Await("pg_stat_activity WHERE usename = 'old_relay'", 3)
 	s.Await("rove.notes", 0)
 	s.caller.Emit(ctx, "order", "O1", "shipped")
 	s.caller.Emit(s.commit(s.DB), "order", "O2", "shipped")
 	s.must(nil, errors.Join(s.shipping("O1", "satisfied"), s.shipping("O2", "violated")))
 }
 
-// The libraries of bb9736ec keep no event of any other token than "r1.".
-func oldLibrariesRead(token string) error {
-	if !strings.HasPrefix(token, "r1.") {
-		return errors.New("the token is " + token)
-	}
-	return nil
-}
-
-func TestATransactionThatOnlyReadsLeavesATokenThatOldLibrariesRead(t *testing.T) {
-	inEachLanguage(t, "10m", func(s shop) {
-		s.do(s.till(s.URL), emit("paid", order("O1")), transaction(query("SELECT FROM orders")), transaction(export("INSERT INTO messages VALUES ($1)")))
-		var text string
-		s.must(nil, s.DB.QueryRow("SELECT token FROM messages").Scan(&text))
-		known.Bug(s.T, oldLibrariesRead(text), "the token is r2.")
-	})
-}
-
-func TestATransactionThatWritesLeavesATokenThatOldLibrariesRead(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "8s", nil)
-	known.Bug(t, oldLibrariesRead(s.caller.Export(s.caller.Emit(s.commitAWrite(), "order", "O1", "paid"))), "the token is r2.")
-}
-
-// commitAWrite returns a flow that follows a transaction with a row and no event.
-func (s shop) commitAWrite() context.Context {
-	ctx, tx, err := s.caller.Begin(client.Fork(s.Context()), s.DB, nil)
-	s.must(nil, err)
-	s.must(tx.Exec("INSERT INTO messages VALUES ('')"))
-	s.must(nil, tx.Commit())
-	return ctx
-}
-
-func TestAnEventAfterATransactionThatOnlyReadsIsJudgedOnceARelayRuns(t *testing.T) {
+func TestAnEventAfterATransactionThatOnlyReadsNeedsNoRelay(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		s.do(s.till(s.URL), transaction(query("SELECT FROM orders")), emit("shipped", order("O1")))
-		s.Relay(s.cluster.URLs()...)
 		s.must(nil, s.shipping("O1", "violated"))
 	})
 }

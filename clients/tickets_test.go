@@ -9,11 +9,12 @@ import (
 	"rove.example/rove/client"
 )
 
-// commit runs a transaction in a new flow, which places and pays for any orders.
+// commit runs a transaction in a new flow, which writes a row, and places and pays for any orders.
 func (s shop) commit(db *sql.DB, keys ...string) context.Context {
 	s.Helper()
 	ctx, tx, err := s.caller.Begin(client.Fork(s.Context()), db, nil)
 	s.must(nil, err)
+	s.must(tx.Exec("INSERT INTO messages VALUES ('')"))
 	for _, key := range keys {
 		s.must(nil, tx.Emit(ctx, "order", key, "placed"))
 		s.must(nil, tx.Emit(ctx, "order", key, "paid"))
@@ -23,7 +24,6 @@ func (s shop) commit(db *sql.DB, keys ...string) context.Context {
 }
 
 // The flows stand for messages that wait in a queue, while their notes leave the database, it crashes, and the relay is replaced.
-// The new run of the server could be a copy, so it can't say that an earlier transaction had no events.
 func TestATicketOutlivesItsRowsAndItsRelay(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "30s", nil)
@@ -45,7 +45,7 @@ func TestATicketOutlivesItsRowsAndItsRelay(t *testing.T) {
 		s.caller.Emit(ctx, "order", key, "shipped")
 	}
 	s.Relay(s.cluster.URLs()...)
-	s.want(append(paidAndShipped("early", "stored", "waiting"), "unpaid paid-first violated", "empty paid-first inconclusive")...)
+	s.want(append(paidAndShipped("early", "stored", "waiting"), "unpaid paid-first violated", "empty paid-first violated")...)
 }
 
 func TestAFrozenRelayLeavesItsQuestionsToAnother(t *testing.T) {
@@ -66,7 +66,7 @@ func TestAFrozenRelayLeavesItsQuestionsToAnother(t *testing.T) {
 func TestAFlowFollowsNothingOfALostTransactionWhoseNumberIsUsedAgain(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
-	s.Relay(s.cluster.URLs()...)
+	s.Followed().Relay(s.cluster.URLs()...)
 	s.Exec("SELECT rove.emit('order', 'O1', 'placed'); CHECKPOINT")
 	ctx, tx, err := s.caller.Begin(t.Context(), s.DB, nil)
 	s.must(nil, err)

@@ -241,7 +241,7 @@ func TestABadEventFailsItsTransaction(t *testing.T) {
 			s.Errorf("%d rows were committed", rows)
 		}
 		err := post(s.Context(), s.caller, till, transaction(query("COMMIT"), write("paid", o)))
-		if err == nil || !strings.Contains(err.Error(), "another transaction") || s.Count("rove.outbox") > 0 {
+		if err == nil || !strings.Contains(err.Error(), "needs an open transaction") || s.Count("rove.outbox") > 0 {
 			s.Errorf("an event outside any transaction gave %v", err)
 		}
 	})

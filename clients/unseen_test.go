@@ -11,8 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
-	"rove.example/rove/internal/verify/pgtest"
 )
 
 // An ORM commits when its closure returns, and runs its hooks afterwards.
@@ -35,7 +33,7 @@ func TestAFlowIsUnsureOfACommitThatItsAttachHasNotSeen(t *testing.T) {
 			},
 		} {
 			s.do(till, append([]step{emit("placed", order(key))}, steps(payment(key), emit("shipped", order(key)))...)...)
-			want = append(want, key+" placed-first satisfied", key+" paid-first inconclusive")
+			want = append(want, key+" placed-first "+map[bool]string{true: "satisfied", false: "inconclusive"}[key == "hook"], key+" paid-first inconclusive")
 		}
 
 		// Other keys are judged, and so are those of a rollback, and of a closure that ends with an empty commit.
@@ -49,7 +47,7 @@ func TestAFlowIsUnsureOfACommitThatItsAttachHasNotSeen(t *testing.T) {
 			s.do(till, plain(attached([]step{commit}, payment(key), emit("shipped", order(key)), query("SELECT pg_sleep(%d / 2000.0)", n))))
 			want = append(want, key+" placed-first violated", key+" paid-first violated")
 		}
-		s.want(append(append(want, paidAndShipped("told")...), "paid placed-first satisfied", "other paid-first violated", "undone paid-first violated")...)
+		s.want(append(append(want, paidAndShipped("told")...), "paid placed-first inconclusive", "other paid-first violated", "undone paid-first violated")...)
 	})
 }
 
@@ -101,7 +99,7 @@ func TestADeferredRollbackNoticesACommitOnTheInnerTransaction(t *testing.T) {
 	rollBack, ship := s.innerCommit("O1")
 	rollBack()
 	ship()
-	s.want(paidAndShipped("O1")...)
+	s.want("O1 placed-first satisfied", "O1 paid-first inconclusive")
 }
 
 // Each event is asked about while its wrapper is open, or around its end.
@@ -145,33 +143,20 @@ func TestAnEventJustAfterACommitOnTheInnerTransactionIsNotMisjudged(t *testing.T
 	s.want(want...)
 }
 
-func TestAnEventWithinABegunTransactionNeedsNoRelay(t *testing.T) {
+func TestATokenThatLeavesAnOpenTransactionFollowsNothingOfIt(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
 	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
 	s.must(nil, err)
-	s.caller.Emit(ctx, "order", "early", "shipped")
-	s.want("early paid-first violated")
-	s.caller.Emit(ctx, "order", "last", "shipped")
-	s.must(nil, tx.Commit())
-	s.want("early paid-first violated", "last paid-first violated")
-}
-
-// A reference would be lossy for a released client, and for any other if the sender died.
-func TestATokenThatLeavesAnOpenTransactionHasNoReference(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	ctx := s.caller.Emit(client.Fork(t.Context()), "order", "O1", "placed")
-	before := s.caller.Past(ctx).String()
-	ctx, tx, err := s.caller.Begin(ctx, s.DB, nil)
-	s.must(nil, err)
-	defer tx.Rollback() //nolint:errcheck // the test is over
 	s.must(nil, tx.Emit(ctx, "order", "O1", "paid"))
-	for _, sender := range []context.Context{ctx, client.Fork(ctx)} {
-		if got := s.caller.Past(s.caller.Import(t.Context(), s.caller.Export(sender))).String(); got != before {
-			t.Errorf("the token is %q, and was %q before the transaction", got, before)
-		}
+	token := s.caller.Export(ctx)
+	s.must(nil, tx.Commit())
+	for _, table := range []string{"rove.seals", "rove.notes"} {
+		s.Await(table, 0)
 	}
+	s.caller.Emit(s.caller.Import(t.Context(), token), "order", "O1", "shipped")
+	s.must(nil, s.shipping("O1", "violated"))
 }
 
 // The cluster asks about the events only once the second commit has passed, since no relay runs until then.
@@ -252,10 +237,10 @@ func TestAnAttachedCommitNoticesThatItsTransactionHasEnded(t *testing.T) {
 	s.must(nil, s.shipping("retried", "satisfied"))
 	s.must(nil, s.shipping("followed", "satisfied"))
 	s.must(nil, s.shipping("attached-anew", "satisfied"))
-	s.must(nil, s.shipping("exported", "satisfied", "inconclusive"))
-	t.Run("a wrapper of pgx", func(t *testing.T) { known.Bug(t, s.shipping("wrapped", "satisfied", "inconclusive"), "is violated") })
-	t.Run("a whole transaction", func(t *testing.T) { known.Bug(t, s.shipping("whole", "satisfied", "inconclusive"), "is violated") })
-	t.Run("another driver", func(t *testing.T) { known.Bug(t, s.shipping("pq", "satisfied", "inconclusive"), "is violated") })
+	s.must(nil, s.shipping("exported", "satisfied"))
+	s.must(nil, s.shipping("wrapped", "satisfied"))
+	s.must(nil, s.shipping("pq", "satisfied"))
+	s.must(nil, s.shipping("whole", "inconclusive"))
 }
 
 // tracedConnector hides its driver and that one's connections, as otelsql does.
@@ -312,7 +297,7 @@ func TestAHiddenRollbackIsNoticedThroughAWrappedConnector(t *testing.T) {
 				s.must(nil, commit())
 				s.caller.Emit(ctx, "order", "next "+key, "shipped")
 				for _, key := range []string{key, "next " + key} {
-					t.Run(key, func(t *testing.T) { known.Bug(t, s.shipping(key, "satisfied", "inconclusive"), "is violated") })
+					s.must(nil, s.shipping(key, map[bool]string{false: "satisfied", true: "inconclusive"}[openRows]))
 				}
 			}
 		}
@@ -322,7 +307,7 @@ func TestAHiddenRollbackIsNoticedThroughAWrappedConnector(t *testing.T) {
 func TestPlainSQLIsJudgedOnAConnectionThatALibraryHasUsed(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
-	s.Relay(s.cluster.URLs()...)
+	s.Followed().Relay(s.cluster.URLs()...)
 	db := s.openWith("pgx", "")
 	db.SetMaxOpenConns(1)
 	s.commit(db)
@@ -330,7 +315,7 @@ func TestPlainSQLIsJudgedOnAConnectionThatALibraryHasUsed(t *testing.T) {
 	s.must(nil, s.shipping("O1", "violated"))
 }
 
-func TestAFlowFollowsAnUnseenCommitAfterATransactionThatOnlyReads(t *testing.T) {
+func TestAFlowIsUnsureOfAnUnseenCommitAfterATransactionThatOnlyReads(t *testing.T) {
 	t.Parallel()
 	s := openShop(t, "10m", nil)
 	s.Relay(s.cluster.URLs()...)
@@ -342,7 +327,7 @@ func TestAFlowFollowsAnUnseenCommitAfterATransactionThatOnlyReads(t *testing.T) 
 	s.must(tx.Exec("SELECT 1"))
 	s.must(nil, tx.Commit())
 	s.caller.Emit(ctx, "order", "O1", "shipped")
-	s.must(nil, s.shipping("O1", "satisfied"))
+	s.must(nil, s.shipping("O1", "inconclusive"))
 }
 
 func TestACommitNeedsNoPreparedStatementAndNoViewOfCursors(t *testing.T) {
@@ -357,31 +342,6 @@ func TestACommitNeedsNoPreparedStatementAndNoViewOfCursors(t *testing.T) {
 		s.must(tx.Exec(text))
 		s.must(nil, tx.Commit())
 	}
-}
-
-// lockedTx stands for a wrapper whose queries take a lock that its owner holds around the commit.
-type lockedTx struct {
-	*sql.Tx
-	t      *testing.T
-	locked bool
-}
-
-func (l *lockedTx) QueryRowContext(ctx context.Context, text string, args ...any) *sql.Row {
-	if l.locked {
-		l.t.Errorf("%s would wait for the lock forever", text)
-	}
-	return l.Tx.QueryRowContext(ctx, text, args...)
-}
-
-func TestAnAttachedCommitWithNoEventDoesNotQueryThroughAWrapper(t *testing.T) {
-	t.Parallel()
-	s := openShop(t, "10m", nil)
-	tx, err := s.DB.BeginTx(t.Context(), nil)
-	s.must(nil, err)
-	wrapper := &lockedTx{Tx: tx, t: t}
-	_, events := s.caller.Attach(t.Context(), client.SQL(wrapper), nil)
-	wrapper.locked = true
-	s.must(nil, events.Commit(tx.Commit))
 }
 
 func TestAnAttachedCommitOutlivesTheContextOfAttach(t *testing.T) {
@@ -419,17 +379,16 @@ func TestAnEmptyCommitAfterThatOfAnAttachedSQLTxIsNoticed(t *testing.T) {
 	s.must(nil, s.shipping("O1", "inconclusive"))
 }
 
-// The wrappers' search for a COMMIT takes this one for quoted text.
 func TestACommitThatAWrapperPassesOnUnawaresIsNoticed(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
-		till, commit := s.till(s.Proxy().URL), query(pgtest.HiddenCommit)
+		till, commit := s.till(s.URL), query("SELECT 1; COMMIT AND CHAIN; SELECT 2")
 		s.do(till, transaction(write("paid", order("inside")), commit, emit("shipped", order("inside"))))
 		s.do(till, try(transaction(write("paid", order("failed")), commit, fail)), emit("shipped", order("failed")))
 		s.do(till, transaction(write("paid", order("again")), commit, query("BEGIN"), query("SELECT 1"), emit("shipped", order("again"))))
 		s.Relay(s.cluster.URLs()...)
 		s.must(nil, s.shipping("inside", "inconclusive"))
-		s.must(nil, s.shipping("failed", "satisfied"))
-		s.must(nil, s.shipping("again", "satisfied"))
+		s.must(nil, s.shipping("failed", "inconclusive"))
+		s.must(nil, s.shipping("again", "inconclusive"))
 	})
 }
 
@@ -498,6 +457,7 @@ func TestAnAttachedCommitWorksWithEachDriverAndWithOpenRows(t *testing.T) {
 			s.must(nil, events.Emit(ctx, "order", key, "paid"))
 			s.caller.Emit(ctx, "order", key, "shipped")
 			if want[key] = "violated"; openRows {
+				want[key] = "inconclusive" // it can have no seal
 				s.must(tx.Query("SELECT generate_series(1, 100000)"))
 			}
 			s.must(nil, events.Commit(tx.Commit))
@@ -512,10 +472,10 @@ func TestAnAttachedCommitWorksWithEachDriverAndWithOpenRows(t *testing.T) {
 	}
 }
 
-func TestAPoolerPassesTheReportOnAndKeepsNoFlag(t *testing.T) {
+func TestAPoolersSessionKeepsNothingOfATransaction(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {
 		pooler := s.Pooler("default_pool_size = 1")
-		till, commit := s.till(pooler.Proxy().URL), query(pgtest.HiddenCommit)
+		till, commit := s.till(pooler.URL), query("SELECT 1; COMMIT AND CHAIN; SELECT 2")
 		for n, ending := range [][]step{nil, {fail}, {query("SELECT 1/0")}, {write("paid", order("O1")), commit, emit("shipped", order("O1"))}} {
 			s.do(till, try(transaction(ending...)), query("INSERT INTO orders VALUES ('own %d')", n))
 			s.must(pooler.DB.Exec(fmt.Sprintf("INSERT INTO orders VALUES ('other %d')", n)))

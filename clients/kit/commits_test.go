@@ -90,22 +90,14 @@ func (d detour) checkPayment(t *testing.T, node *local.Node) {
 }
 
 func TestACommitThatPassesTheLibraryByIsNotMisjudged(t *testing.T) {
-	inEachLanguage(t, func(t *testing.T, command []string) {
-		t.Run("the server reports it", func(t *testing.T) { checkDetours(t, command, false) })
-		t.Run("the server does not", func(t *testing.T) { checkDetours(t, command, true) })
-	})
+	inEachLanguage(t, checkDetours)
 }
 
-func checkDetours(t *testing.T, command []string, hidden bool) {
+func checkDetours(t *testing.T, command []string) {
 	// Events wait for the relay, however long it takes to build and start. So no timeout can give the inconclusive verdicts either.
 	node, db := localtest.Start(t, commitRules, "--pending-timeout", "10m").Nodes[0], pgtest.Start(t, schema)
-	url, late := db.URL, detours(false)
-	if hidden || db.Count("pg_settings WHERE name = 'server_version_num' AND setting < '14'") > 0 {
-		proxy := db.Proxy()
-		proxy.HideReports()
-		url = proxy.URL
-	}
-	a := startAgent(t, command, "ROVE_URL="+node.URL, "KIT_DATABASE="+url)
+	late := detours(false)
+	a := startAgent(t, command, "ROVE_URL="+node.URL, "KIT_DATABASE="+db.URL)
 	for _, d := range late { // with no relay, the cluster learns nothing of these before they have ended
 		if err := d.run(a); err != nil {
 			t.Fatal(err)

@@ -60,7 +60,7 @@ func startFleet(t *testing.T, withDatabase bool) *fleet {
 	gateway, env := startGateway(t)
 	f.gateway = gateway
 	if withDatabase {
-		db := pgtest.Start(t, schema)
+		db := pgtest.StartFollowed(t, schema) // so an event that lacks its seal shows as a lost edge
 		db.Relay(urls...)
 		env = append(env, "KIT_DATABASE="+db.URL)
 	}

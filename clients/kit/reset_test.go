@@ -1,12 +1,9 @@
 package kit
 
 import (
-	"errors"
-	"path"
 	"testing"
 
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -20,14 +17,6 @@ func TestATriggerBeforeAResetFollowsTheFlowUpToTheCommit(t *testing.T) {
 			{Do: "sql", Text: "INSERT INTO scans VALUES ('P1', 'paid')"}, {Do: "sql", Text: "RESET ALL"},
 			{Do: "sql", Text: "SELECT 1"}, {Do: "direct", Key: "P1", Type: "ordered"},
 		}})
-		var alarm error
-		if localtest.Verdict(t, node, "P1", "ordered-first").Outcome == verdict.Violated {
-			alarm = errors.New("P1 is violated")
-		}
-		if language := path.Base(t.Name()); language == "Java" || language == "OkHttp" {
-			known.Bug(t, alarm, "P1 is violated")
-		} else if alarm != nil {
-			t.Error(alarm)
-		}
+		localtest.Want(t, node, "P1", "ordered-first", verdict.Satisfied)
 	})
 }

@@ -39,8 +39,11 @@ func TestEventsFromSQLStayTiedToTheFlowThatCommitsThem(t *testing.T) {
 			}
 		}
 
-		run("prepared", "sql", pay, "PREPARE TRANSACTION 'payment'")
+		a.must(t, step{Do: "begin", Name: "f"}, step{Do: "transaction", Flow: "f", Steps: []step{
+			{Do: "sql", Text: strings.ReplaceAll(pay, "KEY", "prepared")}, {Do: "sql", Text: "PREPARE TRANSACTION 'payment'"},
+		}})
 		db.Exec("COMMIT PREPARED 'payment'")
+		a.must(t, step{Do: "emit", Flow: "f", Key: "prepared", Type: "released"})
 		localtest.Want(t, node, "prepared", "paid-first", verdict.Inconclusive)
 	})
 }

@@ -224,6 +224,12 @@ export class Client {
     return new Call(this.#notes, this, flow, () => this.#strays.addToToken(flow.arriving, origin));
   }
 
+  /** @internal The name that it was given. */
+  get service(): string {
+    const { process } = this.#settings;
+    return process.slice(0, Math.max(process.lastIndexOf("."), 0));
+  }
+
   /** @internal Begins a note of what its readers may follow. */
   openDoubt(token: () => Token): OpenNote {
     return this.#notes.open(() => [[0, token()]], []);

@@ -214,8 +214,7 @@ export class Flow {
       if (flow.#bodies.size <= MAX_BODIES) continue;
       const { arriving } = flow;
       if (flow.#bodies.size <= MAX_BODIES) continue;
-      const gates = [...flow.#bodies].filter(({ refs }) => refs.length === 0); // of transactions that are open
-      flow.#bodies = new Set([{ refs: [client!.spill(arriving)], isOver: never }, ...gates]);
+      flow.#bodies = new Set([{ refs: [client!.spill(arriving)], isOver: never }]);
     }
   }
 

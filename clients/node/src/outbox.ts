@@ -3,10 +3,6 @@ import type { EventID } from "./clock.js";
 /** All that the client needs of a PostgreSQL driver. The pools and clients of the package `pg` are such. */
 export interface Queryable {
   query(sql: string, parameters?: string[]): PromiseLike<{ rows: Record<string, unknown>[] }>;
-  /** PostgreSQL's status of the session, which is "I" outside a transaction. */
-  getTransactionStatus?(): string | null;
-  /** That of a `pg.Client`, which shows when a transaction ends. */
-  readonly connection?: unknown;
   /** A `pg.Pool` makes a new one each time that it gives a client out. */
   readonly release?: unknown;
   /** No query of the package `pg` is under way, such as a cursor that another would wait for. */

@@ -1,8 +1,6 @@
 import type { Client } from "./client.js";
 import type { Queryable } from "./outbox.js";
-import { begin } from "./session.js";
-import { readSQL } from "./sqltext.js";
-import { TxEvents } from "./transaction.js";
+import { ignore, type Sealing, TxEvents } from "./transaction.js";
 
 /** What `transaction` needs of a connection from a `pg.Pool`. */
 export interface Connection extends Queryable {
@@ -33,40 +31,45 @@ function connect<C extends Connection>(pool: Pool<C>): Promise<C> {
   });
 }
 
-/** Tells the database that a query's events have a flow, so that those with no ticket are unsure. */
-function marked(query: unknown): unknown {
-  if (typeof query === "string") return `${query}\n/*rove*/`;
-  const { text, submit } = query as { text: string; submit?: unknown };
-  return submit ? query : Object.create(query as object, { text: { value: marked(text) } });
+/** The names that pools have given lately. Only probes rely on them, since a seal has the true one. */
+const databases = new WeakMap<object, { name: string; until: number }>();
+
+async function likelyName(pool: object, db: Queryable): Promise<string> {
+  const known = databases.get(pool);
+  if (known && performance.now() < known.until) return known.name;
+  const name = String((await db.query("SELECT rove.probed_name() AS result")).rows[0]?.result);
+  databases.set(pool, { name, until: performance.now() + 1000 });
+  return name;
 }
 
+const ONLY_COMMIT =
+  /^(?:\s|\/\*[^*]*\*\/)*(?:commit|end)(?:\s+(?:work|transaction|and|no|chain))*(?:[\s;]|\/\*[^*]*\*\/)*$/i;
+
 /**
- * The connection, but each of its queries includes the caller's flow in the transaction. An ORM's own transaction on it
- * ends the real one, so its COMMIT gives the flows their ticket, and the next transaction gets a new one.
+ * The connection, but each of its queries includes the caller's flow in the transaction. One that is just a COMMIT, as
+ * an ORM sends it, gets a seal.
  */
 function including<C extends Connection>(db: C, events: TxEvents): C {
   const query = (...args: unknown[]): unknown => {
     const sql = typeof args[0] === "string" ? args[0] : (args[0] as { text?: unknown } | undefined)?.text;
-    const text = readSQL(String(sql), events.isTicketed);
-    events.precede(text);
-    if (text.loses) args[0] = marked(args[0]);
-    if (!text.ends) return Reflect.apply(db.query, db, args);
+    events.include();
+    if (!ONLY_COMMIT.test(String(sql))) return Reflect.apply(db.query, db, args);
 
-    const [settle, callback] = [events.seal(true), args.at(-1)];
+    const [{ done, settle }, callback] = [events.seal(), args.at(-1)];
+    let failure: unknown; // the seal's, which has made the COMMIT a rollback
+    const sealed = done.catch((error: unknown) => (failure = error));
     if (typeof callback === "function") {
-      return Reflect.apply(
-        db.query,
-        db,
-        args.with(-1, (...got: unknown[]) => (settle(!got[0]), callback(...got))),
-      );
+      const answer = (error: unknown, ...got: unknown[]): void => {
+        settle(!(error ||= failure));
+        callback(error, ...got);
+      };
+      return Reflect.apply(db.query, db, args.with(-1, answer));
     }
-    const result = Reflect.apply(db.query, db, args) as Partial<Promise<unknown>> | undefined;
-    if (!result?.then) settle(false); // nothing tells how it ends
-    result?.then?.(
-      () => settle(true),
-      () => settle(false),
-    );
-    return result;
+    const result = Reflect.apply(db.query, db, args) as Promise<unknown> | undefined;
+    if (!result?.then) return (void sealed.then(() => settle(false)), result); // nothing tells how it ends
+    return Promise.all([result, done])
+      .then(([answer]) => (settle(true), answer))
+      .finally(() => settle(false));
   };
   return new Proxy(db, { get: (_, name) => (name === "query" ? query : Reflect.get(db, name)) });
 }
@@ -90,25 +93,25 @@ export async function transaction<C extends Connection, T>(
     // PostgreSQL answers so, and with no error, if a statement has failed.
     if ("command" in result && result.command !== statement) throw new Error("rove: the transaction was rolled back");
   };
-  let settle: ((committed: boolean) => void) | undefined;
+  let sealing: Sealing | undefined;
   try {
-    const database = await begin(db);
+    const database = await likelyName(pool, db);
+    await db.query("BEGIN");
     events = new TxEvents(rove, db, undefined, database);
-    await events.enter();
+    await events.quiet();
     const result = await work(including(db, events), events);
-    await events.resume();
-    settle = events.seal(true);
+    await events.quiet();
+    sealing = events.seal();
     events.end();
+    await sealing.done;
     await finish("COMMIT");
-    settle(true);
+    sealing.settle(true);
     return result;
   } finally {
-    settle?.(false);
-    events?.end();
+    sealing?.settle(false);
     if (open) await finish("ROLLBACK").catch(ignore);
+    events?.end();
     db.release(broken);
     if (!broken) db.off("error", ignore);
   }
 }
-
-function ignore(): void {}

@@ -100,11 +100,6 @@ export class Token {
     return Token.of(clocks, this.lossy, change(this.refs));
   }
 
-  /** @internal Its text, with further references for all keys. Earlier releases overlook those, and so can read the rest. */
-  toStringWith(refs: readonly EventID[]): string {
-    return this.join(Token.of([{ entity: "", key: TUCKED, latest: refs, hint: 0 }])).toString();
-  }
-
   /** @internal The token with the same events, and a mark for each reference. */
   withReferencesLost(): Token {
     const clocks = Array.from(this.clocks.values(), (clock) => {

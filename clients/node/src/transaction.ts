@@ -1,14 +1,35 @@
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Client } from "./client.js";
+import { UNREAD } from "./clock.js";
 import { type Flow, flows, inFlow } from "./flow.js";
-import { Gate } from "./gate.js";
 import { call, type Queryable, type StoredEvent } from "./outbox.js";
-import { mayHaveMoved, readsOnStandby } from "./session.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
-import type { SqlText } from "./sqltext.js";
-import { Ticket, TICKET_PROCESS, withoutTickets } from "./ticket.js";
+import { type Caller, COMMITTED, ENDED, Held, newCaller, sealText, withFewKeys, withoutTickets } from "./ticket.js";
 import { Token } from "./token.js";
-import { FLAG, reportsOf } from "./watch.js";
+
+const FAILED_TRANSACTION = "25P02";
+
+/** A transaction that has no seal yet. Its flows hold its probe, in case the program commits past the library. */
+interface Entry {
+  readonly caller: Caller;
+  readonly probe: Held;
+  /** It was made in a savepoint. */
+  readonly nested: boolean;
+}
+
+/** The result of `rove.seal`. */
+interface Sealed {
+  readonly ticket: string;
+  readonly covered: boolean;
+  readonly missed?: boolean;
+}
+
+/** A seal that is on its way, and what must hear how its commit went. */
+export interface Sealing {
+  /** It fails only if the seal has failed the transaction. */
+  readonly done: Promise<void>;
+  settle(committed: boolean): void;
+}
 
 function tokenAfter(events: readonly StoredEvent[]): Token {
   // A key's events come in order, and the last stands for the others.
@@ -34,17 +55,13 @@ export async function follow(rove: Client, db: Queryable, ...keys: Key[]): Promi
 export class TxEvents {
   /** The flow that began the transaction, and any other that emitted or ran a statement. */
   readonly #flows = new Set<Flow | undefined>([flows.getStore()]);
-  #database: string | undefined;
-  readonly #ownsStart: boolean;
-  /** Without it, nothing shows whether a later transaction on the connection is another's. */
+  readonly #attached: boolean;
   readonly #lease: unknown;
-  #ticket: Ticket | undefined;
-  /** The ticket of the transaction that gave the database's name. */
-  #first: number | undefined;
-  /** Settles once the database has the ticket. */
-  #entered: Promise<unknown> | undefined;
-  /** Statements may have run in an open transaction that has no ticket. */
-  #gap = false;
+  #entry: Entry | undefined;
+  /** What the database has while the flows are sure to hear of an event: the probe, and then the seal's ticket. */
+  #known = "";
+  /** Settles once the library's queries so far have. */
+  #quiet: Promise<unknown>;
   #ended = false;
 
   /**
@@ -57,98 +74,35 @@ export class TxEvents {
     _outside?: Queryable,
     database?: string,
   ) {
-    [this.#database, this.#ownsStart] = [database, database !== undefined];
-    this.#lease = inside.release;
-    void this.enter();
+    [this.#attached, this.#lease] = [database === undefined, inside.release];
+    this.#quiet = database === undefined ? this.#enter().catch(ignore) : this.#enterAtStart(database);
   }
 
-  /** @internal Makes sure that the database has a ticket. After a failure, the next call tries again. */
-  enter(): Promise<unknown> {
-    if (this.#ended) return Promise.reject(new Error("rove: the transaction has ended"));
-    if (this.#entered) return this.#entered;
-    this.#ticket ??= new Ticket(this.rove, () => this.#past(), this.#database);
-    const entered = (this.#entered = this.#announce(this.#ticket));
-    entered.catch(() => this.#entered === entered && (this.#entered = undefined));
-    return entered;
+  /** @internal Waits for the entry, and for the events so far. */
+  async quiet(): Promise<void> {
+    await this.#quiet;
   }
 
-  /** @internal Whether the open transaction has a ticket, or gets one before its commit. */
-  get isTicketed(): boolean {
-    return !!this.#ticket || this.#gap;
+  /** Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role. */
+  async #enterAtStart(database: string): Promise<void> {
+    if (!database) return;
+    const caller = newCaller(this.rove);
+    const probe = `?${database}/${caller.process}~?${caller.call}`;
+    await this.inside.query(`SET LOCAL rove.entries = '${probe}'; SET LOCAL rove.service = '${caller.service}'`);
+    this.#replaceEntry({ caller, probe: new Held(probe), nested: false });
   }
 
-  /** @internal Precedes a query of the program's. */
-  precede(text: SqlText): void {
-    this.include();
-    if (text.ends) void this.resume();
-    if (text.begins) {
-      this.#dropEscaped();
-      this.#entered = undefined; // the database may lack the ticket afterwards
-    } else if (!text.ends || text.hasSeveral) {
-      this.enter().catch(() => {}); // the query fails too
-    }
-    if (text.prepares && this.#ticket) this.#ticket.prepared = true;
-    if (text.hides) this.#gap = true;
-    if (text.loses)
-      this.#lose("one text of SQL has a whole transaction that the library did not begin; send it in parts");
+  async #enter(): Promise<void> {
+    const caller = newCaller(this.rove);
+    const given = { ...caller, attached: this.#attached };
+    const { probe, nested } = await call<{ probe: string; nested: boolean }>(this.inside, "open", given);
+    if (probe) this.#replaceEntry({ caller, probe: new Held(probe), nested });
   }
 
-  /** @internal Precedes a commit. If the open transaction has no ticket, as after a reset or a new start, it gets one. */
-  async resume(): Promise<void> {
-    if (this.#hasMovedOn()) {
-      this.#dropEscaped();
-      this.#gap = true;
-    }
-    if (this.#gap) await this.enter().catch(() => {}); // the commit fails too
-  }
-
-  /** A server or a pooler may not report a transaction's end. */
-  async #askForTicket(): Promise<void> {
-    const ticket = this.#ticket;
-    if (!ticket?.gate?.isHidden()) return;
-    const sql = "SELECT strpos(coalesce(current_setting('rove.flow', true), ''), $1)::text AS result";
-    const asked = this.inside.query(sql, ticket.sources.slice(-1)); // the last is not a savepoint's
-    const answer = await Promise.resolve(asked).catch(() => {}); // the commit fails too
-    if (answer?.rows[0]?.result === "0") ticket.gate.escape();
-  }
-
-  #hasMovedOn(): boolean {
-    return !!this.#ticket?.gate?.hasEscaped() && (this.inside.getTransactionStatus?.() ?? "T") === "T";
-  }
-
-  #lose(cause: string): void {
-    for (const flow of this.#flows) inFlow(flow, () => this.rove.lose(cause));
-  }
-
-  /** Gives the flows the ticket of a begun transaction that has failed, or that the program has ended unseen. */
-  #dropEscaped(): void {
-    if (this.#ownsStart && this.#ticket?.gate?.hasEscaped()) this.seal(true)(true);
-  }
-
-  async #announce(ticket: Ticket): Promise<void> {
-    const { rove, inside } = this;
-    const reports = reportsOf(inside);
-    const isLate = !this.#ownsStart || (this.#gap && ticket.sources.length === 0);
-    this.#gap = false;
-    if (!isLate) {
-      // Unlike a query, SET takes no snapshot and needs no privilege. So the program may still choose an isolation level or a role.
-      ticket.sources = [`?${this.#database}/${TICKET_PROCESS}?${ticket.number}`];
-      if ((this.#first ??= ticket.number) !== ticket.number)
-        void mayHaveMoved(inside, this.#database).then((moved) => (ticket.astray ||= moved));
-      const set = inside.query(`SET LOCAL rove.flow = '${ticket.token} ${ticket.sources[0]}'; SET LOCAL ${FLAG} = on`);
-      const [watched, reads] = await Promise.all([reports?.enter(set), readsOnStandby(inside, this.#database), set]);
-      if (reads) ticket.sources = [];
-      else if (watched) ticket.guard(() => Gate.ofBegun(ticket.sources, watched));
-    } else {
-      const given = { process: TICKET_PROCESS, call: ticket.number, token: ticket.token, flag: !!reports };
-      const entry = call<string[]>(inside, "enter", given);
-      const [watched, sources] = await Promise.all([reports?.enter(entry), entry]);
-      [ticket.sources, this.#database] = [sources, sources[0]?.slice(1).split("/")[0]];
-      if (sources.length === 0) return;
-      if (!this.#ownsStart) ticket.guard(() => Gate.ofAttached(sources, watched, rove, inside));
-      else if (watched) ticket.guard(() => Gate.ofBegun(sources, watched));
-    }
-    for (const flow of this.#flows) ticket.gate?.warn(flow, rove);
+  #replaceEntry(entry: Entry): void {
+    this.#entry?.probe.end(UNREAD);
+    [this.#entry, this.#known] = [entry, entry.probe.source];
+    for (const flow of this.#flows) entry.probe.giveTo(flow, this.rove);
   }
 
   /**
@@ -174,20 +128,36 @@ export class TxEvents {
     const flow = flows.getStore();
     if (this.#ended || this.#flows.has(flow)) return;
     this.#flows.add(flow);
-    this.#ticket?.gate?.warn(flow, this.rove);
+    this.#entry?.probe.giveTo(flow, this.rove);
   }
 
   async #write(keys: readonly Key[], type: string, attrs: string): Promise<void> {
-    const entered = this.enter();
+    this.#checkOpen();
     this.include();
     const past = this.rove.past();
-    if (!this.#ownsStart) await entered; // `pg` keeps the order of queries, also of those that are not awaited
-    const events = keys.map(([entity, key]) => {
-      const { latest } = withoutTickets(past.only(entity, key), this.#database).clock(entity, key);
-      const after = Object.fromEntries(latest.map((id) => [id.source, id.seq]));
-      return { entity, key, type: asName(type), attrs: attrs.trim(), after, entered: true };
-    });
-    await call(this.inside, "emit_all", events);
+    const attempt = (): Promise<boolean> => {
+      const events = keys.map(([entity, key]) => {
+        const { latest } = withoutTickets(past.only(entity, key), this.#known).clock(entity, key);
+        const after = Object.fromEntries(latest.map((id) => [id.source, id.seq]));
+        return { entity, key, type: asName(type), attrs: attrs.trim(), after };
+      });
+      return call(this.inside, "emit_entered", { probe: this.#known, events });
+    };
+    // `pg` keeps the order of queries, also of those that are not awaited.
+    const [earlier, first] = [this.#quiet, this.#known ? attempt() : undefined];
+    const written = (async () => {
+      if (await first) return;
+      await earlier;
+      if (!first && this.#known && (await attempt())) return;
+      await this.#enter(); // a reset or a rollback has taken the entry, or the transaction is another one
+      if (!(await attempt())) throw new Error("rove: an event needs an open transaction that is not read-only");
+    })();
+    this.#quiet = Promise.allSettled([earlier, written]);
+    await written;
+  }
+
+  #checkOpen(): void {
+    if (this.#ended) throw new Error("rove: the transaction has ended");
   }
 
   /**
@@ -195,69 +165,101 @@ export class TxEvents {
    * such as with a message in an outbox of your own.
    */
   async export(): Promise<string> {
-    await this.enter();
-    const own = this.#ticket?.sources.at(-1); // the last is not a savepoint's
-    const { events, tickets } = await call<{ events: StoredEvent[]; tickets?: string[] }>(this.inside, "pending", "");
-    let past = this.rove.past().map((ids) => ids.filter((id) => !this.#ticket?.gate?.adds(id)));
-    if (own && tickets?.includes(own) === false) past = past.join(Token.lost); // no ticket has the later events
-    return past.join(tokenAfter(events)).toStringWith(this.#ticket?.committed.refs ?? []);
+    this.#checkOpen();
+    await this.#quiet;
+    const probe = this.#known;
+    const given = { ...newCaller(this.rove), probe, before: "export" };
+    const { ticket, covered, missed } = await call<Sealed>(this.inside, "seal", given);
+    // The token's reader has seen the commit.
+    const past = this.rove.past().map((ids) => ids.filter(({ source }) => !covered || source !== probe));
+    if (missed) return past.join(Token.lost).toString();
+    return (ticket ? past.join(Token.refer({ source: ticket, seq: COMMITTED })) : past).toString();
   }
 
   /**
-   * Calls `commit`, which must commit the transaction, and throws its error. The flow then follows whatever was
-   * committed, also by an ORM's flush in that function or by a deferred trigger.
-   *
-   * This runs no statement of its own, unless the transaction may have no ticket. If it can't be given one, it is left
-   * for the caller to roll back.
+   * Runs one query, and then calls `commit`, which must commit the transaction, and throws its error. The flow then
+   * follows whatever was committed, also by an ORM's flush in that function or by a deferred trigger.
+   * If the query can't run, as while a cursor is open, the flow is unsure instead.
    */
   async commit(commit: () => PromiseLike<unknown>): Promise<void> {
-    await this.enter();
-    const isOurs = !!this.#lease && this.#lease === this.inside.release;
-    if (isOurs && this.inside.readyForQuery) await this.#askForTicket();
-    if (this.#hasMovedOn()) {
-      if (isOurs) {
-        this.seal(true)(true);
-        await this.enter();
-      } else {
-        this.#lose("a transaction has ended before its commit(); give the next its own TxEvents");
-      }
-    }
-    const settle = this.seal(false);
+    this.#checkOpen();
+    await this.#quiet;
+    const isFree = this.#lease === this.inside.release && this.inside.readyForQuery !== false;
+    const sealing = isFree ? this.seal() : undefined;
     try {
+      if (!sealing) this.#lose("its connection is in use");
+      await sealing?.done;
       await commit();
-      settle(true);
+      sealing?.settle(true);
     } finally {
-      settle(false);
-      this.end();
+      sealing?.settle(false);
+      this.#end(UNREAD);
     }
   }
 
-  /** @internal Precedes a commit, and returns what must hear its outcome. With `detach`, later statements get a new ticket. */
-  seal(detach: boolean): (committed: boolean) => void {
-    let ticket = this.#ticket;
-    ticket?.seal();
-    if (detach) this.#ticket = this.#entered = undefined;
-    return (committed) => {
-      const references = ticket?.end(committed);
-      if (this.#ticket === ticket) this.#ticket = undefined;
-      ticket = undefined;
-      if (references) for (const flow of this.#flows) inFlow(flow, () => this.rove.follow(references));
+  /** @internal Precedes a commit. It queues its query at once, and later events get a new entry. */
+  seal(): Sealing {
+    const [rove, entry, known] = [this.rove, this.#entry, this.#known];
+    [this.#entry, this.#known] = [undefined, ""];
+    let held: Held | undefined;
+    const pastOfAll = (): Token => {
+      const pasts = Array.from(this.#flows, (flow) => inFlow(flow, () => rove.past()));
+      return withoutTickets(Token.empty.join(...pasts), held?.source ?? known);
     };
+    // The events exist only from the commit, so they follow all that the flows have by now.
+    for (const flow of this.#flows) flow?.shorten((token) => withFewKeys(token, rove));
+    const past = pastOfAll();
+    // An ORM's hooks may emit in the function that commits, before the commit or after it.
+    const note = this.#attached ? rove.openDoubt(() => pastOfAll().since(past)) : undefined;
+    const token = sealText(past, note ? Token.refer(note.id) : Token.empty, rove);
+    const before = entry?.nested ? "release" : this.#attached ? "function" : "commit";
+    const given = { ...(entry?.caller ?? newCaller(rove)), probe: known, before, token };
+
+    const take = ({ ticket, covered }: Sealed): void => {
+      entry?.probe.end(covered ? undefined : UNREAD);
+      if (!ticket) return;
+      held = new Held(ticket);
+      if (this.#attached) this.#known = ticket;
+      for (const flow of this.#flows) held.giveTo(flow, rove);
+    };
+    const refuse = (error: { code?: unknown; severity?: unknown } | undefined): void => {
+      entry?.probe.end(UNREAD);
+      if (error?.code === FAILED_TRANSACTION) return;
+      if (error?.severity) throw error; // the database's own, after which a COMMIT would seem to pass
+      this.#lose(String(error));
+    };
+    let open = true;
+    const settle = (committed: boolean): void => {
+      if (!open) return;
+      open = false;
+      note?.end();
+      entry?.probe.end(UNREAD);
+      if (!held) return;
+      held.end();
+      const ticket = Token.refer({ source: held.source, seq: committed ? COMMITTED : ENDED });
+      for (const flow of this.#flows) inFlow(flow, () => rove.follow(ticket));
+    };
+    return { done: call<Sealed>(this.inside, "seal", given).then(take, refuse), settle };
   }
 
-  #past(): Token {
-    const pasts = Array.from(this.#flows, (flow) => inFlow(flow, () => this.rove.past()));
-    return withoutTickets(Token.empty.join(...pasts), this.#database);
+  /** Nothing shows that the probe is of what is committed. */
+  #lose(cause: string): void {
+    for (const flow of this.#flows) inFlow(flow, () => this.rove.lose(`a transaction has no seal: ${cause}`));
   }
 
   /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */
   end(): void {
+    this.#end(this.#attached ? UNREAD : ENDED); // the program may have committed it, or may yet do so
+  }
+
+  #end(mark: number): void {
     this.#ended = true;
-    this.#dropEscaped();
-    this.#ticket?.end(false);
-    this.#ticket = undefined;
+    this.#entry?.probe.end(mark);
+    this.#entry = undefined;
   }
 }
+
+export function ignore(): void {}
 
 /** Says why a name counts as empty. A write goes to the database first, so that it fails the transaction. */
 function checkNames(names: readonly unknown[]): void {

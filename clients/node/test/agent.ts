@@ -133,7 +133,7 @@ const steps: Record<string, (step: Step) => unknown> = {
     let events: TxEvents | undefined;
     try {
       await db.query("BEGIN");
-      if (attaches) await (events = new TxEvents(rove, db)).enter();
+      if (attaches) await (events = new TxEvents(rove, db)).quiet();
       await runStatements(statements, db, events);
       await (events ? events.commit(() => db.query("COMMIT")) : db.query("COMMIT"));
     } finally {

@@ -36,5 +36,5 @@ test("a transaction takes a pool that knows no callbacks", async (t) => {
   const refuse = (): Promise<void> => Promise.reject(new Error("refused"));
   await assert.rejects(transaction(caller, { query, connect: async () => db }, refuse), /refused/);
   const shapes = statements.map((sql) => sql.replace(/( = |, ).*/, ""));
-  assert.deepEqual(shapes, ["SELECT result", "BEGIN; SHOW rove.db_1", "SET LOCAL rove.flow", "ROLLBACK"]);
+  assert.deepEqual(shapes, ["SELECT rove.probed_name() AS result", "BEGIN", "SET LOCAL rove.entries", "ROLLBACK"]);
 });

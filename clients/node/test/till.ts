@@ -52,7 +52,7 @@ async function run(steps: Step[], db: pg.Pool | pg.ClientBase, events?: TxEvents
       }
       case "abandoned": {
         const attached = new TxEvents(rove, db);
-        await attached.enter();
+        await attached.quiet();
         await run(step.steps, db, attached);
         break;
       }

@@ -4,6 +4,7 @@ import { follow, fork, type Key, TxEvents } from "../src/index.js";
 import { connect, FakeNode } from "./fake.js";
 
 const HALF = "P😀".slice(0, -1);
+const OPENED = { rows: [{ result: '{"probe": "?db.1/db.2/p~?1"}' }] };
 const NAMES: [entity: string, key: string, type: string][] = [
   [HALF, "P1", "paid"],
   ["parcel", HALF, "paid"],
@@ -30,8 +31,8 @@ test("such a name fails its transaction, and is not followed", async (t) => {
   const db = {
     // As rove.emit does, it fails the transaction for an empty name.
     async query(sql: string, [json]: string[] = []) {
-      if (sql.includes("rove.enter")) return { rows: [{ result: "[]" }] };
-      const events = JSON.parse(json!) as Record<string, string>[];
+      if (sql.includes("rove.open")) return OPENED;
+      const { events } = JSON.parse(json!) as { events: Record<string, string>[] };
       if (events.every((e) => e.entity && e.key && e.type !== "")) return { rows: [{ result: "[]" }] };
       failures++;
       throw new Error("rove: an event needs an entity, a key and a type");
@@ -56,8 +57,9 @@ test("attributes keep half a pair, whether they are an object or text", async (t
   const written: string[] = [];
   const db = {
     async query(sql: string, [json]: string[] = []) {
-      if (sql.includes("rove.emit_all")) written.push((JSON.parse(json!) as { attrs: string }[])[0]!.attrs);
-      return { rows: [{ result: "[]" }] };
+      if (sql.includes("rove.open")) return OPENED;
+      written.push((JSON.parse(json!) as { events: { attrs: string }[] }).events[0]!.attrs);
+      return { rows: [{ result: "true" }] };
     },
   };
   for (const attrs of [{ to: `😀${HALF}` }, `{"to":"😀${HALF}"}`]) {

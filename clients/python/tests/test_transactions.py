@@ -11,7 +11,7 @@ from psycopg.rows import dict_row
 
 import rove.psycopg
 from rove.psycopg import async_attach, async_follow, async_transaction, attach, follow, transaction
-from support import known_bug, outcome, running
+from support import outcome, running
 
 DATABASE = os.environ.get("ROVE_OUTBOX_DATABASE")
 pytestmark = pytest.mark.skipif(not DATABASE, reason="ROVE_OUTBOX_DATABASE names no database with an outbox")
@@ -105,11 +105,12 @@ def test_an_event_while_the_connection_is_busy_is_not_misjudged(db, bank, key, c
         assert release(bank, key) == ("inconclusive" if commits else "violated")
 
 
-def test_an_open_transaction_adds_nothing_to_a_token_and_leaves_the_session_as_it_was(db, bank, key):
+def test_a_token_that_leaves_an_open_transaction_follows_nothing_of_it(db, bank, key):
     with bank.flow(), attach(db, bank, db.commit) as events:
         events.emit("parcel", key, "paid")
-        assert bank.export() == ""
-    assert db.execute("SHOW transaction_read_only").fetchone() == {"transaction_read_only": "off"}
+        text = bank.export()
+    with bank.flow(text):
+        assert release(bank, key) == "violated"
 
 
 def test_an_event_after_a_commit_statement_is_not_misjudged(db, bank, key):
@@ -121,7 +122,7 @@ def test_an_event_after_a_commit_statement_is_not_misjudged(db, bank, key):
         assert release(bank, key) == "inconclusive"
 
 
-def test_a_stale_name_is_asked_for_again_and_keeps_the_isolation_level(db, bank, key):
+def test_a_stale_name_loses_no_edge_and_an_entry_keeps_the_isolation_level(db, bank, key):
     db.isolation_level = psycopg.IsolationLevel.SERIALIZABLE
     rove.psycopg._databases[db] = "db.other", time.monotonic() + 60
     with bank.flow():
@@ -217,17 +218,7 @@ def test_an_export_after_a_retry_within_attach_is_not_misjudged(db, bank, key, k
             token = events.export()
             pay_in_sql(db, key)
     with bank.flow(token):
-        assert release(bank, key) == "inconclusive"
-
-
-@known_bug("the token is r2")
-def test_a_transaction_that_only_reads_leaves_a_token_that_old_libraries_read(db, bank, key):
-    with bank.flow():
-        bank.emit("parcel", key, "paid")
-        with transaction(db, bank):
-            db.execute("SELECT 1")
-        token = bank.export()
-    assert token.startswith("r1."), f"the token is {token}"
+        assert release(bank, key) == "satisfied"
 
 
 def test_a_flow_follows_the_events_of_a_held_cursor(db, bank, key):

@@ -115,7 +115,7 @@ const maxService = 120
 // requestID finds the start of a UUID, or of a trace's or a span's id.
 var requestID = regexp.MustCompile(`(^|[-_./:])[[:xdigit:]]{8}([[:xdigit:]]{8}|(-[[:xdigit:]]{4}){3})`)
 
-// ServiceOf returns the NAME in a source of the form NAME.INSTANCE#GENERATION or NAME#GENERATION, and "db" for a database's.
+// ServiceOf returns the NAME in a source of the form NAME.INSTANCE#GENERATION or NAME#GENERATION, and in a database's db.ID@NAME, or else "db".
 // Any other source is its own service, up to a request's id. Either way, numbers at the end name an instance, as in depot-4.
 // Timelines store the result for verdicts from before format 4, so a change needs a migration.
 func ServiceOf(source string) string {
@@ -125,7 +125,8 @@ func ServiceOf(source string) string {
 			source = source[:dot]
 		}
 	} else if strings.HasPrefix(source, "db.") {
-		return "db"
+		_, service, _ := strings.Cut(source, "@")
+		source = cmp.Or(service, "db")
 	} else if id := requestID.FindStringIndex(source); id != nil {
 		source = cmp.Or(source[:id[0]], "unnamed")
 	}

@@ -1,50 +1,39 @@
 // Package outbox holds the tables and functions with which services write events
 // inside PostgreSQL transactions, and the relay that takes those events to a cluster.
 //
+// An event is tied to a flow only by a row of rove.seals that committed in the same transaction.
+// Any other event is sure only of its database's order.
+//
 // # A client's part
 //
-// References, notes and marks are those of docs/reference/formats.md. A client joins a transaction with a ticket, which is
-// the source of a reference that a relay answers for. PROCESS is random letters and digits, and CALL counts its tickets.
-// TOKEN is the flow's plain token in at most 4 KiB, with a reference of mark 3 to a note of the client's own. In that note,
-// mark 3 has what the transaction's flows gained before the commit began.
+// References, notes and marks are those of docs/reference/formats.md. The functions take and return JSON, and seals.sql describes them.
+// PROCESS is random letters and digits, and CALL counts its entries and seals.
 //
-// Before a transaction that it begins, the client gets the name db.ID from rove.database(), and marks that session by
-// setting rove.db_ID, if the connection has not in the last second. After its BEGIN it runs:
+// First the client enters the transaction. In one that is under way it calls rove.open. After a BEGIN of its own it runs this,
+// which takes no snapshot. NAME is what rove.probed_name() gave in the last second, and if that is empty there is no entry.
 //
-//	SHOW rove.db_ID
-//	SET LOCAL rove.flow = 'TOKEN ?db.ID/PROCESS?CALL'
+//	SET LOCAL rove.entries = '?NAME/PROCESS~?CALL'; SET LOCAL rove.service = 'SERVICE'
 //
-// If the name ends in _standby, and SHOW transaction_read_only gives on, the transaction needs no ticket.
-// If the first SHOW fails, it keeps the session with ROLLBACK AND CHAIN, gets the name and sets the mark there, and begins again.
-// After a further BEGIN of the program's it sets a new ticket. If that SHOW fails, in a savepoint, the commit makes the
-// flows lossy. In a transaction that is already open, it calls this instead, which returns a JSON list of tickets:
+// That first value is the probe. Until the seal, the flows join it to each event and token with the mark 1, as they would an unread body.
+// A relay answers it with nothing, unless the transaction has committed without the seal of that CALL. Its holders may then follow all its events.
 //
-//	rove.enter('{"process": …, "call": …, "token": …}')
+// Then the client does the following:
 //
-// Then it does the following:
+//   - For events, it calls rove.emit_entered with a list of "entity", "key", "type", "attrs" as text and "after".
+//     If the entry is gone, it makes another and tries once more. The flows keep the old probe.
+//   - For Follow, it calls rove.latest with a list of "entity" and "key", and reads the events' ids.
+//   - For Export, it calls rove.seal with a new CALL, and joins the ticket to the token with the mark 3.
+//   - Just before the commit, it calls rove.seal with the entry's CALL and the flows' plain token, in at most 4 KiB. If a function of the
+//     program's commits, the token refers to a note of what the flows gain in that. They drop the probe only if it is covered.
+//   - During the commit the flows hold the ticket with the mark 1. Afterwards they join it with 3, or with 2 if the commit failed.
+//   - After a rollback they keep the probe with the mark 2, since the program may have committed first.
 //
-//   - For events, it calls rove.emit_all with a JSON list of "entity", "key", "type", "attrs" as text, "after" and "entered": true.
-//   - For Follow and Export, it calls rove.latest with a list of "entity" and "key", or rove.pending('""'), and reads the events' ids.
-//     An export is lossy if the "tickets" of rove.pending lack the transaction's own.
-//   - After the commit, it joins each ticket to the flows, with mark 3, or with 2 if the commit failed.
+// It leaves that database's tickets and probes out of "after", the token and the note, since the database orders a key's events itself.
+// A seal that can't run must not stop the commit. It makes the flows lossy.
 //
-// It leaves that database's tickets and probes out of "after" and of its note, since the database orders a key's events itself.
+// # A relay's part
 //
-// A statement that may commit events with no ticket gets the comment /*rove*/. Those events are then unsure.
-//
-// # Commits that the client does not see
-//
-// The program could commit past the client. So with its ticket the client sets default_transaction_read_only locally, as
-// rove.enter does for "flag": true. PostgreSQL 14 and later report when that lapses. Until the client's commit begins, its
-// flows join one of these to each event or token, as they would an unread body:
-//
-//   - Nothing, if the driver shows that the setting is still on.
-//   - The tickets with mark 1, if it shows that the transaction is over.
-//   - Otherwise, for each ticket ?WRITER?CALL the probe ?WRITER~CALL~CLIENT?GATE, or a note that has it.
-//
-// If the transaction is over when the client's commit begins, its note has nothing under mark 3.
-//
-// A relay answers a probe with nothing until the transaction has committed, and then with the gate. That note has the
-// tickets in a part of mark 0, unless the client's own commit has passed, and began before any such question. A probe has mark 1, or 2 while its transaction
-// is open and has not called rove.enter.
+// A relay joins each event that SQL wrote to its seal's token. It makes a note for each ticket, and stores that in the cluster.
+// An ended ticket that is in none of rove.seals, rove.notes and rove.stored had no events.
+// The types of events that have no seal, probe or token go into rove.unsealed, and are announced as a connector's are.
 package outbox

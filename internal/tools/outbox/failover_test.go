@@ -50,7 +50,7 @@ func TestLateAnswersTouchNoRowThatTookTheirID(t *testing.T) {
 	for name, loss := range losses {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
+			db, node := pgtest.StartFollowed(t, ""), streamtest.Start(t, 1)
 			url, lose := loss(t, db)
 			arrived, lost := make(chan struct{}), make(chan struct{})
 			hold := sync.OnceFunc(func() {
@@ -90,7 +90,7 @@ func TestNoIdentityIsGivenOutAgainAfterALoss(t *testing.T) {
 	for name, loss := range losses {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			db, cluster := pgtest.Start(t, ""), localtest.Start(t, rules, "--pending-timeout", "2s")
+			db, cluster := pgtest.StartFollowed(t, ""), localtest.Start(t, rules, "--pending-timeout", "2s")
 			node := cluster.Nodes[0]
 			db.Exec(`SELECT rove.emit('parcel', 'kept', 'paid'), rove.emit('parcel', 'busy', 'created'), rove.emit('parcel', 'heard of', 'created')`)
 			url, lose := loss(t, db)
@@ -119,7 +119,7 @@ func TestNoIdentityIsGivenOutAgainAfterALoss(t *testing.T) {
 // Each source costs a monitor memory, so only a possible loss may begin one.
 func TestOrdinaryUseKeepsAKeysSource(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, "")
+	db := pgtest.StartFollowed(t, "")
 	const emit = `SELECT rove.emit('parcel', 'P1', 'scanned');`
 	for _, sql := range []string{
 		"BEGIN; SAVEPOINT s;" + emit + "COMMIT", emit + emit, "BEGIN;" + emit + "ROLLBACK", "VACUUM FULL FREEZE", emit, outbox.Schema,
@@ -134,12 +134,10 @@ func TestOrdinaryUseKeepsAKeysSource(t *testing.T) {
 
 func TestOrderCrossesAChangeOfSource(t *testing.T) {
 	t.Parallel()
-	db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
-	var pending, latest string
+	db, node := pgtest.StartFollowed(t, ""), streamtest.Start(t, 1)
+	var latest string
 	const wanted = `rove.latest('[{"entity": "parcel", "key": "P1"}]')`
-	if err := db.DB.QueryRow(`SELECT rove.pending(rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "first"}]'))`).Scan(&pending); err != nil {
-		t.Fatal(err)
-	}
+	db.Exec(`SELECT rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "first", "after": {}}]')`)
 	if err := db.DB.QueryRow("SELECT " + wanted).Scan(&latest); err != nil {
 		t.Fatal(err)
 	}
@@ -150,9 +148,6 @@ func TestOrderCrossesAChangeOfSource(t *testing.T) {
 	}
 	db.Restart()
 	db.Exec(`SELECT rove.emit('parcel', 'P1', 'third', after => '{"shop": 2}')`)
-	if db.Count(fmt.Sprintf("json_array_elements(rove.outcome('%s')::json)", pending)) != 1 {
-		t.Error("the first event is not known to be committed")
-	}
 	startRelay(t, db.URL, node.URL)
 	db.Await("rove.outbox", 0)
 	if past := fmt.Sprint(node.Past("P1", "third")); past != "[first missing missing second]" { // those of bank and shop
@@ -162,7 +157,7 @@ func TestOrderCrossesAChangeOfSource(t *testing.T) {
 
 func TestTheRelayWaitsOutARestore(t *testing.T) {
 	t.Parallel()
-	db, node := pgtest.Start(t, "CREATE ROLE relay LOGIN"), streamtest.Start(t, 1)
+	db, node := pgtest.StartFollowed(t, "CREATE ROLE relay LOGIN"), streamtest.Start(t, 1)
 	const grant = "GRANT USAGE ON SCHEMA rove TO relay; GRANT SELECT, UPDATE, DELETE ON rove.outbox TO relay"
 	shop, url := createDatabase(t, db, "UTF8")
 	shop.SetMaxIdleConns(0)

@@ -25,32 +25,29 @@ END $$;
 -- Takes a key's next number, and its lock.
 --
 -- A row that has come through a restart, a failover or a restore may be behind numbers that were given out. Its
--- server or its xmin then differs from what it recorded, and the key goes on under a new source.
+-- server or its xmin then differs from what it recorded, and the key goes on under a new source. So it does when another
+-- service writes it, since a source ends with its service's name. Monitors pay for sources, so a key's later ones have none.
 CREATE OR REPLACE FUNCTION rove.next_number(entity text, key text) RETURNS rove.keys LANGUAGE plpgsql AS $$
 DECLARE
-    here   text := concat(extract(epoch FROM pg_postmaster_start_time()), '/', (SELECT oid FROM pg_database WHERE datname = current_database()));
-    taken  record;
+    here    text := concat(extract(epoch FROM pg_postmaster_start_time()), '/', (SELECT oid FROM pg_database WHERE datname = current_database()), '/', rove.log());
+    service text := left(regexp_replace(coalesce(current_setting('rove.service', true), ''), '[^A-Za-z0-9_.-]', '_', 'g'), 64);
+    taken   record;
 BEGIN
-    INSERT INTO rove.keys AS k (entity, key, server, writer)
-    VALUES (rove.indexed(next_number.entity), rove.indexed(next_number.key), here, pg_current_xact_id()::xid)
+    INSERT INTO rove.keys AS k (entity, key, source, server, writer)
+    VALUES (rove.indexed(next_number.entity), rove.indexed(next_number.key), concat(rove.new_source(), '@' || nullif(service, '')), here, pg_current_xact_id()::xid)
     ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET server = here, writer = excluded.writer, written = now(), written_before = k.written,
-        source = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.source ELSE excluded.source END,
-        seq    = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.seq + 1 ELSE 1 END,
-        ended  = CASE WHEN k.server = here AND k.writer = k.xmin THEN k.ended ELSE k.ended || jsonb_build_object('source', k.source, 'seq', k.seq) END
+        (source, seq, ended) = (
+            SELECT CASE WHEN goes_on THEN k.source WHEN named THEN excluded.source ELSE rove.new_source() END,
+                CASE WHEN goes_on THEN k.seq + 1 ELSE 1 END,
+                CASE WHEN goes_on THEN k.ended ELSE k.ended || jsonb_build_object('source', k.source, 'seq', k.seq) END
+            FROM (SELECT jsonb_array_length(k.ended) < 100 AS named) n, LATERAL (
+                SELECT k.server = here AND k.writer = k.xmin
+                    AND (k.written = now() OR split_part(k.source, '@', 2) = CASE WHEN named THEN service ELSE '' END) AS goes_on) g)
     RETURNING k AS latest, k.writer = k.xmin AS stamped INTO taken;
     IF NOT taken.stamped THEN -- a savepoint has an id of its own, which shows only in a row that it wrote
         INSERT INTO rove.keys AS k SELECT (taken.latest).* ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET writer = k.xmin
         RETURNING k AS latest, true AS stamped INTO taken;
-        PERFORM set_config('rove.nested', 'true', true); -- for rove.pending and rove.hand_over
-    END IF;
-    -- The first release's rove.latest finds a long name only in a spare row, which an index may have no room for. That release took no such name.
-    IF ((taken.latest).entity, (taken.latest).key) <> (entity, key) AND now() < rove.spares_until() THEN
-        BEGIN
-            INSERT INTO rove.keys (entity, key, source, seq, writer)
-            VALUES (next_number.entity, next_number.key, (taken.latest).source, (taken.latest).seq, '0')
-            ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET seq = excluded.seq;
-        EXCEPTION WHEN program_limit_exceeded THEN
-        END;
+        PERFORM set_config('rove.nested', 'true', true); -- for rove.pending
     END IF;
     RETURN taken.latest;
 END $$;
@@ -89,50 +86,21 @@ CREATE OR REPLACE FUNCTION rove.database() RETURNS text LANGUAGE sql AS $$
     SELECT rove.name_of(pg_postmaster_start_time()) || CASE WHEN pg_is_in_recovery() THEN '_standby' ELSE '' END
 $$;
 
--- The names whose transactions are all here: this run's, and those of the last few that ended cleanly. It records this run.
+-- The names whose transactions are all here: that of its probes, this run's, and those of the last few that ended cleanly. It records this run.
 CREATE OR REPLACE FUNCTION rove.names() RETURNS text[] LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('transaction_read_only')::boolean THEN -- as on a standby
         RETURN ARRAY[rove.database()];
     END IF;
     INSERT INTO rove.runs (started) SELECT pg_postmaster_start_time() EXCEPT SELECT started FROM rove.runs WHERE writer = xmin;
-    RETURN ARRAY(SELECT rove.name_of(started) FROM (
+    RETURN rove.name_of(NULL) || ARRAY(SELECT rove.name_of(started) FROM (
         SELECT started FROM rove.runs WHERE writer = xmin GROUP BY 1 ORDER BY started <> pg_postmaster_start_time(), started DESC LIMIT 8) latest);
-END $$;
-
--- A ticket names a client library's transaction, and is the source of a reference. The local setting rove.flow has words: the tokens
--- that SQL's events follow, and then the tickets. One from a savepoint has its id after a colon, and is dropped once that is released.
-CREATE OR REPLACE FUNCTION rove.flow() RETURNS text[] LANGUAGE plpgsql AS $$
-DECLARE
-    setting text := nullif(current_setting('rove.flow', true), '');
-    held    text[];
-BEGIN
-    IF strpos(setting, ':') > 0 THEN
-        held := ARRAY(SELECT transactionid::text FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'transactionid') || ''::text;
-        SELECT set_config('rove.flow', string_agg(word, ' ' ORDER BY place), true) INTO setting
-        FROM unnest(string_to_array(setting, ' ')) WITH ORDINALITY AS words(word, place) WHERE split_part(word, ':', 2) = ANY (held);
-    END IF;
-    RETURN string_to_array(setting, ' ');
 END $$;
 
 -- The advisory lock that shows a relay that a ticket's transaction is open. A transaction's later tickets name one that they share.
 CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql IMMUTABLE AS $$
     SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
 $$;
-
--- Whether a client library has marked the running statement, so that its events have a flow even where no ticket names it.
--- A statement may be long and have many events, so it is searched once.
-CREATE OR REPLACE FUNCTION rove.is_wrapped() RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-    began text := encode(timestamptz_send(statement_timestamp()), 'hex');
-    known text := current_setting('rove.wrapped', true);
-    mark  text := '/*' || 'rove*/'; -- in parts, or a migration that has this text would be marked
-BEGIN
-    IF substr(known, 2) IS DISTINCT FROM began THEN
-        known := set_config('rove.wrapped', concat(strpos(current_query(), mark) > 0 IS TRUE, began), true);
-    END IF;
-    RETURN left(known, 1);
-END $$;
 
 -- Writes one event, which follows the key's earlier ones here, those in `after`, and the transaction's flow.
 -- A bad event fails the transaction, so that none commits without its event. It returns the key's row.
@@ -148,6 +116,7 @@ DECLARE
     -- A client library's `after` is an object, and has its flow already.
     of_sql   boolean := NOT given OR json_typeof(after) = 'string' OR pg_trigger_depth() > 0;
     flow     text[] := rove.flow();
+    probe    text := rove.latest_entry();
     earlier  int := coalesce(nullif(current_setting('rove.written', true), ''), '0');
     page     text := 'rove.written_' || earlier / 100;
 BEGIN
@@ -162,18 +131,15 @@ BEGIN
     -- The pattern's second half starts a token whose references are in a clock with no entity, as an export has them.
     IF json_typeof(after) = 'string' OR NOT given AND flow IS NOT NULL THEN
         after := json_build_object('token ' || concat_ws(',', after #>> '{}', flow[1],
-            CASE WHEN after #>> '{}' ~ 'r2[.]|r1[.]A.AFAHJlZnMA' THEN substring(flow[2] FROM '^[^/]+/') END), 1);
+            CASE WHEN after #>> '{}' ~ 'r2[.]|r1[.]A.AFAHJlZnMA' THEN coalesce(substring(flow[2] FROM '^[^/]+/'), '?' || rove.database() || '/') END), 1);
     ELSIF of_sql AND flow IS NOT NULL THEN
         after := rove.joined(after, jsonb_build_object('token ' || flow[1], 1));
-    ELSIF NOT given AND rove.is_wrapped() THEN
-        after := '{"token unticketed": 1}'; -- which makes it unsure, unless rove.link gives it its flow
+    ELSIF NOT given AND current_setting('rove.followed', true) IS DISTINCT FROM 'on' THEN
+        after := '{"token unticketed": 1}'; -- which makes it unsure, unless a seal gives it its flow
     END IF;
 
     latest := rove.next_number(entity, key);
     entry := jsonb_build_object('entity', entity, 'key', key, 'source', latest.source, 'seq', latest.seq);
-    IF concat(current_setting('rove.closed', true), current_setting('rove.ticket', true)) <> '' THEN
-        after := rove.during_commit(entry, earlier, after);
-    END IF;
     IF latest.written_before = now() THEN
         entry := entry || '{"again": true}'; -- for rove.latest: the key has an earlier event of this transaction
     END IF;
@@ -194,9 +160,12 @@ BEGIN
     IF octet_length(convert_to(line, 'UTF8')) > 262144 THEN
         RAISE program_limit_exceeded USING MESSAGE = 'rove: an event passes the limit of 262144 bytes';
     END IF;
-    INSERT INTO rove.outbox (entity, key, source, seq, event)
-    VALUES (append.entity, append.key, latest.source, latest.seq, translate(line, E'\r\n', '  '))
+    INSERT INTO rove.outbox (entity, key, source, seq, event, transaction, entry, of_sql)
+    VALUES (append.entity, append.key, latest.source, latest.seq, translate(line, E'\r\n', '  '), rove.transaction(), rove.call_of(probe), of_sql)
     RETURNING ctid INTO place;
+    IF probe IS NOT NULL THEN
+        PERFORM rove.store_entry(probe);
+    END IF;
 
     FOREACH ticket IN ARRAY coalesce(flow[2:], '{}') LOOP
         INSERT INTO rove.service_notes
@@ -247,31 +216,32 @@ BEGIN
     RETURN substr(data, 8, 1) || substr(data, 7, 1) || substr(data, 6, 1) || substr(data, 5, 1);
 END $$;
 
--- The token that follows one event.
-CREATE OR REPLACE FUNCTION rove.token_of(entity text, key text, source text, seq bigint) RETURNS text LANGUAGE plpgsql AS $$
+-- The token that follows one event. Its flags are 1 if it is lossy, and otherwise 0.
+CREATE OR REPLACE FUNCTION rove.token_of(entity text, key text, source text, seq bigint, flags int) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     e     bytea := convert_to(entity, 'UTF8');
     k     bytea := convert_to(key, 'UTF8');
     s     bytea := convert_to(source, 'UTF8');
-    token bytea := decode('00', 'hex') || rove.varint(2 * length(e)) || e || rove.varint(length(k)) || k
+    token bytea := rove.varint(flags) || rove.varint(2 * length(e)) || e || rove.varint(length(k)) || k
         || decode('0001', 'hex') || rove.varint(2 * length(s)) || s || rove.varint(seq);
 BEGIN
     RETURN 'r1.' || translate(encode(token || rove.crc32(token), 'base64'), E'+/=\n', '-_');
 END $$;
 
--- Writes one event as rove.append does, and returns the token that follows it, the given token and the transaction's flow.
--- Of those it drops the key's last event, for which this one stands. Past 128 KiB, a lossy token takes their place.
+-- Writes one event as rove.append does, and returns the token that follows it and the given token. Of that it drops the key's last event,
+-- for which this one stands. Past 128 KiB, a lossy token takes its place. A flow that has yet to seal makes it lossy too.
 CREATE OR REPLACE FUNCTION rove.write(entity text, key text, type text, attrs json DEFAULT NULL, after json DEFAULT NULL)
 RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
     latest rove.keys := rove.append(entity, key, type, attrs, after);
     past   text := nullif(concat_ws(',', CASE json_typeof(after) WHEN 'string' THEN after #>> '{}' END, (rove.flow())[1]), '');
+    flags  int := (concat(rove.latest_entry(), current_setting('rove.tickets', true)) <> '')::int;
 BEGIN
     IF past IS NOT NULL THEN
         SELECT string_agg(DISTINCT part, ',') INTO past
-        FROM unnest(array_remove(string_to_array(past, ','), rove.token_of(entity, key, latest.source, latest.seq - 1))) part;
+        FROM unnest(array_remove(string_to_array(past, ','), rove.token_of(entity, key, latest.source, latest.seq - 1, flags))) part;
     END IF;
-    RETURN concat_ws(',', CASE WHEN length(past) > 131072 THEN 'r1.ARvfBaU' ELSE past END, rove.token_of(entity, key, latest.source, latest.seq));
+    RETURN concat_ws(',', CASE WHEN length(past) > 131072 THEN 'r1.ARvfBaU' ELSE past END, rove.token_of(entity, key, latest.source, latest.seq, flags));
 END $$;
 
 -- rove.emit is rove.write. Where an earlier release made it, it still returns nothing, since a new type would fail the prepared statements of running programs.
@@ -290,7 +260,6 @@ CREATE OR REPLACE FUNCTION rove.emit_all(events text) RETURNS text LANGUAGE plpg
 DECLARE
     e record;
 BEGIN
-    PERFORM set_config('rove.closed', '', true); -- see rove.is_closed
     FOR e IN
         SELECT * FROM json_to_recordset(rove.utf8(events)::json) AS list(entity text, key text, type text, attrs text, after json, entered boolean)
         ORDER BY list.entity COLLATE "C", list.key COLLATE "C"
@@ -303,26 +272,6 @@ BEGIN
     RETURN to_json(pg_current_xact_id()::text);
 END $$;
 
--- Gives an `after` to events of this transaction that SQL wrote with none, and returns how many.
--- It finds them by their place, since any scan would take predicate locks on other transactions' rows.
-CREATE OR REPLACE FUNCTION rove.link(links text) RETURNS text LANGUAGE plpgsql SET enable_seqscan = off AS $$
-DECLARE
-    l record;
-BEGIN
-    FOR l IN SELECT * FROM json_to_recordset(rove.utf8(links)::json) AS list(place tid, after jsonb) LOOP
-        -- No name can hold these quotes, and such an `after` names at most the key's earlier source, and the lack of a flow.
-        UPDATE rove.outbox SET event = (
-            SELECT overlay(event PLACING '"after" : ' || rove.joined((nullif(own[1], 'null')::jsonb - 'token unticketed')::json, l.after)::text
-                FROM strpos(event, '"after" : ' || own[1]) FOR length('"after" : ' || own[1]))
-            FROM regexp_match(event, '"after" : (null|[{][^}]*[}])') own)
-        WHERE ctid = l.place;
-        IF NOT FOUND THEN
-            RAISE invalid_transaction_state USING MESSAGE = 'rove: a row of rove.outbox was changed before its commit';
-        END IF;
-    END LOOP;
-    RETURN json_array_length(links::json);
-END $$;
-
 -- The id of the open savepoint, or null outside any. It shows only in a row that the savepoint wrote.
 CREATE OR REPLACE FUNCTION rove.savepoint() RETURNS text LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
@@ -331,54 +280,6 @@ BEGIN
     INSERT INTO rove.probe DEFAULT VALUES RETURNING ctid AS place, xmin::text AS id INTO probe;
     DELETE FROM rove.probe WHERE ctid = probe.place;
     RETURN nullif(probe.id, pg_current_xact_id()::xid::text);
-END $$;
-
--- Joins a flow to a transaction that a client library has not begun itself, and returns the tickets that the flow holds after its commit.
---
--- That commit may only release a savepoint, and deferred triggers then run later. So such a ticket has only the events of its
--- savepoint. The flow also holds one for the whole transaction, which has a + and whose events it only may follow.
-CREATE OR REPLACE FUNCTION rove.enter(given text) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-    token  text := given::json ->> 'token';
-    call   text := '?' || (given::json ->> 'call');
-    writer text := concat('?', rove.database(), '/', given::json ->> 'process');
-    flow   text[] := rove.flow();
-    whole  text := substring(array_to_string(flow, ' ') FROM '[^ ]+[+][^ ]+');
-    own    text := writer || call;
-    fresh  text[] := '{}'; -- the tickets that have the events so far
-    savepoint text;
-BEGIN
-    IF current_setting('transaction_read_only')::boolean THEN
-        RETURN '[]';
-    END IF;
-    -- This has no effect on an open transaction. The server tells the driver when it lapses, and so when the transaction ends.
-    IF (given::json ->> 'flag')::boolean THEN
-        PERFORM set_config('default_transaction_read_only', 'on', true);
-    END IF;
-    savepoint := rove.savepoint();
-    IF whole IS NULL AND (flow IS NOT NULL OR savepoint IS NOT NULL) THEN
-        whole := concat(writer, '@', hashtext(own) & 2147483647, '+', call);
-        fresh := ARRAY[whole];
-    END IF;
-    IF cardinality(flow) > 8 THEN -- each event writes a row for each ticket
-        own := NULL;
-    ELSIF whole IS NOT NULL THEN
-        own := writer || substring(whole FROM '@[0-9]+') || call;
-    END IF;
-    PERFORM pg_advisory_xact_lock_shared(rove.lock_of(coalesce(whole, own))), set_config('rove.flow', concat_ws(' ',
-        concat_ws(',', CASE WHEN length(flow[1]) > 16384 THEN 'lost' ELSE flow[1] END, token), nullif(array_to_string(flow[2:], ' '), ''),
-        fresh[1], own || coalesce(':' || savepoint, '')), true);
-
-    IF savepoint IS NULL AND own IS NOT NULL THEN
-        fresh := fresh || own;
-    END IF;
-    IF fresh <> '{}' AND current_setting('rove.written', true) <> '' THEN
-        INSERT INTO rove.service_notes SELECT ticket, entity, key, source, seq, CASE ticket WHEN whole THEN 0 ELSE 3 END
-        FROM unnest(fresh) ticket, json_to_recordset(rove.uncommitted()) AS e(entity text, key text, source text, seq bigint);
-        PERFORM rove.link(json_agg(json_build_object('place', unlinked, 'after', json_build_object('token ' || token, 1)))::text)
-        FROM json_to_recordset(rove.uncommitted()) AS e(unlinked tid) WHERE unlinked IS NOT NULL AND flow IS NULL HAVING count(*) > 0;
-    END IF;
-    RETURN to_json(array_remove(ARRAY[own, whole], NULL));
 END $$;
 
 -- The first number that this transaction has taken from a source, or null. It scans the outbox, so it is only for what RESET ALL has cleared from rove.uncommitted.
@@ -411,26 +312,4 @@ BEGIN
             CROSS JOIN LATERAL (SELECT CASE WHEN own.again OR own.seq IS NULL AND k.written = now() THEN rove.first_taken(k.source) END AS seq OFFSET 0) unlisted
             CROSS JOIN LATERAL (SELECT CASE unlisted.seq WHEN 1 THEN k.ended -> -1 ELSE own.previous END AS previous) earlier
         ) committed WHERE seq > 0);
-END $$;
-
--- The transaction's id, and the events that a commit would publish. Given an id, it fails in any other transaction.
--- A rollback to an open savepoint would give its events' numbers to others, so a reference to a ticket stands for each of those.
-CREATE OR REPLACE FUNCTION rove.pending(transaction_id text) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE
-    id      text := pg_current_xact_id_if_assigned();
-    events  json := rove.uncommitted();
-    tickets text[] := coalesce((rove.flow())[2:], '{}');
-BEGIN
-    IF transaction_id::json #>> '{}' NOT IN ('', coalesce(id, '')) THEN
-        RAISE invalid_transaction_state USING MESSAGE = 'rove: the events were written in another transaction, or in none';
-    END IF;
-    IF tickets <> '{}' AND current_setting('rove.nested', true) = 'true' THEN
-        -- Only a write can show that no savepoint is open.
-        IF (CASE WHEN current_setting('transaction_read_only')::boolean THEN true ELSE rove.savepoint() IS NOT NULL END) THEN
-            SELECT json_agg(CASE WHEN e ? 'revocable' THEN e || jsonb_build_object('source', coalesce(e ->> 'revocable', tickets[1]), 'seq', 3) ELSE e END ORDER BY place)
-            INTO events FROM jsonb_array_elements(events::jsonb) WITH ORDINALITY AS list(e, place);
-        END IF;
-    END IF;
-    RETURN rove.utf8(json_build_object('transaction', id, 'events', events, 'tickets', tickets,
-        'deleted', current_setting('rove.deleted', true) IS NOT DISTINCT FROM 'true')::text);
 END $$;

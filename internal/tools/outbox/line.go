@@ -25,27 +25,31 @@ const (
 	runTime                 = 250 * time.Millisecond
 )
 
-// parseRow reads a row's event. The result depends on the row alone, since any relay may repeat it.
-func parseRow(parser *event.Parser, line []byte, e *event.Event) error {
-	if err := parser.Parse(line, e); err != nil {
+// parse reads a row's event. The result depends on its transaction's rows alone, since any relay may repeat it.
+func (r *row) parse(parser *event.Parser, e *event.Event) error {
+	if err := parser.Parse(r.Line, e); err != nil {
 		return err
 	}
-	i := slices.IndexFunc(e.After, func(id event.ID) bool { return strings.HasPrefix(id.Source, tokenSource) })
-	if i < 0 {
+	after, texts := e.After, []string(nil)
+	if i := slices.IndexFunc(after, func(id event.ID) bool { return strings.HasPrefix(id.Source, tokenSource) }); i >= 0 {
+		texts = strings.Split(after[i].Source[len(tokenSource):], ",")
+		after = slices.Delete(after, i, i+1)
+	}
+	if texts = r.withFlow(texts); len(texts) == 0 {
+		e.After = after
 		return nil
 	}
-	texts, after := e.After[i].Source[len(tokenSource):], slices.Delete(e.After, i, i+1)
-	var tickets string // starts those of the row's own database, whose events for the key it follows anyway
-	for text := range strings.SplitSeq(texts, ",") {
+	var tickets string // is in the name of those of the row's own database, whose events for the key it follows anyway
+	for _, text := range texts {
 		if strings.HasPrefix(text, "?db.") {
-			tickets = text
+			tickets = text[1:]
 			continue
 		}
 		token, _ := causal.Parse(text) // a damaged or sealed one is lossy, which makes the event unsure
 		after = event.JoinIDs(after, token.Clock(e.Entity, e.Key).Latest)
 	}
 	e.After = slices.DeleteFunc(after, func(id event.ID) bool {
-		return id.Source == e.Source || tickets != "" && strings.HasPrefix(id.Source, tickets)
+		return id.Source == e.Source || tickets != "" && strings.Contains(id.Source, tickets)
 	})
 	return nil
 }

@@ -60,14 +60,14 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 			add(&event.Event{Entity: r.Entity, Key: r.Key, Type: event.ForgottenType, ID: event.ID{Source: r.Forgotten.Source, Seq: seq + 1}})
 		}
 		var e event.Event
-		if err := parseRow(&parser, r.Line, &e); err != nil {
+		if err := r.parse(&parser, &e); err != nil {
 			r.Flaw = err.Error()
 			e = event.Event{Entity: r.Entity, Key: r.Key, ID: event.ID{Source: r.Source, Seq: r.Seq}, Dropped: true}
 		}
 		if !r.isRun() {
 			add(&e)
 		}
-		r.Line, r.sentAt = nil, time.Now()
+		r.Line, r.tie, r.sentAt = nil, tie{}, time.Now()
 		l.Add(r, r.items())
 		l.count(r, 1)
 	}

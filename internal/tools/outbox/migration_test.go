@@ -15,7 +15,7 @@ import (
 )
 
 // releases are those that had an outbox.
-var releases = []string{"160ee38", "bb9736ec"}
+var releases = []string{"160ee38", "bb9736ec", "5a0151f3"}
 
 func schemaOf(t *testing.T, release string) string {
 	t.Helper()
@@ -28,13 +28,13 @@ func schemaOf(t *testing.T, release string) string {
 
 func firstSchema(t *testing.T) string { return schemaOf(t, releases[0]) }
 
-// fromEachRelease runs a test on a database with each earlier schema, and on one that has had both.
+// fromEachRelease runs a test on a database with each earlier schema, and on one that has had them all.
 func fromEachRelease(t *testing.T, test func(t *testing.T, db *pgtest.Server)) {
 	t.Parallel()
-	for _, history := range [][]string{releases[:1], releases[1:], releases} {
+	for _, history := range [][]string{releases[:1], releases[1:2], releases[2:], releases} {
 		t.Run(strings.Join(history, " and "), func(t *testing.T) {
 			t.Parallel()
-			db := pgtest.StartBare(t)
+			db := pgtest.StartBare(t).Followed()
 			for _, release := range history {
 				db.Exec(schemaOf(t, release))
 			}
@@ -87,74 +87,9 @@ func TestTheEarlierPrivilegesSufficeAfterTheMigration(t *testing.T) {
 		GRANT SELECT, INSERT, UPDATE ON rove.keys TO "a service"; GRANT INSERT ON rove.outbox TO "a service"`)
 	db.Exec(outbox.Schema)
 	db.Exec(`SET LOCAL ROLE "a service"; SELECT rove.emit('parcel', 'P1', 'paid');` + linkLast)
-	db.Exec(`SET LOCAL ROLE "a service";` + writeLate + "; SELECT count(*) FROM rove.late")
+	db.Exec(`SET LOCAL ROLE "a service";` + writeSealed)
 	db.Exec(`SET LOCAL ROLE "a service";` + writeEntered)
 	db.Await("rove.outbox WHERE event::json -> 'after' ->> 'bank' = '1'", 1)
-}
-
-// withCallsUnderWay migrates a database, and keeps the earlier functions, as the calls do that had begun by then.
-func withCallsUnderWay(t *testing.T, key string) *pgtest.Server {
-	t.Helper()
-	db := pgtest.StartBare(t)
-	db.Exec(firstSchema(t))
-	db.Exec(`SELECT rove.emit('parcel', $1, 'created')`, key)
-	db.Exec(`CREATE SCHEMA earlier; ALTER FUNCTION rove.emit SET SCHEMA earlier; ALTER FUNCTION rove.latest SET SCHEMA earlier`)
-	db.Exec(outbox.Schema)
-	return db
-}
-
-func TestAnEmitThatBeganBeforeTheMigrationKeepsALongKeysOrder(t *testing.T) {
-	t.Parallel()
-	key := strings.Repeat("x", 1200)
-	db, node := withCallsUnderWay(t, key), streamtest.Start(t, 1)
-	db.Exec(`SELECT earlier.emit('parcel', $1, 'paid')`, key)
-	db.Exec(`SELECT rove.emit('parcel', $1, 'released')`, key)
-	startRelay(t, db.URL, node.URL)
-	db.Await("rove.outbox", 0)
-	if past := fmt.Sprint(node.Past(key, "released")); past != "[created paid]" {
-		t.Errorf("the past is %s", past)
-	}
-	// A restore of the data alone inserts such rows too, under their digests.
-	db.Exec(`WITH gone AS (DELETE FROM rove.keys RETURNING entity, key, writer) SELECT * INTO dump FROM gone`)
-	db.Exec(`INSERT INTO rove.keys (entity, key, writer) SELECT entity, key, CASE WHEN key = $1 THEN writer END FROM dump`, key)
-	if db.Count("rove.keys") != 2 || db.Count("rove.keys WHERE key IN (rove.indexed('"+key+"'), '"+key+"')") != 2 {
-		t.Error("the key has another row than its own and the one that was left for earlier reads")
-	}
-}
-
-// earlierReads reports whether the first release's rove.latest gives that number for a key.
-func earlierReads(db *pgtest.Server, key string, seq int) bool {
-	return db.Count(fmt.Sprintf(`json_array_elements(earlier.latest('[{"entity": "parcel", "key": %q}]')::json) e WHERE e ->> 'seq' = '%d'`, key, seq)) == 1
-}
-
-func TestAReadThatBeganBeforeTheMigrationFindsALongKey(t *testing.T) {
-	t.Parallel()
-	key := strings.Repeat("x", 1200)
-	if !earlierReads(withCallsUnderWay(t, key), key, 1) {
-		t.Error("the key seems to have no events")
-	}
-}
-
-func TestALongKeysEventFromDuringTheMigrationCanBeFollowed(t *testing.T) {
-	t.Parallel()
-	old, fresh := strings.Repeat("x", 1200), strings.Repeat("y", 1200)
-	db, node := withCallsUnderWay(t, old), streamtest.Start(t, 1)
-	for key, seq := range map[string]int{old: 2, fresh: 1} {
-		db.Exec(fmt.Sprintf(`DROP TABLE IF EXISTS told; SELECT earlier.emit('parcel', '%s', 'paid');
-			SELECT e ->> 'key' AS key INTO told FROM json_array_elements(rove.uncommitted()) e`, key))
-		if db.Count("told WHERE key = '"+key+"'") != 1 || !earlierReads(db, key, seq) {
-			t.Errorf("the writer of event %d hears of it under a digest, or an earlier read misses it", seq)
-		}
-	}
-	// A call that had begun may get its turn after one of the new function.
-	db.Exec(`SELECT rove.emit('parcel', $1, 'cleared')`, fresh)
-	db.Exec(`SELECT earlier.emit('parcel', $1, 'loaded')`, fresh)
-	db.Exec(`SELECT rove.emit('parcel', $1, 'released')`, fresh)
-	startRelay(t, db.URL, node.URL)
-	db.Await("rove.outbox", 0)
-	if past := fmt.Sprint(node.Past(fresh, "released")); past != "[cleared loaded paid]" {
-		t.Errorf("the past is %s", past)
-	}
 }
 
 // ask returns the one text that a query gives.
@@ -174,7 +109,7 @@ const (
 		FROM (SELECT rove.latest(json_build_array(json_build_object('entity', 'parcel', 'key', $1::text))::text)::json -> 0 AS e) latest`
 )
 
-func TestAReleasedClientWorksAcrossTheMigration(t *testing.T) { fromEachRelease(t, workAcross) }
+func TestTheLatestEventsAreKnownAcrossTheMigration(t *testing.T) { fromEachRelease(t, workAcross) }
 
 func workAcross(t *testing.T, db *pgtest.Server) {
 	db.Exec(`CREATE ROLE service; GRANT USAGE ON SCHEMA rove TO service;
@@ -182,7 +117,7 @@ func workAcross(t *testing.T, db *pgtest.Server) {
 	if db.Count("pg_proc WHERE oid = to_regproc('rove.link')") > 0 { // the first release asked for no more
 		db.Exec(`GRANT SELECT, UPDATE ON rove.outbox TO service`)
 	}
-	latest, pending := map[string]string{}, map[string]string{}
+	latest := map[string]string{}
 	for i, statement := range []string{"SELECT", outbox.Schema, outbox.Schema} {
 		db.Exec(statement)
 		for _, key := range []string{"P1", strings.Repeat("x", 1200), strings.Repeat("y", 1200+i)} {
@@ -200,17 +135,11 @@ func workAcross(t *testing.T, db *pgtest.Server) {
 			if want, ok := latest[key]; ok {
 				check("the latest event that its writer reads", ask(t, tx, latestOfKey, key), want)
 			}
-			earlier := pending[key]
-			latest[key], pending[key] = ask(t, tx, lastWritten), ask(t, tx, `SELECT rove.pending('""')`)
+			latest[key] = ask(t, tx, lastWritten)
 			if err := tx.Commit(); err != nil {
 				t.Fatal(err)
 			}
 			check("the latest event", ask(t, db.DB, latestOfKey, key), latest[key])
-			for _, commit := range []string{earlier, pending[key]} {
-				if commit != "" {
-					check("the count of a commit's events", ask(t, db.DB, `SELECT json_array_length(rove.outcome($1)::json)::text`, commit), "1")
-				}
-			}
 		}
 	}
 }
@@ -219,6 +148,9 @@ func workAcross(t *testing.T, db *pgtest.Server) {
 func TestATransactionThatSpansTheMigrationFollowsEveryKey(t *testing.T) {
 	fromEachRelease(t, func(t *testing.T, db *pgtest.Server) {
 		old, fresh := strings.Repeat("x", 1200), strings.Repeat("y", 1200)
+		if db.Count("pg_proc WHERE oid = to_regproc('rove.indexed')") == 0 { // the first release's calls know no digests
+			old, fresh = "P2", "P3"
+		}
 		db.Exec(`SELECT rove.emit('parcel', key, 'paid') FROM unnest($1::text[]) key`, []string{"P1", old})
 		open := map[string]*sql.Tx{}
 		for _, key := range []string{"P1", old, fresh} {

@@ -39,9 +39,6 @@ func (n *notary) serve(ctx context.Context) {
 }
 
 func (n *notary) serveNode(ctx context.Context) error {
-	if err := n.table.findViews(ctx); err != nil {
-		return err
-	}
 	stream, err := nodestream.Dial[[]string](ctx, n.nodes)
 	if err != nil {
 		return err

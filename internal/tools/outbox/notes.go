@@ -28,17 +28,30 @@ const (
 	// storedRows and storedBytes bound what is stored at a time, and so a note. A larger one makes every key unsure.
 	storedRows  = 200_000
 	storedBytes = 32 << 20
+	// notedSeals bounds the seals that become notes in one go, unless their events or a question come first.
+	notedSeals = 20_000
 	// pieceBytes bounds the names in one stored note, whose text has them twice.
 	pieceBytes = clientproto.MaxNoteBytes / 4
 )
 
-// noted is a row of rove.notes.
+// noted is a row of rove.notes. One with no entity is a reference, or with no source stands for an empty note.
 type noted struct {
 	Ticket, Entity, Key, Source string
 	Seq, Mark                   uint64
 }
 
 func (n *noted) size() int { return len(n.Entity) + len(n.Key) + len(n.Source) + 16 }
+
+func (n *noted) token() causal.Token {
+	id := event.ID{Source: n.Source, Seq: n.Seq}
+	switch {
+	case n.Source == "":
+		return causal.Token{}
+	case n.Entity == "":
+		return causal.Refer(id)
+	}
+	return causal.Token{}.With(n.Entity, n.Key, id, 0)
+}
 
 // standing is what the database knows of a ticket.
 type standing struct {
@@ -48,17 +61,6 @@ type standing struct {
 	open      bool
 }
 
-// throughViews spares a relay any privilege on these tables.
-var throughViews = strings.NewReplacer("rove.notes", "rove.relay_notes", "rove.stored", "rove.relay_stored")
-
-// findViews sets hasViews, unless the schema is an earlier release's.
-func (t *table) findViews(ctx context.Context) error {
-	var found []struct{}
-	err := t.run(ctx, into(&found, `SELECT WHERE to_regclass('rove.relay_notes') IS NOT NULL`))
-	t.hasViews = len(found) > 0
-	return err
-}
-
 // standings looks tickets up. The locks are tried first, so that one that is free has all its rows.
 func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]standing, error) {
 	sources, writers, calls := columns(tickets)
@@ -66,11 +68,13 @@ func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]sta
 	var all []standing
 	err := t.run(ctx,
 		into(&free, `SELECT pg_try_advisory_xact_lock(rove.lock_of(ticket)) FROM unnest($1::text[]) ticket`, sources),
+		execute(`SELECT rove.note_seals(ARRAY(
+			SELECT DISTINCT transaction FROM rove.relay_seals WHERE call = ANY(ARRAY(SELECT rove.call_of(unnest($1::text[])))) AND NOT noted))`, sources),
 		into(&all, `
 			SELECT pg_is_in_recovery() OR split_part(q.writer, '/', 1) NOT IN (SELECT unnest(rove.names())) OR strpos(q.writer, '#') > 0
-					OR EXISTS (SELECT FROM rove.stored s WHERE s.writer = q.writer AND block = call / 1024 AND get_bit(calls, (call % 1024)::int) = 1),
+					OR EXISTS (SELECT FROM rove.relay_stored s WHERE s.writer = q.writer AND block = call / 1024 AND get_bit(calls, (call % 1024)::int) = 1),
 				(SELECT coalesce(json_agg(n), '[]') FROM (
-					SELECT entity, key, source, seq, mark FROM rove.notes WHERE ticket = q.ticket LIMIT $4) n)
+					SELECT entity, key, source, seq, mark FROM rove.relay_notes WHERE ticket = q.ticket LIMIT $4) n)
 			FROM unnest($1::text[], $2::text[], $3::bigint[]) WITH ORDINALITY AS q(ticket, writer, call, place) ORDER BY place`,
 			sources, writers, calls, askedRows+1))
 	if err != nil {
@@ -82,8 +86,8 @@ func (t *table) standings(ctx context.Context, tickets []event.Reference) ([]sta
 	return all, nil
 }
 
-// ticketOf returns the ticket that a question is about. A probe, whose writer is TICKET~CALL~CLIENT, is held while
-// a client can't tell whether its transaction is open. It also gives the gate: the note in which the client says whether it has seen the commit.
+// ticketOf returns the ticket that a question is about. The libraries of 4e200e32 and 5a0151f3 have probes whose writer is
+// TICKET~CALL~CLIENT. Such a one also gives the gate: the note in which the client says whether it has seen the commit.
 func ticketOf(r event.Reference) (ticket, gate event.Reference) {
 	if names := strings.SplitN(r.Writer, "~", 3); len(names) == 3 {
 		if call, err := strconv.ParseUint(names[1], 10, 63); err == nil {
@@ -93,7 +97,7 @@ func ticketOf(r event.Reference) (ticket, gate event.Reference) {
 	return event.Reference{Writer: r.Writer, Call: r.Call}, event.Reference{}
 }
 
-// probed answers a probe. The client is asked only once the commit shows here, so it knows by then whether that was its own.
+// probed answers such a probe. The client is asked only once the commit shows here, so it knows by then whether that was its own.
 // A probe with another mark than Unread is of a transaction that takes its lock only with its first event.
 func (s *standing) probed(gate event.ID, mark uint64) clientproto.Reply {
 	token := causal.Refer(gate)
@@ -122,6 +126,11 @@ func (s *standing) reply(held event.Reference) (_ clientproto.Reply, ok bool) {
 		return clientproto.Reply{State: clientproto.Final, Parts: partsOf(s.Rows)}, len(s.Rows) <= askedRows && len(pieces(s.Rows)) == 1
 	case s.Elsewhere:
 		return clientproto.Reply{State: clientproto.Unknown}, true
+	case strings.HasSuffix(held.Writer, "~"): // a probe, whose transaction is sealed or has not committed
+		if held.Mark == markEnded {
+			return clientproto.Reply{State: clientproto.Final}, true
+		}
+		return clientproto.Reply{State: clientproto.SoFar}, true
 	case held.Mark == markCommitted:
 		return clientproto.Reply{State: clientproto.Final}, !s.open
 	}
@@ -142,12 +151,12 @@ func columns(tickets []event.Reference) (sources, writers []string, calls []int6
 // unstored returns the database's names, and the rows of the tickets after one, in order. If there are more, its last ticket may lack some.
 func (t *table) unstored(ctx context.Context, after string) (_ []string, rows []noted, err error) {
 	var names []struct{ All []string }
-	var none []struct{}
+	noteSeals := execute(`SELECT rove.note_seals(ARRAY(SELECT transaction FROM rove.relay_seals WHERE NOT noted ORDER BY id LIMIT $1))`, notedSeals)
 	// The planner knows no LIMIT behind a view's barrier, and would often sort the whole backlog.
-	err = t.run(ctx, into(&names, `SELECT rove.names()`), into(&none, `SET LOCAL enable_sort = off`), into(&rows, `
+	err = t.run(ctx, into(&names, `SELECT rove.names()`), noteSeals, execute(`SET LOCAL enable_sort = off`), into(&rows, `
 		SELECT ticket, entity, key, source, seq, mark FROM (
 			SELECT *, sum(octet_length(entity) + octet_length(key)) OVER (ORDER BY ticket ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS before
-			FROM rove.notes WHERE ticket > $1 ORDER BY ticket LIMIT $2
+			FROM rove.relay_notes WHERE ticket > $1 ORDER BY ticket LIMIT $2
 		) batch WHERE coalesce(before, 0) < $3 ORDER BY ticket`, after, storedRows, storedBytes))
 	if err != nil {
 		return nil, nil, err
@@ -173,12 +182,11 @@ func (t *table) markStored(ctx context.Context, tickets []string) error {
 		}
 	}
 	_, writers, calls := columns(valid)
-	var none []struct{}
-	return t.run(ctx, into(&none, `
-		INSERT INTO rove.stored AS s
+	return t.run(ctx, execute(`
+		INSERT INTO rove.relay_stored AS s
 		SELECT writer, call / 1024, bit_or(set_bit(0::bit(1024), (call % 1024)::int, 1)) FROM unnest($1::text[], $2::bigint[]) AS t(writer, call)
 		GROUP BY 1, 2 ORDER BY 1, 2 ON CONFLICT (writer, block) DO UPDATE SET calls = s.calls | excluded.calls`, writers, calls),
-		into(&none, `DELETE FROM rove.notes WHERE ticket = ANY($1::text[])`, tickets))
+		execute(`DELETE FROM rove.relay_notes WHERE ticket = ANY($1::text[])`, tickets))
 }
 
 var unknownEvents = []clientproto.Part{{Token: causal.Token{Lossy: true}.String()}}
@@ -190,7 +198,7 @@ func partsOf(rows []noted) (parts []clientproto.Part) {
 		var events []causal.Token
 		for _, r := range rows {
 			if r.Mark == mark || r.Mark == markEnded && mark == markCommitted {
-				events = append(events, causal.Token{}.With(r.Entity, r.Key, event.ID{Source: r.Source, Seq: r.Seq}, 0))
+				events = append(events, r.token())
 			}
 		}
 		if text := causal.Join(events...).String(); text != "" {

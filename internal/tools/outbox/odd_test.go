@@ -17,7 +17,7 @@ import (
 
 func TestLongNamesAreTaken(t *testing.T) {
 	t.Parallel()
-	db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
+	db, node := pgtest.StartFollowed(t, ""), streamtest.Start(t, 1)
 	var long string
 	for len(long) < 20_000 {
 		long += rand.Text() // which can't be compressed
@@ -42,7 +42,7 @@ func TestLongNamesAreTaken(t *testing.T) {
 // A node stops reading from a sender whose unanswered events take too much memory.
 func TestLargeStalledEventsHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
-	db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
+	db, node := pgtest.StartFollowed(t, ""), streamtest.Start(t, 1)
 	var held atomic.Int64
 	node.SetPolicy(func(e *event.Event) clientproto.Result {
 		if e.Key == "well" && held.Load() < 12<<20 {
@@ -72,7 +72,7 @@ func TestALibraryOnAConnectionInAnotherEncodingIsRefused(t *testing.T) {
 	}
 	defer western.Close()
 	const events = `[{"entity": "parcel", "key": "%s", "type": "paid"}]`
-	if _, err := western.Exec("SELECT rove.finish(rove.emit_all($1))", fmt.Sprintf(events, "Zurich")); err != nil {
+	if _, err := western.Exec("SELECT rove.emit_all($1)", fmt.Sprintf(events, "Zurich")); err != nil {
 		t.Error(err)
 	}
 	for _, call := range []string{"rove.emit_all($1)", "rove.latest($1)", `rove.emit('parcel', $1, 'paid'), rove.pending('""')`} {
@@ -84,7 +84,7 @@ func TestALibraryOnAConnectionInAnotherEncodingIsRefused(t *testing.T) {
 
 func TestTheRelayPassesOverANodeWithAnotherScheme(t *testing.T) {
 	t.Parallel()
-	db, secure := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')"), httptest.NewTLSServer(nil)
+	db, secure := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'P1', 'paid')"), httptest.NewTLSServer(nil)
 	defer secure.Close()
 	startRelay(t, db.URL, secure.Listener.Addr().String(), secure.URL, streamtest.Start(t, 1).URL)
 	await(t, "an empty outbox", func() bool { return db.Count("rove.outbox") == 0 })

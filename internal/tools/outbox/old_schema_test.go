@@ -1,35 +1,22 @@
 package outbox_test
 
 import (
-	"context"
 	"log/slog"
 	"strings"
-	"sync"
 	"testing"
 
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/outbox"
-	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
-func TestARelayDoesNotMissTheOutboxOfAnEarlierSchema(t *testing.T) {
-	t.Parallel()
-	db, cluster := pgtest.StartBare(t), localtest.Start(t, rules)
-	db.Exec(firstSchema(t))
-	var log strings.Builder
-	config := outbox.Config{Database: db.URL, Cluster: apiclient.Config{URLs: cluster.URLs()}, Log: slog.New(slog.NewTextHandler(&log, nil))}
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	var relay sync.WaitGroup
-	relay.Go(func() { _ = outbox.Relay(ctx, config) }) // a failure leaves the rows
-	for range 2 {
+func TestARelayAsksForTheNewSchemaAndLeavesTheRows(t *testing.T) {
+	fromEachRelease(t, func(t *testing.T, db *pgtest.Server) {
 		db.Exec("SELECT rove.emit('parcel', 'P', 'paid')")
-		db.Await("rove.outbox", 0)
-	}
-	stop()
-	relay.Wait()
-	if strings.Contains(log.String(), "no outbox") {
-		t.Error(log.String())
-	}
+		config := outbox.Config{Database: db.URL, Cluster: apiclient.Config{URLs: []string{streamtest.Start(t, 1).URL}}, Log: slog.New(slog.DiscardHandler)}
+		if err := outbox.Relay(t.Context(), config); !strings.Contains(err.Error(), "earlier release's: run the SQL") || db.Count("rove.outbox") != 1 {
+			t.Errorf("got %v", err)
+		}
+	})
 }

@@ -19,8 +19,6 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// retryInterval is the rest after a failure, and how long a key or an entity that a node did not take is passed over.
 	retryInterval = 500 * time.Millisecond
-	// forgetInterval is how often old rows of rove.late are deleted.
-	forgetInterval = 5 * time.Second
 	// warnInterval is how often one kind of trouble is logged.
 	warnInterval = time.Minute
 )
@@ -35,7 +33,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// worker is what each of a relay's two loops has for itself.
+// worker is what each of a relay's loops has for itself.
 type worker struct {
 	Config
 	table  *table
@@ -74,11 +72,10 @@ type relay struct {
 	link  *link // nil between two nodes
 	// wasOld says that the latest batch had grown old before it could be written.
 	wasOld bool
-	// forgotAt is when old rows of rove.late were last deleted.
-	forgotAt time.Time
 
 	stalled  stalls
 	ruleless stalls // the entities that a node has refused
+	herald   *herald
 }
 
 // Relay sends the outbox's events to the cluster, oldest first, and deletes each once it is acknowledged.
@@ -96,23 +93,29 @@ func Relay(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	r := &relay{worker: events, count: newCounters(ctx, config), stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
+	herald, err := newHerald(config)
+	if err != nil {
+		return err
+	}
+	r := &relay{worker: events, herald: herald, count: newCounters(ctx, config), stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	startNotary := sync.OnceFunc(func() { answering.Go(func() { (&notary{worker: notes}).serve(ctx) }) })
+	startOthers := sync.OnceFunc(func() {
+		answering.Go(func() { (&notary{worker: notes}).serve(ctx) })
+		answering.Go(func() { herald.serve(ctx) })
+	})
 	defer r.table.close(ctx)
 	defer r.leaveNode()
 	r.Log.Info("relaying the outbox", "host", r.table.config.Host, "database", r.table.config.Database)
 	for ctx.Err() == nil {
 		err := r.step(ctx)
 		if r.link != nil {
-			startNotary()
+			startOthers()
 		}
 		if err == nil || ctx.Err() != nil {
 			r.nodes.Worked()
-			r.forgetLate(ctx)
 			continue
 		}
 		if r.isFinal(err) {
@@ -138,17 +141,6 @@ func (r *relay) step(ctx context.Context) error {
 		r.leaveNode() // its unanswered rows go to the next
 	}
 	return errors.Join(unsettled, err)
-}
-
-// forgetLate keeps rove.late small. A failure stops no event.
-func (r *relay) forgetLate(ctx context.Context) {
-	if time.Since(r.forgotAt) < forgetInterval {
-		return
-	}
-	if err := r.table.forgetLate(ctx); err != nil && ctx.Err() == nil {
-		r.warn("old rows stay in rove.late", "cause", err)
-	}
-	r.forgotAt = time.Now()
 }
 
 // nextBatch returns the oldest rows that are neither under way, stalled nor refused, and the probes that are due.
@@ -180,6 +172,9 @@ func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (ans
 		r.link = &link{Stream: stream}
 	}
 	if err := findForgotten(ctx, r.table, rows, r.link.Conn.RetainIdle); err != nil {
+		return nil, err
+	}
+	if err := r.herald.record(ctx, r.table, rows); err != nil {
 		return nil, err
 	}
 	if rows = r.inRuns(rows); len(rows) == 0 {

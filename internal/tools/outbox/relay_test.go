@@ -43,7 +43,7 @@ func startRelay(t *testing.T, database string, nodes ...string) {
 
 func TestOddEventsHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
-	db, cluster := pgtest.Start(t, outbox.Schema), localtest.Start(t, rules)
+	db, cluster := pgtest.StartFollowed(t, outbox.Schema), localtest.Start(t, rules)
 	node := cluster.Nodes[0]
 	db.Exec(`SELECT rove.emit('crate', 'C' || n, 'packed') FROM generate_series(1, 2500) n`)
 	db.Exec(`SELECT rove.emit('parcel', 'bad', 'paid', after => '{"depot": 0}'), rove.emit('crate', 'bad', 'paid', after => '[]')`)
@@ -74,7 +74,7 @@ func TestOddEventsHoldUpNoOthers(t *testing.T) {
 
 func TestAStalledKeyHoldsUpNoOthers(t *testing.T) {
 	t.Parallel()
-	db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
+	db, node := pgtest.StartFollowed(t, ""), streamtest.Start(t, 1)
 	node.SetPolicy(func(e *event.Event) clientproto.Result {
 		return map[string]clientproto.Result{"0": streamtest.Silence, "1": clientproto.Retry}[e.Key]
 	})
@@ -92,7 +92,7 @@ func TestAStalledKeyHoldsUpNoOthers(t *testing.T) {
 
 func TestTheRelayLeavesNodesThatTakeNothing(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')")
+	db := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'P1', 'paid')")
 	down, cutOff, well := streamtest.Start(t, 1), streamtest.Start(t, 2), streamtest.Start(t, 3)
 	down.SetDown(true)
 	cutOff.SetPolicy(func(*event.Event) clientproto.Result { return clientproto.Retry })
@@ -105,7 +105,7 @@ func TestTheRelayLeavesNodesThatTakeNothing(t *testing.T) {
 
 func TestMistakesEndTheRelayWithTheirCause(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid'); CREATE ROLE stranger LOGIN")
+	db := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'P1', 'paid'); CREATE ROLE stranger LOGIN")
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "wrong token", http.StatusUnauthorized)
 	}))
@@ -128,7 +128,7 @@ func TestMistakesEndTheRelayWithTheirCause(t *testing.T) {
 func TestTheRelayReadsADatabaseInAnotherEncoding(t *testing.T) {
 	t.Parallel()
 	node := streamtest.Start(t, 1)
-	western, url := createDatabase(t, pgtest.Start(t, ""), "LATIN1")
+	western, url := createDatabase(t, pgtest.StartFollowed(t, ""), "LATIN1")
 	if _, err := western.Exec(`SELECT rove.emit('parcel', 'Zürich', 'payé', '{"to":"Málaga"}')`); err != nil {
 		t.Fatal(err)
 	}
@@ -144,7 +144,7 @@ func TestTheRelayReadsADatabaseInAnotherEncoding(t *testing.T) {
 // A relay that went back to each entity's backlog after a rest could go round in them for good.
 func TestAnEntityWithNoRulesIsSentOneRowAtATime(t *testing.T) {
 	t.Parallel()
-	db, node := pgtest.Start(t, ""), streamtest.Start(t, 1)
+	db, node := pgtest.StartFollowed(t, ""), streamtest.Start(t, 1)
 	var firsts, others atomic.Int64
 	node.SetPolicy(func(e *event.Event) clientproto.Result {
 		switch {

@@ -19,7 +19,7 @@ import (
 // the row was acknowledged. So the key must be marked either way, and never judged again.
 func TestARowThatIsRepeatedAfterItsKeyExpired(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'sent', 'released'); SELECT rove.emit('parcel', 'unsent', 'released')")
+	db := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'sent', 'released'); SELECT rove.emit('parcel', 'unsent', 'released')")
 	node := localtest.Start(t, rules+"ends: [released]\n", "--retain", "3s", "--shards", "4").Nodes[0].Client()
 	var line string
 	if err := db.DB.QueryRow("SELECT event FROM rove.outbox WHERE event::text NOT LIKE '%unsent%'").Scan(&line); err != nil {
@@ -50,7 +50,7 @@ func TestARowThatIsRepeatedAfterItsKeyExpired(t *testing.T) {
 func TestARelayDoesNotSendWhatItReadLongAgo(t *testing.T) {
 	t.Parallel()
 	const retain = 3 * time.Second
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'sent', 'released')")
+	db := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'sent', 'released')")
 	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0]
 	standStill := sync.OnceFunc(func() {
 		if _, err := db.DB.Exec("DELETE FROM rove.outbox; SELECT rove.emit('parcel', 'later', 'released')"); err != nil {
@@ -69,7 +69,7 @@ func TestARelayDoesNotSendWhatItReadLongAgo(t *testing.T) {
 func TestARelayThatIsSlowToConnectSendsItsRows(t *testing.T) {
 	t.Parallel()
 	const retain = 3 * time.Second
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P', 'released')")
+	db := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'P', 'released')")
 	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0]
 	startRelay(t, db.URL, delayed(t, node.URL, func() {
 		_, _ = db.DB.Exec("SELECT rove.emit('parcel', random()::text, 'released')") // the program goes on, perhaps as the test ends
@@ -81,7 +81,7 @@ func TestARelayThatIsSlowToConnectSendsItsRows(t *testing.T) {
 func TestARelayWithASlowDatabaseSendsItsRows(t *testing.T) {
 	t.Parallel()
 	const retain = time.Second
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P', 'released')")
+	db := pgtest.StartFollowed(t, "SELECT rove.emit('parcel', 'P', 'released')")
 	node := localtest.Start(t, rules, "--retain", retain.String(), "--shards", "4").Nodes[0]
 	proxy := db.Proxy()
 	proxy.Delay(retain/2 + time.Millisecond)
@@ -107,7 +107,7 @@ func delayed(t *testing.T, node string, wait func()) string {
 // The deleted rows stand for ones that were relayed so long ago that the cluster has no trace of them.
 func TestAnOutboxKeyPastTheLastHorizonCountsAsNew(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, `SELECT rove.emit('parcel', key, 'paid') FROM unnest('{forgotten, restarted}'::text[]) key, generate_series(1, 300);
+	db := pgtest.StartFollowed(t, `SELECT rove.emit('parcel', key, 'paid') FROM unnest('{forgotten, restarted}'::text[]) key, generate_series(1, 300);
 		DELETE FROM rove.outbox; SELECT rove.emit('parcel', 'kept', 'paid')`)
 	node := localtest.Start(t, rules, "--pending-timeout", "10m", "--shards", "4").Nodes[0]
 	relay := db.Relay(node.URL)
@@ -140,7 +140,7 @@ func TestAnOutboxKeyPastTheLastHorizonCountsAsNew(t *testing.T) {
 
 func TestAForgottenKeyThatHadOverTenThousandEventsCountsAsNew(t *testing.T) {
 	t.Parallel()
-	db := pgtest.Start(t, `SELECT rove.emit('parcel', 'long', 'paid'); DELETE FROM rove.outbox`)
+	db := pgtest.StartFollowed(t, `SELECT rove.emit('parcel', 'long', 'paid'); DELETE FROM rove.outbox`)
 	db.Exec(`UPDATE rove.keys SET seq = 10001, written = written - interval '1 year', writer = pg_current_xact_id()::xid`)
 	db.Exec(`SELECT rove.emit('parcel', 'long', 'released')`)
 	node := localtest.Start(t, rules, "--pending-timeout", "2s", "--shards", "4").Nodes[0]

@@ -7,8 +7,10 @@ var (
 	tables string
 	//go:embed functions.sql
 	functions string
-	//go:embed released.sql
-	released string
+	//go:embed seals.sql
+	seals string
+	//go:embed flows.sql
+	flows string
 )
 
 // Schema is the SQL that makes the outbox. It is one statement, so no program sees a part of it, and a failure changes nothing.
@@ -18,4 +20,4 @@ DO $outbox$ BEGIN
 PERFORM pg_advisory_xact_lock(x'726f7665ffffffff'::bigint); -- one run at a time
 PERFORM FROM pg_catalog.pg_am LIMIT 0; -- a table's lock renews the cached catalog, which an advisory lock does not
 
-` + tables + "\n" + functions + "\n" + released + "\nEND $outbox$;\n"
+` + tables + "\n" + functions + "\n" + seals + "\n" + flows + "\nEND $outbox$;\n"

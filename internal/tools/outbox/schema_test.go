@@ -18,10 +18,11 @@ import (
 // linkLast gives a past to the transaction's last event.
 const linkLast = `SELECT rove.link(json_build_array(json_build_object('place', rove.uncommitted() -> -1 -> 'unlinked', 'after', '{"bank": 1}'::json))::text)`
 
-// writeLate writes an event as a trigger does during a released client library's commit.
-const writeLate = `SELECT rove.expect('{"clocks": {}, "marks": ""}'); SELECT rove.emit('parcel', 'late', 'paid')`
+// writeSealed writes an event in a transaction that a client library enters and seals.
+const writeSealed = `SELECT rove.open('{"process": "till", "call": 2, "service": "till", "attached": true}'); SELECT rove.emit('parcel', 'sealed', 'paid');
+	SELECT rove.seal(json_build_object('process', 'till', 'call', 2, 'probe', rove.latest_entry(), 'before', 'function', 'token', '')::text)`
 
-// writeEntered writes an event in a transaction that a client library has joined.
+// writeEntered writes an event in a transaction that a library of 5a0151f3 has joined.
 const writeEntered = `SELECT rove.enter('{"process": "till", "call": 1, "token": ""}'); SELECT rove.emit('parcel', 'entered', 'paid')`
 
 func TestLinkingFailsNoSerializableTransaction(t *testing.T) {
@@ -62,10 +63,12 @@ func TestTheDocumentedPrivilegesSuffice(t *testing.T) {
 		SELECT rove.pending(rove.emit_all('[{"entity": "parcel", "key": "P1", "type": "paid"}]'));
 		SELECT rove.emit('parcel', 'P1', 'released'), rove.latest('[{"entity": "parcel", "key": "P1"}]');` + linkLast)
 	db.Await("rove.outbox", 2)
-	db.Exec("SET LOCAL ROLE service;" + writeLate + "; SELECT count(*) FROM rove.late")
-	db.Exec("UPDATE rove.late SET since = since - interval '1 hour'")
+	db.Exec("SET LOCAL ROLE service;" + writeSealed)
+	db.Exec("SET LOCAL ROLE service; SELECT rove.emit('parcel', 'P2', 'scanned')")
 	startRelay(t, db.URL+"&user=relay", streamtest.Start(t, 1).URL)
-	db.Await("rove.late", 0)
+	db.Await("rove.seals", 0)
+	db.Await("rove.notes", 0)
+	db.Await("rove.unsealed WHERE type = 'scanned'", 1)
 	db.Await("rove.outbox", 0)
 }
 
@@ -81,19 +84,6 @@ func TestACrashTakesBackNoVisibleEvent(t *testing.T) {
 	db.Restart()
 	if count := db.Count("rove.outbox"); count != 20 {
 		t.Errorf("%d of 20 events are left", count)
-	}
-}
-
-func TestTheOutcomeOfATransactionThatACrashLost(t *testing.T) {
-	t.Parallel()
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')")
-	// Its id is yet to be given out again, or now belongs to a transaction that committed.
-	for _, id := range []string{"'99999999'", "xmin::text"} {
-		lost := `json_build_object('transaction', ` + id + `, 'events', json_build_array(
-			json_build_object('entity', entity, 'key', key, 'source', source, 'seq', seq + 1)))::text`
-		if db.Count("rove.keys WHERE rove.outcome("+lost+") = '[]'") != 1 {
-			t.Errorf("with the id %s, the event is not known to be gone", id)
-		}
 	}
 }
 
@@ -125,34 +115,6 @@ func createDatabase(t *testing.T, server *pgtest.Server, encoding string) (db *s
 	return db, url
 }
 
-func TestTheOutcomeOfALostTransactionThatDeletedAKey(t *testing.T) {
-	t.Parallel()
-	db := pgtest.Start(t, "SELECT rove.emit('parcel', 'P1', 'paid')")
-	// Its id now belongs to a transaction that committed. One key's number tells for the new key too.
-	const lost = `json_build_object('transaction', xmin::text, 'deleted', true, 'events', json_build_array(
-		json_build_object('entity', entity, 'key', 'new', 'source', 'db.new', 'seq', 1),
-		json_build_object('entity', entity, 'key', key, 'source', source, 'seq', seq + 1)))::text`
-	if db.Count("rove.keys WHERE rove.outcome("+lost+") = '[]'") != 1 {
-		t.Error("the events are not known to be gone")
-	}
-}
-
-func TestARelayDeletesOnlyOldNotesOfLateEvents(t *testing.T) {
-	t.Parallel()
-	db := pgtest.Start(t, "")
-	db.Exec(writeLate + "; UPDATE rove.late SET since = since - interval '11 minutes'")
-	db.Exec(writeLate)
-	startRelay(t, db.URL, streamtest.Start(t, 1).URL)
-	db.Await("rove.late WHERE seq = 1", 0)
-	if db.Count("rove.late") != 1 {
-		t.Error("the new note is gone")
-	}
-	const old = `SELECT rove.late_events(json_build_object('since', now() - interval '11 minutes', 'ticket', gen_random_uuid(), 'transaction', '3')::text)`
-	if _, err := db.DB.Exec(old); err == nil {
-		t.Error("a client that was paused is told that it has no late events")
-	}
-}
-
 func TestAnEventFromSQLGivesATokenAndTakesOne(t *testing.T) {
 	t.Parallel()
 	db, node := pgtest.Start(t, "SELECT rove.emit('parcel', 'long', 'scanned') FROM generate_series(1, 200)"), streamtest.Start(t, 1)
@@ -180,7 +142,7 @@ func TestOnlyARunThatEndedCleanlyHereKeepsItsName(t *testing.T) {
 	db := pgtest.Start(t, "")
 	want := func(when string, server *pgtest.Server, names int) {
 		t.Helper()
-		if got := server.Count("unnest(rove.names())"); got != names {
+		if got := server.Count("unnest(rove.names()) name WHERE name <> rove.name_of(NULL)"); got != names {
 			t.Errorf("%s, the database has %d names, and not %d", when, got, names)
 		}
 	}

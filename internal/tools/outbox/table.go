@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -19,8 +20,6 @@ const (
 	// A batch ends at batchRows, or with the event that takes it past batchBytes.
 	batchRows  = 2000
 	batchBytes = 1 << 20
-	// forgetRows bounds one deletion from rove.late, for which the events wait.
-	forgetRows = 100_000
 	// queryTimeout ends the wait for a database that has vanished.
 	queryTimeout = 20 * time.Second
 )
@@ -31,12 +30,14 @@ type row struct {
 	Entity, Key, Source string
 	Seq                 uint64
 	Line                []byte
-	Flaw                string   `db:"-"` // why Line is no event; a drop notice is sent in its place
-	Probe               bool     `db:"-"` // its key is stalled, or its entity has no rules
-	Forgotten           event.ID `db:"-"` // its key's previous event, if the cluster may have forgotten that
-	stoodIn             uint64   // the stand-ins for those that the cluster has taken
-	pace                uint64   // as in stall
-	sentAt              time.Time
+	Transaction         string
+	tie
+	Flaw      string   `db:"-"` // why Line is no event; a drop notice is sent in its place
+	Probe     bool     `db:"-"` // its key is stalled, or its entity has no rules
+	Forgotten event.ID `db:"-"` // its key's previous event, if the cluster may have forgotten that
+	stoodIn   uint64   // the stand-ins for those that the cluster has taken
+	pace      uint64   // as in stall
+	sentAt    time.Time
 
 	// These stand for Line, which is not kept once it is sent. After a failover or a restore, ID alone may name another event.
 	size   int
@@ -50,8 +51,6 @@ type table struct {
 	conn   *pgx.Conn // nil until the first call, and after a failed one
 	// worked holds the statements that have succeeded.
 	worked map[string]bool
-	// hasViews says that statements reach the notes by throughViews.
-	hasViews bool
 }
 
 func openTable(url string) (*table, error) {
@@ -73,49 +72,38 @@ func openTable(url string) (*table, error) {
 // the order of their numbers, since each got its id under the key's lock.
 func (t *table) oldest(ctx context.Context, ids []int64, sources, entities []string) ([]row, error) {
 	return t.query(ctx, `
-		SELECT id, entity, key, source, seq, event FROM (
+		SELECT `+rowColumns+` FROM (
 			SELECT *, sum(octet_length(event)) OVER (ORDER BY id) - octet_length(event) AS before
 			FROM rove.outbox
 			WHERE refused IS NULL AND id NOT IN (SELECT unnest($1::bigint[]))
 				AND source NOT IN (SELECT unnest($2::text[])) AND entity NOT IN (SELECT unnest($3::text[]))
 			ORDER BY id LIMIT $4
-		) batch WHERE before < $5 ORDER BY id`, ids, sources, entities, batchRows, batchBytes)
+		) o WHERE before < $5 ORDER BY o.id`, ids, sources, entities, batchRows, batchBytes)
 }
 
 // firstOfEach returns a batch with the oldest row for each of a column's values, in their order.
 func (t *table) firstOfEach(ctx context.Context, by column, values []string) ([]row, error) {
 	return t.query(ctx, fmt.Sprintf(`
-		SELECT id, entity, key, source, seq, event FROM (
+		SELECT `+rowColumns+` FROM (
 			SELECT o.*, place, sum(octet_length(event)) OVER (ORDER BY place) - octet_length(event) AS before
 			FROM (
 				SELECT min(id) AS id, array_position($1::text[], %[1]s) AS place FROM rove.outbox
 				WHERE refused IS NULL AND %[1]s IN (SELECT unnest($1::text[])) GROUP BY %[1]s
 			) first JOIN rove.outbox o USING (id)
-		) batch WHERE before < $2 ORDER BY place`, by), values, batchBytes)
+		) o WHERE before < $2 ORDER BY place`, by), values, batchBytes)
 }
 
-// remove deletes rows, but for those that another relay is deleting.
+// remove deletes rows, but for those that another relay is deleting. Their transactions' notes are made first, and their seals go last.
 func (t *table) remove(ctx context.Context, rows []row) error {
-	ids, digests := make([]int64, len(rows)), make([][]byte, len(rows))
+	ids, digests, transactions := make([]int64, len(rows)), make([][]byte, len(rows)), make([]string, len(rows))
 	for i := range rows {
-		ids[i], digests[i] = rows[i].ID, rows[i].digest[:]
+		ids[i], digests[i], transactions[i] = rows[i].ID, rows[i].digest[:], rows[i].Transaction
 	}
-	_, err := t.query(ctx, `
+	noteSeals := execute(`SELECT rove.note_seals($1::text[])`, slices.Compact(transactions))
+	return t.run(ctx, noteSeals, execute(`
 		DELETE FROM rove.outbox WHERE id = ANY(ARRAY(
 			SELECT id FROM rove.outbox
-			WHERE id = ANY($1::bigint[]) AND sha256(convert_to(event, 'UTF8')) = ANY($2::bytea[]) FOR UPDATE SKIP LOCKED))`, ids, digests)
-	return err
-}
-
-// forgetLate deletes the notes of late events for which no released client library can still ask.
-func (t *table) forgetLate(ctx context.Context) error {
-	_, err := t.query(ctx, `
-		DELETE FROM rove.late WHERE ctid = ANY(ARRAY(
-			SELECT ctid FROM rove.late WHERE since < now() - interval '10 minutes' LIMIT $1))`, forgetRows)
-	if failure, ok := errors.AsType[databaseError](err); ok && failure.state() == undefinedTable {
-		return nil // the schema is an earlier release's
-	}
-	return err
+			WHERE id = ANY($1::bigint[]) AND sha256(convert_to(event, 'UTF8')) = ANY($2::bytea[]) FOR UPDATE SKIP LOCKED))`, ids, digests), noteSeals)
 }
 
 // setAside keeps a row from being sent again.
@@ -126,8 +114,7 @@ func (t *table) setAside(ctx context.Context, r row, cause string) error {
 		}
 		return c
 	}, cause)
-	_, err := t.query(ctx, `UPDATE rove.outbox SET refused = $3 WHERE id = $1 AND sha256(convert_to(event, 'UTF8')) = $2`, r.ID, r.digest[:], cause)
-	return err
+	return t.run(ctx, execute(`UPDATE rove.outbox SET refused = $3 WHERE id = $1 AND sha256(convert_to(event, 'UTF8')) = $2`, r.ID, r.digest[:], cause))
 }
 
 // earliest returns when the oldest row that waits was written.
@@ -177,6 +164,11 @@ func into[T any](rows *[]T, sql string, args ...any) statement {
 	}}
 }
 
+// execute returns a statement whose result is not read.
+func execute(sql string, args ...any) statement {
+	return statement{sql, args, func(pgx.Rows) error { return nil }}
+}
+
 // run sends one transaction. Each of its statements sees what was committed before that statement.
 func (t *table) run(ctx context.Context, statements ...statement) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
@@ -192,10 +184,8 @@ func (t *table) run(ctx context.Context, statements ...statement) error {
 	// Where serializable is the default, a read of the whole outbox would abort the services' transactions.
 	var batch pgx.Batch
 	batch.Queue("BEGIN ISOLATION LEVEL READ COMMITTED")
+	batch.Queue("SET LOCAL jit = off") // which would take longer than any of these queries
 	for _, s := range statements {
-		if t.hasViews {
-			s.sql = throughViews.Replace(s.sql)
-		}
 		batch.Queue(s.sql, s.args...).Query(s.read)
 	}
 	batch.Queue("COMMIT")
@@ -225,8 +215,8 @@ func (e databaseError) Unwrap() error { return e.error }
 func (e databaseError) Error() string {
 	switch e.state() {
 	case undefinedTable:
-		return "the database has no outbox: run the SQL that `rove outbox schema` prints"
-	case undefinedFunction:
+		return "the database has no outbox, or an earlier release's: run the SQL that `rove outbox schema` prints"
+	case undefinedFunction, undefinedColumn:
 		return "the outbox is an earlier release's: run the SQL that `rove outbox schema` prints"
 	}
 	return fmt.Sprintf("the database: %v", e.error)
@@ -237,6 +227,7 @@ const (
 	missingPrivilege  = "42501"
 	undefinedTable    = "42P01"
 	undefinedFunction = "42883"
+	undefinedColumn   = "42703"
 	unknownDatabase   = "3D000"
 	unknownRole       = "28000"
 	// poolerRefusal is what PgBouncer gives for all of its own refusals, also those that pass.

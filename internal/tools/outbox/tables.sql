@@ -1,19 +1,24 @@
 -- The tables, and the steps by which those of earlier releases become them.
 CREATE SCHEMA IF NOT EXISTS rove;
 
--- Two constants, which are functions so that a restore of the rows leaves them alone.
+-- A constant, which is a function so that a restore of the rows leaves it alone.
 IF to_regproc('rove.id') IS NULL THEN
     -- The random part of the database's name: see rove.database.
     EXECUTE format('CREATE FUNCTION rove.id() RETURNS text LANGUAGE sql STABLE AS $$ SELECT %L $$', gen_random_uuid());
 END IF;
-IF to_regproc('rove.spares_until') IS NULL THEN
-    -- How long a transaction that began before this upgrade may still call the first release's rove.latest.
-    EXECUTE format('CREATE FUNCTION rove.spares_until() RETURNS timestamptz LANGUAGE sql STABLE AS $$ SELECT to_timestamp(%s) $$',
-        CASE WHEN to_regclass('rove.keys') IS NOT NULL AND to_regproc('rove.next_number') IS NULL THEN extract(epoch FROM now() + interval '7 days') ELSE 0 END);
-END IF;
+
+-- What begins all sources of this database.
+CREATE OR REPLACE FUNCTION rove.log() RETURNS text LANGUAGE sql STABLE AS $$
+    SELECT 'db.' || left(rove.id(), 8) || '/'
+$$;
 
 CREATE OR REPLACE FUNCTION rove.new_source() RETURNS text LANGUAGE sql AS $$
-    SELECT 'db.' || left(replace(gen_random_uuid()::text, '-', ''), 12)
+    SELECT rove.log() || left(replace(gen_random_uuid()::text, '-', ''), 12)
+$$;
+
+-- What an event and a seal of one transaction share. After a restore, the id alone may be another's.
+CREATE OR REPLACE FUNCTION rove.transaction() RETURNS text LANGUAGE sql AS $$
+    SELECT pg_current_xact_id()::text || '/' || encode(timestamptz_send(now()), 'hex')
 $$;
 
 -- A name as rove.keys holds it. An index takes no long text, so such a name gives way to a digest, padded to be no short name.
@@ -45,39 +50,6 @@ CREATE TABLE IF NOT EXISTS rove.outbox (
     refused text           -- why the cluster will never take it
 ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 
--- For rove.outcome.
-CREATE OR REPLACE FUNCTION rove.note_deletion() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-    late json := nullif(current_setting('rove.ticket', true), '');
-BEGIN
-    -- During the commit it is too late to tell rove.outcome, so the transaction's events are noted as late ones.
-    IF late IS NOT NULL AND current_setting('rove.deleted', true) IS DISTINCT FROM 'true' THEN
-        INSERT INTO rove.late SELECT rove.since(late), (late ->> 'ticket')::uuid, ordinality - 1, entity, key, source, seq
-        FROM ROWS FROM (json_to_recordset(rove.uncommitted()) AS (entity text, key text, source text, seq bigint)) WITH ORDINALITY
-        ON CONFLICT DO NOTHING;
-    END IF;
-    PERFORM set_config('rove.deleted', 'true', true); -- for rove.outcome
-    RETURN NULL;
-END $$;
-
--- The first release's rove.emit gives a name as it is, and no writer. Its calls may be under way while this is run.
--- It tells its caller the name in the row, so a long name keeps a spare row, which takes its numbers from the digest's.
-CREATE OR REPLACE FUNCTION rove.index_names() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-    digest      text := '^#+[0-9a-f]{64}$'; -- a restored row has its digest already
-    held_entity text := CASE WHEN NEW.entity ~ digest THEN NEW.entity ELSE rove.indexed(NEW.entity) END;
-    held_key    text := CASE WHEN NEW.key ~ digest THEN NEW.key ELSE rove.indexed(NEW.key) END;
-BEGIN
-    IF (held_entity, held_key) = (NEW.entity, NEW.key) THEN
-        RETURN NEW;
-    ELSIF TG_OP = 'INSERT' THEN
-        INSERT INTO rove.keys AS k (entity, key, source, seq) VALUES (held_entity, held_key, NEW.source, NEW.seq)
-        ON CONFLICT ON CONSTRAINT keys_pkey DO UPDATE SET seq = k.seq + 1;
-    END IF;
-    SELECT source, seq, '0' INTO NEW.source, NEW.seq, NEW.writer FROM rove.keys WHERE entity = held_entity AND key = held_key;
-    RETURN NEW;
-END $$;
-
 -- Gives the roles that have a privilege on rove.outbox some more.
 CREATE OR REPLACE FUNCTION rove.grant_like(held text, granted text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
@@ -97,14 +69,14 @@ DECLARE
     patience text := current_setting('lock_timeout');
     old      record;
 BEGIN
-    IF columns ? 'written' THEN
+    IF to_jsonb(jsonb_populate_record(NULL::rove.outbox, '{}')) ? 'transaction' THEN
         RETURN;
     END IF;
     -- Writers queue behind a request for this lock, so it gives way to them until it finds a gap.
     FOR try IN 1 .. 100 LOOP
         BEGIN
             PERFORM set_config('lock_timeout', CASE try WHEN 100 THEN patience ELSE '200ms' END, true);
-            LOCK rove.keys;
+            LOCK rove.keys, rove.outbox;
             EXIT;
         EXCEPTION WHEN lock_not_available THEN
             IF try = 100 THEN
@@ -119,25 +91,25 @@ BEGIN
         ADD IF NOT EXISTS server text, -- the database, and the run of the server, in which the row was last written
         ADD IF NOT EXISTS writer xid,  -- the xmin that it had then
         ADD IF NOT EXISTS ended jsonb NOT NULL DEFAULT '[]', -- the last event of each of the key's earlier sources
-        ADD written timestamptz NOT NULL DEFAULT now(),
-        ADD written_before timestamptz;
+        ADD IF NOT EXISTS written timestamptz NOT NULL DEFAULT now(),
+        ADD IF NOT EXISTS written_before timestamptz;
+    ALTER TABLE rove.outbox
+        ADD transaction text COLLATE "C",
+        ADD entry text COLLATE "C", -- the call of the library's entry that was in force
+        ADD of_sql boolean NOT NULL DEFAULT false; -- no library has given it its flow's past
+    CREATE INDEX ON rove.outbox (transaction);
+    DROP FUNCTION IF EXISTS rove.note_deletion, rove.index_names CASCADE; -- with their triggers
     IF columns ? 'writer' THEN
         RETURN;
     END IF;
 
-    CREATE TRIGGER note_deletion AFTER DELETE ON rove.keys EXECUTE FUNCTION rove.note_deletion();
-    CREATE TRIGGER index_names BEFORE INSERT ON rove.keys FOR EACH ROW WHEN (NEW.writer IS NULL) EXECUTE FUNCTION rove.index_names();
-    CREATE TRIGGER number_spare BEFORE UPDATE OF seq ON rove.keys FOR EACH ROW WHEN (OLD.writer = '0') EXECUTE FUNCTION rove.index_names();
-
     -- To link a trigger's event to its flow, a service changes the row that it has written.
     PERFORM rove.grant_like('INSERT', 'SELECT, UPDATE ON rove.outbox');
 
-    -- A long name's row stays for the calls of the first release's rove.latest that wait for this. With a writer, a restore leaves its name alone.
+    -- The first release held a long name as it is.
     FOR old IN SELECT ctid, * FROM rove.keys WHERE greatest(octet_length(entity), octet_length(key)) > 250 LOOP
         BEGIN
-            CONTINUE WHEN (old.entity, old.key) = (rove.indexed(old.entity), rove.indexed(old.key));
-            INSERT INTO rove.keys (entity, key, source, seq) VALUES (rove.indexed(old.entity), rove.indexed(old.key), old.source, old.seq);
-            UPDATE rove.keys SET writer = '0' WHERE ctid = old.ctid;
+            UPDATE rove.keys SET entity = rove.indexed(old.entity), key = rove.indexed(old.key) WHERE ctid = old.ctid;
         EXCEPTION WHEN character_not_in_repertoire OR untranslatable_character THEN -- such a key gets no more events
         END;
     END LOOP;
@@ -184,6 +156,37 @@ IF to_regclass('rove.notes') IS NULL THEN
     PERFORM rove.grant_like('DELETE', 'SELECT, DELETE ON rove.notes'), rove.grant_like('DELETE', 'SELECT, INSERT, UPDATE ON rove.stored');
 END IF;
 
+IF to_regclass('rove.seals') IS NULL THEN
+    -- The rows that tie events to flows. Each commits with its transaction, and stays for as long as any event of that does.
+    CREATE TABLE rove.seals (
+        id          bigint GENERATED ALWAYS AS IDENTITY,
+        transaction text COLLATE "C" NOT NULL DEFAULT rove.transaction(),
+        call        text COLLATE "C" NOT NULL, -- see rove.call_of
+        kind        text COLLATE "C" NOT NULL, -- entry, export, savepoint or commit
+        ticket      text COLLATE "C" NOT NULL,
+        token       text,
+        noted       boolean NOT NULL DEFAULT false, -- rove.notes has had its ticket's events
+        PRIMARY KEY (call, kind)
+    ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
+    CREATE INDEX ON rove.seals (transaction, kind, id);
+    CREATE INDEX ON rove.seals (id) WHERE NOT noted;
+    -- A seal must not fail for any role. Nobody can give it another transaction than their own.
+    GRANT INSERT (call, kind, ticket, token) ON rove.seals TO PUBLIC;
+
+    -- The types that SQL has written with no seal or token, which the relays tell the cluster.
+    CREATE TABLE rove.unsealed (
+        entity text NOT NULL,
+        type   text NOT NULL
+    );
+END IF;
+
+-- Earlier manuals grant privileges on this table, so migrations may name it.
+CREATE TABLE IF NOT EXISTS rove.late ();
+
+-- Only libraries that are no longer served call these.
+DROP FUNCTION IF EXISTS rove.outcome, rove.since, rove.summary_digest, rove.expected, rove.is_closed, rove.during_commit,
+    rove.sql_emits, rove.may_defer, rove.finish, rove.hand_over, rove.expect, rove.late_events;
+
 -- Fails unless the role has a privilege on rove.outbox. A view that only hid its rows would pass a transaction off as empty.
 CREATE OR REPLACE FUNCTION rove.require(privilege text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -200,7 +203,14 @@ IF to_regclass('rove.service_notes') IS NULL THEN
     CREATE VIEW rove.relay_notes WITH (security_barrier) AS SELECT * FROM rove.notes WHERE rove.require('DELETE') ORDER BY ticket;
     CREATE VIEW rove.relay_stored WITH (security_barrier) AS SELECT * FROM rove.stored WHERE rove.require('DELETE') WITH CHECK OPTION;
 END IF;
-GRANT INSERT ON rove.service_notes TO PUBLIC;
+IF to_regclass('rove.relay_seals') IS NULL THEN
+    CREATE VIEW rove.relay_seals AS SELECT * FROM rove.seals WHERE rove.require('DELETE');
+    CREATE VIEW rove.relay_new_notes AS SELECT * FROM rove.notes WHERE rove.require('DELETE') WITH CHECK OPTION;
+    CREATE VIEW rove.relay_unsealed AS SELECT * FROM rove.unsealed WHERE rove.require('DELETE') WITH CHECK OPTION;
+END IF;
+GRANT INSERT ON rove.service_notes, rove.relay_new_notes TO PUBLIC;
+GRANT SELECT, UPDATE (noted), DELETE ON rove.relay_seals TO PUBLIC;
+GRANT SELECT, INSERT ON rove.relay_unsealed TO PUBLIC;
 GRANT SELECT, DELETE ON rove.relay_notes TO PUBLIC;
 GRANT SELECT, INSERT, UPDATE ON rove.relay_stored TO PUBLIC;
 

@@ -3,6 +3,7 @@ package localtest
 
 import (
 	"bufio"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -64,6 +65,20 @@ func Verdict(t *testing.T, node *local.Node, parcel, rule string) verdict.Verdic
 		}
 		if time.Now().After(deadline) {
 			t.Fatalf("%s has no verdict of %s: %+v, %v", parcel, rule, monitor, err)
+		}
+	}
+}
+
+// AwaitConnector waits until the cluster knows of a connector.
+func AwaitConnector(t *testing.T, node *local.Node) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		answer, err := node.Client().Do(t.Context(), http.MethodGet, "/v1/connectors", nil)
+		if err == nil && strings.Contains(string(answer), `"unnamed"`) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("no connector is known: %s, %v", answer, err)
 		}
 	}
 }

@@ -42,6 +42,22 @@ func Start(t testing.TB, schema string) *Server {
 	return s
 }
 
+// StartFollowed is Start where the operator says that events with no seal or token lack no edge, so that they are sure.
+func StartFollowed(t testing.TB, schema string) *Server {
+	t.Helper()
+	s := StartBare(t).Followed()
+	s.Exec(outbox.Schema + schema)
+	return s
+}
+
+// Followed says that for all later statements.
+func (s *Server) Followed() *Server {
+	s.t.Helper()
+	s.Exec("ALTER ROLE rove SET rove.followed = on")
+	s.awaitAnswer() // which closes the sessions that lack it
+	return s
+}
+
 // StartBare is Start with no outbox.
 func StartBare(t testing.TB) *Server {
 	t.Helper()

@@ -3,6 +3,7 @@ package pgtest
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -20,16 +21,12 @@ const (
 	CutServer      // as CutAnswer, and the server stays out of reach
 )
 
-// HiddenCommit only selects a string, but a proxy takes its quotes away. So it commits, and no client can tell from its text.
-const HiddenCommit = `SELECT '1; COMMIT AND CHAIN; SELECT 2'`
-
 // Proxy stands before a server, and breaks connections at their commits.
 type Proxy struct {
 	URL  string
 	next atomic.Int32
 	down atomic.Bool
 	late atomic.Int64
-	hide atomic.Bool
 	text atomic.Pointer[string]
 }
 
@@ -69,27 +66,6 @@ func (p *Proxy) CutAt(text string) { p.text.Store(&text) }
 // Delay makes every request late.
 func (p *Proxy) Delay(by time.Duration) { p.late.Store(int64(by)) }
 
-// HideReports keeps a client from hearing of default_transaction_read_only, which PostgreSQL 13 does not report.
-func (p *Proxy) HideReports() { p.hide.Store(true) }
-
-func (p *Proxy) answer(client, server net.Conn) {
-	defer client.Close()
-	buffer := make([]byte, 1<<16)
-	for {
-		n, err := server.Read(buffer)
-		if err != nil {
-			return
-		}
-		data := buffer[:n]
-		if p.hide.Load() {
-			data = bytes.ReplaceAll(data, []byte("default_transaction_read_only\x00"), []byte("default_transaction_elsewhere\x00"))
-		}
-		if _, err := client.Write(data); err != nil {
-			return
-		}
-	}
-}
-
 func (p *Proxy) serve(client net.Conn, address string) {
 	defer client.Close()
 	server, err := net.Dial("tcp", address)
@@ -97,7 +73,10 @@ func (p *Proxy) serve(client net.Conn, address string) {
 		return
 	}
 	defer server.Close()
-	go p.answer(client, server)
+	go func() {
+		defer client.Close()
+		_, _ = io.Copy(client, server)
+	}()
 	buffer := make([]byte, 1<<16)
 	for {
 		n, err := client.Read(buffer)
@@ -120,7 +99,6 @@ func (p *Proxy) serve(client net.Conn, address string) {
 			_ = client.Close()
 			time.Sleep(200 * time.Millisecond)
 		}
-		request := bytes.ReplaceAll(buffer[:n], []byte(HiddenCommit), []byte(strings.ReplaceAll(HiddenCommit, "'", " ")))
-		_, _ = server.Write(request) // a failure shows in answer
+		_, _ = server.Write(buffer[:n]) // a failure ends the answers
 	}
 }

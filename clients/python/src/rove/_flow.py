@@ -166,8 +166,7 @@ class Flow:
             if body not in flow.bodies:
                 flow.bodies += (body,)
             if len(flow.bodies) > _MAX_BODIES and (arriving := flow.arriving()) and len(flow.bodies) > _MAX_BODIES:
-                gates = (held for held in flow.bodies if not held.refs)  # of transactions that are open
-                flow.bodies = (Body(self._spill(Token.refer(arriving)), lambda: False), *gates)
+                flow.bodies = (Body(self._spill(Token.refer(arriving)), lambda: False),)
 
     def release(self, body: Body) -> None:
         """Lets go of a body whose end the flow has seen."""

@@ -29,11 +29,6 @@ def encode(token: Token) -> str:
     return fit(token, sys.maxsize)[0]
 
 
-def encode_with(token: Token, refs: Entries) -> str:
-    """Adds references for all keys. Earlier releases overlook those, and so can read the rest."""
-    return encode(token.join(Token.of({_TUCKED: (refs, 0)})))
-
-
 def fit(token: Token, budget: int, sealer: Sealer | None = None) -> tuple[str, bool]:
     """Gives text of at most `budget` bytes, and whether that is the whole token. If not, the text is lossy."""
     if not token:

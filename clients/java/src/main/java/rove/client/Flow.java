@@ -351,7 +351,7 @@ public final class Flow {
     if (bodies.size() <= MAX_BODIES) return;
     Token arriving = arriving();
     if (bodies.size() <= MAX_BODIES) return;
-    bodies.removeIf(held -> !(held instanceof Gate));
+    bodies.clear();
     bodies.add(new Body(List.of(keeper.notes.spill(arriving))));
   }
 

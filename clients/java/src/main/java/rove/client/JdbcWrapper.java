@@ -2,7 +2,6 @@ package rove.client;
 
 import java.lang.reflect.Method;
 import java.sql.Connection;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Shows a {@link Session} where a connection's transactions begin and end. Every call stays the driver's own. */
@@ -19,11 +18,9 @@ final class JdbcWrapper {
   private Object onConnection(Method method, List<Object> args, Flow.Work<Object, Exception> proceed) throws Exception {
     Object first = args.isEmpty() ? null : args.get(0);
     return switch (method.getName()) {
-      case "createStatement", "prepareStatement", "prepareCall" -> {
-        mark(args);
-        yield statement(method.getReturnType(), proceed.call(), first instanceof String sql ? SqlText.of(sql) : null);
-      }
-      case "setSavepoint" -> session.run(SqlText.WORK, proceed);
+      case "createStatement", "prepareStatement", "prepareCall" ->
+          statement(method.getReturnType(), proceed.call(), first instanceof String sql ? sql : null);
+      case "setSavepoint" -> session.run(null, proceed);
       case "commit" -> session.commit(proceed);
       case "setAutoCommit" -> (Boolean) first ? session.commit(proceed) : proceed.call();
       case "rollback" -> first == null ? session.rollBack(proceed) : proceed.call();
@@ -40,24 +37,11 @@ final class JdbcWrapper {
     return type == Connection.class ? connection : session.expose(proceed);
   }
 
-  /** Any statement may come to run with no ticket, as under auto-commit, and one that is kept for later in any flow. */
-  private static void mark(List<Object> args) {
-    if (!args.isEmpty() && args.get(0) instanceof String sql) args.set(0, SqlText.marked(sql));
-  }
-
-  private Object statement(Class<?> type, Object base, SqlText prepared) {
-    List<String> batch = new ArrayList<>();
+  private Object statement(Class<?> type, Object base, String prepared) {
     return Proxies.around(type, base, (method, args, proceed) -> {
       String name = method.getName();
-      String sql = !args.isEmpty() && args.get(0) instanceof String text ? text : null;
-      if (name.equals("addBatch") || name.startsWith("execute") && session.mayHaveAPast()) mark(args);
-      if (name.equals("addBatch") && sql != null) batch.add(sql);
-      if (name.equals("clearBatch")) batch.clear();
       if (!name.startsWith("execute")) return name.equals("getConnection") ? connection : proceed.call();
-      if (sql != null || prepared != null) return session.run(sql == null ? prepared : SqlText.of(sql), proceed);
-      SqlText all = SqlText.of(String.join("\n;", batch));
-      batch.clear();
-      return session.run(all, proceed);
+      return session.run(!args.isEmpty() && args.get(0) instanceof String sql ? sql : prepared, proceed);
     });
   }
 }

@@ -102,6 +102,11 @@ final class Notes {
     this.onDue = onDue;
   }
 
+  /** The name that the process was given. */
+  String service() {
+    return process.substring(0, Math.max(process.lastIndexOf('.'), 0));
+  }
+
   /** Whether nodes may have questions for this process. */
   synchronized boolean isUsed() {
     return next > 0;

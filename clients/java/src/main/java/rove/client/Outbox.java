@@ -57,7 +57,7 @@ public final class Outbox {
     sessionOf(db).follow(new LinkedHashSet<>(List.of(keys)));
   }
 
-  /** {@link Rove#export} with this transaction's events so far. Store the text only in the same transaction. */
+  /** {@link Rove#export} with this transaction's events, also its later ones. Store the text only in the same transaction. */
   public static String export(Connection db) throws SQLException {
     return sessionOf(db).export();
   }

@@ -11,7 +11,7 @@ import java.util.Objects;
 final class Proxies {
   private Proxies() {}
 
-  /** Stands around each call, and may set its arguments. {@code proceed} throws the target's own exceptions. */
+  /** Stands around each call. {@code proceed} throws the target's own exceptions. */
   interface Advice {
     Object call(Method method, List<Object> args, Flow.Work<Object, Exception> proceed) throws Exception;
   }

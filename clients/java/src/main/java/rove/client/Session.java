@@ -6,30 +6,45 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The transactions of one connection, which one thread uses at a time. Each gets a ticket before its first statement
- * that may write. No flow hears of an event before its commit, so nothing ever waits for one that was rolled back.
- * It never begins a transaction itself: under auto-commit, other threads' statements could fall into that.
+ * The transactions of one connection, which one thread uses at a time. One that a flow uses gets an entry before its
+ * first statement that may write, and a seal before its commit. No flow hears of an event before its commit, so nothing
+ * ever waits for one that was rolled back. It never begins a transaction itself: under auto-commit, other threads'
+ * statements could fall into that.
  */
 final class Session {
-  private static final String EVENTS = " AS e(entity text, key text, source text, seq bigint)";
   private static final String FAILED_TRANSACTION = "25P02";
-  /** Gives null if the transaction has events. Otherwise those of deferred triggers will follow a token. It needs no schema. */
-  private static final String UNLESS_WRITTEN = "(SELECT CASE WHEN coalesce(current_setting('rove.written', true), '') = ''"
-      + " THEN set_config('rove.flow', ?::json #>> '{}', true) END) flow";
-  private static final String PLACE_IN_FLOW = "strpos(coalesce(current_setting('rove.flow', true), ''), ?::json #>> '{}')";
+  private static final Pattern ONLY_COMMIT = Pattern.compile(
+      "(?i)(?:\\s|/\\*[^*]*\\*/)*+(?:commit|end)(?:\\s++(?:work|transaction|and|no|chain))*+(?:[\\s;]|/\\*[^*]*\\*/)*+");
+  /** The entry waits for these, since its query takes the snapshot. A seal ties their events all the same. */
+  private static final Pattern SETS_UP = Pattern.compile("(?i)\\s*(?:set|reset|show|lock|begin|start|rollback|abort)\\b");
+  /** Bounds the token that a relay reads with each event from SQL. */
+  private static final int TOKEN_BYTES = 4 << 10;
+  private static final int MAX_KEYS = 100;
+  /** A process names its tickets at random, and numbers them. Its own name may not be fit for SQL. */
+  private static final String PROCESS = HexFormat.of().formatHex(Sealer.random(8));
+  private static final AtomicLong CALLS = new AtomicLong();
 
   private final Tokens tokens;
   private final Connection db;
-  private Ticket ticket;
-  /** The program has begun a transaction with SQL, which it can do under auto-commit too. */
-  private boolean begun;
-  /** Statements have run in the open transaction, which has no ticket. */
-  private boolean gap;
+  /** The flows that have used the transaction, among which null stands for none. */
+  private final Set<Flow> flows = new HashSet<>();
+  /** Null if the transaction has no entry. */
+  private Ticket probe;
+  private long call;
+  /** Statements may have run since the last commit or rollback. */
+  private boolean used;
   /** The program has a way to the driver's own connection. */
   private boolean exposed;
 
@@ -37,56 +52,70 @@ final class Session {
     T read(ResultSet row) throws SQLException;
   }
 
+  /** The result of {@code rove.seal}. */
+  private record Sealed(String ticket, boolean covered, boolean missed) {}
+
   Session(Tokens tokens, Connection db) {
     this.tokens = tokens;
     this.db = db;
   }
 
-  private boolean inTransaction() throws SQLException {
-    return begun || !db.getAutoCommit();
+  private Map<String, Object> request(long number) {
+    Map<String, Object> request = new HashMap<>(Map.of("process", PROCESS, "call", number, "service", tokens.notes.service()));
+    if (probe != null) request.put("probe", probe.source);
+    return request;
   }
 
-  /** Makes sure that the database has a ticket, and that the current flow is among its flows. */
-  private Ticket enter() throws SQLException {
-    if (!inTransaction()) throw new SQLException("rove: this needs a transaction, so turn auto-commit off", "25P01");
-    if (hasEscaped()) takeTicket().lapse();
-    if (ticket == null) {
-      Watch watch = Watch.of(db);
-      Ticket fresh = new Ticket(tokens);
-      try {
-        Object request = fresh.request(watch != null);
-        fresh.entered(query("json_array_elements_text(rove.enter(?)::json)", request, row -> row.getString(1)), watch);
-        ticket = fresh;
-      } finally {
-        if (ticket == null) fresh.discard();
-      }
+  /**
+   * Makes sure that the transaction has an entry, and that the current flow is among its flows. If an earlier entry is
+   * gone, the transaction may be another one, so that entry's flows have no part in it.
+   */
+  private void enter() throws SQLException {
+    long number = CALLS.incrementAndGet();
+    String source = query("json_extract_path_text(rove.open(?)::json, 'probe')", request(number), row -> row.getString(1)).get(0);
+    if (probe == null || !probe.source.equals(source)) {
+      if (probe != null) leave(Entry.UNREAD);
+      probe = source.isEmpty() ? null : new Ticket(source);
+      call = number;
     }
-    ticket.include(Flow.current());
-    return ticket;
+    flows.add(Flow.current());
+    used = true;
+    if (probe != null) hold(probe);
   }
 
-  /** Work with no flow, such as a migration or a poll, gets a ticket only if it has events. Flows would have to doubt each. */
-  Object run(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
-    boolean hasFlow = Flow.current() != null;
-    if (hasFlow && text.works() && inTransaction() || ticket != null && !hasEscaped()) enter();
-    if (hasFlow && text.hides() && (ticket == null || text.ends())) {
-      tokens.lose(Flow.current(), "one text of SQL begins or ends a transaction and then goes on; send it in parts");
+  private void hold(Ticket ticket) {
+    for (Flow flow : flows) {
+      if (flow != null) flow.hold(ticket, tokens);
     }
-    return runAsItIs(text, statement);
   }
 
-  private Object runAsItIs(SqlText text, Flow.Work<Object, Exception> statement) throws Exception {
+  /** Forgets the transaction. If no seal has covered its entry, the flows keep the probe. */
+  private void leave(long mark) {
+    if (probe != null) probe.keep(mark);
+    probe = null;
+    used = false;
+    flows.clear();
+  }
+
+  /** Enters for a flow that is new to the transaction. With no flow, as in a migration, it needs no schema. */
+  private void include() throws SQLException {
+    Flow flow = Flow.current();
     try {
-      return text.ends() ? commit(statement, text.prepares()) : statement.call();
-    } finally {
-      begun = text.begins() || begun && !text.ends();
-      gap = ticket == null && (gap || text.hides() || text.works() && !text.ends());
+      if (flow != null && !flows.contains(flow)) enter();
+    } catch (SQLException e) {
+      if (!FAILED_TRANSACTION.equals(e.getSQLState())) throw e; // or else the program's call says so in its own way
     }
+    if (flow == null) flows.add(null);
   }
 
-  /** Whether the events of a statement that runs now may have anything to follow. */
-  boolean mayHaveAPast() {
-    return Flow.current() != null || tokens.strays.mayHaveAPast();
+  /** The text is null for a batch or a savepoint. */
+  Object run(String sql, Flow.Work<Object, Exception> statement) throws Exception {
+    if (sql != null && ONLY_COMMIT.matcher(sql).matches()) return seal(statement);
+    if (probe != null || !db.getAutoCommit()) {
+      if (sql == null || !SETS_UP.matcher(sql).lookingAt()) include();
+      used = true;
+    }
+    return statement.call();
   }
 
   /** Gives out something by which statements can pass the wrapper by. */
@@ -95,130 +124,130 @@ final class Session {
     return give.call();
   }
 
+  /** Under auto-commit the driver ignores or refuses a call that ends a transaction, so one that SQL has begun stays open. */
+  private boolean takesCalls() throws SQLException {
+    return !db.isClosed() && !db.getAutoCommit();
+  }
+
   Object commit(Flow.Work<Object, Exception> commit) throws Exception {
-    return outlastsTheCall() ? commit.call() : commit(commit, false);
-  }
-
-  /**
-   * Precedes a call of JDBC that ends a transaction, whatever began it. Under auto-commit the driver ignores or refuses
-   * such a call, so one that SQL has begun stays open.
-   */
-  private boolean outlastsTheCall() throws SQLException {
-    begun = begun && !db.isClosed() && db.getAutoCommit();
-    return begun;
-  }
-
-  private Object commit(Flow.Work<Object, Exception> commit, boolean prepares) throws Exception {
-    List<Ticket> ending = new ArrayList<>();
-    boolean committed = false;
-    try {
-      askForTicket();
-      if (lacksTicket()) enterLate(ending);
-      if (ticket != null) {
-        ticket.include(Flow.current());
-        ticket.seal();
-        ending.add(takeTicket());
-      }
-      Object result = commit.call();
-      committed = true;
-      return result;
-    } finally {
-      gap = false;
-      for (Ticket each : ending) {
-        if (prepares) {
-          each.lapse();
-        } else {
-          each.end(committed);
-        }
-      }
-    }
-  }
-
-  /** A server or a pooler may not report a transaction's end. */
-  private void askForTicket() throws SQLException {
-    String source = ticket == null ? null : ticket.hiddenSource();
-    try {
-      if (source != null && query(PLACE_IN_FLOW, source, row -> row.getInt(1) == 0).get(0)) ticket.escape();
-    } catch (SQLException e) {
-      if (!FAILED_TRANSACTION.equals(e.getSQLState())) throw e;
-    }
-  }
-
-  /** Whether the open transaction may have events that no ticket has. Nothing shows the end of a read-only one. */
-  private boolean lacksTicket() throws SQLException {
-    if (db.isClosed()) return false;
-    return (ticket == null ? gap || exposed : hasEscaped() || ticket.isReadOnly() && !db.isReadOnly()) && inTransaction();
-  }
-
-  /** Gives a ticket to the events so far, and moves any earlier one to the list. */
-  private void enterLate(List<Ticket> earlier) throws SQLException {
-    if (ticket != null) earlier.add(takeTicket());
-    try {
-      boolean isStray = earlier.isEmpty() && Flow.current() == null;
-      if (isStray && query(UNLESS_WRITTEN, tokens.past(null).text(), row -> row.getString(1) != null).get(0)) return;
-      earlier.forEach(enter()::succeed);
-    } catch (SQLException e) {
-      if (!FAILED_TRANSACTION.equals(e.getSQLState())) throw e; // or else the commit says so in its own way
-    }
+    return takesCalls() && (used || exposed) ? seal(commit) : commit.call();
   }
 
   Object rollBack(Flow.Work<Object, Exception> rollback) throws Exception {
-    if (outlastsTheCall()) return rollback.call();
-    if (hasEscaped()) return commit(rollback);
-    Ticket ending = takeTicket();
-    gap = false;
-    if (ending != null) ending.discard();
-    return rollback.call();
+    boolean ends = takesCalls();
+    Object result = rollback.call();
+    if (ends) leave(Ticket.ENDED); // the program may have committed it first
+    return result;
   }
 
-  /** A pool may commit what is open when it gets a connection back, so that counts as a commit which failed. */
+  /** A pool may commit what is open when it gets a connection back, or leave that to its next user. */
   Object abandon(Flow.Work<Object, Exception> close) throws Exception {
-    Ticket ending = takeTicket();
+    leave(Entry.UNREAD);
+    return close.call();
+  }
+
+  /** Runs a commit after its seal, and gives the flows its ticket. */
+  private Object seal(Flow.Work<Object, Exception> commit) throws Exception {
+    Ticket ticket = null;
+    long mark = Ticket.ENDED;
     try {
-      return close.call();
+      if (probe != null) include();
+      flows.add(Flow.current());
+      if (probe != null || flows.stream().anyMatch(Objects::nonNull)) ticket = writeSeal();
+      Object result = commit.call();
+      mark = Ticket.COMMITTED;
+      return result;
     } finally {
-      if (ending != null) ending.end(false);
+      if (ticket != null) {
+        ticket.drop();
+        for (Flow flow : flows) tokens.follow(flow, ticket.with(mark));
+      }
+      leave(Entry.UNREAD);
     }
   }
 
-  /** Whether the ticket's transaction has failed, or the program has ended it on the driver's own connection. */
-  private boolean hasEscaped() {
-    return ticket != null && ticket.hasEscaped();
+  /** Returns null if the transaction can commit no events. */
+  private Ticket writeSeal() throws SQLException {
+    Sealed sealed;
+    try {
+      sealed = callSeal(probe == null ? CALLS.incrementAndGet() : call, "commit", sealToken());
+    } catch (SQLException e) {
+      if (FAILED_TRANSACTION.equals(e.getSQLState())) return null; // the commit says so in its own way
+      throw e;
+    }
+    if (sealed.covered()) {
+      probe.drop();
+      probe = null;
+    }
+    if (sealed.ticket().isEmpty()) return null;
+    Ticket ticket = new Ticket(sealed.ticket());
+    hold(ticket);
+    return ticket;
   }
 
-  private Ticket takeTicket() {
-    Ticket taken = ticket;
-    ticket = null;
-    return taken;
+  private Sealed callSeal(long number, String before, String token) throws SQLException {
+    Map<String, Object> request = request(number);
+    request.putAll(Map.of("before", before, "token", token));
+    return query("json_to_record(rove.seal(?)::json) AS s(ticket text, covered boolean, missed boolean)", request,
+        row -> new Sealed(row.getString(1), row.getBoolean(2), row.getBoolean(3))).get(0);
+  }
+
+  /** The events that SQL writes exist only from the commit, so they follow all that the flows have by now. */
+  private String sealToken() {
+    List<Token> pasts = new ArrayList<>();
+    for (Flow flow : flows) {
+      if (flow != null) flow.shorten(this::withFewKeys);
+      pasts.add(withoutOwn(tokens.past(flow)));
+    }
+    Token past = Token.joinAll(pasts);
+    TokenWriter.Fitted fitted = TokenWriter.fit(past, TOKEN_BYTES, null);
+    return fitted.whole() ? fitted.text() : Token.refer(tokens.notes.spill(past)).text();
+  }
+
+  private Token withoutOwn(Token past) {
+    return probe == null ? past : probe.withoutOwn(past);
+  }
+
+  /** Each ticket costs time for every key of its flow, so many go into a note. A tree of notes would make them all lossy. */
+  private Token withFewKeys(Token token) {
+    return token.clocks().size() <= MAX_KEYS || token.lossy() ? token : Token.refer(tokens.notes.spill(token));
   }
 
   void emit(Collection<Key> keys, String type, String attrs) throws SQLException {
-    Token past = enter().withoutOwn(tokens.past(Flow.current()));
+    if (probe != null && flows.contains(Flow.current()) && write(keys, type, attrs)) return;
+    enter();
+    if (probe != null && write(keys, type, attrs)) return;
+    leave(Ticket.ENDED);
+    throw new SQLException("rove: this needs a transaction that is not read-only, so turn auto-commit off", "25P01");
+  }
+
+  /** Returns false if the transaction lacks the entry. */
+  private boolean write(Collection<Key> keys, String type, String attrs) throws SQLException {
+    Token past = withoutOwn(tokens.past(Flow.current()));
     List<Map<String, Object>> events = new ArrayList<>();
     for (Key key : keys) {
       Map<String, Long> after = past.clock(key).latest().stream().collect(Collectors.toMap(Entry::source, Entry::seq));
-      events.add(Map.of("entity", key.entity(), "key", key.key(), "type", Texts.asName(type), "attrs", attrs,
-          "after", after, "entered", true));
+      events.add(Map.of("entity", key.entity(), "key", key.key(), "type", Texts.asName(type), "attrs", attrs, "after", after));
     }
-    query("rove.emit_all(?)", events, row -> row.getString(1));
+    Object request = Map.of("probe", probe.source, "events", events);
+    return query("rove.emit_entered(?)", request, row -> row.getString(1)).contains("true");
   }
 
   void follow(Collection<Key> keys) throws SQLException {
     List<?> wanted = keys.stream().map(key -> Map.of("entity", key.entity(), "key", key.key())).toList();
-    tokens.follow(Flow.current(), tokenAfter("json_to_recordset(rove.latest(?)::json)", wanted));
+    String latest = "json_to_recordset(rove.latest(?)::json) AS e(entity text, key text, source text, seq bigint)";
+    tokens.follow(Flow.current(), Token.of(query(latest, wanted, row ->
+        new Clock(new Key(row.getString(1), row.getString(2)), List.of(new Entry(row.getString(3), row.getLong(4))), 0))));
   }
 
   String export() throws SQLException {
-    Ticket entered = enter();
-    Token pending = tokenAfter("json_to_recordset(rove.pending(?)::json -> 'events')", "");
-    Token later = Token.of(List.of(new Clock(TokenReader.TUCKED, entered.committed().refs(), 0)));
-    return entered.withoutGate(tokens.past(Flow.current())).join(pending).join(later).text();
-  }
-
-  /** A key's events come in order, and the last stands for the others. */
-  private Token tokenAfter(String events, Object argument) throws SQLException {
-    return Token.of(query(events + EVENTS, argument, row ->
-        new Clock(new Key(row.getString(1), row.getString(2)), List.of(new Entry(row.getString(3), row.getLong(4))), 0)));
+    if (probe == null || !flows.contains(Flow.current())) enter();
+    Sealed sealed = callSeal(CALLS.incrementAndGet(), "export", "");
+    Token past = tokens.past(Flow.current());
+    // The token's reader has seen the commit.
+    if (sealed.covered()) past = past.without(entry -> entry.source().equals(probe.source));
+    if (sealed.missed()) return past.join(Token.LOST).text();
+    return (sealed.ticket().isEmpty() ? past : past.join(new Ticket(sealed.ticket()).with(Ticket.COMMITTED))).text();
   }
 
   /** Calls one of the outbox's functions, which take and return JSON. The database reads that, so no parser is needed. */

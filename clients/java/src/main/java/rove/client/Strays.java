@@ -121,11 +121,6 @@ final class Strays {
     return !heardByFlows.isEmpty() || !emittedByFlows.isEmpty();
   }
 
-  /** Whether work with no flow has anything to follow or to doubt. */
-  boolean mayHaveAPast() {
-    return used || flowsHaveAPast();
-  }
-
   private Clock withReplies(Clock clock, Origin origin) {
     return origin.isStray ? replies.join(clock, origin.replies) : replies.doubt(clock, origin.replies);
   }

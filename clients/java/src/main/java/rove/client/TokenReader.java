@@ -15,7 +15,7 @@ final class TokenReader {
   /** Starts the key of a clock in which an earlier release marks many keys. */
   private static final String SUMMARY = "\0marks ";
   /** Names a clock whose references hold for all keys. Earlier releases overlook it, and so can read the rest. */
-  static final Key TUCKED = new Key("", "\0refs");
+  private static final Key TUCKED = new Key("", "\0refs");
 
   private final Decoder body;
   private final List<String> names = new ArrayList<>();

@@ -1,7 +1,6 @@
 package rove.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
 import java.time.ZonedDateTime;
@@ -51,35 +50,5 @@ class TextTest {
   @Test
   void baggageKeepsItsOtherMembers() {
     assertEquals("rove=new,a=1;p,prove=2", Baggage.with("a=1;p, rove = old;q,prove=2", "new"));
-  }
-
-  @Test
-  void theEndsOfTransactionsAreFoundOutsideQuotes() {
-    for (String sql : List.of("SELECT 'a; commit'", "DO $x$ BEGIN PERFORM $$;$$; END $x$", "SELECT E'\\'; commit; '",
-        "DO $fn1$ BEGIN NULL; END; $fn1$", "SELECT 1 /* /* */ ; END; */", "SELECT 1 /* /*/ */ ; END; */",
-        "SELECT -- a\r'\n; END; '", "CREATE PROCEDURE p() BEGIN ATOMIC SELECT 1; END",
-        "DO $é$ BEGIN NULL; END; $é$", "SELECT $a$ $A$; END; $a$", "SELECT 1 AS a$b$, '$b$; END; '",
-        "SELECT 1 -- ; commit", "ROLLBACK TO a", "SET ROLE a; SELECT 1", "SET CONSTRAINTS ALL IMMEDIATE",
-        "SELECT '" + "a''".repeat(100_000) + "'")) {
-      assertEquals(SqlText.WORK, SqlText.of(sql), sql);
-    }
-    assertEquals(new SqlText(true, true, false, false, false), SqlText.of("DELETE FROM a; /* now */ Commit Work;"));
-    assertEquals(new SqlText(false, true, true, false, false), SqlText.of("COMMIT AND CHAIN"));
-    assertEquals(new SqlText(false, false, true, false, false), SqlText.of("BEGIN; LOCK TABLE a"));
-    assertTrue(SqlText.of("SELECT /* /* */ ' */ 1; COMMIT; SELECT ''").ends());
-    assertTrue(SqlText.of("CREATE PROCEDURE p() BEGIN ATOMIC END; END").ends());
-    assertTrue(SqlText.of("SELECT E'a'\n'b\\'; END; --'").prepares());
-    assertEquals(SqlText.of("SELECT 1; END"), SqlText.of("SELECT E'\\\\', 'a\\b'; END"));
-    assertTrue(SqlText.of("COMMIT; DELETE FROM a").hides());
-    assertTrue(SqlText.of("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; DELETE FROM a").hides());
-  }
-
-  @Test
-  void eachStatementIsMarkedAndNoString() {
-    for (String sql : List.of("INSERT# INTO a VALUES ('a; b', $x$; c$x$, $1); -- d; e\n COMMIT#;", "{? = call# f(?)}",
-        "/*+ a */ (SELECT#(1))", "SELECT /*+ a */# 1", "SELECT# 'a\\'; b'", "SELECT# $é$; b$é$", "",
-        "SELECT# /* /* */ ' */ '; b'", "SELECT# a$b$, '$b$; c'")) {
-      assertEquals(sql.replace("#", " /*rove*/"), SqlText.marked(sql.replace("#", "")));
-    }
   }
 }

@@ -29,14 +29,12 @@ final class Till {
 
   public static void main(String[] parcels) throws Exception {
     Till till = new Till();
-    try (Connection db = till.pool.getConnection()) { // a migration, which has no flow
-      Database.execute(db, "INSERT INTO payments VALUES ('migrated')");
-      db.prepareStatement("INSERT INTO payments VALUES ('migrated-prepared')").execute();
-      db.setAutoCommit(false);
-      Database.execute(db, "DO $$ BEGIN ASSERT current_setting('rove.flow', true) IS NULL; END $$");
+    if (parcels[0].equals("migrations")) {
+      till.migrate();
+      till.rollBackInTheFirstFlow();
+      till.shareAConnection();
+      return;
     }
-    till.rollBackInTheFirstFlow();
-    till.shareAConnection();
     for (String parcel : parcels) {
       Flow.fork().run(() -> {
         till.rove.emit("parcel", parcel, "ordered");
@@ -47,6 +45,33 @@ final class Till {
         Runnable release = () -> till.rove.emit("parcel", parcel, "released");
         if (parcel.equals("pooled")) CompletableFuture.runAsync(release, task -> new Thread(task).start()).join();
         if (!parcel.matches("pooled|unwrapped|released-after-.*")) release.run();
+      });
+    }
+  }
+
+  /** It has no flow. */
+  private void migrate() throws SQLException {
+    try (Connection db = pool.getConnection()) {
+      Database.execute(db, "INSERT INTO payments VALUES ('migrated')");
+      db.prepareStatement("INSERT INTO payments VALUES ('migrated-prepared')").execute();
+      db.setAutoCommit(false);
+      Database.execute(db, "DO $$ BEGIN ASSERT current_setting('rove.entries', true) IS NULL; END $$");
+    }
+  }
+
+  /** A pool gives a connection out again with its transaction still open, and an unrelated flow commits that. */
+  private void payAndLeaveOpen(String parcel) throws SQLException {
+    try (Connection own = Database.at(System.getenv("DATABASE")).getConnection()) {
+      Connection lent = Proxies.around(Connection.class, own,
+          (method, args, proceed) -> method.getName().equals("close") ? null : proceed.call());
+      own.setAutoCommit(false);
+      try (Connection first = Outbox.wrap(rove, lent)) {
+        Database.execute(first, "INSERT INTO payments VALUES ('" + parcel + "')");
+      }
+      Flow.callIn(null, () -> rove.importFlow("")).run(() -> {
+        Connection next = Outbox.wrap(rove, lent);
+        Database.execute(next, "SELECT 1");
+        next.commit();
       });
     }
   }
@@ -84,6 +109,7 @@ final class Till {
 
   private void pay(Connection db, String parcel) throws SQLException {
     switch (parcel) {
+      case "left-open" -> payAndLeaveOpen(parcel);
       case "prepared-batch" -> payInABatch(db, parcel);
       case "copy-in-a-transaction" -> copy(db, parcel);
       case "prepared-early", "prepared-early-and-unwrapped" -> payEarly(parcel);

@@ -1,0 +1,89 @@
+package clients_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"rove.example/rove/client"
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/verify/known"
+	"rove.example/rove/internal/verify/localtest"
+)
+
+// payPlainly writes a payment under auto-commit, between two events of a flow.
+func (s shop) payPlainly(key string) {
+	ctx := s.caller.Emit(client.Fork(s.Context()), "order", key, "placed")
+	s.Exec("SELECT rove.emit('order', $1::text, 'paid')", key)
+	s.caller.Emit(ctx, "order", key, "shipped")
+}
+
+func TestAnEventWithNoSealIsSureOnlyOfItsDatabasesOrder(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	s.Exec("SELECT rove.emit('order', 'own', type) FROM unnest('{placed, paid, shipped}'::text[]) type")
+	localtest.AwaitConnector(t, s.cluster.Nodes[0])
+	s.payPlainly("mixed")
+	ctx, tx, err := s.caller.Begin(client.Fork(t.Context()), s.DB, nil)
+	s.must(nil, err)
+	s.must(nil, tx.Emit(ctx, "order", "unpaid", "shipped"))
+	s.must(nil, tx.Commit())
+	want := append(paidAndShipped("own"), "mixed placed-first inconclusive", "mixed paid-first inconclusive", "unpaid paid-first violated")
+	s.want(want...)
+
+	// The operator takes the types back.
+	s.Exec("DELETE FROM rove.unsealed")
+	for known := true; known; time.Sleep(20 * time.Millisecond) {
+		answer, err := s.cluster.Nodes[0].Client().Do(t.Context(), http.MethodGet, "/v1/connectors", nil)
+		s.must(nil, err)
+		known = strings.Contains(string(answer), "paid")
+	}
+	s.caller.Emit(client.Fork(t.Context()), "order", "later", "shipped")
+	s.want(append(want, "later paid-first violated")...)
+}
+
+// A relay that starts late stands for one that has yet to read the row.
+func TestATypesFirstUnsealedEventIsNotMisjudged(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.payPlainly("O1")
+	known.Bug(t, s.shipping("O1", "inconclusive"), "O1 is violated")
+}
+
+func TestServicesThatTakeTurnsOnAKeyGiveItFewSources(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Followed().Exec("SELECT rove.emit('order', 'O1', 'paid')")
+	for n := range 150 {
+		s.Exec("SELECT set_config('rove.service', $1, true), rove.emit('order', 'O1', 'scanned')", []string{"north", "south"}[n%2])
+	}
+	s.Exec("SELECT rove.emit('order', 'O1', 'shipped')")
+	if sources := s.Count("(SELECT DISTINCT source FROM rove.outbox) sources"); sources != 102 {
+		t.Errorf("the key has %d sources", sources)
+	}
+	s.Relay(s.cluster.URLs()...)
+	s.must(nil, s.shipping("O1", "satisfied"))
+}
+
+// These are the statements of 4e200e32 and 5a0151f3, at the start of a transaction and within one.
+func TestTheLibrariesOfTheLastReleasesKeepTheirEdges(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	var name string
+	s.must(nil, s.DB.QueryRow("SELECT rove.database()").Scan(&name))
+	for key, text := range map[string]string{
+		"1": "SET LOCAL rove.flow = 'TOKEN TICKET'; SELECT rove.emit('order', '1', 'paid') /*rove*/",
+		"2": `SELECT rove.emit('order', '2', 'paid'); SELECT rove.enter('{"process": "old", "call": 2, "token": "TOKEN", "flag": true}')`,
+	} {
+		ctx, ticket := s.caller.Emit(client.Fork(t.Context()), "order", key, "placed"), client.ID{Source: "?" + name + "/old?" + key, Seq: 3}
+		s.Exec(strings.NewReplacer("TOKEN", s.caller.Export(ctx), "TICKET", ticket.Source).Replace(text))
+		s.caller.Emit(s.caller.Import(ctx, causal.Refer(ticket).String()), "order", key, "shipped")
+	}
+	s.caller.Emit(client.Fork(t.Context()), "order", "unpaid", "shipped")
+	if s.want(append(paidAndShipped("1", "2"), "unpaid paid-first violated")...); s.Count("rove.unsealed") > 0 {
+		t.Error("their events count as unsealed")
+	}
+}
