@@ -184,10 +184,12 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [changing-secrets](changing-secrets.md) | Separate tokens, and secrets that change on a running cluster. | current |
 | [observers](observers.md) | Who must agree that a node is down. | current |
 | [who-votes](who-votes.md) | Which nodes vote, and how votes move. | current |
-| [the-later-restore-goes-on](the-later-restore-goes-on.md) | Why a restore ends as one cluster. | current |
+| [the-later-restore-goes-on](the-later-restore-goes-on.md) | Why a restore ended as one cluster. | superseded by [a-new-identity](a-new-identity.md) |
 | [releases-that-mix](releases-that-mix.md) | An active format, so that adjacent releases work together. | current |
 | [leaving-format-4](leaving-format-4.md) | What went with format 4, and why the two sides of an upgrade only refuse each other. | current |
 | [forked-histories](forked-histories.md) | Which side goes on after an undeclared restore. | current |
+| [forked-histories](forked-histories.md) | Which side goes on after an undeclared restore. | the choice of a side superseded by [a-new-identity](a-new-identity.md) |
+| [a-new-identity](a-new-identity.md) | Why a restore or recovery founds a new cluster, and why nothing passes on a guess afterwards. | current |
 | [a-lost-zone](a-lost-zone.md) | Why a zone's loss swamped the leader. | current |
 | [removing-nodes-and-forecasting-disks](removing-nodes-and-forecasting-disks.md) | `rove node remove`, reboots, and where a disk levels off. | current |
 | [a-chart-for-kubernetes](a-chart-for-kubernetes.md) | How a pod learns its zone, and whether it will be back. | current |

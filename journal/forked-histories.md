@@ -1,5 +1,7 @@
 # The longer of two forked histories goes on
 
+Branches still tell a fork. The choice of a side is superseded by [a-new-identity](a-new-identity.md).
+
 It adds to [the-later-restore-goes-on](the-later-restore-goes-on.md), which ordered only restores that were declared.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The later restore goes on
 
+Superseded by [a-new-identity](a-new-identity.md).
+
 It supersedes [backup-lacks-most-voters](bugs/backup-lacks-most-voters.md), which said that no fix in the nodes was possible.
 
 ## The problem

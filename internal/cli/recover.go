@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/schema"
@@ -18,14 +19,37 @@ const recoveryTimeout = 2 * time.Minute
 // foundingTimeout is how long the command waits for a leader, once a node has failed to confirm a recovery in time.
 const foundingTimeout = 15 * time.Second
 
-const markingAdvice = "Each new key there is marked inconclusive, and still judged. " +
+const markingAdvice = "Each new key there is marked inconclusive and still judged, but no timed rule is satisfied. " +
 	"Once no lost key can get another event, run `rove recover --stop-marking`."
+
+func confirmAdvice(sets []string) string {
+	return fmt.Sprintf("The cluster takes no events until you confirm the rules, since later ones may have been lost. "+
+		"Put each of these sets, or run `rove rules confirm`: %s.", strings.Join(sets, ", "))
+}
+
+// RulesConfirmCmd is `rove rules confirm`.
+type RulesConfirmCmd struct{ Connection }
+
+// Run confirms every set.
+func (c *RulesConfirmCmd) Run(ctx context.Context, out *Output) error {
+	client, err := c.Reach(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, putRulesTimeout)
+	defer cancel()
+	if err := client.ConfirmRules(ctx); err != nil {
+		return err
+	}
+	out.Notef("The rules are confirmed, and the cluster takes events.")
+	return nil
+}
 
 // RecoverCmd is `rove recover`.
 type RecoverCmd struct {
 	Yes         bool     `help:"Do it. Without this the command only says what is wrong."`
 	Restored    bool     `xor:"what" help:"Declare that several disks were put back from a backup."`
-	Data        []string `type:"path" sep:"none" placeholder:"DIR" help:"With --restored: mark this stopped node's data directory, so that the node declares the restore before it takes events."`
+	Data        []string `type:"path" sep:"none" placeholder:"DIR" help:"With --restored: mark this stopped node's data directory, so that the node founds a new cluster from it."`
 	StopMarking bool     `xor:"what" help:"Stop marking new keys as inconclusive, since no key that was lost can get another event."`
 	Connection
 }
@@ -33,7 +57,8 @@ type RecoverCmd struct {
 // Help is the long part of the command's help.
 func (*RecoverCmd) Help() string {
 	return "Use this only when `rove status` asks for it and the missing machines are gone for good. " +
-		"The cluster goes on from the best disks that it has, and what only the missing machines stored is lost.\n\n" +
+		"The cluster goes on from the best disks that it has, and what only the missing machines stored is lost. " +
+		"If it had no leader, it gets a new identity, which those machines can join only with empty data directories.\n\n" +
 		"After restoring a backup, run `rove recover --restored --data DIR --yes` on each machine before starting its node. " +
 		"If the nodes have started already, leave out --data and run it once."
 }
@@ -83,7 +108,7 @@ func (c *RecoverCmd) declareRestore(ctx context.Context, out *Output) error {
 		if err := node.MarkRestored(dir); err != nil {
 			return fmt.Errorf("--data %s: %w", dir, err)
 		}
-		out.Notef("The node on %s will declare the restore when it starts.", dir)
+		out.Notef("%s is marked. Start every seed from this backup, or with an empty data directory.", dir)
 	}
 	if len(c.Data) > 0 {
 		return nil
@@ -140,12 +165,10 @@ func beginRecovery(ctx context.Context, client *apiclient.Client) error {
 
 // awaitRecovery waits until every shard serves. A cluster that had no leader
 // finds its lost shards only once it has one, and needs the word again for them.
-// So does a lone voter that restarts meanwhile, since no other disk can show that its own is the newest.
 func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client, acceptLoss bool) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	var last schema.Cluster
-	var alone bool // the last leader was the only voter
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-tick:
@@ -153,16 +176,14 @@ func awaitRecovery(ctx context.Context, out *Output, client *apiclient.Client, a
 			return fmt.Errorf("recovery has begun, but is not finished. %s", last.Problem)
 		}
 		state, err := client.Cluster(ctx)
-		if err == nil && state.Leader != "" {
-			alone = len(state.Voters) == 1
-		} else if acceptLoss && alone && (err == nil || apiclient.StatusOf(err) == http.StatusServiceUnavailable) {
-			_ = client.Recover(ctx) // a failure shows as no leader
-		}
 		if err != nil {
 			continue
 		}
 		last = state
 		if serving(&state) {
+			if len(state.Unconfirmed) > 0 {
+				out.Notef("%s", confirmAdvice(state.Unconfirmed))
+			}
 			return nil
 		}
 		out.Progress("%d of %d shards are not serving yet", state.Unavailable, state.Shards)

@@ -53,31 +53,3 @@ func TestRecoverGoesOnOnlyIfALeaderFollows(t *testing.T) {
 		})
 	}
 }
-
-// The node leads at the first look after the word, has restarted at the second, and serves from then on.
-func TestRecoverRepeatsItsWordOnlyForALoneVoterThatRestarts(t *testing.T) {
-	for want, voters := range map[int64][]string{2: {"n1"}, 1: {"n1", "n2"}} {
-		t.Run(strings.Join(voters, ","), func(t *testing.T) {
-			t.Parallel()
-			var calls, looks atomic.Int64
-			node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				state := schema.Cluster{Unavailable: 1}
-				if r.Method == http.MethodPost {
-					calls.Add(1)
-				} else if calls.Load() > 0 {
-					state.Leader, state.Voters = "n1", voters
-					if n := looks.Add(1); n == 2 {
-						w.WriteHeader(http.StatusServiceUnavailable)
-					} else if n > 2 {
-						state.Unavailable = 0
-					}
-				}
-				_ = json.NewEncoder(w).Encode(state)
-			}))
-			defer node.Close()
-			if code, _, notes := runOnFiles(t, "", "recover", "--yes", "--url", node.URL); code != 0 || calls.Load() != want {
-				t.Errorf("it exits with %d after %d calls: %s", code, calls.Load(), strings.TrimSpace(notes))
-			}
-		})
-	}
-}

@@ -36,6 +36,7 @@ type root struct {
 	Load      LoadCmd      `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
 	EndFilter EndFilterCmd `cmd:"" help:"End a filter of keys whose events were dropped."`
 	Recover   RecoverCmd   `cmd:"" help:"Go on without machines that are gone for good, or declare a restore."`
+	Salvage   SalvageCmd   `cmd:"" help:"Print the verdicts and open keys on a disk that missed a recovery."`
 
 	Demo  DemoCmd  `cmd:"" help:"Start a cluster, run a workload, kill a node, and audit the verdicts."`
 	Audit AuditCmd `cmd:"" help:"Check a cluster's promises from outside."`

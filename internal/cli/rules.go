@@ -25,6 +25,7 @@ type RulesCmd struct {
 	Rollback RulesRollbackCmd `cmd:"" help:"Put an earlier file of a rule set again."`
 	Delete   RulesDeleteCmd   `cmd:"" help:"Remove a rule set. A rollback brings it back."`
 	Withdraw RulesWithdrawCmd `cmd:"" help:"Stop a rule's verdicts on every monitor, whatever version it was born under."`
+	Confirm  RulesConfirmCmd  `cmd:"" help:"Say that the rules are the right ones after a restore or recovery, so that events are taken again."`
 	Check    RulesCheckCmd    `cmd:"" help:"Look for mistakes in a rules file, with no cluster."`
 	Test     RulesTestCmd     `cmd:"" help:"Run the tests written beside rules files, with no cluster."`
 }

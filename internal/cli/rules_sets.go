@@ -33,9 +33,9 @@ func (c *SetConnection) Reach(ctx context.Context) (*apiclient.Client, error) {
 
 // SetChange is the flags of a command that changes a set.
 type SetChange struct {
-	IfVersion      *uint64 `placeholder:"N" help:"Change nothing unless the set is at this version, or with 0, does not exist."`
-	ExistingKeys   bool    `help:"Have live keys take the set too, at their next event."`
-	RemoveEntities bool    `help:"Go ahead although an entity would be left with no set, so that its events are refused."`
+	IfVersion      string `placeholder:"N" help:"Change nothing unless the set is at this version, or with 0, does not exist. After a restore or recovery, give it with the suffix that rove rules sets shows."`
+	ExistingKeys   bool   `help:"Have live keys take the set too, at their next event."`
+	RemoveEntities bool   `help:"Go ahead although an entity would be left with no set, so that its events are refused."`
 	SetConnection
 
 	undoes bool
@@ -193,7 +193,7 @@ func (c *RulesDiffCmd) Run(ctx context.Context, out *Output) error {
 	if err != nil || !changesRules(&planned) {
 		return err
 	}
-	out.Notef("To make just these changes, put the file with --if-version %d.", planned.SetVersion)
+	out.Notef("To make just these changes, put the file with --if-version %s.", cmp.Or(planned.ETag, strconv.FormatUint(planned.SetVersion, 10)))
 	return ExitError{Code: ExitFound}
 }
 
@@ -235,7 +235,7 @@ func (c *RulesRollbackCmd) Run(ctx context.Context, out *Output) error {
 		}
 	}
 	candidates := history.Revisions
-	if c.IfVersion = cmp.Or(c.IfVersion, &at); c.Version != 0 {
+	if c.IfVersion = cmp.Or(c.IfVersion, history.ETag, strconv.FormatUint(at, 10)); c.Version != 0 {
 		candidates, present = []schema.Revision{{Version: c.Version}}, nil
 	}
 	c.undoes = true
@@ -323,7 +323,7 @@ func (c *RulesSetsCmd) Run(ctx context.Context, out *Output) error {
 	}
 	table := out.Table("SET", "VERSION", "TIME", "ENTITIES")
 	for _, s := range all.Sets {
-		table.Row(s.Name, s.Latest.Version, localTime(s.Latest.Time), strings.Join(s.Entities, ", "))
+		table.Row(s.Name, cmp.Or(s.ETag, strconv.FormatUint(s.Latest.Version, 10)), localTime(s.Latest.Time), strings.Join(s.Entities, ", "))
 	}
 	return table.Flush()
 }

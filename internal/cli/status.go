@@ -63,7 +63,7 @@ func showCluster(ctx context.Context, out *Output, client *apiclient.Client) err
 			Doubts      []doubtCount            `json:"doubts,omitempty"`
 		}{state, drops.Filters, disksOf(&state, stats), doubts})
 	}
-	if err == nil && state.Problem != "" {
+	if err == nil && (state.Problem != "" || state.Marking > 0 || len(state.Unconfirmed) > 0) {
 		return ExitError{Code: ExitFound}
 	}
 	return err
@@ -93,6 +93,9 @@ func printCluster(out *Output, state *schema.Cluster, all schema.ClusterStats) e
 	}
 	err := errors.Join(table.Flush(), printDisks(out, state.Nodes, disksOf(state, all)))
 	out.Printf("\n%s\n", cmp.Or(state.Problem, fmt.Sprintf("All %d shards are fully copied.", state.Shards)))
+	if len(state.Unconfirmed) > 0 {
+		out.Printf("%s\n", confirmAdvice(state.Unconfirmed))
+	}
 	if state.Marking > 0 {
 		out.Printf("%d shards may have lost keys. %s\n", state.Marking, markingAdvice)
 	}

@@ -103,3 +103,11 @@ func (m *Monitor) latestDeadline() time.Duration {
 	}
 	return Forever
 }
+
+// DoubtDeadlines says whether a timed instance may have been overdue in a history that a reset has lost. None is then satisfied.
+func (m *Monitor) DoubtDeadlines(doubt bool) { m.doubtsDeadlines = doubt }
+
+// mayHaveBeenOverdue reports whether that holds for an instance of a rule.
+func (m *Monitor) mayHaveBeenOverdue(rule *rules.Rule) bool {
+	return m.doubtsDeadlines && m.flags&forgetful != 0 && rule.Within != 0 && !rule.Unlinked
+}

@@ -59,6 +59,10 @@ func (o *outbox) take() string {
 
 // give makes a verdict with the message being written. rule is nil for the "*" verdict.
 func (m *Monitor) give(rule *rules.Rule, trigger event.ID, outcome verdict.Outcome, reason verdict.Reason) {
+	if outcome == verdict.Satisfied && m.mayHaveBeenOverdue(rule) {
+		outcome, reason = verdict.Inconclusive, verdict.StateLost
+		m.out.say(", but it may have been overdue before a restore or recovery")
+	}
 	full := m.portion > 0 && m.out.bytes >= m.portion
 	if outcome != verdict.Satisfied && trigger.Seq > 0 && m.out.judged != nil {
 		m.out.finding.Record = m.out.judged.Record(m.current.values)

@@ -73,6 +73,8 @@ type Monitor struct {
 	setting   Setting
 	heard     cluster.Heard
 
+	doubtsDeadlines bool // see DoubtDeadlines
+
 	log       []byte // the state
 	decoded   int    // how much of log the fields below reflect
 	kept      int    // how much of log the caller already has

@@ -11,21 +11,17 @@ import (
 type History struct {
 	ID uint64        `proto:"1"` // drawn at random
 	At time.Duration `proto:"2"` // cluster time
-	// Extent is the sum of the log indexes at which shards left the earlier histories. Of two histories with one parent, it tells which left later.
+	// Extent is the sum of the log indexes at which shards left the earlier histories. Only nodes of format 5 read it.
 	Extent uint64 `proto:"3"`
-	// Lossy means that shards may be reset as they enter it. Some may then go far back, whatever Extent says.
+	// Lossy means that shards may be reset as they enter it.
 	Lossy bool `proto:"9"`
 	// Restored means that an operator declared a restore. A shard that was in an earlier history is reset when it leaves that.
 	Restored bool `proto:"4"`
-	// From is the index of the last view before that declaration, or 0 if an earlier release made it. Any later one that lacks this history was given up.
-	From uint64 `proto:"5"`
-	// Twin is a second cluster with the same seeds, if it was that and no operator that caused the declaration.
+	// Twin names a second cluster, or the other side of a fork, if it was that and no operator that caused the declaration.
 	Twin uint64 `proto:"40"`
-	// Declared orders restores that know nothing of each other. It is the Unix time of the declaration in milliseconds,
-	// but later than that of the view's last one. It is 0 if an earlier release made it.
+	// Only nodes of format 5 read these: the index of the last view before the declaration, and a number that grows with each.
+	From     uint64 `proto:"5"`
 	Declared uint64 `proto:"41"`
-	// Absorbs means that the cluster declared it on finding a shorter history of its own, whose nodes are to hand their shards over and join.
-	Absorbs bool `proto:"42"`
 }
 
 // LastRestore is the ID of the history that the last declared restore began, or 0.
@@ -39,35 +35,6 @@ func (v *View) RestoredHistory() History {
 		}
 	}
 	return History{}
-}
-
-// Absorbs reports whether the restore that gave another view up takes in the nodes that have it.
-func (v *View) Absorbs(other *View) bool {
-	var line uint64
-	for _, h := range v.Histories {
-		if !h.Restored {
-			continue
-		}
-		if line == other.LastRestore() {
-			return h.Absorbs
-		}
-		line = h.ID
-	}
-	return false
-}
-
-// Continues reports whether the view has come from another, which lacks a restore that it has. If not, a restore gave the other up.
-func (v *View) Continues(old *View) bool {
-	n := len(old.Histories)
-	if v.Index <= old.Index || !v.hasHistoriesOf(old) || !v.Succeeds(old.Branch(), old.Index) {
-		return false
-	}
-	return !slices.ContainsFunc(v.Histories[n:], func(h History) bool { return h.From != 0 && h.From < old.Index })
-}
-
-func (v *View) hasHistoriesOf(old *View) bool {
-	n := len(old.Histories)
-	return n == 0 || n <= len(v.Histories) && old.Histories[n-1].ID == v.Histories[n-1].ID
 }
 
 // GaveUp reports whether the control group has gone on without the view that had an index.
@@ -127,49 +94,18 @@ func (s *Shard) Comparing() bool {
 	return s.Mode == Force
 }
 
-// MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset. That does not end during an outage.
-func (v *View) MarksNewKeys(s *Shard, now time.Duration) bool {
-	if s.Resets == 0 || s.ResetAt <= v.MarkingStoppedAt {
-		return false
-	}
-	if s.ResetEpoch != 0 {
-		now = min(now, s.ServedThrough)
-	}
-	unsure := !v.KnowsWithins && s.ResetEpoch != 0 // a reset by an earlier release may be years old
-	return s.ResetAt > v.LapsedResetAt && (unsure || now-s.ResetAt < v.Memory()) ||
-		slices.ContainsFunc(v.Gaps, func(g Gap) bool { return v.MarkingStoppedAt < g.At && g.At <= s.ResetAt && max(0, now-g.At) < g.Memory })
+// MarksNewKeys reports whether a key that the shard doesn't know may be one that it lost in a reset. Only an operator ends that.
+func (v *View) MarksNewKeys(s *Shard) bool {
+	return s.Resets > 0 && s.ResetAt > max(v.MarkingStoppedAt, v.LapsedResetAt)
 }
 
-// LacksMemory reports whether the view has this gap with a shorter Memory.
-func (v *View) LacksMemory(gap Gap) bool {
-	known, found := v.GapAt(gap.Before - 1)
-	return found && known.Memory < gap.Memory
-}
-
-// NoteMemory gives one of a draft's gaps its Memory.
-func (v *View) NoteMemory(gap Gap) {
-	if known, found := v.GapAt(gap.Before - 1); found {
-		v.Gaps = slices.Clone(v.Gaps)
-		v.Gaps[slices.Index(v.Gaps, known)].Memory = max(known.Memory, gap.Memory)
-	}
-}
-
-// LapsedReset is the time of the last reset, once no key is marked for it any more, and otherwise 0.
-// The leader then ends the marking, or else a longer retention would begin it again.
-func (v *View) LapsedReset(now time.Duration) (last time.Duration) {
-	for i := range v.Shards {
-		last = max(last, v.Shards[i].ResetAt)
-	}
-	if v.Timeouts.RetainIdle == 0 || now-last < v.Memory() || v.Marking(now) > 0 { // a view of format 1 has no retentions
-		return 0
-	}
-	return last
-}
+// DoubtsDeadlines reports whether a timed instance of the shard may have been overdue in a history that was lost.
+func (v *View) DoubtsDeadlines(s *Shard) bool { return v.MarksNewKeys(s) || v.OwesReset(s) }
 
 // Marking counts the shards that mark new keys.
-func (v *View) Marking(now time.Duration) (shards int) {
+func (v *View) Marking() (shards int) {
 	for i := range v.Shards {
-		if v.MarksNewKeys(&v.Shards[i], now) {
+		if v.MarksNewKeys(&v.Shards[i]) {
 			shards++
 		}
 	}

@@ -10,9 +10,6 @@ import (
 // HasRunFormat2 reports whether release 160ee38 has led the cluster.
 func (s *Settings) HasRunFormat2() bool { return s.RanFormat2 || s.Format == 2 }
 
-// MayHideWithins reports whether rules that were lost in the gap may have been stored by a release that kept no LongestWithin.
-func (g *Gap) MayHideWithins() bool { return g.Format < 3 }
-
 // BoundRetentions cuts a draft's retentions to MaxTimeout. A view that an earlier release stored may have longer ones.
 func (s *Settings) BoundRetentions() {
 	s.Retentions = slices.Clone(s.Retentions)

@@ -58,7 +58,7 @@ type Node struct {
 	Indispensable bool `proto:"101"`
 	// Format is the newest that the process can work in.
 	Format uint64 `proto:"52"`
-	// Presumed means that this entry is a restored backup's, and that no process has been admitted under it since.
+	// Presumed means that this entry is from before the last founding, and that no process has been admitted under it since.
 	Presumed bool `proto:"60"`
 	// Removed means that an operator has said that the node is not coming back. If it runs it leaves, and otherwise it is not awaited.
 	Removed bool `proto:"70"`

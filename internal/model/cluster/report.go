@@ -30,7 +30,7 @@ const (
 	Outpaced
 	// Whole: every keeper has all commits of earlier epochs, so no former member has a copy that counts.
 	Whole
-	// Served: the shard's ServedThrough can become At, which ends its marking of new keys.
+	// Served is sent only by nodes of format 5, and changes nothing.
 	Served
 )
 

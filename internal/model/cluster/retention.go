@@ -55,7 +55,7 @@ func (s *Settings) Memory() (sum time.Duration) {
 	for _, part := range [...]time.Duration{s.LongestWait(), max(t.Retain, t.RetainIdle), t.RetainIdle} {
 		sum += min(part, math.MaxInt64-sum)
 	}
-	return max(sum, s.MarkingMemory)
+	return sum
 }
 
 // over puts the entity's times in place of the cluster's. If it sets only one, the other gives way to it.

@@ -25,8 +25,6 @@ const (
 	MaxStoredRules = 512 << 20
 	// smallChange is by how much such a version may differ from the newest, so that a mistake can still be mended.
 	smallChange = 16 << 10
-	// skippedVersions is more than a node is taken to miss while it is away.
-	skippedVersions = 1000
 )
 
 // ErrRulesFull reports that the cluster can take no more versions of the rules.
@@ -98,18 +96,27 @@ func (v *View) appendRules(text []byte) {
 	v.Rules = append(v.Rules, stored)
 }
 
-// SkipVersions is for a draft that may lack the last versions of the rules. Monitors name theirs by number, so those
-// numbers count as freed, and never come again. The rules in force go on as a version after them.
-func (v *View) SkipVersions(more int) {
-	newest := uint64(len(v.Rules))
-	text, err := v.RulesText(newest)
-	if newest == 0 || err != nil {
-		return
+// DoubtRules is for a draft that may lack the last versions of the rules. It takes no events until each set is confirmed.
+func (v *View) DoubtRules(tag uint64) {
+	book, _ := v.RuleBook(uint64(len(v.Rules))) // they have been read before
+	v.Unconfirmed, v.RulesTag = nil, tag
+	for _, set := range book {
+		if len(set.Text) > 0 {
+			v.Unconfirmed = append(v.Unconfirmed, set.Name)
+		}
 	}
-	v.Rules = slices.Concat(v.Rules, slices.Repeat([]string{freedMark}, skippedVersions+more))
-	v.appendRules(text)
-	v.extendWithdrawals(newest)
 }
+
+// ConfirmRules ends that doubt about one set of a draft, or with "" about all.
+func (s *Settings) ConfirmRules(set string) {
+	s.Unconfirmed = slices.DeleteFunc(slices.Clone(s.Unconfirmed), func(name string) bool { return set == "" || name == set })
+	if len(s.Unconfirmed) == 0 {
+		s.Unconfirmed = nil
+	}
+}
+
+// AwaitsConfirmation reports whether events are refused, since some rules may be older than those that have judged them before.
+func (s *Settings) AwaitsConfirmation() bool { return len(s.Unconfirmed) > 0 }
 
 // ShortOfRoom reports whether unused versions should be freed before text is stored.
 func (v *View) ShortOfRoom(text []byte) bool {
@@ -128,7 +135,7 @@ func (v *View) RoomForRules(text []byte) error {
 	return fmt.Errorf("%w: the versions that monitors still use take %d MiB. The newest stays in force", ErrRulesFull, all>>20)
 }
 
-// RulesFreed reports whether a version is gone, since no monitor had it or a recover or restore skipped it.
+// RulesFreed reports whether a version is gone, since no monitor had it or an earlier release skipped it after a loss.
 func (v *View) RulesFreed(version uint64) bool {
 	if latest := rulebook.Latest(version); latest != version {
 		return v.RulesFreed(latest) || v.RulesFreed(rulebook.Base(version))

@@ -21,14 +21,10 @@ type Settings struct {
 	Connectors []rulebook.Connector `proto:"75"`
 	// LongestWithin is among all versions of the rules, since monitors keep theirs.
 	LongestWithin time.Duration `proto:"22"`
-	// KnowsWithins says that LongestWithin also counts any versions that an earlier release stored.
-	KnowsWithins bool `proto:"23"`
 	// MarkingStoppedAt is when an operator last said that new keys need not be marked for the resets so far.
 	MarkingStoppedAt time.Duration `proto:"9"`
-	// LapsedResetAt is the last time that LapsedReset has given.
+	// LapsedResetAt is the last reset whose marking an earlier release has ended by itself.
 	LapsedResetAt time.Duration `proto:"24"`
-	// MarkingMemory is the longest Memory since the resets that new keys are marked for. It is set from format 5 on.
-	MarkingMemory time.Duration `proto:"151"`
 	// CursorSecret is drawn at random in format 5, and signs cursors. No client is told it.
 	CursorSecret string `proto:"301"`
 	// ContextSecret is drawn at random. Clients seal their tokens for outsiders with it, unless they have one of their own.
@@ -37,9 +33,16 @@ type Settings struct {
 	Seeds uint64 `proto:"40"`
 	// RanFormat2 says that Format has been 2.
 	RanFormat2 bool `proto:"60"`
-	// RefoundedIn is the index at which release bb9736ec last founded the control group anew. Every shard is reset after that,
-	// since that release's voters held the drop filters. Its number there is that of Amendments.
+	// RefoundedIn is the index at which the control group was last founded anew. Every shard is reset after that.
+	// In release bb9736ec its number is that of Amendments.
 	RefoundedIn uint64 `proto:"150" was:"70"`
+	// Predecessor is the identity from whose disks this one was founded, and Ancestor the first of all those. Both are 0 in the first.
+	Predecessor uint64 `proto:"600"`
+	Ancestor    uint64 `proto:"601"`
+	// Unconfirmed lists the rule sets that a restore or recovery has gone on from, and that nobody has put or confirmed since.
+	Unconfirmed []string `proto:"602"`
+	// RulesTag is drawn with each such loss, or is 0. Versions of the rules come again after one, so their ETags have it.
+	RulesTag uint64 `proto:"603"`
 }
 
 // MaxTimeout stands for any longer timeout or retention, whose sum with a cluster time could overflow.
@@ -57,7 +60,4 @@ type Gap struct {
 	After  uint64        `proto:"1"`
 	Before uint64        `proto:"2"`
 	At     time.Duration `proto:"3"` // cluster time
-	Format uint64        `proto:"4"` // of the view that the group went on from
-	// Memory is that of the lost views, if a node has returned with one that remembered keys for longer than the cluster does.
-	Memory time.Duration `proto:"5"`
 }

@@ -72,8 +72,6 @@ type Shard struct {
 	Seal Seal `proto:"18"`
 	// Interim means that a holder has a successor only for the huge keys that are written during its grace. Nothing else is copied.
 	Interim bool `proto:"19"`
-	// ServedThrough is a time since which the shard has served for so long that the senders which it had refused have tried again.
-	ServedThrough time.Duration `proto:"20"`
 	// LossAccepted means that an operator has given up the missing machines, so no state recovery waits for them.
 	// It lasts until the shard has a leader, and is set from format 5 on.
 	LossAccepted bool `proto:"400"`

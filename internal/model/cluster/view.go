@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"math/bits"
 )
 
@@ -22,7 +23,7 @@ func RoundShards(n int) int {
 // View is one version of the control group's state. It is never changed once
 // published, and later views share its unchanged parts.
 type View struct {
-	Cluster uint64 // drawn at founding
+	Cluster uint64 // its identity, which is drawn at founding, and again at each restore or recovery of lost voters
 	Index   uint64 // grows with every change
 	Settings
 	Nodes  []Node // sorted by ID
@@ -39,6 +40,9 @@ type View struct {
 	// HangsOnAZone means that the cluster has three zones, and that the nodes that work are in too few of them, or too unevenly, to outlive each.
 	HangsOnAZone bool
 }
+
+// Family is the first identity, which all that are founded from its disks share.
+func (v *View) Family() uint64 { return cmp.Or(v.Ancestor, v.Cluster) }
 
 // Node returns the node with this id, or nil.
 func (v *View) Node(id NodeID) *Node {

@@ -18,6 +18,7 @@ var (
 	ErrBadCursor   = errors.New("the cursor is not from this cluster")
 	ErrOvertaken   = errors.New("the rules were changed while this change was on its way, so it was not made")
 	ErrNotLost     = errors.New("nothing was given up, since the missing machines are not all lost")
+	ErrAlone       = errors.New("nothing was given up, since a new cluster needs a second node with shards")
 )
 
 // ChangeID names one put or withdrawal of the rules, also one that made no new version. It is 0 before the first.

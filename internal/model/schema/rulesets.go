@@ -1,12 +1,18 @@
 package schema
 
 import (
-	"strconv"
+	"fmt"
 	"time"
 )
 
 // ETag is the entity tag of a rule set that was last put as a version. That of version 0 matches only if there is no such set.
-func ETag(version uint64) string { return strconv.Quote(strconv.FormatUint(version, 10)) }
+// tag is 0 until the cluster has been restored or recovered.
+func ETag(version, tag uint64) string {
+	if version == 0 || tag == 0 {
+		return fmt.Sprintf(`"%d"`, version)
+	}
+	return fmt.Sprintf(`"%d-%016x"`, version, tag)
+}
 
 // RulesPut answers a PUT or DELETE of a rule set.
 type RulesPut struct {
@@ -24,6 +30,8 @@ type RulesPut struct {
 	EndedElsewhere []string `json:"ended_elsewhere,omitempty"`
 	// OlderKeys counts the live keys that have other rules of the set, if they can be counted.
 	OlderKeys *uint64 `json:"older_keys,omitempty"`
+	// ETag is the set's at SetVersion, as in RuleSet.
+	ETag string `json:"etag,omitempty"`
 }
 
 // RuleChange is a difference in one rule, or in an entity's own fields if Rule is empty.
@@ -44,13 +52,15 @@ type RuleSet struct {
 	Name     string   `json:"name"`
 	Entities []string `json:"entities"`
 	Latest   Revision `json:"latest"`
+	ETag     string   `json:"etag,omitempty"` // without its quotes, if it is more than the version
 }
 
 // RuleSetHistory answers GET /v1/rule-sets/{set}/history.
 type RuleSetHistory struct {
 	Revisions []Revision `json:"revisions"` // newest first
 	// Deleted says that the newest was a deletion.
-	Deleted bool `json:"deleted,omitempty"`
+	Deleted bool   `json:"deleted,omitempty"`
+	ETag    string `json:"etag,omitempty"` // as in RuleSet
 }
 
 // Revision is one put of a set. A release without sets recorded only its version.

@@ -219,6 +219,8 @@ type Cluster struct {
 	Full int `json:"shards_full,omitempty"`
 	// Marking is the number of shards that mark each new key, since it may be one that they lost.
 	Marking int `json:"shards_marking,omitempty"`
+	// Unconfirmed lists the rule sets that must be put or confirmed before the cluster takes events again.
+	Unconfirmed []string `json:"rules_unconfirmed,omitempty"`
 	// Epochs is the sum of the shards' epochs. It grows with every failover or move.
 	Epochs uint64 `json:"epochs"`
 

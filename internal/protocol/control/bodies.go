@@ -67,10 +67,6 @@ type blankFounder struct {
 type changeList struct {
 	Changes []state.Change `proto:"1"`
 	PassTo  []string       `proto:"4"` // the nodes to which the receiver passes them on
-
-	// For a node of another line. Living means that most voters of the state have answered their leader since it asked.
-	Living bool `proto:"2"`
-	Seed   bool `proto:"3"` // it is one of the sender's seeds
 }
 
 type raftMessage struct {
@@ -82,7 +78,8 @@ type abdication struct {
 }
 
 type diskQuestion struct {
-	Asker uint64 `proto:"1"` // its incarnation
+	Asker  uint64 `proto:"1"`   // its incarnation
+	Founds uint64 `proto:"600"` // the new identity for which it wants a pledge, or 0
 }
 
 // diskAnswer carries a consensus.Disk.
@@ -98,6 +95,11 @@ type diskAnswer struct {
 
 	Lineage lineage  `proto:"9"`
 	Askers  []string `proto:"10"` // the others that compare, so that voters who have moved can meet at a seed
+
+	// These answer a founder. The release before sends none.
+	Node     cluster.Node `proto:"600"`
+	Pledge   uint64       `proto:"601"`
+	Visitors []string     `proto:"602"`
 }
 
 type reportList struct {
@@ -111,11 +113,10 @@ type request struct {
 	Expires time.Duration `proto:"3"` // cluster time
 	Data    []byte        `proto:"4"` // the rules, or the name of a rule
 	From    string        `proto:"7"`
-	Entity  string        `proto:"8"` // of the rule
+	Entity  string        `proto:"8"` // of the rule, or the set that is confirmed
 	Missed  missed        `proto:"9"`
 	Known   uint64        `proto:"39"` // the last restore, for one that is declared
 	Twin    uint64        `proto:"40"` // the cluster for whose sake a restore is declared, or 0
-	Absorbs uint64        `proto:"41"` // the index of the shorter history for whose sake it is, or 0
 
 	Incarnation uint64 `proto:"60"` // of the node that is to be removed
 

@@ -39,12 +39,10 @@ type Config struct {
 	NotBefore time.Duration
 	// Restored is set if an operator has marked this disk as one from a backup. It is called once the saved state says so too.
 	Restored func()
-	// Keeps means that the process has started with tables of shards.
+	// Keeps means that the process has started with logs or tables of shards.
 	Keeps bool
-	// Forget drops the shards' logs and tables, since a restore has given them up. It may be told to hand their monitors and verdicts over.
-	Forget func(handOver bool)
-	// Wall, if set, dates the declarations of restores.
-	Wall func() time.Time
+	// ForgetClock resets the time that the node has written down elsewhere, as it moves to another cluster.
+	ForgetClock func()
 	// RefusedPeer, if set, says why the node has lately been unable to talk to a peer that is there, or "".
 	RefusedPeer func() string
 	// Refuses, if set, says that of the peer at one address, or returns nil.
@@ -100,23 +98,26 @@ type Control struct {
 	missed      missed
 	missedTimer timer
 
+	stranger, twin stranger
+	forkedFrom     uint64 // the forkID of the last whole state that had forked
+	fetchTimer     timer  // paces the messages to other identities and branches
+	twinTimer      timer
+	declaring      bool
+
 	disk      disk
 	texts     texts
-	restore   restore
-	fork      fork
 	founding  founding
-	twin      twin
+	pledge    pledge
 	follower  follower
 	departure departure
 	observer  observer
 	strain    strain
 	distances distances
 	bulk      bulk
-	withins   withins
 	caller    caller
 	voter     voter
 	leader    *leader   // nil unless this node leads
-	recovery  *recovery // nil unless Recover is under way
+	recovery  *recovery // nil unless this node leads a founding
 }
 
 // New starts a process from the blob that was last saved, or from none.
@@ -146,7 +147,7 @@ func New(cfg Config, env Env, saved []byte, now time.Duration) (*Control, error)
 		}
 	}
 	if cfg.Restored != nil {
-		c.restore.savedRestore = savedRestore{Pending: true, Apart: c.state.Index > 0, Known: c.state.LastRestore()}
+		c.cluster, c.pledge = markedAs(c.cluster), pledge{}
 	}
 	c.lineage = c.lineage.extend(c.incarnation, c.state.Named(cfg.Name))
 	return c, nil
@@ -164,8 +165,6 @@ func (c *Control) Tick(now time.Duration) {
 		c.tickFollower()
 		c.tickVoter()
 		c.tickRecovery()
-		c.tickRestore()
-		c.tickFork()
 	}
 	c.tickCaller()
 	if c.leader != nil {
@@ -212,18 +211,20 @@ func (c *Control) Receive(now time.Duration, msg []byte) error {
 		return err
 	}
 	c.advance(now)
-	if ours, err := c.checkCluster(&m); !ours {
-		return err
-	}
+	c.findCluster(&m)
 	handle := handlers[m.Kind]
-	switch haveViews := c.state.Index > 0 && m.Index > 0; {
-	case haveViews && m.Line != c.line():
-		handle = (*Control).screen
-	case haveViews && !c.sharesHistory(&m):
+	switch known := m.Cluster != 0 && c.cluster != 0; {
+	case known && !c.isOwn(&m):
+		defer c.settle()
+		return c.screen(&m)
+	case m.Cluster != c.cluster && m.Kind != kindStatus:
+		return nil
+	case c.state.Index > 0 && m.Index > 0 && !c.sharesHistory(&m):
 		handle = (*Control).screenBranch
-	case m.Cluster != 0 && c.cluster != 0:
+	case known:
 		c.hearTime(&m)
 		c.noteIndex(m.From, m.Index)
+		c.noteCompany(&m)
 	}
 	if err := handle(c, &m); err != nil {
 		return fmt.Errorf("control message of kind %d from %q: %w", m.Kind, m.From, err)
@@ -243,7 +244,7 @@ func (c *Control) KnownAddrs() (addrs []string) {
 }
 
 // Cluster is the id of this node's cluster, or 0 until that is known.
-func (c *Control) Cluster() uint64 { return c.cluster }
+func (c *Control) Cluster() uint64 { return cmp.Or(c.state.Cluster, c.cluster) }
 
 // AwaitedVoters names those without which the control group can't start, if only some nodes do.
 func (c *Control) AwaitedVoters(starts func(name string) bool) []string {
@@ -270,15 +271,10 @@ func (c *Control) SetStored(bytes uint64) { c.copyTime = placement.CopyTime(byte
 // SetUsage says how full this node's disk is.
 func (c *Control) SetUsage(u cluster.Usage) { c.usage = c.gauge.Read(u) }
 
-// View returns the newest view, or nil until this process is admitted and any restore of its disk is declared. From
+// View returns the newest view, or nil until this process is admitted. From
 // then on, each of its seats is in an epoch that began after its start was known.
 // The pointer changes exactly when the view does.
-func (c *Control) View() *cluster.View {
-	if c.restore.Pending {
-		return nil
-	}
-	return c.view
-}
+func (c *Control) View() *cluster.View { return c.view }
 
 // Self is this node's id, or 0 until it is admitted.
 func (c *Control) Self() cluster.NodeID { return c.self }
@@ -310,8 +306,12 @@ func (c *Control) Why() string {
 		return c.whyNoCluster()
 	case c.diskStalled:
 		return "this node's disk is not finishing its writes"
-	case c.hearsStrangers():
-		return fmt.Sprintf(strangersAdvice, c.restore.strangers)
+	case c.twin.isFresh(c.now):
+		return c.twin.why
+	case c.stranger.isFresh(c.now) && !c.led():
+		return c.stranger.why
+	case c.marked():
+		return c.whyMarked()
 	case !c.led():
 		return c.whyNoLeader()
 	case !c.admitted:
@@ -320,8 +320,6 @@ func (c *Control) Why() string {
 		return "waiting for two nodes that may hold shards"
 	case c.state.Node(c.self).State == cluster.Down:
 		return "the cluster took this node for dead, and has not yet taken it back"
-	case c.hearsTwin():
-		return fmt.Sprintf("a second cluster runs with the same seeds, at %s, so both mark their keys: %s", c.twin.addr, twinAdvice)
 	}
 	return ""
 }

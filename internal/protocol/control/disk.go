@@ -16,6 +16,7 @@ type disk struct {
 	begunAt                 time.Duration
 	begunRules              int    // the newest version in the last save
 	clockTerm               uint64 // the clock's term in the last save
+	silentUntil             uint64 // the save before which the node sends nothing
 	wanted                  bool   // something waits for the next save
 }
 
@@ -57,7 +58,7 @@ func (c *Control) flushDisk() {
 	}
 	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
 	d.clockTerm = term
-	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, c.restore.savedRestore, term + 1}))
+	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, savedRestore{c.marked()}, term + 1, c.pledge.identity}))
 }
 
 // savedState is all that a node keeps of the control group.
@@ -72,6 +73,11 @@ type savedState struct {
 	Restore savedRestore        `proto:"8"`
 	// ClockTerm is one more than the clock's term, or 0 if an earlier release wrote it. A node can have a leader's state before it has its time.
 	ClockTerm uint64 `proto:"20"`
+	Pledge    uint64 `proto:"600"`
+}
+
+type savedRestore struct {
+	Pending bool `proto:"1"` // the disk is marked
 }
 
 func readSaved(blob []byte) (savedState, error) {
@@ -99,8 +105,11 @@ func (c *Control) load(blob []byte) error {
 	if c.state, err = c.texts.Apply(c.state, saved.State); err != nil {
 		return err
 	}
-	c.missed, c.lineage, c.restore.savedRestore = saved.Missed, saved.Lineage, saved.Restore
+	c.missed, c.lineage, c.pledge.identity = saved.Missed, saved.Lineage, saved.Pledge
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
+	if saved.Restore.Pending {
+		c.cluster = markedAs(c.cluster)
+	}
 	if c.clock.term = c.state.Mark.Term; saved.ClockTerm != 0 {
 		c.clock.term = saved.ClockTerm - 1
 	}

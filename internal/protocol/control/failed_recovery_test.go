@@ -1,126 +1,81 @@
 package control_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
-func TestARecoveryThatNeverServedLeavesAHealthyClusterItsLeader(t *testing.T) {
-	w, lone := recoverAlone(t, 5)
-	w.forked, w.lenient = true, true
-	others := w.nodes[1:]
-	kill(lone)
-	start(others...)
-	w.run(30 * time.Second)
-	version, err := w.putRules(others[0], "kept")
-	if err != nil {
-		t.Fatal(err)
-	}
-	lone.start()
-	w.run(time.Minute)
-	var broken error
-	if m := others[0]; m.Leader() == 0 {
-		broken = errors.New(m.Why())
-	} else if uint64(len(m.View().Rules)) != version {
-		broken = errors.New("acknowledged rules are lost")
-	}
-	known.Bug(t, broken, "it needs 1 of its voters")
-}
-
-func TestARecoveryThatNeverServedTakesNoRulesAwayAfterACut(t *testing.T) {
-	w, lone := recoverAlone(t, 5)
-	w.forked, w.lenient = true, true
-	others := w.nodes[1:]
-	w.isolate(lone, true, true)
-	start(others...)
-	w.run(30 * time.Second)
-	if _, err := w.putRules(others[0], "kept"); err != nil {
-		t.Fatal(err)
-	}
-	w.isolate(lone, false, false)
-	var broken error
-	for _, m := range others {
-		m.afterInput = func() {
-			if err := m.Fatal(); err != nil {
-				broken = err
-				kill(m)
+// A voter, alone or with another node, is recovered while the four other voters are down. They boot later, or run on behind a cut.
+func TestARecoveryThatNeverServedLeavesAHealthyClusterAlone(t *testing.T) {
+	for few := 1; few <= 2; few++ {
+		for _, cut := range []bool{false, true} {
+			for seed := range uint64(5) {
+				t.Run(fmt.Sprint(few, cut, seed), func(t *testing.T) { recoverBesideAHealthyCluster(t, seed+1, few, cut) })
 			}
 		}
 	}
-	w.run(time.Minute)
-	known.Bug(t, broken, "the cluster has gone on without rules that this node has used")
 }
 
-func TestASecondWordGoesOnFromAnUnfinishedRecovery(t *testing.T) {
-	for asked := range 2 {
-		w, lone := recoverAlone(t, 5)
-		lone.start()
-		start(w.nodes[1], w.add())
-		w.run(20 * time.Second)
-		w.recover(w.nodes[asked])
-		w.recover(w.nodes[asked]) // for the shards that it then finds lost
-		w.until("three nodes that serve", time.Minute, w.serving)
-		if gaps := lone.View().Gaps; len(gaps) != 2 {
-			t.Errorf("the second recovery does not follow the first: %+v", gaps)
+func recoverBesideAHealthyCluster(t *testing.T, seed uint64, few int, cut bool) {
+	w := running(t, seed, 4+few, 16)
+	others := w.voters()[1:]
+	apart := slices.DeleteFunc(slices.Clone(w.nodes), func(m *machine) bool { return slices.Contains(others, m) })
+	put := func(text string) {
+		if _, err := w.putRules(others[0], text); err != nil {
+			t.Fatal(err)
+		}
+	}
+	put("first")
+	w.run(5 * time.Second)
+	kill(others...)
+	w.forked, w.lenient = true, true
+	w.run(5 * time.Second)
+	if err := w.await(apart[0].Recover); (err == nil) != (few == 2) {
+		t.Fatalf("the recovery gave %v", err)
+	}
+	for _, a := range apart {
+		for _, b := range others {
+			w.cut[[2]*machine{a, b}], w.cut[[2]*machine{b, a}] = cut, cut
+		}
+	}
+	if !cut {
+		kill(apart...)
+	}
+	start(others...)
+	w.run(30 * time.Second)
+	put("kept")
+	if clear(w.cut); !cut {
+		start(apart...)
+	}
+	w.run(time.Minute)
+	for _, m := range others {
+		if m.Fatal() != nil || m.Leader() == 0 || len(m.View().Rules) != 2 || m.LastRestore() != 0 {
+			t.Fatalf("%s says %q", m.name, m.Why())
 		}
 	}
 }
 
-// recoverTwice leaves a lone node that has served beside two others, and has been recovered again.
-func recoverTwice(t *testing.T) (w *world, lone *machine, lost []*machine) {
-	w, lone = recoverAlone(t, 5)
-	w.forked = true
-	lost = slices.Clone(w.nodes[1:])
-	newcomers := []*machine{w.add(), w.add()}
-	start(newcomers...)
-	w.run(20 * time.Second)
-	if _, err := w.putRules(lone, "kept"); err != nil {
-		t.Fatal(err)
+// The founder's saved state is all that is left of a founding, and it returns once the others have a leader again.
+func TestAPledgeEndsWhenItsNodeHearsALeader(t *testing.T) {
+	w := running(t, 1, 5, 16)
+	founder, pledged, identity := w.nodes[0], w.nodes[1], w.nodes[0].Cluster()
+	kill(w.nodes[2:]...)
+	w.forked, w.lenient = true, true
+	w.run(5 * time.Second)
+	founder.Recover(func(error) {})
+	w.run(time.Second)
+	w.isolate(founder, true, true)
+	w.run(5 * time.Second)
+	if founder.Cluster() == identity {
+		t.Fatal("nothing was founded")
 	}
-	kill(newcomers...)
-	w.recover(lone)
-	return w, lone, lost
-}
-
-func TestLostMachinesJoinARecoveryThatServedBeforeASecondOne(t *testing.T) {
-	w, lone, lost := recoverTwice(t)
-	versions := len(lone.View().Rules)
-	start(append(lost, lone)...)
-	w.run(30 * time.Second)
-	w.recover(lost[0])
-	w.until("the survivor works", time.Minute, func() bool { return lone.Why() == "" && lost[0].Why() == "" })
-	if got := len(lost[0].View().Rules); got < versions {
-		t.Errorf("%d of %d versions of the rules are left", got, versions)
+	start(w.nodes[2:]...)
+	w.run(10 * time.Second)
+	pledged.start()
+	w.isolate(founder, false, false)
+	if w.run(10 * time.Second); pledged.Cluster() != identity || pledged.Leader() == 0 {
+		t.Errorf("the node has left its cluster, and says %q", pledged.Why())
 	}
-}
-
-func TestTwoSurvivorsThatWereEachRecoveredAloneGoOnTogether(t *testing.T) {
-	for first := range 2 {
-		w := running(t, 1, 5, 16)
-		w.forked, w.lenient = true, true
-		a, b := w.nodes[first], w.nodes[1-first]
-		kill(w.nodes...)
-		a.start()
-		w.recover(a)
-		kill(a)
-		b.start()
-		w.recover(b)
-		a.start()
-		w.recover(b)
-		w.recover(b) // for the shards that it then finds lost
-		w.until("two nodes that serve", time.Minute, w.serving)
-	}
-}
-
-func TestARecoverUsesARunningNodeOnWhichAnEarlierOneFailed(t *testing.T) {
-	w, lone := recoverAlone(t, 5)
-	w.forked = true
-	start(w.nodes...)
-	w.run(30 * time.Second)
-	w.recover(w.nodes[1])
-	w.until("the lone node works", time.Minute, func() bool { return lone.Why() == "" })
 }

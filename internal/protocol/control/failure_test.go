@@ -237,15 +237,15 @@ func TestWipedFoundersDoNotFoundAgainAndRecoverGoesOn(t *testing.T) {
 	}
 }
 
-func TestALostMajorityThatReturnsJoinsTheRecoveredGroup(t *testing.T) {
+func TestALostMajorityJoinsTheRecoveredGroupWithEmptyDisks(t *testing.T) {
 	w := running(t, 5, 5, 32)
 	kill(w.nodes[:3]...)
-	w.run(6 * time.Second)
-	if err := w.await(w.nodes[4].Recover); err != nil {
-		t.Fatal(err)
+	w.recover(w.nodes[4])
+	for _, m := range w.nodes[:3] {
+		m.disk = nil
 	}
-	w.run(time.Second)
 	w.heal()
+	w.recover(w.nodes[4]) // for the shards that it then finds lost
 	w.settle()
 	w.run(11 * time.Second)
 	w.checkBalance()

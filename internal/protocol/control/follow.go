@@ -40,6 +40,7 @@ type follower struct {
 	referredAt    time.Duration // when it last followed a referral, or 0
 	leaderKnownAt time.Duration // when it first heard of one, or 0
 	offerTimer    timer
+	accompanied   time.Duration      // when it last heard a lasting node, while it heard no leader
 	couriers      map[string]courier // by the address that they pass messages on to
 
 	history    []state.Change
@@ -123,6 +124,7 @@ func (c *Control) onPing(m *message, p ping) error {
 func (c *Control) hearLeader(id cluster.NodeID, addr string, term uint64) {
 	f := &c.follower
 	f.leaderKnownAt = cmp.Or(f.leaderKnownAt, c.now)
+	c.endPledge()
 	changed := f.term != term
 	if changed && c.leader != nil && c.leader.term < term {
 		c.stepDown("another node leads")
@@ -222,7 +224,7 @@ func (c *Control) onFetch(m *message) error {
 		return nil
 	}
 	for i, change := range c.follower.history {
-		if from, _ := change.Span(); from == m.Index && m.Branch == c.state.Branch() {
+		if from, _ := change.Span(); from == m.Index && m.Branch == c.state.Branch() && m.Line == c.line() {
 			c.sendChanges(c.follower.history[i:], m.From)
 			return nil
 		}
@@ -281,9 +283,12 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 	if len(next.Voters) < len(old.Voters) { // a restart would wait for the one that has gone
 		c.persist(true)
 	}
+	if old.Index > 0 && next.Cluster != old.Cluster {
+		c.cluster, c.recovery, c.pledge, c.stranger, f.heard = next.Cluster, nil, pledge{}, stranger{}, c.now
+		c.persist(true)
+	}
 	c.state, f.fetchWait = next, 0
 	f.remember(change)
-	c.noticeDeclaration()
 	me := next.Named(c.cfg.Name)
 	admitted := me != nil && me.Incarnation == c.incarnation
 	switch {

@@ -22,6 +22,7 @@ var ErrSecondCluster = errors.New("the seeds founded a second cluster while they
 type founding struct {
 	blanks   map[string]blank // by address
 	foreign  []string         // seeds that belong to another cluster
+	visitors []string         // the last addresses outside the state that have called while there was no leader
 	timer    timer
 	reminder timer
 	// living means that the cluster that this node heard of, at heard, has committed something.
@@ -37,7 +38,7 @@ type blank struct {
 
 func (c *Control) seedList() string { return strings.Join(c.cfg.Seeds, ",") }
 
-func (c *Control) founder() bool { return slices.Contains(c.cfg.Seeds, c.cfg.Addr) }
+func (c *Control) founder() bool { return c.isSeed(c.cfg.Addr) }
 
 func (c *Control) tickFounding() {
 	if f := &c.founding; c.cluster != 0 && c.state.Index == 0 && !f.living && c.now-f.heard > listenFirst {
@@ -78,13 +79,17 @@ func (c *Control) refusedPeer() string {
 }
 
 func (c *Control) onBlank(m *message, b blankFounder) error {
-	if c.cluster == 0 && slices.Contains(c.cfg.Seeds, m.From) {
-		if c.founding.blanks == nil {
-			c.founding.blanks = map[string]blank{}
-		}
-		c.founding.blanks[m.From] = blank{b.Node, b.Seeds, c.now}
+	if c.cluster == 0 && c.isSeed(m.From) {
+		c.founding.note(m.From, blank{b.Node, b.Seeds, c.now})
 	}
 	return nil
+}
+
+func (f *founding) note(addr string, b blank) {
+	if f.blanks == nil {
+		f.blanks = map[string]blank{}
+	}
+	f.blanks[addr] = b
 }
 
 // whyNotFound returns what keeps the seeds from founding a cluster, or "".
@@ -129,7 +134,7 @@ func (c *Control) whyNoCluster() string {
 
 func (c *Control) found() {
 	s := &state.State{Mark: consensus.Mark{Term: 1, Index: 1}}
-	s.Cluster, s.Index, s.Shards = c.cfg.Rand.Uint64()|1, roster.FoundingIndex, make([]cluster.Shard, c.cfg.Shards)
+	s.Cluster, s.Index, s.Shards = c.newIdentity(), roster.FoundingIndex, make([]cluster.Shard, c.cfg.Shards)
 	s.Nodes = []cluster.Node{c.node()}
 	for _, addr := range c.cfg.Seeds[1:] {
 		s.Nodes = append(s.Nodes, c.founding.blanks[addr].node)
@@ -159,49 +164,50 @@ func (c *Control) found() {
 func (c *Control) join(id uint64, clock time.Duration) {
 	c.cluster, c.offset, c.state, c.admitted, c.self = id, clock-c.now, &state.State{}, false, 0
 	c.clock.noteBreak(c.now)
-	c.founding, c.voter, c.leader = founding{}, voter{}, nil
+	c.founding, c.voter, c.leader, c.recovery, c.pledge, c.missed = founding{}, voter{}, nil, nil, pledge{}, missed{}
 	c.follower, c.clock.offers = follower{heard: c.now}, nil
 	c.clock.term, c.clock.disputedIn, c.clock.slowedFrom, c.disk.clockTerm = 0, 0, 0, 0
 }
 
-// checkCluster reports whether a message is for this node's cluster. A node
-// joins the first cluster that it hears of. It leaves one only if that never
-// committed anything, as when a founder crashed half-way and founded again, or if it never had rules.
-func (c *Control) checkCluster(m *message) (ours bool, err error) {
-	if m.Cluster != c.cluster && (c.cluster == 0 && m.Index > 0 || c.state.Index <= roster.FoundingIndex && m.Index > roster.FoundingIndex) {
+// findCluster has a node join the first cluster that it hears of. It leaves one that never committed anything, as when a founder crashed half-way and founded again.
+func (c *Control) findCluster(m *message) {
+	unborn := c.state.Index <= roster.FoundingIndex && m.Index > roster.FoundingIndex
+	if m.Cluster != c.cluster && m.Cluster != c.pledge.identity && (c.cluster == 0 && m.Index > 0 || unborn) {
 		c.join(m.Cluster, m.Time)
 	}
-	if m.Cluster != c.cluster {
-		c.noticeTwin(m)
+	if m.Cluster == c.cluster && m.Index > 0 {
+		c.founding.heard, c.founding.living = c.now, c.founding.living || m.Index > roster.FoundingIndex
 	}
-	switch {
-	case m.Cluster == c.cluster:
-		if m.Index > 0 {
-			c.founding.heard, c.founding.living = c.now, c.founding.living || m.Index > roster.FoundingIndex
-		}
-		return true, nil
-	case m.Cluster == 0 || c.cluster == 0:
-		return m.Kind == kindStatus, nil
-	case m.Led && m.Ruled && len(c.state.Rules) == 0:
-		c.fail(fmt.Errorf("%w, which %s belongs to", ErrSecondCluster, m.From))
-	case m.Kind == kindStatus:
-		c.send(kindForeign, nil, m.From)
-	case m.Kind == kindForeign && !m.Ruled && len(c.state.Rules) > 0 && (c.led() || c.now-c.started < groupLost): // those seeds may be about to yield
-	case m.Kind == kindForeign && m.Ruled && len(c.state.Rules) == 0: // this node yields once those hear their leader
-	case m.Kind == kindForeign && m.Index > roster.FoundingIndex:
-		c.noteForeign(m.From)
-	}
-	return false, fmt.Errorf("%q belongs to cluster %016x, and this node to %016x", m.From, m.Cluster, c.cluster)
 }
 
-func (c *Control) noteForeign(addr string) {
-	f := &c.founding
-	if c.self != 0 || !slices.Contains(c.cfg.Seeds, addr) || slices.Contains(f.foreign, addr) {
+// noteCompany keeps track of who is there while the cluster has no leader.
+func (c *Control) noteCompany(m *message) {
+	if c.led() {
 		return
 	}
-	f.foreign = append(f.foreign, addr)
-	if len(f.foreign) > len(c.cfg.Seeds)/2 {
-		c.fail(fmt.Errorf("this node's data belongs to cluster %016x, but the seeds %s belong to another: correct the seeds, or use an empty data directory",
-			c.cluster, strings.Join(f.foreign, ", ")))
+	f := &c.founding
+	switch i := slices.IndexFunc(c.state.Nodes, func(n cluster.Node) bool { return n.Addr == m.From }); {
+	case i >= 0 && c.state.Nodes[i].Lasts():
+		c.follower.accompanied = c.now
+	case i < 0 && !slices.Contains(f.visitors, m.From):
+		f.visitors = append(f.visitors[max(0, len(f.visitors)+1-maxAskers):], m.From)
 	}
+	if c.recovery != nil {
+		c.recovery.met[m.From] = true
+	}
+	if c.marked() && c.isSeed(m.From) {
+		f.note(m.From, blank{heard: c.now})
+	}
+}
+
+func (c *Control) whyMarked() string {
+	silent := slices.DeleteFunc(slices.Clone(c.cfg.Seeds), func(addr string) bool {
+		b, heard := c.founding.blanks[addr]
+		return addr == c.cfg.Addr || heard && c.now-b.heard < groupLost
+	})
+	if len(silent) == 0 {
+		return "founding a cluster from a backup"
+	}
+	return "founding a cluster from a backup needs every seed, started from that backup or empty: waiting for " + strings.Join(silent, ", ") +
+		". If those machines are lost for good, run `rove recover`"
 }

@@ -7,7 +7,6 @@ import (
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/placement"
-	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
 )
 
@@ -24,9 +23,8 @@ func lacksRules(s *state.State, had []string) bool {
 }
 
 // noteMissed looks whether the group has gone on without the state that this node had. That takes
-// several old disks, or an operator's word. The shards that changed since may have commits that no member knows of.
+// several old disks, or a founding that this node was late for. The shards that changed since may have commits that no member knows of.
 func (c *Control) noteMissed(old, next *state.State) {
-	c.noteMissedKeys(old, next)
 	gap, missed := next.GapAt(old.Index)
 	if !missed {
 		return
@@ -64,28 +62,7 @@ func (c *Control) WentBack(history uint64) {
 	}
 }
 
-// noteMissedKeys keeps how long keys were remembered in a gap. Those keys may be in any shard.
-// A voter that has restarted may have an acknowledged change only in its log.
-func (c *Control) noteMissedKeys(old, next *state.State) {
-	if !slices.ContainsFunc(next.Gaps, func(g cluster.Gap) bool { return old.Index < g.Before }) {
-		return
-	}
-	states := roster.StatesAlong(old, c.ownLog())
-	last := states[len(states)-1]
-	gap, missed := next.GapAt(last.Index)
-	if !missed {
-		return
-	}
-	gap.Memory = last.Memory()
-	if gap.MayHideWithins() && lacksRules(next, last.Rules) {
-		gap.Memory = cluster.MaxTimeout
-	}
-	if gap.Memory > next.Memory() || next.LapsedResetAt >= gap.At {
-		c.missed.Gaps = append(c.missed.Gaps, gap)
-	}
-}
-
-// reportMissed tells the leader until the view shows that each of those shards has been reset, and has the Memory of those gaps.
+// reportMissed tells the leader until the view shows that each of those shards has been reset.
 func (c *Control) reportMissed() {
 	m := &c.missed
 	m.Comparing = slices.DeleteFunc(m.Comparing, func(i uint16) bool {
@@ -96,9 +73,8 @@ func (c *Control) reportMissed() {
 		return started
 	})
 	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
-	m.Gaps = slices.DeleteFunc(m.Gaps, func(g cluster.Gap) bool { return !c.state.LacksMemory(g) })
-	if len(m.Shards)+len(m.Gaps) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
-		c.call(request{Op: opMissed, Missed: missed{Since: m.Since, Shards: slices.Clone(m.Shards), Gaps: slices.Clone(m.Gaps)}}, func(uint64, error) {})
+	if len(m.Shards) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
+		c.call(request{Op: opMissed, Missed: missed{Since: m.Since, Shards: slices.Clone(m.Shards)}}, func(uint64, error) {})
 	}
 }
 
@@ -107,7 +83,6 @@ type missed struct {
 	Since  time.Duration         `proto:"1"`
 	Shards []uint16              `proto:"2"`
 	Drops  []cluster.StoredDrops `proto:"3"` // of those views, as an earlier release saved them
-	Gaps   []cluster.Gap         `proto:"4"` // each with the Memory of this node's view in it
 	// Comparing join Shards once they have started. A reset before that would not wait for a machine whose disk was not put back.
 	Comparing []uint16 `proto:"500"`
 }
@@ -117,9 +92,6 @@ func (m missed) concerns(v *cluster.View, shard uint16) bool {
 }
 
 func (m missed) force(v *cluster.View) {
-	for _, gap := range m.Gaps {
-		v.NoteMemory(gap)
-	}
 	for _, shard := range m.Shards {
 		if m.concerns(v, shard) {
 			placement.Lose(v, int(shard))

@@ -17,9 +17,9 @@ func (c *Control) DeclareRestore(known uint64, done func(error)) {
 
 // declare is DeclareRestore for what this process has found out. It does nothing while it waits for an earlier answer.
 func (c *Control) declare(r request) {
-	if !c.restore.declaring {
-		r.Op, c.restore.declaring = opRestored, true
-		c.ask(r, func(error) { c.restore.declaring = false })
+	if !c.declaring {
+		r.Op, c.declaring = opRestored, true
+		c.ask(r, func(error) { c.declaring = false })
 	}
 }
 
@@ -29,6 +29,11 @@ func (c *Control) LastRestore() uint64 { return c.state.LastRestore() }
 // StopMarking is an operator's word that no key which a reset may have lost will get another event.
 func (c *Control) StopMarking(done func(error)) {
 	c.ask(request{Op: opStopMarking}, done)
+}
+
+// ConfirmRules is an operator's word that a rule set is the right one after a founding. The name "" stands for all.
+func (c *Control) ConfirmRules(set string, done func(error)) {
+	c.ask(request{Op: opConfirmRules, Entity: set}, done)
 }
 
 // ClockLag is how far the cluster time that a node has saved may be behind its last commit.
@@ -48,12 +53,7 @@ func endsComparison(r cluster.Report) bool {
 // updateHistories takes the declared restores into a draft, and moves the shards that have ended a comparison to a new history.
 func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	next.Histories = slices.Clone(next.Histories)
-	l.updateLongestWithin(next)
 	next.CursorSecret = cmp.Or(next.CursorSecret, l.signing)
-	next.LapsedResetAt = max(next.LapsedResetAt, old.LapsedReset(now))
-	if next.MarkingMemory = 0; old.Marking(now) > 0 || old.AwaitsReset() {
-		next.MarkingMemory = old.Memory() // a shorter retention would not have made the cluster forget the lost keys at once
-	}
 	for _, r := range l.reports {
 		if !endsComparison(r) || !placement.Current(old, r) {
 			continue
@@ -67,44 +67,26 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 		}
 		l.enterHistory(next, s, r.End, now)
 	}
-	if r, found := l.declaration(); l.restore.Pending || found {
-		h, cause := cluster.History{At: now, Restored: true, From: old.Index}, "an operator has declared a restore"
-		h.Declared = old.RestoredHistory().Declared + 1
-		if l.cfg.Wall != nil {
-			h.Declared = max(h.Declared, uint64(max(0, l.cfg.Wall().UnixMilli())))
-		}
-		switch {
-		case r.Twin != 0:
-			h.Twin, cause = r.Twin, "a second cluster has had the same seeds"
-		case r.Absorbs != 0:
-			h.Absorbs, cause = true, "machines from a backup have run apart from this cluster"
-		}
-		l.log.Warn(cause + ": every shard marks the monitors that may have lost events")
-		l.beginHistory(next, h)
-		placement.Restored(next)
-		if l.restore.Apart {
-			presumeNodes(old, next)
-		}
-	}
-}
-
-// presumeNodes marks the entries that the first change after a restore takes over from the backup.
-func presumeNodes(backup, next *cluster.View) {
-	for i := range next.Nodes {
-		n := &next.Nodes[i]
-		was := backup.Node(n.ID)
-		n.Presumed = was != nil && was.Incarnation == n.Incarnation
-	}
-}
-
-// declaration finds a request that declares a restore in the present line.
-func (l *leader) declaration() (r request, found bool) {
 	for _, r := range l.requests {
-		if r.Op == opRestored && r.Known == l.state.LastRestore() {
-			return r, true
+		if r.Op == opRestored && r.Known == old.LastRestore() {
+			l.declareIn(next, r.Twin, now)
+			if l.history = next.LastRestore(); r.Twin == 0 && next.Format >= cluster.SixthFormat {
+				next.DoubtRules(l.history)
+			}
+			return
 		}
 	}
-	return request{}, false
+}
+
+// declareIn has every shard of a draft compare its disks and be reset, for a twin or else for a restore.
+func (c *Control) declareIn(v *cluster.View, twin uint64, now time.Duration) {
+	cause := "an operator has declared a restore"
+	if twin != 0 {
+		cause = "a second cluster, or a second history of this one, may have taken events"
+	}
+	c.log.Warn(cause + ": every shard marks the monitors that may have lost events")
+	c.beginHistory(v, cluster.History{At: now, Restored: true, Twin: twin, From: c.state.Index, Declared: v.RestoredHistory().Declared + 1})
+	placement.Restored(v)
 }
 
 // enterHistory lets the shards that restart together share one history, which keeps cursors short.
@@ -112,15 +94,16 @@ func (l *leader) declaration() (r request, found bool) {
 func (l *leader) enterHistory(v *cluster.View, s *cluster.Shard, end uint64, now time.Duration) {
 	lossy := s.Resets > 0 && s.ResetAt == now
 	if n := len(v.Histories); n == 0 || v.Histories[n-1].ID != l.history || s.History == uint64(n) || lossy && !v.Histories[n-1].Lossy {
-		l.beginHistory(v, cluster.History{At: now, Lossy: lossy})
+		l.history = l.beginHistory(v, cluster.History{At: now, Lossy: lossy})
 	}
 	for ; s.History < uint64(len(v.Histories)); s.History++ {
 		v.Histories[s.History].Extent += end
 	}
 }
 
-func (l *leader) beginHistory(v *cluster.View, h cluster.History) {
+func (c *Control) beginHistory(v *cluster.View, h cluster.History) (id uint64) {
 	h.Lossy = h.Lossy || h.Restored
-	h.ID = l.cfg.Rand.Uint64() ^ l.incarnation
-	v.Histories, l.history = append(v.Histories, h), h.ID
+	h.ID = c.cfg.Rand.Uint64() ^ c.incarnation
+	v.Histories = append(slices.Clip(v.Histories), h)
+	return h.ID
 }

@@ -90,7 +90,7 @@ func (k *checker) checkView(v *cluster.View) {
 func (k *checker) checkStep(old, v *cluster.View) {
 	kept := cluster.View{Rules: old.Rules}
 	kept.EraseRules(k.freed)
-	if old.Cluster != v.Cluster || !slices.Equal(old.Rules, v.Rules[:min(len(old.Rules), len(v.Rules))]) && !slices.Equal(kept.Rules, v.Rules) {
+	if old.Cluster != v.Cluster && old.Cluster != v.Predecessor || !slices.Equal(old.Rules, v.Rules[:min(len(old.Rules), len(v.Rules))]) && !slices.Equal(kept.Rules, v.Rules) {
 		k.t.Fatalf("view %d does not descend from view %d", v.Index, old.Index)
 	}
 	for _, n := range v.Nodes {

@@ -59,6 +59,7 @@ func (m *machine) start() {
 	kill(m)
 	cfg := control.Config{Name: m.name, Addr: m.addr, Zone: m.zone, Seeds: w.seeds, Holds: m.holds, Stays: m.stays, Shards: w.shards, NotBefore: m.clock, Timeouts: m.timeouts,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 2))}
+	cfg.ForgetClock = func() { m.clock = 0 }
 	cfg.Refuses = func(string) error { return m.refuses }
 	cfg.RefusedPeer = func() string {
 		if m.refuses == nil {

@@ -268,9 +268,9 @@ func TestAThousandNodes(t *testing.T) {
 }
 
 func TestANodeThatARecoverGaveUpCanBeReplaced(t *testing.T) {
-	w := running(t, 1, 3, 16)
-	survivor, lost := w.nodes[0], []cluster.NodeID{w.nodes[1].Self(), w.nodes[2].Self()}
-	kill(w.nodes[1:]...)
+	w := running(t, 1, 5, 16)
+	survivor, lost := w.nodes[0], []cluster.NodeID{w.nodes[2].Self(), w.nodes[3].Self(), w.nodes[4].Self()}
+	kill(w.nodes[2:]...)
 	w.run(5 * time.Second)
 	survivor.Recover(func(error) {})
 	w.run(10 * time.Second)

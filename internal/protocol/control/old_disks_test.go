@@ -76,39 +76,32 @@ func TestTwoNodesRestartLongAfterTheThirdDied(t *testing.T) {
 }
 
 func TestAVoterThatReturnsWithLostChangesHasItsShardsReset(t *testing.T) {
-	for _, restored := range []int{2, 4} { // an operator goes on from two, and four go on by themselves
-		w := running(t, 1, 5, 16)
-		w.run(3 * time.Second)
-		var backups [][]byte
-		for _, m := range w.nodes {
-			backups = append(backups, m.disk)
-		}
-		w.nodes[0].start()
-		w.settle()
-		w.run(3 * time.Second)
-		kill(w.nodes...)
-		w.forked = true
-		clear(w.byIndex)
-		clear(w.seats)
-		for i, m := range w.nodes[:restored] {
-			m.disk = backups[i]
-			m.start()
-		}
-		if w.run(6 * time.Second); restored == 2 {
-			if err := w.await(w.nodes[0].Recover); err != nil {
-				t.Fatal(err)
-			}
-		}
-		w.run(5 * time.Second)
-		wasReset := func(s cluster.Shard) bool { return s.Resets > 0 }
-		if w.leader() == nil || slices.ContainsFunc(w.newest.Shards, wasReset) {
-			t.Fatalf("%d restored disks did not just go on", restored)
-		}
-		w.heal()
-		w.run(5 * time.Second)
-		w.settle()
-		if i := slices.IndexFunc(w.newest.Shards, func(s cluster.Shard) bool { return s.Resets != 1 }); i >= 0 {
-			t.Fatalf("after %d restored disks, shard %d was reset %d times", restored, i, w.newest.Shards[i].Resets)
-		}
+	w := running(t, 1, 5, 16)
+	w.run(3 * time.Second)
+	var backups [][]byte
+	for _, m := range w.nodes {
+		backups = append(backups, m.disk)
+	}
+	w.nodes[0].start()
+	w.settle()
+	w.run(3 * time.Second)
+	kill(w.nodes...)
+	w.forked = true
+	clear(w.byIndex)
+	clear(w.seats)
+	for i, m := range w.nodes[:4] {
+		m.disk = backups[i]
+		m.start()
+	}
+	w.run(11 * time.Second)
+	wasReset := func(s cluster.Shard) bool { return s.Resets > 0 }
+	if w.leader() == nil || slices.ContainsFunc(w.newest.Shards, wasReset) {
+		t.Fatal("four old disks did not just go on")
+	}
+	w.heal()
+	w.run(5 * time.Second)
+	w.settle()
+	if i := slices.IndexFunc(w.newest.Shards, func(s cluster.Shard) bool { return s.Resets != 1 }); i >= 0 {
+		t.Fatalf("shard %d was reset %d times", i, w.newest.Shards[i].Resets)
 	}
 }

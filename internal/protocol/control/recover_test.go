@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestNoRecoveryGivesUpNodesThatRefuseThisOne(t *testing.T) {
@@ -42,14 +40,6 @@ func TestARecoveryThatFailedInAPauseIsNotCarriedOut(t *testing.T) {
 	}
 }
 
-func recoverAlone(t *testing.T, nodes int) (*world, *machine) {
-	w := running(t, 1, nodes, 16)
-	m := w.nodes[0]
-	kill(w.nodes[1:]...)
-	w.recover(m)
-	return w, m
-}
-
 func (w *world) recover(m *machine) {
 	w.t.Helper()
 	w.run(5 * time.Second)
@@ -59,57 +49,39 @@ func (w *world) recover(m *machine) {
 	w.run(3 * time.Second)
 }
 
-func TestALoneSurvivorLeadsAgainAfterARestart(t *testing.T) {
-	w, m := recoverAlone(t, 3)
-	m.start()
-	var broken error
-	if w.run(time.Minute); m.Leader() == 0 {
-		broken = errors.New(m.Why())
+func TestALoneSurvivorFoundsNothingUntilItHasCompany(t *testing.T) {
+	w := running(t, 1, 3, 16)
+	m, identity := w.nodes[0], w.nodes[0].Cluster()
+	kill(w.nodes[1:]...)
+	w.run(5 * time.Second)
+	if err := w.await(m.Recover); !errors.Is(err, request.ErrAlone) || m.Cluster() != identity {
+		t.Fatalf("got %v", err)
 	}
-	known.Bug(t, broken, "it needs 1 of its voters")
-}
-
-func TestALoneSurvivorsOldDiskDoesNotOverruleTheGroupThatGrewFromIt(t *testing.T) {
-	w, m := recoverAlone(t, 3)
-	old, others := m.disk, []*machine{w.add(), w.add(), w.add(), w.add()}
-	start(others...)
-	w.run(20 * time.Second)
-	version, err := w.putRules(m, "kept")
-	if err != nil {
-		t.Fatal(err)
-	}
-	kill(append(others, m)...)
-	m.disk = old
-	m.start()
-	w.run(15 * time.Second)
-	start(others...)
-	if w.run(30 * time.Second); m.View() == nil || uint64(len(m.View().Rules)) != version {
-		t.Error("acknowledged rules are lost")
+	newcomer := w.add()
+	newcomer.start()
+	w.recover(m)
+	start(m, newcomer)
+	if w.run(time.Minute); m.Leader() == 0 || m.Cluster() == identity {
+		t.Errorf("after a restart, the survivor says %q", m.Why())
 	}
 }
 
-func TestAShorterRetentionDoesNotEndTheMarking(t *testing.T) {
-	w := newWorld(t, 1, 3, 4)
-	restartWith := func(retention time.Duration) {
-		for _, m := range w.nodes {
-			m.timeouts = cluster.Timeouts{Pending: time.Second, Retain: retention, RetainIdle: retention}
-			m.start()
+func TestTwoRecoveriesAtOnceFoundOneCluster(t *testing.T) {
+	for seed := range uint64(20) {
+		w := running(t, seed+1, 7, 16)
+		lost := w.voters()[:3]
+		kill(lost...)
+		w.run(5 * time.Second)
+		left := w.alive()
+		left[0].Recover(func(error) {})
+		w.run(time.Duration(seed) * 100 * ms)
+		left[3].Recover(func(error) {})
+		w.lenient = true
+		w.run(10 * time.Second)
+		for _, m := range left {
+			if m.Leader() == 0 || m.Cluster() != left[0].Cluster() {
+				t.Fatalf("seed %d: %s says %q", seed, m.name, m.Why())
+			}
 		}
-		w.settle()
-	}
-	restartWith(time.Minute)
-	if err := w.await(func(done func(error)) { w.nodes[0].DeclareRestore(0, done) }); err != nil {
-		t.Fatal(err)
-	}
-	w.run(10 * time.Second)
-	before := w.newest.Memory()
-	if restartWith(time.Second); w.newest.Timeouts.RetainIdle != time.Second || w.newest.Memory() != before {
-		t.Errorf("under %+v, new keys are marked for %v in place of %v", w.newest.Timeouts, w.newest.Memory(), before)
-	}
-	if err := w.await(w.nodes[0].StopMarking); err != nil {
-		t.Fatal(err)
-	}
-	if w.run(2 * time.Second); w.newest.Memory() >= before {
-		t.Errorf("once the marking has ended, the next would last %v", w.newest.Memory())
 	}
 }

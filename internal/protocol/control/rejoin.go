@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/control/consensus"
 	"rove.example/rove/internal/protocol/control/roster"
 	"rove.example/rove/internal/protocol/control/state"
@@ -38,15 +39,14 @@ type answeredDisk struct {
 	index uint64 // of the state that the log follows
 	at    time.Duration
 	logID uint64 // the Raft id under which the log was written
+	// These are set for a founder.
+	node   cluster.Node
+	pledge uint64
 }
 
 func (c *Control) ownDisk() consensus.Disk {
 	v := &c.voter
 	return consensus.Disk{Log: c.ownLog(), Lineage: c.lineage, Live: v.group != nil, Led: c.led(), Leads: c.leader != nil}
-}
-
-func (c *Control) askDisks(addrs ...string) {
-	c.send(kindCompare, diskQuestion{c.incarnation}, addrs...)
 }
 
 // meet adds to the addresses that a comparison asks, if one is under way.
@@ -62,10 +62,19 @@ func (c *Control) onCompare(m *message, q diskQuestion) error {
 	c.voter.rejoin.meet(m.From)
 	askers := append(slices.DeleteFunc(c.voter.askers, func(addr string) bool { return addr == m.From }), m.From)
 	c.voter.askers = askers[max(0, len(askers)-maxAskers):]
-	if c.state.Index > 0 {
-		d := c.ownDisk()
-		c.send(kindDisk, diskAnswer{q.Asker, c.appointment().ID, c.voter.logID, d.Live, d.Led, d.Leads, d.Log.Stored(), c.cfg.Name, c.lineage, c.voter.askers}, m.From)
+	if c.state.Index == 0 {
+		return nil
 	}
+	d := c.ownDisk()
+	a := diskAnswer{
+		Asker: q.Asker, Voter: c.appointment().ID, LogID: c.voter.logID, Live: d.Live, Led: d.Led, Leads: d.Leads,
+		Log: d.Log.Stored(), Name: c.cfg.Name, Lineage: c.lineage, Askers: c.voter.askers,
+	}
+	if q.Founds != 0 {
+		c.considerPledge(q.Founds)
+		a.Node, a.Pledge, a.Visitors = c.node(), c.savedPledge(), c.founding.visitors
+	}
+	c.send(kindDisk, a, m.From)
 	return nil
 }
 
@@ -74,21 +83,16 @@ func (c *Control) onDisk(m *message, a diskAnswer) error {
 	if err != nil || a.Asker != c.incarnation {
 		return err
 	}
-	c.noteAnswer(a.Name, m.From, answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log, Lineage: a.Lineage}, m.Index, c.now, a.LogID})
-	if c.voter.rejoin != nil {
-		c.noteVoterAddr(a.Voter, m.From)
-		c.voter.rejoin.meet(a.Askers...)
-	}
-	return nil
-}
-
-func (c *Control) noteAnswer(name, addr string, d answeredDisk) {
-	if c.recovery != nil {
-		c.recovery.disks[addr] = d
+	d := answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log, Lineage: a.Lineage}, m.Index, c.now, a.LogID, a.Node, a.Pledge}
+	if r := c.recovery; r != nil {
+		r.note(m.From, d, a.Visitors)
 	}
 	if j := c.voter.rejoin; j != nil {
-		j.disks[name], j.heard[addr] = d, c.now
+		j.disks[a.Name], j.heard[m.From] = d, c.now
+		c.noteVoterAddr(a.Voter, m.From)
+		j.meet(a.Askers...)
 	}
+	return nil
 }
 
 func (c *Control) settleRejoin(id uint64) {
@@ -106,9 +110,9 @@ func (c *Control) settleRejoin(id uint64) {
 		}
 		addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
 		c.findCouriers(j, addrs)
-		c.askDisks(addrs...)
+		c.send(kindCompare, diskQuestion{Asker: c.incarnation}, addrs...)
 	}
-	j.disks[c.cfg.Name] = answeredDisk{c.ownDisk(), c.state.Index, c.now, c.voter.logID}
+	j.disks[c.cfg.Name] = answeredDisk{Disk: c.ownDisk(), index: c.state.Index, at: c.now, logID: c.voter.logID}
 	var disks []consensus.Disk
 	for _, name := range slices.Sorted(maps.Keys(j.disks)) {
 		d := j.disks[name]
@@ -119,7 +123,7 @@ func (c *Control) settleRejoin(id uint64) {
 	}
 	log := consensus.Newest(id, c.state.Mark, disks)
 	switch certainty := c.weighDisks(j, log); {
-	case certainty == consensus.Unknown, j.leaderIsSilent(c.now), c.restore.Apart && c.now-c.started < listenFirst:
+	case certainty == consensus.Unknown, j.leaderIsSilent(c.now):
 		j.likely = 0
 		return
 	case certainty == consensus.Likely:
@@ -127,9 +131,6 @@ func (c *Control) settleRejoin(id uint64) {
 		if c.now-j.likely < compareGrace {
 			return
 		}
-		log.Term = consensus.NextEra(log.Term)
-	}
-	if c.restore.Apart && !broken(c.state.Mark.Term, log.Term) { // the history that is given up has used the terms and indexes that follow
 		log.Term = consensus.NextEra(log.Term)
 	}
 	c.log.Info("voting again after comparing disks", "answered", len(disks), "voters", len(c.state.Voters))

@@ -30,6 +30,7 @@ const (
 	opRemove
 	opAnnounce
 	opCursors
+	opConfirmRules
 	ops
 )
 

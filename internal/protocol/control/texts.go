@@ -45,8 +45,7 @@ func (c *Control) askTexts(addr string) {
 func (c *Control) onTexts(m *message, list textList) error {
 	t := &c.texts
 	if len(list.Wanted) > 0 {
-		c.sendTexts(list.Wanted, m.From)
-		return nil
+		return c.onWantedTexts(m, list)
 	}
 	lacked := len(t.lacking)
 	for _, text := range list.Texts {
@@ -68,7 +67,11 @@ func (c *Control) onTexts(m *message, list textList) error {
 	return nil
 }
 
-func (c *Control) sendTexts(wanted []state.Hash, addr string) {
+func (c *Control) onWantedTexts(m *message, list textList) error {
+	wanted := list.Wanted
+	if len(wanted) == 0 {
+		return nil
+	}
 	var answer textList
 	c.texts.Of(c.state)
 	for size := 0; len(wanted) > 0 && size < answeredBytes; wanted = wanted[1:] {
@@ -76,7 +79,8 @@ func (c *Control) sendTexts(wanted []state.Hash, addr string) {
 			answer.Texts, size = append(answer.Texts, text), size+len(text)
 		}
 	}
-	c.send(kindTexts, answer, addr)
+	c.send(kindTexts, answer, m.From)
+	return nil
 }
 
 // saveWithTexts has the texts that the state names written before it, unless the disk has them, and the others deleted after it.

@@ -130,7 +130,7 @@ func (c *Control) settleVoter() {
 		}
 	}
 	switch {
-	case mine.ID == 0:
+	case mine.ID == 0, c.marked():
 		v.rejoin = nil
 	case v.group != nil:
 	case mine.Incarnation == c.incarnation && v.logID != mine.ID:

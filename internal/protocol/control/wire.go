@@ -34,6 +34,7 @@ const (
 	kindClock                // asks for a node's time, or answers that
 	kindErrand               // another message, through a third node
 	kindTexts                // asks for texts of the rules, or answers that
+	kindTwin                 // "we have both gone on, so mark your keys"
 	kinds
 )
 
@@ -45,7 +46,7 @@ var handlers = [kinds]handler{
 	kindCompare: withBody((*Control).onCompare), kindDisk: withBody((*Control).onDisk),
 	kindBeat: withBody((*Control).onBeat), kindReports: withBody((*Control).onReports),
 	kindRequest: withBody((*Control).onRequest), kindAnswer: withBody((*Control).onAnswer),
-	kindClock: withBody((*Control).onClock), kindTexts: withBody((*Control).onTexts),
+	kindClock: withBody((*Control).onClock), kindTexts: withBody((*Control).onTexts), kindTwin: (*Control).noteFork,
 }
 
 // An errand's handler calls the others.
@@ -71,13 +72,12 @@ type message struct {
 	Time    time.Duration `proto:"4"`
 	From    string        `proto:"5"`
 	Body    []byte        `proto:"6"`
-	// Indexes and times compare only within one line: see screen.
-	Line   line           `proto:"7"`
-	Branch cluster.Branch `proto:"14"` // and only if the views have not forked
+	Line    line          `proto:"7"`
+	// Indexes and times compare only if the views have not forked.
+	Branch cluster.Branch `proto:"14"`
 	// Led means that the sender hears a leader, and Ruled that its cluster has had rules, and so may have data.
 	Led   bool `proto:"8"`
 	Ruled bool `proto:"9"`
-	Keeps bool `proto:"10"` // see Config
 	// Standing says what Time is worth.
 	Standing standing `proto:"11"`
 	Stranded bool     `proto:"12"` // see Control.stranded
@@ -85,6 +85,24 @@ type message struct {
 	Seeds    uint64   `proto:"40"` // see cluster.Settings
 	// SteadySince is that of Control, and 0 from an earlier release.
 	SteadySince time.Duration `proto:"200"`
+
+	Ancestor    uint64 `proto:"600"` // see cluster.Settings
+	Predecessor uint64 `proto:"601"`
+	Unconfirmed bool   `proto:"602"` // the cluster awaits the confirmation of its rules
+}
+
+// line names a state's last restore. Only nodes of format 5 read it, and take nothing but a whole state from another.
+type line struct {
+	Restore  uint64 `proto:"1"`
+	Declared uint64 `proto:"3"`
+}
+
+func (c *Control) line() line {
+	if c.state.Format >= cluster.SixthFormat {
+		return line{}
+	}
+	h := c.state.RestoredHistory()
+	return line{h.ID, h.Declared}
 }
 
 func openMessage(msg []byte) (message, error) {
@@ -105,10 +123,11 @@ func openMessage(msg []byte) (message, error) {
 // newMessage takes the body that the kind's handler does, or nil.
 func (c *Control) newMessage(k kind, body any) message {
 	m := message{Kind: k, Cluster: c.cluster, Index: c.state.Index, Time: c.agreedTime(c.now), Standing: c.standing(), Stranded: c.stranded(), From: c.cfg.Addr}
-	m.Line, m.Led, m.Ruled, m.Keeps, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.cfg.Keeps, c.clock.term
-	m.Branch, m.SteadySince = c.state.Branch(), c.clock.steadySince
-	if k == kindRefer || k == kindForeign { // no others pass between twins
-		m.Seeds = c.state.Seeds
+	m.Line, m.Led, m.Ruled, m.Term = c.line(), c.led(), len(c.state.Rules) > 0, c.clock.term
+	m.Branch, m.SteadySince, m.Ancestor = c.state.Branch(), c.clock.steadySince, c.state.Ancestor
+	m.Unconfirmed = c.state.AwaitsConfirmation()
+	if k == kindRefer || k == kindForeign || k == kindTwin { // no others pass between twins
+		m.Seeds, m.Predecessor = c.state.Seeds, c.state.Predecessor
 	}
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
@@ -117,6 +136,9 @@ func (c *Control) newMessage(k kind, body any) message {
 }
 
 func (c *Control) send(k kind, body any, addrs ...string) {
+	if c.disk.synced < c.disk.silentUntil {
+		return
+	}
 	m := c.newMessage(k, body)
 	if addrs = c.bulk.admit(m.Body, addrs, c.now); len(addrs) == 0 {
 		return

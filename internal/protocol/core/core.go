@@ -112,15 +112,14 @@ type Core struct {
 	afterRules   []rulesWaiter
 	moving       bool // something that an earlier release stored is on its way to the shards
 	handingOver  bool // some strays have gone, and the log has yet to say that all have
-	readsWithins bool // this process has begun to read those of all versions
 
 	group [together][]byte
 	owed  map[cluster.NodeID]time.Duration
 	owing []cluster.NodeID
 }
 
-// New recovers a node from its disk. now is the process's monotonic time.
-func New(cfg Config, now time.Duration) (*Core, error) {
+// open reads a node's disk.
+func open(cfg *Config, now time.Duration) (*Core, error) {
 	c := &Core{storedBytes: cfg.StoredBytes, usage: cfg.Usage, useFormat: cfg.UseFormat, send: cfg.Send, asked: cfg.Asked, now: now}
 	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
 	if cfg.Compile == nil {
@@ -150,19 +149,27 @@ func New(cfg Config, now time.Duration) (*Core, error) {
 	c.router = routing.New(&c.env, routing.Node{Transmit: c.transmit, Progress: cfg.Progress, Deliver: c.receiveMessages, DeliverFrame: c.receiveDetoured})
 	c.saver, c.calls = &controlEnv{disk: c.disk, send: c.router.SendControl, sendDirect: c.transmit}, query.New(&c.env)
 	c.env.Watermarks = new(watermark.Node)
-	err := c.openLanes(&cfg)
-	if err != nil {
+	if err := c.openLanes(cfg); err != nil {
 		return nil, err
 	}
 	c.joinNotes()
 	if err := cfg.Replay(c.replay); err != nil {
 		return nil, fmt.Errorf("replaying the WAL: %w", err)
 	}
+	return c, nil
+}
+
+// New recovers a node from its disk. now is the process's monotonic time.
+func New(cfg Config, now time.Duration) (*Core, error) {
+	c, err := open(&cfg, now)
+	if err != nil {
+		return nil, err
+	}
 	c.joinWatermarks()
 	c.control, err = control.New(control.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Zone: cfg.Zone, Seeds: cfg.Seeds, Holds: cfg.Holds, Stays: cfg.Stays, Shards: cfg.Shards, Rand: cfg.Rand, Log: cfg.Log,
-		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, Forget: c.forget,
-		Keeps: slices.ContainsFunc(c.lanes, (*lane).keepsShards), RefusedPeer: cfg.RefusedPeer, Refuses: cfg.Refuses, Wall: cfg.Wall,
+		Timeouts: cfg.Timeouts, NotBefore: c.disk.resumedClock(cfg.Restored != nil), Restored: cfg.Restored, ForgetClock: c.forgetClock,
+		Keeps: c.strays().Shards > 0, RefusedPeer: cfg.RefusedPeer, Refuses: cfg.Refuses,
 	}, c.saver, c.disk.saved(recordControlState), now)
 	if err != nil {
 		return nil, err
@@ -297,6 +304,10 @@ func (c *Core) Synced(through disk.Position) {
 // Submit takes events in.
 func (c *Core) Submit(b request.Batch) {
 	c.gathering.inputs++
+	if view := c.env.View; view != nil && view.AwaitsConfirmation() {
+		c.Refuse(b)
+		return
+	}
 	c.resting.noteBatch(b)
 	c.deal(b, (*host.Host).Submit)
 }
@@ -458,8 +469,6 @@ func (c *Core) Campaign(shard int) {
 	l := c.laneOf(shard)
 	l.give(func() { l.shards.Campaign(shard) })
 }
-
-func (l *lane) keepsShards() bool { return len(l.shards.Replicas()) > 0 }
 
 func (c *Core) noticeView() {
 	view := c.control.View()

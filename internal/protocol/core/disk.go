@@ -102,3 +102,9 @@ func (d *nodeDisk) resumedClock(restored bool) time.Duration {
 	}
 	return peerproto.ReadTime(&r)
 }
+
+// forgetClock is control.Config's ForgetClock. The node has no view yet.
+func (c *Core) forgetClock() {
+	c.disk.save(recordClock, peerproto.AppendTime(nil, 0))
+	c.env.Now = 0
+}

@@ -108,11 +108,6 @@ func (c *Core) noticeRules() {
 			c.rules, c.rulesVersion = set, newest
 		}
 	}
-	if c.env.View != nil && !c.readsWithins && c.control.WantsLongestWithin() {
-		c.readsWithins = true
-		c.meet()
-		c.env.FindLongestWithin(c.control.NoteLongestWithin)
-	}
 	waiters := c.afterRules
 	c.afterRules = nil
 	for _, w := range waiters {

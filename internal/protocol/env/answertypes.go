@@ -23,5 +23,5 @@ func (e *Env) learnAnswerTypes(set *rules.Set) {
 
 // ReadOldAnswerTypes learns those of the versions from before this process.
 func (e *Env) ReadOldAnswerTypes() {
-	e.compileInTurn(e.View, max(e.NewestRules(), 1)-1, func(*rules.Set) {}, func() {})
+	e.compileInTurn(e.View, max(e.NewestRules(), 1)-1)
 }

@@ -151,25 +151,15 @@ func (e *Env) compile(version uint64, now time.Duration) *compiledRules {
 	return c
 }
 
-// FindLongestWithin compiles each version of the rules in turn, keeps none, and gives the longest "within" among them.
-func (e *Env) FindLongestWithin(done func(time.Duration)) {
-	var longest time.Duration
-	e.compileInTurn(e.View, e.NewestRules(), func(set *rules.Set) { longest = max(longest, set.LongestWithins()[""]) }, func() { done(longest) })
-}
-
-// compileInTurn visits a version and all older ones that are not freed.
-func (e *Env) compileInTurn(view *cluster.View, version uint64, visit func(*rules.Set), done func()) {
+// compileInTurn compiles a version and all older ones that are not freed.
+func (e *Env) compileInTurn(view *cluster.View, version uint64) {
 	for view.RulesFreed(version) {
 		version--
 	}
 	if version == 0 {
-		done()
 		return
 	}
-	e.compileAside(view, version, func(set *rules.Set, _ error) {
-		visit(set)
-		e.compileInTurn(view, version-1, visit, done)
-	})
+	e.compileAside(view, version, func(*rules.Set, error) { e.compileInTurn(view, version-1) })
 }
 
 func (e *Env) compileAside(view *cluster.View, version uint64, compiled func(*rules.Set, error)) {

@@ -38,7 +38,7 @@ type Place struct{ History, After uint64 }
 
 // startCursor is before all verdicts that are kept now.
 func startCursor(view *cluster.View, now time.Duration) Cursor {
-	c := Cursor{Cluster: view.Cluster, Since: now, Histories: view.Histories, Places: make([]Place, len(view.Shards))}
+	c := Cursor{Cluster: view.Family(), Since: now, Histories: view.Histories, Places: make([]Place, len(view.Shards))}
 	for i := range c.Places {
 		c.Places[i].History = view.Shards[i].History
 	}
@@ -104,7 +104,7 @@ func decodeCursor(text string, view *cluster.View, keys [][]byte) (g given, _ er
 	r := codec.NewReader(b)
 	format, sum := r.Byte(), r.Fixed32()
 	body := r.Rest()
-	if g.Cluster = r.Fixed64(); err != nil || g.Cluster != view.Cluster || sum != crc32.ChecksumIEEE(body) || format < 1 || format > lastCursorFormat {
+	if g.Cluster = r.Fixed64(); err != nil || g.Cluster != view.Family() || sum != crc32.ChecksumIEEE(body) || format < 1 || format > lastCursorFormat {
 		return g, request.ErrBadCursor
 	}
 	g.Since, g.Places = peerproto.ReadTime(&r), make([]Place, len(view.Shards))

@@ -26,7 +26,7 @@ func signature(key, body []byte, history uint64) []byte {
 	return codec.Uint(append(codec.Uint([]byte{0}, code), 0), history)
 }
 
-// signingKeys has one key for each cluster key, since a backup that is being tried out differs from its original only in those.
+// signingKeys has one key for each cluster key, and others for each identity. A backup that is being tried out differs from its original only in those.
 func (c *Calls) signingKeys() (keys [][]byte) {
 	var clusterKeys []string
 	if c.ClusterKeys != nil {
@@ -36,7 +36,11 @@ func (c *Calls) signingKeys() (keys [][]byte) {
 		clusterKeys = []string{""}
 	}
 	for _, key := range clusterKeys {
-		keys = append(keys, mac([]byte(c.env.View.CursorSecret), []byte(key)))
+		text := []byte(key)
+		if view := c.env.View; view.Predecessor != 0 {
+			text = codec.Fixed64(text, view.Cluster)
+		}
+		keys = append(keys, mac([]byte(c.env.View.CursorSecret), text))
 	}
 	return keys
 }

@@ -50,10 +50,9 @@ type home struct {
 	pieceCheck *pieceCheck       // from a state recovery until it has ended
 	stranded   map[string]uint64 // the edition that each of some monitors can't take
 
-	serviceProbe  serviceProbe
-	offersEndAt   time.Duration // see awaitsOffers
-	lapseReportAt time.Duration
-	suspicion     suspicion
+	serviceProbe serviceProbe
+	offersEndAt  time.Duration // see awaitsOffers
+	suspicion    suspicion
 }
 
 func (st *seat) openHome() {
@@ -120,6 +119,5 @@ func (h *home) tick() {
 	h.settlePrompted()
 	h.watchDeadlines()
 	h.logService()
-	h.reportLapses()
 	h.tendFilters()
 }

@@ -228,19 +228,6 @@ func (st *seat) drop() {
 	st.set.seated.Changed()
 }
 
-// DropLogs deletes every shard's log, and its tables too unless they are to be set aside. It is for a node that has yet to take up a view.
-func (s *Set) DropLogs(setAside bool) {
-	for _, st := range s.seats {
-		if st == nil {
-			continue
-		}
-		if setAside {
-			st.replica.SetAside()
-		}
-		st.drop()
-	}
-}
-
 // others lists the members and former members besides this node.
 func (st *seat) others() []cluster.NodeID {
 	nodes := slices.Clone(st.placement.Former)

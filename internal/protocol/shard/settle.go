@@ -51,7 +51,7 @@ func (h *home) trustsItsPast(flags peerproto.Flags) bool {
 
 // marksNewKeys reports whether a key with no monitor may be one that the shard has lost.
 func (h *home) marksNewKeys() bool {
-	return h.env.Leaders()[h.Shard].WasReset && h.env.View.MarksNewKeys(h.placement, h.env.Now)
+	return h.env.Leaders()[h.Shard].WasReset && h.env.View.MarksNewKeys(h.placement)
 }
 
 // lost reports whether the record lacks the state of its latest commit, or may, or lacks the rules to read it by.
@@ -132,6 +132,7 @@ func (h *home) load(name string, rec *replica.Record) bool {
 	}
 	defer h.set.monitor.SetTime(h.env.Now)
 	defer h.set.monitor.RunIn(h.env.MonitorSetting())
+	defer h.set.monitor.DoubtDeadlines(h.env.View.DoubtsDeadlines(h.placement))
 	if err := h.set.monitor.Load(rules, key, rec.State); err != nil {
 		h.env.Log.Error("a monitor's state is unreadable", "entity", entity, "key", key, "error", err)
 		rec.State = nil

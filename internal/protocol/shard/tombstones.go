@@ -208,3 +208,8 @@ func (h *home) notePruned() {
 func (s *Set) prunePeriod() time.Duration {
 	return max(time.Second, s.env.View.ShortestRetainIdle()/prunesPerRetention)
 }
+
+// servedThrough is the time by which tombstones and filters lapse. After an outage it stays behind, so that refused events come first.
+func (h *home) servedThrough() time.Duration {
+	return min(h.env.Now, h.timers.expiryGrace.through(h.env.Now))
+}

@@ -75,7 +75,7 @@ func describe(err error) schema.Error {
 		code = schema.CursorGone
 	case errors.Is(err, request.ErrBadCursor):
 		code = schema.BadCursor
-	case errors.Is(err, request.ErrNotLost):
+	case errors.Is(err, request.ErrNotLost), errors.Is(err, request.ErrAlone):
 		code = schema.BadRequest
 	}
 	return schema.Error{Code: code, Message: err.Error()}

@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/server/ingest"
 )
@@ -79,6 +80,8 @@ type Backend interface {
 	DeclareRestore(ctx context.Context) error
 	// StopMarking is the operator's word that no key which was lost in those ways will get another event.
 	StopMarking(ctx context.Context) error
+	// ConfirmRules is the operator's word that a rule set is the right one after such a loss. The name "" stands for all.
+	ConfirmRules(ctx context.Context, set string) error
 	// FinalizeUpgrade makes the newest format that every working or awaited node has the active one.
 	FinalizeUpgrade(ctx context.Context) error
 	// RemoveNode says that the node of a process is not coming back, if the cluster can do without it.
@@ -107,8 +110,6 @@ type Standing struct {
 	Trouble string
 	// Leader is the control group's leader, or 0 while this node hears from none.
 	Leader cluster.NodeID
-	// Marking is how many shards mark new keys after a reset.
-	Marking int
 	// Stopping means that the node has been told to leave or restart, which the view may not show yet.
 	Stopping bool
 	// Refusal names a member that runs and can't be talked to, with the cause, or is "".
@@ -121,6 +122,18 @@ func (s *Standing) unfit() string {
 		return cmp.Or(s.Why, "it takes no events")
 	}
 	return s.Trouble
+}
+
+// refusesEvents returns why the node takes none, or nil.
+func (s *Standing) refusesEvents() error {
+	switch {
+	case !s.Ready:
+		return notReady(s)
+	case s.View != nil && s.View.AwaitsConfirmation():
+		return refusal(schema.Unavailable, "the cluster has been restored or recovered, and takes no events until you confirm the rules: "+
+			"put each of these sets, or run `rove rules confirm`: %s", someNames(s.View.Unconfirmed))
+	}
+	return nil
 }
 
 // troubled reports whether the node works, and yet has something in Why.

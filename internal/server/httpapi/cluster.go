@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -61,6 +62,10 @@ func (s *Server) postStopMarking(c *change) (any, error) {
 	return c.command("an operator stopped the marking of new keys", s.backend.StopMarking)
 }
 
+func (s *Server) postConfirmRules(c *change) (any, error) {
+	return c.command("an operator confirmed the rules", func(ctx context.Context) error { return s.backend.ConfirmRules(ctx, "") })
+}
+
 func (s *Server) postFinalize(c *change) (any, error) {
 	if _, err := c.command("an operator finalized an upgrade", s.backend.FinalizeUpgrade); err != nil {
 		return nil, err
@@ -78,7 +83,7 @@ func describeCluster(standing *Standing) schema.Cluster {
 		ID: fmt.Sprintf("%016x", view.Cluster), Self: nodeName(view, standing.Self), Ready: standing.unfit() == "",
 		Leader: nodeName(view, standing.Leader), Voters: []string{}, Nodes: []schema.Node{},
 		Format: view.Format, Shards: len(view.Shards), UnderReplicated: view.UnderReplicated(), VotersBehind: view.VotersBehind,
-		RulesVersion: uint64(len(view.Rules)), Marking: standing.Marking,
+		RulesVersion: uint64(len(view.Rules)), Marking: view.Marking(), Unconfirmed: view.Unconfirmed,
 	}
 	if view.HangsOnAZone && view.VotersBehind == 0 {
 		state.UnderReplicated, state.VotersBehind = state.UnderReplicated+1, 1

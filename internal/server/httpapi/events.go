@@ -105,11 +105,11 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	if stalled := errors.Is(err, errStalled); stalled || errors.Is(err, errBusy) {
 		s.noteAnswers(w, r, standing, p, arrived, stalled)
 	}
-	if !standing.Ready { // the body was read only so that its next try counts from this one
+	if refused := standing.refusesEvents(); refused != nil { // the body was read only so that its next try counts from this one
 		if err == nil {
 			s.backend.NoteWaiting(p.Events, time.Since(arrived))
 		}
-		return nil, arrived, deadline, notReady(standing)
+		return nil, arrived, deadline, refused
 	}
 	if err == nil && firstUnknown(standing, p.Events) >= 0 {
 		p.Pass()
@@ -168,8 +168,8 @@ func (s *Server) confirmed(ctx context.Context, confirm func(context.Context) er
 		return nil, unconfirmed(err)
 	}
 	standing := s.backend.Standing()
-	if !standing.Ready {
-		return nil, notReady(standing)
+	if err := standing.refusesEvents(); err != nil {
+		return nil, err
 	}
 	return standing, nil
 }

@@ -159,7 +159,7 @@ func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p := s.ingest.NewBody()
 	p.Age = c.age
-	if standing, arrived := s.backend.Standing(), c.conn.Arrived(); standing.Ready && time.Since(arrived) < answerTimeout && s.prepareAtOnce(standing, p, body) {
+	if standing, arrived := s.backend.Standing(), c.conn.Arrived(); standing.refusesEvents() == nil && time.Since(arrived) < answerTimeout && s.prepareAtOnce(standing, p, body) {
 		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Arrived: arrived})
 		return
 	}

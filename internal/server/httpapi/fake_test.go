@@ -294,6 +294,8 @@ func (f *fake) Recover(context.Context) error {
 
 func (f *fake) DeclareRestore(ctx context.Context) error { return f.Recover(ctx) }
 
+func (f *fake) ConfirmRules(ctx context.Context, _ string) error { return f.Recover(ctx) }
+
 func (f *fake) StopMarking(ctx context.Context) error { return f.Recover(ctx) }
 
 func (f *fake) Survey(_ context.Context, filter request.Filter, limit int) (request.Survey, error) {

@@ -552,6 +552,20 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/rules/confirm:
+    post:
+      operationId: confirmRules
+      summary: Confirm all rule sets after a recovery or a restore, so that events are taken again
+      responses:
+        "200":
+          description: The cluster takes events.
+          content:
+            application/json:
+              schema: {type: object, required: [accepted], properties: {accepted: {type: boolean}}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/cluster/stop-marking:
     post:
       operationId: stopMarking
@@ -669,7 +683,7 @@ components:
     RulesFile:
       description: The file as it was put.
       headers:
-        ETag: {required: true, description: "The version in which the set was put, in quotes.", schema: {type: string}}
+        ETag: {required: true, description: "The version in which the set was put, in quotes. After a restore or recovery, a suffix follows the version.", schema: {type: string}}
         Rove-Rules-Version: {required: true, description: The newest version of all rules., schema: {type: integer}}
       content: {application/yaml: {}}
     RulesPut:
@@ -992,6 +1006,7 @@ components:
         version: {type: integer, description: The newest version of all rules.}
         set: {type: string}
         set_version: {type: integer, description: "The version in which the set was last put, or 0 if there is no such set."}
+        etag: {type: string, description: "The set's ETag at that version, without its quotes, if that is more than the version."}
         dry_run: {type: boolean}
         added: {$ref: "#/components/schemas/RuleChanges"}
         changed: {$ref: "#/components/schemas/RuleChanges"}
@@ -1022,10 +1037,12 @@ components:
               name: {type: string}
               entities: {$ref: "#/components/schemas/Names"}
               latest: {$ref: "#/components/schemas/Revision"}
+              etag: {type: string, description: "The set's ETag, without its quotes, if that is more than the version."}
     RuleSetHistory:
       type: object
       required: [revisions]
       properties:
+        etag: {type: string, description: "The set's ETag, without its quotes, if that is more than the version."}
         revisions: {type: array, description: The newest first., items: {$ref: "#/components/schemas/Revision"}}
         deleted: {type: boolean, description: The newest was a deletion.}
     Revision:
@@ -1124,6 +1141,7 @@ components:
         shards_lost: {$ref: "#/components/schemas/Count"}
         format: {type: integer, description: The active format.}
         shards_full: {type: integer, description: "Shards that take no events, since a disk is full."}
+        rules_unconfirmed: {type: array, items: {type: string}, description: The rule sets that must be put or confirmed before events are taken again.}
         shards_marking: {type: integer, description: "Shards that mark each new key, since it may be one that they lost."}
         voters_behind: {$ref: "#/components/schemas/Count"}
         epochs: {$ref: "#/components/schemas/Count"}

@@ -55,7 +55,7 @@ func (s *Server) getRuleSets(r *http.Request) (any, error) {
 		if len(set.Text) == 0 {
 			continue
 		}
-		listed := schema.RuleSet{Name: set.Name, Latest: describeRevision(set.Latest()), Entities: []string{}}
+		listed := schema.RuleSet{Name: set.Name, Latest: describeRevision(set.Latest()), Entities: []string{}, ETag: bareTag(standing.View, set.Latest().Version)}
 		for _, e := range standing.Rules.Entities() {
 			if slices.Contains(e.Sets, set.Name) {
 				listed.Entities = append(listed.Entities, e.Name)
@@ -64,6 +64,14 @@ func (s *Server) getRuleSets(r *http.Request) (any, error) {
 		answer.Sets = append(answer.Sets, listed)
 	}
 	return answer, err
+}
+
+// bareTag is a set's ETag without its quotes, or "" if that is just the version.
+func bareTag(view *cluster.View, version uint64) string {
+	if view.RulesTag == 0 {
+		return ""
+	}
+	return strings.Trim(schema.ETag(version, view.RulesTag), `"`)
 }
 
 func describeRevision(r rulebook.Revision) schema.Revision {
@@ -85,12 +93,12 @@ func noSuchSet(name string, book rulebook.Book) error {
 }
 
 func (s *Server) getRuleSetHistory(r *http.Request) (any, error) {
-	_, book, err := s.newestBook(r.Context())
+	standing, book, err := s.newestBook(r.Context())
 	set := book.Set(setIn(r.URL.Path))
 	if len(set.History) == 0 {
 		return nil, cmp.Or(err, noSuchSet(set.Name, book))
 	}
-	answer := schema.RuleSetHistory{Deleted: len(set.Text) == 0}
+	answer := schema.RuleSetHistory{Deleted: len(set.Text) == 0, ETag: bareTag(standing.View, set.Latest().Version)}
 	for _, put := range set.History {
 		answer.Revisions = append(answer.Revisions, describeRevision(put))
 	}
@@ -98,42 +106,42 @@ func (s *Server) getRuleSetHistory(r *http.Request) (any, error) {
 }
 
 func (s *Server) getRuleSet(w http.ResponseWriter, r *http.Request) {
-	set, newest, err := s.ruleSet(r)
+	set, view, err := s.ruleSet(r)
 	if err != nil {
 		s.refuse(w, r, err)
 		return
 	}
 	setType(w, "application/yaml")
-	w.Header().Set("Rove-Rules-Version", strconv.FormatUint(newest, 10))
-	w.Header().Set("ETag", schema.ETag(set.Latest().Version))
+	w.Header().Set("Rove-Rules-Version", strconv.Itoa(len(view.Rules)))
+	w.Header().Set("ETag", schema.ETag(set.Latest().Version, view.RulesTag))
 	_, _ = w.Write(set.Text) // the caller may have gone
 }
 
-// ruleSet returns the set that a call names, and the newest version of all rules.
-func (s *Server) ruleSet(r *http.Request) (set rulebook.Set, newest uint64, err error) {
+// ruleSet returns the set that a call names, and the view that has it.
+func (s *Server) ruleSet(r *http.Request) (set rulebook.Set, view *cluster.View, err error) {
 	standing, book, err := s.newestBook(r.Context())
 	if err != nil {
-		return set, 0, err
+		return set, nil, err
 	}
 	if !standing.Ready {
-		return set, 0, notReady(standing)
+		return set, nil, notReady(standing)
 	}
-	set, newest = book.Set(setIn(r.URL.Path)), uint64(len(standing.View.Rules))
+	set = book.Set(setIn(r.URL.Path))
 	missing := noSuchSet(set.Name, book)
 	if text := r.URL.Query().Get("version"); text != "" {
 		version, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return set, 0, refusal(schema.BadRequest, "version must be a number, not %.40q", text)
+			return set, nil, refusal(schema.BadRequest, "version must be a number, not %.40q", text)
 		}
 		if book, err = standing.View.RuleBook(version); err != nil {
-			return set, 0, err
+			return set, nil, err
 		}
 		set, missing = book.Set(set.Name), refusal(schema.NotFound, "the cluster has no file of the set %.70q in version %d", set.Name, version)
 	}
 	if len(set.Text) == 0 {
-		return set, 0, missing
+		return set, nil, missing
 	}
-	return set, newest, nil
+	return set, standing.View, nil
 }
 
 // put is a call that replaces or deletes a set.
@@ -170,6 +178,12 @@ func (s *Server) putRuleSet(c *change) (_ any, err error) {
 	if err != nil {
 		return nil, err
 	}
+	view := s.backend.Standing().View
+	if p.answer.ETag = bareTag(view, p.answer.SetVersion); !p.dryRun && slices.Contains(view.Unconfirmed, p.name) {
+		if err := s.backend.ConfirmRules(c.r.Context(), p.name); err != nil {
+			return nil, err
+		}
+	}
 	if p.answer.Version, p.answer.OlderKeys = version, p.olderKeys(); !p.dryRun {
 		s.log.Info("rules stored", "set", p.name, "version", version, "from", c.r.RemoteAddr)
 	}
@@ -202,7 +216,7 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 		(!p.existingKeys || old.History[0].ExistingKeys && !slices.ContainsFunc(reached, unreached))
 	stored, err := standing.View.RulesText(newest)
 	if p.answer.SetVersion = old.Latest().Version; !repeats {
-		if err = p.check(old, book, standing.Rules); err != nil {
+		if err = p.check(old, book, standing); err != nil {
 			return 0, err
 		}
 		if book, err = book.With(p.name, p.text, revision, reached); err != nil {
@@ -226,13 +240,14 @@ func (p *put) try(ctx context.Context, after request.ChangeID) (version uint64, 
 }
 
 // check refuses a put whose condition fails, or that would touch another set.
-func (p *put) check(old rulebook.Set, book rulebook.Book, inForce *rules.Set) error {
-	version := old.Latest().Version
-	if tags, given := p.r.Header["If-Match"]; given && !hasTag(tags, version) || hasTag(p.r.Header["If-None-Match"], version) {
+func (p *put) check(old rulebook.Set, book rulebook.Book, standing *Standing) error {
+	version, inForce := old.Latest().Version, standing.Rules
+	etag := schema.ETag(version, standing.View.RulesTag)
+	if tags, given := p.r.Header["If-Match"]; given && !hasTag(tags, version, etag) || hasTag(p.r.Header["If-None-Match"], version, etag) {
 		if version == 0 {
 			return refusal(schema.PreconditionFailed, "the cluster has no rule set %q, so nothing was changed", p.name)
 		}
-		return refusal(schema.PreconditionFailed, "the set %q is at version %d (ETag %s), so nothing was changed", p.name, version, schema.ETag(version))
+		return refusal(schema.PreconditionFailed, "the set %q is at version %d (ETag %s), so nothing was changed", p.name, version, etag)
 	}
 	if p.file == nil && len(old.History) == 0 {
 		return noSuchSet(p.name, book)
@@ -264,11 +279,11 @@ func (p *put) entities(before *rules.Set) (names []string) {
 // aloneHas reports whether no other set has an entity.
 func (p *put) aloneHas(e *rules.Entity) bool { return slices.Equal(e.Sets, []string{p.name}) }
 
-// hasTag reports whether a conditional header names a set's version, which is 0 if there is no such set.
-func hasTag(lists []string, version uint64) bool {
+// hasTag reports whether a conditional header names the ETag of a set's version, which is 0 if there is no such set.
+func hasTag(lists []string, version uint64, etag string) bool {
 	return slices.ContainsFunc(strings.Split(strings.Join(lists, ","), ","), func(tag string) bool {
 		tag = strings.TrimSpace(tag)
-		return tag == "*" && version != 0 || tag == schema.ETag(version)
+		return tag == "*" && version != 0 || tag == etag
 	})
 }
 

@@ -169,6 +169,7 @@ func (s *Server) routes() map[string]methods {
 		ruleSetPath:                {get: s.getRuleSet, put: s.asChange(s.putRuleSet), http.MethodDelete: s.asChange(s.putRuleSet)},
 		ruleSetPath + "/history":   {get: s.asJSON(s.getRuleSetHistory)},
 		"/v1/rules/status":         {get: s.asJSON(s.getRulesStatus)},
+		"/v1/rules/confirm":        {post: s.asChange(s.postConfirmRules)},
 		"/v1/rules/versions":       {get: s.asJSON(s.getRulesVersions)},
 		connectorsPath:             {get: s.asJSON(s.getConnectors), post: s.asChange(s.postConnector)},
 		connectorCursorsPath:       {post: s.asChange(s.postCursors)},

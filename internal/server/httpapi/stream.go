@@ -20,8 +20,8 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	standing := s.backend.Standing()
-	if !standing.Ready {
-		s.refuse(w, r, notReady(standing))
+	if err := standing.refusesEvents(); err != nil {
+		s.refuse(w, r, err)
 		return
 	}
 	if clientproto.WantsLine(r) {
@@ -92,8 +92,8 @@ type streamNode struct {
 // Rules implements ingest.Node.
 func (n streamNode) Rules() (*rules.Set, error) {
 	standing := n.Standing()
-	if !standing.Ready {
-		return nil, notReady(standing)
+	if err := standing.refusesEvents(); err != nil {
+		return nil, err
 	}
 	return standing.Rules, nil
 }

@@ -10,10 +10,10 @@ import (
 	"rove.example/rove/internal/storage/store"
 )
 
-// restoredName is a file in the data directory. The node that finds it notes in its own state that it has a restore to declare, and removes it.
+// restoredName is a file in the data directory. The node that finds it notes in its own state that it is marked, and removes it.
 const restoredName = "RESTORED"
 
-// MarkRestored makes the node that next starts on a data directory declare a restore, before it does any work.
+// MarkRestored makes the node that next starts on a data directory found a new cluster from it.
 func MarkRestored(dir string) error { return markRestored(dir, syncPath) }
 
 func markRestored(dir string, sync func(path string) error) error {
@@ -59,11 +59,11 @@ func (cfg *Config) pendingRestore() (declared func(), err error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("looking for the mark of a restore: %w", err)
 	}
-	cfg.Log.Warn("this disk is from a backup: the node takes no events until the cluster knows")
+	cfg.Log.Warn("this disk is from a backup: the node founds a new cluster with the other seeds")
 	return func() {
 		// A mark that came back after a power cut would make every live monitor inconclusive again.
 		if err := errors.Join(os.Remove(path), syncPath(cfg.Dir)); err != nil {
-			cfg.Log.Error("remove the mark of the restore, or the next start declares another", "error", err)
+			cfg.Log.Error("remove the mark of the restore, or the next start founds another cluster", "error", err)
 		}
 	}, nil
 }

@@ -95,9 +95,6 @@ func (n *node) publishStanding() {
 		if self := s.View.Node(s.Self); self != nil && self.Removed {
 			n.noteRemoval()
 		}
-		if s.View != last.View || last.Marking > 0 {
-			s.Marking = s.View.Marking(n.core.Peek().Now())
-		}
 	}
 	s.Refusal = control.Refusal()
 	switch {

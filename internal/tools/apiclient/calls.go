@@ -184,6 +184,12 @@ func (c *Client) StopMarking(ctx context.Context) error {
 	return err
 }
 
+// ConfirmRules tells a cluster that has been restored or recovered that its rules are the right ones.
+func (c *Client) ConfirmRules(ctx context.Context) error {
+	_, err := Retry(ctx, func() ([]byte, error) { return c.Do(ctx, http.MethodPost, "/v1/rules/confirm", nil) })
+	return err
+}
+
 // DropFilters lists the drop filters in force.
 func (c *Client) DropFilters(ctx context.Context) (schema.DropFilters, error) {
 	return call[schema.DropFilters](ctx, c, http.MethodGet, "/v1/drop-filters", nil)

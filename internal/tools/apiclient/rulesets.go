@@ -16,8 +16,8 @@ type Put struct {
 	DryRun, ExistingKeys bool
 	// Rollback says that it undoes an earlier put.
 	Rollback bool
-	// IfVersion, if set, is the version that the set must be at, or 0 if it must not exist.
-	IfVersion *uint64
+	// IfVersion, if set, is the ETag that the set must have, without its quotes, or "0" if it must not exist.
+	IfVersion string
 }
 
 func setPath(name string) string { return "/v1/rule-sets/" + url.PathEscape(name) }
@@ -29,8 +29,8 @@ func (c *Client) PutRuleSet(ctx context.Context, p Put) (schema.RulesPut, error)
 		method = http.MethodDelete
 	}
 	var headers []Header
-	if p.IfVersion != nil {
-		headers = []Header{{"If-Match", schema.ETag(*p.IfVersion)}}
+	if p.IfVersion != "" {
+		headers = []Header{{"If-Match", strconv.Quote(p.IfVersion)}}
 	}
 	headers = append(headers, Header{schema.RollbackHeader, strconv.FormatBool(p.Rollback)})
 	return Retry(ctx, func() (schema.RulesPut, error) {

@@ -180,11 +180,11 @@ func appendRules(ctx context.Context, cluster *apiclient.Client, rules []byte) e
 		_, err = cluster.PutRules(ctx, rules)
 		return err
 	}
-	var version uint64
+	version := "0"
 	if i := slices.IndexFunc(all.Sets, func(s schema.RuleSet) bool { return s.Name == rulebook.Default }); i >= 0 {
-		version = all.Sets[i].Latest.Version
+		version = cmp.Or(all.Sets[i].ETag, fmt.Sprint(all.Sets[i].Latest.Version))
 	}
-	_, err = cluster.PutRuleSet(ctx, apiclient.Put{Set: rulebook.Default, Text: rules, IfVersion: &version})
+	_, err = cluster.PutRuleSet(ctx, apiclient.Put{Set: rulebook.Default, Text: rules, IfVersion: version})
 	return err
 }
 

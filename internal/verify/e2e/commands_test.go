@@ -101,7 +101,8 @@ func TestOneRecoverCommandGoesOnWithoutMostNodes(t *testing.T) {
 	})
 	u.contains(u.run(1, "", "status"), "rove recover")
 	u.contains(u.run(2, "", "recover"), "nothing was changed")
-	u.run(0, "", "recover", "--yes")
+	u.contains(u.run(0, "", "recover", "--yes"), "confirm the rules")
+	u.run(0, "", "rules", "confirm")
 	u.contains(u.run(0, histories("P", 100), "emit"), `{"acked":300}`)
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,11 +14,12 @@ import (
 	"syscall"
 	"testing"
 
+	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 )
 
-// TestBackUpAndRestore follows docs/operating/backup.md.
-func TestBackUpAndRestore(t *testing.T) {
+// TestRestoreFromCopiedDisks follows docs/operating/backup.md.
+func TestRestoreFromCopiedDisks(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "16"}})
@@ -64,6 +66,14 @@ func TestBackUpAndRestore(t *testing.T) {
 		u.must(errors.Join(os.RemoveAll(n.Dir), os.Rename(n.Dir+".backup", n.Dir)))
 		u.run(0, "", "recover", "--restored", "--yes", "--data", n.Dir)
 	})
+	_, err := c.Nodes[0].Client().Do(t.Context(), http.MethodPost, "/v1/events", []byte(histories("early", 1)))
+	if apiclient.StatusOf(err) != http.StatusServiceUnavailable || !strings.Contains(err.Error(), "confirm the rules") {
+		t.Errorf("before the rules are confirmed, events get %v", err)
+	}
+	u.contains(u.run(1, "", "status"), `"rules_unconfirmed":["default"]`)
+	rules := u.run(0, "", "rules", "get")
+	u.contains(u.run(2, rules+"# stale\n", "rules", "put", "--if-version", "1", "-"), `ETag "1-`)
+	u.run(0, rules, "rules", "put", "-")
 	u.run(0, histories("after", 30), "emit")
 	u.background(forward...)
 	u.eventually("the new violations are delivered", func() bool { return count(`"key":"after`) == 30 })
@@ -74,6 +84,7 @@ func TestBackUpAndRestore(t *testing.T) {
 		return strings.Count(u.run(0, "", "verdicts", "--rule", "*"), "state_lost") == 50
 	})
 
+	u.contains(u.run(1, "", "status"), `"shards_marking":16`)
 	u.run(0, "", "recover", "--stop-marking", "--yes")
 	whileStopped(func(*local.Node) {})
 	u.run(0, histories("fresh", 1), "emit")
@@ -86,7 +97,7 @@ func TestBackUpAndRestore(t *testing.T) {
 	u.eventually("a restore declared late marks too", func() bool { return strings.Contains(u.run(0, "", "verdicts", "--rule", "*"), "fresh") })
 }
 
-func TestAnUndeclaredBackupThatStartsFirstJoinsTheNewerMachines(t *testing.T) {
+func TestAnUndeclaredBackupAndTheNewerMachinesBothMarkAndLoseNoVerdict(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
 	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "4"}})
@@ -123,15 +134,25 @@ func TestAnUndeclaredBackupThatStartsFirstJoinsTheNewerMachines(t *testing.T) {
 	}
 	u.run(0, histories("apart", 7), "emit")
 	signalNewer(syscall.SIGCONT)
+	marks := func(n *local.Node) int {
+		return strings.Count(u.run(0, "", "verdicts", "--rule", "*", "--url", n.URL), "state_lost")
+	}
+	newer := c.All()[len(old)]
+	u.eventually("both sides have marked their keys", func() bool { return marks(old[0]) == 12 && marks(newer) == 11 })
+
+	u.contains(u.run(2, "", "salvage", old[0].Dir), "another node")
 	for _, n := range old {
-		u.eventually("the backup's node has joined the others", func() bool {
-			status, err := n.Client().Cluster(t.Context())
-			return err == nil && len(status.Nodes) == len(c.All())
-		})
+		n.Kill()
+	}
+	salvaged := u.run(0, "", "salvage", old[0].Dir)
+	for i := range 7 {
+		u.contains(salvaged, fmt.Sprintf(`"key":"apart%d","trigger"`, i), fmt.Sprintf(`"key":"apart%d","open":true`, i))
+	}
+	for _, n := range old {
+		u.must(errors.Join(os.RemoveAll(n.Dir), n.Start()))
 	}
 	u.must(c.WaitHealthy(t.Context()))
-	u.eventually("both histories' keys are marked, and have their verdicts", func() bool {
-		return strings.Count(u.run(0, "", "verdicts", "--rule", "*"), "state_lost") == 18 &&
-			strings.Count(u.run(0, "", "verdicts", "--outcome", "violated"), `"key":`) == 18
-	})
+	if got := strings.Count(u.run(0, "", "verdicts", "--outcome", "violated"), `"key":`); got != 11 {
+		t.Errorf("the newer side has %d violations", got)
+	}
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -208,14 +209,19 @@ func TestUpgradeAfterARecover(t *testing.T) {
 		state, err := left[0].Client().Cluster(u.Context())
 		return err == nil && state.Leader != "" && state.Unavailable == 0
 	})
+	u.binary = u.next
+	var salvaged strings.Builder
 	for _, n := range lost {
-		u.must(n.Start())
+		salvaged.WriteString(u.run(0, "", "salvage", n.Dir))
+		u.must(errors.Join(os.RemoveAll(n.Dir), n.Start()))
 	}
 	u.must(u.WaitHealthy(u.Context()))
-	u.eventually("the machines have handed their verdicts over", func() bool {
-		now, _ := u.verdictsAfter("")
-		return !slices.ContainsFunc(slices.Collect(maps.Keys(published)), func(id string) bool { return now[id] != 1 })
-	})
+	now, _ := u.verdictsAfter("")
+	for id := range published {
+		if now[id] != 1 && !strings.Contains(salvaged.String(), id) {
+			t.Fatalf("the verdict %s is neither listed nor salvaged", id)
+		}
+	}
 }
 
 // keepersOf returns the nodes that store a parcel's verdicts, and the others.

@@ -148,24 +148,6 @@ func TestAKeyIsLiveAgainOnceItsEndIsNone(t *testing.T) {
 	s.wantMonitor(s.home, "k", request.Live, 2)
 }
 
-// A put that is conditional on a lost version must fail.
-func TestARestoreGivesNoVersionOfTheRulesAgain(t *testing.T) {
-	s := newStage(t, 3, 1)
-	backup := s.backUpStopped()
-	s.putRules(edition(1))
-	lost := []int{len(s.View().Rules)}
-	for n := range 2 {
-		s.putBackDeclared(backup)
-		s.Run(15 * time.Second)
-		s.putRules(edition(2 + n))
-		version := len(s.View().Rules)
-		if slices.Contains(lost, version) {
-			t.Fatalf("another file is version %d", version)
-		}
-		lost = append(lost, version)
-	}
-}
-
 func TestAShortenedWithinMovesTheDeadlineOfAnIdleKey(t *testing.T) {
 	const waits = "{name: r, when: asked, expect: told, within: %s}"
 	s := newStage(t, 3, 1)

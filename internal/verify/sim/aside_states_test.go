@@ -87,7 +87,7 @@ func (s *stage) handOverInTurn(returning ...*Node) {
 		return kind == peerproto.KindStrays && slices.Index(returning, from) > turn
 	})
 	for _, n := range returning {
-		n.Start()
+		n.joinLate(s.recovered)
 	}
 	s.Run(2 * time.Second)
 	for turn = range returning {

@@ -140,7 +140,10 @@ func TestDeclaredRestoreGoesOnFromDisksThatShowTheirAge(t *testing.T) {
 			for _, n := range s.members()[:3] {
 				n.MarkRestored()
 			}
+			destroy(s.spares...)
 			s.startAllBut(s.spares[:absent]...)
+			s.Run(5 * time.Second)
+			s.home.Recover() // a seed may be absent
 			s.Run(s.Pending + markWithin)
 			s.wantVerdicts("k * inconclusive state_lost")
 		})

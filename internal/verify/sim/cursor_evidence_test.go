@@ -57,7 +57,8 @@ func TestACursorThatShowsAnUndeclaredRestoreGetsItsKeysMarked(t *testing.T) {
 		s.ack(s.home, ev("unknown", "a", "s", 1))
 		s.wantRead(s.NewReader(1<<verdict.Inconclusive, false), 0, map[string]int{"quiet": 20, "unknown": 1})
 
-		s.wantNewKeyAfter(9*time.Hour, "new", request.Live)
+		(&Workload{world: s.World}).stopMarking()
+		s.wantNewKeyAfter(0, "new", request.Live)
 		s.showCursor(cursor)
 		s.wantResetsOfEach(1)
 	})
@@ -90,6 +91,11 @@ func TestACursorThatTheClusterHasNotGivenMarksNothing(t *testing.T) {
 			s.readOn(r)
 			r.Disconnect()
 			return r.cursor
+		},
+		"of a backup that was restored elsewhere": func(s *stage) string {
+			s.restartAll(nil, true)
+			s.violate("tried", 3)
+			return s.cursorAtEnd()
 		},
 		"of a backup that was tried out": func(s *stage) string {
 			for _, n := range s.Nodes {

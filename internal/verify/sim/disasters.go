@@ -4,7 +4,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/request"
@@ -16,7 +15,10 @@ import (
 // RunDisasters runs one random cluster through restores and recovers, and a storm after each. That must lose nothing more.
 func RunDisasters(seed uint64, log io.Writer) error {
 	r := rand.New(rand.NewPCG(seed, 2))
-	w := New(Options{Seed: seed, Nodes: pick(r, 3, 4, 5, 5, 6, 8), Shards: pick(r, 1, 2, 4, 12), Log: log, Timeouts: Timeouts})
+	o := Options{Seed: seed, Nodes: pick(r, 3, 4, 5, 5, 6, 8), Shards: pick(r, 1, 2, 4, 12), Log: log, Timeouts: Timeouts}
+	o.Files = filesForAll || seed%13 == fileSeeds
+	w := New(o)
+	defer w.Close()
 	w.SyncTime = pick(r, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)
 	if err := w.Found(Rules); err != nil {
 		return err
@@ -26,11 +28,16 @@ func RunDisasters(seed uint64, log io.Writer) error {
 	var versions int // of the rules in the backup
 	for range pick(r, 1, 1, 2) {
 		l.Add(mix, faultSpan)
-		if w.Options.Nodes >= 5 && backup == nil && w.chance(0.4) {
+		switch recovers := w.Options.Nodes >= 5 && backup == nil; {
+		case recovers && w.chance(0.25):
 			l.loseThree()
-		} else {
+		case recovers && w.chance(0.35):
+			l.loseVoters()
+		case recovers && w.chance(0.4):
+			l.recoverInVain()
+		default:
 			if backup == nil {
-				versions = len(putsIn(w.View()))
+				versions = len(w.View().Rules)
 				backup = w.stopAndBackUp()
 			}
 			l.restore(backup, versions)
@@ -83,8 +90,8 @@ func (l *Workload) loseThree() {
 	l.acceptLoss()
 }
 
-// restore lets the cluster grow and get other rules, and then puts a backup back. The nodes that it lacks start with the others, or later.
-// An operator empties the disk of any that is refused. The power may fail once more while the restore is being declared.
+// restore lets the cluster grow and get other rules, and then puts a backup back. The power may fail at any step of the founding.
+// The nodes that the backup lacks start at any time, and an operator later empties the disks of those with shards.
 func (l *Workload) restore(backup *fullBackup, versions int) {
 	w := l.world
 	for range w.Rand.IntN(3) {
@@ -93,11 +100,9 @@ func (l *Workload) restore(backup *fullBackup, versions int) {
 	w.Run(w.Between(0, faultSpan))
 	w.RunUntil(time.Minute, w.Healthy)
 	_ = w.PutRules(Rules + "# lost in a restore\n")
-	nodes := w.running()
-	for _, k := range l.keys {
-		k.fate = forsaken
-	}
-	l.lostLogs = true
+	nodes, before := w.running(), w.View().Cluster
+	l.forsakeAll()
+	var restored, outsiders []*Node
 	for _, n := range nodes {
 		n.PowerOff()
 	}
@@ -106,35 +111,24 @@ func (l *Workload) restore(backup *fullBackup, versions int) {
 		if _, inBackup := backup.disks[n]; inBackup {
 			n.Disk = backup.disks[n]
 			n.MarkRestored()
-		} else {
-			late = w.Between(0, pick(w.Rand, time.Millisecond, 8*time.Second))
-			n.Exited = func(cause error) {
-				if !strings.Contains(cause.Error(), "restored from a backup") {
-					w.Failf("%s stopped: %v", n.Name, cause)
-				}
-				n.Disk = Image{}
-				n.Start()
-			}
+			restored = append(restored, n)
+		} else if late = w.Between(0, pick(w.Rand, time.Millisecond, 8*time.Second)); n.holds {
+			n.missFounding(before)
+			outsiders = append(outsiders, n)
 		}
 		w.After(late, n.Start)
 	}
-	if w.chance(0.4) {
-		w.RunUntil(8*time.Second, func() bool {
-			return slices.ContainsFunc(nodes, func(n *Node) bool { return n.Core != nil && n.Core.Control().Leader() != 0 })
-		})
-		w.Run(w.Between(0, pick(w.Rand, 10*time.Millisecond, 3*time.Second)))
-		for _, n := range w.running() {
-			n.PowerOff()
-			w.After(w.Between(0, time.Second), n.Start)
-		}
+	w.crashDuring(restored, backup.view.Cluster)
+	w.Run(15 * time.Second)
+	for _, n := range outsiders {
+		n.startEmpty()
 	}
-	w.Run(8 * time.Second)
 	if !w.RunUntil(time.Minute, w.Healthy) {
 		w.Failf("the restored cluster does not serve: %s", w.describe())
 	}
 	for _, n := range w.running() {
-		if n.Exited = nil; w.Err() == nil && len(putsIn(n.Core.View())) != versions {
-			w.Failf("%s has rules that the restore took away", n.Name)
+		if w.Err() == nil && (len(n.Core.View().Rules) != versions || n.Core.View().Cluster == before || n.Core.View().Cluster == backup.view.Cluster) {
+			w.Failf("%s has the identity or the rules that the restore took away", n.Name)
 		}
 	}
 }
@@ -171,15 +165,4 @@ func (l *Workload) outlastStorm(mix Mix) error {
 		}
 	}
 	return w.Err()
-}
-
-// putsIn lists the versions of the rules that were put. It leaves out those that a restore or recover has skipped, and the copy that follows them.
-func putsIn(v *cluster.View) (puts []string) {
-	for before := range uint64(len(v.Rules)) {
-		copied := v.RulesFreed(before) && len(puts) > 0 && v.Rules[before] == puts[len(puts)-1]
-		if !copied && !v.RulesFreed(before+1) {
-			puts = append(puts, v.Rules[before])
-		}
-	}
-	return puts
 }

@@ -99,10 +99,8 @@ func TestMostVotersTakeNoFilterWithThem(t *testing.T) {
 	s.Run(3 * time.Second)
 	s.recoverAt(s.Nodes[slices.IndexFunc(s.Nodes, func(n *Node) bool { return !slices.Contains(gone, n) })])
 	s.Run(markWithin)
+	(&Workload{world: s.World}).stopMarking()
 	s.wantBirths(keys, request.Inconclusive)
-	if !slices.ContainsFunc(s.View().Shards, func(shard cluster.Shard) bool { return shard.Resets == 0 }) {
-		t.Error("every shard was reset")
-	}
 }
 
 // Many entities' filters push the first out of the keeper, and a restart takes the nodes' copies.

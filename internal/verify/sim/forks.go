@@ -1,46 +1,48 @@
 package sim
 
 import (
-	"time"
-
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/core"
 )
 
-// forkEndsWithin is how long two histories of one line may both answer while their nodes hear each other.
-const forkEndsWithin = 3 * time.Second
-
-// forks is what one process has seen of its cluster's histories.
-type forks struct {
-	view  *cluster.View           // at its last tick
-	since map[*Node]time.Duration // when it first got a frame from a node that serves another history
-}
-
 func haveForked(a, b *cluster.View) bool {
-	return a.Cluster == b.Cluster && a.Branch() != b.Branch() && a.LastRestore() == b.LastRestore() &&
+	return a.Cluster == b.Cluster && a.Branch() != b.Branch() &&
 		!a.Succeeds(b.Branch(), b.Index) && !b.Succeeds(a.Branch(), a.Index)
 }
 
-// checkBranch requires that a process never slips from one history into another.
-func (n *Node) checkBranch() {
-	was, view := n.forks.view, n.Core.View()
+// checkHistory requires that a process never slips from one side of a fork to the other, and that a disk which has missed a founding stays out of it.
+func (n *Node) checkHistory() {
+	was, view := n.lastView, n.Core.View()
 	if was != nil && view != nil && haveForked(was, view) {
 		n.world.Failf("%s has gone from view %d to view %d of another history", n.Name, was.Index, view.Index)
 	}
-	n.forks.view = view
+	if n.lastView = view; n.missed != 0 && n.Core.Control().Cluster() != n.missed {
+		n.world.Failf("%s has missed a founding, and has left cluster %x", n.Name, n.missed)
+	}
 }
 
-// checkFork is due with each frame. It requires that two histories which hear each other don't both go on.
-func (n *Node) checkFork(from *Node) {
-	w := n.world
-	serves := func(n *Node) bool { return n.Core != nil && n.forks.view != nil && n.Core.Control().Leader() != 0 }
-	if !serves(n) || !serves(from) || !haveForked(n.forks.view, from.forks.view) {
-		delete(n.forks.since, from)
+// receive requires that a frame of another identity leaves a node with shards as it is, unless that joins a cluster founded from its own.
+func (n *Node) receive(frame []byte, identity uint64) {
+	control := n.Core.Control()
+	before, failed := control.View(), control.Fatal() != nil
+	_ = n.Core.Receive(frame)
+	if before == nil || before.Cluster == identity || !n.holds || len(before.Rules) == 0 || failed {
 		return
 	}
-	switch since, heard := n.forks.since[from]; {
-	case !heard:
-		n.forks.since[from] = w.Now
-	case w.Now-since > forkEndsWithin && n.Ready() && from.Ready() && w.troubles.calm(n, from, w.Now-forkEndsWithin):
-		w.Failf("%s and %s hear each other, and serve two histories of one cluster", n.Name, from.Name)
+	switch after := control.View(); {
+	case control.Fatal() != nil:
+		n.world.Failf("a frame of cluster %x has ended %s: %v", identity, n.Name, control.Fatal())
+	case after != before && after.Predecessor != before.Cluster:
+		n.world.Failf("a frame of cluster %x has taken %s from view %d to view %d", identity, n.Name, before.Index, after.Index)
 	}
+}
+
+// confirmRules plays an operator who does that as soon as the cluster asks for it.
+func (n *Node) confirmRules() {
+	view := n.Core.View()
+	if view == nil || !view.AwaitsConfirmation() || n.world.LeavesRulesUnconfirmed || n.confirming {
+		return
+	}
+	n.confirming = true
+	n.Do(func(c *core.Core) { c.Control().ConfirmRules("", func(error) { n.confirming = false }) })
 }

@@ -45,8 +45,9 @@ func RunHandover(seed uint64, log io.Writer) error {
 		w.Run(time.Minute)
 	}
 	l.checkLateTriggers("before")
+	founded := w.View()
 	for _, n := range lost {
-		w.After(w.Between(0, 5*time.Second), n.Start)
+		w.After(w.Between(0, 5*time.Second), func() { n.joinLate(founded) })
 	}
 	w.Run(10 * time.Second)
 	last := l.checkLateTriggers("after")

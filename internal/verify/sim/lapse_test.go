@@ -150,25 +150,3 @@ func TestAnOutageBringsNoLapsedTombstoneBack(t *testing.T) {
 	s.ack(s.witness, ev("afresh", "a", "t", 1))
 	s.wantMonitor(s.witness, "afresh", request.Live, 1)
 }
-
-func TestTheMarkingOfNewKeysWaitsForTheSendersThatAnOutageRefused(t *testing.T) {
-	t.Parallel()
-	for name, begin := range holderOutages {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newStage(t, 5, 1)
-			s.restoreInPlace()
-			s.Run(pastGrace)
-			s.JumpClocks(s.View().Shards[0].ResetAt + s.View().Memory() - s.home.clusterTime() - 15*time.Second)
-			s.Run(5 * time.Second)
-			s.storeOnHoldersOnly("awaited")
-			end := begin(s)
-			s.Run(20 * time.Second)
-			s.endOutage(end)
-			s.ack(s.home, ev("refused", "a", "t", 1))
-			s.wantVerdicts("awaited * inconclusive state_lost", "refused * inconclusive state_lost")
-			s.Run(pastGrace)
-			s.wantNewKeyAfter(0, "new", request.Live)
-		})
-	}
-}

@@ -8,10 +8,9 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/known"
 )
 
-func TestNewKeysAreMarkedForAsLongAsLostRulesKeptAKey(t *testing.T) {
+func TestNewKeysAreMarkedUntilAnOperatorEndsThat(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 1)
 	backup := s.snapshots()
@@ -21,11 +20,10 @@ func TestNewKeysAreMarkedForAsLongAsLostRulesKeptAKey(t *testing.T) {
 	s.Run(time.Second)
 	s.restartAll(backup, true)
 	s.wantNewKeyAfter(0, "early", request.Inconclusive)
-	s.JumpClocks(9 * time.Hour)
-	s.Run(20 * time.Second)
-	s.ack(s.home, ev("k", "paid", "t", 1))
-	s.Run(time.Second)
-	known.Bug(t, s.unmarked("k"), "k is live with 1 events")
+	s.wantNewKeyAfter(9*time.Hour, "lost", request.Inconclusive)
+	s.wantNewKeyAfter(1000*time.Hour, "late", request.Inconclusive)
+	(&Workload{world: s.World}).stopMarking()
+	s.wantNewKeyAfter(0, "new", request.Live)
 }
 
 // unmarked returns an error unless the key is marked.

@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/known"
 )
@@ -72,18 +69,27 @@ func TestATriggerThatIsRepeatedAfterARestoreGetsNoNewDeadline(t *testing.T) {
 	s.putBackDeclared(backup)
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 	s.askAndAnswerAtOnce("k", "asker")
-	all, err := s.ReadAll()
-	if err != nil {
-		t.Fatal(err)
-	}
-	var broken error
-	if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Outcome == verdict.Satisfied }) {
-		broken = errors.New("the late answer has passed")
-	}
-	known.Bug(t, broken, "late answer has passed")
+	s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive state_lost")
+	(&Workload{world: s.World}).stopMarking()
+	s.askAndAnswerAtOnce("new", "asker")
+	s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive state_lost", "new answered satisfied")
 }
 
-func TestEventsThatAreReplayedAfterARestoreAreJudgedByTheirOwnTimes(t *testing.T) {
+// The restore takes cluster time back to before the deadline.
+func TestAnInstanceThatIsOpenInABackupDoesNotTurnFromOverdueToSatisfied(t *testing.T) {
+	s := raceStage(t)
+	s.putRules("entity: " + Entity + "\nrules: [{name: answered, when: ask, expect: answer, within: 70s}]\n")
+	s.ack(s.home, ev("k", "ask", "asker", 1))
+	backup := s.backUpStopped()
+	s.Run(90 * time.Second)
+	s.wantVerdicts("k answered inconclusive overdue")
+	s.putBackDeclared(backup)
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.ack(s.home, ev("k", "answer", "asker", 2))
+	s.wantVerdicts("k * inconclusive state_lost", "k answered inconclusive state_lost")
+}
+
+func TestEventsThatAreReplayedAfterARestoreAreOverdueByTheirOwnTimes(t *testing.T) {
 	s := raceStage(t)
 	s.putBackDeclared(s.backUpStopped())
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
@@ -95,7 +101,7 @@ func TestEventsThatAreReplayedAfterARestoreAreJudgedByTheirOwnTimes(t *testing.T
 		}
 	}
 	s.Run(2 * s.Pending)
-	s.wantVerdicts("late * inconclusive state_lost", "late answered inconclusive overdue", "timely * inconclusive state_lost", "timely answered satisfied")
+	s.wantVerdicts("late * inconclusive state_lost", "late answered inconclusive overdue", "timely * inconclusive state_lost", "timely answered inconclusive state_lost")
 }
 
 // afterLostInstances has a key lose its state with so many instances open, and lets their time run out.

@@ -8,6 +8,7 @@ import (
 
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
@@ -44,9 +45,20 @@ func TestARestoreOfOlderRulesTurnsNoViolationIntoAPass(t *testing.T) {
 	s.putRules(fmt.Sprintf(limit, Entity, 0))
 	s.ack(s.home, ev("k", "a", "s", 1))
 	first := s.outcomesOf("k", "r")
+	s.LeavesRulesUnconfirmed = true
 	s.restartAll(backup, true)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	known.Bug(t, differs(s.outcomesOf("k", "r"), first), "got [satisfied], want [violated]")
+	s.restartAll(nil, false)
+	acked := false
+	s.Send(s.home, ev("k", "a", "s", 1), func(request.Result) { acked = true })
+	if s.Run(10 * time.Second); acked {
+		t.Fatal("the event is judged by rules that nobody has confirmed")
+	}
+	s.putRules(fmt.Sprintf(limit, Entity, 0))
+	s.LeavesRulesUnconfirmed = false
+	s.await(time.Minute, "the event is acknowledged", func() bool { return acked })
+	if err := differs(s.outcomesOf("k", "r"), first); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestARemovedEntitysRetentionShortensNoRestartsGrace(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestACopyAtItsDeadOriginalsAddressStopsNobody(t *testing.T) {
@@ -20,5 +18,7 @@ func TestACopyAtItsDeadOriginalsAddressStopsNobody(t *testing.T) {
 	}
 	s.serveBehindACut(s.startCopiesAt(backup, map[string]string{dead.addr: dead.addr}))
 	s.Run(20 * time.Second)
-	known.Bug(t, stopped, "has shards from after that backup")
+	if stopped != nil {
+		t.Error(stopped)
+	}
 }

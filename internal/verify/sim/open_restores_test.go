@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/known"
 )
@@ -35,22 +36,20 @@ func TestAnInstanceThatIsJudgedAgainAfterARestoreGivesNoIDTwoTexts(t *testing.T)
 	known.Bug(t, broken, "was inconclusive, and is satisfied")
 }
 
-// Each restore draws one of a thousand versions, so two of about forty draw the same.
-func TestNoTwoRestoresOfOneBackupReachTheSameVersion(t *testing.T) {
+func TestNoTwoRestoresOfOneBackupGiveTheRulesTheSameTag(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 3, 1)
-	backup, inBackup, reached := s.backUpStopped(), len(s.View().Rules), map[int]bool{}
-	var broken error
-	for broken == nil && len(reached) < 200 {
-		s.putBackDeclared(backup)
-		s.await(time.Minute, "versions are skipped", func() bool { return s.View() != nil && len(s.View().Rules) > inBackup })
-		version := len(s.View().Rules)
-		if reached[version] {
-			broken = fmt.Errorf("restore %d reaches version %d again", len(reached)+1, version)
+	backup, reached := s.backUpStopped(), map[string]bool{}
+	for range 50 {
+		s.await(time.Minute, "the cluster is whole", s.Healthy)
+		s.putRules(edition(len(reached) + 1))
+		tag := schema.ETag(uint64(len(s.View().Rules)), s.View().RulesTag)
+		if reached[tag] {
+			t.Fatalf("restore %d reaches %s again", len(reached), tag)
 		}
-		reached[version] = true
+		reached[tag] = true
+		s.putBackDeclared(backup)
 	}
-	known.Bug(t, broken, "again")
 }
 
 // Only the second of two restores has the verdict, which the reader had before the first.

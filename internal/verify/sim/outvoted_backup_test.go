@@ -6,10 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/model/request"
-	"rove.example/rove/internal/protocol/core"
-	"rove.example/rove/internal/verify/short"
 )
 
 // outgrowBackup returns a cluster that has grown since its backup, and whose votes have gone to the new nodes. All nodes are
@@ -23,7 +19,7 @@ func outgrowSeededBackup(t *testing.T, seed uint64, restoredBefore bool) (s *sta
 	t.Helper()
 	s = stageOn(t, New(Options{Seed: seed, Nodes: 3, Shards: 1, Timeouts: Timeouts}))
 	s.ack(s.home, ev("k", "a", "s", 1))
-	old, versions = slices.Clone(s.Nodes), len(putsIn(s.View()))
+	old, versions = slices.Clone(s.Nodes), len(s.View().Rules)
 	backup := s.backUpStopped()
 	if restoredBefore {
 		s.putBackDeclared(backup)
@@ -32,7 +28,7 @@ func outgrowSeededBackup(t *testing.T, seed uint64, restoredBefore bool) (s *sta
 	for range 5 {
 		n := s.AddNode(true)
 		n.Exited = func(cause error) {
-			if !strings.Contains(cause.Error(), "restored from a backup") {
+			if !strings.Contains(cause.Error(), "missed a restore") {
 				t.Errorf("%s stopped: %v", n.Name, cause)
 			}
 			n.Disk = Image{}
@@ -57,7 +53,7 @@ func outgrowSeededBackup(t *testing.T, seed uint64, restoredBefore bool) (s *sta
 	return s, old, versions
 }
 
-// The nodes that the backup lacks can elect a leader among themselves. Whoever starts first, the restore must be the one cluster in the end.
+// The nodes that the backup lacks can elect a leader among themselves. Then both clusters mark their keys, until an operator empties one.
 func TestARestoreWhoseBackupLacksMostVoters(t *testing.T) {
 	for name, start := range map[string]func(s *stage, old []*Node){
 		"the others are emptied": func(s *stage, old []*Node) {
@@ -83,11 +79,21 @@ func TestARestoreWhoseBackupLacksMostVoters(t *testing.T) {
 				s.Run(3 * time.Second)
 				s.Net.Blocked = nil
 				s.startAllBut()
+				s.Run(20 * time.Second)
+				for _, n := range s.Nodes[len(old):] {
+					if n.Core.Control().Cluster() == old[0].Core.Control().Cluster() {
+						continue
+					}
+					if n.Core.Control().Leader() != 0 {
+						s.wantTwins(old[0], n)
+					}
+					s.After(0, n.startEmpty)
+				}
 				s.Run(10 * time.Second)
 				s.await(10*time.Second, "all nodes are one cluster", s.Healthy)
 				s.wantVerdicts("k * inconclusive state_lost")
 				for _, n := range s.Nodes {
-					if got := len(putsIn(n.Core.View())); got != versions {
+					if got := len(n.Core.View().Rules); got != versions {
 						t.Errorf("%s has %d versions of the rules, not %d", n.Name, got, versions)
 					}
 				}
@@ -101,37 +107,12 @@ func TestOneDiskOfAnOutgrownBackupStopsNoCluster(t *testing.T) {
 	s, old, versions := outgrowBackup(t, false)
 	s.startAllBut(old[1:]...)
 	s.Run(time.Minute)
-	if why := old[0].Core.Control().Why(); !strings.Contains(why, "machines that the backup lacks") {
+	if why := old[0].Core.Control().Why(); !strings.Contains(why, "needs every seed") {
 		t.Errorf("the node from the backup says %q", why)
 	}
 	for _, n := range s.Nodes[len(old):] {
 		if view := n.Core.View(); view == nil || len(view.Rules) != versions+1 || view.LastRestore() != 0 {
 			t.Errorf("%s has not gone on as it was", n.Name)
 		}
-	}
-}
-
-// The manual's way to keep the shards of the newer machines. In some seeds both groups of voters elect a leader at once.
-func TestAnOutgrownBackupThatIsDeclaredLaterJoinsTheOthers(t *testing.T) {
-	t.Parallel()
-	for seed := range short.Or[uint64](3, 16) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { declareOutgrownBackupLater(t, seed) })
-	}
-}
-
-func declareOutgrownBackupLater(t *testing.T, seed uint64) {
-	s, old, versions := outgrowSeededBackup(t, seed, false)
-	for _, n := range old {
-		n.restored = nil
-	}
-	s.startAllBut()
-	s.Run(10 * time.Second)
-	old[0].Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
-	s.Run(10 * time.Second)
-	s.await(10*time.Second, "all nodes are one cluster", s.Healthy)
-	s.wantVerdicts("k * inconclusive state_lost")
-	s.wantMonitor(old[0], "k", request.Inconclusive, 2)
-	if got := len(putsIn(s.View())); got != versions+1 {
-		t.Errorf("there are %d versions of the rules, not %d", got, versions+1)
 	}
 }

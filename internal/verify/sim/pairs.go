@@ -53,11 +53,6 @@ func (t *troubles) couldHear(a, b *Node, since time.Duration) bool {
 	return well(a) && well(b) && t.paceAt < since && t.lostAt[[2]*Node{a, b}] < since
 }
 
-// calm is couldHear, with no trouble on any other machine either.
-func (t *troubles) calm(a, b *Node, since time.Duration) bool {
-	return t.anyAt < since && t.couldHear(a, b, since)
-}
-
 // checkPair requires that neither of the two machines that publish a verdict alone can hear a third that stores shards.
 // One that has restarted counts before it has a view, but a machine that has only just joined, after the verdict was logged, does not.
 func (l *ledger) checkPair(v verdict.Verdict, stored *storedVerdict) {

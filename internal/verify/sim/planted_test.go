@@ -162,24 +162,14 @@ var bugs = []bug{
 		tests: []string{"TestRestoringANewerBackupAfterAnOlderOneSkipsNothing"},
 	},
 	{
-		name: "earlier-restore-goes-on", file: "protocol/control/restore.go",
-		old: "!c.runsBeside(m, s),", with: "!c.runsBeside(m, s) && !PLANTED,",
-		tests: []string{"TestARestoreWhoseBackupLacksMostVoters"},
+		name: "any-node-joins-a-successor", file: "protocol/control/identity.go",
+		old: "case m.Cluster == c.pledge.identity &&", with: "case (m.Cluster == c.pledge.identity || PLANTED && m.Index > c.state.Index && m.Cluster&1 == 1) &&",
+		tests: []string{"TestNodeOutsideABackupNeverBringsItsHistoryBack"},
 	},
 	{
-		name: "forks-run-side-by-side", file: "protocol/control/fork.go",
-		old: "!c.hasForked() || c.view", with: "PLANTED || !c.hasForked() || c.view",
-		tests: []string{"TestAShorterHistoryHandsItsVerdictsOver"},
-	},
-	{
-		name: "the-shorter-fork-goes-on", file: "protocol/control/fork.go",
-		old: "return lead > 0", with: "return (lead > 0) != PLANTED",
-		tests: []string{"TestAnUndeclaredBackupThatElectsFirstJoinsTheOthers"},
-	},
-	{
-		name: "a-copy-stops-the-live-cluster", file: "protocol/control/restore.go",
-		old: "return doubled", with: "return doubled && !PLANTED",
-		tests: []string{"TestACopyAtAnAddressThatTheLiveClusterKnowsStopsNobody"},
+		name: "forks-run-unmarked", file: "protocol/control/identity.go",
+		old: "if c.view != nil && c.led() && !slices", with: "if !PLANTED && c.view != nil && c.led() && !slices",
+		tests: []string{"TestBothSidesOfAForkMarkTheirKeysAndKeepTheirDisks"},
 	},
 	{
 		name: "expiry-reuses-the-mark", file: "protocol/shard/tombstones.go",

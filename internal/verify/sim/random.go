@@ -318,7 +318,7 @@ func (l *Workload) acceptLoss() {
 	for range 3 {
 		// No node is ready while the control group itself waits for the operator.
 		running := w.Nodes[slices.IndexFunc(w.Nodes, func(n *Node) bool { return n.Core != nil })]
-		cmp.Or(w.AnyReady(), running).Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		cmp.Or(w.AnyReady(), running).Recover()
 		if w.RunUntil(w.Pending+markWithin, w.Healthy) {
 			w.Run(time.Second)
 			return

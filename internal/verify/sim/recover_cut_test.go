@@ -23,17 +23,21 @@ func (s *stage) cutOff(few ...*Node) {
 
 func (s *stage) recoverAt(n *Node) {
 	for range 3 {
-		n.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
+		n.Recover()
 		s.Run(s.Pending)
 	}
+	s.recovered = n.Core.View()
 }
 
-// rejoin ends the cut. Nodes that end themselves are started again.
+// rejoin ends the cut, and has the other side join late. Nodes that end themselves are started again.
 func (s *stage) rejoin(blocked func(from, to *Node, frame []byte) bool) {
 	s.t.Helper()
 	s.Net.Blocked = blocked
 	for _, n := range s.Nodes {
 		n.Exited = func(error) { n.Start() }
+		if n.Core != nil && s.recovered != nil && n.Core.Control().Cluster() == s.recovered.Predecessor {
+			n.joinLate(s.recovered)
+		}
 	}
 	s.Run(10 * time.Second)
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
@@ -108,11 +112,11 @@ func TestRecoverDuringACutKeepsTheOtherSidesVerdicts(t *testing.T) {
 // Among nine nodes, some that have the verdicts get no seat in their shard again. A key with many takes several offers.
 func TestRecoverDuringACutKeepsTheVerdictsOfAllShards(t *testing.T) {
 	t.Parallel()
-	for _, nodes := range []int{3, 5, 9} {
+	for _, nodes := range []int{5, 9} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
 			s := newStage(t, nodes, 4)
-			far, few := s.Nodes[0], s.Nodes[nodes-min(2, nodes/2):]
+			far, few := s.Nodes[0], s.Nodes[nodes-2:]
 			s.violate("before", 20)
 			s.cutOff(few...)
 			s.Run(time.Minute)
@@ -190,25 +194,6 @@ func TestNodesThatReturnLongAfterARecoverBringNoExpiredVerdictBack(t *testing.T)
 	s.wantVerdicts()
 }
 
-// Three voters go on from empty tables in the shards that the nine others have. Those nine are recovered too, and reset none of them.
-func TestVerdictsOutliveARecoverOnBothSidesOfACut(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 12, 12)
-	votes := func(n *Node) bool { return s.View().Node(n.Core.Control().Self()).Voter }
-	three := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return !votes(n) })[:3]
-	nine := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return slices.Contains(three, n) })
-	s.cutOff(nine...)
-	s.recoverAt(three[0])
-	for i := range 60 {
-		s.ack(three[0], ev(fmt.Sprint("k", i), "c", "s", 1))
-	}
-	given := slices.DeleteFunc(s.verdictsAt(three[0]), isMark)
-	s.recoverAt(nine[0])
-	s.rejoin(nil)
-	s.Run(markWithin)
-	s.wantHandedOver(given)
-}
-
 // No disk has heard that the last entry was committed. It is the same when a leader is deposed with commits in flight.
 func TestTheOtherSidesLastCommitIsHandedOver(t *testing.T) {
 	t.Parallel()
@@ -273,6 +258,7 @@ func returnAndLeave(t *testing.T) (s *stage, given []verdict.Verdict) {
 	destroy(s.spares[1])
 	s.AddNode(true)
 	s.Net.Blocked = withoutOffers
+	s.home.joinLate(s.recovered)
 	s.Run(10 * time.Second)
 	s.home.Leave()
 	s.Run(10 * time.Second)

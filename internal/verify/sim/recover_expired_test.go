@@ -116,7 +116,7 @@ func TestAKeysOwnLongWithinBringsNoExpiredVerdictBack(t *testing.T) {
 	t.Parallel()
 	unused := "  - {name: slow, when: lent, expect: returned, within: 10h}\n"
 	endAKey(t, longWithin).wantVerdicts()
-	s := reuseAKey(t, withinMinutes+unused)
+	s := reuseAKey(t, withinMinutes+unused, cluster.Retention{Entity: Entity, Within: 10 * time.Hour})
 	s.wantVerdicts()
 	s.wantMonitor(s.witness, "k", request.Live, 1)
 }

@@ -76,9 +76,12 @@ func TestOneBadDiskLongAfterAResetLosesNothing(t *testing.T) {
 			t.Run(name+" "+disk, func(t *testing.T) {
 				s := stageOfNine(t)
 				s.violate("first", 5)
-				old := s.backUp()
+				old, identity := s.backUp(), s.View().Cluster
 				reset(s)
 				s.await(time.Minute, "the cluster is whole", s.Healthy)
+				if s.View().Cluster != identity { // an older disk would not be let in
+					old = s.backUp()
+				}
 				s.violate("later", 5)
 				s.Run(markWithin)
 				wantKept, home := s.published(), s.homeNow()

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 )
@@ -83,14 +82,18 @@ func TestNodeOutsideABackupNeverBringsItsHistoryBack(t *testing.T) {
 					s.putBackDeclared(backup)
 					s.After(late, outsider.Start)
 					s.Run(late + 10*time.Second)
-					if refused := strings.Contains(*cause, "use an empty data directory"); refused != holds || !refused && *cause != "" {
+					if holds && outsider.Core != nil { // a sibling can't tell that its own cluster is the earlier one
+						*cause = outsider.Core.Control().Why()
+						outsider.Kill()
+					}
+					if refused := strings.Contains(*cause, "has missed a restore"); refused != holds || !refused && *cause != "" {
 						t.Fatalf("the node ends with %q", *cause)
 					}
 					s.await(time.Minute, "the cluster is whole", s.Healthy)
 					_ = s.PutRules(edition(2))
 					s.Run(time.Second)
 					for _, n := range s.running() {
-						if rules := putsIn(n.Core.View()); !slices.Equal(rules, []string{Rules, edition(2)}) {
+						if rules := n.Core.View().Rules; !slices.Equal(rules, []string{Rules, edition(2)}) {
 							t.Errorf("%s has other rules, in %d versions", n.Name, len(rules))
 						}
 					}
@@ -116,14 +119,14 @@ func TestNodeThatRunsThroughARestoreCatchesUp(t *testing.T) {
 	s.Nodes = all
 	s.Run(10 * time.Second)
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	if versions := len(putsIn(outsider.Core.View())); versions != 1 {
+	if versions := len(outsider.Core.View().Rules); versions != 1 {
 		t.Errorf("it has %d versions of the rules", versions)
 	}
 }
 
-func TestRestoreGoesOnIfSomeCopiesAreMissingOrUnmarked(t *testing.T) {
+func TestRestoreGoesOnIfSomeCopiesAreMissingOrLate(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ empty, unmarked, late int }{{1, 0, 0}, {2, 0, 0}, {0, 1, 0}, {0, 2, 0}, {0, 4, 0}, {1, 1, 0}, {0, 0, 1}} {
+	for _, c := range []struct{ empty, late int }{{1, 0}, {2, 0}, {0, 1}, {1, 1}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			s := newStage(t, 5, 1)
 			s.ack(s.home, ev("k", "a", "s", 1))
@@ -133,7 +136,7 @@ func TestRestoreGoesOnIfSomeCopiesAreMissingOrUnmarked(t *testing.T) {
 			for i, n := range slices.Backward(s.members()) {
 				if n.Disk = backup[n]; 4-i < c.empty {
 					destroy(n)
-				} else if 4-i >= c.empty+c.unmarked {
+				} else {
 					n.MarkRestored()
 				}
 				s.After(time.Duration(min(i, 1)^1)*time.Duration(c.late)*20*time.Second, n.Start)
@@ -145,6 +148,29 @@ func TestRestoreGoesOnIfSomeCopiesAreMissingOrUnmarked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFoundingWaitsForASeedThatIsNotMarkedAndSaysSo(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 1)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	backup, forgotten := s.backUpStopped(), s.Nodes[2]
+	s.putBackDeclared(backup)
+	forgotten.Kill()
+	forgotten.Disk, forgotten.restored = backup[forgotten], nil
+	forgotten.Start()
+	s.Run(20 * time.Second)
+	for _, n := range s.Nodes {
+		if why := n.Core.Control().Why(); n.Core.View() != nil || !strings.Contains(why, "is from a backup") {
+			t.Errorf("%s says %q", n.Name, why)
+		}
+	}
+	forgotten.Kill()
+	forgotten.MarkRestored()
+	forgotten.Start()
+	s.await(time.Minute, "the cluster is whole", s.Healthy)
+	s.Run(markWithin)
+	s.wantVerdicts("k * inconclusive state_lost")
 }
 
 // startCopies runs a backup on other machines, with other seeds.
@@ -184,15 +210,8 @@ func TestTryingABackupOutLeavesTheLiveClusterAlone(t *testing.T) {
 			if setting == "cut off at first" {
 				s.serveBehindACut(copies)
 				s.restartAll(nil, false)
-			} else {
-				for _, c := range copies {
-					defer func(cause *string) {
-						if !strings.Contains(*cause, "its cluster is still running") {
-							t.Errorf("a copy ends with %q", *cause)
-						}
-					}(exitOf(c))
-				}
 			}
+			s.await(time.Minute, "the copies serve", copies[0].Ready)
 			s.Run(markWithin)
 			s.wantMonitor(s.home, "k", request.Live, 1)
 			s.wantVerdicts()
@@ -200,7 +219,7 @@ func TestTryingABackupOutLeavesTheLiveClusterAlone(t *testing.T) {
 	}
 }
 
-// serveBehindACut lets copies declare their restore before they hear the live cluster.
+// serveBehindACut lets copies found their cluster before they hear the live cluster.
 func (s *stage) serveBehindACut(copies []*Node) {
 	s.Net.Blocked = func(from, to *Node, _ []byte) bool {
 		return slices.Contains(copies, from) != slices.Contains(copies, to)
@@ -248,30 +267,6 @@ func TestACopyThatLacksANodeWhichIsDownStopsNobody(t *testing.T) {
 	s.wantMonitor(s.Nodes[0], "k", request.Live, 1)
 }
 
-// The operator could stop only two machines. The others' copies run on new ones, and the originals still have a leader.
-func TestARestoreThatMovedMostNodesStopsTheirOriginals(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 5, 4)
-	backup, reached := s.backUpStopped(), map[string]string{}
-	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	for _, n := range s.Nodes[:2] {
-		n.Kill()
-		reached[n.addr] = n.addr
-	}
-	s.Run(20 * time.Second)
-	var causes []*string
-	for _, n := range s.Nodes[2:] {
-		causes = append(causes, exitOf(n))
-	}
-	s.serveBehindACut(s.startCopiesAt(backup, reached))
-	s.Run(20 * time.Second)
-	for _, cause := range causes {
-		if !strings.Contains(*cause, "restored from a backup") {
-			t.Errorf("an original ends with %q", *cause)
-		}
-	}
-}
-
 func TestACopyOfANodeThatHasLeftStaysOutOfTheLiveCluster(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 6, 4)
@@ -283,15 +278,9 @@ func TestACopyOfANodeThatHasLeftStaysOutOfTheLiveCluster(t *testing.T) {
 	gone.Leave()
 	s.await(time.Minute, "the node has left", func() bool { return gone.Core == nil })
 	s.ack(s.Nodes[0], ev("k", "a", "s", 1))
-	var causes []*string
-	for _, c := range s.startCopies(backup) {
-		causes = append(causes, exitOf(c))
-	}
+	s.startCopies(backup)
 	s.Run(markWithin)
 	s.wantVerdicts()
-	if cause := *causes[5]; !strings.Contains(cause, "its cluster is still running") {
-		t.Errorf("the copy ends with %q", cause)
-	}
 }
 
 func TestANodeOutsideABackupShowsARestoreThatNobodyDeclared(t *testing.T) {
@@ -336,7 +325,7 @@ func TestANodeThatSleptThroughARestoreBringsNoLaterRulesBack(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 	for _, n := range s.Nodes {
-		if rules := putsIn(n.Core.View()); !slices.Equal(rules, []string{Rules}) {
+		if rules := n.Core.View().Rules; !slices.Equal(rules, []string{Rules}) {
 			t.Errorf("%s has %d versions of the rules", n.Name, len(rules))
 		}
 	}
@@ -349,36 +338,3 @@ rules:
   - {name: answered, when: held, expect: released, within: 10h}
   - {name: order, when: closed, require: paid}
 `
-
-func TestNewKeysAreMarkedForAsLongAsADeadlineWouldHaveKeptALostOne(t *testing.T) {
-	t.Parallel()
-	for _, rules := range []string{"stored by an earlier release", "replaced since"} {
-		t.Run(rules, func(t *testing.T) {
-			s := newStage(t, 3, 1)
-			err := s.PutRules(longWithin)
-			if rules == "replaced since" {
-				s.home.Do(func(c *core.Core) {
-					c.PutRules(longWithin, func(uint64, error) {}, cluster.Retention{Entity: Entity, Within: 10 * time.Hour})
-				})
-				s.Run(time.Second)
-				err = s.PutRules(strings.Replace(longWithin, "10h", "1s", 1))
-			}
-			if err != nil {
-				t.Fatal(err)
-			}
-			backup := s.backUpStopped()
-			s.ack(s.home, ev("lost", "paid", "s", 1), ev("lost", "held", "s", 2))
-			s.putBackDeclared(backup)
-			s.Run(markWithin)
-			s.JumpClocks(10 * time.Hour)
-			s.Run(time.Minute)
-			s.ack(s.home, ev("lost", "paid", "t", 1))
-			s.wantVerdicts("lost * inconclusive state_lost")
-
-			s.JumpClocks(3 * s.RetainIdle)
-			s.Run(time.Minute)
-			s.ack(s.home, ev("new", "paid", "t", 1))
-			s.wantMonitor(s.home, "new", request.Live, 1)
-		})
-	}
-}

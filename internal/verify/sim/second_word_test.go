@@ -3,32 +3,13 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 )
-
-// Most voters stay as they are, so the marked disks join a living cluster, which has a restore that they have not heard of.
-func TestSecondRestoreOfSomeDisksIsDeclared(t *testing.T) {
-	t.Parallel()
-	s := stageOfNine(t)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	backup := s.backUpStopped()
-	s.putBackDeclared(backup)
-	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	for _, n := range []*Node{s.home, s.backup} {
-		n.PowerOff()
-		putBack(backup, n)
-		n.MarkRestored()
-	}
-	s.startAllBut()
-	s.Run(markWithin)
-	if resets := s.View().Shards[0].Resets; resets != 2 {
-		t.Errorf("two restores made %d resets", resets)
-	}
-}
 
 func TestStopMarkingHoldsForEventsThatResume(t *testing.T) {
 	t.Parallel()
@@ -42,72 +23,60 @@ func TestStopMarkingHoldsForEventsThatResume(t *testing.T) {
 	s.wantMonitor(s.home, "k", request.Live, 1)
 }
 
-func TestNodesThatThawAfterARecoverForgetTheLostRules(t *testing.T) {
+// The three that thaw are most of the voters, and go on as the cluster that they were.
+func TestNodesThatThawAfterARecoverStayApartAndBothSidesMark(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
-	behind, frozen := s.members()[:2], s.members()[2:]
-	for _, n := range behind {
-		n.Kill()
-	}
-	_ = s.PutRules(edition(1))
-	s.Run(time.Second)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	identity, frozen, others := s.View().Cluster, s.Nodes[2:], s.Nodes[:2]
 	for _, n := range frozen {
 		n.Pause(true)
+		n.missed = identity
 	}
-	s.startAllBut()
-	for range 3 {
-		s.Run(10 * time.Second)
-		s.home.Do(func(c *core.Core) { c.Control().Recover(func(error) {}) })
-	}
+	s.recoverAt(others[0])
 	for _, n := range frozen {
 		n.Pause(false)
 	}
-	s.Run(10 * time.Second)
-	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	s.ack(frozen[0], ev("first", "c", "s", 1))
-	_ = s.PutRules(edition(3))
-	s.Run(time.Second)
-	s.ack(frozen[0], ev("k", "a", "s", 1))
-	all, _ := s.ReadAll()
-	var rules []string
-	for _, v := range all {
-		rules = append(rules, v.Rule)
-	}
-	if slices.Contains(rules, "edition-1") || !slices.Contains(rules, "edition-3") {
-		t.Errorf("the verdicts are of the rules %q", rules)
+	s.Run(time.Minute)
+	s.wantTwins(others[0], frozen[0])
+}
+
+// wantTwins requires that two nodes work in two clusters, each of which says so and has marked its keys for the other.
+func (s *stage) wantTwins(a, b *Node) {
+	s.t.Helper()
+	for _, n := range []*Node{a, b} {
+		view := n.Core.View()
+		saysSo := func(other *Node) bool {
+			return other.Ready() && other.Core.View().FrameID() == view.FrameID() && strings.Contains(other.Core.Control().Why(), "empty data directories")
+		}
+		if view == nil || view.RestoredHistory().Twin == 0 || !slices.ContainsFunc(s.Nodes, saysSo) {
+			s.t.Errorf("the side of %s has not marked its keys, or does not say so: %s", n.Name, s.describe())
+		}
 	}
 }
 
 // Three machines have lost their disks, and only theirs are put back. The others keep shards that are newer than the backup.
-func TestDeclaredRestoreOfSomeDisksKeepsTheOthers(t *testing.T) {
+func TestARestoreOfSomeDisksThatIsDeclaredOnlineKeepsTheOthers(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{5, 9} {
-		for _, restoredBefore := range []bool{false, true} {
-			t.Run(fmt.Sprint(nodes, " ", restoredBefore), func(t *testing.T) {
-				s := newStage(t, nodes, 12)
-				s.violate("first", 30)
-				wantKept, backup := s.published(), s.backUpStopped()
-				if restoredBefore {
-					s.putBackDeclared(backup)
-					s.await(time.Minute, "the cluster is whole", s.Healthy)
-				}
-				s.violate("later", 30)
-				resets := s.View().Shards[0].Resets
-				s.Run(3 * time.Second)
-				s.cutPower()
-				for _, n := range s.Nodes[:3] {
-					putBack(backup, n)
-					n.MarkRestored()
-				}
-				s.startAllBut()
-				s.Run(markWithin)
-				s.await(2*time.Minute, "the cluster is whole", s.Healthy)
-				wantKept()
-				if s.View().Shards[0].Resets == resets {
-					t.Error("the restore was not declared")
-				}
-			})
-		}
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			s := newStage(t, nodes, 12)
+			s.violate("first", 30)
+			wantKept, backup := s.published(), s.backUpStopped()
+			s.violate("later", 30)
+			s.Run(3 * time.Second)
+			s.cutPower()
+			putBack(backup, s.Nodes[:3]...)
+			s.startAllBut()
+			s.Run(markWithin)
+			s.Nodes[3].Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
+			s.Run(markWithin)
+			s.await(2*time.Minute, "the cluster is whole", s.Healthy)
+			wantKept()
+			if s.View().Marking() != 12 {
+				t.Error("the restore was not declared")
+			}
+		})
 	}
 }
 
@@ -121,20 +90,4 @@ func TestStopMarkingJustAfterARestoreHolds(t *testing.T) {
 	s.await(time.Minute, "the cluster is whole", s.Healthy)
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.wantMonitor(s.home, "k", request.Live, 1)
-}
-
-// A lost key's monitor would have expired by then, but its tombstone would have marked the event.
-func TestNewKeysAreMarkedAsLongAsALostOneWouldBeRemembered(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, 3, 1)
-	s.restoreInPlace()
-	s.await(time.Minute, "the cluster is whole", s.Healthy)
-	s.JumpClocks(s.Pending + within + 2*s.RetainIdle - time.Minute)
-	s.Run(5 * time.Second)
-	s.ack(s.home, ev("k", "a", "s", 1))
-	s.wantMonitor(s.home, "k", request.Inconclusive, 1)
-	s.JumpClocks(time.Minute)
-	s.Run(5 * time.Second)
-	s.ack(s.home, ev("afresh", "a", "s", 1))
-	s.wantMonitor(s.home, "afresh", request.Live, 1)
 }

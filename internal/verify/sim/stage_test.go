@@ -21,6 +21,7 @@ const ms = time.Millisecond
 
 // stage is a founded cluster for a script, with the first roles in shard 0.
 type stage struct {
+	recovered *cluster.View // after the last recoverAt
 	*World
 	fills                 int // calls of fillDisks, of which only the latest is in force
 	t                     *testing.T

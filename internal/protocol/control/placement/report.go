@@ -54,8 +54,6 @@ func Apply(v *cluster.View, r cluster.Report, now time.Duration) {
 			s.replaceLagging(r.Node)
 		case r.Kind == cluster.Whole && v.FullyCopied(s.Shard):
 			s.Former = nil
-		case r.Kind == cluster.Served:
-			s.ServedThrough = max(s.ServedThrough, min(r.At, now))
 		case r.Kind == cluster.Diverged:
 			s.Mode = cluster.Force
 		case r.Kind == cluster.Lost:

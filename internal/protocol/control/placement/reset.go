@@ -26,7 +26,7 @@ func (s shard) promote(id cluster.NodeID, has cluster.Level, now time.Duration) 
 
 // NoteReset records that the leaders of a shard may, from an epoch on, lack earlier commits.
 func NoteReset(s *cluster.Shard, epoch uint64, now time.Duration) {
-	s.Resets, s.ResetAt, s.ResetEpoch, s.ServedThrough = s.Resets+1, now, epoch, now
+	s.Resets, s.ResetAt, s.ResetEpoch = s.Resets+1, now, epoch
 }
 
 // excuseFromReset takes a member that has failed since a reset as if it had failed just before, so that the operator need not

@@ -139,7 +139,7 @@ const maxGaps = 32
 
 // AddGap notes that a draft's index has jumped, from that of the last state known.
 func (s *State) AddGap(after uint64, now time.Duration) {
-	s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)+1-maxGaps):]), cluster.Gap{After: after, Before: s.Index, At: now, Format: s.Format})
+	s.Gaps = append(slices.Clone(s.Gaps[max(0, len(s.Gaps)+1-maxGaps):]), cluster.Gap{After: after, Before: s.Index, At: now})
 }
 
 func changedShards(old, next *State) (changed []int) {
@@ -149,7 +149,7 @@ func changedShards(old, next *State) (changed []int) {
 			a = &old.Shards[i]
 		}
 		if a.Epoch != b.Epoch || a.History != b.History ||
-			a.Mode != b.Mode || a.Lost != b.Lost || a.LossAccepted != b.LossAccepted || a.Resets != b.Resets || a.ResetAt != b.ResetAt || a.ServedThrough != b.ServedThrough ||
+			a.Mode != b.Mode || a.Lost != b.Lost || a.LossAccepted != b.LossAccepted || a.Resets != b.Resets || a.ResetAt != b.ResetAt ||
 			a.ResetEpoch != b.ResetEpoch || a.OneCopy != b.OneCopy || a.Interim != b.Interim || a.Seal != b.Seal || a.Resumed != b.Resumed || !slices.EqualFunc(a.Past, b.Past, cluster.Epoch.Equal) || !slices.Equal(a.Members, b.Members) || !slices.Equal(a.Former, b.Former) {
 			changed = append(changed, i)
 		}

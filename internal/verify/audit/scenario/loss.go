@@ -231,6 +231,7 @@ func loseForGood(s *stage, fits func(voters int) bool) {
 
 	s.Say("Running rove recover on %s.", survivor.Name)
 	s.patiently("rove recover", func(ctx context.Context) error { return s.rove(ctx, "recover", "--yes", "--url", survivor.URL) })
+	s.patiently("confirming the rules", survivor.Client().ConfirmRules)
 	s.awaitHealth()
 	s.patiently("rove recover --stop-marking", func(ctx context.Context) error {
 		return s.rove(ctx, "recover", "--stop-marking", "--yes", "--url", survivor.URL)

@@ -35,6 +35,7 @@ func restore(s *stage) {
 	}
 	s.start(nodes...)
 	s.awaitHealth()
+	s.patiently("confirming the rules", client.ConfirmRules)
 	keys := s.newKeys(200)
 	s.send(client, steps(keys, "released")...)
 

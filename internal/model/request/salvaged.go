@@ -1,0 +1,11 @@
+package request
+
+import "rove.example/rove/internal/model/verdict"
+
+// Salvaged is a monitor on a disk that no cluster uses.
+type Salvaged struct {
+	Entity, Key string
+	// Open means that it has not ended, or still has an instance with no verdict.
+	Open     bool
+	Verdicts []verdict.Verdict
+}
