@@ -34,10 +34,11 @@ type ReplayCmd struct {
 	Sort      bool     `group:"CSV and XES" help:"Order each case's events by their times."`
 	FileOrder bool     `group:"CSV and XES" help:"Take a case's events from top to bottom even where its times go backwards. With --sort, only where they are equal."`
 
-	Time       []string `group:"Times" sep:"none" xor:"time" placeholder:"NAME" help:"The column, attribute or group of --pattern with the time. Repeat it to join CSV columns."`
-	TimeFormat string   `group:"Times" placeholder:"NAME" help:"dmy, mdy, ymd, unix, unix-ms, unix-us, unix-ns or excel (default: the only one that fits the log)."`
-	TimeZone   string   `group:"Times" placeholder:"NAME" help:"The zone of times that name none, such as Europe/Amsterdam (default: UTC)."`
-	NoTime     bool     `group:"Times" xor:"time" help:"Give the events no times, so that the log's order is not checked and no deadline is measured."`
+	Time         []string `group:"Times" sep:"none" xor:"time" placeholder:"NAME" help:"The column, attribute or group of --pattern with the time. Repeat it to join CSV columns."`
+	TimeFormat   string   `group:"Times" placeholder:"NAME" help:"dmy, mdy, ymd, unix, unix-ms, unix-us, unix-ns or excel (default: the only one that fits the log)."`
+	TimeZone     string   `group:"Times" placeholder:"NAME" help:"The zone of times that name none, such as Europe/Amsterdam (default: UTC)."`
+	RepeatedHour string   `group:"Times" enum:",first,second" default:"" placeholder:"WHICH" help:"Take a time that the zone's clocks showed twice for the first or the second (default: its case is inconclusive)."`
+	NoTime       bool     `group:"Times" xor:"time" help:"Give the events no times, so that the log's order is not checked and no deadline is measured."`
 
 	Pattern string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Matches one event, with the named groups host, clock and event."`
 	Key     string   `group:"Vector-clock logs" placeholder:"REGEXP" help:"Finds the key in an event's text (default: one key for the whole run)."`
@@ -131,7 +132,7 @@ var formatOfExtension = map[string]string{
 
 func (c *ReplayCmd) format() (replay.Format, error) {
 	name := cmp.Or(c.Format, formatOfExtension[filepath.Ext(strings.TrimSuffix(strings.ToLower(c.Log), ".gz"))])
-	times := replay.Times{Format: c.TimeFormat, Zone: c.TimeZone, None: c.NoTime}
+	times := replay.Times{Format: c.TimeFormat, Zone: c.TimeZone, RepeatedHour: c.RepeatedHour, None: c.NoTime}
 	order := replay.Order{File: c.FileOrder, Sort: c.Sort}
 	spans := replay.Spans{Partial: c.Partial, Calls: c.Calls, Awaited: c.Awaited}
 	timeName := strings.Join(c.Time, "")
@@ -167,6 +168,7 @@ func (c *ReplayCmd) checkFlags(format string) error {
 		{"a second --time", len(c.Time) > 1, "csv"},
 		{"--time-format", c.TimeFormat != "", "csv xes shiviz"},
 		{"--time-zone", c.TimeZone != "", "csv xes shiviz"},
+		{"--repeated-hour", c.RepeatedHour != "", "csv xes shiviz"},
 		{"--no-time", c.NoTime, "csv xes shiviz"},
 		{"--pattern", c.Pattern != "", "shiviz"},
 		{"--key", c.Key != "", "shiviz"},

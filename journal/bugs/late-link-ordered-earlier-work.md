@@ -24,10 +24,11 @@ A tie now counts as a late link, unless the span processes a message or `--await
 
 **Other ways.** Doubting every link between processes is sound. But it makes each ordinary consumer's link `inconclusive` unless it names its operation, so it was only weighed.
 
-**Still open.** If the linked span's clock is so far behind that it seems to start first, a late link still orders the start. An ordinary link under true clocks gives the same bytes.
+**The last gap.** If the linked span's clock was so far behind that it seemed to start first, a late link still ordered the start. An ordinary link under true clocks gives the same bytes.
+So that other way was taken after all, as `rove connect` had from the start. A span that says that it processes a message keeps its edge, and `--awaited` trusts the clocks.
 
 **Cost.** An ordinary link whose clocks are wrong the other way now gives `inconclusive`.
 Each point lists the starts that it may follow, so one span with N late links and N children takes quadratic time. A tester of the fix measured 13 s at 3,000, and over 60 at 6,000, which had taken 1 s. Merging the lists with no search halved that, but the square stays. SDKs keep 128 links by default.
 `TestThousandsOfLateLinksTakeNoQuadraticWork` is expected to fail.
 
-**Test.** `TestALinkToALaterSpanDoesNotOrderEarlierWork`. `TestALateLinkShowsUnderAnyClocks` is expected to fail.
+**Test.** `TestALinkToALaterSpanDoesNotOrderEarlierWork`. `TestALateLinkShowsUnderAnyClocks`.

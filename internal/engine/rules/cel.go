@@ -54,6 +54,7 @@ type scope struct {
 	awaited   bool // the assertion is that of "until"
 	whole     bool // the expression is not split at "&&"
 	spelled   bool // each condition gets its source
+	decoding  bool // it is part of a mapping
 }
 
 // compileCEL compiles an expression into one condition for each operand
@@ -63,6 +64,9 @@ type scope struct {
 // attributes have no declared types for it to check.
 func compileCEL(text string, s scope) ([]*Condition, []mistake) {
 	env, err := environment()
+	if s.decoding {
+		env, err = decodingEnvironment()
+	}
 	if err != nil {
 		return nil, []mistake{{message: "CEL is not available: " + err.Error()}}
 	}

@@ -130,7 +130,7 @@ func (f Field) Expression(names ...string) *Expression {
 	if text == "" {
 		return nil
 	}
-	conditions, mistakes := compileCEL(text, scope{allowance: &f.r.allowance, names: names, whole: true})
+	conditions, mistakes := compileCEL(text, scope{allowance: &f.r.allowance, names: names, whole: true, decoding: true})
 	if len(mistakes) == 0 {
 		return &Expression{conditions[0]}
 	}

@@ -142,7 +142,7 @@ func TestExportsMayBeRepeatedBadOrCutOffByAKill(t *testing.T) {
 	post(http.StatusBadRequest, refused, "Content-Encoding", "gzip")
 	post(http.StatusBadRequest, refused, "Content-Type", "application/x-protobuf")
 	post(http.StatusBadRequest, refused[1:])
-	post(http.StatusRequestEntityTooLarge, strings.Repeat(" ", 16<<20)+refused)
+	post(http.StatusRequestEntityTooLarge, strings.Repeat(" ", 64<<20)+refused)
 	wantOutcomes(t, cluster, map[string]string{"cut": "inconclusive inconclusive", "repeated": "inconclusive satisfied"})
 
 	post(http.StatusOK, strings.Replace(refused, "parcel.id", "other", 1))

@@ -36,7 +36,7 @@ func preview(t *testing.T, mapping string, records int) (events, log string, err
 func TestWhatAMappingMakesOfARecord(t *testing.T) {
 	t.Parallel()
 	kafka := connecttest.StartKafka(t, 1)
-	record := kgo.KeyStringRecord("K", "\x00\x00\x00\x00\x07"+` {"id":9007199254740993,"price":0.1,"items":[{"n":1},{"n":2}],"big":"`+strings.Repeat("x", 300<<10)+`"}`)
+	record := kgo.KeyStringRecord("K", "\x00\x00\x00\x00\x07"+` {"id":9007199254740993,"price":0.1,"doc":"{\"id\":9007199254740993}","packed":"eyJhIjowLjF9","items":[{"n":1},{"n":2}],"big":"`+strings.Repeat("x", 300<<10)+`"}`)
 	record.Headers = []kgo.RecordHeader{{Key: "ce_type", Value: []byte("paid")}, {Key: "Rove-Context", Value: []byte{}}}
 	produce(t, kafka.Client(), record)
 	const head, notice = `{"entity":"e","key":"K","type":"K","source":"orders/0#0","seq":1`, `{"entity":"e","key":"K","source":"orders/0#0","seq":1,"dropped":true}`
@@ -46,7 +46,14 @@ func TestWhatAMappingMakesOfARecord(t *testing.T) {
 		{`key: key, type: key, attrs: 'value.items[1]'`, head + `,"attrs":{"n":2}}`, ""},
 		{`key: key, type: key, attrs: '{"b": duration("1m"), "a": [null, true]}'`, head + `,"attrs":{"a":[null,true],"b":"60s"}}`, ""},
 		{`key: key, type: key}, {entity: e, key: key, type: key`, head + "}\n" + strings.Replace(head, `"seq":1`, `"seq":2}`, 1), ""},
-		{`key: value.absent, type: key, match: has(value.absent) && value.absent > 1`, "", `fields="[big id items price]"`},
+		{`key: value.absent, type: key, match: has(value.absent) && value.absent > 1`, "", `fields="[big doc id items packed price]"`},
+		{`key: 'json(value.doc).id', type: 'key.split("x")[0]', attrs: 'json(unbase64(value.packed))'`, `{"entity":"e","key":"9007199254740993","type":"K","source":"orders/0#0","seq":1,"attrs":{"a":0.1}}`, ""},
+		{`key: key, type: key, attrs: {all: '[decimal("B88=", 2), decimal("+DE=", 2), decimal("AA==", 0), decimal("AQAAAAAAAAAB", 3), decimal("fw==", -2)]'}`, head + `,"attrs":{"all":[19.99,-19.99,0,18446744073709551.617,12700]}}`, ""},
+		{`key: key, type: key, attrs: {a: 'decimal("19.99", 2)'}`, notice, "19.99 is not a decimal in base64"},
+		{`key: key, type: key, attrs: json(key)`, notice, "is not JSON"},
+		{`key: key, type: key, seq: value.price`, notice, "is not a whole number from 1 on"},
+		{`key: key, type: key, id: 'null'`, notice, "id: the result is null"},
+		{`key: key, type: key, time: '"2026-01-31"'`, notice, "is neither a date with a time of day"},
 		{`key: value.absent, type: key`, "", "key: value.absent has no value"},
 		{`key: value.items, type: key`, "", "key: the result must be a number, or a string"},
 		{`key: value.big, type: key`, "", "over the limit"},

@@ -30,6 +30,7 @@ type Stream[T any] struct {
 	waitingSince time.Time
 
 	Questions chan []clientproto.Question
+	Rolls     chan uint64               // has only the newest
 	Answers   chan []clientproto.Answer // closed when the stream breaks
 	broken    error                     // set before that
 }
@@ -44,7 +45,7 @@ type Answer[T any] struct {
 
 func newStream[T any](conn *clientproto.Conn, host string) *Stream[T] {
 	s := &Stream[T]{Conn: conn, host: host, open: map[uint64]*Answer[T]{},
-		Questions: make(chan []clientproto.Question, waitingFrames), Answers: make(chan []clientproto.Answer, waitingAnswers)}
+		Rolls: make(chan uint64, 1), Questions: make(chan []clientproto.Question, waitingFrames), Answers: make(chan []clientproto.Answer, waitingAnswers)}
 	go s.read()
 	return s
 }
@@ -62,6 +63,15 @@ func (s *Stream[T]) read() {
 			var answers []clientproto.Answer
 			answers, s.broken = clientproto.ReadAnswers(nil, payload)
 			s.Answers <- answers
+		case kind == clientproto.Roll:
+			var roll uint64
+			if roll, s.broken = clientproto.ReadNumber(payload); s.broken == nil {
+				select {
+				case <-s.Rolls:
+				default:
+				}
+				s.Rolls <- roll
+			}
 		case kind == clientproto.Questions:
 			var questions []clientproto.Question
 			questions, s.broken = clientproto.ReadQuestions(nil, payload)

@@ -39,6 +39,9 @@ type cases struct {
 	// shuffled says that sorting moved an event within its case, so the file's order means nothing.
 	shuffled        bool
 	backwards, ties tally
+	// unclear counts the steps whose times have two readings, and whyUnclear is about the first.
+	unclear    tally
+	whyUnclear error
 }
 
 // tally counts the events of some kind, and keeps the line of the first.
@@ -65,7 +68,8 @@ type step struct {
 	key, activity, time string
 	zoneColumn          string // names one that may hold the zone of its time
 	attrs               attrs
-	at                  time.Time // set once the time is read
+	at                  time.Time    // set once the time is read
+	unclear             *unclearTime // says that at is only the earlier of two readings
 	// rank is where sorting puts it within the day or minute that its time stands for, and until the end of that. Both are zero otherwise.
 	rank, until time.Time
 }
@@ -90,9 +94,8 @@ func newCases(to *Sink, order Order, times Times, timeName string) (*cases, erro
 }
 
 // add takes the file's next step. Its attributes may be overwritten after the call.
-func (c *cases) add(s step) (err error) {
-	s.at, err = c.times.read(s.line, s.time)
-	if err != nil {
+func (c *cases) add(s step) error {
+	if err := c.readTime(&s); err != nil {
 		return err
 	}
 	if err := c.times.checkZone(s.line, s.zoneColumn, cmp.Or(c.zoneAdvice, writeOffsets)); err != nil {
@@ -110,12 +113,18 @@ func (c *cases) add(s step) (err error) {
 	return c.emit(s)
 }
 
+func (c *cases) readTime(s *step) (err error) {
+	s.at, err = c.times.read(s.line, s.time)
+	if unclear, ok := errors.AsType[unclearTime](err); ok {
+		s.unclear, err = &unclear, nil
+	}
+	return err
+}
+
 // release hands on the held steps, now that the format of their times is known.
-func (c *cases) release() (err error) {
+func (c *cases) release() error {
 	for i := range c.held {
-		s := &c.held[i]
-		s.at, err = c.times.read(s.line, s.time)
-		if err != nil {
+		if err := c.readTime(&c.held[i]); err != nil {
 			return err
 		}
 	}
@@ -179,6 +188,14 @@ func (c *cases) emit(s step) error {
 	}
 	state.events++
 	c.times.count(s.line, s.at)
+	if s.unclear != nil {
+		if s.unclear.latest.Before(state.latest) && !c.order.File {
+			return backwards(s.line, state.line)
+		}
+		c.unclear.add(s.line)
+		c.whyUnclear = cmp.Or(c.whyUnclear, s.unclear.error)
+		return c.to.emit(s.line, &event.Event{Key: s.key, ID: event.ID{Source: caseSource, Seq: state.events}, Dropped: true}, time.Time{})
+	}
 	if !s.at.IsZero() {
 		if err := c.checkOrder(state, s); err != nil {
 			return err
@@ -202,8 +219,7 @@ func (c *cases) checkOrder(state *caseState, s step) error {
 	}
 	switch {
 	case at.Before(state.latest) && !c.order.File:
-		return fmt.Errorf("line %d has an earlier time than line %d, in the same case: "+
-			"pass --sort if the times are right, or --file-order if the order of the file is", s.line, state.line)
+		return backwards(s.line, state.line)
 	case at.Before(state.latest):
 		c.backwards.add(s.line)
 	case (at.Equal(state.latest) || at.Before(state.until)) && c.shuffled && !c.order.File:
@@ -214,6 +230,11 @@ func (c *cases) checkOrder(state *caseState, s step) error {
 	}
 	state.latest, state.until, state.line = at, s.until, s.line
 	return nil
+}
+
+func backwards(line, before int) error {
+	return fmt.Errorf("line %d has an earlier time than line %d, in the same case: "+
+		"pass --sort if the times are right, or --file-order if the order of the file is", line, before)
 }
 
 // finish ends the log, and says where the file's order was used with no support from the times.
@@ -229,6 +250,9 @@ func (c *cases) finish() error {
 	}
 	c.times.finish(c.to)
 	c.days.finish(c.to)
+	if c.unclear.count > 0 {
+		c.to.Note("%d events have an unclear time, so their cases are inconclusive from there on; first on %v", c.unclear.count, c.whyUnclear)
+	}
 	if c.backwards.count > 0 {
 		c.to.Note("time goes backwards within a case at %d events, first on line %d; the order of the file was used", c.backwards.count, c.backwards.line)
 	}

@@ -28,6 +28,11 @@ type column struct {
 	doubt                  error
 	showsPoint, showsComma bool
 
+	// times, unless it is nil, reads the cells that are a date with a time of day. unread is the first such cell that it could not read.
+	times      *timeReader
+	unread     string
+	unreadLine int
+
 	hasNumbers bool
 	firstText  string // the first value that is not a number
 	textLine   int
@@ -102,7 +107,25 @@ func (c *column) add(a attrs, line int, cell string) (attrs, error) {
 	if c.textLine == 0 {
 		c.firstText, c.textLine = cell, line
 	}
-	return event.AppendString(a, cell), nil
+	return event.AppendString(a, c.spell(line, cell)), nil
+}
+
+// spell returns a text as it is, or a time as rules read it.
+func (c *column) spell(line int, cell string) string {
+	const longestTime = 64
+	if c.times == nil || len(cell) > longestTime || !strings.Contains(cell, ":") {
+		return cell
+	}
+	if fields, isDate := splitTime(cell); !isDate || fields.hour == "" {
+		return cell
+	}
+	if at := c.times.readBeside(cell); !at.IsZero() {
+		return timeText(at)
+	}
+	if c.unread == "" {
+		c.unread, c.unreadLine = cell, line
+	}
+	return cell
 }
 
 func (c *column) ambiguous(line int, cell string) error {
@@ -186,6 +209,9 @@ func isLongCode(number string) bool {
 
 // finish warns about a column on which a comparison would fail.
 func (c *column) finish(to *Sink) {
+	if c.unread != "" {
+		to.Note("column %q has times that stay text, first %q on line %d; --time-format and --time-zone settle them", c.name, c.unread, c.unreadLine)
+	}
 	if c.hasNumbers && c.textLine > 0 {
 		to.Note("column %q has numbers and also text, first %.40q on line %d; --text makes all of it text",
 			c.name, c.firstText, c.textLine)

@@ -102,6 +102,9 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		return err
 	}
 	log.zoneAdvice = joinColumns
+	for _, column := range columns {
+		column.times = log.times
+	}
 	rivals := clock.rivalsAmong(columns)
 	var buffer attrs
 	err = t.each([]int{key, activity}, func(r row) (err error) {
@@ -117,7 +120,12 @@ func (c CSV) readCases(t *table, to *Sink) error {
 		if err != nil {
 			return err
 		}
-		buffer, err = columns.add(buffer[:0], r)
+		if log.steps == 0 { // other columns of times go by its format and zone
+			err = log.readTime(&s)
+		}
+		if err == nil {
+			buffer, err = columns.add(buffer[:0], r)
+		}
 		if err != nil {
 			return err
 		}

@@ -139,8 +139,8 @@ func (t timeFormat) readDate(f writtenFields) (r reading, ok bool) {
 	if zone, err = loadZone(f.location); err != nil {
 		return r, false
 	}
-	at, ok := inZone(r.at, zone)
-	return reading{at, true}, ok
+	earlier, later, _ := inZone(r.at, zone)
+	return reading{earlier, true}, earlier.Equal(later)
 }
 
 // zones has the result of loadZone for each name, since a log may name one on every line.

@@ -67,6 +67,14 @@ type Moment struct {
 	End   bool   `json:"-"`
 }
 
+// TimeOf returns that of the span's start or end, by its own clock.
+func (s LiveSpan) TimeOf(m Moment) time.Time {
+	if m.End {
+		return s.end
+	}
+	return s.start
+}
+
 // Valid reports whether the ids are spelled as in OTLP.
 func (m Moment) Valid() bool {
 	return len(m.Trace) == 32 && len(m.Span) == 16 && strings.Trim(m.Trace, hexDigits) == "" && strings.Trim(m.Span, hexDigits) == ""

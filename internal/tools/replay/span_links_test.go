@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -81,14 +80,10 @@ func TestALateLinkShowsUnderAnyClocks(t *testing.T) {
 	const order = `"attributes":[{"key":"order","value":{"stringValue":"o"}}]`
 	log := otlpOf(shop, otlpSpanOf("T", "job", "", 30, 90, linkTo("U", "paid")), otlpSpanOf("T", "shipped", "job", 40, 50, order)) +
 		otlpOf([]string{"service.name", "bank"}, otlpSpanOf("U", "paid", "", 10, 20, order))
-	events, _, broken := readEvents(Traces{Case: "order"}, log, "")
-	ready, _ := judged(events, "o")
-	for _, e := range ready {
-		if e.Type == "shipped" && len(e.After) > 0 {
-			broken = errors.New("the shipping follows the payment")
-		}
+	events, _, err := readEvents(Traces{Case: "order"}, log, "")
+	if ready, marked := judged(events, "o"); err != nil || !marked {
+		t.Errorf("marked %v, with %v (%v)", marked, ready, err)
 	}
-	known.Bug(t, broken, "follows the payment")
 }
 
 // The link may have been added before the shipping, or after it.

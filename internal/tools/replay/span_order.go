@@ -204,7 +204,7 @@ func (g *spanGraph) followLinks(n *spanNode) {
 		case linked == nil, linked.isUnder(n, len(g.nodes)):
 		case slices.Contains(linked.links, n.id) && !n.isUnder(linked, len(g.nodes)):
 			n.followMutual(linked)
-		case n.start.IsZero() || g.startsFirst(linked, n):
+		case g.startsFirst(linked, n):
 			n.first.follow(linked.first)
 		default:
 			n.followLater(linked)
@@ -212,10 +212,19 @@ func (g *spanGraph) followLinks(n *spanNode) {
 	}
 }
 
-// startsFirst reports whether a linked span started before the one that links to it. A coarse clock may leave that open.
+// startsFirst reports whether a link counts from its span's start. Only one process's clock can show that, and a coarse one may leave it open.
 func (g *spanGraph) startsFirst(linked, n *spanNode) bool {
+	if n.start.IsZero() {
+		return true
+	} else if !n.hasClockOf(linked) && !g.Awaited {
+		return false
+	}
 	tied := linked.slack+n.slack > 0 && n.first.mayPrecede(linked.first)
 	return linked.first.mayPrecede(n.first) && (!tied || g.Awaited || n.linkedAtStart())
+}
+
+func (n *spanNode) hasClockOf(linked *spanNode) bool {
+	return n.sharesClock(linked) && linked.sharesClock(n) || len(n.instance) > 0 && len(linked.instance) > 0 && n.inProcessOf(linked.span)
 }
 
 // followLater is for a linked span that may have started after this one. Either the link was added on the way, or their clocks differ.
@@ -224,7 +233,7 @@ func (n *spanNode) followLater(linked *spanNode) {
 		n.last.follow(linked.first)
 	}
 	switch {
-	case n.sharesClock(linked) && linked.sharesClock(n), len(n.instance) > 0 && len(linked.instance) > 0 && n.inProcessOf(linked.span):
+	case n.hasClockOf(linked):
 		n.linkedLater = append(n.linkedLater, linked.first)
 	case n.linkedAtStart():
 		n.first.follow(linked.first)

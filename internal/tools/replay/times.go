@@ -16,6 +16,8 @@ type Times struct {
 	Format string
 	// Zone is an IANA name, for times that have no zone. If empty, they are UTC, and can't stand beside times that have one.
 	Zone string
+	// RepeatedHour is "first" or "second", for a time that the zone's clocks showed twice. If empty, such a time is unclear.
+	RepeatedHour string
 	// None leaves the events without times.
 	None bool
 }
@@ -28,6 +30,8 @@ type timeReader struct {
 	formats []timeFormat // those that fit every value so far
 	named   bool
 	zone    *time.Location
+	// repeatedHour is that of Times.
+	repeatedHour string
 	// doubt is set while the formats disagree about some value. Until it is cleared, what read returns does not count.
 	doubt error
 	// These are lines: the latest that ruled a format out, and the first of each kind.
@@ -36,7 +40,7 @@ type timeReader struct {
 }
 
 func (t Times) reader() (*timeReader, error) {
-	r := &timeReader{formats: timeFormats[:len(timeFormats)-1], named: t.Format != ""}
+	r := &timeReader{formats: timeFormats[:len(timeFormats)-1], named: t.Format != "", repeatedHour: t.RepeatedHour}
 	if r.named {
 		i := slices.IndexFunc(timeFormats, func(f timeFormat) bool { return f.name == t.Format })
 		if i < 0 {
@@ -82,18 +86,40 @@ func (r *timeReader) read(line int, text string) (time.Time, error) {
 	case found.hasZone || r.zone == nil || r.doubt != nil:
 		return found.at, nil
 	}
-	at, ok := inZone(found.at, r.zone)
-	if !ok {
-		return at, fmt.Errorf("line %d: the clocks of %s skipped or repeated %q: write its offset after it, as in +01:00, or pass another --time-zone", line, r.zone, text)
+	first, second, shown := inZone(found.at, r.zone)
+	switch {
+	case first.Equal(second), shown && r.repeatedHour == "first":
+		return first, nil
+	case shown && r.repeatedHour == "second":
+		return second, nil
+	case shown:
+		return first, unclearTime{second, fmt.Errorf("line %d: the clocks of %s showed %q twice: pass --repeated-hour first or second, or write its offset after it, as in +01:00", line, r.zone, text)}
 	}
-	return at, nil
+	return first, unclearTime{second, fmt.Errorf("line %d: the clocks of %s skipped %q: write its offset after it, as in +01:00, or pass another --time-zone", line, r.zone, text)}
+}
+
+// unclearTime comes with the earlier of two instants that a time may stand for, and has the later.
+type unclearTime struct {
+	latest time.Time
+	error
 }
 
 // readAlone reads a time that says nothing of the log's format. It returns the zero time unless there is just one reading.
 func (r *timeReader) readAlone(text string) time.Time {
-	alone := timeReader{formats: timeFormats[:len(timeFormats)-1], zone: r.zone}
+	alone := timeReader{formats: timeFormats[:len(timeFormats)-1], zone: r.zone, repeatedHour: r.repeatedHour}
 	if at, err := alone.read(0, text); err == nil && alone.doubt == nil {
 		return at
+	}
+	return time.Time{}
+}
+
+// readBeside reads a date with a time of day from another column. It returns the zero time unless the log leaves it just one reading.
+func (r *timeReader) readBeside(text string) time.Time {
+	for _, formats := range [...][]timeFormat{timeFormats[:len(timeFormats)-1], r.formats} {
+		beside := timeReader{formats: formats, zone: r.zone, repeatedHour: r.repeatedHour, zoned: r.zoned, unzoned: r.unzoned}
+		if at, err := beside.read(1, text); err == nil && beside.doubt == nil {
+			return at
+		}
 	}
 	return time.Time{}
 }
@@ -184,20 +210,21 @@ func readingsOf(text string) []reading {
 	return readings
 }
 
-// inZone finds the one instant at which a zone's clocks showed a wall time, which is given in UTC.
-func inZone(wall time.Time, zone *time.Location) (at time.Time, ok bool) {
+// inZone finds the instants that a wall time, which is given in UTC, stands for. They differ if the zone's clocks showed it twice, or not at all.
+func inZone(wall time.Time, zone *time.Location) (first, second time.Time, shown bool) {
+	var candidates, shownAt []time.Time
 	for _, near := range [...]time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wall.Add(near).In(zone).Zone()
 		candidate := wall.Add(-time.Duration(offset) * time.Second).In(zone)
-		if _, actual := candidate.Zone(); actual != offset {
-			continue
+		if _, actual := candidate.Zone(); actual == offset {
+			shownAt = append(shownAt, candidate)
 		}
-		if ok && !candidate.Equal(at) {
-			return at, false
-		}
-		at, ok = candidate, true
+		candidates = append(candidates, candidate)
 	}
-	return at, ok
+	if shownAt != nil {
+		candidates = shownAt
+	}
+	return slices.MinFunc(candidates, time.Time.Compare), slices.MaxFunc(candidates, time.Time.Compare), shownAt != nil
 }
 
 // count takes note of an event that is handed on with this time.

@@ -14,9 +14,18 @@ import (
 type someNames struct {
 	Writer
 	names []string
+	// spare says that the stream carries no events.
+	spare bool
 }
 
 func (w someNames) Names() []string { return w.names }
+
+func (w someNames) Store() (name string, endsWithProcess bool) {
+	if w.spare {
+		return "", false
+	}
+	return w.Writer.Store()
+}
 
 // Run returns when ctx ends, or at an error that needs an operator. The writer may be nil.
 // If it has more names than one stream may claim, they must not change, and further streams answer for the rest.
@@ -33,7 +42,7 @@ func (s *Sender) Run(ctx context.Context, writer Writer) error {
 					return err
 				}
 			}
-			return sender.run(ctx, someNames{writer, names})
+			return sender.run(ctx, someNames{writer, names, i > 0})
 		})
 	}
 	return streams.Wait()

@@ -51,8 +51,12 @@ type Sink interface {
 	Sealer(ctx context.Context) (*causal.Sealer, error)
 }
 
-// Writer answers the nodes' questions about references to a source's records or spans.
+// Writer answers the nodes' questions about references to a source's records or spans, and their roll calls.
 type Writer interface {
+	// Store names where the source's events wait, unless it is empty.
+	Store() (name string, endsWithProcess bool)
+	// Drain returns nil once the cluster has all events that wait there now, but for those with no rules.
+	Drain(ctx context.Context) error
 	Names() []string
 	// Reply reports false for a question that the node should ask again later.
 	Reply(q *clientproto.Question) (clientproto.Reply, bool)
@@ -181,8 +185,8 @@ func (s *Sender) probe(ctx context.Context, node int) error {
 }
 
 // serve works with one node until that fails.
-func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], writer Writer, tick <-chan time.Time, opened time.Time) error {
-	ctx, leave := context.WithCancelCause(ctx)
+func (s *Sender) serve(running context.Context, stream *nodestream.Stream[*item], writer Writer, tick <-chan time.Time, opened time.Time) error {
+	ctx, leave := context.WithCancelCause(running)
 	defer leave(nil)
 	go func(node int) { leave(s.probe(ctx, node)) }(s.nodes.Last())
 	err := s.sealer.Add(stream.Conn.Secret, false)
@@ -193,8 +197,16 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 	}
 	var claimed []string
 	var learned <-chan struct{}
+	var store string
+	var ends bool
 	if s.unanswered = nil; writer != nil {
 		learned = writer.Learned()
+		store, ends = writer.Store()
+	}
+	heard := make(chan uint64)
+	if err == nil && store != "" && stream.Conn.Ages {
+		err = stream.Write(clientproto.AppendFrame(nil, clientproto.Sender, []byte(store)))
+		go answerRolls(ctx, writer, stream.Rolls, heard)
 	}
 	for ticks := 0; err == nil; {
 		batches := s.batches
@@ -225,7 +237,12 @@ func (s *Sender) serve(ctx context.Context, stream *nodestream.Stream[*item], wr
 			}
 			claimed = s.claim(writer, claimed)
 			err = stream.CheckProgress()
+		case roll := <-heard:
+			s.frames = clientproto.AppendNumber(s.frames, clientproto.Heard, roll)
 		case <-ctx.Done():
+			if ends && stream.Conn.Ages && running.Err() != nil && s.held.events == 0 {
+				_ = stream.Write(clientproto.AppendFrame(nil, clientproto.Finished, []byte(store))) // or else the nodes give it up
+			}
 			return context.Cause(ctx)
 		}
 		s.counters.held.Set(float64(s.held.events))

@@ -34,11 +34,7 @@ type sighting struct {
 }
 
 // watch runs until ctx ends. A partition that gets no answer only has older sightings.
-func (e *ends) watch(ctx context.Context, client *kgo.Client, topic string, partitions int) {
-	var all []int32
-	for number := range int32(partitions) {
-		all = append(all, number)
-	}
+func (e *ends) watch(ctx context.Context, client *kgo.Client, topic string, all []int32) {
 	every(ctx, endInterval, func() {
 		at := time.Now()
 		found, _ := fetchOffsets(ctx, client, topic, latest, all...)

@@ -128,7 +128,9 @@ func (r *reader) consume(ctx context.Context) error {
 	defer others.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	others.Go(func() { r.ends.watch(ctx, r.lookups, r.topic, r.shape.Partitions) })
+	r.running.Store(r.membership)
+	defer r.running.Store(nil)
+	others.Go(func() { r.ends.watch(ctx, r.lookups, r.topic, r.shape.numbers()) })
 	known := &delivery.Promiser{Sink: r.out, Connector: r.announced.Name, Topic: r.topic, Log: r.logOf(r.shape), Mapping: r.mapping, CursorOf: r.shape.cursorOf}
 	r.serve(ctx, r.lookups, known, func(err error) {
 		r.warned.Do(func() { r.out.Log.Warn("a record that a program follows can't be fetched", "cause", err) })

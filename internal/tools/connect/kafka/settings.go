@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -49,6 +50,7 @@ type Source struct {
 	// These outlast a run. begun says that one has shown the settings to be right.
 	begun      bool
 	lastSpells map[int32]*partition
+	running    atomic.Pointer[membership]
 }
 
 // Read reads a source's settings and events. It reports mistakes to the fields.

@@ -20,6 +20,13 @@ type shape struct {
 	Partitions int    `json:"partitions"`
 }
 
+func (s shape) numbers() (all []int32) {
+	for number := range int32(s.Partitions) {
+		all = append(all, number)
+	}
+	return all
+}
+
 // fetchShape asks a broker, and no cache.
 func fetchShape(ctx context.Context, client *kgo.Client, topic string) (shape, error) {
 	request := kmsg.NewPtrMetadataRequest()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -69,8 +70,8 @@ func serviceOf(span replay.LiveSpan) string {
 	return strings.ToValidUTF8(strings.ReplaceAll(name[:min(len(name), maxService)], "#", "_"), "_")
 }
 
-// translate gives a span's events to add. All of an event follows from its span alone, so a span that is exported again gives repeats.
-func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*event.Event)) (k *skeleton, failure error) {
+// translate gives add a span's events, with their times. All of an event follows from its span alone, so a span that is exported again gives repeats.
+func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*event.Event, time.Time)) (k *skeleton, failure error) {
 	if err := span.Unreadable(); err != nil {
 		return nil, err
 	}
@@ -95,7 +96,7 @@ func (s *Source) translate(m *mapping.Mapper, span replay.LiveSpan, add func(*ev
 			}
 			if found, err = mapping.Seal(&e); found {
 				k.Events = append(k.Events, p)
-				add(&e)
+				add(&e, span.TimeOf(at))
 			}
 			failure = cmp.Or(failure, err)
 		}

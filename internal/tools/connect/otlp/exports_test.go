@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 	otel "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -47,7 +48,7 @@ func (s *Source) mapAll(t *testing.T, export string) (m mapped) {
 		t.Errorf("%v: %.500s", err, export)
 	}
 	for _, span := range spans {
-		if k, err := s.translate(new(mapping.Mapper), span, func(e *event.Event) { m.events = append(m.events, *e) }); err == nil {
+		if k, err := s.translate(new(mapping.Mapper), span, func(e *event.Event, _ time.Time) { m.events = append(m.events, *e) }); err == nil {
 			m.skeletons = append(m.skeletons, k)
 		} else if json.Valid(span.Fields()) && json.Valid(span.Attrs()) {
 			m.rejects++

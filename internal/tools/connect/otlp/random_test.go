@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	otel "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
@@ -98,7 +99,7 @@ func (h *history) export(t *testing.T, s *Source) (events []event.Event) {
 			continue
 		}
 		body := must(proto.Marshal(&otel.TracesData{ResourceSpans: []*otel.ResourceSpans{exported}}))
-		k := must(s.translate(new(mapping.Mapper), must(replay.ReadOTLP(body, true))[0], func(e *event.Event) { events = append(events, *e) }))
+		k := must(s.translate(new(mapping.Mapper), must(replay.ReadOTLP(body, true))[0], func(e *event.Event, _ time.Time) { events = append(events, *e) }))
 		shared := must(json.Marshal([]*skeleton{k}))
 		var got []*skeleton
 		rest := strings.Replace(string(shared), `"service":"sloppy"`, "", min(1, len(k.Events))) // that is part of its events' sources

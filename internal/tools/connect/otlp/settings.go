@@ -35,6 +35,7 @@ type Source struct {
 	// entries are those for a span's start, and those for its end.
 	entries [2][]*mapping.Entry
 	aliases aliases
+	open    openBatches
 }
 
 // Read reads a source's settings and events. It reports mistakes to the fields.

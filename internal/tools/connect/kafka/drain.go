@@ -1,0 +1,44 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"rove.example/rove/internal/model/schema"
+	"rove.example/rove/internal/tools/connect/delivery"
+)
+
+// Store implements delivery.Writer. The topic has the events, so all of a group's connectors are one store, and none finishes it.
+func (s *Source) Store() (name string, endsWithProcess bool) {
+	return fmt.Sprintf("kafka/%.200s", s.Name()), false
+}
+
+// Drain implements delivery.Writer. It goes by the cluster's cursors, so it holds whoever reads each partition, also across a rebalance.
+func (s *Source) Drain(ctx context.Context) error {
+	m := s.running.Load()
+	if m == nil {
+		return errors.New("the source is not reading")
+	}
+	ends, err := fetchOffsets(ctx, m.lookups, s.topic, latest, m.shape.numbers()...)
+	if err != nil {
+		return err
+	}
+	starts, err := fetchOffsets(ctx, m.lookups, s.topic, earliest, m.shape.numbers()...)
+	for err == nil {
+		var known schema.Cursors
+		known, err = m.out.Cursors(ctx, schema.CursorsCall{Topic: s.topic, Local: true})
+		own, _ := parseCursors(known.Cursors, m.announced.Name)
+		maps.DeleteFunc(ends, func(number int32, end int64) bool {
+			c := own[number]
+			return starts[number] >= end || c != nil && c.Topic == m.shape.Topic && max(c.Offset, c.Delivered) >= end
+		})
+		if len(ends) == 0 {
+			return nil
+		} else if !delivery.Rest(ctx, endInterval) {
+			return ctx.Err()
+		}
+	}
+	return err
+}
