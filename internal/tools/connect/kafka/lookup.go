@@ -48,6 +48,12 @@ func (l brokerLog) from(ctx context.Context, offset int64) ([]*kgo.Record, error
 		records, next, err := l.fetch(ctx, offset, lookupBytes)
 		if errors.Is(err, kerr.OffsetOutOfRange) {
 			next, err = l.start(ctx)
+		} else if err == nil && next <= offset { // a new leader's fetches may end early, but it gives no end until it is sure
+			var end int64
+			if end, err = l.end(ctx); err == nil && end > offset && delivery.Rest(ctx, checkInterval) {
+				continue
+			}
+			err = cmp.Or(err, ctx.Err())
 		}
 		if err != nil || len(records) > 0 || next <= offset {
 			return records, err
