@@ -130,8 +130,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [refusing-only-at-admission](refusing-only-at-admission.md) | Why a host keeps an event after it has told the sender to try again. | current |
 | [bystanders](bystanders.md) | How steady senders are shielded from a flood, and at what cost. | partly superseded by [groups-of-senders](groups-of-senders.md) |
 | [a-slow-shard-and-a-backlog](a-slow-shard-and-a-backlog.md) | Why a host takes in a stalled shard's backlog slowly. | current |
-| [arrivals-at-the-home](arrivals-at-the-home.md) | How a refused answer keeps its first arrival. | partly superseded by [a-late-commit-settles-no-earlier-try](a-late-commit-settles-no-earlier-try.md) |
-| [a-late-commit-settles-no-earlier-try](a-late-commit-settles-no-earlier-try.md) | Why an answer that was stored as late can be folded again. | current |
+| [arrivals-at-the-home](arrivals-at-the-home.md) | How a refused answer keeps its first arrival. | superseded by [ages](ages.md) |
+| [a-late-commit-settles-no-earlier-try](a-late-commit-settles-no-earlier-try.md) | Why an answer that was stored as late can be folded again. | superseded by [ages](ages.md) |
 | [groups-of-senders](groups-of-senders.md) | Who goes first in an overload. | current |
 | [hubs-under-a-sudden-load](hubs-under-a-sudden-load.md) | When a node batches for others. | current |
 | [deadlines-that-yield](deadlines-that-yield.md) | A window for floods of deadlines, which lost. | history |
@@ -155,10 +155,11 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [finding-deadlines](finding-deadlines.md) | The index by which a new home finds its deadlines. | superseded by [index-by-due-time](index-by-due-time.md) |
 | [remembering-expired-keys](remembering-expired-keys.md) | Tombstones for expired keys. | current |
 | [older-copies](older-copies.md) | Why a member keeps its tables until it has a whole newer copy. | copying superseded by [moving-a-shard](moving-a-shard.md) |
-| [first-arrivals](first-arrivals.md) | Why an answer is judged by when it first reached a node. | in part superseded by [refusing-only-at-admission](refusing-only-at-admission.md) |
+| [first-arrivals](first-arrivals.md) | Why an answer is judged by when it first reached a node. | superseded by [ages](ages.md) |
 | [late-timeouts-of-a-crowded-key](late-timeouts-of-a-crowded-key.md) | Why the timeouts of a key with 300 writers came late. | superseded by [watermarks](watermarks.md) |
+| [ages](ages.md) | Why an event carries its age, and nodes tell each other of no single event. | current |
 | [watermarks](watermarks.md) | When a deadline may fire. | current |
-| [deadlines-count-from-stored-arrivals](deadlines-count-from-stored-arrivals.md) | When the deadline of a trigger with a reference begins. | current |
+| [deadlines-count-from-stored-arrivals](deadlines-count-from-stored-arrivals.md) | When the deadline of a trigger with a reference begins. | superseded by [ages](ages.md) |
 | [ids-that-read-one-way](ids-that-read-one-way.md) | Why each expiry has a mark of its own. | current |
 | [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | current |
 | [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | partly superseded by [copies-that-yield](copies-that-yield.md) |

@@ -18,8 +18,8 @@ import (
 	"rove.example/rove/internal/tools/apiclient"
 )
 
-// emitBatchBytes is the size at which a body takes no more input.
-const emitBatchBytes = 512 << 10
+// A body takes no more input past emitBatchBytes, or past what was read within emitBatchTime of its first line.
+const emitBatchBytes, emitBatchTime = 512 << 10, 50 * time.Millisecond
 
 // EmitCmd is `rove emit`.
 type EmitCmd struct {
@@ -57,7 +57,7 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 			return reportEmitted(out, total)
 		}
 		if err == nil {
-			c.Timeout = timeout(body)
+			c.Timeout = timeout(body.lines)
 			err = c.send(ctx, client, body, lines, &total)
 		}
 		if errors.Is(err, bufio.ErrTooLong) {
@@ -69,7 +69,7 @@ func (c *EmitCmd) Run(ctx context.Context, out *Output) error {
 		if err != nil {
 			return in.Wrap(err)
 		}
-		lines += bytes.Count(body, []byte{'\n'})
+		lines += bytes.Count(body.lines, []byte{'\n'})
 		out.Progress("%d events acknowledged (%s)", total.Acked, in.Done())
 	}
 }
@@ -104,10 +104,10 @@ func (c *EmitCmd) checkOrder(out *Output) error {
 }
 
 // send adds one body's answer to total, with line numbers that count from the start of the input.
-func (c *EmitCmd) send(ctx context.Context, client *apiclient.Client, body []byte, linesBefore int, total *schema.Acked) error {
+func (c *EmitCmd) send(ctx context.Context, client *apiclient.Client, body readLines, linesBefore int, total *schema.Acked) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	answer, err := client.Send(ctx, body)
+	answer, err := client.SendEmitted(ctx, body.lines, body.read)
 	if refusal, ok := errors.AsType[*apiclient.Error](err); ok && refusal.Body.Line > 0 {
 		_, cause, _ := strings.Cut(refusal.Body.Message, ": ")
 		return fmt.Errorf("line %d: %s", linesBefore+refusal.Body.Line, cause)
@@ -137,12 +137,19 @@ func reportEmitted(out *Output, total schema.Acked) error {
 
 // lineBatches reads ahead in its own goroutine, so that a file goes in large bodies and a slow pipe without delay.
 type lineBatches struct {
-	chunks chan []byte // of whole lines
-	err    error       // set before chunks is closed
+	chunks chan readLines
+	ahead  readLines // taken from chunks, and left for the next body
+	err    error     // set before chunks is closed
+}
+
+// readLines is whole lines, and when the last was read, which counts as its emit.
+type readLines struct {
+	lines []byte
+	read  time.Time
 }
 
 func readBatches(ctx context.Context, in io.Reader) *lineBatches {
-	b := &lineBatches{chunks: make(chan []byte, 16)}
+	b := &lineBatches{chunks: make(chan readLines, 16)}
 	scanner := bufio.NewScanner(in)
 	scanner.Buffer(make([]byte, 64<<10), 2*event.MaxBytes)
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
@@ -158,7 +165,7 @@ func readBatches(ctx context.Context, in io.Reader) *lineBatches {
 	go func() {
 		for scanner.Scan() {
 			select {
-			case b.chunks <- bytes.Clone(scanner.Bytes()):
+			case b.chunks <- readLines{bytes.Clone(scanner.Bytes()), time.Now()}:
 			case <-ctx.Done():
 				return
 			}
@@ -169,18 +176,26 @@ func readBatches(ctx context.Context, in io.Reader) *lineBatches {
 	return b
 }
 
-// next waits for some lines, and adds those that are already read.
-func (b *lineBatches) next(ctx context.Context) ([]byte, error) {
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case body, ok := <-b.chunks:
-		if !ok {
-			return nil, b.err
+// next waits for some lines, and adds those that were read at about the same time, since a body has one age.
+func (b *lineBatches) next(ctx context.Context) (readLines, error) {
+	body, ok := b.ahead, true
+	if b.ahead = (readLines{}); body.lines == nil {
+		select {
+		case <-ctx.Done():
+			return body, ctx.Err()
+		case body, ok = <-b.chunks:
 		}
-		for len(body) < emitBatchBytes && len(b.chunks) > 0 {
-			body = append(body, <-b.chunks...)
-		}
-		return body, nil
 	}
+	if !ok {
+		return body, b.err
+	}
+	for first := body.read; len(body.lines) < emitBatchBytes && len(b.chunks) > 0; {
+		more := <-b.chunks
+		if more.read.Sub(first) > emitBatchTime {
+			b.ahead = more
+			break
+		}
+		body = readLines{append(body.lines, more.lines...), more.read}
+	}
+	return body, nil
 }

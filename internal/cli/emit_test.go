@@ -13,7 +13,7 @@ func TestLineThatAReadErrorCutIsNotSent(t *testing.T) {
 	var sent []byte
 	body, err := batches.next(t.Context())
 	for ; err == nil; body, err = batches.next(t.Context()) {
-		sent = append(sent, body...)
+		sent = append(sent, body.lines...)
 	}
 	if string(sent) != "whole\n" || !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Errorf("sent %q, and ended with %v", sent, err)

@@ -282,10 +282,10 @@ func TestAnEndlessWithinThatIsShortenedCountsFromTheLastEvent(t *testing.T) {
 
 func TestALongerWithinCallsNoSkippedAnswerOverdue(t *testing.T) {
 	m, events := load(t, compile(t, "when: t; expect: a; within: 1s"), nil), script("s:1 t; s:2 a")
-	events[1].Arrived = 5 * time.Second
+	events[1].Emitted = 5 * time.Second
 	m.Fold(&events[0], 0, timeout)
-	m.Fold(&events[1], events[1].Arrived, timeout)
-	m.Adopt(compile(t, "when: t; expect: a; within: 1h"), events[1].Arrived)
+	m.Fold(&events[1], events[1].Emitted, timeout)
+	m.Adopt(compile(t, "when: t; expect: a; within: 1h"), events[1].Emitted)
 	m.Expire(Forever)
 	wantVerdicts(t, m, "r0 s:1 no_start")
 }
@@ -316,8 +316,8 @@ func TestALateAnswerOutlivesItsRule(t *testing.T) {
 	const stays = "when: a; require: b"
 	m, events := load(t, compile(t, stays, `when: t; until: 'count("z") > 0'; within: 2s`), nil), script("s:1 t; s:2 z")
 	m.Fold(&events[0], time.Second, timeout)
-	events[1].Arrived = 5 * time.Second
-	m.Fold(&events[1], events[1].Arrived, timeout)
+	events[1].Emitted = 5 * time.Second
+	m.Fold(&events[1], events[1].Emitted, timeout)
 	m.Expire(Forever)
 	m.Verdicts()
 	adoptAll(t, m, []string{stays})

@@ -37,7 +37,7 @@ func (a *adoption) part() bool {
 
 // mayHaveSkippedAnswer reports whether an event may have been too late for an instance, and in time for its heir.
 func (a *adoption) mayHaveSkippedAnswer(rule *rules.Rule, g *instanceGroup, i int) bool {
-	return a.Heirs[rule.Index].Within > rule.Within && g.followsWithin() && !rule.Unlinked && isLate(a.lastFold, a.instanceIn(g, i).deadline)
+	return a.Heirs[rule.Index].Within > rule.Within && g.followsWithin() && !rule.Unlinked && isLate(a.lastFold, a.instanceIn(g, i).cutoff())
 }
 
 // followsWithin reports whether the group's deadlines depend on its rules' fixed "within".

@@ -19,10 +19,12 @@ import (
 // backlogWait is the least time for which a backdated trigger waits for its answer to be read.
 const backlogWait = 5 * time.Second
 
-// date notes the current event's own time, if its arrival can't stand for that, and otherwise how long it was held.
+// date notes the current event's own time, if its stamp can't stand for that. The time of a live connector's trigger runs from its record.
 func (m *Monitor) date(e *event.Event) {
 	if held := m.waitOf(e); !e.Replayed && held <= limits.LiveWithin {
-		m.current.held = held
+		if c := &m.current; held > 0 && slices.ContainsFunc(c.typ.Roles, opensInstance) {
+			c.emitted = max(c.now-held, 1)
+		}
 		return
 	}
 	m.current.time = e.Instant()
@@ -37,6 +39,8 @@ func (m *Monitor) answeredAt() time.Time {
 	return m.current.time
 }
 
+func opensInstance(role *rules.Role) bool { return role.Use == rules.AsTrigger && role.Rule.Waits() }
+
 // waitOf returns how long the event of a connector that is caught up has waited, there and at nodes. That is a part of any time that the event allows.
 func (m *Monitor) waitOf(e *event.Event) time.Duration {
 	if e.Replayed || len(e.Time) == 0 {
@@ -45,7 +49,7 @@ func (m *Monitor) waitOf(e *event.Event) time.Duration {
 	if topic, _ := rulebook.ConnectedBy(e.Source); topic == "" || e.Sent().IsZero() {
 		return 0
 	}
-	return min(e.Waited(), Forever/2) + max(m.current.now-cmp.Or(e.Arrived, m.current.now), 0)
+	return min(e.Waited(), Forever/2) + max(m.current.now-cmp.Or(e.Emitted, m.current.now), 0)
 }
 
 // noteWallClock keeps the Unix time at which cluster time was 0. A delay can only make that seem earlier, so the latest counts.
@@ -54,7 +58,7 @@ func (m *Monitor) noteWallClock(e *event.Event) {
 	if sent.IsZero() {
 		return
 	}
-	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - cmp.Or(e.Arrived, m.current.now)
+	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - cmp.Or(e.Emitted, m.current.now)
 	if zero > m.wallClock+limits.AnswerSlack/4 {
 		m.commit(m.appendWallClock(zero))
 	}
@@ -90,7 +94,7 @@ func (m *Monitor) MayTurnLate(latest time.Duration) func(*event.Event) bool {
 			return missed
 		}
 		due, found := lastDue()
-		return found && !isLate(e.Arrived, due)
+		return found && !isLate(e.Emitted, due)
 	}
 }
 

@@ -35,12 +35,11 @@ func (m *Monitor) compact() {
 	m.compactSteps(old)
 	for _, w := range m.waiting.waiters {
 		if !w.left {
-			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline, w.late, w.time), old[w.body.start:w.body.end]...)
+			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline, w.emitted, w.time), old[w.body.start:w.body.end]...)
 		}
 	}
 	m.compactOlder()
 	m.compactQuestions(old)
-	m.compactOrigins()
 	m.compactExtended()
 	if m.lost.until != 0 {
 		m.log = m.appendLostTriggers(m.lost)

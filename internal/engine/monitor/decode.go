@@ -278,10 +278,11 @@ func (m *Monitor) decodeOther(r *codec.Reader, tag byte) {
 	case tagRecorded:
 		m.instances.nextRecord, m.instances.recording = r.View(), true
 	case tagOrigin:
-		m.decodeOrigins(r, 1)
-		m.garbage += originGarbage
+		m.skipOrigins(r, 1)
 	case tagOrigins:
-		m.decodeOrigins(r, r.Count())
+		m.skipOrigins(r, r.Count())
+	case tagEarly:
+		m.instances.nextEarly = time.Duration(r.Below(int(Forever/time.Millisecond))) * time.Millisecond
 	case tagExtended:
 		m.decodeExtended(r)
 	case tagLostTriggers:
@@ -356,7 +357,7 @@ func (m *Monitor) takeTime() time.Time {
 }
 
 func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
-	w := waiter{start: m.offset(r) - 1, time: m.takeTime(), late: m.nextLate}
+	w := waiter{start: m.offset(r) - 1, time: m.takeTime(), emitted: m.nextLate}
 	m.nextLate = 0
 	var ok bool
 	if w.at, ok = m.decodeAbsent(r); !ok {
@@ -446,4 +447,12 @@ func (m *Monitor) decodeRecent(r *codec.Reader) {
 		d.value = m.format.readDigest(r)
 		h.recent = append(h.recent, d)
 	}
+}
+
+func (m *Monitor) skipOrigins(r *codec.Reader, count int) {
+	before := r.Len()
+	for range count {
+		_, _, _ = r.Fixed64(), r.Uint(), r.Uint()
+	}
+	m.garbage += before - r.Len()
 }

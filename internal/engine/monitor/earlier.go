@@ -10,23 +10,13 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// An answer counts from the earliest arrival of any of its tries, in whichever order they are folded.
-// So a retry at another node can't spoil the timely try that a stalled node still has.
-// An answer that waits for its past keeps its arrival in the state, if it is already late for some instance.
+// An answer counts from the earliest stamp of any of its tries, in whichever order they are folded.
+// So a retry that states no age can't spoil the timely try that a stalled node still has.
 
-// IsLateAnswer reports whether an earlier arrival might let an event count for an instance that is open.
-func (m *Monitor) IsLateAnswer(e *event.Event) bool {
-	if !m.MayBeLate(e.Arrived) {
-		return false
-	}
-	typ := m.rules.Type(e.Type)
-	return typ != nil && typ.Timed
-}
-
-// takeEarlier is due for a repeat, which may have reached its node before the event that it repeats.
+// takeEarlier is due for a repeat, whose stamp may be earlier than that of the event which it repeats.
 func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	c := &m.current
-	if e.Arrived == 0 || e.Dropped || !m.MayBeLate(c.now+limits.AnswerSlack) {
+	if e.Emitted == 0 || e.Dropped || m.waiting.find(at) == none && !m.MayBeLate(c.now+limits.AnswerSlack) {
 		return
 	}
 	if m.flags&portioned != 0 { // what the first try has left undone comes first
@@ -46,15 +36,15 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 	}
 	if i := m.waiting.find(at); i == none {
 		m.answerAgain(e, at)
-		m.countAgain(at, e.Arrived)
-	} else if e.Arrived < m.waiting.waiters[i].late {
-		m.commit(codec.Uint(appendPlace(m.begin(tagEarlier), at), e.Arrived))
+		m.countAgain(at, e.Emitted)
+	} else if e.Emitted+leastEarly < m.waiting.waiters[i].emitted {
+		m.commit(codec.Uint(appendPlace(m.begin(tagEarlier), at), e.Emitted))
 	}
 }
 
 func (m *Monitor) decodeEarlier(r *codec.Reader) {
 	if i, arrived := m.decodeWaiter(r), decodeDeadline(r); r.Err() == nil {
-		m.waiting.waiters[i].late = arrived
+		m.waiting.waiters[i].emitted = arrived
 	}
 }
 

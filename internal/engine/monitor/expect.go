@@ -68,7 +68,7 @@ func (m *Monitor) judgeAwaited(role *rules.Role) {
 	s.start(rule.Plans[0], true)
 	s.picks[0], s.answers = m.pickCurrent(role), s.answers[:0]
 	complete := true
-	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.current.late == 0 && m.wallClock == 0 && len(m.history.words) == 0 && m.current.links.spelled == nil {
+	if rule.Where == nil && !rule.AnyOrder && m.current.time.IsZero() && m.wallClock == 0 && !m.missesADeadline(m.current.emitted) && len(m.history.words) == 0 && m.current.links.spelled == nil {
 		m.answerAll(m.triggersOf(rule), m.oldestOpen())
 	} else {
 		complete = m.answerPassing(rule)
@@ -132,32 +132,36 @@ func (m *Monitor) answerPassing(rule *rules.Rule) bool {
 	return true
 }
 
-// isLate reports whether an event that arrived at a time has missed a deadline.
-func isLate(arrived, deadline time.Duration) bool { return arrived-limits.AnswerSlack > deadline }
+// isLate reports whether an event that was emitted at a time has missed a cutoff.
+func isLate(emitted, cutoff time.Duration) bool { return emitted-limits.AnswerSlack > cutoff }
 
-// MayBeLate reports whether an event that arrived at a time can be too late for an instance. Those that open later have later deadlines, unless they wait for a note.
-func (m *Monitor) MayBeLate(arrived time.Duration) bool {
-	return m.missesADeadline(arrived) || m.instances.count > 0 && m.wallClock != 0
+// MayBeLate reports whether an event that was emitted at a time can be too late for an open instance.
+func (m *Monitor) MayBeLate(emitted time.Duration) bool {
+	return m.missesADeadline(emitted) || m.instances.count > 0 && m.wallClock != 0
+}
+
+// TestsStamps is MayBeLate, but allows for the instances of triggers that are not ready yet.
+func (m *Monitor) TestsStamps(emitted time.Duration) bool {
+	return m.MayBeLate(emitted) || m.waiting.triggers > 0 && slices.ContainsFunc(m.waiting.waiters, func(w waiter) bool {
+		return w.trigger && !w.left && w.emitted != 0
+	})
 }
 
 // missesADeadline is MayBeLate for the triggers that have no time of their own.
-func (m *Monitor) missesADeadline(arrived time.Duration) bool {
-	if isLate(arrived, m.soonestUnopened()) {
-		return true
-	}
+func (m *Monitor) missesADeadline(emitted time.Duration) bool {
 	if m.instances.count == 0 {
 		return false
 	}
 	next := m.nextTimer().at
-	return next != 0 && isLate(arrived, next)
+	return next != 0 && isLate(emitted, next-m.instances.mostEarly)
 }
 
-// tooLateFor reports whether the current event came after an instance's time. The instance then stays open,
-// since an answer that came in time may still be on its way.
+// tooLateFor reports whether the current event was emitted after an instance's time. The instance then stays open,
+// since a timely answer may still be on its way.
 func (m *Monitor) tooLateFor(rule *rules.Rule, i int) bool {
 	g := m.instances.groupOf(i)
 	if !g.triggered.IsZero() {
-		return m.excludes(g, rule, m.answeredAt()) || m.answeredAt().IsZero() && isLate(cmp.Or(m.current.late, m.current.now), m.dueOf(rule, g))
+		return m.excludes(g, rule, m.answeredAt()) || m.answeredAt().IsZero() && isLate(cmp.Or(m.current.emitted, m.current.now), m.dueOf(rule, g))
 	}
-	return isLate(m.current.late, m.instanceIn(g, i).deadline)
+	return isLate(m.current.emitted, m.instanceIn(g, i).cutoff())
 }

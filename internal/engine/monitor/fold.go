@@ -13,19 +13,16 @@ import (
 // arrival is the event being folded, reduced to its place in the order and what rules can see of it.
 type arrival struct {
 	now, timeout time.Duration
-	putOff       bool     // some work is left for resume
-	answering    question // whose answer is releasing events, or the zero value
+	putOff       bool // some work is left for resume
 
 	id     event.ID
 	at     place // the source is none if it is new
 	digest uint64
 	// time is zero unless the event is replayed, and "within" may be measured by it.
 	time time.Time
-	// late is when the event first reached a node, if that may be too late for some deadline, and otherwise 0.
-	late time.Duration
-	// held is for how long the event that is being taken was on its way from its record.
-	held  time.Duration
-	edges []place
+	// emitted is the event's stamp if its type is timed, and otherwise 0.
+	emitted time.Duration
+	edges   []place
 	// waited says that the event was not ready when it arrived, and closed that its instances
 	// got their verdicts while it waited.
 	waited, closed bool
@@ -39,7 +36,6 @@ type arrival struct {
 	piece  int           // that has raw already, or none
 
 	// Once it is ready:
-	origin            time.Duration
 	unsure, unstarted bool
 	givenCutOff       bool // a cut has made the Given in hand unknown
 	haze              haze
@@ -122,17 +118,14 @@ func (m *Monitor) take(e *event.Event, at place) {
 	case !room && (!ready || newSources > 0):
 		m.overflow()
 	case ready:
-		m.takeDoubt(doubt, e.Arrived)
+		m.takeDoubt(doubt, e.Emitted)
 		m.watch()
 		m.admit()
 		if m.waiting.count > 0 {
 			m.release(h.previous)
 		}
 	default:
-		m.takeDoubt(doubt, e.Arrived)
-		if c.typ != nil && c.typ.Timed { // it may answer a trigger from a backlog
-			c.late = e.Arrived
-		}
+		m.takeDoubt(doubt, e.Emitted)
 		m.wait(after, stuck || asks)
 		settler{m}.noteRaiser()
 		if asks {
@@ -145,16 +138,16 @@ func (m *Monitor) take(e *event.Event, at place) {
 // classify evaluates the event's guards and picks out the attributes that "where" may read.
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
-	c.guards, c.raw, c.piece, c.time, c.late = c.guards[:0], c.raw[:0], none, time.Time{}, 0
-	c.typ, c.held = m.rules.Type(e.Type), 0
+	c.guards, c.raw, c.piece, c.time, c.emitted = c.guards[:0], c.raw[:0], none, time.Time{}, 0
+	c.typ = m.rules.Type(e.Type)
 	if c.typ == nil {
 		return
 	}
+	if c.typ.Timed {
+		c.emitted = e.Emitted
+	}
 	if c.typ.Timed && len(e.Time) > 0 {
 		m.date(e)
-	}
-	if c.typ.Timed && (m.MayBeLate(e.Arrived) || m.answersBacklog(c.typ)) {
-		c.late = e.Arrived
 	}
 	m.learnWithdrawals(e)
 	attrs := rules.AttrsOf(e)
@@ -228,7 +221,6 @@ func (c *arrival) roles() []*rules.Role {
 // admit checks and records the current event, which is ready.
 func (m *Monitor) admit() {
 	c, h := &m.current, &m.history
-	m.findOrigin()
 	m.weighDoubt()
 	m.weighStart()
 	own := h.stepAt(place{c.at.source, c.at.seq - 1})

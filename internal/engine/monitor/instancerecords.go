@@ -18,7 +18,7 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 		steps := codec.Uint(room[:0], int(first.rule))
 		for ; len(list) > 0 && start >= 0 && first.record == ""; list = list[1:] {
 			in := list[0]
-			if in.rule <= last || in.stated != first.stated || in.record != "" || in.deadline != later(start, m.sharedWithin(in, triggered)) {
+			if in.rule <= last || in.stated != first.stated || in.early != first.early || in.record != "" || in.deadline != later(start, m.sharedWithin(in, triggered)) {
 				break
 			}
 			steps, count, last = codec.Uint(steps, int(in.rule-last)), count+1, in.rule
@@ -26,6 +26,9 @@ func (m *Monitor) appendInstances(list []instance, triggered time.Time) []byte {
 		m.noteTime(triggered)
 		if first.stated != 0 {
 			m.log = codec.Uint(m.begin(tagStated), first.stated)
+		}
+		if first.early >= time.Millisecond {
+			m.log = codec.Uint(m.begin(tagEarly), first.early.Milliseconds())
 		}
 		if first.record != "" {
 			m.log = codec.Bytes(m.begin(tagRecorded), first.record)
@@ -135,6 +138,7 @@ func (m *Monitor) addGroup(list ruleList, fact int, start time.Duration) {
 	s.size, s.count = s.size+len(list.rules), s.count+len(list.rules)
 	g := &s.groups[len(s.groups)-1]
 	g.stated, s.nextStated = s.nextStated, 0
+	g.early, s.nextEarly, s.mostEarly = s.nextEarly, 0, max(s.mostEarly, s.nextEarly)
 	g.record, s.nextRecord = s.nextRecord, ""
 	if !g.triggered.IsZero() || g.stated != 0 {
 		g.soonest = 0

@@ -17,9 +17,14 @@ import (
 type instance struct {
 	// stated is the "within" that its trigger states, or 0.
 	deadline, stated time.Duration
-	rule, fact       int32
-	record           string // what its rule records of the trigger
+	// early is how long before the deadline an answer must have been emitted: the time from its trigger's emit until that was ready.
+	early      time.Duration
+	rule, fact int32
+	record     string // what its rule records of the trigger
 }
+
+// cutoff is the time by which an answer must have been emitted.
+func (in instance) cutoff() time.Duration { return in.deadline - in.early }
 
 // ruleList is the rules of a group's instances, in their order.
 type ruleList struct {
@@ -39,6 +44,7 @@ type instanceGroup struct {
 	triggered time.Time
 	// stated is that of all its instances. If they have one, start is their deadline. Only a lone instance has a record.
 	stated time.Duration
+	early  time.Duration
 	record string // aliases the log
 }
 
@@ -57,9 +63,11 @@ type instances struct {
 	late              []lateFact // by fact
 	revised           int        // how often the arrival of one of those has changed
 
-	nextStated time.Duration // for the next record
-	nextRecord string
-	recording  bool // some group has a record
+	mostEarly time.Duration // is at least that of any open instance
+
+	nextStated, nextEarly time.Duration // for the next record
+	nextRecord            string
+	recording             bool // some group has a record
 
 	lists  []int32 // the memory of the groups' rules
 	latest decodedList
@@ -76,6 +84,9 @@ func (s *instances) settle(i int) {
 	if !s.settled.has(i) {
 		s.settled.add(i)
 		s.count--
+	}
+	if s.count == 0 {
+		s.mostEarly = 0
 	}
 	for s.settled.has(s.first) {
 		s.first++
@@ -118,7 +129,7 @@ func (s *instances) openFrom(from int) iter.Seq2[int, *instanceGroup] {
 
 // instanceIn returns instance i, which g has.
 func (m *Monitor) instanceIn(g *instanceGroup, i int) instance {
-	in := instance{deadline: g.start, stated: g.stated, record: g.record, rule: g.rules[i-g.first], fact: g.fact}
+	in := instance{deadline: g.start, stated: g.stated, early: g.early, record: g.record, rule: g.rules[i-g.first], fact: g.fact}
 	if len(g.rules) > 1 {
 		in.deadline = later(g.start, m.sharedWithin(in, g.triggered))
 	}

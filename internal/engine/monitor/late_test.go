@@ -23,7 +23,7 @@ rules:
 	const s, asked = time.Second, 100 * time.Second
 	ask, past := event.ID{Source: "asker", Seq: 1}, event.ID{Source: "past", Seq: 1}
 	answer := func(source string, after time.Duration, needs ...event.ID) event.Event {
-		return event.Event{Type: "answer", ID: event.ID{Source: source, Seq: 1}, After: append([]event.ID{ask}, needs...), Arrived: asked + after}
+		return event.Event{Type: "answer", ID: event.ID{Source: source, Seq: 1}, After: append([]event.ID{ask}, needs...), Emitted: asked + after}
 	}
 	for name, c := range map[string]struct {
 		events    []event.Event
@@ -37,15 +37,15 @@ rules:
 		"late, and then one in time":     {events: []event.Event{answer("a", 5*s), answer("b", s)}, satisfied: []string{"long", "short"}},
 		"late, and then its earlier try": {events: []event.Event{answer("a", 5*s), answer("a", 3*s)}, satisfied: []string{"long"}},
 		"late at each try":               {events: []event.Event{answer("a", 6*s), answer("a", 5*s), answer("a", 7*s)}},
-		"an earlier try that does not follow the trigger": {events: []event.Event{{Type: "answer", ID: past, Arrived: asked + 5*s}, {Type: "answer", ID: past, Arrived: asked}}},
+		"an earlier try that does not follow the trigger": {events: []event.Event{{Type: "answer", ID: past, Emitted: asked + 5*s}, {Type: "answer", ID: past, Emitted: asked}}},
 		"an earlier try while it waits": {
-			events: []event.Event{answer("a", 5*s, past), answer("a", 3*s, past), answer("a", 6*s, past), {Type: "x", ID: past, Arrived: asked}}, satisfied: []string{"long"},
+			events: []event.Event{answer("a", 5*s, past), answer("a", 3*s, past), answer("a", 6*s, past), {Type: "x", ID: past, Emitted: asked}}, satisfied: []string{"long"},
 		},
-		"late, with an early past":    {events: []event.Event{answer("a", 3*s, past), {Type: "x", ID: past, Arrived: asked}}, satisfied: []string{"long"}},
-		"in time, with a late past":   {events: []event.Event{answer("a", s, past), {Type: "x", ID: past, Arrived: asked + 9*s}}, satisfied: []string{"long", "short"}},
-		"released by a timely answer": {events: []event.Event{answer("a", 5*s, past), {Type: "answer", ID: past, Arrived: asked}}},
+		"late, with an early past":    {events: []event.Event{answer("a", 3*s, past), {Type: "x", ID: past, Emitted: asked}}, satisfied: []string{"long"}},
+		"in time, with a late past":   {events: []event.Event{answer("a", s, past), {Type: "x", ID: past, Emitted: asked + 9*s}}, satisfied: []string{"long", "short"}},
+		"released by a timely answer": {events: []event.Event{answer("a", 5*s, past), {Type: "answer", ID: past, Emitted: asked}}},
 		"waiting while time goes back": {
-			events: []event.Event{answer("a", 3*s, past), {Type: "x", ID: past, Arrived: s}}, rewind: 50 * s, satisfied: []string{"long"},
+			events: []event.Event{answer("a", 3*s, past), {Type: "x", ID: past, Emitted: s}}, rewind: 50 * s, satisfied: []string{"long"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -53,7 +53,7 @@ rules:
 			if err := m.Load(set.Entity("f"), "k", nil); err != nil {
 				t.Fatal(err)
 			}
-			m.Fold(&event.Event{Type: "ask", ID: ask, Arrived: asked}, asked, time.Minute)
+			m.Fold(&event.Event{Type: "ask", ID: ask, Emitted: asked}, asked, time.Minute)
 			for i, e := range c.events {
 				if i == len(c.events)-1 {
 					m.Rewind(c.rewind) // which also rewrites the state

@@ -36,7 +36,7 @@ func (m *Monitor) ExpectsLostTriggers() bool {
 
 func (m *Monitor) filterOfOpen() event.IDFilter {
 	waiting := 0
-	if m.keepsOrigins() {
+	if len(m.questions.open) > 0 {
 		waiting = m.waiting.triggers
 	}
 	if m.instances.count+len(m.owed)+waiting > maxFiltered {
@@ -98,7 +98,7 @@ func isLiveAndTimed(rule *rules.Rule) bool { return rule.Within != 0 && !rule.Un
 
 // latestDeadline bounds those of the current event.
 func (m *Monitor) latestDeadline() time.Duration {
-	if c := &m.current; c.origin < m.lost.until && m.lost.triggers.MayHave(c.id) {
+	if c := &m.current; c.began() < m.lost.until && m.lost.triggers.MayHave(c.id) {
 		return m.lost.due
 	}
 	return Forever

@@ -97,7 +97,6 @@ type Monitor struct {
 	cut       cut
 	waiting   waitingRoom
 	questions questions
-	origins   origins
 	lost      lostDeadlines
 	instances instances
 	doubts    doubtState
@@ -157,7 +156,7 @@ func (m *Monitor) reset() {
 	m.history.reset()
 	m.waiting.reset()
 	m.questions.open, m.memos = m.questions.open[:0], nil
-	m.origins, m.lost, m.wallClock = nil, lostDeadlines{}, 0
+	m.lost, m.wallClock = lostDeadlines{}, 0
 	m.instances.reset()
 	m.doubts.reset()
 	m.search.reset()

@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/verdict"
@@ -28,25 +30,43 @@ func (m *Monitor) await(trigger *rules.Role) {
 		}
 		in.stated, wait = stated, stated
 	}
-	switch latest := m.latestDeadline(); {
+	switch began, latest := m.current.began(), m.latestDeadline(); {
 	case !c.time.IsZero() && m.wallClock != 0: // the answer may be further on in the backlog, or yet to happen
 		in.deadline = later(c.now, max(wait, backlogWait))
 	case !c.time.IsZero(): // "within" is measured in the log, and the monitor waits only for the rest of that, as for any event that is on its way
 		in.deadline = later(c.now, c.timeout)
 	case rule.Unlinked: // it ends in a violation, so the longer wait is the safe one
 		in.deadline = later(c.now, wait)
-	case latest <= c.origin:
+	case latest <= began:
 		m.sayOverdue(rule)
 		m.out.say(", as far as is known: it seems to repeat a trigger that was lost with the monitor's state")
 		m.give(rule, c.id, verdict.Inconclusive, verdict.Overdue)
 		return
 	default:
-		in.deadline = min(later(c.origin, wait), latest)
+		in.deadline = min(later(c.now, wait), latest)
+		m.setCutoff(&in, min(later(began, wait), latest))
 	}
 	if len(trigger.Recorded) > 0 && len(m.log)-m.garbage < maxBytes/2 { // records must not take the room that verdicts depend on
 		in.record = trigger.Record(c.values)
 	}
 	c.opened = append(c.opened, in)
+}
+
+// leastEarly is the least time of a trigger on its way that is worth its bytes in the state.
+const leastEarly = 10 * time.Millisecond
+
+// began is when the "within" of the event's instances began.
+func (c *arrival) began() time.Duration { return min(cmp.Or(c.emitted, c.now), c.now) }
+
+// setCutoff keeps a time apart from the deadline. Format 5 has only one of them, which must be the earlier.
+func (m *Monitor) setCutoff(in *instance, cutoff time.Duration) {
+	switch early := in.deadline - cutoff; {
+	case early < leastEarly:
+	case m.setting == InFormat5:
+		in.deadline = cutoff
+	default:
+		in.early = early
+	}
 }
 
 // NoWithin begins the message for a trigger that fails to state its "within".
@@ -60,9 +80,9 @@ func (m *Monitor) followUp() {
 	}
 	for _, role := range c.typ.KeptUntracked.Roles {
 		switch guard, last := c.guards[role.Index], len(m.history.facts)-1; {
-		case role.Use == rules.AsAwaited && c.late != 0 && (m.keepsOrigins() || m.answersBacklog(c.typ)) &&
+		case role.Use == rules.AsAwaited && c.emitted != 0 && m.answersBacklog(c.typ) &&
 			last >= 0 && m.history.placeOf(last) == place{m.history.previous, c.at.seq}:
-			m.noteLate(lateFact{last, c.late}) // for a trigger that still waits, here or in its topic
+			m.noteLate(lateFact{last, c.emitted}) // for a trigger that is still on its way
 		case m.instances.count == 0, guard == rules.False, m.search.abandoned, m.isWithdrawn(role.Rule):
 		case isCounted(role) && guard == rules.True:
 			m.judgeCounted(role)

@@ -20,7 +20,7 @@ func asking(e event.Event) (question, answer event.Event) {
 }
 
 func arriving(e event.Event, seconds int) event.Event {
-	e.Arrived = time.Duration(100+seconds) * time.Second
+	e.Emitted = time.Duration(100+seconds) * time.Second
 	return e
 }
 
@@ -36,10 +36,10 @@ func runTimed(t *testing.T, m *Monitor, portion int, events []event.Event) []str
 		m = load(t, m.rules, stateOf(m))
 		m.Portion(portion)
 	}
-	slices.SortStableFunc(events, func(a, b event.Event) int { return cmp.Compare(a.Arrived, b.Arrived) })
+	slices.SortStableFunc(events, func(a, b event.Event) int { return cmp.Compare(a.Emitted, b.Emitted) })
 	for _, e := range events {
-		m.Expire(e.Arrived - time.Second)
-		for reload(); m.Fold(&e, e.Arrived, time.Hour) == Unfinished; {
+		m.Expire(e.Emitted - time.Second)
+		for reload(); m.Fold(&e, e.Emitted, time.Hour) == Unfinished; {
 			reload()
 		}
 	}
@@ -128,7 +128,7 @@ func TestAnEarlierTryCountsAfterAFoldInPortions(t *testing.T) {
 	for i, e := range events {
 		e = arriving(e, []int{0, 0, 0, 0, 3, 1}[i])
 		m.Verdicts()
-		for m.Portion(1); m.Fold(&e, arriving(e, i/4*3).Arrived, timeout) == Unfinished; {
+		for m.Portion(1); m.Fold(&e, arriving(e, i/4*3).Emitted, timeout) == Unfinished; {
 			m.Verdicts()
 		}
 	}

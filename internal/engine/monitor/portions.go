@@ -48,13 +48,11 @@ func (m *Monitor) resume() {
 
 // releaseFor admits the events that are ready, which a question may have held up.
 func (m *Monitor) releaseFor(q question) {
-	m.current.answering = q
 	m.watch()
 	m.releaseReady()
 	if q.since != 0 && m.current.putOff && m.waiting.count > 0 && len(m.waiting.ready) > 0 && !m.search.stopped() {
 		m.leaveBookmark(q)
 	}
-	m.current.answering = question{}
 	m.spreadDrops()
 	m.Expire(atOnce)
 }

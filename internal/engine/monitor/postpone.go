@@ -13,16 +13,11 @@ func (m *Monitor) Rewind(by time.Duration) {
 		if w.deadline != 0 {
 			w.deadline = later(w.deadline, -by)
 		}
-		w.late = max(w.late-by, 0)
+		w.emitted = max(w.emitted-by, 0)
 	}
 	for i := range m.questions.open {
 		q := &m.questions.open[i]
 		q.since, q.arrived = later(q.since, -by), later(q.arrived, -by)
-	}
-	for _, list := range m.origins {
-		for i := range list {
-			list[i].at = later(list[i].at, -by)
-		}
 	}
 	m.lost.due, m.lost.until = max(m.lost.due-by, 0), max(m.lost.until-by, 0)
 	m.questions.askAt = later(m.questions.askAt, -by)
@@ -59,7 +54,9 @@ func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
 		}
 	}
 	for i := range m.instances.groups {
-		switch g := &m.instances.groups[i]; {
+		g := &m.instances.groups[i]
+		before := g.start
+		switch {
 		case g.fact == none:
 			move(&g.start, min(pendingTimeout, doubtGrace))
 		case !g.triggered.IsZero():
@@ -70,6 +67,9 @@ func (m *Monitor) Postpone(from, to, pendingTimeout time.Duration) {
 			move(&g.start, m.within(g.rules[0], g.triggered))
 		default:
 			move(&g.start, 0)
+		}
+		if g.fact != none && g.triggered.IsZero() && m.setting != InFormat5 { // an answer's time does not wait for the fold
+			g.early += g.start - before
 		}
 	}
 	if moved {

@@ -25,7 +25,7 @@ type Question struct {
 
 type question struct {
 	waiter int
-	// since is when it was stored, and arrived when its event first reached a node.
+	// since is when it was stored, and arrived when its event was emitted.
 	since, arrived time.Duration
 	after          []byte // its references, and before format 5 the rest of its After too. It aliases the log
 }
@@ -72,7 +72,7 @@ func (m *Monitor) holdFrom() time.Duration {
 	for i := range m.waiting.waiters {
 		switch w := &m.waiting.waiters[i]; {
 		case w.left:
-		case m.mayAnswer(w):
+		case m.waiterMayAnswer(w):
 			return from
 		case w.deadline != 0:
 			first = min(first, w.deadline)
@@ -81,11 +81,16 @@ func (m *Monitor) holdFrom() time.Duration {
 	return max(from, first)
 }
 
-func (m *Monitor) mayAnswer(w *waiter) bool {
+func (m *Monitor) waiterMayAnswer(w *waiter) bool {
 	typ := new(codec.NewReader(m.log[w.body.start:w.body.end])).Uint()
-	return typ > 0 && m.rules.Types[typ-1].Timed && slices.ContainsFunc(m.rules.Types[typ-1].Roles, func(role *rules.Role) bool {
-		return role.Rule.Waits() && role.Use != rules.AsTrigger
-	})
+	return typ > 0 && isAnswerType(m.rules.Types[typ-1])
+}
+
+// MayAnswer reports whether an event's type can end the wait of some rule.
+func (m *Monitor) MayAnswer(e *event.Event) bool { return isAnswerType(m.rules.Type(e.Type)) }
+
+func isAnswerType(typ *rules.Type) bool {
+	return typ != nil && typ.Timed && slices.ContainsFunc(typ.Roles, func(role *rules.Role) bool { return role.Rule.Waits() && role.Use != rules.AsTrigger })
 }
 
 // toAsk returns what a question keeps of an event's After, or nil if it has no room beside so many other bytes.
@@ -105,7 +110,7 @@ func (m *Monitor) toAsk(e *event.Event, beside int) []byte {
 // ask opens a question for e, the current event, which has just begun to wait.
 func (m *Monitor) ask(e *event.Event, after []byte) {
 	c := &m.current
-	m.commit(m.appendQuestion(c.at, question{since: c.came(), arrived: cmp.Or(e.Arrived, c.now), after: after}))
+	m.commit(m.appendQuestion(c.at, question{since: c.now, arrived: cmp.Or(e.Emitted, c.now), after: after}))
 }
 
 func (m *Monitor) appendQuestion(at place, q question) []byte {
@@ -252,9 +257,6 @@ func (m *Monitor) askedTogether() []question {
 	}
 	return m.questions.open
 }
-
-// AwaitsNotes reports whether a question is open.
-func (m *Monitor) AwaitsNotes() bool { return len(m.questions.open) > 0 }
 
 // DueQuestions returns the open questions if Expire has just found it time to ask them. It is due before Verdicts. The result is the caller's to keep.
 func (m *Monitor) DueQuestions() (due []Question) {

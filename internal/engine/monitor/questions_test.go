@@ -32,7 +32,7 @@ func TestWideQuestionsLeaveRoomForAllEvents(t *testing.T) {
 				t.Fatalf("%d events wait in %d bytes: %+v", m.Waiting(), len(stateOf(m)), m.Summary())
 			}
 			asked := 0
-			for m.AwaitsNotes() {
+			for len(m.questions.open) > 0 {
 				now := m.Summary().Deadline
 				m.Expire(now)
 				for _, q := range m.DueQuestions() {
@@ -67,7 +67,7 @@ func TestAQuestionStaysWithItsEventBehindADrop(t *testing.T) {
 		for _, e := range append(answers, script("pay:1 a")...) {
 			m.Fold(&e, time.Second, timeout)
 		}
-		if m.Waiting() != 0 || m.AwaitsNotes() {
+		if m.Waiting() != 0 || len(m.questions.open) > 0 {
 			t.Fatalf("seed %d leaves %d events waiting", seed, m.Waiting())
 		}
 	}

@@ -110,18 +110,19 @@ const (
 	tagAskAt                   // when the home is to ask the open questions next
 	tagRelink                  // source, seq, count of edges, edges: they replace that waiter's own, and close its question
 	tagMemo                    // bytes to keep
-	tagLate                    // when the waiter that comes next first reached a node
-	tagEarlier                 // source, seq, and an earlier time at which that waiter reached a node
+	tagLate                    // when the waiter that comes next was emitted
+	tagEarlier                 // source, seq, and an earlier time by which that waiter was emitted
 )
 
 const (
 	tagStated       = 0xc0 + iota // the "within" that the trigger of the next instance states
-	tagLateFact                   // fact, when it first reached a node
+	tagLateFact                   // fact, when it was emitted
 	tagUnstarted                  // source, seq: that event and the source's earlier ones follow no start
-	tagOrigin                     // see origin
-	tagOrigins                    // count, and that many of those, which a compaction has kept
+	tagOrigin                     // hash, seq, time. Only format 5 wrote it, and it is skipped
+	tagOrigins                    // count, and that many of those
 	tagLostTriggers               // see lostDeadlines
 	tagExtended                   // source, seq, and by how much that waiter's deadline has been extended
+	tagEarly                      // the milliseconds of instance.early, for the next record of instances
 )
 
 const (
@@ -317,9 +318,9 @@ func (m *Monitor) noteTime(t time.Time) {
 }
 
 // beginWait starts the record of an unready event, up to its deadline.
-func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline, late time.Duration, happened time.Time) []byte {
-	if late != 0 {
-		m.log = codec.Uint(m.begin(tagLate), late)
+func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline, emitted time.Duration, happened time.Time) []byte {
+	if emitted != 0 {
+		m.log = codec.Uint(m.begin(tagLate), emitted)
 	}
 	m.noteTime(happened)
 	return codec.Uint(m.format.appendDigest(appendPlace(m.begin(tag), at), digest), deadline)
@@ -331,7 +332,7 @@ func (m *Monitor) writeWait(deadline time.Duration) {
 	m.setValuesApart()
 	c.results = m.setResultsApart(appendResults(c.results[:0], c.guards), slices.ContainsFunc(c.roles(), c.triggers))
 	tag, edges := m.encodeEdges(c.edges)
-	b := m.beginWait(tag, c.at, c.digest, deadline, c.late, c.time)
+	b := m.beginWait(tag, c.at, c.digest, deadline, c.emitted, c.time)
 	if c.typ == nil {
 		b = append(b, 0)
 	} else {

@@ -48,7 +48,7 @@ func (m *Monitor) excludes(g *instanceGroup, rule *rules.Rule, answered time.Tim
 	return rule.OutOfTime(g.triggered, answered, cmp.Or(g.stated, rule.Within))
 }
 
-// lateFact is a fact that first reached a node after the deadline of an instance, or may turn out to have.
+// lateFact is a fact that was emitted after the cutoff of an instance, or may turn out to have.
 type lateFact struct {
 	fact    int
 	arrived time.Duration
@@ -58,7 +58,7 @@ func (s *instances) findLate(f int) (int, bool) {
 	return slices.BinarySearchFunc(s.late, f, func(l lateFact, f int) int { return l.fact - f })
 }
 
-// arrivalOf returns when a late fact first reached a node, or 0 for any other.
+// arrivalOf returns when a late fact was emitted, or 0 for any other.
 func (s *instances) arrivalOf(f int) time.Duration {
 	if k, found := s.findLate(f); found {
 		return s.late[k].arrived
@@ -74,7 +74,7 @@ func (m *Monitor) missed(rule *rules.Rule, i, f int) bool {
 		opened := m.instanceIn(g, i).deadline - max(cmp.Or(g.stated, rule.Within), backlogWait)
 		return m.outOfTime(rule, g, f) || m.stampOf(f).IsZero() && isLate(cmp.Or(m.instances.arrivalOf(f), opened), m.dueOf(rule, g))
 	}
-	return isLate(m.instances.arrivalOf(f), m.instanceIn(g, i).deadline)
+	return isLate(m.instances.arrivalOf(f), m.instanceIn(g, i).cutoff())
 }
 
 func (m *Monitor) noteLate(l lateFact) {
@@ -96,7 +96,7 @@ func (m *Monitor) decodeLateFact(r *codec.Reader) {
 	}
 }
 
-// compactLateFacts keeps those that missed the earliest deadline that an instance has or can get.
+// compactLateFacts keeps those that missed the earliest cutoff.
 func (m *Monitor) compactLateFacts() {
 	earliest := m.lateFrom()
 	for _, l := range m.instances.late {
@@ -106,18 +106,18 @@ func (m *Monitor) compactLateFacts() {
 	}
 }
 
-// lateFrom returns that deadline, if any fact has an arrival to compare with it.
+// lateFrom returns that cutoff, if any fact has an arrival to compare with it.
 func (m *Monitor) lateFrom() time.Duration {
 	if len(m.instances.late) == 0 {
 		return Forever
 	}
-	s, earliest := &m.instances, m.soonestUnopened()
+	s, earliest := &m.instances, Forever
 	for k := range s.groups {
 		g := &s.groups[k]
 		for i := g.first; i < g.end(); i++ {
 			if !s.settled.has(i) {
 				in := m.instanceIn(g, i)
-				earliest = min(earliest, in.deadline, m.dueOf(m.rules.Rules[in.rule], g))
+				earliest = min(earliest, in.cutoff(), m.dueOf(m.rules.Rules[in.rule], g))
 			}
 		}
 	}

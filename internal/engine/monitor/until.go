@@ -32,7 +32,9 @@ func isCounted(role *rules.Role) bool {
 // judgeCounted satisfies the open instances that the current event completes, which surely matches the term of a total.
 func (m *Monitor) judgeCounted(role *rules.Role) {
 	f := len(m.history.facts) - 1
-	m.noteLate(lateFact{f, m.current.late})
+	if emitted := m.current.emitted; m.MayBeLate(emitted) || m.answersBacklog(m.current.typ) {
+		m.noteLate(lateFact{f, emitted})
+	}
 	m.count(role, f)
 }
 

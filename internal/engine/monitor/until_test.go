@@ -17,13 +17,13 @@ func TestALateEventCountsOnlyForInstancesThatAllowIt(t *testing.T) {
 		m := load(t, compile(t, `when: t as t; until: count("p") >= 2; within: {expr: t.s}`), nil)
 		events := script(`a:1 t {"s":2}; a:2 t {"s":9}; b:1 p a:2; c:1 p a:2; d:1 p a:2`)
 		for i, arrived := range []time.Duration{100 * s, 100 * s, 105 * s} {
-			events[i].Arrived = arrived
+			events[i].Emitted = arrived
 			m.Fold(&events[i], arrived, timeout)
 		}
 		m.Rewind(rewind)
 		for i, want := range []string{"r0 a:2 satisfied", "r0 a:1 satisfied"} {
 			m = load(t, m.rules, stateOf(m))
-			events[3+i].Arrived = 101*s - rewind
+			events[3+i].Emitted = 101*s - rewind
 			m.Fold(&events[3+i], 106*s-rewind, timeout)
 			wantVerdicts(t, m, want)
 		}
@@ -36,7 +36,7 @@ func TestATimelyTryCountsAfterALateOne(t *testing.T) {
 	events := script(`a:1 t; b:1 p a:1 {"ok":true}; c:1 p a:1; a:1 t; b:1 p a:1 {"ok":true}`)
 	for i, arrived := range []time.Duration{100 * s, 105 * s, 101 * s, 100 * s, 101 * s} {
 		wantVerdicts(t, m)
-		events[i].Arrived = arrived
+		events[i].Emitted = arrived
 		m.Fold(&events[i], 100*s+time.Duration(i)*5*s, timeout)
 	}
 	wantVerdicts(t, m, "r0 a:1 satisfied", "r1 a:1 satisfied")

@@ -9,10 +9,10 @@ import (
 
 // waiter is an event that was not ready when it arrived. Most of it stays in its record.
 type waiter struct {
-	at     place
-	digest uint64
-	time   time.Time     // see arrival
-	late   time.Duration // likewise
+	at      place
+	digest  uint64
+	time    time.Time     // see arrival
+	emitted time.Duration // likewise
 	// deadline is 0 once the waiter is closed: it has timed out, or needs a dropped event.
 	deadline time.Duration
 	extended time.Duration // how much of that ExtendWaits has added
@@ -155,7 +155,6 @@ func (m *Monitor) wait(after []event.ID, blocked bool) {
 	if blocked {
 		c.edges = append(c.edges, c.at)
 	}
-	m.noteOrigin(c.came())
 	m.writeWait(later(c.now, c.timeout))
 	if m.waiting.watching && c.at.seq == m.history.readyCount(c.at.source)+1 {
 		m.parkNext(c.at.source)
@@ -235,7 +234,7 @@ func (m *Monitor) wake(source int) {
 func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
-	c.time, c.late = w.time, w.late
+	c.time, c.emitted = w.time, w.emitted
 	c.older, c.raiser = w.older, m.doubts.raisers[i]
 	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:w.body.end])

@@ -8,6 +8,8 @@ type Clock struct {
 	ViewTerm, CheckedTerm uint64
 	// Lead is how far it is known to be ahead. It gives that up by running slowly.
 	Lead time.Duration
+	// SteadySince is a time since which cluster time has neither stood still nor gone back. No age may date an event before it.
+	SteadySince time.Duration
 	// Led says that the node hears a leader, so that the voters' disks keep up with its time.
 	Led bool
 }

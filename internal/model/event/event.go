@@ -64,8 +64,8 @@ type Event struct {
 	Told *Told
 	// Age is how long before this try reached its node the event was emitted, or 0 if its sender does not say.
 	Age time.Duration
-	// Arrived is the cluster time by which the event first reached a node. Its host sets it, and without a cluster it is 0.
-	Arrived time.Duration
+	// Emitted is the cluster time by which the event was emitted: its arrival less its age. Its host sets it, and without a cluster it is 0.
+	Emitted time.Duration
 	// Trimmed, if set, says that Attrs has only what rules read. It never changes.
 	Trimmed *Trimmed
 }

@@ -44,7 +44,7 @@ type clock struct {
 	listenUntil time.Duration // for their word, after a gap in a process that is starting
 	guidedUntil time.Duration // maxStep after it last heard a working node, or 0. A process with no view stands still from then on
 	stoodUntil  time.Duration // the last process time at which this clock may not have run as the cluster's
-	steadySince time.Duration // see SteadySince. It is 0 until the process has a view or a working node's word
+	steadySince time.Duration // see cluster.Clock. It is 0 until the process has a view or a working node's word
 	ruled       bool          // it has heard that the cluster has had rules, and so may have deadlines
 	askTimer    timer
 	lateTimer   timer
@@ -84,7 +84,9 @@ func (c *Control) Now(now time.Duration) time.Duration {
 
 // Clock says what Now is worth.
 func (c *Control) Clock(now time.Duration) cluster.Clock {
-	return cluster.Clock{ViewTerm: c.state.Mark.Term, CheckedTerm: c.clock.term, Lead: c.Now(now) - c.agreedTime(now), Led: c.led()}
+	return cluster.Clock{
+		ViewTerm: c.state.Mark.Term, CheckedTerm: c.clock.term, Lead: c.Now(now) - c.agreedTime(now), SteadySince: c.clock.steadySince, Led: c.led(),
+	}
 }
 
 // agreedTime is the time that nodes tell each other. It is less than Now while the clock gives up a lead.
@@ -114,9 +116,6 @@ func (c *Control) ReadClock(now time.Duration) {
 	}
 	k.read = max(k.read, now)
 }
-
-// SteadySince is a cluster time since which that has neither stood still nor gone back. No age may date an event before it. It needs a view.
-func (c *Control) SteadySince() time.Duration { return c.clock.steadySince }
 
 // noteBreak is for a process with no view.
 func (k *clock) noteBreak(now time.Duration) { k.stoodUntil, k.steadySince = now, 0 }

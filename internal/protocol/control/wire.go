@@ -83,7 +83,7 @@ type message struct {
 	Stranded bool     `proto:"12"` // see Control.stranded
 	Term     uint64   `proto:"13"` // see clock.term
 	Seeds    uint64   `proto:"40"` // see cluster.Settings
-	// SteadySince is that of Control, and 0 from an earlier release.
+	// SteadySince is that of cluster.Clock, and 0 from an earlier release.
 	SteadySince time.Duration `proto:"200"`
 
 	Ancestor    uint64 `proto:"600"` // see cluster.Settings

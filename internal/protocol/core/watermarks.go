@@ -12,10 +12,6 @@ import (
 func (c *Core) joinWatermarks() {
 	marks, lastAlive := c.env.Watermarks, c.disk.resumedClock(false)
 	marks.Send = c.env.Out.Send
-	marks.FoldAgain = func(a *watermark.LateAnswer) {
-		l := c.laneOfKey(a.Event.Entity, a.Event.Key)
-		l.give(func() { l.host.FoldAgain(a) })
-	}
 	marks.Speak = func(w *watermark.Word) {
 		if lastAlive != 0 { // the senders of the disk's last process may have waited for this one
 			marks.AwaitSenders(lastAlive, c.env.Now)
@@ -35,14 +31,8 @@ func (c *Core) moment() watermark.Moment {
 // NoteWaiting says that events have reached this node, and will be submitted later: see host.Host.NoteWaiting. It needs a view.
 func (c *Core) NoteWaiting(events []event.Event, age time.Duration) {
 	l, since := c.lanes[0], c.env.Now
-	age = min(age, max(since-c.control.SteadySince(), 0))
+	age = min(age, max(since-c.env.Clock.SteadySince, 0))
 	l.give(func() { l.host.NoteWaiting(events, age+l.env.Now-since) })
-}
-
-// OwesLetters reports whether other nodes have yet to confirm that they know of some event which this one has refused.
-func (c *Core) OwesLetters() bool {
-	c.meet()
-	return c.env.Watermarks.OwesLetters()
 }
 
 // NoteUnready is due every so often while this node turns senders away. It needs a view.

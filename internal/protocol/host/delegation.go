@@ -73,7 +73,6 @@ func (h *Host) packDelegation(s *resident) *peerproto.Delegation {
 		return nil
 	}
 	delegation := peerproto.Delegation{ID: h.env.NewVersion(), Ticket: uint32(s.id), Rules: s.rules}
-	h.recallArrivals(s, s.events)
 	var attrs []byte
 	read, withdrawn := 0, entity.WithdrawnRules()
 	for i := range min(len(h.ripe(s)), peerproto.MaxDelegationEvents) {
@@ -121,7 +120,7 @@ func (h *Host) takeDelegations(s *resident, delegations []*peerproto.Delegation)
 			h.env.Stats.BadMessages++
 			continue
 		}
-		s.events = appendAll(s.events, &batch{Batch: request.Batch{Events: events}, since: h.env.Now, delegation: delegation.ID})
+		s.events = appendAll(s.events, &batch{Batch: request.Batch{Events: events}, since: h.env.Now, arrived: h.env.Now, delegation: delegation.ID})
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/protocol/watermark"
 )
 
 // muddle is a host's surroundings at their worst. Its homes answer with any version and any state that the host has ever had, as
@@ -37,7 +36,7 @@ func recent[T any](m *muddle, all []T) T {
 func (m *muddle) event() event.Event {
 	return event.Event{
 		Entity: "f", Key: fmt.Sprint(m.IntN(2)), Type: []string{"x", "t"}[m.IntN(2)], ID: event.ID{Source: fmt.Sprint("s", m.IntN(20)), Seq: 1 + m.Uint64N(2)},
-		Attrs: []byte(`{"path":"/"}`), Arrived: m.host.env.Now,
+		Attrs: []byte(`{"path":"/"}`), Emitted: m.host.env.Now,
 	}
 }
 
@@ -86,7 +85,7 @@ func (m *muddle) step() error {
 		h.ViewChanged()
 		h.RulesCompiled()
 	case 8:
-		h.FoldAgain(&watermark.LateAnswer{Event: m.event(), TriedAt: h.env.Now})
+		h.NoteWaiting([]event.Event{m.event()}, time.Second)
 	case 9:
 		e := m.event()
 		h.Told(e.Subject(), new(event.Told))

@@ -43,9 +43,9 @@ func (h *Host) retry(key string, w *waiting, room int) (kept bool) {
 	h.rememberQuickResults(w.batch)
 	if kept = h.kept.bytes < room; kept {
 		w.batch, w.index = h.keep(w.event().Clone(), w.batch.since), 0
-		w.batch.posted = try.batch.posted
+		w.batch.posted, w.batch.arrived = try.batch.posted, try.batch.arrived
 	}
-	h.remember(key, w.event(), h.env.Now, true)
+	h.env.Watermarks.Waits(key, w.event(), try.batch.holdsSince(w.event()), h.env.Now)
 	h.answer(&try, request.Retry) // last, since the sender then uses its buffers again
 	return kept
 }

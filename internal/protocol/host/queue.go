@@ -127,7 +127,7 @@ func (q *queue) charge(id request.Sender, b *batch) {
 // They have no quota, so they can wait until they are refused, and one that always went to the back might never get through.
 func (q *queue) chargeSmallBody(b *batch) {
 	b.tag = q.virtual - maxCredit
-	if retried := b.Events[0].Arrived < b.since-b.Age; !retried {
+	if !b.retried {
 		b.tag = max(b.tag, q.smallTag) + float64(len(b.Events))/(q.weights+1)
 		q.smallTag = b.tag
 	}

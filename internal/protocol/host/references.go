@@ -33,11 +33,11 @@ func (h *Host) ripe(s *resident) []waiting {
 	onlyAnswers := h.stalls.of(s.shard).full && s.events[0].event().IsAnswer()
 	for i := range s.events {
 		if i > 0 && (s.events[i].asksUntil > h.env.Now || onlyAnswers && !s.events[i].event().IsAnswer()) {
-			return s.events[:i]
+			return checkedFirst(s.events[:i])
 		}
 		s.events[i].asksUntil = 0
 	}
-	return s.events
+	return checkedFirst(s.events)
 }
 
 // beginAsking reports whether an operation that is about to start waits for notes first.
@@ -72,10 +72,10 @@ func (h *Host) Told(about event.Subject, told *event.Told) {
 	}
 	h.env.Stats.LateAnswers++
 	answer := event.Event{
-		Entity: about.Entity, Key: about.Key, ID: about.ID, Digest: about.Digest, Type: event.AnswerType, Arrived: h.env.Now,
+		Entity: about.Entity, Key: about.Key, ID: about.ID, Digest: about.Digest, Type: event.AnswerType, Emitted: h.env.Now,
 		Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true},
 	}
-	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now}})
+	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now, arrived: h.env.Now}})
 	if s := h.residents.findNamed(n); s.phase == parked && h.stalls.of(s.shard).full { // the events before it wait for room
 		last := len(s.events) - 1
 		s.events = slices.Insert(s.events[:last], 0, s.events[last])

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,19 +11,43 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// A suspended machine's clock may stand still, so a stamp says only that an event came no earlier. The time at which
-// its commit reaches the home bounds it from above. If that is past a deadline and well past the host's time, the home
-// sends its own time back, which tells a clock that is behind from a slow message. See journal/bugs/clock-that-stood-still.md.
+// A suspended machine's clock may stand still, so a stamp says only that an event came no earlier. If a commit reaches its home past a
+// cutoff and well past the host's time, the home sends its own time back. Held against the question, that is the most that the host can
+// have been behind. A slow message looks the same, so a host asks again if that would make an answer late,
+// and then counts the lesser time against its answers. See journal/bugs/clock-that-stood-still.md.
 
 // checkArrivals holds the stamps of a monitor's waiting events against a grant's time, if it has one.
-func (h *Host) checkArrivals(s *resident, g *peerproto.Grant) {
-	for i := 0; i < len(s.events) && g.HomeTime != 0; i++ {
-		w := &s.events[i]
-		w.checkedBy = g.Home
-		if lag := g.HomeTime - h.env.Now; lag > max(limits.ClockBehind, w.lag) {
-			w.lag, w.event().Arrived = lag, w.event().Arrived+lag-w.lag
+func (h *Host) checkArrivals(s *resident, m *monitor.Monitor, g *peerproto.Grant, askedAt time.Duration) {
+	if g.HomeTime == 0 || askedAt == 0 || g.HomeTime < askedAt-limits.ClockBehind { // it may answer an earlier question
+		return
+	}
+	lag := g.HomeTime - askedAt - limits.ClockBehind
+	for i := range s.events {
+		w, e := &s.events[i], s.events[i].event()
+		if w.batch.delegation != 0 || w.batch.arrived+w.batch.Age > askedAt || w.checkedBy == g.Home {
+			continue
+		}
+		more, first := min(lag, cmp.Or(w.firstLag, lag))-w.lag, w.firstLag == 0
+		if first && lag > 0 {
+			w.firstLag = lag
+		}
+		switch {
+		case more <= 0 || !m.MayAnswer(e) || !m.TestsStamps(e.Emitted+more):
+			w.checkedBy = g.Home
+		case !first:
+			w.checkedBy, w.lag, e.Emitted = g.Home, w.lag+more, e.Emitted+more
 		}
 	}
+}
+
+// checkedFirst leaves out the events that came after a slow check. With them, a busy key's commits would be refused without end.
+func checkedFirst(events []waiting) []waiting {
+	if first := &events[0]; first.firstLag != 0 && first.checkedBy != 0 {
+		if i := slices.IndexFunc(events, func(w waiting) bool { return w.checkedBy != first.checkedBy }); i > 0 {
+			return events[:i]
+		}
+	}
+	return events
 }
 
 const (
@@ -73,13 +98,13 @@ func (h *Host) ClockCaughtUp(by time.Duration) {
 	now := h.env.Now
 	for _, b := range slices.Concat(h.queue.tagged, h.queue.large.all(), h.queue.kept.all()) {
 		for i := b.taken; i < len(b.Events); i++ {
-			b.Events[i].Arrived += by
+			b.Events[i].Emitted += by
 		}
 	}
 	for _, b := range h.residents.busy {
 		for i := range b.events {
-			e := b.events[i].event()
-			e.Arrived = min(e.Arrived+by, now)
+			w := &b.events[i]
+			w.event().Emitted, w.lag, w.firstLag = min(w.event().Emitted+max(by-w.lag, 0), now), max(w.lag-by, 0), 0
 		}
 		if b.phase > parked {
 			h.park(b.resident)

@@ -12,9 +12,6 @@ func (h *Host) Submit(r request.Batch) {
 		h.refuse(b)
 		return
 	}
-	if first := &b.Events[0]; h.env.Watermarks.Remembers() {
-		h.env.Watermarks.Recall(h.keyOf(first), first)
-	}
 	h.queue.add(b)
 }
 
@@ -26,8 +23,9 @@ func (h *Host) Refuse(r request.Batch) {
 
 func (h *Host) newBatch(r request.Batch) *batch {
 	h.env.Stats.EventsWaiting += uint64(len(r.Events))
-	h.stamp(r)
-	return &batch{Batch: r, since: h.env.Now, unanswered: len(r.Events)}
+	b := &batch{Batch: r, since: h.env.Now, unanswered: len(r.Events)}
+	h.stamp(b)
+	return b
 }
 
 // Start sets off the monitors that have events waiting and nothing in flight, as far as the limiter allows.

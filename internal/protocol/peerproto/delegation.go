@@ -43,7 +43,7 @@ func (m *Delegation) Add(e *event.Event) {
 			b = codec.Uint(b, rule)
 		}
 	}
-	m.Events, m.Count = AppendTime(codec.Fixed64(b, e.Digest), e.Arrived), m.Count+1
+	m.Events, m.Count = AppendTime(codec.Fixed64(b, e.Digest), e.Emitted), m.Count+1
 }
 
 // Unpack returns the events of a key's delegation. They alias its memory.
@@ -65,7 +65,7 @@ func (m *Delegation) Unpack(entity, key string) (events []event.Event, err error
 			}
 		}
 		digest := r.Fixed64()
-		e.Arrived = ReadTime(&r)
+		e.Emitted = ReadTime(&r)
 		if r.Err() != nil || e.Seal() != nil {
 			return nil, codec.ErrMalformed
 		}

@@ -90,14 +90,13 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	m.AllowForBothReleases(h.env.View.HasRunFormat2())
 	c := peerproto.Commit{Key: t.key, Base: rec.Version, Version: h.env.NewVersion(), Rules: rec.Rules}
 	var lastHost cluster.NodeID
-	var late []*event.Event
 	onlyAnswers := true
 	for _, p := range t.contenders {
 		if p.delegation == nil || p.delegation.Rules != rec.Rules {
 			continue
 		}
 		var result monitor.Result
-		if m.Guard(func() { result = h.foldDelegation(m, p.delegation, &c, &late) }) != nil || result == monitor.Abandoned {
+		if m.Guard(func() { result = h.foldDelegation(m, p.delegation, &c) }) != nil || result == monitor.Abandoned {
 			t.costly, t.loaded = true, nil
 			return
 		}
@@ -118,15 +117,12 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 		return
 	}
 	_, from := h.accept(lastHost, &c, rec)
-	for _, e := range late {
-		h.env.Watermarks.CommittedLate(t.key, e, h.env.Now, h.env.Now)
-	}
 	h.answerDelegations(t, c.Receipts, hop{from, lastHost})
 }
 
-// foldDelegation adds a delegation's verdicts to a commit, and its receipt unless it is Abandoned or Unfinished. It also lists the late answers,
-// and sets OnlyAnswers for this delegation.
-func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *peerproto.Commit, late *[]*event.Event) monitor.Result {
+// foldDelegation adds a delegation's verdicts to a commit, and its receipt unless it is Abandoned or Unfinished. It also
+// sets OnlyAnswers for this delegation.
+func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *peerproto.Commit) monitor.Result {
 	events, err := d.Unpack(cluster.SplitKey(c.Key))
 	if err != nil {
 		h.env.Stats.BadMessages++
@@ -135,9 +131,6 @@ func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *pe
 	receipt := peerproto.Receipt{ID: d.ID}
 	c.OnlyAnswers = !slices.ContainsFunc(events, func(e event.Event) bool { return !e.IsAnswer() })
 	for i := range events {
-		if h.env.Watermarks.Remembers() { // its host may not know that it is a retry
-			h.env.Watermarks.Recall(c.Key, &events[i])
-		}
 		result := m.Fold(&events[i], h.env.Now, h.env.Pending)
 		if result == monitor.Abandoned {
 			return result
@@ -148,8 +141,6 @@ func (h *home) foldDelegation(m *monitor.Monitor, d *peerproto.Delegation, c *pe
 		}
 		if result == monitor.Conflict {
 			receipt.Conflicts |= 1 << i
-		} else if m.IsLateAnswer(&events[i]) {
-			*late = append(*late, &events[i])
 		}
 	}
 	c.Receipts = append(c.Receipts, receipt)

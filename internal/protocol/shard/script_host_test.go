@@ -69,7 +69,7 @@ func (h *host) do(verb string, args []string) bool {
 
 func (h *host) event(args []string) event.Event {
 	typ, id, _ := strings.Cut(args[1], ":")
-	e := event.Event{Entity: sim.Entity, Key: args[0], Type: typ, ID: event.ID{Source: id[:1], Seq: uint64(id[1] - '0')}, Arrived: h.node.Core.Now()}
+	e := event.Event{Entity: sim.Entity, Key: args[0], Type: typ, ID: event.ID{Source: id[:1], Seq: uint64(id[1] - '0')}, Emitted: h.node.Core.Now()}
 	h.must(e.Seal())
 	return e
 }
@@ -94,7 +94,7 @@ func (h *host) fold(name string, own event.Event) peerproto.Commit {
 	var m monitor.Monitor
 	h.must(m.Load(set.Entity(own.Entity), own.Key, had.Data))
 	for i := range events {
-		m.Fold(&events[i], own.Arrived, h.Pending)
+		m.Fold(&events[i], own.Emitted, h.Pending)
 		c.Verdicts = env.AppendVerdicts(c.Verdicts, &m)
 	}
 	env.Describe(&c, &m)

@@ -115,11 +115,7 @@ func (h *home) doubtsArrivals(hostTime time.Duration, key string, rec replica.Re
 	if now-hostTime <= limits.ClockBehind || !h.nearsDeadline(&rec) {
 		return false
 	}
-	// One that waits for notes has the time of its next question in place of its deadline.
-	if !h.load(key, &rec) || h.set.monitor.AwaitsNotes() {
-		return true
-	}
-	return rec.Deadline <= now && h.set.monitor.MayBeLate(now+limits.AnswerSlack) // a gap's timeout makes no answer late
+	return !h.load(key, &rec) || h.set.monitor.TestsStamps(now+limits.AnswerSlack) // a gap's timeout makes no answer late
 }
 
 // doubtsDelegation is doubtsArrivals for one that has an event whose stamp counts. In an overload most delegations are old, and leases for them all would prolong it.
@@ -135,18 +131,6 @@ func (h *home) doubtsDelegation(m *peerproto.Acquire, rec replica.Record) bool {
 		return typ != nil && typ.Timed
 	})
 	return timed && h.doubtsArrivals(m.HostTime, m.Key, rec)
-}
-
-// correctsArrivals reports whether a commit takes an event for late that had reached another node earlier. It then tells the host when.
-func (h *home) correctsArrivals(host cluster.NodeID, c *peerproto.Commit) bool {
-	if len(c.Late) == 0 {
-		return false
-	}
-	message, earlier := h.env.Watermarks.Correct(h.env.Out.Scratch(), c.Late, h.env.Now)
-	if earlier && host != h.env.Self() {
-		h.env.Out.Send(host, message)
-	}
-	return earlier
 }
 
 // own copies a string that aliases a message or a table.

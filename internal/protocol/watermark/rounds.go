@@ -51,7 +51,6 @@ func (n *Node) Tick(m Moment) {
 	r := &n.rounds
 	n.takeView(m)
 	n.ticks.note(m.Now)
-	n.quickRetries.tick(m)
 	round := m.Now.Truncate(slowRound)
 	if quick := m.Now.Truncate(quickRound); round <= r.latest && r.tree.rows == 1 && r.due < quick {
 		round = quick
@@ -59,15 +58,11 @@ func (n *Node) Tick(m Moment) {
 	if round > r.latest {
 		r.latest = round
 		n.join(m, round)
-		n.useSpares(m)
 	}
 	for _, g := range r.open {
 		n.passOn(m, g)
 	}
 	r.open = slices.DeleteFunc(r.open, func(g *gathering) bool { return m.Now-g.round > limits.RefusedLease })
-	n.appeal()
-	n.repeat(m.Now)
-	n.post(m)
 }
 
 // Receive takes the fields of a peerproto.KindWatermark.
@@ -76,7 +71,6 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 	if err != nil || w.round > m.Now+mostSkew || m.Now-w.round > limits.RefusedLease {
 		return err
 	}
-	n.letters.speaker, n.letters.spokeAt = from, m.Now
 	n.takeView(m)
 	g := n.join(m, w.round)
 	switch {
@@ -98,16 +92,15 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 	return nil
 }
 
-// takeView notes a view that may be new. In an overload, a node tells no other of most events that it refuses.
-// If it then starts again, nobody knows their keys, so all keys wait out their lease.
+// takeView notes a view that may be new. Nobody knows the keys that a node had refused before it crashed, so all keys wait out their lease.
 func (n *Node) takeView(m Moment) {
 	former := n.rounds.tree.view
 	n.rounds.tree.study(m.View)
 	restarted := func(was cluster.Node) bool {
 		is := m.View.Node(was.ID)
-		return is != nil && is.Incarnation != was.Incarnation
+		return is != nil && is.Incarnation != was.Incarnation && !was.Restarting
 	}
-	if former != nil && former != m.View && n.Crowded(m.Now) && slices.ContainsFunc(former.Nodes, restarted) {
+	if former != nil && former != m.View && slices.ContainsFunc(former.Nodes, restarted) {
 		n.AwaitSenders(max(m.Now-limits.RefusedLease, 1), m.Now+limits.RefusedLease-limits.DeadlineGrace)
 	}
 }
@@ -189,7 +182,7 @@ func (n *Node) conclude(m Moment, w *Word) {
 		return
 	}
 	if w.round > n.standing.newest {
-		n.rounds.due, n.returning = w.due, w.returning
+		n.rounds.due = w.due
 		if len(w.shards) == 0 {
 			n.rounds.cheap = w.round
 		}
@@ -202,5 +195,4 @@ func (n *Node) conclude(m Moment, w *Word) {
 	}
 	w.unread = min(w.unread, earliestInGrace(n.senders, m.Now)) // a new process may have spoken in a round that began before the hold
 	n.standing.take(w, m.View)
-	n.tellQuickRetries(m.Now)
 }

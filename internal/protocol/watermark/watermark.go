@@ -1,4 +1,4 @@
-// Package watermark tells each home up to what time its deadlines may fire, and each host when a retried event first arrived.
+// Package watermark tells each home up to what time its deadlines may fire.
 //
 // A node's watermark is a time before which all events that reached it are committed, but for some shards and keys that it names.
 // A deadline fires only below every node's watermark. In rounds, the nodes merge theirs along a tree and
@@ -7,7 +7,7 @@
 // What waits holds back:
 //
 //   - Its key, if it is in a hop, a fetch or a search, or is kept, until it is committed.
-//   - Its key, if it was refused, for as long as arrivals counts it as waiting.
+//   - Its key, if it was refused, for limits.RefusedLease.
 //   - All keys, while it is in the host's queue or waits for its entity's rules.
 //   - All keys, if it is with the senders of a node that has started again or heard no peer, for limits.DeadlineGrace.
 //   - All keys, if it came during a pause, for readingTicks.
@@ -51,17 +51,12 @@ type Node struct {
 	Send func(to cluster.NodeID, message []byte)
 	// Speak adds to this node's word the events that are in its host, and when its homes' next deadline is.
 	Speak func(*Word)
-	// FoldAgain gives a host an answer that came earlier than it knew.
-	FoldAgain func(*LateAnswer)
 
 	arrivals
-	wanted       time.Duration
-	letters      letters
-	spares       spares
-	ticks        ticks
-	quickRetries quickRetries
-	rounds       rounds
-	standing     standing
+	wanted   time.Duration
+	ticks    ticks
+	rounds   rounds
+	standing standing
 }
 
 // OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.
@@ -89,10 +84,7 @@ func (n *Node) HeldSince(key string) time.Duration {
 	if len(n.standing.keys)+len(n.standing.shards) == 0 {
 		return never
 	}
-	return n.heldSince(keyDigest(key))
-}
-
-func (n *Node) heldSince(digest uint64) time.Duration {
+	digest := keyDigest(key)
 	return min(n.standing.ofKey(digest), n.standing.ofShard(n.standing.shardOf(digest)))
 }
 
@@ -102,11 +94,6 @@ func (n *Node) Backlog() time.Duration { return n.standing.backlog }
 // Bystanders reports whether such a node also has senders that are no part of the overload. All hosts must
 // yield to them alike, or one that did not would take the others' shares, and its senders would run ahead.
 func (n *Node) Bystanders() bool { return n.standing.bystanders }
-
-// Crowded reports whether some node is overloaded, or its refusals have yet to lapse.
-func (n *Node) Crowded(now time.Duration) bool {
-	return n.rounds.crowdedWithin(limits.RefusedLease, now)
-}
 
 // CrowdedFor is how long each round has found some node overloaded, or 0 if the last did not.
 func (n *Node) CrowdedFor(now time.Duration) time.Duration {

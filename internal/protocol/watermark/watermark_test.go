@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/protocol/peerproto"
 )
 
 const testShards = 8
@@ -77,23 +76,7 @@ func (f *fleet) run(d time.Duration, each func()) {
 }
 
 func (f *fleet) deliver(m delivery) error {
-	if m.message[0] == peerproto.KindArrivals {
-		return f.nodes[m.to-1].ReceiveLetter(f.moment(m.to), m.from, m.message[1:])
-	}
 	return f.nodes[m.to-1].Receive(f.moment(m.to), m.from, m.message[1:])
-}
-
-// arrivalAt returns the time from which a retry at a node counts, once the key's home has seen its commit.
-func (f *fleet) arrivalAt(host cluster.NodeID, key string, e event.Event) time.Duration {
-	e.Arrived = f.now
-	n, home := f.nodes[host-1], registrarsOf(f.view, cluster.ShardOf(key, testShards))[0].id
-	if message, found := f.nodes[home-1].Correct(nil, n.Late(nil, key, &e), f.now); found {
-		if err := f.deliver(delivery{from: home, to: host, message: message}); err != nil {
-			f.t.Fatal(err)
-		}
-	}
-	n.Recall(key, &e)
-	return e.Arrived
 }
 
 func bound(n *Node, key string) time.Duration {
@@ -168,43 +151,43 @@ func TestWatermarksGoOnWithoutDeadNodes(t *testing.T) {
 	}
 }
 
-func TestARefusedEventKeepsItsArrivalAtEveryNodeUntilItIsCommitted(t *testing.T) {
+func TestARefusedEventHoldsItsKeyForALeaseOrUntilItIsCommittedThere(t *testing.T) {
 	f := newFleet(t, 40)
-	first := f.now
-	e := event.Event{Type: "answer", ID: event.ID{Source: "s", Seq: 1}, Arrived: first}
-	f.nodes[0].Waits("k", &e, f.now, f.now, true)
+	first, n := f.now, f.nodes[0]
+	e := event.Event{Type: "answer", ID: event.ID{Source: "s", Seq: 1}, Emitted: first}
+	n.Waits("k", &e, first, f.now)
+	n.Waits("abandoned", &e, first, f.now)
 	f.run(3*time.Second, func() {})
-	other, again, next := f.nodes[29], e, e
-	next.Seq = 2
-	again.Arrived, next.Arrived = f.arrivalAt(30, "k", again), f.arrivalAt(30, "k", next)
-	if again.Arrived != first || next.Arrived != f.now || bound(f.nodes[7], "k") > first {
-		t.Fatalf("the retry arrived at %v and the next event at %v, and the key's watermark is %v", again.Arrived, next.Arrived, bound(f.nodes[7], "k"))
+	again, next := e, e
+	again.Emitted, next.Emitted, next.Seq = f.now, f.now, 2
+	if !n.Recall("k", &again) || n.Recall("k", &next) || again.Emitted != first || next.Emitted != f.now || bound(f.nodes[7], "k") > first {
+		t.Fatalf("the retry counts from %v and the next event from %v, and the key's watermark is %v", again.Emitted, next.Emitted, bound(f.nodes[7], "k"))
 	}
-	other.Committed("k", &again, f.now, func(*event.Event) bool { return true })
+	n.Committed("k", &again)
 	f.run(1500*time.Millisecond, func() {})
-	if bound(f.nodes[7], "k") <= first {
-		t.Error("the committed event still holds its key back")
+	if bound(f.nodes[7], "k") <= first || bound(f.nodes[7], "abandoned") > first {
+		t.Error("only the event that is not committed should hold its key back")
 	}
-	f.run(3*limits.RefusedLease, func() {})
-	if slices.ContainsFunc(f.nodes, (*Node).Remembers) {
-		t.Error("it is never forgotten")
+	f.run(3*time.Second, func() {})
+	if n.Remembers() || bound(f.nodes[7], "abandoned") <= first {
+		t.Error("the lease does not end")
 	}
 }
 
 func TestRefusalsPastTheMemoryStillHoldTheirShards(t *testing.T) {
 	f := newFleet(t, 3)
 	f.run(time.Second, func() {})
-	e, n := event.Event{ID: event.ID{Source: "s"}, Arrived: f.now}, f.nodes[0]
+	e, n := event.Event{ID: event.ID{Source: "s"}, Emitted: f.now}, f.nodes[0]
 	for e.Seq = range maxArrivals {
-		n.Waits("flood", &e, f.now, f.now, true)
+		n.Waits("flood", &e, f.now, f.now)
 	}
-	n.Waits("k", &e, f.now, f.now, true)
+	n.Waits("k", &e, f.now, f.now)
 	f.run(limits.RefusedLease-time.Second, func() {})
-	if len(n.events) > maxArrivals || bound(f.nodes[1], "k") > e.Arrived {
-		t.Errorf("%d events are remembered, and the key's watermark is %v past its event", len(n.events), bound(f.nodes[1], "k")-e.Arrived)
+	if len(n.events) > maxArrivals || bound(f.nodes[1], "k") > e.Emitted {
+		t.Errorf("%d events are remembered, and the key's watermark is %v past its event", len(n.events), bound(f.nodes[1], "k")-e.Emitted)
 	}
 	f.run(3*time.Second, func() {})
-	if bound(f.nodes[1], "k") <= e.Arrived {
+	if bound(f.nodes[1], "k") <= e.Emitted {
 		t.Error("the refusal does not lapse")
 	}
 }
@@ -220,98 +203,5 @@ func TestStalledShardsHoldNoOtherForLongInAnOverload(t *testing.T) {
 	w.shorten(crowdedRoom)
 	if behind := w.round - min(w.through, w.ofShard(healthy)); behind > limits.RefusedLease || len(w.keys) > crowdedRoom.keys {
 		t.Errorf("the healthy shard is %v behind, and %d keys are named", behind, len(w.keys))
-	}
-}
-
-func TestEveryArrivalReachesItsHomeOverLossyLinks(t *testing.T) {
-	const refused = 3000
-	for _, size := range []int{3, 40} {
-		f, random := newFleet(t, size), rand.New(rand.NewPCG(1, 1))
-		f.delay = func(_, _ cluster.NodeID) time.Duration { return time.Duration(random.IntN(10)-1) * time.Millisecond }
-		f.run(time.Second, func() {})
-		e := event.Event{Type: "answer", ID: event.ID{Source: "s"}, Arrived: f.now}
-		for e.Seq = range uint64(refused) {
-			f.nodes[0].Waits(fmt.Sprint(e.Seq%2), &e, f.now, f.now, true)
-		}
-		f.run(3*time.Second, func() {})
-		for e.Seq = range uint64(refused) {
-			if at := f.arrivalAt(2, fmt.Sprint(e.Seq%2), e); at != e.Arrived {
-				t.Fatalf("among %d nodes, retry %d counts from %v after its first arrival", size, e.Seq, at-e.Arrived)
-			}
-		}
-	}
-}
-
-func TestALetterFromAClockThatStoodStillMakesNoArrivalEarlier(t *testing.T) {
-	f := newFleet(t, 3)
-	f.run(time.Second, func() {})
-	stood := f.now - 4*time.Second
-	e, sleeper := event.Event{Type: "answer", Arrived: stood}, new(Node)
-	sleeper.Waits("k", &e, stood, stood, true)
-	message := sleeper.appendLetter(nil, 1, &letter{waiting: []uint64{sleeper.news[0].digest}}, stood)
-	if err := f.deliver(delivery{from: 1, to: 2, message: message}); err != nil {
-		t.Fatal(err)
-	}
-	if early := f.now - f.arrivalAt(2, "k", e); early != limits.ClockBehind {
-		t.Errorf("the event counts from %v ago", early)
-	}
-}
-
-func TestANodeVouchesForASlowLetterOnlyIfItsClockIsRight(t *testing.T) {
-	const age = 4 * time.Second
-	for behind, want := range map[time.Duration]time.Duration{0: age, time.Second: limits.ClockBehind, age: limits.ClockBehind} {
-		f := newFleet(t, 2)
-		e := event.Event{Type: "answer", Arrived: f.now}
-		f.nodes[0].Waits("k", &e, f.now, f.now, true)
-		f.nodes[0].post(f.moment(1))
-		f.now += age
-		for len(f.inFlight) > 0 {
-			m, at := f.inFlight[0], f.moment(f.inFlight[0].to)
-			if f.inFlight = f.inFlight[1:]; m.to == 1 {
-				at.Now -= behind
-			}
-			if err := f.nodes[m.to-1].ReceiveLetter(at, m.from, m.message[1:]); err != nil {
-				t.Fatal(err)
-			}
-		}
-		e.Arrived = f.now
-		if f.nodes[1].Recall("k", &e); f.now-e.Arrived != want {
-			t.Errorf("with a clock that is %v behind, the event counts from %v ago", behind, f.now-e.Arrived)
-		}
-	}
-}
-
-// Each new registrar hears anew of the tries and commits that others remember.
-func TestARefusalLapsesWhileItsShardKeepsMoving(t *testing.T) {
-	const size, gap = 16, 2 * time.Second
-	for name, comeBack := range map[string]func(*Node, *event.Event, time.Duration){
-		"RefusedAgain":  func(n *Node, e *event.Event, now time.Duration) { n.Waits("k", e, now, now, true) },
-		"CommittedLate": func(n *Node, e *event.Event, now time.Duration) { n.CommittedLate("k", e, now, now) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFleet(t, size)
-			moveTo := func(id cluster.NodeID) {
-				shard := cluster.Shard{Members: []cluster.Member{{Node: id, Has: cluster.States}, {Node: 2, Has: cluster.States}}}
-				f.view = &cluster.View{Nodes: f.view.Nodes, Shards: slices.Repeat([]cluster.Shard{shard}, testShards)}
-			}
-			moveTo(2)
-			f.run(time.Second, func() {})
-			e := event.Event{Type: "answer", ID: event.ID{Source: "s"}, Arrived: f.now}
-			for e.Seq = range uint64(size) {
-				f.nodes[0].Waits("k", &e, f.now, f.now, true)
-			}
-			f.run(gap, func() {})
-			for e.Seq = 2; e.Seq < size; e.Seq++ {
-				comeBack(f.nodes[e.Seq], &e, f.now)
-				f.nodes[e.Seq].news = nil // the registrars of that time never hear of it
-			}
-			for id := cluster.NodeID(3); id <= size; id++ {
-				f.run(gap, func() {})
-				moveTo(id)
-			}
-			if bound(f.nodes[size-1], "k") <= e.Arrived {
-				t.Errorf("the key is still held back %v after its last try", f.now-e.Arrived-gap)
-			}
-		})
 	}
 }

@@ -29,7 +29,6 @@ type mark struct {
 	shards     map[int]time.Duration    // when the oldest waiting event of each arrived
 	keys       map[uint64]time.Duration // likewise, by keyDigest
 	shardCount int
-	retries    bool // some registrar waits for an event that its sender may try anywhere
 	// backlog is since when some node has kept senders waiting, or 0.
 	backlog    time.Duration
 	bystanders bool // some such node has senders that are no part of it
@@ -61,7 +60,6 @@ func (m *mark) shardOf(key uint64) int          { return int(key % uint64(max(m.
 
 func (m *mark) merge(other *mark) {
 	m.through, m.unread = min(m.through, other.through), min(m.unread, other.unread)
-	m.retries = m.retries || other.retries
 	m.Backlog(other.backlog, other.bystanders)
 	for shard, since := range other.shards {
 		lower(&m.shards, shard, since)
@@ -113,12 +111,10 @@ type Word struct {
 	// due is when the first deadline of their homes is.
 	due     time.Duration
 	crowded bool
-	// returning is when the events that have lately come back to them were last seen before, at the earliest.
-	returning time.Duration
 }
 
 func newWord(round time.Duration, view *cluster.View) *Word {
-	return &Word{mark: mark{through: never, unread: never, shardCount: len(view.Shards)}, round: round, due: never, returning: never}
+	return &Word{mark: mark{through: never, unread: never, shardCount: len(view.Shards)}, round: round, due: never}
 }
 
 // Hold says that events of any key may have waited since a time.
@@ -142,7 +138,7 @@ func (w *Word) Due(at time.Duration) { w.due = min(w.due, at) }
 func (w *Word) merge(other *Word) {
 	w.mark.merge(&other.mark)
 	w.crowded = w.crowded || other.crowded
-	w.nodes, w.due, w.returning = append(w.nodes, other.nodes...), min(w.due, other.due), min(w.returning, other.returning)
+	w.nodes, w.due = append(w.nodes, other.nodes...), min(w.due, other.due)
 }
 
 // shorten bounds the word's size.
@@ -166,13 +162,13 @@ const (
 	fromCarrier
 )
 
-// append encodes a word that has been shortened. Its nodes go as runs of ids.
+// append encodes a word that has been shortened. Its nodes go as runs of ids. Only format 5 reads the fifth time and the third flag.
 func (w *Word) append(b []byte, on leg) []byte {
 	b = codec.Bool(append(b, peerproto.KindWatermark, byte(on)), w.crowded)
-	for _, t := range []time.Duration{w.round, w.through, w.unread, w.due, w.returning, w.backlog} {
+	for _, t := range []time.Duration{w.round, w.through, w.unread, w.due, never, w.backlog} {
 		b = peerproto.AppendTime(b, min(t, w.round+slowRound+mostSkew))
 	}
-	b = codec.Bool(codec.Bool(b, w.bystanders), w.retries)
+	b = codec.Bool(codec.Bool(b, w.bystanders), false)
 	var runs [][2]cluster.NodeID
 	for _, id := range w.nodes {
 		if last := len(runs) - 1; last >= 0 && runs[last][0]+runs[last][1] == id {
@@ -206,8 +202,8 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	on := leg(r.Below(int(fromCarrier) + 1))
 	crowded, w := r.Bool(), newWord(peerproto.ReadTime(&r), view)
 	w.crowded = crowded
-	w.through, w.unread, w.due, w.returning = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
-	w.backlog, w.bystanders, w.retries = peerproto.ReadTime(&r), r.Bool(), r.Bool()
+	w.through, w.unread, w.due, _ = peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r), peerproto.ReadTime(&r)
+	w.backlog, w.bystanders, _ = peerproto.ReadTime(&r), r.Bool(), r.Bool()
 	for range r.Count() {
 		first := r.Below(math.MaxInt32)
 		for i := range r.Below(maxNodes - len(w.nodes)) {

@@ -29,6 +29,8 @@ paths:
       description: >-
         The body has one Event as JSON on each line, at most 256 KiB a line and 4 MiB in all.
         Blank lines are skipped, and repeats change nothing. The answer comes within 5 s.
+      parameters:
+        - {name: Rove-Age, in: header, description: How many seconds ago the body's youngest event was emitted., schema: {type: number, minimum: 0}}
       requestBody:
         content:
           application/x-ndjson:

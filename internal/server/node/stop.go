@@ -18,8 +18,6 @@ const (
 	drainLimit  = limits.Drain
 	pollEvery   = 20 * time.Millisecond
 	reportEvery = 5 * time.Second
-	// tellLimit is how long a node that stops tries to tell others of the events that it has refused. It allows for one repeat.
-	tellLimit = 1500 * time.Millisecond
 	// stuckCalls is how many calls in a row the core may leave unanswered before a handover is given up.
 	stuckCalls = 8
 )
@@ -72,7 +70,6 @@ func (n *node) stopServing(server *http.Server, handler *httpapi.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = server.Shutdown(ctx) // what is left is cut off by Close
-	n.await(tellLimit, func() bool { return !n.core.Peek().OwesLetters() })
 }
 
 // await waits for a condition, which it checks on the core's goroutine.

@@ -23,9 +23,19 @@ func (c *Client) Post(ctx context.Context, lines []byte) (schema.Acked, error) {
 	return call[schema.Acked](ctx, c, http.MethodPost, eventsPath, lines)
 }
 
-// Send is Post, repeated until the events are acknowledged or refused for good, or ctx ends.
+// Send is Post, repeated until the events are acknowledged or refused for good, or ctx ends. They count as emitted now.
 func (c *Client) Send(ctx context.Context, lines []byte) (schema.Acked, error) {
-	post, _ := c.watching(ctx, http.MethodPost, eventsPath, lines)
+	return c.SendEmitted(ctx, lines, time.Now())
+}
+
+// SendEmitted is Send for events of which the youngest was emitted at a time. Each try states its age.
+func (c *Client) SendEmitted(ctx context.Context, lines []byte, emitted time.Time) (schema.Acked, error) {
+	age := []Header{{Name: schema.AgeHeader}}
+	try, _ := c.watching(ctx, http.MethodPost, eventsPath, lines, age...)
+	post := func(node int) ([]byte, error) {
+		age[0].Value = strconv.FormatFloat(time.Since(emitted).Seconds(), 'f', 3, 64)
+		return try(node)
+	}
 	return Retry(ctx, func() (schema.Acked, error) {
 		answer, err := c.tryEach(ctx, eventsPath, post)
 		if err != nil {

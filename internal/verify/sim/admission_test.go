@@ -16,11 +16,11 @@ import (
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
-// holdUpHost loses a node's requests and letters to homes for some time.
+// holdUpHost loses a node's requests to homes for some time.
 func (w *World) holdUpHost(n *Node, during time.Duration) {
 	end := w.Now + during
 	w.Net.Dropped = func(from, _ *Node, message []byte) bool {
-		return from == n && w.Now < end && (message[0] == peerproto.KindAcquire || message[0] == peerproto.KindCommit || message[0] == peerproto.KindArrivals)
+		return from == n && w.Now < end && (message[0] == peerproto.KindAcquire || message[0] == peerproto.KindCommit)
 	}
 }
 

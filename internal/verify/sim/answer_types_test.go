@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/core"
 )
 
@@ -22,12 +21,11 @@ func TestANodeKnowsTheAnswersOfOlderRulesAfterARestart(t *testing.T) {
 	}
 }
 
-func TestARefusedAnswerCountsIfItsNodeEndsOnceItOwesNoLetter(t *testing.T) {
+func TestARefusedAnswerCountsThoughItsNodeEndsAtOnce(t *testing.T) {
 	s := raceStage(t)
 	n := s.followingSpare()
 	s.ack(s.home, askEvent)
-	n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
-	s.await(time.Second, "the letters are confirmed", func() bool { return !n.Core.OwesLetters() })
+	n.Refuse(0, answerEvent)
 	n.Kill()
 	s.Run(raceWithin + time.Second)
 	s.ack(s.home, answerEvent)
@@ -42,9 +40,8 @@ func TestAnEventThatARestartingNodeRefusedHoldsNothingOnceItIsStored(t *testing.
 	s.await(time.Minute, "the node may stop", func() bool { return n.Core.Handover().Over })
 	s.Run(50 * ms)
 	s.ack(s.home, askEvent)
-	n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{causeEvent}, 0) })
+	n.Refuse(0, causeEvent)
 	s.ack(s.witness, causeEvent)
-	s.await(time.Second, "the letters are confirmed", func() bool { return !n.Core.OwesLetters() })
 	n.Kill()
 	s.await(raceWithin+2*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
 }

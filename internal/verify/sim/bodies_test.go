@@ -50,6 +50,10 @@ func (s *stage) post(n *Node, sender request.Sender, events []event.Event) *post
 			s.t.Fatal(err)
 		}
 	}
+	events = slices.Clone(events)
+	for i := range events {
+		events[i] = s.emit(events[i], 0)
+	}
 	p := &posting{world: s.World, sender: sender, began: s.Now, open: len(events)}
 	p.results, p.took = make([]request.Result, len(events)), make([]time.Duration, len(events))
 	n.Do(func(c *core.Core) { c.Submit(request.Batch{Events: events, Sink: p}) })

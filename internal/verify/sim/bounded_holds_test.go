@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -77,7 +76,7 @@ func TestAPostThatHasLainInAPausedNodeHoldsItsDeadlineBriefly(t *testing.T) {
 	s.After(raceWithin-100*ms, func() { n.Pause(true) })
 	s.After(raceWithin-100*ms+pause, func() {
 		n.Pause(false)
-		n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{causeEvent}, pause) })
+		n.Refuse(pause, causeEvent)
 	})
 	s.wantPromptTimeout(func() { s.Run(time.Second) })
 }
@@ -142,7 +141,7 @@ func TestAKeyWhoseExpiryWasHeldBackExpiresSoonAfter(t *testing.T) {
 			s.endViolated("k", 1)
 			s.JumpClocks(s.Retain - 30*time.Second)
 			for end := s.Now + 30*time.Second + held; s.Now < end; s.Run(time.Second) {
-				s.home.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{ev("k0", "x", "t", 1)}, 0) })
+				s.home.Refuse(0, ev("k0", "x", "t", 1))
 			}
 			if s.kept() == 0 {
 				t.Fatal("the expiry was not held back")

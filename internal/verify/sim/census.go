@@ -42,7 +42,7 @@ func causeOf(frame []byte) int {
 			return forReplication
 		case peerproto.KindPage:
 			return forPush
-		case peerproto.KindWatermark, peerproto.KindArrivals:
+		case peerproto.KindWatermark:
 			return forWatermark
 		default:
 			return forOther

@@ -65,6 +65,36 @@ func (n *Node) Hurry() {
 	n.Do((*core.Core).Hurry)
 }
 
+// emit notes when an event is first sent, and returns it with the age that its sender states for a try that reached a node so long ago.
+func (w *World) emit(e event.Event, ago time.Duration) event.Event {
+	if w.Ageless || e.Age != 0 {
+		return e
+	}
+	name := nameOf(&e)
+	if _, known := w.emitted[name]; !known {
+		w.emitted[name] = w.Now - ago
+	}
+	e.Age = max(w.Now-ago-w.emitted[name], 1)
+	return e
+}
+
+// eventName tells a sender's events apart.
+type eventName struct {
+	entity, key, eventType string
+	event.ID
+}
+
+func nameOf(e *event.Event) eventName { return eventName{e.Entity, e.Key, e.Type, e.ID} }
+
+// Refuse has a node turn away events that reached it so long ago, as it does a body that gets 429.
+func (n *Node) Refuse(ago time.Duration, events ...event.Event) {
+	tries := make([]event.Event, len(events))
+	for i, e := range events {
+		tries[i] = n.world.emit(e, ago)
+	}
+	n.Do(func(c *core.Core) { c.NoteWaiting(tries, ago) })
+}
+
 // Submit gives a node one event, once. The result is Retry if no other comes.
 func (n *Node) Submit(e event.Event, done func(request.Result)) { n.submit(e, done, nil) }
 
@@ -75,6 +105,9 @@ func (n *Node) submit(e event.Event, done func(request.Result), reassure func())
 		if r == request.Acked && w.ledger != nil {
 			w.ledger.checkAcknowledged(&e)
 		}
+		if r != request.Retry && !answered {
+			delete(w.emitted, nameOf(&e))
+		}
 		if !answered {
 			answered = true
 			w.After(0, func() { done(r) })
@@ -84,6 +117,7 @@ func (n *Node) submit(e event.Event, done func(request.Result), reassure func())
 		w.Failf("bad event: %v", err)
 	}
 	n.Events++
+	e = w.emit(e, 0)
 	w.After(clientTimeout, func() { answer(request.Retry) })
 	sink := eventSink{answer: answer, reassure: reassure}
 	if w.chance(w.Deferrable) {
@@ -95,7 +129,7 @@ func (n *Node) submit(e event.Event, done func(request.Result), reassure func())
 // Send submits an event at a node, and then at any node until it is acknowledged or refused.
 func (w *World) Send(at *Node, e event.Event, done func(request.Result)) {
 	again := func() { w.After(w.Between(0, 200*time.Millisecond), func() { w.Send(w.AnyReady(), e, done) }) }
-	if at == nil || !at.Ready() {
+	if w.emit(e, 0); at == nil || !at.Ready() {
 		again()
 		return
 	}

@@ -11,7 +11,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/rulebook"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/env"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -109,11 +108,7 @@ func (c *crowd) keepCrowded() {
 }
 
 // Each answer is refused in time, and tried again too late at a host that knows nothing of that.
-func TestADelegatedRetryCountsFromItsFirstArrival(t *testing.T) { delegateRetries(t, false) }
-
-func TestAnArrivalCountsThoughTheHomeHasFoldedItsRetry(t *testing.T) { delegateRetries(t, true) }
-
-func delegateRetries(t *testing.T, lettersAreLost bool) {
+func TestADelegatedRetryCountsFromItsEmit(t *testing.T) {
 	t.Parallel()
 	c := newCrowd(t, 20, 1)
 	c.putRules(crowdRules + "  - {name: prompt, when: ask, expect: answer, within: 2s}\n")
@@ -125,11 +120,7 @@ func delegateRetries(t *testing.T, lettersAreLost bool) {
 		answers = append(answers, ev("shared", "answer", "asker-"+w.node.Name, 2))
 	}
 	c.keepCrowded()
-	lossEnds := c.Now + 3*time.Second
-	c.drop(func(from, _ *Node, kind peerproto.Kind) bool {
-		return lettersAreLost && from == c.spares[0] && kind == peerproto.KindArrivals && c.Now < lossEnds
-	})
-	c.spares[0].Do(func(first *core.Core) { first.NoteWaiting(slices.Clone(answers), 0) })
+	c.spares[0].Refuse(0, answers...)
 	c.Run(2 * time.Second)
 	for i, w := range quiet {
 		c.Run(13 * ms)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
@@ -30,18 +32,22 @@ type race struct {
 	ask, answer, past *errand // the answer follows past, if there is one
 }
 
-// errand is an event on its way to its acknowledgement. Its times are cluster time, which leaves out outages.
+// errand is an event on its way from its emit to its acknowledgement. Its times are the world's.
 type errand struct {
-	// arrived is when some node first had it, and acked when one had committed it.
-	arrived, acked time.Duration
-	ackedAt        time.Duration // in the world's time
+	emitted, arrived, acked time.Duration // arrived is when some node first had it
 	// cared says that the first try got it committed, at a node that was not taken for down when it came.
 	cared bool
-	// refused says that some try failed at a node.
-	refused bool
-	// told says that such a node refused the first try, had its letters confirmed, and outlived the later ones.
-	told        bool
-	tellerLives func() bool
+}
+
+// start emits an event. One in five first lies with its sender for a while.
+func (r *errand) start(w *World, e event.Event, done func()) {
+	var held time.Duration
+	if w.chance(0.2) {
+		held = w.Between(0, 2*raceWithin)
+	}
+	r.emitted = w.Now
+	w.emit(e, 0)
+	w.After(held, func() { r.run(w, e, done) })
 }
 
 // run sends an event to one node after another.
@@ -54,82 +60,111 @@ func (r *errand) run(w *World, e event.Event, done func()) {
 	}
 	first, process, sentAt := r.arrived == never, n.Core, w.Now
 	up := w.View().Node(process.Control().Self()).Working()
-	r.arrived = min(r.arrived, n.clusterTime())
-	refused := func() {
-		r.refused = true
-		w.After(time.Second, func() {
-			if first && up && n.Core == process && !n.paused && !process.OwesLetters() {
-				r.tellerLives = func() bool { return n.Core == process }
-			}
-		})
-	}
-	if first && e.Type == "answer" && w.chance(0.2) { // as a body that gets 429
-		n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{e}, 0) })
-		refused()
+	r.arrived = min(r.arrived, w.Now)
+	if first && e.Type == "answer" && w.chance(0.2) {
+		n.Refuse(0, e)
 		w.After(w.Between(0, 2*raceWithin), again)
 		return
 	}
 	n.Submit(e, func(result request.Result) {
-		if result != request.Acked || n.Core != process {
-			refused()
+		if result != request.Acked {
 			again()
 			return
 		}
-		r.acked, r.cared = n.clusterTime(), first && up && w.Now-sentAt <= limits.HostGiveUp
-		r.ackedAt, r.told = w.Now, r.tellerLives != nil && r.tellerLives()
+		r.acked, r.cared = w.Now, first && up && n.Core == process && w.Now-sentAt <= limits.HostGiveUp
 		done()
 	})
 }
 
-// prolongs reports whether the event came back after a refusal within a lease before a time. Its sender may have more, so all leases then begin anew.
-// The promise has no such exception: this allows for the known bug of TestASenderThatComesBackProlongsNoOtherKeysWait.
-func (r *errand) prolongs(until time.Duration) bool {
-	return r != nil && r.refused && r.ackedAt <= until && until <= r.ackedAt+limits.RefusedLease+time.Second
-}
+func newErrand() *errand { return &errand{emitted: never, arrived: never, acked: never} }
 
-func newErrand() *errand { return &errand{arrived: never, acked: never} }
-
-// startRace sends an ask, and then its answer up to some seconds before or after the deadline. open counts the events under way.
+// startRace emits an ask, and then its answer up to some seconds before or after the deadline. open counts the events under way.
 func startRace(w *World, key string, open *int) *race {
 	r := &race{key: key, ask: newErrand(), answer: newErrand()}
 	answer, done := ev(key, "answer", "asker", 2), func() { *open-- }
-	if *open++; w.chance(0.3) {
+	if *open += 2; w.chance(0.3) {
 		r.past, answer.After = newErrand(), []event.ID{{Source: "other", Seq: 1}}
 		*open++
 	}
 	w.After(w.Between(0, faultSpan), func() {
-		r.ask.run(w, ev(key, "ask", "asker", 1), func() {
-			w.After(w.Between(0, 4*raceWithin), func() { r.answer.run(w, answer, done) })
-			if r.past != nil {
-				w.After(w.Between(0, 4*raceWithin), func() { r.past.run(w, ev(key, "x", "other", 1), done) })
-			}
-		})
+		r.ask.start(w, ev(key, "ask", "asker", 1), done)
+		w.After(w.Between(0, 3*raceWithin), func() { r.answer.start(w, answer, done) })
+		if r.past != nil {
+			w.After(w.Between(0, 3*raceWithin), func() { r.past.start(w, ev(key, "x", "other", 1), done) })
+		}
 	})
 	return r
 }
 
-// inTime reports whether a node whose watermark counted had the event before the deadline. An ask that was
-// tried again may have been committed by a clock that the cluster has since gone back from.
-func (r *race) inTime(e *errand) bool {
-	return e == nil || (e.cared || e.told && e.acked-e.arrived < limits.Answer) && r.ask.cared && e.arrived < r.ask.arrived+raceWithin-500*ms
+// outages has the world's times at which a cluster may have been down as a whole.
+type outages []time.Duration
+
+// watch takes it for down if most of its voters are not running, since its time may then stand still or go back. That lasts until it has a leader.
+func (o *outages) watch(w *World, down bool) {
+	running, led := 0, false
+	for _, n := range w.Nodes {
+		if n.Core != nil && n.Core.View() != nil && n.Core.View().Node(n.Core.Control().Self()).Voter {
+			running, led = running+1, led || n.Ready() && n.Core.Control().Clock(w.Now-n.boot).Led
+		}
+	}
+	voters := 0
+	for _, n := range cmp.Or(w.View(), &cluster.View{}).Nodes {
+		if n.Voter {
+			voters++
+		}
+	}
+	if down = 2*running <= voters || down && !led; down {
+		*o = append(*o, w.Now)
+	}
+	w.After(limits.Tick, func() { o.watch(w, down) })
 }
 
-func (r *race) check(w *World, v verdict.Verdict) {
-	switch late := r.answer.arrived - r.ask.acked - raceWithin; {
-	case v.Outcome == verdict.Satisfied && late > promisedSlack:
-		w.Failf("%s is satisfied by an answer that first reached a node %v after its deadline", r.key, late)
-	case v.Reason == verdict.Overdue && r.inTime(r.answer) && r.inTime(r.past):
-		w.Failf("the deadline of %s fired above a watermark: the ask was %+v, the answer %+v and its past %+v", r.key, r.ask, r.answer, r.past)
+// between returns how much of the time between two others does not count. That includes what each outage loses before it.
+func (o outages) between(from, to time.Duration) time.Duration {
+	first, _ := slices.BinarySearch(o, from-limits.Tick)
+	end, _ := slices.BinarySearch(o, to+limits.Tick)
+	var total time.Duration
+	for i := first; i < end; i++ {
+		if total += limits.Tick; i == 0 || o[i]-o[i-1] > limits.Tick {
+			total += 250 * ms
+		}
+	}
+	return total
+}
+
+// jumped is how far clocks have leapt between two times. Cluster time may follow them, while senders' clocks do not.
+func (w *World) jumped(from, to time.Duration) (total time.Duration) {
+	for _, j := range w.jumps {
+		if from-time.Second <= j.at && j.at <= to {
+			total += j.by
+		}
+	}
+	return total
+}
+
+// inTime reports whether an event was emitted well in time, and then was either cared for from before the timeout or stored before it.
+func (r *race) inTime(e *errand) bool {
+	const margin = 500 * ms
+	timeout := r.ask.arrived + raceWithin - margin
+	return e == nil || (e != r.answer || e.emitted < r.ask.emitted+raceWithin-margin) && (e.cared && e.arrived < timeout || e.acked < timeout)
+}
+
+func (r *race) check(w *World, v verdict.Verdict, down outages) {
+	asked, whole := r.ask.emitted, down.between(r.ask.emitted, r.ask.acked) == 0
+	if !whole { // a trigger that an outage has found with its sender counts from the outage
+		asked = r.ask.acked
+	}
+	switch late := r.answer.emitted - asked - raceWithin - down.between(asked, r.answer.acked); {
+	case v.Outcome == verdict.Satisfied && late > promisedSlack+w.jumped(asked, max(r.ask.acked, r.answer.acked)):
+		w.Failf("%s is satisfied by an answer that was emitted %v after its deadline: the ask was %+v and the answer %+v", r.key, late, r.ask, r.answer)
+	case v.Reason == verdict.Overdue && r.inTime(r.answer) && r.inTime(r.past) && (r.answer.cared && r.ask.cared || down.between(r.ask.emitted, r.answer.acked) == 0):
+		w.Failf("a timely answer of %s is overdue: the ask was %+v, the answer %+v and its past %+v", r.key, r.ask, r.answer, r.past)
 	}
 }
 
 // checkLateness holds a timeout against its deadline, or against the end of the last fault.
-func (r *race) checkLateness(w *World, v verdict.Verdict, calmFrom time.Duration, all []*errand) {
-	firedAt, allowed := time.Duration(v.UnixMilli)*ms, promisedLateness
-	if slices.ContainsFunc(all, func(e *errand) bool { return e.prolongs(firedAt) }) {
-		allowed = 2 * limits.RefusedLease
-	}
-	if late := firedAt - max(r.ask.ackedAt+raceWithin, calmFrom); v.Reason == verdict.Overdue && late > allowed {
+func (r *race) checkLateness(w *World, v verdict.Verdict, calmFrom time.Duration) {
+	if late := time.Duration(v.UnixMilli)*ms - max(r.ask.acked+raceWithin, calmFrom); v.Reason == verdict.Overdue && late > promisedLateness {
 		w.Failf("the timeout of %s is %v late", r.key, late)
 	}
 }
@@ -146,7 +181,8 @@ func raceDeadlinesOf(rules string, seed uint64) error {
 	if err := w.Found(rules); err != nil {
 		return err
 	}
-	races, open := map[string]*race{}, 0
+	races, open, down := map[string]*race{}, 0, outages{}
+	down.watch(w, false)
 	for i := range 150 {
 		key := fmt.Sprint("k", i)
 		races[key] = startRace(w, key, &open)
@@ -161,13 +197,9 @@ func raceDeadlinesOf(rules string, seed uint64) error {
 	if err != nil || len(all) != len(races) {
 		w.Failf("%d keys have %d verdicts (%v)", len(races), len(all), err)
 	}
-	var errands []*errand
-	for _, r := range races {
-		errands = append(errands, r.ask, r.answer, r.past)
-	}
 	for _, v := range all {
-		races[v.Key].check(w, v)
-		races[v.Key].checkLateness(w, v, calmFrom, errands)
+		races[v.Key].check(w, v, down)
+		races[v.Key].checkLateness(w, v, calmFrom)
 	}
 	return w.Err()
 }

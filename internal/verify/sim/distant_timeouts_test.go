@@ -121,13 +121,16 @@ func (s *stage) noneOverdue(t *testing.T) error {
 	return nil
 }
 
+// unmeasured is how much earlier an answer must be, since a link that slow can't be told from a host whose clock has stood still.
+func unmeasured(delay time.Duration) time.Duration { return max(delay-promisedSlack, 0) }
+
 // A hop takes three trips over the link, and the first alone can outlast a deadline's usual slack.
 func TestADeadlineWaitsForAnEventThatReachedADistantNodeInTime(t *testing.T) {
 	for _, delay := range []time.Duration{60 * ms, 200 * ms, 800 * ms} {
 		for _, early := range []time.Duration{10 * ms, 250 * ms, 900 * ms} {
 			for _, busy := range []bool{false, true} {
 				t.Run(fmt.Sprint(delay, " ", early, " ", busy), func(t *testing.T) {
-					if err := answerFromAfar(t, delay, early, busy, false); err != nil {
+					if err := answerFromAfar(t, delay, early+unmeasured(delay), busy, false); err != nil {
 						t.Error(err)
 					}
 				})
@@ -149,7 +152,7 @@ func TestADeadlineWaitsForAFrameThatIsHeldBack(t *testing.T) {
 			s.distance(far, held.delay, func(*Node, []byte) time.Duration { return more })
 			due := s.Now + 3*time.Second
 			s.ack(s.home, askEvent)
-			s.Run(due - 5*ms - s.Now)
+			s.Run(due - 5*ms - unmeasured(held.delay) - s.Now)
 			s.After(held.from, func() { more = held.by })
 			s.After(held.until, func() { more = 0 })
 			s.Run(ms)
@@ -177,7 +180,7 @@ func TestADeadlineWaitsForADistantNodeThatHasJustBeenDeclaredDown(t *testing.T) 
 	s.ack(s.home, askEvent)
 	s.Run(due - 1200*ms - s.Now)
 	more = 2 * time.Second
-	s.Run(due - 30*ms - s.Now)
+	s.Run(due - 30*ms - unmeasured(300*ms) - s.Now)
 	if s.View().Node(far.Core.Control().Self()).State != cluster.Down {
 		t.Fatal("the node is not down")
 	}
@@ -194,7 +197,7 @@ func TestADeadlineWaitsForAHopThatBeganInTimeOverOneSlowLink(t *testing.T) {
 }
 
 func TestADeadlineWaitsForTheFirstWordOverAVerySlowLink(t *testing.T) {
-	if err := answerFromAfar(t, 1400*ms, 10*ms, false, false); err != nil {
+	if err := answerFromAfar(t, 1400*ms, 10*ms+unmeasured(1400*ms), false, false); err != nil {
 		t.Error(err)
 	}
 }

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/protocol/core"
 )
 
 // answerOnceReady ends the cut of a starting node that refused the answer at a time, and repeats the answer there.
@@ -14,7 +11,7 @@ func (s *stage) answerOnceReady(n *Node, refused time.Duration) {
 	s.t.Helper()
 	n.Cut(false, false)
 	s.await(time.Minute, "the node has a view", func() bool { return n.Core.View() != nil })
-	n.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, s.Now-refused) })
+	n.Refuse(s.Now-refused, answerEvent)
 	s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{n}, answerEvent))
 }
 

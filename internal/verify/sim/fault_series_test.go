@@ -8,7 +8,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // askInVain opens an instance on a new key every 100 ms, and never answers. Its result ends that, and says how late the latest timeout was.
@@ -95,12 +94,10 @@ func TestTimeoutsArePromptThroughFullDisksAPowerCutAndADrain(t *testing.T) {
 	}
 }
 
-// Past 256 waiting keys a watermark names their shards, and a refused event waits for as long as its sender is coming round.
+// Past 256 waiting keys a watermark names their shards.
 func TestABacklogThatFullDisksRefusedHoldsNoOtherKeysTimeouts(t *testing.T) {
 	t.Parallel()
-	var broken error
 	if late := (series{powerless: 1, backlog: 4000, resendEach: 10 * ms}).lateness(t); late > promisedLateness {
-		broken = fmt.Errorf("a timeout is late by %v", late)
+		t.Errorf("a timeout is late by %v", late)
 	}
-	known.Bug(t, broken, "timeout is late")
 }

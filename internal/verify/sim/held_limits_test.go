@@ -41,11 +41,12 @@ func (s *stage) inconclusiveFor(reason verdict.Reason, acked func() bool) error 
 	return nil
 }
 
-// The home can't tell that node from a dead one, for which no deadline may wait for long.
+// The home can't tell that node from a dead one, for which no deadline may wait for long. The sender's retry states no age.
 func TestAnEventThatACutOffNodeHoldsCountsOnlyAfterAShortCut(t *testing.T) {
 	for cut, want := range map[time.Duration]string{4 * time.Second: "satisfied", 8 * time.Second: "inconclusive overdue"} {
 		t.Run(cut.String(), func(t *testing.T) {
 			s := heldStage(t, 0)
+			s.Ageless = true
 			s.ack(s.home, askEvent)
 			s.Run(2 * time.Second)
 			n := s.others[0]

@@ -151,9 +151,11 @@ func TestNoDeadlineFiresWhileANodeHoldsItsEvent(t *testing.T) {
 	})
 }
 
+// The answer is emitted in time, and its sender has it until the search has ended.
 func TestADeadlineCountsFromTheEndOfALongSearch(t *testing.T) {
 	s := heldStage(t, 20*time.Second)
 	first := ev("k", "idle", "first", 1) // the others gather behind its commit, and so share a fold
+	s.emit(answerEvent, 0)
 	s.await(time.Minute, "the search ends", s.insist(s.others[:1], first, askEvent, effectEvent, searchEvent))
 	s.Run(ms)
 	s.wantMonitor(s.home, "k", request.Pending, 104)

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/limits"
-	"rove.example/rove/internal/model/event"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -31,15 +29,13 @@ func TestASenderThatComesBackProlongsNoOtherKeysWait(t *testing.T) {
 	reader, other, due := s.follow(s.home), ev("other", "x", "s", 1), s.Now+raceWithin
 	s.ack(s.home, askEvent)
 	s.Run(raceWithin - 100*ms)
-	s.home.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{other, causeEvent}, 0) })
+	s.home.Refuse(0, other, causeEvent)
 	s.Run(limits.RefusedLease - 300*ms)
 	s.ack(s.home, other)
 	s.await(limits.RefusedLease+2*time.Second, "the deadline fires", func() bool { return len(reader.Verdicts) > 0 })
-	var broken error
 	if late := s.Now - due; late > promisedLateness {
-		broken = fmt.Errorf("the timeout is late by %v", late)
+		t.Errorf("the timeout is late by %v", late)
 	}
-	known.Bug(t, broken, "timeout is late")
 }
 
 func TestATimelyAnswerCountsAmongManyKeysThatFullDisksRefuse(t *testing.T) {

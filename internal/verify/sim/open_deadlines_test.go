@@ -8,7 +8,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -22,7 +21,7 @@ func knownOnlyWith(t *testing.T, symptom string, run func(t *testing.T, trigger 
 	t.Run("with", func(t *testing.T) { known.Bug(t, run(t, true), symptom) })
 }
 
-func TestATimeoutIsPromptThoughAHostsCommitsAndLettersAreDropped(t *testing.T) {
+func TestATimeoutIsPromptThoughAHostsCommitsAreDropped(t *testing.T) {
 	const within = 3 * time.Second
 	s := heldStage(t, 0)
 	reader, host, due := s.follow(s.home), s.spares[0], s.Now+within
@@ -30,16 +29,14 @@ func TestATimeoutIsPromptThoughAHostsCommitsAndLettersAreDropped(t *testing.T) {
 	s.holdUpHost(host, time.Minute)
 	s.submit(host, answerEvent)
 	s.await(time.Minute, "there is a verdict", func() bool { return len(reader.Verdicts) > 0 })
-	var broken error
 	if late := s.Now - due; late > promisedLateness {
-		broken = fmt.Errorf("the timeout is late by %v", late)
+		t.Errorf("the timeout is late by %v", late)
 	}
-	known.Bug(t, broken, "timeout is late")
 }
 
 // The home's time takes as long to reach the host as that has stood still.
 func TestALateAnswerDoesNotPassAfterAStandstillBehindASlowLink(t *testing.T) {
-	knownOnlyWith(t, "has passed", func(t *testing.T, slow bool) error {
+	withAndWithout(t, func(t *testing.T, slow bool) error {
 		const suspended, late = 300 * ms, promisedSlack + 150*ms
 		s := raceStage(t)
 		host := s.followingSpare()
@@ -71,7 +68,7 @@ func (s *stage) retryAtTheWitness(crashes bool) {
 }
 
 func TestAnArrivalCountsThoughTheHostOfItsRetryCrashesInAnOverload(t *testing.T) {
-	knownOnlyWith(t, "in time is overdue", func(t *testing.T, crashes bool) error {
+	withAndWithout(t, func(t *testing.T, crashes bool) error {
 		s := heldStage(t, 0)
 		first, busy := s.followingSpare(), s.spares[0]
 		if busy == first {
@@ -82,7 +79,7 @@ func TestAnArrivalCountsThoughTheHostOfItsRetryCrashesInAnOverload(t *testing.T)
 		s.flood("flood", []*Node{busy}, 600, 10_000)
 		s.Run(2 * time.Second)
 		first.Cut(true, true)
-		first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+		first.Refuse(0, answerEvent)
 		s.Run(2 * time.Second)
 		s.retryAtTheWitness(crashes)
 		first.Cut(false, false)
@@ -100,7 +97,7 @@ func TestATimelyAnswerCountsThoughDisksFillAgainBetweenItsTries(t *testing.T) {
 		var capacity uint64
 		s.fillDisks(func(*Node) uint64 { return capacity })
 		for range 8 {
-			s.home.Do(func(c *core.Core) { c.NoteWaiting(events, 0) })
+			s.home.Refuse(0, events...)
 			s.Run(2030 * ms)
 			capacity = 100
 			s.Run(2 * time.Second)
@@ -117,7 +114,7 @@ func TestARefusedAnswerCountsThoughAllNodesRestart(t *testing.T) {
 	knownOnlyWith(t, "in time is overdue", func(t *testing.T, restart bool) error {
 		s := raceStage(t)
 		s.ack(s.home, askEvent)
-		s.home.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+		s.home.Refuse(0, answerEvent)
 		if s.Run(raceWithin + time.Second); restart {
 			for _, n := range s.Nodes {
 				n.Kill()

@@ -422,8 +422,8 @@ var bugs = []bug{
 	},
 	{
 		name: "late-answer-passes", file: "engine/monitor/expect.go",
-		old:   "{ return arrived-limits.AnswerSlack > deadline }",
-		with:  "{ return arrived-limits.AnswerSlack > deadline && !PLANTED }",
+		old:   "{ return emitted-limits.AnswerSlack > cutoff }",
+		with:  "{ return emitted-limits.AnswerSlack > cutoff && !PLANTED }",
 		tests: []string{"TestRandomFaultsPassNoLateAnswer"}, scenario: "late-answers",
 	},
 	{
@@ -469,8 +469,8 @@ var bugs = []bug{
 	},
 	{
 		name: "unready-answer-is-never-late", file: "engine/monitor/waiting.go",
-		old:   "c.time, c.late = w.time, w.late",
-		with:  "if c.time, c.late = w.time, w.late; PLANTED { c.late = 0 }",
+		old:   "c.time, c.emitted = w.time, w.emitted",
+		with:  "if c.time, c.emitted = w.time, w.emitted; PLANTED { c.emitted = 0 }",
 		tests: []string{"TestRandomFaultsPassNoLateAnswer"},
 	},
 	{
@@ -487,29 +487,24 @@ var bugs = []bug{
 	},
 	{
 		name: "retry-counts-as-new", file: "protocol/watermark/arrivals.go",
-		old:   "e.Arrived = min(e.Arrived, a.first)",
-		with:  "if !PLANTED { e.Arrived = min(e.Arrived, a.first) }",
-		tests: []string{"TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted"}, beside: "a-late-commit-settles-an-earlier-try",
+		old:   "e.Emitted = min(e.Emitted, a.emitted)",
+		with:  "if !PLANTED { e.Emitted = min(e.Emitted, a.emitted) }",
+		tests: []string{"TestARetryThatStatesNoAgeCountsFromItsFirstTryAtThatNode"},
 	},
 	{
-		name: "home-corrects-no-arrival", file: "protocol/shard/serve.go",
-		old: "if len(c.Late) == 0 {", with: "if len(c.Late) == 0 || PLANTED {",
-		tests: []string{"TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},
+		name: "ages-are-ignored", file: "protocol/host/arrivals.go",
+		old: "e.Emitted = max(b.arrived-e.Age, earliest)", with: "if e.Emitted = max(b.arrived-e.Age, earliest); PLANTED { e.Emitted = b.arrived }",
+		tests: []string{"TestRandomFaultsPassNoLateAnswer", "TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},
 	},
 	{
-		name: "a-late-commit-settles-an-earlier-try", file: "protocol/watermark/late.go",
-		old: "return a.first <", with: "return !PLANTED && a.first <",
-		tests: []string{"TestAnAnswerThatIsRefusedDuringAShortCutKeepsItsArrival", "TestAnArrivalCountsThoughTheHomeHasFoldedItsRetry"},
+		name: "within-runs-from-the-fold", file: "engine/monitor/opening.go",
+		old: "case early < leastEarly:", with: "case early < leastEarly || PLANTED:",
+		tests: []string{"TestRandomFaultsPassNoLateAnswer"},
 	},
 	{
-		name: "a-slow-letter-makes-its-stamps-late", file: "protocol/watermark/letters.go",
-		old: "d.number == vouches", with: "d.number == vouches && !PLANTED",
-		tests: []string{"TestAnArrivalCountsThoughItsRetryHasOvertakenIt"},
-	},
-	{
-		name: "corrected-clock-vouches-for-old-stamps", file: "protocol/watermark/letters.go",
-		old: "confirms > l.disowned", with: "(PLANTED || confirms > l.disowned)",
-		tests: []string{"TestALateAnswerDoesNotPassOnceItsNodesClockHasCaughtUp"},
+		name: "an-age-counts-an-outage", file: "protocol/host/arrivals.go",
+		old: "for i := range b.Events {", with: "if PLANTED { earliest = 1 }\n\tfor i := range b.Events {",
+		tests: []string{"TestAnAgeLeavesOutTheTimeInWhichTheClusterWasDown"},
 	},
 	{
 		name: "belated-word-is-dropped", file: "protocol/watermark/rounds.go",
@@ -548,7 +543,7 @@ var bugs = []bug{
 	},
 	{
 		name: "earlier-try-is-a-mere-repeat", file: "engine/monitor/earlier.go",
-		old: "if e.Arrived == 0 ||", with: "if PLANTED || e.Arrived == 0 ||",
+		old: "if e.Emitted == 0 ||", with: "if PLANTED || e.Emitted == 0 ||",
 		tests: []string{"TestThousandsOfTimelyAnswersCountAfterTheirLateRetries", "TestARetryRightAfterACutKeepsItsFirstArrival"},
 	},
 	{
@@ -623,11 +618,6 @@ var bugs = []bug{
 		old:   "p.seat.markChanged()",
 		with:  "if !PLANTED { p.seat.markChanged() }",
 		tests: []string{"TestPromotedWitnessLeadsAfterItsRepair"},
-	},
-	{
-		name: "home-folds-by-the-last-arrival", file: "protocol/shard/crowd.go",
-		old: "if h.env.Watermarks.Remembers() {", with: "if !PLANTED && h.env.Watermarks.Remembers() {",
-		tests: []string{"TestADelegatedRetryCountsFromItsFirstArrival"}, beside: "a-late-commit-settles-an-earlier-try",
 	},
 	{
 		name: "crowd-keeps-its-rules", file: "protocol/shard/amend.go",

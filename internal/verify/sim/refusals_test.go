@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -95,7 +94,7 @@ func TestADeadlineWaitsForADistantNodesReportOfARefusal(t *testing.T) {
 	s.Run(2550 * ms)
 	lossEnds := s.Now + limits.HostGiveUp - 50*ms
 	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
-		return from == far && ((kind == peerproto.KindWatermark || kind == peerproto.KindArrivals) && s.Now < lossEnds || kind == peerproto.KindCommit && s.Now < lossEnds+time.Second)
+		return from == far && (kind == peerproto.KindWatermark && s.Now < lossEnds || kind == peerproto.KindCommit && s.Now < lossEnds+time.Second)
 	})
 	answer()
 	if err := s.noneOverdue(t); err != nil {
@@ -158,7 +157,7 @@ func retryAfterUnheardRefusal(t *testing.T, pause time.Duration) error {
 	s.Run(2500 * ms)
 	unheardFrom := s.Now + 2*time.Second
 	s.drop(func(from, _ *Node, kind peerproto.Kind) bool {
-		return from == host && (kind == peerproto.KindCommit || (kind == peerproto.KindWatermark || kind == peerproto.KindArrivals) && s.Now >= unheardFrom)
+		return from == host && (kind == peerproto.KindCommit || kind == peerproto.KindWatermark && s.Now >= unheardFrom)
 	})
 	s.expect(s.submit(host, answerEvent), request.Retry)
 	host.PowerOff()
@@ -175,8 +174,9 @@ func TestAnUnheardRefusalAtANodeThatRestartsCountsForAPromptRetry(t *testing.T) 
 	}
 }
 
-func TestAnUnheardRefusalAtANodeThatRestartsCountsForAWholeLease(t *testing.T) {
-	if err := retryAfterUnheardRefusal(t, limits.RefusedLease-500*ms); err != nil {
+func TestAnUnheardRefusalAtANodeThatRestartsCountsUntilSixSecondsPastItsDeadline(t *testing.T) {
+	const refusedAfter = 3 * time.Second // the deadline
+	if err := retryAfterUnheardRefusal(t, limits.RefusedLease-refusedAfter-100*ms); err != nil {
 		t.Error(err)
 	}
 }
@@ -192,7 +192,7 @@ func TestADeadlineWaitsForEventsThatWereRefusedUnsubmitted(t *testing.T) {
 	}
 	for range outage / time.Second { // the node is not ready, and its sender tries every second
 		s.Run(time.Second)
-		host.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+		host.Refuse(0, answerEvent)
 	}
 	s.Run(limits.RefusedLease - 500*ms)
 	s.ack(host, answerEvent)
@@ -235,7 +235,7 @@ func TestThousandsOfRefusedEventsKeepTheirArrivalsAtAnotherNode(t *testing.T) {
 			}
 			for _, half := range answers {
 				s.Run(2100 * ms)
-				first.Do(func(c *core.Core) { c.NoteWaiting(slices.Clone(half), 0) })
+				first.Refuse(0, half...)
 			}
 			if s.Run(100 * ms); c.fault != nil {
 				c.fault(s, first)
@@ -255,7 +255,7 @@ func refuseBesideACut(t *testing.T, cut bool, retry func(*stage)) error {
 	s.ack(s.home, askEvent)
 	s.Run(2 * time.Second)
 	first.Cut(cut, cut)
-	first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+	first.Refuse(0, answerEvent)
 	s.Run(2 * time.Second)
 	retry(s)
 	first.Cut(false, false)
@@ -294,7 +294,7 @@ func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
 		"with thousands":          {3000, false, cut},
 		"a link has a queue":      {200, false, func(first *Node, _ bool) { first.Sick.Delay = 1200 * ms }},
 		"a link has a long queue": {200, false, func(first *Node, _ bool) { first.Sick.Delay = 2500 * ms }},
-		"the letters fill the links": {600, false, func(first *Node, on bool) {
+		"the links are full": {600, false, func(first *Node, on bool) {
 			if w := first.world; on {
 				w.ByteTime = 200 * time.Microsecond
 				w.After(time.Second, func() { w.ByteTime = 0 })
@@ -317,7 +317,7 @@ func TestAnArrivalCountsThoughItsRetryHasOvertakenIt(t *testing.T) {
 				s.Run(due - 100*ms - s.Now)
 				c.hinder(first, true)
 				for _, half := range answers {
-					first.Do(func(c *core.Core) { c.NoteWaiting(slices.Clone(half), 0) })
+					first.Refuse(0, half...)
 					s.Run(700 * ms)
 				}
 				s.await(time.Minute, "the retries are acknowledged", s.insist([]*Node{second}, slices.Concat(answers[:]...)...))
@@ -354,9 +354,6 @@ func (s *stage) wantEvenKeysSatisfied(keys int) {
 func retryAtAHostThatCrashes(t *testing.T, cut bool) error {
 	t.Helper()
 	return refuseBesideACut(t, cut, func(s *stage) {
-		if !cut { // the home's correction must then be enough
-			s.drop(func(_, _ *Node, kind peerproto.Kind) bool { return kind == peerproto.KindLateAnswer })
-		}
 		s.ack(s.witness, answerEvent)
 		s.witness.PowerOff()
 		s.witness.Start()
@@ -388,7 +385,7 @@ func TestALateAnswerDoesNotPassOnceTheHostOfItsRetryHasCrashed(t *testing.T) {
 	s.ack(s.home, askEvent)
 	first.Cut(true, true)
 	s.Run(raceWithin + promisedSlack)
-	first.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) })
+	first.Refuse(0, answerEvent)
 	s.Run(time.Second)
 	s.ack(s.witness, answerEvent)
 	s.witness.PowerOff()
@@ -482,7 +479,7 @@ func TestAnEventThatNeverComesBackHoldsItsDeadlineBriefly(t *testing.T) {
 	})
 	s.insist([]*Node{host}, ev("stalled", "x", "s", 1))
 	s.Run(2 * time.Second)
-	host.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{answerEvent}, 0) }) // it is refused unsubmitted, so no copy is kept
+	host.Refuse(0, answerEvent) // it is refused unsubmitted, so no copy is kept
 	if s.Run(limits.RefusedLease - time.Second); len(reader.Verdicts) > 0 {
 		t.Fatal("the deadline has not waited")
 	}

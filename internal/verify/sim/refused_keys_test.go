@@ -7,7 +7,6 @@ import (
 
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -22,7 +21,7 @@ func withAndWithout(t *testing.T, run func(t *testing.T, hard bool) error) {
 	}
 }
 
-func TestAHostWhoseCommitsAndLettersAreDroppedHoldsNoDeadlineForLong(t *testing.T) {
+func TestAHostWhoseCommitsAreDroppedHoldsNoDeadlineForLong(t *testing.T) {
 	s := heldStage(t, 0)
 	reader, host := s.follow(s.home), s.spares[0]
 	s.ack(s.home, askEvent)
@@ -92,16 +91,17 @@ func TestExpiryMakesRoomThoughFullDisksRefuseAnEventOfEveryKey(t *testing.T) {
 	}
 }
 
+// The answer is stored 5.7 s after its refusal.
 func TestATimelyAnswerCountsThoughItsSenderPausesAfterEachAcknowledgement(t *testing.T) {
 	s := raceStage(t)
 	s.ack(s.home, askEvent)
 	backlog := []event.Event{ev("1", "x", "s", 1), ev("2", "x", "s", 1), ev("3", "x", "s", 1), answerEvent}
 	for _, e := range backlog {
-		s.home.Do(func(c *core.Core) { c.NoteWaiting([]event.Event{e}, 0) })
+		s.home.Refuse(0, e)
 		s.Run(100 * ms)
 	}
 	for _, e := range backlog {
-		s.Run(3 * time.Second)
+		s.Run(1400 * ms)
 		s.ack(s.home, e)
 	}
 	if err := s.noneOverdue(t); err != nil {

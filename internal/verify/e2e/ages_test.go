@@ -10,10 +10,9 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/known"
 )
 
-// The kernel dates only a socket's last byte.
+// The kernel dates only a socket's last byte, so the answer counts by the age that its retry states.
 func TestATimelyAnswerCountsThoughItsClientWritesOnIntoAPause(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
@@ -34,22 +33,24 @@ func TestATimelyAnswerCountsThoughItsClientWritesOnIntoAPause(t *testing.T) {
 		u.must(err)
 	}
 	u.eventually("the trigger is stored", func() bool { _, err := awake.Post(t.Context(), line("ask", 2)); return err == nil })
+	emitted := time.Now()
 	write(line("answer", 3))
 	time.Sleep(2 * time.Second)
 	write(line("other", 4))
 	u.must(frozen.Signal(syscall.SIGCONT))
 	_, _ = bufio.NewReader(conn).ReadString('\n')
-	u.eventually("the answer is stored", func() bool { _, err := awake.Post(t.Context(), line("answer", 3)); return err == nil })
-	var broken error
+	u.eventually("the answer is stored", func() bool {
+		_, err := awake.SendEmitted(t.Context(), line("answer", 3), emitted)
+		return err == nil
+	})
 	u.eventually("the key has a verdict", func() bool {
 		m, err := awake.Monitor(t.Context(), "p", "k")
 		if err != nil || len(m.Verdicts) == 0 {
 			return false
 		}
 		if v := m.Verdicts[0]; v.Outcome != verdict.Satisfied {
-			broken = fmt.Errorf("the trigger is %v", v.Reason)
+			t.Errorf("the trigger is %v", v.Reason)
 		}
 		return true
 	})
-	known.Bug(t, broken, "is overdue")
 }

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/event"
+)
+
+// The node hears the time only after it has refused the answer.
+func TestALateAnswerDoesNotPassOnceItsNodesClockHasCaughtUp(t *testing.T) {
+	for _, suspended := range []time.Duration{2 * time.Second, 4 * time.Second} {
+		for _, delay := range []time.Duration{0, 50 * ms, 300 * ms} {
+			t.Run(fmt.Sprint(suspended, ", with a delay of ", delay), func(t *testing.T) {
+				s := heldStage(t, 0)
+				first := s.followingSpare()
+				s.ack(s.home, askEvent)
+				s.Run(4*time.Second - suspended)
+				s.suspend(first, suspended)
+				first.Sick.Delay = delay
+				deafUntil := s.Now + 50*ms
+				s.Net.Blocked = func(_, to *Node, _ []byte) bool { return to == first && s.Now < deafUntil }
+				first.Refuse(0, answerEvent)
+				s.Run(1500 * ms)
+				s.ack(s.home, answerEvent)
+				if s.noneOverdue(t) == nil {
+					t.Error("an answer that came a second late has passed")
+				}
+			})
+		}
+	}
+}
+
+// Both events lie with their sender for a while, and then come together.
+func TestAnAnswerCountsFromItsTriggersEmit(t *testing.T) {
+	for apart, want := range map[time.Duration]string{raceWithin - 100*ms: "satisfied", raceWithin + promisedSlack: "inconclusive overdue"} {
+		for _, form := range []string{"expect: answer", "expect: answer, order: any", `until: 'count("answer") > 0'`} {
+			for first, order := range map[string][]event.Event{"ask": {askEvent, answerEvent}, "answer": {answerEvent, askEvent}} {
+				t.Run(fmt.Sprint(apart, "/", form, "/", first), func(t *testing.T) {
+					s := newStage(t, 3, 1)
+					s.putRules("{entity: " + Entity + ", rules: [{name: answered, when: ask, within: 2s, " + form + "}]}")
+					s.emit(askEvent, 0)
+					s.Run(apart)
+					s.emit(answerEvent, 0)
+					s.Run(time.Minute)
+					s.ack(s.home, order[0])
+					s.Run(raceWithin - 200*ms)
+					s.wantVerdicts()
+					s.ack(s.witness, order[1])
+					s.Run(2 * raceWithin)
+					s.wantVerdicts("k answered " + want)
+				})
+			}
+		}
+	}
+}
+
+func TestAnAgeLeavesOutTheTimeInWhichTheClusterWasDown(t *testing.T) {
+	for ran, want := range map[time.Duration]string{0: "satisfied", raceWithin + time.Second: "inconclusive overdue"} {
+		t.Run(ran.String(), func(t *testing.T) {
+			s := raceStage(t)
+			s.ack(s.home, askEvent)
+			s.home.Refuse(0, causeEvent) // it holds the timeout back
+			s.Run(ran)
+			s.emit(answerEvent, 0)
+			s.Run(time.Second)
+			for _, n := range s.Nodes {
+				n.Kill()
+				s.After(time.Minute, n.Start)
+			}
+			s.await(2*time.Minute, "the home is ready", s.home.Ready)
+			s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{s.home}, answerEvent))
+			s.Run(promisedLateness)
+			s.wantVerdicts("k answered " + want)
+		})
+	}
+}
+
+func TestARetryThatStatesNoAgeCountsFromItsFirstTryAtThatNode(t *testing.T) {
+	for same, want := range map[bool]string{true: "satisfied", false: "inconclusive overdue"} {
+		t.Run(want, func(t *testing.T) {
+			s := raceStage(t)
+			s.Ageless = true
+			s.ack(s.home, askEvent)
+			s.witness.Refuse(0, answerEvent)
+			s.Run(raceWithin + time.Second)
+			s.ack(map[bool]*Node{true: s.witness, false: s.home}[same], answerEvent)
+			s.Run(promisedLateness)
+			s.wantVerdicts("k answered " + want)
+		})
+	}
+}
+
+// The first copy of its commit lies in the home's socket until past the cutoff, which looks like a host whose clock is behind.
+func TestATimelyAnswerCountsThoughItsHomePausesAtTheDeadline(t *testing.T) {
+	for _, pause := range []time.Duration{400 * ms, 700 * ms} {
+		t.Run(pause.String(), func(t *testing.T) {
+			s := raceStage(t)
+			host := s.followingSpare()
+			s.ack(host, askEvent)
+			s.Run(raceWithin - 50*ms)
+			s.home.Pause(true)
+			s.After(pause, func() { s.home.Pause(false) })
+			s.await(time.Minute, "the answer is acknowledged", s.insist([]*Node{host}, answerEvent))
+			s.wantVerdicts("k answered satisfied")
+		})
+	}
+}

@@ -1,0 +1,61 @@
+# An event carries its age
+
+**Problem.** An answer was judged by its [first arrival](first-arrivals.md) at any node. A retry may go elsewhere, so nodes had to tell each other of single events: letters to a shard's home and backup, vouchers for slow letters,
+corrections of commits, refolds of answers that had been stored as late, and spare copies in case the refolding host died. Each was added for a race that the one before had left, and five known bugs were still open among them.
+The promise was also the wrong one. A user means the time between two things that happened, and a trigger that lay 3 s in its sender gave its answer 3 s more.
+
+**Invariant.** An answer counts only if it was emitted within `within` of its trigger's emit. Time that nobody has measured counts against the answer. Nodes tell each other of no single event.
+
+`TestRandomFaultsPassNoLateAnswer` now has that meaning. Both events are emitted on their own, a fifth of them first lie up to 4 s in their senders, and the oracle reads only the world's clock and which voters run.
+On the old code 34 of its 39 runs failed, with answers that passed up to 3 s late. With ages none of 1,300 fails.
+
+## Options
+
+| option | finding |
+|---|---|
+| Letters, as before | In 150 storms, 81 of 2,964 timely answers were `overdue`, and the latest timeout came 8.9 s late. |
+| Ages, and no letters | 47 of 3,147, and 6.3 s. Chosen. |
+| Ages that may reach back past an outage | 15 of 3,137, but 61 late answers passed. A sender's clock runs while cluster time stands still, which is why this was first rejected. One bound answers that: no stamp lies before `SteadySince`. |
+| The same nodes, with senders that state no age | 481 of 3,106, and none passed. That is the price for old libraries and plain posts. |
+| An `age` field on a JSON line | Not built. Unknown fields have always been ignored, so a user's own `age` would have backdated events. A post has one header. |
+
+Those figures are from a prototype, which counted from the trigger's fold.
+
+## Two times for an instance
+
+The first idea was to let the deadline itself run from the trigger's stamp. A trigger that comes 10 s late would then time out at once, a moment before its timely answer comes from another sender's backlog.
+So the timeout still runs from when the trigger is ready, and the instance keeps how much earlier its cutoff is. That takes 2 to 4 bytes, and none under 10 ms.
+Format 5 has no such record, so there the deadline is the cutoff, which can only cost certainty.
+
+This made [origins](deadlines-count-from-stored-arrivals.md) needless. They kept when each event of a trigger's past had been stored, so that a trigger which waited for a note got no more time. A waiting trigger now has its own stamp.
+A bug went with them: a trigger that waited across `rove upgrade finalize` had no origins, took the time of its question, and timed out early.
+
+## How far back an event holds
+
+A retry must hold its key from its stamp, or the deadline fires when the first node's lease ends. But past 256 keys a watermark names shards, so a sender with an hour's backlog would hold every timeout until it had caught up.
+An event therefore holds from at most 6 s before its arrival.
+
+Leases used to be renewed for as long as refused events kept coming back. That made timeouts 11 s late after two refusals, and minutes late behind a backlog. It is gone, and with it the wait for a sender that pauses 3 s after each acknowledgement.
+
+## A clock that has stood still
+
+The [old check](bugs/clock-that-stood-still.md) held the home's time against the grant's arrival, which is the least that a host can be behind. The invariant asks for the most.
+
+| the home's time is held against | finding |
+|---|---|
+| the event's arrival | Every failover would count against the answers that it delays. |
+| the first copy of the request | A home that pauses for 0.4 s makes a timely answer late. |
+| the same, for the lesser of two tries | Chosen. A pause costs a round trip, and only a link that stays slow costs certainty. |
+
+Two mistakes were made on the way. The first version moved every stamp that it had checked, and the random test found a trigger that had waited 5 s in a stall and gave its answer 5 s more. A stamp now moves only if it is an answer's, and only if that decides something.
+A moved stamp also moved its hold, so the deadline fired while the answer was in its last commit.
+
+Four tests asked that an answer count 5 to 30 ms before its cutoff, over links of 0.3 to 1.4 s. No system can give that and also refuse the late answer, as that entry proves. Their answers now come earlier by the link's excess over 0.25 s.
+
+The home checks only monitors that have a deadline within a minute, and a timed instance or a waiting trigger. To check all others it would have to refuse every slow commit that has an answer, which is most of them in an overload.
+
+## What no stamp can mend
+
+- **A node that has been cut off for over 6 s.** In one run it is dead, and the timeout is owed within 2 s. In another it has a timely answer. The others see the same in both, so the deadline fires (`TestATimelyAnswerCountsAtANodeThatHasLongBeenCutOff`).
+- **A restart of all nodes.** A retry with an age of 63 s comes after an outage whose length no monotonic clock knows. In one run the outage took 60 s and the answer was in time. In another it took 63 s, and the answer was emitted 3 s later, as the cluster fell.
+  Only wall clocks or a record on a disk could tell them apart, and a refusal writes none (`TestARefusedAnswerCountsThoughAllNodesRestart`).
