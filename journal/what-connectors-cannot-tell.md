@@ -14,6 +14,8 @@ Each of these has two runs that give rove the same input, and need different ans
 | Growth under a partitioner of one's own | A topic had two partitions, and got a third. | It always had three, and no key has gone to the third. | The logs and the metadata are the same. Only the first is a break, and a break in the second makes a month of verdicts unsure. |
 | A timely answer whose connector is down | The answer is in the topic. | No answer was written. | The cluster hears nothing in both, for any length of time. The second must be `overdue` at its deadline, and a verdict is final. |
 | A key that a named record does not mention | A program acts on what it read of key B, but names only a later record of key A. | It never looked at B's record. | The tokens and the log are the same. The second is a violation, and the first breaks the promise of `followed: true`. |
+| A loss that follows a kill | A broker lost a record of key K that it had acknowledged, before any connector read it. | K's producer skipped that step. | The log, the cursors and the monitors are the same. So no reader can survive a broker that loses records, and the record that a killed connector did read is only a chance sign of that. The monitor has that record, so its own key is [still right or unsure](bugs/kill-between-commits-hid-a-loss.md). `seq` finds any such loss by its gap. |
+| A slow producer | K's middle step goes to its old partition, where it is yet to be appended, while its next step is already in the new one. | That step was skipped. | All partitions are the same at that moment, however many a reader looks at, and a producer may retry for any length of time. `order: log` is the operator's word that a key stays in one partition. `seq` needs no such word. |
 | A connector that is gone | It will never return. | It is down, and records pile up. | Both are silence, for any length of time. In the second, an absence is no violation. |
 
 ## Attempts that failed
@@ -37,7 +39,6 @@ Each of these was built, made its bug's test pass, and was undone.
 **A producer that is slow to learn of new partitions.** A key starts in its new partition, gets a record in its old one, and goes on in the new. That partition's reader sees just what it would if the middle step had been skipped.
 Only the other partition shows the difference. So each connector would have to read all partitions to their ends before each poll's records, for the whole of `doubt-for`, and one with no leader would stop all.
 Exempting no key for that long is sound, but makes a month of verdicts `inconclusive` after an ordinary change. A check in the monitor helps only if the middle record happens to arrive first.
-
-**Two mappings of one source.** A connector may [answer for a record](bugs/another-mapping-answered-for-a-record.md) that one with a new mapping then reads.
+So reading all partitions would narrow this bug to records in flight, and not end it.
 
 **Services' names.** A span's service is a part of its events' identities, and the peer must name those. Taking it out would make each repeated export across that upgrade count twice, and `--service` would again find no span.
