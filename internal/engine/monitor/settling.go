@@ -56,6 +56,8 @@ const (
 	byLibrary
 	// byProducer is a post, a connector or a database. Nothing says how far those lag.
 	byProducer
+	// byBreak is a connector whose log may lack events, and not just edges. No wait brings those.
+	byBreak
 )
 
 // eventDoubt is what an event itself says of its past.
@@ -70,7 +72,7 @@ func (s settler) inFormat5() bool { return s.setting == InFormat5 && s.doubts.fl
 // waitFor returns how long a doubt takes to settle, or 0 if it never does.
 func (s settler) waitFor(source doubtSource) time.Duration {
 	switch {
-	case s.inFormat5() || len(s.rules.Types) == 0:
+	case s.inFormat5() || len(s.rules.Types) == 0 || source == byBreak:
 		return 0
 	case s.rules.Settle == 0 && source == byLibrary && s.setting != InFile:
 		return rules.DefaultSettle

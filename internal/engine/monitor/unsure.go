@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 )
 
@@ -144,6 +145,11 @@ func pastOfEvent(e *event.Event) (after []event.ID, doubt eventDoubt) {
 	}
 	if e.Unsure || e.Told != nil && e.Told.Unsure {
 		doubt.source = byProducer
+	}
+	if e.Unsure && (e.Resumes || event.IsUnnumbered(e.Source) && event.IsSilent(e.Type)) {
+		if topic, _ := rulebook.ConnectedBy(e.Source); topic != "" {
+			doubt = eventDoubt{byBreak, "a break in " + topic}
+		}
 	}
 	return after, doubt
 }

@@ -218,3 +218,15 @@ func TestAnEntityThatCatchesUpLeavesOutAbortedRecordsAndFindsDeletedOnes(t *test
 	kafka.AwaitCommitted()
 	wantOutcomes(t, cluster, map[string]string{"giftwhole": "violated", "giftcut": "violated", "whole": "satisfied satisfied satisfied", "cut": "inconclusive"})
 }
+
+// No wait brings the record that is gone.
+func TestTheDoubtOfABreakNeverSettles(t *testing.T) {
+	t.Parallel()
+	for _, settings := range []string{"order: log", "order: log, starts: [first]"} {
+		cluster, kafka := localtest.Start(t, "{entity: parcel, settle: 1s, rules: [{name: r, when: step, require: first}]}"), connecttest.StartKafka(t, 1)
+		produce(t, kafka.Client(), step("P", 1), step("P", 2))
+		check(t, kafka.DeleteRecords(connecttest.Topic, 0, 1))
+		connecttest.Start(t, stepsOf(kafka, settings), cluster.URLs()...)
+		wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
+	}
+}
