@@ -10,7 +10,6 @@ import (
 	"flag"
 	"hash/crc32"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -119,18 +118,6 @@ func helloVector() object {
 	return object{"hex": hex.EncodeToString(clientproto.AppendHello(nil, g)), "node": g.Node, "retainMs": g.Retain.Milliseconds()}
 }
 
-// wholeVectors records the filters of earlier clients, which nodes still read.
-func wholeVectors() (vectors []object) {
-	for _, key := range []string{"P1", "📦", strings.Repeat("long", 10)} {
-		var bits []int
-		for p := range slices.Chunk(dropfilter.WholeOf("parcel", key), 3) {
-			bits = append(bits, int(p[0])<<16|int(p[1])<<8|int(p[2]))
-		}
-		vectors = append(vectors, object{"entity": "parcel", "key": key, "bits": bits})
-	}
-	return vectors
-}
-
 func splitVectors() (vectors []object) {
 	for _, key := range []string{"", "P1", "📦", "0123456789abc", strings.Repeat("long", 10), strings.Repeat("longer", 50)} {
 		vectors = append(vectors, object{"entity": "parcel", "key": key, "hex": hex.EncodeToString(dropfilter.Of("parcel", key))})
@@ -154,7 +141,7 @@ func TestVectors(t *testing.T) {
 	plain, joins := tokenVectors(t)
 	compareVectors(t, "testdata/vectors.json", object{
 		"tokens": plain, "joins": joins, "damaged": damagedVectors(t),
-		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(), "entityFilters": wholeVectors(),
+		"hello": helloVector(), "events": eventVectors(), "answers": answerVector(),
 		"splitFilters": splitVectors(), "denseFilter": denseVector(),
 	})
 	compareVectors(t, "testdata/references.json", referenceVectors(t))

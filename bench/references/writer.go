@@ -46,7 +46,7 @@ func partsOf(token string) []clientproto.Part {
 func (w *writer) run(ctx context.Context) {
 	for i := 0; ctx.Err() == nil; i++ {
 		address, _ := url.Parse(w.nodes[i%len(w.nodes)])
-		if conn, err := clientproto.DialNotes(ctx, address, "", nil); err == nil {
+		if conn, err := clientproto.DialPaced(ctx, address, "", nil); err == nil {
 			w.serve(ctx, conn)
 		}
 	}

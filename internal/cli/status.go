@@ -52,16 +52,18 @@ func showCluster(ctx context.Context, out *Output, client *apiclient.Client) err
 		}
 	}
 	stats, _ := client.Stats(ctx) // without them the table has dashes
-	doubts := recentDoubts(ctx, client, &state)
+	doubts, vanished := recentDoubts(ctx, client, &state), recentlyVanished(ctx, client, &state)
 	if out.Terminal {
 		err = errors.Join(printCluster(out, &state, stats), printDropFilters(out, drops.Filters), printDoubts(out, doubts))
+		printVanished(out, vanished)
 	} else {
 		err = out.JSON(struct {
 			schema.Cluster
 			DropFilters []schema.DropFilter     `json:"drop_filters,omitempty"`
 			Disks       map[string]*schema.Disk `json:"disks,omitempty"`
 			Doubts      []doubtCount            `json:"doubts,omitempty"`
-		}{state, drops.Filters, disksOf(&state, stats), doubts})
+			Vanished    []vanishedProcess       `json:"vanished,omitempty"`
+		}{state, drops.Filters, disksOf(&state, stats), doubts, vanished})
 	}
 	if err == nil && (state.Problem != "" || state.Marking > 0 || len(state.Unconfirmed) > 0) {
 		return ExitError{Code: ExitFound}

@@ -36,6 +36,11 @@ type doomedWaiter struct {
 
 // drop folds a notice about an event that has not arrived.
 func (m *Monitor) drop(id event.ID) {
+	if m.rules.Name == event.ProcessEntity {
+		m.mark(verdict.Dropped, "a process of the service "+clip(id.Source)+", has vanished, and nobody has delivered all of its ring: its last events may be lost, on any keys")
+		m.raise(ended)
+		return
+	}
 	m.mark(verdict.Dropped, "event "+name(id)+" was dropped by its sender")
 	for !m.mayWait(1, len(id.Source)+recordOverhead) {
 		if !m.makeRoom() {

@@ -36,11 +36,14 @@ func (s *Set) Entity(name string) *Entity {
 	if name == event.NotesEntity {
 		return notesEntity
 	}
+	if name == event.ProcessEntity {
+		return processEntity
+	}
 	return s.byName[name]
 }
 
-// notesEntity is in every set, and has no rules.
-var notesEntity = &Entity{Name: event.NotesEntity}
+// These are in every set, and have no rules.
+var notesEntity, processEntity = &Entity{Name: event.NotesEntity}, &Entity{Name: event.ProcessEntity}
 
 // Entities lists the entities in the order of the file. s may be nil.
 func (s *Set) Entities() []*Entity {

@@ -16,7 +16,7 @@ func TestAWriterOfNotesRefusesAnEarlierNode(t *testing.T) {
 	}))
 	defer server.Close()
 	node, _ := url.Parse(server.URL)
-	if _, err := DialNotes(t.Context(), node, "", nil); err == nil || !strings.Contains(err.Error(), "upgrade the nodes first") {
+	if _, err := DialPaced(t.Context(), node, "", nil); err == nil || !strings.Contains(err.Error(), "upgrade the nodes first") {
 		t.Errorf("the dial gave %v", err)
 	}
 }

@@ -17,18 +17,15 @@ func AppendFilter(b []byte, kind Kind, entity string, filter []byte) []byte {
 	return b
 }
 
-// ReadFilter decodes the payload of a SplitFilter, Filter or FirstFilter frame. The result does not alias it.
+// ReadFilter decodes the payload of a SplitFilter or Filter frame. The result does not alias it.
 func ReadFilter(kind Kind, payload []byte) (dropfilter.Report, error) {
-	r, entity := codec.NewReader(payload), ""
-	if kind != FirstFilter {
-		entity = r.Text()
-	}
-	f := bytes.Clone(r.Rest())
+	r := codec.NewReader(payload)
+	entity, f := r.Text(), bytes.Clone(r.Rest())
 	switch {
 	case r.Err() != nil || len(entity) > event.MaxBytes:
 	case kind == SplitFilter && dropfilter.Filter(f).Valid():
 		return dropfilter.SplitReport(entity, f), nil
-	case kind != SplitFilter && dropfilter.Whole(f).Valid() && (kind == FirstFilter) == (len(f) == dropfilter.FirstSize):
+	case kind == Filter && bytes.Equal(f, dropfilter.Everything):
 		return dropfilter.WholeReport(entity, f), nil
 	}
 	return dropfilter.Report{}, fmt.Errorf("a drop filter of %d bytes: %w", len(f), codec.ErrMalformed)

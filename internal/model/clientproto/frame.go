@@ -29,8 +29,7 @@ const (
 	Hello Kind = iota + 1
 	// Events holds events back to back: see AppendEvent.
 	Events
-	// FirstFilter is Filter as the first release's clients send it: one bitmap for all entities.
-	FirstFilter
+	_ // was the first release's filter
 	// Drops holds the number of events dropped since the client's last such
 	// frame. It is a stream's only source for the drop metric: notices with
 	// Dropped set are not counted again. The node acknowledges it at once.
@@ -43,7 +42,7 @@ const (
 	// Deferral holds 1 if the node may from now on gather answers until their
 	// events are 170 ms old, or 0 if it may not, as at the start. It is not an item.
 	Deferral
-	// Filter is SplitFilter with a dropfilter.Whole. Today's clients send only the one that claims every key.
+	// Filter is SplitFilter with dropfilter.Everything.
 	Filter
 	// Deciding holds the names of the event types that can decide a verdict. A node
 	// sends one after its Hello and whenever they change, if the client has asked.
@@ -56,7 +55,6 @@ const (
 	// events that decide nothing. A node sends it when either changes, if the client has asked.
 	Gap
 	// Writer holds a name under which the client answers questions about its notes. It is not an item.
-	// It and the next four kinds are used only if both ends have said so: see Greeting.Notes.
 	Writer
 	// Questions holds questions back to back: see AppendQuestion.
 	Questions
@@ -162,7 +160,7 @@ func ReadGap(payload []byte) (gap, linger time.Duration, _ error) {
 
 // ParseHeader returns the kind and the payload's size of the frame that starts with these HeaderBytes.
 func ParseHeader(header []byte) (Kind, int, error) {
-	if kind := Kind(header[4]); kind < Hello || kind > Finished {
+	if kind := Kind(header[4]); kind < Hello || kind > Finished || kind == Drops-1 {
 		return 0, 0, fmt.Errorf("frame of unknown kind %d: %w", kind, codec.ErrMalformed)
 	}
 	return parseAnyHeader(header)

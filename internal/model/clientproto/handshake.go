@@ -48,8 +48,6 @@ type Greeting struct {
 	Usual time.Duration
 	// RetainIdle is how long a key must at least be idle to be forgotten, in whole milliseconds. 0 means that the node does not say.
 	RetainIdle time.Duration
-	// Notes says that the client has asked for the frames from Writer on, and that the node knows them.
-	Notes bool
 }
 
 // RetainOf is Retain for one entity.
@@ -124,14 +122,31 @@ func (c *Conn) Close() error {
 	return c.Conn.Close()
 }
 
+// farewellTime is how long a full socket may hold a farewell up.
+const farewellTime = 10 * time.Millisecond
+
+// HangUp closes a stream with a farewell, by which the node tells that from a process that has died.
+func (c *Conn) HangUp() {
+	_ = c.SetWriteDeadline(time.Now().Add(farewellTime))
+	_, _ = c.Write(AppendFrame(nil, Farewell, nil)) // a broken stream needs none
+	c.Close()
+}
+
 // ErrNotUpgrade means that a request does not ask for this version of the protocol.
 var ErrNotUpgrade = errors.New(`this call needs HTTP/1.1 with the header "Upgrade: ` + Protocol + `"`)
 
+// ErrOldClient means that a request is from a release that nodes no longer serve.
+var ErrOldClient = errors.New("this is a client library or command of release bb9736ec or earlier, which nodes no longer serve: " +
+	"upgrade it to 4e200e32 or later. Any other client of the stream must send the header " + notesHeader + ": 1")
+
 // Accept takes over a request's connection, answers 101 and says hello. The
-// connection has no deadlines. After ErrNotUpgrade the caller still has to answer.
+// connection has no deadlines. After ErrNotUpgrade or ErrOldClient the caller still has to answer.
 func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	if r.ProtoMajor != 1 || !strings.EqualFold(r.Header.Get("Upgrade"), Protocol) {
 		return nil, ErrNotUpgrade
+	}
+	if r.Header.Get(notesHeader) == "" {
+		return nil, ErrOldClient
 	}
 	conn, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
@@ -140,9 +155,7 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	head := switching + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
 	head += idleHeader + ": " + strconv.FormatInt(g.RetainIdle.Milliseconds(), 10) + "\r\n"
 	head += clockHeader + ": 1\r\n" + agesHeader + ": 1\r\n"
-	if g.Notes {
-		head += notesHeader + ": 1\r\n"
-	}
+	head += notesHeader + ": 1\r\n"
 	if _, err := conn.Write(AppendHello([]byte(head+"\r\n"), g)); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("say hello: %w", err)
@@ -186,16 +199,6 @@ func Dial(ctx context.Context, node *url.URL, token string, config *tls.Config) 
 // DialPaced is Dial for a client that reads Deciding and Gap frames.
 func DialPaced(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
 	return dial(ctx, node, token, config, decidingHeader, gapHeader)
-}
-
-// DialNotes is DialPaced for a client that also says Farewell, and may write notes.
-func DialNotes(ctx context.Context, node *url.URL, token string, config *tls.Config) (*Conn, error) {
-	conn, err := dial(ctx, node, token, config, decidingHeader, gapHeader, notesHeader)
-	if err == nil && !conn.Notes {
-		conn.Close()
-		return nil, fmt.Errorf("%s is of an earlier release: upgrade the nodes first", node.Host)
-	}
-	return conn, err
 }
 
 func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, wishes ...string) (*Conn, error) {
@@ -243,7 +246,7 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 	target := *node
 	target.Path = strings.TrimSuffix(node.Path, "/") + Path
 	request := &http.Request{Method: http.MethodGet, URL: &target, Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}}
-	for _, header := range wishes {
+	for _, header := range append(wishes, notesHeader) {
 		request.Header.Set(header, "1")
 	}
 	if token != "" {
@@ -260,9 +263,12 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 		cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCause))
 		return &StatusError{Status: response.StatusCode, Body: strings.TrimSpace(string(cause))}
 	}
+	if response.Header.Get(notesHeader) == "" {
+		return errors.New("it is of an earlier release: upgrade the nodes first")
+	}
 	c.Greeting, err = readHello(c.Reader)
 	c.RetainIdle, _ = time.ParseDuration(response.Header.Get(idleHeader) + "ms") // an earlier release gives none
 	c.Clocks, c.Ages = response.Header.Get(clockHeader) != "", response.Header.Get(agesHeader) != ""
-	c.Secret, c.Notes = response.Header.Get(secretHeader), response.Header.Get(notesHeader) != ""
+	c.Secret = response.Header.Get(secretHeader)
 	return err
 }

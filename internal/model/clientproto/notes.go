@@ -3,14 +3,13 @@ package clientproto
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"unicode/utf8"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/model/event"
 )
 
-// notesHeader asks for the frames from Writer on, and promises a Farewell. A node that knows them repeats it.
+// notesHeader is in the request and the answer of every release since 4e200e32, which brought the frames from Writer on.
 const notesHeader = "Rove-Notes"
 
 // Limits on notes.
@@ -19,9 +18,6 @@ const (
 	MaxNoteBytes = 192 << 10 // of the tokens of a note
 	MaxWriters   = 16        // names that one stream may claim
 )
-
-// WantsNotes reports whether a request for a stream asks for the frames from Writer on.
-func WantsNotes(r *http.Request) bool { return r.Header.Get(notesHeader) != "" }
 
 // Part is some of what a call's flow gained after its header.
 type Part struct {

@@ -2,6 +2,7 @@
 package event
 
 import (
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
@@ -15,6 +16,19 @@ const (
 
 // MaxAge stands for any greater age.
 const MaxAge = 10 * 365 * 24 * time.Hour
+
+// ProcessEntity is built in. Its keys are the names of processes, and get a verdict only if one has vanished.
+const ProcessEntity = "rove.process"
+
+// Vanished returns the notice that gives a process its "*" verdict. Its source holds the service and the time, for the message.
+func Vanished(process string, lastHeard time.Time) Event {
+	service := "with no name"
+	if dot := strings.LastIndexByte(process, '.'); dot > 0 {
+		service = process[:dot]
+	}
+	source := service + ", last heard at " + lastHeard.UTC().Format(time.RFC3339)
+	return Event{Entity: ProcessEntity, Key: process, ID: ID{Source: source, Seq: 1}, Dropped: true}
+}
 
 // JoinType is the type of silent events, which only take a place in the order.
 const JoinType = "rove.join"

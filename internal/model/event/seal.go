@@ -76,7 +76,7 @@ func (e *Event) finish(attrs uint64) error {
 	switch {
 	case e.Entity == "":
 		return errors.New(`"entity" is missing or empty`)
-	case e.Entity == NotesEntity:
+	case e.Entity == NotesEntity, e.Entity == ProcessEntity:
 		return errors.New(`"entity" is a name that the nodes keep for themselves`)
 	case e.Key == "":
 		return errors.New(`"key" is missing or empty`)

@@ -14,7 +14,7 @@ import (
 func (h *harness) dialAsking() *clientproto.Conn {
 	address, err := url.Parse(h.http.URL)
 	h.must(err)
-	asking, err := clientproto.DialNotes(h.Context(), address, testToken, h.http.Client().Transport.(*http.Transport).TLSClientConfig)
+	asking, err := clientproto.DialPaced(h.Context(), address, testToken, h.http.Client().Transport.(*http.Transport).TLSClientConfig)
 	h.must(err)
 	h.Cleanup(func() { asking.Close() })
 	h.must(asking.SetDeadline(time.Now().Add(40 * time.Second)))

@@ -74,7 +74,7 @@ func (s *Server) itself(token string) []drain.Node {
 			return nil, errors.Join(errCrowded, near.Close(), far.Close())
 		}
 		hello := s.hello(standing)
-		hello.Secret, hello.Notes = standing.View.ContextSecret, true
+		hello.Secret = standing.View.ContextSecret
 		if err := s.serveStream(&clientproto.Conn{Conn: near, Greeting: hello}, standing, token, true, true); err != nil {
 			far.Close()
 			return nil, err

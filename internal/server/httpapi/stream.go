@@ -29,9 +29,9 @@ func (s *Server) getStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	hello := s.hello(standing)
-	hello.Secret, hello.Notes = standing.View.ContextSecret, clientproto.WantsNotes(r)
+	hello.Secret = standing.View.ContextSecret
 	conn, err := clientproto.Accept(w, r, hello)
-	if errors.Is(err, clientproto.ErrNotUpgrade) {
+	if errors.Is(err, clientproto.ErrNotUpgrade) || errors.Is(err, clientproto.ErrOldClient) {
 		s.refuse(w, r, refusal(schema.BadRequest, "%v", err))
 		return
 	} else if err != nil {
@@ -49,7 +49,7 @@ func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token s
 	if conn.Reader != nil {
 		early, _ = conn.Reader.Peek(conn.Reader.Buffered())
 	}
-	stream, err := s.ingest.Serve(conn.Conn, early, conn.Notes)
+	stream, err := s.ingest.Serve(conn.Conn, early)
 	if err != nil {
 		return err
 	}

@@ -127,14 +127,17 @@ func TestStreamRefusesNothingThatMayBeGood(t *testing.T) {
 	s.expectGoodbye("not ready")
 }
 
-// The Go library of bb9736ec narrows any wide clock, also the one that holds the references of transactions' exports.
-func TestAnOldLibrarysJoinOfExportedReferencesIsNoDrop(t *testing.T) {
-	s := start(t).dial()
-	join, other := parcel(event.JoinType), parcel("paid")
-	join.Entity, join.Key, other.Entity, other.Key = "", "\x00refs", "", "\x00refs"
-	s.write(eventsFrame(join, other))
-	s.expect(0, clientproto.Acked)
-	s.expect(1, clientproto.Refused)
+func TestAnOldLibraryIsRefusedByName(t *testing.T) {
+	h := start(t)
+	req := h.request(http.MethodGet, clientproto.Path, nil)
+	req.Header.Set("Connection", "Upgrade")
+	req.Header.Set("Upgrade", clientproto.Protocol)
+	resp, err := h.http.Client().Do(req)
+	h.must(err)
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	h.must(err)
+	h.contains(resp.Status+string(body), "400", "bb9736ec or earlier", "upgrade it")
 }
 
 func TestStreamTakesDrops(t *testing.T) {
@@ -144,21 +147,20 @@ func TestStreamTakesDrops(t *testing.T) {
 	s.write(clientproto.AppendNumber(nil, clientproto.Drops, 7))
 	s.write(eventsFrame(notice))
 	s.write(clientproto.AppendFilter(nil, clientproto.SplitFilter, "parcel", dropfilter.Of("parcel", "P")))
-	s.write(clientproto.AppendFilter(nil, clientproto.Filter, "parcel", dropfilter.WholeOf("parcel", "P")))
-	s.write(clientproto.AppendFrame(nil, clientproto.FirstFilter, make([]byte, dropfilter.FirstSize)))
-	for item := range uint64(5) {
+	s.write(clientproto.AppendFilter(nil, clientproto.Filter, "parcel", dropfilter.Everything))
+	for item := range uint64(4) {
 		s.expect(item, clientproto.Acked)
 	}
 	s.contains(s.get("/metrics", 200), "\nrove_events_dropped_total 7\n", "\nrove_client_streams 1\n")
 	s.locked(func() {
-		slices.SortFunc(s.filters, func(a, b dropfilter.Report) int { return cmp.Compare(a.Form, b.Form) })
-		if f := s.filters; len(f) != 3 || !f[0].Parts.Has(dropfilter.MarkOf("parcel", "P")) || !f[1].Whole.Has("parcel", "P") || len(f[2].Whole) != dropfilter.FirstSize {
+		slices.SortFunc(s.filters, func(a, b dropfilter.Report) int { return cmp.Compare(len(b.Parts), len(a.Parts)) })
+		if f := s.filters; len(f) != 2 || !f[0].Parts.Has(dropfilter.MarkOf("parcel", "P")) || !f[1].All {
 			t.Error("the filter did not reach the backend")
 		}
 	})
 }
 
-// A client of the first release forgets a notice that is refused.
+// A drainer forgets a notice that is refused.
 func TestARefusedNoticeLeavesAFilterThatAnOperatorCanEnd(t *testing.T) {
 	s := start(t).dial()
 	notice := parcel("")
@@ -186,7 +188,7 @@ func TestStreamEndsAtABadFrame(t *testing.T) {
 		"past the limit":    {255, 255, 255, 255, byte(clientproto.Events)},
 		"may not send":      clientproto.AppendFrame(nil, clientproto.Goodbye, nil),
 		"of kind 11":        clientproto.AppendNumber(nil, clientproto.Gap, 5),
-		"filter of 5 bytes": clientproto.AppendFrame(nil, clientproto.FirstFilter, []byte("short")),
+		"unknown kind 3":    clientproto.AppendFrame(nil, 3, []byte("short")),
 		"filter of 6 bytes": clientproto.AppendFilter(nil, clientproto.Filter, "parcel", []byte("zzzaaa")),
 		"filter of 7 bytes": clientproto.AppendFilter(nil, clientproto.SplitFilter, "parcel", []byte{1, 5, 0, 0, 0, 0, 0}),
 		"malformed":         clientproto.AppendFrame(nil, clientproto.Events, []byte{0, 200}),

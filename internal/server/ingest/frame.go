@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
-	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/model/clientproto"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/model/event"
@@ -84,7 +83,7 @@ func (s *Server) recycleFrame(f *frame) {
 
 func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 	switch kind {
-	case clientproto.SplitFilter, clientproto.Filter, clientproto.FirstFilter:
+	case clientproto.SplitFilter, clientproto.Filter:
 		report, err := clientproto.ReadFilter(kind, f.payload)
 		if err != nil {
 			s.recycleFrame(f)
@@ -166,8 +165,6 @@ func (s *Server) takeEvents(set *rules.Set, ready bool, st *Stream, f *frame) {
 	for i := range events {
 		e, item := &events[i], first+uint64(i)
 		switch err := e.Seal(); {
-		case e.Entity == "" && e.Key == causal.TuckedKey && e.Type == event.JoinType: // an old library takes that clock for a key's
-			st.answer(f, item, clientproto.Acked, "")
 		case err != nil:
 			st.answer(f, item, clientproto.Refused, err.Error())
 		case !ready || e.Entity != known && set.Entity(e.Entity) == nil:
@@ -217,7 +214,7 @@ func (s *Server) turnAway(st *Stream, f *frame, u unsubmitted, refused func(even
 }
 
 // keepNotices puts the keys of the notices that are about to be refused in drop filters, since they may have a monitor or get one.
-// A client of the first release forgets a notice that is refused.
+// A drainer forgets a notice that is refused.
 func (s *Server) keepNotices(set *rules.Set, events []event.Event) (kept bool) {
 	keys := map[string][]string{}
 	for _, e := range events {

@@ -88,15 +88,14 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 }
 
 // Serve takes over a connection whose greeting is done, and of which some bytes may have been read already.
-// farewell says that the client has promised to say when it ends the stream on purpose.
-func (s *Server) Serve(conn net.Conn, alreadyRead []byte, farewell bool) (*Stream, error) {
+func (s *Server) Serve(conn net.Conn, alreadyRead []byte) (*Stream, error) {
 	adopted, err := s.poller.Adopt(conn)
 	if err != nil {
 		return nil, err
 	}
 	adopted.Poller().OnTick(s.deferred.flush)
 	stream := newStream(s, adopted)
-	stream.owesFarewell = farewell
+	stream.owesFarewell = true
 	s.alive.streams.Store(stream, nil)
 	adopted.Serve(stream, alreadyRead)
 	return stream, nil

@@ -162,6 +162,10 @@ func (a *Agent) serveAdoption(ctx context.Context, l *line, from *bufio.Reader, 
 	if err != nil {
 		return err
 	}
+	if len(file) == 0 { // a drainer has delivered it, and could not remove it
+		l.send(clientproto.Delivered, nil)
+		return nil
+	}
 	s.file = bytes.NewReader(file)
 	h, err := ring.ParseHeader(file)
 	if err != nil {

@@ -163,7 +163,10 @@ func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ri
 	if !delivered {
 		return nil
 	}
-	return ring.Remove(f.stem)
+	if ring.Remove(f.stem) != nil { // only its owner may, in a directory that is root's
+		return f.Truncate(0)
+	}
+	return nil
 }
 
 func (s *session) serveLocal(conn net.Conn) {
@@ -198,7 +201,11 @@ func (p *Place) list() (stems []string) {
 	entries, _ := os.ReadDir(p.directory()) // what can't be listed has no rings for this process
 	for _, entry := range entries {
 		if stem, ok := p.stemOf(entry.Name(), ring.RingSuffix); ok {
-			stems = append(stems, stem)
+			if info, err := entry.Info(); err == nil && info.Size() > 0 {
+				stems = append(stems, stem)
+			} else {
+				_ = ring.Remove(stem) // a drainer has delivered it
+			}
 		} else if stem, ok := p.stemOf(entry.Name(), ring.SocketSuffix); ok && isAbandoned(stem, entry) {
 			_ = ring.Remove(stem) // it may be another user's
 		}

@@ -185,9 +185,8 @@ func (s *Drainer) settle(done []answered) {
 			s.drop(a.item, refused)
 			s.released.push(a.item)
 			continue
-		case a.kind == itemNotice && a.result == clientproto.Refused: // its entity has no rules now, but the key may have a monitor or get one
-			s.refused.push(a.item)
-			continue
+		case a.kind == itemNotice && a.result == clientproto.Refused: // the node has put its key in a filter
+			s.noteUnnamed(a.item)
 		case a.kind == itemEvent && a.result == clientproto.Acked:
 			s.ledger.decide(a.item, acked)
 		case a.kind == itemEvent:

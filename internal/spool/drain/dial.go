@@ -13,7 +13,7 @@ import (
 func NodesAt(urls []*url.URL, token string, config *tls.Config) (nodes []Node) {
 	for _, u := range urls {
 		nodes = append(nodes, Node{u.Host, func(ctx context.Context) (*clientproto.Conn, error) {
-			return clientproto.DialNotes(ctx, u, token, config)
+			return clientproto.DialPaced(ctx, u, token, config)
 		}})
 	}
 	return nodes
@@ -43,7 +43,7 @@ func (s *Drainer) dialFrom(ctx context.Context, index int) (stream, error) {
 			case attempts <- a:
 			case <-ctx.Done():
 				if a.err == nil {
-					hangUp(a.conn)
+					a.conn.HangUp()
 				}
 			}
 		})

@@ -127,7 +127,6 @@ type Drainer struct {
 	ledger       ledger
 	order        keyOrder
 	released     queue // for the backlog
-	refused      queue // notices, for the next filter
 	notes        queue // wait for others
 	notesDue     time.Duration
 	notesTimer   *time.Timer
@@ -201,7 +200,7 @@ func (s *Drainer) Run(ctx context.Context) {
 		}
 	}
 	if next.conn != nil {
-		hangUp(next.conn)
+		next.conn.HangUp()
 	}
 }
 

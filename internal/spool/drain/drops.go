@@ -114,20 +114,20 @@ func (s *Drainer) filter(notices queue) (filters queue) {
 		for some := range slices.Chunk(all, filterKeys) {
 			var keys []string
 			for _, it := range some {
-				keys = append(keys, it.event().Key)
-				s.unnamed.Add(dropfilter.MarkOf(entity, keys[len(keys)-1]))
+				keys = append(keys, s.noteUnnamed(it))
 			}
-			s.filtered += uint64(len(some))
 			filters.push(s.absorb(some, itemFilter, clientproto.AppendFilter(nil, clientproto.SplitFilter, entity, dropfilter.Of(entity, keys...))))
 		}
 	}
 	return filters
 }
 
-func (s *Drainer) hasRefused() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return !s.refused.empty()
+// noteUnnamed remembers the key of a notice that only a filter stands for, and returns it. The caller holds mu.
+func (s *Drainer) noteUnnamed(it *item) (key string) {
+	e := it.event()
+	s.unnamed.Add(dropfilter.MarkOf(e.Entity, e.Key))
+	s.filtered++
+	return e.Key
 }
 
 // hidesDrop reports whether an event that resumes its key may follow a drop that the monitor can't name. Its writer knows only of its own.

@@ -48,7 +48,7 @@ type link struct {
 	stalledItems  map[uint64]bool // the numbers of those in flight that came from the drainer's stalled
 	later         queue           // answered with Retry
 	retried       uint64          // how many those were, since the last tick's resending
-	due           bool            // a tick has passed: time to send later, and to filter refused notices
+	due           bool            // a tick has passed: time to send later
 	waiting       bool            // the writer has more to send, and wants to hear of answers
 	behind        bool            // the last batch left new items behind
 	deferrable    bool            // what the node was last told
@@ -144,7 +144,7 @@ func (l *link) close() {
 	if l.torn {
 		l.conn.Close()
 	} else {
-		hangUp(l.conn)
+		l.conn.HangUp()
 	}
 	l.writing.Unlock()
 	l.requeue()
@@ -215,7 +215,11 @@ func (l *link) batch(b []byte) []byte {
 	if s.stall.proven.CompareAndSwap(true, false) && !l.behind { // other keys go through as fast as they come, and only they
 		s.shed(&s.stalled, &l.later)
 	}
-	l.queueRetries()
+	if l.due {
+		s.stalled.append(l.later.take())
+		s.resent.Add(l.retried)
+		l.retried, l.due = 0, false
+	}
 	b = l.appendHeard(l.appendName(b))
 	frame, clocked := -1, !l.conn.Ages // where the open Events frame starts
 	// Only a prompt answer shows that no second node is needed. The other events stay deferrable, in frames of their own.
@@ -269,7 +273,7 @@ func (l *link) batch(b []byte) []byte {
 			l.awaitedFrom = l.base + uint64(len(l.sent))
 		}
 	}
-	l.waiting, l.behind = s.hasUnsent() || s.hasRefused(), !s.backlog.empty() || s.unread
+	l.waiting, l.behind = s.hasUnsent(), !s.backlog.empty() || s.unread
 	if s.unread && s.backlog.empty() && s.liveBytes() < s.config.Memory {
 		s.Wake()
 	}
@@ -319,22 +323,6 @@ func (l *link) appendDeferrable(b []byte, now time.Duration) []byte {
 	return clientproto.AppendNumber(b, clientproto.Deferral, 0)
 }
 
-// queueRetries puts retries among the stalled items once in a tick, with a filter of the refused notices. The caller holds mu.
-func (l *link) queueRetries() {
-	if !l.due {
-		return
-	}
-	s := l.drainer
-	s.stalled.append(l.later.take())
-	s.resent.Add(l.retried)
-	l.retried, l.due = 0, false
-	if s.hasRefused() {
-		s.mu.Lock()
-		s.backlog.append(s.filter(s.refused.take()))
-		s.mu.Unlock()
-	}
-}
-
 // check runs on each tick.
 func (l *link) check() {
 	s, now := l.drainer, l.drainer.now()
@@ -355,7 +343,6 @@ func (l *link) check() {
 	if l.head != l.base || l.inFlight == 0 {
 		l.head, l.headAge = l.base, 0
 	}
-	l.waiting = l.waiting || s.hasRefused()
 	l.watching = l.inFlight > 0 || l.waiting || !l.later.empty()
 	if !l.watching {
 		return
@@ -413,7 +400,7 @@ func (l *link) yield(to stream, cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.successor.conn != nil {
-		hangUp(to.conn)
+		to.conn.HangUp()
 		return
 	}
 	l.successor = to

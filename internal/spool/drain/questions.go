@@ -4,17 +4,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"time"
 
 	"rove.example/rove/internal/model/clientproto"
 )
 
-const (
-	// waitingQuestions bounds the frames that wait for replies. A node asks again for what is left out.
-	waitingQuestions = 64
-	// farewellTime is how long a full socket may hold a farewell up.
-	farewellTime = 10 * time.Millisecond
-)
+// waitingQuestions bounds the frames that wait for replies. A node asks again for what is left out.
+const waitingQuestions = 64
 
 // takeQuestions passes a frame to a goroutine of its own, since a reply may wait for the socket and answers must not.
 func (l *link) takeQuestions(payload []byte) error {
@@ -95,11 +90,4 @@ func (l *link) send(frames []byte) error {
 	n, err := l.conn.Write(frames)
 	l.torn = l.torn || err != nil && n > 0
 	return err
-}
-
-// hangUp closes a stream with a farewell, by which the node tells that from a process that has died.
-func hangUp(conn *clientproto.Conn) {
-	_ = conn.SetWriteDeadline(time.Now().Add(farewellTime))
-	_, _ = conn.Write(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) // a broken stream needs none
-	conn.Close()
 }

@@ -123,7 +123,7 @@ func (r *relief) tend(now time.Duration) {
 func (r *relief) close() {
 	if r.dialled != nil {
 		if conn := <-r.dialled; conn != nil {
-			hangUp(conn)
+			conn.HangUp()
 		}
 	}
 	if r.second != nil {

@@ -33,7 +33,7 @@ func Dial[T any](ctx context.Context, n *Nodes) (*Stream[T], error) {
 	defer cancel()
 	node := n.urls[n.dials%len(n.urls)]
 	n.dials++
-	conn, err := clientproto.DialNotes(ctx, node, n.token, n.secure)
+	conn, err := clientproto.DialPaced(ctx, node, n.token, n.secure)
 	if err != nil {
 		return nil, err
 	}

@@ -11,8 +11,6 @@ import (
 const (
 	// Timeout is how long a node may take nothing. It is above the 4 s in which a live node answers.
 	Timeout = 5 * time.Second
-	// farewellTimeout is how long a stream that is closed may wait for its socket.
-	farewellTimeout = 20 * time.Millisecond
 	// waitingFrames bounds the frames of questions that wait. A node repeats those that are dropped.
 	waitingFrames = 1024
 	// waitingAnswers does the same for frames of answers. No user has as many items open, so the reader never waits.
@@ -153,9 +151,7 @@ func (s *Stream[T]) CheckProgress() error {
 
 // Close says farewell, and ends the stream.
 func (s *Stream[T]) Close() {
-	_ = s.Conn.SetWriteDeadline(time.Now().Add(farewellTimeout))
-	_, _ = s.Conn.Write(clientproto.AppendFrame(nil, clientproto.Farewell, nil)) // a node only counts those that are missing
-	_ = s.Conn.Close()
+	s.Conn.HangUp()
 	for range s.Answers { // until the reader has ended
 	}
 }

@@ -26,8 +26,8 @@ type rawStream struct {
 func dialRaw(t *testing.T, node *local.Node) rawStream {
 	t.Helper()
 	address, _ := url.Parse(node.URL)
-	conn, err := clientproto.DialNotes(t.Context(), address, "", nil)
-	if err != nil || !conn.Notes {
+	conn, err := clientproto.DialPaced(t.Context(), address, "", nil)
+	if err != nil {
 		t.Fatalf("no stream with notes: %v", err)
 	}
 	t.Cleanup(func() { conn.Close() })

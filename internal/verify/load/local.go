@@ -110,7 +110,7 @@ func (s *localStream) write() {
 	s.timer.Stop()
 	_ = s.conn.SetWriteDeadline(time.Now().Add(streamTimeout)) // the write reports a closed connection
 	if _, err := s.conn.Write(b); err != nil {
-		s.conn.Close() // its reader goes on from there
+		s.conn.HangUp() // its reader goes on from there
 	}
 }
 
@@ -130,8 +130,8 @@ func (s *localStream) keepConnected() {
 
 // use reads a connection until it fails.
 func (s *localStream) use(conn *clientproto.Conn) (err error) {
-	defer conn.Close()
-	defer context.AfterFunc(s.ctx, func() { conn.Close() })()
+	defer conn.HangUp()
+	defer context.AfterFunc(s.ctx, func() { conn.HangUp() })()
 	s.switchTo(conn)
 	defer s.switchTo(nil)
 	s.timer.Reset(0)

@@ -132,7 +132,7 @@ func (s *streamSender) dial(ctx context.Context) error {
 	defer cancel()
 	conn, err := clientproto.Dial(dialing, s.route.urls[s.node], s.route.token, s.route.tls)
 	if err == nil {
-		s.conn, s.release = conn, context.AfterFunc(ctx, func() { conn.Close() })
+		s.conn, s.release = conn, context.AfterFunc(ctx, func() { conn.HangUp() })
 	}
 	return err
 }
@@ -141,7 +141,7 @@ func (s *streamSender) dial(ctx context.Context) error {
 func (s *streamSender) moveTo(node int) {
 	if s.conn != nil {
 		s.release()
-		s.conn.Close()
+		s.conn.HangUp()
 	}
 	s.conn, s.node, s.leftAt = nil, node, time.Now()
 }

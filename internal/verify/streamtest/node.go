@@ -180,9 +180,7 @@ func (n *Node) accept(w http.ResponseWriter, r *http.Request) (*clientproto.Conn
 	if n.down {
 		return nil, errDown
 	}
-	greeting := n.greeting
-	greeting.Notes = clientproto.WantsNotes(r)
-	conn, err := clientproto.Accept(w, r, greeting)
+	conn, err := clientproto.Accept(w, r, n.greeting)
 	if err == nil {
 		n.conns = append(n.conns, conn)
 	}
@@ -228,6 +226,9 @@ func (n *Node) take(conn *clientproto.Conn, kind clientproto.Kind, payload []byt
 			result, cause = clientproto.Refused, err.Error()
 		} else if n.policy != nil {
 			result = n.policy(&e)
+		}
+		if result == clientproto.Refused && e.Dropped {
+			n.drops = append(n.drops, dropfilter.SplitReport(e.Entity, dropfilter.Of(e.Entity, e.Key)))
 		}
 		if result == clientproto.Acked {
 			n.events = append(n.events, e)

@@ -27,7 +27,7 @@ func TestAStreamsClockCountsTheCheckOfReceipts(t *testing.T) {
 		fmt.Fprint(w, `{"id":"known"}`)
 	})
 	node.HandleFunc("/v1/stream", func(w http.ResponseWriter, r *http.Request) {
-		conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: 1, Notes: true})
+		conn, err := clientproto.Accept(w, r, clientproto.Greeting{Node: 1})
 		if err != nil {
 			t.Error(err)
 			return
