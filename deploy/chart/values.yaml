@@ -67,7 +67,11 @@ forwarders: {}
 # There are two pods, unless replicas says otherwise.
 #   shop: {secret: rove-shop}
 relays: {}
-# For both kinds.
+# Each is a patch that adds `rove agent` to a workload, so that the events of one of its containers outlive that container.
+# The Secret has a ROVE_TOKEN that may emit. Give fsGroup if the pod has one, and spoolMiB if 128 is too little for its rings.
+#   shop: {container: shop, secret: rove-shop}
+sidecars: {}
+# For all three kinds.
 tools:
   cpu: 100m
   memoryMiB: 128

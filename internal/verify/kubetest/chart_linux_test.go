@@ -155,6 +155,21 @@ func TestTheChartRunsInOneZoneBehindAMesh(t *testing.T) {
 	r.must(unless(!strings.Contains(r.run("helm", "get", "manifest", "rove"), "ClusterRole"), "it asks for rights beyond its namespace"))
 }
 
+// The stand-in for the kubelet runs one container in a pod, so only the API server sees this one.
+func TestASidecarsPatchFitsARestrictedPod(t *testing.T) {
+	p := startPlane(t)
+	p.run("helm", "install", "rove", chart, "--set=image=rove,sidecars.shop.container=shop,sidecars.shop.secret=rove-shop")
+	p.apply(`{"apiVersion": "apps/v1", "kind": "Deployment", "metadata": {"name": "shop"}, "spec": {"replicas": 1, "selector": {"matchLabels": {"app": "shop"}},
+		"template": {"metadata": {"labels": {"app": "shop"}}, "spec": {"containers": [{"name": "shop", "image": "shop", "securityContext":
+		{"runAsNonRoot": true, "allowPrivilegeEscalation": false, "capabilities": {"drop": ["ALL"]}, "seccompProfile": {"type": "RuntimeDefault"}}}]}}}}`)
+	p.run("kubectl", "patch", "deployment", "shop", "--patch", p.run("kubectl", "get", "configmap", "rove-sidecar-shop", "-o", "jsonpath={.data.patch}"))
+	const fields = "{range .items[*].spec}{.initContainers[0].args[0]} {.initContainers[0].restartPolicy} {.containers[*].image} {.containers[0].env[0].value};{end}"
+	p.eventually("a pod has the sidecar", func() error {
+		got := p.run("kubectl", "get", "pods", "-l", "app=shop", "-o", "jsonpath="+fields)
+		return unless(strings.Contains(got, "agent Always shop /rove-spool;"), "the pods have %q", got)
+	})
+}
+
 func TestBadValuesAreNamed(t *testing.T) {
 	p := findPrograms(t)
 	p.run("helm", "lint", "--strict", chart, "--set=image=rove")
