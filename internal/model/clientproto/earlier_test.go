@@ -8,9 +8,9 @@ import (
 	"testing"
 )
 
-func TestAWriterOfNotesRefusesAnEarlierNode(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if conn, err := Accept(w, r, Greeting{Node: 1}); err == nil {
+func TestAClientRefusesAnEarlierNode(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if conn, err := AcceptLine(w); err == nil { // which switches with none of a stream's headers
 			conn.Close()
 		}
 	}))

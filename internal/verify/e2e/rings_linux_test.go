@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,7 +45,7 @@ func (u *user) startEmitter(wrap []string, env ...string) *emitter {
 		return dir + "/emitter", exec.Command("go", "build", "-buildvcs=false", "-o", dir+"/emitter", "./testdata/emitter").Run()
 	})
 	u.must(err)
-	line := append(wrap, u.publicCopy(program))
+	line := slices.Concat(wrap, []string{u.publicCopy(program)})
 	e := &emitter{user: u, cmd: exec.CommandContext(u.Context(), line[0], line[1:]...)}
 	e.cmd.Env, e.cmd.Stderr = append(append(os.Environ(), u.env...), env...), u.Output()
 	e.orders, err = e.cmd.StdinPipe()

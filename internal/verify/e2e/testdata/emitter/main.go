@@ -20,7 +20,7 @@ func main() {
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		var verb, prefix string
 		var count int
-		fmt.Sscan(lines.Text(), &verb, &prefix, &count)
+		_, _ = fmt.Sscan(lines.Text(), &verb, &prefix, &count) // only emit has all three
 		for i := range count {
 			rove.Emit(ctx, "parcel", fmt.Sprint(prefix, i), "released", client.String("route", "import"))
 		}
