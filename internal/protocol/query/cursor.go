@@ -83,6 +83,8 @@ type given struct {
 	Cursor
 	histories uint64   // how many the view had that gave it
 	newest    []uint64 // the ids of the last few
+	// loose means that it is of format 1, whose places may lie beyond a shard's last verdict.
+	loose bool
 }
 
 // sharedWith returns how many of its histories a view is known to have too.
@@ -108,7 +110,7 @@ func decodeCursor(text string, view *cluster.View, keys [][]byte) (g given, _ er
 		return g, request.ErrBadCursor
 	}
 	g.Since, g.Places = peerproto.ReadTime(&r), make([]Place, len(view.Shards))
-	if format == 1 { // which was given in history 0, since the upgrade restarts every node
+	if g.loose = format == 1; g.loose { // which was given in history 0, since the upgrade restarts every node
 		for i := range g.Places {
 			g.Places[i].After = r.Uint()
 		}

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"slices"
 	"time"
 
+	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/peerproto"
 )
@@ -24,6 +26,7 @@ type Opening struct {
 	targets []uint64 // without Follow: each shard's newest verdicts
 	// fromStart means that the reading begins only once the homes keep their verdicts for it.
 	fromStart bool
+	loose     bool // as in given, while no shard has been reset
 }
 
 // Open checks what a reader gave for "after": a cursor, "" for the start, or "now".
@@ -77,6 +80,7 @@ func (c *Calls) resume(o *Opening, text string, done func(*Opening, error)) {
 
 func (c *Calls) resumeInPlace(o *Opening, g *given, done func(*Opening, error)) {
 	o.Cursor, o.Histories = g.Cursor, c.env.View.Histories
+	o.loose = g.loose && !slices.ContainsFunc(o.Histories, func(h cluster.History) bool { return h.Lossy })
 	if g.key != nil {
 		c.vouchFor(&o.Cursor) // its key may be on the way out
 	}
@@ -112,7 +116,7 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			if f.ID == 0 {
 				continue
 			}
-			if p := o.Places[i]; f.Shared < p.After {
+			if p := o.Places[i]; f.Shared < p.After && !o.loose {
 				s := &c.env.View.Shards[i]
 				if s.History < f.History { // this node can't tell yet whether the loss is known
 					done(nil, request.ErrUnavailable)
