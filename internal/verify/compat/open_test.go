@@ -24,7 +24,7 @@ import (
 )
 
 func TestEveryFixtureOpens(t *testing.T) {
-	const lastRelease = "bb9736ec"
+	const lastRelease = "5a0151f3"
 	fixtures, err := os.ReadDir("testdata")
 	must(t, err)
 	for _, fixture := range fixtures {

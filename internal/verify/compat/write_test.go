@@ -22,6 +22,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/dropfilter"
 	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/replica"
 	"rove.example/rove/internal/storage/store"
 	"rove.example/rove/internal/tools/local"
 )
@@ -218,7 +219,7 @@ func (f fleet) killAll() {
 // Its cache is so small that some entries go to the cold tables.
 func checkpoint(t *testing.T, n *local.Node, seeds []string) {
 	log := slog.New(slog.DiscardHandler)
-	disk, err := store.Open(filepath.Join(n.Dir, "store"), store.Options{CacheBytes: 2 << 10, Log: log})
+	disk, err := store.Open(filepath.Join(n.Dir, "store"), store.Options{FamilyOf: replica.FamilyOf, CacheBytes: 2 << 10, Log: log})
 	must(t, err)
 	machines, err := core.New(core.Config{
 		Name: n.Name, Addr: n.Advertise, Zone: n.Zone, Seeds: seeds, Holds: true, Disk: disk, Replay: disk.Replay,
