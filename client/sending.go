@@ -77,7 +77,6 @@ func (r *ownRing) adopt(ctx context.Context, prefix string, nodes []drain.Node) 
 
 // Look also does the chores that Emit leaves.
 func (r *ownRing) Look() (time.Duration, bool) {
-	r.ring.Prepare()
 	r.releaseHeld()
 	r.reportNoted()
 	return ring.Now(), true

@@ -10,6 +10,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,6 +37,7 @@ var life = []string{"unloaded", "scanned", "loaded", "delivered"}
 var (
 	binary   = flag.String("rove", "./rove", "the rove executable")
 	rate     = flag.Int("rate", 50_000, "events a second, from all goroutines together")
+	spool    = flag.String("spool", "", "the directory for the rings, or off; by default a temporary one in /dev/shm")
 	duration = flag.Duration("for", 10*time.Second, "length of each run")
 )
 
@@ -55,6 +57,12 @@ func run(ctx context.Context) error {
 	node := cluster.Nodes[0]
 	if _, err := node.Client().PutRules(ctx, []byte(rules)); err != nil {
 		return err
+	}
+	if *spool == "" { // the rings of the runs with no node would stay for the next cluster
+		if *spool, err = os.MkdirTemp("/dev/shm", "rove-bench-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(*spool)
 	}
 	fmt.Println("| node | goroutines | p50 | p99 | p99.99 | max | over 1 ms | control p99.99 | control over 1 ms | emitted | dropped | evicted | CPU an event |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|")
 	for _, state := range []struct {
@@ -79,7 +87,7 @@ func run(ctx context.Context) error {
 
 // measure prints one row of the table, for a client with the default options.
 func measure(ctx context.Context, url, state string, goroutines int) error {
-	c, err := client.New(client.Options{Name: "depot", Nodes: []string{url}, OnError: func(error) {}}) // the table counts the drops
+	c, err := client.New(client.Options{Name: "depot", Nodes: []string{url}, Spool: *spool, OnError: func(error) {}}) // the table counts the drops
 	if err != nil {
 		return err
 	}

@@ -63,8 +63,9 @@ func (s *Server) itself(token string) []drain.Node {
 			return nil, ingest.ErrStopping
 		case s.options.Tokens.RightsOf(token)&access.Emit == 0:
 			return nil, errWithdrawn
-		case !standing.Ready:
-			return nil, notReady(standing)
+		}
+		if err := standing.refusesEvents(); err != nil {
+			return nil, err
 		}
 		near, far, err := pair.New()
 		if err != nil {

@@ -121,7 +121,7 @@ func (f *files) hasRoom() bool {
 // grow returns nil if the file may not grow.
 func (f *files) grow() []byte {
 	start := slotAt(f.slots)
-	if start == int64(len(f.mapped)) || Now() < f.retryAt {
+	if start >= int64(len(f.mapped)) || Now() < f.retryAt {
 		return nil
 	}
 	if !f.hasRoom() || syscall.Fallocate(int(f.file.Fd()), 0, start, slotBytes) != nil {
@@ -142,6 +142,7 @@ func (f *files) close(remove bool) {
 	}
 	if f.mapped != nil {
 		_ = syscall.Munmap(f.mapped)
+		f.mapped = nil
 	}
 	f.file.Close()
 	f.listener.Close()

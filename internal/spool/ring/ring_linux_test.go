@@ -98,7 +98,7 @@ func TestARingThatKeepsUpStaysSmall(t *testing.T) {
 		w.SetProgress(&Progress{Free: w.Tail(), Read: w.Tail()})
 		w.Prepare()
 	}
-	if info, _ := file.Stat(); info.Size() > HeaderBytes+2*slotBytes {
+	if info, _ := file.Stat(); info.Size() > HeaderBytes+4*slotBytes {
 		t.Errorf("the file has %d bytes", info.Size())
 	}
 }

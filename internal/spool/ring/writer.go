@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/base/spin"
 	"rove.example/rove/internal/model/clientproto"
@@ -19,6 +20,8 @@ type Writer struct {
 	salt       uint32
 	tail, free atomic.Uint64
 	growing    spin.Mutex // guards the size of files, and comes after mu
+	preparing  atomic.Bool
+	prepare    *time.Timer // runs Prepare on a goroutine of its own
 
 	mu       spin.Mutex
 	files    *files // nil if the ring is all in memory
@@ -42,6 +45,7 @@ func NewWriter(id Identity, stem string, size int) (w *Writer, err error) {
 	if stem != "" {
 		w.files, err = createFiles(&id, stem, size/blockBytes+2)
 	}
+	w.prepare = time.AfterFunc(math.MaxInt64, w.Prepare)
 	w.Prepare()
 	return w, err
 }
@@ -91,7 +95,9 @@ func (w *Writer) appendBody(limit uint64, a, b, c []byte) bool {
 	binary.LittleEndian.PutUint32(prefix[:], uint32(length))
 	binary.LittleEndian.PutUint32(prefix[4:], sum^w.salt^uint32(at))
 	w.store(at, prefix[:])
-	w.tail.Store(end)
+	if w.tail.Store(end); w.lacksSlot() && !w.preparing.Swap(true) {
+		w.prepare.Reset(0)
+	}
 	return true
 }
 
@@ -141,10 +147,16 @@ func (w *Writer) countInMemory(change int) {
 	}
 }
 
-// Prepare gets the next block's slot ready once that is near, which spares an Append the system calls. Only the drainer calls it.
+// lacksSlot reports whether the next block has none, and is not far off. The caller holds mu.
+func (w *Writer) lacksSlot() bool {
+	return len(w.spare) == 0 && w.unused == nil && !w.closed && (w.first > 0 || len(w.blocks) != 1 || w.tail.Load() > blockBytes/2)
+}
+
+// Prepare gets the next block's slot ready, which spares an Append the system calls. It also runs by itself.
 func (w *Writer) Prepare() {
+	defer w.preparing.Store(false)
 	w.mu.Lock()
-	due := len(w.spare) == 0 && w.unused == nil && (w.first+uint64(len(w.blocks)))*blockBytes-w.tail.Load() < blockBytes/2
+	due := w.lacksSlot()
 	w.mu.Unlock()
 	if !due {
 		return
@@ -214,7 +226,9 @@ func (w *Writer) SetUnreported(entities []string) {
 func (w *Writer) Close(settled uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.files != nil && !w.closed {
+	w.growing.Lock()
+	defer w.growing.Unlock()
+	if w.prepare.Stop(); w.files != nil && !w.closed {
 		w.files.close(settled >= w.tail.Load())
 	}
 	w.closed, w.blocks, w.spare, w.unused = true, nil, nil, nil
