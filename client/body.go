@@ -15,7 +15,6 @@ const (
 	// noteHeader says which of the token's references stands for this very body. It has a checksum, since the token may be sealed.
 	noteHeader = "Rove-Note"
 	// libraryHeader is "keeps" in a client library's request, whose response need not repeat its token, and "whole" in that response.
-	// A released client says "open" in a response whose trailer has a later token.
 	libraryHeader = "Rove-Stream"
 	// messagesHeader has the reference of a gRPC upload, whose messages have their own tokens.
 	messagesHeader = "Rove-Stream-Id"

@@ -51,9 +51,9 @@ type Stats struct {
 	Buffered      uint64 // not yet answered
 	BufferedBytes uint64
 
-	Refused   uint64 // of Dropped, those that a node refused
-	Filtered  uint64 // of Dropped, those remembered only in the drop filter
-	Joins     uint64 // always 0, since notes have taken the place of silent join events
+	Refused  uint64 // of Dropped, those that a node refused
+	Filtered uint64 // of Dropped, those remembered only in the drop filter
+
 	Forgotten uint64 // times that causal context was lost
 	Evicted   uint64 // keys that left the key table
 	Resent    uint64 // sendings beyond the first

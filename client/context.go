@@ -82,7 +82,7 @@ func (c *Client) Export(ctx context.Context) string { return c.Past(ctx).String(
 // If ctx was itself imported, as a handler's is, or is a branch of such a flow, it goes on to follow all that the new flow
 // does, so that the handler's response has those events. The flows of two messages stay concurrent.
 func (c *Client) Import(ctx context.Context, texts ...string) context.Context {
-	return importToken(ctx, c.receive(texts...))
+	return importToken(ctx, c.receiveAlone(texts...))
 }
 
 func importToken(ctx context.Context, message Token) *flow {

@@ -327,16 +327,3 @@ func TestABodyThatAGatewayCutsInventsNoEdge(t *testing.T) {
 	h.drain(h.get(ctx, h.proxy(origin, func(body []byte) []byte { return body[:medium] })))
 	h.release(ctx, "missing")
 }
-
-// A released client has a stream's later events only in a trailer.
-func TestAReleasedServersStreamMakesItsCallerUnsure(t *testing.T) {
-	for _, gateway := range []bool{false, true} {
-		h, ctx := newHops(t), client.Fork(t.Context())
-		url := h.plain(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Rove-Stream", "open") }))
-		if origin := url; gateway {
-			url = h.service(func(s served) { s.relay(s.bypass(origin)) })
-		}
-		h.drain(h.get(ctx, url))
-		h.release(ctx, "missing")
-	}
-}

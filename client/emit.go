@@ -9,9 +9,6 @@ import (
 	"rove.example/rove/internal/model/event"
 )
 
-// JoinType is the type of the silent events with which earlier releases stood for a wide clock.
-const JoinType = event.JoinType
-
 // An event whose head and attributes fit these is put together on the stack.
 const usualHeadBytes, usualAttrsBytes = 512, 768
 

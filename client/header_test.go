@@ -110,7 +110,7 @@ func TestReplyFitsAProxysBuffer(t *testing.T) {
 		t.Errorf("a head of %d bytes", len(head))
 	}
 	caller := start(t, client.Options{}, node)
-	caller.Emit(caller.Import(t.Context(), response.Header.Get(client.HeaderName)), "parcel", "KP1000000999", "released")
+	caller.Emit(caller.Import(t.Context(), "", response.Header.Get(client.HeaderName)), "parcel", "KP1000000999", "released")
 	flush(c, caller)
 	wantPast(t, node, "KP1000000999", "released", "loaded")
 }
@@ -162,6 +162,6 @@ func TestAnUpgradesTokenIsSealedForOutsiders(t *testing.T) {
 		if len(texts) != 1 || strings.HasPrefix(texts[0], "r1.") || response.StatusCode != http.StatusSwitchingProtocols {
 			t.Errorf("an outsider got %s with %q", response.Status, texts)
 		}
-		h.release(h.caller.Import(t.Context(), texts...), "paid")
+		h.release(h.caller.Import(t.Context(), "", texts[0]), "paid")
 	}
 }

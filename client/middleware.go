@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -13,7 +14,7 @@ import (
 // flow back. It changes nothing else. Put it outermost: it then sees every answer, and a small one needs no reference.
 func (c *Client) Middleware(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		x := &exchange{client: c, request: r, received: lostIf(c.receive(TokensIn(r.Header.Values)...), isReleasedUpload(r))}
+		x := &exchange{client: c, request: r, received: c.receiveAlone(TokensIn(r.Header.Values)...)}
 		x.begin()
 		inner := r.WithContext(x.flow)
 		if body := c.countBody(x.flow, r.Header, x.received, r.Body, r.ContentLength); body != nil && !isForm(r) {
@@ -30,16 +31,6 @@ func (c *Client) Middleware(next http.Handler) http.Handler {
 		}()
 		next.ServeHTTP(writer.forHandler(), inner)
 	})
-}
-
-// isReleasedUpload reports whether a released client streams the request's body. It tells nothing of what it gains meanwhile.
-func isReleasedUpload(r *http.Request) bool {
-	library := strings.Join(r.Header[libraryHeader], ",")
-	if r.ContentLength >= 0 || library == "" || strings.HasPrefix(library, "keeps") {
-		return false
-	}
-	// No gRPC call states a length, and one from an interceptor names no host.
-	return strings.Contains(library, "@") || !isGRPC(r.Header)
 }
 
 // isForm reports whether the body is for ParseForm, which limits it to 10 MiB unless it finds a MaxBytesReader there. It goes uncounted.
@@ -105,7 +96,7 @@ func ServedHeader(ctx context.Context) http.Header {
 }
 
 func (x *exchange) holdMessages(reference string) {
-	x.messages = &reading{unread: []ID{causal.Lost}} // a released client has only a name there
+	x.messages = &reading{unread: []ID{causal.Lost}}
 	if t, err := x.client.sealer().Parse(reference); err == nil && len(t.Refs) > 0 {
 		x.messages.unread = t.Refs
 	}
@@ -124,40 +115,35 @@ func TakeOver(ctx context.Context) {
 func (x *exchange) stamp(header http.Header, open bool) {
 	c, r := x.client, x.request
 	copied := c.receive(header[HeaderName]...)
-	library := strings.Join(r.Header[libraryHeader], ",")
-	released := strings.Contains(library, "@") // such a caller would lose the whole token over one reference
-	if open && !released && !x.takenOver.Load() {
+	if open && !x.takenOver.Load() {
 		x.call = c.openCall(x.flow)
 		if x.call != nil && header[noteHeader] != nil { // the flow may not be the one that asked for the body that it relays
 			x.call.later.gather(refer(copied.references()...))
 		}
 	}
-	token := lostIf(copied.beyond(x.received), header.Get(libraryHeader) == "open")
-	token = c.narrowWithStrays(token.Join(x.gained.past(c.Narrow)), x.flow.origin)
+	token := c.narrowWithStrays(copied.beyond(x.received).Join(x.gained.past(c.Narrow)), x.flow.origin)
 	x.flow.setFollower(&x.gained, false)
 	to := AudienceBehind(r.RemoteAddr, r.Header.Values)
-	keeps := strings.HasPrefix(library, "keeps")
-	echoes := !keeps && !released && r.Header.Get(HeaderName) != "" // this caller may put nothing back
+	keeps := strings.HasPrefix(r.Header.Get(libraryHeader), "keeps")
+	echoes := !keeps && r.Header.Get(HeaderName) != "" // this caller may put nothing back
 	if echoes {
 		token = token.Join(x.received)
 	}
-	if r.Method == http.MethodGet || r.Method == http.MethodHead {
-		sharesSecret := (library == "" || keeps) && !c.lacksSecret() // earlier releases have another
-		if sharesSecret && !echoes {
-			to = Anyone
-		} else if echoes || to == Insiders {
-			header.Add("Vary", HeaderName+", "+libraryHeader)
-		}
-	}
-	if released {
-		token = lostIf(token.withReferencesLost(), open)
+	shared := r.Method == http.MethodGet || r.Method == http.MethodHead
+	if shared && !echoes && !c.lacksSecret() {
+		to = Anyone
+	} else if shared && (echoes || to == Insiders) {
+		header.Add("Vary", HeaderName+", "+libraryHeader)
+		shared = false
 	}
 	if !x.takenOver.Load() {
 		c.nameCall(header, x.call)
 	}
 	delete(header, HeaderName)
 	header.Set(libraryHeader, "whole")
-	if text := c.textWith(token, x.call, to, c.replyBytes(headerSize(header))); text != "" {
+	if budget := c.replyBytes(headerSize(header)); shared {
+		header.Set(HeaderName, cmp.Or(c.textWith(token, x.call, to, budget-len(sharedMark)), sharedMark[1:])+sharedMark)
+	} else if text := c.textWith(token, x.call, to, budget); text != "" {
 		header.Set(HeaderName, text)
 	}
 }

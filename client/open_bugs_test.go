@@ -69,15 +69,6 @@ func TestACacheThatIgnoresVaryReplaysNoCallersPast(t *testing.T) {
 	known.Bug(t, h.releaseFollows(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), ""), `follows "paid"`)
 }
 
-func TestACallerWithNoLibraryGetsItsTokenBackFromACache(t *testing.T) {
-	h := newHops(t)
-	ctx, stored := h.caller.Emit(t.Context(), "parcel", "P1", "paid"), h.answerTo(t.Context())
-	if strings.Contains(stored.Get("Vary"), client.HeaderName) {
-		stored = h.answerTo(ctx)
-	}
-	known.Bug(t, h.releaseFollows(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), "paid"), `follows ""`)
-}
-
 func TestARefusalByAnOuterLayerLeavesItsCallerSure(t *testing.T) {
 	for _, status := range []int{http.StatusUnauthorized, http.StatusTooManyRequests} {
 		refusedBy := func(outerLayer bool) error {
@@ -94,18 +85,4 @@ func TestARefusalByAnOuterLayerLeavesItsCallerSure(t *testing.T) {
 		}
 		known.Bug(t, refusedBy(true), `follows "missing"`)
 	}
-}
-
-func TestAReleasedCallerIsSureAfterALongResponse(t *testing.T) {
-	download := func(bytes int) error {
-		h := newHops(t)
-		address := h.service(func(s served) { s.pay(); write(s, bytes) })
-		response := fetch(t.Context(), http.DefaultTransport, address, http.Header{"Rove-Stream": {"call", "@host"}})
-		h.drain(response)
-		return h.releaseFollows(h.caller.Import(t.Context(), response.Header.Get(client.HeaderName)), "paid")
-	}
-	if err := download(100); err != nil {
-		t.Fatal(err)
-	}
-	known.Bug(t, download(100_000), `follows "missing paid"`)
 }

@@ -41,6 +41,16 @@ func (c *Client) receive(texts ...string) Token {
 	return c.parse(text)
 }
 
+// sharedMark ends the token of a response that a cache may give to anyone, and that so lacks its caller's past. It is an empty token.
+const sharedMark = ",r1.AI3vAtI"
+
+// receiveAlone is receive for tokens that stand for all of their sender's past.
+func (c *Client) receiveAlone(texts ...string) Token {
+	text := strings.Join(texts, ",")
+	unjoined := strings.HasSuffix(text, sharedMark) && strings.Count(text, ",") == 1
+	return lostIf(c.receive(text), unjoined)
+}
+
 // keepUnopened returns nil if there is no room, or no more need.
 func (c *Client) keepUnopened(text string) *call {
 	u := &c.unopened

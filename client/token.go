@@ -86,21 +86,6 @@ func (t *Token) references() []ID {
 	return t.many.Refs
 }
 
-// withReferencesLost keeps the token's events, and has a mark for each reference.
-func (t Token) withReferencesLost() Token {
-	all := t.expand()
-	marked := causal.Token{Lossy: all.Lossy || len(all.Refs) > 0}
-	isReference := func(id ID) bool { return event.IsReference(id.Source) }
-	for _, clock := range all.Clocks {
-		if slices.ContainsFunc(clock.Latest, isReference) {
-			clock.Latest = slices.DeleteFunc(slices.Clone(clock.Latest), isReference)
-			clock = clock.Forget()
-		}
-		marked.Clocks = append(marked.Clocks, clock)
-	}
-	return tokenOf(marked)
-}
-
 // addPast joins into ids what the token knows of a key, and also returns its hint.
 func (t *Token) addPast(ids []ID, entity, key string) (_ []ID, hint uint32) {
 	switch {

@@ -38,7 +38,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Header = r.Header.Clone(); r.Header == nil { // the trailer stays shared, since the caller may fill it later
 		r.Header = http.Header{}
 	}
-	given := c.receive(r.Header[HeaderName]...)
+	given := c.receiveAlone(r.Header[HeaderName]...)
 	sent := c.stampRequest(r, given)
 	response, err := t.base.RoundTrip(r)
 	if err != nil {
@@ -52,9 +52,6 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if c.absorb(f, reply, nil); library != "" {
 		c.absorb(f, beyondRequest(ctx, given), nil)
 		c.putBack(response.Header, beyondRequest(ctx, sent), r)
-	}
-	if library == "open" {
-		c.LoseAt(ctx, r.URL.Host, errTrailer)
 	}
 	if library == "" && c.SendsBaggage(r.URL.Host) {
 		c.absorb(f, c.lostAt(r.URL.Host), nil) // baggage does not come back
@@ -185,8 +182,6 @@ func (c *Client) putBack(header http.Header, sent Token, r *http.Request) {
 	text, _ = c.fit(sent.Join(tokenOf(added)), to, c.replyBytes(headerSize(header))) // the caller's own flow loses nothing, so no note is made
 	header.Set(HeaderName, text)
 }
-
-var errTrailer = errors.New("a service with an earlier release of the client has streamed its response, and only a trailer has its later events")
 
 var errOuterAnswer = errors.New("has passed no middleware, so a handler's events may be missing; " +
 	"put rove's Middleware outermost, or list a service that has no events in ROVE_UNINSTRUMENTED")

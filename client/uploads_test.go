@@ -4,7 +4,6 @@ package client_test
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httputil"
@@ -15,7 +14,6 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
 // making is a body of one byte, which does some work when it is read.
@@ -83,58 +81,4 @@ func TestAnUploadThatIsAlreadyMadeNeedsNoReference(t *testing.T) {
 		request.ContentLength = 5
 		h.drain(must(h.caller.Transport(nil).RoundTrip(request)))
 	}
-}
-
-// A released client takes a token with a reference for damaged, and so loses its events too.
-func TestAReleasedCallerKeepsTheSureEventsOfAResponse(t *testing.T) {
-	for name, handle := range map[string]func(h *hops, s served){
-		"a download": func(_ *hops, s served) { write(s, 100_000) },
-		"a flow with a reference": func(h *hops, s served) {
-			h.drain(s.call(h.service(func(s served) { write(s, 100_000) })))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHops(t)
-			address := h.service(func(s served) { s.pay(); handle(h, s) })
-			response := fetch(t.Context(), http.DefaultTransport, address, http.Header{"Rove-Stream": {"call", "@host"}})
-			h.drain(response)
-			text := response.Header.Get(client.HeaderName)
-			if !strings.HasPrefix(text, "r1.") {
-				t.Errorf("the token is %s", text)
-			}
-			ctx := h.caller.Import(t.Context(), text)
-			h.caller.Emit(ctx, "parcel", "P2", "released")
-			h.release(ctx, "missing", "paid")
-			wantPast(t, h.node, "P2", "released", "missing")
-		})
-	}
-}
-
-// uploadAs pays while it sends a body of the given length, with the Rove-Stream of some client. It returns the past of the handler's release.
-func uploadAs(t *testing.T, length int64, library ...string) string {
-	h, ctx := newHops(t), client.Fork(t.Context())
-	body := io.LimitReader(making(func() { h.caller.Emit(ctx, "parcel", "P1", "paid") }), 1)
-	request := must(http.NewRequestWithContext(ctx, http.MethodPost, h.service(releasesAfterUpload), body))
-	h.caller.Emit(ctx, "parcel", "P1", "cleared")
-	request.ContentLength, request.Header = length, http.Header{"Rove-Stream": library, client.HeaderName: {h.caller.Header(ctx)}}
-	h.drain(must(http.DefaultTransport.RoundTrip(request)))
-	flush(h.clients...)
-	return strings.Join(h.node.Past("P1", "released"), " ")
-}
-
-func TestAReleasedClientsStreamedUploadMakesItsHandlerUnsure(t *testing.T) {
-	for library, want := range map[string]string{"call @host": "cleared missing", "accept": "cleared missing", "keeps": "cleared", "": "cleared"} {
-		if past := uploadAs(t, -1, strings.Fields(library)...); past != want {
-			t.Errorf("with %q, the release follows %q, and not %q", library, past, want)
-		}
-	}
-}
-
-// Such a request has the very bytes of an ordinary POST.
-func TestAReleasedClientsUploadOfStatedLengthKeepsItsEdge(t *testing.T) {
-	var broken error
-	if uploadAs(t, 1, "call", "@host") == "cleared" {
-		broken = errors.New("the release does not follow the payment, and is not unsure")
-	}
-	known.Bug(t, broken, "does not follow the payment")
 }

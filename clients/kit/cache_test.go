@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"rove.example/rove/internal/model/causal"
@@ -43,13 +44,16 @@ func isPersonal(response http.Header) bool {
 	return slices.Contains(response.Values("Vary"), "Rove-Context, Rove-Stream")
 }
 
+// noToken is what a response that a cache may share has in place of none.
+const noToken = "r1.AI3vAtI,r1.AI3vAtI"
+
 // cached returns the URL of a server that gives the response to a GET to anyone.
 func (s *scene) cached(a *agent, name string, fields http.Header, steps ...step) string {
 	header, body := s.ask(a, http.MethodGet, name, fields, steps...)
 	if isPersonal(header) {
 		s.Errorf("a cache could not share the response of %s", name)
 	}
-	if token := header.Get("Rove-Context"); causal.IsPlain(token) {
+	if token := header.Get("Rove-Context"); causal.IsPlain(token) && token != noToken {
 		s.Errorf("a cache would show anyone the plain token of %s", name)
 	}
 	cache := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -83,7 +87,7 @@ func TestACachedResponseCarriesJustWhatItsHandlerHeard(t *testing.T) {
 	})
 }
 
-// Such a caller is written by hand, or has only a propagator, or has the first release, which reads no sealed token.
+// Such a caller is written by hand, or has only a propagator.
 func TestACallerWithNoLibraryGetsItsTokenBackAndNoCacheSharesThat(t *testing.T) {
 	inEachScene(t, func(s *scene) {
 		shop, service := s.start(), s.start()
@@ -95,6 +99,30 @@ func TestACallerWithNoLibraryGetsItsTokenBackAndNoCacheSharesThat(t *testing.T) 
 			}
 			shop.must(s.T, step{Do: "import", Name: method, Text: token})
 			s.emit(shop, method, method, "released", "paid")
+		}
+	})
+}
+
+// A cache has answered such a caller with another's response, and it goes on with that token, alone or beside its own.
+func TestACallerWithNoLibraryIsUnsureUnlessItJoinsACachedToken(t *testing.T) {
+	inEachScene(t, func(s *scene) {
+		shop, service := s.start(), s.start()
+		for handler, steps := range map[string][]step{"idle": nil, "busy": {{Do: "emit", Key: "other", Type: "paid"}}} {
+			cached, _ := s.ask(service, http.MethodGet, handler, http.Header{}, steps...)
+			for way, want := range map[string]string{"alone": "missing", "joined": "paid"} {
+				for _, key := range []string{handler + way + "-message", handler + way + "-request"} {
+					token := cached.Get("Rove-Context")
+					if own := s.paid(shop, key); way == "joined" {
+						token = own + "," + token
+					}
+					if strings.HasSuffix(key, "message") {
+						service.must(s.T, step{Do: "import", Name: key, Text: token})
+					} else {
+						s.ask(service, http.MethodPost, key, http.Header{"Rove-Context": {token}})
+					}
+					s.emit(service, key, key, "released", want)
+				}
+			}
 		}
 	})
 }

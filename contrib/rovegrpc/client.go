@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,7 +50,7 @@ func (r *replies) outgoing(ctx context.Context, rove *client.Client, to server) 
 	if copied := request[MetadataKey]; len(copied) > 0 {
 		past = client.TokenOf(rove.Import(context.Background(), copied...)).Join(past)
 	}
-	for _, key := range [...]string{MetadataKey, messagesKey, referenceKey, noteKey, promiseKey} {
+	for _, key := range [...]string{MetadataKey, messagesKey, referenceKey, noteKey} {
 		delete(request, key)
 	}
 	request.Set(libraryKey, "call")
@@ -141,19 +140,10 @@ func UnaryClient(rove *client.Client) grpc.UnaryClientInterceptor {
 		if !abandoned(ctx, err) {
 			call.absorb(header) // a server under the HTTP middleware has its token there
 			call.doubtIfPlain(header, trailer)
-			if isOpen(header) && !slices.Contains(trailer[libraryKey], "end") {
-				call.lose(errOpen)
-			}
 		}
 		call.end(header, trailer, err)
 		return err
 	}
-}
-
-var errOpen = errors.New("a server with an earlier release of the client has streamed its reply, and only a trailer has its later events")
-
-func isOpen(header metadata.MD) bool {
-	return slices.Contains(header[libraryKey], "open") && len(header[messagesKey]) == 0
 }
 
 // end takes the trailer of a call with one reply. If gRPC can't read that reply, it does not wait for the trailer.

@@ -3,7 +3,6 @@ package rovegrpc
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -13,10 +12,8 @@ import (
 )
 
 var (
-	errNoField     = errors.New("a stream's messages are not protobuf or keep no unknown fields, and the other side has an earlier release of the client")
-	errNoReference = errors.New("a stream's caller has an earlier release of the client, whose half-close or messages bring no token")
-	errDropped     = errors.New("a stream's header has no reference, and a message's type may have dropped a token; put rove's interceptor last")
-	errUntold      = errors.New("an outer interceptor has sent a stream's header, and a message can have no token, " +
+	errDropped = errors.New("a stream's header has no reference, and a message's type may have dropped a token; put rove's interceptor last")
+	errUntold  = errors.New("an outer interceptor has sent a stream's header, and a message can have no token, " +
 		"so the caller misses events unawares; put rove's interceptor first")
 )
 
@@ -93,8 +90,6 @@ func (m *messages) take(message any, header metadata.MD) {
 		m.flows.Unread(reference)
 	case len(header[noteKey]) > 0:
 		m.flows.Unread(header[MetadataKey]...)
-	case len(header[messagesKey]) > 0 && (!m.protobuf || !kept):
-		m.loseOnce(errNoField)
 	case m.protobuf && !kept && m.wireBytes != nil && droppedToken(message, int(m.wireBytes.Load())):
 		m.loseOnce(errDropped)
 	}
@@ -112,9 +107,9 @@ func (m *messages) loseOnce(cause error) {
 	}
 }
 
-// referenceIn picks the last value, since a gateway may have copied its caller's. A released client has only a name there.
+// referenceIn picks the last value, since a gateway may have copied its caller's.
 func referenceIn(header metadata.MD) string {
-	if values := header[referenceKey]; len(values) > 0 && strings.Contains(values[len(values)-1], ".") {
+	if values := header[referenceKey]; len(values) > 0 {
 		return values[len(values)-1]
 	}
 	return ""

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/apipb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"rove.example/rove/client"
 	"rove.example/rove/contrib/rovegrpc"
 	"rove.example/rove/internal/verify/known"
 )
@@ -103,25 +104,9 @@ func TestAPreparedMessageThatItsCodecCannotExtendMakesItsKeysUnsure(t *testing.T
 	c.wantReleaseAfter("missing")
 }
 
-func TestAReleasedCallersUploadWithNoTokensMakesItsHandlerUnsure(t *testing.T) {
-	for _, header := range [][]string{{"rove-stream", "call,@host"}, {"rove-stream", "accept"}, {"rove-messages", "1"}} {
-		c := converse(t, func(c *conversation, stream grpc.ServerStream) error {
-			_ = stream.RecvMsg(&wrapperspb.StringValue{}) // the end
-			c.callee.Emit(stream.Context(), "parcel", "P1", "released")
-			return nil
-		})
-		c.conn.Close()
-		c.conn, c.ctx = c.dial(nil, c.conn.Target()), metadata.AppendToOutgoingContext(c.ctx, header...)
-		stream := c.open()
-		must(0, stream.CloseSend())
-		c.receive(stream, 1)
-		c.wantReleaseAfter("missing")
-	}
-}
-
 // pastBehindAnInterceptor returns the past of a release after a header, a payment, and a message that can get no token.
 // The server must report a loss just if that is empty.
-func pastBehindAnInterceptor(t *testing.T, sendHeader func(grpc.ServerStream) error) string {
+func pastBehindAnInterceptor(t *testing.T, sendHeader func(grpc.ServerStream) error, options func(*client.Client, grpc.StreamServerInterceptor) []grpc.ServerOption) string {
 	c := converse(t, nil)
 	wrapping := func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 		return next(service, struct{ grpc.ServerStream }{stream})
@@ -130,7 +115,7 @@ func pastBehindAnInterceptor(t *testing.T, sendHeader func(grpc.ServerStream) er
 		err := sendHeader(stream)
 		c.callee.Emit(stream.Context(), "parcel", "P1", "paid")
 		return errors.Join(err, stream.SendMsg(&bareMessage{}), stream.RecvMsg(&wrapperspb.StringValue{}))
-	}, grpc.ChainStreamInterceptor(wrapping, rovegrpc.StreamServer(c.callee)))
+	}, options(c.callee, wrapping)...)
 	stream := c.open()
 	c.receive(stream, 1)
 	c.caller.Emit(c.ctx, "parcel", "P1", "released")
@@ -143,20 +128,26 @@ func pastBehindAnInterceptor(t *testing.T, sendHeader func(grpc.ServerStream) er
 	return past
 }
 
+func installedSecond(rove *client.Client, other grpc.StreamServerInterceptor) []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.ChainStreamInterceptor(other, rovegrpc.StreamServer(rove))}
+}
+
 func TestATypeWithNoUnknownFieldsKeepsItsEdgeThroughAnotherInterceptor(t *testing.T) {
 	if past := pastBehindAnInterceptor(t, func(stream grpc.ServerStream) error {
 		return grpc.ServerTransportStreamFromContext(stream.Context()).SendHeader(nil)
-	}); past != "missing" {
+	}, installedSecond); past != "missing" {
 		t.Errorf("the release follows %q", past)
 	}
 }
 
 func TestAMessageWithNoTokenKeepsItsEdgeAfterAnOuterInterceptorsHeader(t *testing.T) {
-	var broken error
-	if pastBehindAnInterceptor(t, sendBareHeader) == "" {
-		broken = errors.New("the release does not follow the payment, and is not unsure")
+	listedFirst := func(rove *client.Client, other grpc.StreamServerInterceptor) []grpc.ServerOption {
+		return append([]grpc.ServerOption{grpc.ChainStreamInterceptor(other)}, rovegrpc.ServerOptions(rove)...)
 	}
-	known.Bug(t, broken, "does not follow the payment")
+	if past := pastBehindAnInterceptor(t, sendBareHeader, listedFirst); past != "paid" {
+		t.Errorf("the release follows %q", past)
+	}
+	pastBehindAnInterceptor(t, sendBareHeader, installedSecond) // which is reported
 }
 
 var laterInterceptor = grpc.WithChainStreamInterceptor(

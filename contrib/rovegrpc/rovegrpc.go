@@ -26,18 +26,12 @@ const (
 	noteKey = "rove-note"
 )
 
-// A released client sends the token of a half-close in a call of its own, which this one neither makes nor reads.
-const (
-	closingMethod = "/rove.Streams/Closing"
-	// promiseKey has a released server mark its handler at the half-close, since that call does not come.
-	promiseKey = "rove-closing"
-)
-
-// ServerOptions installs both server interceptors.
+// ServerOptions installs both server interceptors. That for streams must be outermost, since it has to see the header leave.
+// So it is the server's one [grpc.StreamInterceptor], and any others need [grpc.ChainStreamInterceptor].
 func ServerOptions(rove *client.Client) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(UnaryServer(rove)),
-		grpc.ChainStreamInterceptor(StreamServer(rove)),
+		grpc.StreamInterceptor(StreamServer(rove)),
 	}
 }
 

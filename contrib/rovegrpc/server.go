@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -56,12 +55,9 @@ func UnaryServer(rove *client.Client) grpc.UnaryServerInterceptor {
 	}
 }
 
-// StreamServer is UnaryServer for streams.
+// StreamServer is UnaryServer for streams. Install it first, as ServerOptions does.
 func StreamServer(rove *client.Client) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if info.FullMethod == closingMethod { // a handler of unknown services must not see it
-			return nil
-		}
 		client.TakeOver(stream.Context())
 		s := &serverStream{ServerStream: stream, served: serve(stream.Context(), rove), info: info}
 		s.request, _ = metadata.FromIncomingContext(s.ctx)
@@ -149,17 +145,10 @@ func (s *serverStream) RecvMsg(message any) error {
 	case unreadable(status.Convert(err)):
 		s.messages.loseUnread(err)
 	case err != nil && !errors.Is(err, io.EOF):
-	case slices.ContainsFunc(s.request[libraryKey], isReleasedTransport):
-		s.messages.loseOnce(errNoReference)
 	case err == nil:
 		s.messages.take(message, s.request)
 	case reference != "":
 		s.messages.flows.Ended(s.messages.received, reference)
-	case len(s.request[messagesKey]) > 0:
-		s.messages.flows.Lose(errNoReference)
 	}
 	return err
 }
-
-// isReleasedTransport knows the values of libraryKey from a released client's HTTP wrapper, whose messages have no tokens.
-func isReleasedTransport(value string) bool { return value == "accept" || strings.Contains(value, "@") }

@@ -25,7 +25,6 @@ func StreamClient(rove *client.Client) grpc.StreamClientInterceptor {
 		request := s.replies.outgoing(ctx, rove, to)
 		if request.Set(messagesKey, "1"); desc.ClientStreams {
 			request.Set(referenceKey, rove.Text(flows.Reference(), to.audience))
-			request[promiseKey] = request[referenceKey]
 		} else {
 			flows.CloseSend()
 		}
@@ -111,9 +110,7 @@ func (s *clientStream) takeHeader(alone bool) {
 	s.taking.Do(func() {
 		s.header, _ = s.ClientStream.Header() // with an error there is none, and the caller gets that error
 		s.replies.absorb(s.header)
-		if isOpen(s.header) {
-			s.messages.flows.Lose(errOpen)
-		} else if alone && !isStamped(s.header) {
+		if alone && !isStamped(s.header) {
 			s.messages.flows.Expect()
 		}
 	})

@@ -6,7 +6,7 @@ import { BAGGAGE_BYTES, isNamed } from "./baggage.js";
 import { Call } from "./call.js";
 import { beyond, type Clock, counted, type EventID } from "./clock.js";
 import { leaveAtExit, type Leaver, skipAtExit } from "./exit.js";
-import { digestOf, fieldsOf, HEADER, sizeOf } from "./fields.js";
+import { digestOf, fieldsOf, HEADER, isUnjoined, sizeOf } from "./fields.js";
 import { type Body, Flow, flows, NO_ORIGIN, type Origin, strays } from "./flow.js";
 import { MAX_FLOW_KEYS, shed } from "./gains.js";
 import { Hosts, parsePlace } from "./hosts.js";
@@ -163,11 +163,6 @@ export class Client {
     return this.#text(token, to, this.#settings.headerBytes ?? replyBytes(otherBytes), call);
   }
 
-  /** `replyHeader` for an adapter's trailer, which Go's net/http reads within 4 KiB whatever `headerBytes` says. */
-  replyTrailer(token: Token, to: Audience, otherBytes: number): string {
-    return this.#text(token, to, Math.min(this.#settings.headerBytes ?? Infinity, replyBytes(otherBytes)));
-  }
-
   /**
    * @internal Returns to a reply's token what its sender left out because the request had it, since a gateway may copy
    * the header to a caller that lacks that. The caller's own flow loses nothing if it does not fit.
@@ -246,7 +241,7 @@ export class Client {
    * handler's is, it goes on to follow all that `work` does. The flows of two messages stay concurrent.
    */
   import<T>(text: TokenText, work: () => T): T {
-    return flows.run(Flow.import(flows.getStore(), this.receive(text), this), work);
+    return flows.run(Flow.import(flows.getStore(), this.receiveAlone(text), this), work);
   }
 
   /**
@@ -334,6 +329,11 @@ export class Client {
     this.#unopenedBytes += text.length;
     sealer.waiters.push(note.end);
     return Token.refer({ ...note.id, seq: counted(0) });
+  }
+
+  /** @internal `receive` for tokens that stand for all of their sender's past. */
+  receiveAlone(given: TokenText): Token {
+    return this.receive(given).join(isUnjoined(joinText(given)) ? Token.lost : Token.empty);
   }
 
   #forgot(cause: string): void {

@@ -79,7 +79,6 @@ export class Exchange {
   answered(response: Response): Response {
     const field: Fields = (name) => response.headers.get(name) ?? "";
     this.#take(field, response.status);
-    if (field(STREAM_HEADER) === "open") this.#lose("a service with an earlier client has streamed its response");
     this.#body = { stream: field(NOTE_HEADER) ? response.body : null };
     return field(NOTE_HEADER) ? this.#counted(response) : response;
   }

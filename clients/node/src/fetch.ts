@@ -120,7 +120,7 @@ async function send(
   streamed?: unknown,
 ): Promise<Response> {
   const headers = new Headers(init.headers);
-  const given = rove.receive(headers.get(HEADER));
+  const given = rove.receiveAlone(headers.get(HEADER));
   const upload = streamed ? rove.openCall() : undefined;
   const url = new URL(isRequest(input) ? input.url : String(input));
   const exchange = new Exchange(rove, url, upload);

@@ -4,19 +4,19 @@ import { crc32 } from "node:zlib";
 export const HEADER = "rove-context";
 /** Says that the body may tell more than the token, and which of the token's references stands for that. */
 export const NOTE_HEADER = "rove-note";
-/**
- * Starts with `KEEPS` in a library's request, and is "whole" in the answer.
- * An earlier release answers "open" if it would have sent more of its token in a trailer.
- */
+/** Starts with `KEEPS` in a library's request, and is "whole" in the answer. */
 export const STREAM_HEADER = "rove-stream";
 export const KEEPS = "keeps";
 
 /** Gives a header's value, or "". */
 export type Fields = (name: string) => string;
 
-/** Whether a caller has the release that names a host there. It would lose a whole token over one reference. */
-export function isReleased(stream: string): boolean {
-  return stream.includes("@");
+/** Ends the token of a response that a cache may give to anyone, and that so lacks its caller's past. It is an empty token. */
+export const SHARED_MARK = ",r1.AI3vAtI";
+
+/** Whether a text that is to stand for all of its sender's past is only such a token. */
+export function isUnjoined(text: string): boolean {
+  return text.endsWith(SHARED_MARK) && text.split(",").length === 2;
 }
 
 /** Names a reference in `NOTE_HEADER`, and tells an outsider nothing. */

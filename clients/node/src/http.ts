@@ -1,7 +1,7 @@
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { tokenIn } from "./baggage.js";
 import type { Client } from "./client.js";
-import { KEEPS, NOTE_HEADER, STREAM_HEADER } from "./fields.js";
+import { NOTE_HEADER } from "./fields.js";
 import { Flow, flows } from "./flow.js";
 import { Reply } from "./reply.js";
 import { Token } from "./token.js";
@@ -19,7 +19,7 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
 ): (request: Req, response: Res, ...rest: Rest) => T {
   return (request, response, ...rest) => {
     const text = tokenIn((name) => String(request.headers[name] ?? ""));
-    const received = rove.receive(text).join(isReleasedUpload(request) ? Token.lost : Token.empty);
+    const received = rove.receiveAlone(text);
     const outer = served.get(response);
     const current = flows.getStore() ?? outer;
     const flow = outer
@@ -40,11 +40,4 @@ export function handler<Req extends IncomingMessage, Res extends ServerResponse,
       return handle(request, response, ...rest);
     });
   };
-}
-
-/** Whether a released client streams the request's body. It tells nothing of what it gains meanwhile. */
-function isReleasedUpload({ headers, stream }: IncomingMessage & { stream?: { endAfterHeaders: boolean } }): boolean {
-  const library = String(headers[STREAM_HEADER] ?? "");
-  if (!library || library.startsWith(KEEPS) || headers["content-length"]) return false;
-  return !!headers["transfer-encoding"] || stream?.endAfterHeaders === false;
 }

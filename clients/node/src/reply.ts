@@ -8,17 +8,17 @@ import {
   entriesOf,
   fieldsOf,
   HEADER,
-  isReleased,
   KEEPS,
   NOTE_HEADER,
   sizeOf,
+  SHARED_MARK,
   STREAM_HEADER,
 } from "./fields.js";
 import { type Flow, flows, inFlow } from "./flow.js";
 import { Token } from "./token.js";
 
-/** What a gateway may have copied of the origin's fields. The last two are of earlier releases. */
-const OWN_FIELDS = [HEADER, NOTE_HEADER, STREAM_HEADER, "rove-doubt", "rove-taken"];
+/** What a gateway may have copied of the origin's fields. */
+const OWN_FIELDS = [HEADER, NOTE_HEADER, STREAM_HEADER];
 /** The methods that fail once `writeHead` has been called. */
 const SETTERS = ["setHeader", "setHeaders", "appendHeader", "removeHeader"];
 
@@ -173,16 +173,13 @@ export class Reply {
   #fieldsBeside(all: [string, unknown][], status: unknown, written: Token): [string, string][] {
     const { rove, flow, received, request, response } = this;
     const [copied, stream] = [fieldsOf(all), String(request.headers[STREAM_HEADER] ?? "")];
-    const relayed = rove
-      .receive(copied(HEADER))
-      .beyond(received)
-      .join(copied(STREAM_HEADER) === "open" ? Token.lost : Token.empty);
+    const relayed = rove.receive(copied(HEADER)).beyond(received);
     flow.absorb(relayed, rove);
     // A response with no body leaves only at its end, whatever is written.
     const hasBody = request.method !== "HEAD" && status !== 204 && status !== 304;
     const filled = hasBody && this.#firstBytes > 0 && copied("content-length") === String(this.#firstBytes);
     const whole = this.#ending || (filled && !copied("transfer-encoding"));
-    if (!whole && !this.#call && !response.destroyed && !isReleased(stream)) {
+    if (!whole && !this.#call && !response.destroyed) {
       const call = (this.#call = rove.openCall());
       let over = false;
       response.once("close", () => [(over = true), call.end()]);
@@ -193,15 +190,14 @@ export class Reply {
     // A cache may give the response to anyone, so it depends on who has asked only if it says so in Vary.
     const cacheable = request.method === "GET" || request.method === "HEAD";
     const keeps = stream.startsWith(KEEPS);
-    const echoes = !keeps && !isReleased(stream) && !!request.headers[HEADER]; // this caller may put nothing back
-    const sharesSecret = (!stream || keeps) && !rove.lacksSecret; // earlier releases have another
-    const to = cacheable && sharesSecret && !echoes ? "anyone" : audienceBehind(request);
+    const echoes = !keeps && !!request.headers[HEADER]; // this caller may put nothing back
+    const to = cacheable && !rove.lacksSecret && !echoes ? "anyone" : audienceBehind(request);
     const varies = cacheable && (echoes || to === "insiders") && copied("vary") !== "*"; // nginx heeds only a bare star
-    let past = rove.gainsOf(flow).join(written, echoes ? received : Token.empty);
-    if (isReleased(stream)) past = past.withReferencesLost().join(whole ? Token.empty : Token.lost);
+    const past = rove.gainsOf(flow).join(written, echoes ? received : Token.empty);
     const others = all.filter((entry) => !isOwn(entry));
+    const mark = cacheable && !echoes && to === "anyone" ? SHARED_MARK : "";
     const fields: [string, string][] = [
-      [HEADER, rove.replyHeader(past, to, sizeOf(others), this.#call)],
+      [HEADER, (rove.replyHeader(past, to, sizeOf(others) + mark.length, this.#call) || mark.slice(1)) + mark],
       [NOTE_HEADER, this.#call ? digestOf(this.#call.source) : ""],
       [STREAM_HEADER, "whole"],
       ["vary", varies ? [copied("vary"), "Rove-Context, Rove-Stream"].filter(Boolean).join(", ") : ""],

@@ -1,15 +1,4 @@
-import {
-  beyond,
-  type Clock,
-  type EventID,
-  forget,
-  isReference,
-  isUnread,
-  joinClocks,
-  joinIDs,
-  LOST,
-  nameOf,
-} from "./clock.js";
+import { beyond, type Clock, type EventID, isReference, isUnread, joinClocks, joinIDs, LOST, nameOf } from "./clock.js";
 import type { Sealer } from "./seal.js";
 import { decode, encode, type Fitted } from "./text.js";
 
@@ -98,15 +87,6 @@ export class Token {
   map(change: (ids: readonly EventID[]) => readonly EventID[]): Token {
     const clocks = Array.from(this.clocks.values(), (clock) => ({ ...clock, latest: change(clock.latest) }));
     return Token.of(clocks, this.lossy, change(this.refs));
-  }
-
-  /** @internal The token with the same events, and a mark for each reference. */
-  withReferencesLost(): Token {
-    const clocks = Array.from(this.clocks.values(), (clock) => {
-      const latest = clock.latest.filter((id) => !isReference(id));
-      return latest.length < clock.latest.length ? forget({ ...clock, latest }) : clock;
-    });
-    return Token.of(clocks, this.lossy || this.refs.length > 0);
   }
 
   /**

@@ -245,7 +245,7 @@ test("outsiders get tokens that only our services can read", async (t) => {
     { forwarded: 'for="[2001:db8::1]:80";proto=http' },
   ];
   const replies = await Promise.all(
-    forms.map((headers) => fetch(url, { headers: { ...headers, "rove-stream": "call" } })),
+    forms.map((headers) => fetch(url, { method: "POST", headers: { ...headers, "rove-stream": "keeps" } })),
   );
   assert.deepEqual(
     replies.map((reply) => reply.headers.get(HEADER)!.slice(0, 2)),
@@ -285,21 +285,6 @@ test("an answer in place of a handler's makes its caller unsure, also with no fl
     const work = async (): Promise<unknown> => [await get("/pay?200"), caller.emit("parcel", "P1", "released")];
     await (inFork ? fork(work) : work());
     assert.match(await pastOf("released"), /missing/);
-  }
-});
-
-test("a released client's streamed upload makes its handler unsure", async (t) => {
-  for (const [library, streamed, past] of [
-    ["call 1@host", true, "missing"],
-    ["call 1@host", false, ""],
-    ["keeps 1", true, ""],
-  ] as const) {
-    const { url, pastOf } = await pair(t, (response, pay, request) =>
-      request.resume().on("end", () => [pay(), response.end()]),
-    );
-    const body = streamed ? new Blob(["x"]).stream() : "x";
-    await (await fetch(url, { method: "POST", body, duplex: "half", headers: { "rove-stream": library } })).text();
-    assert.equal(await pastOf("paid"), past);
   }
 });
 

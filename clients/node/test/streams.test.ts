@@ -6,8 +6,7 @@ import { pipeline } from "node:stream/promises";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { createGunzip, gzipSync } from "node:zlib";
-import { all, type Client, fetcher, fork, handler, HEADER, Token } from "../src/index.js";
-import { serve } from "./fake.js";
+import { all, type Client, fetcher, fork, handler, HEADER } from "../src/index.js";
 import { Hops, plainGet, type Served } from "./hops.js";
 
 /** Its body is JSON of `BYTES` bytes. */
@@ -257,7 +256,7 @@ for (const [name, [past, relay]] of Object.entries(gateways)) {
       assert.equal(await pastAfter(hops, url), first ? "paid" : past);
       const outside = await plainGet(url, { "x-forwarded-for": "192.0.2.1" });
       await outside.toArray();
-      assert.match(String(outside.headers[HEADER]), /^s1\.[^,]*$/);
+      assert.match(String(outside.headers[HEADER]), /^s1\.[^,]*,r1\.AI3vAtI$/);
     });
   }
 }
@@ -275,15 +274,6 @@ test("a gateway that decompresses a stream makes its reader unsure", async (t) =
     await pipeline(answer, createGunzip(), response.writeHead(200, answer.rawHeaders));
   });
   assert.equal(await pastAfter(hops, url), "missing");
-});
-
-test("a stream from an earlier release is unsure, also through a gateway", async (t) => {
-  for (const relay of [undefined, gateways["copies it with no wrapper"]![1]]) {
-    const hops = await Hops.start(t);
-    const origin = await serve(t, (_, response) => response.writeHead(200, { "rove-stream": "open" }).end("paid"));
-    const url = relay ? await hops.service((served) => relay(served, origin)) : origin;
-    assert.equal(await pastAfter(hops, url), "missing");
-  }
 });
 
 test("a response passes two handlers", async (t) => {
@@ -354,23 +344,3 @@ for (const read of [true, false]) {
     });
   });
 }
-
-test("a released caller, which can't read references, gets a response's sure events and a mark", async (t) => {
-  const hops = await Hops.start(t);
-  const streaming = await hops.service(({ response }) => response.write("a", () => response.end()));
-  const handlers: ((served: Served) => unknown)[] = [
-    ({ response }) => response.write("a", () => response.end()),
-    async ({ rove, response }) => response.end(await (await fetcher(rove)(streaming)).text()),
-  ];
-  for (const handle of handlers) {
-    const url = await hops.service((served) => (served.pay(), handle(served)));
-    const answer = await plainGet(url, { "rove-stream": "call@host" });
-    await answer.toArray();
-    const text = String(answer.headers[HEADER]);
-    assert.match(text, /^r1\./);
-    const token = Token.parse(text);
-    assert.ok(token.lossy);
-    const sources = token.clock("parcel", "P1").latest.map(({ source }) => source);
-    assert.deepEqual([sources.length, sources.includes("lost-context")], [2, true]);
-  }
-});

@@ -204,14 +204,6 @@ func decode(data []byte) (Token, error) {
 	return t, r.Err()
 }
 
-// StringWith is String with further references for all keys. Earlier releases overlook those, and so can read the rest.
-func (t Token) StringWith(refs []event.ID) string {
-	if len(refs) > 0 {
-		t = Join(t, Token{Clocks: []Clock{{Key: TuckedKey, Latest: refs}}})
-	}
-	return t.String()
-}
-
 func (c Clock) isSummary() bool { return c.Entity == "" && strings.HasPrefix(c.Key, summaryPrefix) }
 
 type reader struct {

@@ -11,7 +11,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/replica"
-	"rove.example/rove/internal/verify/known"
 )
 
 // expire lets every monitor's retention run out.
@@ -124,22 +123,4 @@ func TestIdleMembersKeepNothingOfAnExpiredMonitor(t *testing.T) {
 			})
 		}
 	}
-}
-
-// The first three releases' libraries emit a join when a program only reads several stored tokens of one key.
-func TestASilentJoinMarksNoExpiredKey(t *testing.T) {
-	s := newStage(t, 3, 1)
-	first, second := ev("k", "a", "s", 1), ev("k", "b", "t", 1)
-	s.ack(s.home, first, second)
-	s.expire()
-	s.ack(s.home, ev("k", event.JoinType, "reader+1", 1, first.ID, second.ID))
-	s.Run(s.Pending + 5*time.Second)
-	all, err := s.ReadAll()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if len(all) > 0 {
-		err = fmt.Errorf("a key that was only read got %s", all[0].Reason)
-	}
-	known.Bug(t, err, "only read got expired")
 }

@@ -19,7 +19,7 @@ from ._seal import OtherSecret
 from ._sender import Sender
 from ._settings import Settings
 from ._strays import COUNT, Strays
-from ._text import KEY_BUDGET, fit, parse
+from ._text import KEY_BUDGET, SHARED_MARK, fit, parse
 from ._token import EMPTY, LOST, Entries, Name, Token, beyond, counted
 
 _MAX_UNOPENED_BYTES = 4 << 20
@@ -216,6 +216,11 @@ class Carrier:
         """Records that some work has heard from another process, but did not get its token."""
         self.forgot(cause)
         self.follow(flow, stand_in)
+
+    def read_alone(self, text: str) -> Token:
+        """`read` for tokens that stand for all of their sender's past."""
+        unjoined = text.endswith(SHARED_MARK) and text.count(",") == 1
+        return self.read(text).join(LOST if unjoined else EMPTY)
 
     def read(self, text: str) -> Token:
         """Damage makes whatever follows unsure. What the cluster's secret may yet open becomes a reference."""

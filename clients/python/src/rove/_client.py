@@ -113,20 +113,20 @@ class Client:
 
         The current flow goes on to follow what the block does. The flows of two blocks stay concurrent.
         """
-        message = self._read(tokens) if tokens else None
+        message = self._read(self._carrier.read_alone, tokens) if tokens else None
         with LOCK:
             return Scope(self._carrier.begin(CURRENT.get(), message))
 
     def absorb(self, *tokens: TokenSource) -> None:
         """Adds the token of a reply, or of a row that was read, to the current flow."""
-        token = self._read(tokens)
+        token = self._read(self._carrier.read, tokens)
         with LOCK:
             self._carrier.follow(CURRENT.get(), token)
 
-    def _read(self, tokens: Iterable[TokenSource]) -> Token:
+    def _read(self, read: Callable[[str], Token], tokens: Iterable[TokenSource]) -> Token:
         text = ",".join(map(_text_of, tokens))
         with LOCK:
-            return self._carrier.read(text)
+            return read(text)
 
     def export(self, *, sealed: bool = False) -> str:
         """The current flow's whole past as text, for a message's body or a row. Seal it if outsiders may see it."""

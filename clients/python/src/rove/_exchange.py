@@ -29,7 +29,7 @@ class Exchange:
         self.fields = {LIBRARY: KEEPS}
         """What to set in the request, once any copies of rove's own fields are removed."""
         with LOCK:
-            self._given = carrier.read(request[CONTEXT])
+            self._given = carrier.read_alone(request[CONTEXT])
             self.upload = carrier.open_call(flow) if streams else None
             self._sent = self._given.join(carrier.past(flow))
         if self._has_baggage:  # the service may hear more before it passes this on
@@ -72,9 +72,7 @@ class Exchange:
             given = self._given.beyond(flow.request if flow else EMPTY)
             carrier.follow(flow, token.join(given) if reply[LIBRARY] else token)  # it has left that out
             replaced = carrier.hosts.may_be_replaced(self._target, bool(reply[LIBRARY] or reply[CONTEXT]))
-            if reply[LIBRARY] == "open":
-                self.lose("a service with an earlier client has streamed its response")
-            elif not reply[LIBRARY] and self._has_baggage:
+            if not reply[LIBRARY] and self._has_baggage:
                 carrier.follow(flow, self._lost())
             elif replaced:
                 self.lose(

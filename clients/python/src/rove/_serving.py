@@ -7,7 +7,8 @@ from ._fields import CONTEXT, KEEPS, LIBRARY, NOTE, Fields
 from ._flow import CURRENT, Body
 from ._process import LOCK
 from ._reading import Reading
-from ._token import EMPTY, LOST, Token, unread_of
+from ._text import SHARED_MARK
+from ._token import EMPTY, Token, unread_of
 
 MARKER = "rove.served"
 """Shows a middleware further in, as that of a mounted application, that it has nothing to do."""
@@ -21,11 +22,8 @@ class Serving:
         self._cacheable = method in ("GET", "HEAD")
         self._call: Call | None = None
         self._ended = False
-        library = request[LIBRARY]
         with LOCK:
-            self._received = carrier.read(fields.token_text(request))
-            if library and not library.startswith(KEEPS) and request["transfer-encoding"]:
-                self._received = self._received.join(LOST)  # an earlier release tells nothing during its upload
+            self._received = carrier.read_alone(fields.token_text(request))
             # A server can leave one request's context to the next on its connection, so the current flow is ignored.
             self.flow = carrier.begin(None, self._received)
             self.flow.serve(self._received)
@@ -35,18 +33,16 @@ class Serving:
     def stamp(self, reply: Fields, whole: bool) -> list[tuple[str, str]]:
         """The fields that take the place of any that a gateway has copied. `whole` says that the body is known."""
         carrier, flow, library = self._carrier, self.flow, self._request[LIBRARY]
-        released = "@" in library  # a caller of that release would lose a whole token over one reference
         sealed = carrier.settings.always_seal or fields.is_from_outside(self._address, self._request)
         # A cache may give the response to anyone, so it depends on who has asked only if it says so in Vary.
-        keeps = library.startswith(KEEPS)
-        echoes = not (keeps or released) and bool(self._request[CONTEXT])  # this caller may put nothing back
-        shares_secret = (keeps or not library) and not carrier.settings.sealer.lacks_secret
-        sealed |= self._cacheable and shares_secret and not echoes
+        echoes = not library.startswith(KEEPS) and bool(self._request[CONTEXT])  # this caller may put nothing back
+        sealed |= self._cacheable and not echoes and not carrier.settings.sealer.lacks_secret
+        mark = SHARED_MARK if self._cacheable and sealed and not echoes else ""
         budget = carrier.settings.header_bytes or fields.reply_token_bytes(reply)
         with LOCK:
             relayed = carrier.read(reply[CONTEXT]).beyond(self._received)
-            flow.absorb(relayed.join(LOST if reply[LIBRARY] == "open" else EMPTY))
-            if not (whole or released or self._call):
+            flow.absorb(relayed)
+            if not (whole or self._call):
                 self._call = carrier.open_call(flow)
                 unread = {source: mark for source, mark in unread_of(relayed.refs).items() if not flow.has_read(source)}
                 if reply[NOTE] and unread:
@@ -54,11 +50,13 @@ class Serving:
             past = carrier.gains(flow).join(self._past_of_writer())
             if echoes:
                 past = past.join(self._received)
-            if released:
-                past = past.with_references_lost().join(EMPTY if whole else LOST)
-        text = carrier.write(flow, past, sealed, budget, self._call.token if self._call else EMPTY)
-        own = {CONTEXT: text, NOTE: self._call and fields.digest_of(self._call.source), LIBRARY: "whole"}
-        if self._cacheable and (echoes or not sealed):
+        text = carrier.write(flow, past, sealed, budget - len(mark), self._call.token if self._call else EMPTY)
+        own = {
+            CONTEXT: (text or mark[1:]) + mark,
+            NOTE: self._call and fields.digest_of(self._call.source),
+            LIBRARY: "whole",
+        }
+        if self._cacheable and not mark:
             own["vary"] = "Rove-Context, Rove-Stream"
         return [(name, value) for name, value in own.items() if value]
 

@@ -10,6 +10,8 @@ from ._token import NOTHING, Clock, Entries, Name, Token, is_reference, join_all
 
 KEY_BUDGET = 128
 """The length that one key's token should not pass."""
+SHARED_MARK = ",r1.AI3vAtI"
+"""Ends the token of a response that a cache may give to anyone, and that so lacks its caller's past. It is empty."""
 _MAX_TEXT = 4 << 20
 _PREFIX, _REFS_PREFIX, _SEALED_PREFIX = "r1.", "r2.", "s1."
 _LOSSY, _HAS_REFS = 1, 2

@@ -112,11 +112,6 @@ class Token:
     def without(self, unwanted: Callable[[str], bool]) -> Token:
         return self.map(lambda entries: {source: seq for source, seq in entries.items() if not unwanted(source)})
 
-    def with_references_lost(self) -> Token:
-        """The same events, and a mark for each reference, for a reader that knows of none."""
-        marked = self.map(lambda ids: {**events_of(ids), **FORGOTTEN} if any(map(is_reference, ids)) else ids)
-        return Token(marked.clocks, self.lossy or bool(self.refs), NOTHING)
-
     def covers(self, other: Token) -> bool:
         if other.lossy > self.lossy or beyond(other.refs, self.refs):
             return False

@@ -48,7 +48,7 @@ final class Exchange {
   /** The same for a request that may be repeated unseen, with the reference to its refusals, or null. */
   Map<String, String> stamp(Fields request, int headBytes, Audience to, Entry reference) {
     refusals = reference;
-    given = tokens.receive(request.get(Fields.CONTEXT));
+    given = tokens.receiveAlone(request.get(Fields.CONTEXT));
     sent = given.join(tokens.past(flow));
     Token whole = reference == null ? sent : sent.join(Token.refer(reference));
     Map<String, String> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
@@ -78,7 +78,6 @@ final class Exchange {
     if (!stamped) return null;
     Token news = newsIn(reply);
     tokens.follow(flow, news.join(beyondRequest(given))); // the response leaves that out
-    if (library.equals(Fields.OPEN)) tokens.lose(flow, "a service with an earlier client has streamed its response");
     return Body.expect(tokens, flow, news, response);
   }
 

@@ -15,8 +15,6 @@ interface Fields {
   /** Is {@link #KEEPS} in a library's request, and "whole" in the answer. */
   String STREAM = "Rove-Stream";
   String KEEPS = "keeps";
-  /** An earlier release answers so if only a trailer has its later events. */
-  String OPEN = "open";
 
   /** The lines of a field, whose name may be in any case. */
   List<String> lines(String name);

@@ -24,6 +24,7 @@ public final class Flow {
   private static final int MAX_IMPORTERS = 8;
   private static final int MAX_BODIES = 64;
   private static final ThreadLocal<Flow> CURRENT = new ThreadLocal<>();
+  private static final ThreadLocal<Boolean> BORROWED = ThreadLocal.withInitial(() -> false);
 
   /** Guards the flow and its calls. A flow shares it with its importers, since it writes to them. */
   final Object lock;
@@ -155,9 +156,23 @@ public final class Flow {
   }
 
   static Scope switchTo(Flow flow) {
+    return switchTo(flow, false);
+  }
+
+  static Scope switchTo(Flow flow, boolean borrowed) {
     Flow before = current();
+    boolean wasBorrowed = BORROWED.get();
     CURRENT.set(flow);
-    return () -> CURRENT.set(before);
+    BORROWED.set(borrowed);
+    return () -> {
+      CURRENT.set(before);
+      BORROWED.set(wasBorrowed);
+    };
+  }
+
+  /** Whether this thread is in the flow only because that completed a future, whose continuation may be another flow's. */
+  boolean isBorrowed() {
+    return this == current() && BORROWED.get();
   }
 
   /** A message's flow. It does not follow other messages that were imported under the same flow. */

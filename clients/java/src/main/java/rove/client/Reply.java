@@ -36,23 +36,13 @@ final class Reply {
   private long writerChanges;
 
   /**
-   * What a request says of its sender: its {@link Fields#STREAM}, its token, and who may be behind it.
+   * What a request says of its sender: its token, and who may be behind it.
    *
    * @param echoes it may keep only the response's token, so it gets its own back
    * @param varies a cache must not give its response to others
+   * @param shared a cache may do so
    */
-  record Caller(String library, Token token, Audience audience, boolean echoes, boolean varies) {
-    /** Whether it has the release that would lose a whole token over one reference. */
-    boolean isEarlier() {
-      return library.contains("@");
-    }
-
-    /** What it is told of a flow's gains. */
-    Token needs(Token gains, boolean goesOn) {
-      Token news = echoes ? gains.join(token) : gains;
-      return isEarlier() ? news.withReferencesLost().join(goesOn ? Token.LOST : Token.EMPTY) : news;
-    }
-  }
+  record Caller(Token token, Audience audience, boolean echoes, boolean varies, boolean shared) {}
 
   Reply(Tokens tokens, Flow flow, HttpServletResponse response, Caller caller) {
     this.tokens = tokens;
@@ -123,9 +113,11 @@ final class Reply {
     if (response.isCommitted()) return;
     takeCopied();
     stamped = flow.changes();
-    Call fresh = open && !caller.isEarlier() ? new Call(tokens, flow, bytes) : null;
-    Token news = caller.needs(tokens.gains(flow).join(writers), open);
-    String text = tokens.text(flow, news, fresh, caller.audience, tokens.responseBudget(otherBytes()));
+    Call fresh = open ? new Call(tokens, flow, bytes) : null;
+    Token news = tokens.gains(flow).join(writers).join(caller.echoes ? caller.token : Token.EMPTY);
+    String mark = caller.shared ? Tokens.SHARED_MARK : "";
+    String own = tokens.text(flow, news, fresh, caller.audience, tokens.responseBudget(otherBytes()) - mark.length());
+    String text = (own.isEmpty() ? mark.replace(",", "") : own) + mark;
     set(Fields.CONTEXT, text);
     set(Fields.NOTE, fresh == null ? "" : Fields.digest(fresh.reference()));
     set(Fields.STREAM, "whole");
@@ -140,7 +132,7 @@ final class Reply {
   private void takeCopied() {
     if (copied.isEmpty()) return;
     Token origin = tokens.receive(copied.get(Fields.CONTEXT)).beyond(caller.token);
-    tokens.follow(flow, Fields.OPEN.equals(copied.get(Fields.STREAM)) ? origin.join(Token.LOST) : origin);
+    tokens.follow(flow, origin);
     List<Entry> unread = Entry.without(origin.refs(), reference -> !flow.raise(reference).isUnread());
     if (!copied.containsKey(Fields.NOTE) || unread.isEmpty()) return;
     Body body = new Body(unread);

@@ -74,7 +74,8 @@ public final class Rove implements AutoCloseable {
       errors.forgot("an event was emitted, but " + Tokens.NO_FLOW);
     }
     synchronized (flow.lock) {
-      Receipt receipt = sender.ledger.emit(tokens.strays.addToClock(flow.clock(key), flow.origin), type, json, flaw);
+      Clock past = flow.isBorrowed() ? tokens.strays.doubtUnlisted(flow.clock(key)) : flow.clock(key);
+      Receipt receipt = sender.ledger.emit(tokens.strays.addToClock(past, flow.origin), type, json, flaw);
       Clock clock = new Clock(key, List.of(new Entry(receipt.source(), receipt.seq())), sender.ledger.node());
       if (current == null) {
         tokens.strays.addEvent(clock);
@@ -111,7 +112,7 @@ public final class Rove implements AutoCloseable {
    * @param token what the sender exported, or "" if it has none. Null counts as a token that was lost on the way.
    */
   public Flow importFlow(String token) {
-    return Flow.imported(receive(token), tokens);
+    return Flow.imported(token == null ? receive(null) : tokens.receiveAlone(token), tokens);
   }
 
   /** Adds the token of a reply, or of a row that was read, to the current flow. Null counts as a lost token. */

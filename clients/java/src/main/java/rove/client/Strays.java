@@ -117,6 +117,16 @@ final class Strays {
     return heardByFlows.has(key);
   }
 
+  /** A borrowed flow's token. The work may be another flow's, for any key that this one does not list. */
+  Token doubtUnlisted(Token token) {
+    return flowsHaveAPast() ? new Token(token.clocks(), token.lossy(), Entry.join(token.refs(), referToFlows().refs())) : token;
+  }
+
+  /** The same for one key's clock. */
+  Clock doubtUnlisted(Clock clock) {
+    return clock.latest().stream().allMatch(Entry::isReference) && mayHaveHeard(clock.key()) ? clock.unsure() : clock;
+  }
+
   private boolean flowsHaveAPast() {
     return !heardByFlows.isEmpty() || !emittedByFlows.isEmpty();
   }

@@ -92,14 +92,6 @@ record Token(Map<Key, Clock> clocks, boolean lossy, List<Entry> refs) {
     return map(entries -> Entry.without(entries, unwanted));
   }
 
-  /** The token with the same events, and doubt in place of each reference. */
-  Token withReferencesLost() {
-    return (lossy || !refs.isEmpty() ? LOST : EMPTY).with(clocks.values().stream().map(clock -> {
-      Clock events = clock.with(Entry.without(clock.latest(), Entry::isReference));
-      return events == clock ? clock : events.unsure();
-    }).toList());
-  }
-
   /**
    * What a holder of an earlier token of the same flow needs in order to follow this one. That includes every unread
    * reference, since the flow may have heard more from its call meanwhile.

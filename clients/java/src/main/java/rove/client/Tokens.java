@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** One client's way between flows and the texts that leave and enter its process. A null flow stands for none. */
 final class Tokens {
+  /** Ends the token of a response that a cache may give to anyone, and that so lacks its caller's past. It is an empty token. */
+  static final String SHARED_MARK = ",r1.AI3vAtI";
   /** The length that one key's token should not pass. */
   static final int KEY_BYTES = 128;
   static final String NO_FLOW = "its thread is in no flow; use RoveFilter, Rove.importFlow or Flow.fork,"
@@ -50,7 +52,8 @@ final class Tokens {
       return narrow(strays.addToToken(Token.EMPTY, Strays.Origin.NONE));
     }
     flow.shorten(this::narrow);
-    return narrow(strays.addToToken(flow.token(), flow.origin));
+    Token past = flow.isBorrowed() ? strays.doubtUnlisted(flow.token()) : flow.token();
+    return narrow(strays.addToToken(past, flow.origin));
   }
 
   /** The same for the response of a handler's flow. */
@@ -99,6 +102,12 @@ final class Tokens {
 
   boolean lacksSecret() {
     return settings.sealer().lacksSecret();
+  }
+
+  /** {@link #receive} for tokens that stand for all of their sender's past. */
+  Token receiveAlone(String text) {
+    boolean unjoined = text.endsWith(SHARED_MARK) && text.indexOf(',') == text.lastIndexOf(',');
+    return receive(text).join(unjoined ? Token.LOST : Token.EMPTY);
   }
 
   /** Reads a token, and reports damage. One that the cluster's secret may yet open becomes a reference to a note. */

@@ -23,26 +23,17 @@ final class Visit implements AsyncListener {
     Fields fields = name -> Collections.list(request.getHeaders(name));
     String library = fields.get(Fields.STREAM);
     boolean direct = !library.isEmpty() || !fields.lines(Fields.CONTEXT).isEmpty();
-    Token received = tokens.receive(direct ? fields.get(Fields.CONTEXT) : Baggage.tokenIn(fields.get(Baggage.FIELD)));
-    // A client of an earlier release tells nothing of what it gains while it streams a body.
-    if (!library.isEmpty() && !library.startsWith(Fields.KEEPS) && isStreamed(request)) {
-      received = received.join(Token.LOST);
-    }
+    Token received = tokens.receiveAlone(direct ? fields.get(Fields.CONTEXT) : Baggage.tokenIn(fields.get(Baggage.FIELD)));
     flow = Flow.serving(received, tokens);
     upload = Body.expect(tokens, flow, received, fields);
     // A cache may give the response to anyone, so it depends on who has asked only if it says so in Vary.
     boolean cacheable = request.getMethod().matches("GET|HEAD");
     boolean keeps = library.startsWith(Fields.KEEPS);
-    boolean echoes = !keeps && !library.contains("@") && !fields.get(Fields.CONTEXT).isEmpty();
-    boolean sharesSecret = (keeps || library.isEmpty()) && !tokens.lacksSecret(); // earlier releases have another
-    Audience to = cacheable && sharesSecret && !echoes ? Audience.ANYONE : Audience.behind(request.getRemoteAddr(), fields);
+    boolean echoes = !keeps && !fields.get(Fields.CONTEXT).isEmpty();
+    Audience to = cacheable && !tokens.lacksSecret() && !echoes
+        ? Audience.ANYONE : Audience.behind(request.getRemoteAddr(), fields);
     boolean varies = cacheable && (echoes || to == Audience.INSIDERS);
-    reply = new Reply(tokens, flow, response, new Reply.Caller(library, received, to, echoes, varies));
-  }
-
-  private static boolean isStreamed(HttpServletRequest request) {
-    return request.getHeader("Transfer-Encoding") != null || request.getContentLengthLong() < 0
-        && !request.getProtocol().startsWith("HTTP/1") && !request.getMethod().matches("GET|HEAD");
+    reply = new Reply(tokens, flow, response, new Reply.Caller(received, to, echoes, varies, cacheable && !varies));
   }
 
   synchronized void beginDispatch() {

@@ -120,14 +120,44 @@ class FlowTest extends WithNode {
     assertEquals("?", node.past("released"));
   }
 
-  /** An expected failure: the executor gets the same calls as if the first flow had handed the task in. */
   @Test
-  void aContinuationOfASharedFutureStillRunsInTheFlowThatCompletesIt() {
+  void aContinuationKeepsItsFlowsPastInAnOrdinaryChainOrIfItIsBound() throws Exception {
+    Rove rove = node.client();
+    Flow adding = rove.importFlow(tokenOf("paid"));
+    continueIn(adding, adding, () -> rove.emit("parcel", "P1", "packed"));
+    continueIn(adding, Flow.fork(), adding.call(() -> Flow.bind(Runnable.class, () -> rove.emit("parcel", "P1", "released"))));
+    assertEquals("packed paid", node.past("released"));
+  }
+
+  @Test
+  void aContinuationOfASharedFutureIsUnsureOfAKeyThatOnlyItsOwnFlowHas() throws Exception {
+    Rove rove = node.client();
+    Flow adding = rove.importFlow(tokenOf("paid"));
+    Rove callee = node.client();
+    continueIn(adding, Flow.fork(), () -> {
+      String token = rove.export();
+      Flow.callIn(null, () -> callee.importFlow(token)).run(() -> callee.emit("parcel", "P1", "loaded"));
+    });
+    continueIn(adding, Flow.fork(), () -> rove.emit("parcel", "P1", "released"));
+    assertEquals(List.of("?", "?"), List.of(node.past("released"), node.past("loaded")));
+  }
+
+  /** An expected failure: nothing of the library's is called between the completion and a continuation that has no executor. */
+  @Test
+  void aContinuationOfASharedFutureStillRunsInTheFlowThatCompletesIt() throws Exception {
+    Rove rove = node.client();
     CompletableFuture<String> shared = new CompletableFuture<>();
-    Flow completing = Flow.fork();
-    var ranIn = Flow.fork().call(() -> shared.thenApplyAsync(text -> Flow.current(), Flow.carrying(pool)));
-    completing.run(() -> shared.complete(""));
-    assertEquals(completing, ranIn.join(), "the known bug no longer shows");
+    rove.importFlow(tokenOf("paid")).run(() -> shared.thenRun(() -> rove.emit("parcel", "P1", "released")));
+    Flow.fork().run(() -> shared.complete(""));
+    assertEquals("", node.past("released"), "the known bug no longer shows");
+  }
+
+  /** One flow adds a continuation to a future, and then one completes that. */
+  private void continueIn(Flow adding, Flow completing, Runnable continuation) {
+    CompletableFuture<String> future = new CompletableFuture<>();
+    var done = adding.call(() -> future.thenRunAsync(continuation, Flow.carrying(pool)));
+    completing.run(() -> future.complete(""));
+    done.join();
   }
 
   @Test
