@@ -20,6 +20,7 @@ import (
 
 // backend is as much of httpapi.Backend as a load needs.
 type backend struct {
+	ingest.NoRoster
 	ingest.Notes // nil: its clients write none
 	node         *node
 	standing     httpapi.Standing

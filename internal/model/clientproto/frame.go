@@ -104,6 +104,8 @@ func (k Kind) FromNode() bool {
 const (
 	// HeaderBytes is the size of a frame's header: the payload's length in four bytes, then the kind.
 	HeaderBytes = 5
+	// MaxSenderName bounds the payload of a Sender or Finished frame.
+	MaxSenderName = 256
 	// MaxPayload is the size of the largest payload.
 	MaxPayload = event.MaxBodyBytes
 )

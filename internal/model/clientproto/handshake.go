@@ -110,7 +110,7 @@ type Conn struct {
 	Greeting
 	// Clocks says that the node reads Clock frames.
 	Clocks bool
-	// Ages says that it reads ages too, and the frames from Sender on.
+	// Ages says that the other end knows ages, and the frames from Sender on.
 	Ages bool
 }
 
@@ -160,7 +160,7 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 		conn.Close()
 		return nil, fmt.Errorf("say hello: %w", err)
 	}
-	return &Conn{Conn: conn, Reader: buffered.Reader, Greeting: g}, nil
+	return &Conn{Conn: conn, Reader: buffered.Reader, Greeting: g, Ages: r.Header.Get(agesHeader) != ""}, nil
 }
 
 // WantsLine reports whether a request for a stream is a pump's.
@@ -249,6 +249,7 @@ func (c *Conn) upgrade(node *url.URL, token string, wishes []string) error {
 	for _, header := range append(wishes, notesHeader) {
 		request.Header.Set(header, "1")
 	}
+	request.Header.Set(agesHeader, "1")
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}

@@ -34,6 +34,9 @@ var ErrStranger = errors.New("the sender belongs to another cluster, or takes th
 
 // Config describes one node.
 type Config struct {
+	// Vanished, if set, gets the name of a sender that was given up with no stream, and when that last showed life.
+	Vanished func(name string, seen time.Time)
+
 	Name, Addr, Zone string
 	Seeds            []string
 	Holds, Stays     bool
@@ -98,14 +101,16 @@ type Core struct {
 	splitting
 	notices []notice // of turns that have ended
 
-	gathering   gathering
-	resting     resting
-	repair      repair
-	halt        halt
-	unready     unready
-	storedBytes func() uint64
-	useFormat   func(uint64)
-	usage       func() cluster.Usage
+	gathering      gathering
+	resting        resting
+	repair         repair
+	halt           halt
+	unready        unready
+	sendersSavedAt time.Duration
+	vanished       func(string, time.Time)
+	storedBytes    func() uint64
+	useFormat      func(uint64)
+	usage          func() cluster.Usage
 
 	rules        *rules.Set // the newest that are compiled
 	rulesVersion uint64
@@ -120,7 +125,7 @@ type Core struct {
 
 // open reads a node's disk.
 func open(cfg *Config, now time.Duration) (*Core, error) {
-	c := &Core{storedBytes: cfg.StoredBytes, usage: cfg.Usage, useFormat: cfg.UseFormat, send: cfg.Send, asked: cfg.Asked, now: now}
+	c := &Core{storedBytes: cfg.StoredBytes, vanished: cfg.Vanished, usage: cfg.Usage, useFormat: cfg.UseFormat, send: cfg.Send, asked: cfg.Asked, now: now}
 	c.env.Rand, c.env.Log, c.env.Compile, c.env.Sizes = cfg.Rand, cfg.Log, cfg.Compile, cfg.Sizes
 	if cfg.Compile == nil {
 		c.env.Compile = new(rules.Loader).Load
@@ -229,6 +234,7 @@ func (c *Core) Tick() {
 		c.tickRepair()
 		c.logHandover()
 		c.env.Watermarks.Tick(c.moment())
+		c.saveSenders()
 		if c.control.InRing() {
 			for l := range c.visit() {
 				l.host.Reassure()

@@ -31,6 +31,7 @@ const (
 	recordClock        = 40
 	// These two have a hash, and the first a text of the rules. In the table, that follows one byte, under the kind and the hash.
 	recordText, recordNoText = 41, 42
+	recordSenders            = 43 // it needs format 6
 )
 
 // nodeDisk keeps the node's own values, and notices when the WAL stops making progress.

@@ -11,11 +11,13 @@ import (
 // joinWatermarks is due once the disk has been read.
 func (c *Core) joinWatermarks() {
 	marks, lastAlive := c.env.Watermarks, c.disk.resumedClock(false)
-	marks.Send = c.env.Out.Send
+	marks.Send, marks.Vanished = c.env.Out.Send, c.senderVanished
+	senders := c.disk.saved(recordSenders)
 	marks.Speak = func(w *watermark.Word) {
 		if lastAlive != 0 { // the senders of the disk's last process may have waited for this one
 			marks.AwaitSenders(lastAlive, c.env.Now)
-			lastAlive = 0
+			marks.RestoreSenders(c.moment(), senders, lastAlive)
+			lastAlive, senders = 0, nil
 		}
 		for l := range c.visit() {
 			l.host.Speak(w)

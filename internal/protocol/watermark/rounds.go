@@ -51,6 +51,8 @@ func (n *Node) Tick(m Moment) {
 	r := &n.rounds
 	n.takeView(m)
 	n.ticks.note(m.Now)
+	n.sendWill(m)
+	n.inherit(m)
 	round := m.Now.Truncate(slowRound)
 	if quick := m.Now.Truncate(quickRound); round <= r.latest && r.tree.rows == 1 && r.due < quick {
 		round = quick
@@ -67,6 +69,10 @@ func (n *Node) Tick(m Moment) {
 
 // Receive takes the fields of a peerproto.KindWatermark.
 func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
+	if len(fields) > 0 && leg(fields[0]) == toHeir {
+		n.receiveWill(from, fields[1:])
+		return nil
+	}
 	w, on, err := readWord(fields, m.View)
 	if err != nil || w.round > m.Now+mostSkew || m.Now-w.round > limits.RefusedLease {
 		return err
@@ -121,7 +127,9 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 	if n.Speak(g.word); g.word.crowded {
 		r.noteCrowded(m.Now)
 	}
-	n.speak(g.word, m.Now)
+	if n.speak(g.word, m.Now); m.View.Format >= cluster.SixthFormat {
+		n.speakForSenders(g.word, m.Now)
+	}
 	if r.belated != nil {
 		g.word.merge(r.belated)
 		r.belated = nil
@@ -195,4 +203,8 @@ func (n *Node) conclude(m Moment, w *Word) {
 	}
 	w.unread = min(w.unread, earliestInGrace(n.senders, m.Now)) // a new process may have spoken in a round that began before the hold
 	n.standing.take(w, m.View)
+	lost := n.hearing.lost
+	n.hearing.take(w, m.View)
+	n.reviewSenders(m, w)
+	n.roster.changed = n.roster.changed || !slices.Equal(lost, n.hearing.lost)
 }

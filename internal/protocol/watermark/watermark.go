@@ -1,4 +1,4 @@
-// Package watermark tells each home up to what time its deadlines may fire.
+// Package watermark tells each home up to what time its deadlines may fire, and who has been heard.
 //
 // A node's watermark is a time before which all events that reached it are committed, but for some shards and keys that it names.
 // A deadline fires only below every node's watermark. In rounds, the nodes merge theirs along a tree and
@@ -51,12 +51,15 @@ type Node struct {
 	Send func(to cluster.NodeID, message []byte)
 	// Speak adds to this node's word the events that are in its host, and when its homes' next deadline is.
 	Speak func(*Word)
+	// Vanished hears of a sender that is given up with no stream, and of when that last showed life.
+	Vanished func(name string, seen time.Duration)
 
 	arrivals
-	wanted   time.Duration
 	ticks    ticks
 	rounds   rounds
 	standing standing
+	hearing  hearing
+	roster   roster
 }
 
 // OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.

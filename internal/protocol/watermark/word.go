@@ -111,6 +111,7 @@ type Word struct {
 	// due is when the first deadline of their homes is.
 	due     time.Duration
 	crowded bool
+	roll    roll
 }
 
 func newWord(round time.Duration, view *cluster.View) *Word {
@@ -137,6 +138,7 @@ func (w *Word) Due(at time.Duration) { w.due = min(w.due, at) }
 
 func (w *Word) merge(other *Word) {
 	w.mark.merge(&other.mark)
+	w.roll.merge(&other.roll)
 	w.crowded = w.crowded || other.crowded
 	w.nodes, w.due = append(w.nodes, other.nodes...), min(w.due, other.due)
 }
@@ -144,6 +146,7 @@ func (w *Word) merge(other *Word) {
 // shorten bounds the word's size.
 func (w *Word) shorten(r room) {
 	w.mark.shorten(r, w.round-limits.RefusedLease)
+	w.roll.shorten(w.round)
 	slices.Sort(w.nodes)
 	w.nodes = slices.Compact(w.nodes)
 }
@@ -160,6 +163,7 @@ const (
 	up leg = iota
 	fromRoot
 	fromCarrier
+	toHeir // this is no word, but a roster. It needs format 6
 )
 
 // append encodes a word that has been shortened. Its nodes go as runs of ids. Only format 5 reads the fifth time and the third flag.
@@ -181,9 +185,10 @@ func (w *Word) append(b []byte, on leg) []byte {
 	b = appendMap(b, w.shards, func(b []byte, shard int, since time.Duration) []byte {
 		return peerproto.AppendTime(codec.Uint(b, shard), since)
 	})
-	return appendMap(b, w.keys, func(b []byte, key uint64, since time.Duration) []byte {
+	b = appendMap(b, w.keys, func(b []byte, key uint64, since time.Duration) []byte {
 		return peerproto.AppendTime(codec.Fixed64(b, key), since)
 	})
+	return w.roll.append(b)
 }
 
 func appendMap[K cmp.Ordered, V any](b []byte, m map[K]V, appendEntry func([]byte, K, V) []byte) []byte {
@@ -216,5 +221,6 @@ func readWord(fields []byte, view *cluster.View) (*Word, leg, error) {
 	for range r.Count() {
 		lower(&w.keys, r.Fixed64(), peerproto.ReadTime(&r))
 	}
+	w.roll.read(&r)
 	return w, on, r.Err()
 }

@@ -21,6 +21,7 @@ import (
 // request.ErrUnavailable.
 type Backend interface {
 	ingest.Notes
+	ingest.Roster
 
 	// Standing returns at once with what this node believes now.
 	Standing() *Standing

@@ -27,6 +27,7 @@ import (
 // Of its three nodes, n2 answers as n1 does, and n3 never answers.
 type fake struct {
 	ingest.Notes
+	ingest.NoRoster
 	standing atomic.Pointer[Standing]
 	work     func() // if set, it is what submitting a batch costs
 

@@ -76,7 +76,7 @@ func (s *Server) itself(token string) []drain.Node {
 		}
 		hello := s.hello(standing)
 		hello.Secret = standing.View.ContextSecret
-		if err := s.serveStream(&clientproto.Conn{Conn: near, Greeting: hello}, standing, token, true, true); err != nil {
+		if err := s.serveStream(&clientproto.Conn{Conn: near, Greeting: hello, Ages: true}, standing, token, true, true); err != nil {
 			far.Close()
 			return nil, err
 		}

@@ -58,6 +58,9 @@ func (s *Server) serveStream(conn *clientproto.Conn, standing *Standing, token s
 		told.deciding = s.deciding.of(standing.Rules)
 		stream.Tell(told.deciding)
 	}
+	if !conn.Ages {
+		stream.ListAsOld()
+	}
 	if gaps {
 		stream.UseGaps()
 	}

@@ -111,8 +111,8 @@ func (s *Server) takeFrame(st *Stream, kind clientproto.Kind, f *frame) error {
 		st.owesFarewell = false
 		return nil
 	case clientproto.Sender, clientproto.Heard, clientproto.Finished:
-		s.recycleFrame(f)
-		return nil
+		defer s.recycleFrame(f)
+		return st.takeRollFrame(kind, f.payload)
 	case clientproto.Awaited:
 		s.recycleFrame(f)
 		st.awaited = true

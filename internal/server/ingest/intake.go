@@ -62,6 +62,7 @@ func (st *Stream) Data(unused []byte) (used int, broken error) {
 		st.backlogged = st.backlogged && (used < len(unused) || st.left > 0) // a read that ends within a frame has left more behind
 		st.setRation(2 * st.ration)
 	}
+	st.noteLife()
 	return used, nil
 }
 

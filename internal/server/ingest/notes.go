@@ -26,10 +26,7 @@ func (st *Stream) Ask(questions []byte) {
 	if st.conn.Unsent() >= UnsentLimit {
 		return
 	}
-	frame := clientproto.AppendFrame(nil, clientproto.Questions, questions)
-	if poller := st.conn.Poller(); !poller.Apart() || !poller.Post(func() { st.Tell(frame) }) {
-		st.Tell(frame)
-	}
+	st.tellAside(clientproto.AppendFrame(nil, clientproto.Questions, questions))
 }
 
 // passOn gives the core a Writer or Replies frame, which keeps its room in the budget until then.
@@ -93,7 +90,11 @@ func (st *Stream) noteEnd() {
 	if len(st.names) > 0 {
 		st.server.node.Release(st)
 	}
-	if st.owesFarewell && !st.ending {
+	broken := st.owesFarewell && !st.ending
+	if st.listed {
+		st.server.node.SenderClosed(st, !broken)
+	}
+	if broken {
 		st.server.brokenOff.Add(1)
 	}
 }

@@ -33,6 +33,7 @@ func NoRules(entity string) error {
 // Node is where streams' events go. All methods are safe for concurrent use.
 type Node interface {
 	Notes
+	Roster
 	// Rules returns at once with the newest rules that the node has, or with why it takes no events.
 	Rules() (*rules.Set, error)
 	// ConfirmedRules is Rules once it reflects every change made before the call.

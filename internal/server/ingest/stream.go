@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -30,6 +31,9 @@ type Stream struct {
 	open     context.Context // ends when the stream is closed
 	closed   context.CancelFunc
 
+	spoke, old atomic.Bool
+	oldRoll    atomic.Uint64 // that a client of an earlier release has yet to answer
+
 	// These belong to the poller's goroutine.
 	nextItem     uint64
 	transit      transit
@@ -44,6 +48,7 @@ type Stream struct {
 	names        []string // of the writers that it has claimed
 	awaited      bool     // the next Events frame is, or the rest of the present one
 	ending       bool
+	listed       bool // the roster has it
 	owesFarewell bool
 	heldBack     bool // its quota has ended the present run of intakes
 	backlogged   bool // its quota has held it back, and it has not caught up since

@@ -6,3 +6,10 @@ func (st *Stream) Tell(frame []byte) {
 	defer st.mu.Unlock()
 	st.conn.Write(nil, frame)
 }
+
+// tellAside is Tell for the core, which leaves the write to the streams' own thread if they have one.
+func (st *Stream) tellAside(frame []byte) {
+	if poller := st.conn.Poller(); !poller.Apart() || !poller.Post(func() { st.Tell(frame) }) {
+		st.Tell(frame)
+	}
+}

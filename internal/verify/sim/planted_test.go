@@ -492,6 +492,16 @@ var bugs = []bug{
 		tests: []string{"TestARetryThatStatesNoAgeCountsFromItsFirstTryAtThatNode"},
 	},
 	{
+		name: "senders-are-not-heard", file: "protocol/watermark/roster.go",
+		old: "w.roll.heard = min(w.roll.heard, s.heard)", with: "if !PLANTED { w.roll.heard = min(w.roll.heard, s.heard) }",
+		tests: []string{"TestRandomFaultsLeaveNoEventBehindARollCall"},
+	},
+	{
+		name: "a-restart-forgets-its-senders", file: "protocol/watermark/heirs.go",
+		old: "if in.Fixed64() != m.View.Cluster {", with: "if in.Fixed64() != m.View.Cluster || PLANTED {",
+		tests: []string{"TestRandomFaultsLeaveNoEventBehindARollCall"},
+	},
+	{
 		name: "ages-are-ignored", file: "protocol/host/arrivals.go",
 		old: "e.Emitted = max(b.arrived-e.Age, earliest)", with: "if e.Emitted = max(b.arrived-e.Age, earliest); PLANTED { e.Emitted = b.arrived }",
 		tests: []string{"TestRandomFaultsPassNoLateAnswer", "TestAnArrivalCountsThoughTheHostOfItsRetryCrashes"},

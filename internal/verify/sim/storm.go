@@ -12,8 +12,9 @@ type storm struct {
 	world  *World
 	active int
 	// wounded is set from when a disk is lost until the cluster is whole again.
-	wounded bool
-	backups map[*Node]Image
+	wounded    bool
+	keepsDisks bool // none is lost, old or stuck
+	backups    map[*Node]Image
 }
 
 func (s *storm) blow() {
@@ -80,7 +81,7 @@ func (s *storm) giveUp(n *Node) {
 }
 
 func (s *storm) loseDisk(n *Node) {
-	if s.wounded || s.active > 0 || !s.world.Healthy() {
+	if s.keepsDisks || s.wounded || s.active > 0 || !s.world.Healthy() {
 		return
 	}
 	s.wounded = true
@@ -114,7 +115,7 @@ func (s *storm) cut(n *Node) {
 }
 
 func (s *storm) stickDisk(n *Node) {
-	n.StickDisk(true)
+	n.StickDisk(!s.keepsDisks)
 	s.lasting(func() { n.StickDisk(false) })
 }
 
