@@ -21,6 +21,8 @@ type link struct {
 	*nodestream.Stream[row]
 	// load is what the open rows add up to, and probes what those of stalled keys do.
 	load, probes load
+	opened       time.Time
+	roll         *roll // that is unanswered, or nil
 }
 
 type load struct{ rows, bytes int }
@@ -44,20 +46,28 @@ func (l *link) count(r row, sign int) {
 // send writes a batch, with a drop notice for each row that holds no valid event. It asks mayWrite at the last moment.
 func (l *link) send(rows []row, mayWrite func() error) error {
 	var parser event.Parser
-	frames, start := clientproto.Begin(nil, clientproto.Events), 0
-	add := func(e *event.Event) {
+	var frames []byte
+	now := time.Now()
+	if l.Conn.Ages {
+		frames = clientproto.AppendNumber(nil, clientproto.Clock, uint64(now.Sub(l.opened).Milliseconds()))
+	}
+	frames, start := clientproto.Begin(frames, clientproto.Events), len(frames)
+	add := func(e *event.Event, emitted time.Time) {
 		if len(frames)-start > batchBytes {
 			clientproto.End(frames[start:])
 			frames, start = clientproto.Begin(frames, clientproto.Events), len(frames)
 		}
-		frames = clientproto.AppendEvent(frames, e)
+		at := len(frames)
+		if frames = clientproto.AppendEvent(frames, e); l.Conn.Ages {
+			frames = clientproto.AddAge(frames, at, now.Sub(emitted))
+		}
 	}
 	for _, r := range rows {
 		if (len(frames) > windowBytes || l.load.rows >= window) && !r.Probe { // stand-ins have taken the room, so the row is read again
 			continue
 		}
 		for seq := r.stoodIn; seq < r.runEnd(); seq++ {
-			add(&event.Event{Entity: r.Entity, Key: r.Key, Type: event.ForgottenType, ID: event.ID{Source: r.Forgotten.Source, Seq: seq + 1}})
+			add(&event.Event{Entity: r.Entity, Key: r.Key, Type: event.ForgottenType, ID: event.ID{Source: r.Forgotten.Source, Seq: seq + 1}}, now)
 		}
 		var e event.Event
 		if err := r.parse(&parser, &e); err != nil {
@@ -65,7 +75,7 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 			e = event.Event{Entity: r.Entity, Key: r.Key, ID: event.ID{Source: r.Source, Seq: r.Seq}, Dropped: true}
 		}
 		if !r.isRun() {
-			add(&e)
+			add(&e, r.emitted)
 		}
 		r.Line, r.tie, r.sentAt = nil, tie{}, time.Now()
 		l.Add(r, r.items())

@@ -76,6 +76,7 @@ type relay struct {
 	stalled  stalls
 	ruleless stalls // the entities that a node has refused
 	herald   *herald
+	seen     sightings
 }
 
 // Relay sends the outbox's events to the cluster, oldest first, and deletes each once it is acknowledged.
@@ -97,7 +98,7 @@ func Relay(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	r := &relay{worker: events, herald: herald, count: newCounters(ctx, config), stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
+	r := &relay{worker: events, herald: herald, seen: sightings{}, count: newCounters(ctx, config), stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -135,8 +136,12 @@ func (r *relay) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.seen.date(rows)
 	answers, err := r.exchange(ctx, rows, readAt)
 	unsettled := r.settle(ctx, answers)
+	if err == nil && unsettled == nil {
+		err = r.answerRoll(ctx)
+	}
 	if err != nil {
 		r.leaveNode() // its unanswered rows go to the next
 	}
@@ -169,7 +174,10 @@ func (r *relay) exchange(ctx context.Context, rows []row, readAt time.Time) (ans
 		if err != nil {
 			return nil, err
 		}
-		r.link = &link{Stream: stream}
+		r.link = &link{Stream: stream, opened: time.Now()}
+		if err := r.introduce(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if err := findForgotten(ctx, r.table, rows, r.link.Conn.RetainIdle); err != nil {
 		return nil, err
@@ -243,6 +251,7 @@ func (r *relay) settle(ctx context.Context, answers []nodestream.Answer[row]) er
 			err = r.setAside(ctx, a.Item, a.Item.Flaw)
 		case a.Result == clientproto.Acked:
 			acknowledged = append(acknowledged, a.Item)
+			delete(r.seen, a.Item.digest)
 		}
 		if err != nil {
 			return err

@@ -165,6 +165,7 @@ IF to_regclass('rove.seals') IS NULL THEN
         kind        text COLLATE "C" NOT NULL, -- entry, export, savepoint or commit
         ticket      text COLLATE "C" NOT NULL,
         token       text,
+        written     timestamptz NOT NULL DEFAULT clock_timestamp(),
         noted       boolean NOT NULL DEFAULT false, -- rove.notes has had its ticket's events
         PRIMARY KEY (call, kind)
     ) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
