@@ -1,4 +1,4 @@
-"""Wakes the sender's thread, which waits on sockets."""
+"""Wakes the pump's thread, which waits on sockets."""
 
 import contextlib
 import socket

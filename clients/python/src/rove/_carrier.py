@@ -71,22 +71,22 @@ class Carrier:
         self._tickets = _new_tickets()
         self._strays.inherit()
 
-    def leave(self, timeout: float) -> bool:
-        """Sends what is left as the process exits. Only this, `flush`, `spill` and `write` need no lock."""
+    def leave(self, timeout: float, for_good: bool) -> bool:
+        """Sees to what is left as the process exits. Only this, `spill` and `write` need no lock."""
         sender = self.sender
         with LOCK:
             sender.notes.end_all()
-        if not (in_time := sender.flush(timeout)):
-            sender.reports.add_last("dropped", f"the process ends, and {sender.ledger.describe_unanswered()}")
-        sender.hang_up(for_good=False)
+        if not (in_time := sender.leave(timeout, for_good)):
+            file = sender.ring.file
+            fate = f"; they wait in {file.stem}.ring" if file and not sender.ring.in_memory else ""
+            sender.reports.add_last("dropped", f"the process ends, and {self.describe_unanswered()}{fate}")
         sender.reports.deliver()
         return in_time
 
-    def flush(self, timeout: float) -> bool:
-        return self.sender.flush(timeout)
-
-    def is_settled(self) -> bool:
-        return self.sender.ledger.settled
+    def describe_unanswered(self) -> str:
+        with LOCK:
+            count = self.sender.ledger.stats().buffered
+        return f"{count} events, and any notes and reports of drops, are not acknowledged"
 
     def spill(self, token: Token) -> Entries:
         return self.sender.notes.spill(token)
@@ -233,7 +233,7 @@ class Carrier:
                 return LOST
         note = self.sender.notes.open(lambda _: [(counted(0), self.read(text))])
         self._unopened_bytes += len(text)
-        self.sender.unopened.append(note)
+        self.sender.pump.unopened.append(note)
         return Token.refer({note.source: counted(0)})
 
     def forgot(self, cause: str) -> None:

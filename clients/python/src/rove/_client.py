@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import dataclasses
 import inspect
 import ssl
 import sys
@@ -32,7 +31,7 @@ TokenSource = str | bytes | Mapping[Any, Any] | Iterable[tuple[str | bytes, Any]
 class Client:
     """One process's writer of events. It may be shared by threads and tasks, and made before a fork.
 
-    It works whether or not a node is up, and sends its last events as the process exits.
+    It works whether or not a node is up, and no end of the process loses an event that a drainer can read.
     docs/start/instrumenting.md describes the options. Times are in seconds.
     """
 
@@ -62,6 +61,7 @@ class Client:
         self._carrier = Carrier(
             Settings(
                 nodes=[parse_node(node) for node in list_option(nodes, "ROVE_URL")],
+                spool=text_option(None, "ROVE_SPOOL"),
                 name=name,
                 bearer=bearer,
                 tls=tls,
@@ -85,7 +85,7 @@ class Client:
     def emit(self, entity: str, key: Key, type: str, /, **attrs: object) -> None:
         """Records an event that follows the key's events in the current flow, and this client's earlier ones.
 
-        It copies the event into a buffer and returns. It neither waits nor raises, and `on_error` hears of any drop.
+        It copies the event into its ring and returns. It neither waits nor raises, and `on_error` hears of any drop.
         """
         self._emit([(as_name(entity), as_name(key))], type, attrs)
 
@@ -149,7 +149,7 @@ class Client:
 
     def stats(self) -> Stats:
         with LOCK:
-            return dataclasses.replace(self._carrier.sender.ledger.counts)
+            return self._carrier.sender.ledger.stats()
 
     def flush(self, timeout: float = 30) -> None:
         """Waits until every event so far is acknowledged, or the cluster knows of its drop, or raises TimeoutError."""
@@ -157,12 +157,12 @@ class Client:
         if sender.ledger.closed or not sender.flush(timeout):
             if sender.ledger.closed:
                 raise RuntimeError("rove: the client is closed")
-            raise TimeoutError(f"rove: after {timeout} s, {sender.ledger.describe_unanswered()}")
+            raise TimeoutError(f"rove: after {timeout} s, {self._carrier.describe_unanswered()}")
 
     def close(self, timeout: float = 30) -> None:
         """Flushes, and then stops. It raises RoveError if any event was ever dropped.
 
-        What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told.
+        What is unanswered then stays in its ring's file. What is in no file, or is emitted later, counts as dropped.
         """
         sender = self._carrier.sender
         with LOCK:
@@ -170,9 +170,10 @@ class Client:
             sender.notes.end_all()
         if not sender.ledger.closed:
             try:
-                self.flush(timeout)
+                if not sender.leave(timeout, for_good=True, may_hand_over=False):
+                    raise TimeoutError(f"rove: after {timeout} s, {self._carrier.describe_unanswered()}")
             finally:
-                sender.hang_up(for_good=True)
+                sender.stop()
         if (stats := self.stats()).dropped:
             raise RoveError("dropped", f"{stats.dropped} events were dropped, of which nodes refused {stats.refused}")
 

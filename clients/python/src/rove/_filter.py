@@ -77,7 +77,7 @@ class UnnamedDrops:
     def __init__(self) -> None:
         # This keeps later generations from skipping such an event. It never ends, since a monitor can live for ever.
         self._all: dict[str, DropFilter] = {}
-        self._unreported: dict[str, DropFilter] = {}
+        self.unreported: dict[str, DropFilter] = {}
 
     def _owner(self, entity: str) -> str:
         return entity if entity in self._all or len(self._all) < _OWN_FILTERS else ""
@@ -87,10 +87,10 @@ class UnnamedDrops:
 
     def add(self, name: Name) -> None:
         owner, mark = self._owner(name[0]), mark_of(name)
-        for filters in self._all, self._unreported:
+        for filters in self._all, self.unreported:
             filters.setdefault(owner, DropFilter()).add(mark)
 
     def take_reports(self) -> list[bytes]:
         """The payloads of frames with all keys that were added since the last call."""
-        filters, self._unreported = self._unreported, {}
+        filters, self.unreported = self.unreported, {}
         return [text(entity) + piece for entity, keys in filters.items() for piece in keys.encode()]

@@ -1,4 +1,4 @@
-"""The frames of a stream to a node, as docs/reference/formats.md gives them."""
+"""The frames of a line and the kinds of records, as docs/reference/formats.md and ring.md give them."""
 
 import enum
 import math
@@ -22,22 +22,25 @@ class Kind(enum.IntEnum):
     HELLO = 1
     EVENTS = 2
     DROPS = 4
-    ANSWERS = 5
     GOODBYE = 6
-    PATIENCE = 7
     WRITER = 12
     QUESTIONS = 13
     REPLIES = 14
     NOTES = 15
-    FAREWELL = 16
+    END = 16
     FILTER = 17
-
-
-class Result(enum.IntEnum):
-    ACKED = 0
-    CONFLICT = 1
-    RETRY = 2
-    REFUSED = 3
+    AGAIN = 32
+    OPEN = 33
+    POLL = 34
+    BYTES = 35
+    PROGRESS = 36
+    SECRET = 37
+    PROBLEM = 38
+    LOOK = 40
+    FILE = 41
+    DELIVERED = 42
+    ROLL = 43
+    TAIL = 44
 
 
 def encode_frame(kind: Kind, payload: bytes) -> bytes:
@@ -92,16 +95,6 @@ def decode_hello(payload: bytes) -> Hello:
     if reader.done:
         return Hello(node, shortest)
     return Hello(node, seconds(), {reader.text(): seconds() for _ in range(reader.uint())})
-
-
-def decode_answers(payload: bytes) -> Iterator[tuple[range, Result, str]]:
-    """Gives the numbers of items, their result, and the cause of a refusal."""
-    reader = Reader(payload)
-    while not reader.done:
-        first, count, result = reader.uint(), reader.uint(), reader.uint()
-        if count == 0 or result > Result.REFUSED:
-            raise Malformed
-        yield range(first, first + count), Result(result), reader.text() if result == Result.REFUSED else ""
 
 
 class Question(NamedTuple):

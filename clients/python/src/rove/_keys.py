@@ -13,7 +13,7 @@ _BITS_FOR_A_KEY = 20
 class KeyState:
     """This process's place in one key's order."""
 
-    __slots__ = ("followed", "holds", "idle_at", "name", "seq", "source", "subject")
+    __slots__ = ("followed", "name", "seq", "source", "subject", "used_at")
 
     def __init__(self, name: Name, source: str) -> None:
         self.name = name
@@ -22,9 +22,7 @@ class KeyState:
         self.seq = 0
         self.followed = NOTHING
         """The other sources' events that the latest event followed."""
-        self.holds = 0
-        """Counts the unfinished events and notices."""
-        self.idle_at = 0.0
+        self.used_at = 0.0
 
 
 class RetiredKeys:
@@ -65,7 +63,7 @@ class RetiredKeys:
 
 
 class KeyTable:
-    """Evicts only keys with nothing unanswered, least recently used first.
+    """Evicts the keys that were least recently used.
 
     One that returns gets a source of a later generation, which the monitor puts after the earlier ones.
     """
@@ -74,33 +72,26 @@ class KeyTable:
         self.retired = RetiredKeys()
         self._process = process
         self._limit = limit
-        self._states: dict[Name, KeyState] = {}
-        self._idle: OrderedDict[KeyState, None] = OrderedDict()
+        self._states: OrderedDict[Name, KeyState] = OrderedDict()
         self._generation = 0
         self._source = f"{process}#0"
 
-    def hold(self, name: Name, expired: float) -> KeyState:
-        """The cluster may have forgotten a key that was idle at `expired`, and would wait for its earlier events."""
+    def use(self, name: Name, now: float, retention: float) -> KeyState:
+        """The cluster may have forgotten a key that was idle for so long, and would wait for its earlier events."""
         state = self._states.get(name)
-        if state in self._idle and state and state.idle_at < expired:
+        if state and state.used_at < now - retention:
             self._evict(state)
             state = None
         if state is None:
+            if len(self._states) >= self._limit:
+                self._evict(next(iter(self._states.values())))
             state = self._states.setdefault(name, KeyState(name, self._source))
-        state.holds += 1
-        self._idle.pop(state, None)
+        self._states.move_to_end(name)
+        state.used_at = now
         return state
 
-    def release(self, state: KeyState, now: float) -> None:
-        state.holds -= 1
-        if state.holds == 0:
-            state.idle_at = now
-            self._idle[state] = None
-            if len(self._idle) > self._limit:
-                self._evict(next(iter(self._idle)))
-
     def _evict(self, state: KeyState) -> None:
-        del self._idle[state], self._states[state.name]
+        self._states.pop(state.name, None)
         self.retired.add(state.name)
         if state.source == self._source:
             self._generation += 1

@@ -15,7 +15,6 @@ _WHOLE_REPLY_BYTES = 4 << 10
 """A larger note is given out one key at a time."""
 _KEPT_BYTES, _NOTE_OVERHEAD = 2 << 20, 128
 """Bounds the ended notes that stay in memory. The nodes have stored the others."""
-_FRAME_CALLS, _FRAME_BYTES = 1000, 1 << 20
 _MAX_OPEN = 1 << 17
 _NO_PARTS = encode_parts([])
 _UNKNOWN, _SO_FAR, _FINAL = range(3)
@@ -44,32 +43,22 @@ class OpenNote:
 
 
 class Notes:
-    def __init__(self, process: str, wake: Callable[[], None]) -> None:
+    def __init__(self, process: str, store: Callable[[bytes], None], wake: Callable[[], None]) -> None:
+        """`store` gets the payload of a record of notes."""
         self.process = process
-        self.probe = text(process)
-        """The payload of a frame with no notes."""
         self.unended: dict[int, OpenNote] = {}
         self.calls = 0
-        self.urgent = False
-        """A note should be stored at once."""
-        self._wake = wake
+        self._store, self._wake = store, wake
         # An ended call from `_known` on that is not here has an empty note.
         self._ended: OrderedDict[int, tuple[bytes, list[Part] | None]] = OrderedDict()
         self._known = 0
         self._kept_bytes = 0
-        self._unstored: list[tuple[int, bytes]] = []
-        self._unstored_bytes = 0
-        self._frames: list[bytes] = []
-
-    @property
-    def active(self) -> bool:
-        return bool(self.unended or self._unstored)
 
     def open(self, describe: Describe, if_cut: Sequence[Part] | None = None) -> OpenNote:
-        if not self.active:
-            self._wake()
         call, self.calls = self.calls, self.calls + 1
         note = self.unended[call] = OpenNote(self, call, describe, if_cut)
+        if len(self.unended) == 1:
+            self._wake()
         if len(self.unended) > _MAX_OPEN:
             oldest = next(iter(self.unended.values()))
             oldest.end(oldest.if_cut or ())
@@ -90,8 +79,6 @@ class Notes:
             note = self.open(lambda _: parts)
             del self.unended[note.call]
             self.keep(note.call, parts, data)
-            self.urgent = True
-            self._wake()
         return {note.source: counted(0)}
 
     def end_all(self) -> None:
@@ -108,28 +95,13 @@ class Notes:
             oldest, (forgotten, _) = self._ended.popitem(last=False)
             self._kept_bytes -= len(forgotten) + _NOTE_OVERHEAD
             self._known = max(self._known, oldest + 1)
-        self._unstored.append((call, data))
-        self._unstored_bytes += len(data)
-        if len(self._unstored) >= _FRAME_CALLS or self._unstored_bytes >= _FRAME_BYTES:
-            self.end_frame()
-            self._wake()
+        self._store(text(self.process) + uint(call) + uint(1) + data)
+        self._wake()
 
-    def end_frame(self) -> None:
-        """Puts the calls that have ended since the last frame in a new one, if there are any."""
-        runs: list[tuple[int, int, bytes]] = []
-        for call, data in sorted(self._unstored):
-            first, count, last = runs[-1] if runs else (0, 0, b"")
-            if data == last == _NO_PARTS and first + count == call:
-                runs[-1] = first, count + 1, data
-            else:
-                runs.append((call, 1, data))
-        if runs:
-            self._frames.append(self.probe + b"".join(uint(first) + uint(count) + data for first, count, data in runs))
-        self._unstored, self._unstored_bytes, self.urgent = [], 0, False
-
-    def take_frames(self) -> list[bytes]:
-        frames, self._frames = self._frames, []
-        return frames
+    def probe(self) -> None:
+        """Shows whether the node still passes questions on."""
+        if self.unended:
+            self._store(text(self.process))
 
     def reply(self, question: Question) -> bytes:
         return encode_reply(question.id, *self._look_up(question))

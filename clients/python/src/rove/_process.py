@@ -7,13 +7,17 @@ import signal
 import sys
 import threading
 import time
-from typing import Protocol
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Protocol
 
 from ._family import FAMILY
 from ._reports import IN_HOOK
 from ._threads import LOCK as LOCK
 from ._threads import NATIVE, handler_of, uwsgi_forbids_threads
 from ._uvicorn import Uvicorn
+
+if TYPE_CHECKING:
+    from ._sender import Sender
 
 EXIT_SECONDS = 10.0
 """How long a process waits for its last events, in all."""
@@ -26,18 +30,15 @@ class Resident(Protocol):
     def recover(self) -> None:
         """Goes on without the threads that the interpreter has stopped."""
 
-    def leave(self, timeout: float) -> bool:
-        """Sends what is left, and returns whether that was in time."""
+    def leave(self, timeout: float, for_good: bool) -> bool:
+        """Sees to what is left, and returns whether that was in time."""
 
-    def flush(self, timeout: float) -> bool:
-        """Returns whether all so far was sent in time."""
-
-    def is_settled(self) -> bool:
-        """Whether no event awaits an answer."""
+    @property
+    def sender(self) -> "Sender": ...
 
 
 class Process:
-    """Once the last chance to send has come, each `emit` sends by itself. So none returns with its event in doubt."""
+    """Once the last chance to send has come, an `emit` whose ring has no drainer sends by itself."""
 
     def __init__(self) -> None:
         self.residents: set[Resident] = set()
@@ -57,7 +58,7 @@ class Process:
         self._impatient_until = 0.0
         self._watched: bool | None = None
         """Whether the process knew that it was spawned when multiprocessing was last watched."""
-        self._sees_tasks = self._in_task = False
+        self._is_guarded = False
         self._was_threadless = uwsgi_forbids_threads()
 
     def notice_fork(self, forks_again: bool = False) -> None:
@@ -70,7 +71,7 @@ class Process:
         if self._has_left and not IN_HOOK.get():  # or else an `on_error` that emits would never end
             self.leave()
         elif self._was_threadless and uwsgi_forbids_threads() and not IN_HOOK.get():
-            self._flush()
+            self._secure(self.residents)
 
     def before_emit(self) -> None:
         self.notice_fork()
@@ -92,9 +93,9 @@ class Process:
             self._has_left |= last_chance
             for resident in [] if was_in_leave else list(self.residents):
                 try:
-                    in_time = resident.leave(self._patience)
+                    in_time = resident.leave(self._patience, self._has_left)
                 except SystemExit:  # from the program's handler, since a pool also signals a worker that is exiting
-                    in_time = resident.leave(self._patience)
+                    in_time = resident.leave(self._patience, self._has_left)
                 if not in_time:
                     self._patience = 0
         finally:
@@ -103,23 +104,22 @@ class Process:
                 self._sigterm.stand_down()
             self._leaving.release()
 
-    def guard_events(self) -> None:
-        """Sees to it that a SIGTERM with no handler waits for the events that are unsent."""
+    def guard(self) -> None:
+        """Sees to it that a SIGTERM with no handler waits for the events that no drainer reads."""
         self.uvicorn.watch()
-        if self._sigterm and not (self._has_left or self._task_may_hang()):
+        # The alarm that backs a postponed SIGTERM would leave such a pool's stuck task alive.
+        may_hang = FAMILY.in_pool and handler_of(signal.SIGALRM) != signal.SIG_DFL
+        if self._sigterm and not (self._has_left or may_hang):
+            self._is_guarded = True
             self._sigterm.stand_by()
 
-    def expose_task(self) -> None:
-        """Lets SIGTERM end a pool's task at once if that loses nothing, since the task may get stuck in C."""
-        if self._sigterm and self._in_task:
-            with LOCK:
-                is_idle = all(resident.is_settled() for resident in self.residents)
-                if self._in_task and not self._in_leave and (is_idle or self._task_may_hang()):
-                    self._sigterm.stand_down()
-
-    def _task_may_hang(self) -> bool:
-        """Whether the alarm that backs a postponed SIGTERM would leave a stuck task alive, and its pool waiting."""
-        return self._in_task and handler_of(signal.SIGALRM) != signal.SIG_DFL
+    def review_guard(self) -> None:
+        with LOCK:
+            if any(resident.sender.is_at_risk for resident in self.residents):
+                self.guard()
+            elif self._sigterm and self._is_guarded and not self._in_leave:
+                self._is_guarded = False
+                self._sigterm.stand_down()
 
     def watch_multiprocessing(self) -> None:
         """Its children skip `atexit`. They run its own finalizers, which each forgets as it starts."""
@@ -129,16 +129,14 @@ class Process:
         from multiprocessing import current_process, parent_process, util
 
         def watch(process: Process) -> None:
-            if FAMILY.in_pool and current_process().daemon and not process._sees_tasks:
+            if FAMILY.in_pool and current_process().daemon:
                 # A handler that exits on the pool's one signal can skip the finalizers or this hook, but not both.
                 with contextlib.suppress(AttributeError, RuntimeError):
                     threading._register_atexit(process.leave)  # type: ignore[attr-defined]
                 with contextlib.suppress(AttributeError):
-                    from ._worker import watch_tasks
+                    from ._worker import before_each_result
 
-                    if watch_tasks(process._begin_task, process._end_task):
-                        process._sees_tasks = True
-                        process._begin_task()
+                    before_each_result(process._end_task)
             util.Finalize(None, process._leave_child, exitpriority=-1000)
 
         util.register_after_fork(self, watch)
@@ -170,21 +168,14 @@ class Process:
             self._has_left = True
         return True
 
-    def _begin_task(self) -> None:
-        self._in_task = True
-        self.expose_task()
-
     def _end_task(self) -> None:
-        with LOCK:
-            self._in_task = False
-            self.guard_events()
-        if not self._sigterm:
-            self._flush()
+        """The pool may end its worker next. The parent then delivers the rings that are in files."""
+        self._secure([it for it in self.residents if it.sender.ring.in_memory and not self._is_guarded])
 
-    def _flush(self) -> None:
+    def _secure(self, residents: Iterable[Resident]) -> None:
         """Serves a process that may have no later chance. It does not wait each time in an outage."""
-        is_patient = time.monotonic() >= self._impatient_until
-        if is_patient and not all(resident.flush(EXIT_SECONDS) for resident in list(self.residents)):
+        senders = [resident.sender for resident in residents] if time.monotonic() >= self._impatient_until else []
+        if not all(sender.leave(EXIT_SECONDS, for_good=False) for sender in senders):
             self._impatient_until = time.monotonic() + 10 * EXIT_SECONDS
 
     def before_fork(self) -> None:

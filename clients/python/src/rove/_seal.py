@@ -1,6 +1,7 @@
 """Encrypts the tokens that may reach outsiders, so that only clients with the same secret can read them."""
 
 import contextlib
+import functools
 import hmac
 import os
 import sys
@@ -23,7 +24,7 @@ class Sealer:
     def __init__(self, secret: str, extra_secret: str, bearer: str) -> None:
         """The bearer token is no key, since an outsider could then test guesses of it."""
         self._ciphers: dict[str, AESGCM] = {}
-        self._own = self._add(secret or _machine_secret())
+        self._own = self._add(secret or boot_id() or os.urandom(16).hex())
         if extra_secret:
             self._add(extra_secret)
         self._prefers_cluster = not secret and (bool(bearer) or sys.platform != "linux")
@@ -63,9 +64,10 @@ class Sealer:
         )
 
 
-def _machine_secret() -> str:
-    """Serves until a client has the cluster's. Linux draws it at boot, and elsewhere it is the client's own."""
+@functools.cache
+def boot_id() -> str:
+    """Linux draws it at boot. It serves as the secret until a client has the cluster's."""
     try:
         return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     except OSError:
-        return os.urandom(16).hex()
+        return ""

@@ -15,6 +15,7 @@ from ._text import KEY_BUDGET
 @dataclass(frozen=True, repr=False)
 class Settings:
     nodes: list[SplitResult]
+    spool: str
     name: str
     bearer: str
     tls: ssl.SSLContext | None
@@ -31,8 +32,8 @@ class Settings:
     on_error: Callable[[RoveError], object] | None
 
     def __post_init__(self) -> None:
-        if not self.nodes:
-            raise ValueError("rove: no nodes: give `nodes` or set ROVE_URL")
+        if not self.nodes and self.spool in ("", "off"):
+            raise ValueError("rove: no nodes: give `nodes` or set ROVE_URL or ROVE_SPOOL")
         if re.search(r"[^\w.-]", self.name, re.ASCII):
             raise ValueError(f"rove: the name {self.name!r} may hold only letters, digits, '.', '_' and '-'")
         if not self.bearer.isprintable():
@@ -55,6 +56,10 @@ def list_option(given: Sequence[str] | None, variable: str) -> list[str]:
     if given is None or isinstance(given, str):
         return text_option(given, variable).replace(",", " ").split()
     return list(given)
+
+
+def port_of(node: SplitResult) -> int:
+    return node.port or (443 if node.scheme == "https" else 80)
 
 
 def parse_node(text: str) -> SplitResult:

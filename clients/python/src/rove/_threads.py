@@ -13,7 +13,7 @@ from types import BuiltinFunctionType
 from typing import Any
 
 LOCK = threading.RLock()
-"""Guards all flows, notes and ledgers. Nobody waits, does I/O or runs the program's code while holding it.
+"""Guards all flows, notes and rings. Nobody waits, uses the network or runs the program's code while holding it.
 
 It is reentrant, since a signal's handler or a finalizer can run in the midst of anything.
 """

@@ -58,7 +58,9 @@ class Middleware:
 
         async def answer(message: _Message) -> None:
             if message["type"].startswith("lifespan.shutdown."):
-                PROCESS.uvicorn.has_timed_out = not await asyncio.to_thread(self._client._carrier.leave, EXIT_SECONDS)
+                PROCESS.uvicorn.has_timed_out = not await asyncio.to_thread(
+                    self._client._carrier.leave, EXIT_SECONDS, False
+                )
             await send(message)
 
         try:

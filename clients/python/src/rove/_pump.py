@@ -1,0 +1,286 @@
+"""Keeps a ring's lines. While no drainer reads the ring's file, it copies the bytes to a node."""
+
+import contextlib
+import functools
+import math
+import selectors
+from pathlib import Path
+from time import monotonic
+
+from ._bell import Bell
+from ._bytes import Malformed, uint
+from ._family import FAMILY
+from ._frames import Kind, decode_hello, decode_questions
+from ._ledger import Ledger
+from ._line import Line
+from ._notes import OpenNote
+from ._reports import Code, Reports
+from ._ring import PROGRESS_BYTES, now
+from ._rota import MIN_PATIENCE, Rota
+from ._settings import Settings
+from ._spool import remove_files
+from ._threads import LOCK
+
+TICK = 0.25
+_GRACE = 0.1
+"""How long a drainer gets to find a new ring."""
+_PROBE_TICKS = 4
+_MAX_ADOPTIONS, _ADOPTION_SECONDS = 4, 30.0
+_FRAME_BYTES, _MAX_UNWRITTEN = 1 << 20, 16 << 20
+_PROBLEMS: dict[bytes, Code] = {b"\1": "dropped", b"\2": "refused"}
+
+# Unlike epoll, these keep no state in the kernel, which a fork would share.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+
+class Pump:
+    """One thread at a time takes its steps. With nothing to do, a step does not end."""
+
+    def __init__(self, settings: Settings, ledger: Ledger, reports: Reports) -> None:
+        self.unopened: list[OpenNote] = []
+        """The notes of sealed tokens that wait for the cluster's secret."""
+        self.should_look = False
+        """A neighbour may have died."""
+        self.will_look = False
+        """A new record need not ring the bell."""
+        self._settings, self._ledger, self._ring, self._reports = settings, ledger, ledger.ring, reports
+        self._rota = Rota(len(settings.nodes))
+        self._lines: list[Line] = []
+        self._local: Line | None = None
+        self._claimed: Line | None = None
+        self._has_dialled = False
+        self._want = self._ticks = 0
+        self._tick_at = math.inf
+
+    @functools.cached_property
+    def bell(self) -> Bell:
+        self._rota.dial_at = monotonic() + _GRACE * self.expects_drainer
+        return Bell()
+
+    @property
+    def is_drained(self) -> bool:
+        """Whether another process reads all of the ring, or is the only one that can."""
+        return bool(self._local or not self._settings.nodes) and not self._ring.in_memory
+
+    @property
+    def expects_drainer(self) -> bool:
+        file = self._ring.file
+        return bool(file and file.expects_drainer) and not (self._has_dialled or self._ring.in_memory)
+
+    @property
+    def _dialled(self) -> list[Line]:
+        """The one in use, and perhaps one that tries the first node again."""
+        return [line for line in self._lines if line.index is not None and not line.orphan]
+
+    @property
+    def _line(self) -> Line | None:
+        return next(iter(self._dialled), self._local)
+
+    def is_through(self) -> bool:
+        """Whether it has delivered all that it has, or has no line for that."""
+        is_adopting = any(line.orphan for line in self._lines) or (self.should_look and not self._local)
+        return not (self._line and self._line.is_open) or (self._ledger.is_settled and not is_adopting)
+
+    def ask_for(self, position: int) -> None:
+        """Has the drainer say as soon as the records before it are settled."""
+        if position > max(self._want, self._ring.progress.settled):
+            self._want = position
+            self.bell.ring()
+
+    def end_in_pool(self) -> None:
+        """A pool ends a worker whose records are settled with no wait, so those must include the end."""
+        if FAMILY.in_pool and self._ring.tail and not self._local:
+            self._ledger.end()
+
+    def start_over(self) -> None:
+        self._hang_up(self._dialled)
+        self.will_look = False
+
+    def close(self) -> None:
+        self._hang_up(self._lines)
+        if "bell" in vars(self):
+            self.bell.close()
+
+    def _hang_up(self, lines: list[Line]) -> None:
+        self._lines = [line for line in self._lines if line not in lines]
+        if self._local in lines:
+            self._local, self.will_look = None, False
+        for line in lines:
+            line.close()
+
+    def step(self, deadline: float) -> None:
+        ready = self._wait(deadline)
+        if (file := self._ring.file) and file.listener in ready:
+            with contextlib.suppress(BlockingIOError, ConnectionError):
+                self._lines.append(Line.accept(file.listener))
+                ready.append(self._lines[-1])
+        if monotonic() >= self._tick_at:
+            self._tick()
+        self._dial()
+        for line in list(self._lines):
+            try:
+                if line in self._lines and (line.is_open or self._open(line)):
+                    for kind, payload in line.read(line in ready):
+                        self._receive(line, kind, payload)
+                    self._send(line)
+            except (OSError, Malformed) as error:
+                self._fail(line, error)
+        if self.should_look:
+            self._adopt()
+
+    def _wait(self, deadline: float) -> list[object]:
+        """Returns what can be read."""
+        began, file = monotonic(), self._ring.file
+        with LOCK:
+            is_waiting = any(line.waited is not None and line.index is not None for line in self._lines)
+            if is_waiting or self._ledger.notes.unended or not self._ledger.is_settled:
+                self._tick_at = min(self._tick_at, began + TICK)
+            self.will_look = self._tick_at < math.inf and self._line is self._local is not None
+        with _Selector() as selector:
+            for source in self.bell.socket, *([file.listener] if file else []):
+                selector.register(source, selectors.EVENT_READ, source)
+            for line in self._lines:
+                if line.socket and line.events:
+                    selector.register(line.socket, line.events, line)
+            deadline = min(deadline, self._tick_at, self._rota.dial_at if self._needs_node else math.inf)
+            found = selector.select(None if deadline == math.inf else deadline - began)
+        ready = [key.data for key, events in found if events & selectors.EVENT_READ]
+        if self.bell.socket in ready:
+            self.bell.hush()
+        return ready
+
+    def _tick(self) -> None:
+        self._tick_at, self._ticks = math.inf, self._ticks + 1
+        with LOCK:
+            if self._ticks % _PROBE_TICKS == 0:
+                self._ledger.notes.probe()
+            if self._ledger.store_drops():
+                self.end_in_pool()
+        for line in list(self._lines):
+            if line.waited is not None:
+                line.waited += TICK  # and not the time that has passed, so that a pause of this process blames nobody
+            if line.index is not None and (line.waited or 0) >= line.patience:
+                self._fail(line, "it did not answer in time")
+            elif line.is_open and (line is self._local or line in self._dialled):
+                self._poll(line)
+
+    def _poll(self, line: Line) -> None:
+        line.want, line.waited = self._want, line.waited or 0
+        line.write(Kind.POLL, uint(now()) + uint(line.want if line.want > self._ring.progress.settled else 0))
+
+    @property
+    def _needs_node(self) -> bool:
+        is_served = self._local and (self._local.waited or 0) < MIN_PATIENCE
+        return bool(self._settings.nodes) and not (is_served or self._dialled)
+
+    def _dial(self) -> None:
+        rota, dialled = self._rota, self._dialled
+        if self._needs_node and monotonic() >= rota.dial_at:
+            self._has_dialled = True
+            self._lines.append(Line.dial(self._settings, rota.next, rota.patience, self.bell.ring))
+        elif len(dialled) == 1 and dialled[0].index and rota.may_return(monotonic()):
+            self._lines.append(Line.dial(self._settings, 0, rota.patience, self.bell.ring))
+
+    def _adopt(self) -> None:
+        """Dials one more line for each dead neighbour."""
+        if not ((line := self._line) and line.is_open and line.index is not None):
+            return
+        self.should_look = False
+        for stem in self._ring.file.dead_neighbours() if self._ring.file else ():
+            orphans = [other.orphan for other in self._lines if other.orphan]
+            if len(orphans) < _MAX_ADOPTIONS and stem not in orphans:
+                self._lines.append(Line.dial(self._settings, line.index, _ADOPTION_SECONDS, self.bell.ring))
+                self._lines[-1].orphan = stem
+                self.bell.ring()
+
+    def _open(self, line: Line) -> bool:
+        if not line.connect():
+            return False
+        if line.orphan:
+            data = Path(line.orphan + ".ring").read_bytes()
+            self._poll(line)
+            for start in range(0, len(data), _FRAME_BYTES):
+                line.write(Kind.FILE, data[start : start + _FRAME_BYTES])
+            line.write(Kind.FILE)
+        else:
+            line.write(Kind.OPEN, self._ring.header)
+            line.waited, self.should_look = None, True
+            self._poll(line)
+        return True
+
+    def _fail(self, line: Line, cause: object) -> None:
+        if line is self._line and line.index is not None:
+            self._reports.add("connection", f"node {line.host}: {cause}")
+            self._rota.fail(line.index, monotonic())
+        self._hang_up([line])
+
+    def _receive(self, line: Line, kind: int, payload: bytes) -> None:
+        if kind == Kind.GOODBYE:
+            raise ConnectionError(f"it ended the line: {payload.decode(errors='replace')!r}")
+        if kind == Kind.DELIVERED and line.orphan:
+            remove_files(line.orphan)
+            self.should_look = True
+            raise ConnectionError("it has served its purpose")
+        if kind == Kind.QUESTIONS:
+            for question in decode_questions(payload):
+                if line.unwritten < _MAX_UNWRITTEN:  # or else the node asks again
+                    with LOCK:
+                        line.write(Kind.REPLIES, self._ledger.notes.reply(question))
+        elif not line.orphan:
+            with LOCK:
+                self._take(line, kind, payload)
+
+    def _take(self, line: Line, kind: int, payload: bytes) -> None:
+        ledger = self._ledger
+        if kind == Kind.PROGRESS:
+            self._advance(line, payload)
+        elif kind == Kind.HELLO:
+            if (hello := decode_hello(payload)).node:
+                ledger.hello = hello
+                ledger.counts.connects += 1
+            if line.index is None:
+                self._local, self._rota.next = line, 0
+                self._poll(line)
+        elif kind == Kind.SECRET:
+            self._settings.sealer.take_cluster_secret(payload.decode(errors="replace"))
+            while self.unopened:
+                self.unopened.pop().end()
+        elif kind == Kind.AGAIN:
+            ledger.counts.resent += self._ring.append_body(payload)
+        elif kind == Kind.PROBLEM:
+            self._reports.add(_PROBLEMS.get(payload[:1], "connection"), payload[1:].decode(errors="replace"))
+        elif kind == Kind.LOOK:
+            self.should_look = True
+        elif kind == Kind.ROLL and ledger.store_drops():
+            line.write(Kind.TAIL, payload + uint(self._ring.tail))
+
+    def _advance(self, line: Line, payload: bytes) -> None:
+        if len(payload) != PROGRESS_BYTES:
+            raise Malformed
+        settled = self._ring.progress.settled
+        progress = self._ring.take(payload, dialled=line.index is not None)
+        line.waited, line.sent, line.room = None, max(line.sent, progress.read), progress.room
+        if progress.settled > settled or self._ledger.is_settled:
+            self._rota.failures = 0
+        if not line.index:  # it is local, or goes to the first node
+            self._hang_up([other for other in self._dialled if other is not line])
+
+    def _send(self, line: Line) -> None:
+        if line is self._line:
+            if self._ledger.notes.calls and self._claimed is not line:
+                self._claimed = line
+                line.write(Kind.WRITER, self._ledger.notes.process.encode())
+            while (line.index is not None or self._ring.in_memory) and self._copy(line):
+                pass
+            if self._want > max(line.want, self._ring.progress.settled):
+                self._poll(line)
+        line.flush()
+
+    def _copy(self, line: Line) -> bool:
+        """Sends one frame of the ring's bytes, and returns whether it had any."""
+        with LOCK:
+            start = max(line.sent, self._ring.progress.free)
+            line.sent = max(start, min(self._ring.tail, line.room, start + _FRAME_BYTES))
+            if line.sent > start:
+                line.write(Kind.BYTES, uint(now()) + uint(start) + self._ring.read(start, line.sent))
+            return line.sent > start
