@@ -30,6 +30,12 @@ export class Writer {
     return this;
   }
 
+  raw(data: Buffer): this {
+    this.#reserve(data.length);
+    this.length += data.copy(this.#buffer, this.length);
+    return this;
+  }
+
   /** What was written. It shares the writer's memory. */
   bytes(): Buffer {
     return this.#buffer.subarray(0, this.length);

@@ -1,5 +1,5 @@
 import type { IncomingMessage } from "node:http";
-import { isMainThread, MessageChannel } from "node:worker_threads";
+import { MessageChannel } from "node:worker_threads";
 import { asName, type Attrs, toJSON } from "./attrs.js";
 import type { Audience } from "./audience.js";
 import { BAGGAGE_BYTES, isNamed } from "./baggage.js";
@@ -11,10 +11,10 @@ import { type Body, Flow, flows, NO_ORIGIN, type Origin, strays } from "./flow.j
 import { MAX_FLOW_KEYS, shed } from "./gains.js";
 import { Hosts, parsePlace } from "./hosts.js";
 import { CLOSED, Ledger, type Receipt, type Stats } from "./ledger.js";
-import { Notes, type OpenNote } from "./notes.js";
+import type { Notes, OpenNote } from "./notes.js";
 import { complete, type Options, RoveError, type Settings } from "./options.js";
+import { FAREWELL_MS, Pump } from "./pump.js";
 import { OtherSecret, type Sealer } from "./seal.js";
-import { Sender } from "./sender.js";
 import { distinct, type Key, nameEachOther } from "./several.js";
 import { Strays } from "./strays.js";
 import { type Fitted, isPlain, KEY_BUDGET } from "./text.js";
@@ -37,14 +37,14 @@ const MAX_UNOPENED_BYTES = 4 << 20;
 /** The bodies that are arriving, by their messages, each with the reference that its length is counted for. */
 const bodies = new WeakMap<object, Body & { own: EventID | undefined; counts?: () => boolean }>();
 
-/** One process's writer of events. It does not keep the process alive, and sends its last events as that exits. */
+/** One process's writer of events. It does not keep the process alive, whose end loses no event that a drainer can read. */
 export class Client {
   /** @internal */
   readonly hosts: Hosts;
   readonly #settings: Settings;
   readonly #notes: Notes;
   readonly #ledger: Ledger;
-  readonly #sender: Sender;
+  readonly #pump: Pump;
   readonly #strays: Strays;
   /** What each flow last had to put in a note, so that a later header needs only what is new. */
   readonly #spilled = new WeakMap<Flow, { token: Token; reference: Token }>();
@@ -54,16 +54,16 @@ export class Client {
   constructor(options: Options = {}) {
     this.#settings = complete(options);
     this.hosts = new Hosts(this.#settings.uninstrumented.map(parsePlace));
-    this.#notes = new Notes(this.#settings.process, (urgent) => this.#sender.storeSoon(urgent));
-    this.#ledger = new Ledger(this.#settings, this.#notes);
-    this.#sender = new Sender(this.#ledger, this.#settings, !isMainThread);
+    this.#ledger = new Ledger(this.#settings, () => this.#pump.wake());
+    this.#notes = this.#ledger.notes;
+    this.#pump = new Pump(this.#ledger, this.#settings);
     this.#strays = new Strays(this.#notes, this);
     leaveAtExit(this.#leaver);
   }
 
   /**
    * Records an event that follows the key's events in the current flow, and this client's earlier ones, and adds
-   * it to that flow. It copies the event into a buffer and returns: it never waits, and never throws.
+   * it to that flow. It copies the event into its ring and returns: it never waits, and never throws.
    */
   emit(entity: string, key: string, type: string, attrs?: Attrs): Receipt {
     const current = flows.getStore();
@@ -98,10 +98,10 @@ export class Client {
     const past = this.#strays.addToClock(flow.clock(asName(entity), asName(key)), flow.origin);
     const receipt = this.#ledger.emit(past, asName(type), json);
     const latest = [{ source: receipt.source, seq: receipt.seq }];
-    if (!flow.advance({ entity: past.entity, key: past.key, latest, hint: this.#ledger.node })) {
+    if (!flow.advance({ entity: past.entity, key: past.key, latest, hint: this.#ledger.hello.node })) {
       this.#forgot(`one flow holds ${MAX_FLOW_KEYS} keys; give each unit of work its own, with fork()`);
     }
-    this.#sender.sendSoon(type);
+    this.#pump.wake();
     if (!this.#ledger.closed) leaveAtExit(this.#leaver, true);
     return receipt;
   }
@@ -346,54 +346,77 @@ export class Client {
 
   /** Waits until every event emitted so far is acknowledged, or the cluster knows that it was dropped. */
   flush(timeoutMs = 30_000): Promise<void> {
-    if (this.#ledger.closed) return Promise.reject(new Error(CLOSED));
+    return this.#deliver(timeoutMs, () => this.#ledger.ring.tail);
+  }
+
+  /** Waits until the ring is settled up to a position, which it finds once all is in the ring. */
+  #deliver(timeoutMs: number, findTarget: () => number): Promise<void> {
+    const [ledger, { watchers }] = [this.#ledger, this.#pump];
+    if (ledger.closed) return Promise.reject(new Error(CLOSED));
     return new Promise((resolve, reject) => {
       // A port and a signal keep the process alive and time the wait. A test may have replaced `setTimeout`.
       const timeout = AbortSignal.timeout(Math.min(Math.ceil(Math.max(timeoutMs, 0)), 2 ** 31 - 1));
       const port = new MessageChannel().port1.on("message", () => {});
-      const late = (): void => flush.done(new Error(`rove: ${unanswered(flush.open)} after ${timeoutMs} ms`));
-      const flush = this.#ledger.awaitAll((error) => {
+      let target = Infinity;
+      const watch = (): void => {
+        if (
+          target === Infinity &&
+          !ledger.closed &&
+          this.#settings.sealer.waiters.length === 0 &&
+          ledger.storeDrops()
+        ) {
+          target = findTarget();
+          this.#pump.hurry();
+        }
+        if (ledger.ring.progress.settled >= target) resolve();
+        else if (ledger.closed) reject(new Error(CLOSED));
+        else if (timeout.aborted) reject(new Error(`rove: ${this.#unanswered()} after ${timeoutMs} ms`));
+        else return;
         port.close();
-        timeout.removeEventListener("abort", late);
-        this.#ledger.flushes.delete(flush);
-        if (error) reject(error);
-        else resolve();
-      });
-      timeout.addEventListener("abort", late);
-      this.#sender.send();
-      this.#ledger.endFlushes();
+        timeout.removeEventListener("abort", watch);
+        watchers.delete(watch);
+      };
+      timeout.addEventListener("abort", watch);
+      watchers.add(watch);
+      watch();
     });
+  }
+
+  #unanswered(): string {
+    return `${this.stats().buffered} events, and any notes and reports of drops, are not acknowledged`;
   }
 
   readonly #leaver: Leaver = { leave: (deadline) => this.#leave(deadline), flush: (ms) => this.flush(ms) };
 
   #leave(deadline: number): boolean {
-    const ledger = this.#ledger;
+    const { ring } = this.#ledger;
     this.#notes.endAll();
-    const flush = ledger.awaitAll(() => ledger.flushes.delete(flush));
-    ledger.endFlushes();
-    this.#sender.leave(deadline, () => !ledger.flushes.has(flush));
-    if (!ledger.flushes.delete(flush)) return true;
-    this.#settings.onError(new RoveError("dropped", `the process ends with events unsent: ${unanswered(flush.open)}`));
+    this.#ledger.storeDrops();
+    if (this.#pump.leave(this.#ledger.end(), deadline)) return true;
+    const fate = ring.file && ring.inMemory === 0 ? `; they wait in ${ring.file.stem}.ring` : "";
+    this.#settings.onError(
+      new RoveError("dropped", `the process ends with events unsent: ${this.#unanswered()}${fate}`),
+    );
     return false;
   }
 
   /**
-   * Flushes, then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told.
-   * It resolves only if no event was ever dropped.
+   * Flushes, then stops. What is unanswered then stays in its ring's file. What is in no file, or is emitted later,
+   * counts as dropped. It resolves only if no event was ever dropped.
    */
-  async close(timeoutMs?: number): Promise<void> {
-    let flushed = false;
+  async close(timeoutMs = 30_000): Promise<void> {
+    const ledger = this.#ledger;
     try {
       this.#notes.endAll();
-      if (!this.#ledger.closed) await this.flush(timeoutMs);
-      flushed = true;
+      if (!ledger.closed) await this.#deliver(timeoutMs, () => ledger.end());
+      if (this.#pump.isConnected) await this.flush(Math.min(timeoutMs, FAREWELL_MS)).catch(() => {});
+      this.#pump.discardFile();
     } finally {
-      this.#sender.stop(flushed && this.stats().buffered === 0);
-      this.#ledger.close();
+      ledger.close();
+      this.#pump.stop();
       skipAtExit(this.#leaver);
     }
-    const { dropped, refused } = this.#ledger.counts;
+    const { dropped, refused } = this.stats();
     if (dropped > 0)
       throw new RoveError("dropped", `${dropped} events were dropped, of which nodes refused ${refused}`);
   }
@@ -418,8 +441,4 @@ function covers(token: Token, other: Token): boolean {
 function statedLength({ headers }: Response | IncomingMessage): number {
   const fields = Symbol.iterator in headers ? [...(headers as Headers)] : headers;
   return Number.parseInt(fieldsOf(fields)("content-length"));
-}
-
-function unanswered(count: number): string {
-  return `${count} events or drop notices are not acknowledged`;
 }

@@ -1,21 +1,14 @@
 import { performance } from "node:perf_hooks";
-import { getEnvironmentData, isMainThread, setEnvironmentData } from "node:worker_threads";
 
-/** How long a process waits for its last events if it has run out of work, and if it was told to exit or has failed. */
+/** How long a process waits for events that no drainer reads, if it has run out of work, and if it was told to exit or has failed. */
 const [PATIENT_MS, HURRIED_MS] = [10_000, 2000];
 
 export interface Leaver {
-  /** Sends what a client still has, and returns by the deadline whether it could. No callback or promise runs meanwhile. */
+  /** Sees to what a client still has, and returns by the deadline whether it could. No callback or promise runs meanwhile. */
   leave(deadline: number): boolean;
   /** The same with the event loop, for a process that may start no thread. */
   flush(timeoutMs: number): Promise<void>;
 }
-
-const UNSENT_KEY = "rove: the items that worker threads have yet to send";
-/** One count for a thread and all that it starts from now on. */
-export const UNSENT_BY_THREADS = (getEnvironmentData(UNSENT_KEY) ??
-  new Int32Array(new SharedArrayBuffer(4))) as Int32Array;
-setEnvironmentData(UNSENT_KEY, UNSENT_BY_THREADS);
 
 const { permission } = process as { permission?: { has(scope: string): boolean } };
 export const HAS_NO_THREADS = permission?.has("worker") === false;
@@ -50,12 +43,6 @@ process.on("newListener", (name, listener) => {
 
 function leaveLast(): void {
   leaveAll(true);
-  if (!isMainThread) return;
-  const deadline = performance.now() + patienceMs();
-  while (Atomics.load(UNSENT_BY_THREADS, 0) > 0 && performance.now() < deadline) pause(1);
-  const count = Atomics.load(UNSENT_BY_THREADS, 0);
-  if (count > 0)
-    warn("dropped", `the process ends with events unsent: ${count} of worker threads are not acknowledged`);
 }
 
 function leaveAll(lastChance: boolean): void {

@@ -1,5 +1,4 @@
 import { Writer } from "./bytes.js";
-import { Kind } from "./frames.js";
 import { xxh64 } from "./hash.js";
 
 const BUCKETS = 4096;
@@ -9,8 +8,6 @@ const FINGERPRINT_BYTES = 4;
 const PROBES = 6;
 /** About the size of the frames into which a report is cut. */
 const FRAME_BYTES = 1 << 20;
-/** In a frame of the older kind, the filter that claims every key. */
-const EVERYTHING = Buffer.of(0xff);
 
 /** Stands for a key. The bucket tells the nodes its shard. */
 export interface Mark {
@@ -115,72 +112,32 @@ export class DropFilter {
   }
 }
 
-/** A frame with a filter. */
-export interface FilterFrame {
-  readonly kind: typeof Kind.filter | typeof Kind.splitFilter;
-  readonly data: Buffer;
-}
+/** So many entities have filters of their own in one report. The rest share that of "", which stands for any. */
+const OWN_FILTERS = 16;
 
-/** So many entities have filters of their own. Later ones share one pair, and those past the limit also lose their names. */
-const OWN_FILTERS = 8;
-const MAX_ENTITIES = 256;
-/** Bounds the bytes that the copies of a shared filter take in one report. */
-const MAX_SHARED_REPORT = 32 << 20;
-
-interface FilterPair {
-  /**
-   * Keeps the client's later generations from skipping a dropped event, which the monitor would allow.
-   * It never ends, since other clients can keep a monitor alive for any time.
-   */
-  readonly all: DropFilter;
-  unreported?: DropFilter | undefined;
-}
-
-/** The keys with a drop whose ID no monitor was told, by entity. The entity "" stands for all that are not listed. */
+/** The keys with a drop whose ID no monitor was told. */
 export class UnnamedDrops {
-  readonly #pairs = new Map<string, FilterPair>();
-  #shared: FilterPair | undefined;
-
-  #find(entity: string): FilterPair | undefined {
-    return this.#pairs.get(entity) ?? this.#pairs.get("");
-  }
-
-  #open(entity: string): FilterPair {
-    const { size } = this.#pairs;
-    const pair = (size < MAX_ENTITIES && this.#shared) || { all: new DropFilter() };
-    if (size === OWN_FILTERS) this.#shared = pair;
-    this.#pairs.set(size < MAX_ENTITIES ? entity : "", pair);
-    return pair;
-  }
+  readonly unreported = new Map<string, DropFilter>();
+  /** Keeps a later generation from skipping a dropped event. It never ends, since a monitor may live for any time. */
+  #all: DropFilter | undefined;
 
   add(entity: string, key: string): void {
-    const [pair, mark] = [this.#find(entity) ?? this.#open(entity), markOf(entity, key)];
-    pair.all.add(mark);
-    pair.unreported ??= new DropFilter();
-    pair.unreported.add(mark);
+    const [mark, { unreported }] = [markOf(entity, key), this];
+    const owner = unreported.size < OWN_FILTERS || unreported.has(entity) ? entity : "";
+    if (!unreported.has(owner)) unreported.set(owner, new DropFilter());
+    for (const filter of [(this.#all ??= new DropFilter()), unreported.get(owner)!]) filter.add(mark);
   }
 
   has(entity: string, key: string): boolean {
-    const pair = this.#find(entity);
-    return pair !== undefined && pair.all.has(markOf(entity, key));
+    return this.#all?.has(markOf(entity, key)) ?? false;
   }
 
-  /** Frames with all keys that were added since the last call. */
-  takeReports(): FilterFrame[] {
-    const shared = this.#shared?.unreported?.encode() ?? [];
-    const sharedBytes = shared.reduce((sum, piece) => sum + piece.length, 0) * (this.#pairs.size - OWN_FILTERS);
-    const reports: FilterFrame[] = [];
-    for (const [entity, pair] of this.#pairs) {
-      const name = new Writer(32).text(entity).bytes();
-      if (pair === this.#shared && sharedBytes > MAX_SHARED_REPORT) {
-        reports.push({ kind: Kind.filter, data: Buffer.concat([name, EVERYTHING]) });
-      } else {
-        for (const piece of pair === this.#shared ? shared : (pair.unreported?.encode() ?? [])) {
-          reports.push({ kind: Kind.splitFilter, data: Buffer.concat([name, piece]) });
-        }
-      }
-      pair.unreported = undefined;
-    }
-    return reports;
+  /** The payloads of records with all keys that were added since the last call. */
+  takeReports(): Buffer[] {
+    const filters = [...this.unreported];
+    this.unreported.clear();
+    return filters.flatMap(([entity, keys]) =>
+      keys.encode().map((piece) => new Writer().text(entity).raw(piece).bytes()),
+    );
   }
 }

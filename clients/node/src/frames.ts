@@ -1,24 +1,32 @@
 import { malformed, Reader, Writer } from "./bytes.js";
 import type { EventID } from "./clock.js";
 
+/** The kinds of a line's frames and of a ring's records. */
 export const Kind = {
   hello: 1,
   events: 2,
   drops: 4,
-  answers: 5,
   goodbye: 6,
-  deferral: 7,
-  filter: 8,
-  deciding: 9,
-  awaited: 10,
   writer: 12,
   questions: 13,
   replies: 14,
   notes: 15,
-  farewell: 16,
-  splitFilter: 17,
+  end: 16,
+  filter: 17,
+  again: 32,
+  open: 33,
+  poll: 34,
+  bytes: 35,
+  progress: 36,
+  secret: 37,
+  problem: 38,
+  acked: 39,
+  look: 40,
+  file: 41,
+  delivered: 42,
+  roll: 43,
+  tail: 44,
 } as const;
-export const Result = { acked: 0, conflict: 1, retry: 2, refused: 3 } as const;
 /** What a reply says of a note: nothing, how it stands for the question's key, or all that it will ever have. */
 export const State = { unknown: 0, soFar: 1, final: 2 } as const;
 export const MAX_EVENT_BYTES = 256 << 10;
@@ -44,6 +52,14 @@ export function encodeEvent(e: StampedEvent, attrs: string): Buffer {
   writer.text(e.entity).text(e.key).text(e.source).uint(e.seq).text(e.type).uint(e.hint).uint(e.after.length);
   for (const id of e.after) writer.text(id.source).uint(id.seq);
   return writer.text(attrs).bytes();
+}
+
+export function decodeEvent(data: Buffer): StampedEvent {
+  const r = new Reader(data);
+  const flags = r.uint();
+  const head = { entity: r.text(), key: r.text(), source: r.text(), seq: r.uint(), type: r.text(), hint: r.uint() };
+  const after = Array.from({ length: r.uint() }, () => ({ source: r.text(), seq: r.wide() }));
+  return { ...head, after, dropped: (flags & 1) > 0, resumes: (flags & 2) > 0 };
 }
 
 export function encodeFrame(kind: number, parts: readonly Buffer[]): Buffer {
@@ -90,39 +106,13 @@ export function retainOf({ retainMs, entities }: Hello, entity: string): number 
   return (entities ? (entities.brief.get(entity) ?? entities.usualMs) : retainMs) || Infinity;
 }
 
-export function decodeHello({ kind, payload }: Frame): Hello {
-  if (kind !== Kind.hello) throw malformed();
+export function decodeHello(payload: Buffer): Hello {
   const reader = new Reader(payload);
   const hello: Hello = { node: reader.uint(), retainMs: reader.uint() };
   if (reader.done) return hello;
   hello.entities = { usualMs: reader.uint(), brief: new Map() };
   for (let count = reader.uint(); count > 0; count--) hello.entities.brief.set(reader.text(), reader.uint());
   return hello;
-}
-
-/** The names of the event types that can decide a verdict. "*" stands for all. */
-export function decodeDeciding(payload: Buffer): Set<string> {
-  const types = new Set<string>();
-  for (const reader = new Reader(payload); !reader.done;) types.add(reader.text());
-  return types;
-}
-
-/** One result for `count` items, numbered from `first`. */
-export interface Answer {
-  first: number;
-  count: number;
-  result: number;
-  cause: string;
-}
-
-export function decodeAnswers(payload: Buffer): Answer[] {
-  const answers: Answer[] = [];
-  for (const reader = new Reader(payload); !reader.done;) {
-    const [first, count, result] = [reader.uint(), reader.uint(), reader.uint()];
-    if (count === 0 || result > Result.refused) throw malformed();
-    answers.push({ first, count, result, cause: result === Result.refused ? reader.text() : "" });
-  }
-  return answers;
 }
 
 /** A node asks what a call has told of a key. */

@@ -7,19 +7,15 @@ export interface KeyState {
   seq: number;
   /** The other sources' events that the latest event followed. */
   followed: string;
-  /** Unfinished events and notices. */
-  holds: number;
-  /** When it last became idle. */
-  idleAt: number;
+  usedAt: number;
 }
 
 /**
- * Numbers each key's events, in bounded memory. Only keys with nothing unanswered are evicted, least recently
- * used first. One that returns gets a source of a later generation, which the monitor puts after the earlier ones.
+ * Numbers each key's events, in bounded memory. The keys that were least recently used are evicted.
+ * One that returns gets a source of a later generation, which the monitor puts after the earlier ones.
  */
 export class KeyTable {
-  readonly #held = new Map<string, KeyState>();
-  readonly #idle = new Map<string, KeyState>();
+  readonly #states = new Map<string, KeyState>();
   readonly #retired = new RetiredKeys();
   #generation = 0;
   evicted = 0;
@@ -33,16 +29,14 @@ export class KeyTable {
   }
 
   /** The cluster keeps the key for at least `retainMs`. */
-  hold(name: string, retainMs: number): KeyState {
-    const idle = this.#idle.get(name);
+  use(name: string, retainMs: number): KeyState {
+    const [known, now] = [this.#states.get(name), performance.now()];
     // The cluster may have forgotten the key, and would then wait for this source's earlier events.
-    if (idle && performance.now() - idle.idleAt > retainMs) this.#evict(idle);
-    const state = this.#held.get(name) ??
-      this.#idle.get(name) ?? { name, source: this.#source, seq: 0, followed: "", holds: 0, idleAt: 0 };
-    if (state.holds++ === 0) {
-      this.#idle.delete(name);
-      this.#held.set(name, state);
-    }
+    if (known && now - known.usedAt > retainMs) this.#evict(known);
+    if (!known && this.#states.size >= this.limit) this.#makeRoom();
+    const state = this.#states.delete(name) ? known! : { name, source: this.#source, seq: 0, followed: "", usedAt: 0 };
+    state.usedAt = now;
+    this.#states.set(name, state);
     return state;
   }
 
@@ -51,22 +45,17 @@ export class KeyTable {
     return this.#retired.mayHave(state.name);
   }
 
-  release(state: KeyState): void {
-    if (--state.holds > 0) return;
-    this.#held.delete(state.name);
-    state.idleAt = performance.now();
-    this.#idle.set(state.name, state);
-    if (this.#idle.size <= this.limit) return;
+  #makeRoom(): void {
     // A Map is slow to find its first entry after many deletions, so one search serves several evictions.
-    const keep = this.limit - Math.min(this.limit >> 4, 256);
-    for (const oldest of this.#idle.values()) {
-      if (this.#idle.size <= keep) break;
+    const keep = this.limit - 1 - Math.min(this.limit >> 4, 256);
+    for (const oldest of this.#states.values()) {
+      if (this.#states.size <= keep) break;
       this.#evict(oldest);
     }
   }
 
   #evict(state: KeyState): void {
-    this.#idle.delete(state.name);
+    this.#states.delete(state.name);
     this.evicted++;
     this.#retired.add(state.name);
     if (state.source === this.#source) this.#source = `${this.process}#${++this.#generation}`;

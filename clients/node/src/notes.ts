@@ -1,7 +1,6 @@
 import { Writer } from "./bytes.js";
 import { counted, type EventID, UNREAD } from "./clock.js";
 import { encodeParts, encodeReply, type Question, State } from "./frames.js";
-import { Queue } from "./queue.js";
 import { Token } from "./token.js";
 
 /** Bounds the text of a note's tokens. */
@@ -10,8 +9,6 @@ const MAX_NOTE_BYTES = 192 << 10;
 const WHOLE_REPLY_BYTES = 4 << 10;
 /** Bounds the ended notes that stay in memory. The nodes have stored the others. */
 const [KEPT_BYTES, NOTE_OVERHEAD] = [2 << 20, 128];
-/** So many ended calls, or so many bytes of their notes, fill a frame. */
-const [FRAME_CALLS, FRAME_BYTES] = [1000, 1 << 20];
 const MAX_OPEN = 1 << 17;
 const NO_PARTS = encodeParts([]);
 
@@ -31,27 +28,20 @@ export interface OpenNote {
 
 /** What this process's calls have told after their headers. It does no I/O. */
 export class Notes {
-  /** Payloads of frames, which are to be stored now. */
-  readonly full: Buffer[] = [];
-  /** The payload of a frame with no notes. */
-  readonly probe: Buffer;
   #next = 0;
   readonly #open = new Map<number, OpenNote & { describe: Describe; ifCut: Part[] | undefined }>();
   /** The ended notes that are not empty. Any other ended call from `#known` on has an empty one. */
   readonly #ended = new Map<number, { data: Buffer; large: Part[] | undefined }>();
-  readonly #oldest = new Queue<number>();
+  readonly #oldest = this.#ended.keys();
   #known = 0;
   #keptBytes = 0;
-  #unstored: [call: number, data: Buffer][] = [];
-  #unstoredBytes = 0;
 
-  /** `onChange` hears that a call has begun or ended, and whether the nodes should learn that soon. */
+  /** `store` gets the payload of a record of notes. `onChange` hears that a call has begun or ended. */
   constructor(
     private readonly process: string,
-    private readonly onChange: (urgent: boolean) => void,
-  ) {
-    this.probe = new Writer(64).text(process).bytes();
-  }
+    private readonly store: (payload: Buffer) => void,
+    private readonly onChange: () => void,
+  ) {}
 
   /** Whether nodes may have questions for this process. */
   get used(): boolean {
@@ -72,7 +62,7 @@ export class Notes {
     this.#open.set(call, note);
     const [oldest] = this.#open.size > MAX_OPEN ? this.#open.values() : [];
     oldest?.end(oldest.ifCut);
-    this.onChange(call === 0);
+    this.onChange();
     return note;
   }
 
@@ -85,7 +75,6 @@ export class Notes {
     }
     const { id, end } = this.open(() => [[counted(0), token]]);
     end();
-    this.onChange(true);
     return { ...id, seq: counted(0) };
   }
 
@@ -97,33 +86,21 @@ export class Notes {
     const data = encode(parts);
     if (data !== NO_PARTS) {
       this.#ended.set(call, { data, large: data.length > WHOLE_REPLY_BYTES ? parts : undefined });
-      this.#oldest.push(call);
       this.#keptBytes += data.length + NOTE_OVERHEAD;
     }
     while (this.#keptBytes > KEPT_BYTES) {
-      const oldest = this.#oldest.shift()!;
+      const oldest = this.#oldest.next().value!;
       this.#keptBytes -= this.#ended.get(oldest)!.data.length + NOTE_OVERHEAD;
       this.#ended.delete(oldest);
       this.#known = Math.max(this.#known, oldest + 1);
     }
-    this.#unstored.push([call, data]);
-    this.#unstoredBytes += data.length;
-    if (this.#unstored.length >= FRAME_CALLS || this.#unstoredBytes >= FRAME_BYTES) this.endFrame();
-    this.onChange(this.full.length > 0);
+    this.store(new Writer(64 + data.length).text(this.process).uint(call).uint(1).raw(data).bytes());
+    this.onChange();
   }
 
-  /** Puts the calls that have ended since the last frame in a new one, if there are any. */
-  endFrame(): void {
-    if (this.#unstored.length === 0) return;
-    const runs: { first: number; count: number; data: Buffer }[] = [];
-    for (const [call, data] of this.#unstored.toSorted(([a], [b]) => a - b)) {
-      const last = runs.at(-1);
-      if (data === NO_PARTS && last?.data === NO_PARTS && last.first + last.count === call) last.count++;
-      else runs.push({ first: call, count: 1, data });
-    }
-    const records = runs.flatMap(({ first, count, data }) => [new Writer(16).uint(first).uint(count).bytes(), data]);
-    this.full.push(Buffer.concat([this.probe, ...records]));
-    [this.#unstored, this.#unstoredBytes] = [[], 0];
+  /** Shows whether the node still passes questions on. */
+  probe(): void {
+    if (this.anyOpen) this.store(new Writer(64).text(this.process).bytes());
   }
 
   reply(question: Question): Buffer {

@@ -17,7 +17,7 @@ export class RoveError extends Error {
 }
 
 export interface Options {
-  /** URLs of nodes. The first, on this machine, is used unless it is late. Default: the list in `ROVE_URL`. */
+  /** URLs of nodes. Put this machine's first. Default: the list in `ROVE_URL`. */
   nodes?: readonly string[];
   /** The service's name, of letters, digits, '.', '_' and '-'. Its first 20 start the names of its sources. */
   name?: string;
@@ -26,17 +26,17 @@ export interface Options {
   /** For https URLs, such as `{ ca }`. */
   tls?: SecureContextOptions;
   /**
-   * How long the first event of a batch waits for others, unless one can decide a verdict. A signal with no listener
-   * loses those that wait. Default: 0, with which `emit` itself writes to an open stream.
+   * With no drainer, how long the first event of a batch waits for others. With 0, `emit` itself writes to an open line.
+   * Default: 1, or 0 in a worker thread and for a ring in memory.
    */
   lingerMs?: number;
-  /** Bounds the memory of unanswered events. Past it, new events are dropped. Default: 32 MiB. */
+  /** Bounds the bytes of unanswered events. Past it, new events are dropped. Default: 32 MiB. */
   bufferBytes?: number;
-  /** Bounds the memory of the notices that name dropped events. Past it, keys go in a filter. Default: 8 MiB. */
+  /** Bounds the bytes of the notices that name dropped events. Past it, keys go in a filter. Default: 8 MiB. */
   dropBytes?: number;
   /** The most events that are sent and not yet answered. Default: 16,384. */
   window?: number;
-  /** How many keys with nothing unanswered are remembered. Default: 32,768. */
+  /** How many keys are remembered. Default: 32,768. */
   keys?: number;
   /** The age at which an unacknowledged event is dropped. Default: an hour. Repeats end by half of `--retain` anyway. */
   giveUpMs?: number;
@@ -59,9 +59,12 @@ export interface Options {
 }
 
 export interface Settings extends Required<
-  Omit<Options, "nodes" | "name" | "secret" | "extraSecret" | "headerBytes" | "onAck">
+  Omit<Options, "nodes" | "name" | "secret" | "extraSecret" | "headerBytes" | "lingerMs" | "onAck">
 > {
   headerBytes: number | undefined;
+  lingerMs: number | undefined;
+  /** `ROVE_SPOOL`. */
+  spool: string;
   onAck: Options["onAck"];
   sealer: Sealer;
   nodes: URL[];
@@ -75,7 +78,9 @@ export function complete(options: Options): Settings {
   if (/[^\w.-]/.test(name))
     throw new TypeError(`rove: the name "${name}" may hold only letters, digits, '.', '_' and '-'`);
   const nodes = options.nodes ?? listIn("ROVE_URL");
-  if (nodes.length === 0) throw new TypeError("rove: no nodes: set options.nodes or ROVE_URL");
+  const spool = process.env["ROVE_SPOOL"]?.trim() ?? "";
+  if (nodes.length === 0 && (!spool || spool === "off"))
+    throw new TypeError("rove: no nodes: set options.nodes, ROVE_URL or ROVE_SPOOL");
   const number = <K extends keyof Options>(option: K, fallback: number, least = 1): number => {
     const value = options[option] ?? fallback;
     if (typeof value === "number" && value >= least) return value;
@@ -85,6 +90,7 @@ export function complete(options: Options): Settings {
   return {
     nodes: nodes.map(parseNode),
     process: (name && `${name.slice(0, 20)}.`) + randomBytes(6).toString("base64url"),
+    spool,
     token,
     sealer: new Sealer(
       options.secret || process.env["ROVE_CONTEXT_SECRET"]?.trim() || "",
@@ -95,7 +101,7 @@ export function complete(options: Options): Settings {
     baggageHosts: (options.baggageHosts ?? listIn("ROVE_BAGGAGE_HOSTS")).map(parseHost),
     uninstrumented: options.uninstrumented ?? listIn("ROVE_UNINSTRUMENTED"),
     tls: options.tls ?? {},
-    lingerMs: number("lingerMs", 0, 0),
+    lingerMs: options.lingerMs === undefined ? undefined : number("lingerMs", 0, 0),
     bufferBytes: number("bufferBytes", 32 << 20),
     dropBytes: number("dropBytes", 8 << 20),
     window: number("window", 16 << 10),

@@ -14,7 +14,6 @@ export class Sealer {
   awaitsSecret: boolean;
   /** What is to run once one has. */
   readonly waiters: (() => void)[] = [];
-  clusterSecret = "";
   #key: Buffer;
   /** The keys that open tokens, by their secrets. */
   readonly #keys = new Map<string, Buffer>();
@@ -22,7 +21,7 @@ export class Sealer {
 
   /** The bearer token is no key, since an outsider could then test guesses of it. */
   constructor(secret: string, extraSecret: string, token: string) {
-    this.#key = this.#add(secret || machineSecret());
+    this.#key = this.#add(secret || bootID() || randomBytes(16).toString("hex"));
     if (extraSecret) this.#add(extraSecret);
     this.awaitsSecret = !!token;
     this.#prefersCluster = !secret && (!!token || process.platform !== "linux");
@@ -33,13 +32,10 @@ export class Sealer {
     return this.awaitsSecret && this.#prefersCluster;
   }
 
-  takeClusterSecret(secret: string): void {
-    const key = this.#add(secret);
-    this.clusterSecret = secret;
-    if (this.#prefersCluster) this.#key = key;
-  }
-
-  endWait(): void {
+  /** Takes what a node has said of the cluster's secret, which may be nothing. */
+  inform(secret: string): void {
+    const key = secret && this.#add(secret);
+    if (key && this.#prefersCluster) this.#key = key;
     this.awaitsSecret = false;
     for (const waiter of this.waiters.splice(0)) waiter();
   }
@@ -75,13 +71,13 @@ export class Sealer {
 }
 
 /**
- * Serves until a client has the cluster's. A cluster with no token listens only on loopback, so its clients share one
- * machine and keep to this. Linux draws it at boot. Elsewhere no other process has it, so they take the cluster's.
+ * Serves as the secret until a client has the cluster's. A cluster with no token listens only on loopback, so its clients share one
+ * machine and keep to this. Linux draws it at boot. Elsewhere there is none, so they take the cluster's.
  */
-function machineSecret(): string {
+export function bootID(): string {
   try {
     return readFileSync("/proc/sys/kernel/random/boot_id", "utf8").trim();
   } catch {
-    return randomBytes(16).toString("hex");
+    return "";
   }
 }

@@ -1,0 +1,313 @@
+import { readFileSync } from "node:fs";
+import { performance } from "node:perf_hooks";
+import { clearTimeout, setTimeout } from "node:timers";
+import { isMainThread } from "node:worker_threads";
+import { malformed, Writer } from "./bytes.js";
+import { courierFor, courierIsStarting } from "./courier.js";
+import { HAS_NO_THREADS, pause } from "./exit.js";
+import { decodeEvent, decodeHello, decodeQuestions, type Frame, Kind } from "./frames.js";
+import type { Ledger } from "./ledger.js";
+import { type Keeper, Line, upgradeFor } from "./line.js";
+import { RoveError, type Settings } from "./options.js";
+import { now, PROGRESS_BYTES, type Ring } from "./ring.js";
+import { MIN_PATIENCE_MS, Rota } from "./rota.js";
+import { attempt, endingWithProcess, isDead, removeFiles } from "./spool.js";
+
+const [TICK_MS, PROBE_TICKS] = [250, 4];
+/** How long a drainer gets to find a new ring. */
+const GRACE_MS = 100;
+/** How long a process whose events are delivered waits for its end and its neighbours' rings, and any for its thread. */
+export const [FAREWELL_MS, START_MS] = [2000, 10_000];
+const [MAX_ADOPTIONS, ADOPTION_MS] = [4, 30_000];
+const [FIRST_BYTES, FRAME_BYTES, MAX_UNWRITTEN] = [256 << 10, 1 << 20, 16 << 20];
+const PROBLEMS = [undefined, "dropped", "refused"] as const;
+
+const uints = (...values: number[]): Buffer => values.reduce((all, value) => all.uint(value), new Writer(24)).bytes();
+
+/** Keeps a ring's lines. While no drainer reads the ring's file, it copies the bytes to a node. With nothing to do it sets no timer. */
+export class Pump implements Keeper {
+  /** Each is called after every step. */
+  readonly watchers = new Set<() => void>();
+  readonly #ring: Ring;
+  readonly #rota: Rota;
+  #lines: Line[] = [];
+  #local: Line | undefined;
+  #claimed: Line | undefined;
+  #orphans: string[] = [];
+  /** A drainer may yet come in time to spare it a dial. */
+  #hopeful: boolean;
+  /** What it must have freed by the next look, while this thread is too busy to accept its line. */
+  #owed = 0;
+  #exiting = false;
+  #want = 0;
+  #ticks = 0;
+  #tickAt = Infinity;
+  #stepAt = Infinity;
+  #timer: NodeJS.Timeout | undefined;
+
+  constructor(
+    private readonly ledger: Ledger,
+    private readonly settings: Settings,
+  ) {
+    const { file } = (this.#ring = ledger.ring);
+    this.#hopeful = !!file?.expectsDrainer;
+    this.#rota = new Rota(settings.nodes.length, performance.now() + (this.#hopeful ? GRACE_MS : 0));
+    file?.listener.on("connection", (socket) => this.#add(new Line(this)).attach(socket.unref()));
+    this.#step();
+  }
+
+  /** The one in use, and perhaps one that tries the first node again. */
+  get #dialled(): Line[] {
+    return this.#lines.filter((line) => line.index !== undefined && !line.orphan);
+  }
+
+  get #line(): Line | undefined {
+    return this.#dialled[0] ?? this.#local;
+  }
+
+  get #needsNode(): boolean {
+    const isServed = this.#local && (this.#local.waited ?? 0) < MIN_PATIENCE_MS;
+    return this.settings.nodes.length > 0 && !isServed && this.#dialled.length === 0;
+  }
+
+  /** Follows a change of the ring or the notes. What is written to a socket outlives a signal, and a thread that blocks. */
+  wake(): void {
+    if (this.#local && this.#stepAt < Infinity && this.#ring.inMemory === 0 && this.#line === this.#local) return;
+    const lingerMs = this.settings.lingerMs ?? (isMainThread && this.#ring.inMemory === 0 ? 1 : 0);
+    if (lingerMs > 0) this.#stepBy(performance.now() + lingerMs);
+    else if (!this.#exiting) this.#catchUp();
+  }
+
+  /** Has the drainer say as soon as all records so far are settled. */
+  hurry(): void {
+    this.#want = this.#ring.tail;
+    this.#stepBy(0);
+  }
+
+  #stepBy(time: number): void {
+    if (time >= this.#stepAt || this.ledger.closed) return;
+    clearTimeout(this.#timer);
+    this.#stepAt = time;
+    this.#timer = setTimeout(
+      () => [(this.#stepAt = Infinity), this.#step()],
+      Math.max(Math.ceil(time - performance.now()), 0),
+    );
+    if (!this.#hopeful) this.#timer.unref(); // the drainer may have the secret for tokens that are waiting
+  }
+
+  #catchUp(): void {
+    for (const line of this.#lines) line.socket?.catchUp?.();
+    this.#step();
+  }
+
+  #step(): void {
+    if (this.ledger.closed) return;
+    const time = performance.now();
+    if (time >= this.#tickAt) this.#tick();
+    this.#dialIfDue(time);
+    for (const watcher of this.watchers) watcher();
+    if (this.#line?.socket) this.#send(this.#line);
+    for (const line of this.#lines) line.flush();
+    const isWaiting = this.#lines.some((line) => line.index !== undefined && line.waited !== undefined);
+    if (isWaiting || this.ledger.notes.anyOpen || !this.ledger.isSettled)
+      this.#tickAt = Math.min(this.#tickAt, time + TICK_MS);
+    this.#stepBy(Math.min(this.#tickAt, this.#needsNode ? this.#rota.dialAt : Infinity));
+  }
+
+  #tick(): void {
+    this.#tickAt = Infinity;
+    if (++this.#ticks % PROBE_TICKS === 0) this.ledger.notes.probe();
+    this.ledger.storeDrops();
+    for (const line of this.#lines) {
+      // It does not count the time that has passed, so that a pause of this process blames nobody.
+      if (line.waited !== undefined && !courierIsStarting()) line.waited += TICK_MS;
+      const patienceMs = line.orphan ? ADOPTION_MS : this.#rota.patienceMs;
+      if (line.index !== undefined && (line.waited ?? 0) >= patienceMs) line.fail("it did not answer in time");
+      else if (line.socket && (line === this.#local || this.#dialled.includes(line))) this.#poll(line);
+    }
+  }
+
+  #poll(line: Line): void {
+    line.want = this.#want;
+    line.waited ??= 0;
+    line.write(Kind.poll, uints(now(), line.want > this.#ring.progress.settled ? line.want : 0));
+  }
+
+  #add(line: Line): Line {
+    this.#lines = [...this.#lines, line];
+    return line;
+  }
+
+  #hangUp(lines: Line[]): void {
+    this.#lines = this.#lines.filter((line) => !lines.includes(line));
+    if (lines.includes(this.#local!)) this.#local = undefined;
+    for (const line of lines) line.close();
+  }
+
+  #dialIfDue(time: number): void {
+    const [dialled, rota] = [this.#dialled, this.#rota];
+    if (this.#hopeful && time >= rota.dialAt && this.#ring.look() && this.#ring.progress.free >= this.#owed) {
+      [this.#owed, rota.dialAt] = [this.#ring.tail || 1, time + MIN_PATIENCE_MS];
+    }
+    if (this.#needsNode && time >= rota.dialAt) this.#dial(rota.next);
+    else if (dialled.length === 1 && dialled[0]!.index! > 0 && rota.mayReturn(time)) this.#dial(0);
+    while (
+      dialled[0]?.socket &&
+      this.#orphans.length > 0 &&
+      this.#lines.filter((line) => line.orphan).length < MAX_ADOPTIONS
+    ) {
+      const stem = this.#orphans.pop()!;
+      if (this.#lines.every((line) => line.orphan !== stem)) this.#dial(dialled[0].index!, stem);
+    }
+  }
+
+  #dial(index: number, orphan = ""): void {
+    const [line, node] = [this.#add(new Line(this, index, orphan)), this.settings.nodes[index]!];
+    [line.waited, this.#hopeful] = [0, false];
+    if (this.#exiting || !isMainThread) line.socket = courierFor(line, upgradeFor(node, this.settings));
+    if (line.socket) this.#greet(line);
+    else line.dial(node, this.settings);
+  }
+
+  #greet(line: Line): void {
+    if (line.orphan) {
+      const data = attempt(() => readFileSync(`${line.orphan}.ring`));
+      if (!data) return this.#hangUp([line]); // another process has delivered it
+      this.#poll(line);
+      for (let at = 0; at < data.length; at += FRAME_BYTES) line.write(Kind.file, data.subarray(at, at + FRAME_BYTES));
+      return line.write(Kind.file);
+    }
+    line.write(Kind.open, this.#ring.header);
+    [line.waited, line.room] = [undefined, this.#ring.progress.free + FIRST_BYTES];
+    this.#poll(line);
+    this.#look();
+  }
+
+  #look(): void {
+    for (const stem of (!this.#exiting && this.#ring.file?.neighbours()) || []) {
+      void isDead(stem).then((dead) => dead && [this.#orphans.push(stem), this.#step()]);
+    }
+  }
+
+  opened(line: Line): void {
+    this.#greet(line);
+  }
+
+  failed(line: Line, cause: string): void {
+    if (line === this.#line && line.index !== undefined) {
+      this.settings.onError(new RoveError("connection", `node ${this.settings.nodes[line.index]!.host}: ${cause}`));
+      this.#rota.fail(line.index, performance.now());
+    }
+    this.#hangUp([line]);
+    this.#stepBy(this.#rota.dialAt);
+  }
+
+  received(line: Line, frames: Frame[]): void {
+    for (const frame of frames) {
+      if (frame.kind === Kind.goodbye)
+        throw new Error(`it ended the line: ${JSON.stringify(frame.payload.toString())}`);
+      if (!line.orphan) this.#take(line, frame);
+      else if (frame.kind === Kind.delivered) {
+        removeFiles(line.orphan);
+        this.#hangUp([line]);
+      }
+    }
+    this.#step();
+  }
+
+  #take(line: Line, { kind, payload }: Frame): void {
+    const { ledger, settings } = this;
+    if (kind === Kind.progress) this.#advance(line, payload);
+    else if (kind === Kind.hello) this.#welcome(line, payload);
+    else if (kind === Kind.secret) settings.sealer.inform(payload.toString());
+    else if (kind === Kind.acked) settings.onAck?.(decodeEvent(payload));
+    else if (kind === Kind.look) this.#look();
+    else if (kind === Kind.roll && ledger.storeDrops()) line.write(Kind.tail, payload, uints(this.#ring.tail));
+    else if (kind === Kind.problem) {
+      settings.onError(new RoveError(PROBLEMS[payload[0]!] ?? "connection", payload.toString("utf8", 1)));
+    } else if (kind === Kind.again) {
+      ledger.counts.resent++;
+      this.#ring.appendBody(payload);
+    } else if (kind === Kind.questions && line.socket!.writableLength < MAX_UNWRITTEN) {
+      for (const question of decodeQuestions(payload)) line.write(Kind.replies, ledger.notes.reply(question));
+    }
+  }
+
+  #welcome(line: Line, payload: Buffer): void {
+    this.ledger.greet(decodeHello(payload));
+    if (line.index !== undefined) return;
+    [this.#local, this.#rota.next, this.#hopeful] = [line, 0, false];
+    this.#timer?.unref();
+    this.#poll(line);
+  }
+
+  #advance(line: Line, payload: Buffer): void {
+    if (payload.length !== PROGRESS_BYTES) throw malformed();
+    const before = this.#ring.progress.settled;
+    const { settled, read, room } = this.#ring.take(payload, line.index !== undefined);
+    [line.waited, line.sent, line.room] = [undefined, Math.max(line.sent, read), room];
+    if (settled > before || this.ledger.isSettled) this.#rota.failures = 0;
+    if (!line.index) this.#hangUp(this.#dialled.filter((other) => other !== line)); // it is local, or to the first node
+  }
+
+  #send(line: Line): void {
+    const ring = this.#ring;
+    if (this.ledger.notes.used && this.#claimed !== line) {
+      this.#claimed = line;
+      line.write(Kind.writer, Buffer.from(this.settings.process));
+    }
+    const end = line.index !== undefined || ring.inMemory > 0 ? Math.min(ring.tail, line.room) : 0;
+    for (let start = Math.max(line.sent, ring.progress.free); start < end; start = line.sent) {
+      line.sent = Math.min(end, start + FRAME_BYTES);
+      line.write(Kind.bytes, uints(now(), start), ring.read(start, line.sent));
+    }
+    if (this.#want > Math.max(line.want, ring.progress.settled)) this.#poll(line);
+  }
+
+  /** Sees to the records before a position, while the process exits. It blocks, and returns whether that was in time. */
+  leave(position: number, deadline: number): boolean {
+    const ring = this.#ring;
+    while (this.#hopeful && !ring.look() && performance.now() < this.#rota.dialAt) pause(1);
+    const isDrained = this.#local || this.settings.nodes.length === 0 || (this.#hopeful && ring.look());
+    if (isDrained && ring.inMemory === 0) return true;
+    if (HAS_NO_THREADS || this.settings.nodes.length === 0) {
+      this.#step(); // which is the only way out, though no answer will be read
+      return ring.progress.settled >= position;
+    }
+    if (!this.#exiting && isMainThread) {
+      this.#rota.next = this.#dialled[0]?.index ?? this.#rota.next;
+      this.#hangUp(this.#lines); // which nothing reads any more
+      this.#orphans = endingWithProcess(ring.file?.neighbours() ?? []);
+    }
+    [this.#exiting, this.#want] = [true, ring.tail];
+    const began = performance.now();
+    for (this.#catchUp(); courierIsStarting() && performance.now() < began + START_MS;) pause(1);
+    const waitUntil = (done: () => boolean, limit: number): boolean => {
+      for (; !done() && performance.now() < limit; this.#catchUp()) pause(1);
+      return done();
+    };
+    if (!waitUntil(() => ring.progress.settled >= position, deadline + performance.now() - began)) return false;
+    const isThrough = (): boolean =>
+      !this.#line || (this.ledger.isSettled && this.#lines.every((line) => !line.orphan));
+    waitUntil(isThrough, performance.now() + FAREWELL_MS);
+    this.discardFile();
+    return true;
+  }
+
+  /** Removes a file whose records are all delivered, unless the cluster has yet to hear of its end. */
+  discardFile(): void {
+    const { file } = this.#ring;
+    if (file && (this.ledger.isSettled || this.ledger.counts.connects === 0)) removeFiles(file.stem);
+  }
+
+  /** Whether it has a line on which the end can be sent now. */
+  get isConnected(): boolean {
+    return !!this.#line?.socket;
+  }
+
+  stop(): void {
+    clearTimeout(this.#timer);
+    this.#hangUp(this.#lines);
+    for (const watcher of this.watchers) watcher();
+  }
+}
