@@ -4,8 +4,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Delivers what a client still has when the JVM shuts down. Shutdown hooks run at the same time and the JVM halts when
- * the last one ends, so from then on whoever gives the client more must wait for its delivery.
+ * Sees to what a client still has when the JVM shuts down. Shutdown hooks run at the same time and the JVM halts when
+ * the last one ends, so from then on whoever gives the client more must wait for its delivery, unless a drainer reads the ring.
  */
 final class Exit {
   private static final long PATIENCE = 10_000;
@@ -51,9 +51,7 @@ final class Exit {
   /** Does nothing unless the JVM is shutting down. The caller must hold no flow's lock. */
   void deliver() {
     if (!exiting || gaveUp.get()) return;
-    if (sender.flush(PATIENCE)) {
-      sender.hangUp(false);
-    } else if (!gaveUp.getAndSet(true)) {
+    if (!sender.leave(PATIENCE, true) && !gaveUp.getAndSet(true)) {
       errors.reportAtExit(new RoveException(RoveException.Code.DROPPED,
           "the process ends before a node has taken all that it had, with " + sender.ledger.stats().buffered() + " events"));
     }

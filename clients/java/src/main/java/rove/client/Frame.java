@@ -6,35 +6,36 @@ import java.io.InputStream;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
-/** A unit of the stream between a client and a node. docs/reference/formats.md describes the kinds. */
+/** A unit of a line. docs/reference/ring.md describes the kinds, which are also those of a ring's records. */
 record Frame(int kind, byte[] payload) {
   static final int HELLO = 1;
   static final int EVENTS = 2;
   static final int DROPS = 4;
-  static final int ANSWERS = 5;
   static final int GOODBYE = 6;
-  static final int PATIENCE = 7;
-  static final int DECIDING = 9;
-  static final int AWAITED = 10;
   static final int WRITER = 12;
   static final int QUESTIONS = 13;
   static final int REPLIES = 14;
   static final int NOTES = 15;
-  static final int FAREWELL = 16;
+  static final int END = 16;
   static final int FILTER = 17;
+  static final int AGAIN = 32;
+  static final int OPEN = 33;
+  static final int POLL = 34;
+  static final int BYTES = 35;
+  static final int PROGRESS = 36;
+  static final int SECRET = 37;
+  static final int PROBLEM = 38;
+  static final int LOOK = 40;
+  static final int FILE = 41;
+  static final int DELIVERED = 42;
+  static final int ROLL = 43;
+  static final int TAIL = 44;
 
   private static final int HEADER_BYTES = 5;
   private static final int MAX_PAYLOAD = 4 << 20;
-
-  enum Result { ACKED, CONFLICT, RETRY, REFUSED }
-
-  /** One result for so many items, numbered from the first. */
-  record Answer(long first, long count, Result result, String cause) {}
 
   /** A node asks what a call has told of a key. */
   record Question(long id, String writer, long call, long mark, Key key) {}
@@ -48,10 +49,6 @@ record Frame(int kind, byte[] payload) {
     }
   }
 
-  Frame(int kind) {
-    this(kind, new byte[0]);
-  }
-
   static Frame read(InputStream in) throws IOException {
     byte[] header = readFully(in, HEADER_BYTES);
     int length = Decoder.littleEndian(header).getInt();
@@ -61,7 +58,7 @@ record Frame(int kind, byte[] payload) {
 
   private static byte[] readFully(InputStream in, int length) throws IOException {
     byte[] data = in.readNBytes(length);
-    if (data.length < length) throw new EOFException("it closed the stream");
+    if (data.length < length) throw new EOFException("it closed the line");
     return data;
   }
 
@@ -71,7 +68,6 @@ record Frame(int kind, byte[] payload) {
   }
 
   Hello hello() throws ProtocolException {
-    Decoder.require(kind == HELLO);
     Decoder in = new Decoder(payload);
     Hello plain = new Hello(in.uint(), in.uint(), Map.of());
     if (!in.hasMore()) return plain;
@@ -80,25 +76,10 @@ record Frame(int kind, byte[] payload) {
     return hello;
   }
 
-  Set<String> deciding() throws ProtocolException {
-    Set<String> types = new HashSet<>();
-    Decoder in = new Decoder(payload);
-    while (in.hasMore()) types.add(in.text());
-    return types;
-  }
-
-  List<Answer> answers() throws ProtocolException {
-    List<Answer> answers = new ArrayList<>();
-    Decoder in = new Decoder(payload);
-    while (in.hasMore()) {
-      long first = in.uint();
-      long count = in.uint();
-      long code = in.uint();
-      Decoder.require(count > 0 && code <= Result.REFUSED.ordinal());
-      Result result = Result.values()[(int) code];
-      answers.add(new Answer(first, count, result, result == Result.REFUSED ? in.text() : ""));
-    }
-    return answers;
+  RoveException.Code problem() throws ProtocolException {
+    Decoder.require(payload.length > 0);
+    if (payload[0] == 1) return RoveException.Code.DROPPED;
+    return payload[0] == 2 ? RoveException.Code.REFUSED : RoveException.Code.CONNECTION;
   }
 
   List<Question> questions() throws ProtocolException {

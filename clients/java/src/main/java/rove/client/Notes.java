@@ -1,15 +1,14 @@
 package rove.client;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * What this process's calls have told after their headers. It does no I/O. Describing a note takes its flow's lock,
- * so that is never done under this monitor.
+ * and storing one the ledger's, so neither is done under this monitor.
  */
 final class Notes {
   private static final int MAX_NOTE_BYTES = 192 << 10;
@@ -18,28 +17,20 @@ final class Notes {
   /** Bounds the ended notes that stay in memory. The nodes have stored the others. */
   private static final int KEPT_BYTES = 2 << 20;
   private static final int NOTE_OVERHEAD = 128;
-  /** So many ended calls, or so many bytes of their notes, fill a frame. */
-  private static final int FRAME_CALLS = 1000;
-  private static final int FRAME_BYTES = 1 << 20;
-  /** Bounds the frames that nobody takes, as after the client has closed. */
-  private static final int MAX_FRAMES = 64;
   private static final int MAX_OPEN = 1 << 17;
   /** More references than this are put in a note. */
   private static final int MAX_REFS = 8;
   private static final byte[] NO_PARTS = {0};
 
   private final String process;
-  private final Runnable onDue;
+  private final Consumer<byte[]> store;
+  private final Runnable onChange;
   private final Map<Long, Note> open = new HashMap<>();
   /** The ended notes that are not empty. Any other ended call from {@link #known} on has an empty one. */
   private final Map<Long, Ended> ended = new LinkedHashMap<>();
-  private final TreeMap<Long, byte[]> unstored = new TreeMap<>();
-  private final List<byte[]> frames = new ArrayList<>();
   private long next;
   private long known;
   private int keptBytes;
-  private int unstoredBytes;
-  private boolean due;
 
   /** What a reply says of a note: nothing, how it stands for the question's key, or all that it will ever have. */
   enum State { UNKNOWN, SO_FAR, FINAL }
@@ -92,14 +83,17 @@ final class Notes {
 
     private void endWith(List<Part> parts) {
       byte[] data = encode(parts);
-      keep(call, new Ended(data, data.length > WHOLE_REPLY_BYTES ? about -> parts : null));
+      if (!keep(call, new Ended(data, data.length > WHOLE_REPLY_BYTES ? about -> parts : null))) return;
+      store.accept(new Encoder().text(process).uint(call).uint(1).raw(data).bytes());
+      onChange.run();
     }
   }
 
-  /** The hook hears when the nodes should soon be told something. It must not block. */
-  Notes(String process, Runnable onDue) {
+  /** The first hook gets the payload of a record of notes, and the second hears that a call has begun or ended. */
+  Notes(String process, Consumer<byte[]> store, Runnable onChange) {
     this.process = process;
-    this.onDue = onDue;
+    this.store = store;
+    this.onChange = onChange;
   }
 
   /** The name that the process was given. */
@@ -121,11 +115,16 @@ final class Notes {
   }
 
   /** Begins a note. If its call can go on after the client has closed, closing makes its readers unsure. */
-  synchronized Note open(Subject subject, boolean goesOn) {
-    Note note = new Note(next++, subject, goesOn);
-    open.put(note.call, note);
-    if (goesOn && open.size() > MAX_OPEN) note.cut();
-    if (note.call == 0) onDue.run();
+  Note open(Subject subject, boolean goesOn) {
+    Note note;
+    boolean crowded;
+    synchronized (this) {
+      note = new Note(next++, subject, goesOn);
+      open.put(note.call, note);
+      crowded = open.size() > MAX_OPEN;
+    }
+    if (goesOn && crowded) note.cut();
+    onChange.run();
     return note;
   }
 
@@ -139,10 +138,6 @@ final class Notes {
     }
     Note note = open(about -> List.of(new Part(Entry.counted(0), token)), false);
     note.end();
-    synchronized (this) {
-      due = true;
-    }
-    onDue.run();
     return note.reference.withMark(Entry.counted(0));
   }
 
@@ -170,8 +165,9 @@ final class Notes {
     }
   }
 
-  private synchronized void keep(long call, Ended note) {
-    if (open.remove(call) == null) return;
+  /** Returns false if the call has ended before. */
+  private synchronized boolean keep(long call, Ended note) {
+    if (open.remove(call) == null) return false;
     if (note.data != NO_PARTS) {
       ended.put(call, note);
       keptBytes += note.data.length + NOTE_OVERHEAD;
@@ -181,38 +177,12 @@ final class Notes {
       keptBytes -= ended.remove(oldest).data.length + NOTE_OVERHEAD;
       known = Math.max(known, oldest + 1);
     }
-    unstored.put(call, note.data);
-    unstoredBytes += note.data.length;
-    if (unstored.size() >= FRAME_CALLS || unstoredBytes >= FRAME_BYTES) {
-      endFrame();
-      onDue.run();
-    }
+    return true;
   }
 
-  /** The payload of a frame with no notes. */
+  /** The payload of a record with no notes, which shows whether the node still passes questions on. */
   byte[] probe() {
     return new Encoder().text(process).bytes();
-  }
-
-  /** The payloads of the frames that are full or due, or of all the calls that have ended. */
-  synchronized List<byte[]> takeFrames(boolean all) {
-    if ((all || due) && !unstored.isEmpty()) endFrame();
-    due = false;
-    List<byte[]> taken = List.copyOf(frames);
-    frames.clear();
-    return taken;
-  }
-
-  private void endFrame() {
-    Encoder frame = new Encoder().text(process);
-    while (!unstored.isEmpty()) {
-      Map.Entry<Long, byte[]> first = unstored.pollFirstEntry();
-      int count = 1;
-      while (first.getValue() == NO_PARTS && unstored.remove(first.getKey() + count, NO_PARTS)) count++;
-      frame.uint(first.getKey()).uint(count).raw(first.getValue());
-    }
-    if (frames.size() < MAX_FRAMES) frames.add(frame.bytes());
-    unstoredBytes = 0;
   }
 
   byte[] reply(Frame.Question question) {

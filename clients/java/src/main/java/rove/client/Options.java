@@ -14,6 +14,7 @@ public final class Options {
   private List<String> nodes = listIn("ROVE_URL");
   private List<String> baggageHosts = listIn("ROVE_BAGGAGE_HOSTS");
   private List<String> uninstrumented = listIn("ROVE_UNINSTRUMENTED");
+  private String spool = environment("ROVE_SPOOL");
   private String name = "";
   private String token = environment("ROVE_TOKEN");
   private String secret = environment("ROVE_CONTEXT_SECRET");
@@ -45,9 +46,15 @@ public final class Options {
     return value;
   }
 
-  /** The nodes' URLs. The first, on this machine, is used unless it is late. The default is the list in ROVE_URL. */
+  /** The nodes' URLs. Put this machine's first. The default is the list in ROVE_URL. */
   public Options nodes(String... urls) {
     nodes = List.of(urls);
+    return this;
+  }
+
+  /** Stands for ROVE_SPOOL in tests, which can't set a variable. */
+  Options spool(String directory) {
+    spool = directory;
     return this;
   }
 
@@ -110,13 +117,13 @@ public final class Options {
     return this;
   }
 
-  /** Bounds the memory of unanswered events, past which new ones are dropped. The default is 32 MiB. */
+  /** Bounds the bytes of unanswered events, past which new ones are dropped. The default is 32 MiB. */
   public Options bufferBytes(int bytes) {
     bufferBytes = atLeast(1, bytes, "bufferBytes");
     return this;
   }
 
-  /** Bounds the memory of the notices that name dropped events, past which keys go in a filter. The default is 8 MiB. */
+  /** Bounds the bytes of the notices that name dropped events, past which keys go in a filter. The default is 8 MiB. */
   public Options dropBytes(int bytes) {
     dropBytes = atLeast(1, bytes, "dropBytes");
     return this;
@@ -128,7 +135,7 @@ public final class Options {
     return this;
   }
 
-  /** How many keys with nothing unanswered are remembered. The default is 32,768. */
+  /** How many keys are remembered. The default is 32,768. */
   public Options keys(int count) {
     keys = atLeast(1, count, "keys");
     return this;
@@ -155,10 +162,11 @@ public final class Options {
 
   Settings settle() {
     List<URI> urls = nodes.stream().map(Options::parseNode).toList();
-    require(!urls.isEmpty(), "there are no nodes: call Options.nodes or set ROVE_URL");
+    require(!urls.isEmpty() || !spool.isEmpty() && !spool.equals("off"),
+        "there are no nodes: call Options.nodes, or set ROVE_URL or ROVE_SPOOL");
     require(token.chars().noneMatch(Character::isISOControl), "the token has a control character");
     List<String> hosts = baggageHosts.stream().map(host -> host.toLowerCase(Locale.ROOT)).toList();
-    return new Settings(urls, name + Texts.base64(Sealer.random(6)), token, new Sealer(secret, extraSecret, token),
+    return new Settings(urls, spool, name + Texts.base64(Sealer.random(6)), token, new Sealer(secret, extraSecret, token),
         alwaysSeal, tls, bufferBytes, dropBytes, window, keys, headerBytes, giveUp, hosts, new Errors(onError));
   }
 

@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * One process's writer of events, which all its threads may share. It does not keep the JVM alive, and sends its last
- * events as that shuts down.
+ * One process's writer of events, which all its threads may share. It does not keep the JVM alive, whose end loses no
+ * event that a drainer can read.
  */
 public final class Rove implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
@@ -47,7 +47,8 @@ public final class Rove implements AutoCloseable {
 
   /**
    * Records an event that follows the key's events in the current flow, and this client's earlier ones, and adds it to
-   * that flow. It copies the event into a buffer, and waits only while the JVM shuts down. A bad event is dropped.
+   * that flow. It copies the event into its ring, and waits only while the JVM shuts down with no drainer.
+   * A bad event is dropped.
    *
    * @param attrs texts, numbers, booleans, nulls, enums, UUIDs and times, and maps, collections and arrays of those
    */
@@ -76,7 +77,7 @@ public final class Rove implements AutoCloseable {
     synchronized (flow.lock) {
       Clock past = flow.isBorrowed() ? tokens.strays.doubtUnlisted(flow.clock(key)) : flow.clock(key);
       Receipt receipt = sender.ledger.emit(tokens.strays.addToClock(past, flow.origin), type, json, flaw);
-      Clock clock = new Clock(key, List.of(new Entry(receipt.source(), receipt.seq())), sender.ledger.node());
+      Clock clock = new Clock(key, List.of(new Entry(receipt.source(), receipt.seq())), sender.ledger.hello.node());
       if (current == null) {
         tokens.strays.addEvent(clock);
       } else if (!flow.advance(clock, tokens)) {
@@ -146,10 +147,13 @@ public final class Rove implements AutoCloseable {
    * @throws RoveException if that takes longer than the timeout
    */
   public void flush(Duration timeout) {
-    if (!sender.flush(Time.of(timeout))) {
-      throw new RoveException(RoveException.Code.CONNECTION,
-          "no node has taken all that the client had, within " + Time.of(timeout) + " ms: " + stats());
-    }
+    require(sender.flush(Time.of(timeout)), timeout);
+  }
+
+  private void require(boolean delivered, Duration timeout) {
+    if (delivered) return;
+    throw new RoveException(RoveException.Code.CONNECTION,
+        "no node has taken all that the client had, within " + Time.of(timeout) + " ms: " + stats());
   }
 
   /** Closes the client, and waits up to 30 s for that. */
@@ -159,17 +163,18 @@ public final class Rove implements AutoCloseable {
   }
 
   /**
-   * Flushes, and then stops. What is unanswered then, or is emitted later, counts as dropped, but the cluster is not told.
+   * Flushes, and then stops. What is unanswered then stays in its ring's file.
+   * What is in no file, or is emitted later, counts as dropped.
    *
    * @throws RoveException if the flush fails, or any event was ever dropped
    */
   public void close(Duration timeout) {
     try {
       tokens.notes.endAll();
-      flush(timeout);
+      require(sender.leave(Time.of(timeout), false), timeout);
     } finally {
       tokens.exit.cancel();
-      sender.hangUp(true);
+      sender.stop();
     }
     Stats stats = stats();
     if (stats.dropped() > 0) {

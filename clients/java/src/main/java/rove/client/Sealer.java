@@ -41,7 +41,8 @@ final class Sealer {
 
   /** The bearer token is no key, since an outsider could then test guesses of it. */
   Sealer(String secret, String extraSecret, String bearer) {
-    sealingKey = add(secret.isEmpty() ? machineSecret() : secret);
+    String own = secret.isEmpty() ? bootId() : secret;
+    sealingKey = add(own.isEmpty() ? Texts.base64(random(16)) : own);
     if (!extraSecret.isEmpty()) add(extraSecret);
     prefersCluster = secret.isEmpty() && !(bearer.isEmpty() && System.getProperty("os.name").equals("Linux"));
     if (bearer.isEmpty()) informed.complete(null);
@@ -54,11 +55,11 @@ final class Sealer {
   }
 
   /** A cluster with no token listens only on loopback, so its clients share one machine. Linux draws this at boot. */
-  private static String machineSecret() {
+  static String bootId() {
     try {
       return Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).get(0);
     } catch (IOException e) {
-      return Texts.base64(random(16));
+      return "";
     }
   }
 
@@ -91,7 +92,7 @@ final class Sealer {
         given -> new SecretKeySpec(hmac(hmac(new byte[32], given), "rove sealed token 1\1"), "AES"));
   }
 
-  private static byte[] hmac(byte[] key, String text) {
+  static byte[] hmac(byte[] key, String text) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(key, mac.getAlgorithm()));

@@ -1,9 +1,9 @@
 package rove.client;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** The keys with a drop whose identity no monitor was told. */
 final class UnnamedDrops {
@@ -12,7 +12,7 @@ final class UnnamedDrops {
 
   /** Keeps a later generation from skipping a dropped event. It never ends, since a monitor may live for any time. */
   private final DropFilter all = new DropFilter();
-  private Map<String, DropFilter> unreported = new HashMap<>();
+  private final Map<String, DropFilter> unreported = new HashMap<>();
 
   void add(Key key) {
     DropFilter.Mark mark = DropFilter.Mark.of(key);
@@ -25,18 +25,16 @@ final class UnnamedDrops {
     return all.has(DropFilter.Mark.of(key));
   }
 
-  /** The keys that were added since the last call, by entity. */
-  Map<String, DropFilter> take() {
-    Map<String, DropFilter> taken = unreported;
-    unreported = new HashMap<>();
-    return taken;
+  /** Those of the keys that are not reported. */
+  Set<String> entities() {
+    return unreported.keySet();
   }
 
-  static List<byte[]> encode(Map<String, DropFilter> filters) {
-    List<byte[]> payloads = new ArrayList<>();
-    filters.forEach((entity, filter) -> {
-      for (byte[] piece : filter.encode()) payloads.add(new Encoder().text(entity).raw(piece).bytes());
+  /** Gives the payloads of records with all keys that were added since the last call. */
+  void report(Consumer<byte[]> store) {
+    unreported.forEach((entity, filter) -> {
+      for (byte[] piece : filter.encode()) store.accept(new Encoder().text(entity).raw(piece).bytes());
     });
-    return payloads;
+    unreported.clear();
   }
 }
