@@ -146,11 +146,12 @@ export class Pump implements Keeper {
 
   #dialIfDue(time: number): void {
     const [dialled, rota] = [this.#dialled, this.#rota];
+    const mayReturn = dialled.length === 1 && dialled[0]!.index! > 0 && !dialled[0]!.socket?.catchUp;
     if (this.#hopeful && time >= rota.dialAt && this.#ring.look() && this.#ring.progress.free >= this.#owed) {
       [this.#owed, rota.dialAt] = [this.#ring.tail || 1, time + MIN_PATIENCE_MS];
     }
     if (this.#needsNode && time >= rota.dialAt) this.#dial(rota.next);
-    else if (dialled.length === 1 && dialled[0]!.index! > 0 && rota.mayReturn(time)) this.#dial(0);
+    else if (mayReturn && rota.mayReturn(time)) this.#dial(0);
     while (
       dialled[0]?.socket &&
       this.#orphans.length > 0 &&
@@ -177,6 +178,8 @@ export class Pump implements Keeper {
       for (let at = 0; at < data.length; at += FRAME_BYTES) line.write(Kind.file, data.subarray(at, at + FRAME_BYTES));
       return line.write(Kind.file);
     }
+    this.#hangUp(this.#dialled.filter((other) => other !== line));
+    this.#ring.look();
     line.write(Kind.open, this.#ring.header);
     [line.waited, line.room] = [undefined, this.#ring.progress.free + FIRST_BYTES];
     this.#poll(line);
@@ -244,10 +247,10 @@ export class Pump implements Keeper {
   #advance(line: Line, payload: Buffer): void {
     if (payload.length !== PROGRESS_BYTES) throw malformed();
     const before = this.#ring.progress.settled;
-    const { settled, read, room } = this.#ring.take(payload, line.index !== undefined);
+    const { settled, read, room } = this.#ring.take(payload);
     [line.waited, line.sent, line.room] = [undefined, Math.max(line.sent, read), room];
     if (settled > before || this.ledger.isSettled) this.#rota.failures = 0;
-    if (!line.index) this.#hangUp(this.#dialled.filter((other) => other !== line)); // it is local, or to the first node
+    if (line === this.#local) this.#hangUp(this.#dialled);
   }
 
   #send(line: Line): void {

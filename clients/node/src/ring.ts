@@ -149,11 +149,11 @@ export class Ring {
     return progress.room > 0;
   }
 
-  /** Takes a progress that has come on a line. */
-  take(data: Buffer, dialled: boolean): Progress {
+  /** Takes a progress that has come on a line. The header keeps the furthest, from which any new line must begin. */
+  take(data: Buffer): Progress {
     const progress = decodeProgress(data);
-    if (dialled) this.#store(data, At.pumped);
     this.#advance(progress);
+    if (progress.free === this.progress.free) this.#store(data, At.pumped);
     return progress;
   }
 

@@ -27,7 +27,7 @@ export function attempt<T>(work: () => T): T | undefined {
   }
 }
 
-const isDirectory = (path: string): boolean => !!attempt(() => fs.statSync(path).isDirectory());
+const isDirectory = (path: string): boolean => !!attempt(() => fs.lstatSync(path).isDirectory());
 
 function startOfStem({ spool, nodes: [first] }: Settings): string {
   if (spool) {

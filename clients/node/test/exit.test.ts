@@ -1,12 +1,12 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { once } from "node:events";
+import { readdirSync } from "node:fs";
 import { createConnection } from "node:net";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import { Worker } from "node:worker_threads";
-import { Result } from "../src/frames.js";
-import { eventually, FakeNode, serve } from "./fake.js";
+import { eventually, FakeNode, Result, serve, spool } from "./fake.js";
 
 /** Runs a program that emits one event with default options and never closes its client. It returns standard error. */
 function emitAndEnd(...urls: string[]): Promise<string> {
@@ -177,7 +177,7 @@ test("a program that fails keeps its status, and loses neither events nor notes"
   assert.deepEqual([node.events.length, node.notes.size], [1, 1]);
 });
 
-test("a program that ends with events unanswered says no farewell", async (t) => {
+test("a program that ends with events unanswered does not get to its end", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = (event) => (event.type === "paid" ? Result.acked : undefined);
   const work = `emit("paid"); await rove.flush(); emit("released"); process.exit();`;
@@ -190,8 +190,10 @@ test("a program that just ends loses no event", async (t) => {
   assert.equal(await emitAndEnd(node.url), "");
   assert.deepEqual([...new Set(node.events.map((e) => e.type))], ["paid"]);
   assert.equal(new Set(node.events.map((e) => `${e.source}:${e.seq}`)).size, 1, "a repeat is the same event");
-  await eventually(() => node.frames.includes("farewell"));
-  assert.equal(node.abandoned, 0);
+  assert.equal(
+    node.frames.findLast((frame) => frame !== "poll"),
+    "end",
+  );
 });
 
 const SLOW_THREADS = `
@@ -207,8 +209,10 @@ test("an exit on a machine so busy that a thread takes seconds to start loses no
   const node = await FakeNode.start(t);
   assert.equal(await runAndEnd(`emit("paid"); process.exit();`, [node.url], SLOW_THREADS), "");
   assert.equal(node.events[0]?.type, "paid");
-  await eventually(() => node.frames.includes("farewell"));
-  assert.equal(node.abandoned, 0);
+  assert.equal(
+    node.frames.findLast((frame) => frame !== "poll"),
+    "end",
+  );
 });
 
 test("a refusal is not silent by default", async (t) => {
@@ -272,14 +276,24 @@ for (const [name, work] of Object.entries(signalled)) {
   });
 }
 
-test("SIGTERM with no listener loses no event of a program whose stream is open", async (t) => {
+test("SIGTERM with no listener loses no event of a program whose ring is in memory and whose line is open", async (t) => {
   const node = await FakeNode.start(t);
-  const arrived = new Set<string>();
-  node.policy = (event) => (arrived.add(event.type).size === 1 ? Result.acked : undefined);
   const work = `emit("paid"); await rove.flush(); emit("packed"); emit("released"); process.kill(process.pid);`;
   await assert.rejects(runAndEnd(work, [node.url]), { signal: "SIGTERM" });
   await eventually(() => node.abandoned > 0);
-  assert.deepEqual([...arrived], ["paid", "packed", "released"]);
+  assert.deepEqual(typesAt(node), ["paid", "packed", "released"]);
+});
+
+test("what a killed program leaves goes with its next start", async (t) => {
+  const [node, directory] = [await FakeNode.start(t), spool(t)];
+  await assert.rejects(runAndEnd(`emit("paid"); process.kill(process.pid, "SIGKILL");`, [node.url]), {
+    signal: "SIGKILL",
+  });
+  assert.deepEqual(typesAt(node), []);
+  const work = `const fs = await import("node:fs");
+    while (fs.readdirSync("${directory}").length > 2) await new Promise((done) => setTimeout(done, 10));`;
+  await runAndEnd(work, [node.url]);
+  assert.deepEqual([typesAt(node), readdirSync(directory)], [["paid"], []]);
 });
 
 test("SIGTERM is left to a program that listens for it", async (t) => {
@@ -313,16 +327,34 @@ const NO_THREADS = [
   ...["--allow-net"].filter(isKnown),
 ];
 
-test("known bug: process.exit() loses the events of a program that may start no thread", async (t) => {
-  const node = await FakeNode.start(t);
-  assert.match(await runAndEnd(`emit("paid"); process.exit();`, [node.url], "", NO_THREADS), /unsent/);
-  assert.deepEqual(typesAt(node), [], "the known bug no longer shows");
+/** A node that drains the test's rings, and takes no events until it is called. */
+async function slowDrainer(t: TestContext): Promise<{ url: string; types: () => Promise<string[]> }> {
+  const [slow, node, directory] = [await FakeNode.start(t), await FakeNode.start(t), spool(t)];
+  slow.policy = () => undefined;
+  slow.drain(t, directory);
+  const types = async (): Promise<string[]> => {
+    node.drain(t, directory);
+    await eventually(() => node.events.length > 0);
+    return typesAt(node);
+  };
+  return { url: slow.url, types };
+}
+
+test("process.exit() loses no event of a program that may start no thread", async (t) => {
+  const { url, types } = await slowDrainer(t);
+  await runAndEnd(`emit("paid"); process.exit();`, [url], "", [...NO_THREADS, "--allow-fs-write=/dev/shm/*"]);
+  assert.deepEqual(await types(), ["paid"]);
 });
 
-test("process.exit() sends the events of a program that may start no thread on its open stream", async (t) => {
+test("a program that may neither write nor start a thread says what process.exit() has lost", async (t) => {
+  const node = await FakeNode.start(t);
+  assert.match(await runAndEnd(`emit("paid"); process.exit();`, [node.url], "", NO_THREADS), /unsent/);
+});
+
+test("process.exit() sends the events of a program that may start no thread on its open line", async (t) => {
   const node = await FakeNode.start(t);
   await runAndEnd(`emit("paid"); await rove.flush(); emit("released"); process.exit();`, [node.url], "", NO_THREADS);
-  await eventually(() => node.abandoned > 0);
+  await eventually(() => node.frames.includes("end"));
   assert.deepEqual(typesAt(node), ["paid", "released"]);
 });
 
@@ -350,8 +382,20 @@ function workerThat(rest: string, url: string): string {
 
 test("a worker thread that blocks while it is idle loses no event", async (t) => {
   const node = await FakeNode.start(t);
+  spool(t);
   const start = workerThat("Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);", node.url);
   assert.equal(await runAndEnd(`${start} worker.unref();`, [node.url]), "");
+  assert.deepEqual(typesAt(node), ["paid"]);
+});
+
+test("a worker thread with no drainer sends while it blocks", async (t) => {
+  const node = await FakeNode.start(t);
+  const start = workerThat("Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);", node.url);
+  const stopper = await serve(
+    t,
+    (_, response) => void eventually(() => node.events.length > 0).then(() => response.end()),
+  );
+  await runAndEnd(`${start} await fetch("${stopper}"); process.exit();`, [node.url]);
   assert.deepEqual(typesAt(node), ["paid"]);
 });
 
@@ -367,33 +411,19 @@ test("a worker thread hears of a refusal", async (t) => {
   const node = await FakeNode.start(t);
   node.policy = (event) => (event.dropped ? Result.acked : Result.refused);
   await assert.rejects(runAndEnd(workerThat("await rove.close();", node.url), [node.url]), /nodes refused 1/);
-  assert.ok(node.events.some((event) => event.dropped));
 });
 
-test("the events of a worker thread that was terminated are reported", async (t) => {
-  const node = await FakeNode.start(t);
-  node.policy = () => undefined;
-  const work = `${workerThat("await rove.flush();", node.url)} await worker.terminate(); process.exit();`;
-  assert.match(await runAndEnd(work, [node.url]), /1 of worker threads/);
+test("a program neither loses nor waits for the event of a worker that it has terminated", async (t) => {
+  const { url, types } = await slowDrainer(t);
+  const work = `${workerThat("await rove.flush();", url)} await worker.terminate(); await new Promise((done) => setTimeout(done, 200));`;
+  assert.doesNotMatch(await runAndEnd(work, [url]), /unsent/);
+  assert.deepEqual(await types(), ["paid"]);
 });
 
-test("known bug: a program waits 10 s for the event of a worker that it has terminated", async (t) => {
-  const node = await FakeNode.start(t);
-  node.policy = () => undefined;
-  const work = `${workerThat("await rove.flush();", node.url)}
-    await worker.terminate();
-    console.error("terminated at " + Date.now());`;
-  const stderr = await runAndEnd(work, [node.url]);
-  const waitedMs = Date.now() - Number(/terminated at (\d+)/.exec(stderr)![1]);
-  assert.match(stderr, /1 of worker threads/);
-  assert.ok(waitedMs > 9500, "the known bug no longer shows");
-});
-
-test("known bug: a main thread that has not imported the package ends with no word of a worker's events", async (t) => {
-  const node = await FakeNode.start(t);
-  node.policy = () => undefined;
-  const stderr = await runAndEnd("", [node.url], `${workerThat("await rove.flush();", node.url)} process.exit();`);
-  assert.doesNotMatch(stderr, /unsent/, "the known bug no longer shows");
+test("a main thread that has not imported the package loses no event of a worker", async (t) => {
+  const { url, types } = await slowDrainer(t);
+  await runAndEnd("", [url], `${workerThat("await rove.flush();", url)} process.exit();`);
+  assert.deepEqual(await types(), ["paid"]);
 });
 
 test("a worker's import runs no code in the main thread, and adds nothing to its exit", async (t) => {

@@ -1,14 +1,36 @@
 import { once } from "node:events";
+import { mkdtempSync, openSync, readdirSync, readFileSync, rmSync, writeSync } from "node:fs";
 import { createServer, type RequestListener, type Server } from "node:http";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, createConnection } from "node:net";
 import type { Duplex } from "node:stream";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Reader, Writer } from "../src/bytes.js";
 import { type EventID, isReference, LOST } from "../src/clock.js";
 import { markOf } from "../src/filter.js";
-import { encodeFrame, type Frame, FrameReader, Kind, Result, type StampedEvent, State } from "../src/frames.js";
+import {
+  decodeEvent,
+  encodeEvent,
+  encodeFrame,
+  type Frame,
+  FrameReader,
+  Kind,
+  type StampedEvent,
+  State,
+} from "../src/frames.js";
 import { Client, type Options, type RoveError, Token } from "../src/index.js";
+import { Reading, type RingRecord } from "./reading.js";
+
+process.env["ROVE_SPOOL"] = "off";
+
+export const Result = { acked: 0, retry: 2, refused: 3 } as const;
+
+/** Makes a directory for the rings of the clients and programs that start during a test. */
+export function spool(t: TestContext): string {
+  const directory = (process.env["ROVE_SPOOL"] = mkdtempSync("/dev/shm/rove-test-"));
+  t.after(() => [(process.env["ROVE_SPOOL"] = "off"), rmSync(directory, { recursive: true, force: true })]);
+  return directory;
+}
 
 const KIND_NAMES = new Map<number, string>(Object.entries(Kind).map(([name, kind]) => [kind, name]));
 
@@ -22,30 +44,26 @@ export async function serve(t: TestContext, server: Server | RequestListener): P
 type Note = { mark: number; token: Token }[];
 type Received = StampedEvent & { attrs: string };
 
-/** A stand-in for a node's stream endpoint. */
+/** A stand-in for a node's drainer, which takes a ring's records one after the other. */
 export class FakeNode {
   url = "";
   token = "";
   secret = "";
   /** It answers as a node of an earlier release does. */
   earlier = false;
-  /** Chooses each event's result; undefined is silence. */
+  /** Chooses each event's result; undefined is silence, and it is asked again later unless it takes or refuses it. */
   policy: (event: StampedEvent) => number | undefined = () => Result.acked;
   readonly events: Received[] = [];
   /** The marks that filters have listed, by entity. */
   readonly filters = new Map<string, Set<string>>();
-  /** The kinds of the frames that have come. */
+  /** The kinds of the frames and records that have come. */
   readonly frames: string[] = [];
   dropped = 0;
   retainMs = 0;
-  /** What follows in its hello. */
-  helloRest = new Writer();
-  delayMs = 0;
-  deciding: string[] = [];
   /** The notes that have been stored, by their references' sources. */
   readonly notes = new Map<string, Note>();
   questions = 0;
-  /** The streams that have ended with no farewell. */
+  /** The dialled lines whose last record was no end. */
   abandoned = 0;
   readonly #writers = new Map<string, Duplex>();
   readonly #asked = new Map<number, (note: Note | undefined) => void>();
@@ -57,8 +75,10 @@ export class FakeNode {
     const server = createServer().on("upgrade", (request, socket) => {
       socket.on("error", () => {});
       const allowed = !node.token || request.headers.authorization === `Bearer ${node.token}`;
-      if (node.#down || !allowed) socket.end(`HTTP/1.1 ${allowed ? 503 : 401} No\r\nContent-Length: 2\r\n\r\nno`);
-      else node.#accept(socket, id);
+      const status = !allowed ? 401 : node.#down ? 503 : node.earlier ? 400 : 101;
+      if (status !== 101) return void socket.end(`HTTP/1.1 ${status} No\r\nContent-Length: 2\r\n\r\nno`);
+      socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-ring/1\r\n\r\n");
+      node.#serve(socket, id);
     });
     node.url = await serve(t, server);
     t.after(() => node.setDown(true));
@@ -75,40 +95,76 @@ export class FakeNode {
     for (const socket of this.#sockets) socket[frozen ? "pause" : "resume"]();
   }
 
-  #accept(socket: Duplex, id: number): void {
+  /** Takes the rings in a directory as they appear. */
+  drain(t: TestContext, directory: string): void {
+    const known = new Set<string>();
+    const timer = setInterval(() => {
+      for (const name of readdirSync(directory).filter((one) => one.endsWith(".ring") && !known.has(one))) {
+        const path = `${directory}/${name}`;
+        known.add(name);
+        const [fd, socket] = [openSync(path, "r+"), createConnection(path.replace(/ring$/, "sock"))];
+        this.#serve(
+          socket.on("error", () => {}),
+          1,
+          { read: () => readFileSync(path), store: (data) => writeSync(fd, data, 0, data.length, 64) },
+        );
+      }
+    }, 2);
+    t.after(() => clearInterval(timer));
+  }
+
+  #serve(socket: Duplex, id: number, file?: { read(): Buffer; store(progress: Buffer): void }): void {
     this.#sockets.push(socket);
-    socket.write("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: rove-stream/1\r\n");
-    socket.write(`${this.earlier ? "" : "Rove-Notes: 1\r\n"}Rove-Context-Secret: ${this.secret}\r\n\r\n`);
-    socket.write(encodeFrame(Kind.hello, [new Writer().uint(id).uint(this.retainMs).bytes(), this.helloRest.bytes()]));
-    socket.write(
-      encodeFrame(
-        Kind.deciding,
-        this.deciding.map((type) => new Writer().text(type).bytes()),
-      ),
-    );
-    const frames = new FrameReader();
-    let [next, farewell] = [0, false];
-    socket.on("end", () => socket.end()).on("close", () => (this.abandoned += farewell ? 0 : 1));
-    const answer = (number: number, result: number | undefined): void => {
-      if (result === undefined) return;
-      const data = new Writer().uint(number).uint(1).uint(result);
-      if (result === Result.refused) data.text("the policy says so");
-      const write = (): boolean => socket.write(encodeFrame(Kind.answers, [data.bytes()]));
-      if (this.delayMs > 0) setTimeout(write, this.delayMs);
-      else write();
+    const send = (kind: number, ...parts: Buffer[]): unknown => socket.write(encodeFrame(kind, parts));
+    const [frames, waiting, adopted] = [new FrameReader(), [] as RingRecord[], [] as Buffer[]];
+    let [reading, counts, settled, last, busy] = [undefined as Reading | undefined, [0, 0], 0, 0, false];
+    const open = (header: Buffer): void => {
+      reading = new Reading(header);
+      settled = reading.position;
+      counts = [32, 48].map((offset) => Number(header.readBigUInt64LE(192 + offset)));
     };
+    const advance = async (): Promise<void> => {
+      if (file && reading) waiting.push(...reading.addFile(file.read()));
+      if (busy || !reading) return;
+      for (busy = true; waiting.length > 0; settled = waiting.shift()!.end) {
+        const result = await this.#take(waiting[0]!);
+        if (result !== Result.acked && result !== Result.refused) break;
+        const { kind, payload } = waiting[0]!;
+        last = kind;
+        if (kind === Kind.events && !decodeEvent(payload).dropped) counts[result === Result.acked ? 0 : 1]!++;
+        if (result === Result.refused) send(Kind.problem, Buffer.from("\x02the node refused an event"));
+        else if (kind === Kind.events && reading.wantsAcks) send(Kind.acked, payload);
+      }
+      busy = false;
+      const [progress, [acked = 0, refused = 0]] = [Buffer.alloc(128), counts];
+      const numbers = [settled, settled, reading.position, reading.position + (2 << 20), acked, 0, refused, refused];
+      numbers.forEach((number, i) => progress.writeBigUInt64LE(BigInt(number), 8 * i));
+      file?.store(progress);
+      if (waiting.length === 0) send(adopted.length > 0 ? Kind.delivered : Kind.progress, progress);
+    };
+    send(Kind.secret, Buffer.from(this.secret));
+    send(Kind.hello, new Writer().uint(id).uint(this.retainMs).bytes());
+    if (file) open(file.read());
+    void advance();
+    socket.on("end", () => socket.end());
+    socket.on("close", () => (file ? advance().catch(() => {}) : (this.abandoned += last === Kind.end ? 0 : 1)));
     socket.on("data", (chunk: Buffer) => {
-      socket.cork();
-      for (const frame of frames.push(chunk)) {
-        farewell = frame.kind === Kind.farewell;
-        if (frame.kind === Kind.writer) this.#writers.set(frame.payload.toString(), socket);
-        for (const result of this.#take(frame)) {
-          const number = next++;
-          if (result instanceof Promise) void result.then(() => answer(number, Result.acked));
-          else answer(number, result);
+      for (const { kind, payload } of frames.push(chunk)) {
+        this.frames.push(KIND_NAMES.get(kind)!);
+        if (kind === Kind.open) open(payload);
+        if (kind === Kind.writer) this.#writers.set(payload.toString(), socket);
+        if (kind === Kind.replies) this.#takeReplies(new Reader(payload));
+        if (kind === Kind.bytes) {
+          const reader = new Reader(payload);
+          const [time, start] = [reader.uint(), reader.uint()];
+          waiting.push(...reading!.add(start, payload.subarray(new Writer().uint(time).uint(start).length)));
+        }
+        if (kind === Kind.file && adopted.push(payload) && payload.length === 0) {
+          open(Buffer.concat(adopted));
+          waiting.push(...reading!.addFile(Buffer.concat(adopted)));
         }
       }
-      socket.uncork();
+      advance().catch(() => socket.destroy()); // the writer has removed its file
     });
   }
 
@@ -168,30 +224,29 @@ export class FakeNode {
     return this.filters.get(entity)?.has(`${bucket} ${fingerprint}`) ?? false;
   }
 
-  #take({ kind, payload }: Frame): (number | undefined | Promise<void>)[] {
+  #takeReplies(reader: Reader): void {
+    while (!reader.done) {
+      const [id, state, note] = [reader.uint(), reader.uint(), readNote(reader)];
+      if (state !== State.unknown) this.#asked.get(id)?.(note);
+    }
+  }
+
+  async #take({ kind, payload }: Frame): Promise<number | undefined> {
     const reader = new Reader(payload);
-    this.frames.push(kind === Kind.deferral ? `deferral ${payload[0]}` : KIND_NAMES.get(kind)!);
+    this.frames.push(KIND_NAMES.get(kind)!);
     if (kind === Kind.drops) this.dropped += reader.uint();
-    if (kind === Kind.splitFilter) this.#takeFilter(payload);
+    if (kind === Kind.filter) this.#takeFilter(payload);
     for (const writer = kind === Kind.notes && reader.text(); writer && !reader.done;) {
       const [first, count, note] = [reader.uint(), reader.uint(), readNote(reader)];
       for (let call = first; call < first + count; call++) this.notes.set(`?${writer}?${call}`, note);
     }
-    if (kind === Kind.drops || kind === Kind.filter || kind === Kind.splitFilter || kind === Kind.notes)
-      return [Result.acked];
-    const results = [];
-    while (kind === Kind.replies && !reader.done) {
-      const [id, state, note] = [reader.uint(), reader.uint(), readNote(reader)];
-      if (state !== State.unknown) this.#asked.get(id)?.(note);
-    }
-    while (kind === Kind.events && !reader.done) {
-      const event = readEvent(reader);
-      const result = this.policy(event);
-      const asks = result === Result.acked && event.after.some(isReference);
-      if (result === Result.acked && !asks) this.events.push(event);
-      results.push(asks ? this.#resolve(event) : result);
-    }
-    return results;
+    if (kind !== Kind.events) return Result.acked;
+    const head = decodeEvent(payload);
+    const event = { ...head, attrs: new Reader(payload.subarray(encodeEvent(head, "").length - 1)).text() };
+    const result = this.policy(event);
+    if (result === Result.acked && event.after.some(isReference)) await this.#resolve(event);
+    else if (result === Result.acked) this.events.push(event);
+    return result;
   }
 
   /** The sorted types of the events before the key's first of a type. One that has not arrived, or any doubt, shows as "missing". */
@@ -211,13 +266,6 @@ export class FakeNode {
 
 function readNote(r: Reader): Note {
   return Array.from({ length: r.uint() }, () => ({ mark: r.uint(), token: Token.parse(r.text()) }));
-}
-
-function readEvent(r: Reader): Received {
-  const flags = r.uint();
-  const head = { entity: r.text(), key: r.text(), source: r.text(), seq: r.uint(), type: r.text(), hint: r.uint() };
-  const after = Array.from({ length: r.uint() }, () => ({ source: r.text(), seq: r.uint() }));
-  return { ...head, after, attrs: r.text(), dropped: (flags & 1) > 0, resumes: (flags & 2) > 0 };
 }
 
 /** A client that ends with the test, with a record of its errors. */

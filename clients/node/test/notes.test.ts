@@ -58,7 +58,11 @@ test("a flow that outgrows its header stores each key about once, and loses none
 });
 
 test("a note that has left memory is unknown, and never empty", () => {
-  const notes = new Notes("bank", () => {});
+  const notes = new Notes(
+    "bank",
+    () => {},
+    () => {},
+  );
   const paid = Token.of([{ entity: "parcel", key: "P".repeat(1000), latest: [{ source: "bank#0", seq: 1 }], hint: 0 }]);
   for (let i = 0; i < 5000; i++) notes.spill(paid);
   notes.open(() => []).end();
@@ -70,14 +74,13 @@ test("a note that has left memory is unknown, and never empty", () => {
     assert.deepEqual(reply, { state: State.unknown, parts: 0 });
   assert.deepEqual(replyTo(4999), { state: State.final, parts: 1 });
   assert.deepEqual(replyTo(5000), { state: State.final, parts: 0 });
-  assert.ok(notes.full.length > 1 && notes.full.every((frame) => frame.length < 2 << 20));
 });
 
-test("a client says farewell only if it has lost nothing with its stream", async (t) => {
+test("a client ends its ring only after all its events", async (t) => {
   const { node, caller } = await Hops.start(t);
   caller.emit("parcel", "P1", "paid");
   await caller.close();
-  await eventually(() => node.frames.includes("farewell"));
+  await eventually(() => node.frames.includes("end"));
   const other = await Hops.start(t);
   other.node.policy = () => undefined;
   other.caller.emit("parcel", "P1", "paid");

@@ -8,9 +8,8 @@ test("every evicted key resumes, and hardly any new one", () => {
   const resuming = (from: number, to: number): number => {
     let count = 0;
     for (let key = from; key < to; key++) {
-      const state = table.hold(`parcel P${key}`, Infinity);
+      const state = table.use(`parcel P${key}`, Infinity);
       if (table.mayResume(state)) count++;
-      table.release(state);
     }
     return count;
   };

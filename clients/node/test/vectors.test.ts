@@ -4,8 +4,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { DropFilter, markOf } from "../src/filter.js";
 import {
-  type Answer,
-  decodeAnswers,
+  decodeEvent,
   decodeHello,
   decodeQuestions,
   encodeEvent,
@@ -25,7 +24,6 @@ interface Vectors {
   damaged: string[];
   events: (StampedEvent & { attrs: string; hex: string })[];
   hello: { hex: string; node: number; retainMs: number };
-  answers: { hex: string; list: Answer[] };
   splitFilters: { entity: string; key: string; hex: string }[];
   denseFilter: { keys: number; step: number; sha256: string };
 }
@@ -64,17 +62,19 @@ test("damage is noticed as in Go", () => {
 
 test("a hello reads as in Go", () => {
   const { hex, ...hello } = vectors.hello;
-  assert.deepEqual(new FrameReader().push(Buffer.from(hex, "hex")).map(decodeHello), [hello]);
+  const reader = new FrameReader();
+  const frames = [...Buffer.from(hex, "hex")].flatMap((byte) => reader.push(Buffer.of(byte)));
+  assert.deepEqual(
+    frames.map(({ payload }) => decodeHello(payload)),
+    [hello],
+  );
 });
 
-test("events, answers and filters are as in Go", () => {
-  for (const event of vectors.events) assert.equal(encodeEvent(event, event.attrs).toString("hex"), event.hex);
-  const reader = new FrameReader();
-  const frames = [...Buffer.from(vectors.answers.hex, "hex")].flatMap((byte) => reader.push(Buffer.of(byte)));
-  assert.deepEqual(
-    frames.flatMap((frame) => decodeAnswers(frame.payload)),
-    vectors.answers.list,
-  );
+test("events and filters are as in Go", () => {
+  for (const { attrs, hex, ...event } of vectors.events) {
+    assert.equal(encodeEvent(event, attrs).toString("hex"), hex);
+    assert.deepEqual(decodeEvent(Buffer.from(hex, "hex")), event);
+  }
   for (const { entity, key, hex } of vectors.splitFilters) {
     const filter = new DropFilter();
     filter.add(markOf(entity, key));

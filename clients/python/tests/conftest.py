@@ -4,13 +4,15 @@ import contextlib
 import json
 import os
 import subprocess
+import tempfile
 import uuid
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 import rove
-from support import PROJECT, Proxy, running, until
+from support import PROJECT, Proxy, remove_rings, running, until
 
 RULES = """
 entity: parcel
@@ -33,12 +35,34 @@ def cluster(binary, tmp_path_factory):
     rules = tmp_path_factory.mktemp("rules") / "rules.yaml"
     rules.write_text(RULES)
     with pytest.MonkeyPatch.context() as patch:
+        patch.delenv("ROVE_SPOOL", raising=False)
         patch.setenv("ROVE_TOKEN", uuid.uuid4().hex)
         patch.setenv("PYTHONPATH", os.pathsep.join([str(PROJECT / "src"), str(PROJECT / "tests")]))
         with running(binary, "up", "--nodes=3", "--port=0", "--rules", rules, stdout=subprocess.PIPE) as up:
             urls = [node["url"] for node in json.loads(up.stdout.readline())["nodes"]]
             patch.setenv("ROVE_URL", ",".join(urls))
             yield SimpleNamespace(urls=urls)
+        for url in urls:
+            remove_rings(url)
+
+
+@pytest.fixture
+def spool(cluster, monkeypatch):
+    """A directory for rings that nobody drains."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        monkeypatch.setenv("ROVE_SPOOL", directory)
+        yield Path(directory)
+
+
+@pytest.fixture
+def in_memory(cluster, monkeypatch):
+    monkeypatch.setenv("ROVE_SPOOL", "off")
+
+
+@pytest.fixture(params=["cluster", "spool", "in_memory"])
+def any_ring(request):
+    """Rings that the first node drains, that nobody drains, and that are in no file."""
+    request.getfixturevalue(request.param)
 
 
 @pytest.fixture

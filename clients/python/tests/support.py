@@ -3,6 +3,7 @@
 import contextlib
 import os
 import select
+import shutil
 import socket
 import socketserver
 import subprocess
@@ -39,6 +40,18 @@ def monitor(key, part=""):
 def outcome(key):
     """The outcome of the key's first verdict: whether its release follows a payment."""
     return until(lambda: monitor(key).get("verdicts"))[0]["outcome"]
+
+
+def has_events(key, count):
+    """Waits for so many, and returns whether there are no more."""
+    return until(lambda: (found := monitor(key).get("events", 0)) >= count and found) == count
+
+
+def remove_rings(url):
+    start = f"rove-{os.stat('/proc/self/ns/net').st_ino}-{urlsplit(url).port}"
+    shutil.rmtree(f"/dev/shm/{start}", ignore_errors=True)
+    for path in Path("/dev/shm").glob(f"{start}.*"):
+        path.unlink(missing_ok=True)
 
 
 def events(key):
@@ -95,4 +108,5 @@ class Proxy(socketserver.ThreadingTCPServer):
     def close(self):
         self.state = "down"
         self.shutdown()
+        remove_rings(self.url)
         self.server_close()

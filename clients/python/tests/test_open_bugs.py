@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import known_bug, monitor
+from support import known_bug
 from test_pools import OWN_POOL
 from test_pools import run as run
 
@@ -34,101 +34,7 @@ def test_a_childs_key_leaves_its_parents_others_sure(run):
     run(program, mine="violated")
 
 
-@known_bug("None == 1")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_a_terminated_task_that_handles_alarms_loses_no_event(run, key):
-    run("""
-    near, far = context.Pipe()
-    signal.signal(signal.SIGALRM, print)
-    send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(5) or send(link)
-    with context.Pool(1) as pool: pool.apply_async(linger, [far, ""]), near.recv()
-    os._exit(0)
-    """)
-    assert monitor(key).get("events") == 1
-
-
-@known_bug("it has outlived the signal")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_sigterm_ends_a_child_of_a_fork_in_c_that_cancels_alarms(run):
-    run("""
-    pay(""), client.flush(), time.sleep(0.1), sys.setswitchinterval(99)
-    if not ctypes.pythonapi.fork(): ctypes.pythonapi["raise"](15), signal.alarm(0), os._exit(0)
-    if not os.wait()[1]: sys.exit("it has outlived the signal")
-    """)
-
-
-@known_bug("it has waited")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_an_emit_does_not_wait_where_uwsgi_allows_no_thread(run):
-    run("""
-    sys.modules["uwsgi"] = type("uwsgi", (), {"worker_id": int, "has_threads": False})
-    if os.fork(): os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
-    pay("")
-    if client.stats().acked: sys.exit("it has waited")
-    """)
-
-
-@known_bug("it has outlived the signal")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-@pytest.mark.parametrize("then", ["", "time.sleep(1)"])
-@pytest.mark.parametrize(
-    "call",
-    ["unregister(15)", "register(15, sys.stdout, chain=True)", "register(15, 1, all_threads=False, chain=True)"],
-)
-def test_sigterm_ends_a_program_that_gives_it_to_faulthandler(run, key, call, then):
-    """The signal is raised under the interpreter's lock, since CPython can crash in a dump of threads that run."""
-    run(f"""
-    if os.fork():
-        status = os.wait()[1]
-        sys.exit(None if status == signal.SIGTERM else str(status or "it has outlived the signal"))
-    import faulthandler
-    pay(""), faulthandler.{call}, ctypes.pythonapi["raise"](15), {then}
-    """)
-    assert monitor(key).get("events") == 1
-
-
-@known_bug("it has outlived the signal")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_sigterm_soon_ends_a_task_that_is_stuck_in_c_with_an_unsent_event(run):
-    run("""
-    near, far = context.Pipe()
-    def stick_at_once(pipe):
-        rove._link.Link.send = lambda link: time.sleep(99)
-        pay("stuck"); pipe.send(0); re.match("(a+)+b", "a" * 99)
-    with context.Pool(1) as pool:
-        pool.apply_async(stick_at_once, [far]), near.recv(), time.sleep(0.1)
-        [worker] = multiprocessing.active_children()
-        worker.terminate(), worker.join(2)
-        outlived = worker.is_alive()
-        worker.kill()
-    if outlived: sys.exit("it has outlived the signal")
-    """)
-
-
-@known_bug("it has outlived the signal")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_sigterm_ends_a_program_although_a_thread_with_no_python_takes_it(run):
-    run("""
-    if os.fork(): sys.exit(None if os.wait()[1] == signal.SIGTERM else "it has outlived the signal")
-    c, thread = ctypes.CDLL(None), ctypes.c_void_p()
-    pay(""), c.pthread_create(ctypes.byref(thread), None, c["raise"], 15), c.pthread_join(thread, None)
-    """)
-
-
 @known_bug("'violated'")
 @pytest.mark.parametrize("run", ["spawn"], indirect=True)
 def test_any_task_is_unsure_in_a_pool_with_its_own_loop(run):
     run(OWN_POOL.format(call='apply(release_anew, ["own"])'), own="inconclusive")
-
-
-@known_bug("None == 1")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_a_worker_that_inherits_a_handler_in_c_loses_no_finished_tasks_event(run, key):
-    run("""
-    libc = ctypes.CDLL(None)
-    libc.signal(signal.SIGTERM, libc._exit)  # as under uWSGI
-    rove._link.Link.send = lambda link, send=rove._link.Link.send: time.sleep(5) or send(link)
-    with context.Pool(1) as pool: pool.apply(pay, [""])
-    os._exit(0)
-    """)
-    assert monitor(key).get("events") == 1

@@ -6,7 +6,7 @@ import textwrap
 
 import pytest
 
-from support import PATIENCE, monitor, outcome
+from support import PATIENCE, has_events, outcome
 
 PRELUDE = """
 import asyncio, concurrent.futures, multiprocessing, operator, os, re, signal, sys, threading, time
@@ -40,7 +40,7 @@ def own_loop(tasks, results, *_):
 def release_anew(key): in_flow(release, key)
 def linger(pipe, *keys): list(map(pay, keys)); pipe.send(0); time.sleep(99)
 def stick(pipe): pay("stuck"); client.flush(); pipe.send(0); re.match("(a+)+b", "a" * 99)
-def stall(): send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(0.2) or send(link)
+def stall(): send = rove._pump.Pump._send; rove._pump.Pump._send = lambda *args: time.sleep(0.2) or send(*args)
 def handle(): signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 def signal_at_exit():
     sys.unraisablehook = lambda error: error.exc_type is SystemExit or sys.__unraisablehook__(error)
@@ -134,18 +134,17 @@ def test_a_single_child_loses_no_edge_unmarked(run):
     run(program, out=out, back="inconclusive", sibling="inconclusive", unpaid="violated")
 
 
-@pytest.mark.parametrize("tasks", [None, 1])
-@pytest.mark.parametrize("tie", ["", "rove.carry"])
-def test_the_end_of_a_pool_loses_no_event(run, key, tasks, tie):
+@pytest.mark.parametrize(("tasks", "tie"), [(None, ""), (1, "rove.carry")])
+def test_the_end_of_a_pool_loses_no_event(any_ring, run, key, tasks, tie):
     run(f"""
     with context.Pool(2, stall, maxtasksperchild={tasks}) as pool:
         pool.map({tie}(pay), [""] * 3)
         pool.apply_async({tie}(decline), [""]).wait()
     """)
-    assert monitor(key).get("events") == 4
+    assert has_events(key, 4)
 
 
-def test_a_task_has_sigterm_as_the_program_left_it(run, key):
+def test_a_task_has_sigterm_as_the_program_left_it(any_ring, run, key):
     run("""
     with context.Pool(1, handle) as pool:
         pool.apply(stall), pool.apply(pay, ["handled"])
@@ -159,22 +158,21 @@ def test_a_task_has_sigterm_as_the_program_left_it(run, key):
         [worker] = multiprocessing.active_children()
     assert worker.exitcode == -signal.SIGTERM
     """)
-    assert monitor(key + "handled").get("events") == 1
+    assert has_events(key + "handled", 1)
 
 
-@pytest.mark.parametrize("initializer", ["None", "handle"])
-def test_a_signal_that_does_not_wake_a_worker_still_ends_it(run, key, initializer):
+def test_a_signal_that_does_not_wake_a_worker_still_ends_it(in_memory, run, key):
     """One that comes just before a wait has this effect too, but only now and then."""
-    run(f"""
-    with context.Pool(1, {initializer}) as pool:
+    run("""
+    with context.Pool(1) as pool:
         [worker] = multiprocessing.active_children()
         near, far = context.Pipe()
         pool.apply(rove.carry(pay), [""]), pool.apply(signal_aside, [far])
         time.sleep(0.2), near.send(0)
         assert multiprocessing.connection.wait([worker.sentinel], 10)
-        if not {initializer}: pool._inqueue._rlock.release()  # which an idle worker takes with it
+        pool._inqueue._rlock.release()  # which an idle worker takes with it
     """)
-    assert monitor(key).get("events") == 1
+    assert has_events(key, 1)
 
 
 def test_a_carried_task_whose_result_is_dropped_loses_no_edge_unmarked(run):
@@ -193,14 +191,14 @@ def test_a_carried_task_whose_result_is_dropped_loses_no_edge_unmarked(run):
     run(program, chunk="satisfied", exit="satisfied", out="satisfied", back="inconclusive", unpaid="violated")
 
 
-def test_a_handler_that_cuts_a_workers_finalizers_short_loses_no_event(run, key):
+def test_a_handler_that_cuts_a_workers_finalizers_short_loses_no_event(in_memory, run, key):
     """The pool's own signal has this effect too, but only now and then."""
     run("""
     with context.Pool(1, handle) as pool:
         pool.apply(signal_at_exit), pool.apply(stall), pool.apply(pay, [""])
         pool.close(), pool.join()
     """)
-    assert monitor(key).get("events") == 1
+    assert has_events(key, 1)
 
 
 def test_whatever_a_task_hears_or_fails_to_tell_makes_its_parent_unsure(run):
@@ -338,7 +336,7 @@ def test_a_child_that_cannot_import_rove_runs(run):
 @pytest.mark.parametrize(
     "task", ["pool.apply(pay, ['']); pool.apply_async(linger, [far])", "pool.apply_async(linger, [far, ''])"]
 )
-def test_a_worker_that_is_terminated_within_a_task_loses_no_event(run, key, task):
+def test_a_worker_that_is_terminated_within_a_task_loses_no_event(in_memory, run, key, task):
     run(f"""
     near, far = context.Pipe()
     with context.Pool(1, stall) as pool:
@@ -347,7 +345,7 @@ def test_a_worker_that_is_terminated_within_a_task_loses_no_event(run, key, task
         [worker] = multiprocessing.active_children()
     assert worker.exitcode == -signal.SIGTERM
     """)
-    assert monitor(key).get("events") == 1
+    assert has_events(key, 1)
 
 
 OWN_POOL = """

@@ -11,7 +11,7 @@ from pathlib import Path
 import cryptography
 import pytest
 
-from support import PATIENCE, PROJECT, monitor, outcome
+from support import PATIENCE, PROJECT, has_events, outcome
 
 PRELUDE = """
 import atexit, ctypes, multiprocessing, os, queue, signal, sys, threading, time
@@ -63,11 +63,11 @@ PROGRAMS = {
 
 
 @pytest.mark.parametrize("name", PROGRAMS)
-def test_a_process_that(cluster, tmp_path, key, name):
+def test_a_process_that(any_ring, tmp_path, key, name):
     (tmp_path / "program.py").write_text(f"{PRELUDE}    {PROGRAMS[name]}")
     command = [sys.executable, "-Wignore::DeprecationWarning", tmp_path / "program.py", key]
     assert "Traceback" not in subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE).stderr
-    assert monitor(key).get("events") == 2
+    assert has_events(key, 2)
     assert outcome(key) == "satisfied"
 
 
@@ -80,13 +80,13 @@ SIGNALLED = {
 
 
 @pytest.mark.parametrize("name", SIGNALLED)
-def test_the_last_event_is_sent_by_a_process_that(cluster, tmp_path, key, name):
-    # The sender is as late as on a busy machine, and a finalizer keeps the worker from ending before its pool's signal.
-    stall = "send = rove._link.Link.send; rove._link.Link.send = lambda link: time.sleep(3) or send(link)"
+def test_the_last_event_is_sent_by_a_process_that(in_memory, tmp_path, key, name):
+    # The pump is as late as on a busy machine, and a finalizer keeps the worker from ending before its pool's signal.
+    stall = "send = rove._pump.Pump._send; rove._pump.Pump._send = lambda *args: time.sleep(0.3) or send(*args)"
     late = "def pay_and_linger(): pay(); multiprocessing.util.Finalize(None, signal.pause, exitpriority=0)"
     (tmp_path / "program.py").write_text(f"{PRELUDE}    {late}\n    {stall}\n    {SIGNALLED[name]}")
     subprocess.run([sys.executable, tmp_path / "program.py", key], timeout=PATIENCE)
-    assert monitor(key).get("events") == 1
+    assert has_events(key, 1)
 
 
 def run(tmp_path, key, program, before=""):
@@ -149,9 +149,9 @@ TERMINATED = {
 
 
 @pytest.mark.parametrize("name", TERMINATED)
-def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(cluster, tmp_path, key, name):
+def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(in_memory, tmp_path, key, name):
     assert run(tmp_path, key, TERMINATED[name]).returncode == -signal.SIGTERM
-    assert monitor(key).get("events") == 1
+    assert has_events(key, 1)
 
 
 @pytest.mark.parametrize(
@@ -164,7 +164,7 @@ def test_sigterm_waits_for_the_events_and_then_ends_a_process_that(cluster, tmp_
         "signal.siginterrupt(15, True); signal.alarm(10)",
     ],
 )
-def test_a_program_that_uses_faulthandler_is_not_ended_unasked(cluster, tmp_path, key, steps):
+def test_a_program_that_uses_faulthandler_is_not_ended_unasked(in_memory, tmp_path, key, steps):
     program = f"pay(); {steps}; time.sleep(0.3)"
     assert run(tmp_path, key, program, "from faulthandler import register, unregister").returncode == 0
 
@@ -179,24 +179,25 @@ def test_a_thread_of_the_client_is_born_with_sigterm_blocked(cluster, tmp_path, 
     assert run(tmp_path, key, program).returncode == 0
 
 
-def test_sigterm_ends_a_process_in_which_no_thread_can_run(cluster, tmp_path, key):
+def test_sigterm_ends_a_process_in_which_no_thread_can_run(in_memory, tmp_path, key):
     program = "pay(); list(map(operator.call, [ctypes.pythonapi['raise'], sum], [15, range(10**15)]))"
     assert run(tmp_path, key, program, "import operator").returncode == -signal.SIGALRM
 
 
-def test_the_events_of_a_later_exit_hook_leave_together(cluster, tmp_path, key):
-    program = "late += [pay] * 200 + [lambda: print(client.stats().connects)]"
-    assert int(run(tmp_path, key, program).stdout) < 100
-    assert monitor(key).get("events") == 200
+def test_the_events_of_a_later_exit_hook_leave_together(in_memory, tmp_path, key):
+    program = "late += [pay] * 200 + [lambda: print(client.stats().acked)]"
+    assert int(run(tmp_path, key, program).stdout) < 200
+    assert has_events(key, 200)
 
 
-def test_a_fork_waits_until_the_sender_has_left_openssl(cluster, tmp_path, key):
+def test_a_fork_waits_until_the_pump_has_left_openssl(cluster, tmp_path, key):
     program = """
     inside, entered = threading.Lock(), threading.Event()
     class Slow:
         def wrap_socket(self, *_, **__):
             with inside: entered.set(), time.sleep(0.5)
             raise OSError
+    os.environ["ROVE_SPOOL"] = "off"
     secure = rove.Client(nodes=os.environ["ROVE_URL"].replace("http", "https").split(",")[:1], tls=Slow())
     entered.wait()
     if not os.fork(): os._exit(inside.locked())
@@ -205,10 +206,10 @@ def test_a_fork_waits_until_the_sender_has_left_openssl(cluster, tmp_path, key):
     assert run(tmp_path, key, program).returncode == 0
 
 
-def test_a_sender_that_runs_out_of_memory_starts_again(cluster, tmp_path, key):
+def test_a_pump_that_runs_out_of_memory_starts_again(in_memory, tmp_path, key):
     program = """
-    def fail(*_): rove._link.Link._send_batch = send; raise MemoryError
-    send, rove._link.Link._send_batch = rove._link.Link._send_batch, fail
+    def fail(*_): rove._pump.Pump._copy = send; raise MemoryError
+    send, rove._pump.Pump._copy = rove._pump.Pump._copy, fail
     pay()
     while not client.stats().acked: time.sleep(0.01)
     """

@@ -16,7 +16,7 @@ def is_marked(key):
 
 
 @pytest.mark.parametrize("fault", ["frozen", "deaf", "down"])
-def test_it_leaves_a_failing_node_and_returns(new_client, cluster, proxy, key, fault):
+def test_it_leaves_a_failing_node_and_returns(in_memory, new_client, cluster, proxy, key, fault):
     client = new_client(nodes=[proxy.url, cluster.urls[1]])
     until(lambda: client.stats().connects)
     proxy.state = fault
@@ -34,7 +34,7 @@ def test_it_leaves_a_failing_node_and_returns(new_client, cluster, proxy, key, f
     until(reaches_first_node)
 
 
-def test_threads_share_a_small_key_table_and_window(new_client, key):
+def test_threads_share_a_small_key_table_and_window(any_ring, new_client, key):
     client = new_client(keys=3, window=64)
 
     def work(number):
@@ -53,7 +53,7 @@ def test_threads_share_a_small_key_table_and_window(new_client, key):
 
 
 @pytest.mark.parametrize("value", [float("nan"), object(), "x" * 300_000], ids=["nan", "object", "large"])
-def test_a_bad_event_is_dropped_and_marked(bank, key, value):
+def test_a_bad_event_is_dropped_and_marked(any_ring, bank, key, value):
     bank.emit("parcel", key, "paid", value=value)
     with pytest.raises(rove.RoveError, match="1 events were dropped"):
         bank.close()
@@ -62,7 +62,7 @@ def test_a_bad_event_is_dropped_and_marked(bank, key, value):
 
 
 @pytest.mark.parametrize(("entity", "name"), [("pracel", "P1"), ("parcel", None), ("parcel", "\ud800")])
-def test_a_refusal_is_reported(bank, entity, name):
+def test_a_refusal_is_reported(any_ring, bank, entity, name):
     bank.emit(entity, name, "paid")
     with pytest.raises(rove.RoveError, match="nodes refused 1"):
         bank.close()
@@ -77,19 +77,19 @@ def test_drops_in_an_outage_are_marked_afterwards(new_client, depot, proxy, key,
     bank = new_client(nodes=[proxy.url], **options)
     for i in range(20):
         bank.emit("parcel", f"{key}-{i}", "paid")
-    until(lambda: bank.stats().dropped == 20)
     assert bank.stats().filtered == (20 if "drop_bytes" in options else 0)
     with pytest.raises(TimeoutError):
         bank.flush(0.05)
     proxy.state = "open"
     bank.flush()
+    assert bank.stats().dropped == 20
     for i in range(21):
         depot.emit("parcel", f"{key}-{i}", "released")
     depot.flush()
     assert [is_marked(f"{key}-{i}") for i in range(21)] == [True] * 20 + [False]
 
 
-def test_a_closed_client_counts_what_it_can_not_send(new_client, proxy, key):
+def test_a_closed_client_counts_what_it_can_not_send(in_memory, new_client, proxy, key):
     proxy.state = "frozen"
     client = new_client(nodes=[proxy.url])
     client.emit("parcel", key, "paid")
@@ -100,7 +100,7 @@ def test_a_closed_client_counts_what_it_can_not_send(new_client, proxy, key):
     assert "the client is closed" in str(client.errors[-1])
 
 
-def test_a_wrong_token_is_reported(new_client, cluster):
+def test_a_wrong_token_is_reported(any_ring, new_client, cluster):
     client = new_client(nodes=cluster.urls, token="wrong")
     assert "401" in str(until(lambda: client.errors)[0])
 
@@ -134,6 +134,6 @@ def test_tls(new_client, cluster, tmp_path, key):
         ({"baggage_hosts": ["http://gateway"]}, "baggage host"),
     ],
 )
-def test_a_bad_option_names_its_cause(cluster, options, cause):
+def test_a_bad_option_names_its_cause(in_memory, options, cause):
     with pytest.raises(ValueError, match=cause):
         rove.Client(**options)

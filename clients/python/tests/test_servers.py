@@ -16,7 +16,7 @@ import requests
 
 import rove.httpx
 import rove.requests
-from support import PATIENCE, monitor, outcome, running
+from support import PATIENCE, has_events, monitor, outcome, running
 
 GUNICORN = "gunicorn services:wsgi --no-control-socket --bind fd://{fd} --workers 2"
 UVICORN = "uvicorn --no-access-log --fd {fd} services:asgi"
@@ -64,7 +64,7 @@ def test_order_crosses_both_ways_and_no_further(depot, key, command):
 
 
 @pytest.mark.parametrize("command", SERVERS)
-def test_a_stopping_server_sends_what_it_has(proxy, key, command):
+def test_a_stopping_server_sends_what_it_has(in_memory, proxy, key, command):
     proxy.state = "down"
     with server(command, ROVE_URL=proxy.url) as url:
         for i in range(4):
@@ -76,8 +76,8 @@ def test_a_stopping_server_sends_what_it_has(proxy, key, command):
 DRAINING = """
 import contextlib, signal, sys, time, fastapi, rove, rove.asgi, uvicorn
 web, jobs, slow = rove.Client("web"), rove.Client("jobs"), False
-send = rove._link.Link.send
-rove._link.Link.send = lambda link: time.sleep(0.5 * slow * (link is jobs._carrier.sender._link)) or send(link)
+send = rove._pump.Pump._send
+rove._pump.Pump._send = lambda *args: time.sleep(0.5 * slow * (args[0] is jobs._carrier.sender.pump)) or send(*args)
 @contextlib.asynccontextmanager
 async def life(_):
     global slow, earlier
@@ -92,10 +92,10 @@ uvicorn.run(rove.asgi.Middleware(app, web) if "middleware" in sys.argv else app,
 
 
 @pytest.mark.parametrize("parts", ["handler", "middleware", "handler middleware"])
-def test_uvicorn_ends_only_once_every_client_has_sent(cluster, key, parts):
+def test_uvicorn_ends_only_once_every_client_has_sent(in_memory, key, parts):
     ended = subprocess.run([sys.executable, "-c", DRAINING, key, *parts.split()], timeout=PATIENCE, check=False)
     assert ended.returncode == -signal.SIGTERM
-    assert monitor(key).get("events") == 2
+    assert has_events(key, 2)
 
 
 PRELOADED = """
@@ -115,7 +115,7 @@ application = rove.wsgi.Middleware(release, client)
 @pytest.mark.parametrize(
     "options", ["--master --enable-threads", "--master --threads 4", "--enable-threads", "--master"]
 )
-def test_uwsgi_forks_no_thread_and_each_of_its_processes_sends(cluster, tmp_path, key, options):
+def test_uwsgi_forks_no_thread_and_each_of_its_processes_sends(any_ring, tmp_path, key, options):
     (tmp_path / "bank.py").write_text(PRELOADED)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         fd, env = listener.fileno(), os.environ | {"KEY": key, "PATH": os.defpath}

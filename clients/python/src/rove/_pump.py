@@ -77,9 +77,11 @@ class Pump:
         return next(iter(self._dialled), self._local)
 
     def is_through(self) -> bool:
-        """Whether it has delivered all that it has, or has no line for that."""
+        """Whether it has delivered all that it has, or has no line and no cause to wait for one."""
+        if not (self._line and self._line.is_open):
+            return self._rota.failures > 0 or not (self._ring.file and any(self._ring.file.dead_neighbours()))
         is_adopting = any(line.orphan for line in self._lines) or (self.should_look and not self._local)
-        return not (self._line and self._line.is_open) or (self._ledger.is_settled and not is_adopting)
+        return self._ledger.is_settled and not is_adopting
 
     def ask_for(self, position: int) -> None:
         """Has the drainer say as soon as the records before it are settled."""
@@ -203,6 +205,7 @@ class Pump:
                 line.write(Kind.FILE, data[start : start + _FRAME_BYTES])
             line.write(Kind.FILE)
         else:
+            self._hang_up([other for other in self._dialled if other is not line])
             line.write(Kind.OPEN, self._ring.header)
             line.waited, self.should_look = None, True
             self._poll(line)
@@ -258,12 +261,12 @@ class Pump:
         if len(payload) != PROGRESS_BYTES:
             raise Malformed
         settled = self._ring.progress.settled
-        progress = self._ring.take(payload, dialled=line.index is not None)
+        progress = self._ring.take(payload)
         line.waited, line.sent, line.room = None, max(line.sent, progress.read), progress.room
         if progress.settled > settled or self._ledger.is_settled:
             self._rota.failures = 0
-        if not line.index:  # it is local, or goes to the first node
-            self._hang_up([other for other in self._dialled if other is not line])
+        if line is self._local:
+            self._hang_up(self._dialled)
 
     def _send(self, line: Line) -> None:
         if line is self._line:

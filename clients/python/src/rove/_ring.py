@@ -158,11 +158,11 @@ class Ring:
         """Takes the progress in the file. A flush goes by its line, where any problems come first."""
         self._advance(Progress(*_PROGRESS.unpack_from(self._header, _DRAINED_AT))._replace(settled=0))
 
-    def take(self, data: bytes, dialled: bool) -> Progress:
-        """Takes a progress that has come on a line."""
-        if dialled:
-            self._header[_PUMPED_AT : _PUMPED_AT + PROGRESS_BYTES] = data
+    def take(self, data: bytes) -> Progress:
+        """Takes a progress that has come on a line. The header keeps the furthest, since a new line begins there."""
         self._advance(progress := Progress(*_PROGRESS.unpack_from(data)))
+        if progress.free == self.progress.free:
+            self._header[_PUMPED_AT : _PUMPED_AT + PROGRESS_BYTES] = data
         return progress
 
     def _advance(self, progress: Progress) -> None:

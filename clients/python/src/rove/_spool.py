@@ -36,14 +36,18 @@ def _is_loopback(url: SplitResult) -> bool:
         return False
 
 
+def _is_directory(path: str) -> bool:
+    return os.path.isdir(path) and not os.path.islink(path)
+
+
 def _start_of_stem(settings: Settings) -> str:
     if settings.spool:
         os.makedirs(settings.spool, 0o700, exist_ok=True)
         return os.path.abspath(settings.spool) + "/"
-    if os.path.isdir("/run/rove"):
+    if _is_directory("/run/rove"):
         return "/run/rove/"
     shared = f"/dev/shm/rove-{os.stat('/proc/self/ns/net').st_ino}-{port_of(settings.nodes[0])}"
-    return shared + ("/" if _is_loopback(settings.nodes[0]) and os.path.isdir(shared) else ".")
+    return shared + ("/" if _is_loopback(settings.nodes[0]) and _is_directory(shared) else ".")
 
 
 @functools.cache

@@ -204,6 +204,8 @@ final class Pump implements Line.Keeper {
     } else if (line.isDialled()) {
       look();
       synchronized (ledger) {
+        if (line.endedBy != null) return;
+        hangUp(dialled().stream().filter(other -> other != line).toList());
         line.send(Frame.OPEN, ring.header());
         line.open = true;
         line.waited = 0;
@@ -266,11 +268,11 @@ final class Pump implements Line.Keeper {
   private void advance(Line line, byte[] payload) throws ProtocolException {
     Decoder.require(payload.length == Ring.PROGRESS_BYTES);
     long before = ring.progress.settled();
-    Ring.Progress told = ring.take(payload, line.isDialled());
+    Ring.Progress told = ring.take(payload);
     line.waited = -1;
     line.sent = Math.max(line.sent, told.read());
     line.room = told.room();
     if (told.settled() > before || ledger.isSettled()) rota.failures = 0;
-    if (line.index <= 0 && lines.size() > 1) hangUp(dialled().stream().filter(other -> other != line).toList());
+    if (line == local && line != line()) hangUp(dialled());
   }
 }

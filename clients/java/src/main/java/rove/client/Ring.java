@@ -157,11 +157,11 @@ final class Ring {
     advance(Progress.at(header, DRAINED_AT), progress.settled);
   }
 
-  /** Takes a progress that has come on a line. */
-  Progress take(byte[] data, boolean dialled) {
+  /** Takes a progress that has come on a line. The header keeps the furthest, from which any new line must begin. */
+  Progress take(byte[] data) {
     Progress told = Progress.at(Decoder.littleEndian(data), 0);
-    if (dialled) header.put(PUMPED_AT, data);
     advance(told, told.settled);
+    if (told.free == progress.free) header.put(PUMPED_AT, data);
     return told;
   }
 

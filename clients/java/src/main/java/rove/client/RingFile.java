@@ -100,12 +100,12 @@ final class RingFile {
       Path spool = Path.of(settings.spool()).toAbsolutePath();
       return Files.createDirectories(spool, mode("rwx------")) + "/";
     }
-    if (new File("/run/rove").isDirectory()) return "/run/rove/";
+    if (Files.isDirectory(Path.of("/run/rove"), LinkOption.NOFOLLOW_LINKS)) return "/run/rove/";
     URI first = settings.nodes().get(0);
     Object network = Files.getAttribute(Path.of("/proc/self/ns/net"), "unix:ino");
     String shared = "/dev/shm/rove-" + network + "-" + Settings.portOf(first);
     boolean loopback = Settings.hostOf(first).matches("localhost|\\[::1]|127(\\.\\d+){3}");
-    return shared + (loopback && new File(shared).isDirectory() ? "/" : ".");
+    return shared + (loopback && Files.isDirectory(Path.of(shared), LinkOption.NOFOLLOW_LINKS) ? "/" : ".");
   }
 
   private static FileAttribute<Set<PosixFilePermission>> mode(String text) {

@@ -1,9 +1,18 @@
 package rove.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.File;
+import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Scanner;
@@ -14,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ExitTest extends WithNode {
   /** A program that never closes its client, and whose own shutdown hook emits once the client's has ended. */
   public static void main(String[] args) throws InterruptedException {
-    Rove rove = new Rove(new Options().nodes(args[0]));
+    Rove rove = new Rove(new Options().nodes(args[0]).spool(args[2]));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> {
       new Scanner(System.in).nextLine();
       rove.emit("parcel", "P1", "late");
@@ -32,11 +41,19 @@ class ExitTest extends WithNode {
 
   /** Runs that program with no library on its class path. */
   private Process start(String ending) throws Exception {
+    return start(ending, "off");
+  }
+
+  private Process start(String ending, String spool) throws Exception {
     Path classes = Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
     Process program = new ProcessBuilder(ProcessHandle.current().info().command().orElseThrow(), "-cp",
-        classes.toString(), getClass().getName(), node.url, ending).start();
+        classes.toString(), getClass().getName(), node.url, ending, spool).start();
     assertEquals('\n', program.getInputStream().read());
     return program;
+  }
+
+  private static int lastByteOf(Path ring) throws IOException {
+    return Files.readString(ring, ISO_8859_1).chars().filter(one -> one != 0).reduce(0, (earlier, later) -> later);
   }
 
   private static void release(Process program) throws Exception {
@@ -51,20 +68,31 @@ class ExitTest extends WithNode {
     node.stop();
     Process program = start(ending);
     if (ending.equals("is terminated")) program.toHandle().destroy();
-    node.greeting = "Rove-Notes: 1\r\n";
-    FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 1);
+    node.status = 101;
+    FakeNode.eventually(() -> node.framesOf(Frame.END).size() == 1);
     release(program);
     assertEquals(5001, new HashSet<>(node.events).size());
-    FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 2);
+    FakeNode.eventually(() -> node.framesOf(Frame.END).size() == 2);
   }
 
   @Test
-  void knownBugAnEmitWaitsForItsAnswerOnceTheHookHasRun() throws Exception {
-    Process program = start("returns");
-    FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 1);
-    release(program);
-    String afterTheEmit = new String(program.getInputStream().readAllBytes(), UTF_8);
-    assertEquals("0 unanswered", afterTheEmit, "the known bug no longer shows");
+  void neitherTheHookNorALaterEmitWaitsWhileADrainerReadsTheRing() throws Exception {
+    node.stop();
+    Path spool = Files.createTempDirectory(Path.of("/dev/shm"), "rove-test-");
+    try (SocketChannel drainer = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+      Process program = start("returns", spool.toString());
+      drainer.connect(UnixDomainSocketAddress.of(spool.toFile().listFiles((in, name) -> name.endsWith(".sock"))[0].toPath()));
+      drainer.write(ByteBuffer.wrap(new Frame(Frame.HELLO, new Encoder().uint(0).uint(0).bytes()).encode()));
+      Path ring = spool.toFile().listFiles((in, name) -> name.endsWith(".ring"))[0].toPath();
+      while (lastByteOf(ring) != Frame.END) Thread.sleep(5);
+      release(program);
+      assertEquals("5001 unanswered", new String(program.getInputStream().readAllBytes(), UTF_8));
+      assertFalse(new String(program.getErrorStream().readAllBytes(), UTF_8).contains("the process ends"));
+      assertTrue(Files.readString(ring, ISO_8859_1).contains("late"));
+    } finally {
+      for (File file : spool.toFile().listFiles()) Files.delete(file.toPath());
+      Files.delete(spool);
+    }
   }
 
   @Test

@@ -10,9 +10,13 @@ import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,22 +25,24 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Stands in for a node. It answers as its policy says, and works out an event's past as a cluster would. */
+/** Stands in for a node and its drainer. It takes events as its policy says, and works out an event's past as a cluster would. */
 final class FakeNode implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int RECORD_OVERHEAD = 17;
 
   final List<Event> events = Collections.synchronizedList(new ArrayList<>());
-  /** The frames of other kinds. */
+  /** The records of other kinds. */
   final List<Frame> frames = new CopyOnWriteArrayList<>();
   final List<RoveException> errors = new CopyOnWriteArrayList<>();
   final String url;
-  /** It gives null for no answer. */
-  volatile Function<Event, Frame.Result> policy = event -> Frame.Result.ACKED;
-  /** The further fields of its answer to a dial, or null while it takes no streams. */
-  volatile String greeting = "Rove-Notes: 1\r\n";
+  /** Says whether to take an event. If not, it is asked again at the next frame, and keeps silent meanwhile. */
+  volatile Predicate<Event> policy = event -> true;
+  /** Its answer to a dial, or 0 while it takes no lines. */
+  volatile int status = 101;
+  volatile String secret = "";
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -53,7 +59,7 @@ final class FakeNode implements AutoCloseable {
 
   /** A client that ends with this node. */
   Rove client(UnaryOperator<Options> setUp) {
-    Rove client = new Rove(setUp.apply(new Options().nodes(url).onError(errors::add)));
+    Rove client = new Rove(setUp.apply(new Options().nodes(url).spool("off").onError(errors::add)));
     clients.add(client);
     return client;
   }
@@ -69,45 +75,57 @@ final class FakeNode implements AutoCloseable {
       InputStream in = new BufferedInputStream(socket.getInputStream());
       StringBuilder head = new StringBuilder();
       while (head.indexOf("\r\n\r\n") < 0 && head.length() < 1000) head.append((char) in.read());
-      String fields = greeting;
-      if (fields == null) return;
+      int answer = status;
+      if (answer == 0) return;
       OutputStream out = socket.getOutputStream();
       socket.setTcpNoDelay(true);
-      out.write(("HTTP/1.1 101 Switching Protocols\r\n" + fields + "\r\n").getBytes(UTF_8));
-      out.write(new Frame(Frame.HELLO, new Encoder().uint(1).uint(0).bytes()).encode());
-      serve(in, out);
+      out.write(("HTTP/1.1 " + answer + " So\r\n\r\n").getBytes(UTF_8));
+      if (answer == 101) serve(in, out);
     } catch (IOException e) {
       // The client or the test has ended it.
     }
   }
 
   private void serve(InputStream in, OutputStream out) throws IOException {
-    long number = 0;
+    out.write(new Frame(Frame.SECRET, secret.getBytes(UTF_8)).encode());
+    out.write(new Frame(Frame.HELLO, new Encoder().uint(1).uint(0).bytes()).encode());
+    ByteBuffer header = Decoder.littleEndian(Frame.read(in).payload());
+    Ring.Progress before = Ring.Progress.at(header, 192);
+    Deque<Frame> waiting = new ArrayDeque<>();
+    ByteBuffer unread = ByteBuffer.allocate(0);
+    long settled = before.free();
+    long acked = before.acked();
     while (true) {
-      Encoder answers = new Encoder();
-      for (Frame.Result result : take(Frame.read(in))) {
-        if (result != null) answers.uint(number).uint(1).uint(result.ordinal());
-        if (result == Frame.Result.REFUSED) answers.text("no rules");
-        number++;
+      Frame frame = Frame.read(in);
+      if (frame.kind() == Frame.BYTES) unread = cut(unread, frame.payload(), waiting);
+      for (; !waiting.isEmpty() && take(waiting.peek()); settled += RECORD_OVERHEAD + waiting.remove().payload().length) {
+        if (waiting.peek().kind() == Frame.EVENTS && waiting.peek().payload()[0] != Event.DROPPED) acked++;
       }
-      if (answers.length() > 0) out.write(new Frame(Frame.ANSWERS, answers.bytes()).encode());
+      ByteBuffer progress = Decoder.littleEndian(new byte[Ring.PROGRESS_BYTES]);
+      progress.putLong(settled).putLong(settled).putLong(settled).putLong(settled + (1 << 20)).putLong(acked);
+      if (waiting.isEmpty()) out.write(new Frame(Frame.PROGRESS, progress.array()).encode());
     }
   }
 
-  private List<Frame.Result> take(Frame frame) throws ProtocolException {
-    if (frame.kind() != Frame.EVENTS) {
-      frames.add(frame);
-      return Set.of(Frame.DROPS, Frame.NOTES, Frame.FILTER).contains(frame.kind()) ? List.of(Frame.Result.ACKED) : List.of();
+  /** Adds the whole records that a frame of bytes completes, and returns the rest. */
+  private static ByteBuffer cut(ByteBuffer unread, byte[] payload, Deque<Frame> records) throws ProtocolException {
+    Decoder head = new Decoder(payload);
+    int start = new Encoder().uint(head.uint()).uint(head.uint()).length();
+    ByteBuffer data = Decoder.littleEndian(new byte[unread.remaining() + payload.length - start]);
+    data.put(unread).put(payload, start, payload.length - start).flip();
+    while (data.remaining() > Long.BYTES && data.remaining() >= Long.BYTES + data.getInt(data.position())) {
+      int at = data.position();
+      int end = at + Long.BYTES + data.getInt(at);
+      records.add(new Frame(data.get(at + RECORD_OVERHEAD - 1), Arrays.copyOfRange(data.array(), at + RECORD_OVERHEAD, end)));
+      data.position(end);
     }
-    List<Frame.Result> results = new ArrayList<>();
-    Decoder in = new Decoder(frame.payload());
-    while (in.hasMore()) {
-      Event event = readEvent(in);
-      Frame.Result result = policy.apply(event);
-      if (result == Frame.Result.ACKED) events.add(event);
-      results.add(result);
-    }
-    return results;
+    return data;
+  }
+
+  private boolean take(Frame record) throws ProtocolException {
+    if (record.kind() != Frame.EVENTS) return frames.add(record);
+    Event event = readEvent(new Decoder(record.payload()));
+    return policy.test(event) && events.add(event);
   }
 
   private static Event readEvent(Decoder in) throws ProtocolException {
@@ -185,9 +203,9 @@ final class FakeNode implements AutoCloseable {
     }
   }
 
-  /** Ends its streams, and takes no more. */
+  /** Ends its lines, and takes no more. */
   void stop() throws IOException {
-    greeting = null;
+    status = 0;
     for (Socket socket : sockets) socket.close();
   }
 

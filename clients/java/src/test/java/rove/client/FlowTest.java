@@ -237,13 +237,14 @@ class FlowTest extends WithNode {
     node.stop();
     Rove rove = node.client(options -> options.token("bearer"));
     rove.importFlow(sealed).run(() -> rove.emit("parcel", "P1", "released"));
-    node.greeting = "Rove-Notes: 1\r\nRove-Context-Secret: cluster's\r\n";
+    node.secret = "cluster's";
+    node.status = 101;
     assertEquals("paid", node.past("released"));
   }
 
   @Test
   void aNoteThatHasLeftMemoryIsUnknownAndNotEmpty() {
-    Notes notes = new Notes("bank", () -> { });
+    Notes notes = new Notes("bank", record -> { }, () -> { });
     Key key = new Key("parcel", "P".repeat(1000));
     for (int i = 0; i < 5000; i++) notes.spill(Token.of(new Clock(key, List.of(new Entry("bank#0", 1)), 0)));
     assertEquals(List.of(Notes.State.UNKNOWN, Notes.State.FINAL, Notes.State.UNKNOWN), Stream.of(0, 4999, 5000)

@@ -12,7 +12,7 @@ class FullHeapTest extends WithNode {
 
   /** A program whose heap is full for a second while it has events on their way, and that then goes on. */
   public static void main(String[] args) throws InterruptedException {
-    try (Rove rove = new Rove(new Options().nodes(args[0]).onError(error -> { }))) {
+    try (Rove rove = new Rove(new Options().nodes(args[0]).spool("off").onError(error -> { }))) {
       rove.emit("parcel", "P0", "ordered");
       rove.flush(Duration.ofSeconds(30));
       for (int i = 0; i < 1000; i++) rove.emit("parcel", "P" + i, "paid");

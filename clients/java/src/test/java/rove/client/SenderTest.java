@@ -2,13 +2,11 @@ package rove.client;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,15 +39,15 @@ class SenderTest extends WithNode {
     assertEquals(IntStream.rangeClosed(1, 20_000).asLongStream().boxed().toList(),
         node.events.stream().map(event -> event.id().seq()).toList());
     assertEquals(20_000, flow.clock(new Key("parcel", "P1")).latest().get(0).seq());
-    FakeNode.eventually(() -> node.framesOf(Frame.FAREWELL).size() == 1);
+    FakeNode.eventually(() -> node.framesOf(Frame.END).size() == 1);
   }
 
   @Test
   void everyDropIsCountedAndHasANoticeOrIsInAFilter() throws Exception {
     node.stop();
-    Rove rove = node.client(options -> options.bufferBytes(3000).dropBytes(3000).keys(1));
+    Rove rove = node.client(options -> options.bufferBytes(1000).dropBytes(1000).keys(1));
     long dropped = IntStream.range(0, 100).filter(i -> rove.emit("parcel", "P" + i, "paid").dropped()).count();
-    node.greeting = "Rove-Notes: 1\r\n";
+    node.status = 101;
     rove.flush(FakeNode.PATIENCE);
     long notices = node.events.stream().filter(event -> event.flags() == Event.DROPPED).count();
     assertTrue(notices > 0 && notices < dropped);
@@ -57,7 +55,9 @@ class SenderTest extends WithNode {
     assertEquals(dropped, new Decoder(node.framesOf(Frame.DROPS).get(0).payload()).uint());
     UnnamedDrops rest = new UnnamedDrops();
     for (int i = node.events.size(); i < 100; i++) rest.add(new Key("parcel", "P" + i));
-    assertArrayEquals(UnnamedDrops.encode(rest.take()).get(0), node.framesOf(Frame.FILTER).get(0).payload());
+    List<byte[]> reports = new ArrayList<>();
+    rest.report(reports::add);
+    assertArrayEquals(reports.get(0), node.framesOf(Frame.FILTER).get(0).payload());
     node.awaitError("the buffer is full");
 
     rove.emit("parcel", "P90", "released");
@@ -84,73 +84,33 @@ class SenderTest extends WithNode {
     assertTrue(IntStream.range(1_000_000, 1_100_000).filter(i -> retired.mayHave(new Key("parcel", "P" + i))).count() < 200);
   }
 
-  @Test
-  void anEventThatIsTooOldBecomesANotice() throws Exception {
-    node.stop();
-    Rove rove = node.client(options -> options.giveUp(Duration.ofMillis(1)));
-    rove.emit("parcel", "P1", "paid");
-    node.awaitError("in time");
-    node.greeting = "Rove-Notes: 1\r\n";
-    assertEquals(Event.DROPPED, node.event("").flags());
-  }
-
-  @Test
-  void aStalledKeyLeavesRoomForOthers() throws Exception {
-    node.policy = event -> event.type().equals("stuck") ? Frame.Result.RETRY : Frame.Result.ACKED;
-    Rove rove = node.client(options -> options.window(8));
-    for (int i = 0; i < 100; i++) rove.emit("parcel", "P1", "stuck");
-    for (int i = 0; i < 100; i++) rove.emit("parcel", "P2", "scanned");
-    FakeNode.eventually(() -> rove.stats().acked() == 100);
-    node.policy = event -> Frame.Result.ACKED;
-    rove.close();
-    assertEquals(200, rove.stats().acked());
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"silent", "retrying", "dead"})
+  @ValueSource(strings = {"silent", "dead"})
   void eventsGoToASecondNodeAndComeBack(String fault) throws Exception {
     try (FakeNode second = new FakeNode()) {
       Rove rove = node.client(options -> options.nodes(node.url, second.url));
       rove.emit("parcel", "P1", "ordered");
       rove.flush(FakeNode.PATIENCE);
-      node.policy = event -> fault.equals("retrying") ? Frame.Result.RETRY : null;
+      node.policy = event -> false;
       if (fault.equals("dead")) node.stop();
       for (int i = 0; i < 3000; i++) rove.emit("parcel", "P" + i, "paid");
       rove.flush(FakeNode.PATIENCE);
       assertEquals(new Stats(3001, 3001, 0, 0, 0, 0, 0, 0), rove.stats());
       assertEquals(3000, second.events.stream().filter(event -> event.type().equals("paid")).distinct().count());
 
-      node.policy = event -> Frame.Result.ACKED;
-      node.greeting = "Rove-Notes: 1\r\n";
+      node.policy = event -> true;
+      node.status = 101;
       FakeNode.eventually(() -> !rove.emit("parcel", "P1", "scanned").dropped()
           && List.copyOf(node.events).stream().anyMatch(event -> event.type().equals("scanned")));
     }
   }
 
   @Test
-  void aNodeIsLateWithItsNewestItemButNotWithOneThatWasOvertaken() throws Exception {
-    Settings settings = new Options().nodes(node.url).settle();
-    Sender sender = new Sender(settings);
-    Link link = new Link(URI.create(node.url), settings, sender);
-    link.receive(new Frame(Frame.HELLO, new Encoder().uint(1).uint(0).bytes()));
-    Clock past = Token.EMPTY.clock(new Key("parcel", "P1"));
-    long now = Time.now();
-    for (String type : List.of("stuck", "paid")) sender.ledger.emit(past, type, "", null);
-    link.send(now);
-    link.receive(new Frame(Frame.ANSWERS, new Encoder().uint(1).uint(1).uint(0).bytes()));
-    assertFalse(link.isLate(now + 600));
-    sender.ledger.emit(past, "released", "", null);
-    link.send(now);
-    assertFalse(link.isLate(now + 5));
-    assertTrue(link.isLate(now + 600));
-  }
-
-  @Test
-  void closingWithEventsUnsentFailsAndSaysNoFarewell() throws Exception {
+  void closingWithEventsUnsentFailsAndCountsThem() throws Exception {
     CountDownLatch sent = new CountDownLatch(1);
     node.policy = event -> {
       sent.countDown();
-      return null;
+      return false;
     };
     Rove rove = node.client();
     rove.emit("parcel", "P1", "paid");
@@ -158,7 +118,7 @@ class SenderTest extends WithNode {
     assertThrows(RoveException.class, () -> rove.close(Duration.ofMillis(1)));
     assertTrue(rove.emit("parcel", "P1", "released").dropped());
     assertEquals(new Stats(2, 0, 0, 2, 0, 0, 0, 0), rove.stats());
-    assertEquals(List.of(), node.framesOf(Frame.FAREWELL));
+    assertEquals(List.of(), node.framesOf(Frame.END));
   }
 
   @Test
@@ -173,7 +133,7 @@ class SenderTest extends WithNode {
 
   @Test
   void aNodeOfAnEarlierReleaseIsNamed() throws Exception {
-    node.greeting = "";
+    node.status = 400;
     node.client();
     node.awaitError("upgrade the nodes first");
   }
@@ -198,7 +158,8 @@ class SenderTest extends WithNode {
 
   @Test
   void badOptionsAreRefused() {
-    for (Supplier<Options> bad : List.<Supplier<Options>>of(() -> new Options().nodes(), () -> new Options().nodes("a:7701"),
+    for (Supplier<Options> bad : List.<Supplier<Options>>of(() -> new Options().nodes().spool(""),
+        () -> new Options().nodes("a:7701"),
         () -> new Options().name("a b"), () -> new Options().window(0), () -> new Options().nodes(node.url).token("a\r\nb"))) {
       assertThrows(IllegalArgumentException.class, () -> new Rove(bad.get()));
     }
