@@ -83,22 +83,26 @@ export class Ring {
   }
 
   /** Returns false if the record would end more than `limit` past the free bytes. */
-  append(kind: number, payload: Buffer = Buffer.alloc(0), limit = Infinity, time = now()): boolean {
+  append(kind: number, payload: Buffer = Buffer.alloc(0), limit = Infinity): boolean {
     const record = Buffer.allocUnsafe(HEAD_BYTES + TIME_BYTES + 1 + payload.length);
-    putWide(record, time, HEAD_BYTES)[HEAD_BYTES + TIME_BYTES] = kind;
-    record.set(payload, HEAD_BYTES + TIME_BYTES + 1);
     if (this.used + record.length > limit) this.look();
     if (this.used + record.length > limit) return false;
-    record.writeUInt32LE(record.length - HEAD_BYTES);
-    record.writeUInt32LE((crc32(record.subarray(HEAD_BYTES)) ^ this.salt ^ this.tail) >>> 0, 4);
-    this.#copy(record, this.tail, "in");
-    this.tail += record.length;
+    putWide(record, now(), HEAD_BYTES)[HEAD_BYTES + TIME_BYTES] = kind;
+    record.set(payload, HEAD_BYTES + TIME_BYTES + 1);
+    this.#add(record);
     return true;
   }
 
   /** Appends a record that a drainer has given back. */
   appendBody(body: Buffer): void {
-    this.append(body[TIME_BYTES]!, body.subarray(TIME_BYTES + 1), Infinity, Number(body.readBigUInt64LE()));
+    this.#add(Buffer.concat([Buffer.alloc(HEAD_BYTES), body]));
+  }
+
+  #add(record: Buffer): void {
+    record.writeUInt32LE(record.length - HEAD_BYTES);
+    record.writeUInt32LE((crc32(record.subarray(HEAD_BYTES)) ^ this.salt ^ this.tail) >>> 0, 4);
+    this.#copy(record, this.tail, "in");
+    this.tail += record.length;
   }
 
   /** Bytes that are not free. */

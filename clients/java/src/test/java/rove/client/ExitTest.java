@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.File;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -78,20 +77,16 @@ class ExitTest extends WithNode {
   @Test
   void neitherTheHookNorALaterEmitWaitsWhileADrainerReadsTheRing() throws Exception {
     node.stop();
-    Path spool = Files.createTempDirectory(Path.of("/dev/shm"), "rove-test-");
-    try (SocketChannel drainer = SocketChannel.open(StandardProtocolFamily.UNIX)) {
-      Process program = start("returns", spool.toString());
-      drainer.connect(UnixDomainSocketAddress.of(spool.toFile().listFiles((in, name) -> name.endsWith(".sock"))[0].toPath()));
+    try (Spool spool = new Spool(); SocketChannel drainer = SocketChannel.open(StandardProtocolFamily.UNIX)) {
+      Process program = start("returns", spool.directory().toString());
+      drainer.connect(UnixDomainSocketAddress.of(spool.files(".sock").get(0)));
       drainer.write(ByteBuffer.wrap(new Frame(Frame.HELLO, new Encoder().uint(0).uint(0).bytes()).encode()));
-      Path ring = spool.toFile().listFiles((in, name) -> name.endsWith(".ring"))[0].toPath();
+      Path ring = spool.files(".ring").get(0);
       while (lastByteOf(ring) != Frame.END) Thread.sleep(5);
       release(program);
       assertEquals("5001 unanswered", new String(program.getInputStream().readAllBytes(), UTF_8));
       assertFalse(new String(program.getErrorStream().readAllBytes(), UTF_8).contains("the process ends"));
       assertTrue(Files.readString(ring, ISO_8859_1).contains("late"));
-    } finally {
-      for (File file : spool.toFile().listFiles()) Files.delete(file.toPath());
-      Files.delete(spool);
     }
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +29,10 @@ class VectorsTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final Sealer SEALER = new Sealer("secret", "", "");
 
-  /** The vectors at a path in either shared file. */
+  /** The vectors at a path in any shared file. */
   private static List<JsonElement> vectors(String... path) throws IOException {
     List<JsonElement> found = new ArrayList<>();
-    for (String file : List.of("vectors.json", "references.json")) {
+    for (String file : List.of("vectors.json", "references.json", "ring.json")) {
       JsonElement at = JsonParser.parseString(Files.readString(Path.of("..", "testdata", file)));
       for (String name : path) at = at == null ? null : field(at, name);
       if (at != null) found.addAll(at.isJsonArray() ? at.getAsJsonArray().asList() : List.of(at));
@@ -139,6 +140,37 @@ class VectorsTest {
       assertTrue(record.startsWith(HEX.formatHex(notes.probe())));
       assertTrue(number(run, "count") > 1 || text(vector, "hex").contains(record.substring(2 * notes.probe().length)));
     }
+  }
+
+  @Test
+  void aRingsFileIsTheSame() throws Exception {
+    JsonElement vector = vectors("ring").get(0);
+    try (Spool spool = new Spool()) {
+      Settings given = new Options().nodes(text(vector, "node")).token(text(vector, "token")).settle();
+      Settings settings = new Settings(given.nodes(), spool.directory().toString(), text(vector, "process"), given.token(), null,
+          false, null, given.bufferBytes(), given.dropBytes(), given.window(), 1, 0, given.giveUp(), List.of(), given.errors());
+      int salt = (int) number(vector, "salt");
+      byte[] header = Ring.encodeHeader(settings, salt, text(vector, "boot"));
+      assertEquals(text(vector, "header"), HEX.formatHex(header).replaceAll("(?:00)+$", ""));
+      Ring ring = new Ring(settings, salt);
+      for (String sizes : List.of("first", "second")) {
+        list(vector, sizes).map(size -> body(size.getAsInt())).forEach(ring::appendBody);
+        ring.take(HEX.parseHex(text(vector, "progress")));
+      }
+      ring.listEntities(list(vector, "entities").map(JsonElement::getAsString).toList());
+      ring.file.close();
+      byte[] file = Files.readAllBytes(spool.directory().resolve(text(vector, "name")));
+      byte[] digest = MessageDigest.getInstance("SHA-256").digest(Arrays.copyOfRange(file, header.length, file.length));
+      assertEquals(text(vector, "slotsSha256"), HEX.formatHex(digest));
+      assertEquals(text(vector, "entityList"), HEX.formatHex(file, 2048, header.length).replaceAll("(?:00)+$", ""));
+      assertEquals(text(vector, "progress"), HEX.formatHex(file, 192, 320));
+    }
+  }
+
+  private static byte[] body(int size) {
+    byte[] body = new byte[size];
+    for (int i = 0; i < size; i++) body[i] = (byte) ((size + i) % 251);
+    return body;
   }
 
   @Test
