@@ -53,7 +53,7 @@ func startAgent(t *testing.T, command []string, env ...string) *agent {
 	t.Helper()
 	ctx, stop := context.WithCancel(context.Background())
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
-	cmd.Env, cmd.Stderr = append([]string{"PATH=" + os.Getenv("PATH")}, env...), os.Stderr
+	cmd.Env, cmd.Stderr = append([]string{"PATH=" + os.Getenv("PATH"), "ROVE_SPOOL=off"}, env...), os.Stderr
 	t.Cleanup(func() { stop(); _ = cmd.Wait() })
 	out, err := cmd.StdoutPipe()
 	if err == nil {

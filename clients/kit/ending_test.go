@@ -2,44 +2,84 @@ package kit
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
-// No agent handles the signal itself, but gunicorn and uvicorn do.
-func TestSIGTERMEndsAProgramAndLosesNoEvent(t *testing.T) {
+// No agent handles a signal itself, but gunicorn and uvicorn do.
+func (a *agent) end(t *testing.T, signal syscall.Signal) {
+	t.Helper()
+	if err := a.cmd.Process.Signal(signal); err != nil {
+		t.Fatal(err)
+	}
+	defer time.AfterFunc(patience, func() { _ = a.cmd.Process.Kill() }).Stop()
+	if end := fmt.Sprint(a.cmd.Wait()); !slices.Contains([]string{"signal: " + signal.String(), "exit status 143", "<nil>"}, end) {
+		t.Errorf("it ended with %s", end)
+	}
+}
+
+func awaitNoRings(t *testing.T, spool string) {
+	t.Helper()
+	await(t, "the rings' removal", func() bool {
+		files, _ := os.ReadDir(spool)
+		return len(files) == 0
+	})
+}
+
+// The node takes nothing until the program has ended, so only its ring can have the events.
+func TestASignalEndsAProgramAndLosesNoEvent(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, command []string) {
+		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+			node, spool := streamtest.Start(t, 1), streamtest.Spool(t)
+			node.SetDown(true)
+			node.Drain(t, spool)
+			a := startAgent(t, command, "ROVE_URL="+node.URL, "ROVE_SPOOL="+spool)
+			emitMany(t, a, 10)
+			a.end(t, signal)
+			node.SetDown(false)
+			if awaitNoRings(t, spool); distinctEvents(node) != 10 {
+				t.Errorf("after %q the node has %d of 10 events", signal, distinctEvents(node))
+			}
+		}
+	})
+}
+
+func TestWithNoDrainerTheNextStartDeliversWhatAKillHasLeft(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, command []string) {
 		node := streamtest.Start(t, 1)
+		env := []string{"ROVE_URL=" + node.URL, "ROVE_SPOOL=" + streamtest.Spool(t)}
 		node.SetDown(true)
-		a := startAgent(t, command, "ROVE_URL="+node.URL)
+		a := startAgent(t, command, env...)
 		emitMany(t, a, 10)
-		if err := a.cmd.Process.Signal(syscall.SIGTERM); err != nil {
-			t.Fatal(err)
-		}
-		// In Go and Node.js, a library that caught the signal would change how the program ends.
-		isKnown := command[0] == os.Args[0] || strings.HasSuffix(t.Name(), "/Node.js")
-		if !isKnown { // which could otherwise pass by dying late
-			time.AfterFunc(100*time.Millisecond, func() { node.SetDown(false) })
-		}
-		defer time.AfterFunc(patience, func() { _ = a.cmd.Process.Kill() }).Stop()
-		if end := fmt.Sprint(a.cmd.Wait()); !slices.Contains([]string{"signal: terminated", "exit status 143", "<nil>"}, end) {
-			t.Errorf("it ended with %s", end)
-		}
-		var loss error
-		if got := distinctEvents(node); got != 10 {
-			loss = fmt.Errorf("the node has %d of 10 events", got)
-		}
-		if isKnown {
-			known.Bug(t, loss, "has 0 of 10 events")
-		} else if loss != nil {
-			t.Error(loss)
+		a.end(t, syscall.SIGKILL)
+		node.SetDown(false)
+		startAgent(t, command, env...).must(t, step{Do: "begin", Name: "job"}, step{Do: "emit", Flow: "job", Key: "next", Type: "scanned"})
+		await(t, "the events of both", func() bool { return distinctEvents(node) == 11 })
+	})
+}
+
+// A sender that misses a roll holds doubts up, and one that never finishes gets a verdict.
+func TestAProgramAnswersRollsAndFinishes(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, command []string) {
+		for _, drained := range []bool{false, true} {
+			node, spool := streamtest.Start(t, 1), streamtest.Spool(t)
+			if drained {
+				node.Drain(t, spool)
+			}
+			a := startAgent(t, command, "ROVE_URL="+node.URL, "ROVE_SPOOL="+spool)
+			emitMany(t, a, 10)
+			a.must(t, step{Do: "settle"})
+			rings := len(node.Senders())
+			node.CallRoll()
+			await(t, "an answer from each of its processes", func() bool { return node.Heard() >= rings })
+			a.must(t, step{Do: "close"})
+			await(t, "its end", func() bool { return slices.Contains(slices.Collect(maps.Values(node.Senders())), true) })
 		}
 	})
 }

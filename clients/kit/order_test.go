@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,10 +20,13 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/verdict"
+	rings "rove.example/rove/internal/spool/agent"
+	"rove.example/rove/internal/spool/drain"
 	"rove.example/rove/internal/tools/apiclient"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
+	"rove.example/rove/internal/verify/streamtest"
 )
 
 const schema = `
@@ -64,6 +69,7 @@ func startFleet(t *testing.T, withDatabase bool) *fleet {
 		db.Relay(urls...)
 		env = append(env, "KIT_DATABASE="+db.URL)
 	}
+	drained := "ROVE_SPOOL=" + startDrainer(t, urls)
 	for _, l := range installed(t) {
 		command := l.command(t)
 		start := func(more ...string) *agent {
@@ -71,9 +77,25 @@ func startFleet(t *testing.T, withDatabase bool) *fleet {
 			return startAgent(t, command, slices.Concat(env, more, []string{"ROVE_URL=" + strings.Join(urls, ",")})...)
 		}
 		bare := start("KIT_BARE=1")
-		f.wrapped, f.bare = append(f.wrapped, []*agent{start(), start(), start()}), append(f.bare, []*agent{bare, bare, bare})
+		f.wrapped, f.bare = append(f.wrapped, []*agent{start(drained), start(), start(drained)}), append(f.bare, []*agent{bare, bare, bare})
 	}
 	return f
+}
+
+// startDrainer returns a directory whose rings go to some nodes, the last one first.
+func startDrainer(t *testing.T, nodes []string) (spool string) {
+	var urls []*url.URL
+	for _, node := range slices.Backward(nodes) {
+		parsed, _ := url.Parse(node) // a node has given it
+		urls = append(urls, parsed)
+	}
+	spool = streamtest.Spool(t)
+	wait, err := rings.New(t.Context(), slog.New(slog.DiscardHandler)).Watch([]rings.Place{{Prefix: spool + "/"}}, rings.WithToken("", drain.NodesAt(urls, "", nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(wait)
+	return spool
 }
 
 // startGateway serves /HOST/PATH over TLS and HTTP/2, for a caller that it names as an outsider, so that responses' tokens are sealed.

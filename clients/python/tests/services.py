@@ -1,6 +1,8 @@
 """A bank in Flask and in FastAPI, for real servers to run."""
 
 import asyncio
+import os
+import signal
 
 import fastapi
 import flask
@@ -32,6 +34,12 @@ def pay(key):
 def fail(key):
     pay(key)
     raise RuntimeError("the bank has failed")
+
+
+@wsgi.get("/die/<key>")
+def die(key):
+    pay(key)
+    os.kill(os.getpid(), signal.SIGKILL)
 
 
 @wsgi.get("/release/<key>")

@@ -2,6 +2,7 @@
 
 import pytest
 
+import test_signals
 from support import known_bug
 from test_pools import OWN_POOL
 from test_pools import run as run
@@ -38,3 +39,20 @@ def test_a_childs_key_leaves_its_parents_others_sure(run):
 @pytest.mark.parametrize("run", ["spawn"], indirect=True)
 def test_any_task_is_unsure_in_a_pool_with_its_own_loop(run):
     run(OWN_POOL.format(call='apply(release_anew, ["own"])'), own="inconclusive")
+
+
+@known_bug("it has outlived the signal")
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+@pytest.mark.parametrize(
+    "test",
+    [
+        lambda run, _: test_signals.test_sigterm_ends_a_child_of_a_fork_in_c_that_cancels_alarms(run),
+        lambda run, _: test_signals.test_sigterm_ends_a_program_although_a_thread_with_no_python_takes_it(run),
+        lambda run, key: test_signals.test_sigterm_ends_a_program_that_gives_it_to_faulthandler(
+            run, key, "unregister(15)", ""
+        ),
+        test_signals.test_sigterm_soon_ends_a_task_that_is_stuck_in_c_with_an_unsent_event,
+    ],
+)
+def test_with_no_drainer_sigterm_soon_ends_a_program(in_memory, run, key, test):
+    test(run, key)

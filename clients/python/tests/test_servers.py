@@ -111,20 +111,58 @@ application = rove.wsgi.Middleware(release, client)
 """
 
 
-@pytest.mark.skipif(not shutil.which("uwsgi_python3"), reason="uwsgi-plugin-python3 is not installed")
+@contextlib.contextmanager
+def uwsgi(folder, source, options, **env):
+    if not (program := shutil.which("uwsgi_python3")):
+        pytest.skip("uwsgi-plugin-python3 is not installed")
+    (folder / "bank.py").write_text(source)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        fd, env = listener.fileno(), os.environ | env | {"PATH": os.defpath}
+        command = f"{program} --http-socket fd://{fd} --module bank --processes 2 {options}"
+        with subprocess.Popen(command.split(), pass_fds=[fd], env=env, cwd=folder, process_group=0) as master:
+            try:
+                yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+            finally:
+                os.killpg(master.pid, signal.SIGKILL)
+
+
 @pytest.mark.parametrize(
     "options", ["--master --enable-threads", "--master --threads 4", "--enable-threads", "--master"]
 )
 def test_uwsgi_forks_no_thread_and_each_of_its_processes_sends(any_ring, tmp_path, key, options):
-    (tmp_path / "bank.py").write_text(PRELOADED)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        fd, env = listener.fileno(), os.environ | {"KEY": key, "PATH": os.defpath}
-        command = f"{shutil.which('uwsgi_python3')} --http-socket fd://{fd} --module bank --processes 2 {options}"
-        with subprocess.Popen(command.split(), pass_fds=[fd], env=env, cwd=tmp_path, process_group=0) as uwsgi:
-            try:
-                for i in range(4):
-                    url = f"http://127.0.0.1:{listener.getsockname()[1]}/{key}-{i}"
-                    assert requests.get(url, timeout=PATIENCE).text == "1"
-                assert {outcome(key), *(outcome(f"{key}-{i}") for i in range(4))} == {"violated"}
-            finally:
-                os.killpg(uwsgi.pid, signal.SIGKILL)
+    with uwsgi(tmp_path, PRELOADED, options, KEY=key) as url:
+        for i in range(4):
+            assert requests.get(f"{url}/{key}-{i}", timeout=PATIENCE).text == "1"
+        assert {outcome(key), *(outcome(f"{key}-{i}") for i in range(4))} == {"violated"}
+
+
+KILLING = """
+import multiprocessing, os, signal, rove, rove.wsgi
+client = rove.Client("bank")
+def pay(key): client.emit("parcel", key, "paid")
+def pay_and_die(environ, start):
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        pool.map(rove.carry(pay), [environ["PATH_INFO"][1:]] * 2)
+        pay(environ["PATH_INFO"][1:])
+        pool._worker_handler._state = "TERMINATE"  # or else it starts new workers, which keep the caller's socket
+        for child in multiprocessing.active_children(): child.kill()
+        os.kill(os.getpid(), signal.SIGKILL)
+application = rove.wsgi.Middleware(pay_and_die, client)
+"""
+
+
+def test_killed_workers_of_uwsgi_and_their_pools_lose_no_event(cluster, tmp_path, key):
+    with uwsgi(tmp_path, KILLING, "--master --enable-threads") as url:
+        for _ in range(2):
+            with pytest.raises(requests.ConnectionError):
+                requests.get(f"{url}/{key}", timeout=PATIENCE)
+    assert has_events(key, 6)
+
+
+@pytest.mark.parametrize("options", ["", "--preload --threads 4"])
+def test_killed_workers_of_gunicorn_lose_no_event(cluster, key, options):
+    with server(f"{GUNICORN} {options}") as url:
+        for _ in range(4):
+            with pytest.raises(requests.ConnectionError):
+                requests.get(f"{url}/die/{key}", timeout=PATIENCE)
+    assert has_events(key, 4)
