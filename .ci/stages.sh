@@ -5,7 +5,7 @@ tools=${XDG_CACHE_HOME:-$HOME/.cache}/rove-ci
 lint_version=v2.15.0
 lint=$tools/$lint_version/golangci-lint
 modules=$(git ls-files '*go.mod' | xargs -n1 dirname)
-packages=$(git ls-files '*package.json' | xargs -n1 dirname)
+packages=$(git ls-files '*package-lock.json' | xargs -n1 dirname)
 releases="fd5eef8 160ee38 bb9736ec 4e200e32 5a0151f3"
 # The oldest release line that the Node.js client supports, and the newest, whose fetch speaks HTTP/2.
 node_versions="20 26"
