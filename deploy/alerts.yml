@@ -19,6 +19,14 @@ groups:
           summary: "{{ $value }} shards are not serving"
           description: Events for their keys are not acknowledged. `rove status` names the nodes that are down.
 
+      - alert: RoveRulesUnconfirmed
+        expr: max by (job) (rove_rules_unconfirmed) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has been restored or recovered, and takes no events
+          description: Put each rule set again, or run `rove rules confirm`.
+
       - alert: RoveShardsFull
         expr: max by (job) (rove_shards_full) > 0
         for: 1m

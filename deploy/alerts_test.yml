@@ -29,6 +29,7 @@ tests:
       - {series: 'rove_shards_full{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_store_fill_ratio{job="rove",instance="a"}', values: 0.7x1500}
       - {series: 'rove_shards_lost{job="rove",instance="a"}', values: 3x1500}
+      - {series: 'rove_rules_unconfirmed{job="rove",instance="a"}', values: 1x1500}
       - {series: 'rove_shards_unavailable{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_shards_under_replicated{job="rove",instance="a"}', values: 3x1500}
       - {series: 'rove_voters_behind{job="rove",instance="a"}', values: 1x1500}
@@ -47,7 +48,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 25h
-        exp_samples: [{labels: "{}", value: 21}]
+        exp_samples: [{labels: "{}", value: 22}]
 
   - name: counts that have risen before the first scrape after a long outage raise their alerts
     interval: 1m

@@ -192,6 +192,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [forked-histories](forked-histories.md) | Which side goes on after an undeclared restore. | current |
 | [forked-histories](forked-histories.md) | Which side goes on after an undeclared restore. | the choice of a side superseded by [a-new-identity](a-new-identity.md) |
 | [a-new-identity](a-new-identity.md) | Why a restore or recovery founds a new cluster, and why nothing passes on a guess afterwards. | current |
+| [backups](backups.md) | How a running cluster is copied, and restored at another size. | current |
 | [a-lost-zone](a-lost-zone.md) | Why a zone's loss swamped the leader. | current |
 | [removing-nodes-and-forecasting-disks](removing-nodes-and-forecasting-disks.md) | `rove node remove`, reboots, and where a disk levels off. | current |
 | [a-chart-for-kubernetes](a-chart-for-kubernetes.md) | How a pod learns its zone, and whether it will be back. | current |

@@ -101,11 +101,13 @@ func (*backend) FreeRules(context.Context) error { return errors.ErrUnsupported 
 
 func (*backend) Recover(context.Context) error { return errors.ErrUnsupported }
 
-func (*backend) DeclareRestore(context.Context) error       { return errors.ErrUnsupported }
-func (*backend) FinalizeUpgrade(context.Context) error      { return errors.ErrUnsupported }
-func (*backend) RemoveNode(context.Context, uint64) error   { return errors.ErrUnsupported }
-func (*backend) ConfirmRules(context.Context, string) error { return errors.ErrUnsupported }
-func (*backend) StopMarking(context.Context) error          { return errors.ErrUnsupported }
+func (*backend) DeclareRestore(context.Context) error              { return errors.ErrUnsupported }
+func (*backend) FinalizeUpgrade(context.Context) error             { return errors.ErrUnsupported }
+func (*backend) RemoveNode(context.Context, uint64) error          { return errors.ErrUnsupported }
+func (*backend) ConfirmRules(context.Context, string) error        { return errors.ErrUnsupported }
+func (*backend) BackUpView(context.Context) ([]byte, error)        { return nil, errors.ErrUnsupported }
+func (*backend) BackUpShard(context.Context, int, io.Writer) error { return errors.ErrUnsupported }
+func (*backend) StopMarking(context.Context) error                 { return errors.ErrUnsupported }
 
 func (*backend) Survey(context.Context, request.Filter, int) (request.Survey, error) {
 	return request.Survey{}, errors.ErrUnsupported

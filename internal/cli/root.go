@@ -35,6 +35,8 @@ type root struct {
 	Forward   ForwardCmd   `cmd:"" help:"Deliver verdicts to a webhook or to Alertmanager."`
 	Load      LoadCmd      `cmd:"" help:"Run the Kestrel Parcel workload, and check and time every verdict."`
 	EndFilter EndFilterCmd `cmd:"" help:"End a filter of keys whose events were dropped."`
+	Backup    BackupCmd    `cmd:"" help:"Copy a running cluster to a directory."`
+	Restore   RestoreCmd   `cmd:"" help:"Prepare a node's data directory from such a backup."`
 	Recover   RecoverCmd   `cmd:"" help:"Go on without machines that are gone for good, or declare a restore."`
 	Salvage   SalvageCmd   `cmd:"" help:"Print the verdicts and open keys on a disk that missed a recovery."`
 

@@ -100,6 +100,7 @@ type diskAnswer struct {
 	Node     cluster.Node `proto:"600"`
 	Pledge   uint64       `proto:"601"`
 	Visitors []string     `proto:"602"`
+	Prepared prepared     `proto:"603"`
 }
 
 type reportList struct {

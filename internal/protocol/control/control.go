@@ -108,6 +108,7 @@ type Control struct {
 	texts     texts
 	founding  founding
 	pledge    pledge
+	prepared  prepared // while it is marked
 	follower  follower
 	departure departure
 	observer  observer

@@ -58,7 +58,7 @@ func (c *Control) flushDisk() {
 	}
 	d.begun, d.begunIndex, d.begunAt, d.begunRules, d.wanted = d.begun+1, c.state.Index, c.now, rules, false
 	d.clockTerm = term
-	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, savedRestore{c.marked()}, term + 1, c.pledge.identity}))
+	c.saveWithTexts(seal(c.format(), savedState{c.cfg.Name, c.Now(c.now), c.voter.logID, c.ownLog().Stored(), c.texts.Whole(c.state, false), c.missed, c.lineage, savedRestore{c.marked(), c.prepared}, term + 1, c.pledge.identity}))
 }
 
 // savedState is all that a node keeps of the control group.
@@ -77,7 +77,8 @@ type savedState struct {
 }
 
 type savedRestore struct {
-	Pending bool `proto:"1"` // the disk is marked
+	Pending  bool     `proto:"1"` // the disk is marked
+	Prepared prepared `proto:"600"`
 }
 
 func readSaved(blob []byte) (savedState, error) {
@@ -96,7 +97,7 @@ func (c *Control) load(blob []byte) error {
 	if err != nil {
 		return err
 	}
-	if saved.Name != c.cfg.Name {
+	if saved.Name != c.cfg.Name && saved.Name != "" { // one that was prepared from a backup has none yet
 		return fmt.Errorf("this data directory belongs to node %q, not %q", saved.Name, c.cfg.Name)
 	}
 	if c.voter.log, err = saved.Log.Log(); err != nil {
@@ -108,7 +109,7 @@ func (c *Control) load(blob []byte) error {
 	c.missed, c.lineage, c.pledge.identity = saved.Missed, saved.Lineage, saved.Pledge
 	c.voter.logID, c.cluster, c.offset = saved.LogID, c.state.Cluster, max(saved.Clock, c.cfg.NotBefore)-c.now
 	if saved.Restore.Pending {
-		c.cluster = markedAs(c.cluster)
+		c.cluster, c.prepared = markedAs(c.cluster), saved.Restore.Prepared
 	}
 	if c.clock.term = c.state.Mark.Term; saved.ClockTerm != 0 {
 		c.clock.term = saved.ClockTerm - 1

@@ -284,7 +284,7 @@ func (c *Control) adopt(next *state.State, change state.Change) {
 		c.persist(true)
 	}
 	if old.Index > 0 && next.Cluster != old.Cluster {
-		c.cluster, c.recovery, c.pledge, c.stranger, f.heard = next.Cluster, nil, pledge{}, stranger{}, c.now
+		c.cluster, c.recovery, c.pledge, c.prepared, c.stranger, f.heard = next.Cluster, nil, pledge{}, prepared{}, stranger{}, c.now
 		c.persist(true)
 	}
 	c.state, f.fetchWait = next, 0

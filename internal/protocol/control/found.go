@@ -13,7 +13,7 @@ import (
 	"rove.example/rove/internal/protocol/control/state"
 )
 
-// ErrSecondCluster ends a process whose cluster has never had rules, and so has no data, once it hears of one that has.
+// ErrSecondCluster ends a process whose cluster has never had rules, and so has no data, once it hears of one that has, or of a backup that is to be restored at its seeds.
 // The node should start again with an empty disk, and then joins that one.
 var ErrSecondCluster = errors.New("the seeds founded a second cluster while they were cut off from the first")
 
@@ -171,7 +171,7 @@ func (c *Control) join(id uint64, clock time.Duration) {
 
 // findCluster has a node join the first cluster that it hears of. It leaves one that never committed anything, as when a founder crashed half-way and founded again.
 func (c *Control) findCluster(m *message) {
-	unborn := c.state.Index <= roster.FoundingIndex && m.Index > roster.FoundingIndex
+	unborn := c.state.Index <= roster.FoundingIndex && m.Index > roster.FoundingIndex && (m.Led || !c.founding.living)
 	if m.Cluster != c.cluster && m.Cluster != c.pledge.identity && (c.cluster == 0 && m.Index > 0 || unborn) {
 		c.join(m.Cluster, m.Time)
 	}
@@ -205,8 +205,12 @@ func (c *Control) whyMarked() string {
 		b, heard := c.founding.blanks[addr]
 		return addr == c.cfg.Addr || heard && c.now-b.heard < groupLost
 	})
-	if len(silent) == 0 {
-		return "founding a cluster from a backup"
+	switch {
+	case len(silent) > 0:
+	case c.recovery != nil && c.recovery.lacking > 0:
+		return fmt.Sprintf("founding a cluster from a backup needs all its parts: no running node with shards has %d of the shards", c.recovery.lacking)
+	default:
+		return "waiting for the first seed, " + c.cfg.Seeds[0] + ", to found a cluster from a backup. That takes two nodes with shards"
 	}
 	return "founding a cluster from a backup needs every seed, started from that backup or empty: waiting for " + strings.Join(silent, ", ") +
 		". If those machines are lost for good, run `rove recover`"

@@ -34,7 +34,9 @@ func (c *Control) newIdentity() uint64 { return c.cfg.Rand.Uint64() | 1 }
 func markedAs(identity uint64) uint64 { return identity &^ 1 }
 
 // marked reports whether this node waits to found a cluster from a backup.
-func (c *Control) marked() bool { return c.cluster != 0 && c.cluster&1 == 0 }
+func (c *Control) marked() bool { return isMarked(c.cluster) }
+
+func isMarked(id uint64) bool { return id != 0 && id&1 == 0 }
 
 // isOwn reports whether a message is of this node's identity. The release before kept the id in a recovery, which only the index shows.
 func (c *Control) isOwn(m *message) bool {
@@ -48,6 +50,9 @@ func (c *Control) isKin(m *message) bool {
 
 func (c *Control) isSeed(addr string) bool { return slices.Contains(c.cfg.Seeds, addr) }
 
+// isAtSeeds reports whether a message is from one of this node's seeds, or from a cluster that has the same.
+func (c *Control) isAtSeeds(m *message) bool { return c.isSeed(m.From) || m.Seeds == c.seedsDigest() }
+
 // screen handles a message of another identity.
 func (c *Control) screen(m *message) error {
 	switch {
@@ -56,7 +61,7 @@ func (c *Control) screen(m *message) error {
 	case c.mayMoveTo(m):
 		c.moveTo(m)
 		return nil
-	case m.Led && m.Ruled && len(c.state.Rules) == 0 && !c.marked() && !c.isKin(m):
+	case (m.Led || isMarked(m.Cluster) && c.isAtSeeds(m)) && m.Ruled && len(c.state.Rules) == 0 && c.state.Index > 0 && !c.marked() && !c.isKin(m):
 		c.fail(fmt.Errorf("%w, which %s belongs to", ErrSecondCluster, m.From))
 	case c.isKin(m) && m.Kind == kindFetch:
 		c.sendChanges([]state.Change{c.whole()}, m.From)
@@ -133,7 +138,7 @@ func (c *Control) meetWhileMarked(m *message) {
 // isDisposable reports whether nothing counts on this node's disk: it has no shard, and is a guest's or has never been admitted.
 func (c *Control) isDisposable() bool {
 	me := c.state.Named(c.cfg.Name)
-	return !c.cfg.Keeps && (!c.hasBeenMember() || !me.Lasts() && !c.marked())
+	return !c.cfg.Keeps && c.prepared.Of == 0 && (!c.hasBeenMember() || !me.Lasts() && !c.marked())
 }
 
 func (c *Control) hasBeenMember() bool {
@@ -141,15 +146,17 @@ func (c *Control) hasBeenMember() bool {
 	return me != nil && slices.Contains(c.lineage, me.Incarnation)
 }
 
-// mayMoveTo reports whether such a node should leave a cluster that does not work for the one at its seeds.
+// mayMoveTo reports whether such a node should leave a cluster that has no leader for the one at its seeds.
+// An empty one also goes to marked disks, since a node that the backup lacks may have called it first.
 func (c *Control) mayMoveTo(m *message) bool {
-	if !m.Led || c.led() || !c.isSeed(m.From) && m.Seeds != c.seedsDigest() || !c.isDisposable() {
+	switch {
+	case c.led() || !c.isAtSeeds(m) || !c.isDisposable():
 		return false
+	case c.hasBeenMember():
+		return m.Led && c.isKin(m) && c.now-max(c.follower.heard, c.follower.accompanied) >= groupLost
 	}
-	if c.hasBeenMember() {
-		return c.isKin(m) && c.now-max(c.follower.heard, c.follower.accompanied) >= groupLost
-	}
-	return c.self == 0 && c.now-c.follower.heard >= listenFirst
+	toBackup := isMarked(m.Cluster) && m.Index > 0 && !c.marked() && !c.isBeingAsked()
+	return c.self == 0 && (toBackup || m.Led && c.now-c.follower.heard >= listenFirst)
 }
 
 func (c *Control) moveTo(m *message) {
@@ -160,6 +167,7 @@ func (c *Control) moveTo(m *message) {
 	c.log.Warn("this node has no shards, and joins the cluster that runs at its seeds", "cluster", fmt.Sprintf("%016x", m.Cluster))
 	c.cfg.ForgetClock()
 	c.join(m.Cluster, m.Time)
+	c.founding.living, c.stranger = true, stranger{} // or the cluster that it has left would take it back before it has a state
 }
 
 const salvageAdvice = "If that cluster is the one to keep, start this node with an empty data directory. `rove salvage` reads the present one"
@@ -170,7 +178,7 @@ func (c *Control) noteForeign(m *message) {
 	switch {
 	case !c.isSeed(m.From), m.Index <= roster.FoundingIndex:
 		return
-	case kin && m.Cluster&1 == 0:
+	case kin && isMarked(m.Cluster):
 		c.noteStranger(fmt.Sprintf("the seed %s is from a backup. If this data directory is too, stop the node and run `rove recover --restored --data DIR --yes`", m.From))
 		return
 	case kin:

@@ -35,6 +35,7 @@ type recovery struct {
 	ordered  bool
 	until    time.Duration
 	askTimer timer
+	lacking  int                     // see lackingShards
 	met      map[string]bool         // the addresses that the state may lack
 	disks    map[string]answeredDisk // by address
 }
@@ -176,7 +177,7 @@ func (c *Control) savedPledge() uint64 {
 
 // endRecovery founds the new identity, once every node with data that has answered can take part.
 func (c *Control) endRecovery(r *recovery) {
-	r.disks[c.cfg.Addr] = answeredDisk{c.ownDisk(), c.state.Index, c.now, c.voter.logID, c.node(), r.identity}
+	r.disks[c.cfg.Addr] = answeredDisk{c.ownDisk(), c.state.Index, c.now, c.voter.logID, c.node(), r.identity, c.prepared}
 	var disks []consensus.Disk
 	founders := []answeredDisk{r.disks[c.cfg.Addr]}
 	for _, addr := range slices.Sorted(maps.Keys(r.disks)) {
@@ -193,11 +194,13 @@ func (c *Control) endRecovery(r *recovery) {
 	}
 	log := consensus.Newest(0, c.state.Mark, disks)
 	states := roster.StatesAlong(c.state, log)
+	r.lacking = c.lackingShards(founders)
 	switch lasting := slices.DeleteFunc(slices.Clone(founders), func(d answeredDisk) bool { return !d.node.Lasts() }); {
 	case r.findsMajorities(states):
 		c.log.Warn("not founding a new cluster, since most voters are running and can elect a leader")
 		c.recovery = nil
-	case len(lasting) < minHolders:
+	case r.lacking > 0: // whyMarked says so
+	case len(lasting) < minHolders, c.restoresBackup() && countHolders(founders) < minHolders:
 		c.failRecovery(fmt.Errorf("%w. Start one with an empty data directory and %s among its seeds, and try again", outside.ErrAlone, c.cfg.Addr))
 	default:
 		c.refound(c.successor(states[len(states)-1], log, founders))
@@ -235,6 +238,9 @@ func (c *Control) successor(last *state.State, log consensus.Log, founders []ans
 		}
 		s.Nodes[i].Presumed = true
 	}
+	if c.restoresBackup() {
+		s.Nodes = nil
+	}
 	var voters []state.Voter
 	for _, d := range founders {
 		if id := admit(s, d.node); d.node.Lasts() && len(voters) < minVoters {
@@ -243,9 +249,13 @@ func (c *Control) successor(last *state.State, log consensus.Log, founders []ans
 	}
 	s.SetVoters(voters)
 	updateSettings(&last.View, &s.View)
-	if c.marked() {
+	switch {
+	case c.restoresBackup():
+		c.beginHistory(&s.View, cluster.History{At: now, Restored: true})
+		placeCopies(s, founders, now)
+	case c.marked():
 		c.declareIn(&s.View, 0, now)
-	} else {
+	default:
 		placement.Distrust(&s.View)
 	}
 	for _, d := range founders {

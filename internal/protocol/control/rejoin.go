@@ -40,8 +40,9 @@ type answeredDisk struct {
 	at    time.Duration
 	logID uint64 // the Raft id under which the log was written
 	// These are set for a founder.
-	node   cluster.Node
-	pledge uint64
+	node     cluster.Node
+	pledge   uint64
+	prepared prepared
 }
 
 func (c *Control) ownDisk() consensus.Disk {
@@ -72,7 +73,7 @@ func (c *Control) onCompare(m *message, q diskQuestion) error {
 	}
 	if q.Founds != 0 {
 		c.considerPledge(q.Founds)
-		a.Node, a.Pledge, a.Visitors = c.node(), c.savedPledge(), c.founding.visitors
+		a.Node, a.Pledge, a.Visitors, a.Prepared = c.node(), c.savedPledge(), c.founding.visitors, c.prepared
 	}
 	c.send(kindDisk, a, m.From)
 	return nil
@@ -83,7 +84,7 @@ func (c *Control) onDisk(m *message, a diskAnswer) error {
 	if err != nil || a.Asker != c.incarnation {
 		return err
 	}
-	d := answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log, Lineage: a.Lineage}, m.Index, c.now, a.LogID, a.Node, a.Pledge}
+	d := answeredDisk{consensus.Disk{Live: a.Live, Led: a.Led, Leads: a.Leads, Log: log, Lineage: a.Lineage}, m.Index, c.now, a.LogID, a.Node, a.Pledge, a.Prepared}
 	if r := c.recovery; r != nil {
 		r.note(m.From, d, a.Visitors)
 	}

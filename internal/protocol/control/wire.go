@@ -129,6 +129,9 @@ func (c *Control) newMessage(k kind, body any) message {
 	if k == kindRefer || k == kindForeign || k == kindTwin { // no others pass between twins
 		m.Seeds, m.Predecessor = c.state.Seeds, c.state.Predecessor
 	}
+	if c.marked() {
+		m.Seeds = c.seedsDigest()
+	}
 	if body != nil {
 		m.Body = protostruct.Append(nil, body)
 	}

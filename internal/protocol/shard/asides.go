@@ -49,6 +49,9 @@ func (s *Set) bytesReplaced() (size uint64) {
 }
 
 func (s *Set) isStray(shard int, a *replica.Aside) bool {
+	if a.Epoch < s.env.View.PreparedBefore { // the shard has gone on from the same copy
+		return false
+	}
 	p := &s.env.View.Shards[shard]
 	return a.Epoch == 0 || a.Epoch < p.ResetEpoch || s.env.View.GaveUp(a.Epoch) || p.Resets > 0 && replication.MissedJump(p, a.Extent().End)
 }

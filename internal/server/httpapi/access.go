@@ -27,6 +27,7 @@ func rightsFor(r *http.Request) (access.Rights, string) {
 		return access.Emit | access.Read | access.OwnSet, "emit or to read"
 	case path == withdrawPath && !reads: // which checks whose rule it is
 		return access.Administer | access.OwnSet, "administer"
+	case strings.HasPrefix(path, backupPath):
 	case path == verdictsPath, path == holdPath, reads && (path == "/" || path == "/metrics" || strings.HasPrefix(path, "/v1/")):
 		return access.Read, "read"
 	}

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"rove.example/rove/internal/model/clientproto"
@@ -18,9 +19,9 @@ func TestEachTokenAllowsOnlyItsOwnCalls(t *testing.T) {
 	for path, handlers := range paths {
 		for method := range handlers {
 			sends, open := path == "/v1/events" || path == "/v1/stream" || path == connectorCursorsPath || path == connectorsPath && method == http.MethodPost, path == "/readyz" || path == "/v1/cluster"
-			profiles := handlers[method] == nil
+			secret := handlers[method] == nil || strings.HasPrefix(path, backupPath)
 			for token, want := range map[string]bool{
-				testToken: true, "emitter": sends || open, "reader": path == verdictsPath || path == holdPath || method == http.MethodGet && !sends && !profiles,
+				testToken: true, "emitter": sends || open, "reader": path == verdictsPath || path == holdPath || method == http.MethodGet && !sends && !secret,
 			} {
 				req := h.request(method, path, nil)
 				req.Header.Set("Authorization", "Bearer "+token)

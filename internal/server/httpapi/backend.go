@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"io"
 	"time"
 
 	"rove.example/rove/internal/engine/rules"
@@ -83,6 +84,10 @@ type Backend interface {
 	StopMarking(ctx context.Context) error
 	// ConfirmRules is the operator's word that a rule set is the right one after such a loss. The name "" stands for all.
 	ConfirmRules(ctx context.Context, set string) error
+	// BackUpView returns the control group's state, with every change that was made before the call.
+	BackUpView(ctx context.Context) ([]byte, error)
+	// BackUpShard writes a copy of a shard, with all that was acknowledged before the call. It needs a View, and takes as long as the writer does.
+	BackUpShard(ctx context.Context, shard int, w io.Writer) error
 	// FinalizeUpgrade makes the newest format that every working or awaited node has the active one.
 	FinalizeUpgrade(ctx context.Context) error
 	// RemoveNode says that the node of a process is not coming back, if the cluster can do without it.

@@ -297,6 +297,14 @@ func (f *fake) DeclareRestore(ctx context.Context) error { return f.Recover(ctx)
 
 func (f *fake) ConfirmRules(ctx context.Context, _ string) error { return f.Recover(ctx) }
 
+func (f *fake) BackUpView(context.Context) ([]byte, error) { return []byte("view"), nil }
+
+// BackUpShard breaks off half-way.
+func (f *fake) BackUpShard(_ context.Context, _ int, w io.Writer) error {
+	_, _ = w.Write(make([]byte, 1<<20)) // it fails either way
+	return request.ErrUnavailable
+}
+
 func (f *fake) StopMarking(ctx context.Context) error { return f.Recover(ctx) }
 
 func (f *fake) Survey(_ context.Context, filter request.Filter, limit int) (request.Survey, error) {

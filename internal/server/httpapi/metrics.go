@@ -152,6 +152,8 @@ func (p page) cluster(standing *Standing) {
 	p.gauge("rove_shards_unavailable", "The cluster's shards that are not serving.", float64(state.Unavailable))
 	p.gauge("rove_shards_full", "The cluster's shards that take no events, since a disk is full.", float64(state.Full))
 	p.gauge("rove_shards_lost", "The cluster's shards that wait for a missing machine or for rove recover.", float64(state.Lost))
+	p.gauge("rove_shards_marking", "The cluster's shards that mark new keys after a loss, until an operator ends that.", float64(state.Marking))
+	p.gauge("rove_rules_unconfirmed", "The rule sets that must be confirmed after a loss, before events are taken.", float64(len(state.Unconfirmed)))
 	p.gauge("rove_rules_version", "The newest version of the rules that this node has.", float64(state.RulesVersion))
 }
 

@@ -554,6 +554,33 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {$ref: "#/components/responses/NotFound"}
         "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/backup/view:
+    get:
+      operationId: backUpView
+      summary: Copy the nodes, rules and secrets, for `rove backup`
+      responses:
+        "200":
+          description: Bytes that only `rove restore` reads.
+          content: {application/octet-stream: {}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /v1/backup/shards/{shard}:
+    get:
+      operationId: backUpShard
+      summary: Copy one shard with all that was acknowledged before the call, for `rove backup`
+      parameters:
+        - {name: shard, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: Bytes that only `rove restore` reads. The connection breaks if the copy fails half-way.
+          content: {application/octet-stream: {}}
+        "400": {$ref: "#/components/responses/Bad"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/TryAgain"}
   /v1/rules/confirm:
     post:
       operationId: confirmRules

@@ -52,7 +52,8 @@ type node struct {
 	poller  *poll.Poller
 	inbox   inbox
 	asks    asks
-	sync    func() // of the WAL, as a task for the poller
+	copies  sync.Map // of backups, from id to *shardCopy
+	sync    func()   // of the WAL, as a task for the poller
 
 	runner    runner
 	spreading spreading
@@ -150,6 +151,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	n.inbox.poller = n.poller
 	n.asks.answering = make(chan struct{}, maxAnswering)
+	n.Handle(backupTopic, n.answerBackup)
 	n.standing.Store(&httpapi.Standing{Why: "this node is starting"})
 	failed := make(chan error, 3)
 	reserve := room.NewReserve(cfg.Dir)

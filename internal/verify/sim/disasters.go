@@ -38,7 +38,11 @@ func RunDisasters(seed uint64, log io.Writer) error {
 		default:
 			if backup == nil {
 				versions = len(w.View().Rules)
-				backup = w.stopAndBackUp()
+				take := w.stopAndBackUp
+				if !o.Files && w.chance(0.5) {
+					take = w.backUpRunning
+				}
+				backup = take()
 			}
 			l.restore(backup, versions)
 		}
@@ -49,10 +53,11 @@ func RunDisasters(seed uint64, log io.Writer) error {
 	return nil
 }
 
-// fullBackup is the disks of a stopped cluster, with its last view.
+// fullBackup is a disk for each node, with its last view.
 type fullBackup struct {
-	disks map[*Node]Image
-	view  *cluster.View
+	published []verdict.Verdict // before it began
+	disks     map[*Node]Image
+	view      *cluster.View
 }
 
 // stopAndBackUp takes a backup as the manual says.
@@ -60,6 +65,7 @@ func (w *World) stopAndBackUp() *fullBackup {
 	w.Run(w.Between(0, faultSpan/2))
 	w.RunUntil(time.Minute, w.Healthy)
 	nodes, backup := w.running(), &fullBackup{view: w.View()}
+	backup.published, _ = w.ReadAll()
 	for _, n := range nodes {
 		n.Kill()
 	}
@@ -125,6 +131,10 @@ func (l *Workload) restore(backup *fullBackup, versions int) {
 	}
 	if !w.RunUntil(time.Minute, w.Healthy) {
 		w.Failf("the restored cluster does not serve: %s", w.describe())
+	}
+	listed, _ := w.ReadAll()
+	if i := slices.IndexFunc(backup.published, func(v verdict.Verdict) bool { return !slices.Contains(listed, v) }); i >= 0 {
+		w.Failf("the restore lacks %+v", backup.published[i])
 	}
 	for _, n := range w.running() {
 		if w.Err() == nil && (len(n.Core.View().Rules) != versions || n.Core.View().Cluster == before || n.Core.View().Cluster == backup.view.Cluster) {

@@ -46,3 +46,22 @@ func (s shard) excuseFromReset() {
 	}
 	s.Past = slices.Concat([]cluster.Epoch{{Acceptors: asked, Quorum: cluster.AskAll}}, s.Past[1:])
 }
+
+// StartFromCopies places all shards of a draft anew, and resets each on one of the nodes that have its copy from a backup.
+func StartFromCopies(v *cluster.View, now time.Duration, having func(shard int) []cluster.NodeID) {
+	for i, s := range v.Shards {
+		v.Shards[i] = cluster.Shard{Mode: cluster.Fresh, Resets: s.Resets, History: uint64(len(v.Histories))}
+	}
+	new(Planner).Plan(v, now, true)
+	for i := range v.Shards {
+		edit(v, i, func(s shard) {
+			nodes := having(i)
+			home := nodes[i/len(nodes)%len(nodes)]
+			if seated := slices.IndexFunc(s.Members, func(m cluster.Member) bool { return slices.Contains(nodes, m.Node) }); seated >= 0 {
+				home = s.Members[seated].Node
+			}
+			s.give(home, cluster.States)
+			s.promote(home, cluster.States, now)
+		})
+	}
+}
