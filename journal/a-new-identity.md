@@ -51,6 +51,11 @@ A marked disk bears its id with the lowest bit cleared. That alone keeps it from
 We first meant to doubt only instances that open after the reset. But a restore takes cluster time back too, so one that is open in the backup can have been `overdue` and then be answered in time (`TestAnInstanceThatIsOpenInABackupDoesNotTurnFromOverdueToSatisfied`).
 The rule therefore needs no stored flag: it holds for every marked monitor while its shard marks.
 
+## Old disks beside a finalized node
+
+Most voters that were put back from before `rove upgrade finalize`, with the old binary and no mark, formed a second cluster. To end them from the finalized side is a guess again, and once ended a real restore.
+But a member that refuses them for its later format proves that their view is old. So they now do not vote while it runs, and say why. Nobody is ended, and the operator chooses by stopping one side. The release before lacks this, so it helps from the next upgrade on.
+
 ## What stays
 
 The handover of older copies stays whole. We had hoped to keep only the half that a shard needs before it serves. But within one identity it is what brings published verdicts back from the third disk after two old ones, and from a machine that returns after a shard alone was given up.

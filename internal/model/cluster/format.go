@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // A format numbers all that nodes store, send to each other and judge by. It rises at most once in a release.
 // The view holds the active one, and no node uses anything newer: whatever a later format adds is written only
@@ -13,6 +16,9 @@ const (
 	// SixthFormat is the first that release 5a0151f3 can't work in.
 	SixthFormat = 6
 )
+
+// ErrMissedUpgrade says that a peer has gone on to a format which this program lacks.
+var ErrMissedUpgrade = errors.New("this node has missed an upgrade that was finalized, so upgrade it")
 
 // CommonFormat is the newest format that every working or awaited node can work in. It is never below the active one.
 func (v *View) CommonFormat() uint64 {

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"rove.example/rove/internal/model/cluster"
 )
@@ -18,6 +20,13 @@ func updateFormat(next *cluster.View) {
 		next.Format = next.CommonFormat()
 	}
 	next.Format = max(next.Format, cluster.OldestFormat)
+}
+
+// missedUpgrade reports whether a member has a later format than this program. The view is then an old one, whoever else has it too.
+func (c *Control) missedUpgrade() bool {
+	return c.refusedPeer() != "" && c.cfg.Refuses != nil && slices.ContainsFunc(c.state.Nodes, func(n cluster.Node) bool {
+		return !n.Presumed && errors.Is(c.cfg.Refuses(n.Addr), cluster.ErrMissedUpgrade)
+	})
 }
 
 // format is the one in which this node sends and saves.

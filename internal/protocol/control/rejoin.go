@@ -124,7 +124,7 @@ func (c *Control) settleRejoin(id uint64) {
 	}
 	log := consensus.Newest(id, c.state.Mark, disks)
 	switch certainty := c.weighDisks(j, log); {
-	case certainty == consensus.Unknown, j.leaderIsSilent(c.now):
+	case certainty == consensus.Unknown, j.leaderIsSilent(c.now), c.missedUpgrade():
 		j.likely = 0
 		return
 	case certainty == consensus.Likely:

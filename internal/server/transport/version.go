@@ -41,7 +41,7 @@ func (f formats) check(theirs formats) error {
 	case theirs.newest == cluster.OldestFormat:
 		return mismatchError(speaks + ": the upgrade was finalized, so start that node with this release")
 	case theirs.newest == cluster.Format+1:
-		return mismatchError(speaks + ": this node has missed an upgrade that was finalized, so upgrade it")
+		return fmt.Errorf("%w: %w", mismatchError(speaks), cluster.ErrMissedUpgrade)
 	}
 	return mismatchError(speaks + ": stop every node, and start them all with one release")
 }

@@ -1,8 +1,8 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,11 +10,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/load"
 )
 
@@ -197,9 +197,14 @@ func TestOldDisksFormNoSecondClusterBesideAFinalizedOne(t *testing.T) {
 	for _, n := range old {
 		u.must(n.Start())
 	}
-	var broken error
-	if old[0].WaitReady(u.Context()) == nil {
-		broken = errors.New("the old disks take events")
+	ctx, cancel := context.WithTimeout(u.Context(), 8*time.Second) // several times as long as an election would take
+	defer cancel()
+	if old[0].WaitReady(ctx) == nil {
+		t.Fatal("the old disks take events")
 	}
-	known.Bug(t, broken, "take events")
+	if err := old[0].Client().Ready(u.Context()); err == nil || !strings.Contains(err.Error(), "has missed an upgrade") {
+		t.Errorf("a node with an old disk says %v", err)
+	}
+	u.Nodes[4].Kill()
+	u.must(old[0].WaitReady(u.Context()))
 }
