@@ -91,8 +91,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [cost-of-references](cost-of-references.md) | What references cost the nodes. | current |
 | [go-client-on-references](go-client-on-references.md) | Go wrappers that only add a header. | current |
 | [node-wrappers-on-notes](node-wrappers-on-notes.md) | The same for Node.js. | current |
-| [node-exit-by-a-thread](node-exit-by-a-thread.md) | How Node.js sends its last events. | current |
-| [deferral-in-node](deferral-in-node.md) | What deferrable commits save for Node.js. | current |
+| [node-exit-by-a-thread](node-exit-by-a-thread.md) | How Node.js sends its last events. | partly superseded by [rings-in-three-languages](rings-in-three-languages.md) |
+| [deferral-in-node](deferral-in-node.md) | What deferrable commits save for Node.js. | superseded by [rings-in-three-languages](rings-in-three-languages.md) |
 | [tickets-for-transactions](tickets-for-transactions.md) | Linking a transaction with no statement at its commit. | current |
 | [outbox-upgrade-in-one-statement](outbox-upgrade-in-one-statement.md) | Why the outbox's SQL is one statement. | current |
 | [drop-filters-in-the-shards](drop-filters-in-the-shards.md) | Drop filters that grow with the drops, and live in the shards. | current |
@@ -107,8 +107,9 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [edges-from-connectors](edges-from-connectors.md) | Why a missing edge from a connector's event is no violation. | current |
 | [the-server-reports-a-commit](the-server-reports-a-commit.md) | How a client notices a commit that passes it by. | current |
 | [edges-that-no-design-can-see](edges-that-no-design-can-see.md) | Three lost edges that stay, and doubt raised by the callee, which lost. | partly superseded by [replaced-answers-guessed-by-route](bugs/replaced-answers-guessed-by-route.md) |
+| [rings-in-three-languages](rings-in-three-languages.md) | How Python, Node.js and Java write rings, what they kept for programs with no drainer, and what an emit costs. | current |
 | [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | partly superseded by [last-events-at-sigterm](last-events-at-sigterm.md) |
-| [last-events-at-sigterm](last-events-at-sigterm.md) | How a library sends its last events at a `SIGTERM` that has no handler. | current |
+| [last-events-at-sigterm](last-events-at-sigterm.md) | How a library sends its last events at a `SIGTERM` that has no handler. | holds only with no drainer; see [rings-in-three-languages](rings-in-three-languages.md) |
 | [cursors-in-the-cluster](cursors-in-the-cluster.md) | Why the cluster stores how far a topic has been read. | current, but for its upgrades |
 | [mappings-and-offsets](mappings-and-offsets.md) | How records are bound to mappings, and what a record may say of itself. | current |
 

@@ -65,8 +65,8 @@ def test_sigterm_soon_ends_a_task_that_is_stuck_in_c_with_an_unsent_event(run, k
     with context.Pool(1) as pool:
         pool.apply_async(stick_at_once, [far]), near.recv(), time.sleep(0.1)
         [worker] = multiprocessing.active_children()
-        worker.terminate(), worker.join(2)
-        outlived = worker.is_alive()
+        worker.terminate()
+        outlived = not multiprocessing.connection.wait([worker.sentinel], 2)  # since the pool may reap it first
         worker.kill()
     if outlived: sys.exit("it has outlived the signal")
     """)

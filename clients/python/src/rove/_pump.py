@@ -22,8 +22,8 @@ from ._spool import remove_files
 from ._threads import LOCK
 
 TICK = 0.25
-_GRACE = 0.1
-"""How long a drainer gets to find a new ring."""
+_GRACE, _HOPE = 0.1, 2.0
+"""How long a drainer gets to find a new ring before the pump dials, and before SIGTERM is made to wait."""
 _PROBE_TICKS = 4
 _MAX_ADOPTIONS, _ADOPTION_SECONDS = 4, 30.0
 _FRAME_BYTES, _MAX_UNWRITTEN = 1 << 20, 16 << 20
@@ -48,13 +48,14 @@ class Pump:
         self._lines: list[Line] = []
         self._local: Line | None = None
         self._claimed: Line | None = None
-        self._has_dialled = False
+        self._began = math.inf
         self._want = self._ticks = 0
         self._tick_at = math.inf
 
     @functools.cached_property
     def bell(self) -> Bell:
-        self._rota.dial_at = monotonic() + _GRACE * self.expects_drainer
+        self._began = monotonic()
+        self._rota.dial_at = self._began + _GRACE * self.expects_drainer
         return Bell()
 
     @property
@@ -65,7 +66,7 @@ class Pump:
     @property
     def expects_drainer(self) -> bool:
         file = self._ring.file
-        return bool(file and file.expects_drainer) and not (self._has_dialled or self._ring.in_memory)
+        return bool(file and file.expects_drainer) and not self._ring.in_memory and monotonic() < self._began + _HOPE
 
     @property
     def _dialled(self) -> list[Line]:
@@ -178,7 +179,6 @@ class Pump:
     def _dial(self) -> None:
         rota, dialled = self._rota, self._dialled
         if self._needs_node and monotonic() >= rota.dial_at:
-            self._has_dialled = True
             self._lines.append(Line.dial(self._settings, rota.next, rota.patience, self.bell.ring))
         elif len(dialled) == 1 and dialled[0].index and rota.may_return(monotonic()):
             self._lines.append(Line.dial(self._settings, 0, rota.patience, self.bell.ring))
