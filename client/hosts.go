@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -31,10 +32,15 @@ func (s *stampingHosts) learn(host string, stamped bool) bool {
 	return s.hosts[host] || len(s.hosts) == maxStampingHosts
 }
 
+// isGatewayError reports whether a status is one with which a proxy answers in its origin's place.
+func isGatewayError(status int) bool {
+	return status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout
+}
+
 // mayBeReplaced reports whether an answer may stand in place of one that had a handler's events.
 // That of a service with no middleware has the same bytes, so only the operator can tell them apart. A gRPC server's token is in its trailer.
-func (c *Client) mayBeReplaced(from *url.URL, stamped, grpc bool) bool {
-	expected := c.stamping.learn(strings.ToLower(from.Host), stamped) || !grpc && isPrivate(from.Host)
+func (c *Client) mayBeReplaced(from *url.URL, stamped, grpc, byGateway bool) bool {
+	expected := c.stamping.learn(strings.ToLower(from.Host), stamped) || !grpc && isPrivate(from.Host) || byGateway
 	return !stamped && expected && !slices.ContainsFunc(c.options.Uninstrumented, func(pattern string) bool { return isAt(from, pattern) })
 }
 

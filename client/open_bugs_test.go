@@ -39,10 +39,17 @@ func (s toServer) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
+// An answer with another status has the bytes of a third party's, like one whose token a proxy has dropped.
 func TestAPublicHostsFirstResponseIsDoubtedIfItWasReplaced(t *testing.T) {
-	h, ctx := newHops(t), client.Fork(t.Context())
-	h.drain(fetch(ctx, h.caller.Transport(toServer(h.replacing(h.handler(served.pay)))), "http://bank.example/?502", nil))
-	known.Bug(t, h.releaseFollows(ctx, "missing"), `follows ""`)
+	replacedBy := func(status string) error {
+		h, ctx := newHops(t), client.Fork(t.Context())
+		h.drain(fetch(ctx, h.caller.Transport(toServer(h.replacing(h.handler(served.pay)))), "http://bank.example/?"+status, nil))
+		return h.releaseFollows(ctx, "missing")
+	}
+	if err := errors.Join(replacedBy("502"), replacedBy("503"), replacedBy("504")); err != nil {
+		t.Error(err)
+	}
+	known.Bug(t, replacedBy("200"), `follows ""`)
 }
 
 func (h *hops) releaseFollows(ctx context.Context, want string) error {

@@ -55,7 +55,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if library == "" && c.SendsBaggage(r.URL.Host) {
 		c.absorb(f, c.lostAt(r.URL.Host), nil) // baggage does not come back
-	} else if c != nil && c.mayBeReplaced(r.URL, library != "" || !reply.empty(), isGRPC(response.Header)) {
+	} else if c != nil && c.mayBeReplaced(r.URL, library != "" || !reply.empty(), isGRPC(response.Header), f != nil && isGatewayError(response.StatusCode)) {
 		c.LoseAt(ctx, r.URL.Host, fmt.Errorf("an answer from %s %w", r.URL.Host, errOuterAnswer))
 	}
 	// An earlier answer had no token if the service has no middleware. A proxy's error does not show that.

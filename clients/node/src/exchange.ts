@@ -51,7 +51,8 @@ export class Exchange {
     if (this.#body) this.#body.resumed = true;
     const isNew = !!text && text !== this.#text;
     let token = isNew ? rove.receive(text) : Token.empty;
-    if (status >= 200 && rove.hosts.mayBeReplaced(this.url, !!(field(STREAM_HEADER) || text)) && !this.#lost) {
+    const stamped = !!(field(STREAM_HEADER) || text);
+    if (status >= 200 && rove.hosts.mayBeReplaced(this.url, stamped, this.#flow ? status : 0) && !this.#lost) {
       this.#lost = true;
       const cause =
         `an answer from ${this.url.host} has passed no middleware, so a handler's events may be missing; ` +

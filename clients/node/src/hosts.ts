@@ -21,6 +21,9 @@ export function parsePlace(pattern: string): Place {
     `${url.pathname}/`.startsWith(prefix);
 }
 
+/** With these a proxy answers in its origin's place. */
+const GATEWAY_ERRORS = [502, 503, 504];
+
 /** An answer that has replaced a handler's has the same bytes as that of a service with no middleware. */
 export class Hosts {
   /** Those that have shown a sign of rove's middleware. */
@@ -28,11 +31,11 @@ export class Hosts {
 
   constructor(private readonly uninstrumented: readonly Place[]) {}
 
-  /** Whether an answer may stand in place of one that had a handler's events. */
-  mayBeReplaced(url: URL, stamped: boolean): boolean {
+  /** Whether an answer may stand in place of one that had a handler's events. A flow gives its `status`. */
+  mayBeReplaced(url: URL, stamped: boolean, status: number): boolean {
     const full = this.#stamping.size === MAX_HOSTS;
     if (stamped && !full) this.#stamping.add(url.host);
     if (stamped || !url.host || this.uninstrumented.some((has) => has(url))) return false;
-    return full || this.#stamping.has(url.host) || audienceAt(url.host) === "insiders";
+    return full || this.#stamping.has(url.host) || audienceAt(url.host) === "insiders" || GATEWAY_ERRORS.includes(status);
   }
 }

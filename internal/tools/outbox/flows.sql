@@ -24,7 +24,7 @@ BEGIN
     FOR l IN SELECT * FROM json_to_recordset(rove.utf8(links)::json) AS list(place tid, after jsonb) LOOP
         -- No name can hold these quotes, and such an `after` names at most the key's earlier source, and the lack of a flow.
         UPDATE rove.outbox SET event = (
-            SELECT overlay(event PLACING '"after" : ' || rove.joined((nullif(own[1], 'null')::jsonb - 'token unticketed')::json, l.after)::text
+            SELECT overlay(event PLACING '"after" : ' || rove.joined((nullif(own[1], 'null')::jsonb - ('token ' || rove.no_flow()) - 'token unticketed')::json, l.after)::text
                 FROM strpos(event, '"after" : ' || own[1]) FOR length('"after" : ' || own[1]))
             FROM regexp_match(event, '"after" : (null|[{][^}]*[}])') own)
         WHERE ctid = l.place;

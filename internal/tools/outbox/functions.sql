@@ -102,6 +102,11 @@ CREATE OR REPLACE FUNCTION rove.lock_of(ticket text) RETURNS bigint LANGUAGE sql
     SELECT x'726f766500000000'::bigint + coalesce(substring(ticket FROM '@([0-9]+)')::int, hashtext(ticket) & 2147483647)
 $$;
 
+-- The lossy token with the cause "SQL with no flow". It makes an event unsure, unless a seal gives that its flow.
+CREATE OR REPLACE FUNCTION rove.no_flow() RETURNS text LANGUAGE sql IMMUTABLE AS $$
+    SELECT 'r2.AwEwP2xvc3Q6U1FMIHdpdGggbm8gZmxvdz8wAn0l03E'
+$$;
+
 -- Writes one event, which follows the key's earlier ones here, those in `after`, and the transaction's flow.
 -- A bad event fails the transaction, so that none commits without its event. It returns the key's row.
 CREATE OR REPLACE FUNCTION rove.append(entity text, key text, type text, attrs json, after json) RETURNS rove.keys LANGUAGE plpgsql AS $$
@@ -135,7 +140,7 @@ BEGIN
     ELSIF of_sql AND flow IS NOT NULL THEN
         after := rove.joined(after, jsonb_build_object('token ' || flow[1], 1));
     ELSIF NOT given AND current_setting('rove.followed', true) IS DISTINCT FROM 'on' THEN
-        after := '{"token unticketed": 1}'; -- which makes it unsure, unless a seal gives it its flow
+        after := json_build_object('token ' || rove.no_flow(), 1);
     END IF;
 
     latest := rove.next_number(entity, key);

@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -48,6 +49,47 @@ func TestLinkingFailsNoSerializableTransaction(t *testing.T) {
 	}
 	if linked := db.Count("rove.outbox WHERE event::json -> 'after' ->> 'token bank' = '1'"); linked != 4 {
 		t.Errorf("%d of 4 events are linked", linked)
+	}
+}
+
+func TestSealingFailsNoSerializableTransaction(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "")
+	var open []*sql.Tx
+	for _, name := range []string{"first", "second"} {
+		tx, err := db.DB.BeginTx(t.Context(), &sql.TxOptions{Isolation: sql.LevelSerializable})
+		if err == nil {
+			_, err = tx.Exec(strings.NewReplacer("till", name, "'sealed'", "'"+name+"'").Replace(writeSealed))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		open = append(open, tx)
+	}
+	if err := errors.Join(open[0].Commit(), open[1].Commit()); err != nil || db.Count("rove.seals WHERE kind = 'commit'") != 2 {
+		t.Error(err)
+	}
+}
+
+// Each of a job's items has a savepoint, and so a seal.
+func TestThousandsOfSavepointsTakeFewLocksAndRows(t *testing.T) {
+	t.Parallel()
+	const items = 3000
+	db := pgtest.Start(t, "")
+	db.Exec(fmt.Sprintf(`DO $$ BEGIN
+		FOR n IN 1 .. %d LOOP
+			PERFORM rove.open(json_build_object('process', 'job', 'call', n)::text), rove.emit('parcel', n::text, 'paid');
+			PERFORM rove.seal(json_build_object('process', 'job', 'call', n, 'probe', rove.latest_entry(), 'before', 'release', 'token', '')::text);
+		END LOOP;
+		ASSERT (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory') < 10;
+	END $$`, items))
+	db.Exec("SELECT rove.note_seals(ARRAY(SELECT DISTINCT transaction FROM rove.seals))")
+	if rows := db.Count("rove.notes"); rows != 3*items {
+		t.Errorf("the notes have %d rows", rows)
+	}
+	startRelay(t, db.URL, streamtest.Start(t, 1).URL)
+	for _, table := range []string{"rove.outbox", "rove.seals", "rove.notes"} {
+		db.Await(table, 0)
 	}
 }
 

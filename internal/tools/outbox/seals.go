@@ -3,10 +3,13 @@ package outbox
 import (
 	"bytes"
 	"slices"
+
+	"rove.example/rove/internal/model/causal"
+	"rove.example/rove/internal/model/event"
 )
 
-// noFlow is among the tokens of an event that SQL wrote with none. It is no valid token, so it makes the event unsure.
-const noFlow = "unticketed"
+// noFlow is rove.no_flow, which is among the tokens of an event that SQL wrote with none.
+var noFlow = causal.Token{Lossy: true, Refs: []event.ID{event.CauseOf("SQL with no flow")}}.String()
 
 // tie is what the seals of its transaction say of an event.
 type tie struct {

@@ -61,7 +61,7 @@ END $$;
 -- A connection that is `lent` may have gone back to its pool, so only a transaction that has the probe is sealed.
 CREATE OR REPLACE FUNCTION rove.seal(given text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
-    seal    json := given;
+    seal    jsonb := given;
     before  text := seal ->> 'before';
     covered boolean := (seal ->> 'probe' = ANY (rove.entries())) IS TRUE;
     written boolean := pg_current_xact_id_if_assigned() IS NOT NULL;

@@ -62,7 +62,7 @@ class Exchange:
     def _lost(self) -> Token:
         return lost_at(self._carrier.settings.name, self._host)
 
-    def answered(self, reply: Fields) -> Reading | None:
+    def answered(self, status: int, reply: Fields) -> Reading | None:
         """Takes a response's header, and returns what must count its body, if anything."""
         carrier, flow, upload = self._carrier, self._flow, self.upload
         with LOCK:
@@ -71,7 +71,8 @@ class Exchange:
                 token = token.without(lambda source: source == upload.source)
             given = self._given.beyond(flow.request if flow else EMPTY)
             carrier.follow(flow, token.join(given) if reply[LIBRARY] else token)  # it has left that out
-            replaced = carrier.hosts.may_be_replaced(self._target, bool(reply[LIBRARY] or reply[CONTEXT]))
+            stamped = bool(reply[LIBRARY] or reply[CONTEXT])
+            replaced = carrier.hosts.may_be_replaced(self._target, stamped, status if flow else 0)
             if not reply[LIBRARY] and self._has_baggage:
                 carrier.follow(flow, self._lost())
             elif replaced:

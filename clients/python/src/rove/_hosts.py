@@ -7,6 +7,8 @@ from urllib.parse import SplitResult
 from ._baggage import is_named
 from ._fields import is_private
 
+_GATEWAY_ERRORS = 502, 503, 504
+"""With these a proxy answers in its origin's place."""
 _MAX_HOSTS = 8192
 """Bounds the hosts that a client remembers. Past it, any host may have a middleware."""
 _PLACE = re.compile(r"(\*[^*/:]*|[^*/:]+|\[[^*/]+\])(?::([0-9]+))?(/[^*]*\*?)?")
@@ -36,11 +38,11 @@ class Hosts:
         self._uninstrumented = [_Place(pattern) for pattern in uninstrumented]
         self._stamping: set[tuple[str, int]] = set()  # those that have shown a sign of rove's middleware
 
-    def may_be_replaced(self, url: SplitResult, stamped: bool) -> bool:
-        """Whether an answer may stand in place of one that had a handler's events."""
+    def may_be_replaced(self, url: SplitResult, stamped: bool, status: int) -> bool:
+        """Whether an answer may stand in place of one that had a handler's events. A flow gives its `status`."""
         address, full = _address(url), len(self._stamping) == _MAX_HOSTS
         if stamped and not full:
             self._stamping.add(address)
         if stamped or any(place.has(url) for place in self._uninstrumented):
             return False
-        return full or address in self._stamping or is_private(address[0])
+        return full or address in self._stamping or is_private(address[0]) or status in _GATEWAY_ERRORS

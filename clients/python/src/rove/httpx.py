@@ -73,7 +73,7 @@ def _exchange(client: Client, request: httpx.Request) -> Iterator[tuple[Exchange
 def _take(exchange: Exchange, response: httpx.Response) -> httpx.Response:
     exchange.end()
     reply = Fields.of(response.headers)
-    if reading := exchange.answered(reply):
+    if reading := exchange.answered(response.status_code, reply):
         response.stream = _Download(response.stream, reading)
     response.headers.update(exchange.put_back(reply))
     return response

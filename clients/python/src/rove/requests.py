@@ -64,7 +64,7 @@ class _Adapter(BaseAdapter):
         finally:
             exchange.end()
         reply = Fields.of(response.headers)
-        if reading := exchange.answered(reply):
+        if reading := exchange.answered(response.status_code, reply):
             _count(response.raw, reading)
         # An earlier answer had no token if the service has no middleware. A proxy's error does not show that.
         attempts = getattr(getattr(response.raw, "retries", None), "history", ())

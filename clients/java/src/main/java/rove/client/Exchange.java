@@ -64,13 +64,13 @@ final class Exchange {
   }
 
   /** Takes the response's token. Returns its body if that must be counted, or else null. */
-  Body answered(Fields response) {
+  Body answered(int status, Fields response) {
     Token reply = tokens.receive(response.get(Fields.CONTEXT));
     String library = response.get(Fields.STREAM);
     boolean stamped = !library.isEmpty() || !reply.isEmpty();
     if (!stamped && baggage) {
       tokens.follow(flow, tokens.lostAt(target.authority()));
-    } else if (rove.hosts.mayBeReplaced(target, stamped)) {
+    } else if (rove.hosts.mayBeReplaced(target, stamped, flow == null ? 0 : status)) {
       String cause = "an answer from " + target.authority() + " has passed no middleware, so a handler's events may be"
           + " missing; put RoveFilter first, or list a service that has no events in ROVE_UNINSTRUMENTED";
       tokens.lose(flow, cause, tokens.lostAt(target.authority()));

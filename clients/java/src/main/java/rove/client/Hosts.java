@@ -44,12 +44,13 @@ final class Hosts {
     return host.toLowerCase(Locale.ROOT).replace("[", "").replace("]", "");
   }
 
-  /** Whether an answer may stand in place of one that had a handler's events. */
-  boolean mayBeReplaced(Exchange.Target from, boolean stamped) {
+  /** Whether an answer may stand in place of one that had a handler's events. A flow gives its status. */
+  boolean mayBeReplaced(Exchange.Target from, boolean stamped, int status) {
     String address = bare(from.host()) + ":" + from.port();
     boolean full = stamping.size() >= MAX_HOSTS;
     if (stamped && !full) stamping.add(address);
     if (stamped || uninstrumented.stream().anyMatch(place -> place.has(from))) return false;
-    return full || stamping.contains(address) || Audience.at(from.host()) == Audience.INSIDERS;
+    boolean byGateway = status >= 502 && status <= 504; // with these a proxy answers in its origin's place
+    return full || byGateway || stamping.contains(address) || Audience.at(from.host()) == Audience.INSIDERS;
   }
 }

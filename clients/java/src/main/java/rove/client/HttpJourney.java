@@ -86,7 +86,7 @@ final class HttpJourney<T> implements BodyHandler<T> {
   public BodySubscriber<T> apply(ResponseInfo response) {
     answered = true;
     if (watch != null) watch.end();
-    Body body = exchange.answered(response.headers()::allValues);
+    Body body = exchange.answered(response.statusCode(), response.headers()::allValues);
     BodySubscriber<T> subscriber = location(response.statusCode(), response.headers()) != null
         ? BodySubscribers.replacing(null) : Flow.callIn(flow, () -> handler.apply(response));
     return body == null ? subscriber : new CountedSubscriber<>(subscriber, body, flow);

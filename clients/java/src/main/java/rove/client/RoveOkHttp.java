@@ -44,7 +44,8 @@ public final class RoveOkHttp {
     Body body = null;
     for (Response hop = last; hop != null; hop = hop.priorResponse()) {
       if (hop.cacheResponse() == null || hop.networkResponse() != null && hop.networkResponse().code() != 304) continue;
-      Body stored = new Exchange(rove, flowOf(chain), targetOf(hop.request()), false).answered(hop.cacheResponse()::headers);
+      Body stored = new Exchange(rove, flowOf(chain), targetOf(hop.request()), false)
+          .answered(hop.cacheResponse().code(), hop.cacheResponse()::headers);
       if (hop == last) {
         body = stored;
       } else if (stored != null) {
@@ -84,7 +85,7 @@ public final class RoveOkHttp {
       throw e;
     }
     exchange.endUpload();
-    Body body = exchange.answered(response::headers);
+    Body body = exchange.answered(response.code(), response::headers);
     String whole = exchange.putBack(response::headers);
     if (!whole.isEmpty()) response = response.newBuilder().header(Fields.CONTEXT, whole).build();
     return body == null ? response : response.newBuilder().body(counted(response.body(), body)).build();
