@@ -40,6 +40,9 @@ func (b *backend) Submit(batch request.Batch) {
 // Hurry has nothing to do, since the collector keeps no commit back.
 func (*backend) Hurry() {}
 
+// NoteUnread implements httpapi.Backend.
+func (*backend) NoteUnread(time.Duration) {}
+
 // NoteWaiting implements httpapi.Backend.
 func (*backend) NoteWaiting([]event.Event, time.Duration) {}
 

@@ -37,6 +37,11 @@ func (c *Core) NoteWaiting(events []event.Event, age time.Duration) {
 	l.give(func() { l.host.NoteWaiting(events, age+l.env.Now-since) })
 }
 
+// NoteUnread says that events of any key reached this node so long ago, and have gone back to their sender. It needs a view.
+func (c *Core) NoteUnread(age time.Duration) {
+	c.env.Watermarks.AwaitSenders(max(c.env.Now-age, 1), c.env.Now)
+}
+
 // NoteUnready is due every so often while this node turns senders away. It needs a view.
 func (c *Core) NoteUnready() {
 	u, now := &c.unready, c.env.Now

@@ -35,6 +35,8 @@ type Backend interface {
 	Submit(batch request.Batch)
 	// NoteWaiting says that events which came so long ago are going back to their sender unsubmitted. It returns at once, and keeps nothing of them.
 	NoteWaiting(events []event.Event, age time.Duration)
+	// NoteUnread says the same of a body whose events nobody has read.
+	NoteUnread(age time.Duration)
 	// Hurry says that a sink has stopped being deferrable, with events unanswered: see host.Deferrable.
 	Hurry()
 	// AddDropFilter has every monitor marked that a report claims, and returns once their shards have it.

@@ -201,4 +201,5 @@ func (s *Server) noteAnswers(w http.ResponseWriter, r *http.Request, standing *S
 		arrived = connectionOf(r).lastArrival()
 	}
 	s.backend.NoteWaiting(answers, time.Since(arrived))
+	s.backend.NoteUnread(time.Since(arrived)) // another event may wait for one of the rest
 }

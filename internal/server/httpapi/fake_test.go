@@ -36,7 +36,7 @@ type fake struct {
 	behind       bool // batches that stall stay queued until release
 	queued       []request.Batch
 	submitted    []string
-	noted        []string      // the keys of NoteWaiting
+	noted        []string      // the keys of NoteWaiting, and anyKey for NoteUnread
 	age          time.Duration // of the last batch
 	stalled      []func()
 	filters      []dropfilter.Report
@@ -395,3 +395,7 @@ func (s *fakeFeed) Close()         { s.fake.locked(func() { s.fake.feedsClosed++
 func (*fake) RemoveNode(context.Context, uint64) error { return nil }
 
 func (*fake) FinalizeUpgrade(context.Context) error { return nil }
+
+const anyKey = "any key"
+
+func (f *fake) NoteUnread(age time.Duration) { f.NoteWaiting([]event.Event{{Key: anyKey}}, age) }

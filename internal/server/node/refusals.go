@@ -32,6 +32,16 @@ func (n *node) NoteWaiting(events []event.Event, age time.Duration) {
 	})
 }
 
+// NoteUnread implements httpapi.Backend.
+func (n *node) NoteUnread(age time.Duration) {
+	arrived := time.Now().Add(-age)
+	n.poller.Post(func() {
+		if core := n.core.Enter(); core.View() != nil {
+			core.NoteUnread(n.ageOf(arrived))
+		}
+	})
+}
+
 // noteRefusals runs on the core's goroutine. Until there is a view, it keeps the newest refusals.
 func (n *node) noteRefusals() {
 	for core := n.core.Enter(); len(n.refusals) > 0; n.refusals = n.refusals[1:] {

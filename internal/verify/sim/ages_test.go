@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/protocol/core"
 )
 
 // The node hears the time only after it has refused the answer.
@@ -106,4 +107,14 @@ func TestATimelyAnswerCountsThoughItsHomePausesAtTheDeadline(t *testing.T) {
 			s.wantVerdicts("k answered satisfied")
 		})
 	}
+}
+
+func TestATimeoutWaitsForTheRetryOfABodyThatNobodyHasRead(t *testing.T) {
+	s := raceStage(t)
+	s.ack(s.home, ev("k", "ask", "asker", 1, causeEvent.ID))
+	s.Run(s.Pending - 100*ms)
+	s.witness.Do(func(c *core.Core) { c.NoteUnread(0) })
+	s.Run(1500 * ms)
+	s.ack(s.backup, causeEvent)
+	s.wantVerdicts()
 }
