@@ -222,6 +222,7 @@ func (p *repair) writeOff() {
 		}
 	}
 	p.seat.owed, p.seat.owedAt = p.survey.owed, p.end
+	p.seat.suspendRepair() // a holder may be back before any mark is committed
 	p.finish()
 }
 
