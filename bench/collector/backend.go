@@ -20,7 +20,6 @@ import (
 
 // backend is as much of httpapi.Backend as a load needs.
 type backend struct {
-	ingest.NoRoster
 	ingest.Notes // nil: its clients write none
 	node         *node
 	standing     httpapi.Standing
@@ -39,6 +38,18 @@ func (b *backend) Submit(batch request.Batch) {
 
 // Hurry has nothing to do, since the collector keeps no commit back.
 func (*backend) Hurry() {}
+
+// SenderOpened implements ingest.Roster. A collector calls no roll.
+func (*backend) SenderOpened(string, request.RollStream) {}
+
+// SenderHeard implements ingest.Roster.
+func (*backend) SenderHeard(request.RollStream, uint64) {}
+
+// SenderClosed implements ingest.Roster.
+func (*backend) SenderClosed(request.RollStream, bool) {}
+
+// SenderFinished implements ingest.Roster.
+func (*backend) SenderFinished(string) {}
 
 // NoteUnread implements httpapi.Backend.
 func (*backend) NoteUnread(time.Duration) {}

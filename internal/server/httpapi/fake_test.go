@@ -27,7 +27,6 @@ import (
 // Of its three nodes, n2 answers as n1 does, and n3 never answers.
 type fake struct {
 	ingest.Notes
-	ingest.NoRoster
 	standing atomic.Pointer[Standing]
 	work     func() // if set, it is what submitting a batch costs
 
@@ -36,8 +35,11 @@ type fake struct {
 	behind       bool // batches that stall stay queued until release
 	queued       []request.Batch
 	submitted    []string
-	noted        []string      // the keys of NoteWaiting, and anyKey for NoteUnread
-	age          time.Duration // of the last batch
+	noted        []string           // the keys of NoteWaiting, and anyKey for NoteUnread
+	age          time.Duration      // of the last batch
+	statedAge    time.Duration      // of its first event
+	roster       []string           // the calls of ingest.Roster
+	rollStream   request.RollStream // of the last
 	stalled      []func()
 	filters      []dropfilter.Report
 	seen         []string
@@ -111,7 +113,7 @@ func (f *fake) Submit(batch request.Batch) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.age = time.Since(batch.Arrived)
+	f.age, f.statedAge = time.Since(batch.Arrived), batch.Events[0].Age
 	switch {
 	case f.behind && batch.Events[0].Type == "stall":
 		f.queued = append(f.queued, batch)

@@ -22,21 +22,6 @@ type Roster interface {
 	SenderFinished(name string)
 }
 
-// NoRoster is the Roster of a node that calls no roll.
-type NoRoster struct{}
-
-// SenderOpened implements Roster.
-func (NoRoster) SenderOpened(string, request.RollStream) {}
-
-// SenderHeard implements Roster.
-func (NoRoster) SenderHeard(request.RollStream, uint64) {}
-
-// SenderClosed implements Roster.
-func (NoRoster) SenderClosed(request.RollStream, bool) {}
-
-// SenderFinished implements Roster.
-func (NoRoster) SenderFinished(string) {}
-
 // takeRollFrame passes on a Sender, Heard or Finished frame.
 func (st *Stream) takeRollFrame(kind clientproto.Kind, payload []byte) error {
 	roster := st.server.node

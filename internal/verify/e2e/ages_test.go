@@ -54,3 +54,29 @@ func TestATimelyAnswerCountsThoughItsClientWritesOnIntoAPause(t *testing.T) {
 		return true
 	})
 }
+
+func TestAnAnswerCountsByTheAgesThatPostsState(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "4"}})
+	node := c.Nodes[0].Client()
+	_, err := node.PutRules(t.Context(), []byte("entity: p\nrules: [{name: r, when: ask, expect: answer, within: 1s}]\n"))
+	u.must(err)
+	asked := time.Now()
+	answered := map[string]time.Time{"timely": asked.Add(100 * time.Millisecond), "late": asked.Add(3 * time.Second)}
+	time.Sleep(time.Until(answered["late"]))
+	for key, want := range map[string]verdict.Outcome{"timely": verdict.Satisfied, "late": verdict.Inconclusive} {
+		const line = `{"entity":"p","key":%q,"type":%q,"source":"s","seq":%d}`
+		_, err = c.Nodes[1].Client().SendEmitted(t.Context(), fmt.Appendf(nil, line, key, "answer", 2), answered[key])
+		u.must(err)
+		_, err = node.SendEmitted(t.Context(), fmt.Appendf(nil, line, key, "ask", 1), asked)
+		u.must(err)
+		u.eventually("the key has a verdict", func() bool {
+			m, err := node.Monitor(t.Context(), "p", key)
+			if err == nil && len(m.Verdicts) > 0 && m.Verdicts[0].Outcome != want {
+				t.Errorf("the %s answer is %v", key, m.Verdicts[0].Outcome)
+			}
+			return err == nil && len(m.Verdicts) > 0
+		})
+	}
+}

@@ -67,7 +67,7 @@ func TestANodeWithAnOldViewJudgesByNoReplacedRule(t *testing.T) {
 			done := false
 			s.witness.Do(func(c *core.Core) { c.Announce(bank, func(err error) { done = err == nil }) })
 			s.await(clientTimeout, "the connector is known", func() bool { return done })
-		}, "t", []string{"k r inconclusive missing_event"}},
+		}, "t", []string{"k r inconclusive unsure"}},
 	} {
 		for _, leads := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, leads), func(t *testing.T) {
