@@ -62,7 +62,7 @@ func TestASendersNameHasALimit(t *testing.T) {
 	}
 }
 
-func TestAnEarlierReleasesReplyStandsForItsAnswerToARoll(t *testing.T) {
+func TestAnEarlierReleasesNextFrameStandsForItsAnswerToARoll(t *testing.T) {
 	h := start(t)
 	conn, err := net.Dial("tcp", h.http.Listener.Addr().String())
 	h.must(err)
@@ -79,7 +79,7 @@ func TestAnEarlierReleasesReplyStandsForItsAnswerToARoll(t *testing.T) {
 		kind, _, err = clientproto.ReadFrame(in, nil)
 		h.must(err)
 	}
-	_, err = conn.Write(clientproto.AppendFrame(nil, clientproto.Replies, clientproto.AppendReply(nil, &clientproto.Reply{})))
+	_, err = conn.Write(clientproto.AppendNumber(nil, clientproto.Deferral, 1))
 	h.must(err)
 	h.wantRoster(`opened ""`, "heard 6000")
 }
