@@ -58,7 +58,7 @@ func (m *Monitor) noteWallClock(e *event.Event) {
 	if sent.IsZero() {
 		return
 	}
-	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - cmp.Or(e.Emitted, m.current.now)
+	zero := min(sent.Sub(time.Unix(0, 0)), Forever/2) - min(cmp.Or(e.Emitted, m.current.now)+e.Age, m.current.now)
 	if zero > m.wallClock+limits.AnswerSlack/4 {
 		m.commit(m.appendWallClock(zero))
 	}

@@ -43,7 +43,11 @@ func (m *Delegation) Add(e *event.Event) {
 			b = codec.Uint(b, rule)
 		}
 	}
-	m.Events, m.Count = AppendTime(codec.Fixed64(b, e.Digest), e.Emitted), m.Count+1
+	emitted := e.Emitted
+	if e.Replayed && !e.Sent().IsZero() { // its age stays behind, and its time of sending must go with its arrival
+		emitted += e.Age
+	}
+	m.Events, m.Count = AppendTime(codec.Fixed64(b, e.Digest), emitted), m.Count+1
 }
 
 // Unpack returns the events of a key's delegation. They alias its memory.

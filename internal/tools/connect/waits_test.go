@@ -186,3 +186,26 @@ func TestNoNumberOfEntitiesThatAreAheadOutgrowsAnOffsetsMetadata(t *testing.T) {
 		t.Errorf("%v events were sent for one new step", sent)
 	}
 }
+
+// The order is a program's, and its payment is in the topic in time, while no connector runs.
+func TestATimelyAnswerCountsThoughItsConnectorDies(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, "{entity: parcel, rules: [{name: soon, when: placed, expect: first, within: 2s}]}")
+	kafka, rove := connecttest.StartKafka(t, 1), service(t, cluster)
+	mapping, producer := stepsOf(kafka, "order: log"), kafka.Client()
+	produce(t, producer, step("other", 1))
+	c := connecttest.Start(t, mapping, cluster.URLs()...)
+	kafka.AwaitCommitted()
+	c.Stop()
+	tokens := map[string]string{}
+	for _, key := range []string{"timely", "late", "never"} {
+		flow := rove.Import(t.Context())
+		rove.Emit(flow, "parcel", key, "placed")
+		tokens[key] = rove.Export(flow)
+	}
+	produce(t, producer, withToken(step("timely", 1), tokens["timely"]))
+	time.Sleep(3500 * time.Millisecond)
+	produce(t, producer, withToken(step("late", 1), tokens["late"]))
+	connecttest.Start(t, mapping, cluster.URLs()...)
+	wantOutcomes(t, cluster, map[string]string{"timely": "satisfied", "late": "inconclusive", "never": "inconclusive"})
+}

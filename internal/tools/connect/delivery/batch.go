@@ -14,6 +14,8 @@ const (
 	// A batch is full at either of these.
 	batchEvents = 512
 	batchBytes  = 512 << 10
+	// maxAge is stated for any greater one. No deadline waits for so long, and a node can't tell the arrival from an age that is older than its cluster.
+	maxAge = 30 * time.Second
 )
 
 // Batch is some events whose source wants to know when all are acknowledged.
@@ -65,7 +67,8 @@ func (it *item) size() int {
 }
 
 // appendTo encodes the event as it is sent at a time. One that has waited, in its log or here, says since when.
-func (it *item) appendTo(frames []byte, now time.Time) []byte {
+// Its age lets it answer a program's trigger that is already waiting.
+func (it *item) appendTo(frames []byte, now time.Time, takesAges bool) []byte {
 	if d := it.date; !d.at.IsZero() && !it.Dropped {
 		dated := it.Event
 		if d.witnessed && now.Sub(d.at) <= limits.LiveWithin {
@@ -73,7 +76,11 @@ func (it *item) appendTo(frames []byte, now time.Time) []byte {
 		} else {
 			dated.Backdate(d.at, now)
 		}
-		if longer := clientproto.AppendEvent(frames, &dated); len(longer)-len(frames) <= event.MaxBytes {
+		longer := clientproto.AppendEvent(frames, &dated)
+		if takesAges && dated.Replayed && !d.at.Equal(event.UnknownTime) {
+			longer = clientproto.AddAge(longer, len(frames), min(now.Sub(d.at), maxAge))
+		}
+		if len(longer)-len(frames) <= event.MaxBytes {
 			return longer
 		} else if dated.Replayed {
 			return clientproto.AppendEvent(frames, &event.Event{Entity: it.Entity, Key: it.Key, ID: it.ID, Dropped: true})

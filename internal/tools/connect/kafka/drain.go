@@ -36,9 +36,22 @@ func (s *Source) Drain(ctx context.Context) error {
 		})
 		if len(ends) == 0 {
 			return nil
-		} else if !delivery.Rest(ctx, endInterval) {
+		}
+		if m.hurry(ends); !delivery.Rest(ctx, checkInterval*2) {
 			return ctx.Err()
 		}
 	}
 	return err
+}
+
+// hurry has the cursors stored at once if that takes one to its partition's end. The group's other members get the same roll call.
+func (m *membership) hurry(ends map[int32]int64) {
+	for number, p := range m.partitions() {
+		if end, awaited := ends[number]; awaited && p.progress().Delivered >= end {
+			select {
+			case m.hurried <- struct{}{}:
+			default:
+			}
+		}
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"rove.example/rove/internal/base/limits"
-	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/tools/connect/delivery"
 )
 
@@ -35,7 +34,7 @@ type sighting struct {
 
 // watch runs until ctx ends. A partition that gets no answer only has older sightings.
 func (e *ends) watch(ctx context.Context, client *kgo.Client, topic string, all []int32) {
-	every(ctx, endInterval, func() {
+	every(ctx, endInterval, nil, func() {
 		at := time.Now()
 		found, _ := fetchOffsets(ctx, client, topic, latest, all...)
 		e.note(found, at)
@@ -65,23 +64,26 @@ func writtenAt(r *kgo.Record, seen []sighting, now time.Time) (at time.Time, wit
 		switch {
 		case s.end > r.Offset:
 			before = s.at
-		case now.Sub(s.at) > witnessedWithin, stamp.Equal(event.UnknownTime) && before.Sub(s.at) > limits.LiveWithin:
+		case now.Sub(s.at) > witnessedWithin:
 			return stamp, false
-		case r.Timestamp.Before(s.at) || r.Timestamp.After(now):
-			return s.at, true
-		default:
+		case !r.Timestamp.Before(s.at) && !r.Timestamp.After(now):
 			return stamp, true
+		case before.Sub(s.at) > limits.LiveWithin: // the sightings are too far apart to stand for its time
+			return stamp, false
+		default:
+			return s.at, true
 		}
 	}
 	return stamp, false
 }
 
-// every does something at once, and then at an interval until ctx ends.
-func every(ctx context.Context, interval time.Duration, do func()) {
+// every does something at once, and then at an interval or when it is asked to, until ctx ends.
+func every(ctx context.Context, interval time.Duration, sooner <-chan struct{}, do func()) {
 	for tick := time.Tick(interval); ctx.Err() == nil; {
 		do()
 		select {
 		case <-tick:
+		case <-sooner:
 		case <-ctx.Done():
 		}
 	}

@@ -50,6 +50,8 @@ type membership struct {
 
 	// committing is held through each commit, so that none outlasts the assignment of its partitions.
 	committing sync.Mutex
+	// hurried asks for a commit before its time.
+	hurried chan struct{}
 
 	mu       sync.Mutex
 	assigned map[int32]*partition

@@ -43,7 +43,7 @@ type reader struct {
 // Run reads the topic until ctx ends, or at a failure. Only one at its very start needs an operator.
 func (s *Source) Run(ctx context.Context, out *delivery.Outlet) error {
 	r := &reader{translator: translator{Source: s}, membership: &membership{
-		Source: s, out: out, assigned: map[int32]*partition{}, ends: ends{seen: map[int32][]sighting{}},
+		Source: s, out: out, assigned: map[int32]*partition{}, hurried: make(chan struct{}, 1), ends: ends{seen: map[int32][]sighting{}},
 		warned: rate.Sometimes{Interval: delivery.WarnInterval}, undated: rate.Sometimes{Interval: delivery.WarnInterval},
 		broken: rate.Sometimes{First: 100, Interval: delivery.WarnInterval},
 		breaks: out.Counter("breaks_total", "Places in a partition where any key may lack an event."),
@@ -142,7 +142,7 @@ func (r *reader) consume(ctx context.Context) error {
 		return err
 	}
 	defer r.client.CloseAllowingRebalance()
-	others.Go(func() { every(ctx, commitInterval, func() { r.commit(ctx, r.client) }) })
+	others.Go(func() { every(ctx, commitInterval, r.hurried, func() { r.commit(ctx, r.client) }) })
 	r.out.Log.Info("reading a topic", "topic", r.topic, "partitions", r.shape.Partitions, "group", r.group)
 	for rest := sweepInterval; ; {
 		patience, cancel := context.WithTimeout(ctx, rest)
