@@ -57,6 +57,21 @@ With `seq`, all of a key's records are one source, so the monitor finds a gap by
 Kafka writes -1 for no timestamp, and some producers write seconds. Both were read as January 1970, so every answer in a backlog passed. A time before 1990, or over 2 s ahead, is now unknown.
 No single date is safe for both roles: a trigger needs the earliest, and an answer the latest. So the event is dated at the start of 1970, and a monitor counts such an answer from its arrival.
 
+## A deadline waits for the roll call
+
+An answer that lay in its topic while the connector restarted was `overdue`. An earlier attempt made every such deadline 30 s later. With a roll call the cluster can tell a connector that is caught up from one that is away, so a deadline beside a log now waits just until everybody has been heard, and at most 9 s.
+That needed three more changes. A backlog's events state their age, or the answer would count from its arrival. A roll call has the cursors stored at once. And a dead member's partitions move after 6 s, where they took 10.
+
+| three nodes, two connectors and 100 records a second on three cores, `within: 1s` | result |
+|---|---|
+| how late `overdue` comes with no connector, 8 triggers | 0.13 to 0.22 s |
+| with both connectors running | 0.57 to 0.67 s |
+| one is killed just before 20 timely answers | 20 `satisfied`, after 6.9 s |
+
+The roll call does not say who is missing. So any sender's death holds these deadlines, within the 10 s that are promised after a failure. An answer's age comes from its producer's clock, as all times of a backlog do.
+
+The doubt of a break must not settle, even under an explicit `settle`. Settling waits for missing edges, and a break may have taken events.
+
 ## What else went
 
 The brokers' copy of each cursor served only a cluster that had run `4e200e32`, with the flag `Edited` that guessed whether its mapping had changed. Such an offset is now a break, like any that something else has set. That ends the last silent pass of [that bug](bugs/a-mapping-that-changes-in-an-upgrade.md). An upgrade by way of `5a0151f3` still has no break.

@@ -12,7 +12,7 @@ Each of these has two runs that give rove the same input, and need different ans
 | A stored last nanosecond | `bb9736ec` stored a trigger at `23:59:59.999999999`. | `4e200e32` stored one with only that date. | Run side by side, the two releases gave the same 30 bytes of state. An answer at 00:30 is within two hours in the first, and may be a day late in the second. `overdue` is the safe one. |
 | A source with a connector's form | A program's source is `depot.00004711/3#1`. | A topic `depot` has an id that begins so, under `order: tokens`. | The lines are the same. The second gives false violations without its mapping, so `rove check` asks. |
 | Growth under a partitioner of one's own | A topic had two partitions, and got a third. | It always had three, and no key has gone to the third. | The logs and the metadata are the same. Only the first is a break, and a break in the second makes a month of verdicts unsure. |
-| A timely answer whose connector is down | The answer is in the topic. | No answer was written. | The cluster hears nothing in both, for any length of time. The second must be `overdue` at its deadline, and a verdict is final. |
+| A timely answer whose connector is down | The answer is in the topic. | No answer was written. | The cluster hears nothing in both, for any length of time. The second must be `overdue` in the end, and a verdict is final. [A short outage](mappings-and-offsets.md#a-deadline-waits-for-the-roll-call) no longer costs that. |
 | A key that a named record does not mention | A program acts on what it read of key B, but names only a later record of key A. | It never looked at B's record. | The tokens and the log are the same. The second is a violation, and the first breaks the promise of `followed: true`. |
 | A loss that follows a kill | A broker lost a record of key K that it had acknowledged, before any connector read it. | K's producer skipped that step. | The log, the cursors and the monitors are the same. So no reader can survive a broker that loses records, and the record that a killed connector did read is only a chance sign of that. The monitor has that record, so its own key is [still right or unsure](bugs/kill-between-commits-hid-a-loss.md). `seq` finds any such loss by its gap. |
 | A slow producer | K's middle step goes to its old partition, where it is yet to be appended, while its next step is already in the new one. | That step was skipped. | All partitions are the same at that moment, however many a reader looks at, and a producer may retry for any length of time. `order: log` is the operator's word that a key stays in one partition. `seq` needs no such word. |

@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/engine/rules"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/verdict"
-	"rove.example/rove/internal/verify/known"
 )
 
 // The trigger comes from a backlog. The answer comes live or from a backlog, before the trigger or after it.
@@ -102,18 +101,6 @@ func TestOnlyAnAnswerNearABackdatedTriggersTimeNeedsItsArrivalChecked(t *testing
 			t.Errorf("at %v an answer with its own time is held", arrived)
 		}
 	}
-}
-
-func TestATimelyAnswerCountsThoughItsConnectorDies(t *testing.T) {
-	const s = time.Second
-	m, founded := load(t, besideALog(t, "when: t; expect: a; within: 5s"), nil), time.Unix(1_700_000_000, 0)
-	events := script("log#1:1 t; log#2:1 a log#1:1")
-	events[0].Emitted, events[1].Emitted = 60*s, 71*s
-	events[1].Backdate(founded.Add(61*s), founded.Add(71*s))
-	m.Fold(&events[0], 60*s, time.Minute)
-	m.Expire(70 * s)
-	m.Fold(&events[1], 71*s, time.Minute)
-	known.Bug(t, firstInconclusive(m), "overdue")
 }
 
 func TestManyAnswersShareOneWalkOfTheOpenInstances(t *testing.T) {

@@ -16,7 +16,7 @@ func (s *Set) WithConnectors(all []rulebook.Connector) *Set {
 	}
 	next := s.copyEntities()
 	for _, e := range next.entities {
-		e.connectors, e.announced, e.backlog = nil, all, slices.ContainsFunc(all, e.mayComeFromTopic)
+		e.connectors, e.announced, e.backlog = nil, all, slices.ContainsFunc(all, func(c rulebook.Connector) bool { return c.MayLog(e.Name) })
 	}
 	for i := range all {
 		for _, u := range all[i].Unnamed {
@@ -109,7 +109,3 @@ func (e *Entity) KnowsConnector(topic string) bool {
 
 // MayHaveBacklog reports whether a connector of a topic may send the entity's events. One whose events are followed does not list them.
 func (e *Entity) MayHaveBacklog() bool { return e.backlog }
-
-func (e *Entity) mayComeFromTopic(c rulebook.Connector) bool {
-	return c.Log != "" && (len(c.Unnamed) == 0 || slices.ContainsFunc(c.Unnamed, func(u rulebook.Unnamed) bool { return u.Entity == e.Name }))
-}

@@ -47,6 +47,11 @@ const logEnd = len("." + AnyID + "/")
 // Topic is empty for a connector of spans.
 func (c Connector) Topic() string { return c.Log[:max(len(c.Log)-logEnd, 0)] }
 
+// MayLog reports whether an entity's events may come from the connector's log. One whose events are followed does not list them.
+func (c Connector) MayLog(entity string) bool {
+	return c.Log != "" && (len(c.Unnamed) == 0 || slices.ContainsFunc(c.Unnamed, func(u Unnamed) bool { return u.Entity == entity }))
+}
+
 // Orders reports whether a source belongs to a log whose events name each other.
 func (c Connector) Orders(source string) bool {
 	if c.Ordered && strings.HasSuffix(c.Log, AnyID+"/") {

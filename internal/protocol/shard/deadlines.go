@@ -136,7 +136,7 @@ func (h *home) fireSome(left *slice) (more bool) {
 	for i := 0; i < len(timers) && timers[i].At() <= through; i++ {
 		t := &timers[i]
 		switch {
-		case now < t.RestUntil || t.At() > h.env.Watermarks.OfKey(t.Key()):
+		case now < t.RestUntil || t.At() > h.keyThrough(t.Key(), t.At()):
 		case left.over() || h.full():
 			return true
 		case h.replica.Fetch(t.Key()) != 0 || left.fires <= 0:
@@ -158,7 +158,7 @@ func (h *home) fire(t *replica.Timer, through time.Duration) {
 		return
 	}
 	rec := h.replica.Latest(key)
-	h.settleInTurn(key, &rec, min(through, h.env.Watermarks.OfKey(key)))
+	h.settleInTurn(key, &rec, min(through, h.keyThrough(key, t.At())))
 	h.fired.count, h.fired.through = h.fired.count+1, h.replica.End()
 }
 

@@ -16,7 +16,7 @@ import (
 const (
 	commitInterval = time.Second
 	// commitTimeout leaves a revocation time for two commits.
-	commitTimeout = sessionTimeout * 2 / 5
+	commitTimeout = rebalanceTimeout * 2 / 5
 )
 
 var errSuperseded = errors.New("the cluster has another cursor than this connector stored")

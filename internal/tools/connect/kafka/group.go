@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// sessionTimeout is how long a dead member's partitions wait, also if it dies in a rebalance. Brokers allow no less than 6 s, unless they are told to.
-	sessionTimeout    = 10 * time.Second
+	// sessionTimeout is how long a dead member's partitions wait. Brokers allow no less, unless they are told to.
+	sessionTimeout = 6 * time.Second
+	// rebalanceTimeout is the same for one that dies in a rebalance.
+	rebalanceTimeout  = 10 * time.Second
 	heartbeatInterval = time.Second
 )
 
@@ -60,7 +62,7 @@ type membership struct {
 func (m *membership) options() []kgo.Opt {
 	return []kgo.Opt{
 		kgo.ConsumerGroup(m.group), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
-		kgo.SessionTimeout(sessionTimeout), kgo.RebalanceTimeout(sessionTimeout), kgo.HeartbeatInterval(heartbeatInterval),
+		kgo.SessionTimeout(sessionTimeout), kgo.RebalanceTimeout(rebalanceTimeout), kgo.HeartbeatInterval(heartbeatInterval),
 		// Only the group's leader can hand out a new partition, and it may read another topic.
 		kgo.MetadataMinAge(sweepInterval / 2), kgo.MetadataMaxAge(sweepInterval),
 		kgo.AdjustFetchOffsetsFn(m.seek), kgo.OnPartitionsLost(m.lose),
