@@ -53,7 +53,7 @@ type Sink interface {
 
 // Writer answers the nodes' questions about references to a source's records or spans, and their roll calls.
 type Writer interface {
-	// Store names where the source's events wait, unless it is empty.
+	// Store names where the source's events wait, unless it is empty. The name begins with "?", since a connector that dies loses none.
 	Store() (name string, endsWithProcess bool)
 	// Drain returns nil once the cluster has all events that wait there now, but for those with no rules.
 	Drain(ctx context.Context) error

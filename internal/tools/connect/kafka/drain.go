@@ -12,7 +12,7 @@ import (
 
 // Store implements delivery.Writer. The topic has the events, so all of a group's connectors are one store, and none finishes it.
 func (s *Source) Store() (name string, endsWithProcess bool) {
-	return fmt.Sprintf("kafka/%.200s", s.Name()), false
+	return fmt.Sprintf("?kafka/%.200s", s.Name()), false
 }
 
 // Drain implements delivery.Writer. It goes by the cluster's cursors, so it holds whoever reads each partition, also across a rebalance.

@@ -32,7 +32,7 @@ func isClosed(done <-chan struct{}) bool {
 // Store implements delivery.Writer. An exporter repeats what is not acknowledged, so a restart loses nothing.
 func (s *Source) Store() (name string, endsWithProcess bool) {
 	host, _ := os.Hostname() // without it, only connectors with the same address share the name
-	return fmt.Sprintf("%.200s", s.Name()+"@"+host), true
+	return fmt.Sprintf("?%.200s", s.Name()+"@"+host), true
 }
 
 // Drain implements delivery.Writer.
