@@ -68,7 +68,9 @@ That needed three more changes. A backlog's events state their age, or the answe
 | with both connectors running | 0.57 to 0.67 s |
 | one is killed just before 20 timely answers | 20 `satisfied`, after 6.9 s |
 
-The roll call does not say who is missing. So any sender's death holds these deadlines, within the 10 s that are promised after a failure. An answer's age comes from its producer's clock, as all times of a backlog do.
+The roll call does not say who is missing. So any sender's death holds these deadlines, within the 10 s that are promised after a failure. 
+An answer's age comes from its producer's clock, as all times of a backlog do. A slow clock would then pass a late answer, and so would a timestamp that a stream processor copies from its input.
+So a cursor notes when a record was last seen to come well after its timestamp, and for a day its partition states no age. What is left is a producer whose first wrong timestamp falls into its connector's outage.
 
 The doubt of a break must not settle, even under an explicit `settle`. Settling waits for missing edges, and a break may have taken events.
 

@@ -210,21 +210,25 @@ func TestATimelyAnswerCountsThoughItsConnectorDies(t *testing.T) {
 	wantOutcomes(t, cluster, map[string]string{"timely": "satisfied", "late": "inconclusive", "never": "inconclusive"})
 }
 
-func TestDoubtTowardsATopicSettlesOnceItsConnectorsAreHeard(t *testing.T) {
+func TestASlowClockMakesNoAnswerTimelyWhileItsConnectorIsDown(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.Start(t, "{entity: parcel, settle: 1s, rules: [{name: r, when: handled, require: first}]}")
-	kafka, rove, address := connecttest.StartKafka(t, 3), service(t, cluster), connecttest.Address(t)
-	mapping := stepsOf(kafka, "order: log") + fmt.Sprintf("- otlp: {listen: %q}\n  events: [{entity: other, key: span.id, type: '\"seen\"'}]", address)
-	produce(t, kafka.Client(), step("other", 1))
-	c := connecttest.Start(t, mapping, cluster.URLs()...)
-	await(t, "the record to be acknowledged", func() bool { return c.Metric("events_total") > 0 })
-	c.Stop()
-
-	produce(t, kafka.Client(), step("unread", 1))
-	for _, key := range []string{"unread", "skipped"} {
-		rove.Emit(rove.Import(t.Context()), "parcel", key, "handled")
+	cluster := localtest.Start(t, "{entity: parcel, rules: [{name: soon, when: placed, expect: first, within: 1s}]}")
+	kafka, rove := connecttest.StartKafka(t, 1), service(t, cluster)
+	mapping, producer := stepsOf(kafka, "order: log"), kafka.Client()
+	write := func(r *kgo.Record) {
+		r.Timestamp = time.Now().Add(-time.Minute)
+		produce(t, producer, r)
 	}
+	c := connecttest.Start(t, mapping, cluster.URLs()...)
+	for i := range 5 { // which the connector sees come
+		write(step(fmt.Sprint(i), 1))
+		kafka.AwaitCommitted()
+	}
+	c.Stop()
+	flow := rove.Import(t.Context())
+	rove.Emit(flow, "parcel", "late", "placed")
 	time.Sleep(3 * time.Second)
-	connecttest.Start(t, mapping, cluster.URLs()[1:]...)
-	wantOutcomes(t, cluster, map[string]string{"unread": "inconclusive", "skipped": "violated"})
+	write(withToken(step("late", 1), rove.Export(flow)))
+	connecttest.Start(t, mapping, cluster.URLs()...)
+	wantOutcomes(t, cluster, map[string]string{"late": "inconclusive"})
 }

@@ -29,14 +29,17 @@ type Batch struct {
 	// items is let go once a sender holds them, so that an event that waits keeps no other's memory.
 	items       []*item
 	bytes, left int
-	date        date
+	date        Date
 	done        chan struct{}
 }
 
-// date is when a record was written, or zero. Only a witnessed one is by this process's clock.
-type date struct {
-	at        time.Time
-	witnessed bool
+// Date is when a record was written, or zero.
+type Date struct {
+	At time.Time
+	// Witnessed says that this process has seen that happen.
+	Witnessed bool
+	// MayBeEarly says that its clock has lately been behind, so that it must not make an answer seem timely.
+	MayBeEarly bool
 }
 
 // Believe returns a time that a record states, or event.UnknownTime if that can't be true, as when it is absent or in another unit.
@@ -54,7 +57,7 @@ func Believe(stated, now time.Time) time.Time {
 // item is one event.
 type item struct {
 	event.Event
-	date  date
+	date  Date
 	batch *Batch
 	// lane is the hash of its key if it must wait for the key's earlier events, and otherwise 0.
 	lane uint64
@@ -69,16 +72,16 @@ func (it *item) size() int {
 // appendTo encodes the event as it is sent at a time. One that has waited, in its log or here, says since when.
 // Its age lets it answer a program's trigger that is already waiting.
 func (it *item) appendTo(frames []byte, now time.Time, takesAges bool) []byte {
-	if d := it.date; !d.at.IsZero() && !it.Dropped {
+	if d := it.date; !d.At.IsZero() && !it.Dropped {
 		dated := it.Event
-		if d.witnessed && now.Sub(d.at) <= limits.LiveWithin {
-			dated.NoteWait(d.at, now)
+		if d.Witnessed && now.Sub(d.At) <= limits.LiveWithin {
+			dated.NoteWait(d.At, now)
 		} else {
-			dated.Backdate(d.at, now)
+			dated.Backdate(d.At, now)
 		}
 		longer := clientproto.AppendEvent(frames, &dated)
-		if takesAges && dated.Replayed && !d.at.Equal(event.UnknownTime) {
-			longer = clientproto.AddAge(longer, len(frames), min(now.Sub(d.at), maxAge))
+		if takesAges && dated.Replayed && !d.MayBeEarly && !d.At.Equal(event.UnknownTime) {
+			longer = clientproto.AddAge(longer, len(frames), min(now.Sub(d.At), maxAge))
 		}
 		if len(longer)-len(frames) <= event.MaxBytes {
 			return longer
@@ -99,8 +102,8 @@ func HashKey(e *event.Event) uint64 {
 	return (maphash.String(seed, e.Entity)*31 + maphash.String(seed, e.Key)) | 1
 }
 
-// Date says when the record of the next events was written, and whether this process has seen that happen.
-func (b *Batch) Date(at time.Time, witnessed bool) { b.date = date{at, witnessed} }
+// Date says when the record of the next events was written.
+func (b *Batch) Date(d Date) { b.date = d }
 
 // Add copies a sealed event. One that is inOrder is sent only once all earlier such events of its key are acknowledged.
 func (b *Batch) Add(e *event.Event, inOrder bool) {

@@ -124,8 +124,7 @@ func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
 				return err
 			}
 			if !last.Attrs.IsControl() && len(entities) > 0 {
-				at, witnessed := writtenAt(cmp.Or(s.deciding[0], last), seen, now)
-				r.add(batch, last, p, entities, at, witnessed)
+				r.add(batch, last, p, entities, p.dateOf(cmp.Or(s.deciding[0], last), seen, now))
 			}
 			if !last.Attrs.IsControl() && atFront {
 				r.out.Records.Inc()
@@ -141,20 +140,20 @@ func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
 }
 
 // add puts in a batch the events that a record, which was written at a time, gives some entities.
-func (r *reader) add(batch *delivery.Batch, record *kgo.Record, p *partition, entities []string, at time.Time, witnessed bool) {
+func (r *reader) add(batch *delivery.Batch, record *kgo.Record, p *partition, entities []string, written delivery.Date) {
 	unmarked, failure := r.translator.translate(record, p, entities, func(e *event.Event, own time.Time) {
 		r.fruitful = true
-		happened := at
+		happened := written
 		if !own.IsZero() {
-			happened = delivery.Believe(own, p.now())
+			happened = delivery.Date{At: delivery.Believe(own, p.now())}
 		}
-		if happened.Equal(event.UnknownTime) {
+		if happened.At.Equal(event.UnknownTime) {
 			r.undated.Do(func() {
 				r.out.Log.Warn("a record's timestamp can't be true, so a deadline that it starts ends as overdue: give its item the right time",
 					"record", nameOf(record), "timestamp", cmp.Or(own, record.Timestamp).UTC())
 			})
 		}
-		batch.Date(happened, witnessed && own.IsZero())
+		batch.Date(happened)
 		batch.Add(e, r.mapping.ByLog)
 	})
 	if failure != nil {
