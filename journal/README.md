@@ -166,7 +166,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [index-by-due-time](index-by-due-time.md) | How deadlines are found among millions of sleeping monitors. | current |
 | [moving-a-shard](moving-a-shard.md) | Why a shard moves as a snapshot that its receiver pulls. | partly superseded by [copies-that-yield](copies-that-yield.md) |
 | [copies-that-yield](copies-that-yield.md) | Why repairs starved live events, and what helped. | partly superseded by [a-repair-near-capacity](a-repair-near-capacity.md) |
-| [a-repair-near-capacity](a-repair-near-capacity.md) | How copies and merges stand aside in a backlog. | current |
+| [a-repair-near-capacity](a-repair-near-capacity.md) | How copies and merges stood aside in a backlog. | superseded by [one-budget-for-the-background](one-budget-for-the-background.md) |
+| [one-budget-for-the-background](one-budget-for-the-background.md) | Why a cluster collapsed after a death at its peak, and the one budget that ended that. | current |
 | [pairs-ask-for-the-third](pairs-ask-for-the-third.md) | How two nodes stop publishing alone with no leader. | current |
 | [review-of-the-shard](review-of-the-shard.md) | Four wrong answers, what the shard no longer needed, and its invariants and scripts. | history |
 
@@ -218,7 +219,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [sifting-the-trace-log](sifting-the-trace-log.md) | How a violated key's events outlast the others. | current |
 | [sweeping-what-is-due](sweeping-what-is-due.md) | Background work in proportion to what is due. | current |
 | [keeping-the-memory-budget](keeping-the-memory-budget.md) | What `--memory` bounds, and at what price. | partly superseded by [collections-after-a-crash](collections-after-a-crash.md) |
-| [collections-after-a-crash](collections-after-a-crash.md) | Why the garbage collector gets more room while a node allocates quickly. | current |
+| [collections-after-a-crash](collections-after-a-crash.md) | Why the garbage collector gets more room while a node allocates quickly. | partly superseded by [one-budget-for-the-background](one-budget-for-the-background.md) |
 | [cold-keys-on-a-real-disk](cold-keys-on-a-real-disk.md) | Reads, filters and erasures once the tables outgrow memory. | current |
 
 ## A node's speed

@@ -1,6 +1,7 @@
 // Command soak measures real nodes on this machine among millions of sleeping monitors, with every verdict checked.
 //
 //	go run ./bench/soak [--live 2000000] [step ...]
+//	go run ./bench/soak --duration 1m --share 0.8 fill full kill    # a death at 80% of the capacity
 //
 // It prints a line for each step, and for each minute of a longer one.
 package main
@@ -34,6 +35,7 @@ type bench struct {
 	NodeArg  []string      `sep:"none" help:"An argument for every node, as in --node-arg=--shards=256."`
 	Live     int           `default:"2000000" help:"Sleeping monitors, and endless keys."`
 	Rate     float64       `default:"3000" help:"Events a second."`
+	Share    float64       `help:"After a full step, offer this share of its speed in place of --rate."`
 	Duration time.Duration `default:"10s" help:"The least length of a step."`
 	Every    time.Duration `default:"1m" help:"How often a long step prints a line."`
 	Due      int           `default:"1000000" help:"Deadlines that fall due together."`

@@ -47,7 +47,9 @@ func (b *bench) step(ctx context.Context, name string) (err error) {
 	cost := b.usage.Take()
 	lap, failed := d.Finish(name)
 	b.usage.Take()
-	b.show(lap, cost)
+	if b.show(lap, cost); name == "full" && b.Share > 0 {
+		b.Rate = b.Share * float64(lap.Events) / lap.Seconds
+	}
 	return errors.Join(err, failed)
 }
 

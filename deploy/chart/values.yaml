@@ -30,7 +30,7 @@ holders:
   # The machines' label that names their zone, or "" if they are in fewer than three.
   zoneLabel: topology.kubernetes.io/zone
   cpu: 1
-  # The node's --memory: 128, and 64 more for each GB of its tables. The pod requests twice this.
+  # The node's --memory: 256, and 64 more for each GB of its tables past the second. The pod requests twice this.
   memoryMiB: 768
   # The pod's limit is this much above its request, for very large keys and for the page cache.
   spareMemoryMiB: 1024

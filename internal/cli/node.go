@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,7 +32,7 @@ type NodeCmd struct {
 	Retain         time.Duration `default:"24h" help:"How long an ended monitor is kept after its last event."`
 	RetainIdle     time.Duration `default:"720h" help:"How long any other monitor is kept after its last event."`
 	Lanes          int           `placeholder:"N" help:"How many cores may work on monitors at once. By default it is half of them up to 4, and then a fifth of them up to 8."`
-	Memory         byteSize      `default:"128MiB" help:"The memory that it sizes its caches for. More makes events for sleeping monitors cheaper."`
+	Memory         byteSize      `placeholder:"SIZE" help:"The memory that it sizes its caches for: 256MiB, or 128MiB with --no-shards. More makes events for sleeping monitors cheaper."`
 	TraceSize      byteSize      `default:"1GiB" help:"The most disk that raw events may take."`
 	Spool          string        `env:"ROVE_SPOOL" placeholder:"DIR" help:"One more directory whose rings it drains. With off it drains none."`
 
@@ -59,6 +60,13 @@ func (*NodeCmd) Help() string {
 		"A node listens beyond loopback only with both, and serves HTTP there only with --tls-cert or ROVE_PLAIN_HTTP=1. The files of tokens, keys and certificates are read again when they change, and at SIGHUP."
 }
 
+func (c *NodeCmd) budget() memory.Budget {
+	if c.NoShards {
+		return cmp.Or(memory.Budget(c.Memory), memory.Default)
+	}
+	return cmp.Or(memory.Budget(c.Memory), memory.Holding)
+}
+
 // Run runs the node until ctx ends.
 func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	if min(c.PendingTimeout, c.Retain, c.RetainIdle) <= 0 || c.Shards <= 0 {
@@ -70,7 +78,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 	restart := make(chan os.Signal, 1)
 	signal.Notify(restart, restartSignal)
 	defer signal.Stop(restart)
-	node.TuneRuntime(memory.Budget(c.Memory))
+	node.TuneRuntime(c.budget())
 	if c.Tethered {
 		go func() {
 			_, _ = io.Copy(io.Discard, out.Stdin) // however it ends, the parent is gone
@@ -89,7 +97,7 @@ func (c *NodeCmd) Run(ctx context.Context, out *Output) error {
 		Name: c.ID, Zone: zone, Dir: c.Data, Listen: c.Listen, Advertise: c.Advertise, HTTP: c.HTTP, Seeds: c.Seeds, Spool: c.Spool,
 		Access: c.access(), Reload: reload, Restart: restart,
 		NoShards: c.NoShards, Stays: c.Stays, Shards: c.Shards, PendingTimeout: c.PendingTimeout, Retain: c.Retain, RetainIdle: c.RetainIdle,
-		Lanes: c.Lanes, Memory: memory.Budget(c.Memory), TraceBytes: int64(c.TraceSize), Version: Version(), Log: log,
+		Lanes: c.Lanes, Memory: c.budget(), TraceBytes: int64(c.TraceSize), Version: Version(), Log: log,
 	})
 	if errors.Is(err, node.ErrNotHandedOver) {
 		return ExitError{Code: ExitFound, Err: err}

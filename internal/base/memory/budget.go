@@ -16,8 +16,9 @@ import "cmp"
 // Budget is the memory that a node may use, in bytes. Zero stands for Default.
 type Budget int64
 
-// The usual budget, and the smallest.
+// The usual budgets of a node with shards and of one with none, and the smallest.
 const (
+	Holding Budget = 256 << 20
 	Default Budget = 128 << 20
 	Least   Budget = 96 << 20
 )

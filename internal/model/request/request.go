@@ -56,7 +56,7 @@ type Reassurer interface {
 }
 
 // Sender tells the sources of batches at one node apart. Each keeps to its Quota.
-// 0 stands for all that post bodies. They share one quota, which does not count batches of up to SmallBatch events.
+// 0 stands for all that post bodies. They share one quota, and batches of up to SmallBatch events have some room beyond it.
 type Sender uint64
 
 // Batch is valid events, with their digests, for entities that have rules. It has at least one.
@@ -75,6 +75,7 @@ type Quota struct {
 	Own    int // of one Sender
 	Fresh  int // the least for any Sender that is new, or is not backlogged
 	Shared int // of all Senders together
+	Small  int // of the bodies of up to SmallBatch events, beyond Own
 	Pace   Pace
 }
 
@@ -92,6 +93,7 @@ const (
 const (
 	FirstQuota       = 16
 	FirstSharedQuota = 1024
+	FirstSmallQuota  = 4096
 )
 
 // SmallBatch is the most events of a batch that goes ahead of backlogs, whoever has sent it.

@@ -11,7 +11,10 @@ import (
 // They go with no other: they begin epochs, whose reports cause the next change, and so it would never end.
 const copiesQuiet, copiesGather = 100 * ms, 2 * time.Second
 
-// enoughMoves are worth a change at once, since only that lets further ones begin. Repairs wait for none.
+// The reports that a change's new epochs have started come from several homes, and share the next one if they come within startsGather.
+const startsGather = 50 * ms
+
+// enoughMoves are worth a change at once, since only that lets further ones begin.
 const enoughMoves = 48
 
 // finishedCopies describes the leader's reports that can wait.
@@ -37,4 +40,13 @@ func (f *finishedCopies) add(v *cluster.View, r cluster.Report, now time.Duratio
 
 func (f *finishedCopies) due(now time.Duration) bool {
 	return f.known != nil && (now-f.last >= copiesQuiet || now-f.first >= copiesGather || f.moves >= enoughMoves)
+}
+
+// awaitsStarts reports whether more shards have begun an epoch than have reports waiting.
+func (l *leader) awaitsStarts() bool {
+	begun := 0
+	for i := range l.state.Shards {
+		begun += min(1, len(l.state.Shards[i].Past))
+	}
+	return begun > len(l.reports)
 }

@@ -265,7 +265,8 @@ func (l *leader) onReports(reports []cluster.Report) {
 		if placement.CanWait(&l.state.View, r) {
 			l.copied.add(&l.state.View, r, l.now)
 		} else {
-			l.reports, l.changed = append(l.reports, r), true
+			l.reports, l.changed = append(l.reports, r), l.changed || r.Kind != cluster.Started
 		}
 	}
+	l.changed = l.changed || len(l.reports) > 0 && !l.awaitsStarts()
 }

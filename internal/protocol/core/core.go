@@ -103,7 +103,7 @@ type Core struct {
 
 	gathering      gathering
 	resting        resting
-	repair         repair
+	strain         strain
 	halt           halt
 	unready        unready
 	sendersSavedAt time.Duration
@@ -230,8 +230,8 @@ func (c *Core) Tick() {
 		c.router.SetLeader(c.control.Leader())
 		c.router.Tick(c.lanesPace())
 		c.shareLeeways()
+		c.tickStrain()
 		c.tickLanes()
-		c.tickRepair()
 		c.logHandover()
 		c.env.Watermarks.Tick(c.moment())
 		c.saveSenders()
@@ -490,7 +490,6 @@ func (c *Core) noticeView() {
 	c.env.View, c.env.Out.Cluster, c.env.Out.Self = view, view.FrameID(), c.control.Self()
 	c.env.Timeouts = view.Timeouts
 	c.env.Out.KeepNodes(view)
-	c.repair.viewChanged(view)
 	for l := range c.visit() {
 		l.env.View, l.env.Timeouts, l.env.Out.Cluster, l.env.Out.Self = view, view.Timeouts, view.FrameID(), c.env.Self()
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// roundTime is about how long a sender's quota lasts it. That is within the silence that a client puts up with.
 	roundTime = 400 * time.Millisecond
+	// Small bodies may wait in the queue for about smallRounds of those. To refuse one costs nearly as much as to take it, so a brief backlog must not.
+	smallRounds = 4
 	// overdueAfter is how long a batch waits for its tag to come up, before it goes by its age too.
 	overdueAfter = time.Second
 	// maxCredit is how much of its share a sender may save up. In calm it earns that in a second.
@@ -124,7 +126,7 @@ func (q *queue) charge(id request.Sender, b *batch) {
 }
 
 // chargeSmallBody gives one its tag. Together they are a sender that weighs as much as all others.
-// They have no quota, so they can wait until they are refused, and one that always went to the back might never get through.
+// They can wait until they are refused, and one that always went to the back might never get through.
 func (q *queue) chargeSmallBody(b *batch) {
 	b.tag = q.virtual - maxCredit
 	if !b.retried {
@@ -237,6 +239,7 @@ func (q *queue) quotaAfter(b *batch, now time.Duration) request.Quota {
 	s := b.sender
 	if s == nil {
 		quota.Own = max(quota.Shared, min(q.round(), calmQuota))
+		quota.Small = max(request.FirstSmallQuota, smallRounds*q.round())
 		return quota
 	}
 	most := max(s.quota, request.FirstQuota)

@@ -127,8 +127,8 @@ func (h *Host) tickAdmission() {
 	h.limiter.yield(h.limiter.backlog && (h.queue.hasBystanders(now) || h.env.Watermarks.Bystanders()), float64(h.lateness.rate), now)
 }
 
-// overloaded reports whether commits are late, or events wait for a place.
-func (h *Host) overloaded() bool { return h.limiter.crowded(h.env.Now) || h.queue.backedUp(h.env.Now) }
+// Overloaded reports whether commits are late, or events wait for a place.
+func (h *Host) Overloaded() bool { return h.limiter.crowded(h.env.Now) || h.queue.backedUp(h.env.Now) }
 
 // waiting is about how many operations wait for a place.
 func (h *Host) waiting() int { return h.ready.len() + h.queue.events }

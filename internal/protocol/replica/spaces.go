@@ -18,6 +18,8 @@ const (
 	tombstonesTable
 	lastingTable // the index's rows from FinishedQueue on
 	tableCount
+
+	pagesTable table = 1<<shardShift - 1 // the log's, in no place
 )
 
 // The disk's tables below disk.FirstWideSpace. Space 0 is the core's.
@@ -31,7 +33,7 @@ const (
 
 	// LogSpace is where package replication saves its logs.
 	LogSpace = savedSpace + 1
-	// PageSpace is where it keeps their older entries.
+	// PageSpace is where it kept all their older entries before format 6. See PagesOf.
 	PageSpace = savedSpace + 2
 
 	placesSpace      = PageSpace + 1   // which of its places each shard uses
@@ -60,6 +62,9 @@ func (p place) space(shard int, kind table) disk.Space {
 		return secondShardSpace + 2*(disk.Space(p-1)*cluster.MaxShards+n) + kind
 	}
 }
+
+// PagesOf returns the table for the older entries of a shard's log.
+func PagesOf(shard int) disk.Space { return place(0).space(shard, pagesTable) }
 
 // splitSpace undoes space, but for the place. It fails for a table that belongs to no shard.
 func splitSpace(s disk.Space) (shard int, kind table, ok bool) {
@@ -109,6 +114,8 @@ func FamilyOf(space disk.Space) disk.Family {
 		return disk.Hashed
 	case batchesTable, indexTable, lastingTable:
 		return disk.Ordered
+	case pagesTable:
+		return disk.Passing
 	default:
 		return disk.Named
 	}

@@ -102,8 +102,13 @@ func (l *log) applyNext() []byte {
 func (l *log) trim(index uint64) {
 	index = min(index, l.applied)
 	for len(l.pages) > 0 && l.pages[0] <= index {
-		l.store.Delete(l.store.pages, l.pageKey(l.pages[0]))
-		l.base, l.pages = l.pages[0], l.pages[1:]
+		own, key := l.store.pagesOf(l.shard), l.pageKey(l.pages[0])
+		l.store.Delete(l.store.pages, key)
+		if l.base, l.pages = l.pages[0], l.pages[1:]; len(l.pages) == 0 {
+			l.store.Clear(own) // which gives their room back soon
+		} else if l.store.apart {
+			l.store.Delete(own, key)
+		}
 	}
 	if index > l.paged {
 		l.release(index)
@@ -138,8 +143,15 @@ func (l *log) release(index uint64) {
 }
 
 func (l *log) addPage() {
-	page, last := l.encode(nil, l.paged, l.applied, pageBytes, nil)
-	l.store.Put(l.store.pages, l.pageKey(last), page)
+	page, last := l.encode(l.store.page[:0], l.paged, l.applied, pageBytes, nil)
+	if cap(page) <= maxScratch {
+		l.store.page = page
+	}
+	space := l.store.pages
+	if l.store.apart {
+		space = l.store.pagesOf(l.shard)
+	}
+	l.store.Retire(space, l.pageKey(last), 0, page)
 	l.pages = append(l.pages, last)
 	l.release(last)
 }
@@ -188,7 +200,10 @@ func (l *log) encode(b []byte, prev, last uint64, limit int, rewrite func([]byte
 // pageAfter reads the page that holds the entry after an index.
 func (l *log) pageAfter(index uint64) batchReader {
 	i, _ := slices.BinarySearch(l.pages, index+1)
-	page := batch{prev: l.base, entries: l.store.Get(l.store.pages, l.pageKey(l.pages[i]))}
+	page := batch{prev: l.base, entries: l.store.Get(l.store.pagesOf(l.shard), l.pageKey(l.pages[i]))}
+	if len(page.entries) == 0 {
+		page.entries = l.store.Get(l.store.pages, l.pageKey(l.pages[i]))
+	}
 	invariant.Check(len(page.entries) > 0, "a log's pages are on the disk")
 	if i > 0 {
 		page.prev = l.pages[i-1]

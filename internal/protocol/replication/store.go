@@ -25,10 +25,12 @@ const (
 // store is the disk, with the memory that a node's logs share.
 type store struct {
 	disk.Disk
-	saved, pages       disk.Space
-	spare              [][]byte // the last one freed is the first used, since the processor still has it
-	spareBytes         int
-	scratch, rewritten []byte
+	saved, pages             disk.Space
+	pagesOf                  func(shard int) disk.Space
+	apart                    bool
+	spare                    [][]byte // the last one freed is the first used, since the processor still has it
+	spareBytes               int
+	scratch, rewritten, page []byte
 }
 
 func (s *store) buffer() []byte {

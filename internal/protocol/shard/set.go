@@ -84,7 +84,7 @@ type Set struct {
 func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) {
 	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report, batcher: replication.Batcher{Send: e.Out.Send}}
 	s.logs = replication.NewNode(replication.Config{
-		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace,
+		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace, PagesOf: replica.PagesOf,
 		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
 		Witnessed: &e.Witnessed, Share: e.Share, HearsThird: func() bool { return e.HearsThird },
 	})
@@ -137,6 +137,7 @@ func (s *Set) ViewChanged() {
 	s.wake()
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
+	s.logs.KeepPagesApart(view.Format >= cluster.SixthFormat)
 	s.logs.RaiseWatermark(s.env.NewestRules())
 	s.logs.KeepPeers(func(id cluster.NodeID) bool { return view.Node(id) != nil })
 	maps.DeleteFunc(s.fetches, func(id cluster.NodeID, _ *fetchQueue) bool { return view.Node(id) == nil })

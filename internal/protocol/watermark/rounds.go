@@ -19,12 +19,12 @@ const (
 
 // rounds is a node's part in the rounds that are under way.
 type rounds struct {
-	tree                    tree
-	latest                  time.Duration // the last round that its clock has begun
-	due                     time.Duration // of the last result
-	cheap                   time.Duration // the last round whose result named no shard
-	crowdedSince, crowdedAt time.Duration // the first and the last of the latest words in a row that were crowded
-	open                    []*gathering
+	tree      tree
+	latest    time.Duration // the last round that its clock has begun
+	due       time.Duration // of the last result
+	cheap     time.Duration // the last round whose result named no shard
+	crowdedAt time.Duration // of the last word that was crowded
+	open      []*gathering
 	// belated has the words of single nodes that came after their round had been passed on. They join the next, and so go on only once.
 	// No round waits for a node that is down or has lapsed, so it would otherwise stay unheard for as long as it keeps pausing.
 	belated *Word
@@ -125,7 +125,7 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 	}
 	g.word.nodes, g.word.through, g.word.unread = []cluster.NodeID{m.Self}, m.Now, n.ticks.readThrough(m.Now)
 	if n.Speak(g.word); g.word.crowded {
-		r.noteCrowded(m.Now)
+		r.crowdedAt = m.Now
 	}
 	if n.speak(g.word, m.Now); m.View.Format >= cluster.SixthFormat {
 		n.speakForSenders(g.word, m.Now)
@@ -156,13 +156,6 @@ func (n *Node) passOn(m Moment, g *gathering) {
 
 // inARow is the longest time between the results of two rounds that follow each other.
 const inARow = slowRound * 3 / 2
-
-func (r *rounds) noteCrowded(now time.Duration) {
-	if !r.crowdedWithin(inARow, now) {
-		r.crowdedSince = now
-	}
-	r.crowdedAt = now
-}
 
 func (r *rounds) crowdedWithin(last, now time.Duration) bool {
 	return r.crowdedAt != 0 && now < r.crowdedAt+last
@@ -199,7 +192,7 @@ func (n *Node) conclude(m Moment, w *Word) {
 		}
 	}
 	if w.crowded {
-		n.rounds.noteCrowded(m.Now)
+		n.rounds.crowdedAt = m.Now
 	}
 	w.unread = min(w.unread, earliestInGrace(n.senders, m.Now)) // a new process may have spoken in a round that began before the hold
 	n.standing.take(w, m.View)

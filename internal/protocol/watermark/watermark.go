@@ -98,13 +98,8 @@ func (n *Node) Backlog() time.Duration { return n.standing.backlog }
 // yield to them alike, or one that did not would take the others' shares, and its senders would run ahead.
 func (n *Node) Bystanders() bool { return n.standing.bystanders }
 
-// CrowdedFor is how long each round has found some node overloaded, or 0 if the last did not.
-func (n *Node) CrowdedFor(now time.Duration) time.Duration {
-	if !n.rounds.crowdedWithin(inARow, now) {
-		return 0
-	}
-	return max(now-n.rounds.crowdedSince, 0) // cluster time can go back
-}
+// Crowded reports whether the last round found some node overloaded.
+func (n *Node) Crowded(now time.Duration) bool { return n.rounds.crowdedWithin(inARow, now) }
 
 // Hears reports whether this node has lately had the result of a round.
 func (n *Node) Hears(now time.Duration) bool { return n.SinceRound(now) < limits.RefusedLease }

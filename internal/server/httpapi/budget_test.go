@@ -166,3 +166,23 @@ func TestDoubtsAboutAnEntityHoldUpNoOthers(t *testing.T) {
 	s.expect(request.FirstSharedQuota, clientproto.Acked)
 	h.post(line("B", "paid"), 200)
 }
+
+func TestSmallBodiesKeepToAQuotaToo(t *testing.T) {
+	h := start(t)
+	h.fallBehind()
+	const room = request.FirstSharedQuota + request.FirstSmallQuota
+	body, answered := strings.Repeat(line("A", "stall"), request.SmallBatch), make(chan error)
+	for range room / request.SmallBatch {
+		go func() {
+			_, err := h.client.Post(t.Context(), []byte(body))
+			answered <- err
+		}()
+	}
+	h.eventually("the quota is used", func() bool { return h.waiting() == room })
+	h.refused(h.post(line("B", "paid"), 429), schema.Busy, 0)
+	h.release()
+	for range room / request.SmallBatch {
+		h.must(<-answered)
+	}
+	h.post(line("B", "paid"), 200)
+}

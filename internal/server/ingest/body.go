@@ -81,8 +81,8 @@ func (b *Body) Truncate(size int) {
 
 // TakeIn waits until the body is within the quota, and parses it. It may return ErrBusy or a *LineError.
 func (b *Body) TakeIn(ctx context.Context, timeout time.Duration) error {
-	lines := bytes.Count(b.text.Bytes, []byte{'\n'})
-	if lines > request.SmallBatch && !b.quota.acquire(ctx, claim{share: &b.queued, amount: lines}, timeout) {
+	lines := max(1, bytes.Count(b.text.Bytes, []byte{'\n'}))
+	if !b.quota.acquire(ctx, claim{share: &b.queued, amount: lines, heavy: lines > request.SmallBatch}, timeout) {
 		return ErrBusy
 	}
 	err := b.parse()
@@ -113,7 +113,7 @@ func (b *Body) Pass() {
 // Dequeued implements request.Sink.
 func (b *Body) Dequeued(quota request.Quota) {
 	if b.queued.amount > 0 {
-		b.quota.setLimit(quota.Own)
+		b.quota.setLimits(quota.Own+quota.Small, quota.Own)
 		b.Pass()
 	}
 }

@@ -149,11 +149,11 @@ func (b *budget) release(s *share) {
 	b.light, b.heavy = b.grant(b.light), b.grant(b.heavy)
 }
 
-// setLimit takes effect at the next release.
-func (b *budget) setLimit(limit int) {
+// setLimits takes effect at the next release.
+func (b *budget) setLimits(limit, heavyLimit int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.limit = limit
+	b.limit, b.heavyLimit = limit, heavyLimit
 }
 
 func (b *budget) grant(queue []*claim) []*claim {

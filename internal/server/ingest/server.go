@@ -80,7 +80,7 @@ func New(ctx context.Context, node Node, poller *poll.Poller, log *slog.Logger) 
 		budget:     &budget{limit: BudgetBytes, heavyLimit: HeavyBytes},
 		unfinished: &budget{limit: unfinishedBytes, heavyLimit: unfinishedBytes},
 		seniority:  seniority{seed: maphash.MakeSeed()},
-		bodyQuota:  &budget{limit: request.FirstSharedQuota, overdraws: true},
+		bodyQuota:  &budget{limit: request.FirstSharedQuota + request.FirstSmallQuota, heavyLimit: request.FirstSharedQuota, overdraws: true},
 	}
 	s.stragglers.gap = func() time.Duration { return max(stragglerTime, s.spacing.current()/2) / 2 }
 	s.sharedQuota.Store(request.FirstSharedQuota)

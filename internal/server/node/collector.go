@@ -12,13 +12,13 @@ import (
 // The heap may grow by its budget for garbage between collections, but within these percentages of what is live.
 const leastGCPercent, mostGCPercent = 15, 400
 
-// Once collections are less than floodBegins apart, a node allows floodGarbage, until they are floodEnds apart.
+// A node that allocates quickly gets room for the garbage of usualGap, and for that of shortestGap whatever its budget.
 // Each collection also empties the pools of buffers, so frequent ones make most of the garbage themselves.
-const floodBegins, floodEnds, floodGarbage = 500 * time.Millisecond, 3 * time.Second, 36 << 20
+const usualGap, shortestGap = time.Second, 200 * time.Millisecond
 
-// Whatever the budget, there is room for the garbage of shortestGap, up to floodGarbage. A node that has fallen behind has more
-// that is live, and so less room. More collections would then keep it behind. See journal/collections-after-a-crash.md.
-const shortestGap = 200 * time.Millisecond
+// That room is at most quickGarbage, or scannedTimes what a collection has to scan. So a backlog, which is more to scan,
+// makes collections rarer, and never makes an event dearer. See journal/one-budget-for-the-background.md.
+const quickGarbage, scannedTimes = 36 << 20, 2
 
 // inHandPercent of what is live is about how far below its limit the runtime aims.
 const inHandPercent = 4
@@ -36,7 +36,6 @@ const shedEvery = time.Minute
 type collection struct {
 	at        time.Time
 	budget    memory.Budget
-	flooded   bool
 	allocated int // bytes, since the start
 	shedAt    time.Time
 }
@@ -45,36 +44,44 @@ type collection struct {
 // The limit also has the runtime give free pages back. It yields to what is live, or a node with large keys would collect without end.
 func paceCollector(last collection) {
 	next := collection{at: time.Now(), budget: last.budget, shedAt: last.shedAt}
-	garbage, gap := last.budget.Garbage(), next.at.Sub(last.at)
-	if gap < floodBegins || last.flooded && gap < floodEnds {
-		garbage, next.flooded = max(garbage, floodGarbage), true
-	}
-	live, besides, allocated := measureHeap()
-	next.allocated = allocated
-	debug.SetGCPercent(min(max(100*garbage/(live+1), leastGCPercent), mostGCPercent))
+	h, gap := measureHeap(), next.at.Sub(last.at)
+	next.allocated = h.allocated
+	h.allocated -= last.allocated
+	garbage := max(last.budget.Garbage(), h.garbageOf(usualGap, gap))
+	debug.SetGCPercent(min(max(100*garbage/(h.live+1), leastGCPercent), mostGCPercent))
 	room := last.budget.Bytes() - overshoot - residentProgram()
-	if besides+live+last.budget.Garbage() > room && next.at.Sub(last.shedAt) > shedEvery {
+	if h.besides+h.live+last.budget.Garbage() > room && next.at.Sub(last.shedAt) > shedEvery {
 		shedProgram()
 		next.shedAt = next.at
 	}
-	debug.SetMemoryLimit(int64(max(room, besides+live+leastRoom(live, allocated-last.allocated, gap))))
+	debug.SetMemoryLimit(int64(max(room, h.besides+h.live+h.leastRoom(gap))))
 	runtime.AddCleanup(new(*int), paceCollector, next)
 }
 
-// leastRoom is how far the limit must be above what is live, if so many bytes were allocated in the gap between two collections.
-func leastRoom(live, allocated int, gap time.Duration) int {
-	paced := min(float64(allocated)*float64(shortestGap)/float64(max(gap, 1)), floodGarbage)
-	return max(live*leastGCPercent/100, int(paced)) + live*inHandPercent/100
+// heap is in bytes.
+type heap struct {
+	live, scanned int
+	besides       int // what the runtime needs besides any objects
+	allocated     int
 }
 
-// measureHeap returns the bytes that are live, those that the runtime needs besides any objects, and all that were ever allocated.
-func measureHeap() (live, besides, allocated int) {
+// garbageOf returns that of some time, if all was allocated in the gap between two collections.
+func (h heap) garbageOf(length, gap time.Duration) int {
+	return int(min(float64(h.allocated)*float64(length)/float64(max(gap, 1)), float64(max(quickGarbage, scannedTimes*h.scanned))))
+}
+
+// leastRoom is how far the limit must be above what is live.
+func (h heap) leastRoom(gap time.Duration) int {
+	return max(h.live*leastGCPercent/100, h.garbageOf(shortestGap, gap)) + h.live*inHandPercent/100
+}
+
+// measureHeap counts all that was allocated since the start.
+func measureHeap() heap {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
-		{Name: "/gc/heap/allocs:bytes"},
 	}
 	metrics.Read(samples)
 	at := func(i int) int { return int(samples[i].Value.Uint64()) }
-	return at(0), at(1) - at(2) - at(3) - at(4), at(5)
+	return heap{live: at(0), scanned: at(1), allocated: at(2), besides: at(3) - at(4) - at(5) - at(6)}
 }

@@ -97,7 +97,7 @@ func (n *node) endIteration(tick bool, waking *waking) error {
 	if tick {
 		n.core.Enter().Tick()
 		n.detours.Store(n.core.Peek().Router().Detours() > 0)
-		n.store.StandAside(n.core.Peek().CatchesUp())
+		n.store.Pace(n.core.Peek().Strain())
 		n.reviewLanes()
 	}
 	if tick && n.spread { // a tick is a meeting

@@ -73,7 +73,9 @@ func (b *Batch) Commit() error {
 		}
 		for family := range disk.Families {
 			r := run{family: family, batch: v.lastBatch, id: b.tables.newRunID(), bulk: b.bulk}
-			r.add(b.of[family].done...)
+			if r.add(b.of[family].done...); !b.bulk {
+				b.tables.flows[family].Add(r.weight)
+			}
 			if !b.bulk || len(r.tables) > 0 && !v.join(r, b.tables.busy) {
 				v.insert(r, 0)
 			}

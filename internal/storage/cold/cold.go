@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/storage/pace"
 	"rove.example/rove/internal/sys/fdlimit"
 )
 
@@ -36,10 +37,8 @@ type Options struct {
 	FamilyOf func(disk.Space) disk.Family
 	// Memory is the bytes for indexes and filters. What does not fit costs further reads.
 	Memory int
-	// Activity returns a number that changes while the node has work, to which merges give way.
-	Activity func() int64
-	// Aside reports whether merges should stand aside where cores are short.
-	Aside func() bool
+	// Budget paces the work in the background.
+	Budget *pace.Budget
 
 	sizes
 }
@@ -63,7 +62,8 @@ type Tables struct {
 	current atomic.Pointer[version]
 	editor
 	merges
-	pacer       pacer
+	flows       [mixed + 1]pace.Flow // the weight that batches bring, but for bulk ones
+	lagging     atomic.Bool
 	erasureTime atomic.Int64
 
 	lastFile    atomic.Uint64
@@ -92,7 +92,6 @@ type Tables struct {
 func Open(options Options) (*Tables, error) {
 	options.fillDefaults()
 	c := &Tables{options: options, changed: make(chan struct{}, 1)}
-	c.pacer.activity, c.pacer.aside = options.Activity, options.Aside
 	c.closed, c.stop = context.WithCancel(context.Background())
 	v := &version{}
 	err := c.load(v)

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/storage/pace"
 )
 
 const testSpaces = 9
@@ -31,8 +32,8 @@ func tiny(fs vfs.FS) Options {
 func usual(fs vfs.FS, dir string) Options {
 	_, missing := fs.Stat(dir)
 	return Options{
-		FS: fs, Dir: dir, Fresh: missing != nil, Failed: func(error) {}, Aside: func() bool { return false }, Activity: func() int64 { return 0 }, Memory: 16 << 20,
-		FamilyOf: func(space disk.Space) disk.Family { return disk.Family(space % disk.Space(disk.Families)) },
+		FS: fs, Dir: dir, Fresh: missing != nil, Failed: func(error) {}, Budget: pace.NewBudget(1), Memory: 16 << 20,
+		FamilyOf: func(space disk.Space) disk.Family { return disk.Family(space % 3) },
 	}
 }
 
@@ -143,9 +144,8 @@ func TestWritersReadersMergesAndErasuresAgreeWithAModel(t *testing.T) {
 	seed := rand.Uint64()
 	fs, models := vfs.NewMem(), []model{{}, {}, {}}
 	for life := range uint64(3) {
-		var ticks atomic.Int64
 		o := tiny(fs)
-		o.Activity = func() int64 { return ticks.Add(1) }
+		o.Budget.Adjust(disk.Busy)
 		c := must(Open(o))
 		var users sync.WaitGroup
 		for i, m := range models {

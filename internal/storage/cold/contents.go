@@ -133,6 +133,14 @@ func (c *Tables) syncDir() error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// storedFamily turns a family into its stored number, and back. The mixed run had the number of disk.Passing before that existed.
+func storedFamily(family disk.Family) disk.Family {
+	if family == disk.Passing || family == mixed {
+		return disk.Passing + mixed - family
+	}
+	return family
+}
+
 // encode lists no files for the run that an earlier release has left.
 func (v *version) encode() []byte {
 	b := codec.Uint(codec.Uint(nil, v.lastBatch), len(v.markers))
@@ -144,7 +152,7 @@ func (v *version) encode() []byte {
 		b = codec.Uint(codec.Uint(b, space), batch)
 	}
 	for _, r := range v.runs {
-		if b = codec.Bytes(codec.Uint(codec.Uint(b, r.family), r.batch), r.from); r.family == mixed {
+		if b = codec.Bytes(codec.Uint(codec.Uint(b, storedFamily(r.family)), r.batch), r.from); r.family == mixed {
 			r.tables = nil
 		}
 		b = codec.AppendList(b, r.tables, func(b []byte, t *table) []byte {
@@ -171,7 +179,7 @@ func (c *Tables) decode(v *version, b []byte) error {
 		v.cleared[space] = in.Uint()
 	}
 	for in.Len() > 0 {
-		v.runs = append(v.runs, run{family: disk.Family(in.Uint()), batch: in.Uint(), from: in.Bytes(), tables: codec.ReadList(&in, func(in *codec.Reader) *table {
+		v.runs = append(v.runs, run{family: storedFamily(disk.Family(in.Uint())), batch: in.Uint(), from: in.Bytes(), tables: codec.ReadList(&in, func(in *codec.Reader) *table {
 			return &table{body: &file{tables: c, number: in.Uint(), summary: extent{uint32(in.Uint()), uint32(in.Uint())}}}
 		})})
 	}

@@ -167,26 +167,6 @@ func TestCopiesOfShardsAreNotRewrittenAndTheirRoomComesBack(t *testing.T) {
 	}
 }
 
-func TestWorkRestsOnlyWhileTheNodeIsActiveAndMergesKeepUp(t *testing.T) {
-	for _, c := range []struct {
-		step           int64
-		lagging, rests bool
-	}{{0, false, false}, {1, false, true}, {1, true, false}} {
-		var activity atomic.Int64
-		o := usual(vfs.NewMem(), "tables")
-		o.Activity = func() int64 { return activity.Add(c.step) }
-		tables := must(Open(o))
-		fill(tables, 0, 0, 1, 20_000)
-		tables.pacer.lagging.Store(c.lagging)
-		m := tables.mergeAll(disk.Named)
-		<-m.done
-		if rested := m.work.rested; rested > 0 != c.rests {
-			t.Errorf("%+v: the merge rested for %v", c, rested)
-		}
-		check(tables.Close())
-	}
-}
-
 func TestALargeMergeStoresRecurringNamesOnce(t *testing.T) {
 	const rows = 30_000
 	value := func(row int) []byte {

@@ -78,7 +78,7 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 			inputs.add(r.tables...)
 		}
 	}
-	if m.family == mixed || inputs.weight < c.largeMerge(all) {
+	if m.family == mixed || m.family == disk.Passing || inputs.weight < c.largeMerge(all) {
 		return nil, nil
 	}
 	c.sampling.Lock()

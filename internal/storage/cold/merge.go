@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/storage/pace"
 )
 
 // merges is the part of Tables that knows which are running. It needs the lock editing.
@@ -32,7 +33,12 @@ type merge struct {
 	known      uint64
 	bitsPerKey int
 	dictionary *s2.Dict
-	work       chunk
+
+	work    pace.Work
+	gear    float64 // see gearOf
+	rests   int     // an erasure's, in place of that: times as long as the work
+	hurried bool    // see writer
+	stepped int     // bytes since the last rest
 
 	cancel context.CancelFunc
 	done   chan struct{}
@@ -74,19 +80,19 @@ func (c *Tables) beginMerges() {
 			if some == nil {
 				break
 			}
-			c.beginMerge(family, some, c.pacer.begin())
+			c.beginMerge(family, some, 0)
 		}
 	}
 }
 
 // beginMerge needs the lock editing.
-func (c *Tables) beginMerge(family disk.Family, runs []run, work chunk) *merge {
+func (c *Tables) beginMerge(family disk.Family, runs []run, rests int) *merge {
 	v := c.current.Load()
 	all, _ := v.runsOf(family)
 	ctx, cancel := context.WithCancel(c.closed)
 	m := &merge{
 		family: family, known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
-		work: work, cancel: cancel, done: make(chan struct{}),
+		work: c.options.Budget.Begin(), gear: gearOf(runs), rests: rests, cancel: cancel, done: make(chan struct{}),
 	}
 	for _, r := range runs {
 		m.inputs, m.batch = append(m.inputs, r.id), max(m.batch, r.batch)
@@ -144,9 +150,10 @@ func (c *Tables) mergeOneFile(ctx context.Context, m *merge) (more bool, err err
 			break
 		}
 		if len(at.value) > 0 || v.mayHave(c.probe(at.key), older) {
+			w.last.hurried = m.hurried
 			w.add(at.key, at.value)
 		}
-		if m.work.add(len(at.key) + len(at.value) + rowWeight) {
+		if c.countWork(ctx, m, len(at.key)+len(at.value)+rowWeight) {
 			w.fail(ctx.Err())
 		}
 		rows.next()

@@ -3,19 +3,16 @@ package cold
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"rove.example/rove/internal/sys/thread"
+	"rove.example/rove/internal/base/disk"
 )
 
 const (
-	// restFactor is how many times as long as a chunk of background work took it then rests, but at most longestRest.
-	restFactor, longestRest = 3, 20 * time.Millisecond
-	// chunkBytes is how many are merged or verified between two rests.
-	chunkBytes = 128 << 10
+	// stepBytes is how many are merged between two rests.
+	stepBytes = 128 << 10
 	// MergeCategory is that of the writes that may fail with ErrMergePutOff.
 	MergeCategory vfs.DiskWriteCategory = "merge"
 )
@@ -24,45 +21,39 @@ const (
 // The next merge begins at once, so a file system should pause before it returns this.
 var ErrMergePutOff = errors.New("the disk has no room for a merge")
 
-// pacer makes work in the background leave most of a processor and of the disk to the WAL, while that is in use.
-type pacer struct {
-	activity func() int64
-	aside    func() bool
-	lagging  atomic.Bool
+// leastGear lets small merges end well before the next is due, since each run makes lookups dearer.
+const leastGear = 2
+
+// gearOf returns how many bytes a merge of some runs must work off for each that comes to their family, to end before the next is due.
+// It is 0 for a single run, which no new rows have made due.
+func gearOf(runs []run) float64 {
+	if len(runs) < 2 {
+		return 0
+	}
+	return max(leastGear, float64(weigh(runs))/float64(max(weigh(runs[:len(runs)-1]), 1)))
 }
 
-// chunk is the work since the last rest.
-type chunk struct {
-	pacer    *pacer
-	began    time.Time
-	activity int64
-	bytes    int
-	rests    time.Duration // times as long as the work
-	rested   time.Duration // in all
-	promised bool          // by a time, so it never stands aside
+// TimeFor returns how long batches now take to bring a family so many bytes, or pace.Never.
+func (c *Tables) TimeFor(family disk.Family, bytes int) time.Duration {
+	return c.flows[family].TimeFor(float64(bytes))
 }
 
-func (p *pacer) begin() chunk {
-	return chunk{pacer: p, began: time.Now(), activity: p.activity(), rests: restFactor}
-}
-
-// add counts some work. It reports whether that has ended the chunk.
-func (c *chunk) add(bytes int) bool {
-	if c.bytes += bytes; c.bytes < chunkBytes {
+// countWork counts some of a merge's bytes. It rests after each step, and then reports true.
+func (c *Tables) countWork(ctx context.Context, m *merge, bytes int) bool {
+	if m.stepped += bytes; m.stepped < stepBytes {
 		return false
 	}
-	c.rest()
-	return true
-}
-
-func (c *chunk) rest() {
-	activity := c.pacer.activity()
-	if ended := time.Now(); activity != c.activity && !c.pacer.lagging.Load() {
-		thread.GiveWay(!c.promised && c.pacer.aside())
-		time.Sleep(c.rests * min(ended.Sub(c.began), longestRest/restFactor))
-		c.rested += time.Since(ended)
+	switch {
+	case c.lagging.Load():
+		m.work.Resume()
+		m.hurried = m.rests == 0
+	case m.rests > 0:
+		m.work.RestTimes(ctx, m.rests)
+	default:
+		m.hurried = m.work.Rest(ctx, c.flows[m.family].TimeFor(float64(m.stepped)/m.gear))
 	}
-	c.began, c.activity, c.bytes = time.Now(), activity, 0
+	m.stepped = 0
+	return true
 }
 
 // PauseIfPutOff follows work that may have found no room, and has deleted its files. It keeps the next try from beginning at once.

@@ -1,53 +1,109 @@
 package cold
 
 import (
+	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"rove.example/rove/internal/sys/thread"
-	"rove.example/rove/internal/verify/crowded"
+	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/storage/pace"
 )
 
-func busyPacer(aside bool) *pacer {
-	var activity int64
-	return &pacer{activity: func() int64 { activity++; return activity }, aside: func() bool { return aside }}
+// spend leaves a budget no spare time for days.
+func spend(b *pace.Budget) {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	b.Adjust(disk.Behind)
+	work := b.Begin()
+	work.Prepay(ended, time.Hour)
 }
 
-func TestAMergeThatStandsAsideAllButStops(t *testing.T) {
-	work := busyPacer(true).begin()
-	if took := crowded.Time(func() { work.rest(); work.rest(); work.rest() }); took < thread.AsideRest {
-		t.Errorf("three chunks left a rival only %v", took)
-	}
-}
-
-func TestMergesMayStandAsideAndErasuresMayNot(t *testing.T) {
-	var activity, asked atomic.Int64
-	o := usual(vfs.NewMem(), "tables")
-	o.Activity, o.Aside = func() int64 { return activity.Add(1) }, func() bool { asked.Add(1); return false }
-	tables := must(Open(o))
-	for range 9 {
-		fill(tables, 0, 0, 1, 20_000)
-	}
-	tables.Settle()
-	byMerges := asked.Swap(0)
-	if rested := must(tables.Erase(t.Context())); byMerges == 0 || rested == 0 || asked.Load() > 0 {
-		t.Errorf("merges asked %d times, and an erasure that rested for %v asked %d times", byMerges, rested, asked.Load())
-	}
-	check(tables.Close())
-}
-
-// A mere yield would cost each chunk one of the rival's turns.
-func TestAMergeGivesWayWhereCoresAreShort(t *testing.T) {
-	const chunks = 20
-	work := busyPacer(false).begin()
-	took := crowded.Time(func() {
-		for range chunks {
-			work.add(chunkBytes)
+// The events never leave any time. Merges must still keep up with them, and evenly, or their debt would fall due at the worst moment.
+func TestMergesKeepThePaceOfNewRowsInABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batches, keys = 200, 300_000
+		rows, every := 4000+rand.IntN(4000), time.Duration(200+rand.IntN(800))*time.Millisecond
+		var writes atomic.Int64
+		o := usual(hooked(vfs.NewMem(), func(op errorfs.Op) error {
+			if isRowWrite(op) {
+				writes.Add(1)
+			}
+			return nil
+		}), "tables")
+		spend(o.Budget)
+		c := must(Open(o))
+		defer c.Close()
+		var mostRuns int
+		var mostWrites int64
+		for i := range batches {
+			before := writes.Load()
+			fill(c, 0, i%(keys/rows), keys/rows, rows)
+			time.Sleep(every)
+			mostRuns, mostWrites = max(mostRuns, len(c.current.Load().runs)), max(mostWrites, writes.Load()-before)
+		}
+		if usual := writes.Load() / batches; mostRuns > laggingRuns*3/4 || mostWrites > 3*(usual+1) {
+			t.Errorf("with %d rows every %v there were up to %d runs, and %d writes for a batch in place of %d", rows, every, mostRuns, mostWrites, usual)
 		}
 	})
-	if took < chunks*4*crowded.Turn {
-		t.Errorf("%d chunks left a rival only %v", chunks, took)
+}
+
+func TestAMergeRestsUnlessTheNodeIsIdleOrThereAreTooManyRuns(t *testing.T) {
+	for _, c := range []struct {
+		strain         disk.Strain
+		lagging, rests bool
+	}{{disk.Idle, false, false}, {disk.Busy, false, true}, {disk.Behind, true, false}} {
+		o := usual(vfs.NewMem(), "tables")
+		tables := must(Open(o))
+		fill(tables, 0, 0, 1, 20_000)
+		o.Budget.Adjust(c.strain)
+		tables.lagging.Store(c.lagging)
+		m := tables.mergeAll(disk.Named)
+		if <-m.done; m.work.Rested > 0 != c.rests {
+			t.Errorf("%+v: the merge rested for %v", c, m.work.Rested)
+		}
+		check(tables.Close())
+	}
+}
+
+func TestAnErasureEndsThoughEventsLeaveNoTime(t *testing.T) {
+	o := usual(vfs.NewMem(), "tables")
+	spend(o.Budget)
+	c := must(Open(o))
+	defer c.Close()
+	fill(c, 0, 0, 1, 20_000)
+	if rested := must(c.Erase(t.Context())); rested == 0 {
+		t.Error("it never rested")
+	}
+}
+
+func TestPassingRowsMakeNoOthersBeRewrittenAndGoWhenCleared(t *testing.T) {
+	const passing = 1
+	o := usual(vfs.NewMem(), "tables")
+	o.FamilyOf = func(space disk.Space) disk.Family { return disk.Family(space) * disk.Passing }
+	c := must(Open(o))
+	fill(c, 0, 0, 1, 1000)
+	kept := c.current.Load().runs[0].tables[0].name()
+	for i := range 20 {
+		fill(c, passing, i, 20, 1000)
+	}
+	c.Settle()
+	check(c.Close())
+	o.Fresh = false
+	c = must(Open(o))
+	defer c.Close()
+	if c.Get(nil, passing, numbered(7)) == nil {
+		t.Error("a passing row is gone after a restart")
+	}
+	b := c.Begin()
+	b.Clear(passing)
+	check(b.Commit())
+	if runs := c.current.Load().runs; len(runs) != 1 || runs[0].tables[0].name() != kept {
+		t.Errorf("%d runs are left, and the first has %s in place of %s", len(runs), runs[0].tables[0].name(), kept)
 	}
 }

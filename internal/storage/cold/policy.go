@@ -55,6 +55,7 @@ func (v *version) lags() (lags bool) {
 func (r *run) factor(total int64, oldest bool, memory int) float64 {
 	unfiltered := r.filterBytes > memory/4 // probably, and so each such run costs an absent key a read
 	switch large := r.weight >= max(largeWeight, total/largeShare); {
+	case r.family == disk.Passing:
 	case unfiltered && r.family == disk.Hashed: // a read costs as much as rewriting dozens of these small rows
 		return 0.2
 	case unfiltered, large && oldest && r.family != disk.Ordered: // replaced rows then take at most half of the room

@@ -3,6 +3,8 @@ package cold
 import (
 	"fmt"
 	"weak"
+
+	"rove.example/rove/internal/storage/pace"
 )
 
 // damagedName is a file with the name of a table that was found damaged. The next start verifies that table first.
@@ -34,9 +36,9 @@ func (c *Tables) verify(v *version) error {
 		}
 	}
 	c.workers.Go(func() {
-		work := c.pacer.begin()
+		work := c.options.Budget.Begin()
 		goOn := func() bool {
-			work.rest()
+			work.Rest(c.closed, pace.Never)
 			return c.closed.Err() == nil && c.check(nil) == nil
 		}
 		for i := 0; i < len(later) && goOn(); i++ {

@@ -81,11 +81,11 @@ func TestAStartRemovesNoNewNoteOfDamage(t *testing.T) {
 func TestAStartReadsLittleOfLargeTables(t *testing.T) {
 	c, fs := aged(t, disk.Space(disk.Ordered), func(*Options) {})
 	check(c.Close())
-	o, started, before := usual(fs, "tables"), make(chan struct{}), fs.read.Load()
-	o.checkedAtOnce, o.Activity = 1, func() int64 { <-started; return 0 }
+	o, before := usual(fs, "tables"), fs.read.Load()
+	o.checkedAtOnce = 1
+	spend(o.Budget)
 	c = must(Open(o))
 	defer c.Close()
-	defer close(started)
 	if live, _ := c.Size(); uint64(fs.read.Load()-before) > live/200 {
 		t.Errorf("it read %d of %d bytes", fs.read.Load()-before, live)
 	}

@@ -188,7 +188,7 @@ func (c *Tables) install(v *version) {
 	if old := c.current.Swap(v); old != nil {
 		c.release(old)
 	}
-	c.pacer.lagging.Store(v.lags())
+	c.lagging.Store(v.lags())
 	select {
 	case c.changed <- struct{}{}:
 	default:

@@ -30,9 +30,11 @@ type writer struct {
 	family     disk.Family
 	bitsPerKey int
 	dictionary *s2.Dict
-	done       []*table
-	written    uint64 // to all files
-	err        error
+	// hurried does without that for now. Rows then take half as much room again, and a merge a quarter of the time.
+	hurried bool
+	done    []*table
+	written uint64 // to all files
+	err     error
 
 	// Of the file that is being written, if any:
 	table     *table
@@ -134,7 +136,11 @@ func (w *writer) writeBlock(dictionary *s2.Dict) extent {
 
 func (w *writer) endBlock() {
 	if len(w.block) > 0 {
-		w.page.add(w.blockKey, w.writeBlock(w.dictionary).len())
+		dictionary := w.dictionary
+		if w.hurried {
+			dictionary = nil
+		}
+		w.page.add(w.blockKey, w.writeBlock(dictionary).len())
 	}
 	if size := w.page.size(); size >= w.c.options.pageBytes && len(w.page.lengths) >= leastPageKeys || size >= writeBytes {
 		w.endPage()

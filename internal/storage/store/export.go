@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
@@ -14,6 +15,9 @@ const (
 	partBytes = 32 << 10
 	// partsAhead is how many an export reads before they are asked for.
 	partsAhead = 8
+	// The log that is kept for a lost node grows until its shards are copied. So a copy gains a byte for every keptPerCopied of
+	// those, however little time the events leave. A node receives about four at once, so it keeps at most four times what it gets.
+	keptPerCopied = 16
 )
 
 var parts = sync.Pool{New: func() any { return new([partBytes]byte) }}
@@ -21,6 +25,9 @@ var parts = sync.Pool{New: func() any { return new([partBytes]byte) }}
 func newPart() []byte { return parts.Get().(*[partBytes]byte)[:0] }
 
 func freePart(part []byte) { parts.Put((*[partBytes]byte)(part[:partBytes])) }
+
+// partDue is the longest that a part of a copy may take.
+func (s *Store) partDue() time.Duration { return s.cold.TimeFor(disk.Passing, keptPerCopied*partBytes) }
 
 // partWriter cuts a stream into parts. Only the last is short, and none is empty.
 type partWriter struct {
@@ -60,11 +67,13 @@ func (s *Store) Export(spaces []disk.Space, trim func(int, []byte) []byte) disk.
 	x := &export{ready: make(chan exportedPart, partsAhead), cancel: cancel}
 	s.transfers.Go(func() {
 		defer older.Close()
+		work := s.budget.Begin()
 		pass := func(part exportedPart) {
+			work.Rest(ctx, s.partDue())
 			select {
 			case x.ready <- part:
 				s.opts.Fetched()
-				s.aside.afterPart()
+				work.Resume()
 			case <-ctx.Done():
 			}
 		}

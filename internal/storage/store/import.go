@@ -8,15 +8,19 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/storage/cold"
+	"rove.example/rove/internal/storage/pace"
 )
 
 const (
 	// partsWaiting bounds what an import has been given and has not read.
 	partsWaiting = 32
+	// filesCost is about what its files and syncs take of a processor, however small it is.
+	filesCost = 2 * time.Millisecond
 	// anyKey stands for a table's limit while that is not known.
 	anyKey = "\xff"
 )
@@ -53,6 +57,7 @@ type importer struct {
 	part, unread []byte
 	limits       [][]byte // just above each table's last key
 	batch        *cold.Batch
+	work         pace.Work
 }
 
 // Import implements disk.Disk.
@@ -121,7 +126,7 @@ func (m *importer) Read(b []byte) (int, error) {
 			if m.batch != nil {
 				m.size.Store(m.batch.Size())
 			}
-			m.store.aside.afterPart()
+			m.work.Rest(m.ctx, m.store.partDue())
 		}
 		if len(m.parts) == partsWaiting/2 { // the caller may be waiting for room
 			m.store.opts.Fetched()
@@ -131,6 +136,7 @@ func (m *importer) Read(b []byte) (int, error) {
 		case <-m.ctx.Done():
 			m.part = nil
 		}
+		m.work.Resume()
 		if m.unread = m.part; m.part == nil {
 			return 0, io.EOF
 		}
@@ -141,7 +147,8 @@ func (m *importer) Read(b []byte) (int, error) {
 }
 
 func (m *importer) run() error {
-	m.store.aside.beforeImport()
+	m.work = m.store.budget.Begin()
+	m.work.Prepay(m.ctx, filesCost)
 	err := disk.ReadRows(bufio.NewReader(m), len(m.spaces), m.add)
 	if err == nil && m.batch != nil {
 		err = m.commit()

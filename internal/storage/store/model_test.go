@@ -286,4 +286,4 @@ func TestTablesMatchAModel(t *testing.T) {
 	}
 }
 
-func anyFamily(space disk.Space) disk.Family { return disk.Family(space % 3) }
+func anyFamily(space disk.Space) disk.Family { return disk.Family(space % disk.Space(disk.Families)) }

@@ -20,7 +20,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,6 +29,7 @@ import (
 	"rove.example/rove/internal/base/memory"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/storage/cold"
+	"rove.example/rove/internal/storage/pace"
 )
 
 // MaxRecordBytes is the size of the largest WAL record. A larger one fails the store.
@@ -128,9 +128,8 @@ type shared struct {
 	health    *health
 	wal       *wal
 	cold      *cold.Tables
-	openWAL   atomic.Pointer[wal] // for merges, which may begin before it is open
 	transfers transfers
-	aside     aside
+	budget    *pace.Budget
 	checkpoints
 	erasures
 	sizes
@@ -143,6 +142,7 @@ func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := newLanes(o)
 	s.dir = directory{&retryingFS{o.fs, o.Log, o.MakeRoom, &s.starved}, dir}
+	s.budget = pace.NewBudget(o.Lanes)
 	s.LimitWAL(o.WALBytes)
 	s.closed, s.stopErase = context.WithCancel(context.Background())
 	if err := s.open(); err != nil {
@@ -169,7 +169,7 @@ func (s *Store) open() (err error) {
 	s.format = cmp.Or(format, cluster.OldestFormat)
 	s.cold, err = cold.Open(cold.Options{
 		FS: s.dir.fs, Dir: s.dir.file(tablesName), Fresh: fresh, Failed: s.health.fail,
-		FamilyOf: s.opts.FamilyOf, Memory: s.opts.TableBytes, Activity: s.activity, Aside: s.aside.merges.Load,
+		FamilyOf: s.opts.FamilyOf, Memory: s.opts.TableBytes, Budget: s.budget,
 	})
 	if err != nil {
 		return err
@@ -195,18 +195,12 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.openWAL.Store(s.wal)
 	s.resetAge()
 	return errors.Join(s.dir.removeLeftovers(), s.openErasures(), s.measure())
 }
 
-// activity changes while the WAL is in use.
-func (s *Store) activity() int64 {
-	if w := s.openWAL.Load(); w != nil {
-		return w.head.Load()
-	}
-	return 0
-}
+// Pace says what the events leave for merges and copies. It is due in each tick.
+func (s *Store) Pace(strain disk.Strain) { s.budget.Adjust(strain) }
 
 // create fills a new directory with an empty WAL and a first checkpoint.
 func (s *Store) create() error {

@@ -24,6 +24,8 @@ import (
 )
 
 const (
+	// idleConnections are kept. Posts that are refused need theirs again, and a new one costs a node more than a post.
+	idleConnections = 2048
 	// callTimeout bounds one call to one node, which answers within 5 s if it is alive.
 	callTimeout = limits.CommandCall
 	// busyPatience is how long a client stays with a node that refuses all of its events for its load.
@@ -88,6 +90,7 @@ type Client struct {
 	http    *http.Client
 	current atomic.Int32 // index in urls
 	took    atomic.Pointer[taking]
+	heard   []atomic.Pointer[time.Time] // when each node last answered anything
 }
 
 // taking is when a node last took events.
@@ -109,11 +112,12 @@ func New(c Config) (*Client, error) {
 	transport := &http.Transport{
 		TLSClientConfig:     secure,
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-		MaxIdleConnsPerHost: 256,
+		MaxIdleConns:        idleConnections,
+		MaxIdleConnsPerHost: idleConnections,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}
-	client := &Client{token: strings.TrimSpace(c.Token), http: &http.Client{Transport: transport}}
+	client := &Client{token: strings.TrimSpace(c.Token), http: &http.Client{Transport: transport}, heard: make([]atomic.Pointer[time.Time], len(urls))}
 	for _, u := range urls {
 		client.urls, client.shown = append(client.urls, u.String()), append(client.shown, u.Redacted())
 	}
@@ -251,6 +255,7 @@ func (c *Client) open(ctx context.Context, node int, method, path string, body [
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", c.shown[node], errors.Unwrap(err))
 	}
+	c.heard[node].Store(new(time.Now()))
 	if resp.StatusCode < http.StatusMultipleChoices || resp.StatusCode == http.StatusConflict {
 		return resp, nil
 	}

@@ -50,6 +50,9 @@ func (c *Client) untilSilent(ctx context.Context, node int) (watched context.Con
 				return
 			case <-time.After(probeGap):
 			}
+			if last := c.heard[node].Load(); last != nil && time.Since(*last) < probeGap {
+				continue // or thousands of calls that wait would add as many questions to an overload
+			}
 			if errors.Is(c.probe(ctx, node), context.DeadlineExceeded) && c.isAnotherReady(ctx, node) {
 				cancel(errors.New("it has fallen silent"))
 			}

@@ -52,6 +52,14 @@ func (d *memoryDisk) Put(space disk.Space, key string, value []byte) {
 	d.logs[disk.Key{Space: space, Name: key}] = slices.Clone(value)
 }
 
+func (d *memoryDisk) Retire(space disk.Space, key string, _ int, value []byte) {
+	d.Put(space, key, value)
+}
+
+func (d *memoryDisk) Clear(space disk.Space) {
+	maps.DeleteFunc(d.logs, func(key disk.Key, _ []byte) bool { return key.Space == space })
+}
+
 func (d *memoryDisk) Delete(space disk.Space, key string) {
 	delete(d.logs, disk.Key{Space: space, Name: key})
 }

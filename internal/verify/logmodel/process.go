@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/codec"
+	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/replication"
 )
@@ -46,12 +47,13 @@ func (w *World) start(m *machine, from image) *process {
 	p := &process{machine: m, world: w, disk: openDisk(from), tables: from.tables}
 	p.entries = slices.Clone(p.entries)
 	p.node = replication.NewNode(replication.Config{
-		Tag: logTag, Disk: p.disk, Saved: 1, Pages: 2,
+		Tag: logTag, Disk: p.disk, Saved: 1, Pages: 2, PagesOf: func(int) disk.Space { return 3 },
 		Send: func(to cluster.NodeID, body []byte) {
 			w.network = append(w.network, message{m.id, to, slices.Clone(body)})
 		},
 		Now: func() time.Duration { return w.now },
 	})
+	defer p.node.KeepPagesApart(m.id%2 == 0) // a replay writes them as format 5 did, so these logs have both kinds
 	err := p.node.Load(p.open)
 	check(err == nil, replayInvariant, "node %d cannot load its log: %v", m.id, err)
 	for _, record := range from.records {

@@ -15,6 +15,7 @@ var accounted = map[string]string{
 	"clientproto.flagsKnown":       "it is the sum of the flags",
 	"monitor.allFlags":             "it is the sum of the flags",
 	"monitor.recordOverhead":       "it is an estimate of a size",
+	"disk.Families":                "it counts the families, and the run that is stored under the former count still is",
 	"control.kinds":                "it counts the kinds",
 	"control.ops":                  "it counts the requests",
 }

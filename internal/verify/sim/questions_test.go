@@ -110,3 +110,16 @@ func TestANotesAnswerMovesNoMonitor(t *testing.T) {
 		t.Errorf("the monitor is at node %d after %d hops: %v", m.Host, m.Hops, err)
 	}
 }
+
+// flooder returns a function that keeps a backlog at a node, which it makes slow.
+func (s *stage) flooder(n *Node) func(name string, length time.Duration) {
+	box, acked := &outbox{node: n, sender: 1}, 0
+	n.Sick.Delay = 200 * ms
+	return func(name string, length time.Duration) {
+		for sent, end := acked, s.Now+length; s.Now < end; s.Run(100 * ms) {
+			for ; sent < acked+8000; sent++ {
+				box.add(parcel{ev(fmt.Sprint(name, sent), "scanned", "s", 1), func() { acked++ }})
+			}
+		}
+	}
+}

@@ -266,7 +266,7 @@ func TestShortAbsenceCopiesNothing(t *testing.T) {
 				comeBack := leave(absent)
 				s.Run(time.Second)
 				s.ackAll("during", 300, "c", 1)
-				if len(s.homeNow().disk.live[replica.PageSpace]) == 0 {
+				if len(s.homeNow().disk.live[replica.PagesOf(0)]) == 0 {
 					t.Error("the log for the absent keeper was not moved to the disk")
 				}
 				before := absent.BytesIn
@@ -278,7 +278,7 @@ func TestShortAbsenceCopiesNothing(t *testing.T) {
 				}
 				s.CheckCopies()
 				for _, n := range s.Nodes {
-					if pages := len(n.disk.live[replica.PageSpace]); pages > 0 {
+					if pages := len(n.disk.live[replica.PageSpace]) + len(n.disk.live[replica.PagesOf(0)]); pages > 0 {
 						t.Errorf("%s still keeps %d pages of the log", n.Name, pages)
 					}
 				}

@@ -35,7 +35,7 @@ type shadowShard struct {
 func (n *Node) startShadow() {
 	d := openDisk(n.disk.Image)
 	s := &shadow{node: n, of: n.disk, disk: &replica.Disk{Disk: d}, shards: map[int]*shadowShard{}}
-	s.logs = replication.NewNode(replication.Config{Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace})
+	s.logs = replication.NewNode(replication.Config{Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace, PagesOf: replica.PagesOf})
 	s.must(s.logs.Load(s.group))
 	s.must(replica.Load(s.disk, func(number int) *replica.Replica { return s.shard(number).Replica }))
 	for _, record := range d.wal {

@@ -16,7 +16,7 @@ const (
 	Acceptors = 5
 )
 
-// maxCopying limits the seats that a node fills, as source or receiver, before moves wait.
+// maxCopying limits the seats that a node fills, as source or receiver, before moves and repairs wait.
 const maxCopying = 64
 
 // Planner holds the leader's intentions. None is needed for safety, so a new leader starts from the zero value.
@@ -25,7 +25,8 @@ type Planner struct {
 	zones    zones
 	homes    []cluster.NodeID // where each shard's home should be
 	absences absences
-	takers   int // the nodes of the ring that are up
+	copying  map[cluster.NodeID]int // the seats that each node fills, as source or receiver
+	takers   int                    // the nodes of the ring that are up
 }
 
 // CanDrain reports whether, at the last Plan, there were enough nodes to take over a leaving node's seats.
@@ -50,16 +51,24 @@ func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 	if changed {
 		r.drawTeams(v)
 	}
-	copying := map[cluster.NodeID]int{}
+	p.copying = map[cluster.NodeID]int{}
 	for i := range v.Shards {
+		p.countCopying(v, &v.Shards[i], 1)
+	}
+	for i := range v.Shards {
+		p.countCopying(v, &v.Shards[i], -1)
 		edit(v, i, p.repair)
-		countCopying(copying, v, &v.Shards[i])
+		p.countCopying(v, &v.Shards[i], 1)
 	}
 	if changed {
 		p.homes = r.spread(v)
 	}
 	if !p.CanDrain() {
 		return
+	}
+	if missesAKeeper(v) { // moves would take the repair's time
+		p.evenHomes(v)
+		rebalance = false
 	}
 	rebalance = rebalance || r.lopsided(v)
 	exposure := v.Exposure()
@@ -68,7 +77,7 @@ func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 		seats = appendSeats(seats[:0], v, home)
 		p.borrowRoom(v, &v.Shards[i], seats)
 		if len(seats) > 0 && !sameSeats(v.Shards[i].Members, seats) {
-			edit(v, i, func(s shard) { p.move(s, seats, copying, rebalance || exposure.Has(s.Shard)) })
+			edit(v, i, func(s shard) { p.move(s, seats, rebalance || exposure.Has(s.Shard)) })
 		}
 	}
 }
@@ -96,17 +105,17 @@ func appendSeats(seats []cluster.Member, v *cluster.View, home cluster.NodeID) [
 // yields reports whether a node should let the other holder be the home.
 func yields(n *cluster.Node) bool { return !n.Prompt() || n.Restarting }
 
-func countCopying(copying map[cluster.NodeID]int, v *cluster.View, s *cluster.Shard) {
+func (p *Planner) countCopying(v *cluster.View, s *cluster.Shard, by int) {
 	for _, m := range s.Members {
 		if isFilling(m) && !m.Away && !waitsForRoom(v, m) {
-			copying[s.Home()]++
-			copying[m.Node]++
+			p.copying[s.Home()] += by
+			p.copying[m.Node] += by
 		}
 	}
 }
 
 // move takes a shard towards the wanted seats. New keepers join first, and the others go only once every wanted one is verified.
-func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeID]int, rebalance bool) {
+func (p *Planner) move(s shard, want []cluster.Member, rebalance bool) {
 	if s.Mode == cluster.Fresh {
 		s.Members = slices.Clone(want)
 		return
@@ -136,7 +145,7 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 		return
 	}
 	missing = slices.DeleteFunc(missing, func(w cluster.Member) bool { return !s.view.Node(w.Node).TakesCopies() })
-	busy := func(m cluster.Member) bool { return copying[m.Node] >= maxCopying }
+	busy := func(m cluster.Member) bool { return p.copying[m.Node] >= maxCopying }
 	if len(missing) == 0 || busy(s.Members[0]) || slices.ContainsFunc(missing, busy) {
 		return
 	}
@@ -150,7 +159,7 @@ func (p *Planner) move(s shard, want []cluster.Member, copying map[cluster.NodeI
 	}
 	p.shedSpares(s)
 	p.addSpares(s)
-	countCopying(copying, s.view, s.Shard)
+	p.countCopying(s.view, s.Shard, 1)
 }
 
 // shedKeepers removes those that joined for a move whose goal has changed since.

@@ -39,7 +39,9 @@ func (p *Planner) repair(s shard) {
 		p.fillRoles(s)
 		return
 	}
-	s.without(outgoing, p.fillRoles)
+	if p.copying[s.Home()] < maxCopying { // a successor costs as much as a keeper long before its copy comes
+		s.without(outgoing, p.fillRoles)
+	}
 	if slices.ContainsFunc(s.Members, outgoing) && s.outlives(outgoing) {
 		s.drop(outgoing)
 	}
