@@ -55,8 +55,6 @@ type Summary struct {
 	Deadline time.Duration
 	// Settling says that some instance waits for a doubt to settle.
 	Settling bool
-	// Doubted is when the latest doubt that has yet to settle was raised, or 0.
-	Doubted time.Duration
 }
 
 // Monitor is one key's checker. Load must come first, and can be called again to reuse
@@ -262,6 +260,5 @@ func (m *Monitor) Summary() Summary {
 		Incomplete: incomplete,
 		Deadline:   deadline,
 		Settling:   len(m.doubts.open()) > 0,
-		Doubted:    m.doubts.raised,
 	}
 }

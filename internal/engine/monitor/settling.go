@@ -39,6 +39,9 @@ func (m *Monitor) RunIn(s Setting) { m.setting = s }
 // Hear tells the calls of Expire until the next Load who may still hold events of the key.
 func (m *Monitor) Hear(heard cluster.Heard) { m.heard = heard }
 
+// DoubtedAt returns when the latest doubt that has yet to settle was raised, or 0.
+func (m *Monitor) DoubtedAt() time.Duration { return m.doubts.raised }
+
 // Expire looks again whether everyone has been heard after half the time that it has waited for that, within these bounds.
 const leastRetry, mostRetry = 250 * time.Millisecond, time.Minute
 

@@ -19,7 +19,14 @@ func (e *Env) MonitorSetting() monitor.Setting {
 	if e.View.Format < cluster.SixthFormat {
 		return monitor.InFormat5
 	}
-	return monitor.InFile
+	return monitor.InCluster
+}
+
+// CallRoll has everyone asked for their events, if a monitor has a doubt that waits for those.
+func (e *Env) CallRoll(m *monitor.Monitor) {
+	if raised := m.DoubtedAt(); raised != 0 {
+		e.Watermarks.WantHeard(raised)
+	}
 }
 
 // AppendVerdicts drains the monitor's new verdicts onto b.

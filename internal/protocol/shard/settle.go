@@ -224,7 +224,9 @@ func (h *home) run(key string, rec *replica.Record, deadlines time.Duration) boo
 			rec.Touched = min(rec.Touched, h.env.Now)
 		}
 		h.allowForBacklog(m, &rec.Header)
+		m.Hear(h.env.Watermarks.Heard(key))
 		m.Expire(deadlines)
+		h.env.CallRoll(m)
 		due = m.DueQuestions()
 	})
 	if !survived && len(rec.State) == 0 {

@@ -87,7 +87,7 @@ func (h *History) checkVerdicts(end ending, waits *Waits) {
 			record.Assert(Order, false, "%s, which only inconclusive can be", h.describe(r))
 		default:
 			record.Assert(Order, r.outcome == e.outcome && r.reason == e.reason, "%s, and should be %s (%s)", h.describe(r), e.outcome, e.reason)
-			if e.Trigger.Seq > 0 && record.rules.within[r.Rule]+record.rules.unlinked[r.Rule] == 0 {
+			if e.Trigger.Seq > 0 && !e.settled && record.rules.within[r.Rule]+record.rules.unlinked[r.Rule] == 0 {
 				waits.Add(r.firstAt - e.pastSentAt)
 			}
 		}

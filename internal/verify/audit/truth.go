@@ -40,9 +40,12 @@ func newRuleBook(text []byte) (*ruleBook, error) {
 		book.within[rule.Name], book.answer[rule.Name] = rule.Within, rule.Expect
 		book.unlinked[rule.Name] = rule.Unlinked.Wait
 	}
-	var err error
-	book.oracle, err = oracle.Compile(text)
-	return book, err
+	rules, err := oracle.Compile(text)
+	if err != nil {
+		return nil, err
+	}
+	book.oracle = rules.InCluster()
+	return book, nil
 }
 
 // truth is what a key's events allow and demand.
@@ -62,6 +65,8 @@ type expectation struct {
 	owed bool
 	// late means that it has answers, and that all were first sent after its deadline.
 	late bool
+	// settled means that it may wait for a doubt to settle.
+	settled bool
 	span
 }
 
@@ -99,7 +104,7 @@ func (h *History) settle() {
 		// An expect rule may stay open, unless it is decided or its trigger can never be ready.
 		owed := i >= 0 && (h.record.rules.within[v.Rule] == 0 || sure[i].Outcome != verdict.Inconclusive || v.Reason == verdict.MissingEvent)
 		late := v.Outcome == verdict.Satisfied && h.answeredLate(v.Rule, spans[v.Trigger].readyBy)
-		t.instances = append(t.instances, expectation{cloneInstance(v.Instance), v.Outcome, v.Reason, owed, late, spans[v.Trigger]})
+		t.instances = append(t.instances, expectation{cloneInstance(v.Instance), v.Outcome, v.Reason, owed, late, v.Settled, spans[v.Trigger]})
 	}
 	h.truth, h.sends = t, nil
 }
@@ -146,7 +151,9 @@ func spansOf(sends []send) map[event.ID]span {
 			follow(event.ID{Source: id.Source, Seq: id.Seq - 1})
 		}
 		for _, earlier := range s.event.After {
-			follow(earlier)
+			if earlier.NamesEvent() {
+				follow(earlier)
+			}
 		}
 		spans[id] = result
 		return result

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/model/event"
@@ -25,6 +26,7 @@ type link struct {
 	eventType   string
 	n           int
 	apart, lost bool
+	unsure      bool
 }
 
 // formChains give each of formRules each of its outcomes.
@@ -49,27 +51,37 @@ var formChains = [][]link{
 	{{eventType: "billed"}},
 }
 
+// doubtChains have doubt that settles, and doubt that can't.
+var doubtChains = [][]link{
+	{{eventType: "locked"}, {eventType: "unlocked"}, {eventType: "entered", unsure: true}},
+	{{eventType: "locked", unsure: true}, {eventType: "entered"}},
+	{{eventType: "locked"}, {eventType: "entered", apart: true, unsure: true}},
+	{{eventType: "flagged"}, {eventType: "excused", unsure: true}, {eventType: "sold"}},
+	{{eventType: "opened", unsure: true}, {eventType: "taken", n: 2}, {eventType: "counted", n: 3}},
+	{{eventType: "billed", unsure: true}},
+}
+
 func prepareForms(s *stage) {
 	s.config.MoreRules, s.config.PendingTimeout = formRules, 10*time.Second
 }
 
 func ruleForms(s *stage) {
-	s.sendChains(lateInCalm)
+	s.sendChains(slices.Concat(formChains, doubtChains), lateInCalm)
 	s.AwaitTimeouts()
 
-	s.sendChains(lateAfterFailure)
+	s.sendChains(formChains, lateAfterFailure)
 	victim := s.anyNode()
 	kill.start(s, victim)
-	s.sendChains(lateAfterFailure, victim)
+	s.sendChains(formChains, lateAfterFailure, victim)
 	s.AwaitTimeouts()
 	kill.end(s, victim)
 	s.awaitHealth()
 }
 
 // sendChains sends each chain on some keys of its own, with each place in a chain through another node.
-func (s *stage) sendChains(mayBeLate time.Duration, avoided ...*local.Node) {
+func (s *stage) sendChains(chains [][]link, mayBeLate time.Duration, avoided ...*local.Node) {
 	byPlace := map[int][]event.Event{}
-	for _, chain := range formChains {
+	for _, chain := range chains {
 		for _, key := range s.newKeys(pick(s, 10, 200)) {
 			s.History(key).BoundLateness(mayBeLate)
 			var previous event.ID
@@ -77,6 +89,9 @@ func (s *stage) sendChains(mayBeLate time.Duration, avoided ...*local.Node) {
 				e := event.Event{Key: key, Type: l.eventType, ID: event.ID{Source: fmt.Sprint("link", i), Seq: 1}, Attrs: fmt.Appendf(nil, `{"n":%d}`, l.n)}
 				if i > 0 && !l.apart {
 					e.After = []event.ID{previous}
+				}
+				if l.unsure {
+					e.After = append(e.After, event.Lost)
 				}
 				if previous = e.ID; !l.lost {
 					byPlace[i] = append(byPlace[i], e)
