@@ -58,6 +58,7 @@ func TestOnARealCluster(t *testing.T) {
 
 	t.Run("a damaged token decides nothing", func(t *testing.T) {
 		c := connect(t, client.Options{})
+		connect(t, client.Options{}).Emit(t.Context(), "parcel", "damaged", "paid")
 		c.Emit(c.Import(t.Context(), "r1.cut"), "parcel", "damaged", "released")
 		localtest.Want(t, nodes[1], "damaged", "paid-first", verdict.Inconclusive)
 	})

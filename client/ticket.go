@@ -226,7 +226,7 @@ func (t *TxEvents) commit(commit func() error) error {
 		err = refusal
 	default: // nothing shows that the probe is of what was committed
 		for _, f := range t.flows {
-			t.client.Lose(f, refusal)
+			t.client.LoseAt(f, event.Database, refusal)
 		}
 	}
 	t.ticket = ""

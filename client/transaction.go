@@ -163,7 +163,10 @@ func (t *TxEvents) Export(ctx context.Context) (string, error) {
 	if s.Ticket != "" {
 		past = past.Join(refer(ID{Source: s.Ticket, Seq: markCommitted}))
 	}
-	return lostIf(past, s.Missed).String(), nil
+	if s.Missed {
+		past = past.Join(t.client.lostAt(event.Database))
+	}
+	return past.String(), nil
 }
 
 // Commit seals the transaction with a query, and then calls commit, which must commit the transaction, and returns its error. The flow then follows

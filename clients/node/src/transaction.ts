@@ -172,7 +172,7 @@ export class TxEvents {
     const { ticket, covered, missed } = await call<Sealed>(this.inside, "seal", given);
     // The token's reader has seen the commit.
     const past = this.rove.past().map((ids) => ids.filter(({ source }) => !covered || source !== probe));
-    if (missed) return past.join(Token.lost).toString();
+    if (missed) return past.join(this.rove.lostAt("database")).toString();
     return (ticket ? past.join(Token.refer({ source: ticket, seq: COMMITTED })) : past).toString();
   }
 
@@ -244,7 +244,8 @@ export class TxEvents {
 
   /** Nothing shows that the probe is of what is committed. */
   #lose(cause: string): void {
-    for (const flow of this.#flows) inFlow(flow, () => this.rove.lose(`a transaction has no seal: ${cause}`));
+    const lost = this.rove.lostAt("database");
+    for (const flow of this.#flows) inFlow(flow, () => this.rove.lose(`a transaction has no seal: ${cause}`, lost));
   }
 
   /** Refuses further events. Call it at a rollback, if the connection then goes back to a pool. */

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"rove.example/rove/internal/engine/monitor"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
 )
 
@@ -42,6 +43,8 @@ func (q *inquiry) showDoubt() {
 		q.mark(v, schema.AsAwaited)
 	}
 	switch {
+	case v != nil && event.IsOfDatabase(v.Doubt):
+		q.blame(schema.Undetermined, "%v may follow events of a transaction that its library could not seal (%s). Such doubt settles only if the entity has a settle time.", v, v.Doubt)
 	case v != nil && v.Doubt != "":
 		q.blame(schema.Undetermined, "%v may follow events that it does not name, since the call %s "+cameBackBare, v, v.Doubt)
 	case named:

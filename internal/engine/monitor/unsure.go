@@ -135,7 +135,10 @@ func pastOfEvent(e *event.Event) (after []event.ID, doubt eventDoubt) {
 		for _, id := range after {
 			cause, isCause := id.Cause()
 			if isCause || id.Source == event.Lost.Source || e.Told == nil && !id.NamesEvent() {
-				doubt.source = byLibrary
+				doubt.source = max(doubt.source, byLibrary)
+			}
+			if event.IsOfDatabase(cause) {
+				doubt.source = byProducer
 			}
 			if isCause && doubt.cause == "" {
 				doubt.cause = cause

@@ -53,11 +53,17 @@ func parseReference(id ID) (Reference, bool) {
 // causePrefix begins the writer of a reference that names the cause of a doubt. No note is behind it.
 const causePrefix = "lost:"
 
+// Database stands for the host in the cause of a library's doubt about a transaction's events.
+const Database = "database"
+
 // CauseOf returns the entry of a clock that makes events unsure, and says where that doubt began.
 func CauseOf(text string) ID {
 	text = strings.ToValidUTF8(strings.ReplaceAll(text[:min(len(text), MaxWriter-len(causePrefix))], "?", "_"), "")
 	return Reference{Writer: causePrefix + text, Mark: Counted(0)}.ID()
 }
+
+// IsOfDatabase reports whether a cause's text names Database.
+func IsOfDatabase(cause string) bool { return strings.HasSuffix(cause, " -> "+Database) }
 
 // Cause is the reverse of CauseOf, and reports false for any other entry.
 func (id ID) Cause() (text string, ok bool) {

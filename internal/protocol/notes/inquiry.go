@@ -52,8 +52,9 @@ type inquiry struct {
 	todo     []lead
 	followed map[lead]bool // those that were found in notes
 	open     int           // questions
-	// openToProducers counts those of them whose leads are toProducer.
+	// openToProducers counts those of them whose leads are toProducer, and producerUnsure says that the answer to such a lead had doubt.
 	openToProducers int
+	producerUnsure  bool
 	ended           bool
 	hasHeir         bool
 	spareOf         string // the writer whose spare room it has, if any
@@ -210,14 +211,15 @@ func (q *inquiry) learn(l lead, parts []part) {
 			case isReference:
 				q.follow(lead{ref, sure})
 			case !id.NamesEvent():
-				if q.unsure = true; id != event.Lost && q.cause.Seq == 0 {
+				q.unsure, q.producerUnsure = true, q.producerUnsure || l.toProducer()
+				if id != event.Lost && q.cause.Seq == 0 {
 					q.cause = id
 				}
 			case id.Source == q.ID.Source && id.Seq <= q.ID.Seq, event.Covers(q.after, id):
 			case sure && id.Source != q.ID.Source:
 				q.sure = append(q.sure, id)
 			default: // a later event of its own source stands for others, which may have come before this one
-				q.maybe = append(q.maybe, id)
+				q.maybe, q.producerUnsure = append(q.maybe, id), q.producerUnsure || l.toProducer()
 			}
 		}
 	}
@@ -251,10 +253,10 @@ func (n *Notes) end(q *inquiry) *event.Told {
 		return nothingNew
 	}
 	told := &event.Told{After: sure, Unsure: unsure}
-	// Such doubt is a library's, and may settle, unless a database or a connector has not answered. Release 5a0151f3 would wait for these entries.
+	// Such doubt is a library's, and may settle, unless it is towards the events of a database or a connector. Release 5a0151f3 would wait for these entries.
 	if unsure && n.env.View.Format >= cluster.SixthFormat {
 		told.After = event.JoinIDs(sure, []event.ID{cmp.Or(q.cause, event.Lost)})
-		told.Unsure = q.openToProducers > 0 || slices.ContainsFunc(q.todo, lead.toProducer)
+		told.Unsure = q.producerUnsure || q.openToProducers > 0 || slices.ContainsFunc(q.todo, lead.toProducer)
 	}
 	if unsure && q.done == nil {
 		n.env.Stats.UnsureAnswers++

@@ -16,7 +16,7 @@ from ._carrier import Carrier
 from ._flow import CURRENT, Body, Flow
 from ._notes import OpenNote
 from ._process import LOCK
-from ._token import EMPTY, LOST, NOTHING, UNREAD, Name, Token, join_all
+from ._token import EMPTY, NOTHING, UNREAD, Name, Token, join_all, lost_at
 
 _ENDED, _COMMITTED = 2, 3
 """The marks of a reference to a transaction. One that has ended may have committed."""
@@ -25,6 +25,7 @@ _TOKEN_BYTES = 4 << 10
 _MAX_KEYS = 100
 _MAX_HELD = 8
 """Bounds the transactions that a flow refers to anew at each event."""
+_ENDED_INSIDE = "a transaction has ended inside its block; attach to the next one anew"
 
 T = TypeVar("T")
 Query = tuple[str, list[str] | None]
@@ -161,8 +162,11 @@ class Transaction:
             past = self.carrier.past(CURRENT.get())
         if sealed["covered"]:  # the token's reader has seen the commit
             past = past.without(lambda source: source == probe)
-        events = LOST if sealed.get("missed") else _refer(sealed["ticket"], _COMMITTED)
+        events = self._lost() if sealed.get("missed") else _refer(sealed["ticket"], _COMMITTED)
         return self.carrier.write(None, past.join(events), False)
+
+    def _lost(self) -> Token:
+        return lost_at(self.carrier.settings.name, "database")
 
     def _past(self) -> Token:
         return self._without_tickets(join_all([self.carrier.past(flow) for flow in self._flows]))
@@ -189,7 +193,7 @@ class Transaction:
         elif lent and self._held and not sealed["covered"]:
             with LOCK:
                 for flow in self._flows:
-                    self.carrier.lose(flow, "a transaction has ended inside its block; attach to the next one anew")
+                    self.carrier.lose(flow, _ENDED_INSIDE, self._lost())
 
     def end(self, committed: bool, is_over: Callable[[], bool]) -> None:
         """Until the transaction `is_over`, as after a savepoint, the flows are unsure of it."""

@@ -246,7 +246,7 @@ final class Session {
     Token past = tokens.past(Flow.current());
     // The token's reader has seen the commit.
     if (sealed.covered()) past = past.without(entry -> entry.source().equals(probe.source));
-    if (sealed.missed()) return past.join(Token.LOST).text();
+    if (sealed.missed()) return past.join(tokens.lostAt("database")).text();
     return (sealed.ticket().isEmpty() ? past : past.join(new Ticket(sealed.ticket()).with(Ticket.COMMITTED))).text();
   }
 
