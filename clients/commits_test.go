@@ -90,7 +90,6 @@ func TestATriggersEventLiesBetweenTheFlowsOthersHoweverItIsCommitted(t *testing.
 		want = append(want, "backwards placed-first violated")
 
 		// An event has the flow's doubts, and the connection's next user has nothing of the flow.
-		s.do(till, emit("placed", order("lossy")))
 		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))))
 		s.do(till, emit("placed", order("among others")), try(transaction(query("%s; COMMIT", payment("among others").SQL), fail)), emit("shipped", order("among others")))
 		want = append(want, "lossy placed-first inconclusive", "among others placed-first inconclusive", "among others paid-first inconclusive")

@@ -135,14 +135,14 @@ func pastOfEvent(e *event.Event) (after []event.ID, doubt eventDoubt) {
 		for _, id := range after {
 			cause, isCause := id.Cause()
 			if isCause || id.Source == event.Lost.Source || e.Told == nil && !id.NamesEvent() {
-				doubt.source = max(doubt.source, byLibrary)
-			}
-			if event.IsOfDatabase(cause) {
-				doubt.source = byProducer
+				doubt.source = byLibrary
 			}
 			if isCause && doubt.cause == "" {
 				doubt.cause = cause
 			}
+		}
+		if event.DoubtsDatabase(e.Source, after) {
+			doubt.source = byProducer
 		}
 		after = slices.DeleteFunc(slices.Clone(after), namesNoEvent)
 	}

@@ -65,6 +65,20 @@ func CauseOf(text string) ID {
 // IsOfDatabase reports whether a cause's text names Database.
 func IsOfDatabase(cause string) bool { return strings.HasSuffix(cause, " -> "+Database) }
 
+// DoubtsDatabase reports whether the entries have a doubt about what SQL wrote: a cause that names Database,
+// or Lost with no cause in an event of a database, which no seal has tied to its flow.
+func DoubtsDatabase(source string, after []ID) bool {
+	bare := strings.HasPrefix(source, "db.") && slices.ContainsFunc(after, func(id ID) bool { return id.Source == Lost.Source })
+	for _, id := range after {
+		if cause, ok := id.Cause(); ok && IsOfDatabase(cause) {
+			return true
+		} else if ok {
+			bare = false
+		}
+	}
+	return bare
+}
+
 // Cause is the reverse of CauseOf, and reports false for any other entry.
 func (id ID) Cause() (text string, ok bool) {
 	r, _ := parseReference(id)

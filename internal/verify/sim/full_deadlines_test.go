@@ -2,8 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/model/event"
 )
 
 func (s *stage) fillAllDisks() {
@@ -18,6 +22,15 @@ func TestAQuestionEndsOnFullDisks(t *testing.T) {
 	s.fillAllDisks()
 	s.Run(s.Pending + 2*time.Second)
 	s.wantVerdicts("k caused inconclusive unsure")
+}
+
+func TestDoubtEndsOnFullDisks(t *testing.T) {
+	s := heldStage(t, 0)
+	s.putRules(strings.Replace(heldRules, "settle: never", "", 1))
+	s.ack(s.witness, ev("new", "effect", "t", 1, event.Lost))
+	s.fillAllDisks()
+	s.Run(rules.DefaultSettle + s.Pending + 2*time.Second)
+	s.wantVerdicts("new caused violated")
 }
 
 func TestManyKeysThatFullDisksRefuseHoldNoDeadlineForGood(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 )
 
 const heldRules = "entity: " + Entity + `
+settle: never
 rules:
   - {name: answered, when: ask, expect: answer, within: 3s}
   - {name: caused, when: effect, require: cause}

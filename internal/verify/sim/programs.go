@@ -24,10 +24,10 @@ rules:
   - {name: exact, when: e as t, assert: 'sum("e", attrs.bit) == t.past + t.bit', unordered: ignore}
 `
 
-const programKeys, eventsOfKey = 6, 30
+const maxProgramKeys = 60
 
 // knowledge has, for each key, the bits of the events that have truly come before.
-type knowledge [programKeys]uint64
+type knowledge [maxProgramKeys]uint64
 
 func (k *knowledge) add(other knowledge) {
 	for i := range k {
@@ -37,9 +37,11 @@ func (k *knowledge) add(other knowledge) {
 
 type process struct {
 	*Writer
-	seqs [programKeys]uint64
+	seqs [maxProgramKeys]uint64
 	last knowledge // of its latest event on each key
 	open int       // flows
+	// cutUntil is when its machine can reach the cluster again.
+	cutUntil time.Duration
 }
 
 type flow struct {
@@ -69,16 +71,30 @@ type body struct {
 type Programs struct {
 	world *World
 	// unruly programs also emit mid-stream and after their last write, close bodies early, and are killed.
-	unruly    bool
+	unruly bool
+	// lossy programs also lose headers, get a proxy's 502 for an answer, and are cut off. Their keys are many and short, so that some doubt settles.
+	lossy     bool
 	processes int
 	flows     []*flow
 	queue     []message
-	emitted   [programKeys]int
+	emitted   [maxProgramKeys]int
 	unacked   int
+	settled   int
 }
 
 // RunPrograms runs random programs through a storm, and checks the order that was recorded.
 func RunPrograms(seed uint64, log io.Writer) error {
+	return (&Programs{unruly: seed%2 == 0}).run(seed, log)
+}
+
+// RunLossyPrograms does so with programs that lose tokens, and returns how many verdicts have settled.
+func RunLossyPrograms(seed uint64, log io.Writer) (settled int, err error) {
+	p := &Programs{unruly: seed%2 == 0, lossy: true}
+	err = p.run(seed, log)
+	return p.settled, err
+}
+
+func (p *Programs) run(seed uint64, log io.Writer) error {
 	r := rand.New(rand.NewPCG(seed, 2))
 	w := New(Options{Seed: seed, Nodes: pick(r, 3, 4, 5), Shards: pick(r, 1, 4, 12), Log: log, Timeouts: Timeouts})
 	w.Deferrable, w.LateIterations = pick(r, 0, 0.9), pick(r, 0, 0.5)
@@ -86,7 +102,7 @@ func RunPrograms(seed uint64, log io.Writer) error {
 		return err
 	}
 	w.WatchDisks()
-	p := &Programs{world: w, unruly: seed%2 == 0}
+	p.world = w
 	p.start(nil)
 	for range 900 {
 		w.After(w.Between(0, faultSpan), p.step)
@@ -111,8 +127,14 @@ func (p *Programs) check() {
 		want += 2 * n
 	}
 	for _, v := range all {
-		if v.Outcome == verdict.Violated || v.Outcome == verdict.Inconclusive && (!p.unruly || isMark(v)) {
+		isMarked := p.lossy && slices.ContainsFunc(all, func(m verdict.Verdict) bool { return m.Key == v.Key && isMark(m) })
+		if v.Outcome == verdict.Violated && !isMarked || v.Outcome == verdict.Inconclusive && (!p.unruly && !p.lossy || isMark(v) && v.Reason != verdict.Unsure) {
 			w.Failf("wrong verdict, or doubt without a cause: %+v", v)
+		}
+		if isMark(v) {
+			want++
+		} else if v.Settled {
+			p.settled++
 		}
 	}
 	if len(all) != want {
@@ -143,11 +165,14 @@ func (p *Programs) step() {
 	}
 	switch {
 	case action == "emit":
-		p.emit(f, w.Rand.IntN(programKeys))
+		p.emit(f)
 	case action == "call" && len(p.flows) < 6:
 		callee := p.start(pick(w.Rand, nil, pick(w.Rand, p.flows...)))
 		callee.token, callee.knows, callee.out = f.view(), f.knows, &body{}
 		f.in = append(f.in, callee.out)
+		if p.lossy && w.chance(0.1) { // only the baggage gets through
+			callee.token = causal.Token{Lossy: true}
+		}
 	case action == "write" && f.out != nil:
 		f.write()
 	case action == "end" && f.out != nil:
@@ -164,6 +189,8 @@ func (p *Programs) step() {
 		f.token = causal.Join(f.token.WithoutRefs(), f.process.Spill(causal.Refer(f.token.Refs...)))
 	case action == "move" && w.chance(0.2):
 		f.process.MoveTo(w.AnyReady())
+	case action == "misbehave" && p.lossy && w.chance(0.1):
+		f.process.cutUntil = w.Now + w.Between(0, 20*time.Second)
 	case action == "misbehave" && p.unruly && w.chance(0.03) && f.process != p.flows[0].process:
 		f.process.Kill()
 		p.flows = slices.DeleteFunc(p.flows, func(other *flow) bool { return other.process == f.process })
@@ -182,7 +209,12 @@ func (f *flow) view() causal.Token {
 	return f.token
 }
 
-func (p *Programs) emit(f *flow, k int) {
+func (p *Programs) emit(f *flow) {
+	keys, eventsOfKey := 6, 30
+	if p.lossy {
+		keys, eventsOfKey = maxProgramKeys, 3
+	}
+	k := p.world.Rand.IntN(keys)
 	if p.emitted[k] == eventsOfKey {
 		return
 	}
@@ -195,9 +227,17 @@ func (p *Programs) emit(f *flow, k int) {
 	f.token, f.knows[k], f.process.last[k] = f.token.With(Entity, key, e.ID, 0), past|bit, past|bit
 	p.emitted[k]++
 	p.unacked++
+	if cut := f.process.cutUntil - p.world.Now; cut > 0 {
+		p.world.After(cut, func() { p.send(e) })
+	} else {
+		p.send(e)
+	}
+}
+
+func (p *Programs) send(e event.Event) {
 	p.world.Send(p.world.AnyReady(), e, func(r request.Result) {
 		if p.unacked--; r != request.Acked {
-			p.world.Failf("%s %v was refused", key, e.ID)
+			p.world.Failf("%s %v was refused", e.Key, e.ID)
 		}
 	})
 	if p.world.chance(0.1) { // a repeat may get another answer
@@ -226,7 +266,10 @@ func (f *flow) note() (parts []clientproto.Part) {
 }
 
 func (p *Programs) end(f *flow) {
-	if b := f.out; b.call == nil { // a small response, whose header has it all
+	if b := f.out; b.call == nil && p.lossy && p.world.chance(0.2) { // a proxy answers in its place
+		lost := causal.Token{Lossy: true, Refs: []event.ID{event.CauseOf("program -> proxy:80")}}
+		b.wire = append(b.wire, message{token: &lost, knows: f.knows, end: true})
+	} else if b.call == nil { // a small response, whose header has it all
 		b.wire = append(b.wire, message{token: new(f.view()), knows: f.knows, end: true})
 	} else {
 		if !p.unruly {

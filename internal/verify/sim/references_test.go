@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +27,20 @@ func TestRandomProgramsRecordTheirTrueOrder(t *testing.T) {
 		log = os.Stdout
 	}
 	eachSeed(t, (*seeds+4)/5, func(seed uint64) error { return RunPrograms(seed, log) })
+}
+
+func TestRandomProgramsThatLoseTokensGetNoWrongVerdict(t *testing.T) {
+	var settled atomic.Int64
+	t.Cleanup(func() {
+		if t.Logf("%d verdicts have settled", settled.Load()); settled.Load() == 0 {
+			t.Error("no doubt has settled")
+		}
+	})
+	eachSeed(t, (*seeds+4)/5, func(seed uint64) error {
+		n, err := RunLossyPrograms(seed, nil)
+		settled.Add(int64(n))
+		return err
+	})
 }
 
 // lateNews opens a call whose note has events of the key "k" for a holder that read it to the end, which the result is.
@@ -71,6 +86,7 @@ func TestTheHomeAsksForAnEventWhoseHostHasDied(t *testing.T) {
 
 func TestAKilledWriterDelaysOnlyItsEventsAndMakesThemUnsure(t *testing.T) {
 	s := newStage(t, 3, 1)
+	s.putRules(Rules + "settle: never\n")
 	p := s.NewWriter("p", s.home)
 	_, ref := lateNews(p, s.orderedPair())
 	p.Kill()
