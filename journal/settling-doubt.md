@@ -23,6 +23,8 @@ So once everything from before the doubt has arrived, the key's own events show 
 - **Doubt that can't settle stops all settling on its key.** Keeping the two kinds apart would need a second number for each source, also in the rows of retired ones. Most later events follow the old doubt anyway.
 - **A timeout fails the holds, and not the roots.** After a long cut an account recovers. Only a sender that was given up makes a doubt last.
 - **Events that have arrived and are not ready** hold a doubt up too. Waiting for none to be left would starve a busy key, so it waits only for those that were there when everyone had been heard.
+- **Doubt about a database or a topic stays.** With settling on, the tests on real servers gave three false violations: for a record that Kafka had deleted, for a transaction whose pooler had moved, and for a row with no seal.
+  In each a library or a relay had said "lost" about events that no roll call covers. So a producer's answer, a cause that names `database`, and a database's event with no seal all count as a producer's doubt.
 - **The cause is a reference with no note.** A field of its own would have changed the token, the event and the notes in four languages. Released libraries carry a reference as it is, and a released node only waits for it in vain.
 
 ## Checks
@@ -34,3 +36,7 @@ makes small cuts, and compares with the true order. In half of its runs it says 
 - A hold was found by its trigger's name, which may be in a piece that `Expire` has not read. Its instance then gave its verdict unsettled.
 
 The second test also showed that `Misleads` was too strict: a sure trigger of `unlinked` may be `violated` where further edges would make it `unordered`. It has no match in its true past either way.
+
+## Cost
+
+A key with no doubt takes 8,060 instructions for each event where it took 7,890, which is 2.1% more of the engine's work (`BenchmarkHop` under cachegrind, the difference of 220,000 and 20,000 events). Its state has the same 182 bytes.
