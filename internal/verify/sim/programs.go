@@ -42,6 +42,7 @@ type process struct {
 	open int       // flows
 	// cutUntil is when its machine can reach the cluster again.
 	cutUntil time.Duration
+	sender   *Sender // or nil if it posts
 }
 
 type flow struct {
@@ -73,7 +74,12 @@ type Programs struct {
 	// unruly programs also emit mid-stream and after their last write, close bodies early, and are killed.
 	unruly bool
 	// lossy programs also lose headers, get a proxy's 502 for an answer, and are cut off. Their keys are many and short, so that some doubt settles.
-	lossy     bool
+	lossy bool
+	// senders has those that live, if the programs have any. No roll call reaches a program that posts, so its late event can only mark its key.
+	hasSenders bool
+	senders    []*Sender
+	// lost has the keys of which a killed sender held an event.
+	lost      map[string]bool
 	processes int
 	flows     []*flow
 	queue     []message
@@ -89,7 +95,7 @@ func RunPrograms(seed uint64, log io.Writer) error {
 
 // RunLossyPrograms does so with programs that lose tokens, and returns how many verdicts have settled.
 func RunLossyPrograms(seed uint64, log io.Writer) (settled int, err error) {
-	p := &Programs{unruly: seed%2 == 0, lossy: true}
+	p := &Programs{unruly: seed%2 == 0, lossy: true, hasSenders: seed%3 != 0, lost: map[string]bool{}}
 	err = p.run(seed, log)
 	return p.settled, err
 }
@@ -98,7 +104,11 @@ func (p *Programs) run(seed uint64, log io.Writer) error {
 	r := rand.New(rand.NewPCG(seed, 2))
 	w := New(Options{Seed: seed, Nodes: pick(r, 3, 4, 5), Shards: pick(r, 1, 4, 12), Log: log, Timeouts: Timeouts})
 	w.Deferrable, w.LateIterations = pick(r, 0, 0.9), pick(r, 0, 0.5)
-	if err := w.Found(OrderRules); err != nil {
+	rules := OrderRules
+	if !p.lossy {
+		rules += "settle: never\n"
+	}
+	if err := w.Found(rules); err != nil {
 		return err
 	}
 	w.WatchDisks()
@@ -108,10 +118,13 @@ func (p *Programs) run(seed uint64, log io.Writer) error {
 		w.After(w.Between(0, faultSpan), p.step)
 	}
 	(&storm{world: w}).blow()
-	if !w.RunUntil(2*time.Minute, func() bool { return p.unacked == 0 && w.Healthy() }) {
+	holds := func(s *Sender) bool { return s.Holds() > 0 }
+	if !w.RunUntil(2*time.Minute, func() bool { return p.unacked == 0 && !slices.ContainsFunc(p.senders, holds) && w.Healthy() }) {
 		w.Failf("%d events are unanswered: %s", p.unacked, w.describe())
 	}
-	w.Run(w.Pending)
+	if w.Run(w.Pending); p.lossy { // a doubt begins only when the wait for a note has ended
+		w.Run(w.Pending)
+	}
 	p.check()
 	return w.Err()
 }
@@ -122,23 +135,28 @@ func (p *Programs) check() {
 	if err != nil {
 		w.Failf("reading the verdicts: %v", err)
 	}
-	want := 0
-	for _, n := range p.emitted {
-		want += 2 * n
-	}
+	judged, marked := map[string]int{}, map[string]bool{}
 	for _, v := range all {
-		isMarked := p.lossy && slices.ContainsFunc(all, func(m verdict.Verdict) bool { return m.Key == v.Key && isMark(m) })
-		if v.Outcome == verdict.Violated && !isMarked || v.Outcome == verdict.Inconclusive && (!p.unruly && !p.lossy || isMark(v) && v.Reason != verdict.Unsure) {
-			w.Failf("wrong verdict, or doubt without a cause: %+v", v)
-		}
 		if isMark(v) {
-			want++
-		} else if v.Settled {
+			marked[v.Key] = true
+		} else {
+			judged[v.Key]++
+		}
+		if v.Settled {
 			p.settled++
 		}
 	}
-	if len(all) != want {
-		w.Failf("there are %d verdicts, and not %d", len(all), want)
+	for _, v := range all {
+		mayBeWrong := p.lossy && !p.hasSenders && marked[v.Key]
+		mayDoubt := p.lossy && (!isMark(v) || v.Reason == verdict.Unsure || p.lost[v.Key]) || p.unruly && !isMark(v)
+		if v.Outcome == verdict.Violated && !mayBeWrong || v.Outcome == verdict.Inconclusive && !mayDoubt {
+			w.Failf("wrong verdict, or doubt without a cause: %+v", v)
+		}
+	}
+	for k, n := range p.emitted {
+		if key := fmt.Sprint("k", k); judged[key] != 2*n && !p.lost[key] {
+			w.Failf("%s has %d verdicts, and not %d", key, judged[key], 2*n)
+		}
 	}
 }
 
@@ -151,6 +169,10 @@ func (p *Programs) start(beside *flow) *flow {
 		p.processes++
 		f.process = &process{Writer: w.NewWriter(fmt.Sprint("p", p.processes), w.AnyReady())}
 		f.process.Forgets = pick(w.Rand, 0, 0.5, 1)
+		if p.hasSenders {
+			f.process.sender = w.NewSender(f.process.Name, w.AnyReady())
+			p.senders = append(p.senders, f.process.sender)
+		}
 	}
 	f.process.open++
 	p.flows = append(p.flows, f)
@@ -190,12 +212,32 @@ func (p *Programs) step() {
 	case action == "move" && w.chance(0.2):
 		f.process.MoveTo(w.AnyReady())
 	case action == "misbehave" && p.lossy && w.chance(0.1):
-		f.process.cutUntil = w.Now + w.Between(0, 20*time.Second)
+		p.cutOff(f.process, w.Between(0, 20*time.Second))
 	case action == "misbehave" && p.unruly && w.chance(0.03) && f.process != p.flows[0].process:
-		f.process.Kill()
-		p.flows = slices.DeleteFunc(p.flows, func(other *flow) bool { return other.process == f.process })
+		p.kill(f.process)
 	case action == "misbehave" && p.unruly && w.chance(0.2) && len(f.in) > 0:
 		f.leave(f.in[0], event.Unread)
+	}
+}
+
+func (p *Programs) cutOff(machine *process, span time.Duration) {
+	w := p.world
+	machine.cutUntil = max(machine.cutUntil, w.Now+span)
+	if s := machine.sender; s != nil {
+		s.Cut = true
+		w.After(span, func() { s.Cut = w.Now < machine.cutUntil })
+	}
+}
+
+func (p *Programs) kill(victim *process) {
+	victim.Kill()
+	p.flows = slices.DeleteFunc(p.flows, func(f *flow) bool { return f.process == victim })
+	if s := victim.sender; s != nil {
+		s.Kill()
+		p.senders = slices.DeleteFunc(p.senders, func(other *Sender) bool { return other == s })
+		for _, e := range s.held {
+			p.lost[e.Key] = true
+		}
 	}
 }
 
@@ -226,6 +268,10 @@ func (p *Programs) emit(f *flow) {
 	}
 	f.token, f.knows[k], f.process.last[k] = f.token.With(Entity, key, e.ID, 0), past|bit, past|bit
 	p.emitted[k]++
+	if s := f.process.sender; s != nil {
+		s.Emit(e)
+		return
+	}
 	p.unacked++
 	if cut := f.process.cutUntil - p.world.Now; cut > 0 {
 		p.world.After(cut, func() { p.send(e) })

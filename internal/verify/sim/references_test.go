@@ -22,11 +22,14 @@ import (
 )
 
 func TestRandomProgramsRecordTheirTrueOrder(t *testing.T) {
-	var log io.Writer
+	eachSeed(t, (*seeds+4)/5, func(seed uint64) error { return RunPrograms(seed, programLog()) })
+}
+
+func programLog() io.Writer {
 	if *seeds == 1 {
-		log = os.Stdout
+		return os.Stdout
 	}
-	eachSeed(t, (*seeds+4)/5, func(seed uint64) error { return RunPrograms(seed, log) })
+	return nil
 }
 
 func TestRandomProgramsThatLoseTokensGetNoWrongVerdict(t *testing.T) {
@@ -37,7 +40,7 @@ func TestRandomProgramsThatLoseTokensGetNoWrongVerdict(t *testing.T) {
 		}
 	})
 	eachSeed(t, (*seeds+4)/5, func(seed uint64) error {
-		n, err := RunLossyPrograms(seed, nil)
+		n, err := RunLossyPrograms(seed, programLog())
 		settled.Add(int64(n))
 		return err
 	})
