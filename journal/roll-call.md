@@ -24,6 +24,7 @@ These were weighed on paper.
 
 - **A new sender is exempt from earlier rolls.** Otherwise a fleet that starts a process every few milliseconds always has one that has not answered, and nothing is ever heard. A sender that moves is no new one: its last node holds on until another has had a true answer.
 - **The roster is on the disk.** A node's restart would otherwise forget a sender that was cut off or had died, and a reboot loses the rings of a whole machine well within the pending timeout.
+- **A node reports its own old or empty disk.** At first the others noticed that from the view, but they forgot it if they restarted too. The simulator's programs then had a doubt settle while a sender was cut off.
 - **A node that leaves has heirs.** To wait for it as for a dead one would cost 30 s of doubt at each planned removal.
 - **Only time with rounds counts against a sender.** A node that is cut off can't know whether its senders have gone elsewhere.
 - **A sender that shows life is never given up,** however long it takes to answer. It has lost nothing, and the doubts that wait for it end by their own timeout.
@@ -31,4 +32,4 @@ These were weighed on paper.
 
 ## What it does not know
 
-A sender that has never reached a node is unknown, and so is one that named itself after the last write that a node's old or failing disk has. A post names no sender. In each case the event marks its key if it comes after all.
+A sender that has never reached a node is unknown, and so is one that named itself after the last write that a node's failing disk has. A post names no sender. In each case the event marks its key if it comes after all.

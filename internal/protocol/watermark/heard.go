@@ -102,7 +102,6 @@ type hearing struct {
 type heardNode struct {
 	through, spoke time.Duration
 	counts, left   bool
-	displaced      uint64 // as in the view
 }
 
 // Heard says who may still hold events of a key.
@@ -132,8 +131,8 @@ func (h *hearing) take(w *Word, view *cluster.View) {
 	through, pending := never, view.Timeouts.Pending
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
-		was, known := h.nodes[n.ID]
-		is := heardNode{through: was.through, spoke: was.spoke, left: n.State == cluster.Left, displaced: n.Displaced}
+		was := h.nodes[n.ID]
+		is := heardNode{through: was.through, spoke: was.spoke, left: n.State == cluster.Left}
 		if w.has(n.ID) {
 			is.through, is.spoke = max(is.through, w.roll.heard), max(is.spoke, w.round)
 		}
@@ -147,7 +146,7 @@ func (h *hearing) take(w *Word, view *cluster.View) {
 		if is.counts = n.Working() || w.round < until; is.counts {
 			through = min(through, is.through)
 		}
-		if was.counts && !is.counts && !is.left || known && was.displaced != is.displaced { // another disk knows none of its senders
+		if was.counts && !is.counts && !is.left {
 			h.lose(was.through, min(until, w.round), pending)
 		}
 		h.nodes[n.ID] = is

@@ -32,11 +32,18 @@ func (n *Node) SavedSenders(view *cluster.View) []byte {
 		return nil
 	}
 	n.roster.changed = false
-	return n.appendSenders(nil, view)
+	return n.appendSenders(codec.Fixed64(nil, n.roster.displaced), view)
 }
 
-// RestoreSenders takes over the roster of a process that ran until a time. Past the pending timeout, its senders have been given up with it.
+// RestoreSenders takes what SavedSenders gave a process that ran until a time.
 func (n *Node) RestoreSenders(m Moment, saved []byte, lastAlive time.Duration) {
+	in := codec.NewReader(saved)
+	n.roster.displaced = in.Fixed64()
+	n.takeOver(m, saved[len(saved)-in.Len():], lastAlive)
+}
+
+// takeOver adds another process's roster. Past the pending timeout, its senders have been given up with it.
+func (n *Node) takeOver(m Moment, saved []byte, lastAlive time.Duration) {
 	r, in := &n.roster, codec.NewReader(saved)
 	if in.Fixed64() != m.View.Cluster {
 		return
@@ -82,7 +89,7 @@ func (n *Node) inherit(m Moment) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.roster.wills)) {
 		if gone := m.View.Node(id); !gone.Working() {
-			n.RestoreSenders(m, n.roster.wills[id], m.Now)
+			n.takeOver(m, n.roster.wills[id], m.Now)
 			delete(n.roster.wills, id)
 		}
 	}

@@ -48,6 +48,9 @@ func (s *sender) owes() bool {
 
 // roster is the senders that a node answers for. Its methods run while no lane does.
 type roster struct {
+	// displaced is what the view said of this node when the roster was last whole.
+	displaced uint64
+
 	senders  []*sender
 	byDigest map[uint64]*sender
 	byStream map[request.RollStream]*sender
@@ -158,9 +161,13 @@ func (n *Node) isMissing(s *sender) bool {
 }
 
 // speakForSenders adds this node's roll to its word.
-func (n *Node) speakForSenders(w *Word, now time.Duration) {
+func (n *Node) speakForSenders(w *Word, m Moment) {
 	r := &n.roster
-	w.roll = roll{heard: now, wanted: n.hearing.wanted, lost: n.hearing.lost}
+	if self := m.View.Node(m.Self); self != nil && self.Displaced != r.displaced { // the disk that it had knew other senders
+		r.displaced, r.changed = self.Displaced, true
+		n.hearing.lose(0, m.Now, m.View.Timeouts.Pending)
+	}
+	w.roll = roll{heard: m.Now, wanted: n.hearing.wanted, lost: n.hearing.lost}
 	for _, s := range r.senders {
 		if !s.excused {
 			w.roll.heard = min(w.roll.heard, s.heard)

@@ -128,7 +128,7 @@ func (n *Node) join(m Moment, round time.Duration) *gathering {
 		r.crowdedAt = m.Now
 	}
 	if n.speak(g.word, m.Now); m.View.Format >= cluster.SixthFormat {
-		n.speakForSenders(g.word, m.Now)
+		n.speakForSenders(g.word, m)
 	}
 	if r.belated != nil {
 		g.word.merge(r.belated)
