@@ -39,7 +39,7 @@ CREATE TABLE checked_at_commit (id text UNIQUE DEFERRABLE INITIALLY DEFERRED);`
 
 // orderRules has a rule for each pair of a key's events, so the verdicts show the whole recorded order.
 func orderRules() string {
-	rules := "entity: parcel\nrules:\n"
+	rules := "entity: parcel\nsettle: never\nrules:\n" // so that doubt shows as it was recorded
 	for i := range keyEvents * keyEvents {
 		if later, earlier := i/keyEvents, i%keyEvents; later != earlier {
 			rules += fmt.Sprintf("  - {name: e%d-after-e%d, when: e%[1]d, require: e%[2]d}\n", later, earlier)
