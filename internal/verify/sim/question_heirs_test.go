@@ -53,6 +53,7 @@ func eachPlannedStop(t *testing.T, before []time.Duration, test func(s *stage, b
 
 // giveUpAcross reports whether triggers that name a dead writer's note still wait when the promised time after a stop is over.
 func (s *stage) giveUpAcross(keys []string, before time.Duration, stop func(*stage)) error {
+	s.keepDoubt()
 	reader, due := s.follow(s.others[0]), s.Now+s.Pending/2
 	var answers []*answer
 	for _, key := range keys {

@@ -66,6 +66,7 @@ func TestANodeInACrashLoopProlongsNoQuestion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newStage(t, 5, 1)
+			s.keepDoubt()
 			looping := victim(s)
 			s.Run(5 * time.Second)
 			reader, over := s.follow(s.home), false

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,7 +17,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestRandomProgramsRecordTheirTrueOrder(t *testing.T) {
@@ -45,6 +43,9 @@ func TestRandomProgramsThatLoseTokensGetNoWrongVerdict(t *testing.T) {
 		return err
 	})
 }
+
+// keepDoubt has an unsure event get its verdicts as soon as its questions end.
+func (s *stage) keepDoubt() { s.putRules(Rules + "settle: never\n") }
 
 // lateNews opens a call whose note has events of the key "k" for a holder that read it to the end, which the result is.
 func lateNews(p *Writer, ids ...event.ID) (*Call, event.ID) {
@@ -89,7 +90,7 @@ func TestTheHomeAsksForAnEventWhoseHostHasDied(t *testing.T) {
 
 func TestAKilledWriterDelaysOnlyItsEventsAndMakesThemUnsure(t *testing.T) {
 	s := newStage(t, 3, 1)
-	s.putRules(Rules + "settle: never\n")
+	s.keepDoubt()
 	p := s.NewWriter("p", s.home)
 	_, ref := lateNews(p, s.orderedPair())
 	p.Kill()
@@ -230,13 +231,5 @@ func TestATokenThatIsOlderThanItsNotesLeavesANewKeySure(t *testing.T) {
 	s.expire()
 	s.ack(s.backup, ev("k", "c", "t", 1, call.Token(event.Unread).Refs...))
 	s.Run(s.Pending)
-	all, err := s.ReadAll()
-	if err != nil || len(all) == 0 {
-		t.Fatalf("there is no verdict: %v", err)
-	}
-	var broken error
-	if slices.ContainsFunc(all, func(v verdict.Verdict) bool { return v.Reason == verdict.Unsure }) {
-		broken = errors.New("the new key's event is unsure")
-	}
-	known.Bug(t, broken, "event is unsure")
+	s.wantVerdicts("k in-order violated", "k enough violated")
 }
