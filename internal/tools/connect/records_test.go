@@ -226,7 +226,7 @@ func TestTheDoubtOfABreakNeverSettles(t *testing.T) {
 		cluster, kafka := localtest.Start(t, "{entity: parcel, settle: 1s, rules: [{name: r, when: step, require: first}]}"), connecttest.StartKafka(t, 1)
 		produce(t, kafka.Client(), step("P", 1), step("P", 2))
 		check(t, kafka.DeleteRecords(connecttest.Topic, 0, 1))
-		connecttest.Start(t, stepsOf(kafka, settings), cluster.URLs()...)
+		connecttest.Start(t, stepsOf(kafka, settings+", followed: true"), cluster.URLs()...)
 		wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
 	}
 }
