@@ -22,6 +22,7 @@ type Options struct {
 	// Nodes lists the URLs of nodes' HTTP ports. The client uses the first, which
 	// should be on this machine, and the others only while the first is late or
 	// does not work. The default is the comma-separated list in ROVE_URL.
+	// With none, the client sends through the node or the agent that drains Spool.
 	Nodes []string
 	// Name is the service's name, of letters, digits, '.', '_' and '-'. Its first
 	// 20 bytes start the names of the client's sources, for people to read.
@@ -124,8 +125,8 @@ func (o *Options) complete() ([]*url.URL, error) {
 			return nil, fmt.Errorf("rove: the uninstrumented service %q is not of the form HOST[:PORT][/PATH], with * only first or last", pattern)
 		}
 	}
-	if len(o.Nodes) == 0 {
-		return nil, errors.New("rove: no nodes: set Options.Nodes or ROVE_URL")
+	if len(o.Nodes) == 0 && (o.Spool == "" || o.Spool == ring.Off) {
+		return nil, errors.New("rove: no nodes: set Options.Nodes or ROVE_URL, or else ROVE_SPOOL for rove agent")
 	}
 	nodes := make([]*url.URL, len(o.Nodes))
 	for i, text := range o.Nodes {

@@ -33,8 +33,11 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 	o := &c.options
 	id := ring.Identity{
 		Salt: rand.Uint32(), WantsAcks: o.OnAck != nil, OwnDrainer: true,
-		Process: c.process, Address: ring.AddressOf(urls[0]), Boot: ring.Boot(), Proof: ring.Prove(o.Token, c.process),
+		Process: c.process, Boot: ring.Boot(), Proof: ring.Prove(o.Token, c.process),
 		Buffer: o.BufferBytes, Window: o.Window, GiveUp: o.GiveUp,
+	}
+	if len(urls) > 0 {
+		id.Address = ring.AddressOf(urls[0])
 	}
 	prefix, placeErr := ring.Prefix(o.Spool, id.Address)
 	stem := ""
@@ -45,15 +48,33 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 	c.ring, fileErr = ring.NewWriter(id, stem, int(min(c.noticeLimit(), 1<<30))+reportRoom)
 	own := &ownRing{Client: c, cursor: ring.Cursor{Salt: id.Salt}, greetings: make(chan struct{}, 1)}
 	nodes := drain.NodesAt(urls, o.Token, o.TLS)
+	if len(urls) == 0 {
+		nodes = []drain.Node{{Name: "behind " + o.Spool, Dial: c.dialAgent}}
+	}
 	c.drainer = drain.New(own, drain.Config{Identity: id, Nodes: nodes, Memory: int(^uint(0) >> 1), Linger: o.Linger, Alerts: true})
 	return func(ctx context.Context) {
 		if err := errors.Join(placeErr, fileErr); err != nil && o.Spool != "" {
 			c.report(fmt.Errorf("the ring is in memory, so events can die with this process: %w", err))
 		}
-		if c.ring.InFile() {
+		if c.ring.InFile() && len(urls) > 0 {
 			go own.adopt(ctx, prefix, nodes)
 		}
 		c.drainer.Run(ctx)
+	}
+}
+
+// dialAgent asks the drainer of the ring's directory for a stream.
+func (c *Client) dialAgent(ctx context.Context) (*clientproto.Conn, error) {
+	for {
+		select {
+		case caller := <-c.ring.Callers():
+			conn, err := clientproto.OpenPaced(ctx, caller)
+			if refusal := new(clientproto.StatusError); err == nil || ctx.Err() != nil || errors.As(err, &refusal) {
+				return conn, err // any other caller has only looked whether this process lives
+			}
+		case <-ctx.Done():
+			return nil, errors.New("there is no ROVE_URL, and no node or agent has come for the ring")
+		}
 	}
 }
 

@@ -152,15 +152,22 @@ func Accept(w http.ResponseWriter, r *http.Request, g Greeting) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("take over the connection: %w", err)
 	}
-	head := switching + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
-	head += idleHeader + ": " + strconv.FormatInt(g.RetainIdle.Milliseconds(), 10) + "\r\n"
-	head += clockHeader + ": 1\r\n" + agesHeader + ": 1\r\n"
-	head += notesHeader + ": 1\r\n"
-	if _, err := conn.Write(AppendHello([]byte(head+"\r\n"), g)); err != nil {
+	if _, err := conn.Write(Welcome(g, true)); err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("say hello: %w", err)
 	}
 	return &Conn{Conn: conn, Reader: buffered.Reader, Greeting: g, Ages: r.Header.Get(agesHeader) != ""}, nil
+}
+
+// Welcome returns the answer that opens a stream, and the Hello. ages is as in Conn.
+func Welcome(g Greeting, ages bool) []byte {
+	head := switching + Protocol + "\r\n" + secretHeader + ": " + g.Secret + "\r\n"
+	head += idleHeader + ": " + strconv.FormatInt(g.RetainIdle.Milliseconds(), 10) + "\r\n"
+	head += notesHeader + ": 1\r\n"
+	if ages {
+		head += clockHeader + ": 1\r\n" + agesHeader + ": 1\r\n"
+	}
+	return AppendHello([]byte(head+"\r\n"), g)
 }
 
 // WantsLine reports whether a request for a stream is a pump's.
@@ -206,9 +213,18 @@ func dial(ctx context.Context, node *url.URL, token string, config *tls.Config, 
 	if err != nil {
 		return nil, err
 	}
+	return open(ctx, conn, node, token, wishes...)
+}
+
+// OpenPaced is DialPaced on a connection to an agent, which passes the stream on to a node.
+func OpenPaced(ctx context.Context, agent net.Conn) (*Conn, error) {
+	return open(ctx, agent, &url.URL{Host: "agent"}, "", decidingHeader, gapHeader)
+}
+
+func open(ctx context.Context, conn net.Conn, node *url.URL, token string, wishes ...string) (*Conn, error) {
 	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })
 	c := &Conn{Conn: conn, Reader: bufio.NewReaderSize(conn, 1024)}
-	err = c.upgrade(node, token, wishes)
+	err := c.upgrade(node, token, wishes)
 	if !stop() {
 		err = ctx.Err()
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -99,8 +98,11 @@ func (f *ringFile) follow(ctx context.Context, serve func(net.Conn)) (dead bool)
 			return true
 		} else if err == nil {
 			stop := context.AfterFunc(ctx, func() { conn.Close() })
+			began := time.Now()
 			serve(conn)
-			stop()
+			if stop(); time.Since(began) > retryEvery {
+				pause = 0
+			}
 		}
 	}
 	return false
@@ -118,10 +120,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ringFile, func()) (stop func(), _ error)) error {
 	ctx, cancel := context.WithCancel(a.ctx)
 	defer cancel()
-	if h.OwnDrainer && !f.follow(ctx, func(conn net.Conn) {
-		defer conn.Close()
-		_, _ = io.Copy(io.Discard, conn)
-	}) {
+	if r := (&relay{identity: &h.Identity, route: route}); h.OwnDrainer && !f.follow(ctx, func(conn net.Conn) { r.serve(ctx, conn) }) {
 		return nil
 	}
 	s := newSession(&h.Identity, nil, a.reporter(h.Process))

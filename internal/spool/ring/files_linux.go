@@ -32,6 +32,7 @@ type files struct {
 	turn     bool
 	listener *net.UnixListener
 	hangUp   context.CancelFunc
+	offered  chan net.Conn // nil unless the writer wants its drainers' connections
 }
 
 func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
@@ -50,6 +51,9 @@ func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
 	f := &files{stem: stem}
 	if f.listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: stem + SocketSuffix}); err != nil {
 		return nil, err
+	}
+	if id.OwnDrainer && id.Address == "" {
+		f.offered = make(chan net.Conn)
 	}
 	f.serve()
 	defer func() {
@@ -99,6 +103,14 @@ func (f *files) serve() {
 			conn, err := f.listener.Accept()
 			if err != nil {
 				time.Sleep(growthPause) // descriptors may have run out
+				continue
+			}
+			if f.offered != nil {
+				select {
+				case f.offered <- conn:
+				case <-open.Done():
+					conn.Close()
+				}
 				continue
 			}
 			go func() {

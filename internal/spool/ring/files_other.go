@@ -4,13 +4,15 @@ package ring
 
 import (
 	"errors"
+	"net"
 	"time"
 )
 
 // files is never made, so every ring is in memory.
 type files struct {
-	mapped []byte
-	turn   bool
+	mapped  []byte
+	turn    bool
+	offered chan net.Conn
 }
 
 func createFiles(*Identity, string, int) (*files, error) { return nil, CheckDirectory("") }

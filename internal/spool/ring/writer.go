@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,14 @@ func NewWriter(id Identity, stem string, size int) (w *Writer, err error) {
 
 // InFile reports whether the ring has a file.
 func (w *Writer) InFile() bool { return w.files != nil }
+
+// Callers gives the connections to the socket of a ring that has a drainer of its own and no address. It is nil for any other.
+func (w *Writer) Callers() <-chan net.Conn {
+	if w.files == nil {
+		return nil
+	}
+	return w.files.offered
+}
 
 // Tail is where the next record will begin.
 func (w *Writer) Tail() uint64 { return w.tail.Load() }
