@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"rove.example/rove/internal/spool/agent"
@@ -45,14 +46,18 @@ func (c *AgentCmd) Run(ctx context.Context, out *Output) error {
 	log, token := c.Logger(out), strings.TrimSpace(c.Token)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	place, route := agent.Place{Prefix: c.Spool + "/"}, agent.WithToken(token, drain.NodesAt(urls, token, trust))
-	wait, err := agent.New(running, log).Watch([]agent.Place{place}, route)
+	place, nodes, rings := agent.Place{Prefix: c.Spool + "/"}, drain.NodesAt(urls, token, trust), agent.New(running, log)
+	wait, err := rings.Watch([]agent.Place{place}, agent.WithToken(token, nodes))
 	if err != nil {
 		return err
 	}
 	log.Info("agent started", "spool", c.Spool)
-	<-ctx.Done()
-	left := place.AwaitDeadRings(running)
+	host, _ := os.Hostname() // the directory is a name too
+	left := 0
+	rings.Announce(ctx, "spool "+host+" "+c.Spool, nodes, func() bool {
+		left = place.AwaitDeadRings(running)
+		return left == 0
+	})
 	stop()
 	if wait(); left > 0 {
 		return ExitError{Code: ExitFound, Err: fmt.Errorf("the rings of %d programs that have ended are not delivered, and stay in %s", left, c.Spool)}

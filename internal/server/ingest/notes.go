@@ -94,7 +94,7 @@ func (st *Stream) noteEnd() {
 	if st.listed {
 		st.server.node.SenderClosed(st, !broken)
 	}
-	if broken {
+	if broken && !st.named {
 		st.server.brokenOff.Add(1)
 	}
 }

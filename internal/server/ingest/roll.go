@@ -35,7 +35,7 @@ func (st *Stream) takeRollFrame(kind clientproto.Kind, payload []byte) error {
 	case len(payload) == 0 || len(payload) > clientproto.MaxSenderName:
 		return fmt.Errorf("the name of a sender must have 1 to %d bytes, not %d", clientproto.MaxSenderName, len(payload))
 	case kind == clientproto.Sender:
-		st.listed = true
+		st.listed, st.named = true, true
 		roster.SenderOpened(string(payload), st)
 	default:
 		roster.SenderFinished(string(payload))

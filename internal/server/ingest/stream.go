@@ -50,6 +50,7 @@ type Stream struct {
 	ending       bool
 	listed       bool // the roster has it
 	owesFarewell bool
+	named        bool // it sends from a store that outlives it
 	heldBack     bool // its quota has ended the present run of intakes
 	backlogged   bool // its quota has held it back, and it has not caught up since
 

@@ -40,13 +40,14 @@ type Agent struct {
 	log       *slog.Logger
 	adoptions chan struct{}
 
-	mu      sync.Mutex
-	dialled map[*line]string // the boot of each one's writer
+	mu       sync.Mutex
+	dialled  map[*line]string  // the boot of each one's writer
+	sessions map[*session]bool // those of files
 }
 
 // New returns an agent with no rings.
 func New(ctx context.Context, log *slog.Logger) *Agent {
-	return &Agent{ctx: ctx, log: log, adoptions: make(chan struct{}, maxAdoptions), dialled: map[*line]string{}}
+	return &Agent{ctx: ctx, log: log, adoptions: make(chan struct{}, maxAdoptions), dialled: map[*line]string{}, sessions: map[*session]bool{}}
 }
 
 // reporter returns what logs the problems that a ring's writer can't be told of.
@@ -204,7 +205,13 @@ func readFile(conn net.Conn, from *bufio.Reader) (file []byte, _ error) {
 }
 
 func (a *Agent) deliverFile(ctx context.Context, s *session, h ring.Header, started func()) (delivered bool) {
+	a.mu.Lock()
+	a.sessions[s] = true
+	a.mu.Unlock()
 	delivered, lossy := s.drainFile(ctx, h, started)
+	a.mu.Lock()
+	delete(a.sessions, s)
+	a.mu.Unlock()
 	if delivered && lossy {
 		a.log.Warn("a process has died with events that its ring's file does not have", "process", h.Process)
 	}

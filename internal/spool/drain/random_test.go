@@ -254,3 +254,22 @@ func TestAnEventStatesHowLongItLayInTheRing(t *testing.T) {
 		t.Errorf("its age is %v after %v", age, time.Since(began))
 	}
 }
+
+func TestMergedNotesOutliveTheirDrainer(t *testing.T) {
+	t.Parallel()
+	p := newProcess(t, 1<<20)
+	p.node.SetDown(true)
+	for call := range uint64(3) {
+		p.ring.Append(ring.NoLimit, clientproto.Notes, clientproto.AppendNotes(nil, "shop.p", []clientproto.Note{{First: call, Count: 1}})[clientproto.HeaderBytes:], nil)
+	}
+	p.current.Hurry(p.ring.Tail())
+	eventually(t, "they are read", func() bool { return p.current.Progress().Read == p.ring.Tail() })
+	time.Sleep(10 * time.Millisecond) // and merged
+	p.current.Progressed()
+	p.kill()
+	p.node.SetDown(false)
+	p.restart()
+	if p.flush(t); p.node.Stored() != 3 {
+		t.Errorf("%d notes are stored", p.node.Stored())
+	}
+}

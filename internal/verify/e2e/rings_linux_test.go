@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"rove.example/rove/internal/spool/ring"
 	"rove.example/rove/internal/tools/local"
@@ -188,6 +189,37 @@ func TestARingOutlivesItsContainer(t *testing.T) {
 	u.startEmitter(container, nowhere, "ROVE_SPOOL="+spool).do("emit", "P", 100).kill()
 	u.awaitViolations(100)
 	u.awaitNoRings(spool + "/*")
+}
+
+func TestOnlyAProcessThatVanishesWithItsRingGetsAVerdict(t *testing.T) {
+	t.Parallel()
+	u, spool := newUser(t), streamtest.Spool(t)
+	lone := contained(t, "mount -t tmpfs none "+spool)
+	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "16", "--pending-timeout", "3s"}, Env: []string{"ROVE_SPOOL=" + spool}})
+	u.env = append(u.env, "ROVE_SPOOL="+spool)
+	idle := u.startEmitter(lone).do("emit", "idle-", 1).do("flush")
+	u.startEmitter(lone).do("emit", "closed-", 1).do("close").kill()
+	u.startEmitter(nil).do("emit", "drained-", 1).do("flush").kill()
+	agent, _ := u.background("agent")
+	u.awaitNoRings(spool + "/*")
+	c.Nodes[0].Kill()
+	u.must(c.Nodes[0].Restart(t.Context()))
+	u.must(agent.Process.Kill())
+	u.startEmitter(lone).do("emit", "lost-", 1).do("flush").kill()
+
+	vanished := func() string {
+		verdicts, _ := u.command(t.Context(), "verdicts", "--entity", "rove.process").Output() // a node may be starting
+		return string(verdicts)
+	}
+	u.eventually("a process has vanished", func() bool { return vanished() != "" })
+	time.Sleep(4 * time.Second) // in which any other would have too
+	if verdicts := vanished(); strings.Count(verdicts, "\n") != 1 {
+		t.Errorf("the verdicts are %s", verdicts)
+	}
+	u.contains(vanished(), `"rule":"*"`, `"key":"till.`, "the service till, last heard at 2")
+	u.must(c.WaitHealthy(t.Context()))
+	u.contains(u.run(0, "", "status"), `"vanished":[{"process":"till.`)
+	idle.do("close")
 }
 
 func TestTheNextStartDeliversWhatAKilledProgramHasLeft(t *testing.T) {
