@@ -76,7 +76,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 
 | entry | subject | status |
 |---|---|---|
-| [emit-and-the-sender](emit-and-the-sender.md) | How `Emit` avoids waiting. | current |
+| [one-ring-and-one-drainer](one-ring-and-one-drainer.md) | How an event outlives its process, and why one drainer serves all languages. | current |
+| [emit-and-the-sender](emit-and-the-sender.md) | How `Emit` avoids waiting. | partly superseded by [one-ring-and-one-drainer](one-ring-and-one-drainer.md) |
 | [filling-a-batch](filling-a-batch.md) | How long a sender waits to fill a batch. | current |
 | [a-second-node-for-senders](a-second-node-for-senders.md) | Going to a second node while the first is late, and sending deciding events at once. | current |
 | [bursts-wait-at-the-sender](bursts-wait-at-the-sender.md) | Why a burst waits in the client and not on disk. | current |
