@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"rove.example/rove/internal/base/limits"
@@ -114,7 +115,9 @@ func (n *Node) SenderOpened(name string, stream request.RollStream, now time.Dur
 	if s == nil {
 		s = r.add(name)
 	}
-	delete(r.finished.at, s.digest)
+	if strings.HasPrefix(name, "?") { // a ring that has finished may still reach a node as a repeat, whose drainer need not say so again
+		delete(r.finished.at, s.digest)
+	}
 	s.lines, r.byStream[stream] = append(s.lines, line{stream: stream}), s
 	n.showsLife(s, now)
 }

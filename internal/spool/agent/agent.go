@@ -178,7 +178,7 @@ func (a *Agent) serveAdoption(ctx context.Context, l *line, from *bufio.Reader, 
 	_ = l.conn.SetReadDeadline(time.Time{})
 	go func() {
 		_, _ = io.Copy(io.Discard, from)
-		cancel()
+		time.AfterFunc(lastBytesTime, cancel)
 	}()
 	if s.dead.Store(true); a.deliverFile(ctx, s, h, func() {}) {
 		l.send(clientproto.Delivered, nil)

@@ -238,6 +238,11 @@ func TestASenderThatMovesOrFinishesIsNotAwaited(t *testing.T) {
 		"it ends its stream":          func(st *stage, s *Sender) { s.Leave(); s.Move(st.witness) },
 		"it finishes at another node": func(st *stage, s *Sender) { s.Move(st.witness); s.Finish() },
 		"its node leaves":             func(_ *stage, s *Sender) { s.Node().Leave() },
+		"a repeat of it ends after it has finished": func(st *stage, s *Sender) {
+			n := s.Node()
+			s.Finish()
+			st.NewSender(s.Name, n).Kill()
+		},
 		"it finishes while its node is down": func(st *stage, s *Sender) {
 			n := s.Node()
 			n.Kill()
