@@ -37,6 +37,15 @@ makes small cuts, and compares with the true order. In half of its runs it says 
 
 The second test also showed that `Misleads` was too strict: a sure trigger of `unlinked` may be `violated` where further edges would make it `unordered`. It has no match in its true past either way.
 
+Each has since passed 40,000 further seeds. The simulator's programs (`TestRandomProgramsThatLoseTokensGetNoWrongVerdict`) add storms, cut-off machines and killed senders, and allow no wrong verdict at all where every sender answers the roll call.
+With a home that takes everyone for heard, 2 of 30 seeds fail. Of the first 200 seeds, one found that a [restarted cluster forgot a node's old disk](roll-call.md).
+
+## The shop
+
+`TestAPartlyInstrumentedShopGetsRightVerdicts -orders 10000` runs on three real nodes with the defaults. Each order calls an unlisted tax service, and a proxy answers 1% of calls with 502.
+All 8,000 healthy orders were satisfied. None of the 2,000 planted bugs passed, and 1,781 were reported as with the tax service listed.
+In a run of 1,000 orders, the ones that differed were the 22 races. A lost edge might have ordered their two events, so `never: cancelled || shipped` marks the key in place of a violation.
+
 ## Cost
 
 A key with no doubt takes 8,060 instructions for each event where it took 7,890, which is 2.1% more of the engine's work (`BenchmarkHop` under cachegrind, the difference of 220,000 and 20,000 events). Its state has the same 182 bytes.

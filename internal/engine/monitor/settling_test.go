@@ -277,6 +277,25 @@ func TestWhichDoubtSettles(t *testing.T) {
 	}
 }
 
+func TestDoubtTowardsADatabaseSettlesOnlyWhenAskedTo(t *testing.T) {
+	for _, c := range []struct {
+		setting, source, cause, want string
+	}{
+		{"", "s", "front -> database", "unsure"},
+		{"1s", "s", "front -> database", "satisfied settled"},
+		{"", "db.x", "", "unsure"},
+		{"", "db.x", "front -> tax:8400", "satisfied settled"},
+	} {
+		l, e := newLive(t, withSettle(c.setting, notFrozen)), newEvent(c.source, 1, "t", "", event.Lost)
+		if l.setting = InCluster; c.cause != "" {
+			e.After = event.JoinIDs(e.After, []event.ID{event.CauseOf(c.cause)})
+		}
+		l.fold(e)
+		l.pass(rules.DefaultSettle)
+		l.want("r0 " + c.source + ":1 " + c.want)
+	}
+}
+
 func TestDoubtWaitsUntilEveryoneIsHeard(t *testing.T) {
 	unheard := func() *live {
 		l := newLive(t, document(notFrozen))

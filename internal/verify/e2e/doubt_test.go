@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -253,4 +254,25 @@ func TestDoubtWaitsForAMachineThatIsCutOff(t *testing.T) {
 			b.want(quickly, "a", map[string]int{"no-overdraft satisfied settled": 1, "not-frozen unordered": 2})
 		})
 	}
+}
+
+func TestDoubtWaitsForARelayThatLags(t *testing.T) {
+	t.Parallel()
+	db := pgtest.Start(t, "")
+	b := openBank(t, local.Options{})
+	relay, service := db.Relay(b.URLs()...), b.service("front", 1)
+	freeze := func(key string) {
+		ctx, tx, err := service.Begin(client.Fork(t.Context()), db.DB, nil)
+		b.must(err)
+		b.must(errors.Join(tx.Emit(ctx, quickly, key, "frozen"), tx.Commit()))
+	}
+	freeze("first")
+	b.eventually("the relay works", func() bool { return b.monitor(quickly, "first").Events > 0 })
+	b.must(relay.Signal(syscall.SIGSTOP))
+	freeze("late")
+	b.debitAfter502(service, quickly, "late")
+	time.Sleep(4 * time.Second)
+	b.want(quickly, "late", nil)
+	b.must(relay.Signal(syscall.SIGCONT))
+	b.want(quickly, "late", map[string]int{"no-overdraft satisfied settled": 1, "not-frozen unordered": 2})
 }
