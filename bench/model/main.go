@@ -61,6 +61,7 @@ func main() {
 	flag.BoolVar(&t.Kill, "kill", false, "then cut the power of the control group's leader")
 	flag.DurationVar(&t.ZoneLoss.For, "zone-loss", 0, "cut one of three zones off for so long, a second into the load")
 	flag.DurationVar(&t.ZoneLoss.Over, "zone-loss-over", 0, "how long that cut takes to reach all its machines")
+	flag.BoolVar(&t.ZoneLoss.BothEnds, "zone-loss-spreads", false, "it also reaches the other zones' machines one by one, so links break in pairs")
 	flag.BoolVar(&t.ZoneLoss.WithLeader, "zone-leads", false, "that zone has the control group's leader")
 	flag.DurationVar(&p.send, "send", 21*time.Microsecond, "CPU to send a frame")
 	flag.DurationVar(&p.receive, "receive", 11*time.Microsecond, "CPU to read a frame")
@@ -77,10 +78,11 @@ func main() {
 	t.Skew = flag.Float64("skew", kestrel.Default().Skew, "how unevenly depots are busy; 0 makes them even")
 	flag.DurationVar(&t.RoundTrip, "round-trip", 0, "between nodes; 0 for a quick network")
 	packet := flag.Duration("packet", 0, "if set, each node has one core, of which a packet takes this long each way, and inputs wait for it")
+	view := flag.Duration("view", 2*time.Millisecond, "with -packet, CPU to take up a new view")
 	flag.Parse()
 	if *packet > 0 {
 		p.send, p.receive = *packet, *packet
-		t.Costs = sim.Costs{Frame: *packet, Iteration: p.iteration, Sync: p.sync, Event: p.event}
+		t.Costs = sim.Costs{Frame: *packet, Iteration: p.iteration, Sync: p.sync, Event: p.event, KiB: p.kiB, View: *view}
 	}
 	t.Holders = cmp.Or(t.Holders, t.Nodes)
 	if t.Holders < 3 || t.Holders > t.Nodes {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // minZones is how many zones it takes for a quorum to outlive any one. Fewer are ignored.
@@ -85,4 +86,25 @@ func (e Exposure) Has(s *Shard) bool {
 		}
 	}
 	return len(keepers) < minZones || len(holders) < 2
+}
+
+// A zone is failing while more than leastFailing of its nodes, and than one in failingShare, have failed within failingFor.
+const leastFailing, failingShare, failingFor = 2, 32, 10 * time.Second
+
+// FailingZone names the zone that has most of such failures, or is "". Its other nodes are likely to follow, and can reach ever fewer meanwhile.
+func (v *View) FailingZone(now time.Duration) (zone string) {
+	sizes, failed, all := map[string]int{}, map[string]int{}, 0
+	for i := range v.Nodes {
+		n := &v.Nodes[i]
+		if sizes[n.Zone]++; n.State == Down && !n.Restarting && now-n.GoneAt < failingFor {
+			all++
+			if failed[n.Zone]++; failed[n.Zone] > failed[zone] {
+				zone = n.Zone
+			}
+		}
+	}
+	if failed[zone] <= max(leastFailing, sizes[zone]/failingShare, all*2/3) {
+		return ""
+	}
+	return zone
 }

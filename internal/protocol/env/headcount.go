@@ -13,7 +13,8 @@ const presentFor = 30 * time.Second
 type headcount struct {
 	view    *cluster.View
 	at      time.Duration
-	present int // the nodes that work, and the ones that went down within presentFor
+	present int    // the nodes that work, and the ones that went down within presentFor
+	failing string // a zone, or ""
 }
 
 // countNodes counts anew for each view, and once a second.
@@ -22,7 +23,7 @@ func (e *Env) countNodes() *headcount {
 	if c.view == e.View && e.Now-c.at < time.Second {
 		return c
 	}
-	*c = headcount{view: e.View, at: e.Now}
+	*c = headcount{view: e.View, at: e.Now, failing: e.View.FailingZone(e.Now)}
 	for i := range e.View.Nodes {
 		switch n := &e.View.Nodes[i]; {
 		case n.Working():
@@ -32,4 +33,10 @@ func (e *Env) countNodes() *headcount {
 		}
 	}
 	return c
+}
+
+// InFailingZone reports whether this node's zone is. It should then take no lead from a node outside.
+func (e *Env) InFailingZone() bool {
+	self, failing := e.View.Node(e.Self()), e.countNodes().failing
+	return failing != "" && self != nil && self.Zone == failing
 }

@@ -155,7 +155,7 @@ func (st *seat) request(from cluster.NodeID, message []byte, r *codec.Reader) {
 // appeal hears that a node has waited too long for the shard's leader. It is told if this member takes over.
 func (st *seat) appeal(from cluster.NodeID, message []byte) {
 	st.redirect(from)
-	if st.log.State() == replication.Following {
+	if e := st.set.env; st.log.State() == replication.Following && (st.placement.Home() == e.Self() || !e.InFailingZone()) {
 		st.log.Appeal()
 		st.park(from, message)
 	}

@@ -1,13 +1,19 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"rove.example/rove/internal/model/cluster"
+)
 
 // Costs is how long a machine's one core takes for each thing. With none set, nothing takes any time.
 type Costs struct {
 	Frame     time.Duration // to send one, or to receive one. A sender's packet costs the same
 	Iteration time.Duration
 	Sync      time.Duration
-	Event     time.Duration // apart from frames and syncs
+	Event     time.Duration // apart from frames and syncs, and with its share of the merges
+	KiB       time.Duration // of a frame, each way; that is most of what a copy costs
+	View      time.Duration // to take up a new one
 }
 
 const (
@@ -29,6 +35,7 @@ type processor struct {
 	senderAt time.Duration
 	beganAt  time.Duration
 	paced    bool
+	view     *cluster.View // the last that it has paid for
 }
 
 // charge returns how long from now the work is done, if an iteration is ending.
@@ -41,9 +48,13 @@ func (n *Node) charge(d time.Duration) time.Duration {
 	return n.cpu.owed
 }
 
-func (n *Node) chargeFrame(from *Node) {
+func (c Costs) ofFrame(frame []byte) time.Duration {
+	return c.Frame + c.KiB*time.Duration(len(frame))>>10
+}
+
+func (n *Node) chargeFrame(from *Node, frame []byte) {
 	w := n.world
-	n.charge(w.Costs.Frame)
+	n.charge(w.Costs.ofFrame(frame))
 	if w.Costs.Frame > 0 && w.Now-n.arrivals[from] > talkingFor {
 		n.Acks++
 		from.Acks++
@@ -107,6 +118,10 @@ func (n *Node) work(inputs []func()) {
 	n.Core.Advance(n.world.Now - n.boot)
 	for _, do := range inputs {
 		do()
+	}
+	if view := n.Core.View(); view != p.view {
+		p.view = view
+		n.charge(n.world.Costs.View)
 	}
 	n.endIteration()
 	cost := p.owed

@@ -54,3 +54,25 @@ func TestALostZoneSwampsNeitherTheLeaderNorTheShards(t *testing.T) {
 		}
 	}
 }
+
+// Most nodes of the zone stay up by detours for seconds, while ever fewer hosts reach them.
+func TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond(t *testing.T) {
+	t.Parallel()
+	const nodes = 120
+	f, err := Trial{
+		Seed: *firstSeed, Nodes: nodes, Holders: nodes, Shards: 256, Rate: 3000, Life: 800 * ms, For: 7 * time.Second, Deferrable: 1, RoundTrip: ms,
+		Costs:    Costs{Frame: 30 * time.Microsecond, KiB: 2 * time.Microsecond, View: 2 * ms},
+		ZoneLoss: ZoneLoss{Over: 5 * time.Second, BothEnds: true, For: time.Hour},
+	}.Run()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, s := range f.Seconds {
+		if slowest := s.Latency(1); slowest > time.Second {
+			t.Errorf("a verdict of second %d took %v", i, slowest)
+		}
+	}
+	if down := f.Seconds[len(f.Seconds)-1].Down; down != nodes/3 {
+		t.Errorf("%d nodes are down in the end", down)
+	}
+}

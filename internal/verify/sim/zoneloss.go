@@ -8,6 +8,7 @@ import (
 // ZoneLoss cuts one of three zones off a second into a trial's load. The zone's services move to other machines just before.
 type ZoneLoss struct {
 	Over       time.Duration // the cut takes to reach all its machines
+	BothEnds   bool          // in that time it reaches those of the other zones too, and a link is cut while either end is
 	For        time.Duration // each of them; 0 for no loss
 	WithLeader bool          // the zone has the control group's leader
 }
@@ -39,15 +40,21 @@ func (t *trial) loseZone(zone string) {
 	w, cut := t.world, map[*Node]bool{}
 	rest := slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n.Zone == zone })
 	w.Net.Cut = func(from, to *Node) bool {
-		return cut[from] && to.Zone != zone || cut[to] && from.Zone != zone
+		return (from.Zone == zone) != (to.Zone == zone) && (cut[from] || cut[to])
 	}
 	for _, n := range w.Nodes {
-		if n.Zone == zone {
-			at := time.Second + w.Between(0, t.ZoneLoss.Over)
-			w.After(at-servicesMoveIn, func() { t.movedTo[n] = pick(w.Rand, rest...) })
-			w.After(at, func() { cut[n] = true })
-			w.After(at+t.ZoneLoss.For, func() { cut[n] = false })
+		if n.Zone != zone && !t.ZoneLoss.BothEnds {
+			continue
 		}
+		at := time.Second + w.Between(0, t.ZoneLoss.Over)
+		if moveAt := at; n.Zone == zone {
+			if t.ZoneLoss.BothEnds {
+				moveAt = time.Second
+			}
+			w.After(moveAt-servicesMoveIn, func() { t.movedTo[n] = pick(w.Rand, rest...) })
+		}
+		w.After(at, func() { cut[n] = true })
+		w.After(at+t.ZoneLoss.For, func() { cut[n] = false })
 	}
 }
 

@@ -34,7 +34,7 @@ func (p *Planner) evenHomes(v *cluster.View) {
 				continue
 			}
 			other := s.best(func(m cluster.Member) bool {
-				return homes[m.Node]+slack < homes[s.Home()] && isHolder(m) && complete(m) && !m.Away && !yields(v.Node(m.Node))
+				return homes[m.Node]+slack < homes[s.Home()] && isHolder(m) && complete(m) && !m.Away && !p.shuns(v.Node(m.Node))
 			})
 			if other > 0 {
 				homes[s.Home()]--

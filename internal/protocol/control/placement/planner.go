@@ -26,6 +26,7 @@ type Planner struct {
 	homes    []cluster.NodeID // where each shard's home should be
 	absences absences
 	copying  map[cluster.NodeID]int // the seats that each node fills, as source or receiver
+	failing  string                 // a zone, or ""
 	takers   int                    // the nodes of the ring that are up
 }
 
@@ -38,7 +39,7 @@ func (p *Planner) CanFill() bool { return p.CanDrain() && len(p.ring) >= Keepers
 // Plan takes one step for every shard: it fails over, fills empty seats, spreads keepers over zones and
 // drains leaving nodes. With rebalance, or while the homes are very uneven, it also starts moves that only even out the load.
 func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
-	p.zones = zonesOf(v)
+	p.zones, p.failing = zonesOf(v), v.FailingZone(now)
 	p.absences.update(v, p.zones, now)
 	r := p.ringOf(v)
 	changed := p.homes == nil || !slices.Equal(r, p.ring)
@@ -104,6 +105,11 @@ func appendSeats(seats []cluster.Member, v *cluster.View, home cluster.NodeID) [
 
 // yields reports whether a node should let the other holder be the home.
 func yields(n *cluster.Node) bool { return !n.Prompt() || n.Restarting }
+
+// shuns reports whether a node should do that, or is in a zone that is failing.
+func (p *Planner) shuns(n *cluster.Node) bool {
+	return yields(n) || p.failing != "" && n.Zone == p.failing
+}
 
 func (p *Planner) countCopying(v *cluster.View, s *cluster.Shard, by int) {
 	for _, m := range s.Members {

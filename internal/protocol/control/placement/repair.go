@@ -29,7 +29,7 @@ func (p *Planner) repair(s shard) {
 		p.addSpares(s)
 		p.shedCrowded(s)
 	})
-	s.chooseHome()
+	s.chooseHome(p.shuns)
 	s.excuseFromReset()
 	s.noticeLostTables()
 	if !s.hasWholeHome() {
@@ -72,7 +72,7 @@ func (s shard) noticeLostTables() {
 }
 
 // chooseHome prefers a trusted keeper. One that is stale must be shown to have the log first, which a holder does by campaigning.
-func (s shard) chooseHome() {
+func (s shard) chooseHome(shuns func(*cluster.Node) bool) {
 	home := s.best(func(m cluster.Member) bool { return !m.Away && m.Trusted() })
 	if home < 0 {
 		home = s.best(func(m cluster.Member) bool { return !m.Away && (m.Has >= cluster.Keys || s.Mode == cluster.Force) })
@@ -80,8 +80,8 @@ func (s shard) chooseHome() {
 	if home >= 0 {
 		s.lead(home)
 	}
-	if s.Mode == cluster.Normal && yields(s.view.Node(s.Home())) {
-		if other := s.best(func(m cluster.Member) bool { return isHolder(m) && complete(m) && !yields(s.view.Node(m.Node)) }); other >= 0 {
+	if s.Mode == cluster.Normal && shuns(s.view.Node(s.Home())) {
+		if other := s.best(func(m cluster.Member) bool { return isHolder(m) && complete(m) && !shuns(s.view.Node(m.Node)) }); other >= 0 {
 			s.lead(other)
 		}
 	}
