@@ -79,3 +79,7 @@ The doubt of a break must not settle, even under an explicit `settle`. Settling 
 The brokers' copy of each cursor served only a cluster that had run `4e200e32`, with the flag `Edited` that guessed whether its mapping had changed. Such an offset is now a break, like any that something else has set. That ends the last silent pass of [that bug](bugs/a-mapping-that-changes-in-an-upgrade.md). An upgrade by way of `5a0151f3` still has no break.
 
 A fetch that brought no records counted as the log's end in four places. One function now asks again below the high watermark, and waits out a throttle.
+
+## What it costs
+
+`BenchmarkKafka` ran once for each version, with 100,000 records on three cores of a busy machine. Under `tokens`, a second of the connector's CPU took 114,000 records at `5a0151f3`, and takes 94,000. Under `log` those are 87,000 and 78,000, and with a busy key 66,000 and 64,000. Nothing was tuned.

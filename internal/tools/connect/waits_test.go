@@ -232,3 +232,22 @@ func TestASlowClockMakesNoAnswerTimelyWhileItsConnectorIsDown(t *testing.T) {
 	connecttest.Start(t, mapping, cluster.URLs()...)
 	wantOutcomes(t, cluster, map[string]string{"late": "inconclusive"})
 }
+
+func TestDoubtTowardsATopicSettlesOnceItsConnectorsAreHeard(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, "{entity: parcel, settle: 1s, rules: [{name: r, when: handled, require: first}]}")
+	kafka, rove, address := connecttest.StartKafka(t, 3), service(t, cluster), connecttest.Address(t)
+	mapping := stepsOf(kafka, "order: log") + fmt.Sprintf("- otlp: {listen: %q}\n  events: [{entity: other, key: span.id, type: '\"seen\"'}]", address)
+	produce(t, kafka.Client(), step("other", 1))
+	c := connecttest.Start(t, mapping, cluster.URLs()...)
+	await(t, "the record to be acknowledged", func() bool { return c.Metric("events_total") > 0 })
+	c.Stop()
+
+	produce(t, kafka.Client(), step("unread", 1))
+	for _, key := range []string{"unread", "skipped"} {
+		rove.Emit(rove.Import(t.Context()), "parcel", key, "handled")
+	}
+	time.Sleep(3 * time.Second)
+	connecttest.Start(t, mapping, cluster.URLs()[1:]...)
+	wantOutcomes(t, cluster, map[string]string{"unread": "inconclusive", "skipped": "violated"})
+}
