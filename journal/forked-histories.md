@@ -54,4 +54,4 @@ We then built witnesses that vouch once into the model of the voters (`TestOneWi
 | node 1, or node 3 | No commit is lost in 1,920 and 2,878 states. The next process can't vote without the witness's answer, which uses its word up. But nothing is committed if the witness is the silent one. |
 | both | Node 2 starts on the word of node 1, and commits with it. It then goes back to the disk of its stop, starts on the word of node 3, and commits another entry after the same state. |
 
-So one witness is safe, and helps only if the other voter is the one that fails. [No design helps in both cases](limits-of-any-such-system.md#voters). The product has no witness, and `TestAPlannedRestartGoesOnBesideAVoterThatFallsSilent` is expected to fail.
+So one witness is safe, and helps only if the other voter is the one that fails. [No design helps in both cases](limits-of-any-such-system.md#voters). The product has no witness, and `TestAPlannedRestartWaitsForAVoterThatFallsSilent` shows the wait.

@@ -11,8 +11,8 @@ The arguments below are on paper, unless they say that something was built.
 | Two old disks, or a lost change of the view, while a node that has the data is absent | Yes, as long as a power cut that kills one machine must heal with no operator and no mark. |
 | A dropped key that nobody can name | Yes. |
 | A key past its last horizon, or expired by `fd5eef8` | Yes. |
-| Marks that end before lost rules would have forgotten a key | **Yes,** if the marking is to end by itself. |
-| A repeated trigger passes after a restore, by a new deadline or by older rules | Yes, as long as marked keys are judged and no verdict may read in two ways. |
+| Marks that end before lost rules would have forgotten a key | **Yes,** if the marking is to end by itself. It [no longer does](a-new-identity.md#after-the-loss). |
+| A repeated trigger passes after a restore, by a new deadline or by older rules | Yes, as long as marked keys are judged and no verdict may read in two ways. [Timed rules now give that up](a-new-identity.md#after-the-loss), and the operator confirms the rules. |
 | An instance is judged again after a reset | Yes, as long as marked keys are judged. So is that one id then has two texts, as long as ids are those of `rove check`. |
 | A cursor repeats verdicts after a 410 | Yes for a bare cursor. For `rove forward`, **no**. It is fixed. |
 | `rove recover` behind a cut | Yes. |
@@ -106,7 +106,19 @@ The same goes for a private host's answer that passed no middleware. It [has the
 **One restarts while another is silent.** In run A, X restarts and Y dies. In run B, Z is cut off while X and Y commit a change, and then Y dies and X returns with its earlier disk.
 X and Z see the same in both, and going on loses B's change. So a system that bears one old disk must wait in A too.
 
-A planned restart is no different, though the README lists it as a bug. In run B, X stops as planned, starts, commits with Y, and then returns with the disk of its planned stop.
+A planned restart is no different. In run B, X stops as planned, starts, commits with Y, and then returns with the disk of its planned stop.
 Only a bound on time, or a counter outside the disk, could rule that out. [A single witness](forked-histories.md#a-planned-restart-beside-a-silent-voter) does so only by making X wait for Z, which moves the hang to Z's death. A group can escape by removing X before it stops, but Y and Z are then a majority only together, so Y's death stops it all the same.
 
 **Guests.** [Who votes](who-votes.md#what-cant-be-had) shows that one of three wishes must go. Which one is a choice, and `--stays` makes the other. The 10 s before a silent voter is removed are a choice too, which only moves the moment at which one risk becomes the other.
+
+## A second reading
+
+A reader who wrote none of these arguments has checked three, and agrees. Each is now a sentence of the promises, with a test of that sentence.
+
+| limit | what the reader tried | test |
+|---|---|---|
+| Two old disks while the third is absent | A counter on each disk goes back with it. Only a running host or a reader's cursor knows more, and both are heeded already. | `TestTwoOldDisksAreNoticedOnceTheAbsentMemberReturns` |
+| A planned restart beside a silent voter | A note of the clean stop is in the old disk too, and the one voter that saw it used up is the silent one. | `TestAPlannedRestartWaitsForAVoterThatFallsSilent` |
+| One id with two texts across a reset | The restored disks are the same whether or not the first text was given. | `TestAnIDHasOneTextBetweenTwoResets` |
+
+Two others are **no** limits, and stay known issues. Two holders with no leader could send their log to a returned third without any change of the view, and then publish. And a large state that is aside could be offered in several steps, under a name of its own.

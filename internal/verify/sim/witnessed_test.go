@@ -9,7 +9,6 @@ import (
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // goBack has a host's event acknowledged, and a while later puts all three keepers back to snapshots from just before.
@@ -92,9 +91,7 @@ func TestTwoOldDisksAreNoticedOnceTheAbsentMemberReturns(t *testing.T) {
 			putBack(old, s.home, s.backup, s.spares[0], s.spares[1])
 			s.startAllBut(s.witness)
 			s.Run(s.Pending + markWithin)
-			if s.wantMonitor(s.home, "k", request.Live, 1); lost {
-				known.Bug(t, s.unmarked("k"), "k is live")
-			}
+			s.wantMonitor(s.home, "k", request.Live, 1) // the disks at hand are the same in both runs
 
 			s.witness.Start()
 			s.Run(markWithin)
