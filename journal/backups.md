@@ -33,3 +33,21 @@ A node that is not to keep a shard would offer its copy to the leader, monitor b
 
 - **Empty seeds joined a node that the backup lacked,** since that called them first. They then waited for its dead voters. A disk that has never been admitted now moves to marked ones.
 - **Such a node was taken back before it had fetched the new state,** again and again, in 2 of 300 seeds. A node with no state now leaves a living cluster only for one with a leader.
+
+## Measured
+
+Three nodes had 10 million monitors with open deadlines, a core each, and 0.9 GB of tables each. `rove load --workload sleeping --filled --rate 3000` and the backup shared those cores, on a machine whose other work was at the lowest priority and filled every core.
+Calm runs of 20 s alternated with runs during the first 20 s of a backup. No verdict was wrong or missing.
+
+| run | calm p99, ms | during a backup | the backup took, s |
+|---|---|---|---|
+| 1 | 23.7 | 21.2 | 89 |
+| 2 | 19.3 | 32.3 | 101 |
+| 3 | 14.8 | 29.3 | 113 |
+
+So the p99 stayed within twice the calm one, in the third run only just. The backup had 0.69 GB. Preparing a third of it took 20 s and 125 MB.
+
+**The first restore was far too slow.** After 193 s only 268 of 1,024 shards served. A third of each core went to marking the monitors of the shards that were ready, and a quarter to merging what that wrote, while the copies gave way to both.
+A reset shard serves nobody until it has a second holder. So a node now begins no walk of a reset shard while it sends or takes such a copy. All shards then served within 42 s. A key that gets an event or a lookup is marked at once either way.
+
+With the whole backup on all three disks, which took 55 s to prepare, nothing was copied, and all shards served within 3 s of the start.

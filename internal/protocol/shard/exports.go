@@ -128,3 +128,9 @@ func (s *Set) serveExports() (more bool) {
 	})
 	return room <= 0
 }
+
+// noteSecondCopies looks whether this node sends or takes a copy that a reset shard needs before it can serve. It is due in each tick.
+func (s *Set) noteSecondCopies() {
+	s.makesSecondCopies = slices.ContainsFunc(s.exports, func(x *export) bool { return s.env.View.Shards[x.route.Shard].OneCopy }) ||
+		slices.ContainsFunc(s.pulls.running, func(p *pull) bool { return p.placement.OneCopy })
+}

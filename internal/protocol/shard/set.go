@@ -59,6 +59,8 @@ type Set struct {
 	patience  patience
 	watching  watching
 	surveys   surveys
+	// makesSecondCopies is what noteSecondCopies has last found.
+	makesSecondCopies bool
 	// exportedAt is when the exports last had their turn.
 	exportedAt time.Duration
 	// parkedBytes is the size of the requests that wait in all seats.
@@ -198,6 +200,7 @@ func (s *Set) Tick() {
 	if s.markLosses() {
 		s.copyBudget, s.indexBudget = 0, 0
 	}
+	s.noteSecondCopies()
 	s.readGiven()
 	s.chores.pending = true
 	for i := range s.homes {

@@ -133,7 +133,10 @@ func (h *home) sweepFurther() (done bool) {
 }
 
 // mayWalk reports whether the tables show what a walk should act on, and the log has room for that.
-func (h *home) mayWalk() bool { return h.log.AppliedInherited() && !h.full() && !h.marking() }
+// After a reset a walk marks every monitor, which would starve the copies without which other shards serve nobody.
+func (h *home) mayWalk() bool {
+	return h.log.AppliedInherited() && !h.full() && !h.marking() && (h.placement.Resets == 0 || !h.set.makesSecondCopies)
+}
 
 // walk attends to the monitors from a key on, at this cost for a look. It returns the key to go on from, or "" at the end.
 func (h *home) walk(from string, look int) (next string) {
