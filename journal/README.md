@@ -95,6 +95,9 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [node-exit-by-a-thread](node-exit-by-a-thread.md) | How Node.js sends its last events. | partly superseded by [rings-in-three-languages](rings-in-three-languages.md) |
 | [deferral-in-node](deferral-in-node.md) | What deferrable commits save for Node.js. | superseded by [rings-in-three-languages](rings-in-three-languages.md) |
 | [tickets-for-transactions](tickets-for-transactions.md) | Linking a transaction with no statement at its commit. | current |
+| [node-exit-by-a-thread](node-exit-by-a-thread.md) | How Node.js sends its last events. | current |
+| [deferral-in-node](deferral-in-node.md) | What deferrable commits save for Node.js. | current |
+| [tickets-for-transactions](tickets-for-transactions.md) | Linking a transaction with no statement at its commit. | partly superseded by [seals](seals.md) |
 | [outbox-upgrade-in-one-statement](outbox-upgrade-in-one-statement.md) | Why the outbox's SQL is one statement. | current |
 | [drop-filters-in-the-shards](drop-filters-in-the-shards.md) | Drop filters that grow with the drops, and live in the shards. | current |
 | [client-kit](client-kit.md) | How clients in any language are tested. | current |
@@ -106,7 +109,9 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [records-from-kafka](records-from-kafka.md) | How records get their identity and order. | partly superseded by [cursors-in-the-cluster](cursors-in-the-cluster.md) |
 | [live-spans](live-spans.md) | What live spans can decide. | current |
 | [edges-from-connectors](edges-from-connectors.md) | Why a missing edge from a connector's event is no violation. | current |
-| [the-server-reports-a-commit](the-server-reports-a-commit.md) | How a client notices a commit that passes it by. | current |
+| [the-server-reports-a-commit](the-server-reports-a-commit.md) | How a client notices a commit that passes it by. | superseded by [seals](seals.md) |
+| [seals](seals.md) | A row in the transaction ties SQL events to their flow. | current |
+| [doubts-that-now-settle](doubts-that-now-settle.md) | Which lost edges the clients now doubt, and which have no safe default. | current |
 | [edges-that-no-design-can-see](edges-that-no-design-can-see.md) | Three lost edges that stay, and doubt raised by the callee, which lost. | partly superseded by [replaced-answers-guessed-by-route](bugs/replaced-answers-guessed-by-route.md) |
 | [rings-in-three-languages](rings-in-three-languages.md) | How Python, Node.js and Java write rings, what they kept for programs with no drainer, and what an emit costs. | current |
 | [pools-of-processes](pools-of-processes.md) | How a flow passes between Python's processes. | partly superseded by [last-events-at-sigterm](last-events-at-sigterm.md) |

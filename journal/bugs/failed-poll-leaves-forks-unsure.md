@@ -1,6 +1,6 @@
 # One failed poll leaves a worker's later forks unsure
 
-Found by a tester of [doubting by host](replaced-answers-guessed-by-route.md). It is open.
+Found by a tester of [doubting by host](replaced-answers-guessed-by-route.md). The doubt [now settles](../doubts-that-now-settle.md).
 
 **How it showed.** A Go worker polled a service with no flow, and a proxy answered once with 502. Ten later jobs, each forked from no flow, were all inconclusive.
 
@@ -10,4 +10,4 @@ Found by a tester of [doubting by host](replaced-answers-guessed-by-route.md). I
 
 Work stays judged if the polled path is in `ROVE_UNINSTRUMENTED`, the poll has a flow of its own, or each job begins with `Import`.
 
-**Test.** `TestAFailedPollThatIsNotListedLeavesLaterWorkSure` has both cases, and marks the bug.
+**Test.** `TestAFailedPollThatIsNotListedLeavesLaterWorkSure` had both cases. `TestARefusalOrAFailedPollHidesNoViolation` has the verdicts.

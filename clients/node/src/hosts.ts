@@ -36,6 +36,8 @@ export class Hosts {
     const full = this.#stamping.size === MAX_HOSTS;
     if (stamped && !full) this.#stamping.add(url.host);
     if (stamped || !url.host || this.uninstrumented.some((has) => has(url))) return false;
-    return full || this.#stamping.has(url.host) || audienceAt(url.host) === "insiders" || GATEWAY_ERRORS.includes(status);
+    return (
+      full || this.#stamping.has(url.host) || audienceAt(url.host) === "insiders" || GATEWAY_ERRORS.includes(status)
+    );
   }
 }
