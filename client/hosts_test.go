@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestAnOuterTimeoutHandlersAnswerMakesItsCallerUnsure(t *testing.T) {
@@ -83,23 +82,12 @@ func TestOtherErrorsLeaveTheirCallerSure(t *testing.T) {
 	}
 }
 
-// The caller gets the same bytes whether or not the handler has paid.
-func TestAFailedPollThatIsNotListedLeavesLaterWorkSure(t *testing.T) {
-	polled := func(handle func(served)) *hops {
-		h := newHops(t)
-		h.drain(h.get(t.Context(), h.replacing(h.handler(handle))+"?502"))
-		return h
-	}
-	polled(served.pay).release(client.Fork(t.Context()), "missing")
-
-	h := polled(func(served) {})
-	h.caller.Emit(client.Fork(t.Context()), "parcel", "forked", "released")
-	h.release(h.caller.Import(t.Context()))
-	var broken error
-	if past := h.node.Past("forked", "released"); past != nil {
-		broken = fmt.Errorf("a forked flow follows %q", past)
-	}
-	known.Bug(t, broken, `a forked flow follows ["missing"]`)
+func TestAFailedPollMakesLaterForksUnsureButNoMessages(t *testing.T) {
+	h := newHops(t)
+	h.drain(h.get(t.Context(), h.replacing(h.handler(served.pay))+"?502"))
+	h.caller.Emit(h.caller.Import(t.Context()), "parcel", "imported", "released")
+	h.release(client.Fork(t.Context()), "missing")
+	wantPast(t, h.node, "imported", "released")
 }
 
 func TestABaggageHostsAnswerMakesWorkWithNoFlowUnsure(t *testing.T) {

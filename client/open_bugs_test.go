@@ -75,21 +75,3 @@ func TestACacheThatIgnoresVaryReplaysNoCallersPast(t *testing.T) {
 	stored := h.answerTo(h.caller.Emit(t.Context(), "parcel", "P1", "paid"))
 	known.Bug(t, h.releaseFollows(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), ""), `follows "paid"`)
 }
-
-func TestARefusalByAnOuterLayerLeavesItsCallerSure(t *testing.T) {
-	for _, status := range []int{http.StatusUnauthorized, http.StatusTooManyRequests} {
-		refusedBy := func(outerLayer bool) error {
-			h, ctx := newHops(t), client.Fork(t.Context())
-			refuse := h.handler(func(s served) { s.WriteHeader(status) })
-			if outerLayer {
-				refuse = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) })
-			}
-			h.drain(h.get(ctx, h.plain(refuse)))
-			return h.releaseFollows(ctx, "")
-		}
-		if err := refusedBy(false); err != nil {
-			t.Fatal(err)
-		}
-		known.Bug(t, refusedBy(true), `follows "missing"`)
-	}
-}

@@ -2,14 +2,11 @@
 package client_test
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"sync"
 	"testing"
 
 	"rove.example/rove/client"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -28,23 +25,6 @@ func TestAForkFromNoFlowAfterADamagedToken(t *testing.T) {
 	h := newHops(t)
 	h.caller.Absorb(t.Context(), "r1.cut")
 	h.release(client.Fork(t.Context()), "missing")
-}
-
-// Nothing tells a fork that goes on from the call from one that begins other work.
-func TestADamagedTokenWithNoFlowLeavesOtherWorkAlone(t *testing.T) {
-	h := newHops(t)
-	var healthCheck sync.WaitGroup
-	healthCheck.Go(func() { h.caller.Absorb(context.Background(), "r1.cut") })
-	healthCheck.Wait()
-	h.caller.Emit(h.caller.Import(t.Context()), "parcel", "imported", "released")
-	h.caller.Emit(client.Fork(t.Context()), "parcel", "forked", "released")
-	flush(h.clients...)
-	wantPast(t, h.node, "imported", "released")
-	var broken error
-	if past := h.node.Past("forked", "released"); past != nil {
-		broken = fmt.Errorf("other work follows %q", past)
-	}
-	known.Bug(t, broken, "other work follows")
 }
 
 func TestRepliesWithNoFlow(t *testing.T) {

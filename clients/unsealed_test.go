@@ -10,6 +10,7 @@ import (
 	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
+	"rove.example/rove/internal/verify/pgtest"
 )
 
 // payPlainly writes a payment under auto-commit, between two events of a flow.
@@ -42,6 +43,24 @@ func TestAnEventWithNoSealIsSureOnlyOfItsDatabasesOrder(t *testing.T) {
 	}
 	s.caller.Emit(client.Fork(t.Context()), "order", "later", "shipped")
 	s.want(append(want, "later paid-first violated")...)
+}
+
+// No library runs here, so the doubt of each event settles.
+func TestAKeyThatOnlySQLWritesIsJudgedByEveryKindOfRule(t *testing.T) {
+	t.Parallel()
+	s := shop{T: t, Server: pgtest.Start(t, ""), cluster: localtest.Start(t, `
+entity: order
+rules:
+  - {name: paid-first, when: shipped, require: paid}
+  - {name: not-held, when: shipped, forbid: held -> not freed}
+  - {name: not-late, never: "shipped -> paid"}
+  - {name: paid-once, when: shipped, assert: 'count("paid") == 1'}
+`)}
+	s.Relay(s.cluster.URLs()...)
+	s.Exec("SELECT rove.emit('order', 'good', type) FROM unnest('{held, freed, paid, shipped}'::text[]) type")
+	s.Exec("SELECT rove.emit('order', 'bad', type) FROM unnest('{held, shipped, paid}'::text[]) type")
+	s.want("good paid-first satisfied", "good not-held satisfied", "good paid-once satisfied",
+		"bad paid-first violated", "bad not-held violated", "bad not-late violated", "bad paid-once violated")
 }
 
 // A relay that starts late stands for one that has yet to read the row.
