@@ -9,7 +9,7 @@ export { all, currentToken, fork } from "./flow.js";
 export type { StampedEvent } from "./frames.js";
 export { handler } from "./http.js";
 export { kafkaRecord } from "./kafka.js";
-export { JOIN_TYPE, type Receipt, type Stats } from "./ledger.js";
+export type { Receipt, Stats } from "./ledger.js";
 export { type Options, RoveError } from "./options.js";
 export { type Connection, type Pool, transaction } from "./pg.js";
 export type { Key } from "./several.js";

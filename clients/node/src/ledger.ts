@@ -7,8 +7,6 @@ import { Notes } from "./notes.js";
 import { RoveError, type Settings } from "./options.js";
 import { Ring } from "./ring.js";
 
-/** The type of the silent events with which earlier releases stood for a wide clock. */
-export const JOIN_TYPE = "rove.join";
 export const CLOSED = "rove: the client is closed";
 
 /** What emitting made of an event. One that was dropped on the spot uses up its ID all the same. */
