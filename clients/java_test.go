@@ -95,5 +95,5 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	run(unsealed)
 	want("ordered-first", verdict.Inconclusive, unsealed...)
 	want("paid-first", verdict.Inconclusive, unsealed...)
-	want("ordered-first", verdict.Inconclusive, "migrated", "migrated-prepared", "plain-after-a-flow")
+	want("ordered-first", verdict.Violated, "migrated", "migrated-prepared", "plain-after-a-flow")
 }

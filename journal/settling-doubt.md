@@ -24,7 +24,7 @@ So once everything from before the doubt has arrived, the key's own events show 
 - **A timeout fails the holds, and not the roots.** After a long cut an account recovers. Only a sender that was given up makes a doubt last.
 - **Events that have arrived and are not ready** hold a doubt up too. Waiting for none to be left would starve a busy key, so it waits only for those that were there when everyone had been heard.
 - **Doubt about a database or a topic stays.** With settling on, the tests on real servers gave three false violations: for a record that Kafka had deleted, for a transaction whose pooler had moved, and for a row with no seal.
-  In each a library or a relay had said "lost" about events that no roll call covers. So a producer's answer, a cause that names `database`, and a database's event with no seal all count as a producer's doubt.
+  In each a library or a relay had said "lost" about events that no roll call covers. So a producer's answer and a cause that names `database` count as a producer's doubt. A row with no seal did too at first. But what it may lack is a library's event, so [its own doubt settles](seals.md). The only violations that this gives in those tests are right ones.
 - **The cause is a reference with no note.** A field of its own would have changed the token, the event and the notes in four languages. Released libraries carry a reference as it is, and a released node only waits for it in vain.
 
 ## Checks

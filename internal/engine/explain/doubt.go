@@ -45,6 +45,8 @@ func (q *inquiry) showDoubt() {
 	switch {
 	case v != nil && event.IsOfDatabase(v.Doubt):
 		q.blame(schema.Undetermined, "%v may follow events of a transaction that its library could not seal (%s). Such doubt settles only if the entity has a settle time.", v, v.Doubt)
+	case v != nil && v.Doubt == event.NoFlow:
+		q.blame(schema.Undetermined, "%v may follow events that it does not name, since SQL wrote it with no flow. Write it in a transaction that a library commits, or give rove.emit a token.", v)
 	case v != nil && v.Doubt != "":
 		q.blame(schema.Undetermined, "%v may follow events that it does not name, since the call %s "+cameBackBare, v, v.Doubt)
 	case named:

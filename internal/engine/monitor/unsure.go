@@ -141,7 +141,7 @@ func pastOfEvent(e *event.Event) (after []event.ID, doubt eventDoubt) {
 				doubt.cause = cause
 			}
 		}
-		if event.DoubtsDatabase(e.Source, after) {
+		if event.DoubtsDatabase(after) {
 			doubt.source = byProducer
 		}
 		after = slices.DeleteFunc(slices.Clone(after), namesNoEvent)

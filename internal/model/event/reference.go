@@ -56,6 +56,9 @@ const causePrefix = "lost:"
 // Database stands for the host in the cause of a library's doubt about a transaction's events.
 const Database = "database"
 
+// NoFlow is the cause of the doubt of an event that SQL wrote with no seal or token. What it may follow is a library's event.
+const NoFlow = "SQL with no flow"
+
 // CauseOf returns the entry of a clock that makes events unsure, and says where that doubt began.
 func CauseOf(text string) ID {
 	text = strings.ToValidUTF8(strings.ReplaceAll(text[:min(len(text), MaxWriter-len(causePrefix))], "?", "_"), "")
@@ -65,18 +68,12 @@ func CauseOf(text string) ID {
 // IsOfDatabase reports whether a cause's text names Database.
 func IsOfDatabase(cause string) bool { return strings.HasSuffix(cause, " -> "+Database) }
 
-// DoubtsDatabase reports whether the entries have a doubt about what SQL wrote: a cause that names Database,
-// or Lost with no cause in an event of a database, which no seal has tied to its flow.
-func DoubtsDatabase(source string, after []ID) bool {
-	bare := strings.HasPrefix(source, "db.") && slices.ContainsFunc(after, func(id ID) bool { return id.Source == Lost.Source })
-	for _, id := range after {
-		if cause, ok := id.Cause(); ok && IsOfDatabase(cause) {
-			return true
-		} else if ok {
-			bare = false
-		}
-	}
-	return bare
+// DoubtsDatabase reports whether one of the entries is a cause that names Database.
+func DoubtsDatabase(after []ID) bool {
+	return slices.ContainsFunc(after, func(id ID) bool {
+		cause, ok := id.Cause()
+		return ok && IsOfDatabase(cause)
+	})
 }
 
 // Cause is the reverse of CauseOf, and reports false for any other entry.

@@ -9,7 +9,7 @@ import (
 )
 
 // noFlow is rove.no_flow, which is among the tokens of an event that SQL wrote with none.
-var noFlow = causal.Token{Lossy: true, Refs: []event.ID{event.CauseOf("SQL with no flow")}}.String()
+var noFlow = causal.Token{Lossy: true, Refs: []event.ID{event.CauseOf(event.NoFlow)}}.String()
 
 // tie is what the seals of its transaction say of an event.
 type tie struct {

@@ -20,7 +20,7 @@ func (r *Rules) InCluster() *Rules {
 // settles reports whether a key has doubt, all of which may settle.
 func (r *Rules) settles(entity string, h *history) bool {
 	switch setting := r.settle[entity]; {
-	case setting == "never", setting == "" && (!r.inCluster || slices.ContainsFunc(h.nodes, func(n *node) bool { return n.Unsure || event.DoubtsDatabase(n.Source, n.After) })):
+	case setting == "never", setting == "" && (!r.inCluster || slices.ContainsFunc(h.nodes, func(n *node) bool { return n.Unsure || event.DoubtsDatabase(n.After) })):
 		return false
 	}
 	return len(h.readyWhere(func(n *node) bool { return n.unsure })) > 0
