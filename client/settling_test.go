@@ -1,4 +1,3 @@
-//nolint:bodyclose // the servers close every connection at the end of a test
 package client_test
 
 import (
