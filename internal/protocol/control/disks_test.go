@@ -12,9 +12,14 @@ import (
 func frees(h control.Handover) bool { return h.Over && h.Err == nil && !h.LastNodes && !h.Restart }
 
 // copiesBeside counts the disks that have a shard's tables, or have had them since it was last whole.
-func copiesBeside(s *cluster.Shard, freed map[cluster.NodeID]bool) (copies int) {
+// It keeps former up to date: a member that gets its seat back is no longer listed as one, and keeps its old tables until it has new ones.
+func copiesBeside(s *cluster.Shard, freed map[cluster.NodeID]bool, former *[]cluster.NodeID) (copies int) {
+	*former = append(slices.DeleteFunc(*former, func(id cluster.NodeID) bool {
+		m := s.Member(id)
+		return m == nil || m.Wants == cluster.Nothing || m.Has != cluster.Nothing
+	}), s.Former...)
 	for _, m := range s.Members {
-		if m.Has != cluster.Nothing && !freed[m.Node] && !slices.Contains(s.Former, m.Node) {
+		if (m.Has != cluster.Nothing || slices.Contains(*former, m.Node)) && !freed[m.Node] && !slices.Contains(s.Former, m.Node) {
 			copies++
 		}
 	}
@@ -28,7 +33,7 @@ func TestNoFreedDiskTakesAThirdCopyAlong(t *testing.T) {
 		w := running(t, seed, 4+int(seed%3), 16)
 		w.copyEvery = w.upTo(200 * ms)
 		order, freed := w.rand.Perm(len(w.nodes)), map[cluster.NodeID]bool{}
-		absent, leavers := w.nodes[order[0]], order[3:]
+		absent, leavers, former := w.nodes[order[0]], order[3:], make([][]cluster.NodeID, w.shards)
 		w.after(w.upTo(time.Second), []func(){absent.Restart, func() { kill(absent) }, func() { absent.paused = true }}[w.rand.IntN(3)])
 		w.after(2*time.Second+w.upTo(30*time.Second), absent.start)
 		for _, i := range leavers {
@@ -44,7 +49,7 @@ func TestNoFreedDiskTakesAThirdCopyAlong(t *testing.T) {
 				}
 			}
 			for i := range w.newest.Shards {
-				if s := &w.newest.Shards[i]; copiesBeside(s, freed) < cluster.FullQuorum {
+				if s := &w.newest.Shards[i]; copiesBeside(s, freed, &former[i]) < cluster.FullQuorum {
 					t.Fatalf("seed %d: the disks of %v may go, and shard %d is %+v", seed, freed, i, s)
 				}
 			}

@@ -19,6 +19,7 @@ func (l *leader) publish(old *state.State, change state.Change) {
 		groups = int(math.Sqrt(float64(groups)))
 	}
 	var direct []string
+	failing := l.state.FailingZone(l.Now(l.now)) // its nodes reach ever fewer others
 	for first := range groups {
 		var addrs []string
 		teller := -1
@@ -28,7 +29,7 @@ func (l *leader) publish(old *state.State, change state.Change) {
 			if was != nil && was.Incarnation != n.Incarnation && was.Addr != n.Addr {
 				direct = append(direct, was.Addr)
 			}
-			if teller < 0 && l.mayTell(was, n) {
+			if teller < 0 && l.mayTell(was, n) && (failing == "" || n.Zone != failing) {
 				teller = len(addrs)
 			}
 			if n.Working() || was.Working() {
