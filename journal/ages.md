@@ -37,6 +37,11 @@ An event therefore holds from at most 6 s before its arrival.
 
 Leases used to be renewed for as long as refused events kept coming back. That made timeouts 11 s late after two refusals, and minutes late behind a backlog. It is gone, and with it the wait for a sender that pauses 3 s after each acknowledgement.
 
+The guess that nothing need take its place was wrong. On five real nodes that shared one core with their load, three were down for 40 s under 1,850 events/s.
+The last release marked no key in its one run, and without the renewal 93 and 284 keys got `missing_event`, since their causes were still in the clients' backlogs.
+Ages show such a backlog directly: events keep coming that are over 6 s old. That now counts as an overload does, so it prolongs the pending timeout and never a `within`. Eight of eight finished runs then marked nothing.
+A library that states no age is left with the marks.
+
 ## A clock that has stood still
 
 The [old check](bugs/clock-that-stood-still.md) held the home's time against the grant's arrival, which is the least that a host can be behind. The invariant asks for the most.

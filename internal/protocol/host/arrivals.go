@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"rove.example/rove/internal/base/codec"
@@ -30,7 +31,26 @@ func (h *Host) stamp(b *batch) {
 		if recalls && h.env.Watermarks.Recall(h.keyOf(e), e) && i == 0 {
 			b.retried = true
 		}
+		if b.arrived-e.Emitted > limits.RefusedLease {
+			h.behind.note(e.Emitted, h.env.Now)
+		}
 	}
+}
+
+// behind is a stretch in which events keep coming that are older than any lease. Their senders are working through a backlog,
+// which may have what other events wait for. See journal/ages.md.
+type behind struct{ oldest, seenAt time.Duration }
+
+func (b *behind) note(emitted, now time.Duration) {
+	b.oldest, b.seenAt = min(cmp.Or(b.since(now), emitted), emitted), now
+}
+
+// since is when the stretch's oldest event was emitted, or 0 if it is over.
+func (b *behind) since(now time.Duration) time.Duration {
+	if now-b.seenAt > limits.RefusedLease {
+		return 0
+	}
+	return b.oldest
 }
 
 // holdsSince is the time from which one of its events holds deadlines back. Among many keys that holds whole shards, which an old backlog must not.
@@ -84,6 +104,7 @@ func (h *Host) Speak(w *watermark.Word) {
 		}
 	}
 	w.Backlog(h.queue.backlog(now), h.queue.hasBystanders(now))
+	w.Backlog(h.behind.since(now), false)
 	deaf := !h.env.Watermarks.Hears(now) // it can commit nothing, and what it keeps must not hold deadlines back for as long
 	arrival := func(key string, b *batch, e *event.Event, crowded bool) time.Duration {
 		switch {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/core"
 )
@@ -117,4 +118,26 @@ func TestATimeoutWaitsForTheRetryOfABodyThatNobodyHasRead(t *testing.T) {
 	s.Run(1500 * ms)
 	s.ack(s.backup, causeEvent)
 	s.wantVerdicts()
+}
+
+// The sender has had its events since before the outage, and takes 20 s to come round to the cause.
+func TestAGapWaitsForASenderThatIsWorkingThroughOldEvents(t *testing.T) {
+	s := raceStage(t)
+	var backlog []event.Event
+	for i := range 10 {
+		backlog = append(backlog, ev(fmt.Sprint(i), "x", "s", 1))
+	}
+	backlog = append(backlog, causeEvent)
+	for _, e := range backlog {
+		s.emit(e, 0)
+	}
+	s.ack(s.home, ev("k", "x", "s", 1, causeEvent.ID), ev("never", "x", "s", 1, causeEvent.ID))
+	s.Run(s.Pending - 2*time.Second)
+	for _, e := range backlog {
+		s.ack(s.followingSpare(), e)
+		s.Run(2 * time.Second)
+	}
+	s.wantVerdicts()
+	s.Run(limits.RefusedLease + s.Pending/3)
+	s.wantVerdicts("never * inconclusive missing_event")
 }
