@@ -28,6 +28,14 @@ The proof of a token is an HMAC of the process's name, so a ring never holds the
 **A loss needs no mechanism of its own.** The [roll call](roll-call.md) knows each ring by name until a drainer says that it has finished. A drainer that finds a gap, a cut file or blocks that were in memory delivers the rest, and leaves that word out.
 The roster then gives the name up, as it does when a ring dies with its container, and the node stores a drop notice for it under the built-in entity `rove.process`.
 
+At first that gave false alarms. Four Python and Node.js programs ran for a minute while one was killed about twice a second, and a node or the agent was killed or paused every 6 s. No run lost any of its 21,000 to 32,000 verdicts.
+
+| version | false verdicts of a vanished process, by run | cause |
+|---|---|---|
+| first | 0 with a node, 1 with the agent, 4 with pumps | A second drainer of a finished ring gave its name again, and ended without finishing it. |
+| a finished ring stays so | 1 with the agent, 1 and 0 with pumps | The only node that had been told was killed within a second. |
+| the end is also a stored note, which a node looks up before it gives the verdict | 0 with a node, 0 with the agent, 0 and 0 with pumps | |
+
 ## Moving records safely
 
 Moving was the hard part, since a drainer may die at any point of it.
@@ -60,6 +68,9 @@ The random test kills drainers, breaks streams and stalls keys under a ring of 3
 
 So Go's library gains nothing in speed. With its node up, an event takes 9.2 to 11.5 µs of CPU, where it took 7.8 to 9.8. The prototype's 4 µs had its drainer in another process.
 In the same runs, `client-full` of `bench/onemachine` gave 196,000 to 237,000 events a second before, and 219,000 to 265,000 after. Other changes lie between those commits too, and I claim no gain.
+
+An agent with 20 idle Python rings was not scheduled once in 10 s. With 200 events a second in each, it took 108 µs an event, on a machine with a load of about 90.
+Each event there costs a bell, a write and an answer, so the libraries' saving has largely moved to the drainer. Reading all rings once in a beat would share those.
 
 Appending takes a lock, which the old intake did not. A writer with no lock leaves holes at a kill, which can't be told from damage. On a machine with a load of 100, 96 of 120,000 emits from 64 goroutines passed 1 ms, against 36 before.
 At first the drainer prepared the next slot. It sleeps between dials, so in an outage each emit that began a block allocated it under the lock. A goroutine of the ring's does that now.

@@ -19,6 +19,9 @@ const (
 	MaxWriters   = 16        // names that one stream may claim
 )
 
+// EndCall is the call whose empty note a drainer stores after Finished. That frame is only in one node's memory at first.
+const EndCall = 1 << 62
+
 // Part is some of what a call's flow gained after its header.
 type Part struct {
 	// Mark is that of the references whose holders surely follow the token. Any other holder may. No reference has the mark 0.

@@ -28,6 +28,9 @@ func blockKey(writer string, call uint64) string {
 	return writer + "?" + strconv.FormatUint(call/blockCalls*blockCalls, 10) + "+"
 }
 
+// EndKey is the key that exists once a process's ring has been delivered whole.
+func EndKey(process string) string { return blockKey(process, clientproto.EndCall) }
+
 func ownKey(writer string, call uint64) string { return writer + "?" + strconv.FormatUint(call, 10) }
 
 func storedName(key string) string { return string(cluster.AppendKey(nil, event.NotesEntity, key)) }

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"time"
 
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/protocol/notes"
 )
 
 // vanishedPause is the time between two tries to store the notice of a process that has vanished.
@@ -17,7 +20,6 @@ func (n *node) noteVanished(name string, seen time.Time) {
 	if strings.HasPrefix(name, "?") { // it sends from a store that loses nothing
 		return
 	}
-	n.cfg.Log.Warn("a process has vanished, and nobody has delivered all of its ring", "process", name, "last_heard", seen)
 	if standing := n.Standing(); standing.Rules == nil || standing.View.Format < cluster.SixthFormat {
 		return
 	}
@@ -25,6 +27,11 @@ func (n *node) noteVanished(name string, seen time.Time) {
 	go func() {
 		sink := resultSink{result: make(chan request.Result, 1)}
 		for ; !n.closing.Load(); time.Sleep(vanishedPause) {
+			if _, err := n.Monitor(context.Background(), event.NotesEntity, notes.EndKey(name)); err == nil {
+				return // the node that was told so has died before it could tell others
+			} else if !errors.Is(err, request.ErrNotFound) {
+				continue
+			}
 			n.Submit(request.Batch{Events: []event.Event{notice}, Sink: sink, Arrived: time.Now()})
 			if <-sink.result != request.Retry {
 				return

@@ -174,7 +174,11 @@ func (s *Drainer) gatherOwn() {
 		s.backlog.push(it)
 	}
 	if it := s.end; it != nil && s.settled() == it.origin && s.ledger.entries[0].open == it {
-		s.ledger.rewrite(it, itemEnd, clientproto.AppendNotes(nil, s.config.Process, nil))
+		notes := []clientproto.Note{{First: clientproto.EndCall, Count: 1}}
+		if s.lossy {
+			notes = nil
+		}
+		s.ledger.rewrite(it, itemEnd, clientproto.AppendNotes(nil, s.config.Process, notes))
 		s.end = nil
 		s.backlog.push(it)
 	}

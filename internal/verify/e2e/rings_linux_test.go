@@ -198,10 +198,12 @@ func TestOnlyAProcessThatVanishesWithItsRingGetsAVerdict(t *testing.T) {
 	c := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "16", "--pending-timeout", "3s"}, Env: []string{"ROVE_SPOOL=" + spool}})
 	u.env = append(u.env, "ROVE_SPOOL="+spool)
 	idle := u.startEmitter(lone).do("emit", "idle-", 1).do("flush")
-	u.startEmitter(lone).do("emit", "closed-", 1).do("close").kill()
+	closed := u.startEmitter(lone).do("emit", "closed-", 1).do("flush")
 	u.startEmitter(nil).do("emit", "drained-", 1).do("flush").kill()
 	agent, _ := u.background("agent")
 	u.awaitNoRings(spool + "/*")
+	time.Sleep(2 * time.Second) // in which the node saves its senders
+	closed.do("close")
 	c.Nodes[0].Kill()
 	u.must(c.Nodes[0].Restart(t.Context()))
 	u.must(agent.Process.Kill())

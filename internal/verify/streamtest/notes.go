@@ -53,7 +53,7 @@ func (n *Node) takeNotes(conn *clientproto.Conn, kind clientproto.Kind, payload 
 	default:
 		writer, notes, err := clientproto.ReadNotes(payload)
 		for _, note := range notes {
-			for call := note.First; call < note.First+note.Count; call++ {
+			for call := note.First; call < note.First+note.Count && call != clientproto.EndCall; call++ {
 				n.stored[event.Reference{Writer: writer, Call: call}] = note.Parts
 			}
 		}
