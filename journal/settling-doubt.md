@@ -23,8 +23,8 @@ So once everything from before the doubt has arrived, the key's own events show 
 - **Doubt that can't settle stops all settling on its key.** Keeping the two kinds apart would need a second number for each source, also in the rows of retired ones. Most later events follow the old doubt anyway.
 - **A timeout fails the holds, and not the roots.** After a long cut an account recovers. Only a sender that was given up makes a doubt last.
 - **Events that have arrived and are not ready** hold a doubt up too. Waiting for none to be left would starve a busy key, so it waits only for those that were there when everyone had been heard.
-- **Doubt about a database or a topic stays.** With settling on, the tests on real servers gave three false violations: for a record that Kafka had deleted, for a transaction whose pooler had moved, and for a row with no seal.
-  In each a library or a relay had said "lost" about events that no roll call covers. So a producer's answer and a cause that names `database` count as a producer's doubt. A row with no seal did too at first. But what it may lack is a library's event, so [its own doubt settles](seals.md). The only violations that this gives in those tests are right ones.
+- **Doubt about a database or a topic stays.** With settling on, the tests on real servers gave two false violations: for a record that Kafka had deleted, and for a transaction whose pooler had moved.
+  In each a connector or a library had said "lost" about events that no roll call covers. So a producer's answer and a cause that names `database` count as a producer's doubt. A row with no seal did too at first. But what it may lack is a library's event, so [its own doubt settles](seals.md). The only violations that this gives in those tests are right ones.
 - **The cause is a reference with no note.** A field of its own would have changed the token, the event and the notes in four languages. Released libraries carry a reference as it is, and a released node only waits for it in vain.
 
 ## Checks
