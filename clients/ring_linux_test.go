@@ -39,7 +39,7 @@ func TestRingVectors(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return file
+		return bytes.TrimSuffix(file, make([]byte, 8+blockBytes)) // Go may have the next slot ready
 	}
 	appendAll := func(sizes []int) {
 		for _, size := range sizes {

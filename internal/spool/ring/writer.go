@@ -20,7 +20,9 @@ const NoLimit = math.MaxInt64
 type Writer struct {
 	salt       uint32
 	tail, free atomic.Uint64
-	growing    spin.Mutex // guards the size of files, and comes after mu
+	growing    spin.Mutex // guards the size of files and fresh, and comes after mu
+	fresh      []byte     // a new slot of the file, which Prepare has made
+	hasFresh   atomic.Bool
 	preparing  atomic.Bool
 	prepare    *time.Timer // runs Prepare on a goroutine of its own
 
@@ -147,6 +149,9 @@ func (w *Writer) grow() []byte {
 	}
 	w.growing.Lock()
 	defer w.growing.Unlock()
+	if w.hasFresh.Swap(false) {
+		return w.fresh
+	}
 	return w.files.grow()
 }
 
@@ -158,7 +163,7 @@ func (w *Writer) countInMemory(change int) {
 
 // lacksSlot reports whether the next block has none, and is not far off. The caller holds mu.
 func (w *Writer) lacksSlot() bool {
-	return len(w.spare) == 0 && w.unused == nil && !w.closed && (w.first > 0 || len(w.blocks) != 1 || w.tail.Load() > blockBytes/2)
+	return len(w.spare) == 0 && w.unused == nil && !w.hasFresh.Load() && !w.closed && (w.first > 0 || len(w.blocks) != 1 || w.tail.Load() > blockBytes/2)
 }
 
 // Prepare gets the next block's slot ready, which spares an Append the system calls. It also runs by itself.
@@ -167,18 +172,24 @@ func (w *Writer) Prepare() {
 	w.mu.Lock()
 	due := w.lacksSlot()
 	w.mu.Unlock()
-	if !due {
+	if !due || w.files != nil && w.growAhead() {
 		return
 	}
-	slot, unused := w.grow(), []byte(nil)
-	if slot == nil {
-		unused = make([]byte, slotBytes)
-	}
+	unused := make([]byte, slotBytes)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.unused = unused; slot != nil {
-		w.spare = append(w.spare, slot)
+	w.unused = unused
+}
+
+// growAhead reports whether the file has a fresh slot now.
+func (w *Writer) growAhead() bool {
+	w.growing.Lock()
+	defer w.growing.Unlock()
+	if !w.hasFresh.Load() {
+		w.fresh = w.files.grow()
+		w.hasFresh.Store(w.fresh != nil)
 	}
+	return w.fresh != nil
 }
 
 // Read implements Bytes for positions that are not free. It never goes past the last record.
