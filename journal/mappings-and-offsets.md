@@ -69,8 +69,10 @@ That needed three more changes. A backlog's events state their age, or the answe
 | one is killed just before 20 timely answers | 20 `satisfied`, after 6.9 s |
 
 The roll call does not say who is missing. So any sender's death holds these deadlines, within the 10 s that are promised after a failure. 
-An answer's age comes from its producer's clock, as all times of a backlog do. A slow clock would then pass a late answer, and so would a timestamp that a stream processor copies from its input.
-So a cursor notes when a record was last seen to come well after its timestamp, and for a day its partition states no age. What is left is a producer whose first wrong timestamp falls into its connector's outage.
+An answer's age first came from its producer's clock, as all times of a backlog do. A slow clock would then pass a late answer, and so would a timestamp that a stream processor copies from its input.
+A second try had a cursor note when a record came well after its timestamp, and distrust that partition for a day. A producer whose first wrong timestamp fell into the outage still passed a late answer, where `5a0151f3` gave `overdue`.
+A silent pass is worse, so we deleted that. A record now states an age only if the connector saw it come, or if the mapping names its `time`, which is the operator's word. Without either, a timely answer during an outage stays `overdue`.
+A group's other members see the log's ends too, but keep only 2 s of sightings. Keeping more would cover a rebalance, and was not tried.
 
 The doubt of a break must not settle, even under an explicit `settle`. Settling waits for missing edges, and a break may have taken events.
 

@@ -11,7 +11,10 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -190,10 +193,28 @@ func TestNoNumberOfEntitiesThatAreAheadOutgrowsAnOffsetsMetadata(t *testing.T) {
 // The order is a program's, and its payment is in the topic in time, while no connector runs.
 func TestATimelyAnswerCountsThoughItsConnectorDies(t *testing.T) {
 	t.Parallel()
+	wantOutcomes(t, answerDuringAnOutage(t, "time: value.at"), map[string]string{"timely": "satisfied", "late": "inconclusive", "never": "inconclusive"})
+}
+
+// Its timestamp looks like that of a late answer with a slow clock.
+func TestATimelyAnswerWithNoMappedTimeCountsThoughItsConnectorDies(t *testing.T) {
+	t.Parallel()
+	var broken error
+	if v := localtest.Verdict(t, answerDuringAnOutage(t, "attrs: {}").Nodes[0], "timely", "soon"); v.Outcome != verdict.Satisfied {
+		broken = fmt.Errorf("it is %v", v.Reason)
+	}
+	known.Bug(t, broken, "overdue")
+}
+
+func answerDuringAnOutage(t *testing.T, field string) *local.Cluster {
+	t.Helper()
+	answer := func(key string) *kgo.Record {
+		return kgo.KeyStringRecord(key, fmt.Sprintf(`{"id":%q,"n":1,"at":%q}`, key, time.Now().UTC().Format(time.RFC3339Nano)))
+	}
 	cluster := localtest.Start(t, "{entity: parcel, rules: [{name: soon, when: placed, expect: first, within: 2s}]}")
 	kafka, rove := connecttest.StartKafka(t, 1), service(t, cluster)
-	mapping, producer := stepsOf(kafka, "order: log"), kafka.Client()
-	produce(t, producer, step("other", 1))
+	mapping, producer := strings.Replace(stepsOf(kafka, "order: log"), "attrs: {n: value.n}", field, 1), kafka.Client()
+	produce(t, producer, answer("other"))
 	c := connecttest.Start(t, mapping, cluster.URLs()...)
 	kafka.AwaitCommitted()
 	c.Stop()
@@ -203,11 +224,11 @@ func TestATimelyAnswerCountsThoughItsConnectorDies(t *testing.T) {
 		rove.Emit(flow, "parcel", key, "placed")
 		tokens[key] = rove.Export(flow)
 	}
-	produce(t, producer, withToken(step("timely", 1), tokens["timely"]))
+	produce(t, producer, withToken(answer("timely"), tokens["timely"]))
 	time.Sleep(3500 * time.Millisecond)
-	produce(t, producer, withToken(step("late", 1), tokens["late"]))
+	produce(t, producer, withToken(answer("late"), tokens["late"]))
 	connecttest.Start(t, mapping, cluster.URLs()...)
-	wantOutcomes(t, cluster, map[string]string{"timely": "satisfied", "late": "inconclusive", "never": "inconclusive"})
+	return cluster
 }
 
 func TestASlowClockMakesNoAnswerTimelyWhileItsConnectorIsDown(t *testing.T) {
@@ -215,20 +236,18 @@ func TestASlowClockMakesNoAnswerTimelyWhileItsConnectorIsDown(t *testing.T) {
 	cluster := localtest.Start(t, "{entity: parcel, rules: [{name: soon, when: placed, expect: first, within: 1s}]}")
 	kafka, rove := connecttest.StartKafka(t, 1), service(t, cluster)
 	mapping, producer := stepsOf(kafka, "order: log"), kafka.Client()
-	write := func(r *kgo.Record) {
-		r.Timestamp = time.Now().Add(-time.Minute)
-		produce(t, producer, r)
-	}
 	c := connecttest.Start(t, mapping, cluster.URLs()...)
-	for i := range 5 { // which the connector sees come
-		write(step(fmt.Sprint(i), 1))
+	for i := range 5 { // so that it has seen only true timestamps
+		produce(t, producer, step(fmt.Sprint(i), 1))
 		kafka.AwaitCommitted()
 	}
 	c.Stop()
 	flow := rove.Import(t.Context())
 	rove.Emit(flow, "parcel", "late", "placed")
 	time.Sleep(3 * time.Second)
-	write(withToken(step("late", 1), rove.Export(flow)))
+	late := withToken(step("late", 1), rove.Export(flow))
+	late.Timestamp = time.Now().Add(-3 * time.Second)
+	produce(t, producer, late)
 	connecttest.Start(t, mapping, cluster.URLs()...)
 	wantOutcomes(t, cluster, map[string]string{"late": "inconclusive"})
 }

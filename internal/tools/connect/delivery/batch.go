@@ -38,8 +38,8 @@ type Date struct {
 	At time.Time
 	// Witnessed says that this process has seen that happen.
 	Witnessed bool
-	// MayBeEarly says that its clock has lately been behind, so that it must not make an answer seem timely.
-	MayBeEarly bool
+	// Mapped says that the mapping names it. Any other that is not Witnessed may be early, and must not make an answer seem timely.
+	Mapped bool
 }
 
 // Believe returns a time that a record states, or event.UnknownTime if that can't be true, as when it is absent or in another unit.
@@ -80,7 +80,7 @@ func (it *item) appendTo(frames []byte, now time.Time, takesAges bool) []byte {
 			dated.Backdate(d.At, now)
 		}
 		longer := clientproto.AppendEvent(frames, &dated)
-		if takesAges && dated.Replayed && !d.MayBeEarly && !d.At.Equal(event.UnknownTime) {
+		if takesAges && dated.Replayed && (d.Witnessed || d.Mapped) && !d.At.Equal(event.UnknownTime) {
 			longer = clientproto.AddAge(longer, len(frames), min(now.Sub(d.At), maxAge))
 		}
 		if len(longer)-len(frames) <= event.MaxBytes {

@@ -19,8 +19,6 @@ type cursor struct {
 	Landmarks []landmark `json:"landmarks,omitempty"`
 	// GrewAt is the Unix time at which more partitions were last found.
 	GrewAt int64 `json:"grew_at,omitempty"`
-	// EarlyAt is the Unix time at which a record was last seen to be written well after its timestamp.
-	EarlyAt int64 `json:"early_at,omitempty"`
 	// Rewritten is the end of the log when it was found to have lost records. Their place is unknown, but lies before it.
 	Rewritten int64 `json:"rewritten,omitempty"`
 }

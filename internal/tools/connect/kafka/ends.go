@@ -57,18 +57,6 @@ func (e *ends) of(partition int32) []sighting {
 	return e.seen[partition]
 }
 
-// dateOf also notes in the cursor if a record's timestamp is seen to be early, as with a slow clock, or one that was copied from another record.
-func (p *partition) dateOf(r *kgo.Record, seen []sighting, now time.Time) delivery.Date {
-	const distrustFor = 24 * time.Hour
-	at, witnessed := writtenAt(r, seen, now)
-	if witnessed && at.Sub(r.Timestamp) > limits.AnswerSlack && p.EarlyAt != now.Unix() {
-		p.mu.Lock()
-		p.EarlyAt = now.Unix()
-		p.mu.Unlock()
-	}
-	return delivery.Date{At: at, Witnessed: witnessed, MayBeEarly: now.Sub(time.Unix(p.EarlyAt, 0)) < distrustFor}
-}
-
 // writtenAt returns a record's time, and whether the sightings vouch for it. They correct a producer's wrong clock.
 func writtenAt(r *kgo.Record, seen []sighting, now time.Time) (at time.Time, witnessed bool) {
 	stamp, before := delivery.Believe(r.Timestamp, now), now

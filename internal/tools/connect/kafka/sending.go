@@ -124,7 +124,8 @@ func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
 				return err
 			}
 			if !last.Attrs.IsControl() && len(entities) > 0 {
-				r.add(batch, last, p, entities, p.dateOf(cmp.Or(s.deciding[0], last), seen, now))
+				at, witnessed := writtenAt(cmp.Or(s.deciding[0], last), seen, now)
+				r.add(batch, last, p, entities, delivery.Date{At: at, Witnessed: witnessed})
 			}
 			if !last.Attrs.IsControl() && atFront {
 				r.out.Records.Inc()
@@ -145,7 +146,7 @@ func (r *reader) add(batch *delivery.Batch, record *kgo.Record, p *partition, en
 		r.fruitful = true
 		happened := written
 		if !own.IsZero() {
-			happened = delivery.Date{At: delivery.Believe(own, p.now())}
+			happened = delivery.Date{At: delivery.Believe(own, p.now()), Mapped: true}
 		}
 		if happened.At.Equal(event.UnknownTime) {
 			r.undated.Do(func() {
