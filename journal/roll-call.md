@@ -30,6 +30,21 @@ These were weighed on paper.
 - **A sender that shows life is never given up,** however long it takes to answer. It has lost nothing, and the doubts that wait for it end by their own timeout.
 - **A silent stream stays open.** Its process may only be paused. It is reported as vanished once that stream has ended too.
 
+## Cost
+
+With nothing in doubt no sender is woken. A node with 1,000 senders spends about 35 µs a second on its roster (`BenchmarkASecondOfRounds`), and 1,000 doubts in 10 s take at most two rolls a second (`TestARollCallCostsNothingUntilItIsWanted`).
+
+On three real nodes with `settle: 1s` and a pending timeout of 12 s, a doubt settled after 1.2 s with no sender. The Python libraries of the last two releases gave these times, one run each.
+
+| the old library is | verdict | after |
+|---|---|---|
+| idle | settled | 1.6 s |
+| paused for 5 s | settled | 6.8 and 6.9 s |
+| killed | `unsure` | 12.1 and 12.2 s |
+| given up | settled | 1.2 s |
+
+An old relay or connector replies to no question on the stream of its events. While it is idle it looks cut off, so it must be replaced before doubt can settle reliably.
+
 ## What it does not know
 
 A sender that has never reached a node is unknown, and so is one that named itself after the last write that a node's failing disk has. A post names no sender. In each case the event marks its key if it comes after all.

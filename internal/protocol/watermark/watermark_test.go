@@ -16,7 +16,7 @@ const testShards = 8
 
 // fleet is nodes with nothing but their watermarks.
 type fleet struct {
-	t        *testing.T
+	t        testing.TB
 	view     *cluster.View
 	nodes    []*Node
 	now      time.Duration
@@ -32,7 +32,7 @@ type delivery struct {
 	message  []byte
 }
 
-func newFleet(t *testing.T, size int) *fleet {
+func newFleet(t testing.TB, size int) *fleet {
 	f := &fleet{t: t, view: &cluster.View{Shards: make([]cluster.Shard, testShards)}, now: time.Hour}
 	f.delay = func(_, _ cluster.NodeID) time.Duration { return 0 }
 	for i := range size {
@@ -203,5 +203,27 @@ func TestStalledShardsHoldNoOtherForLongInAnOverload(t *testing.T) {
 	w.shorten(crowdedRoom)
 	if behind := w.round - min(w.through, w.ofShard(healthy)); behind > limits.RefusedLease || len(w.keys) > crowdedRoom.keys {
 		t.Errorf("the healthy shard is %v behind, and %d keys are named", behind, len(w.keys))
+	}
+}
+
+// idleStream is a sender's that has nothing to say.
+type idleStream struct{ rolls int }
+
+func (s *idleStream) CallRoll(uint64) { s.rolls++ }
+func (s *idleStream) Spoke() bool     { return false }
+
+// BenchmarkASecondOfRounds has three nodes, and nothing in doubt.
+func BenchmarkASecondOfRounds(b *testing.B) {
+	for _, senders := range []int{0, 1000} {
+		b.Run(fmt.Sprint(senders, " senders on each"), func(b *testing.B) {
+			f := newFleet(b, 3)
+			f.view.Format, f.view.Timeouts.Pending = cluster.SixthFormat, time.Minute
+			for i := range 3 * senders {
+				f.nodes[i%3].SenderOpened(fmt.Sprint(i), new(idleStream), f.now)
+			}
+			for b.Loop() {
+				f.run(time.Second, func() {})
+			}
+		})
 	}
 }
