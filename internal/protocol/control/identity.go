@@ -205,7 +205,12 @@ func (c *Control) noteForeign(m *message) {
 	}
 }
 
-func (c *Control) noteStranger(why string) { c.stranger = stranger{why, c.now} }
+func (c *Control) noteStranger(why string) {
+	if !c.stranger.isFresh(c.now) && !c.led() {
+		c.log.Warn(why)
+	}
+	c.stranger = stranger{why, c.now}
+}
 
 func (s stranger) isFresh(now time.Duration) bool {
 	return s.why != "" && now-s.heard < strangerSilence

@@ -49,8 +49,8 @@ func fillStore(s *store.Store, cfg core.Config, backup *control.Backup, part clu
 			s.Checkpoint()
 			s.AwaitCheckpoint()
 		}
-		if s.Failed() || s.WaitsForRoom() {
-			return errors.New("the disk has failed, or is full")
+		if s.Failed() {
+			return errors.New("the disk has failed")
 		}
 		return nil
 	}

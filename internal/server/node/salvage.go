@@ -30,12 +30,25 @@ func Salvage(dir, scratch string, visit func(*request.Salvaged) error) error {
 	return withStore(copied, func(_ *store.Store, cfg core.Config) error { return core.Salvage(cfg, visit) })
 }
 
-// withStore opens a store for work that needs no running node.
+// withStore opens a store for work that needs no running node. A store waits on a full disk, so the work is then abandoned, and the process should end.
 func withStore(path string, work func(*store.Store, core.Config) error) error {
-	s, err := store.Open(path, store.Options{FamilyOf: replica.FamilyOf})
-	if err != nil {
-		return err
+	ended := make(chan error, 1)
+	end := func(err error) {
+		select {
+		case ended <- err:
+		default:
+		}
 	}
-	err = work(s, core.Config{Disk: s, Replay: s.Replay, Rand: newRand(), Log: slog.New(slog.DiscardHandler)})
-	return errors.Join(err, s.Close())
+	go func() {
+		s, err := store.Open(path, store.Options{FamilyOf: replica.FamilyOf, MakeRoom: func() bool {
+			end(fmt.Errorf("the disk of %s is full", path))
+			return false
+		}})
+		if err == nil {
+			err = work(s, core.Config{Disk: s, Replay: s.Replay, Rand: newRand(), Log: slog.New(slog.DiscardHandler)})
+			err = errors.Join(err, s.Close())
+		}
+		end(err)
+	}()
+	return <-ended
 }

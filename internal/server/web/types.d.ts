@@ -56,6 +56,7 @@ interface Cluster {
   under_replicated: number;
   voters_behind: number;
   shards_unavailable: number;
+  rules_unconfirmed?: string[];
   shards_marking?: number;
   problem?: string;
 }

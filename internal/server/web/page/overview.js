@@ -83,6 +83,7 @@ function showCluster(cluster, rates) {
   else if (!cluster.leader) showHealth("no leader", "violated", cluster.problem);
   else if (cluster.shards_unavailable > 0) showHealth("partly unavailable", "violated", cluster.problem);
   else showHealth("degraded", "inconclusive", cluster.problem);
+  part("unconfirmed").hidden = !cluster.rules_unconfirmed;
   part("marking").hidden = !cluster.shards_marking;
 
   /** @type {(name: string, value: string, tone?: string) => HTMLElement} */
