@@ -88,3 +88,39 @@ func TestAQuestionHasAnOccasionWhenItsTimeIsUp(t *testing.T) {
 		}
 	}
 }
+
+// The trigger follows an event that has asked for a note 5 s before. The format may change while both wait.
+func TestATriggerThatWaitsForAnotherEventsNoteKeepsItsWholeTime(t *testing.T) {
+	const asked, emitted, told, within = 10 * time.Second, 15 * time.Second, 16 * time.Second, 2 * time.Second
+	for name, c := range map[string]struct {
+		waits, opens Setting
+		timeout      time.Duration
+	}{
+		"in format 5":     {InFormat5, InFormat5, emitted + within},
+		"across finalize": {InFormat5, InCluster, told + within},
+		"in format 6":     {InCluster, InCluster, told + within},
+	} {
+		for answered, want := range map[time.Duration]int{emitted + within: 1, told + within: 0} {
+			t.Run(fmt.Sprint(name, " with an answer at ", answered), func(t *testing.T) {
+				rules := compile(t, "when: b; expect: c; within: 2s")
+				m := load(t, rules, nil)
+				m.RunIn(c.waits)
+				first, trigger, answer := newEvent("s", 1, "a", ""), newEvent("s", 2, "b", ""), newEvent("s", 3, "c", "")
+				first.After, first.Told = []event.ID{someReference}, &event.Told{Pending: true}
+				first.Emitted, trigger.Emitted, answer.Emitted = asked, emitted, answered
+				m.Fold(&first, asked, timeout)
+				m.Fold(&trigger, emitted, timeout)
+
+				m = load(t, rules, stateOf(m))
+				m.RunIn(c.opens)
+				m.Fold(&event.Event{ID: first.ID, Told: &event.Told{Answer: true}}, told, timeout)
+				if got := m.Summary().Deadline; got != c.timeout {
+					t.Errorf("the timeout is at %v, not %v", got, c.timeout)
+				}
+				if m.Fold(&answer, answered, timeout); len(m.Verdicts()) != want {
+					t.Errorf("the answer should give %d verdicts", want)
+				}
+			})
+		}
+	}
+}
