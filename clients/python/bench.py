@@ -1,5 +1,6 @@
 """Times `emit` against a running cluster that has rules for `parcel`: ROVE_URL=... python bench.py"""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -23,6 +24,11 @@ def emit_parcels(client: rove.Client, prefix: str, parcels: int, rate: float) ->
     return times
 
 
+def compute() -> None:
+    while True:
+        sum(range(100))
+
+
 def measure(threads: int, rate: int, seconds: int = 10) -> None:
     client, run, cpu = rove.Client("bench"), time.time_ns(), time.process_time()
     parcels = rate * seconds // len(TYPES) // threads
@@ -42,3 +48,6 @@ def measure(threads: int, rate: int, seconds: int = 10) -> None:
 if __name__ == "__main__":
     for load in (1, 200), (1, 5000), (1, 20_000), (8, 20_000):
         measure(*load)
+    print("beside a thread that computes, whose CPU counts too:")
+    threading.Thread(target=compute, daemon=True).start()
+    measure(1, 5000)
