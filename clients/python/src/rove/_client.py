@@ -19,6 +19,7 @@ from ._reports import RoveError
 from ._scope import Scope
 from ._seal import Sealer
 from ._settings import Settings, list_option, parse_node, text_option
+from ._threads import await_lock
 from ._token import Name, Token
 
 P = ParamSpec("P")
@@ -100,6 +101,7 @@ class Client:
         except Exception as error:
             text = error
         PROCESS.before_emit()
+        await_lock()
         with LOCK:
             for name in names:
                 self._carrier.emit(CURRENT.get(), name, as_name(type), text)
@@ -114,6 +116,7 @@ class Client:
         The current flow goes on to follow what the block does. The flows of two blocks stay concurrent.
         """
         message = self._read(self._carrier.read_alone, tokens) if tokens else None
+        await_lock()
         with LOCK:
             return Scope(self._carrier.begin(CURRENT.get(), message))
 

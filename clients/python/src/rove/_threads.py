@@ -2,6 +2,9 @@
 
 import _thread
 import contextlib
+import functools
+import itertools
+import operator
 import os
 import signal
 import sys
@@ -17,6 +20,18 @@ LOCK = threading.RLock()
 
 It is reentrant, since a signal's handler or a finalizer can run in the midst of anything.
 """
+
+_TRY_LOCK = functools.partial(LOCK.acquire, False), LOCK.release
+
+
+def await_lock() -> None:
+    """Lets the lock's holder finish. To block on the lock would take it without the interpreter, and start a convoy.
+
+    No bytecode runs between the two calls of a try, so no signal's handler can raise while it has the lock.
+    """
+    while not list(itertools.takewhile(bool, map(operator.call, _TRY_LOCK))):
+        time.sleep(0)
+
 
 handler_of: Callable[[int], object] = sys.modules["_signal"].getsignal
 """`signal.getsignal` without its look-up in an enum, which can run the handler's `repr`."""
