@@ -3,7 +3,7 @@
 ## Problem
 
 Each of these libraries had its own sender, with batching, retries, stalled keys and failover, and its own tricks for the end of a process.
-A signal still lost about half of the events whose emit had just returned, and the tricks harmed the programs that they watched. Ten known issues came from that.
+A signal still lost about half of the events whose emit had just returned, and the tricks harmed the programs that they watched. Twelve known issues came from that.
 
 Each now writes [the ring](../docs/reference/ring.md) that Go's library writes. One vector, made by Go's writer, keeps the four files equal byte for byte.
 
@@ -28,10 +28,44 @@ The plan was to delete all that runs at an exit. With a drainer none of it waits
 |---|---|
 | Python's wait at `SIGTERM`, its hook in uvicorn, and its thread that outlives a child's threads | Each deploy would lose the last events. The harms of that wait remain there, as one known issue. |
 | Python's flush after a pool's task, only where there is neither a file nor that wait | `with Pool()` would lose events outside Linux. |
-| A thread that holds a socket for Node.js, in 47 lines | `process.exit()` and emits in listeners for `exit` would wait for the next start, and a pool's blocked worker would send nothing. It replaces a courier and two escorts of 339 lines, since the ordinary pump now drives it. |
+| A thread that holds a socket for Node.js, in 55 lines | `process.exit()` and emits in listeners for `exit` would wait for the next start, and a pool's blocked worker would send nothing. It replaces a courier and two escorts of 339 lines, since the ordinary pump now drives it. |
 
-So the libraries went from 18,369 lines to 16,574, of which about 960 were this change, and not under the 16,000 that was hoped for. Python did not shrink at all.
+So the libraries went from 18,369 lines to 16,574, of which about 930 were this change, and not under the 16,000 that was hoped for. Python did not shrink at all.
 The estimate had a pump of 25 lines. With local lines, adoption, rolls, TLS and a return to the first node, a pump and its ring take about 900 in each language.
+
+## Cost
+
+`clients/bench.sh` ran three times at each commit, in turn, on an otherwise idle AMD EPYC machine. Each program had two cores, and each load lasted 10 s. These are medians of the program's whole CPU for an event, in µs.
+
+| events a second | | Python | Node.js | Java |
+|---|---|---|---|---|
+| 200 | before | 195 | 240 | 285 |
+| | drained | 125 | 117 | 80 |
+| | no drainer | 197 | 187 | 125 |
+| 5,000 | before | 71 | 61 | 43 |
+| | drained | 44 | 35 | 20 |
+| | no drainer | 73 | 49 | 31 |
+| 20,000 | before | 50 | 36 | 20 |
+| | drained | 39 | 18 | 12 |
+| | no drainer | 46 | 32 | 16 |
+
+The drainer's work has moved to the node, and is not in these figures. The next table has each run's 99.99th percentile of one thread's emits, in µs.
+The host kept the machine's cores waiting for over 40 s in the third run before, and in the second run after.
+
+| events a second | | Python | Node.js | Java |
+|---|---|---|---|---|
+| 5,000 | before | 231, 172, 908 | 1,219, 466, 4,060 | 134, 232, 840 |
+| | drained | 311, 500, 295 | 487, 1,801, 548 | 178, 363, 144 |
+| | no drainer | 299, 1,185, 205 | 807, 2,938, 447 | 161, 1,597, 127 |
+| 20,000 | before | 470, 838, 2,722 | 310, 591, 1,673 | 178, 205, 1,262 |
+| | drained | 131, 587, 159 | 816, 1,277, 805 | 125, 198, 212 |
+| | no drainer | 251, 1,627, 289 | 803, 1,454, 795 | 157, 659, 175 |
+
+Beside a thread that computes, Python's drained figure was 263, 662 and 327 µs at 5,000 a second. Node.js's tail at 20,000 is near the limit, and higher than in the two calm runs before. We did not find out why.
+
+**Eight Python threads at 20,000 a second missed the aim.** 2% to 7% of their drained emits took over 1 ms, and 20% with no drainer. Before, 9% did in one run, and the other two dropped events.
+That load fills the interpreter. A thread that blocks on the client's lock then gets it while it lacks the interpreter, so the next emit blocks too, and the convoy feeds itself.
+`emit` and `flow` now yield until the lock is free. On a busy machine at 36,000 a second, 83 and 83 of 144,000 emits took over 1 ms, against 4,555 and 972. That was not measured again on the idle one.
 
 ## What went wrong
 

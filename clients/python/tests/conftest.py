@@ -16,6 +16,7 @@ from support import PROJECT, Proxy, remove_rings, running, until
 
 RULES = """
 entity: parcel
+settle: never
 rules:
   - {name: paid-first, when: released, require: paid}
 """

@@ -21,7 +21,7 @@ LOCK = threading.RLock()
 It is reentrant, since a signal's handler or a finalizer can run in the midst of anything.
 """
 
-_TRY_LOCK = functools.partial(LOCK.acquire, False), LOCK.release
+_TRY_LOCK: tuple[Callable[[], object], ...] = functools.partial(LOCK.acquire, False), LOCK.release
 
 
 def await_lock() -> None:
