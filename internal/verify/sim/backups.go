@@ -3,6 +3,7 @@ package sim
 import (
 	"bufio"
 	"bytes"
+	"slices"
 	"time"
 
 	"rove.example/rove/internal/base/disk"
@@ -17,7 +18,7 @@ type shardCopy struct{ head, rows []byte }
 func (w *World) backUpRunning() *fullBackup {
 	w.Run(w.Between(0, faultSpan/2))
 	w.RunUntil(time.Minute, w.Healthy)
-	backup := &fullBackup{disks: map[*Node]Image{}}
+	backup := &fullBackup{disks: map[*Node]Image{}, prepared: true}
 	backup.published, _ = w.ReadAll()
 	before := w.backUpView()
 	copies := make([]shardCopy, w.Shards)
@@ -31,13 +32,14 @@ func (w *World) backUpRunning() *fullBackup {
 		return backup
 	}
 	backup.view = w.View()
-	nodes := shuffled(w.Rand, w.running())
+	for _, n := range w.running() {
+		backup.disks[n] = Image{}
+	}
+	nodes := slices.DeleteFunc(shuffled(w.Rand, w.running()), func(n *Node) bool { return !n.holds })
 	parts := pick(w.Rand, 1, 1, 2, 3)
 	prepared := parts + w.Rand.IntN(len(nodes)-parts+1)
-	for i, n := range nodes {
-		if backup.disks[n] = (Image{}); i < prepared {
-			backup.disks[n] = w.prepare(views, copies, cluster.Part{Index: i % parts, Of: parts})
-		}
+	for i, n := range nodes[:prepared] {
+		backup.disks[n] = w.prepare(views, copies, cluster.Part{Index: i % parts, Of: parts})
 	}
 	return backup
 }

@@ -103,7 +103,7 @@ func (n *Node) submit(e event.Event, done func(request.Result), reassure func())
 	w, answered := n.world, false
 	answer := func(r request.Result) {
 		if r == request.Acked && w.ledger != nil {
-			w.ledger.checkAcknowledged(&e)
+			w.ledger.checkAcknowledged(&e, w.newestOf(n.Core.Control().Cluster()))
 		}
 		if r != request.Retry && !answered {
 			delete(w.emitted, nameOf(&e))

@@ -56,6 +56,7 @@ func RunDisasters(seed uint64, log io.Writer) error {
 // fullBackup is a disk for each node, with its last view.
 type fullBackup struct {
 	published []verdict.Verdict // before it began
+	prepared  bool              // its disks need no mark
 	disks     map[*Node]Image
 	view      *cluster.View
 }
@@ -116,7 +117,9 @@ func (l *Workload) restore(backup *fullBackup, versions int) {
 		late := w.Between(0, pick(w.Rand, time.Millisecond, time.Second, 3*time.Second))
 		if _, inBackup := backup.disks[n]; inBackup {
 			n.Disk = backup.disks[n]
-			n.MarkRestored()
+			if !backup.prepared {
+				n.MarkRestored()
+			}
 			restored = append(restored, n)
 		} else if late = w.Between(0, pick(w.Rand, time.Millisecond, 8*time.Second)); n.holds {
 			n.missFounding(before)

@@ -9,6 +9,7 @@ import (
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/rulebook"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/peerproto"
 	"rove.example/rove/internal/protocol/replica"
@@ -144,11 +145,11 @@ func (l *ledger) noteView(view *cluster.View) {
 }
 
 // checkAcknowledged requires that two machines could each rebuild, from their own disk, a whole state that has the event.
-func (l *ledger) checkAcknowledged(e *event.Event) {
+func (l *ledger) checkAcknowledged(e *event.Event, view *cluster.View) {
 	name := string(cluster.AppendKey(nil, e.Entity, e.Key))
 	var machines []*Node
 	for _, s := range slices.Backward(l.states[name]) {
-		for _, disk := range l.disksWith(e, name, s) {
+		for _, disk := range l.disksWith(e, name, s, view) {
 			machines = with(machines, disk.node)
 		}
 		if len(machines) >= 2 {
@@ -159,9 +160,12 @@ func (l *ledger) checkAcknowledged(e *event.Event) {
 }
 
 // disksWith returns the disks that had a state and all its pieces, if that state has the event.
-func (l *ledger) disksWith(e *event.Event, name string, s *storedState) []*shadow {
+func (l *ledger) disksWith(e *event.Event, name string, s *storedState, view *cluster.View) []*shadow {
+	if rulebook.Latest(s.Rules) > uint64(len(view.Rules)) { // a restore has taken them away
+		return nil
+	}
 	var m monitor.Monitor
-	text, _ := l.world.View().RulesText(s.Rules) // no text compiles to no rules
+	text, _ := view.RulesText(s.Rules) // no text compiles to no rules
 	rules, err := compileRules(text)
 	if err != nil || m.Load(rules.Entity(e.Entity), e.Key, s.State) != nil {
 		return nil
