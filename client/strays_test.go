@@ -24,7 +24,9 @@ func TestAForkFromNoFlowMayHaveHeardAReply(t *testing.T) {
 func TestAForkFromNoFlowAfterADamagedToken(t *testing.T) {
 	h := newHops(t)
 	h.caller.Absorb(t.Context(), "r1.cut")
+	h.caller.Emit(h.caller.Import(t.Context()), "parcel", "imported", "released")
 	h.release(client.Fork(t.Context()), "missing")
+	wantPast(t, h.node, "imported", "released")
 }
 
 func TestRepliesWithNoFlow(t *testing.T) {

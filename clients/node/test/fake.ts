@@ -126,6 +126,7 @@ export class FakeNode {
     const advance = async (): Promise<void> => {
       if (file && reading) waiting.push(...reading.addFile(file.read()));
       if (busy || !reading) return;
+      const settledBefore = settled;
       for (busy = true; waiting.length > 0; settled = waiting.shift()!.end) {
         const result = await this.#take(waiting[0]!);
         if (result !== Result.acked && result !== Result.refused) break;
@@ -141,6 +142,10 @@ export class FakeNode {
       numbers.forEach((number, i) => progress.writeBigUInt64LE(BigInt(number), 8 * i));
       file?.store(progress);
       if (waiting.length === 0) send(adopted.length > 0 ? Kind.delivered : Kind.progress, progress);
+      else if (!file && adopted.length === 0 && settled > settledBefore) {
+        send(Kind.progress, progress); // as a drainer does, which then tries again by itself
+        await advance();
+      }
     };
     send(Kind.secret, Buffer.from(this.secret));
     send(Kind.hello, new Writer().uint(id).uint(this.retainMs).bytes());

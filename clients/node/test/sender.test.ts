@@ -41,8 +41,8 @@ test("loses nothing through breaks and retries", async (t) => {
   const node = await FakeNode.start(t);
   let seen = 0;
   node.policy = () => {
-    if (++seen % 700 === 0 && seen < 2000) node.setDown(false);
-    return seen % 997 === 0 ? Result.retry : Result.acked;
+    if (++seen % 700 === 0) node.setDown(false);
+    return seen % 97 === 0 ? Result.retry : Result.acked;
   };
   const rove = connect(t, [node], { window: 100, keys: 4 });
   for (let i = 0; i < 3000; i++) rove.emit("parcel", `P${i % 50}`, "scanned");

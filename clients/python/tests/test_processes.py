@@ -82,7 +82,8 @@ SIGNALLED = {
 @pytest.mark.parametrize("name", SIGNALLED)
 def test_the_last_event_is_sent_by_a_process_that(in_memory, tmp_path, key, name):
     # The pump is as late as on a busy machine, and a finalizer keeps the worker from ending before its pool's signal.
-    stall = "send = rove._pump.Pump._send; rove._pump.Pump._send = lambda *args: time.sleep(0.3) or send(*args)"
+    stall = "send, waits = rove._pump.Pump._send, iter([3]); "
+    stall += "rove._pump.Pump._send = lambda *args: time.sleep(next(waits, 0.3)) or send(*args)"
     late = "def pay_and_linger(): pay(); multiprocessing.util.Finalize(None, signal.pause, exitpriority=0)"
     (tmp_path / "program.py").write_text(f"{PRELUDE}    {late}\n    {stall}\n    {SIGNALLED[name]}")
     subprocess.run([sys.executable, tmp_path / "program.py", key], timeout=PATIENCE)

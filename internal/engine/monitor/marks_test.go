@@ -48,6 +48,12 @@ func TestADropThatOnlyAFilterTellsOfGivesNoUnlinkedViolation(t *testing.T) {
 	foldAll(m, script("gate:1 released; gate:2 cleared; gate:3 released"))
 	m.Expire(Forever)
 	wantVerdicts(t, m, "* dropped", "r0 gate:1 missing_event", "r0 gate:3 satisfied", "r1 gate:1 violated", "r1 gate:3 satisfied")
+
+	m = load(t, compile(t, "when: released; require: cleared; unlinked: {wait: 5s}"), nil)
+	foldAll(m, script("gate:1 released"))
+	m.Mark(verdict.Dropped, "") // during the wait
+	m.Expire(Forever)
+	wantVerdicts(t, m, "* dropped", "r0 gate:1 missing_event")
 }
 
 func TestAKeyThatLacksARuleIsMarkedAgainOnceItsMarkHasExpired(t *testing.T) {

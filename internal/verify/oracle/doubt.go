@@ -92,7 +92,7 @@ func Misleads(recorded, truth []verdict.Verdict) error {
 		// An event that cannot be evaluated makes a total unknown, though it could not take back a bound that the others have passed.
 		// A violation that "unlinked" would excuse in the true order has no match in its true past either.
 		t := find(truth, v.Instance)
-		excused := t != nil && (t.Reason == verdict.RuleError || t.Reason == verdict.Unordered && v.Outcome == verdict.Violated)
+		excused := t != nil && (t.Reason == verdict.RuleError || t.Reason == verdict.Unordered && v.Outcome == verdict.Violated && !v.Settled)
 		if v.Outcome != verdict.Inconclusive && !excused && (t == nil || t.Outcome != v.Outcome) {
 			return fmt.Errorf("%v is %v, but not in the true order", v.Instance, v.Outcome)
 		}

@@ -37,6 +37,9 @@ type errand struct {
 	emitted, arrived, acked time.Duration // arrived is when some node first had it
 	// cared says that the first try got it committed, at a node that was not taken for down when it came.
 	cared bool
+	// told says that such a node refused the first try unsubmitted, in a second with no fault, and lived until a later one was soon acknowledged.
+	told        bool
+	tellerLives func() bool
 }
 
 // start emits an event. One in five first lies with its sender for a while.
@@ -63,6 +66,11 @@ func (r *errand) run(w *World, e event.Event, done func()) {
 	r.arrived = min(r.arrived, w.Now)
 	if first && e.Type == "answer" && w.chance(0.2) {
 		n.Refuse(0, e)
+		w.After(time.Second, func() {
+			if up && n.Core == process && !n.paused && w.troubles.anyAt < sentAt {
+				r.tellerLives = func() bool { return n.Core == process }
+			}
+		})
 		w.After(w.Between(0, 2*raceWithin), again)
 		return
 	}
@@ -72,6 +80,7 @@ func (r *errand) run(w *World, e event.Event, done func()) {
 			return
 		}
 		r.acked, r.cared = w.Now, first && up && n.Core == process && w.Now-sentAt <= limits.HostGiveUp
+		r.told = r.tellerLives != nil && r.tellerLives() && r.acked-r.arrived < limits.Answer
 		done()
 	})
 }
@@ -146,7 +155,7 @@ func (w *World) jumped(from, to time.Duration) (total time.Duration) {
 func (r *race) inTime(e *errand) bool {
 	const margin = 500 * ms
 	timeout := r.ask.arrived + raceWithin - margin
-	return e == nil || (e != r.answer || e.emitted < r.ask.emitted+raceWithin-margin) && (e.cared && e.arrived < timeout || e.acked < timeout)
+	return e == nil || (e != r.answer || e.emitted < r.ask.emitted+raceWithin-margin) && ((e.cared || e.told) && e.arrived < timeout || e.acked < timeout)
 }
 
 func (r *race) check(w *World, v verdict.Verdict, down outages) {
