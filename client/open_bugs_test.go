@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"rove.example/rove/client"
+	"rove.example/rove/internal/model/causal"
 	"rove.example/rove/internal/verify/known"
 )
 
@@ -70,8 +71,20 @@ func (h *hops) answerTo(ctx context.Context) http.Header {
 	return response.Header
 }
 
-func TestACacheThatIgnoresVaryReplaysNoCallersPast(t *testing.T) {
+func TestOnlyVaryKeepsACacheFromReplayingThePastOfACallerWithNoLibrary(t *testing.T) {
 	h := newHops(t)
 	stored := h.answerTo(h.caller.Emit(t.Context(), "parcel", "P1", "paid"))
-	known.Bug(t, h.releaseFollows(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), ""), `follows "paid"`)
+	if !strings.Contains(stored.Get("Vary"), client.HeaderName) {
+		t.Errorf("the response varies on %q", stored.Get("Vary"))
+	}
+	h.release(h.caller.Import(t.Context(), stored.Get(client.HeaderName)), "paid")
+}
+
+func TestACacheThatIgnoresVaryShowsNoPlainToken(t *testing.T) {
+	h := newHops(t)
+	var broken error
+	if causal.IsPlain(h.answerTo(h.caller.Emit(t.Context(), "parcel", "P1", "paid")).Get(client.HeaderName)) {
+		broken = errors.New("the response has a plain token")
+	}
+	known.Bug(t, broken, "a plain token")
 }

@@ -3,6 +3,7 @@ package clients_test
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 	"rove.example/rove/internal/verify/pgtest"
 )
@@ -96,4 +98,9 @@ func TestAJavaProgramFollowsWhatItCommitsOverJDBC(t *testing.T) {
 	want("ordered-first", verdict.Inconclusive, unsealed...)
 	want("paid-first", verdict.Inconclusive, unsealed...)
 	want("ordered-first", verdict.Violated, "migrated", "migrated-prepared", "plain-after-a-flow")
+	var broken error
+	if localtest.Verdict(t, node, "lone-statement", "ordered-first").Outcome != verdict.Satisfied {
+		broken = errors.New("a trigger's event under auto-commit is unsure")
+	}
+	known.Bug(t, broken, "is unsure")
 }

@@ -59,6 +59,8 @@ Four tests asked that an answer count 5 to 30 ms before its cutoff, over links o
 
 The home checks only monitors that have a deadline within a minute, and a timed instance or a waiting trigger. To check all others it would have to refuse every slow commit that has an answer, which is most of them in an overload.
 
+A second reader found that the bound of `SteadySince` lets a late answer pass if its trigger is moved up too, and that the unchecked monitors are [no limit either](limits-of-any-such-system.md#a-reading-of-every-proposed-limit). Both are known issues.
+
 ## What no stamp can mend
 
 - **A node that has been cut off for over 6 s.** In one run it is dead, and the timeout is owed within 2 s. In another it has a timely answer. The others see the same in both, so the deadline fires (`TestATimelyAnswerCountsAtANodeThatHasLongBeenCutOff`).

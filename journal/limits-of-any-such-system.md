@@ -122,3 +122,39 @@ A reader who wrote none of these arguments has checked three, and agrees. Each i
 | One id with two texts across a reset | The restored disks are the same whether or not the first text was given. | `TestAnIDHasOneTextBetweenTwoResets` |
 
 Two others are **no** limits, and stay known issues. Two holders with no leader could send their log to a returned third without any change of the view, and then publish. And a large state that is aside could be offered in several steps, under a name of its own.
+
+## A reading of every proposed limit
+
+Another reader, who wrote none of the proofs or of the code, tried to refute each. That reader agrees with the three above, and with these, which are now sentences of the promises.
+
+| limit | what the reader tried | test |
+|---|---|---|
+| [A reused identity on a long key](bugs/identity-reused-past-the-retention.md) | A mark would be safe in both runs, but the manual promises that a repeat is recognised while its key lives, and that its space is bounded. | `TestALongKeyTakesAReusedIdentityForARepeatOnceItsDigestIsGone` |
+| [A task that nobody waits for](bugs/what-a-client-cannot-tell-apart.md) | An agent could watch latches and fields, but no file or socket. The edge is also true of the run that happened. | `aFlowFollowsATaskThatHasEndedThoughItHasNotWaitedForIt`, `test_a_flow_follows_a_result_that_has_come_though_it_is_never_read` |
+| [An event before its connector's first start](bugs/event-before-a-connector-misleads.md) | Doubt that settles does not help, since a roll call reaches only senders that the cluster has met. | `TestOnlyAConnectorsFirstStartBringsDoubtTowardsItsRecords` |
+| [A connector that is gone](what-connectors-cannot-tell.md) | Any time after which it is forgotten gives false violations in a longer outage. | `TestDoubtTowardsATopicSettlesOnceItsConnectorsAreHeard` |
+| [A key that a named record does not mention](what-connectors-cannot-tell.md) | Ordering the whole partition would invent edges for a program that handles its keys side by side. | `TestANamedRecordOrdersOnlyTheKeysThatItMentions` |
+| [A lost twin span](what-connectors-cannot-tell.md) | Neither times nor attributes need differ from a sound trace's. | `TestASpanGetsTheChildOfALostOneWithItsID` |
+| [A cache that replays a past](bugs/what-a-client-cannot-tell-apart.md) | A caller with no library can check no nonce, and a cache that ignores one header can ignore `no-store`. | `TestOnlyVaryKeepsACacheFromReplayingThePastOfACallerWithNoLibrary` |
+| [A slow link beside a standstill](bugs/clock-that-stood-still.md) | A round trip bounds a clock only to within its own length, and a standstill voids all earlier ones. | `TestALateAnswerDoesNotPassAfterAStandstillBehindASlowLink` |
+
+These are **no** limits. Their two runs differ in something that a system could see, or one answer is right in both. They are known issues, and the first two came back from the page of promises.
+
+| bug | what would do better |
+|---|---|
+| A trigger and its late answer wait out a restart of all nodes. | Both stamps are moved up to the restart, so an answer that was 58 s late passed in the simulator, with no mark. Their ages still show how far apart they were. The answer is surely timely if that is within its time, and may be `overdue` otherwise. Wall clocks, or a sender that noted when it last heard a node, would bound the outage too. |
+| An answer overtakes its trigger at a clock that has stood still. | The home could check every stamp of an answer, as it checks those near a deadline. [That costs round trips](ages.md#a-clock-that-has-stood-still), which is no proof. |
+| A broker loses what a killed connector has read. | Storing the landmark first [finds it](bugs/kill-between-commits-hid-a-loss.md). That was too dear in the control group, but a shard could store it with the batch. Only the loss of unread records is a limit. |
+| A producer is slow to learn of new partitions. | Reading all partitions to their ends narrows it to records in flight, and finds the test's case. |
+| Partitions were added under a partitioner of one's own. | The growth can't be seen, but a wrong verdict needs a key in two partitions, and the logs show that before the second is judged. |
+| A type's first unsealed event races its announcement. | While a relay is known, a violation could wait for its answer to a roll call, as a doubt does. Only a database that has never had a relay is a limit. |
+| A public host's answer is replaced. | The proof is from before doubt settled. The doubt that a private host's answer gets is now right in both runs, at the price of 5 s for a violation and `unordered` for a race. |
+| A flow sends on another's gRPC stream. | Where one goroutine emits and sends, its identity tells the runs apart. That is dear, and no help after a channel. |
+| A continuation runs in the completing flow. | An agent that instruments `CompletableFuture` sees who adds it. |
+| An abandoned generator's flow stays. | Its finalizer tells the runs apart. [Two fixes failed](bugs/abandoned-generator-kept-its-flow.md) by their details. |
+| A task in a pool with its own loop, and Python's wait at `SIGTERM` | Neither has two equal runs. A hook for that pool, or a drainer that the library starts, would end them. |
+| A search delays its trigger's acknowledgement. | The event could be stored as waiting, and searched afterwards. |
+| A source has a connector's form. | The ambiguity is our own format's. A connector's lines could say that they are one's. |
+| `http.MaxBytesReader` can't close the connection. | The proof binds only a middleware that wraps the writer. One that kept the header current at each emit would not need to. |
+| A cache shows a plain token. | The token could be sealed. |
+| Span connectors share services' names. | A keyed digest would serve as well, after one upgrade's cost. |

@@ -1,4 +1,4 @@
-# An identity that a long key has outlived passes as a repeat (open)
+# An identity that a long key has outlived passes as a repeat (a limit)
 
 **Found** by a reviewer of the tests and promises, by reading.
 
@@ -16,4 +16,4 @@ The change stays out for another reason. The contract promises bounded space wha
 
 **Why it stays.** Once the digest is gone, a true repeat and a reuse meet the same stored bytes. So one of three must give way: a bounded disk, no mark for an old repeat, or finding every reuse.
 
-**Test.** `TestAnIdentityThatIsReusedPastTheRetentionIsAConflict` is expected to fail.
+**Test.** `TestALongKeyTakesAReusedIdentityForARepeatOnceItsDigestIsGone`. [A second reader agreed](../limits-of-any-such-system.md#a-reading-of-every-proposed-limit) that this is a limit.

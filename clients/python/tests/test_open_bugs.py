@@ -8,18 +8,6 @@ from test_pools import OWN_POOL
 from test_pools import run as run
 
 
-@known_bug("'satisfied'")
-@pytest.mark.parametrize("run", ["fork"], indirect=True)
-def test_a_result_that_is_never_read_hides_no_race(run):
-    program = """
-    with rove.futures.ProcessPoolExecutor(1, context) as pool, client.flow(""):
-        pool.submit(pay, "raced")
-        client.branch().run(pool.submit, int).result()  # time passes
-        release("raced")
-    """
-    run(program, raced="violated")
-
-
 @known_bug("'inconclusive'")
 @pytest.mark.parametrize("run", ["fork"], indirect=True)
 def test_a_childs_key_leaves_its_parents_others_sure(run):

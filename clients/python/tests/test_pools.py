@@ -361,3 +361,14 @@ OWN_POOL = """
 @pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
 def test_a_mapped_task_is_unsure_in_a_pool_with_its_own_loop(run):
     run(OWN_POOL.format(call='map(release_anew, ["own"])'), own="inconclusive")
+
+
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+def test_a_flow_follows_a_result_that_has_come_though_it_is_never_read(run):
+    program = """
+    with rove.futures.ProcessPoolExecutor(1, context) as pool, client.flow(""):
+        pool.submit(pay, "raced")
+        client.branch().run(pool.submit, int).result()  # time passes
+        release("raced")
+    """
+    run(program, raced="satisfied")

@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -332,17 +331,20 @@ func TestACutKeepsWhatAnAwaitedTotalHasCounted(t *testing.T) {
 }
 
 // A key in bounded space can't keep every digest, and marking it whenever one is gone would mark it for each old repeat.
-func TestAnIdentityThatIsReusedPastTheRetentionIsAConflict(t *testing.T) {
+func TestALongKeyTakesAReusedIdentityForARepeatOnceItsDigestIsGone(t *testing.T) {
 	k := newAgeingKey(t, CutSizes{Recent: 10}, "never: a -> b")
 	for seq := range 200 {
 		k.send(newEvent("s", seq+1, "a", ""))
 	}
+	kept := maps.Clone(k.home.rows)
 	maps.DeleteFunc(k.home.rows, func(key RowKey, _ []byte) bool { return key[0] == DigestRows })
-	var broken error
-	if k.send(newEvent("s", 50, "b", "")) != Conflict {
-		broken = errors.New("it passes for a repeat")
+	if repeat, reuse := k.send(newEvent("s", 50, "a", "")), k.send(newEvent("s", 50, "b", "")); repeat == Conflict || reuse != repeat {
+		t.Errorf("with no digest, a repeat gives %v and a reuse %v", repeat, reuse)
 	}
-	known.Bug(t, broken, "passes for a repeat")
+	maps.Copy(k.home.rows, kept)
+	if k.send(newEvent("s", 50, "b", "")) != Conflict {
+		t.Error("with its digest, a reuse is no conflict")
+	}
 }
 
 // Twice the open triggers should take a cut about twice the memory.

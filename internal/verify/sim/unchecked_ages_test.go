@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/verdict"
+)
+
+func (s *stage) lateAnswerPassed() error {
+	s.t.Helper()
+	s.Run(raceWithin + promisedLateness)
+	all, err := s.ReadAll()
+	if err != nil || len(all) != 1 {
+		s.t.Fatalf("the verdicts are %v (%v)", all, err)
+	}
+	if all[0].Outcome == verdict.Satisfied {
+		return errors.New("the late answer has passed")
+	}
+	return nil
+}
+
+// The cluster runs all the while between the two emits, and their sender can't reach it.
+func TestALateAnswerDoesNotPassThoughAllNodesRestartBeforeItsTriggerComes(t *testing.T) {
+	knownOnlyWith(t, "has passed", func(t *testing.T, restart bool) error {
+		s := raceStage(t)
+		s.emit(askEvent, 0)
+		s.Run(30 * raceWithin)
+		s.emit(answerEvent, 0)
+		if s.Run(time.Second); restart {
+			s.restartAll(nil, false)
+		}
+		s.ack(s.home, askEvent, answerEvent)
+		return s.lateAnswerPassed()
+	})
+}
+
+func TestALateAnswerDoesNotPassAfterAStandstillThoughItOvertakesItsTrigger(t *testing.T) {
+	knownOnlyWith(t, "has passed", func(t *testing.T, overtakes bool) error {
+		s := raceStage(t)
+		host := s.followingSpare()
+		if s.emit(askEvent, 0); !overtakes {
+			s.ack(s.home, askEvent)
+		}
+		s.Run(raceWithin)
+		s.suspend(host, 450*ms)
+		s.ack(host, answerEvent)
+		s.ack(s.home, askEvent)
+		return s.lateAnswerPassed()
+	})
+}
