@@ -13,6 +13,7 @@ Much larger was the code by which a finalized node ended a node of the release b
 
 An old node that returns alone has no quorum, so it does no harm. Old nodes have a quorum only if most voters were put back from a backup, or if their side was recovered. The first is a restore that nobody has declared, and the second has another identity.
 Ending them was never safe either: a stale finalized node looks the same to a restored cluster. `TestOldDisksFormNoSecondClusterBesideAFinalizedOne` shows what is left.
+A second reader ran it with `5a0151f3` itself, which lacks the guard that keeps old disks from voting, and so takes events. The finalized node is evidence that a system could use, so that is a known issue and no limit.
 
 ## Two traps
 

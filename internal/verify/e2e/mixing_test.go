@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/local"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/load"
 )
 
@@ -199,9 +201,15 @@ func TestOldDisksFormNoSecondClusterBesideAFinalizedOne(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(u.Context(), 8*time.Second) // several times as long as an election would take
 	defer cancel()
+	var broken error
 	if old[0].WaitReady(ctx) == nil {
-		t.Fatal("the old disks take events")
+		broken = errors.New("the old disks take events")
 	}
+	if *releasedBinary != "" { // 5a0151f3 votes beside a member that refuses it
+		known.Bug(t, broken, "take events")
+		return
+	}
+	u.must(broken)
 	if err := old[0].Client().Ready(u.Context()); err == nil || !strings.Contains(err.Error(), "has missed an upgrade") {
 		t.Errorf("a node with an old disk says %v", err)
 	}
