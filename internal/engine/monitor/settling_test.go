@@ -283,7 +283,7 @@ func TestDoubtTowardsADatabaseSettlesOnlyWhenAskedTo(t *testing.T) {
 	}{
 		{"", "s", "front -> database", "unsure"},
 		{"1s", "s", "front -> database", "satisfied settled"},
-		{"", "db.x", "", "unsure"},
+		{"", "db.x", "", "satisfied settled"}, // it can only lack a library's event
 		{"", "db.x", "front -> tax:8400", "satisfied settled"},
 	} {
 		l, e := newLive(t, withSettle(c.setting, notFrozen)), newEvent(c.source, 1, "t", "", event.Lost)

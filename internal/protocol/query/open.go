@@ -88,7 +88,7 @@ func (c *Calls) resumeInPlace(o *Opening, g *given, done func(*Opening, error)) 
 		o.Since = min(o.Since, max(0, o.Histories[g.histories].At-time.Millisecond))
 	}
 	timeout := giveUpAfter
-	if o.wanted.Follow {
+	if o.wanted.Follow && !o.loose {
 		timeout = followCheck
 	}
 	c.check(o, request.Loss{}, timeout, done)
@@ -143,7 +143,7 @@ func (c *Calls) check(o *Opening, loss request.Loss, timeout time.Duration, done
 			o.Since = since
 			loss.Cursor = o.String()
 			done(nil, &loss)
-		case !complete && !o.wanted.Follow:
+		case !complete && (!o.wanted.Follow || o.loose): // the next cursor would not say that its places are loose
 			done(nil, request.ErrUnavailable)
 		default:
 			done(o, nil)

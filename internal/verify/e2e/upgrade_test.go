@@ -66,7 +66,16 @@ func (u *upgrade) verdictsAfter(cursor string) (times map[string]int, next strin
 	return times, next
 }
 
-// The load has the released client library and reader, and checks every verdict against the oracle.
+// via returns how the released binary's load sends events. Nodes refuse the libraries of the first three releases, so those post.
+func (u *upgrade) via() string {
+	state, err := u.Nodes[0].Client().Cluster(u.Context())
+	if u.must(err); state.Format < 4 {
+		return "--via=http"
+	}
+	return "--via=client"
+}
+
+// The load has the release's own sender and reader, and checks every verdict against the oracle.
 func TestUpgradeUnderLoad(t *testing.T) {
 	for name, stop := range map[string]func(*upgrade, *local.Node){
 		"SIGKILL": func(_ *upgrade, n *local.Node) { n.Kill() },
@@ -78,7 +87,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			u := newUpgrade(t)
-			loader, output := u.background("load", "--rate=2000", "--live=2000", "--processes=20", "--warmup=0s", "--duration=12s", "--settle=40s", "--one-rule")
+			loader, output := u.background("load", u.via(), "--rate=2000", "--live=2000", "--processes=20", "--warmup=0s", "--duration=12s", "--settle=40s", "--one-rule")
 			var before map[string]int
 			var cursor string
 			u.eventually("the load has stored its rules", func() bool {
