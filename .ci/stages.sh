@@ -155,6 +155,7 @@ stage_races() {
 
 # Upgrades under load, from each release as this repository's history has it.
 stage_upgrades() {
+	local status=0
 	for release in $releases; do
 		local old=$tools/rove-$release source
 		if [ ! -x "$old" ]; then
@@ -163,8 +164,9 @@ stage_upgrades() {
 			go build -C "$source" -o "$old" ./cmd/rove
 			rm -r "$source"
 		fi
-		go test -count=1 ./internal/verify/e2e -run 'Upgrade|DoNotMix|Finaliz' -released-binary "$old"
+		go test -count=1 ./internal/verify/e2e -run 'Upgrade|DoNotMix|Finaliz' -released-binary "$old" || status=1
 	done
+	return $status
 }
 
 # The checkers must find bugs that are planted: the models in their mutants, and the audit in real nodes.

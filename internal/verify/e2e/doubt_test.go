@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -269,6 +271,10 @@ func TestDoubtWaitsForARelayThatLags(t *testing.T) {
 	freeze("first")
 	b.eventually("the relay works", func() bool { return b.monitor(quickly, "first").Events > 0 })
 	b.must(relay.Signal(syscall.SIGSTOP))
+	b.eventually("the relay has stopped", func() bool { // on busy cores, its other threads run on until one takes the signal
+		state, err := exec.CommandContext(t.Context(), "ps", "-o", "stat=", "-p", fmt.Sprint(relay.Pid)).Output()
+		return err == nil && bytes.ContainsRune(state, 'T')
+	})
 	freeze("late")
 	b.debitAfter502(service, quickly, "late")
 	time.Sleep(4 * time.Second)
