@@ -90,6 +90,7 @@ func TestATriggersEventLiesBetweenTheFlowsOthersHoweverItIsCommitted(t *testing.
 		want = append(want, "backwards placed-first violated")
 
 		// An event has the flow's doubts, and the connection's next user has nothing of the flow.
+		s.keepDoubt()
 		s.do(till, imported(causal.Token{Lossy: true}.String(), flushed(payment("lossy"))))
 		s.do(till, emit("placed", order("among others")), try(transaction(query("%s; COMMIT", payment("among others").SQL), fail)), emit("shipped", order("among others")))
 		want = append(want, "lossy placed-first inconclusive", "among others placed-first inconclusive", "among others paid-first inconclusive")
@@ -275,4 +276,13 @@ func TestAFlowKeepsTheKeysThatItsTransactionsPutAway(t *testing.T) {
 		}
 		s.want(append(paidAndShipped(keys...), "unpaid paid-first violated")...)
 	})
+}
+
+// keepDoubt lets no doubt of a later order settle.
+func (s shop) keepDoubt() {
+	s.Helper()
+	rules := strings.Replace(shopRules, "entity: order\n", "entity: order\nsettle: never\n", 1)
+	if _, err := s.cluster.Nodes[0].Client().PutRules(s.Context(), []byte(rules)); err != nil {
+		s.Fatal(err)
+	}
 }

@@ -135,7 +135,10 @@ func (d *clientDriver) replaceProcesses(ctx context.Context) {
 }
 
 func (p *process) retire(ctx context.Context, old *client.Client) {
-	_ = old.Close(ctx) // what it gives up on is in its counters
+	closing, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(farewellTime, cancel) })()
+	_ = old.Close(closing) // what it gives up on is in its counters
 	p.Lock()
 	defer p.Unlock()
 	addAnswers(&p.ended, old.Stats())
@@ -173,15 +176,19 @@ func (d *clientDriver) answered() (acked, failed int64) {
 	return d.acked, d.failed
 }
 
+// farewellTime is for the clients to say that they have ended, or else each would get a verdict for having vanished.
+const farewellTime = 3 * time.Second
+
 func (d *clientDriver) close() {
 	d.tasks.Wait()
-	ended, cancel := context.WithCancel(context.Background())
-	cancel()
+	ctx, cancel := context.WithTimeout(context.Background(), farewellTime)
+	defer cancel()
 	for i := range d.processes {
 		for _, c := range d.processes[i].running {
-			_ = c.Close(ended) // the report has counted what is left
+			d.tasks.Go(func() { _ = c.Close(ctx) }) // the report has counted what is left
 		}
 	}
+	d.tasks.Wait()
 }
 
 // clientEmitter keeps, for each of a lane's live parcels, the tokens that later steps will follow.

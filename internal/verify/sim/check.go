@@ -171,7 +171,8 @@ func (l *Workload) checkVerdicts(k *key, text string, want, got []verdict.Verdic
 	w, mayBeCut := l.world, l.cutExcuses(k, text)
 	marked := slices.ContainsFunc(got, isMark) || k.sheds && k.wasMarked
 	excused := k.fate != intact && marked
-	k.wasMarked = marked
+	_, suspected := k.causes[verdict.Dropped]
+	k.wasMarked, suspected = marked, suspected && marked
 	for _, v := range got {
 		i := slices.IndexFunc(want, func(t verdict.Verdict) bool { return t.Instance == v.Instance })
 		_, caused := k.causes[v.Reason]
@@ -180,6 +181,7 @@ func (l *Workload) checkVerdicts(k *key, text string, want, got []verdict.Verdic
 		case v.Outcome != verdict.Inconclusive:
 			w.Failf("wrong verdict: %+v", v)
 		case v.Reason == verdict.Limit && marked && mayBeCut(v.Instance):
+		case suspected && v.Rule == "linked" && v.Reason == verdict.MissingEvent && i >= 0 && want[i].Outcome == verdict.Violated: // the dropped event may only lack a link
 		case excused, isMark(v) && caused, l.heldUp(k, v):
 		default:
 			w.Failf("inconclusive without a cause: %+v", v)
