@@ -30,6 +30,27 @@ Format 5 has no such record, so there the deadline is the cutoff, which can only
 This made [origins](deadlines-count-from-stored-arrivals.md) needless. They kept when each event of a trigger's past had been stored, so that a trigger which waited for a note got no more time. A waiting trigger now has its own stamp.
 A bug went with them: a trigger that waited across `rove upgrade finalize` had no origins, took the time of its question, and timed out early.
 
+## One time was not enough
+
+A stamp began as an upper bound, which is the safe side for an answer. For a trigger it is the unsafe side, and a reader and two testers found four late passes within minutes.
+
+| case | seen | now |
+|---|---|---|
+| Both events wait in their sender across a restart of all nodes, so both count from its end. | An answer passed 58 s late. | The trigger may be as old as its age, less the outage. |
+| A body is larger than the socket's buffer, so its last byte arrives only when a paused node reads. | 1,500 of 1,500 passed 2.8 s late. | The age counts from the head's arrival. |
+| `rove emit` was 16 reads ahead at most, which on a pipe is 16 lines. | 83 of 225 passed 2 s late. | It reads 16 MiB ahead. |
+| The relay dated a row with no seal at first sight, and a sealed one before its commit. | Both passed 4 s late after a relay's outage. | It states the span. |
+
+So an event has two bounds. To choose one by its type at the host would not do, since one event often answers one rule and triggers the next.
+
+The outage's length comes from the wall clock, which each node saves beside cluster time. It is used only for triggers, and only up to the last time that this node saved, so a wrong wall clock does no more harm than the first version did.
+At first it counted up to the outage's end. A node with an old disk then took two outages for one, and an answer passed 0.6 s late.
+A node that has restarted since, or has a new disk, knows no length and takes 0. The random test's oracle used to excuse a trigger that an outage had found with its sender. It now holds that to its emit too,
+with 0.5 s for each outage in place of 0.25 s, since one seed in 600 had two nodes 0.28 s apart on the outage's end. In return it no longer asks that such a pair be `satisfied`.
+Without the length, all events of an outage would be `overdue`. To compare the two ages directly needs no wall clock, but counts the outage, and the monitor would have to know which stamps lie on the same side of it.
+
+The price is that a timely SQL answer is `overdue` if no relay ran for all of `within`. PostgreSQL's `track_commit_timestamp` would close the span, but it is off by default and was not built on.
+
 ## How far back an event holds
 
 A retry must hold its key from its stamp, or the deadline fires when the first node's lease ends. But past 256 keys a watermark names shards, so a sender with an hour's backlog would hold every timeout until it had caught up.

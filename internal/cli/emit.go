@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"rove.example/rove/internal/engine/check"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
@@ -20,6 +22,9 @@ import (
 
 // A body takes no more input past emitBatchBytes, or past what was read within emitBatchTime of its first line.
 const emitBatchBytes, emitBatchTime = 512 << 10, 50 * time.Millisecond
+
+// So many bytes and reads may be ahead of the acknowledgements. A line that waits in a pipe has no time yet.
+const emitAheadBytes, emitAheadReads = 16 << 20, 1 << 17
 
 // EmitCmd is `rove emit`.
 type EmitCmd struct {
@@ -138,8 +143,9 @@ func reportEmitted(out *Output, total schema.Acked) error {
 // lineBatches reads ahead in its own goroutine, so that a file goes in large bodies and a slow pipe without delay.
 type lineBatches struct {
 	chunks chan readLines
-	ahead  readLines // taken from chunks, and left for the next body
-	err    error     // set before chunks is closed
+	room   *semaphore.Weighted // for their bytes
+	ahead  readLines           // taken from chunks, and left for the next body
+	err    error               // set before chunks is closed
 }
 
 // readLines is whole lines, and when the last was read, which counts as its emit.
@@ -149,7 +155,7 @@ type readLines struct {
 }
 
 func readBatches(ctx context.Context, in io.Reader) *lineBatches {
-	b := &lineBatches{chunks: make(chan readLines, 16)}
+	b := &lineBatches{chunks: make(chan readLines, emitAheadReads), room: semaphore.NewWeighted(emitAheadBytes)}
 	scanner := bufio.NewScanner(in)
 	scanner.Buffer(make([]byte, 64<<10), 2*event.MaxBytes)
 	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
@@ -164,8 +170,12 @@ func readBatches(ctx context.Context, in io.Reader) *lineBatches {
 	})
 	go func() {
 		for scanner.Scan() {
+			chunk := readLines{bytes.Clone(scanner.Bytes()), time.Now()}
+			if b.room.Acquire(ctx, int64(len(chunk.lines))) != nil {
+				return
+			}
 			select {
-			case b.chunks <- readLines{bytes.Clone(scanner.Bytes()), time.Now()}:
+			case b.chunks <- chunk:
 			case <-ctx.Done():
 				return
 			}
@@ -197,5 +207,6 @@ func (b *lineBatches) next(ctx context.Context) (readLines, error) {
 		}
 		body = readLines{append(body.lines, more.lines...), more.read}
 	}
+	b.room.Release(int64(len(body.lines)))
 	return body, nil
 }

@@ -22,8 +22,9 @@ const backlogWait = 5 * time.Second
 // date notes the current event's own time, if its stamp can't stand for that. The time of a live connector's trigger runs from its record.
 func (m *Monitor) date(e *event.Event) {
 	if held := m.waitOf(e); !e.Replayed && held <= limits.LiveWithin {
-		if c := &m.current; held > 0 && slices.ContainsFunc(c.typ.Roles, opensInstance) {
-			c.emitted = max(c.now-held, 1)
+		if c := &m.current; held > 0 {
+			c.emitted = cmp.Or(c.emitted, c.now)
+			c.earlier = max(c.earlier, c.emitted-(c.now-held))
 		}
 		return
 	}
@@ -38,8 +39,6 @@ func (m *Monitor) answeredAt() time.Time {
 	}
 	return m.current.time
 }
-
-func opensInstance(role *rules.Role) bool { return role.Use == rules.AsTrigger && role.Rule.Waits() }
 
 // waitOf returns how long the event of a connector that is caught up has waited, there and at nodes. That is a part of any time that the event allows.
 func (m *Monitor) waitOf(e *event.Event) time.Duration {

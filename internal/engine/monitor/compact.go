@@ -35,7 +35,7 @@ func (m *Monitor) compact() {
 	m.compactSteps(old)
 	for _, w := range m.waiting.waiters {
 		if !w.left {
-			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline, w.emitted, w.time), old[w.body.start:w.body.end]...)
+			m.log = append(m.beginWait(old[w.start], w.at, w.digest, w.deadline, w.emitted, w.earlier, w.time), old[w.body.start:w.body.end]...)
 		}
 	}
 	m.compactOlder()

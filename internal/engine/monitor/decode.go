@@ -357,8 +357,8 @@ func (m *Monitor) takeTime() time.Time {
 }
 
 func (m *Monitor) decodeWait(r *codec.Reader, tag byte) {
-	w := waiter{start: m.offset(r) - 1, time: m.takeTime(), emitted: m.nextLate}
-	m.nextLate = 0
+	w := waiter{start: m.offset(r) - 1, time: m.takeTime(), emitted: m.nextLate, earlier: m.instances.nextEarly}
+	m.nextLate, m.instances.nextEarly = 0, 0
 	var ok bool
 	if w.at, ok = m.decodeAbsent(r); !ok {
 		return

@@ -44,7 +44,8 @@ func (m *Monitor) takeEarlier(e *event.Event, at place) {
 
 func (m *Monitor) decodeEarlier(r *codec.Reader) {
 	if i, arrived := m.decodeWaiter(r), decodeDeadline(r); r.Err() == nil {
-		m.waiting.waiters[i].emitted = arrived
+		w := &m.waiting.waiters[i]
+		w.emitted, w.earlier = arrived, max(w.earlier-(w.emitted-arrived), 0)
 	}
 }
 

@@ -22,6 +22,7 @@ type arrival struct {
 	time time.Time
 	// emitted is the event's stamp if its type is timed, and otherwise 0.
 	emitted time.Duration
+	earlier time.Duration // see event.Event
 	edges   []place
 	// waited says that the event was not ready when it arrived, and closed that its instances
 	// got their verdicts while it waited.
@@ -139,12 +140,12 @@ func (m *Monitor) take(e *event.Event, at place) {
 func (m *Monitor) classify(e *event.Event) {
 	c := &m.current
 	c.guards, c.raw, c.piece, c.time, c.emitted = c.guards[:0], c.raw[:0], none, time.Time{}, 0
-	c.typ = m.rules.Type(e.Type)
+	c.typ, c.earlier = m.rules.Type(e.Type), 0
 	if c.typ == nil {
 		return
 	}
 	if c.typ.Timed {
-		c.emitted = e.Emitted
+		c.emitted, c.earlier = e.Emitted, e.Earlier
 	}
 	if c.typ.Timed && len(e.Time) > 0 {
 		m.date(e)

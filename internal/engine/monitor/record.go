@@ -122,7 +122,7 @@ const (
 	tagOrigins                    // count, and that many of those
 	tagLostTriggers               // see lostDeadlines
 	tagExtended                   // source, seq, and by how much that waiter's deadline has been extended
-	tagEarly                      // the milliseconds of instance.early, for the next record of instances
+	tagEarly                      // the milliseconds of instance.early, for the next record of instances, or of waiter.earlier for the next waiter
 )
 
 const (
@@ -318,7 +318,10 @@ func (m *Monitor) noteTime(t time.Time) {
 }
 
 // beginWait starts the record of an unready event, up to its deadline.
-func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline, emitted time.Duration, happened time.Time) []byte {
+func (m *Monitor) beginWait(tag byte, at place, digest uint64, deadline, emitted, earlier time.Duration, happened time.Time) []byte {
+	if earlier >= leastEarly {
+		m.log = codec.Uint(m.begin(tagEarly), earlier.Milliseconds())
+	}
 	if emitted != 0 {
 		m.log = codec.Uint(m.begin(tagLate), emitted)
 	}
@@ -332,7 +335,13 @@ func (m *Monitor) writeWait(deadline time.Duration) {
 	m.setValuesApart()
 	c.results = m.setResultsApart(appendResults(c.results[:0], c.guards), slices.ContainsFunc(c.roles(), c.triggers))
 	tag, edges := m.encodeEdges(c.edges)
-	b := m.beginWait(tag, c.at, c.digest, deadline, c.emitted, c.time)
+	if m.setting == InFormat5 { // it keeps one time
+		if !isAnswerType(c.typ) && c.emitted != 0 {
+			c.emitted = later(c.emitted, -c.earlier)
+		}
+		c.earlier = 0
+	}
+	b := m.beginWait(tag, c.at, c.digest, deadline, c.emitted, c.earlier, c.time)
 	if c.typ == nil {
 		b = append(b, 0)
 	} else {

@@ -13,6 +13,7 @@ type waiter struct {
 	digest  uint64
 	time    time.Time     // see arrival
 	emitted time.Duration // likewise
+	earlier time.Duration // likewise
 	// deadline is 0 once the waiter is closed: it has timed out, or needs a dropped event.
 	deadline time.Duration
 	extended time.Duration // how much of that ExtendWaits has added
@@ -235,6 +236,7 @@ func (m *Monitor) recall(i int) uint32 {
 	c, w := &m.current, &m.waiting.waiters[i]
 	c.id, c.at, c.waited, c.closed = m.history.id(w.at), w.at, true, w.deadline == 0
 	c.time, c.emitted = w.time, w.emitted
+	c.earlier = w.earlier
 	c.older, c.raiser = w.older, m.doubts.raisers[i]
 	c.typ, c.guards = nil, c.guards[:0]
 	r := codec.NewReader(m.log[w.body.start:w.body.end])

@@ -14,6 +14,7 @@ const (
 	flagReplayed
 	flagUnsure
 	flagAged
+	flagEarlier
 	flagsKnown = 1<<iota - 1
 )
 
@@ -28,6 +29,16 @@ func AddAge(b []byte, start int, age time.Duration) []byte {
 
 // MakeUnsure sets Unsure on the event with which b begins.
 func MakeUnsure(b []byte) { b[0] |= flagUnsure }
+
+// AddEarlier may follow AddAge, and states how much older the event may be.
+func AddEarlier(b []byte, start int, earlier time.Duration) []byte {
+	b[start] |= flagEarlier
+	return codec.Uint(b, max(earlier, 0).Milliseconds())
+}
+
+func readAge(r *codec.Reader) time.Duration {
+	return time.Duration(min(r.Uint(), uint64(event.MaxAge.Milliseconds()))) * time.Millisecond
+}
 
 // AppendHead appends all of an event that comes before the text of its attributes.
 func AppendHead(b []byte, e *event.Event) []byte {
@@ -80,7 +91,10 @@ func ReadEvent(r *codec.Reader, e *event.Event, arena []event.ID) []event.ID {
 		e.Attrs = attrs
 	}
 	if flags&flagAged != 0 {
-		e.Age = max(time.Duration(min(r.Uint(), uint64(event.MaxAge.Milliseconds())))*time.Millisecond, 1)
+		e.Age = max(readAge(r), 1)
+	}
+	if flags&flagEarlier != 0 {
+		e.Earlier = readAge(r)
 	}
 	return arena
 }

@@ -28,6 +28,6 @@ func (e *Event) Size() int {
 
 // Name returns a Clone of only what names the event, and its age.
 func (e *Event) Name() Event {
-	name := Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, Age: e.Age}
+	name := Event{Entity: e.Entity, Key: e.Key, Type: e.Type, ID: e.ID, Age: e.Age, Earlier: e.Earlier}
 	return name.Clone()
 }

@@ -78,6 +78,8 @@ type Event struct {
 	Told *Told
 	// Age is how long before this try reached its node the event was emitted, or 0 if its sender does not say.
 	Age time.Duration
+	// Earlier is how much sooner than its Age or Emitted says it may have been emitted. That counts for a trigger, and not for an answer.
+	Earlier time.Duration
 	// Emitted is the cluster time by which the event was emitted: its arrival less its age. Its host sets it, and without a cluster it is 0.
 	Emitted time.Duration
 	// Trimmed, if set, says that Attrs has only what rules read. It never changes.

@@ -105,6 +105,7 @@ type Core struct {
 	resting        resting
 	strain         strain
 	halt           halt
+	standstill     standstill
 	unready        unready
 	sendersSavedAt time.Duration
 	vanished       func(string, time.Time)
@@ -192,6 +193,7 @@ func (c *Core) Advance(now time.Duration) {
 		c.env.Now = c.control.Now(now)
 	}
 	c.env.Now, c.env.Clock = max(c.env.Now, c.control.Now(now)), c.control.Clock(now)
+	c.env.Clock.Stood, c.env.Clock.SavedAt = c.stood(), c.standstill.savedAt
 }
 
 // ProcessTime is what Advance was last given.
@@ -243,7 +245,7 @@ func (c *Core) Tick() {
 		c.calls.Tick()
 		c.moveInherited()
 		c.notes.Tick()
-		c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.owesClock)
+		c.disk.saveClock(c.env.Now, c.env.Wall, c.awaitsSeats(), c.owesClock)
 	}
 }
 

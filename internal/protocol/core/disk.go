@@ -88,10 +88,10 @@ func (d *nodeDisk) saved(kind byte) []byte {
 }
 
 // saveClock keeps a power cut from turning cluster time back, which would put off every deadline.
-func (d *nodeDisk) saveClock(now time.Duration, probe bool, timed func() bool) {
+func (d *nodeDisk) saveClock(now time.Duration, wall func() time.Time, probe bool, timed func() bool) {
 	if age := now - d.clock; age >= idleClock || age >= busyClock && d.written > d.clockAt ||
 		probe && age >= probeClock && d.written == d.synced || age >= timedClock && timed() {
-		d.clock, d.clockAt = now, d.save(recordClock, peerproto.AppendTime(nil, now))
+		d.clock, d.clockAt = now, d.save(recordClock, codec.Fixed64(peerproto.AppendTime(nil, now), uint64(wall().Add(-now).UnixNano())))
 	}
 }
 
@@ -108,4 +108,13 @@ func (d *nodeDisk) resumedClock(restored bool) time.Duration {
 func (c *Core) forgetClock() {
 	c.disk.save(recordClock, peerproto.AppendTime(nil, 0))
 	c.env.Now = 0
+}
+
+// savedEpoch is when cluster time was 0, by the wall clock as the disk last saw it. It is the zero time if an earlier release wrote that.
+func (d *nodeDisk) savedEpoch() time.Time {
+	r := codec.NewReader(d.saved(recordClock))
+	if peerproto.ReadTime(&r); r.Len() == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(r.Fixed64()))
 }

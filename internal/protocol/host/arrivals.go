@@ -21,7 +21,8 @@ const (
 	senderPatience = 3 * time.Second
 )
 
-// stamp dates a batch and its events. An age counts the time in which the cluster was down, so none reaches back past such a time.
+// stamp dates a batch and its events. An age counts the time in which the cluster was down, so it shows no answer to be from before
+// such a time. A trigger may well be, by as much of its age as that time did not take.
 func (h *Host) stamp(b *batch) {
 	b.arrived = max(h.env.Now-b.Age, 1)
 	earliest, recalls := min(b.arrived, max(h.env.Clock.SteadySince, 1)), h.env.Watermarks.Remembers()
@@ -31,6 +32,11 @@ func (h *Host) stamp(b *batch) {
 		if recalls && h.env.Watermarks.Recall(h.keyOf(e), e) && i == 0 {
 			b.retried = true
 		}
+		soonest := b.arrived - e.Age - e.Earlier
+		if soonest < earliest {
+			soonest = max(min(soonest+h.env.Clock.Stood, h.env.Clock.SavedAt, earliest), soonest, 1)
+		}
+		e.Earlier = max(e.Emitted-soonest, 0)
 		if b.arrived-e.Emitted > limits.RefusedLease {
 			h.behind.note(e.Emitted, h.env.Now)
 		}

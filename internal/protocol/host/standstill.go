@@ -8,6 +8,7 @@ import (
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/protocol/peerproto"
 )
 
@@ -35,10 +36,14 @@ func (h *Host) checkArrivals(s *resident, m *monitor.Monitor, g *peerproto.Grant
 		case more <= 0 || !m.MayAnswer(e) || !m.TestsStamps(e.Emitted+more):
 			w.checkedBy = g.Home
 		case !first:
-			w.checkedBy, w.lag, e.Emitted = g.Home, w.lag+more, e.Emitted+more
+			w.checkedBy, w.lag = g.Home, w.lag+more
+			postpone(e, more)
 		}
 	}
 }
+
+// postpone says that an event may have been emitted so much later than was thought.
+func postpone(e *event.Event, by time.Duration) { e.Emitted, e.Earlier = e.Emitted+by, e.Earlier+by }
 
 // checkedFirst leaves out the events that came after a slow check. With them, a busy key's commits would be refused without end.
 func checkedFirst(events []waiting) []waiting {
@@ -98,13 +103,14 @@ func (h *Host) ClockCaughtUp(by time.Duration) {
 	now := h.env.Now
 	for _, b := range slices.Concat(h.queue.tagged, h.queue.large.all(), h.queue.kept.all()) {
 		for i := b.taken; i < len(b.Events); i++ {
-			b.Events[i].Emitted += by
+			postpone(&b.Events[i], by)
 		}
 	}
 	for _, b := range h.residents.busy {
 		for i := range b.events {
 			w := &b.events[i]
-			w.event().Emitted, w.lag, w.firstLag = min(w.event().Emitted+max(by-w.lag, 0), now), max(w.lag-by, 0), 0
+			postpone(w.event(), max(min(by-w.lag, now-w.event().Emitted), 0))
+			w.lag, w.firstLag = max(w.lag-by, 0), 0
 		}
 		if b.phase > parked {
 			h.park(b.resident)

@@ -24,6 +24,9 @@ type Receipt struct {
 	Conflicts uint64 // has bit i set if event i was refused
 }
 
+// The bits of one byte of an event. The second needs format 6.
+const replayedBit, earlierBit byte = 1, 2
+
 // Add appends an event, without its entity, key and hint. Only a replayed event takes its time along.
 func (m *Delegation) Add(e *event.Event) {
 	b := event.AppendIDs(appendID(codec.Bytes(m.Events, e.Type), e.ID), e.After)
@@ -32,7 +35,10 @@ func (m *Delegation) Add(e *event.Event) {
 		b = codec.Bool(codec.Bool(codec.Bool(event.AppendIDs(b, t.After), t.Unsure), t.Pending), t.Answer)
 	}
 	b = codec.Bool(codec.Bool(codec.Bytes(b, e.Attrs), e.Dropped), e.Resumes)
-	b = codec.Bool(b, e.Replayed)
+	b = append(b, bit(e.Replayed, replayedBit)|bit(e.Earlier > 0, earlierBit))
+	if e.Earlier > 0 {
+		b = AppendTime(b, e.Earlier)
+	}
 	if e.Replayed {
 		b = codec.Bytes(b, e.Time)
 	}
@@ -58,7 +64,10 @@ func (m *Delegation) Unpack(entity, key string) (events []event.Event, err error
 			e.Told = &event.Told{After: event.ReadIDs(&r), Unsure: r.Bool(), Pending: r.Bool(), Answer: r.Bool()}
 		}
 		e.Attrs, e.Dropped, e.Resumes = r.Bytes(), r.Bool(), r.Bool()
-		e.Replayed = r.Bool()
+		bits := r.Byte()
+		if e.Replayed = bits&replayedBit != 0; bits&earlierBit != 0 {
+			e.Earlier = ReadTime(&r)
+		}
 		if e.Replayed {
 			e.Time = r.Bytes()
 		}

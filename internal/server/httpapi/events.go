@@ -87,8 +87,14 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 	}
 	standing = s.backend.Standing()
 	var place ingest.Place
+	var began time.Time
+	if p.Age > 0 { // it was stated before the body, whose last byte may have to wait until this node reads
+		began = connectionOf(r).lastArrival()
+	}
 	if err = s.readBody(w, r, p, &place); err == nil {
-		arrived = connectionOf(r).lastArrival()
+		if arrived = connectionOf(r).lastArrival(); p.Age > 0 {
+			p.Age += max(arrived.Sub(began), 0)
+		}
 		now := time.Now()
 		deadline = now.Add(timeLeft(now.Sub(arrived)))
 		err = takeIn(r.Context(), p, min(quotaTimeout, time.Until(deadline)))
@@ -141,7 +147,7 @@ func statedAge(r *http.Request) (time.Duration, error) {
 	if err != nil || !(seconds >= 0 && seconds <= event.MaxAge.Seconds()) {
 		return 0, refusal(schema.BadRequest, "%s must be a number of seconds from 0 to ten years, such as 1.25, not %.40q", schema.AgeHeader, text)
 	}
-	return time.Duration(seconds * float64(time.Second)), nil
+	return max(time.Duration(seconds*float64(time.Second)), 1), nil
 }
 
 // timeLeft is how long a body may wait for its answer, if it arrived so long ago. It may have waited

@@ -92,12 +92,35 @@ func TestAPostStatesTheAgeOfItsEvents(t *testing.T) {
 		return h.send(r, status)
 	}
 	for age, want := range map[string]time.Duration{"1.25": 1250 * time.Millisecond, "0": 0, "86400": 24 * time.Hour} {
+		began := time.Now().Add(-20 * time.Millisecond) // the kernel's clock is coarse
 		post(age, 200)
-		if h.locked(func() { want -= h.statedAge }); want != 0 {
+		if h.locked(func() { want -= h.statedAge }); want > 0 || want < -time.Since(began) {
 			t.Errorf("the age %s is off by %v", age, want)
 		}
 	}
 	for _, age := range []string{"-1", "1s", "NaN", "1e300"} {
 		h.contains(post(age, 400), "Rove-Age must be a number of seconds")
 	}
+}
+
+func TestTheTimeThatABodyTakesToArriveAddsToItsAge(t *testing.T) {
+	const slow = 300 * time.Millisecond
+	h, body := start(t), line("A", "paid")
+	conn, err := net.Dial("tcp", h.http.Listener.Addr().String())
+	h.must(err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "POST /v1/events HTTP/1.1\r\nHost: rove\r\nAuthorization: Bearer %s\r\nRove-Age: 1\r\nContent-Length: %d\r\n\r\n", testToken, len(body))
+	h.must(err)
+	h.eventually("the body is awaited", func() bool { return h.server.ingest.Load().Bytes > 0 })
+	time.Sleep(slow)
+	_, err = conn.Write([]byte(body))
+	h.must(err)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	h.must(err)
+	defer response.Body.Close()
+	h.locked(func() {
+		if h.statedAge < time.Second+slow/2 {
+			t.Errorf("the age is %v", h.statedAge)
+		}
+	})
 }

@@ -13,40 +13,36 @@ import (
 	"rove.example/rove/internal/verify/streamtest"
 )
 
-// Each transaction writes its event a second before it commits, and the relay starts later still.
-func TestAnEventsAgeCountsFromItsCommit(t *testing.T) {
+// Each transaction writes its event a second before its end, and the relay starts a second after the first two.
+func TestAnEventsAgeSpansAllTimesAtWhichItMayHaveCommitted(t *testing.T) {
 	t.Parallel()
 	db, node := pgtest.StartFollowed(t, ""), streamtest.Start(t, 1)
+	began := time.Now()
 	db.Exec(`SELECT rove.emit('parcel', 'unsealed', 'paid'), pg_sleep(1)`)
 	db.Exec(`SELECT rove.emit('parcel', 'sealed', 'paid'), pg_sleep(1);
 		SELECT rove.seal('{"process": "till", "call": 1, "before": "commit", "token": ""}')`)
-	committed := time.Now()
 	time.Sleep(time.Second)
 	started := time.Now()
-	tried := make(chan struct{}, 1)
-	node.SetPolicy(func(*event.Event) clientproto.Result {
-		select {
-		case tried <- struct{}{}:
-		default:
-		}
-		return clientproto.Retry
-	})
 	startRelay(t, db.URL, node.URL)
-	<-tried
-	time.Sleep(time.Second)
-	node.SetPolicy(nil)
+	db.Await("rove.outbox", 0)
+	delivered := time.Now()
+	db.Exec(`SELECT rove.emit('parcel', 'watched', 'paid'), pg_sleep(3)`)
 	db.Await("rove.outbox", 0)
 
-	const slack = 500 * time.Millisecond
-	bounds := map[string][2]time.Duration{"sealed": {2*time.Second - slack, time.Since(committed) + slack}, "unsealed": {time.Second - slack, time.Since(started)}}
-	for _, e := range node.Events() {
-		if b := bounds[e.Key]; e.Age < b[0] || e.Age > b[1] {
-			t.Errorf("%s has the age %v, which is not between %v and %v", e.Key, e.Age, b[0], b[1])
-		}
-		delete(bounds, e.Key)
+	const slack = 100 * time.Millisecond
+	earlier := map[string][2]time.Duration{
+		"unsealed": {3*time.Second - slack, delivered.Sub(began)},
+		"sealed":   {time.Second - slack, delivered.Sub(began) - 2*time.Second + slack},
+		"watched":  {0, 3*time.Second - slack},
 	}
-	if len(bounds) > 0 {
-		t.Errorf("%v did not come", bounds)
+	for _, e := range node.Events() {
+		if b := earlier[e.Key]; e.Age == 0 || e.Age > time.Since(started) || e.Earlier < b[0] || e.Earlier > b[1] {
+			t.Errorf("%s has the age %v, and may be %v older, which should be between %v and %v", e.Key, e.Age, e.Earlier, b[0], b[1])
+		}
+		delete(earlier, e.Key)
+	}
+	if len(earlier) > 0 {
+		t.Errorf("%v did not come", earlier)
 	}
 }
 

@@ -52,14 +52,14 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 		frames = clientproto.AppendNumber(nil, clientproto.Clock, uint64(now.Sub(l.opened).Milliseconds()))
 	}
 	frames, start := clientproto.Begin(frames, clientproto.Events), len(frames)
-	add := func(e *event.Event, emitted time.Time) {
+	add := func(e *event.Event, emitted span) {
 		if len(frames)-start > batchBytes {
 			clientproto.End(frames[start:])
 			frames, start = clientproto.Begin(frames, clientproto.Events), len(frames)
 		}
 		at := len(frames)
 		if frames = clientproto.AppendEvent(frames, e); l.Conn.Ages {
-			frames = clientproto.AddAge(frames, at, now.Sub(emitted))
+			frames = clientproto.AddEarlier(clientproto.AddAge(frames, at, now.Sub(emitted.to)), at, emitted.to.Sub(emitted.from))
 		}
 	}
 	for _, r := range rows {
@@ -67,7 +67,7 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 			continue
 		}
 		for seq := r.stoodIn; seq < r.runEnd(); seq++ {
-			add(&event.Event{Entity: r.Entity, Key: r.Key, Type: event.ForgottenType, ID: event.ID{Source: r.Forgotten.Source, Seq: seq + 1}}, now)
+			add(&event.Event{Entity: r.Entity, Key: r.Key, Type: event.ForgottenType, ID: event.ID{Source: r.Forgotten.Source, Seq: seq + 1}}, r.committed)
 		}
 		var e event.Event
 		if err := r.parse(&parser, &e); err != nil {
@@ -75,7 +75,7 @@ func (l *link) send(rows []row, mayWrite func() error) error {
 			e = event.Event{Entity: r.Entity, Key: r.Key, ID: event.ID{Source: r.Source, Seq: r.Seq}, Dropped: true}
 		}
 		if !r.isRun() {
-			add(&e, r.emitted)
+			add(&e, r.committed)
 		}
 		r.Line, r.tie, r.sentAt = nil, tie{}, time.Now()
 		l.Add(r, r.items())

@@ -98,7 +98,7 @@ func Relay(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	r := &relay{worker: events, herald: herald, seen: sightings{}, count: newCounters(ctx, config), stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
+	r := &relay{worker: events, herald: herald, count: newCounters(ctx, config), stalled: newStalls(bySource), ruleless: newStalls(byEntity)}
 	var answering sync.WaitGroup
 	defer answering.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -132,11 +132,12 @@ func Relay(ctx context.Context, config Config) error {
 // step sends a batch, and acts on the answers that have come.
 func (r *relay) step(ctx context.Context) error {
 	readAt := time.Now()
+	whole := (r.link == nil || r.link.hasRoom()) && len(r.stalled.all)+len(r.ruleless.all) == 0
 	rows, err := r.nextBatch(ctx)
 	if err != nil {
 		return err
 	}
-	r.seen.date(rows)
+	r.seen.date(rows, readAt, whole)
 	answers, err := r.exchange(ctx, rows, readAt)
 	unsettled := r.settle(ctx, answers)
 	if err == nil && unsettled == nil {
@@ -251,7 +252,7 @@ func (r *relay) settle(ctx context.Context, answers []nodestream.Answer[row]) er
 			err = r.setAside(ctx, a.Item, a.Item.Flaw)
 		case a.Result == clientproto.Acked:
 			acknowledged = append(acknowledged, a.Item)
-			delete(r.seen, a.Item.digest)
+			delete(r.seen.spans, a.Item.digest)
 		}
 		if err != nil {
 			return err

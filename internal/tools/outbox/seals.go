@@ -20,8 +20,8 @@ type tie struct {
 	Nearby *string
 	// Probed says that the flows which have been there ask this database about it.
 	Probed bool
-	// SinceCommit is the seconds since the transaction was sealed for its commit, or nil.
-	SinceCommit *float64
+	// SinceWritten is the seconds since the event or the seal before its commit was written, whichever was later.
+	SinceWritten float64
 }
 
 // rowColumns selects a row from an o of rove.outbox.
@@ -32,7 +32,8 @@ const rowColumns = `o.id, entity, key, source, seq, event, coalesce(transaction,
 		UNION ALL (SELECT kind, token FROM rove.relay_seals s WHERE s.transaction = o.transaction LIMIT 1)) any_seal LIMIT 1),
 	EXISTS (SELECT FROM rove.relay_seals s WHERE s.transaction = o.transaction
 		AND (kind = 'savepoint' OR starts_with(ticket, (SELECT '?' || rove.name_of(NULL)))) OFFSET 0),
-	(SELECT extract(epoch FROM clock_timestamp() - written)::float8 FROM rove.relay_seals s WHERE s.transaction = o.transaction AND kind = 'commit' ORDER BY id DESC LIMIT 1)`
+	extract(epoch FROM clock_timestamp() - greatest(o.written,
+		(SELECT s.written FROM rove.relay_seals s WHERE s.transaction = o.transaction AND kind = 'commit' ORDER BY id DESC LIMIT 1)))::float8`
 
 // withFlow returns the texts of the tokens that an event follows, given those in its row.
 func (t *tie) withFlow(texts []string) []string {

@@ -32,12 +32,12 @@ type row struct {
 	Line                []byte
 	Transaction         string
 	tie
-	Flaw      string    `db:"-"` // why Line is no event; a drop notice is sent in its place
-	Probe     bool      `db:"-"` // its key is stalled, or its entity has no rules
-	Forgotten event.ID  `db:"-"` // its key's previous event, if the cluster may have forgotten that
-	stoodIn   uint64    // the stand-ins for those that the cluster has taken
-	pace      uint64    // as in stall
-	emitted   time.Time // its transaction had committed by then
+	Flaw      string   `db:"-"` // why Line is no event; a drop notice is sent in its place
+	Probe     bool     `db:"-"` // its key is stalled, or its entity has no rules
+	Forgotten event.ID `db:"-"` // its key's previous event, if the cluster may have forgotten that
+	stoodIn   uint64   // the stand-ins for those that the cluster has taken
+	pace      uint64   // as in stall
+	committed span
 	sentAt    time.Time
 
 	// These stand for Line, which is not kept once it is sent. After a failover or a restore, ID alone may name another event.

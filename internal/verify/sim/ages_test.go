@@ -141,3 +141,51 @@ func TestAGapWaitsForASenderThatIsWorkingThroughOldEvents(t *testing.T) {
 	s.Run(limits.RefusedLease + s.Pending/3)
 	s.wantVerdicts("never * inconclusive missing_event")
 }
+
+// Both events stay with their sender until the cluster is back. It is down for a minute, from a time after the trigger's emit.
+func TestOnlyAnOutagesOwnTimeIsLeftOutOfATriggersAge(t *testing.T) {
+	for name, c := range map[string]struct {
+		fails, answered time.Duration
+		want            string
+	}{
+		"timely, and just before it": {500 * ms, 300 * ms, "satisfied"},
+		"timely but for it":          {500 * ms, 50 * time.Second, "satisfied"},
+		"both during it":             {-10 * time.Second, 30 * time.Second, "satisfied"},
+		"late before it":             {time.Minute, 3 * time.Second, "inconclusive overdue"},
+		"late, and during it":        {5 * time.Second, 30 * time.Second, "inconclusive overdue"},
+	} {
+		for _, first := range []event.Event{askEvent, answerEvent} {
+			t.Run(name+"/"+first.Type, func(t *testing.T) {
+				s := raceStage(t)
+				const lead = 20 * time.Second
+				s.After(lead, func() { s.emit(askEvent, 0) })
+				s.After(lead+c.answered, func() { s.emit(answerEvent, 0) })
+				s.Run(lead + c.fails)
+				for _, n := range s.Nodes {
+					n.Kill()
+					s.After(time.Minute, n.Start)
+				}
+				s.Run(time.Minute)
+				s.await(time.Minute, "the cluster is healthy", s.Healthy)
+				s.ack(s.witness, first)
+				s.ack(s.home, map[string]event.Event{"ask": answerEvent, "answer": askEvent}[first.Type])
+				s.Run(promisedLateness)
+				s.wantVerdicts("k answered " + c.want)
+			})
+		}
+	}
+}
+
+// The trigger waits for its past, and is an answer too.
+func TestAnEventThatMayBeOlderCountsSoOnlyAsATrigger(t *testing.T) {
+	s := raceStage(t)
+	s.putRules("{entity: " + Entity + ", rules: [{name: a, when: ask, expect: answer, within: 2s}, {name: b, when: answer, expect: done, within: 2s}]}")
+	s.ack(s.home, askEvent)
+	s.home.Refuse(0, causeEvent) // it holds the timeout back
+	s.Run(3 * time.Second)
+	vague := ev("k", "answer", "asker", 2, causeEvent.ID)
+	vague.Earlier = 2500 * ms
+	s.ack(s.witness, vague, ev("k", "done", "asker", 3), causeEvent)
+	s.Run(promisedLateness)
+	s.wantVerdicts("k a inconclusive overdue", "k b inconclusive overdue")
+}

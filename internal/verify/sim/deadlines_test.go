@@ -128,14 +128,14 @@ func (o *outages) watch(w *World, down bool) {
 	w.After(limits.Tick, func() { o.watch(w, down) })
 }
 
-// between returns how much of the time between two others does not count. That includes what each outage loses before it.
+// between returns how much of the time between two others does not count. That includes what each outage loses before it, and the time in which nodes differ on its end.
 func (o outages) between(from, to time.Duration) time.Duration {
 	first, _ := slices.BinarySearch(o, from-limits.Tick)
 	end, _ := slices.BinarySearch(o, to+limits.Tick)
 	var total time.Duration
 	for i := first; i < end; i++ {
 		if total += limits.Tick; i == 0 || o[i]-o[i-1] > limits.Tick {
-			total += 250 * ms
+			total += 500 * ms
 		}
 	}
 	return total
@@ -159,14 +159,15 @@ func (r *race) inTime(e *errand) bool {
 }
 
 func (r *race) check(w *World, v verdict.Verdict, down outages) {
-	asked, whole := r.ask.emitted, down.between(r.ask.emitted, r.ask.acked) == 0
-	if !whole { // a trigger that an outage has found with its sender counts from the outage
-		asked = r.ask.acked
+	asked := r.ask.emitted
+	// An event that an outage finds with its sender has only bounds on its time.
+	dated := func(e *errand) bool {
+		return down.between(e.emitted, e.acked) == 0 || e.cared && e.arrived == e.emitted
 	}
-	switch late := r.answer.emitted - asked - raceWithin - down.between(asked, r.answer.acked); {
+	switch late := r.answer.emitted - asked - raceWithin - down.between(asked, max(r.ask.acked, r.answer.acked)); {
 	case v.Outcome == verdict.Satisfied && late > promisedSlack+w.jumped(asked, max(r.ask.acked, r.answer.acked)):
 		w.Failf("%s is satisfied by an answer that was emitted %v after its deadline: the ask was %+v and the answer %+v", r.key, late, r.ask, r.answer)
-	case v.Reason == verdict.Overdue && r.inTime(r.answer) && r.inTime(r.past) && (r.answer.cared && r.ask.cared || down.between(r.ask.emitted, r.answer.acked) == 0):
+	case v.Reason == verdict.Overdue && r.inTime(r.answer) && r.inTime(r.past) && (r.answer.cared && r.ask.cared && dated(r.ask) && dated(r.answer) || down.between(asked, max(r.ask.acked, r.answer.acked)) == 0):
 		w.Failf("a timely answer of %s is overdue: the ask was %+v, the answer %+v and its past %+v", r.key, r.ask, r.answer, r.past)
 	}
 }

@@ -615,7 +615,7 @@ var bugs = []bug{
 	},
 	{
 		name: "clock-not-saved", file: "protocol/core/core.go",
-		old: "c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.owesClock)", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.awaitsSeats(), c.owesClock) }",
+		old: "c.disk.saveClock(c.env.Now, c.env.Wall, c.awaitsSeats(), c.owesClock)", with: "if !PLANTED { c.disk.saveClock(c.env.Now, c.env.Wall, c.awaitsSeats(), c.owesClock) }",
 		tests: []string{"TestPowerCutKeepsClusterTime"},
 	},
 	{

@@ -23,7 +23,7 @@ func (s *stage) lateAnswerPassed() error {
 
 // The cluster runs all the while between the two emits, and their sender can't reach it.
 func TestALateAnswerDoesNotPassThoughAllNodesRestartBeforeItsTriggerComes(t *testing.T) {
-	knownOnlyWith(t, "has passed", func(t *testing.T, restart bool) error {
+	withAndWithout(t, func(t *testing.T, restart bool) error {
 		s := raceStage(t)
 		s.emit(askEvent, 0)
 		s.Run(30 * raceWithin)
