@@ -134,7 +134,7 @@ func (n *Node) SenderHeard(stream request.RollStream, number uint64, now time.Du
 	for i := range s.lines { // any of them speaks for the whole store
 		s.lines[i].owes = false
 	}
-	if s.heard = max(s.heard, through); s.sought != 0 && l.called >= s.sought {
+	if s.heard = max(s.heard, through); s.sought != 0 && through >= s.sought.Truncate(time.Millisecond) {
 		s.sought, n.roster.found = 0, append(n.roster.found, s)
 	}
 }
@@ -212,14 +212,16 @@ func (n *Node) reviewSenders(m Moment, w *Word) {
 		if n.outlasts(m, s) {
 			r.forget(s)
 		} else if s.heard < wanted || s.sought != 0 {
-			s.callRoll(m.Now)
+			s.callRoll(wanted, m.Now)
 		}
 	}
 }
 
-func (s *sender) callRoll(now time.Duration) {
+// callRoll repeats one that has no answer, since a sender may pass over a roll that it can't answer yet. One that is given up is asked only about new doubts.
+func (s *sender) callRoll(wanted, now time.Duration) {
 	for i := range s.lines {
-		if l := &s.lines[i]; !l.owes && now-l.called >= rollEvery {
+		l := &s.lines[i]
+		if since := now - l.called; !l.owes && since >= rollEvery || since >= missingAfter && (!s.excused || l.called < max(wanted, s.sought)) {
 			l.called, l.owes = now, true
 			l.stream.CallRoll(uint64(now.Milliseconds()))
 		}

@@ -7,6 +7,7 @@ import (
 
 	"rove.example/rove/internal/base/limits"
 	"rove.example/rove/internal/model/event"
+	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 )
 
@@ -188,4 +189,27 @@ func TestAnEventThatMayBeOlderCountsSoOnlyAsATrigger(t *testing.T) {
 	s.ack(s.witness, vague, ev("k", "done", "asker", 3), causeEvent)
 	s.Run(promisedLateness)
 	s.wantVerdicts("k a inconclusive overdue", "k b inconclusive overdue")
+}
+
+// The late retry is folded first, and the first try's host still has its copy.
+func TestAKeptFirstTryCountsThoughItsRetryStatesNoAge(t *testing.T) {
+	for _, unready := range []bool{false, true} {
+		t.Run(fmt.Sprint("unready=", unready), func(t *testing.T) {
+			s := raceStage(t)
+			s.Ageless = true
+			first, answer := s.followingSpare(), answerEvent
+			if unready {
+				answer.After = []event.ID{causeEvent.ID}
+			}
+			s.ack(s.home, askEvent)
+			s.home.Refuse(0, causeEvent) // it holds the timeout back
+			s.holdUpHost(first, 4*time.Second)
+			s.expect(s.submit(first, answer), request.Retry)
+			s.ack(s.home, answer)
+			s.Run(2200 * ms)
+			s.ack(s.home, causeEvent)
+			s.Run(promisedLateness)
+			s.wantVerdicts("k answered satisfied")
+		})
+	}
 }

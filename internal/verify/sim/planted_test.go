@@ -554,7 +554,7 @@ var bugs = []bug{
 	{
 		name: "earlier-try-is-a-mere-repeat", file: "engine/monitor/earlier.go",
 		old: "if e.Emitted == 0 ||", with: "if PLANTED || e.Emitted == 0 ||",
-		tests: []string{"TestThousandsOfTimelyAnswersCountAfterTheirLateRetries", "TestARetryRightAfterACutKeepsItsFirstArrival"},
+		tests: []string{"TestAKeptFirstTryCountsThoughItsRetryStatesNoAge"},
 	},
 	{
 		name: "delegation-not-run", file: "protocol/shard/leases.go", // a commit answers delegations that came after its grant

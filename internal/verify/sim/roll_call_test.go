@@ -293,3 +293,12 @@ func TestShortLivedSendersDoNotKeepAllFromBeingHeard(t *testing.T) {
 	s.Run(time.Second)
 	s.wantHearing(cluster.AllHeard, 1500*ms)
 }
+
+func TestARollThatASenderPassesOverIsRepeated(t *testing.T) {
+	s, sender := rollStage(t)
+	sender.Cut = true
+	a := s.askAll(s.home, func(*asking) {})
+	s.Run(2 * time.Second)
+	sender.Cut, sender.stream.roll = false, 0
+	s.awaitHearing(a, cluster.AllHeard, 3*time.Second)
+}

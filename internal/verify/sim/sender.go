@@ -45,7 +45,11 @@ type senderStream struct {
 }
 
 // CallRoll implements request.RollStream.
-func (st *senderStream) CallRoll(number uint64) { st.roll, st.through = number, -1 }
+func (st *senderStream) CallRoll(number uint64) {
+	if st.roll == 0 { // it answers the oldest first
+		st.roll, st.through = number, -1
+	}
+}
 
 // Spoke implements request.RollStream.
 func (st *senderStream) Spoke() (spoke bool) {
