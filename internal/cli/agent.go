@@ -46,21 +46,21 @@ func (c *AgentCmd) Run(ctx context.Context, out *Output) error {
 	log, token := c.Logger(out), strings.TrimSpace(c.Token)
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	place, nodes, rings := agent.Place{Prefix: c.Spool + "/"}, drain.NodesAt(urls, token, trust), agent.New(running, log)
-	wait, err := rings.Watch([]agent.Place{place}, agent.WithToken(token, nodes))
+	places, nodes, rings := []agent.Place{{Prefix: c.Spool + "/"}}, drain.NodesAt(urls, token, trust), agent.New(running, log)
+	wait, err := rings.Watch(places, agent.WithToken(token, nodes))
 	if err != nil {
 		return err
 	}
 	log.Info("agent started", "spool", c.Spool)
 	host, _ := os.Hostname() // the directory is a name too
-	left := 0
+	var left error
 	rings.Announce(ctx, "spool "+host+" "+c.Spool, nodes, func() bool {
-		left = place.AwaitDeadRings(running)
-		return left == 0
+		left = agent.AwaitDeadRings(running, places, nil)
+		return left == nil
 	})
 	stop()
-	if wait(); left > 0 {
-		return ExitError{Code: ExitFound, Err: fmt.Errorf("the rings of %d programs that have ended are not delivered, and stay in %s", left, c.Spool)}
+	if wait(); left != nil {
+		return ExitError{Code: ExitFound, Err: left}
 	}
 	return nil
 }

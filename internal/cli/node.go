@@ -54,7 +54,7 @@ type NodeCmd struct {
 // Help is the long part of the command's help.
 func (*NodeCmd) Help() string {
 	return "The same line founds a cluster, joins it, or comes back with a whole, old or empty disk. " +
-		"SIGTERM hands the node's work over first, and the exit code is 1 if that could not be finished. " +
+		"SIGTERM first delivers the rings of programs that have ended and hands the node's work over, and the exit code is 1 if that could not be finished. " +
 		"SIGUSR1 stops it for a restart, and nothing is copied.\n\n" +
 		"ROVE_TOKEN guards the HTTP interface, and ROVE_CLUSTER_KEY (16 or more characters) the traffic between nodes. " +
 		"A node listens beyond loopback only with both, and serves HTTP there only with --tls-cert or ROVE_PLAIN_HTTP=1. The files of tokens, keys and certificates are read again when they change, and at SIGHUP."

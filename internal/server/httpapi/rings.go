@@ -19,18 +19,26 @@ var errUnproven = errors.New("its writer has no token that may emit (ROVE_TOKEN)
 
 // Drain has the rings in some places delivered to this node, until Close.
 func (s *Server) Drain(places []agent.Place) error {
-	wait, err := s.rings.Watch(places, func(id *ring.Identity) ([]drain.Node, error) {
-		token, ok := s.options.Tokens.Find(access.Emit, id.Proves)
-		if !ok {
-			return nil, errUnproven
-		}
-		return s.itself(token), nil
-	})
-	if err == nil && !s.spawn(wait) {
+	wait, err := s.rings.Watch(places, s.routeRing)
+	if err != nil {
+		return err
+	}
+	if s.drained = places; !s.spawn(wait) {
 		wait()
 	}
-	return err
+	return nil
 }
+
+func (s *Server) routeRing(id *ring.Identity) ([]drain.Node, error) {
+	token, ok := s.options.Tokens.Find(access.Emit, id.Proves)
+	if !ok {
+		return nil, errUnproven
+	}
+	return s.itself(token), nil
+}
+
+// AwaitDeadRings waits for a limited time until Drain has delivered the rings of programs that have ended.
+func (s *Server) AwaitDeadRings() error { return agent.AwaitDeadRings(s.ctx, s.drained, s.routeRing) }
 
 // getLine serves a pump for as long as its line lasts.
 func (s *Server) getLine(w http.ResponseWriter, r *http.Request) {

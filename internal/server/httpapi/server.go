@@ -90,6 +90,7 @@ type Server struct {
 
 	ingest   *ingest.Server
 	rings    *agent.Agent
+	drained  []agent.Place
 	seen     *seenTypes
 	drops    dropCounter
 	greeted  greetedStreams

@@ -242,7 +242,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	n.stopping.Store(true)
 	handedOver := make(chan error, 1)
-	go func() { handedOver <- n.handOver(loopCtx, begin) }()
+	go func() { handedOver <- n.finishWork(loopCtx, begin, handler) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, ErrNotHandedOver)

@@ -25,6 +25,17 @@ const (
 // ErrNotHandedOver is in the error of a node that stopped while shards still counted on its disk.
 var ErrNotHandedOver = errors.New("the handover is unfinished, so keep this node's disk, and start it again or wait until `rove status` shows full copies")
 
+// finishWork delivers the rings of programs that have ended, since their machine may go with the node, and hands over.
+// It looks at the rings again, for the programs that have ended meanwhile.
+func (n *node) finishWork(ctx context.Context, begin func(*control.Control), handler *httpapi.Server) error {
+	left := handler.AwaitDeadRings()
+	err := n.handOver(ctx, begin)
+	if left == nil {
+		left = handler.AwaitDeadRings()
+	}
+	return errors.Join(err, left)
+}
+
 // handOver gives the node's work to others, from begin on. It takes as long as shards keep moving.
 func (n *node) handOver(ctx context.Context, begin func(*control.Control)) error {
 	log := n.cfg.Log

@@ -236,16 +236,34 @@ func isDead(stem, suffix string) bool {
 	return errors.Is(err, errDead)
 }
 
-// AwaitDeadRings returns once the place has no rings of dead writers, or else after LastRingsTime with their number.
-func (p *Place) AwaitDeadRings(ctx context.Context) (left int) {
-	ctx, cancel := context.WithTimeout(ctx, LastRingsTime)
+// AwaitDeadRings returns once some places have no rings of dead writers, or else after LastRingsTime with an error.
+// With a route, it passes over the rings that Watch would not deliver by it.
+func AwaitDeadRings(ctx context.Context, places []Place, route Route) error {
+	waiting, cancel := context.WithTimeout(ctx, LastRingsTime)
 	defer cancel()
 	for {
-		left = len(slices.DeleteFunc(p.list(), func(stem string) bool { return !isDead(stem, ring.RingSuffix) }))
-		if left == 0 || !sleep(ctx, 20*time.Millisecond) {
-			return left
+		var left []string
+		for _, p := range places {
+			left = append(left, slices.DeleteFunc(p.list(), func(stem string) bool {
+				return route != nil && !p.delivers(ctx, stem, route) || !isDead(stem, ring.RingSuffix)
+			})...)
+		}
+		if len(left) == 0 {
+			return nil
+		} else if !sleep(waiting, 20*time.Millisecond) {
+			return fmt.Errorf("the rings of %d programs that have ended are not delivered, and stay in %s", len(left), filepath.Dir(left[0]))
 		}
 	}
+}
+
+func (p *Place) delivers(ctx context.Context, stem string, route Route) bool {
+	f, h, err := openRing(stem)
+	if err != nil {
+		return false
+	}
+	f.Close()
+	_, refusal := route(&h.Identity)
+	return refusal == nil && (p.IsMeant == nil || p.IsMeant(ctx, h.Address))
 }
 
 // Provide checks a directory for rings that the operator has named, and shares it with all programs if it has to make it.

@@ -15,7 +15,7 @@ func (*Agent) Watch([]Place, Route) (wait func(), _ error) { return nil, ring.Ch
 func (*Agent) Adopt(string, Route) {}
 
 // AwaitDeadRings finds none.
-func (*Place) AwaitDeadRings(context.Context) (left int) { return 0 }
+func AwaitDeadRings(context.Context, []Place, Route) error { return nil }
 
 // Provide fails as Watch does.
 func Provide(string) error { return ring.CheckDirectory("") }

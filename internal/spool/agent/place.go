@@ -11,7 +11,7 @@ import (
 	"rove.example/rove/internal/spool/ring"
 )
 
-// LastRingsTime is how long an agent that is told to stop waits for the rings of dead writers.
+// LastRingsTime is how long a node or an agent that is told to stop waits for the rings of dead writers.
 const LastRingsTime = 20 * time.Second
 
 // Place is where rings lie.

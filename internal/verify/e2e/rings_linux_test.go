@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -263,4 +264,26 @@ func TestASmallFullOrMissingTmpfsStopsNoProgram(t *testing.T) {
 		p.do("close")
 	}
 	u.awaitViolations(len(scripts) * 6000)
+}
+
+func TestAStoppingNodeDeliversTheRingsOfProgramsThatHaveEnded(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*local.Node, context.Context) error{"for good": (*local.Node).Stop, "for a restart": (*local.Node).StopForRestart} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u, spool := newUser(t), streamtest.Spool(t)
+			c := u.cluster(local.Options{Nodes: 3, Args: []string{"--shards", "16"}})
+			own, err := c.Add(t.Context(), "--no-shards", "--spool", spool)
+			u.must(err)
+			u.must(c.WaitHealthy(t.Context()))
+			u.must(own.Signal(syscall.SIGSTOP))
+			u.startEmitter(nil, nowhere, "ROVE_SPOOL="+spool).do("emit", "P", 20000).kill()
+			time.AfterFunc(200*time.Millisecond, func() { _ = own.Signal(syscall.SIGCONT) }) // it may have stopped already
+			u.must(stop(own, t.Context()))
+			if left, _ := filepath.Glob(spool + "/*"); len(left) > 0 {
+				t.Fatalf("the node has left %v", left)
+			}
+			u.awaitViolations(20000)
+		})
+	}
 }
