@@ -214,3 +214,16 @@ func FuzzALine(f *testing.F) {
 		}
 	})
 }
+
+// Its owner may have given it a default ACL, which would outlast a change of owner.
+func TestANodeDoesNotTakeAnotherUsersDirectory(t *testing.T) {
+	dir, other := streamtest.Spool(t), os.Geteuid()+1
+	if err := os.Chown(dir, other, other); err != nil {
+		t.Skip("only root can give a directory away: ", err)
+	}
+	leave, err := agent.Occupy(dir)
+	defer leave()
+	if err == nil || !strings.Contains(err.Error(), "another user's") {
+		t.Errorf("the error is %v", err)
+	}
+}

@@ -319,8 +319,15 @@ func share(directory string) error {
 		return err
 	}
 	defer d.Close()
-	if err := d.Chown(os.Geteuid(), os.Getegid()); err != nil {
-		return fmt.Errorf("%s is another user's, who can read the events that programs put there: %w", directory, err)
+	info, err := d.Stat()
+	if err != nil {
+		return err
+	}
+	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
+		return fmt.Errorf("%s is another user's (%d), who can read the events that programs put there", directory, owner)
+	}
+	if err := d.Chown(-1, os.Getegid()); err != nil {
+		return err
 	}
 	return d.Chmod(0o777 | fs.ModeSetgid | fs.ModeSticky)
 }
