@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"rove.example/rove/internal/model/rulebook"
 )
@@ -97,15 +98,18 @@ func (v *View) appendRules(text []byte) {
 }
 
 // DoubtRules is for a draft that may lack the last versions of the rules. It takes no events until each set is confirmed.
-func (v *View) DoubtRules(tag uint64) {
+func (v *View) DoubtRules(tag uint64, now time.Duration) {
 	book, _ := v.RuleBook(uint64(len(v.Rules))) // they have been read before
-	v.Unconfirmed, v.RulesTag = nil, tag
+	v.Unconfirmed, v.RulesTag, v.RulesDoubtedAt = nil, tag, now
 	for _, set := range book {
 		if len(set.Text) > 0 {
 			v.Unconfirmed = append(v.Unconfirmed, set.Name)
 		}
 	}
 }
+
+// CanDoubtRules reports whether every node would heed that doubt, and could end it as the leader. The release before skips its fields.
+func (v *View) CanDoubtRules() bool { return v.CommonFormat() >= SixthFormat }
 
 // ConfirmRules ends that doubt about one set of a draft, or with "" about all.
 func (s *Settings) ConfirmRules(set string) {

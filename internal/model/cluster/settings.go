@@ -43,6 +43,8 @@ type Settings struct {
 	Unconfirmed []string `proto:"602"`
 	// RulesTag is drawn with each such loss, or is 0. Versions of the rules come again after one, so their ETags have it.
 	RulesTag uint64 `proto:"603"`
+	// RulesDoubtedAt is the cluster time of that draw. Evidence of an earlier loss asks for no second confirmation.
+	RulesDoubtedAt time.Duration `proto:"605"`
 	// PreparedBefore is the index of the last founding from a backup of a running cluster, or 0. Tables of earlier epochs are copies of that backup.
 	PreparedBefore uint64 `proto:"604"`
 }

@@ -29,7 +29,7 @@ func (c *Control) noteMissed(old, next *state.State) {
 	if !missed {
 		return
 	}
-	c.missed.Since = max(c.missed.Since, gap.At)
+	c.missed.Since, c.missed.Rules = max(c.missed.Since, gap.At), c.missed.Rules || lacksRules(next, old.Rules)
 	for shard, s := range old.Shards {
 		if s.Epoch > gap.After && !slices.Contains(c.missed.Shards, uint16(shard)) {
 			c.missed.Shards = append(c.missed.Shards, uint16(shard))
@@ -40,7 +40,7 @@ func (c *Control) noteMissed(old, next *state.State) {
 }
 
 // WentBack takes evidence that disks were put back before shards left the history with this number. Those shards are reset,
-// and so are those that are about to leave it.
+// and so are those that are about to leave it. The rules may have gone back with them.
 func (c *Control) WentBack(history uint64) {
 	if history >= uint64(len(c.state.Histories)) {
 		return
@@ -57,12 +57,13 @@ func (c *Control) WentBack(history uint64) {
 		}
 	}
 	if all := len(m.Shards) + len(m.Comparing); all > known {
-		c.log.Error("a reader's cursor shows a restore that nobody has declared: the monitors that may have lost events will be marked", "shards", all)
+		c.log.Error("a reader's cursor shows a restore that nobody has declared: the monitors that may have lost events will be marked, and the rules must be confirmed", "shards", all)
+		m.Rules = true
 		c.persist(true)
 	}
 }
 
-// reportMissed tells the leader until the view shows that each of those shards has been reset.
+// reportMissed tells the leader until the view shows that each of those shards has been reset, and that the rules have been doubted.
 func (c *Control) reportMissed() {
 	m := &c.missed
 	m.Comparing = slices.DeleteFunc(m.Comparing, func(i uint16) bool {
@@ -73,8 +74,9 @@ func (c *Control) reportMissed() {
 		return started
 	})
 	m.Shards = slices.DeleteFunc(m.Shards, func(i uint16) bool { return !m.concerns(&c.state.View, i) })
-	if len(m.Shards) > 0 && c.led() && c.missedTimer.due(c.now, callRetry) {
-		c.call(request{Op: opMissed, Missed: missed{Since: m.Since, Shards: slices.Clone(m.Shards)}}, func(uint64, error) {})
+	m.Rules = m.concernsRules(&c.state.View)
+	if (len(m.Shards) > 0 || m.Rules) && c.led() && c.missedTimer.due(c.now, callRetry) {
+		c.call(request{Op: opMissed, Missed: missed{Since: m.Since, Shards: slices.Clone(m.Shards), Rules: m.Rules}}, func(uint64, error) {})
 	}
 }
 
@@ -85,13 +87,23 @@ type missed struct {
 	Drops  []cluster.StoredDrops `proto:"3"` // of those views, as an earlier release saved them
 	// Comparing join Shards once they have started. A reset before that would not wait for a machine whose disk was not put back.
 	Comparing []uint16 `proto:"500"`
+	// Rules says that versions of the rules may have been lost too.
+	Rules bool `proto:"600"`
 }
 
 func (m missed) concerns(v *cluster.View, shard uint16) bool {
 	return int(shard) < len(v.Shards) && v.Shards[shard].ResetAt < m.Since
 }
 
-func (m missed) force(v *cluster.View) {
+func (m missed) concernsRules(v *cluster.View) bool {
+	return m.Rules && v.RulesDoubtedAt < m.Since && v.CanDoubtRules()
+}
+
+// heedMissed takes a node's report into a draft.
+func (l *leader) heedMissed(v *cluster.View, m missed, now time.Duration) {
+	if m.concernsRules(v) {
+		v.DoubtRules(l.cfg.Rand.Uint64()^l.incarnation, max(now, m.Since))
+	}
 	for _, shard := range m.Shards {
 		if m.concerns(v, shard) {
 			placement.Lose(v, int(shard))

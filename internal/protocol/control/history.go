@@ -70,8 +70,8 @@ func (l *leader) updateHistories(old, next *cluster.View, now time.Duration) {
 	for _, r := range l.requests {
 		if r.Op == opRestored && r.Known == old.LastRestore() {
 			l.declareIn(next, r.Twin, now)
-			if l.history = next.LastRestore(); r.Twin == 0 && next.Format >= cluster.SixthFormat {
-				next.DoubtRules(l.history)
+			if l.history = next.LastRestore(); r.Twin == 0 && next.CanDoubtRules() {
+				next.DoubtRules(l.history, now)
 			}
 			return
 		}

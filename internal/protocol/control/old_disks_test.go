@@ -75,6 +75,37 @@ func TestTwoNodesRestartLongAfterTheThirdDied(t *testing.T) {
 	w.checkBalance()
 }
 
+func TestAVoterThatReturnsWithLostRulesHasTheRulesConfirmed(t *testing.T) {
+	w := running(t, 1, 5, 4)
+	put := func(text string) {
+		if _, err := w.putRules(w.nodes[0], text); err != nil {
+			t.Fatal(err)
+		}
+		w.run(3 * time.Second)
+	}
+	put("kept")
+	var backups [][]byte
+	for _, m := range w.nodes {
+		backups = append(backups, m.disk)
+	}
+	put("lost")
+	kill(w.nodes...)
+	w.forked = true
+	clear(w.byIndex)
+	clear(w.seats)
+	for i, m := range w.nodes[:4] {
+		m.disk = backups[i]
+		m.start()
+	}
+	if w.run(11 * time.Second); w.leader() == nil || w.newest.AwaitsConfirmation() {
+		t.Fatal("four old disks did not just go on")
+	}
+	w.heal()
+	if w.run(5 * time.Second); len(w.newest.Rules) != 1 || !w.newest.AwaitsConfirmation() {
+		t.Fatalf("the cluster goes on with the rules %q, and asks to confirm %v", w.newest.Rules, w.newest.Unconfirmed)
+	}
+}
+
 func TestAVoterThatReturnsWithLostChangesHasItsShardsReset(t *testing.T) {
 	w := running(t, 1, 5, 16)
 	w.run(3 * time.Second)

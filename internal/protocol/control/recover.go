@@ -230,8 +230,9 @@ func (c *Control) successor(last *state.State, log consensus.Log, founders []ans
 	s.Index, s.LastNode = (s.Index/recoveryIndexes+1)*recoveryIndexes+state.MaxVoters, s.LastNode+recoveryNodes
 	s.Mark = consensus.Mark{Term: (log.Term/recoveryTerms + 1) * recoveryTerms, Index: log.Last().Index + 1}
 	s.RefoundedIn = s.Index
+	s.Format = max(s.Format, cluster.SixthFormat) // the release before would forget the ancestor, and with it every cursor
 	s.AddGap(last.Index, now)
-	s.DoubtRules(s.Cluster)
+	s.DoubtRules(s.Cluster, now)
 	for i, n := range s.Nodes {
 		if n.Working() {
 			s.Nodes[i].State, s.Nodes[i].DownAfter = cluster.Down, last.LastNode

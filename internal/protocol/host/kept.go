@@ -31,7 +31,7 @@ func (h *Host) release(key string, w *waiting, room int) (stays bool) {
 		h.answer(w, result)
 		return false
 	}
-	if h.kept.join(identity(w.event()), w.batch) || h.stalls.of(h.env.View.ShardOf(key)).full {
+	if h.kept.join(identity(w.event()), w.batch) || h.stalls.of(h.env.View.ShardOf(key)).shut {
 		room = 0
 	}
 	return h.retry(key, w, room)
@@ -116,7 +116,7 @@ func (h *Host) releaseQueued() {
 func (h *Host) releaseWaiting(s *resident) (awaited bool) {
 	now, sent, staying, broken := h.env.Now, s.sent(), s.events[:0], false
 	working := s.phase == queued || s.phase == searching || s.phase == fetching && now-s.fetchedAt < answerAfter
-	shut, clogged := s.phase == parked && h.stalls.of(s.shard).full, h.clogsStreams(s)
+	shut, clogged := s.phase == parked && h.stalls.of(s.shard).shut, h.clogsStreams(s)
 	for i, w := range s.events {
 		stays, age := true, now-w.batch.since
 		switch {

@@ -30,7 +30,7 @@ func (h *Host) askAbout(w *waiting) {
 
 // ripe returns the events that are to be folded next: the first, and those up to the next that still waits for notes.
 func (h *Host) ripe(s *resident) []waiting {
-	onlyAnswers := h.stalls.of(s.shard).full && s.events[0].event().IsAnswer()
+	onlyAnswers := h.stalls.of(s.shard).shut && s.events[0].event().IsAnswer()
 	for i := range s.events {
 		if i > 0 && (s.events[i].asksUntil > h.env.Now || onlyAnswers && !s.events[i].event().IsAnswer()) {
 			return checkedFirst(s.events[:i])
@@ -76,7 +76,7 @@ func (h *Host) Told(about event.Subject, told *event.Told) {
 		Told: &event.Told{After: told.After, Unsure: told.Unsure, Answer: true},
 	}
 	h.enqueue(n, waiting{batch: &batch{Batch: request.Batch{Events: []event.Event{answer}}, since: h.env.Now, arrived: h.env.Now}})
-	if s := h.residents.findNamed(n); s.phase == parked && h.stalls.of(s.shard).full { // the events before it wait for room
+	if s := h.residents.findNamed(n); s.phase == parked && h.stalls.of(s.shard).shut { // the events before it wait for room
 		last := len(s.events) - 1
 		s.events = slices.Insert(s.events[:last], 0, s.events[last])
 	}

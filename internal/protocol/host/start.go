@@ -134,7 +134,7 @@ func (h *Host) Overloaded() bool { return h.limiter.crowded(h.env.Now) || h.queu
 func (h *Host) waiting() int { return h.ready.len() + h.queue.events }
 
 func (h *Host) serving(shard int) bool {
-	return h.env.Leaders()[shard].Normal && !h.stalls.of(shard).full
+	return h.env.Leaders()[shard].Normal && !h.stalls.of(shard).shut
 }
 
 // serves reports whether an operation's shard takes it. One that lacks room still takes a note's answer, which verdicts and expiry wait for.

@@ -112,7 +112,7 @@ func (h *home) foldDelegations(t *waitQueue, rec *replica.Record) {
 	}
 	c.OnlyAnswers = onlyAnswers
 	env.Describe(&c, m)
-	if !h.mayWrite(&c, rec) {
+	if !h.mayAccept(&c, rec) {
 		t.loaded = nil
 		return
 	}

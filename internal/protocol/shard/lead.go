@@ -57,6 +57,12 @@ func (h *home) logService() {
 	}
 }
 
+// isCutOff reports whether the home hears no leader, and its last probe is overdue. Others may be going on without it, under newer rules.
+func (h *home) isCutOff() bool {
+	p := &h.serviceProbe
+	return h.replica.Applied() < p.index && h.env.Now-h.env.Clock.Lead-p.at > 2*serviceEvery
+}
+
 // watchLeaders has the backups replace silent homes, while no control group does. Deadlines would otherwise wait for a home that is
 // dead, and one that was suspended would go on by a clock that has stood still.
 func (s *Set) watchLeaders() {

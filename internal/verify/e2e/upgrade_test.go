@@ -233,6 +233,42 @@ func TestUpgradeAfterARecover(t *testing.T) {
 	}
 }
 
+func TestARestoreBeforeTheUpgradeIsFinalized(t *testing.T) {
+	u := newUpgrade(t)
+	if !u.mixes() {
+		t.Skip("there is no going back to that release")
+	}
+	u.run(0, dutyRules, "rules", "put", "-")
+	u.install(u.next)
+	u.binary = u.next
+	restart := func(whileStopped func(*local.Node)) {
+		for _, n := range u.Nodes {
+			n.Kill()
+		}
+		for _, n := range u.Nodes {
+			whileStopped(n)
+			u.must(n.Start())
+		}
+		u.must(u.WaitHealthy(u.Context()))
+	}
+	wantDoubtIn := func(format uint64) {
+		state, err := u.Nodes[0].Client().Cluster(u.Context())
+		if u.must(err); state.Format != format || len(state.Unconfirmed) == 0 {
+			t.Errorf("the format is %d, want %d, and the rule sets to confirm are %v", state.Format, format, state.Unconfirmed)
+		}
+		u.run(0, "", "rules", "confirm")
+	}
+	restart(func(*local.Node) {})
+	before, err := u.Nodes[0].Client().Cluster(u.Context())
+	u.must(err)
+	u.run(0, "", "recover", "--restored", "--yes")
+	wantDoubtIn(before.Format)
+
+	// The release before would forget the identity that this one comes from, and so refuse every cursor.
+	restart(func(n *local.Node) { u.run(0, "", "recover", "--restored", "--yes", "--data", n.Dir) })
+	wantDoubtIn(cluster.SixthFormat)
+}
+
 // keepersOf returns the nodes that store a parcel's verdicts, and the others.
 func (u *upgrade) keepersOf(key string) (keepers, others []*local.Node) {
 	m, err := u.Nodes[0].Client().Monitor(u.Context(), "parcel", key)

@@ -271,13 +271,18 @@ func TestAHomeThatIsALittleAheadMakesNoShortTimeoutEarly(t *testing.T) {
 	}
 }
 
-func TestALongerRetentionMarksNothingForAResetThatHasLapsed(t *testing.T) {
+// No retention ends the marking, and none begins it again.
+func TestALongerRetentionMarksNothingOnceTheMarkingHasBeenStopped(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.putRules(Rules+"# short\n", cluster.Retention{Entity: Entity, Retain: 20 * time.Second, RetainIdle: 20 * time.Second})
 	s.restoreInPlace()
 	s.Run(s.Pending + within + max(s.Retain, s.RetainIdle) + s.RetainIdle + 5*time.Second)
+	if s.View().Marking() == 0 {
+		t.Fatal("the marking has ended by itself")
+	}
+	(&Workload{world: s.World}).stopMarking()
 	s.ack(s.home, ev("k", "a", "s", 1))
 	s.putRules(Rules+"# long\n", cluster.Retention{Entity: Entity, RetainIdle: 1000 * time.Hour})
 	s.ack(s.home, ev("k", "b", "s", 2), ev("new", "a", "s", 1))

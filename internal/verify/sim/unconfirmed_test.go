@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"rove.example/rove/internal/model/request"
+	"rove.example/rove/internal/model/verdict"
+	"rove.example/rove/internal/protocol/core"
+	"rove.example/rove/internal/protocol/peerproto"
+	"rove.example/rove/internal/verify/known"
+)
+
+// The event of these tests passes the first rules, and violates the second, which the loss takes away.
+var (
+	laxRules    = fmt.Sprintf(limitRules, Entity, 1)
+	strictRules = fmt.Sprintf(limitRules, Entity, 0)
+)
+
+const limitRules = "entity: %s\nrules: [{name: r, when: a as p, assert: p.n <= %d}]\n"
+
+// wantViolatedOnceConfirmed requires that a key gets no verdict until the strict rules are back, and then the one that it had.
+func (s *stage) wantViolatedOnceConfirmed(n *Node, key string) {
+	s.t.Helper()
+	acked := false
+	s.Send(n, ev(key, "a", "s", 1), func(request.Result) { acked = true })
+	s.Run(30 * time.Second)
+	if got := s.outcomesOf(key, "r"); acked || len(got) > 0 {
+		s.t.Fatalf("rules that nobody has confirmed have given %v (acknowledged: %v)", got, acked)
+	}
+	s.putRules(strictRules)
+	s.LeavesRulesUnconfirmed = false
+	s.await(time.Minute, "the event is acknowledged", func() bool { return acked })
+	if err := differs(s.outcomesOf(key, "r"), []verdict.Outcome{verdict.Violated}); err != nil {
+		s.t.Error(err)
+	}
+}
+
+// recoverAfterRefusing cuts two nodes off, has the first refuse an event some time later, and recovers them without the others.
+func (s *stage) recoverAfterRefusing(wait time.Duration, survivors ...*Node) {
+	s.t.Helper()
+	s.putRules(laxRules)
+	s.Net.Blocked = func(from, to *Node, _ []byte) bool {
+		return slices.Contains(survivors, from) != slices.Contains(survivors, to)
+	}
+	s.Run(wait)
+	s.expect(s.submit(survivors[0], ev("k", "a", "s", 1)), request.Retry)
+	destroy(slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return slices.Contains(survivors, n) })...)
+	s.LeavesRulesUnconfirmed = true
+	s.recoverAt(survivors[0])
+}
+
+// A host keeps a copy of the event. A home could also have logged it.
+func TestARefusedEventWaitsForTheRulesAfterARecovery(t *testing.T) {
+	for name, first := range map[string]int{"the home survives": 0, "the home is lost": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 5, 1)
+			n := s.members()[first]
+			s.recoverAfterRefusing(3*time.Second, n, s.members()[first+1])
+			s.wantViolatedOnceConfirmed(n, "k")
+		})
+	}
+}
+
+func TestAnEventThatAHomeLoggedAsItWasCutOffWaitsForTheRules(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 5, 1)
+	s.recoverAfterRefusing(0, s.home, s.backup)
+	known.Bug(t, differs(s.outcomesOf("k", "r"), []verdict.Outcome{}), "got [satisfied]")
+}
+
+// The hosts still have a view from before the declaration, so only the home can stop them. Several make it fold their events itself.
+func TestHostsThatHaveNotHeardOfARestoreGetNothingJudged(t *testing.T) {
+	for _, count := range []int{1, 3} {
+		t.Run(fmt.Sprint(count, " hosts"), func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, 12, 1)
+			s.putRules(laxRules)
+			s.ack(s.home, ev("k", "b", "s", 1))
+			hosts := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return s.votes(n) || slices.Contains(s.members(), n) })[:count]
+			s.hold(func(_, to *Node, frame []byte) bool {
+				return slices.Contains(hosts, to) && frame[0] == peerproto.Control
+			})
+			s.LeavesRulesUnconfirmed = true
+			s.home.Do(func(c *core.Core) { c.Control().DeclareRestore(0, func(error) {}) })
+			s.awaitReset()
+			for seq := range uint64(20) {
+				for _, n := range hosts {
+					s.submit(n, ev("k", "a", n.Name, seq+1))
+				}
+				s.Run(100 * ms)
+			}
+			if hosts[0].Core.View().AwaitsConfirmation() {
+				t.Fatal("the hosts have heard of the restore")
+			}
+			s.Net.Blocked = nil
+			s.Run(5 * time.Second)
+			if got := s.outcomesOf("k", "r"); len(got) > 0 {
+				t.Errorf("rules that nobody has confirmed have given %v", got)
+			}
+		})
+	}
+}
+
+func TestARestoreThatACursorShowsHasTheRulesConfirmedOnce(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, 3, 4)
+	s.putRules(laxRules)
+	backup := s.snapshots()
+	s.putRules(strictRules)
+	s.ack(s.home, ev("k", "a", "s", 1))
+	cursor := s.cursorAtEnd()
+	s.LeavesRulesUnconfirmed = true
+	s.restartAll(backup, false)
+	s.showCursor(cursor)
+	s.wantViolatedOnceConfirmed(s.home, "k")
+
+	s.LeavesRulesUnconfirmed = true
+	s.restartAll(nil, false)
+	s.showCursor(cursor)
+	s.ack(s.home, ev("later", "a", "s", 1))
+}
