@@ -47,6 +47,8 @@ The outage's length comes from the wall clock, which each node saves beside clus
 At first it counted up to the outage's end. A node with an old disk then took two outages for one, and an answer passed 0.6 s late.
 A node that has restarted since, or has a new disk, knows no length and takes 0. The random test's oracle used to excuse a trigger that an outage had found with its sender. It now holds that to its emit too,
 with 0.5 s for each outage in place of 0.25 s, since one seed in 600 had two nodes 0.28 s apart on the outage's end. In return it no longer asks that such a pair be `satisfied`.
+A second reader put the 0.25 s back, since nodes could allow for their difference. Of 1,333 seeds, one then failed, with an answer that passed 0.259 s late and no outage. Both are known issues,
+and so is the timely pair that is now `overdue`: its two ages prove it timely without any wall clock.
 Without the length, all events of an outage would be `overdue`. To compare the two ages directly needs no wall clock, but counts the outage, and the monitor would have to know which stamps lie on the same side of it.
 
 The price is that a timely SQL answer is `overdue` if no relay ran for all of `within`. PostgreSQL's `track_commit_timestamp` would close the span, but it is off by default and was not built on.

@@ -138,11 +138,11 @@ Another reader, who wrote none of the proofs or of the code, tried to refute eac
 | [A cache that replays a past](bugs/what-a-client-cannot-tell-apart.md) | A caller with no library can check no nonce, and a cache that ignores one header can ignore `no-store`. | `TestOnlyVaryKeepsACacheFromReplayingThePastOfACallerWithNoLibrary` |
 | [A slow link beside a standstill](bugs/clock-that-stood-still.md) | A round trip bounds a clock only to within its own length, and a standstill voids all earlier ones. | `TestALateAnswerDoesNotPassAfterAStandstillBehindASlowLink` |
 
-These are **no** limits. Their two runs differ in something that a system could see, or one answer is right in both. They are known issues, and the first two came back from the page of promises.
+These are **no** limits. Their two runs differ in something that a system could see, or one answer is right in both. They are known issues unless fixed, and the first two came back from the page of promises.
 
 | bug | what would do better |
 |---|---|
-| A trigger and its late answer wait out a restart of all nodes. | Both stamps are moved up to the restart, so an answer that was 58 s late passed in the simulator, with no mark. Their ages still show how far apart they were. The answer is surely timely if that is within its time, and may be `overdue` otherwise. Wall clocks, or a sender that noted when it last heard a node, would bound the outage too. |
+| A trigger and its late answer wait out a restart of all nodes. | Both stamps are moved up to the restart, so an answer that was 58 s late passed in the simulator, with no mark. Their ages still show how far apart they were. The answer is surely timely if that is within its time, and may be `overdue` otherwise. Wall clocks, or a sender that noted when it last heard a node, would bound the outage too. [That pass is now fixed](ages.md#one-time-was-not-enough), and the needless `overdue` is left. |
 | An answer overtakes its trigger at a clock that has stood still. | The home could check every stamp of an answer, as it checks those near a deadline. [That costs round trips](ages.md#a-clock-that-has-stood-still), which is no proof. |
 | A broker loses what a killed connector has read. | Storing the landmark first [finds it](bugs/kill-between-commits-hid-a-loss.md). That was too dear in the control group, but a shard could store it with the batch. Only the loss of unread records is a limit. |
 | A producer is slow to learn of new partitions. | Reading all partitions to their ends narrows it to records in flight, and finds the test's case. |

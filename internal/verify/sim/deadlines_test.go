@@ -128,14 +128,14 @@ func (o *outages) watch(w *World, down bool) {
 	w.After(limits.Tick, func() { o.watch(w, down) })
 }
 
-// between returns how much of the time between two others does not count. That includes what each outage loses before it, and the time in which nodes differ on its end.
+// between returns how much of the time between two others does not count. That includes what each outage loses before it.
 func (o outages) between(from, to time.Duration) time.Duration {
 	first, _ := slices.BinarySearch(o, from-limits.Tick)
 	end, _ := slices.BinarySearch(o, to+limits.Tick)
 	var total time.Duration
 	for i := first; i < end; i++ {
 		if total += limits.Tick; i == 0 || o[i]-o[i-1] > limits.Tick {
-			total += 500 * ms
+			total += 250 * ms
 		}
 	}
 	return total

@@ -50,3 +50,18 @@ func TestALateAnswerDoesNotPassAfterAStandstillThoughItOvertakesItsTrigger(t *te
 		return s.lateAnswerPassed()
 	})
 }
+
+// Their ages show that the answer was in time, however long the outage was.
+func TestATimelyAnswerCountsThoughAllNodesRestartBeforeItsTriggerComes(t *testing.T) {
+	knownOnlyWith(t, "in time is overdue", func(t *testing.T, restart bool) error {
+		s := raceStage(t)
+		s.emit(askEvent, 0)
+		s.Run(10 * ms)
+		s.emit(answerEvent, 0)
+		if s.Run(5 * raceWithin); restart {
+			s.restartAll(nil, false)
+		}
+		s.ack(s.home, askEvent, answerEvent)
+		return s.noneOverdue(t)
+	})
+}
