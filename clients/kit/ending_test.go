@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
@@ -80,6 +81,29 @@ func TestAProgramAnswersRollsAndFinishes(t *testing.T) {
 			await(t, "an answer from each of its processes", func() bool { return node.Heard() >= rings })
 			a.must(t, step{Do: "close"})
 			await(t, "its end", func() bool { return slices.Contains(slices.Collect(maps.Values(node.Senders())), true) })
+		}
+	})
+}
+
+// A container that was restored from a checkpoint has such a clock.
+func TestADrainerDatesTheEventsOfAnotherTimeNamespace(t *testing.T) {
+	behind := []string{"unshare", "--time", "--monotonic=-60"}
+	if output, err := exec.Command(behind[0], append(behind[1:], "true")...).CombinedOutput(); err != nil {
+		t.Skipf("%v does not work here: %v: %s", behind, err, output)
+	}
+	inEachLanguage(t, func(t *testing.T, command []string) {
+		node, spool := streamtest.Start(t, 1), streamtest.Spool(t)
+		node.SetDown(true)
+		a := startAgent(t, slices.Concat(behind, command), "ROVE_URL="+node.URL, "ROVE_SPOOL="+spool)
+		began := time.Now()
+		emitMany(t, a, 1)
+		a.end(t, syscall.SIGKILL)
+		time.Sleep(time.Second)
+		node.SetDown(false)
+		node.Drain(t, spool)
+		await(t, "the event", func() bool { return distinctEvents(node) == 1 })
+		if age := node.Events()[0].Age; age < time.Second || age > time.Since(began)+time.Second {
+			t.Errorf("after %v the event is %v old", time.Since(began), age)
 		}
 	})
 }

@@ -1,5 +1,6 @@
 // The records of one client, as docs/reference/ring.md gives them.
 import { createHmac, randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { crc32 } from "node:zlib";
 import { Writer } from "./bytes.js";
 import { RoveError, type Settings } from "./options.js";
@@ -32,6 +33,14 @@ function decodeProgress(data: Buffer): Progress {
   return Object.fromEntries(PROGRESS_FIELDS.map((name, i) => [name, Number(data.readBigUInt64LE(8 * i))])) as Progress;
 }
 
+function nameClock(): string {
+  try {
+    return `${bootID()}\n${readFileSync("/proc/self/timens_offsets", "utf8")}`.trimEnd();
+  } catch {
+    return bootID();
+  }
+}
+
 export function encodeHeader(settings: Settings, salt: number, boot: string): Buffer {
   const { process, token, bufferBytes, giveUpMs, window } = settings;
   const proof = token ? createHmac("sha256", token).update(`rove ring ${process}`).digest() : Buffer.alloc(0);
@@ -62,7 +71,7 @@ export class Ring {
     private readonly salt = randomBytes(4).readUInt32LE(),
   ) {
     const { spool, onError } = settings;
-    this.header = encodeHeader(settings, salt, bootID());
+    this.header = encodeHeader(settings, salt, nameClock());
     try {
       if (spool !== "off") this.file = new RingFile(settings, this.header);
     } catch (error) {

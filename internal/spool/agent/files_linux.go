@@ -139,7 +139,8 @@ func (a *Agent) serveFile(f *ringFile, h ring.Header, route Route, bell func(*ri
 	if err != nil || f.removed() {
 		return err
 	}
-	s.file, s.stored, s.sameBoot = f, f, h.Boot != "" && h.Boot == ring.Boot()
+	s.file, s.stored = f, f
+	s.lead, s.sameBoot = ring.Lead(h.Boot)
 	stopBell, err := bell(f, func() {
 		if current := s.current.Load(); current != nil {
 			current.drainer.Arm()

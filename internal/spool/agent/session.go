@@ -26,7 +26,8 @@ type session struct {
 	identity ring.Identity
 	file     io.ReaderAt  // nil on a dialled line
 	stored   ring.Storage // nil unless it is the writer's own file
-	sameBoot bool         // this process has the clock of the records
+	sameBoot bool         // this process has the clock of the records, but for the lead
+	lead     time.Duration
 	pumped   pumped
 	dead     atomic.Bool
 	line     atomic.Pointer[line]
@@ -117,7 +118,7 @@ func (a *attempt) Look() (time.Duration, bool) {
 	a.rolls, a.tails = append(a.rolls, a.tails...), nil
 	a.mu.Unlock()
 	if a.sameBoot {
-		return ring.Now(), true
+		return ring.Now() + a.lead, true
 	}
 	return a.pumped.clock()
 }

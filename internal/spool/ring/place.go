@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 )
 
 const (
@@ -78,10 +79,26 @@ func isDirectory(path string) bool {
 	return err == nil && info.IsDir()
 }
 
-// Boot tells this boot's monotonic clock from any other's. It is empty if that is unknown.
+// Boot names this process's monotonic clock by its boot, and by the offsets of its time namespace. It is empty if that is unknown.
 func Boot() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // other systems have none
-	return strings.TrimSpace(string(id))
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets")  // nor has Linux before 5.6
+	return strings.TrimSpace(string(id) + string(offsets))
+}
+
+// Lead returns how far the clock that a Boot names is ahead of this process's, if both are of one boot.
+func Lead(boot string) (lead time.Duration, known bool) {
+	id, offset := parseBoot(boot)
+	ownID, ownOffset := parseBoot(Boot())
+	return offset - ownOffset, id != "" && id == ownID
+}
+
+func parseBoot(boot string) (id string, offset time.Duration) {
+	id, offsets, _ := strings.Cut(boot, "\n")
+	var clock string // whose name is a number on Linux 5.6
+	var seconds, nanoseconds int64
+	_, _ = fmt.Sscan(offsets, &clock, &seconds, &nanoseconds) // with no offsets, both stay 0
+	return id, time.Duration(seconds)*time.Second + time.Duration(nanoseconds)
 }
 
 // Remove deletes a ring's files.

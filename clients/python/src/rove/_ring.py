@@ -1,5 +1,6 @@
 """The records of one process, as docs/reference/ring.md gives them. Whoever calls a ring holds the lock."""
 
+import contextlib
 import hmac
 import math
 import mmap
@@ -7,6 +8,7 @@ import os
 import struct
 from collections import deque
 from collections.abc import Collection
+from pathlib import Path
 from time import monotonic_ns
 from typing import NamedTuple
 from zlib import crc32
@@ -41,6 +43,12 @@ def now() -> int:
     return monotonic_ns() // 1000
 
 
+def _name_clock() -> str:
+    with contextlib.suppress(OSError):
+        return f"{boot_id()}\n{Path('/proc/self/timens_offsets').read_text()}".rstrip()
+    return boot_id()
+
+
 def encode_header(settings: Settings, process: str, salt: int, boot: str) -> bytearray:
     proof = hmac.digest(settings.bearer.encode(), f"rove ring {process}".encode(), "sha256") if settings.bearer else b""
     options = settings.buffer_bytes, 1000 * settings.give_up, settings.window
@@ -70,7 +78,7 @@ class Ring:
         if self.is_open:
             return
         self.is_open, spool = True, self._settings.spool
-        header = self._header = encode_header(self._settings, self._process, self._salt, boot_id())
+        header = self._header = encode_header(self._settings, self._process, self._salt, _name_clock())
         try:
             if spool != "off":
                 self.file = RingFile(self._settings, self._process, bytes(header))

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -48,9 +50,17 @@ final class Ring {
 
   Ring(Settings settings, int salt) {
     this.salt = salt;
-    byte[] first = encodeHeader(settings, salt, Sealer.bootId());
+    byte[] first = encodeHeader(settings, salt, nameClock());
     file = settings.spool().equals("off") ? null : open(settings, first);
     header = file == null ? Decoder.littleEndian(first) : file.memory;
+  }
+
+  private static String nameClock() {
+    try {
+      return Sealer.bootId() + "\n" + String.join("\n", Files.readAllLines(Path.of("/proc/self/timens_offsets")));
+    } catch (IOException e) {
+      return Sealer.bootId();
+    }
   }
 
   private static RingFile open(Settings settings, byte[] header) {
