@@ -23,12 +23,18 @@ These are simulated, with a cut that spreads for 5 s and every verdict checked. 
 | before | 998, 2,780 | 2,124, 4,157 | 1,773, 3,990 |
 | A: probe a link whose bytes stay undelivered, through the teams; appeal every 200 ms; take all of a silent leader's shards; a leader with no quorum ignores pings | 215, 665 | 245, 1,483; 230, 1,115 | 273, 3,337 |
 | A, and one view a second while nodes are down | 222, 933 | 276, 1,293 | 234, 3,396 |
-| B: A, and homes leave a zone that is failing | | 217, 893; 136, 415 | |
-| **B, but leaders answer pings as before** | | 217, 893; 136, 415 | |
+| B: A, and homes leave a zone that is failing | | 217, 893; 136, 415 | 188, 2,800 |
+| C: B, but leaders answer pings as before | | 217, 893; 136, 415 | |
+| **C, and no node of that zone passes views on,** with 2 ms for each view | | | 54, 486 |
 
 **Repairing links one by one can't win.** Late in the cut nearly every third node is cut off too, and each try costs 0.1 to 0.2 s. All the slow verdicts that were left under A came 2 s or more into the cut.
 By then the view already showed several nodes of one zone down. So a zone counts as failing once over two of its nodes, one in 32 of them, and two thirds of all that have failed, have done so within 10 s.
 Its homes then go to their backups in one view, which needs no copy. Its nodes also stop answering appeals with takeovers, since they would take the lead from a good home that only they can't reach.
+
+Among 1,000 nodes, whole shards then still stalled until the cut was complete. Views go through tellers, and a third of those were in the zone, so their groups heard of no new epoch.
+
+**Real processes don't confirm the gain.** Sixty on four busy cores had a slowest verdict of 4.8, 4.6 and 1.6 s in a spreading cut, against 4.9 and 5.5 before. In a sudden loss they had 4.0, 1.1, 1.9 and 2.6 s, against 1.9 and 1.8.
+Those runs were before the change of tellers. Each view costs all sixty at once there, and we did not trace them.
 
 A rack's loss in a zone can set that off needlessly. It costs two elections for a third of the shards, and gives the other zones half as many homes again until the repair has ended.
 
@@ -41,3 +47,5 @@ A rack's loss in a zone can set that off needlessly. It costs two elections for 
 - Letting a link that is full and delivers put appeals off did not help `TestLargeEventsJamNoSlowLinks`: 8 of 36 seeds failed, against 7.
 
 `TestACutThatSpreadsOverAZoneDelaysNoVerdictByASecond` has 120 nodes that pay for views and bytes. Its slowest verdict took 2.3 s before, and takes 0.23.
+
+Keeping spares out of it while all of a leader's links have queues did not shorten those jams either: the longest of 24 bursts took 21 s against 26, and the median rose.

@@ -37,7 +37,7 @@ The calm figures leave out the fifth node, which adds about a sixth.
 | **A copy gains on the kept log.** | At the least share, a large node's repair would take hours, and the log would fill the disks. This is by computation. |
 | **Homes are evened out** between holders, and moves wait for the repair. | One backup inherited all of a dead node's homes. With a core for each node, capacity fell to 55%. |
 | **Garbage may grow with what must be scanned,** and a node with shards has 256 MiB. | In a backlog the collector took a fifth of the CPU, much of it for the stacks of waiting posts. |
-| **Small posts have a quota** of about 2 s. | They had none, so 100,000 parsed events waited in the nodes. |
+| **Small posts have a quota,** and wait for it for 2.2 s. | They had none, so 100,000 parsed events waited in the nodes. |
 | **A command's calls share their signs of life,** and keep their connections. | Each slow post asked `/readyz` twice a second, on a new connection. Serving connections took 22% of the nodes' CPU. |
 
 ## What failed, and wrong guesses
@@ -48,3 +48,37 @@ The calm figures leave out the fifth node, which adds about a sixth.
 - We took the kept log for the whole of the merges' rise. Setting it apart gained a quarter of that, and the dictionary was the rest.
 - We blamed followers' renewals for 3 to 6% that went on reading catalogs after each kill, and built a short cut. It was the trace log's sifting, which begins at about that time, when the log is full. The short cut is gone.
 - A low priority for background threads was [rejected before](copies-that-yield.md), and we did not try it.
+
+## Results
+
+Five or six clusters ran side by side on 32 virtual cores and one disk, so each one's speed depended on what its neighbours did. No verdict was bad. The load had one core, which 32,000 events/s keep 74% busy.
+
+| build | capacity, thousand events/s | slowest verdict at 80% of that, s |
+|---|---|---|
+| `5a0151f3` | 30, 32, 36, 37 | kill: 53, 63, 65, 65 |
+| the same with `--memory 256MiB` | 35 | kill: 1.7 |
+| the gear, the spare share and a tight quota, with 128 and 256 MiB | 31; 36 | kill: 105; 105 |
+| also a loose quota, the log apart, hurried merges, few successors, and calls that share signs of life | 40; 41 | kill: 1.4; pause, with the old calls: 0.99 |
+| also even homes, and copies that gain on the log | 39 | kill: 0.65 |
+| also [the changes for zones](a-cut-that-spreads.md), for 180 s | 41, 51, 51; 43, 51, 52 | kill: 22, 67, 61; pause: 30, 67, 67 |
+| also a longer wait for small posts, on a host that was starved | 17, 17, 16; 17 | kill: 27, 24, 20; pause: 28 |
+
+**The aim of a second at 80% is missed.** It held while the capacity was measured at 40,000, and never at 51,000, where the load's own core is full too.
+Under a closed loop, the survivors carried 85 to 90% of the calm rate on shared cores, and 62% with a core for each node. On the starved host they carried 70%.
+So 80% is on the edge on shared cores, and beyond it otherwise. With a core for each node, 80% of what four nodes carry gave 123 and 126 s, and four such nodes with no fault fell behind after 40 s too.
+The kept log and its extra spare are the largest cost that is left. A minute's capacity also still flatters, since the tables grow.
+
+What did change is the fall. 40 to 60 s after the kill, `5a0151f3` carried 5,000 to 8,000 events/s, and this build 20,000 to 27,000. On the starved host it carried the same rate under a backlog of 25 s as under none.
+
+| twice the capacity | share carried, % |
+|---|---|
+| small posts, `5a0151f3` | 7 |
+| they wait 0.8 s for a quota of 1.6 s | 51, 47, 36, 34 |
+| **they wait 2.4 s for a quota of 0.4 s** | 79, 67, 77 |
+| the library, on two cores, with a bystander's p99 of 232, 190 and 209 ms | 117, 99, 84 |
+| the library of `5a0151f3`, on three, with 136, 124 and 152 ms | 116, 128, 125 |
+
+About 14,000 posts were open at once, and the load's three cores were full. The wait that was kept is 2.2 s, since that is how long one notice holds deadlines back.
+A bound on a command's open posts would have ended the refusals in this test, but no other sender would gain, so it was not built.
+
+A million deadlines among 10 million monitors were 4.8 s late, with a p99 of 59 ms for other keys, against 5.7 s and 76 ms. That is one run of each on 16 cores, and misses the aim of 3 s. No hour's soak was run.

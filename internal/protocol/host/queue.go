@@ -13,8 +13,6 @@ import (
 const (
 	// roundTime is about how long a sender's quota lasts it. That is within the silence that a client puts up with.
 	roundTime = 400 * time.Millisecond
-	// Small bodies may wait in the queue for about smallRounds of those. To refuse one costs nearly as much as to take it, so a brief backlog must not.
-	smallRounds = 4
 	// overdueAfter is how long a batch waits for its tag to come up, before it goes by its age too.
 	overdueAfter = time.Second
 	// maxCredit is how much of its share a sender may save up. In calm it earns that in a second.
@@ -239,7 +237,7 @@ func (q *queue) quotaAfter(b *batch, now time.Duration) request.Quota {
 	s := b.sender
 	if s == nil {
 		quota.Own = max(quota.Shared, min(q.round(), calmQuota))
-		quota.Small = max(request.FirstSmallQuota, smallRounds*q.round())
+		quota.Small = max(request.FirstSmallQuota, q.round())
 		return quota
 	}
 	most := max(s.quota, request.FirstQuota)

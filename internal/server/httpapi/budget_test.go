@@ -180,6 +180,11 @@ func TestSmallBodiesKeepToAQuotaToo(t *testing.T) {
 	}
 	h.eventually("the quota is used", func() bool { return h.waiting() == room })
 	h.refused(h.post(line("B", "paid"), 429), schema.Busy, 0)
+	h.locked(func() {
+		if all := slices.DeleteFunc(slices.Clone(h.noted), func(key string) bool { return key != anyKey }); len(all) != 2 {
+			t.Errorf("deadlines were held for it %d times, and not while it waited and once it was refused", len(all))
+		}
+	})
 	h.release()
 	for range room / request.SmallBatch {
 		h.must(<-answered)

@@ -20,6 +20,8 @@ import (
 const (
 	// quotaTimeout is how long a body that has been read waits for the quota, before it gets 429.
 	quotaTimeout = 800 * time.Millisecond
+	// A small body waits longer, since to refuse one costs nearly as much as to take it. From unreadAfter on, all deadlines wait for it.
+	smallQuotaTimeout, unreadAfter = limits.DeadlineGrace + 200*time.Millisecond, 200 * time.Millisecond
 	// answerTimeout runs from when a body's last byte has arrived. The time that it then waits
 	// in its socket counts, since its sender can't tell that from any other: see timeLeft.
 	answerTimeout = limits.PostAnswer
@@ -97,7 +99,7 @@ func (s *Server) prepare(w http.ResponseWriter, r *http.Request, p *ingest.Body)
 		}
 		now := time.Now()
 		deadline = now.Add(timeLeft(now.Sub(arrived)))
-		err = takeIn(r.Context(), p, min(quotaTimeout, time.Until(deadline)))
+		err = s.awaitQuota(r.Context(), p, arrived, deadline)
 	}
 	if err == nil && r.Header.Get(schema.ResumesHeader) != schema.Ordered {
 		doubtResumed(p.Events)
@@ -153,6 +155,16 @@ func statedAge(r *http.Request) (time.Duration, error) {
 // timeLeft is how long a body may wait for its answer, if it arrived so long ago. It may have waited
 // for room, for the request before it, or for a process that was paused or starved.
 func timeLeft(waited time.Duration) time.Duration { return max(answerTimeout-waited, lastChance) }
+
+// awaitQuota is takeIn for as long as a body of its size may wait.
+func (s *Server) awaitQuota(ctx context.Context, p *ingest.Body, arrived, deadline time.Time) error {
+	timeout := quotaTimeout
+	if p.IsSmall() {
+		timeout = smallQuotaTimeout
+		defer time.AfterFunc(unreadAfter, func() { s.backend.NoteUnread(time.Since(arrived)) }).Stop()
+	}
+	return takeIn(ctx, p, min(timeout, time.Until(deadline)))
+}
 
 // takeIn waits for the quota, and parses a body.
 func takeIn(ctx context.Context, p *ingest.Body, timeout time.Duration) error {
