@@ -230,3 +230,28 @@ func TestTheDoubtOfABreakNeverSettles(t *testing.T) {
 		wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
 	}
 }
+
+// The offset that is moved back stands for a cursor that trails what the cluster has taken, as it does after a kill.
+func TestARecordKeepsItsIdentityWhenTheMappingChanges(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, "{entity: parcel, rules: [{name: once, never: 'first, first'}, {name: seen, when: first, assert: 'true'}]}"), connecttest.StartKafka(t, 1)
+	client, want := kafka.Client(), map[string]string{}
+	topics, err := kmsg.NewPtrMetadataRequest().RequestWith(t.Context(), client)
+	check(t, err)
+	for i, fields := range []string{"match: 'true'", "id: value.id", "id: value.n", "seq: value.n", "match: 'true'"} {
+		key := fmt.Sprint("P", i)
+		want[key] = "satisfied"
+		c := connecttest.Start(t, withItem(stepsOf(kafka, "order: log"), fields), cluster.URLs()...)
+		kafka.AwaitCommitted()
+		produce(t, client, step(key, 1))
+		kafka.AwaitCommitted()
+		c.Stop()
+		commit := kmsg.NewPtrOffsetCommitRequest()
+		commit.Group, commit.Topics = "rove", []kmsg.OffsetCommitRequestTopic{{
+			Topic: connecttest.Topic, TopicID: topics.Topics[0].TopicID, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 0}},
+		}}
+		_, err = commit.RequestWith(t.Context(), client)
+		check(t, err)
+	}
+	wantOutcomes(t, cluster, want)
+}

@@ -56,14 +56,14 @@ func (t *translator) translate(r *kgo.Record, p *partition, entities []string, a
 		var own mapping.Own
 		if found {
 			var unknown, invalid error
-			key := delivery.HashKey(e)
-			if own, unknown = t.mapper.Own(entry, t.inputs.get); unknown == nil {
+			key, naming := delivery.HashKey(e), p.namingAt(r, e.Entity)
+			if own, unknown = t.own(entry, naming, key, e); unknown == nil {
 				unknown = t.checkSeq(key, own)
 			}
 			if unknown != nil {
 				*e, own = mapping.NoticeOf(e), mapping.Own{}
 			}
-			if e.ID = t.identify(r, p, key, own, m.ByLog); !e.Dropped {
+			if e.ID = t.identify(r, p, key, own, cmp.Or(naming, m).ByLog); !e.Dropped {
 				clock := token.Clock(e.Entity, e.Key)
 				e.After, e.Hint, e.Unsure = clock.Latest, clock.Hint, !hasToken && !m.ByLog
 			}
@@ -82,6 +82,17 @@ func (t *translator) translate(r *kgo.Record, p *partition, entities []string, a
 		}
 	}
 	return unmarked, failure
+}
+
+// own returns what the record in hand says of an item's event. A naming, which may be nil, replaces the item's id or seq.
+func (t *translator) own(entry *mapping.Entry, naming *mapping.Mapping, key uint64, e *event.Event) (own mapping.Own, err error) {
+	if naming == nil {
+		return t.mapper.Own(entry, t.inputs.get)
+	}
+	earlier := slices.DeleteFunc(slices.Clone(t.given), func(g given) bool { return g.key != key })
+	own = t.mapper.Named(naming, e.Key, len(earlier), t.inputs.get)
+	own.Time, err = t.mapper.Time(entry, t.inputs.get)
+	return own, err
 }
 
 func (t *translator) checkSeq(key uint64, own mapping.Own) error {

@@ -90,8 +90,8 @@ func (m *membership) assign(ctx context.Context, offsets *kmsg.OffsetFetchRespon
 		p.broke = func(at int64, cause string, lost int64) { breaks[cause] = func() { report(at, cause, lost) } }
 		from := origin{own: m.recall(number, own[number]), others: all, remadeAt: int64(m.announced.RemadeAt), scattered: m.scattered}
 		from.forgotten = slices.ContainsFunc(known.Cursors, func(c cluster.Cursor) bool { return c.Text == cluster.Forgotten })
-		// A connector from before the cluster kept cursors has left only this offset, and no word of its mapping.
-		if group.offset >= 0 && (!group.ours || !m.announced.Tracked && from.own == nil) {
+		from.untracked = group.offset >= 0 && !m.announced.Tracked && from.own == nil
+		if from.untracked || group.offset >= 0 && !group.ours {
 			from.moved = &group.offset
 		}
 		if err := p.resume(ctx, from, m.shape, m.mapping); err != nil {

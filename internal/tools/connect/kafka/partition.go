@@ -24,6 +24,8 @@ type partition struct {
 	// promises, which may be nil, binds some records to the mappings in others.
 	promises *progress.Promises
 	others   map[uint64]*mapping.Mapping
+	// namings has the cursor's former ones, by their texts.
+	namings map[string]*mapping.Mapping
 
 	// Only the goroutine that reads uses these, at the front and behind it.
 	markers, pastMarkers markers
@@ -48,6 +50,14 @@ func (p *partition) mappingAt(r *kgo.Record) *mapping.Mapping {
 		return nil
 	}
 	return p.others[p.promises.MappingAt(r.Partition, r.Offset)]
+}
+
+// namingAt returns what gives a record's events of an entity their identities, if that is not their mapping.
+func (p *partition) namingAt(r *kgo.Record, entity string) *mapping.Mapping {
+	if text, found := p.FormerAt(entity, r.Offset); found && p.mappingAt(r) == nil {
+		return p.namings[text]
+	}
+	return nil
 }
 
 // skip goes on from one offset to a later one, in a log that starts at a third. If whole is set, each that it skips must be an aborted record's.

@@ -2,6 +2,8 @@ package kafka
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 
 	"rove.example/rove/internal/tools/connect/mapping"
@@ -20,6 +22,8 @@ type origin struct {
 	scattered bool
 	// forgotten says that the cluster has read the topic before, and has given up those cursors.
 	forgotten bool
+	// untracked says that a connector from before the cluster kept cursors has left only the group's offset, and no word of its mapping.
+	untracked bool
 }
 
 const (
@@ -52,6 +56,9 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, m *mappi
 		}
 		p.Patchy = end
 	}
+	if err := p.rename(ctx, m.Namings(), from.untracked || from.own != nil && from.own.Topic == now.Topic); err != nil {
+		return err
+	}
 	if remapped {
 		p.noteBreak(p.Offset, "its earlier records were read under another mapping, or one that is forgotten", 0)
 	}
@@ -67,6 +74,32 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, m *mappi
 	p.shape, p.Mapping = now, m.Digest
 	p.reader.Begin(&p.Cursor, m.Entities())
 	return err
+}
+
+// rename leaves their identities to the records that an earlier reader, if there was one, may have sent.
+func (p *partition) rename(ctx context.Context, namings map[string]string, wasRead bool) error {
+	if wasRead && !maps.Equal(p.Current, namings) {
+		start, err := p.log.start(ctx)
+		if err != nil {
+			return err
+		}
+		end, err := p.log.end(ctx)
+		if err != nil {
+			return err
+		}
+		p.Rename(namings, start, end)
+	}
+	p.Current, p.namings = namings, map[string]*mapping.Mapping{"": {}}
+	for _, f := range p.Former {
+		if p.namings[f.Naming] == nil {
+			parsed, err := mapping.Parse(f.Naming, inputNames)
+			if err != nil {
+				return fmt.Errorf("some records have an id or seq that this connector can't read: %w", err)
+			}
+			p.namings[f.Naming] = parsed
+		}
+	}
+	return nil
 }
 
 func (p *partition) grow(cause string) {

@@ -61,7 +61,10 @@ func (m *Mapping) Entities() (all []string) {
 func (m *Mapping) RenameEntities(offsets map[string]int64) map[string]int64 {
 	offsets = maps.Clone(offsets)
 	for _, entity := range m.Entities() {
-		own := slices.DeleteFunc(slices.Clone(m.Entries), func(e *Entry) bool { return e.Entity != entity })
+		own := m.entriesOf(entity)
+		for i, e := range own { // it knew of no id or seq
+			own[i] = &Entry{Entity: entity, Fields: e.Fields, match: e.match, key: e.key, typ: e.typ}
+		}
 		if digest := strconv.FormatUint(xxhash.Sum64String(Selection(own)), 36); offsets[digest] > 0 {
 			offsets[entity] = max(offsets[entity], offsets[digest])
 			delete(offsets, digest)
@@ -125,10 +128,16 @@ func (m *Mapper) Own(entry *Entry, inputs rules.Inputs) (own Own, err error) {
 			return own, in("seq", err)
 		}
 	}
+	own.Time, err = m.Time(entry, inputs)
+	return own, err
+}
+
+// Time evaluates an entry's time, if it has one.
+func (m *Mapper) Time(entry *Entry, inputs rules.Inputs) (at time.Time, err error) {
 	if entry.time != nil {
-		own.Time, err = m.time(entry.time, inputs)
+		at, err = m.time(entry.time, inputs)
 	}
-	return own, in("time", err)
+	return at, in("time", err)
 }
 
 func (m *Mapper) id(x *rules.Expression, inputs rules.Inputs) (string, error) {

@@ -2,7 +2,7 @@
 //
 // It keeps three invariants. See journal/cursors-in-the-cluster.md and journal/mappings-and-offsets.md.
 //   - A record is read without doubt only if this cluster has been sent every earlier one under this mapping, or the keys that may lack one have ended.
-//   - Each entity reads a record once.
+//   - Each entity reads a record once, and gives its events one identity.
 //   - A record that a program was told about is read under the mapping that told of it.
 package progress
 
@@ -23,6 +23,7 @@ type Cursor struct {
 	// Mapping is the digest of the one that its reader has.
 	Mapping uint64 `json:"mapping,omitempty"`
 	Breaks
+	Namings
 }
 
 // Reader is how far one spell of reading has come with each entity.

@@ -163,3 +163,55 @@ func TestAStalledBatchHoldsTheOffsetButNotMemory(t *testing.T) {
 		t.Errorf("it stands at %d", c.Offset)
 	}
 }
+
+// Readers die before they store their cursors, offsets are moved back, and each reader may name or lack any entity.
+func TestARecordHasOneIdentityForEachEntity(t *testing.T) {
+	type given struct {
+		entity string
+		offset int64
+	}
+	renamed := 0
+	for seed := range uint64(1000) {
+		random, named := rand.New(rand.NewPCG(seed, 0)), map[given]string{}
+		var c Cursor
+		var start, next, end int64
+		namings := map[string]string{"a": "", "b": ""} // as release 5a0151f3 read
+		for range 200 {
+			switch n := random.IntN(20); {
+			case n < 6:
+				end++
+			case n == 6:
+				c.Offset = next
+			case n == 7:
+				start = max(start, random.Int64N(c.Offset+1))
+			case n == 8:
+				c.Offset = start + random.Int64N(max(c.Offset-start, 0)+1)
+			case n < 11:
+				namings = map[string]string{"a": ""}
+				for _, entity := range []string{"a", "b"} {
+					if c.Current == nil || random.IntN(4) > 0 {
+						namings[entity] = []string{"", "id", "seq"}[random.IntN(3)]
+					}
+				}
+				c.Rename(namings, start, end)
+				next = c.Offset
+			case next < end:
+				next = max(next, start)
+				for entity, naming := range namings {
+					if former, found := c.FormerAt(entity, next); found {
+						naming, renamed = former, renamed+1
+					}
+					if first, sent := named[given{entity, next}]; sent && first != naming {
+						t.Fatalf("seed %d: %s has named record %d by %q, and now by %q", seed, entity, next, first, naming)
+					} else if next < end {
+						named[given{entity, next}] = naming
+					}
+				}
+				next = min(next+1, end)
+			}
+		}
+	}
+	if renamed < 1000 {
+		t.Errorf("only %d records kept a former naming", renamed)
+	}
+}
