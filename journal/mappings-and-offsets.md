@@ -4,7 +4,7 @@ A mapping had no place in its log. Three open bugs and one needless doubt came f
 
 ## The invariants
 
-1. Each entity reads a record once.
+1. Each entity reads a record once, and [gives its events one identity](bugs/a-new-id-counts-records-twice.md).
 2. A record that a program was told about is read under the mapping that told of it.
 
 `tools/connect/progress` has both, with the cursor and the breaks, and knows nothing of Kafka. Each has a random test.

@@ -26,4 +26,6 @@ type Cursors struct {
 	Kept bool `json:"kept"`
 	// Cursors has those of all topics with the name, sorted by connector and partition.
 	Cursors []cluster.Cursor `json:"cursors"`
+	// Entities lists those that have rules.
+	Entities []string `json:"entities,omitempty"`
 }

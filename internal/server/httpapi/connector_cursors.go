@@ -28,6 +28,11 @@ func (s *Server) postCursors(c *change) (any, error) {
 		return nil, err
 	}
 	answer := schema.Cursors{Kept: true, Cursors: []cluster.Cursor{}}
+	if standing.Rules != nil {
+		for _, entity := range standing.Rules.Entities() {
+			answer.Entities = append(answer.Entities, entity.Name)
+		}
+	}
 	for _, cursor := range view.Cursors {
 		if view.Connector(cursor.Connector).Topic() == call.Topic {
 			answer.Cursors = append(answer.Cursors, cursor)

@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
 
+	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/tools/local"
 	"rove.example/rove/internal/verify/connecttest"
@@ -269,4 +270,44 @@ func TestDoubtTowardsATopicSettlesOnceItsConnectorsAreHeard(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	connecttest.Start(t, mapping, cluster.URLs()[1:]...)
 	wantOutcomes(t, cluster, map[string]string{"unread": "inconclusive", "skipped": "violated"})
+}
+
+// The killed connector's partition waits for its session's end, and its cursor is from when the entity had no rules.
+func TestDoubtSettlesOnlyOnceAnEntityWithNewRulesHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	const others = "{entity: other, rules: [{name: r, never: first}]}"
+	cluster, kafka := localtest.Start(t, others), connecttest.StartKafka(t, 1)
+	mapping := stepsOf(kafka, "order: log")
+	produce(t, kafka.Client(), step("unread", 1))
+	c := connecttest.Start(t, mapping, cluster.URLs()...)
+	await(t, "the cursor to be stored", func() bool {
+		known, err := cluster.Nodes[0].Client().Cursors(t.Context(), schema.CursorsCall{Topic: connecttest.Topic})
+		return err == nil && len(known.Cursors) > 0 && strings.Contains(known.Cursors[0].Text, "landmarks")
+	})
+	c.Crash()
+	connecttest.Start(t, mapping, cluster.URLs()...)
+	_, err := cluster.Nodes[0].Client().PutRules(t.Context(), []byte("{entity: parcel, settle: 1s, rules: [{name: r, when: handled, require: first}]}"))
+	check(t, err)
+	rove := service(t, cluster)
+	rove.Emit(rove.Import(t.Context()), "parcel", "unread", "handled")
+	wantOutcomes(t, cluster, map[string]string{"unread": "inconclusive"})
+}
+
+// Each new reader finds again that the entity with no rules lacks the topic's first record.
+func TestABreakBehindTheFrontLeavesOtherEntitiesSure(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules+"    unordered: ignore"), connecttest.StartKafka(t, 1)
+	mapping := stepsOf(kafka, "order: log, starts: {parcel: [first]}") + `    - {entity: gift, key: '"gift"', type: '"sent"'}`
+	produce(t, kafka.Client(), step("gone", 1))
+	check(t, kafka.DeleteRecords(connecttest.Topic, 0, 1))
+	for n := 1; n <= 3; n++ {
+		c := connecttest.Start(t, mapping, cluster.URLs()...)
+		if n > 1 {
+			await(t, "the break to be found", func() bool { return c.Metric("breaks_total") > 0 })
+		}
+		produce(t, kafka.Client(), step("P", n))
+		connecttest.Verdicts(t, cluster, n)
+		c.Stop()
+	}
+	wantOutcomes(t, cluster, map[string]string{"P": "satisfied satisfied satisfied"})
 }

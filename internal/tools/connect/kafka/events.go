@@ -129,16 +129,16 @@ func (t *translator) identify(r *kgo.Record, p *partition, key uint64, own mappi
 // doubt makes a record's event unsure if it may fail to follow an earlier one of its key, or follow two that are not in order.
 // Where only the key's monitor can know that, it gives add a gate.
 func (t *translator) doubt(r *kgo.Record, p *partition, key uint64, e *event.Event, add func(*event.Event, time.Time)) {
-	starts := t.starts[e.Entity]
+	starts, breaks := t.starts[e.Entity], p.BreaksOf(e.Entity)
 	isStart := slices.Contains(starts, e.Type)
-	switch key ^= p.Era; {
+	switch key ^= breaks.Era; {
 	case len(r.Key) == 0 && p.Partitions > 1, r.Offset < p.Rewritten:
 		e.Unsure = true
-	case !p.InDoubt(r.Offset, p.now(), t.doubtFor), t.gated.has(key), isStart && (!p.isSettled(r) || !p.IsWholeFrom(r.Offset)):
+	case !breaks.InDoubt(r.Offset, p.now(), t.doubtFor), t.gated.has(key), isStart && (!p.isSettled(r) || !breaks.IsWholeFrom(r.Offset)):
 	case len(starts) == 0, t.alone && !isStart:
 		e.Unsure = true
 	default:
-		if gate := p.Gate(p.process, e, isStart); !t.alone && gate.Seal() == nil { // otherwise the event is invalid too
+		if gate := breaks.Gate(p.process, e, isStart); !t.alone && gate.Seal() == nil { // otherwise the event is invalid too
 			add(gate, time.Time{})
 		}
 		t.gated.add(key)

@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,12 +62,13 @@ func (p *partition) namingAt(r *kgo.Record, entity string) *mapping.Mapping {
 }
 
 // skip goes on from one offset to a later one, in a log that starts at a third. If whole is set, each that it skips must be an aborted record's.
-func (p *partition) skip(ctx context.Context, next, offset, logStart int64, whole bool) error {
+// Behind the front, it needs the entities that read there.
+func (p *partition) skip(ctx context.Context, next, offset, logStart int64, whole bool, behind ...string) error {
 	if deleted := min(offset, logStart) - next; deleted > 0 {
 		if next == 0 {
-			p.noteBreak(offset, "its earliest records are gone", 0)
+			p.noteBreak(offset, "its earliest records are gone", 0, behind...)
 		} else {
-			p.noteBreak(offset, "the broker deleted records before they were read", deleted)
+			p.noteBreak(offset, "the broker deleted records before they were read", deleted, behind...)
 		}
 		return nil
 	}
@@ -76,7 +78,7 @@ func (p *partition) skip(ctx context.Context, next, offset, logStart int64, whol
 			return err
 		}
 		if len(skipped) == 0 || skipped[0].Offset != next {
-			p.noteBreak(offset, "records are missing, as after compaction", 0)
+			p.noteBreak(offset, "records are missing, as after compaction", 0, behind...)
 			break
 		}
 		for ; len(skipped) > 0 && skipped[0].Offset == next; skipped = skipped[1:] {
@@ -86,12 +88,15 @@ func (p *partition) skip(ctx context.Context, next, offset, logStart int64, whol
 	return nil
 }
 
-// noteBreak notes one before an offset.
-func (p *partition) noteBreak(offset int64, cause string, lost int64) {
+// noteBreak notes one before an offset, for the entities that are behind the front, or for all if none is named.
+func (p *partition) noteBreak(offset int64, cause string, lost int64, behind ...string) {
+	if len(behind) > 0 {
+		cause += ", for " + strings.Join(behind, ", ")
+	}
 	p.broke(offset, cause, lost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.Break(offset, p.now())
+	p.Break(offset, p.now(), behind...)
 }
 
 func (p *partition) heal(seen []sighting, keyLife time.Duration) {
@@ -151,7 +156,7 @@ func (p *partition) sent(entities []string, doneOf func(entity string) <-chan st
 func (p *partition) progress() *cursor {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.reader.Advance(&p.Cursor, p.waits)
+	p.reader.Advance(&p.Cursor)
 	c := p.cursor
 	c.Landmarks = slices.Clone(c.Landmarks)
 	return &c

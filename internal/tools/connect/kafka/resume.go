@@ -49,7 +49,7 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, m *mappi
 		}
 	}
 	remapped := p.Mapping != m.Digest && p.reached() > 0 || from.forgotten && from.own == nil
-	if remapped || p.BrokeAt != 0 && from.moved != nil && *from.moved < p.Offset {
+	if remapped || (p.BrokeAt != 0 || len(p.Later) > 0) && from.moved != nil && *from.moved < p.Offset {
 		end, err := p.log.end(ctx)
 		if err != nil {
 			return err

@@ -98,17 +98,20 @@ func (p *partition) lookBack(ctx context.Context, from int64) (s stretch, _ erro
 }
 
 func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
+	var behind []string
 	skip := func(next, offset int64) error {
 		if next == offset {
 			return nil
 		}
-		return r.persist(ctx, func() error { return p.skip(ctx, next, offset, s.logStart, r.mapping.ByLog) })
+		return r.persist(ctx, func() error { return p.skip(ctx, next, offset, s.logStart, r.mapping.ByLog, behind...) })
 	}
 	seen, now, atFront := r.ends.of(p.number), p.now(), s.from == p.front()
 	p.heal(seen, r.doubtFor)
 	for next := s.from; next < s.to; {
 		batch, entities := delivery.NewBatch(), p.readersAt(next)
-		batch.MayWait = true
+		if batch.MayWait = true; !atFront {
+			behind = entities
+		}
 		var last *kgo.Record
 		// An entity that is further on joins the others at its offset.
 		for end := min(s.to, p.nextReader(next)); next < end && !batch.Full(); {
@@ -125,7 +128,9 @@ func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
 			}
 			if !last.Attrs.IsControl() && len(entities) > 0 {
 				at, witnessed := writtenAt(cmp.Or(s.deciding[0], last), seen, now)
-				r.add(batch, last, p, entities, delivery.Date{At: at, Witnessed: witnessed})
+				if r.add(batch, last, p, entities, delivery.Date{At: at, Witnessed: witnessed}) {
+					p.noteBreak(last.Offset+1, "the key of the record before it can't be told", 0, behind...)
+				}
 			}
 			if !last.Attrs.IsControl() && atFront {
 				r.out.Records.Inc()
@@ -141,7 +146,8 @@ func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
 }
 
 // add puts in a batch the events that a record, which was written at a time, gives some entities.
-func (r *reader) add(batch *delivery.Batch, record *kgo.Record, p *partition, entities []string, written delivery.Date) {
+// It reports whether some key may lack one without a drop notice.
+func (r *reader) add(batch *delivery.Batch, record *kgo.Record, p *partition, entities []string, written delivery.Date) bool {
 	unmarked, failure := r.translator.translate(record, p, entities, func(e *event.Event, own time.Time) {
 		r.fruitful = true
 		happened := written
@@ -163,9 +169,7 @@ func (r *reader) add(batch *delivery.Batch, record *kgo.Record, p *partition, en
 	if r.mapped++; !r.fruitful && r.mapped == barrenRecords {
 		r.warnOfNoEvents()
 	}
-	if unmarked {
-		p.noteBreak(record.Offset+1, "the key of the record before it can't be told", 0)
-	}
+	return unmarked
 }
 
 // warnOfNoEvents names the fields of the last record's value, since those often differ from what a mapping expects.

@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"maps"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -22,8 +23,45 @@ type Breaks struct {
 	Patchy int64 `json:"patchy,omitempty"`
 }
 
-// Break notes one before an offset.
-func (b *Breaks) Break(offset int64, now time.Time) {
+// BreaksOf returns those that concern an entity.
+func (c *Cursor) BreaksOf(entity string) Breaks {
+	if later, found := c.Later[entity]; found {
+		later.Patchy = c.Patchy
+		return later
+	}
+	return c.Breaks
+}
+
+// Break notes one before an offset. It concerns the entities that are behind the front, or all if none is named. It changes no map.
+func (c *Cursor) Break(offset int64, now time.Time, behind ...string) {
+	later := map[string]Breaks{}
+	maps.Copy(later, c.Later)
+	for _, entity := range behind {
+		b := c.BreaksOf(entity)
+		b.note(offset, now)
+		later[entity] = b
+	}
+	if c.Later = later; len(behind) == 0 {
+		for _, b := range later {
+			offset = max(offset, b.BrokeBefore)
+		}
+		c.note(offset, now)
+		c.Later = nil
+	}
+}
+
+// Heal takes note that all records from an offset on were written after a time. It changes no map.
+func (c *Cursor) Heal(end int64, at time.Time, keyLife time.Duration) {
+	c.heal(end, at, keyLife)
+	for entity, b := range c.Later {
+		if b.heal(end, at, keyLife) {
+			c.Later = maps.Clone(c.Later)
+			c.Later[entity] = b
+		}
+	}
+}
+
+func (b *Breaks) note(offset int64, now time.Time) {
 	b.BrokeAt, b.Era, b.BrokeBefore, b.HealedAt = now.Unix(), rand.Uint64(), max(b.BrokeBefore, offset), nil
 }
 
@@ -31,11 +69,12 @@ func (b *Breaks) outlived(at time.Time, keyLife time.Duration) bool {
 	return at.Sub(time.Unix(b.BrokeAt+1, 0)) >= keyLife
 }
 
-// Heal takes note that all records from an offset on were written after a time.
-func (b *Breaks) Heal(end int64, at time.Time, keyLife time.Duration) {
-	if b.BrokeAt != 0 && b.HealedAt == nil && b.outlived(at, keyLife) {
-		b.HealedAt = &end
+func (b *Breaks) heal(end int64, at time.Time, keyLife time.Duration) bool {
+	heals := b.BrokeAt != 0 && b.HealedAt == nil && b.outlived(at, keyLife)
+	if heals {
+		b.HealedAt = new(end)
 	}
+	return heals
 }
 
 // InDoubt reports whether a record's key may be from before a break. That depends on when it was written, and not on when it is read.

@@ -18,12 +18,17 @@ type Cursor struct {
 	Offset int64 `json:"offset"`
 	// Ahead has a later such offset for each entity whose events have passed another's, which may wait for rules for any length of time.
 	Ahead map[string]int64 `json:"ahead,omitempty"`
-	// Delivered is like Offset, but leaves out the entities that wait for rules.
-	Delivered int64 `json:"delivered,omitempty"`
 	// Mapping is the digest of the one that its reader has.
 	Mapping uint64 `json:"mapping,omitempty"`
 	Breaks
+	// Later replaces those for each entity that has since found a break behind the front, where the others may lack nothing.
+	Later map[string]Breaks `json:"later,omitempty"`
 	Namings
+}
+
+// Passed reports whether the cluster has some entities' events from before an offset.
+func (c *Cursor) Passed(offset int64, entities []string) bool {
+	return !slices.ContainsFunc(entities, func(entity string) bool { return max(c.Offset, c.Ahead[entity]) < offset })
 }
 
 // Reader is how far one spell of reading has come with each entity.
@@ -95,15 +100,12 @@ func (r *Reader) Sent(entities []string, end int64, doneOf func(entity string) <
 }
 
 // Advance moves a cursor past all that is acknowledged. It gives the cursor a new map.
-func (r *Reader) Advance(c *Cursor, waits func(entity string) bool) {
+func (r *Reader) Advance(c *Cursor) {
 	ahead, offsets := map[string]int64{}, []int64{r.Next}
 	maps.Copy(ahead, c.Ahead) // an entity that the mapping has lost may return
-	c.Delivered = r.Next
 	for entity, t := range r.trails {
 		t.advance()
-		if offsets, ahead[entity] = append(offsets, t.acked), t.acked; !waits(entity) {
-			c.Delivered = min(c.Delivered, t.acked)
-		}
+		offsets, ahead[entity] = append(offsets, t.acked), t.acked
 	}
 	c.Offset = slices.Min(offsets)
 	maps.DeleteFunc(ahead, func(_ string, offset int64) bool { return offset <= c.Offset })

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 )
 
 // view is what the cluster has stored at one moment.
@@ -123,7 +124,7 @@ func TestEachEntityReadsEachRecordOnce(t *testing.T) {
 				entity := entities[random.IntN(len(entities))]
 				waiting[entity] = !waiting[entity]
 			case n == 11: // a restart repeats just what is not acknowledged
-				r.Advance(&c, waits)
+				r.Advance(&c)
 				for _, entity := range entities {
 					resumed := max(c.Offset, c.Ahead[entity])
 					if resumed > next[entity] || len(open) == 0 && resumed < next[entity] {
@@ -140,7 +141,7 @@ func TestEachEntityReadsEachRecordOnce(t *testing.T) {
 				acknowledge(0)
 			}
 		}
-		if r.Advance(&c, waits); c.Offset != r.Next || c.Delivered != r.Next || len(c.Ahead) > 0 {
+		if r.Advance(&c); c.Offset != r.Next || !c.Passed(r.Next, entities) || len(c.Ahead) > 0 {
 			t.Fatalf("seed %d: it ends at %+v, and not at %d", seed, c, r.Next)
 		}
 	}
@@ -150,16 +151,16 @@ func TestAStalledBatchHoldsTheOffsetButNotMemory(t *testing.T) {
 	var c Cursor
 	var r Reader
 	r.Begin(&c, []string{"order"})
-	stalled, done, never := make(chan struct{}), make(chan struct{}), func(string) bool { return false }
+	stalled, done := make(chan struct{}), make(chan struct{})
 	close(done)
 	for end := range int64(1000) {
 		r.Sent([]string{"order"}, end+1, func(string) <-chan struct{} { return map[bool]chan struct{}{true: stalled, false: done}[end == 1] })
 	}
-	if r.Advance(&c, never); c.Offset != 1 || len(r.trails["order"].marks) != 2 {
+	if r.Advance(&c); c.Offset != 1 || len(r.trails["order"].marks) != 2 {
 		t.Errorf("it stands at %d, with %d marks", c.Offset, len(r.trails["order"].marks))
 	}
 	close(stalled)
-	if r.Advance(&c, never); c.Offset != 1000 {
+	if r.Advance(&c); c.Offset != 1000 {
 		t.Errorf("it stands at %d", c.Offset)
 	}
 }
@@ -213,5 +214,23 @@ func TestARecordHasOneIdentityForEachEntity(t *testing.T) {
 	}
 	if renamed < 1000 {
 		t.Errorf("only %d records kept a former naming", renamed)
+	}
+}
+
+func TestABreakBehindTheFrontConcernsItsEntitiesUntilItHeals(t *testing.T) {
+	var c Cursor
+	now := time.Unix(1e9, 0)
+	inDoubt := func(entity string, offset int64) bool {
+		return new(c.BreaksOf(entity)).InDoubt(offset, now, time.Minute)
+	}
+	if c.Break(5, now, "behind"); !inDoubt("behind", 9) || inDoubt("other", 9) {
+		t.Errorf("after the break: %+v", c)
+	}
+	now = now.Add(time.Hour)
+	if c.Heal(10, now, time.Minute); !inDoubt("behind", 9) || inDoubt("behind", 10) {
+		t.Errorf("once its keys have ended: %+v", c)
+	}
+	if c.Break(3, now); !inDoubt("behind", 10) || !inDoubt("other", 10) || new(c.BreaksOf("behind")).IsWholeFrom(4) {
+		t.Errorf("after a break for all: %+v", c)
 	}
 }
