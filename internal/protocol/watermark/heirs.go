@@ -63,16 +63,24 @@ func (n *Node) takeOver(m Moment, saved []byte, lastAlive time.Duration) {
 
 // sendWill is due in each tick.
 func (n *Node) sendWill(m Moment) {
-	r, tree := &n.roster, n.rounds.tree.nodes
-	place, _ := slices.BinarySearch(tree, m.Self)
+	r := &n.roster
 	if self := m.View.Node(m.Self); self == nil || self.State != cluster.Leaving || m.View.Format < cluster.SixthFormat || m.Now-r.willAt < quickRound {
 		return
 	}
 	r.willAt = m.Now
 	will := n.appendSenders([]byte{peerproto.KindWatermark, byte(toHeir)}, m.View)
-	for i := 1; i <= min(heirs, len(tree)-1); i++ {
-		n.Send(tree[(place+i)%len(tree)], will)
+	for _, heir := range n.heirsOf(m.Self) {
+		n.Send(heir, will)
 	}
+}
+
+func (n *Node) heirsOf(self cluster.NodeID) (chosen []cluster.NodeID) {
+	tree := n.rounds.tree.nodes
+	place, _ := slices.BinarySearch(tree, self)
+	for i := 1; i <= min(heirs, len(tree)-1); i++ {
+		chosen = append(chosen, tree[(place+i)%len(tree)])
+	}
+	return chosen
 }
 
 func (n *Node) receiveWill(from cluster.NodeID, will []byte) {

@@ -53,6 +53,8 @@ func (n *Node) Tick(m Moment) {
 	n.ticks.note(m.Now)
 	n.sendWill(m)
 	n.inherit(m)
+	n.depositNames(m)
+	n.adoptNames(m)
 	round := m.Now.Truncate(slowRound)
 	if quick := m.Now.Truncate(quickRound); round <= r.latest && r.tree.rows == 1 && r.due < quick {
 		round = quick
@@ -72,6 +74,9 @@ func (n *Node) Receive(m Moment, from cluster.NodeID, fields []byte) error {
 	if len(fields) > 0 && leg(fields[0]) == toHeir {
 		n.receiveWill(from, fields[1:])
 		return nil
+	}
+	if len(fields) > 0 && leg(fields[0]) == toKeeper {
+		return n.receiveNames(m, from, fields[1:])
 	}
 	w, on, err := readWord(fields, m.View)
 	if err != nil || w.round > m.Now+mostSkew || m.Now-w.round > limits.RefusedLease {

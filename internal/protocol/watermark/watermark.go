@@ -60,6 +60,7 @@ type Node struct {
 	standing standing
 	hearing  hearing
 	roster   roster
+	deposits deposits
 }
 
 // OfShard is the time up to which a shard's deadlines may fire, but for the keys that OfKey holds back.

@@ -163,7 +163,8 @@ const (
 	up leg = iota
 	fromRoot
 	fromCarrier
-	toHeir // this is no word, but a roster. It needs format 6
+	toHeir   // this is no word, but a roster. It needs format 6
+	toKeeper // likewise, with only the names that are kept in case their node is lost
 )
 
 // append encodes a word that has been shortened. Its nodes go as runs of ids. Only format 5 reads the fifth time and the third flag.

@@ -302,3 +302,27 @@ func TestARollThatASenderPassesOverIsRepeated(t *testing.T) {
 	sender.Cut, sender.stream.roll = false, 0
 	s.awaitHearing(a, cluster.AllHeard, 3*time.Second)
 }
+
+// Only the lost disk had the senders' names. One of them lives, and goes to another node.
+func TestASenderThatIsLostWithItsNodeIsReported(t *testing.T) {
+	for name, returns := range map[string]bool{"the node stays away": false, "it returns with an empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			s, sender := rollStage(t)
+			n := sender.Node()
+			survivor := s.NewSender("shop.2", n)
+			s.Run(2 * time.Second)
+			n.PowerOff()
+			sender.Kill()
+			if survivor.Move(s.witness); returns {
+				n.Disk = Image{}
+				n.Start()
+			}
+			if s.Run(Timeouts.Pending - time.Second); len(s.Vanished) > 0 {
+				t.Fatal("it is given up early")
+			}
+			if s.Run(2 * Timeouts.Pending); !slices.Equal(slices.Compact(s.Vanished), []string{sender.Name}) {
+				t.Errorf("%q have vanished", s.Vanished)
+			}
+		})
+	}
+}
