@@ -144,3 +144,21 @@ def test_a_directory_that_can_hold_no_ring_is_reported(new_client, key, monkeypa
     client.close()
     assert "not on tmpfs" in str(client.errors[0])
     assert has_events(key, 1)
+
+
+@pytest.mark.parametrize("pause", [0, 1])
+def test_a_program_that_closes_all_descriptors_loses_no_event(any_ring, tmp_path, key, pause):
+    """A daemon does that, and its own files then get the same numbers."""
+    program = f"""
+    pay(); client.flush(); os.closerange(3, 1024)
+    files = [open("{tmp_path}/own", "ab", 0) for _ in range(20)]
+    time.sleep({pause}); release(); client.flush(10); client.close()
+    for file in files: file.write(b".")"""
+    run(tmp_path, key, program)
+    assert outcome(key) == "satisfied"
+    assert (tmp_path / "own").read_bytes() == b"." * 20
+
+
+def test_a_program_that_closes_all_descriptors_gets_a_new_ring(cluster, tmp_path, key):
+    run(tmp_path, key, "pay(); client.flush(); os.closerange(3, 1024); time.sleep(1); release(); os._exit(0)")
+    assert outcome(key) == "satisfied"

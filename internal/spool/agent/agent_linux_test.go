@@ -22,6 +22,7 @@ import (
 	"rove.example/rove/internal/spool/agent"
 	"rove.example/rove/internal/spool/ring"
 	"rove.example/rove/internal/sys/pair"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -226,4 +227,19 @@ func TestANodeDoesNotTakeAnotherUsersDirectory(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "another user's") {
 		t.Errorf("the error is %v", err)
 	}
+}
+
+func TestALivingWriterWhoseSocketIsDeletedHasNotFinished(t *testing.T) {
+	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)
+	defer write(dir, "shop", 1<<20, 1).Close(0)
+	must(0, os.Remove(dir+"/shop.sock"))
+	node.Drain(t, dir)
+	eventually(t, "the node has the event", func() bool { return len(node.Events()) == 1 })
+	var broken error
+	for deadline := time.Now().Add(5 * time.Second); broken == nil && time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
+		if node.Senders()["shop"] {
+			broken = errors.New("it has finished, so its later events are lost with no mark")
+		}
+	}
+	known.Bug(t, broken, "it has finished")
 }

@@ -1,6 +1,7 @@
 """Wakes the pump's thread, which waits on sockets."""
 
 import contextlib
+import os
 import socket
 import threading
 import time
@@ -18,13 +19,33 @@ class Bell:
     """
 
     def __init__(self) -> None:
-        self.socket, self._clapper = socket.socketpair()
-        self.socket.setblocking(False)
-        self._clapper.setblocking(False)
+        self._open()
         self._rope = threading.Lock()
         self._pulled = True
         self._closed = False
         self._thread: threading.Thread | None = None
+
+    def _open(self) -> None:
+        self.socket, self._clapper = socket.socketpair()
+        self.socket.setblocking(False)
+        self._clapper.setblocking(False)
+        self._inode = self._find_inode()
+
+    def _find_inode(self) -> int | None:
+        with contextlib.suppress(OSError):
+            return os.fstat(self.socket.fileno()).st_ino
+        return None
+
+    @property
+    def is_lost(self) -> bool:
+        """Whether the program has closed its descriptor."""
+        return not self._closed and self._find_inode() != self._inode
+
+    def replace(self) -> None:
+        """Closes nothing, since the numbers may be the program's by now."""
+        self.socket.detach()
+        self._clapper.detach()
+        self._open()
 
     def start(self) -> None:
         self._thread = self._thread or start_thread("bell", self._run)

@@ -61,7 +61,11 @@ class Pump:
     @property
     def is_drained(self) -> bool:
         """Whether another process reads all of the ring, or is the only one that can."""
-        return bool(self._local or not self._settings.nodes) and not self._ring.in_memory
+        return bool(self._local or not self._settings.nodes) and not (self._ring.in_memory or self._has_lost_file)
+
+    @property
+    def _has_lost_file(self) -> bool:
+        return bool((file := self._ring.file) and not file.is_open())
 
     @property
     def expects_drainer(self) -> bool:
@@ -113,6 +117,9 @@ class Pump:
 
     def step(self, deadline: float) -> None:
         ready = self._wait(deadline)
+        if self.bell.is_lost or self._has_lost_file:
+            self._replace_descriptors()
+            return
         if (file := self._ring.file) and file.listener in ready:
             with contextlib.suppress(BlockingIOError, ConnectionError):
                 self._lines.append(Line.accept(file.listener))
@@ -130,6 +137,17 @@ class Pump:
                 self._fail(line, error)
         if self.should_look:
             self._adopt()
+
+    def _replace_descriptors(self) -> None:
+        """Follows a daemon's closing of them all, which rings the bell."""
+        with LOCK:
+            for line in self._lines:
+                if line.socket:
+                    line.socket.detach()
+            self._hang_up(self._lines)
+            self.bell.replace()
+            self._ring.move()
+        self.bell.ring()
 
     def _wait(self, deadline: float) -> list[object]:
         """Returns what can be read."""

@@ -75,17 +75,34 @@ class Ring:
 
     def open(self) -> None:
         """Makes the file, which a child that never uses its client is spared."""
-        if self.is_open:
-            return
-        self.is_open, spool = True, self._settings.spool
-        header = self._header = encode_header(self._settings, self._process, self._salt, _name_clock())
+        if not self.is_open:
+            self.is_open = True
+            self._make_file(self._process, encode_header(self._settings, self._process, self._salt, _name_clock()))
+
+    def _make_file(self, name: str, header: bytearray) -> None:
+        self._header, self.file, spool = header, None, self._settings.spool
         try:
             if spool != "off":
-                self.file = RingFile(self._settings, self._process, bytes(header))
+                self.file = RingFile(self._settings, name, bytes(header))
                 self._header = self.file.memory
         except (OSError, ImportError, AttributeError) as error:
             if spool:
                 self._reports.add("connection", f"events are kept in memory, since {spool} can hold no ring: {error}")
+
+    def move(self) -> None:
+        """Goes on in a new file. The old one has lost its socket, so a drainer removes it as a dead writer's."""
+        if not self.file:
+            return
+        self.file.forget()
+        self.look()
+        blocks, self._blocks, self.in_memory = self._blocks, {}, 0
+        self._spare.clear()
+        header = bytearray(self.header)
+        header[_IN_MEMORY_AT] = 0
+        self._make_file(f"{self._process}.{os.urandom(3).hex()}", header)
+        for number, (old, begin) in blocks.items():
+            memory, start = self._add_block(number)
+            memory[start : start + _BLOCK_BYTES] = old[begin : begin + _BLOCK_BYTES]
 
     def close(self) -> None:
         """Lets go of the file, and leaves it to others."""

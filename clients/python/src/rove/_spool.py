@@ -20,6 +20,8 @@ _IDENTITY_BYTES = 12
 _SPARE_SHARE = 4
 """Rings leave one of so many parts of their tmpfs to other programs."""
 _MAX_SLOTS = 1 << 14
+_LOST: list[mmap.mmap] = []
+"""The end of one would close a descriptor that may be the program's by now."""
 
 
 def address_of(settings: Settings) -> str:
@@ -106,28 +108,33 @@ class RingFile:
             os.rename(self.stem + ".new", self.stem + ".ring")
             undo.pop_all()
 
-    def _is_open(self) -> bool:
+    def is_open(self) -> bool:
         """A daemon may have closed the descriptor, and used its number for a file of its own."""
         return bool(self._read(self._fd, self._seen, _IDENTITY_BYTES, 0) > 0 and self._seen.raw == self._identity)
 
     def add_slot(self) -> int | None:
         """Returns its offset, unless the file may not grow."""
         with contextlib.suppress(OSError):
-            if self._slots < self._most_slots and self._is_open() and _has_room(self._fd):
+            if self._slots < self._most_slots and self.is_open() and _has_room(self._fd):
                 offset, self._slots = HEADER_BYTES + self._slots * SLOT_BYTES, self._slots + 1
                 if self._write(self._fd, bytes(SLOT_BYTES), SLOT_BYTES, offset) == SLOT_BYTES:
                     return offset
         return None
 
     def ring_bell(self) -> None:
-        if self._is_open():
+        if self.is_open():
             self._write(self._fd, b"\0", 1, ASLEEP_AT)
 
     def close(self) -> None:
-        if self._is_open():
+        if self.is_open():
             self.listener.close()
             os.close(self._fd)
             self.memory.close()
+
+    def forget(self) -> None:
+        """`close` for descriptors that the program has closed."""
+        self.listener.detach()
+        _LOST.append(self.memory)
 
     def dead_neighbours(self) -> Iterator[str]:
         """The stems of this user's rings for the same address, whose writers have ended."""
