@@ -11,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"rove.example/rove/internal/verify/connecttest"
+	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -236,8 +237,6 @@ func TestARecordKeepsItsIdentityWhenTheMappingChanges(t *testing.T) {
 	t.Parallel()
 	cluster, kafka := localtest.Start(t, "{entity: parcel, rules: [{name: once, never: 'first, first'}, {name: seen, when: first, assert: 'true'}]}"), connecttest.StartKafka(t, 1)
 	client, want := kafka.Client(), map[string]string{}
-	topics, err := kmsg.NewPtrMetadataRequest().RequestWith(t.Context(), client)
-	check(t, err)
 	for i, fields := range []string{"match: 'true'", "id: value.id", "id: value.n", "seq: value.n", "match: 'true'"} {
 		key := fmt.Sprint("P", i)
 		want[key] = "satisfied"
@@ -246,12 +245,51 @@ func TestARecordKeepsItsIdentityWhenTheMappingChanges(t *testing.T) {
 		produce(t, client, step(key, 1))
 		kafka.AwaitCommitted()
 		c.Stop()
-		commit := kmsg.NewPtrOffsetCommitRequest()
-		commit.Group, commit.Topics = "rove", []kmsg.OffsetCommitRequestTopic{{
-			Topic: connecttest.Topic, TopicID: topics.Topics[0].TopicID, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 0}},
-		}}
-		_, err = commit.RequestWith(t.Context(), client)
-		check(t, err)
+		rewind(t, client)
 	}
 	wantOutcomes(t, cluster, want)
+}
+
+func rewind(t *testing.T, client *kgo.Client) {
+	t.Helper()
+	topics, err := kmsg.NewPtrMetadataRequest().RequestWith(t.Context(), client)
+	check(t, err)
+	commit := kmsg.NewPtrOffsetCommitRequest()
+	commit.Group, commit.Topics = "rove", []kmsg.OffsetCommitRequestTopic{{
+		Topic: connecttest.Topic, TopicID: topics.Topics[0].TopicID, Partitions: []kmsg.OffsetCommitRequestTopicPartition{{Offset: 0}},
+	}}
+	_, err = commit.RequestWith(t.Context(), client)
+	check(t, err)
+}
+
+// The wider match gives the key's first record its event when the cluster already has the second's.
+func TestARecordWithAnIDNeverFollowsALaterOne(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, "{entity: parcel, settle: 1s, rules: [{name: a, when: first, require: step}]}")
+	kafka := connecttest.StartKafka(t, 1)
+	produce(t, kafka.Client(), step("P", 1), step("P", 2))
+	for _, match := range []string{"value.n == 2", "value.n > 0"} {
+		c := connecttest.Start(t, withItem(stepsOf(kafka, "order: log, starts: [first]"), "id: value.n, match: "+match), cluster.URLs()...)
+		kafka.AwaitCommitted()
+		if match == "value.n > 0" {
+			wantOutcomes(t, cluster, map[string]string{"P": "inconclusive"})
+		}
+		c.Stop()
+		rewind(t, kafka.Client())
+	}
+}
+
+func TestARecordThatIsWrittenAgainToAnotherPartitionCountsOnce(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, "{entity: parcel, rules: [{name: seen, when: first, assert: 'true'}]}"), connecttest.StartKafka(t, 2)
+	again := step("P", 1)
+	again.Partition = 1
+	produce(t, kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner())), step("P", 1), again)
+	connecttest.Start(t, withItem(stepsOf(kafka, "order: log"), "id: value.n"), cluster.URLs()...)
+	kafka.AwaitCommitted()
+	var broken error
+	if verdicts := connecttest.Verdicts(t, cluster, 1); len(verdicts) > 1 {
+		broken = fmt.Errorf("one record has %d verdicts", len(verdicts))
+	}
+	known.Bug(t, broken, "has 2 verdicts")
 }

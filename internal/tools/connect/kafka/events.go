@@ -132,6 +132,12 @@ func (t *translator) doubt(r *kgo.Record, p *partition, key uint64, e *event.Eve
 	starts, breaks := t.starts[e.Entity], p.BreaksOf(e.Entity)
 	isStart := slices.Contains(starts, e.Type)
 	switch key ^= breaks.Era; {
+	case r.Offset < p.Patchy && p.HasNamed(e.Entity):
+		// An id has no place but by its arrival, and the cluster may have later records of the key.
+		if gate := p.PatchGate(p.process, e); gate.Seal() == nil {
+			add(gate, time.Time{})
+		}
+		e.Resumes, e.Unsure = false, true
 	case len(r.Key) == 0 && p.Partitions > 1, r.Offset < p.Rewritten:
 		e.Unsure = true
 	case !breaks.InDoubt(r.Offset, p.now(), t.doubtFor), t.gated.has(key), isStart && (!p.isSettled(r) || !breaks.IsWholeFrom(r.Offset)):

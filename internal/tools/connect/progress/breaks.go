@@ -91,3 +91,10 @@ func (b *Breaks) Gate(process string, before *event.Event, whole bool) *event.Ev
 	source := process + event.Unnumbered + "break@" + strconv.FormatInt(b.BrokeAt, 10) + "." + strconv.FormatUint(b.Era, 36)
 	return &event.Event{Entity: before.Entity, Key: before.Key, Type: event.JoinType, ID: event.ID{Source: source, Seq: 1}, Unsure: !whole}
 }
+
+// PatchGate returns one that goes before a record which names no past, since it lies before Patchy. It keeps that doubt from settling.
+func (b *Breaks) PatchGate(process string, before *event.Event) *event.Event {
+	gate := b.Gate(process, before, false)
+	gate.Source = process + event.Unnumbered + "patchy@" + strconv.FormatInt(b.Patchy, 10)
+	return gate
+}

@@ -50,3 +50,8 @@ func (n *Namings) FormerAt(entity string, offset int64) (naming string, found bo
 	}
 	return "", false
 }
+
+// HasNamed reports whether any of an entity's events may have an identity other than its offset.
+func (n *Namings) HasNamed(entity string) bool {
+	return n.Current[entity] != "" || slices.ContainsFunc(n.Former, func(f Former) bool { return f.Entity == entity && f.Naming != "" })
+}
