@@ -79,12 +79,11 @@ func (n *Node) receiveNames(m Moment, from cluster.NodeID, fields []byte) error 
 	return nil
 }
 
-// adoptNames is due in each tick. A node that leaves gives its heirs its whole roster instead.
+// adoptNames is due in each tick. It follows inherit, since a will says more, but a node may leave before that arrives.
 func (n *Node) adoptNames(m Moment) {
 	held := n.deposits.held
 	for _, id := range slices.Sorted(maps.Keys(held)) {
 		switch node := m.View.Node(id); {
-		case node != nil && node.State == cluster.Left:
 		case !node.Working() || node.Displaced > held[id].displaced:
 			n.adopt(held[id])
 		case m.Now-held[id].at < depositFor:

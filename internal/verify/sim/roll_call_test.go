@@ -326,3 +326,21 @@ func TestASenderThatIsLostWithItsNodeIsReported(t *testing.T) {
 		})
 	}
 }
+
+// A node with no shards can be gone before any tick has sent its will.
+func TestASenderIsReportedThoughTheWillOfItsNodeIsLost(t *testing.T) {
+	s, sender := rollStage(t)
+	n := sender.Node()
+	s.Run(time.Second)
+	sender.Cut = true
+	const toHeir = 3
+	s.Net.Dropped = func(_, _ *Node, message []byte) bool {
+		return message[0] == peerproto.KindWatermark && message[1] == toHeir
+	}
+	n.Leave()
+	s.await(time.Minute, "the node has left", func() bool { return n.Core == nil })
+	sender.Kill()
+	if s.Run(2 * Timeouts.Pending); !slices.Equal(slices.Compact(s.Vanished), []string{sender.Name}) {
+		t.Errorf("%q have vanished", s.Vanished)
+	}
+}
