@@ -158,3 +158,4 @@ These are **no** limits. Their two runs differ in something that a system could 
 | `http.MaxBytesReader` can't close the connection. | The proof binds only a middleware that wraps the writer. One that kept the header current at each emit would not need to. |
 | A cache shows a plain token. | The token could be sealed. |
 | Span connectors share services' names. | A keyed digest would serve as well, after one upgrade's cost. |
+| A recovery publishes what a home logged behind a cut. | A recovery may give a verdict up, so `state_lost` for [its undecided passes](bugs/refused-events-passed-after-a-recovery.md) is right in both runs. |
