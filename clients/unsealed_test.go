@@ -45,7 +45,7 @@ func TestAnEventWithNoSealIsSureOnlyOfItsDatabasesOrder(t *testing.T) {
 	s.want(append(want, "later paid-first violated")...)
 }
 
-// No library runs here, so the doubt of each event settles.
+// No library runs here, so the doubt of each event settles, before its type is announced and after.
 func TestAKeyThatOnlySQLWritesIsJudgedByEveryKindOfRule(t *testing.T) {
 	t.Parallel()
 	s := shop{T: t, Server: pgtest.Start(t, ""), cluster: localtest.Start(t, `
@@ -57,10 +57,17 @@ rules:
   - {name: paid-once, when: shipped, assert: 'count("paid") == 1'}
 `)}
 	s.Relay(s.cluster.URLs()...)
-	s.Exec("SELECT rove.emit('order', 'good', type) FROM unnest('{held, freed, paid, shipped}'::text[]) type")
-	s.Exec("SELECT rove.emit('order', 'bad', type) FROM unnest('{held, shipped, paid}'::text[]) type")
-	s.want("good paid-first satisfied", "good not-held satisfied", "good paid-once satisfied",
-		"bad paid-first violated", "bad not-held violated", "bad not-late violated", "bad paid-once violated")
+	var want []string
+	write := func(good, bad string) {
+		s.Exec("SELECT rove.emit('order', $1::text, type) FROM unnest('{held, freed, paid, shipped}'::text[]) type", good)
+		s.Exec("SELECT rove.emit('order', $1::text, type) FROM unnest('{held, shipped, paid}'::text[]) type", bad)
+		want = append(want, good+" paid-first satisfied", good+" not-held satisfied", good+" paid-once satisfied",
+			bad+" paid-first violated", bad+" not-held violated", bad+" not-late violated", bad+" paid-once violated")
+	}
+	write("good", "bad")
+	localtest.AwaitConnector(t, s.cluster.Nodes[0])
+	write("announced-good", "announced-bad")
+	s.want(want...)
 }
 
 // A relay that starts late stands for one that has yet to read the row.

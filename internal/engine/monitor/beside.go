@@ -61,10 +61,10 @@ func (s settler) markIfSettled(rule *rules.Rule) {
 // seekKnot looks for one between the current event, which may match a term, and a fact.
 func (s settler) seekKnot(rule *rules.Rule, term *rules.Term) {
 	c, d := &s.current, &s.doubts
-	if !rule.MindsOrder() || !s.tracksDoubtOf(rule) {
+	if !rule.MindsOrder() || !s.tracksDoubt() {
 		return
 	}
-	anyUnsure := s.rules.MayMissConnector(rule)
+	anyUnsure := s.doubtsAllFor(rule)
 	if term.Follower && (c.unsure || anyUnsure) {
 		if _, found := s.strayBeside(rule); found {
 			s.knot(rule, term)
@@ -181,7 +181,12 @@ func (s settler) dropDoubted(dropped *set, term *rules.Term) {
 
 func (s settler) isDoubtedFact(term *rules.Term, f int) bool {
 	role := term.Role(s.typeOf(f))
-	return role != nil && (s.history.isUnsure(s.history.placeOf(f)) || s.doubts.flags&connected != 0 && s.rules.MayMissConnector(s.rules.Rules[role.Rule.Index]))
+	return role != nil && (s.history.isUnsure(s.history.placeOf(f)) || s.doubtsAllFor(s.rules.Rules[role.Rule.Index]))
+}
+
+// doubtsAllFor reports whether a rule takes every event for unsure, since the key tracks its doubt towards connectors.
+func (s settler) doubtsAllFor(rule *rules.Rule) bool {
+	return s.doubts.flags&connected != 0 && s.rules.MayMissConnector(rule)
 }
 
 // doubtsMatch reports whether doubt may undo the match of a never rule that the search has just found.

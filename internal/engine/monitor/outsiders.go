@@ -20,6 +20,11 @@ func (m *Monitor) unnamed(rule *rules.Rule) *rulebook.Connector {
 	return c
 }
 
+// mayMissEdge reports whether a rule may miss one from a connector's event, to the current event or to any outsider.
+func (m *Monitor) mayMissEdge(rule *rules.Rule) bool {
+	return m.rules.Unnamed(rule, "") != nil && (m.rules.Unnamed(rule, m.current.id.Source) != nil || m.hasOutsider(rule))
+}
+
 // predatesConnector reports whether a fact can be a sure match for a role only because it came before a connector was known.
 func (m *Monitor) predatesConnector(role *rules.Role, f int) bool {
 	return role.Term.NeedsSure && m.rules.AnyUnnamed() && m.doubts.flags&connected == 0 && m.rules.Unnamed(role.Rule, m.history.factID(f).Source) != nil

@@ -99,9 +99,12 @@ func (s settler) isMarked() bool {
 	return lost || s.flags&marked != 0
 }
 
-// tracksDoubtOf reports whether all doubt that a rule can see has roots which may settle.
+// tracksDoubt reports whether all doubt that the key's events have of themselves has roots which may settle.
+func (s settler) tracksDoubt() bool { return s.doubts.flags&(tracked|lasting) == tracked }
+
+// tracksDoubtOf reports whether that also holds for any doubt towards connectors that a rule has at the current event.
 func (s settler) tracksDoubtOf(rule *rules.Rule) bool {
-	return s.doubts.flags&(tracked|lasting) == tracked && (!s.rules.MayMissConnector(rule) || s.doubts.flags&connected != 0 && s.rules.Settle > 0)
+	return s.tracksDoubt() && (s.doubts.flags&connected != 0 && s.rules.Settle > 0 || !s.mayMissEdge(rule) && !s.mayMissEdge(rule.Given))
 }
 
 func (s settler) update(status doubtStatus) {

@@ -163,9 +163,46 @@ func (l *live) want(lines ...string) {
 	l.verdicts = nil
 }
 
-// The invariant. In half of the runs some events reach no node until long after, so that rove takes them for heard.
+// database orders its own events, which are of any type, and which no program names.
+var database = []rulebook.Connector{{Name: "database", Log: "log/", Ordered: true, Unnamed: []rulebook.Unnamed{{Entity: "thing", Type: rulebook.AnyType}}}}
+
+// databaseHistory is doubtfulHistory for a key that a database writes, alone or beside programs. Most of its events may follow a program's unseen.
+func (g *generator) databaseHistory(events int) (history, recorded []event.Event) {
+	inLog := func(id event.ID) bool { return strings.HasPrefix(id.Source, "log/") }
+	byPrograms, linked := g.oneOfInts(0, 10, 25, 50), g.oneOfInts(30, 100)
+	for i, e := range g.soManyFlows(1, events, 0) {
+		e.ID, e.After, e.Unsure, e.Resumes = event.ID{Source: fmt.Sprint("log/", i), Seq: 1}, nil, false, false
+		if g.chance(byPrograms) {
+			e.Source = fmt.Sprint("program", i)
+		}
+		for _, earlier := range history {
+			if g.chance(linked) || inLog(e.ID) && inLog(earlier.ID) {
+				e.After = event.JoinIDs(append(e.After, earlier.ID), earlier.After)
+			}
+		}
+		history = append(history, sealed(e))
+		if !inLog(e.ID) {
+			e.After = slices.DeleteFunc(slices.Clone(e.After), func(id event.ID) bool { return inLog(id) && g.chance(90) })
+		} else if g.chance(70) {
+			e.After = append(slices.DeleteFunc(slices.Clone(e.After), func(id event.ID) bool { return !inLog(id) && g.chance(80) }), event.Lost)
+		}
+		recorded = append(recorded, sealed(e))
+	}
+	return history, recorded
+}
+
 func TestASettledVerdictIsTrueOrItsKeyIsMarked(t *testing.T) {
 	t.Parallel()
+	checkSettledVerdicts(t, nil, (*generator).doubtfulHistory)
+}
+
+func TestASettledVerdictBesideADatabaseIsTrueOrItsKeyIsMarked(t *testing.T) {
+	t.Parallel()
+	checkSettledVerdicts(t, database, (*generator).databaseHistory)
+}
+
+// The invariant. In half of the runs some events reach no node until long after, so that rove takes them for heard.
+func checkSettledVerdicts(t *testing.T, connectors []rulebook.Connector, generate func(g *generator, events int) (history, recorded []event.Event)) {
 	var settled, excused int
 	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
 		g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 60)), values: 3}
@@ -177,13 +214,13 @@ func TestASettledVerdictIsTrueOrItsKeyIsMarked(t *testing.T) {
 		specs := slices.DeleteFunc([]string{g.anyRule(3), g.anyRule(2)}[:1+g.IntN(2)], func(spec string) bool { return strings.Contains(spec, "expr") })
 		text := withSettle(g.oneOf("", "1s"), append(specs, "when: a; require: b")...)
 		text = regexp.MustCompile(`(within|wait): [\w.]+`).ReplaceAll(text, []byte("$1: 50m")) // as in a file, none runs out before the end
-		history, recorded := g.doubtfulHistory(events)
+		history, recorded := generate(g, events)
 		truth, err := oracle.Evaluate(text, history)
 		if err != nil {
 			t.Fatal(err)
 		}
 		l, arrivals, pace := newLive(t, text), make([]int, events), g.oneOfInts(10, 500, 5000)
-		l.pieces.cuts = cuts
+		l.rules, l.pieces.cuts = parsed(t, text).WithConnectors(connectors).Entity("thing"), cuts
 		order := make([]int, events)
 		for i := range arrivals {
 			if order[i], arrivals[i] = i, i+g.IntN(2); g.chance(8) || i+1 < events && slices.Contains(recorded[i+1].After, event.Lost) {
@@ -345,6 +382,30 @@ func TestDoubtTowardsAConnectorSettlesOnlyWhenAskedTo(t *testing.T) {
 		l.want(want...)
 		if l.fold(script("erp:1 frozen")...); slices.ContainsFunc(l.verdicts, isMark) != (setting != "") {
 			t.Errorf("under %q a late event gives %q", setting, outcomes(l.verdicts))
+		}
+	}
+}
+
+func TestADatabasesOwnTriggerSettlesThoughProgramsMayMissItsEvents(t *testing.T) {
+	const trigger = "; log/k:2 t" + lostContext
+	for _, c := range []struct {
+		rule, events string
+		want         []string
+	}{
+		{"when: t; require: a", "log/k:1 b" + trigger, []string{"r0 log/k:2 violated settled"}},
+		{"when: t; forbid: a", "log/k:1 b" + trigger, []string{"r0 log/k:2 satisfied settled"}},
+		{"when: t; require: a -> b", "log/k:1 b" + lostContext + trigger, []string{"r0 log/k:2 violated settled"}},
+		{"when: t; given: b; require: a", "log/k:1 b" + trigger, []string{"r0 log/k:2 violated settled"}},
+		{"never: a || t", "log/k:1 a" + lostContext + trigger, nil},
+	} {
+		for _, setting := range []string{"", "1s"} {
+			t.Run(c.rule+"/"+setting, func(t *testing.T) {
+				l := newLive(t, document(c.rule))
+				l.rules = parsed(t, withSettle(setting, c.rule)).WithConnectors(database).Entity("thing")
+				l.fold(script(c.events)...)
+				l.pass(time.Minute)
+				l.want(c.want...)
+			})
 		}
 	}
 }
