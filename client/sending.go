@@ -103,7 +103,15 @@ func (r *ownRing) Look() (time.Duration, bool) {
 	return ring.Now(), true
 }
 
-func (r *ownRing) Next() (ring.Record, bool) { return r.cursor.Next(r.ring) }
+// Next passes over a record that something has damaged in the file.
+func (r *ownRing) Next() (ring.Record, bool) {
+	tail := r.ring.Tail()
+	record, ok := r.cursor.Next(r.ring)
+	if !ok && r.cursor.At < tail && r.cursor.Scan(r.ring) {
+		return r.cursor.Next(r.ring)
+	}
+	return record, ok
+}
 
 func (r *ownRing) Remains() *drain.Remains { return nil }
 

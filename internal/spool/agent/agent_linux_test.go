@@ -243,3 +243,36 @@ func TestALivingWriterWhoseSocketIsDeletedHasNotFinished(t *testing.T) {
 	}
 	known.Bug(t, broken, "it has finished")
 }
+
+// damage spoils a few records in the middle of a file's first block.
+func damage(path string) {
+	f := must(os.OpenFile(path, os.O_WRONLY, 0))
+	defer f.Close()
+	must(f.WriteAt(bytes.Repeat([]byte{0xee}, 100), ring.HeaderBytes+400))
+}
+
+func TestALivingWritersDamagedRecordHoldsUpNoOther(t *testing.T) {
+	const events = 5000
+	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)
+	write(dir, "shop", 1<<20, events).Close(0)
+	damage(dir + "/shop.ring")
+	_ = os.Remove(dir + "/shop.sock") // this test answers for the writer
+	listener := must(net.Listen("unix", dir+"/shop.sock"))
+	stop := node.Drain(t, dir)
+	line := must(listener.Accept())
+	eventually(t, "the later events have come", func() bool {
+		must(line.Write(clientproto.AppendFrame(nil, clientproto.Poll, codec.Uint(codec.Uint(nil, ring.Now().Microseconds()), 0))))
+		return len(node.Events()) >= events-4
+	})
+	file := must(os.Open(dir + "/shop.ring"))
+	defer file.Close()
+	eventually(t, "the damage is freed", func() bool { return must(ring.NewFile(file).Header()).Progress.Free > 1000 })
+	stop()
+	line.Close()
+	listener.Close()
+	node.Drain(t, dir)
+	eventually(t, "the ring is removed", func() bool { return !exists(dir + "/shop.ring") })
+	if node.Senders()["shop"] {
+		t.Error("it has finished, as if nothing were lost")
+	}
+}

@@ -18,6 +18,8 @@ const (
 	// A progress is stored, and sent unasked, once it has come so many bytes further. It is also stored within storeWithin.
 	progressBytes = 128 << 10
 	storeWithin   = 250 * time.Millisecond
+	// damagePatience is the least time between two searches for a whole record beyond the cursor.
+	damagePatience = time.Second
 )
 
 // session delivers the ring of another process, from its file, from what its pump sends, or from both.
@@ -58,8 +60,11 @@ type attempt struct {
 	wasDead   bool       // at the last Look
 	overtaken bool
 	scanned   bool // it has searched the rest of the file
-	rolls     []func(uint64)
-	dry       atomic.Bool // the last Next found nothing
+	// The cursor was at stoodAt at the last look for damage, or when it came there.
+	stoodAt    uint64
+	stoodSince time.Time
+	rolls      []func(uint64)
+	dry        atomic.Bool // the last Next found nothing
 }
 
 // start makes the drainer that goes on from a header.
@@ -140,11 +145,36 @@ func (a *attempt) Next() (r ring.Record, ok bool) {
 		}
 		a.scanned = true
 	}
+	if !ok && !a.wasDead && a.passDamage() {
+		return a.Next()
+	}
 	if !ok {
 		a.dry.Store(true)
 		a.answerRolls()
 	}
 	return r, ok
+}
+
+// passDamage moves the cursor to a whole record if a living writer has one beyond it. It looks once the cursor has stood for a while.
+func (a *attempt) passDamage() bool {
+	now := time.Now()
+	if a.stoodAt != a.cursor.At || a.stoodSince.IsZero() {
+		a.stoodAt, a.stoodSince = a.cursor.At, now
+	}
+	if now.Sub(a.stoodSince) < damagePatience {
+		return false
+	}
+	a.stoodSince = now
+	try := ring.Cursor{At: a.cursor.At, Salt: a.cursor.Salt}
+	found := try.Scan(&a.pumped)
+	if !found && a.blocks != nil && try.Scan(a.blocks) {
+		h, err := a.blocks.Header()
+		found = err == nil && !h.InMemory // or else the pump may yet bring the records between
+	}
+	if found = found && (a.blocks == nil || !a.isOvertaken(a.cursor.At)); found {
+		a.cursor = try
+	}
+	return found
 }
 
 // answerRolls follows a reading of the file to its end. Only the writer knows of what is not in the file.

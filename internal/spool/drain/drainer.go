@@ -150,7 +150,7 @@ func New(r Ring, config Config) *Drainer {
 	from := &config.From
 	s := &Drainer{
 		config: config, ring: r, started: time.Now(), timer: time.NewTimer(0), wakeup: make(chan struct{}, 1),
-		timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience,
+		timeout: minTimeout, returnAfter: minReturn, movingSince: -movePatience, lossy: from.Lossy,
 		ledger: ledger{read: from.Free, counts: from.Freed, freed: from.Freed},
 		tally:  tally{counted: from.Freed.Dropped, uncounted: noPosition, counting: noPosition},
 	}
@@ -293,7 +293,7 @@ func (s *Drainer) Progress() ring.Progress {
 	l := &s.ledger
 	return ring.Progress{
 		Free: l.free(), Settled: s.settled(), Read: l.read, Horizon: max(l.read, s.config.From.Horizon), Counts: l.counts, Freed: l.freed,
-		Filtered: s.filtered > 0 || s.config.From.Filtered,
+		Filtered: s.filtered > 0 || s.config.From.Filtered, Lossy: s.lossy,
 	}
 }
 

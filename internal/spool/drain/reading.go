@@ -23,7 +23,10 @@ const (
 	movePatience = time.Second
 )
 
-var errDamaged = errors.New("the ring has a record that makes no sense")
+var (
+	errDamaged = errors.New("the ring has a record that makes no sense")
+	errSkipped = errors.New("some of the ring's records are damaged or missing")
+)
 
 // collect moves the ring's new records to the backlog. The next batch is due after the gap.
 func (s *Drainer) collect(gap time.Duration) {
@@ -93,7 +96,7 @@ func (s *Drainer) readRing() (count int) {
 func (s *Drainer) take(r *ring.Record, now, age time.Duration, dated bool) {
 	l := &s.ledger
 	if r.At != l.read { // a scan has skipped what was damaged, or in memory
-		s.lossy = true
+		s.lossy, s.problem = true, fmt.Errorf("%w: %w", ErrDropped, errSkipped)
 	}
 	if s.end != nil { // the writer has gone on
 		s.finish(s.end)

@@ -26,6 +26,8 @@ type Progress struct {
 	Horizon uint64
 	// Filtered says that a drainer has put some of the ring's keys in a drop filter.
 	Filtered bool
+	// Lossy says that a drainer has passed over records that it could not read.
+	Lossy bool
 }
 
 func (p *Progress) numbers() [13]*uint64 {
@@ -44,6 +46,9 @@ func (p *Progress) Encode() (b [ProgressBytes]byte) {
 	if p.Filtered {
 		b[8*len(numbers)] = 1
 	}
+	if p.Lossy {
+		b[8*len(numbers)+1] = 1
+	}
 	binary.LittleEndian.PutUint32(b[ProgressBytes-4:], crc32.ChecksumIEEE(b[:ProgressBytes-4]))
 	return b
 }
@@ -57,7 +62,7 @@ func ParseProgress(b []byte) (p Progress, ok bool) {
 	for i, n := range numbers {
 		*n = binary.LittleEndian.Uint64(b[8*i:])
 	}
-	p.Filtered = b[8*len(numbers)] != 0
+	p.Filtered, p.Lossy = b[8*len(numbers)] != 0, b[8*len(numbers)+1] != 0
 	return p, max(p.Free, p.Settled) <= p.Read && max(p.Read, p.Horizon) <= maxPosition
 }
 

@@ -124,12 +124,13 @@ func (c *Cursor) check(b []byte) int {
 	return size
 }
 
-// Scan moves on to the next whole record of a dead writer's file. It reports false if there is none, as after a kill that has torn the last.
-func (c *Cursor) Scan(f *File) bool {
+// Scan moves on to the next whole record. It reports false if there is none, as after a kill that has torn the last.
+// A writer appends one record at a time, so any before that one is whole by now, or never will be.
+func (c *Cursor) Scan(f Bytes) bool {
 	budget, block := scanBudget, make([]byte, blockBytes+Overhead)
-	for _, number := range f.blocksFrom(c.At / blockBytes) {
+	for _, number := range blocksFrom(f, c.At) {
 		start := max(c.At, number*blockBytes)
-		n := f.Read(block, start)
+		n := f.Read(block[:(number+1)*blockBytes-start], start)
 		seen := block[:n+f.Read(block[n:n+Overhead], start+uint64(n))]
 		for i := range n {
 			size := claimedSize(seen[i:])
@@ -142,10 +143,26 @@ func (c *Cursor) Scan(f *File) bool {
 			try := Cursor{At: start + uint64(i), Salt: c.Salt, room: c.room}
 			try.fill(f, size)
 			if c.room = try.room; try.check(try.ahead) > 0 {
-				*c = try
+				if c.fill(f, Overhead); claimedSize(c.ahead) > 0 {
+					c.fill(f, claimedSize(c.ahead))
+				}
+				if c.check(c.ahead) == 0 {
+					c.At, c.ahead = try.At, nil
+				}
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// blocksFrom lists in order the blocks that have bytes from a position on. Only a file may lack some between others.
+func blocksFrom(from Bytes, at uint64) (blocks []uint64) {
+	if f, isFile := from.(*File); isFile {
+		return f.blocksFrom(at / blockBytes)
+	}
+	for number := at / blockBytes; from.Read(make([]byte, 1), max(at, number*blockBytes)) > 0; number++ {
+		blocks = append(blocks, number)
+	}
+	return blocks
 }

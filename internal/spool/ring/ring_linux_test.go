@@ -164,3 +164,25 @@ func BenchmarkAppend(b *testing.B) {
 		}
 	}
 }
+
+// A pump's bytes and a writer's own have no missing blocks, and the damage may end in any of them.
+func TestAScanOfAWritersOwnBytesPassesOnlyWhatIsDamaged(t *testing.T) {
+	for size := 100; size < 200_000; size *= 3 {
+		w, readOnly := newRing(t, 1<<20)
+		w.Append(NoLimit, clientproto.Events, make([]byte, size), nil)
+		second := w.Tail()
+		w.Append(NoLimit, clientproto.Events, make([]byte, size), nil)
+		c := Cursor{Salt: identity.Salt}
+		if !c.Scan(w) || c.At != 0 {
+			t.Errorf("a whole record of %d bytes is passed over", size)
+		}
+		file, err := os.OpenFile(readOnly.Name(), os.O_WRONLY, 0)
+		if err == nil {
+			_, err = file.WriteAt([]byte{1}, HeaderBytes+50)
+			file.Close()
+		}
+		if c = (Cursor{Salt: identity.Salt}); err != nil || !c.Scan(w) || c.At != second {
+			t.Errorf("with records of %d bytes, it stands at %d: %v", size, c.At, err)
+		}
+	}
+}
