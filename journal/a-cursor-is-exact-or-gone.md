@@ -41,6 +41,6 @@ A cursor names its last eight histories, which tell where it parted from the vie
 - **The place at which a shard left a history was the end of its log.** A shard that needs two elections to start logs an empty entry where a lost verdict stood, so a cursor that had read that verdict seemed to be in time, and marked nothing. No reader is ever beyond the last verdict, so that is now the place.
 - **Deleting the writer was not enough while releases mix.** A node of format 5 trusts the record of reigns. After a new home had logged verdicts without ending the reign, an old node's recovery could have skipped some. So a new home deletes that record. We found this by reading, and have no run that shows it.
 - **That change broke the cursors of `fd5eef8`,** which name the last applied entry and so got a false 410. The test of its stored data found that. They now go back to the last verdict in silence, until the first reset.
-- Two scripted tests switched off the first shard's nodes, which are the voters. They now pick a shard with at most one voter.
+- Two scripted tests switched off the first shard's nodes, which are the voters. They now pick a shard with under half of the voters.
 
 Each stamp is 7 to 9 bytes shorter, and no push of verdicts looks at reigns any more. Neither was timed.

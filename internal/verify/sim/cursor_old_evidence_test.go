@@ -94,15 +94,19 @@ func TestACursorShowsARestoreFromManyRestartsAgoThoughItsNodeIsCutOff(t *testing
 	s.wantResetsOfEach(1)
 }
 
-// followPastALostShard restores a backup from many restarts ago, switches off the nodes of a shard that has at most one voter, and has a follower go on from its 410.
+// followPastALostShard restores a backup from many restarts ago, switches off the nodes of a shard that has under half of the voters, and has a follower go on from its 410.
 func (s *stage) followPastALostShard(inParts bool) (r *Reader, off []*Node) {
 	s.t.Helper()
 	r = s.NewReader(violations, true)
 	r.cursor = s.loseManyRestarts(false)
 	view := s.View()
+	voters := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return !n.Voter })
 	lost := slices.IndexFunc(view.Shards, func(p cluster.Shard) bool {
-		return len(slices.DeleteFunc(slices.Clone(p.Members), func(m cluster.Member) bool { return !view.Node(m.Node).Voter })) <= 1
+		return 2*len(slices.DeleteFunc(slices.Clone(voters), func(n cluster.Node) bool { return p.Member(n.ID) == nil })) < len(voters)
 	})
+	if lost < 0 {
+		s.t.Fatal("each shard has most voters")
+	}
 	if inParts {
 		r.wanted.Part = cluster.Part{Index: lost, Of: len(view.Shards)}
 	}
