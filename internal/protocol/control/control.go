@@ -88,6 +88,7 @@ type Control struct {
 	// admitted means that the state names this very process.
 	admitted                         bool
 	leaving, restarting, diskStalled bool
+	crowded                          bool  // see SetCrowded
 	otherFormat                      error // of a peer's message
 	usage                            cluster.Usage
 	strays                           Strays
@@ -323,4 +324,12 @@ func (c *Control) Why() string {
 		return "the cluster took this node for dead, and has not yet taken it back"
 	}
 	return ""
+}
+
+// SetCrowded says whether events queue at any node.
+func (c *Control) SetCrowded(crowded bool) {
+	if crowded && !c.crowded && c.leader != nil {
+		c.leader.changed = true
+	}
+	c.crowded = crowded
 }

@@ -25,6 +25,7 @@ func (c *Core) tickStrain() {
 	for l := range c.visit() {
 		traffic, behind = traffic+l.env.Traffic(), behind || l.host.Overloaded()
 	}
+	c.control.SetCrowded(behind)
 	if traffic != s.traffic {
 		s.traffic, s.busyUntil = traffic, c.now+idleAfter
 	}

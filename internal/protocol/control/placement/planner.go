@@ -21,6 +21,9 @@ const maxCopying = 64
 
 // Planner holds the leader's intentions. None is needed for safety, so a new leader starts from the zero value.
 type Planner struct {
+	// Calm says that no node has a queue of events. Uneven homes then harm nobody, and moving them makes their keys wait.
+	Calm bool
+
 	ring     ring
 	zones    zones
 	homes    []cluster.NodeID // where each shard's home should be
@@ -68,8 +71,9 @@ func (p *Planner) Plan(v *cluster.View, now time.Duration, rebalance bool) {
 		return
 	}
 	if missesAKeeper(v) { // moves would take the repair's time
-		p.evenHomes(v)
-		rebalance = false
+		if rebalance = false; !p.Calm {
+			p.evenHomes(v)
+		}
 	}
 	rebalance = rebalance || r.lopsided(v)
 	exposure := v.Exposure()
