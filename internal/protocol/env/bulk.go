@@ -69,12 +69,17 @@ func (e *Env) SendLarge(to cluster.NodeID, transfer TransferID, bytes int, encod
 	}
 }
 
+// QueueTime is how long frames wait for a link, or have lately. Moving counts only the waits during which the link delivered.
+type QueueTime struct{ Any, Moving time.Duration }
+
 // RepeatDelay is how much longer than usual a request to a node must wait before it is repeated. So its last copy
 // has left by then, and repeats leave most of a full link to the work that answers them.
-func (e *Env) RepeatDelay(to cluster.NodeID) time.Duration {
-	queued := e.QueueTimes[to]
-	return queued + min(restTimes*queued, longestRest)
-}
+func (e *Env) RepeatDelay(to cluster.NodeID) time.Duration { return withRest(e.QueueTimes[to].Any) }
+
+// AppealDelay is the same for an appeal, since a takeover would only add to a full link's queue. The queue on a cut link delays none.
+func (e *Env) AppealDelay(to cluster.NodeID) time.Duration { return withRest(e.QueueTimes[to].Moving) }
+
+func withRest(queued time.Duration) time.Duration { return queued + min(restTimes*queued, longestRest) }
 
 // Congested reports whether a node's answers may be late because of bulk that this one has sent it.
 func (e *Env) Congested(node cluster.NodeID) bool {

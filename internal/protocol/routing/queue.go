@@ -143,16 +143,16 @@ func (r *Router) measure(l *link) (waited time.Duration) {
 }
 
 func (r *Router) tickQueues() {
-	var times map[cluster.NodeID]time.Duration
+	var times map[cluster.NodeID]env.QueueTime
 	r.queued = slices.DeleteFunc(r.queued, func(l *link) bool {
 		q := &l.queue
 		q.longest = max(0, q.longest-forgetPerTick)
 		switch waited := r.measure(l); {
 		case waited > 0 || q.longest > 0:
 			if times == nil {
-				times = map[cluster.NodeID]time.Duration{}
+				times = map[cluster.NodeID]env.QueueTime{}
 			}
-			times[l.id] = max(waited, q.longest)
+			times[l.id] = env.QueueTime{Any: max(waited, q.longest), Moving: q.longest}
 		case len(q.batches) == 0:
 			*q = queue{}
 		}
