@@ -21,7 +21,7 @@ func spend(b *pace.Budget) {
 	end()
 	b.Adjust(disk.Behind)
 	work := b.Begin()
-	work.Prepay(ended, time.Hour)
+	work.Prepay(ended, time.Hour, pace.Never)
 }
 
 // The events never leave any time. Merges must still keep up with them, and evenly, or their debt would fall due at the worst moment.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// The spare time lies between these parts of a processor for each lane. The least is what ends a repair in any load.
+	// The spare time lies between these parts of a processor for each lane.
 	leastShare, mostShare = 1.0 / 128, 1.0 / 2
 	// It doubles in growEvery while work wants more, and halves in cutEvery while events are behind, or in fadeEvery while it is not used.
 	growEvery, cutEvery, fadeEvery = 500 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
@@ -111,9 +111,9 @@ func (w *Work) RestTimes(ctx context.Context, times int) {
 	w.sleep(ctx, rest)
 }
 
-// Prepay rests for work that is yet to come, and can't be timed since it mostly waits for the disk.
-func (w *Work) Prepay(ctx context.Context, cost time.Duration) {
-	rest, _ := w.budget.restAfter(cost, 0, Never)
+// Prepay rests, for some time at most, for work that is yet to come, and can't be timed since it mostly waits for the disk.
+func (w *Work) Prepay(ctx context.Context, cost, most time.Duration) {
+	rest, _ := w.budget.restAfter(cost, 0, most)
 	w.sleep(ctx, rest)
 }
 

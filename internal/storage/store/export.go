@@ -18,6 +18,8 @@ const (
 	// The log that is kept for a lost node grows until its shards are copied. So a copy gains a byte for every keptPerCopied of
 	// those, however little time the events leave. A node receives about four at once, so it keeps at most four times what it gets.
 	keptPerCopied = 16
+	// No part takes longer than slowestPart. Where other programs fill the cores, events are always behind, and each step seems dear.
+	slowestPart = 100 * time.Millisecond
 )
 
 var parts = sync.Pool{New: func() any { return new([partBytes]byte) }}
@@ -27,7 +29,9 @@ func newPart() []byte { return parts.Get().(*[partBytes]byte)[:0] }
 func freePart(part []byte) { parts.Put((*[partBytes]byte)(part[:partBytes])) }
 
 // partDue is the longest that a part of a copy may take.
-func (s *Store) partDue() time.Duration { return s.cold.TimeFor(disk.Passing, keptPerCopied*partBytes) }
+func (s *Store) partDue() time.Duration {
+	return min(s.cold.TimeFor(disk.Passing, keptPerCopied*partBytes), slowestPart)
+}
 
 // partWriter cuts a stream into parts. Only the last is short, and none is empty.
 type partWriter struct {
@@ -69,7 +73,9 @@ func (s *Store) Export(spaces []disk.Space, trim func(int, []byte) []byte) disk.
 		defer older.Close()
 		work := s.budget.Begin()
 		pass := func(part exportedPart) {
-			work.Rest(ctx, s.partDue())
+			if !part.last { // so a small shard never waits
+				work.Rest(ctx, s.partDue())
+			}
 			select {
 			case x.ready <- part:
 				s.opts.Fetched()

@@ -21,6 +21,8 @@ const (
 	partsWaiting = 32
 	// filesCost is about what its files and syncs take of a processor, however small it is.
 	filesCost = 2 * time.Millisecond
+	// It waits at most slowestStart for that time, since a young cluster has a thousand tiny copies to make.
+	slowestStart = 10 * time.Millisecond
 	// anyKey stands for a table's limit while that is not known.
 	anyKey = "\xff"
 )
@@ -148,7 +150,7 @@ func (m *importer) Read(b []byte) (int, error) {
 
 func (m *importer) run() error {
 	m.work = m.store.budget.Begin()
-	m.work.Prepay(m.ctx, filesCost)
+	m.work.Prepay(m.ctx, filesCost, slowestStart)
 	err := disk.ReadRows(bufio.NewReader(m), len(m.spaces), m.add)
 	if err == nil && m.batch != nil {
 		err = m.commit()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rove.example/rove/internal/base/disk"
+	"rove.example/rove/internal/storage/pace"
 )
 
 // timeBehind returns how long some work takes while events are behind. A busy machine only adds to that, so a test may rely on a lower bound.
@@ -54,11 +56,33 @@ func TestBothEndsOfACopyLeaveTheTimeToEventsThatAreBehind(t *testing.T) {
 	if behind := timeBehind(s, read); behind < 10*time.Millisecond {
 		t.Errorf("a megabyte was read in %v", behind)
 	}
-	if behind := timeBehind(s, write); behind < 50*filesCost {
+	if behind := timeBehind(s, write); behind < 2*slowestStart {
 		t.Errorf("a megabyte was stored in %v", behind)
 	}
 	stream = []byte{disk.EndOfRows}
-	if behind := timeBehind(s, write); behind < 50*filesCost {
+	if behind := timeBehind(s, write); behind < slowestStart {
 		t.Errorf("the smallest copy was stored in %v", behind)
+	}
+}
+
+func TestACopyEndsThoughEventsLeaveNoTimeAtAll(t *testing.T) {
+	s := filledStore(Options{fs: vfs.NewMem()}, "data", 100, 1000)
+	defer s.Close()
+	ended, end := context.WithCancel(t.Context())
+	end()
+	s.Pace(disk.Behind)
+	other := s.budget.Begin()
+	other.Prepay(ended, time.Hour, pace.Never)
+	from, to := s.Export([]disk.Space{1}, whole), s.Import(freshSpaces(0, 1))
+	defer from.Close()
+	for offset, last := 0, false; !last; doze() {
+		var some []byte
+		if some, last = from.Peek(offset); len(some) > 0 {
+			to.Write(some, last)
+			offset += len(some)
+		}
+	}
+	for !must(to.Done()) {
+		doze()
 	}
 }
