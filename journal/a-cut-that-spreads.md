@@ -34,7 +34,7 @@ Its homes then go to their backups in one view, which needs no copy. Its nodes a
 Among 1,000 nodes, whole shards then still stalled until the cut was complete. Views go through tellers, and a third of those were in the zone, so their groups heard of no new epoch.
 
 **Real processes don't confirm the gain.** Sixty on four busy cores had a slowest verdict of 4.8, 4.6 and 1.6 s in a spreading cut, against 4.9 and 5.5 before. In a sudden loss they had 4.0, 1.1, 1.9 and 2.6 s, against 1.9 and 1.8.
-Those runs were before the change of tellers. Each view costs all sixty at once there, and we did not trace them.
+After the change of tellers they had 1.5, 3.1 and 2.2 s, and 2.5, 2.3 and 2.0 in a sudden loss. Each view costs all sixty at once there, and we did not trace them.
 
 A rack's loss in a zone can set that off needlessly. It costs two elections for a third of the shards, and gives the other zones half as many homes again until the repair has ended.
 

@@ -45,6 +45,7 @@ The calm figures leave out the fifth node, which adds about a sixth.
 - **Our first budget was worse than none.** It had the gear, a least share of 1/32 for each lane, and one tight quota for all posts. Verdicts took 90 to 105 s, against 53 for `5a0151f3`, and 1.7 for `5a0151f3` with only `--memory 256MiB`.
 - **A tight quota makes a cliff.** A post is refused after 0.8 s, and a refusal costs about as much as taking it. So one hiccup of a second began a storm of retries that never ended. That run collapsed with no fault. Waiting must be cheap before it may be bounded.
 - **Copies are not the cost of a repair.** Reading and storing them takes under 2% of the CPU, and at 1/32 the whole repair still took only 20 to 30 s. What costs is being short of a copy, and compressing the copies afterwards.
+- **A share of a processor is no floor.** Where other programs filled the cores, events were always behind, and each step was timed with its wait for a core. Repairs and handovers of tiny shards then timed out. A part of a copy now waits 0.1 s at most, and its start 10 ms. The results below are from before that.
 - We took the kept log for the whole of the merges' rise. Setting it apart gained a quarter of that, and the dictionary was the rest.
 - We blamed followers' renewals for 3 to 6% that went on reading catalogs after each kill, and built a short cut. It was the trace log's sifting, which begins at about that time, when the log is full. The short cut is gone.
 - A low priority for background threads was [rejected before](copies-that-yield.md), and we did not try it.
@@ -62,8 +63,12 @@ Five or six clusters ran side by side on 32 virtual cores and one disk, so each 
 | also even homes, and copies that gain on the log | 39 | kill: 0.65 |
 | also [the changes for zones](a-cut-that-spreads.md), for 180 s | 41, 51, 51; 43, 51, 52 | kill: 22, 67, 61; pause: 30, 67, 67 |
 | also a longer wait for small posts, on a host that was starved | 17, 17, 16; 17 | kill: 27, 24, 20; pause: 28 |
+| the same on a quiet host, with two cores for the load | 42, 44; 41, 45 | kill: 6.7, 11; pause: 1.0, 17 |
 
-**The aim of a second at 80% is missed.** It held while the capacity was measured at 40,000, and never at 51,000, where the load's own core is full too.
+That last build was also killed at lower shares, and watched for 90 s. At 70% the slowest verdict took 0.8 and 1.8 s, and at 60% 0.6 s twice. With a core for each node, at 50%, it took 0.7 and 2.0 s.
+At 80% a repair gave 2 to 4 shards a second their copies, so it would end in about five minutes. We saw none to its end.
+
+**The aim of a second at 80% is missed.** It held in three runs, at capacities of about 40,000, and never above 42,000. At 51,000 the load's one core is full too.
 Under a closed loop, the survivors carried 85 to 90% of the calm rate on shared cores, and 62% with a core for each node. On the starved host they carried 70%.
 So 80% is on the edge on shared cores, and beyond it otherwise. With a core for each node, 80% of what four nodes carry gave 123 and 126 s, and four such nodes with no fault fell behind after 40 s too.
 The kept log and its extra spare are the largest cost that is left. A minute's capacity also still flatters, since the tables grow.
