@@ -1,7 +1,9 @@
 package connect_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -270,6 +272,41 @@ func TestDoubtTowardsATopicSettlesOnceItsConnectorsAreHeard(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	connecttest.Start(t, mapping, cluster.URLs()[1:]...)
 	wantOutcomes(t, cluster, map[string]string{"unread": "inconclusive", "skipped": "violated"})
+}
+
+// No connector gives a gift any event, so the first doubt that settles there shows that the connector has been given up.
+func TestDoubtTowardsATopicDoesNotSettleWhileItsConnectorStaysDown(t *testing.T) {
+	t.Parallel()
+	const rules = "settle: 1s, rules: [{name: r, when: handled, require: first}]}"
+	cluster := localtest.Start(t, "{entity: parcel, "+rules+"\n---\n{entity: gift, "+rules, "--pending-timeout=3s")
+	kafka, rove := connecttest.StartKafka(t, 1), service(t, cluster)
+	produce(t, kafka.Client(), step("other", 1))
+	c := connecttest.Start(t, stepsOf(kafka, "order: log"), cluster.URLs()...)
+	kafka.AwaitCommitted()
+	c.Stop()
+
+	// settles has several tries, since a doubt on a busy machine may time out.
+	settles := func(entity string, keys ...string) bool {
+		return slices.ContainsFunc(keys, func(key string) bool {
+			rove.Emit(rove.Import(t.Context()), entity, key, "handled")
+			var found []verdict.Verdict
+			await(t, "a verdict", func() bool {
+				monitor, _ := cluster.Nodes[0].Client().Monitor(t.Context(), entity, key)
+				found = monitor.Verdicts
+				return len(found) > 0
+			})
+			return found[0].Outcome == verdict.Violated
+		})
+	}
+	if !settles("gift", "1", "2", "3", "4", "5") {
+		t.Fatal("the connector holds up the doubt of an entity that it does not feed")
+	}
+	var broken error
+	produce(t, kafka.Client(), step("A", 1), step("B", 1), step("C", 1))
+	if settles("parcel", "A", "B", "C") {
+		broken = errors.New("a parcel is violated while its first step lies in the topic")
+	}
+	known.Bug(t, broken, "is violated")
 }
 
 // The killed connector's partition waits for its session's end, and its cursor is from when the entity had no rules.
