@@ -41,6 +41,7 @@ A rack's loss in a zone can set that off needlessly. It costs two elections for 
 ## What lost
 
 - **Ignoring pings** changed no figure once homes left the zone, and it broke four tests in which the disks of a quorum hang.
+- **Taking all of a silent leader's shards** is gone too. On a full link one false takeover then moved every shard, and large keys waited up to 12 s. Without it, 1,000 nodes gave the same 54 and 486 ms.
 - **One view a second** made the slowest verdicts slower, and a second failure wait. Reports that epochs have started now share a view instead, which waits 50 ms at most.
 - **Probes must not start probes.** Counting their own bytes as undelivered made 2.7 million frames a second among 1,000 nodes, against 0.4 million.
 - The old probes stay, since a proxy acknowledges bytes itself.
