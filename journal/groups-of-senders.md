@@ -25,6 +25,19 @@ In `TestASmallGroupOfSendersIsSparedAnothersPeak` the small company's p99 is 0.2
 
 A dear sender gets one event a second, and needed about 40 to become cheap again. Its price now also falls with time. In a mild simulated overload that alone took the flood's p99 from 7.4 to 7.2 s, which may be noise.
 
+## Habits took the room of modest groups
+
+That test failed once a takeover moved only the appealed shard. We suspected that change, but it had only changed the luck: two random streams of four failed before it too, and three of eight with hardly any appeals.
+All the senders of a peak were steady in calm, so their habits filled the half that goes first. For two seconds most of the small company's batches found no room, and it took five more to catch up.
+
+| option | the small company's p99 | streams over 0.5 s |
+|---|---|---|
+| Habits and modest groups share the room, as before. | 0.23 to 2.2 s | 9 of 16 |
+| Habits get only a quarter of all events. | 0.21 to 0.31 s, but a flood's new senders then leave a habit no room, and `TestASteadySenderGoesAheadOfAFloodsOnset` fails | 0 of 16 |
+| Habits are counted apart, and get the room that modest groups leave. Chosen. | 0.19 to 0.47 s | 0 of 16 |
+
+The large company's p99 was 7.7 to 8.8 s before, and is 7.6 to 8.7 s. These figures are all simulated.
+
 ## Where the capacity goes
 
 One flood changed its limit every 3 s, so that a busy machine's noise hit all alike. A limit is what the host commits in some time, and a number of places more.

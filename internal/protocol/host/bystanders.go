@@ -18,13 +18,14 @@ const (
 type bystanders struct {
 	groups groups
 	// These are parts of the queue's throughput.
-	modest, keepingUp float64
-	seenAt            time.Duration // when one that is sure to be a bystander last sent
+	modest, habitual, keepingUp float64
+	seenAt                      time.Duration // when one that is sure to be a bystander last sent
 }
 
 // goesFirst reports whether a new batch goes ahead of all shares. Those of modest groups do, up to half of all events.
 // A flood's new senders look modest until their edges are seen, so half of that is left to steady ones.
-// A steady sender in the flood's own group goes first until its habit is spent.
+// A steady sender in the flood's own group goes first until its habit is spent, in the room that modest groups leave.
+// It takes none from them, since all the senders of a peak have habits.
 func (q *queue) goesFirst(b *batch) bool {
 	s, now := b.sender, b.since
 	calm := !q.backedUp(now) && q.backlog(now) == 0
@@ -41,13 +42,14 @@ func (q *queue) goesFirst(b *batch) bool {
 		room /= 2
 	}
 	habitual := s.steady() && !b.backlogged && s.lead == 0 && len(b.Events) <= s.habit
-	if !modest && !habitual || q.modest > float64(room) {
+	switch {
+	case modest && q.modest <= float64(room):
+		q.modest += float64(len(b.Events))
+	case habitual && q.modest+q.habitual <= float64(room):
+		s.habit, q.habitual = s.habit-len(b.Events), q.habitual+float64(len(b.Events))
+	default:
 		return false
 	}
-	if !modest {
-		s.habit -= len(b.Events)
-	}
-	q.modest += float64(len(b.Events))
 	return true
 }
 

@@ -260,7 +260,7 @@ func (q *queue) tick(now time.Duration, limit int) {
 	passed := now - q.tickedAt
 	left := math.Exp(-float64(passed) / float64(roundTime))
 	q.limit, q.tickedAt = limit, now
-	q.throughput, q.modest, q.keepingUp = q.throughput*left, q.modest*left, q.keepingUp*left
+	q.throughput, q.modest, q.habitual, q.keepingUp = q.throughput*left, q.modest*left, q.habitual*left, q.keepingUp*left
 	if !q.backedUp(now) {
 		q.virtual += maxCredit * passed.Seconds()
 	}
