@@ -89,7 +89,7 @@ func (r *ownRing) adopt(ctx context.Context, prefix string, nodes []drain.Node) 
 	for {
 		select {
 		case <-r.greetings:
-			neighbours.Adopt(prefix, agent.WithToken(r.options.Token, nodes))
+			neighbours.Adopt(prefix, r.options.Token, agent.WithToken(r.options.Token, nodes))
 		case <-ctx.Done():
 			return
 		}

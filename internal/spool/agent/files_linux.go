@@ -180,8 +180,12 @@ func (s *session) serveLocal(conn net.Conn) {
 }
 
 // Adopt delivers the rings of the dead writers whose stems have a prefix. It passes over those that it may not open, and those that a drainer has.
-func (a *Agent) Adopt(prefix string, route Route) {
+// Callers with the same user and token take turns, since a search probes every writer.
+func (a *Agent) Adopt(prefix, token string, route Route) {
 	place := Place{Prefix: prefix}
+	if !place.awaitTurn(a.ctx, token) {
+		return
+	}
 	for _, stem := range place.list() {
 		f, h, err := openRing(stem)
 		if err != nil {
