@@ -56,7 +56,9 @@ func (m *Monitor) await(trigger *rules.Role) {
 const leastEarly = 10 * time.Millisecond
 
 // began is when the "within" of the event's instances began.
-func (c *arrival) began() time.Duration { return min(cmp.Or(c.emitted, c.now), c.now) - c.earlier }
+func (c *arrival) began() time.Duration {
+	return max(min(cmp.Or(c.emitted, c.now), c.now)-c.earlier, 0)
+}
 
 // setCutoff keeps a time apart from the deadline. Format 5 has only one of them, which must be the earlier.
 func (m *Monitor) setCutoff(in *instance, cutoff time.Duration) {
