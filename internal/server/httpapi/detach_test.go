@@ -20,6 +20,10 @@ func TestStalledEventsLeaveRoomForTheRestOfTheirStream(t *testing.T) {
 		s.write(eventsFrame(big, parcel("detach")))
 		s.expect(2*i, clientproto.Acked)
 	}
+	h.eventually("the last event has stalled", func() (all bool) {
+		h.locked(func() { all = len(h.stalled) == frames })
+		return all
+	})
 	h.release()
 	for i := range uint64(frames) {
 		s.expect(2*i+1, clientproto.Acked)

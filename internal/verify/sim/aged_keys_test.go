@@ -258,6 +258,9 @@ func (s *stage) ackMany(events int, nth func(int) event.Event) {
 func TestATriggerThatItsMonitorForgotGetsOneVerdict(t *testing.T) {
 	t.Parallel()
 	k := &endlessKey{stage: newStage(t, 3, 1)}
+	for _, n := range k.Nodes { // the usual background lets a few folds outlast their senders' patience
+		n.Do(func(c *core.Core) { c.UseBackground(slowBackground{n, 0}) })
+	}
 	k.putRules("entity: job\nrules: [{name: first, when: c, require: a}]")
 	k.Run(time.Minute)
 	k.ackMany(1<<16, func(n int) event.Event { return ev("k", "other", "old", uint64(n+2)) })
