@@ -24,8 +24,9 @@ const (
 // clientDriver runs a Client for each process of the fleet, and replaces it when its time is up.
 type clientDriver struct {
 	*run
-	processes []process
-	tasks     sync.WaitGroup
+	closeLinks context.CancelFunc
+	processes  []process
+	tasks      sync.WaitGroup
 
 	counting      sync.Mutex
 	counted       time.Duration
@@ -53,13 +54,15 @@ type eventKey struct {
 }
 
 func newClientDriver(ctx context.Context, r *run) (driver, error) {
-	d := &clientDriver{run: r, processes: make([]process, len(r.w.Fleet))}
+	links, closeLinks := context.WithCancel(context.WithoutCancel(ctx)) // they outlast the run, for the clients' farewells
+	d := &clientDriver{run: r, processes: make([]process, len(r.w.Fleet)), closeLinks: closeLinks}
 	for i, member := range r.w.Fleet {
 		way, err := newRoute(r.nearestFirst(member.Machine))
 		if err == nil && member.Lag > 0 {
-			way, err = slowLink(ctx, way, member.Lag)
+			way, err = slowLink(links, way, member.Lag)
 		}
 		if err != nil {
+			closeLinks()
 			return nil, err
 		}
 		// A thousand key tables share one heap here, so each is only as big as its share of the live parcels.
@@ -180,6 +183,7 @@ func (d *clientDriver) answered() (acked, failed int64) {
 const farewellTime = 3 * time.Second
 
 func (d *clientDriver) close() {
+	defer d.closeLinks()
 	d.tasks.Wait()
 	ctx, cancel := context.WithTimeout(context.Background(), farewellTime)
 	defer cancel()
