@@ -120,8 +120,8 @@ func (c *LoadCmd) Run(ctx context.Context, out *Output) error {
 	case c.Out != "":
 		return c.writeFile(ctx, out)
 	case c.Join != "":
-		defer out.EndProgress()
-		return adviseOnRules(load.Join(ctx, c.Join, c.runOptions(out, rules)))
+		report, err = load.Join(ctx, c.Join, c.runOptions(out, rules))
+		err = adviseOnRules(err)
 	case c.Conduct != "":
 		report, err = c.conduct(ctx, out, rules)
 	case len(c.Merge) > 0:

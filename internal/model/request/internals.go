@@ -11,9 +11,12 @@ import (
 type Internals struct {
 	// CommitTimes is how long this node's hosts waited for commits that were not deferred.
 	CommitTimes Histogram
-	Appeals     uint64 // sent by its hosts and readers, against leaders that were late
-	Elections   uint64
-	Takeovers   uint64
+	// A commit with verdicts waited so long for its turn at its host, then for its monitor and the fold, and then for its shard.
+	VerdictQueueTimes, VerdictMonitorTimes, VerdictCommitTimes Histogram
+
+	Appeals   uint64 // sent by its hosts and readers, against leaders that were late
+	Elections uint64
+	Takeovers uint64
 	// SpareEntries and CatchUpBytes were sent to spares, and to keepers that had missed them.
 	SpareEntries, CatchUpBytes uint64
 	CopyBytes                  uint64 // of tables, sent to new keepers

@@ -9,6 +9,9 @@ import (
 
 func (p page) internals(view *cluster.View, in *request.Internals) {
 	p.histogram("rove_commit_seconds", "How long this node waited for the commits that a sender or a verdict was waiting for.", &in.CommitTimes)
+	p.histogram("rove_verdict_queue_seconds", "How long events that gave verdicts waited for their turn at this node.", &in.VerdictQueueTimes)
+	p.histogram("rove_verdict_monitor_seconds", "How long they then waited for their monitors to come and fold them.", &in.VerdictMonitorTimes)
+	p.histogram("rove_verdict_commit_seconds", "How long they then waited for their commits.", &in.VerdictCommitTimes)
 	p.counter("rove_appeals_total", "Times that this node told a shard's other holder of a late leader.", in.Appeals)
 	p.counter("rove_elections_total", "Times that this node campaigned to lead a shard.", in.Elections)
 	p.counter("rove_takeovers_total", "Elections in which this node took a shard from a silent leader.", in.Takeovers)

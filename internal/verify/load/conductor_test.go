@@ -41,7 +41,7 @@ func TestEachMachineEmitsItsOwnEvents(t *testing.T) {
 				if leaves && i == 0 {
 					own.OnSecond = func(Progress) { leave() }
 				}
-				if err := Join(ctx, listener.Addr().String(), own); leaves == (err == nil) {
+				if _, err := Join(ctx, listener.Addr().String(), own); leaves == (err == nil) {
 					t.Errorf("machine %d ended with %v", i, err)
 				}
 			})

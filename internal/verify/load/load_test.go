@@ -118,6 +118,18 @@ func TestOnCluster(t *testing.T) {
 		o.ReplaceRules = true
 		mustBeClean(t, o)
 	})
+
+	t.Run("rules that include the workload's stay", func(t *testing.T) {
+		const more = kestrel.Rules + "---\nentity: invoice\nrules:\n  - name: once\n    never: sent, sent\n"
+		node := cluster.Nodes[0].Client()
+		if _, err := node.PutRules(t.Context(), []byte(more)); err != nil {
+			t.Fatal(err)
+		}
+		mustBeClean(t, small(urls, HTTP))
+		if text, err := node.Rules(t.Context()); err != nil || string(text) != more {
+			t.Errorf("the rules are now %q: %v", text, err)
+		}
+	})
 }
 
 // tamperingProxy fronts a node, and spoils the first four satisfied verdicts that are followed, each in its own way.

@@ -31,34 +31,34 @@ type player struct {
 	quickest, slowest time.Duration // of the round trips that have set the offset
 }
 
-// Join emits one machine's events to its node, as the conductor at an address says, and reports there.
+// Join emits one machine's events to its node, as the conductor at an address says, and reports there too.
 // Of the options it uses the cluster, ReplaceRules, Settle and OnSecond.
-func Join(ctx context.Context, address string, o Options) error {
+func Join(ctx context.Context, address string, o Options) (*Report, error) {
 	way, err := newRoute(o.nearestFirst(0))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	own := streamSender{route: way}
 	if err := own.dial(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	node := own.conn.Node
 	own.moveTo(0)
 	conn, err := dialConductor(ctx, address, o.Settle)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer conn.Close()
 	line, err := openLine(ctx, conn, o.Cluster.Token, true)
 	if err != nil {
-		return fmt.Errorf("%s is no conductor with the same ROVE_TOKEN: %w", address, err)
+		return nil, fmt.Errorf("%s is no conductor with the same ROVE_TOKEN: %w", address, err)
 	}
 	p := &player{line: line}
 	first, err := p.ask(call{Node: node})
 	if p.score = first.Score; err != nil {
-		return err
+		return nil, err
 	} else if p.score == nil || p.Machine < 0 || p.Machine >= len(p.Nodes) || len(p.Nodes) != p.Workload.Machines {
-		return fmt.Errorf("%s is no conductor of a load", address)
+		return nil, fmt.Errorf("%s is no conductor of a load", address)
 	}
 	report, err := Run(ctx, Options{
 		Workload: p.Workload, Rules: p.Rules, Warmup: p.Warmup, Duration: p.Duration, Settle: p.Settle,
@@ -67,11 +67,11 @@ func Join(ctx context.Context, address string, o Options) error {
 	})
 	if err != nil {
 		_ = p.line.send(call{Failure: err.Error()}) // the conductor may be the cause
-		return err
+		return nil, err
 	}
 	report.ClockError = new(milliseconds(p.slowest / 2))
 	_, err = p.ask(call{Report: report})
-	return err
+	return report, err
 }
 
 func dialConductor(ctx context.Context, address string, patience time.Duration) (net.Conn, error) {

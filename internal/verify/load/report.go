@@ -18,6 +18,8 @@ type Report struct {
 	Rate      float64 `json:"events_per_s"`
 	Live      int64   `json:"live"` // the fewest live parcels at any moment
 
+	// OpenedAt is when the measured window began, by the wall clock of the first part's machine.
+	OpenedAt time.Time `json:"opened_at"`
 	// Unacknowledged counts the whole run's events that were dropped, refused or never answered.
 	Unacknowledged int64 `json:"unacknowledged"`
 	// Resent counts the client library's sendings beyond the first, in the whole run.
@@ -89,6 +91,7 @@ func (r *run) report(t *tally, stall time.Duration) *Report {
 	report := &Report{
 		Via: r.Via, FullSpeed: r.FullSpeed, Parts: 1, Seconds: math.Round(seconds*1000) / 1000,
 		Events: events, Rate: math.Round(float64(events) / seconds), Live: r.opened.live,
+		OpenedAt:       time.Now().Add(r.opened.at - r.now()).Round(time.Millisecond),
 		Unacknowledged: r.emitted.Load() - acked, Verdicts: t.Verdicts, ArrivalOrder: t.ArrivalOrder,
 		ToVerdict: t.all.summary(), ToAck: r.acks.summary(), Pacing: pacing.summary(),
 		LongestStall: milliseconds(stall), StreamBreaks: r.heard.breaks.Load(), Series: r.series(t.seconds),
@@ -168,6 +171,7 @@ func (r *Report) Merge(o *Report) error {
 		return errors.New("the reports are not parts of one run")
 	}
 	r.Via, r.FullSpeed, r.Seconds = o.Via, o.FullSpeed, max(r.Seconds, o.Seconds)
+	r.OpenedAt = cmp.Or(r.OpenedAt, o.OpenedAt)
 	r.Parts += o.Parts
 	r.Events += o.Events
 	r.Rate += o.Rate

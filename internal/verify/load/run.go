@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -161,7 +162,9 @@ func (o *Options) installRules(ctx context.Context, cluster *apiclient.Client) e
 		return nil
 	case "", kestrel.Rules, kestrel.ReleaseOrderRules, DrillRules:
 	default:
-		if !o.ReplaceRules {
+		if strings.Contains(string(text), o.Rules) {
+			return nil
+		} else if !o.ReplaceRules {
 			return ErrOtherRules
 		}
 	}
