@@ -9,8 +9,6 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 // Over TLS a close is data, so the kernel's time of the last arrival is no longer that of the post.
@@ -19,7 +17,9 @@ func TestAPostThatItsSenderGaveUpKeepsItsAge(t *testing.T) {
 	if err := abandonPost(t, (*httptest.Server).Start); err != nil {
 		t.Error(err)
 	}
-	known.Bug(t, abandonPost(t, (*httptest.Server).StartTLS), "has the age")
+	if err := abandonPost(t, (*httptest.Server).StartTLS); err != nil {
+		t.Errorf("over TLS, %v", err)
+	}
 }
 
 // abandonPost sends a post to a node that is paused, and closes the connection just before the node wakes.
@@ -50,8 +50,8 @@ func abandonPost(t *testing.T, listen func(*httptest.Server)) (broken error) {
 	h.must(err)
 	<-served
 	h.locked(func() {
-		if len(h.submitted) > 0 && h.age+h.statedAge < pause*2/3 {
-			broken = fmt.Errorf("an event that had waited %v has the age %v", pause, h.age+h.statedAge)
+		if age := h.age + h.statedAge + h.earlier; len(h.submitted) > 0 && age < pause*2/3 {
+			broken = fmt.Errorf("a trigger that had waited %v has the age %v", pause, age)
 		}
 	})
 	return broken

@@ -119,7 +119,7 @@ func (x *expressLane) adopt(w http.ResponseWriter, r *http.Request) bool {
 		x.server.log.Warn("dropped a sender's connection", "from", r.RemoteAddr, "error", err)
 		return true
 	}
-	c := &expressConn{lane: x, conn: adopted, from: r.RemoteAddr}
+	c := &expressConn{lane: x, conn: adopted, from: r.RemoteAddr, tls: r.TLS}
 	x.open.Add(1)
 	x.conns.Store(c, nil)
 	c.mu.Lock()

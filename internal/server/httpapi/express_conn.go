@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
@@ -39,6 +40,7 @@ type expressConn struct {
 	lane *expressLane
 	conn *poll.Conn
 	from string
+	tls  *tls.ConnectionState
 	age  time.Duration // that its latest request has stated. It belongs to the poller's goroutine
 
 	mu        sync.Mutex
@@ -111,7 +113,7 @@ func (c *expressConn) read(data []byte) (used int, body *ingest.Buffer, err erro
 		if r == nil {
 			return len(data), nil, c.release(data[used:])
 		}
-		used, r.RemoteAddr = used+headBytes, c.from
+		used, r.RemoteAddr, r.TLS = used+headBytes, c.from, c.tls
 		c.begin(r)
 	case receiving:
 	default:
@@ -159,7 +161,9 @@ func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p := s.ingest.NewBody()
 	p.Age = c.age
-	if standing, arrived := s.backend.Standing(), c.conn.Arrived(); standing.refusesEvents() == nil && time.Since(arrived) < answerTimeout && s.prepareAtOnce(standing, p, body) {
+	standing, arrived := s.backend.Standing(), c.conn.Arrived()
+	prompt := time.Since(arrived) < answerTimeout && (p.Age == 0 && c.tls == nil || s.stalls.before(arrived) == 0)
+	if standing.refusesEvents() == nil && prompt && s.prepareAtOnce(standing, p, body) {
 		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Arrived: arrived})
 		return
 	}

@@ -38,6 +38,7 @@ type fake struct {
 	noted        []string           // the keys of NoteWaiting, and anyKey for NoteUnread
 	age          time.Duration      // of the last batch
 	statedAge    time.Duration      // of its first event
+	earlier      time.Duration      // of that event too
 	roster       []string           // the calls of ingest.Roster
 	rollStream   request.RollStream // of the last
 	stalled      []func()
@@ -113,7 +114,7 @@ func (f *fake) Submit(batch request.Batch) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.age, f.statedAge = time.Since(batch.Arrived), batch.Events[0].Age
+	f.age, f.statedAge, f.earlier = time.Since(batch.Arrived), batch.Events[0].Age, batch.Events[0].Earlier
 	switch {
 	case f.behind && batch.Events[0].Type == "stall":
 		f.queued = append(f.queued, batch)

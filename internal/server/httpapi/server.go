@@ -87,6 +87,7 @@ type Server struct {
 	finding   atomic.Int32
 	followers atomic.Int64
 	overdue   atomic.Int64 // see admitOverdue
+	stalls    stalls
 
 	ingest   *ingest.Server
 	rings    *agent.Agent
@@ -127,6 +128,8 @@ func New(b Backend, o Options) *Server {
 	}
 	s.spawn(func() { s.seen.publish(s.ctx, b, s.log) })
 	s.spawn(s.refreshGreetings)
+	s.stalls.life.Store(&life{sign: time.Now()})
+	s.spawn(func() { s.stalls.watch(s.ctx) })
 	return s
 }
 

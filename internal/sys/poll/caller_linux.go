@@ -37,6 +37,16 @@ func StoppedWriting(stream net.Conn) (stopped bool) {
 	return stopped
 }
 
+// SilenceBeforeClose is how long this end had sent nothing when the last data came, if the other end has closed since. Otherwise it is 0.
+func SilenceBeforeClose(stream net.Conn) (silence time.Duration) {
+	control(stream, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State != unix.BPF_TCP_ESTABLISHED {
+			silence = max(time.Duration(info.Last_data_sent)-time.Duration(info.Last_data_recv), 0) * time.Millisecond
+		}
+	})
+	return silence
+}
+
 // Delivered waits until the other end has taken all that was written. One that has closed the connection answers with a reset.
 func Delivered(stream net.Conn, timeout time.Duration) (delivered bool) {
 	control(stream, func(fd int) {

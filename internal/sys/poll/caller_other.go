@@ -10,6 +10,9 @@ import (
 // StoppedWriting can't tell on this system.
 func StoppedWriting(net.Conn) bool { return false }
 
+// SilenceBeforeClose can't tell on this system.
+func SilenceBeforeClose(net.Conn) time.Duration { return 0 }
+
 // Delivered can't tell on this system.
 func Delivered(net.Conn, time.Duration) bool { return false }
 

@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// lifeSign is how often the process notes that it runs. Twice that without a sign is a stall.
+	lifeSign = 50 * time.Millisecond
+	// aftermath is how long after a stall a post can come that was held up by it, behind a TLS handshake or in a proxy's queue.
+	aftermath = time.Second
+	// stallMemory is longer than a post that has arrived waits to be read by a process that runs.
+	stallMemory = time.Minute
+)
+
+// stalls remembers when this process was paused or starved. The kernel dates only a connection's last data,
+// so a post may have waited through any stall before that. See journal/bugs/abandoned-post-over-tls.md.
+type stalls struct{ life atomic.Pointer[life] }
+
+type life struct {
+	sign   time.Time
+	stalls []stall // the oldest first
+}
+
+type stall struct{ from, to time.Time }
+
+// at returns what is known after a sign of life.
+func (l life) at(now time.Time) life {
+	for len(l.stalls) > 0 && l.sign.Sub(l.stalls[0].to) > stallMemory {
+		l.stalls = l.stalls[1:]
+	}
+	if now.Sub(l.sign) > 2*lifeSign {
+		l.stalls = append(slices.Clip(l.stalls), stall{l.sign, now})
+	}
+	return life{now, l.stalls}
+}
+
+// before is for how long stalls may have held up a post until it arrived.
+func (l life) before(arrived time.Time) (held time.Duration) {
+	for _, s := range slices.Backward(l.stalls) {
+		if arrived.Sub(s.to) > aftermath {
+			break
+		}
+		held += max(min(arrived.Sub(s.from), s.to.Sub(s.from)), 0)
+	}
+	return held
+}
+
+// before may be called on waking, ahead of watch.
+func (s *stalls) before(arrived time.Time) time.Duration {
+	return s.life.Load().at(time.Now()).before(arrived)
+}
+
+func (s *stalls) watch(ctx context.Context) {
+	ticker := time.NewTicker(lifeSign)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			next := s.life.Load().at(time.Now())
+			s.life.Store(&next)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
