@@ -50,6 +50,7 @@ stage_lint() {
 	"$old_python/bin/ruff" check
 	"$old_python/bin/ruff" format --check
 	(cd clients/python && "$old_python/bin/mypy" --strict)
+	"$old_python/bin/mypy" --strict bench/fleet
 	for package in $packages; do
 		(cd "$package" && npm run check)
 	done
