@@ -312,6 +312,8 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [a-thousand-machines](a-thousand-machines.md) | 100 and 499 machines beside `bb9736ec`, and what gives out next. | history |
 | [figures-of-the-fourth-release](figures-of-the-fourth-release.md) | The single runs behind the present figures, and those that they replaced. | history |
 | [last-figures-of-the-fourth-release](last-figures-of-the-fourth-release.md) | Last figures of the fourth release. | history |
+| [figures-after-the-rings](figures-after-the-rings.md) | Five nodes beside `5a0151f3`, before the work on cost. | history |
+| [where-the-time-goes](where-the-time-goes.md) | The target at full size: where its time goes, beside the hardware's limit. | current |
 | [new-seeds](new-seeds.md) | Runs on new seeds. | history |
 | [the-promises-of-the-fourth-release](the-promises-of-the-fourth-release.md) | The promises of the fourth release, checked from outside. | history |
 | [two-hours-with-expiry](two-hours-with-expiry.md) | Two hours with expiry and churn. | history |
