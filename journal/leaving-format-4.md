@@ -12,8 +12,22 @@ Much larger was the code by which a finalized node ended a node of the release b
 - **The two sides of a finalized upgrade refuse each other, and nothing more.** Each says why to its callers and in its log.
 
 An old node that returns alone has no quorum, so it does no harm. Old nodes have a quorum only if most voters were put back from a backup, or if their side was recovered. The first is a restore that nobody has declared, and the second has another identity.
-Ending them was never safe either: a stale finalized node looks the same to a restored cluster. `TestOldDisksFormNoSecondClusterBesideAFinalizedOne` shows what is left.
-A second reader ran it with `5a0151f3` itself, which lacks the guard that keeps old disks from voting, and so takes events. The finalized node is evidence that a system could use, so that is a known issue and no limit.
+Ending them was never safe either: a stale finalized node looks the same to a restored cluster. `TestOldDisksFormNoSecondClusterBesideAFinalizedOne` showed what was left.
+A second reader ran it with `5a0151f3` itself, which lacks the guard that keeps old disks from voting, and so takes events. The finalized node is evidence that a system could use, so that was a bug and no limit.
+
+## One dismissal came back
+
+`5a0151f3` can't be changed, and the only word that stops it is a view of a later format. Deleting all twelve cases had gone one too far.
+
+| option | finding |
+|---|---|
+| Restore the twelve cases | They judged between restores and recoveries, which are other identities now, and had ended healthy nodes. |
+| Have the old side mark its keys | It takes no such request from a node outside its view's format. |
+| End every old node that can be reached | A copy that is upgraded as a trial dials its original, and would end it. |
+| End an old node that dials us, if its answer to a question shows our own identity | Chosen. It takes about 90 lines, and no finalized node ever ends. |
+
+A declared restore or a recovery under the old release shows in the answer, and is left alone. Old voters dial every voter and seed before they vote, and in the test all four end within 50 ms.
+Once upgraded they are known to be old disks, and their shards wait for `rove recover`. The code can go when no cluster can come from `5a0151f3`.
 
 ## Two traps
 

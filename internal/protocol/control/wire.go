@@ -11,6 +11,7 @@ import (
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/protostruct"
 	"rove.example/rove/internal/model/cluster"
+	"rove.example/rove/internal/protocol/control/state"
 )
 
 type kind uint8
@@ -94,6 +95,7 @@ type message struct {
 // line names a state's last restore. Only nodes of format 5 read it, and take nothing but a whole state from another.
 type line struct {
 	Restore  uint64 `proto:"1"`
+	Apart    bool   `proto:"2"` // the disk is from a backup, and its restore is yet to be declared
 	Declared uint64 `proto:"3"`
 }
 
@@ -101,8 +103,12 @@ func (c *Control) line() line {
 	if c.state.Format >= cluster.SixthFormat {
 		return line{}
 	}
-	h := c.state.RestoredHistory()
-	return line{h.ID, h.Declared}
+	return lineOf(c.state)
+}
+
+func lineOf(s *state.State) line {
+	h := s.RestoredHistory()
+	return line{Restore: h.ID, Declared: h.Declared}
 }
 
 func openMessage(msg []byte) (message, error) {

@@ -64,7 +64,8 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		return nil, err
 	}
 	keys := t.keys.Load()
-	theirs, err := exchangePreambles(s, t.formats(), keys != nil)
+	hearsOut := dialled == "" && t.hearsOut()
+	theirs, err := exchangePreambles(s, t.formats(), keys != nil, hearsOut)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +90,10 @@ func (t *Transport) handshake(conn net.Conn, dialled string) (l *link, err error
 		// A dial to a free port of this machine can be given that very port as its own.
 		return nil, errors.New("the connection met itself")
 	}
+	if err := t.formats().check(theirs); err != nil && hearsOut {
+		t.hearOut(stream, l.remote.addr)
+		return nil, err
+	}
 	if t.config.Greeted != nil && l.remote.incarnation != t.incarnation {
 		t.config.Greeted(Greeting{l.remote.addr, theirs.oldest, l.remote.about})
 	}
@@ -111,12 +116,22 @@ func (t *Transport) Probe(ctx context.Context, addr string) {
 	}
 }
 
-func exchangePreambles(conn io.ReadWriter, own formats, keyed bool) (theirs formats, _ error) {
+// exchangePreambles speaks second if it is to let a caller go on that will be heard out.
+func exchangePreambles(conn io.ReadWriter, own formats, keyed, hearsOut bool) (theirs formats, _ error) {
 	got := make([]byte, len(magic)+2)
+	unread := got
+	if hearsOut {
+		if _, err := io.ReadFull(conn, got); err != nil {
+			return theirs, err
+		}
+		if unread = nil; formatsOf(got[len(magic)]).newest == unfinalized {
+			own = formats{unfinalized, unfinalized}
+		}
+	}
 	if _, err := conn.Write(codec.Bool(append([]byte(magic), own.version()), keyed)); err != nil {
 		return theirs, err
 	}
-	if _, err := io.ReadFull(conn, got); err != nil {
+	if _, err := io.ReadFull(conn, unread); err != nil {
 		return theirs, err
 	}
 	r := codec.NewReader(got)

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,9 +15,11 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/schema"
 	"rove.example/rove/internal/tools/local"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/load"
 )
+
+// dismissed is what a node of 5a0151f3 says as it ends, once it has dialled a finalized one.
+const dismissed = "reads formats up to 5: upgrade it"
 
 // roll restarts nodes in turn with a binary.
 func (u *upgrade) roll(binary string, nodes ...*local.Node) {
@@ -147,7 +148,7 @@ func TestFinalizingShutsOutAnOlderNodeThatMissedIt(t *testing.T) {
 	guest.Kill()
 }
 
-func TestNodesOnEitherSideOfAFinalizedUpgradeRefuseEachOtherAndEndNobody(t *testing.T) {
+func TestNodesOnEitherSideOfAFinalizedUpgradeRefuseEachOther(t *testing.T) {
 	u, this, next, format := startMixing(t)
 	u.run(0, dutyRules, "rules", "put", "-")
 	finalized, late := u.Nodes[:4], u.Nodes[4]
@@ -166,7 +167,7 @@ func TestNodesOnEitherSideOfAFinalizedUpgradeRefuseEachOtherAndEndNobody(t *test
 	u.must(late.Start())
 	u.eventually("the old node tells its callers", func() bool {
 		_, err := late.Client().Cluster(u.Context())
-		return err != nil && strings.Contains(err.Error(), "upgrade it")
+		return err != nil && strings.Contains(err.Error(), "upgrade it") || *releasedBinary != "" && u.logs(late, dismissed)()
 	})
 	u.run(0, dutyRules+"# a change needs a leader\n", "rules", "put", "--url", finalized[0].URL, "-")
 	u.wantFormatAt(format+1, finalized)
@@ -201,15 +202,19 @@ func TestOldDisksFormNoSecondClusterBesideAFinalizedOne(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(u.Context(), 8*time.Second) // several times as long as an election would take
 	defer cancel()
-	var broken error
 	if old[0].WaitReady(ctx) == nil {
-		broken = errors.New("the old disks take events")
+		t.Fatal("the old disks take events")
 	}
-	if *releasedBinary != "" { // 5a0151f3 votes beside a member that refuses it
-		known.Bug(t, broken, "take events")
+	if *releasedBinary != "" { // 5a0151f3 would vote beside a member that refuses it, so it is ended
+		for _, n := range old {
+			u.eventually("the old node asks to be upgraded", u.logs(n, dismissed))
+		}
+		u.restartWith(next, u.Nodes...)
+		u.eventually("the upgraded disks are known to be old", func() bool {
+			return slices.ContainsFunc(u.Nodes, func(n *local.Node) bool { return u.logs(n, "has come back with another disk")() })
+		})
 		return
 	}
-	u.must(broken)
 	if err := old[0].Client().Ready(u.Context()); err == nil || !strings.Contains(err.Error(), "has missed an upgrade") {
 		t.Errorf("a node with an old disk says %v", err)
 	}
