@@ -247,6 +247,7 @@ There are five releases, `fd5eef8`, `160ee38`, `bb9736ec`, `4e200e32` and `5a015
 | [lanes](lanes.md) | How a node uses several cores. | current |
 | [resting](resting.md) | Why a busy node rests between iterations. | current |
 | [following-the-bottleneck](following-the-bottleneck.md) | What limits few large nodes at full speed. | current |
+| [ticking-what-is-due](ticking-what-is-due.md) | Which shards a tick visits. | current |
 | [wake-ups](wake-ups.md) | What wakes a quiet node. | current |
 
 ## Reading verdicts

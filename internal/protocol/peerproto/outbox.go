@@ -167,6 +167,17 @@ func (o *Outbox) begin(to cluster.NodeID, bytes []byte) int {
 	return len(o.frames) - 1
 }
 
+// Bytes is the size of the frames that wait.
+func (o *Outbox) Bytes() (n int) {
+	if o.Into != nil {
+		return o.Into.Bytes()
+	}
+	for _, f := range o.frames {
+		n += len(f.bytes)
+	}
+	return n
+}
+
 // HoldsBulk reports whether a frame of BulkBytes or more waits here for a node.
 func (o *Outbox) HoldsBulk(to cluster.NodeID) bool {
 	return slices.ContainsFunc(o.frames, func(f frame) bool { return f.to == to && len(f.bytes) >= BulkBytes })

@@ -69,6 +69,9 @@ func (f *Front) Earliest() time.Duration {
 	return TimeInRow(f.end)
 }
 
+// RestsUntil reports whether the front need not advance up to a time, and has no deadline by then.
+func (f *Front) RestsUntil(t time.Duration) bool { return f.read == nil && f.Earliest() > t+readAhead }
+
 // AdvanceFront reads the deadlines that will soon be due, in the background and up to so many at a time. The front holds at most twice as many.
 func (r *Replica) AdvanceFront(now time.Duration, rows int) {
 	f := r.Front()

@@ -69,6 +69,7 @@ func (g *Group) mustLead() bool {
 
 // Campaign tries to take the lead, if this member may. That is safe at any time.
 func (g *Group) Campaign() {
+	g.Wake()
 	if g.placement == nil || !g.mayLead() {
 		return
 	}

@@ -71,6 +71,7 @@ type Group struct {
 	proposing  bool  // it is in the node's list of that name
 	postponed  uint8 // ticks for which the machine has not been ready
 	queued     bool  // in the node's committed
+	awake      bool
 	unsaved    bool
 	joined     bool
 	log        log
@@ -95,12 +96,12 @@ func (n *Node) NewGroup(shard int, m Machine) *Group {
 		n.groups = append(n.groups, make([]*Group, shard+1-len(n.groups))...)
 	}
 	n.groups[shard] = &Group{node: n, machine: m, log: log{shard: shard, store: &n.store}}
-	n.present.Changed()
 	return n.groups[shard]
 }
 
 // Configure takes the shard's placement in a new view.
 func (g *Group) Configure(placement *cluster.Shard) {
+	g.Wake()
 	last := g.placement
 	g.placement = placement
 	resumed := placement.Resumed
@@ -232,6 +233,7 @@ func (g *Group) receive(from cluster.NodeID, h Head, r *codec.Reader) error {
 	if h.Ballot.Epoch > g.placement.Epoch {
 		return nil
 	}
+	g.Wake()
 	switch h.Kind {
 	case KindAppend, KindJoin:
 		var m appendMessage
@@ -311,6 +313,7 @@ func (g *Group) contradicts(b *batch) bool {
 // enqueue has the next Apply attend to the group.
 func (g *Group) enqueue() {
 	if !g.queued {
+		g.Wake()
 		g.queued, g.node.committed = true, append(g.node.committed, g)
 	}
 }
@@ -391,7 +394,6 @@ func (g *Group) Drop() {
 		g.save()
 	}
 	n.groups[g.log.shard] = nil
-	n.present.Changed()
 	n.appeals = slices.DeleteFunc(n.appeals, func(other *Group) bool { return other == g })
 }
 

@@ -6,7 +6,10 @@ package replication
 func (g *Group) Retain(after uint64) { g.retainFrom = after + 1 }
 
 // Release ends Retain.
-func (g *Group) Release() { g.retainFrom = 0 }
+func (g *Group) Release() {
+	g.Wake()
+	g.retainFrom = 0
+}
 
 // trimmable is the index through which entries may go.
 func (g *Group) trimmable() uint64 {

@@ -51,3 +51,8 @@ func inTurn(place, tick, n int) int {
 	const stride = 7919 // a prime above cluster.MaxShards, so each comes first once in n ticks
 	return (place + tick%n*stride) % n
 }
+
+// unspent adds up the budgets of the homes' chores.
+func (b *budgets) unspent() int {
+	return b.copyBudget + b.sweepBudget + b.indexBudget + b.pruneBudget + b.settleBudget + b.findBudget + b.lateMarkBudget
+}

@@ -129,15 +129,14 @@ func (s *Set) runChore(c *chore) (over bool) {
 	if c.inOrder {
 		c.next = 0
 	}
-	for idle := 0; idle < len(s.homes) && *c.budget > 0; {
+	for idle := 0; idle < len(s.awakeHomes) && *c.budget > 0; {
 		unspent := *c.budget
-		c.step(s.homes[c.next%len(s.homes)])
+		c.step(s.awakeHomes[c.next%len(s.awakeHomes)])
 		if *c.budget == unspent {
 			idle, c.next, c.steps = idle+1, c.next+1, 0
 			continue
 		}
 		idle, c.steps = 0, c.steps+1
-		s.wake()
 		if c.steps == stepsPerTurn {
 			c.next, c.steps = c.next+1, 0
 		}

@@ -16,7 +16,7 @@ func runEndlessChores(busy bool) (share float64, longest time.Duration, steps []
 	s := &Set{env: &env.Env{Wall: func() time.Time { return time.Unix(1, 0).Add(clock) }}}
 	steps = make([]int, 6)
 	for range 3 {
-		s.homes = append(s.homes, &home{})
+		s.awakeHomes = append(s.awakeHomes, &home{})
 	}
 	s.chores.losses = chore{budget: new(int)}
 	s.chores.marks = chore{budget: new(int)}
@@ -24,7 +24,7 @@ func runEndlessChores(busy bool) (share float64, longest time.Duration, steps []
 		s.chores.others = append(s.chores.others, chore{budget: budget, step: func(h *home) {
 			*budget--
 			clock += stepTakes
-			steps[3*kind+slices.Index(s.homes, h)]++
+			steps[3*kind+slices.Index(s.awakeHomes, h)]++
 		}})
 	}
 	for ; clock < length; clock += 100 * time.Microsecond {
@@ -58,7 +58,7 @@ func TestChoresTakeAQuietNode(t *testing.T) {
 func TestTheSearchForLostStatesKeepsItsShareOfLongIterations(t *testing.T) {
 	const stepTakes, others, length = 300 * time.Microsecond, 100 * time.Millisecond, 10 * time.Second
 	var clock, searched time.Duration
-	s := &Set{env: &env.Env{Wall: func() time.Time { return time.Unix(1, 0).Add(clock) }}, homes: []*home{{}}}
+	s := &Set{env: &env.Env{Wall: func() time.Time { return time.Unix(1, 0).Add(clock) }}, resting: resting{awakeHomes: []*home{{}}}}
 	s.chores.marks = chore{budget: new(int)}
 	s.chores.losses = chore{budget: &s.indexBudget, step: func(*home) {
 		s.indexBudget--

@@ -35,7 +35,6 @@ type dueMonitor struct {
 
 // walkDue takes the walk a little further, and reports whether it has ended.
 func (h *home) walkDue(w *dueWalk) (done bool) {
-	h.set.wake()
 	if len(w.found) > 0 {
 		h.attendFetched(w)
 		return false

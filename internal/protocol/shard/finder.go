@@ -43,7 +43,6 @@ func (h *home) beginFinding(a asker, m *peerproto.Survey) {
 		f.step = (&searching{reading: r, after: m.After, limit: m.Limit, floor: max(m.Floor, r.Since)}).step
 	}
 	t.finders, h.set.chores.pending = append(t.finders, f), true
-	h.set.wake()
 }
 
 func (h *home) isForsaken(f *finder) bool { return h.env.Now > f.askedAt+limits.QueryGiveUp }

@@ -21,24 +21,23 @@ type grace struct {
 
 	// This node has served for a whole grace since cleared, and for served since next.
 	cleared, next, served time.Duration
-	countedAt             time.Duration
+	counted               time.Duration // of the Set's own service
 }
 
 // begin is for a new home.
-func (g *grace) begin(epoch uint64, now time.Duration) {
+func (g *grace) begin(epoch uint64, now, served time.Duration) {
 	if g.epoch != epoch || now >= g.until+graceEvery {
 		g.epoch, g.until = epoch, now+expiryGrace
 	}
-	g.countedAt = now
+	g.counted = served
 }
 
 // renew begins the grace again.
-func (g *grace) renew(now time.Duration) { g.until = now + expiryGrace }
+func (g *grace) renew(now, served time.Duration) { g.until, g.counted = now+expiryGrace, served }
 
-// count notes a tick in which hosts can commit.
-func (g *grace) count(now time.Duration) {
-	g.served += min(now-g.countedAt, 2*limits.Tick) // a longer gap was no service
-	g.countedAt = now
+// count notes that hosts could commit since the last call.
+func (g *grace) count(now, served time.Duration) {
+	g.served, g.counted = g.served+served-g.counted, served
 	if g.served >= expiryGrace || g.next == 0 {
 		g.cleared, g.next, g.served = g.next, now, 0
 	}

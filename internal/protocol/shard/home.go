@@ -70,6 +70,7 @@ func (st *seat) openHome() {
 // resign ends the home. Those who wait for it are told to ask again, once it is known whom.
 func (h *home) resign() {
 	h.home, h.set.homes = nil, slices.DeleteFunc(h.set.homes, func(other *home) bool { return other == h })
+	h.set.awakeHomes = slices.DeleteFunc(h.set.awakeHomes, func(other *home) bool { return other == h })
 	h.timers.pause()
 	h.replica.CloseFront()
 	h.leaveOrphans()

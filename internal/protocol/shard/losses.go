@@ -46,7 +46,7 @@ func (h *home) marking() bool { return !h.timers.losses.owed.Empty() || h.marksW
 
 // markLosses gives as many marks as the members keep up with, and reports whether more could be given.
 func (s *Set) markLosses() (more bool) {
-	for _, h := range s.homes {
+	for _, h := range s.awakeHomes {
 		more = h.markRun(&s.markBudget) || more
 	}
 	return more
@@ -62,7 +62,7 @@ func (h *home) markRun(budget *int) bool {
 		return ready
 	}
 	room := marksUnderWay
-	for _, other := range h.set.homes {
+	for _, other := range h.set.awakeHomes {
 		room -= other.marksWaiting()
 	}
 	for room = min(room, *budget, marksPerRun); room > 0 && !l.owed.Empty() && !h.full(); room-- {

@@ -36,7 +36,6 @@ func (h *home) namesSpareReads(entities []string) bool {
 // If the suspects are many, it leaves them to a scan.
 func (h *home) markByName(r *round) {
 	w := r.names
-	h.set.wake()
 	switch all, _ := countMonitors(&h.replica); {
 	case w.hits > fetchedAhead+all/replica.LookupCost:
 		r.names = nil

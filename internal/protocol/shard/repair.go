@@ -103,7 +103,6 @@ func newRepair(st *seat, last *repair) *repair {
 }
 
 func (p *repair) tick() {
-	p.set.wake()
 	env, heardAt := p.set.env, p.began // its election was heard
 	for _, d := range p.donors {
 		n := env.View.Node(d.node)

@@ -16,6 +16,7 @@ const maxLag = 1 << 17
 func (st *seat) report(r cluster.Report) {
 	r.Shard, r.Epoch = st.Shard, st.Epoch
 	st.set.report(r)
+	st.set.reports++
 	st.reportAt = st.set.env.Now + reportEvery
 }
 

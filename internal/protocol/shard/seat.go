@@ -20,6 +20,7 @@ type seat struct {
 	set     *Set
 	peerproto.Route
 	changed bool
+	awake   bool
 	replica replica.Replica
 
 	placement *cluster.Shard
@@ -54,7 +55,7 @@ func (s *Set) seat(shard int) *seat {
 		st.machine = machine{&st.replica, st}
 		st.log = s.logs.NewGroup(shard, &st.machine)
 		st.replica.Log, s.seats[shard] = st.log, st
-		s.seated.Changed()
+		st.wake()
 	}
 	return s.seats[shard]
 }
@@ -225,7 +226,6 @@ func (st *seat) drop() {
 	st.log.Drop()
 	st.replica.Save()
 	st.set.seats[st.Shard], st.repair = nil, nil
-	st.set.seated.Changed()
 }
 
 // others lists the members and former members besides this node.

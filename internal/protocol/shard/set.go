@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/base/sparse"
 	"rove.example/rove/internal/engine/monitor"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/env"
@@ -39,9 +38,9 @@ type Set struct {
 	logs    *replication.Node
 	batcher replication.Batcher
 	report  func(cluster.Report)
+	reports int
 
 	seats     []*seat // by shard; nil where this node has neither a seat nor data
-	seated    sparse.List[seat]
 	homes     []*home
 	unindexed []*seat // as of the last tick
 	changed   []*seat // their groups' states have
@@ -70,8 +69,8 @@ type Set struct {
 	strayProgress strayProgress
 
 	budgets
+	resting
 	chores      chores
-	doze        doze
 	firing      firing
 	prefetching prefetching
 	given       givenSets
@@ -87,7 +86,7 @@ func NewSet(e *env.Env, d disk.Disk, report func(cluster.Report)) (*Set, error) 
 	s := &Set{env: e, disk: &replica.Disk{Disk: d}, report: report, batcher: replication.Batcher{Send: e.Out.Send}}
 	s.logs = replication.NewNode(replication.Config{
 		Tag: peerproto.KindReplication, Disk: d, Saved: replica.LogSpace, Pages: replica.PageSpace, PagesOf: replica.PagesOf,
-		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries,
+		Send: s.batcher.Add, Rush: e.Out.Rush, Now: func() time.Duration { return e.Now }, Prefetch: s.prefetchEntries, Woke: s.woke,
 		Witnessed: &e.Witnessed, Share: e.Share, HearsThird: func() bool { return e.HearsThird },
 	})
 	s.listChores()
@@ -136,7 +135,6 @@ func (s *Set) Save() {
 
 // ViewChanged takes up the seats and roles of a new view.
 func (s *Set) ViewChanged() {
-	s.wake()
 	view, self := s.env.View, s.env.Self()
 	s.logs.SetSelf(self)
 	s.logs.KeepPagesApart(view.Format >= cluster.SixthFormat)
@@ -182,11 +180,9 @@ func (s *Set) ResumeEarly() {
 
 // Tick does what is due: sending again, timeouts, copying and expiry.
 func (s *Set) Tick() {
-	if s.skipsTick() {
-		return
-	}
 	s.warmRules()
 	s.ticks, s.unindexed = s.ticks+1, nil
+	s.wakeDue()
 	s.logs.Tick()
 	s.env.SetLateAfter(s.logs.LateAfter())
 	s.Settle()
@@ -194,7 +190,8 @@ func (s *Set) Tick() {
 	s.tickSurveys()
 	s.tickPatience()
 	s.env.Stats.Homes = uint64(len(s.homes))
-	for _, h := range s.homes {
+	s.listAwakeHomes()
+	for _, h := range s.awakeHomes {
 		h.noteProgress()
 	}
 	if s.markLosses() {
@@ -203,16 +200,23 @@ func (s *Set) Tick() {
 	s.noteSecondCopies()
 	s.readGiven()
 	s.chores.pending = true
-	for i := range s.homes {
-		s.homes[inTurn(i, s.ticks, len(s.homes))].tick()
+	for i := range s.awakeHomes {
+		s.awakeHomes[inTurn(i, s.ticks, len(s.awakeHomes))].tick()
 	}
-	for _, st := range s.seated.Of(s.seats) {
-		st.tick()
+	for _, st := range s.awake {
+		if s.seats[st.Shard] == st {
+			st.tick()
+		}
+	}
+	s.tickedAt = s.env.Now
+	s.letRest()
+	if s.env.CheckResting {
+		s.checkResting()
 	}
 	s.watchLeaders()
 	s.offerStrays()
 	s.expireAsides()
-	if slices.ContainsFunc(s.homes, (*home).seeksMarks) {
+	if slices.ContainsFunc(s.awakeHomes, (*home).seeksMarks) {
 		s.indexBudget += s.arrears(sweepPerTick)
 	}
 	s.lateMarkBudget = s.arrears(marksPerTick)

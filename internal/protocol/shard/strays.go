@@ -59,9 +59,8 @@ func (s *Set) Strays() (shards int, stalled bool) {
 	}
 	s.reviewAsides()
 	shards = len(s.handovers)
-	for _, st := range s.seats {
-		if st != nil && st.replica.Wants != cluster.Nothing && s.handoverOf(st.Shard) < 0 &&
-			(st.log.PredatesReset() || s.env.View.GaveUp(st.log.Position().Last.Epoch)) {
+	for _, st := range s.awake {
+		if s.seats[st.Shard] == st && st.predatesReset() && s.handoverOf(st.Shard) < 0 {
 			shards++
 		}
 	}
@@ -197,4 +196,9 @@ func (s *Set) heardAdopted(shard int, r *codec.Reader) {
 	}
 	o.tables.Delete()
 	s.handovers, s.strayProgress.unlogged = slices.Delete(s.handovers, i, i+1), true
+}
+
+// predatesReset reports whether the seat's tables may have commits that a reset gave up.
+func (st *seat) predatesReset() bool {
+	return st.replica.Wants != cluster.Nothing && (st.log.PredatesReset() || st.set.env.View.GaveUp(st.log.Position().Last.Epoch))
 }

@@ -32,6 +32,11 @@ type bug struct {
 
 var bugs = []bug{
 	{
+		name: "a-home-rests-through-its-deadline", file: "protocol/shard/rest.go",
+		old: "h.replica.Front().RestsUntil(until) &&", with: "(PLANTED || h.replica.Front().RestsUntil(until)) &&",
+		tests: []string{"TestRandomFaults"}, stops: "no deadline is due at a home that rests",
+	},
+	{
 		name: "the-wal-is-not-synced", file: "storage/store/syncer.go",
 		old: "if err := file.sync(); err != nil {", with: "if PLANTED { } else if err := file.sync(); err != nil {",
 		tests: []string{"TestRandomFaultsOnFiles"},

@@ -69,6 +69,7 @@ func runRules(rules string, seed uint64, log io.Writer) error {
 		o.Cuts = monitor.CutSizes{Recent: 2 + int(seed%3), Idle: int(seed % 2), Facts: 100, Open: 100}
 	}
 	o.AlwaysFerry, o.RandomHubs = seed%6 == 5, seed%12 == 11
+	o.CheckResting = seed%2 == 0
 	plot := r.IntN(24)
 	if plot == 14 || plot == 15 {
 		o.Zones = min(o.Nodes, pick(r, 3, 3, 4))
