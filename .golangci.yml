@@ -71,6 +71,15 @@ linters:
             - rove.example/rove/internal/storage/
           deny:
             - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
+        migrate:
+          list-mode: lax
+          files: ["**/internal/migrate/**", "!$test"]
+          allow:
+            - rove.example/rove/internal/base/
+            - rove.example/rove/internal/model/
+            - rove.example/rove/internal/storage/
+          deny:
+            - {pkg: rove.example/rove/internal/, desc: it is in a group that this one may not import}
         server:
           list-mode: lax
           files: ["**/internal/server/**", "!$test"]
@@ -81,6 +90,7 @@ linters:
             - rove.example/rove/internal/engine/
             - rove.example/rove/internal/protocol/
             - rove.example/rove/internal/storage/
+            - rove.example/rove/internal/migrate
             - rove.example/rove/internal/spool/
             - rove.example/rove/internal/server/
           deny:
@@ -105,6 +115,7 @@ linters:
             - rove.example/rove/internal/engine/
             - rove.example/rove/internal/protocol/
             - rove.example/rove/internal/storage/
+            - rove.example/rove/internal/migrate
             - rove.example/rove/internal/spool/
             - rove.example/rove/internal/server/
             - rove.example/rove/internal/tools/

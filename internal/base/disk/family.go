@@ -3,7 +3,7 @@ package disk
 // Family says how a table is used. Each has files of its own, so a table's family must never change.
 type Family uint8
 
-// The families. Their numbers are stored, but see cold.storedFamily.
+// The families. Their numbers are stored, but see cold.storedFamilies.
 const (
 	// Named tables are often asked for keys that they lack, and so have filters.
 	Named Family = iota

@@ -81,19 +81,12 @@ type savedRestore struct {
 	Prepared prepared `proto:"600"`
 }
 
-func readSaved(blob []byte) (savedState, error) {
-	switch format, content, err := unseal(blob); {
-	case err != nil:
-		return savedState{}, err
-	case format == 1:
-		return readFormat1(content)
-	default:
-		return protostruct.Read[savedState](content)
-	}
-}
-
 func (c *Control) load(blob []byte) error {
-	saved, err := readSaved(blob)
+	_, content, err := unseal(blob)
+	if err != nil {
+		return err
+	}
+	saved, err := protostruct.Read[savedState](content)
 	if err != nil {
 		return err
 	}

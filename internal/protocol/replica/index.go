@@ -17,8 +17,6 @@ const (
 	// A row is a deadline in timeBytes of milliseconds, and then the monitor's name. One of a Queue begins with untimed.
 	timeBytes = 6
 	untimed   = "\xff"
-	// firstName is before that of any monitor.
-	firstName = "\x00"
 )
 
 // index has a row for each of a replica's monitors, in the order of their deadlines or else their last events, and counts them.
@@ -30,7 +28,7 @@ type index struct {
 	counts []Count
 	// touched is the latest time at which a monitor with a deadline was written.
 	touched time.Duration
-	// unbuilt is the first name that the index leaves out, on the disk of an earlier release. It is "" if there is none.
+	// unbuilt is the first name that the index leaves out, after a migration. It is "" if there is none.
 	unbuilt string
 	front   *Front
 }
@@ -225,7 +223,7 @@ func (r *Replica) dropIndex(unbuilt string) {
 	r.index, r.unsaved = index{table: r.index.table, unbuilt: unbuilt}, true
 }
 
-// indexTag begins the saved index. Earlier releases listed their monitors by name, and began with a smaller number.
+// indexTag begins the saved index.
 const indexTag = 65
 
 func (x *index) append(b []byte) []byte {
@@ -241,8 +239,7 @@ func (x *index) append(b []byte) []byte {
 // loadIndex reads the last of a replica's saved fields.
 func (r *Replica) loadIndex(in *codec.Reader) {
 	if in.Byte() != indexTag {
-		r.dropIndex(firstName)
-		return
+		in.Fail()
 	}
 	r.index = index{table: r.index.table, unbuilt: in.Text(), touched: peerproto.ReadTime(in)}
 	for range in.Count() {

@@ -57,8 +57,7 @@ func TestTheFrontHasExactlyTheFirstDeadlines(t *testing.T) {
 	for range keys {
 		write(anyKey())
 	}
-	d.Put(r.index.table, "\x00\x00", []byte("a page of notes"))
-	r.loadIndex(new(codec.NewReader([]byte{1, 0})))
+	r.dropIndex("\x00")
 
 	fired := 0
 	for step := range 2000 {
@@ -109,7 +108,7 @@ func TestTheReplayOfAnOldCopyIndexesEveryMonitorOnce(t *testing.T) {
 				}
 				value := appendValue(nil, nil, (&Header{Version: 1, Deadline: time.Hour}).Append(nil))
 				record := append(codec.Bytes(codec.Bytes([]byte{recordOldChunk}, ""), next), 0, 0)
-				if err := r.Redo(RecordTag, new(codec.NewReader(codec.Bytes(record, appendItem(nil, monitorsLetter, name, value))))); err != nil {
+				if err := r.Redo(new(codec.NewReader(codec.Bytes(record, appendItem(nil, monitorsLetter, name, value))))); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -73,8 +73,9 @@ func (r *Replica) store(items []byte) {
 }
 
 // redoOldChunk repeats a record of an earlier release. A copy that those leave unfinished begins again.
-func (r *Replica) redoOldChunk(ofShard bool, in *codec.Reader) {
-	last := in.View() == "" && ofShard
+func (r *Replica) redoOldChunk(in *codec.Reader) {
+	key, next := in.View(), in.View()
+	last := key == "" && next == ""
 	r.LastVerdict, r.Purged, r.filters, r.unsaved = in.Uint(), in.Uint(), filters{}, true
 	r.store(in.Bytes())
 	if last { // and no sooner, since the index takes whole tables to have every monitor already

@@ -29,20 +29,17 @@ func (r *Replica) beginRecord(kind byte) []byte {
 	return append(codec.Uint([]byte{RecordTag}, r.shard), kind)
 }
 
-// RecordShard reads the shard of a record of this package, of any format, and returns the rest for Redo.
+// RecordShard reads the shard of a record of this package, and returns the rest for Redo.
 func RecordShard(record []byte) (shard int, rest codec.Reader) {
 	rest = codec.NewReader(record[1:])
 	return rest.Below(cluster.MaxShards), rest
 }
 
 // Redo repeats a record after a crash.
-func (r *Replica) Redo(tag byte, in *codec.Reader) error {
-	if tag != RecordTag {
-		return r.redoFormat1(tag, in)
-	}
+func (r *Replica) Redo(in *codec.Reader) error {
 	switch in.Byte() {
 	case recordOldChunk:
-		r.redoOldChunk(in.View() == "", in)
+		r.redoOldChunk(in)
 	case recordItems:
 		r.store(in.Rest())
 	case recordBeginCopy:

@@ -37,8 +37,6 @@ type Replica struct {
 	retained *retained
 	incoming *incoming
 	filters  filters
-	// format1Epoch is the last epoch whose start it has, while records of format 1 are replayed.
-	format1Epoch uint64
 }
 
 // New returns the shard's replica on a disk that has none.

@@ -12,7 +12,7 @@ import (
 // stored is called after each row.
 func (r *Replica) Restore(head []byte, rows *bufio.Reader, stored func() error) error {
 	in, spaces := codec.NewReader(head), r.spaces()
-	r.Log.Import().Restart(in.Uint(), replication.ReadBallot(&in))
+	r.Log.Restore(in.Uint(), replication.ReadBallot(&in))
 	if r.readFields(&in); in.Err() != nil {
 		return in.Err()
 	}

@@ -45,9 +45,6 @@ func (r *Replica) load() error {
 
 // Load reads the replicas as of the disk's last checkpoint. replica returns a shard's, with its Log set.
 func Load(d *Disk, replica func(shard int) *Replica) error {
-	if err := loadEach(d, format1SavedSpace, func(shard int) error { return replica(shard).loadFormat1() }); err != nil {
-		return err
-	}
 	if err := loadEach(d, savedSpace, func(shard int) error { return replica(shard).load() }); err != nil {
 		return err
 	}

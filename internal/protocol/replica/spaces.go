@@ -24,10 +24,9 @@ const (
 
 // The disk's tables below disk.FirstWideSpace. Space 0 is the core's.
 const (
-	format1SavedSpace   disk.Space = 1
 	firstShardSpace     disk.Space = 2 // monitors and verdicts, for each shard
-	format1IndexedSpace            = firstShardSpace + 2*cluster.MaxShards
-	firstIndexSpace                = format1IndexedSpace + 1                 // the unfinished monitors, for each shard
+	endOfShardSpaces               = firstShardSpace + 2*cluster.MaxShards
+	firstIndexSpace                = endOfShardSpaces + 1                    // the unfinished monitors, for each shard
 	firstTombstoneSpace            = firstIndexSpace + cluster.MaxShards     // a table for each shard
 	savedSpace                     = firstTombstoneSpace + cluster.MaxShards // each replica's fields, by shard
 
@@ -71,7 +70,7 @@ func splitSpace(s disk.Space) (shard int, kind table, ok bool) {
 	switch {
 	case s >= disk.FirstWideSpace:
 		return int(s >> shardShift % cluster.MaxShards), s % (1 << shardShift), true
-	case s >= firstShardSpace && s < format1IndexedSpace:
+	case s >= firstShardSpace && s < endOfShardSpaces:
 		return int(s-firstShardSpace) / 2, (s - firstShardSpace) % 2, true
 	case s >= firstIndexSpace && s < firstTombstoneSpace:
 		return int(s - firstIndexSpace), indexTable, true
@@ -94,7 +93,7 @@ func ShardOfRow(space disk.Space, key string) (shard int, ok bool) {
 	switch space {
 	case PageSpace:
 		return int(key[0])<<8 | int(key[1]), true
-	case format1SavedSpace, format1IndexedSpace, savedSpace, LogSpace, placesSpace, incomingSpace:
+	case savedSpace, LogSpace, placesSpace, incomingSpace:
 		shard, err := strconv.Atoi(key)
 		return shard, err == nil
 	}

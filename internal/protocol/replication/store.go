@@ -213,38 +213,8 @@ func (g *Group) load(saved []byte) error {
 	return nil
 }
 
-// Import lets a reader of an earlier format edit the log, while the disk is loaded or replayed.
-type Import struct{ g *Group }
-
-// Import returns the means to.
-func (g *Group) Import() Import {
+// Restore makes the log an empty one, which goes on after an entry that the tables are taken to have. Nothing is logged.
+func (g *Group) Restore(index uint64, ballot Ballot) {
 	g.joined, g.unsaved = true, true
-	return Import{g}
+	g.redoRestartLog(index, ballot)
 }
-
-// Restart empties the log, which goes on after an entry that the tables are taken to have.
-func (i Import) Restart(index uint64, ballot Ballot) { i.g.redoRestartLog(index, ballot) }
-
-// Truncate drops the entries that are not applied.
-func (i Import) Truncate() {
-	i.g.log.truncate(i.g.log.applied)
-	i.g.machine.Truncated()
-}
-
-// Push adds a copy of an entry.
-func (i Import) Push(ballot Ballot, entry []byte) {
-	i.g.log.push(ballot, append(i.g.node.store.buffer(), entry...))
-}
-
-// Commit applies the log through an index, as far as it goes, and keeps none of those entries.
-func (i Import) Commit(index uint64) {
-	i.g.commit = max(i.g.commit, min(index, i.g.log.end()))
-	i.g.trimTo = i.g.commit
-	i.g.apply()
-}
-
-// Has reports whether the log has the entry of this ballot at an index.
-func (i Import) Has(index uint64, ballot Ballot) bool { return i.g.log.has(index, ballot) }
-
-// Drop deletes the log and the tables.
-func (i Import) Drop() { i.g.redoDrop() }

@@ -104,7 +104,7 @@ func RecordShard(record []byte) (shard int) {
 	case len(record) == 0:
 	case record[0] == peerproto.KindReplication:
 		shard = replication.RecordShard(record)
-	case replica.IsRecord(record[0]):
+	case record[0] == replica.RecordTag:
 		shard, _ = replica.RecordShard(record)
 	}
 	return shard
@@ -116,9 +116,9 @@ func (s *Set) Replay(record []byte) error {
 	case len(record) == 0:
 	case record[0] == peerproto.KindReplication:
 		return s.logs.Replay(record, s.group)
-	case replica.IsRecord(record[0]):
+	case record[0] == replica.RecordTag:
 		shard, rest := replica.RecordShard(record)
-		return s.seat(shard).replica.Redo(record[0], &rest)
+		return s.seat(shard).replica.Redo(&rest)
 	}
 	return fmt.Errorf("a record is of unknown kind %v, so a newer program has written this disk", record[:min(1, len(record))])
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"rove.example/rove/internal/base/protostruct"
+	"rove.example/rove/internal/migrate"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/server/httpapi"
@@ -38,6 +39,7 @@ type introduction struct {
 
 // migration is a node's wait for the moment at which its disk may leave a format that this release does not work in.
 type migration struct {
+	disk *migrate.Migration
 	// words takes an operator's word to go on without the missing machines, as a channel for the answer.
 	words chan chan<- error
 	over  chan struct{}
@@ -106,22 +108,25 @@ func (m *migration) force(ctx context.Context) error {
 	}
 }
 
-// migrate holds a node back whose disk is of an earlier format, until its cluster can start or runs with this release.
-// Until then nothing is written that the disk's own release could not read.
-func (n *node) migrate(ctx context.Context) error {
+// awaitMigration holds a node back whose disk is of an earlier format, until its cluster can start or runs with this release.
+// Until then the disk's own release can have it back.
+func (n *node) awaitMigration(ctx context.Context) error {
 	self := introduction{Name: xxhash.Sum64String(n.cfg.Name), Cluster: n.core.Peek().Control().Cluster()}
-	if n.store.Format() < cluster.OldestFormat {
-		n.migration.setSelf(self)
-		if err := n.awaitCluster(ctx, self); err != nil {
-			return err
-		}
+	if n.migration.setSelf(self); !n.migration.disk.Pending() {
+		return nil
 	}
-	if err := n.store.RaiseFormat(cluster.OldestFormat); err != nil {
+	return n.awaitCluster(ctx, self)
+}
+
+// end gives the old store up, if there is one.
+func (m *migration) end() error {
+	if err := m.disk.Commit(); err != nil {
 		return err
 	}
-	self.Migrated = true
-	n.migration.setSelf(self)
-	close(n.migration.over)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.self.Migrated = true
+	close(m.over)
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"rove.example/rove/internal/base/disk"
 	"rove.example/rove/internal/engine/rules"
+	"rove.example/rove/internal/migrate"
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/model/schema"
@@ -156,7 +157,11 @@ func run(ctx context.Context, cfg Config) error {
 	failed := make(chan error, 3)
 	reserve := room.NewReserve(cfg.Dir)
 	defer reserve.Close()
-	n.store, err = store.Open(filepath.Join(cfg.Dir, "store"), store.Options{
+	if n.migration.disk, err = migrate.Prepare(ctx, filepath.Join(cfg.Dir, "store"), migrate.Options{FamilyOf: replica.FamilyOf, Log: cfg.Log}); err != nil {
+		return err
+	}
+	defer n.migration.disk.Close()
+	n.store, err = store.Open(n.migration.disk.Dir, store.Options{
 		Synced: n.inbox.addSynced, MakeRoom: reserve.Release, Log: cfg.Log, FamilyOf: replica.FamilyOf,
 		CacheBytes: cfg.Memory.Rows(), TableBytes: cfg.Memory.Tables(),
 		Lanes: cfg.Lanes, LaneOf: func(space disk.Space, key string) int { return core.LaneOfRow(space, key, cfg.Lanes) },
@@ -212,12 +217,15 @@ func run(ctx context.Context, cfg Config) error {
 			failed <- err
 		}
 	}()
-	switch err := n.migrate(ctx); { // the store is left open, since closing it would write
+	switch err := n.awaitMigration(ctx); { // the store is left open, since closing it would write
 	case errors.Is(err, errRestartAsked):
 		cfg.Log.Info("stopping for a restart: the node had not joined, and its disk is as it was")
 		return nil
 	case err != nil:
 		return fmt.Errorf("the node had not joined, and its disk is as it was: %w", err)
+	}
+	if err := n.migration.end(); err != nil {
+		return fmt.Errorf("put the migrated store in force: %w", err)
 	}
 	go func() { failed <- n.loop(loopCtx) }()
 	go n.watchHealth(loopCtx)

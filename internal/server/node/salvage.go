@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 
+	"rove.example/rove/internal/migrate"
 	"rove.example/rove/internal/model/request"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/replica"
@@ -27,7 +29,12 @@ func Salvage(dir, scratch string, visit func(*request.Salvaged) error) error {
 	if err := os.CopyFS(copied, os.DirFS(original)); err != nil {
 		return fmt.Errorf("copying the store to %s: %w", copied, err)
 	}
-	return withStore(copied, func(_ *store.Store, cfg core.Config) error { return core.Salvage(cfg, visit) })
+	migrated, err := migrate.Prepare(context.Background(), copied, migrate.Options{FamilyOf: replica.FamilyOf})
+	if err != nil {
+		return err
+	}
+	defer migrated.Close()
+	return withStore(migrated.Dir, func(_ *store.Store, cfg core.Config) error { return core.Salvage(cfg, visit) })
 }
 
 // withStore opens a store for work that needs no running node. A store waits on a full disk, so the work is then abandoned, and the process should end.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,12 +15,12 @@ import (
 // Its rows come in the order of space and key. The first error sticks.
 type Batch struct {
 	*writers
-	tables      *Tables
-	markers     map[string][]byte
-	cleared     []disk.Space
-	key, before []byte
-	bulk        bool
-	rows        uint64
+	tables       *Tables
+	markers      map[string][]byte
+	cleared      []disk.Space
+	key, before  []byte
+	bulk, oldest bool
+	rows         uint64
 }
 
 // Begin starts a batch, which Commit or Abort ends. Batches that overlap in time must have no space in common.
@@ -28,6 +29,13 @@ func (c *Tables) Begin() *Batch { return c.begin(vfs.WriteCategoryUnspecified, m
 // BeginBulk is Begin for rows that can wait, and will stay as they are for long. Their spaces have no other rows, but for deleted ones and bulk ones with other keys.
 // On a full disk it fails with ErrMergePutOff.
 func (c *Tables) BeginBulk() *Batch { return c.begin(MergeCategory, leastBitsPerKey) }
+
+// BeginOldest is Begin for rows that are older than all others. It sets no marker, clears nothing and does not count as a batch.
+func (c *Tables) BeginOldest() *Batch {
+	b := c.begin(vfs.WriteCategoryUnspecified, leastBitsPerKey)
+	b.oldest = true
+	return b
+}
 
 func (c *Tables) begin(category vfs.DiskWriteCategory, bitsPerKey int) *Batch {
 	return &Batch{writers: c.newWriters(category, bitsPerKey, nil), tables: c, bulk: category == MergeCategory, markers: map[string][]byte{}}
@@ -65,6 +73,9 @@ func (b *Batch) Err() error { return b.err() }
 // Commit applies the batch.
 func (b *Batch) Commit() error {
 	b.tables.writes.Add(b.rows)
+	if b.oldest {
+		return b.commit(b.addAsOldest)
+	}
 	return b.commit(func(v *version) {
 		v.lastBatch++
 		maps.Copy(v.markers, b.markers)
@@ -81,6 +92,15 @@ func (b *Batch) Commit() error {
 			}
 		}
 	})
+}
+
+func (b *Batch) addAsOldest(v *version) {
+	for family := range disk.Families {
+		r := run{family: family, id: b.tables.newRunID()}
+		r.add(b.of[family].done...)
+		newer, first := v.runsOf(family)
+		v.runs = slices.Insert(v.runs, first+len(newer), r)
+	}
 }
 
 // Abort drops the batch.

@@ -62,7 +62,7 @@ type Tables struct {
 	current atomic.Pointer[version]
 	editor
 	merges
-	flows       [mixed + 1]pace.Flow // the weight that batches bring, but for bulk ones
+	flows       [disk.Families]pace.Flow // the weight that batches bring, but for bulk ones
 	lagging     atomic.Bool
 	erasureTime atomic.Int64
 
@@ -76,7 +76,7 @@ type Tables struct {
 	// sampling lets one merge at a time have the megabytes for making a dictionary.
 	sampling sync.Mutex
 	// gainPercent is what a dictionary saved in each family, at the last trial.
-	gainPercent [mixed + 1]atomic.Int64
+	gainPercent [disk.Families]atomic.Int64
 
 	closed  context.Context
 	stop    context.CancelFunc
@@ -88,7 +88,7 @@ type Tables struct {
 	reads, writes atomic.Uint64
 }
 
-// Open opens the tables. It reads little of large ones, and changes nothing that their own release needs.
+// Open opens the tables. It reads little of large ones.
 func Open(options Options) (*Tables, error) {
 	options.fillDefaults()
 	c := &Tables{options: options, changed: make(chan struct{}, 1)}

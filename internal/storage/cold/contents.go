@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -87,9 +86,6 @@ func (c *Tables) apply(edits []*edit) error {
 	}
 	c.install(v)
 	c.beginMerges()
-	if old.lastBatch == 0 {
-		return c.removeUnusedPebble(v)
-	}
 	return nil
 }
 
@@ -133,15 +129,9 @@ func (c *Tables) syncDir() error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// storedFamily turns a family into its stored number, and back. The mixed run had the number of disk.Passing before that existed.
-func storedFamily(family disk.Family) disk.Family {
-	if family == disk.Passing || family == mixed {
-		return disk.Passing + mixed - family
-	}
-	return family
-}
+// storedFamilies has the number of each in the contents. Pebble's run had 3.
+var storedFamilies = [disk.Families]uint64{disk.Named: 0, disk.Hashed: 1, disk.Ordered: 2, disk.Passing: 4}
 
-// encode lists no files for the run that an earlier release has left.
 func (v *version) encode() []byte {
 	b := codec.Uint(codec.Uint(nil, v.lastBatch), len(v.markers))
 	for name, value := range v.markers {
@@ -152,12 +142,9 @@ func (v *version) encode() []byte {
 		b = codec.Uint(codec.Uint(b, space), batch)
 	}
 	for _, r := range v.runs {
-		if b = codec.Bytes(codec.Uint(codec.Uint(b, storedFamily(r.family)), r.batch), r.from); r.family == mixed {
-			r.tables = nil
-		}
+		b = codec.Bytes(codec.Uint(codec.Uint(b, storedFamilies[r.family]), r.batch), r.from)
 		b = codec.AppendList(b, r.tables, func(b []byte, t *table) []byte {
-			f := t.body.(*file)
-			return codec.Uint(codec.Uint(codec.Uint(b, f.number), f.summary.start), f.summary.end)
+			return codec.Uint(codec.Uint(codec.Uint(b, t.number), t.summary.start), t.summary.end)
 		})
 	}
 	return b
@@ -179,8 +166,12 @@ func (c *Tables) decode(v *version, b []byte) error {
 		v.cleared[space] = in.Uint()
 	}
 	for in.Len() > 0 {
-		v.runs = append(v.runs, run{family: storedFamily(disk.Family(in.Uint())), batch: in.Uint(), from: in.Bytes(), tables: codec.ReadList(&in, func(in *codec.Reader) *table {
-			return &table{body: &file{tables: c, number: in.Uint(), summary: extent{uint32(in.Uint()), uint32(in.Uint())}}}
+		family := slices.Index(storedFamilies[:], in.Uint())
+		if family < 0 {
+			return codec.ErrMalformed
+		}
+		v.runs = append(v.runs, run{family: disk.Family(family), batch: in.Uint(), from: in.Bytes(), tables: codec.ReadList(&in, func(in *codec.Reader) *table {
+			return &table{file: &file{tables: c, number: in.Uint(), summary: extent{uint32(in.Uint()), uint32(in.Uint())}}}
 		})})
 	}
 	return in.Err()
@@ -199,15 +190,12 @@ func (c *Tables) load(v *version) error {
 	if err := c.syncDir(); err != nil { // the last process may have been killed just before it did
 		return err
 	}
-	switch b, err := c.readFile(contentsName); {
-	case errors.Is(err, fs.ErrNotExist) && slices.ContainsFunc(names, isPebbles) && !slices.Contains(names, hollowName):
-		v.runs = []run{{family: mixed, from: appendKey(nil, 0, "")}}
-	case err != nil:
+	b, err := c.readFile(contentsName)
+	if err != nil {
 		return err
-	default:
-		if err := c.decode(v, b); err != nil {
-			return fmt.Errorf("%s is corrupt: %w", c.path(contentsName), err)
-		}
+	}
+	if err := c.decode(v, b); err != nil {
+		return fmt.Errorf("%s is corrupt: %w", c.path(contentsName), err)
 	}
 	if err := c.openTables(v); err != nil {
 		return err
@@ -216,20 +204,17 @@ func (c *Tables) load(v *version) error {
 	return c.removeStrays(v, names)
 }
 
-func (c *Tables) openTables(v *version) (err error) {
+func (c *Tables) openTables(v *version) error {
 	var opening errgroup.Group
 	opening.SetLimit(openers)
 	for i := range v.runs {
 		r := &v.runs[i]
-		if r.id = c.newRunID(); r.family == mixed {
-			r.tables, err = c.openReleased(v, r.from)
-			continue
-		}
+		r.id = c.newRunID()
 		for _, t := range r.tables {
-			opening.Go(func() error { return t.body.(*file).open(t, r.family) })
+			opening.Go(func() error { return t.open(t, r.family) })
 		}
 	}
-	return errors.Join(err, opening.Wait())
+	return opening.Wait()
 }
 
 func (e *editor) newRunID() uint64 {
@@ -242,15 +227,13 @@ func (c *Tables) removeStrays(v *version, names []string) (err error) {
 	used := map[string]bool{}
 	for t := range v.tables {
 		c.onDisk.Add(t.size)
-		if f, is := t.body.(*file); is {
-			used[f.name()] = true
-			c.lastFile.Store(max(c.lastFile.Load(), f.number))
-		}
+		used[t.name()] = true
+		c.lastFile.Store(max(c.lastFile.Load(), t.number))
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, fileSuffix) && !used[name] || name == nextContentsName {
 			err = errors.Join(err, c.options.FS.Remove(c.path(name)))
 		}
 	}
-	return errors.Join(err, c.removeUnusedPebble(v))
+	return err
 }

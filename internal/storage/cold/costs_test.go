@@ -114,7 +114,7 @@ func TestFiltersAndPagesKeepToTheMemory(t *testing.T) {
 		if f := t.filter.Load(); f != nil {
 			filters += len(*f)
 		}
-		pages += int(t.body.(*file).pageBytes.Load())
+		pages += int(t.pageBytes.Load())
 	}
 	if filters == 0 || pages == 0 || filters+pages > memory {
 		t.Errorf("filters take %d bytes, and pages %d", filters, pages)

@@ -12,7 +12,7 @@ import (
 type runCursor struct {
 	key, value []byte
 	age        int // the run's place in its version
-	rows       rows
+	rows       *fileRows
 	tables     []*table // the one that it is in, and those that follow
 	// space is the last that was found not to be cleared.
 	space disk.Space

@@ -78,7 +78,7 @@ func (c *Tables) dictionaryFor(m *merge) (*s2.Dict, error) {
 			inputs.add(r.tables...)
 		}
 	}
-	if m.family == mixed || m.family == disk.Passing || inputs.weight < c.largeMerge(all) {
+	if m.family == disk.Passing || inputs.weight < c.largeMerge(all) {
 		return nil, nil
 	}
 	c.sampling.Lock()
@@ -146,7 +146,7 @@ func (r *run) randomKey() ([]byte, error) {
 	for at := rand.Int64N(r.size); at >= tables[0].size; tables = tables[1:] {
 		at -= tables[0].size
 	}
-	f, b := tables[0].body.(*file), newBuffers()
+	f, b := tables[0].file, newBuffers()
 	defer b.free()
 	page, err := f.page(b, rand.IntN(f.top.len()), false)
 	if err != nil {

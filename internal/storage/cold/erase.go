@@ -26,7 +26,7 @@ func (c *Tables) erasureRests() int {
 // It writes each row once, in place of the merges that are running, and leaves disk.Hashed tables alone.
 // It returns how much of its time it has rested. Calls must not overlap.
 func (c *Tables) Erase(ctx context.Context) (rested time.Duration, err error) {
-	for _, family := range []disk.Family{mixed, disk.Named, disk.Ordered, disk.Passing} {
+	for _, family := range []disk.Family{disk.Named, disk.Ordered, disk.Passing} {
 		m := c.mergeAll(family)
 		stop := context.AfterFunc(ctx, m.cancel)
 		<-m.done

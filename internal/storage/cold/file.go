@@ -145,6 +145,7 @@ func (f *file) readBlock(b *buffers, e extent) ([]byte, error) {
 	return f.block(b, e.start, b.stored)
 }
 
+// get returns a value that is valid as long as the buffers are left alone. It is empty for a deletion.
 func (f *file) get(b *buffers, key []byte) (value []byte, found bool, err error) {
 	i, err := f.findPage(b, key)
 	if err != nil {

@@ -27,7 +27,8 @@ type fileRows struct {
 	err                 error
 }
 
-func (f *file) read(from []byte, end disk.Space) rows {
+// read returns the rows from a key on, that lie below a space.
+func (f *file) read(from []byte, end disk.Space) *fileRows {
 	r := &fileRows{buffers: newBuffers(), file: f, from: from, end: end}
 	if r.nextPage, r.err = f.findPage(r.buffers, from); r.err == nil && r.turnPage() {
 		r.nextBlock = r.index.find(from)

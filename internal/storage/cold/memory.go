@@ -30,11 +30,11 @@ func (c *Tables) balance() {
 	defer c.balancing.Unlock()
 	v := c.hold()
 	defer c.release(v)
-	runs := slices.DeleteFunc(slices.Clone(v.runs), func(r run) bool { return r.family == mixed })
+	runs := slices.Clone(v.runs)
 	forPages, room := 0, c.options.Memory
 	for _, r := range runs {
 		for _, t := range r.tables {
-			f := t.body.(*file)
+			f := t.file
 			if r.family != disk.Ordered {
 				forPages += int(f.filter.start - f.top.extent(0).start)
 			}
@@ -47,7 +47,7 @@ func (c *Tables) balance() {
 	forPages = min(max(forPages, room/leastPageShare), room/mostPageShare)
 	for _, r := range runs {
 		for _, t := range r.tables {
-			f := t.body.(*file)
+			f := t.file
 			if files = append(files, f); f.filter.len() == 0 || room-f.filter.len() < forPages {
 				t.filter.Store(nil)
 			} else if room -= f.filter.len(); c.closed.Err() != nil || c.check(f.loadFilter(t)) != nil {

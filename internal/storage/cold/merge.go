@@ -18,17 +18,17 @@ import (
 type merges struct {
 	running []*merge
 	// withheld has the families in which none may begin.
-	withheld [mixed + 1]bool
+	withheld [disk.Families]bool
 }
 
 // merge joins neighbouring runs, a file at a time. After each file the version is like any other: the new
 // run has the keys below some point, and the old ones the rest. So a merge needs little room, and may stop at any time.
 type merge struct {
 	family disk.Family
-	// inputs and outputs are ids of runs. Only a mixed run needs more than one of the outputs.
-	inputs  []uint64
-	outputs [disk.Families]uint64
-	batch   uint64 // of the outputs
+	// inputs and output are ids of runs.
+	inputs []uint64
+	output uint64
+	batch  uint64 // of the output
 	// known is the last batch before it began. It may copy rows that a later one clears.
 	known      uint64
 	bitsPerKey int
@@ -56,7 +56,7 @@ func (m *merge) lastInput(v *version) int {
 }
 
 func (ms *merges) busy(r *run) bool {
-	return slices.ContainsFunc(ms.running, func(m *merge) bool { return m.reads(r) || slices.Contains(m.outputs[:], r.id) })
+	return slices.ContainsFunc(ms.running, func(m *merge) bool { return m.reads(r) || m.output == r.id })
 }
 
 // knownToMerges returns the last batch whose clearings all merges know.
@@ -70,7 +70,7 @@ func (ms *merges) knownToMerges(v *version) uint64 {
 
 // beginMerges starts those that are due. It needs the lock editing.
 func (c *Tables) beginMerges() {
-	for family := range mixed + 1 {
+	for family := range disk.Families {
 		runs, _ := c.current.Load().runsOf(family)
 		for !c.withheld[family] && c.closed.Err() == nil && c.check(nil) == nil {
 			some := due(runs, c.options.Memory, c.busy)
@@ -91,14 +91,11 @@ func (c *Tables) beginMerge(family disk.Family, runs []run, rests int) *merge {
 	all, _ := v.runsOf(family)
 	ctx, cancel := context.WithCancel(c.closed)
 	m := &merge{
-		family: family, known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
+		family: family, output: c.newRunID(), known: v.lastBatch, bitsPerKey: bitsPerKey(weigh(runs), weigh(all)),
 		work: c.options.Budget.Begin(), gear: gearOf(runs), rests: rests, cancel: cancel, done: make(chan struct{}),
 	}
 	for _, r := range runs {
 		m.inputs, m.batch = append(m.inputs, r.id), max(m.batch, r.batch)
-	}
-	for i := range m.outputs {
-		m.outputs[i] = c.newRunID()
 	}
 	c.running = append(c.running, m)
 	c.workers.Go(func() {
@@ -171,27 +168,20 @@ func (c *Tables) mergeOneFile(ctx context.Context, m *merge) (more bool, err err
 func (c *Tables) mayKeep(v *version, at *runCursor) bool {
 	const smallShare = 32
 	t := at.tables[0]
-	f, isFile := t.body.(*file)
-	return isFile && f.dictionaryAt.len() == 0 && !t.deletions && t.size >= int64(c.options.fileBytes/smallShare) &&
+	return t.dictionaryAt.len() == 0 && !t.deletions && t.size >= int64(c.options.fileBytes/smallShare) &&
 		!slices.ContainsFunc(t.spaces, func(space disk.Space) bool { return v.hides(&v.runs[at.age], space) })
 }
 
 // advance gives the new run the written and the kept tables, which have all rows of the old runs below a key.
-// A mixed run becomes one for each family.
 func (m *merge) advance(v *version, written *writers, kept []*table, rest []byte) {
-	for family := range disk.Families {
-		at := slices.IndexFunc(v.runs, func(r run) bool { return r.id == m.outputs[family] })
-		if at < 0 {
-			at = m.lastInput(v) + 1
-			v.runs = slices.Insert(v.runs, at, run{family: family, batch: m.batch, id: m.outputs[family]})
-		}
-		tables := written.of[family].done
-		if family == m.family {
-			tables = slices.Concat(tables, kept)
-			slices.SortFunc(tables, func(a, b *table) int { return bytes.Compare(a.smallest, b.smallest) })
-		}
-		v.runs[at].add(tables...)
+	at := slices.IndexFunc(v.runs, func(r run) bool { return r.id == m.output })
+	if at < 0 {
+		at = m.lastInput(v) + 1
+		v.runs = slices.Insert(v.runs, at, run{family: m.family, batch: m.batch, id: m.output})
 	}
+	tables := slices.Concat(written.of[m.family].done, kept)
+	slices.SortFunc(tables, func(a, b *table) int { return bytes.Compare(a.smallest, b.smallest) })
+	v.runs[at].add(tables...)
 	slices.SortStableFunc(v.runs, func(a, b run) int { return cmp.Compare(a.family, b.family) })
 	for i := range v.runs {
 		if r := &v.runs[i]; m.reads(r) && bytes.Compare(rest, r.from) > 0 {

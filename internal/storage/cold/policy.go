@@ -79,7 +79,7 @@ func due(runs []run, memory int, busy func(*run) bool) []run {
 				return runs[first : i+1]
 			}
 		}
-		if r.wasteful() || r.family == mixed {
+		if r.wasteful() {
 			return runs[i : i+1]
 		}
 	}
@@ -91,9 +91,6 @@ func due(runs []run, memory int, busy func(*run) bool) []run {
 func (v *version) insert(r run, newer int) {
 	older, at := v.runsOf(r.family)
 	older, at = older[newer:], at+newer
-	if released, _ := v.runsOf(mixed); len(released) > 0 { // the oldest run may yet get rows of any space
-		older = nil
-	}
 	for ; len(older) > 0 && older[0].weight < r.weight && !v.share(&r, &older[0]); older = older[1:] {
 		at++
 	}

@@ -61,7 +61,7 @@ func (f *file) readSummary(t *table, visit func(key []byte)) error {
 
 // open makes a table of a file whose number and summary's place are set.
 func (f *file) open(t *table, family disk.Family) error {
-	t.body, t.size = f, int64(f.summary.end)
+	t.file, t.size = f, int64(f.summary.end)
 	if err := f.keepOpen(); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ type table struct {
 	filterBytes       int
 	deletions         bool
 	versions          atomic.Int32 // that have it and are in use
-	body
+	*file
 }
 
 // section describes a table's rows of one space.
@@ -31,29 +31,6 @@ type section struct {
 }
 
 const rowWeight = 8
-
-// body is where a table's rows are. Its errors name the file.
-type body interface {
-	name() string
-	// get returns a value that is valid as long as the buffers are left alone. It is empty for a deletion.
-	get(b *buffers, key []byte) (value []byte, found bool, err error)
-	// read returns the rows from a key on, that lie below a space.
-	read(from []byte, end disk.Space) rows
-	// lastKeys visits that of each space.
-	lastKeys(visit func(key []byte)) error
-	// verify reads all against its checksums, as long as goOn allows.
-	verify(goOn func() bool) error
-	close() error
-	// remove follows close.
-	remove() error
-}
-
-// rows is a place in a table. Key and value are valid until the next call.
-type rows interface {
-	// next returns a nil key at the end.
-	next() (key, value []byte)
-	close() error
-}
 
 func (t *table) section(space disk.Space) *section {
 	if i, found := slices.BinarySearch(t.spaces, space); found {

@@ -21,7 +21,7 @@ func TestLongKeysThatBeginAlikeDoNotStayInMemory(t *testing.T) {
 	}
 	check(b.Commit())
 	for table := range c.current.Load().tables {
-		if size := len(table.body.(*file).top); size > 4*rows {
+		if size := len(table.top); size > 4*rows {
 			t.Errorf("%d bytes of the index stay in memory", size)
 		}
 	}

@@ -12,9 +12,9 @@ import (
 const damagedName = "DAMAGED"
 
 // damaged notes that, and returns an error that names the file.
-func (c *Tables) damaged(b body, cause error) error {
-	_ = c.writeFile(damagedName, MergeCategory, []byte(b.name())) // without the note, the damage is found later
-	return fmt.Errorf("%s is corrupt: %w", c.path(b.name()), cause)
+func (c *Tables) damaged(f *file, cause error) error {
+	_ = c.writeFile(damagedName, MergeCategory, []byte(f.name())) // without the note, the damage is found later
+	return fmt.Errorf("%s is corrupt: %w", c.path(f.name()), cause)
 }
 
 // verify reads the first version's tables against their checksums: a few at once, and the others in the background.

@@ -11,9 +11,6 @@ import (
 	"rove.example/rove/internal/base/disk"
 )
 
-// mixed is the family of the run that an earlier release has left, which has rows of all.
-const mixed = disk.Families
-
 // run is tables in the order of their keys, of which no two overlap.
 type run struct {
 	family disk.Family
@@ -102,7 +99,7 @@ const usualRuns = 48
 func (v *version) candidates(list []*table, p *probe, from int) []*table {
 	for i := from; i < len(v.runs); i++ {
 		r := &v.runs[i]
-		if r.family != p.family && r.family != mixed {
+		if r.family != p.family {
 			continue
 		}
 		if at := r.search(p.key); at < len(r.tables) && (!r.hidesSome || !v.hides(r, p.space)) && (r.from == nil || bytes.Compare(p.key, r.from) >= 0) {
@@ -122,7 +119,7 @@ func (v *version) tidy(through uint64) {
 	needed := maps.Clone(v.cleared)
 	maps.DeleteFunc(needed, func(_ disk.Space, batch uint64) bool { return batch <= through })
 	for i, old := range v.runs {
-		r := run{family: old.family, from: old.from, batch: old.batch, id: old.id, bulk: old.bulk, hidesSome: old.family == mixed}
+		r := run{family: old.family, from: old.from, batch: old.batch, id: old.id, bulk: old.bulk}
 		for _, t := range old.tables {
 			if bytes.Compare(t.largest, r.from) < 0 {
 				continue
@@ -134,7 +131,7 @@ func (v *version) tidy(through uint64) {
 					needed[space], r.hidesSome = v.cleared[space], true
 				}
 			}
-			if hidden.weight < t.weight || r.family == mixed {
+			if hidden.weight < t.weight {
 				r.add(t)
 				r.cleared, r.weight = r.cleared+t.sizeOf(&hidden), r.weight-hidden.weight
 			}

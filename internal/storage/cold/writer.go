@@ -194,7 +194,7 @@ func (w *writer) endFile() {
 	f.summary = w.writeBlock(nil)
 	w.flush()
 	w.err = cmp.Or(w.err, w.out.Sync(), w.out.Close())
-	if t.body, t.size = f, int64(w.flushed); w.err == nil {
+	if t.file, t.size = f, int64(w.flushed); w.err == nil {
 		w.err = f.open(t, w.family)
 	}
 	if w.lastKey = w.lastKey[:0]; cap(w.block) <= 4*largeBuffer {
@@ -207,7 +207,7 @@ func (w *writer) endFile() {
 func (w *writer) abandon() (err error) {
 	if w.out != nil {
 		_ = w.out.Close() // its bytes don't matter
-		w.done = append(w.done, &table{body: w.file, size: int64(w.flushed)})
+		w.done = append(w.done, &table{file: w.file, size: int64(w.flushed)})
 	}
 	for _, t := range w.done {
 		err = errors.Join(err, w.c.discard(t))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,9 +72,6 @@ func (d directory) lock() (io.Closer, error) {
 	return lock, nil
 }
 
-// oldestFormat is the oldest that this program opens.
-const oldestFormat = 1
-
 func formatText(format int) string { return fmt.Sprintf("rove store %d\n", format) }
 
 // checkFormat returns the store's format, and refuses one that this program can't read. If there is no store,
@@ -99,16 +95,6 @@ func (d directory) checkFormat() (format int, err error) {
 	return 0, d.writeFormat(newFormatName, cluster.OldestFormat)
 }
 
-// removeLeftovers deletes the tables that one of the first three releases was writing when it was killed. No erasure would reach their rows.
-func (d directory) removeLeftovers() error {
-	for _, name := range []string{"checkpoint.sst", "filler.sst"} {
-		if err := d.fs.Remove(d.file(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
-
 func (d directory) writeFormat(name string, format int) error {
 	f, err := d.fs.OpenReadWrite(d.file(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -128,15 +114,12 @@ func (d directory) readFormat() (format int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if len(text) == 0 { // a power cut does this to a fresh copy. The other files have checks of their own, and RaiseFormat writes the mark anew
-		return oldestFormat, nil
-	}
-	for format := oldestFormat; format <= cluster.Format; format++ {
+	for format := cluster.OldestFormat; format <= cluster.Format; format++ {
 		if string(text) == formatText(format) {
 			return format, nil
 		}
 	}
-	return 0, fmt.Errorf("%s says %q, but this version of rove reads only formats %d to %d", d.file(formatName), text, oldestFormat, cluster.Format)
+	return 0, fmt.Errorf("%s says %q, but this version of rove reads only formats up to %d", d.file(formatName), text, cluster.Format)
 }
 
 // Format is the newest in which anything may have been stored.

@@ -65,6 +65,7 @@ type Options struct {
 
 	fs           vfs.FS
 	segmentBytes int64
+	failsIfFull  bool
 }
 
 func (o Options) withDefaults() Options {
@@ -141,7 +142,9 @@ var _ disk.Disk = (*Store)(nil)
 func Open(dir string, o Options) (*Store, error) {
 	o = o.withDefaults()
 	s := newLanes(o)
-	s.dir = directory{&retryingFS{o.fs, o.Log, o.MakeRoom, &s.starved}, dir}
+	if s.dir = (directory{o.fs, dir}); !o.failsIfFull {
+		s.dir.fs = &retryingFS{o.fs, o.Log, o.MakeRoom, &s.starved}
+	}
 	s.budget = pace.NewBudget(o.Lanes)
 	s.LimitWAL(o.WALBytes)
 	s.closed, s.stopErase = context.WithCancel(context.Background())
@@ -149,6 +152,12 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, errors.Join(err, s.Close()))
 	}
 	return s, nil
+}
+
+// OpenOn is Open for work with no node. A full disk fails the store, and does not make it wait.
+func OpenOn(fs vfs.FS, dir string, o Options) (*Store, error) {
+	o.fs, o.failsIfFull = fs, true
+	return Open(dir, o)
 }
 
 // OpenSmall is Open for the simulator, on a file system of its own and with WAL segments that soon fill.
@@ -196,7 +205,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.resetAge()
-	return errors.Join(s.dir.removeLeftovers(), s.openErasures(), s.measure())
+	return errors.Join(s.openErasures(), s.measure())
 }
 
 // Pace says what the events leave for merges and copies. It is due in each tick.

@@ -165,13 +165,15 @@ func (f fleet) checkRestart(c contents) {
 	}
 	f.killAll()
 	for _, n := range f.Nodes {
+		must(f.T, n.Start())
+	}
+	must(f.T, f.WaitHealthy(f.Context()))
+	for _, n := range f.Nodes {
 		format, err := os.ReadFile(filepath.Join(n.Dir, "store", "FORMAT"))
 		if want := fmt.Sprintf("rove store %d\n", cluster.OldestFormat); string(format) != want {
 			f.Errorf("%s is marked %q, want %q (%v)", n.Name, format, want, err)
 		}
-		must(f.T, n.Start())
 	}
-	must(f.T, f.WaitHealthy(f.Context()))
 	for key, want := range verdicts {
 		if got := f.monitor(key).Verdicts; !reflect.DeepEqual(got, want) {
 			f.Errorf("after a restart, %s has the verdicts %+v, want %+v", key, got, want)

@@ -158,7 +158,7 @@ func TestReleasesDoNotMix(t *testing.T) {
 	upgraded.Kill()
 	seeds := strings.Join([]string{old.PeerAddr, u.Nodes[1].PeerAddr, upgraded.PeerAddr}, ",")
 	u.contains(u.run(2, "", "node", "--id", upgraded.Name, "--data", upgraded.Dir, "--listen", upgraded.PeerAddr, "--http", upgraded.HTTPAddr, "--seeds", seeds),
-		fmt.Sprintf(`says "rove store %d\n", but this version of rove reads only`, cluster.OldestFormat))
+		`says "rove store in next\n", but this version of rove reads only`)
 }
 
 // Earlier releases listed their monitors by name, so each member builds a new index.

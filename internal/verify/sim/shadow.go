@@ -73,8 +73,8 @@ func (s *shadow) shard(number int) *shadowShard {
 func (s *shadow) group(number int) *replication.Group { return s.shard(number).Log }
 
 func (s *shadow) replay(record []byte) {
-	switch {
-	case record[0] == peerproto.KindReplication:
+	switch record[0] {
+	case peerproto.KindReplication:
 		var shard *shadowShard
 		s.must(s.logs.Replay(record, func(number int) *replication.Group {
 			shard = s.shard(number)
@@ -83,11 +83,11 @@ func (s *shadow) replay(record []byte) {
 		if shard != nil {
 			shard.checkTrimmed()
 		}
-	case replica.IsRecord(record[0]):
+	case replica.RecordTag:
 		number, rest := replica.RecordShard(record)
 		shard := s.shard(number)
 		origin := shard.Origin()
-		s.must(shard.Redo(record[0], &rest))
+		s.must(shard.Redo(&rest))
 		shard.enterAll()
 		if s.loaded && shard.Origin() != origin {
 			shard.noteGivenUp()
