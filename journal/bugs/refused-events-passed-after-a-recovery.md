@@ -10,9 +10,20 @@
 **Fix.** Every fold of events, by a host or at the home, passes `mayAccept`. That now refuses while the rules are unconfirmed, so it also covers hosts with an older view. Hosts park their events meanwhile, as for a full shard.
 It also refuses while the home hears no control leader and its probe of the shard is over a second old. That probe existed, so a cluster with a leader pays nothing.
 
-**What stays.** The home needs a few seconds to find itself cut off, and a recovery still publishes what it logged until then. Its disk is the same as if the lost nodes had committed and published those entries, so dropping them could lose a verdict that was read.
-Turning their passes into `state_lost` would be safe, but means rewriting a log during a reset. We have not tried it.
+**The first seconds.** The home needs a few seconds to find itself cut off, and a recovery published what it had logged until then.
+Two runs leave the same disks. In one, the lost nodes committed those entries and published their passes. In the other, they judged the same events `overdue`, or by newer rules.
+
+| option | finding |
+|---|---|
+| Drop the entries beyond what the disk knows to be decided | In the first run that loses acknowledged events which a disk still has. |
+| Hold them until the rules are confirmed | They were judged by the old rules all the same. |
+| Let the home notice the cut sooner | An event that it logged in the first millisecond is enough. |
+| Rewrite the log's end | Other members may have applied more of it, and would all have to be copied to. |
+| Log one entry that turns those passes into `state_lost` | Chosen. It gives up a pass of the first run, which a recovery may, on a key that is marked anyway. |
+
+The entry follows the new leader's first one, and the shard serves nobody until it is applied. Readers' cursors were already cut back to the same index.
+It spares what the catalog describes, since some leader had committed that. So the catalog's counts stay right. It needs format 6.
 
 Deadlines are not held up. They judge only events that a monitor had before the loss.
 
-**Tests.** `TestARefusedEventWaitsForTheRulesAfterARecovery` and `TestHostsThatHaveNotHeardOfARestoreGetNothingJudged`. `TestAnEventThatAHomeLoggedAsItWasCutOffWaitsForTheRules` is expected to fail.
+**Tests.** `TestARefusedEventWaitsForTheRulesAfterARecovery` and `TestHostsThatHaveNotHeardOfARestoreGetNothingJudged`. `TestAnEventThatAHomeLoggedAsItWasCutOffDoesNotPass` has the first seconds.

@@ -17,6 +17,7 @@ const (
 	Bury        // gives the Tombstone in Header to the instances whose fingerprints Data lists
 	ShedBatches // deletes the batches whose indexes Data lists
 	ShedRows    // deletes the rows that Data lists
+	Retract     // makes state_lost of the passes in the batches after the index in Data
 )
 
 const maxKeep = 1 << 30
@@ -57,7 +58,7 @@ func (e *Entry) Append(b []byte) []byte {
 }
 
 func (e *Entry) read(r *codec.Reader) {
-	e.Op = Op(r.Below(int(ShedRows) + 1))
+	e.Op = Op(r.Below(int(Retract) + 1))
 	if e.Op == Barrier {
 		return
 	}

@@ -130,8 +130,7 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 			d.Splice(r.monitors, e.Key, keep, rest)
 		}
 		if len(e.Verdicts) > 0 {
-			d.scratch = append(codec.Uint(codec.Bytes(d.scratch[:0], e.Key), e.Previous), e.Verdicts...)
-			d.Retire(r.batches, batchKey(&d.batchKey, index), 0, d.scratch)
+			r.storeBatch(e.Batch(index))
 			r.LastVerdict = index
 		}
 	case Expire:
@@ -157,9 +156,17 @@ func (r *Replica) applyToTables(index uint64, encoded []byte, e *Entry, h *Heade
 		r.addDrops(index, e.Data)
 	case EndDrops:
 		r.endDrops(e.Data)
+	case Retract:
+		r.retractPasses(new(codec.NewReader(e.Data)).Uint())
 	case Barrier:
 	}
 	r.unsaved = true
+}
+
+func (r *Replica) storeBatch(b Batch) {
+	d := r.disk
+	d.scratch = append(codec.Uint(codec.Bytes(d.scratch[:0], b.Key), b.Previous), b.Verdicts...)
+	d.Retire(r.batches, batchKey(&d.batchKey, b.Index), 0, d.scratch)
 }
 
 func (r *Replica) changeToStore(e *Entry, h *Header) (keep int, rest []byte) {

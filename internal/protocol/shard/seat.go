@@ -36,8 +36,7 @@ type seat struct {
 	kept      kept
 	offer     offer
 	pull      *pull
-	// decided is set from a reset until the home logs its history. The machines that were given up may have committed other entries beyond it.
-	decided *uint64
+	undecided *undecided // from a reset until the home logs its history
 }
 
 // machine gives a seat the methods that replication needs.
@@ -143,7 +142,7 @@ func (st *seat) takeUpRole() {
 		st.timers = nil
 	}
 	if st.log.Follows() {
-		st.owed, st.decided = replica.Headers{}, nil
+		st.owed, st.undecided = replica.Headers{}, nil
 	}
 	if st.replica.Has != cluster.Keys || st.log.Follows() || st.placement.Home() != st.set.env.Self() {
 		st.suspendRepair()
@@ -152,7 +151,7 @@ func (st *seat) takeUpRole() {
 	if state == replication.Elected || state == replication.Behind {
 		st.won()
 	}
-	if st.log.State() == replication.Leading && st.home == nil && st.mayServe() {
+	if st.log.State() == replication.Leading && st.home == nil && st.retractUndecided() && st.mayServe() {
 		st.openHome()
 	}
 	if state != replication.Following && st.announced != st.log.Ballot() {
@@ -165,8 +164,8 @@ func (st *seat) takeUpRole() {
 // won goes on from an election: it leads with every state, and otherwise first recovers those.
 func (st *seat) won() {
 	r, self := &st.replica, st.placement.Member(st.set.env.Self())
-	if st.log.EndsReset() && st.decided == nil {
-		st.decided = new(st.replica.Applied())
+	if st.log.EndsReset() && st.undecided == nil {
+		st.undecided = &undecided{after: st.replica.Applied()}
 	}
 	if blank := st.log.EndReset(); blank {
 		r.Clear()

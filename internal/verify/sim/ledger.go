@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -111,6 +112,18 @@ func (l *ledger) enterVerdicts(machine *Node, name string, encoded []byte) {
 		}
 		stored := l.verdicts[v]
 		stored.machines = with(stored.machines, machine)
+	}
+}
+
+// enterRetraction notes that a machine has a shard's Retract entry. With that, it has what becomes of each pass that it has.
+func (l *ledger) enterRetraction(machine *Node, shard int) {
+	for v, stored := range maps.Clone(l.verdicts) {
+		if next := replica.Retracted(v); next != v && l.world.ShardOf(v.Key) == shard && slices.Contains(stored.machines, machine) {
+			if l.verdicts[next] == nil {
+				l.verdicts[next] = &storedVerdict{since: stored.since}
+			}
+			l.verdicts[next].machines = with(l.verdicts[next].machines, machine)
+		}
 	}
 }
 

@@ -141,6 +141,9 @@ func (*shadowShard) CommittedLate(replication.Ballot, uint64) {}
 
 func (s *shadowShard) enterTail(position int) {
 	e := s.Entry(position)
+	if e.Op == replica.Retract {
+		s.shadow.node.world.ledger.enterRetraction(s.shadow.node, s.number)
+	}
 	if e.Op != replica.Write {
 		return
 	}

@@ -10,7 +10,6 @@ import (
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/protocol/core"
 	"rove.example/rove/internal/protocol/peerproto"
-	"rove.example/rove/internal/verify/known"
 )
 
 // The event of these tests passes the first rules, and violates the second, which the loss takes away.
@@ -65,11 +64,22 @@ func TestARefusedEventWaitsForTheRulesAfterARecovery(t *testing.T) {
 	}
 }
 
-func TestAnEventThatAHomeLoggedAsItWasCutOffWaitsForTheRules(t *testing.T) {
+// The lost machines may have committed that entry, so it stays. They may also have judged its event by the strict rules.
+func TestAnEventThatAHomeLoggedAsItWasCutOffDoesNotPass(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, 5, 1)
 	s.recoverAfterRefusing(0, s.home, s.backup)
-	known.Bug(t, differs(s.outcomesOf("k", "r"), []verdict.Outcome{}), "got [satisfied]")
+	for range 2 {
+		s.Run(5 * time.Second)
+		if err := differs(s.outcomesOf("k", "r"), []verdict.Outcome{verdict.Inconclusive}); err != nil {
+			t.Fatal(err)
+		}
+		s.putRules(strictRules)
+		s.LeavesRulesUnconfirmed = false
+		acked := false
+		s.Send(s.home, ev("k", "a", "s", 1), func(request.Result) { acked = true })
+		s.await(time.Minute, "the event is acknowledged", func() bool { return acked })
+	}
 }
 
 // The hosts still have a view from before the declaration, so only the home can stop them. Several make it fold their events itself.
