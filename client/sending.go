@@ -57,7 +57,7 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 			c.report(fmt.Errorf("the ring is in memory, so events can die with this process: %w", err))
 		}
 		if c.ring.InFile() && len(urls) > 0 {
-			go own.adopt(ctx, prefix, nodes)
+			go agent.New(ctx, slog.Default()).Adopt(prefix, o.Token, agent.WithToken(o.Token, nodes), own.greetings)
 		}
 		c.drainer.Run(ctx)
 	}
@@ -65,7 +65,7 @@ func (c *Client) openRing(urls []*url.URL) (run func(context.Context)) {
 
 // dialAgent asks the drainer of the ring's directory for a stream.
 func (c *Client) dialAgent(ctx context.Context) (*clientproto.Conn, error) {
-	for {
+	for c.ring.Mend(); ; {
 		select {
 		case caller := <-c.ring.Callers():
 			conn, err := clientproto.OpenPaced(ctx, caller)
@@ -83,21 +83,9 @@ func (c *Client) noticeLimit() uint64 {
 	return uint64(c.options.BufferBytes) + uint64(c.options.DropBytes)
 }
 
-// adopt delivers the rings of dead neighbours, whenever a node was reached.
-func (r *ownRing) adopt(ctx context.Context, prefix string, nodes []drain.Node) {
-	neighbours := agent.New(ctx, slog.Default())
-	for {
-		select {
-		case <-r.greetings:
-			neighbours.Adopt(prefix, r.options.Token, agent.WithToken(r.options.Token, nodes))
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
 // Look also does the chores that Emit leaves.
 func (r *ownRing) Look() (time.Duration, bool) {
+	r.ring.Mend()
 	r.releaseHeld()
 	r.reportNoted()
 	return ring.Now(), true

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -62,6 +63,44 @@ func TestWithNoDrainerTheNextStartDeliversWhatAKillHasLeft(t *testing.T) {
 		node.SetDown(false)
 		startAgent(t, command, env...).must(t, step{Do: "begin", Name: "job"}, step{Do: "emit", Flow: "job", Key: "next", Type: "scanned"})
 		await(t, "the events of both", func() bool { return distinctEvents(node) == 11 })
+	})
+}
+
+func TestAnIdlePumpDeliversWhatItsNeighboursKillHasLeft(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, command []string) {
+		if command[0] == os.Args[0] {
+			t.Skip("Go has no pump")
+		}
+		node := streamtest.Start(t, 1)
+		env := []string{"ROVE_URL=" + node.URL, "ROVE_SPOOL=" + streamtest.Spool(t)}
+		agents := []*agent{startAgent(t, command, env...), startAgent(t, command, env...)}
+		for _, a := range agents {
+			a.must(t, step{Do: "begin", Name: "job"}, step{Do: "emit", Flow: "job", Key: "first", Type: "scanned"}, step{Do: "settle"})
+		}
+		agents[1].end(t, syscall.SIGKILL)
+		await(t, "its end", func() bool { return slices.Contains(slices.Collect(maps.Values(node.Senders())), true) })
+	})
+}
+
+func TestAProgramWhoseSocketIsDeletedLosesNothing(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, command []string) {
+		node, spool := streamtest.Start(t, 1), streamtest.Spool(t)
+		stop := node.Drain(t, spool)
+		a := startAgent(t, command, "ROVE_SPOOL="+spool)
+		a.must(t, step{Do: "begin", Name: "job"}, step{Do: "emit", Flow: "job", Key: "first", Type: "scanned"}, step{Do: "settle"})
+		stop()
+		sockets, _ := filepath.Glob(spool + "/*.sock")
+		for _, socket := range sockets {
+			if err := os.Remove(socket); err != nil {
+				t.Fatal(err)
+			}
+		}
+		node.Drain(t, spool)
+		time.Sleep(300 * time.Millisecond)
+		a.must(t, step{Do: "emit", Flow: "job", Key: "second", Type: "scanned"}, step{Do: "settle"})
+		if len(sockets) == 0 || distinctEvents(node) != 2 {
+			t.Errorf("without %v the node has %d of 2 events", sockets, distinctEvents(node))
+		}
 	})
 }
 

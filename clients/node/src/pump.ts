@@ -3,7 +3,7 @@ import { performance } from "node:perf_hooks";
 import { clearTimeout, setTimeout } from "node:timers";
 import { isMainThread } from "node:worker_threads";
 import { malformed, Writer } from "./bytes.js";
-import { courierFor, courierIsStarting } from "./courier.js";
+import { courierFor, courierIsStarting, deadAmong } from "./courier.js";
 import { HAS_NO_THREADS, pause } from "./exit.js";
 import { decodeEvent, decodeHello, decodeQuestions, type Frame, Kind } from "./frames.js";
 import type { Ledger } from "./ledger.js";
@@ -11,7 +11,7 @@ import { type Keeper, Line, upgradeFor } from "./line.js";
 import { RoveError, type Settings } from "./options.js";
 import { now, PROGRESS_BYTES, type Ring } from "./ring.js";
 import { MIN_PATIENCE_MS, Rota } from "./rota.js";
-import { attempt, endingWithProcess, isDead, removeFiles } from "./spool.js";
+import { attempt, isDead, ofOwnThreads, removeFiles } from "./spool.js";
 
 const [TICK_MS, PROBE_TICKS] = [250, 4];
 /** How long a drainer gets to find a new ring. */
@@ -52,7 +52,7 @@ export class Pump implements Keeper {
     const { file } = (this.#ring = ledger.ring);
     this.#hopeful = !!file?.expectsDrainer;
     this.#rota = new Rota(settings.nodes.length, performance.now() + (this.#hopeful ? GRACE_MS : 0));
-    file?.listener.on("connection", (socket) => this.#add(new Line(this)).attach(socket.unref()));
+    if (file) file.onConnection = (socket) => this.#add(new Line(this)).attach(socket.unref());
     this.#step();
   }
 
@@ -118,6 +118,7 @@ export class Pump implements Keeper {
     this.#tickAt = Infinity;
     if (++this.#ticks % PROBE_TICKS === 0) this.ledger.notes.probe();
     this.ledger.storeDrops();
+    this.#ring.file?.mend();
     for (const line of this.#lines) {
       // It does not count the time that has passed, so that a pause of this process blames nobody.
       if (line.waited !== undefined && !courierIsStarting()) line.waited += TICK_MS;
@@ -180,13 +181,13 @@ export class Pump implements Keeper {
     }
     this.#hangUp(this.#dialled.filter((other) => other !== line));
     this.#ring.look();
-    line.write(Kind.open, this.#ring.header);
+    line.write(Kind.open, this.#ring.header, Buffer.from(this.#ring.file?.neighbourhood ?? ""));
     [line.waited, line.room] = [undefined, this.#ring.progress.free + FIRST_BYTES];
     this.#poll(line);
-    this.#look();
   }
 
-  #look(): void {
+  #look(line: Line): void {
+    line.write(Kind.look); // if this process ends before it has looked, so does the line
     for (const stem of (!this.#exiting && this.#ring.file?.neighbours()) || []) {
       void isDead(stem).then((dead) => dead && [this.#orphans.push(stem), this.#step()]);
     }
@@ -224,7 +225,7 @@ export class Pump implements Keeper {
     else if (kind === Kind.hello) this.#welcome(line, payload);
     else if (kind === Kind.secret) settings.sealer.inform(payload.toString());
     else if (kind === Kind.acked) settings.onAck?.(decodeEvent(payload));
-    else if (kind === Kind.look) this.#look();
+    else if (kind === Kind.look) this.#look(line);
     else if (kind === Kind.roll && ledger.storeDrops()) line.write(Kind.tail, payload, uints(this.#ring.tail));
     else if (kind === Kind.problem) {
       settings.onError(new RoveError(PROBLEMS[payload[0]!] ?? "connection", payload.toString("utf8", 1)));
@@ -280,8 +281,8 @@ export class Pump implements Keeper {
     if (!this.#exiting && isMainThread) {
       this.#rota.next = this.#dialled[0]?.index ?? this.#rota.next;
       this.#hangUp(this.#lines); // which nothing reads any more
-      this.#orphans = endingWithProcess(ring.file?.neighbours() ?? []);
     }
+    const neighbours = (!this.#exiting && isMainThread && ring.file?.neighbours()) || [];
     [this.#exiting, this.#want] = [true, ring.tail];
     const began = performance.now();
     for (this.#catchUp(); courierIsStarting() && performance.now() < began + START_MS;) pause(1);
@@ -292,7 +293,10 @@ export class Pump implements Keeper {
     if (!waitUntil(() => ring.progress.settled >= position, deadline + performance.now() - began)) return false;
     const isThrough = (): boolean =>
       !this.#line || (this.ledger.isSettled && this.#lines.every((line) => !line.orphan));
-    waitUntil(isThrough, performance.now() + FAREWELL_MS);
+    const farewellBy = performance.now() + FAREWELL_MS;
+    this.#orphans.push(...ofOwnThreads(neighbours), ...deadAmong(neighbours, farewellBy));
+    this.#catchUp();
+    waitUntil(isThrough, farewellBy);
     this.discardFile();
     return true;
   }

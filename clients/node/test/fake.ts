@@ -156,7 +156,8 @@ export class FakeNode {
     socket.on("data", (chunk: Buffer) => {
       for (const { kind, payload } of frames.push(chunk)) {
         this.frames.push(KIND_NAMES.get(kind)!);
-        if (kind === Kind.open) open(payload);
+        if (kind === Kind.open) open(payload.subarray(0, 4096));
+        if (kind === Kind.open && payload.length > 4096) send(Kind.look);
         if (kind === Kind.writer) this.#writers.set(payload.toString(), socket);
         if (kind === Kind.replies) this.#takeReplies(new Reader(payload));
         if (kind === Kind.bytes) {

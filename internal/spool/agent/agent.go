@@ -39,15 +39,15 @@ type Agent struct {
 	ctx       context.Context
 	log       *slog.Logger
 	adoptions chan struct{}
+	searches  searches
 
 	mu       sync.Mutex
-	dialled  map[*line]string  // the boot of each one's writer
 	sessions map[*session]bool // those of files
 }
 
 // New returns an agent with no rings.
 func New(ctx context.Context, log *slog.Logger) *Agent {
-	return &Agent{ctx: ctx, log: log, adoptions: make(chan struct{}, maxAdoptions), dialled: map[*line]string{}, sessions: map[*session]bool{}}
+	return &Agent{ctx: ctx, log: log, adoptions: make(chan struct{}, maxAdoptions), searches: searches{byName: map[string]*neighbourhood{}}, sessions: map[*session]bool{}}
 }
 
 // reporter returns what logs the problems that a ring's writer can't be told of.
@@ -102,19 +102,15 @@ func (a *Agent) servePump(ctx context.Context, l *line, from *bufio.Reader, head
 	current := s.current.Load()
 	defer current.stop()
 
-	a.mu.Lock()
-	a.dialled[l] = h.Boot
-	a.mu.Unlock()
-	err = s.converse(from)
-	l.close(err)
+	leave := func() {}
+	if directory := header[ring.HeaderBytes:]; len(directory) > 0 {
+		s.searched, leave = a.searches.join(fmt.Sprintf("%q %q %.100q", h.Boot, h.Address, directory), l)
+	}
+	l.close(s.converse(from))
 	s.line.Store(nil)
-	a.mu.Lock()
-	delete(a.dialled, l)
-	a.mu.Unlock()
-
-	current.deliverRest(ctx)
-	if !current.drainer.Finished() {
-		a.tellNeighbours(h.Boot)
+	leave()
+	if current.deliverRest(ctx); !current.drainer.Finished() {
+		leave() // a dying process may close its line before its socket
 	}
 	return nil
 }
@@ -133,17 +129,6 @@ func (a *attempt) deliverRest(ctx context.Context) {
 		}
 		if dry, p := a.dry.Load(), a.drainer.Progress(); dry && p.Settled == p.Read {
 			return
-		}
-	}
-}
-
-// tellNeighbours has the pumps of a machine look for a dead writer's ring.
-func (a *Agent) tellNeighbours(boot string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for l, own := range a.dialled {
-		if own == boot {
-			l.chat(clientproto.Look, nil)
 		}
 	}
 }

@@ -22,7 +22,6 @@ import (
 	"rove.example/rove/internal/spool/agent"
 	"rove.example/rove/internal/spool/ring"
 	"rove.example/rove/internal/sys/pair"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/streamtest"
 )
 
@@ -137,13 +136,13 @@ func TestADrainerFollowsNoLinkAndWaitsForNoPipe(t *testing.T) {
 	listener := must(net.Listen("unix", private+"/service"))
 	defer listener.Close()
 	write(dir, "shop", 1<<20, 1).Close(0)
-	must(0, errors.Join(
+	must(0, errors.Join(os.Remove(dir+"/shop.sock"),
 		os.Symlink(private+"/secret.ring", dir+"/soft.ring"), os.Link(private+"/secret.ring", dir+"/hard.ring"), syscall.Mkfifo(dir+"/pipe.ring", 0o600),
 		os.Mkdir(dir+"/folder.ring", 0o700), os.WriteFile(dir+"/text.ring", []byte("text"), 0o600), os.Symlink(private+"/service", dir+"/shop.sock")))
 	stop := node.Drain(t, dir)
 	eventually(t, "the good ring is removed", func() bool { return !exists(dir + "/shop.ring") })
 	stop()
-	if events := node.Events(); len(events) != 1 || !bytes.Equal(before, must(os.ReadFile(private+"/secret.ring"))) || len(must(filepath.Glob(private+"/*"))) != 2 {
+	if events := node.Events(); len(events) != 1 || !bytes.Equal(before, must(os.ReadFile(private+"/secret.ring"))) || len(must(filepath.Glob(private+"/*"))) != 3 {
 		t.Errorf("the node has %v, or a private file has changed", events)
 	}
 }
@@ -230,18 +229,19 @@ func TestANodeDoesNotTakeAnotherUsersDirectory(t *testing.T) {
 }
 
 func TestALivingWriterWhoseSocketIsDeletedHasNotFinished(t *testing.T) {
+	t.Parallel()
 	node, dir := streamtest.Start(t, 1), streamtest.Spool(t)
-	defer write(dir, "shop", 1<<20, 1).Close(0)
+	w := write(dir, "shop", 1<<20, 1)
+	defer w.Close(0)
 	must(0, os.Remove(dir+"/shop.sock"))
 	node.Drain(t, dir)
 	eventually(t, "the node has the event", func() bool { return len(node.Events()) == 1 })
-	var broken error
-	for deadline := time.Now().Add(5 * time.Second); broken == nil && time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
-		if node.Senders()["shop"] {
-			broken = errors.New("it has finished, so its later events are lost with no mark")
-		}
+	if time.Sleep(5 * time.Second); node.Senders()["shop"] || !exists(dir+"/shop.ring") {
+		t.Fatal("it has finished, so its later events are lost with no mark")
 	}
-	known.Bug(t, broken, "it has finished")
+	w.Append(ring.NoLimit, clientproto.Events, clientproto.AppendEvent(nil, &event.Event{Entity: "parcel", Key: "last", Type: "paid", ID: event.ID{Source: "s", Seq: 1}}), nil)
+	w.Close(0)
+	eventually(t, "its end shows with no socket", func() bool { return node.Senders()["shop"] && len(node.Events()) == 2 && !exists(dir+"/shop.ring") })
 }
 
 // damage spoils a few records in the middle of a file's first block.
@@ -257,7 +257,8 @@ func TestALivingWritersDamagedRecordHoldsUpNoOther(t *testing.T) {
 	write(dir, "shop", 1<<20, events).Close(0)
 	damage(dir + "/shop.ring")
 	_ = os.Remove(dir + "/shop.sock") // this test answers for the writer
-	listener := must(net.Listen("unix", dir+"/shop.sock"))
+	listener := must(net.ListenUnix("unix", &net.UnixAddr{Name: dir + "/shop.sock"}))
+	listener.SetUnlinkOnClose(false)
 	stop := node.Drain(t, dir)
 	line := must(listener.Accept())
 	eventually(t, "the later events have come", func() bool {

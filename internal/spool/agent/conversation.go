@@ -84,6 +84,8 @@ func (s *session) take(kind clientproto.Kind, payload []byte) error {
 		if found != nil && r.Err() == nil {
 			found(tail)
 		}
+	case clientproto.Look:
+		s.searched()
 	case clientproto.Writer:
 		return s.takeClaim(string(payload))
 	case clientproto.Replies:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -65,13 +66,13 @@ func (f *ringFile) lock() bool {
 
 func pathOf(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
 
-var errDead = errors.New("the writer is dead")
+var errDead, errNoSocket = errors.New("the writer is dead"), errors.New("the writer has no socket")
 
 // connect opens a line to the socket at a stem, if that is the given user's own.
 func connect(stem string, owner uint32) (net.Conn, error) {
 	socket, err := syscall.Open(stem+ring.SocketSuffix, oPath|syscall.O_NOFOLLOW|syscall.O_CLOEXEC, 0)
 	if errors.Is(err, syscall.ENOENT) {
-		return nil, errDead
+		return nil, errNoSocket
 	} else if err != nil {
 		return nil, err
 	}
@@ -81,7 +82,7 @@ func connect(stem string, owner uint32) (net.Conn, error) {
 		return nil, err
 	}
 	if stat.Mode&syscall.S_IFMT != syscall.S_IFSOCK || stat.Uid != owner {
-		return nil, errDead
+		return nil, errNoSocket
 	}
 	conn, err := net.Dial("unix", pathOf(socket))
 	if errors.Is(err, syscall.ECONNREFUSED) {
@@ -90,10 +91,29 @@ func connect(stem string, owner uint32) (net.Conn, error) {
 	return conn, err
 }
 
+// connect opens a line to the file's writer. One with no socket is dead only if it is known to have closed the file.
+func (f *ringFile) connect() (net.Conn, error) {
+	conn, err := connect(f.stem, f.owner)
+	if errors.Is(err, errNoSocket) && f.isForsaken() {
+		return nil, errDead
+	}
+	return conn, err
+}
+
+// isForsaken reports whether no writer has the file. The kernel grants a lease only then, and only to the owner or to root.
+// Failing that, a file with no name counts, since a writer removes its own once all is delivered.
+func (f *ringFile) isForsaken() bool {
+	if _, _, errno := syscall.Syscall(syscall.SYS_FCNTL, f.Fd(), syscall.F_SETLEASE, syscall.F_WRLCK); errno != 0 {
+		return f.removed()
+	}
+	_, _, _ = syscall.Syscall(syscall.SYS_FCNTL, f.Fd(), syscall.F_SETLEASE, syscall.F_UNLCK)
+	return true
+}
+
 // follow gives each connection with the writer to serve, until the writer is dead or ctx ends. It reports the former.
 func (f *ringFile) follow(ctx context.Context, serve func(net.Conn)) (dead bool) {
 	for pause := time.Duration(0); sleep(ctx, pause); pause = min(4*pause+time.Millisecond, retryEvery) {
-		conn, err := connect(f.stem, f.owner)
+		conn, err := f.connect()
 		if errors.Is(err, errDead) {
 			return true
 		} else if err == nil {
@@ -179,19 +199,37 @@ func (s *session) serveLocal(conn net.Conn) {
 	s.line.Store(nil)
 }
 
-// Adopt delivers the rings of the dead writers whose stems have a prefix. It passes over those that it may not open, and those that a drainer has.
+// Adopt delivers the rings of the dead writers whose stems have a prefix, after each signal, until the agent stops.
 // Callers with the same user and token take turns, since a search probes every writer.
-func (a *Agent) Adopt(prefix, token string, route Route) {
+// One that misses its turn still searches, but so much later that all together search once in lateSearchGap. So it relies on no other.
+func (a *Agent) Adopt(prefix, token string, route Route, signals <-chan struct{}) {
 	place := Place{Prefix: prefix}
-	if !place.awaitTurn(a.ctx, token) {
-		return
+	for late := (<-chan time.Time)(nil); ; {
+		select {
+		case <-a.ctx.Done():
+			return
+		case <-late:
+		case <-signals:
+			if !place.awaitTurn(a.ctx, token) {
+				if late == nil {
+					late = time.After(rand.N(time.Duration(place.crowd()) * lateSearchGap))
+				}
+				continue
+			}
+		}
+		late = nil
+		a.adopt(place, route)
 	}
+}
+
+// adopt passes over the rings that it may not open, and those that a drainer has.
+func (a *Agent) adopt(place Place, route Route) {
 	for _, stem := range place.list() {
 		f, h, err := openRing(stem)
 		if err != nil {
 			continue
 		}
-		if _, refusal := route(&h.Identity); refusal == nil && isDead(stem, ring.RingSuffix) && f.lock() {
+		if _, refusal := route(&h.Identity); refusal == nil && refuses(f.connect()) && f.lock() {
 			if err := a.serveFile(f, h, route, func(*ringFile, func()) (func(), error) { return func() {}, nil }); err != nil {
 				a.log.Warn("a dead neighbour's ring stays", "ring", f.Name(), "error", err)
 			}
@@ -234,7 +272,10 @@ func isDead(stem, suffix string) bool {
 	if err != nil {
 		return false
 	}
-	conn, err := connect(stem, info.Sys().(*syscall.Stat_t).Uid)
+	return refuses(connect(stem, info.Sys().(*syscall.Stat_t).Uid))
+}
+
+func refuses(conn net.Conn, err error) bool {
 	if err == nil {
 		conn.Close()
 	}

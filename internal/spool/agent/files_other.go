@@ -12,7 +12,7 @@ import (
 func (*Agent) Watch([]Place, Route) (wait func(), _ error) { return nil, ring.CheckDirectory("") }
 
 // Adopt finds nothing.
-func (*Agent) Adopt(string, string, Route) {}
+func (*Agent) Adopt(string, string, Route, <-chan struct{}) {}
 
 // AwaitDeadRings finds none.
 func AwaitDeadRings(context.Context, []Place, Route) error { return nil }

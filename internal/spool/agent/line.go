@@ -18,7 +18,8 @@ const (
 
 // line is a connection to a ring's writer. Sending never waits. A nil line drops everything.
 type line struct {
-	conn net.Conn
+	conn    net.Conn
+	looking bool // it owes an answer to a look. The searches guard this.
 
 	mu              sync.Mutex
 	unsent          []byte

@@ -35,6 +35,7 @@ type session struct {
 	line     atomic.Pointer[line]
 	current  atomic.Pointer[attempt]
 	report   func(error) // hears of problems while there is no line
+	searched func()      // hears that the writer has looked for dead neighbours
 
 	mu sync.Mutex
 	conversation
@@ -43,7 +44,7 @@ type session struct {
 }
 
 func newSession(id *ring.Identity, nodes []drain.Node, report func(error)) *session {
-	s := &session{nodes: nodes, identity: *id, report: report}
+	s := &session{nodes: nodes, identity: *id, report: report, searched: func() {}}
 	s.nextQuestion = rand.Uint64N(1 << 48) // so that a reply to another drainer fits no question
 	return s
 }

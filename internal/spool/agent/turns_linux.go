@@ -14,10 +14,23 @@ import (
 const (
 	// turnTime is the interval in which one of a place's clients searches it for dead writers.
 	turnTime = 250 * time.Millisecond
+	// lateSearchGap is the mean time between the searches of the clients that have missed their turn.
+	lateSearchGap = time.Second
 
 	// The commands for locks that belong to an open file, and not to its process.
 	getOpenFileLock, setOpenFileLock = 36, 37
 )
+
+// crowd is about how many rings the place's directory has, and at least 1.
+func (p *Place) crowd() int {
+	d, err := os.Open(p.directory())
+	if err != nil {
+		return 1
+	}
+	defer d.Close()
+	names, _ := d.Readdirnames(-1)
+	return len(names)/2 + 1
+}
 
 // awaitTurn reports whether the caller is to search the place. If not, ctx has ended, or another with the same user and token has begun to since the call.
 func (p *Place) awaitTurn(ctx context.Context, token string) bool {

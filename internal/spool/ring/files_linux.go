@@ -30,7 +30,9 @@ type files struct {
 	slots    int
 	retryAt  time.Duration
 	turn     bool
+	mode     fs.FileMode
 	listener *net.UnixListener
+	open     context.Context
 	hangUp   context.CancelFunc
 	offered  chan net.Conn // nil unless the writer wants its drainers' connections
 }
@@ -44,23 +46,22 @@ func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
 	if err := CheckDirectory(directory); err != nil {
 		return nil, err
 	}
-	mode := fs.FileMode(0o600)
+	f := &files{stem: stem, mode: 0o600}
 	if info, err := os.Stat(directory); err == nil && info.Mode()&fs.ModeSetgid != 0 {
-		mode = 0o660
-	}
-	f := &files{stem: stem}
-	if f.listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: stem + SocketSuffix}); err != nil {
-		return nil, err
+		f.mode = 0o660
 	}
 	if id.OwnDrainer && id.Address == "" {
 		f.offered = make(chan net.Conn)
 	}
-	f.serve()
+	f.open, f.hangUp = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
-			f.close(true)
+			f.close(f.listener != nil) // or else the names may be another's
 		}
 	}()
+	if err := f.listen(); err != nil {
+		return nil, err
+	}
 	if f.file, err = os.OpenFile(stem+NewSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func createFiles(id *Identity, stem string, slots int) (_ *files, err error) {
 	if f.mapped, err = syscall.Mmap(int(f.file.Fd()), 0, int(slotAt(min(slots, maxSlots))), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED); err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
-	if err := errors.Join(f.file.Chmod(mode), os.Chmod(stem+SocketSuffix, mode)); err != nil {
+	if err := f.file.Chmod(f.mode); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(stem+NewSuffix, stem+RingSuffix); err != nil {
@@ -94,32 +95,50 @@ func CheckDirectory(directory string) error {
 	return nil
 }
 
+// listen makes the socket, whose name stays when it closes, since only a refusal shows a death.
+func (f *files) listen() error {
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: f.stem + SocketSuffix})
+	if err != nil {
+		return err
+	}
+	listener.SetUnlinkOnClose(false)
+	if f.listener != nil {
+		f.listener.Close()
+	}
+	f.listener = listener
+	go f.serve(listener)
+	return os.Chmod(f.stem+SocketSuffix, f.mode)
+}
+
+func (f *files) mend() {
+	if _, err := os.Lstat(f.stem + SocketSuffix); errors.Is(err, fs.ErrNotExist) {
+		_ = f.listen() // the directory may be gone too
+	}
+}
+
 // serve keeps each connection until either end goes, by which a drainer learns of this process's death.
-func (f *files) serve() {
-	var open context.Context
-	open, f.hangUp = context.WithCancel(context.Background())
-	go func() {
-		for open.Err() == nil {
-			conn, err := f.listener.Accept()
-			if err != nil {
-				time.Sleep(growthPause) // descriptors may have run out
-				continue
+func (f *files) serve(listener net.Listener) {
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(growthPause) // descriptors may have run out
+		case f.offered != nil:
+			select {
+			case f.offered <- conn:
+			case <-f.open.Done():
+				conn.Close()
 			}
-			if f.offered != nil {
-				select {
-				case f.offered <- conn:
-				case <-open.Done():
-					conn.Close()
-				}
-				continue
-			}
+		default:
 			go func() {
 				defer conn.Close()
-				defer context.AfterFunc(open, func() { conn.Close() })()
+				defer context.AfterFunc(f.open, func() { conn.Close() })()
 				_, _ = io.Copy(io.Discard, conn)
 			}()
 		}
-	}()
+	}
 }
 
 func (f *files) hasRoom() bool {
@@ -157,7 +176,9 @@ func (f *files) close(remove bool) {
 		f.mapped = nil
 	}
 	f.file.Close()
-	f.listener.Close()
+	if f.listener != nil {
+		f.listener.Close()
+	}
 	f.hangUp()
 }
 

@@ -22,6 +22,8 @@ func CheckDirectory(string) error { return errors.New("only Linux keeps rings in
 
 func (*files) grow() []byte { return nil }
 
+func (*files) mend() {}
+
 func (*files) close(bool) {}
 
 func networkNamespace() (inode uint64, ok bool) { return 0, false }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 // NoLimit lets a record go in however full the ring is.
 const NoLimit = math.MaxInt64
 
+const mendEvery = 250 * time.Millisecond
+
 // Writer appends to a ring whose drainer is in the same process. It is safe for concurrent use.
 type Writer struct {
 	salt       uint32
@@ -25,6 +28,8 @@ type Writer struct {
 	hasFresh   atomic.Bool
 	preparing  atomic.Bool
 	prepare    *time.Timer // runs Prepare on a goroutine of its own
+	mendAt     atomic.Int64
+	mending    sync.Mutex // guards the socket, and comes before mu
 
 	mu       spin.Mutex
 	files    *files // nil if the ring is all in memory
@@ -62,6 +67,20 @@ func (w *Writer) Callers() <-chan net.Conn {
 		return nil
 	}
 	return w.files.offered
+}
+
+// Mend makes the ring's socket anew if something has deleted it. It looks once in mendEvery at most.
+func (w *Writer) Mend() {
+	now := int64(Now())
+	if w.files == nil || now < w.mendAt.Load() {
+		return
+	}
+	w.mendAt.Store(now + int64(mendEvery))
+	w.mending.Lock()
+	defer w.mending.Unlock()
+	if !w.closed {
+		w.files.mend()
+	}
 }
 
 // Tail is where the next record will begin.
@@ -244,6 +263,8 @@ func (w *Writer) SetUnreported(entities []string) {
 
 // Close follows the drainer's end. The files stay for another drainer, unless they are settled up to their end.
 func (w *Writer) Close(settled uint64) {
+	w.mending.Lock()
+	defer w.mending.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.growing.Lock()

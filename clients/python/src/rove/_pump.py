@@ -172,6 +172,8 @@ class Pump:
 
     def _tick(self) -> None:
         self._tick_at, self._ticks = math.inf, self._ticks + 1
+        if self._ring.file:
+            self._ring.file.mend()
         with LOCK:
             if self._ticks % _PROBE_TICKS == 0:
                 self._ledger.notes.probe()
@@ -208,7 +210,9 @@ class Pump:
         self.should_look = False
         for stem in self._ring.file.dead_neighbours() if self._ring.file else ():
             orphans = [other.orphan for other in self._lines if other.orphan]
-            if len(orphans) < _MAX_ADOPTIONS and stem not in orphans:
+            if len(orphans) == _MAX_ADOPTIONS:
+                break
+            if stem not in orphans:
                 self._lines.append(Line.dial(self._settings, line.index, _ADOPTION_SECONDS, self.bell.ring))
                 self._lines[-1].orphan = stem
                 self.bell.ring()
@@ -224,8 +228,8 @@ class Pump:
             line.write(Kind.FILE)
         else:
             self._hang_up([other for other in self._dialled if other is not line])
-            line.write(Kind.OPEN, self._ring.header)
-            line.waited, self.should_look = None, True
+            line.write(Kind.OPEN, self._ring.header + (self._ring.file.neighbourhood if self._ring.file else b""))
+            line.waited = None
             self._poll(line)
         return True
 
@@ -272,6 +276,7 @@ class Pump:
             self._reports.add(_PROBLEMS.get(payload[:1], "connection"), payload[1:].decode(errors="replace"))
         elif kind == Kind.LOOK:
             self.should_look = True
+            line.write(Kind.LOOK)  # if this process ends before it has looked, so does the line
         elif kind == Kind.ROLL and ledger.store_drops():
             line.write(Kind.TAIL, payload + uint(self._ring.tail))
 

@@ -129,6 +129,11 @@ final class Pump implements Line.Keeper {
     tickAt = Time.NEVER;
     if (++ticks % PROBE_TICKS == 0 && notes.anyOpen()) ledger.storeNotes(notes.probe());
     ledger.storeDrops();
+    try {
+      if (ring.file != null) ring.file.mend();
+    } catch (IOException e) {
+      settings.errors().report(RoveException.Code.CONNECTION, "the ring has lost its socket: " + e);
+    }
     for (Line line : lines) {
       if (line.waited >= 0) line.waited += TICK; // and not the time that has passed, so that a pause blames nobody
       if (line.isDialled() && line.waited >= (line.orphan == null ? rota.patience() : ADOPTION_PATIENCE)) {
@@ -202,11 +207,11 @@ final class Pump implements Line.Keeper {
       }
       line.send(Frame.FILE, new byte[0]);
     } else if (line.isDialled()) {
-      look();
       synchronized (ledger) {
         if (line.endedBy != null) return;
         hangUp(dialled().stream().filter(other -> other != line).toList());
-        line.send(Frame.OPEN, ring.header());
+        String neighbourhood = ring.file == null ? "" : ring.file.neighbourhood;
+        line.send(Frame.OPEN, new Encoder().raw(ring.header()).raw(neighbourhood.getBytes(UTF_8)).bytes());
         line.open = true;
         line.waited = 0;
         poll(line);
@@ -246,6 +251,7 @@ final class Pump implements Line.Keeper {
     switch (frame.kind()) {
       case Frame.PROGRESS -> advance(line, payload);
       case Frame.HELLO -> welcome(line, frame.hello());
+      case Frame.LOOK -> line.send(Frame.LOOK, payload);
       case Frame.SECRET -> informed = true;
       case Frame.AGAIN -> ring.appendBody(payload);
       case Frame.PROBLEM -> settings.errors().report(frame.problem(), new String(payload, 1, payload.length - 1, UTF_8));

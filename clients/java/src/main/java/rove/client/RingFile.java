@@ -25,6 +25,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ final class RingFile {
 
   final boolean expectsDrainer;
   final String stem;
+  final String neighbourhood;
   /** Only the header and the slots that were added may be touched. */
   final ByteBuffer memory;
 
@@ -53,7 +55,7 @@ final class RingFile {
   private final File folder;
   private final List<AutoCloseable> parts = new ArrayList<>();
   private final RandomAccessFile file; // which, unlike a channel, no interrupt closes
-  private final ServerSocketChannel listener;
+  private final Set<PosixFilePermission> permissions;
   private final Selector selector;
   private int size = HEADER_BYTES;
 
@@ -68,12 +70,13 @@ final class RingFile {
     folder = new File(stem).getParentFile();
     if (!Files.getFileStore(folder.toPath()).type().equals("tmpfs")) throw new IOException("it is not on tmpfs");
     if (!hasRoom()) throw new IOException("its tmpfs is nearly full");
+    Map<String, Object> about = Files.readAttributes(folder.toPath(), "unix:mode,dev,ino");
+    permissions = mode(((int) about.get("mode") & SETGID) != 0 ? "rw-rw----" : "rw-------").value();
+    neighbourhood = user() + " " + about.get("dev") + " " + about.get("ino");
     boolean interrupted = Thread.interrupted();
     try {
       selector = keep(Selector.open());
-      listener = keep(ServerSocketChannel.open(StandardProtocolFamily.UNIX));
-      listener.bind(UnixDomainSocketAddress.of(stem + ".sock"));
-      listener.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+      bind();
       Path path = Files.createFile(Path.of(stem + ".new"), mode("rw-------"));
       file = keep(new RandomAccessFile(path.toFile(), "rw"));
       long slots = Math.min(3 * settings.noticeLimit() / SLOT_BYTES + 64, MAX_SLOTS);
@@ -81,10 +84,7 @@ final class RingFile {
       memory.order(ByteOrder.LITTLE_ENDIAN);
       file.setLength(0); // mapping has made it as long as it may get
       file.write(header);
-      boolean shared = ((int) Files.getAttribute(folder.toPath(), "unix:mode") & SETGID) != 0;
-      for (Path part : List.of(path, Path.of(stem + ".sock"))) {
-        Files.setPosixFilePermissions(part, mode(shared ? "rw-rw----" : "rw-------").value());
-      }
+      Files.setPosixFilePermissions(path, permissions);
       Files.move(path, Path.of(stem + ".ring"));
     } catch (IOException | RuntimeException e) {
       close();
@@ -93,6 +93,22 @@ final class RingFile {
     } finally {
       if (interrupted) Thread.currentThread().interrupt();
     }
+  }
+
+  private void bind() throws IOException {
+    ServerSocketChannel listener = keep(ServerSocketChannel.open(StandardProtocolFamily.UNIX));
+    listener.bind(UnixDomainSocketAddress.of(stem + ".sock")).configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+    selector.wakeup();
+    Files.setPosixFilePermissions(Path.of(stem + ".sock"), permissions);
+  }
+
+  /** Makes the socket anew if something has deleted it. */
+  void mend() throws IOException {
+    if (!new File(stem + ".sock").exists() && new File(stem + ".ring").exists() && folder.canWrite()) bind();
+  }
+
+  private static Object user() throws IOException {
+    return Files.getAttribute(Path.of("/proc/self"), "unix:uid");
   }
 
   private static String startOfStem(Settings settings) throws IOException {
@@ -151,10 +167,13 @@ final class RingFile {
   void listen(Consumer<SocketChannel> taker) {
     while (true) {
       try {
-        selector.select(key -> { });
+        selector.select();
         Thread.interrupted();
-        SocketChannel channel = listener.accept();
-        if (channel != null) taker.accept(channel);
+        for (SelectionKey key : selector.selectedKeys()) {
+          SocketChannel channel = ((ServerSocketChannel) key.channel()).accept();
+          if (channel != null) taker.accept(channel);
+        }
+        selector.selectedKeys().clear();
       } catch (ClosedSelectorException e) {
         return;
       } catch (IOException | VirtualMachineError e) {
@@ -179,9 +198,7 @@ final class RingFile {
 
   private static boolean isOrphan(String stem) {
     try (SocketChannel probe = SocketChannel.open(StandardProtocolFamily.UNIX)) {
-      var owner = Files.getOwner(Path.of(stem + ".ring"), LinkOption.NOFOLLOW_LINKS);
-      if (!owner.equals(Files.getOwner(Path.of("/proc/self")))) return false;
-      if (!new File(stem + ".sock").exists()) return true;
+      if (!user().equals(Files.getAttribute(Path.of(stem + ".ring"), "unix:uid", LinkOption.NOFOLLOW_LINKS))) return false;
       probe.configureBlocking(false);
       probe.connect(UnixDomainSocketAddress.of(stem + ".sock"));
       return false;
