@@ -3,6 +3,7 @@
 ## No fix is possible
 
 Each of these has two runs that give rove the same input, and need different answers.
+The rows on growth and on a slow producer overlooked a third answer, which is [a doubt that settles](bugs/partitions-added-before-the-first-start.md#what-no-reader-of-one-partition-can-see). [The loss that follows a kill](bugs/kill-between-commits-hid-a-loss.md) is now a break.
 
 | bug | one run | the other | why neither answer serves both |
 |---|---|---|---|

@@ -10,6 +10,9 @@
 
 **Cost.** The backlog at a change of the mapping loses its order, where it was only unsure. Naming each event's predecessor would keep that, but would change its digest.
 
-**Still open.** An id's source has its partition's number, so a record that is written again to another partition counts twice. One source for all partitions would order a key's records by their arrival from two readers, which invents edges. A mend needs an identity that is apart from the source.
+**The same id in another partition.** An id's source has its partition's number, so a record that was written again to another partition counted twice.
+One source for all partitions would order a key's records by their arrival from two readers, which invents edges. A witness with one identity for all partitions would double the events, and only mark the key.
+So the monitor looks for the id under the topic's other partitions. If it is there, the new event becomes a silent one that follows it, so that later records and consumers still find what they name. One with other values is a conflict.
+A twin is missed if a cut of a long key has retired every source of its partition.
 
-**Tests.** `TestARecordWithAnIDNeverFollowsALaterOne`. `TestARecordThatIsWrittenAgainToAnotherPartitionCountsOnce` is expected to fail.
+**Tests.** `TestARecordWithAnIDNeverFollowsALaterOne` and `TestARecordThatIsWrittenAgainToAnotherPartitionCountsOnce`.

@@ -15,7 +15,7 @@ It was undone, since the new bug took one ordinary fault, and the old one takes 
 **A partial fix.** The monitor has the lost record, so it needs no cursor. A connector sends a key's records in the order of their offsets. So a new record that comes after a higher offset of its key is unsure, and so is all that follows it.
 On real processes, a connector was killed, and the broker lost offsets 1 and 2. A key's next record, at offset 1, was violated before the fix. After it no verdict was.
 
-No break is noted, and three cases remain.
+That alone notes no break, and leaves three cases.
 - A record at the lost one's offset, with the same key, type and attributes, counts as its repeat.
 - A record at a higher offset follows the lost one. That is its true past, unless it is the producer's retry of the lost one.
 - If a cut has retired the lost record and no later one, its offset may be forgotten.
@@ -34,8 +34,16 @@ It ran on real nodes and connectors, with 20 keys under way. The imitation of Ka
 | a stop and an election | 0 | 20 `satisfied` |
 | a kill and an election, with no loss | 1 | 20 `inconclusive` |
 
-The last row is one machine's crash, if it has a connector and a broker, and its doubt lasts for `doubt-for`. The cursor and the log are the same as in the first row, so this was not kept.
+The last row is one machine's crash, if it has a connector and a broker, and its doubt lasts for `doubt-for`. The cursor and the log are the same as in the first row, so this was not kept at first.
 
-**Cost.** An event that resumes goes through its process's generations once more. This was not measured.
+**The fix** is that attempt, kept to the topics on which an election can lose acknowledged records: those with one copy, with `min.insync.replicas=1`, or with unclean elections.
+There the last row may as well have lost records that nobody read, so the doubt is earned. On any other topic Kafka promises that no election loses a record, and no crash is a break.
 
-**Test.** `TestARecordBehindALaterOneIsUnsure`. `TestALossIsFoundAfterAKillBetweenTwoCommits` (internal/tools/connect/kafka) is expected to fail.
+- A cursor is closed when its partition is revoked or lost, and a closed spell sends nothing more. So a broker's restart under a running connector is no break.
+- A reader follows the leader's epoch, and confirms a fetched record of an earlier one. Otherwise a former leader's last answer could be sent under the new epoch.
+- The successor of a killed reader takes the log's last record as a landmark, since the loss may come before it has caught up.
+- The random test, which now has kills with losses, showed that the break was not enough. A key could start in the records that were read again, and pass for whole. All records up to the log's end are now unsure, as after any truncation.
+
+Keeping the landmark with the events would be exact. But a note for each poll is 50 million notes in a retention, and a node's memory dies with a machine that also has the connector. Neither was built.
+
+**Tests.** `TestALossIsFoundAfterAKillBetweenTwoCommits`, `TestOnlyARecordWhosePastTheClusterHasIsSure`, `TestAKillAndAnElectionAreABreakOnlyIfTheTopicCanLoseRecords` and `TestARecordBehindALaterOneIsUnsure`.

@@ -84,7 +84,7 @@ func processOf(name string) string { return name[:strings.LastIndexByte(name, '#
 // generationsOf yields the sources of a process.
 func (h *history) generationsOf(process string) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		if h.byName == nil {
+		if !h.group() {
 			for i := range h.sources {
 				if name := h.sources[i].name; strings.HasPrefix(name, process) && processOf(name) == process && !yield(i) {
 					return
@@ -92,13 +92,21 @@ func (h *history) generationsOf(process string) iter.Seq[int] {
 			}
 			return
 		}
-		if h.byProcess == nil {
-			h.byProcess = map[string][]int{}
-		}
-		for ; h.grouped < len(h.sources); h.grouped++ {
-			p := processOf(h.sources[h.grouped].name)
-			h.byProcess[p] = append(h.byProcess[p], h.grouped)
-		}
 		slices.Values(h.byProcess[process])(yield)
 	}
+}
+
+// group brings byProcess up to date, and reports whether there are enough sources to keep that.
+func (h *history) group() bool {
+	if h.byName == nil {
+		return false
+	}
+	if h.byProcess == nil {
+		h.byProcess = map[string][]int{}
+	}
+	for ; h.grouped < len(h.sources); h.grouped++ {
+		p := processOf(h.sources[h.grouped].name)
+		h.byProcess[p] = append(h.byProcess[p], h.grouped)
+	}
+	return true
 }

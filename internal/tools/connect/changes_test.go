@@ -14,7 +14,6 @@ import (
 
 	"rove.example/rove/internal/model/verdict"
 	"rove.example/rove/internal/verify/connecttest"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -46,13 +45,62 @@ func TestPartitionsThatAreAddedUnderAConnectorGiveNoWrongVerdict(t *testing.T) {
 	})
 
 	write("slow", time.Now().Add(time.Hour), 1, 0, 1, 0)
-	var broken error
 	for _, v := range connecttest.Verdicts(t, cluster, 13) {
 		if v.Outcome == verdict.Violated {
-			broken = fmt.Errorf("a producer took an hour to learn of a partition, and %s is violated", v.Key)
+			t.Errorf("a producer took an hour to learn of a partition, and %s is violated", v.Key)
 		}
 	}
-	known.Bug(t, broken, "slow is violated")
+}
+
+func TestAKillAndAnElectionAreABreakOnlyIfTheTopicCanLoseRecords(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		inSync string
+		kills  bool
+		want   string
+	}{
+		"fragile": {"1", true, "inconclusive satisfied"}, "safe": {"2", true, "satisfied satisfied"}, "stopped": {"1", false, "satisfied satisfied"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := localtest.Start(t, countingRules+"    unordered: ignore")
+			kafka := connecttest.StartKafka(t, 1, kfake.BrokerConfigs(map[string]string{"min.insync.replicas": c.inSync}))
+			produce(t, kafka.Client(), step("P", 1))
+			first := connecttest.Start(t, stepsOf(kafka, "order: log"), cluster.URLs()...)
+			if kafka.AwaitCommitted(); c.kills {
+				first.Crash()
+			} else {
+				first.Stop()
+			}
+			kafka.ShufflePartitionLeaders()
+			produce(t, kafka.Client(), step("P", 2))
+			connecttest.Start(t, stepsOf(kafka, "order: log"), cluster.URLs()...)
+			wantOutcomes(t, cluster, map[string]string{"P": c.want})
+		})
+	}
+}
+
+// The producer has a scheme of its own, so nothing shows that the third partition is new.
+func TestPartitionsThatWereAddedBeforeTheFirstStartGiveNoWrongVerdict(t *testing.T) {
+	t.Parallel()
+	cluster, kafka := localtest.Start(t, countingRules+"    unordered: ignore"), connecttest.StartKafka(t, 3)
+	producer, want := kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner())), map[string]string{}
+	write := func(key string, n int, partition int32) {
+		r := step(key, n)
+		r.Partition = partition
+		produce(t, producer, r)
+	}
+	for n := range int32(20) {
+		write(fmt.Sprint(n), 1, n%2)
+		want[fmt.Sprint(n)] = "satisfied"
+	}
+	connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
+	wantOutcomes(t, cluster, want)
+	write("0", 2, 2)
+	write("1", 2, 1)
+	write("3", 3, 1)
+	want["0"], want["1"], want["3"] = "inconclusive satisfied", "satisfied satisfied", "satisfied violated"
+	wantOutcomes(t, cluster, want)
 }
 
 // The imitation can't truncate a log. But where topics have no id, one that is made anew looks the same.

@@ -144,7 +144,7 @@ func TestABreakInTheLogGivesNoWrongVerdict(t *testing.T) {
 			cluster, kafka := localtest.Start(t, countingRules+"    unordered: ignore"), connecttest.StartKafka(t, 1)
 			read := func(partition int32, records ...*kgo.Record) (breaks float64) {
 				for _, r := range records {
-					r.Partition, r.Timestamp = partition, time.Now().Add(time.Hour) // by which time all producers know of a new one
+					r.Partition = partition
 				}
 				produce(t, kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner())), records...)
 				c := connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...)
@@ -158,6 +158,7 @@ func TestABreakInTheLogGivesNoWrongVerdict(t *testing.T) {
 			if before != 0 || at != 1 || after != 0 {
 				t.Errorf("the connectors found %v, %v and %v breaks", before, at, after)
 			}
+			connecttest.Start(t, stepsOf(kafka, "order: log, starts: [first]"), cluster.URLs()...) // which shows that no other partition has "new"
 			wantOutcomes(t, cluster, map[string]string{"old": "inconclusive satisfied", "new": "satisfied violated"})
 		})
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"rove.example/rove/internal/verify/connecttest"
-	"rove.example/rove/internal/verify/known"
 	"rove.example/rove/internal/verify/localtest"
 )
 
@@ -287,9 +286,7 @@ func TestARecordThatIsWrittenAgainToAnotherPartitionCountsOnce(t *testing.T) {
 	produce(t, kafka.Client(kgo.RecordPartitioner(kgo.ManualPartitioner())), step("P", 1), again)
 	connecttest.Start(t, withItem(stepsOf(kafka, "order: log"), "id: value.n"), cluster.URLs()...)
 	kafka.AwaitCommitted()
-	var broken error
 	if verdicts := connecttest.Verdicts(t, cluster, 1); len(verdicts) > 1 {
-		broken = fmt.Errorf("one record has %d verdicts", len(verdicts))
+		t.Errorf("one record has %d verdicts", len(verdicts))
 	}
-	known.Bug(t, broken, "has 2 verdicts")
 }

@@ -40,7 +40,15 @@ func (r *reader) check(ctx context.Context, fetches kgo.Fetches, partitions map[
 	fetches.EachPartition(func(f kgo.FetchTopicPartition) { fetched[f.Partition] = fetched[f.Partition] || len(f.Records) > 0 })
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxChecking)
-	checks.Go(func() error { return r.persist(ctx, func() error { return r.checkShape(ctx) }) })
+	checks.Go(func() error {
+		return r.persist(ctx, func() error {
+			epochs, err := r.checkShape(ctx)
+			for number, p := range partitions {
+				p.noteEpoch(epochs[number])
+			}
+			return err
+		})
+	})
 	for number, p := range partitions {
 		// A partition with no leader has no new sightings, so it holds up no other.
 		seen := r.ends.of(number)
@@ -61,14 +69,27 @@ func (p *partition) check(ctx context.Context) error {
 	return err
 }
 
-func (m *membership) checkShape(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	now, err := fetchShape(ctx, m.lookups, m.topic)
-	if err == nil && now != m.shape {
-		return fmt.Errorf("%w: it has other partitions, or was made anew", errChanged)
+// confirm is due for the last of some fetched records. If that is of an earlier epoch than the cursor's, a former leader may have given it.
+func (p *partition) confirm(ctx context.Context, last *kgo.Record) error {
+	if open := p.progress().OpenIn; open == nil || last.LeaderEpoch >= *open {
+		return nil
+	}
+	stands, err := p.has(ctx, landmarkOf(last))
+	if err == nil && !stands {
+		return fmt.Errorf("%w: it has lost records that were fetched", errChanged)
 	}
 	return err
+}
+
+// checkShape also returns the epochs of the partitions' leaders.
+func (m *membership) checkShape(ctx context.Context) (epochs map[int32]int32, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	now, err := describe(ctx, m.lookups, m.topic)
+	if err == nil && now.shape != m.shape {
+		return nil, fmt.Errorf("%w: it has other partitions, or was made anew", errChanged)
+	}
+	return now.epochs, err
 }
 
 // persist tries until it succeeds, or the source can't go on.
@@ -82,7 +103,8 @@ func (m *membership) persist(ctx context.Context, try func() error) error {
 		}
 		if err = m.weigh(err); err == nil {
 			time.Sleep(retryInterval)
-			err = m.weigh(m.checkShape(ctx)) // the partition may be gone for good
+			_, err = m.checkShape(ctx) // the partition may be gone for good
+			err = m.weigh(err)
 		}
 		if err != nil {
 			return err

@@ -17,7 +17,9 @@ type cursor struct {
 	shape
 	// Landmarks are some of the records that were read, ever fewer with their age. The last is the furthest of all.
 	Landmarks []landmark `json:"landmarks,omitempty"`
-	// GrewAt is the Unix time at which more partitions were last found.
+	// OpenIn is set while a reader may send records past the landmarks. It is a leader's epoch in which the log had all that were sent.
+	OpenIn *int32 `json:"open_in,omitempty"`
+	// GrewAt is the Unix time at which more partitions were last found, or could not be ruled out.
 	GrewAt int64 `json:"grew_at,omitempty"`
 	// Rewritten is the end of the log when it was found to have lost records. Their place is unknown, but lies before it.
 	Rewritten int64 `json:"rewritten,omitempty"`

@@ -14,7 +14,6 @@ import (
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/model/event"
 	"rove.example/rove/internal/tools/connect/mapping"
-	"rove.example/rove/internal/verify/known"
 )
 
 // written is a record with all that was ever written before it, as far as a reader can learn of that.
@@ -29,6 +28,7 @@ type playedLog struct {
 	records     []*written
 	past        []*written
 	first, next int64
+	epoch       int32
 }
 
 func (l *playedLog) from(_ context.Context, offset int64) (some []*kgo.Record, _ error) {
@@ -90,7 +90,7 @@ func (h *history) check(err error) {
 
 func (h *history) write() {
 	l := &h.log
-	w := &written{&kgo.Record{Offset: l.next, Timestamp: h.clock, Value: []byte("same")}, h.random.IntN(5) == 0, slices.Clip(l.past)}
+	w := &written{&kgo.Record{Offset: l.next, Timestamp: h.clock, LeaderEpoch: l.epoch, Value: []byte("same")}, h.random.IntN(5) == 0, slices.Clip(l.past)}
 	if l.records, l.next = append(l.records, w), l.next+1; !w.aborted {
 		l.past = append(l.past, w)
 	}
@@ -99,11 +99,22 @@ func (h *history) write() {
 // truncate leaves no sign of the records that nobody has read.
 func (h *history) truncate(end int64) {
 	l := &h.log
+	l.epoch++
 	l.past = slices.DeleteFunc(slices.Clone(l.past), func(w *written) bool { return w.Offset >= end && h.sent[w] == 0 })
 	l.records, l.next = slices.DeleteFunc(l.records, func(w *written) bool { return w.Offset >= end }), end
 }
 
+// restart follows a stop in good order.
 func (h *history) restart(moved *int64) {
+	if h.spell != nil && parseCursor(h.stored) != nil {
+		h.spell.close()
+		h.stored = h.spell.progress().String()
+	}
+	h.revive(moved)
+}
+
+// revive follows a kill.
+func (h *history) revive(moved *int64) {
 	h.spell = newPartition(&h.log, func(int64, string, int64) { h.breaks++ })
 	h.spell.now = func() time.Time { return h.clock }
 	from := origin{own: parseCursor(h.stored), moved: moved, forgotten: h.stored == cluster.Forgotten}
@@ -111,6 +122,7 @@ func (h *history) restart(moved *int64) {
 		from.others = []*cursor{from.own}
 	}
 	h.check(h.spell.resume(h.t.Context(), from, h.shape, &mapping.Mapping{Entries: []*mapping.Entry{{Entity: "order"}}, Digest: h.mapping}))
+	h.spell.open(h.log.epoch, true)
 	h.stored = h.spell.progress().String()
 }
 
@@ -119,6 +131,7 @@ func (h *history) read(count int) {
 		h.restart(nil)
 	}
 	p := h.spell
+	p.noteEpoch(h.log.epoch)
 	reader := translator{Source: &Source{doubtFor: keyLife, starts: map[string][]string{"order": {"0"}}}}
 	inDoubt := func(w *written) bool { return p.InDoubt(w.Offset, h.clock, keyLife) }
 	if h.random.IntN(2) == 0 { // otherwise the key goes on, perhaps under another reader
@@ -223,8 +236,16 @@ func TestOnlyARecordWhosePastTheClusterHasIsSure(t *testing.T) {
 					h.mishap()
 				case n < 3:
 					h.clock = h.clock.Add(time.Duration(h.random.Int64N(int64(2 * keyLife))))
-				case n < 6:
+				case n < 5:
+					h.log.epoch += h.random.Int32N(2)
 					h.restart(nil)
+				case n < 6:
+					before := h.stored
+					h.read(h.random.IntN(6))
+					if h.stored = before; !calm {
+						h.truncate(h.log.first + h.random.Int64N(h.log.next-h.log.first+1))
+					}
+					h.revive(nil)
 				case n < 15:
 					h.read(h.random.IntN(6))
 				default:
@@ -291,9 +312,36 @@ func TestALossIsFoundAfterAKillBetweenTwoCommits(t *testing.T) {
 	}
 	h.stored = unread
 	h.truncate(0)
-	var broken error
-	if h.restart(nil); h.breaks == 0 {
-		broken = errors.New("the log has lost a record that was sent, with no break")
+	if h.revive(nil); h.breaks == 0 {
+		t.Error("the log has lost a record that was sent, with no break")
 	}
-	known.Bug(t, broken, "with no break")
+}
+
+func TestALossIsFoundBeforeAKilledReadersSuccessorHasCaughtUp(t *testing.T) {
+	h := newHistory(t, 1)
+	h.restart(nil)
+	unread := h.stored
+	for len(h.sent) == 0 {
+		h.write()
+		h.read(1)
+	}
+	h.stored = unread
+	if h.revive(nil); h.breaks > 0 {
+		t.Fatal("a kill alone is a break")
+	}
+	h.truncate(0)
+	if h.restart(nil); h.breaks == 0 {
+		t.Error("the log has lost a record that was sent, with no break")
+	}
+}
+
+func TestARecordThatAFormerLeaderGaveIsNotSentUnderANewEpoch(t *testing.T) {
+	h := newHistory(t, 1)
+	h.restart(nil)
+	h.write()
+	fetched := h.log.records[0].Record
+	h.truncate(0)
+	if h.spell.noteEpoch(h.log.epoch); !errors.Is(h.spell.confirm(t.Context(), fetched), errChanged) {
+		t.Error("it may be sent, and a kill would then hide its loss")
+	}
 }

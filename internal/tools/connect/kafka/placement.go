@@ -41,13 +41,16 @@ func (all *placements) see(r *kgo.Record, number, partitions int) {
 	}
 }
 
-// showGrowth reports whether some producer would have placed all keys so in a topic that has grown, and none in one that has not.
-func (all *placements) showGrowth() (grown bool) {
+// growth is certain if some producer would have placed all keys so in a topic that has grown, and none in one that has not.
+// Nothing is known of a producer with a scheme of its own.
+func (all *placements) growth() growth {
+	found := maybeGrown
 	for _, p := range all {
 		if !p.smaller {
-			return false
+			return notGrown
+		} else if !p.refuted {
+			found = grown
 		}
-		grown = grown || !p.refuted
 	}
-	return grown
+	return found
 }

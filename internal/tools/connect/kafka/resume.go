@@ -18,8 +18,8 @@ type origin struct {
 	moved *int64
 	// remadeAt is the Unix time at which an announcement last showed the topic to be made anew, or 0.
 	remadeAt int64
-	// scattered says that some key has records in two partitions, or would get them.
-	scattered bool
+	// growth is what the topic showed at its first reading.
+	growth growth
 	// forgotten says that the cluster has read the topic before, and has given up those cursors.
 	forgotten bool
 	// untracked says that a connector from before the cluster kept cursors has left only the group's offset, and no word of its mapping.
@@ -36,8 +36,10 @@ func (p *partition) resume(ctx context.Context, from origin, now shape, m *mappi
 	if from.own != nil && from.own.Topic == now.Topic {
 		p.cursor, from.others = *from.own, []*cursor{from.own}
 		p.Landmarks, p.Ahead = slices.Clone(p.Landmarks), m.RenameEntities(p.Ahead)
-	} else if from.scattered {
+	} else if from.growth == grown {
 		p.grow("its keys show that it had fewer partitions")
+	} else if from.growth == maybeGrown {
+		p.GrewAt = p.now().Unix()
 	}
 	p.BrokeAt = max(p.BrokeAt, from.remadeAt)
 	for _, other := range from.others { // a partition with no cursor may be a new one, whose keys had records in the others
@@ -102,6 +104,18 @@ func (p *partition) rename(ctx context.Context, namings map[string]string, wasRe
 	return nil
 }
 
+// open follows resume, with the leader's epoch after that. If the last reader was killed, nobody knows how far it sent,
+// so an election since then may have taken such records from a fragile log.
+func (p *partition) open(epoch int32, fragile bool) {
+	if fragile && p.OpenIn != nil && *p.OpenIn != epoch {
+		p.Rewritten = max(p.Rewritten, p.foundEnd)
+		p.noteBreak(p.Offset, "its reader was killed, and a new leader may lack the last records that it sent; min.insync.replicas=2 rules that out", 0)
+	}
+	if p.OpenIn = nil; fragile {
+		p.OpenIn = &epoch
+	}
+}
+
 func (p *partition) grow(cause string) {
 	p.GrewAt = p.now().Unix()
 	p.noteBreak(p.Offset, cause, 0)
@@ -130,10 +144,14 @@ func (p *partition) findPlace(ctx context.Context) error {
 		}
 		p.noteBreak(p.Offset, "the broker has lost the end of its log", 0)
 	}
-	if p.Offset <= p.reached() {
+	sentTo := p.Offset
+	if p.OpenIn != nil {
+		sentTo, p.foundEnd = end, end
+	}
+	if sentTo <= p.reached() {
 		return nil
 	}
-	last, err := p.log.at(ctx, p.Offset-1)
+	last, err := p.log.at(ctx, sentTo-1)
 	if last != nil {
 		p.pass(last)
 	}
@@ -145,11 +163,14 @@ func (p *partition) stands(ctx context.Context) (bool, error) {
 	if len(p.Landmarks) == 0 {
 		return true, nil
 	}
-	furthest := p.Landmarks[len(p.Landmarks)-1]
-	record, err := p.log.at(ctx, furthest.Offset)
+	return p.has(ctx, p.Landmarks[len(p.Landmarks)-1])
+}
+
+func (p *partition) has(ctx context.Context, l landmark) (bool, error) {
+	record, err := p.log.at(ctx, l.Offset)
 	if err != nil || record != nil {
-		return err == nil && landmarkOf(record) == furthest, err
+		return err == nil && landmarkOf(record) == l, err
 	}
 	end, err := p.log.end(ctx)
-	return end > furthest.Offset, err
+	return end > l.Offset, err
 }

@@ -38,8 +38,10 @@ func (r *reader) sendFetched(ctx context.Context, fetched *kgo.FetchPartition, p
 	}
 	s.to = s.records[len(s.records)-1].Offset + 1
 	if err := r.persist(ctx, func() (err error) {
-		s.deciding, err = p.markers.deciding(ctx, p.log, s.records)
-		return err
+		if s.deciding, err = p.markers.deciding(ctx, p.log, s.records); err != nil {
+			return err
+		}
+		return p.confirm(ctx, s.records[len(s.records)-1])
 	}); err != nil {
 		return err
 	}
@@ -137,8 +139,9 @@ func (r *reader) send(ctx context.Context, s stretch, p *partition) error {
 			}
 			next, s.records, s.deciding = last.Offset+1, s.records[1:], s.deciding[1:]
 		}
-		p.sent(entities, batch.DoneOf, next, last)
-		if err := r.out.Send(ctx, batch); err != nil {
+		if !p.sent(entities, batch.DoneOf, next, last) {
+			return nil
+		} else if err := r.out.Send(ctx, batch); err != nil {
 			return err
 		}
 	}

@@ -50,7 +50,9 @@ type Source struct {
 	// These outlast a run. begun says that one has shown the settings to be right.
 	begun      bool
 	lastSpells map[int32]*partition
-	running    atomic.Pointer[membership]
+	// fragile says that order is by the log, and that an election may lose records which were read.
+	fragile bool
+	running atomic.Pointer[membership]
 }
 
 // Read reads a source's settings and events. It reports mistakes to the fields.

@@ -7,20 +7,29 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// isScattered reads all that some partitions have so far, and reports whether a key has records in two, or would get its next in another.
+// growth says whether a topic had fewer partitions when some of its records were written.
+type growth uint8
+
+const (
+	notGrown growth = iota
+	maybeGrown
+	grown
+)
+
+// findGrowth reads all that some partitions have so far, and looks for a key that has records in two, or would get its next in another.
 // Nothing else shows that partitions were added before a connector's first start.
 // Of many keys it follows a sample, which is enough since new partitions move most.
-func isScattered(ctx context.Context, logs []partitionLog) (bool, error) {
+func findGrowth(ctx context.Context, logs []partitionLog) (growth, error) {
 	places, unsampled, hashes := map[uint64]int{}, uint64(0), newPlacements()
 	for number, log := range logs {
 		end, err := log.end(ctx)
 		if err != nil {
-			return false, err
+			return notGrown, err
 		}
 		for offset := int64(0); offset < end; {
 			records, err := log.from(ctx, offset)
 			if err != nil {
-				return false, err
+				return notGrown, err
 			} else if len(records) == 0 {
 				break
 			}
@@ -32,7 +41,7 @@ func isScattered(ctx context.Context, logs []partitionLog) (bool, error) {
 				if place, known := places[key]; !known {
 					hashes.see(r, number, len(logs))
 				} else if place != number {
-					return true, nil
+					return grown, nil
 				}
 				if places[key] = number; len(places) > rememberedKeys {
 					unsampled = unsampled<<1 | 1
@@ -41,5 +50,5 @@ func isScattered(ctx context.Context, logs []partitionLog) (bool, error) {
 			}
 		}
 	}
-	return hashes.showGrowth(), nil
+	return hashes.growth(), nil
 }

@@ -1,13 +1,10 @@
 package kafka
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/twmb/franz-go/pkg/kgo"
-
-	"rove.example/rove/internal/verify/known"
 )
 
 func TestGrowthShowsBeforeAnyKeyIsInTwoPartitions(t *testing.T) {
@@ -26,8 +23,8 @@ func TestGrowthShowsBeforeAnyKeyIsInTwoPartitions(t *testing.T) {
 				l := &played[producer.Partition(r, sizes[n*len(sizes)/120])]
 				r.Offset, l.next, l.records = l.next, l.next+1, append(l.records, &written{Record: r})
 			}
-			grown := len(sizes) > 1
-			if found, err := isScattered(t.Context(), logs); err != nil || found != grown && (i > 0 || found) {
+			want := map[bool]growth{true: grown, false: notGrown}[len(sizes) > 1]
+			if found, err := findGrowth(t.Context(), logs); err != nil || found != want && (i > 0 || found != maybeGrown) {
 				t.Errorf("producer %d with %v partitions gave %v, %v", i, sizes, found, err)
 			}
 		}
@@ -40,9 +37,7 @@ func TestGrowthShowsUnderAnyPartitioner(t *testing.T) {
 		l := &played[n%2]
 		l.records, l.next = append(l.records, &written{Record: &kgo.Record{Key: fmt.Append(nil, n), Offset: l.next}}), l.next+1
 	}
-	found, broken := isScattered(t.Context(), []partitionLog{&played[0], &played[1], &played[2]})
-	if !found && broken == nil {
-		broken = errors.New("the third partition is no break")
+	if found, err := findGrowth(t.Context(), []partitionLog{&played[0], &played[1], &played[2]}); found == notGrown || err != nil {
+		t.Errorf("the third partition raises no doubt: %v", err)
 	}
-	known.Bug(t, broken, "is no break")
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -27,19 +28,30 @@ func (s shape) numbers() (all []int32) {
 	return all
 }
 
-// fetchShape asks a broker, and no cache.
-func fetchShape(ctx context.Context, client *kgo.Client, topic string) (shape, error) {
+// description is what the brokers say of a topic.
+type description struct {
+	shape
+	epochs map[int32]int32 // of the leaders, by partition
+	copies int             // the fewest that a partition has
+}
+
+// describe asks a broker, and no cache.
+func describe(ctx context.Context, client *kgo.Client, topic string) (description, error) {
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &topic}}
 	response, err := request.RequestWith(ctx, client)
 	if err != nil {
-		return shape{}, err
+		return description{}, err
 	}
 	if len(response.Topics) != 1 {
-		return shape{}, kerr.UnknownTopicOrPartition
+		return description{}, kerr.UnknownTopicOrPartition
 	}
 	t := &response.Topics[0]
-	return shape{hex.EncodeToString(t.TopicID[:4]), len(t.Partitions)}, kerr.ErrorForCode(t.ErrorCode)
+	d := description{shape{hex.EncodeToString(t.TopicID[:4]), len(t.Partitions)}, map[int32]int32{}, math.MaxInt}
+	for _, p := range t.Partitions {
+		d.epochs[p.Partition], d.copies = p.LeaderEpoch, min(d.copies, len(p.Replicas))
+	}
+	return d, kerr.ErrorForCode(t.ErrorCode)
 }
 
 // fetchCluster returns the id of the brokers' cluster.
@@ -53,26 +65,28 @@ func fetchCluster(ctx context.Context, client *kgo.Client) (string, error) {
 	return *response.ClusterID, nil
 }
 
-// checkNotCompacted refuses a topic from the middle of which records can vanish unseen.
-func checkNotCompacted(ctx context.Context, client *kgo.Client, topic string) error {
-	const policy = "cleanup.policy"
+// checkSettings refuses a topic from the middle of which records can vanish unseen. It reports whether an election may lose a log's end.
+func checkSettings(ctx context.Context, client *kgo.Client, topic string, copies int) (fragile bool, _ error) {
+	const policy, inSync, unclean = "cleanup.policy", "min.insync.replicas", "unclean.leader.election.enable"
 	request := kmsg.NewPtrDescribeConfigsRequest()
-	request.Resources = []kmsg.DescribeConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topic, ConfigNames: []string{policy}}}
+	request.Resources = []kmsg.DescribeConfigsRequestResource{{ResourceType: kmsg.ConfigResourceTypeTopic, ResourceName: topic, ConfigNames: []string{policy, inSync, unclean}}}
 	response, err := request.RequestWith(ctx, client)
 	if err != nil {
-		return err
+		return false, err
 	}
+	settings := map[string]string{}
 	for _, resource := range response.Resources {
 		if err := kerr.ErrorForCode(resource.ErrorCode); err != nil {
-			return fmt.Errorf("order: log needs the right to read its %s (DescribeConfigs): %w", policy, err)
+			return false, fmt.Errorf("order: log needs the right to read its %s (DescribeConfigs): %w", policy, err)
 		}
 		for _, config := range resource.Configs {
-			if config.Name == policy && config.Value != nil && strings.Contains(*config.Value, "compact") {
-				return errors.New("it is compacted, so its log is not each key's whole history: use order: tokens, or a topic with cleanup.policy=delete")
-			}
+			settings[config.Name] = *cmp.Or(config.Value, new(string))
 		}
 	}
-	return nil
+	if strings.Contains(settings[policy], "compact") {
+		return false, errors.New("it is compacted, so its log is not each key's whole history: use order: tokens, or a topic with cleanup.policy=delete")
+	}
+	return copies < 2 || settings[inSync] == "1" || settings[unclean] == "true", nil
 }
 
 // committed is what a group has for a partition.

@@ -98,3 +98,10 @@ func (b *Breaks) PatchGate(process string, before *event.Event) *event.Event {
 	gate.Source = process + event.Unnumbered + "patchy@" + strconv.FormatInt(b.Patchy, 10)
 	return gate
 }
+
+// SplitGate returns one that goes before a key's first record in a part of a log, if other parts may have some of its records since a Unix time.
+// That doubt settles by default, once all parts have been read and none had such a record.
+func SplitGate(process string, before *event.Event, since int64, cause string) *event.Event {
+	id := event.ID{Source: process + event.Unnumbered + "split@" + strconv.FormatInt(since, 10), Seq: 1}
+	return &event.Event{Entity: before.Entity, Key: before.Key, Type: event.JoinType, ID: id, After: []event.ID{event.CauseOf(cause)}}
+}
