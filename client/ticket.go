@@ -137,15 +137,13 @@ func (t *TxEvents) sealOf(before string, call uint64, token string) map[string]a
 }
 
 // sealAttached runs in a transaction whose state is unknown.
-func (t *TxEvents) sealAttached(before string, call uint64, token string) (s sealed, err error) {
+func (t *TxEvents) sealAttached(before string, call uint64, token string) (sealed, error) {
 	ctx, cancel := outlast(t.ctx)
 	defer cancel()
-	defer func() {
-		if failure := recover(); failure != nil { // a connection of pgx's pool panics once it is released
-			err = fmt.Errorf("calling rove.seal: %v", failure)
-		}
-	}()
-	return callSQL[sealed](context.WithValue(ctx, rowsMayBeOpen{}, true), t.inside, "seal", t.sealOf(before, call, token))
+	argument := t.sealOf(before, call, token)
+	return unlessHeld(context.WithValue(ctx, rowsMayBeOpen{}, true), func(ctx context.Context) (sealed, error) {
+		return callSQL[sealed](ctx, t.inside, "seal", argument)
+	})
 }
 
 // sealBegun sends a text with no parameters, which spares the round trip of rowsMayBeOpen while the transaction holds its locks.

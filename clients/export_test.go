@@ -81,6 +81,26 @@ func TestAnEndWithinANestedCommentIsNoCommit(t *testing.T) {
 	})
 }
 
+func TestACommentHidesNoRestOfAStatement(t *testing.T) {
+	inEachLanguage(t, "10m", func(s shop) {
+		s.Relay(s.cluster.URLs()...)
+		till := s.till(s.URL)
+		for key, text := range map[string]string{"block": "ROLLBACK /* retry */ TO SAVEPOINT s", "line": "ROLLBACK -- retry\nTO s"} {
+			s.do(till, transaction(write("paid", order(key)), query("SAVEPOINT s"), query("%s", text), emit("shipped", order(key))))
+			s.must(nil, s.shipping(key, "violated"))
+			key += " later"
+			s.do(till, transaction(write("paid", order(key)), query("SAVEPOINT s"), query("%s", text)), emit("shipped", order(key)))
+			s.must(nil, s.shipping(key, "satisfied"))
+		}
+		s.do(till, try(transaction(write("paid", order("whole")), query("ROLLBACK /* retry */"))), emit("shipped", order("whole")))
+		s.must(nil, s.shipping("whole", "violated", "inconclusive"))
+		for key, text := range map[string]string{"after": "COMMIT -- done", "before": "/* first */ COMMIT"} {
+			s.do(till, try(transaction(write("paid", order(key)), query("%s", text), emit("shipped", order(key)))))
+			s.must(nil, s.shipping(key, "satisfied", "inconclusive"))
+		}
+	})
+}
+
 // A rollback to a savepoint gives its events' numbers to later events.
 func TestAnExportedTokenHasASavepointsEventsOnlyIfTheyStand(t *testing.T) {
 	inEachLanguage(t, "10m", func(s shop) {

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -376,6 +377,34 @@ func TestAnEmptyCommitAfterThatOfAnAttachedSQLTxIsNoticed(t *testing.T) {
 	s.caller.Emit(ctx, "order", "O1", "shipped")
 	s.must(nil, events.Commit(func() error { return nil }))
 	s.Relay(s.cluster.URLs()...)
+	s.must(nil, s.shipping("O1", "inconclusive"))
+}
+
+// lockedTx holds one lock in its queries and around its commit.
+type lockedTx struct {
+	*sql.Tx
+	sync.Mutex
+}
+
+func (l *lockedTx) QueryRowContext(ctx context.Context, text string, args ...any) *sql.Row {
+	l.Lock()
+	defer l.Unlock()
+	return l.Tx.QueryRowContext(ctx, text, args...)
+}
+
+func TestAnAttachedCommitEndsThoughItsWrapperHoldsALockAroundIt(t *testing.T) {
+	t.Parallel()
+	s := openShop(t, "10m", nil)
+	s.Relay(s.cluster.URLs()...)
+	tx, err := s.DB.BeginTx(t.Context(), nil)
+	s.must(nil, err)
+	wrapper := &lockedTx{Tx: tx}
+	ctx, events := s.caller.Attach(t.Context(), client.SQL(wrapper), nil)
+	s.must(nil, events.Emit(ctx, "order", "O1", "paid"))
+	wrapper.Lock()
+	s.must(nil, events.Commit(tx.Commit))
+	wrapper.Unlock()
+	s.caller.Emit(ctx, "order", "O1", "shipped")
 	s.must(nil, s.shipping("O1", "inconclusive"))
 }
 

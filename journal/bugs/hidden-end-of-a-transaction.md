@@ -19,6 +19,7 @@ All that was so before, and we put the earlier instruction back. We tried no fix
 
 **Asking through any `sql.Tx` was built and undone** (`a0678b98`). A `sql.Tx` holds a read lock while it has open rows. Go tried that lock by reflection, and so could ask through lib/pq, a wrapped connector or a type that embeds the `Tx`.
 A tester of that fix showed that a wrapper which holds its own mutex in queries and around the commit then deadlocked, in both of two runs (`TestAnAttachedCommitWithNoEventDoesNotQueryThroughAWrapper`).
+Seals brought that hang back, since they need a query at every commit. A seal whose context no driver has looked at within 2 s is now given up, and the flow is unsure (`TestAnAttachedCommitEndsThoughItsWrapperHoldsALockAroundIt`). A plain timeout would have cut slow seals short.
 `TestAHiddenRollbackIsNoticedThroughAWrappedConnector` stays as an expected failure.
 
 **Noticing at an export was built and undone** (the same commit). `rove.pending` listed the open tickets, and an export took a missing one for an ended transaction. But `RESET ALL` also clears that list.

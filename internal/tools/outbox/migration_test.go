@@ -176,6 +176,35 @@ func TestATransactionThatSpansTheMigrationFollowsEveryKey(t *testing.T) {
 	})
 }
 
+// A call that has begun goes on with the function that it found, which this test keeps under another name.
+func TestAnEmitThatBeganBeforeTheMigrationKeepsItsKeysOrderOrFails(t *testing.T) {
+	t.Parallel()
+	db, node := pgtest.StartBare(t).Followed(), streamtest.Start(t, 1)
+	fails := map[string]bool{"P1": false, strings.Repeat("x", 1000): false, strings.Repeat("y", 1001): true}
+	db.Exec(firstSchema(t))
+	for key := range fails {
+		db.Exec(`SELECT rove.emit('parcel', $1, 'created')`, key)
+	}
+	db.Exec(`CREATE SCHEMA earlier; ALTER FUNCTION rove.emit SET SCHEMA earlier`)
+	db.Exec(outbox.Schema)
+	for key, want := range fails {
+		_, err := db.DB.Exec(`SELECT earlier.emit('parcel', $1, 'paid')`, key)
+		if (err != nil) != want || want && !strings.Contains(err.Error(), "try_again") {
+			t.Errorf("a key of %d bytes gave %v", len(key), err)
+		} else if want {
+			db.Exec(`SELECT rove.emit('parcel', $1, 'paid')`, key)
+		}
+		db.Exec(`SELECT rove.emit('parcel', $1, 'released')`, key)
+	}
+	startRelay(t, db.URL, node.URL)
+	db.Await("rove.outbox", 0)
+	for key := range fails {
+		if past := fmt.Sprint(node.Past(key, "released")); past != "[created paid]" {
+			t.Errorf("the past of a key of %d bytes is %s", len(key), past)
+		}
+	}
+}
+
 func TestAPreparedStatementOutlivesTheMigration(t *testing.T) {
 	fromEachRelease(t, func(t *testing.T, db *pgtest.Server) {
 		db.DB.SetMaxOpenConns(1)

@@ -114,6 +114,11 @@ BEGIN
         END;
     END LOOP;
 
+    -- A call of that release's rove.emit may be waiting for this. It must fail if it would give a long name a second row, with no order.
+    ALTER TABLE rove.keys ADD CONSTRAINT try_again_after_the_upgrade CHECK (
+        (octet_length(entity) <= 250 OR entity ~ '^#+[0-9a-f]{64}$' OR entity = rove.indexed(entity)) AND
+        (octet_length(key) <= 250 OR key ~ '^#+[0-9a-f]{64}$' OR key = rove.indexed(key))) NOT VALID;
+
     -- Text that is not UTF-8 would fail the relay's every query. With its bytes escaped it is an invalid row, which marks its monitor.
     FOR old IN SELECT id, entity, key, event FROM rove.outbox WHERE refused IS NULL AND getdatabaseencoding() <> 'UTF8' LOOP
         BEGIN

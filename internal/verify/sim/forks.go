@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"rove.example/rove/internal/model/cluster"
 	"rove.example/rove/internal/protocol/core"
 )
@@ -18,6 +20,25 @@ func (n *Node) checkHistory() {
 	}
 	if n.lastView = view; n.missed != 0 && n.Core.Control().Cluster() != n.missed {
 		n.world.Failf("%s has missed a founding, and has left cluster %x", n.Name, n.missed)
+	}
+}
+
+// forkShowsWithin is how long two histories of one identity may both answer unmarked while their nodes hear each other.
+const forkShowsWithin = 3 * time.Second
+
+// checkFork is due with each frame. It requires that a side of a fork which hears the other marks its keys.
+func (n *Node) checkFork(from *Node) {
+	w := n.world
+	serves := func(n *Node) bool { return n.Core != nil && n.lastView != nil && n.Core.Control().Leader() != 0 }
+	if !serves(n) || !serves(from) || !haveForked(n.lastView, from.lastView) || n.lastView.RestoredHistory().Twin != 0 {
+		delete(n.forkedAt, from)
+		return
+	}
+	switch since, heard := n.forkedAt[from]; {
+	case !heard:
+		n.forkedAt[from] = w.Now
+	case w.Now-since > forkShowsWithin && n.Ready() && from.Ready() && w.troubles.couldHear(n, from, w.Now-forkShowsWithin):
+		w.Failf("%s hears %s, which serves another history of its cluster, and has not marked its keys", n.Name, from.Name)
 	}
 }
 
