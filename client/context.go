@@ -56,6 +56,9 @@ func Join(ctx context.Context, branches ...context.Context) context.Context {
 			}
 		}
 	}
+	for _, s := range f.openStreams() {
+		s.senders.noteJoin()
+	}
 	f.join(Token{}.Join(tokens...))
 	return ctx
 }

@@ -13,6 +13,7 @@ import (
 //
 // The flow that opened it, and any that joins that one, send and receive its messages. A branch that begins meanwhile may do
 // so too, which nothing shows. So the branch is unsure for the keys that later messages bring, and the other side for the branch's.
+// A message from an unrelated goroutine may be any flow's, so it makes the other side unsure.
 type Stream struct {
 	client   *Client
 	ctx      context.Context
@@ -20,6 +21,7 @@ type Stream struct {
 	branches flow                 // what they have gained since the last message
 	heard    atomic.Pointer[flow] // what has come since the first of them began, or nil
 	spoke    atomic.Bool          // a message or the trailer has come
+	senders  senders
 
 	mu       sync.Mutex
 	flows    []*flow
@@ -31,6 +33,7 @@ type Stream struct {
 func (c *Client) OpenStream(ctx context.Context) *Stream {
 	f := flowOf(ctx)
 	s := &Stream{client: c, ctx: ctx, sending: c.openCall(f), flows: []*flow{f}}
+	s.senders.opener, _ = goroutine()
 	f.setStream(s, true)
 	return s
 }
@@ -43,6 +46,9 @@ func (s *Stream) Reference() Token { return s.sending.token() }
 func (s *Stream) News(messages int) Token {
 	if s.sending == nil {
 		return s.client.Past(s.ctx)
+	}
+	if messages > 0 && s.senders.meetStranger() {
+		s.sending.later.gather(s.client.lostAt("another goroutine's stream"))
 	}
 	if branched := s.branches.drain(); !branched.empty() {
 		s.sending.later.gather(TokenOf(s.ctx).Doubts(branched))

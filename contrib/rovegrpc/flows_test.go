@@ -16,7 +16,6 @@ import (
 
 	"rove.example/rove/client"
 	"rove.example/rove/internal/model/causal"
-	"rove.example/rove/internal/verify/known"
 )
 
 func paysInSecondMessage(c *conversation, stream grpc.ServerStream) error {
@@ -118,11 +117,9 @@ func TestAHandlerThatSendsOnAnothersStreamKeepsItsEdge(t *testing.T) {
 	if past := pastOfAWatcher(t, true); past != "paid" {
 		t.Errorf("after Join, the release follows %q", past)
 	}
-	var broken error
-	if pastOfAWatcher(t, false) == "" {
-		broken = errors.New("the release does not follow the payment, and is not unsure")
+	if past := pastOfAWatcher(t, false); past != "missing" {
+		t.Errorf("with no Join, the release follows %q, and is not unsure", past)
 	}
-	known.Bug(t, broken, "does not follow the payment")
 }
 
 func TestAHandlersBranchMayReadItsStream(t *testing.T) {

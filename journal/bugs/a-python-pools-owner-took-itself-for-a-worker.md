@@ -15,4 +15,8 @@ uWSGI forks with none of Python's hooks. Its worker noticed that only after its 
 **Tests.** `test_a_spawned_child_that_makes_a_pool_is_not_its_worker`, `test_a_child_of_an_unnoticed_fork_that_makes_a_pool_is_not_its_worker` and `test_a_child_of_an_unnoticed_fork_sees_the_marks_of_its_own_child` all failed without the fix.
 
 **A pool with its own loop.** The next tester found that this fix made a mapped task sure in a subclass of `Pool` that does not run `worker`, and so falsely `violated`. The functions that run mapped tasks now count too (`test_a_mapped_task_is_unsure_in_a_pool_with_its_own_loop`).
-A task of `apply` in such a pool, or one of billiard or pebble, shows no such frame, and never did. `test_any_task_is_unsure_in_a_pool_with_its_own_loop` is expected to fail. No fix was tried.
+A task of `apply` in such a pool, or one of billiard or pebble, shows no such frame.
+
+**Any pool.** A child of multiprocessing now counts as a possible worker if it is a daemon, or if the module of its target has `pool` or `executor` in its name. Its flows with no token are unsure, and so is the flow that it inherited.
+It keeps that flow, since a plain daemon has every right to it, and the doubt settles. A server's worker is neither, so it stays sure. Doubting every child would have made each race in a job of several processes `unordered`.
+The tests are `test_any_task_is_unsure_in_a_pool_with_its_own_loop` and `test_a_worker_of_another_librarys_pool_doubts_the_flow_that_made_it`.

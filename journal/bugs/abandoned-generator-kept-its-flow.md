@@ -30,7 +30,17 @@ It passed a random test of 2,000 steps. A tester of the clients and connectors t
 
 Both are worse than the old bug.
 
-**Still open.** `test_an_abandoned_generator_leaves_its_task_no_flow` is expected to fail.
+**The fix** has no callback. A block in an asynchronous generator keeps weak references to that and to the generators that read it, and each use of the flow looks at them.
 
-**Tests that a fix must keep.** `test_an_abandoned_generator_cleans_up_in_its_own_flow`, `test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.
+| what a use finds, in the task that entered the block and outside the generator's code | its flow |
+|---|---|
+| All of them live. | The block's. |
+| The generator is gone, or its block has ended in another task. | The block ends in this context too, as a plain generator's does at a `break`. |
+| Only a reader is gone, and a caller has the generator in a variable. | The block's. |
+| Only a reader is gone. | An unsure one, until the cleanup has shown which it was. |
+
+Any other task keeps the block's flow, since it may be the cleanup or have begun in the loop.
+So a task that the reader starts after its `break`, and before it next calls the library, still follows the generator. It has the same context as one that began a line earlier, and its edge is true of the run.
+
+**Tests.** `test_an_abandoned_generator_leaves_its_task_no_flow`, `test_a_message_after_an_abandoned_generators_cleanup_does_not_follow_it`, `test_an_abandoned_generator_cleans_up_in_its_own_flow`, `test_a_generator_keeps_its_flow_after_another_that_read_it_has_ended` and `test_work_that_began_under_an_abandoned_generator_keeps_its_flow`.
 The second fix fails `test_collecting_a_generator_sets_no_context_variable`, `test_a_task_that_an_abandoned_generator_starts_has_its_past` and `test_a_loop_keeps_its_generators_past_after_it_leaves_a_wrapper`.

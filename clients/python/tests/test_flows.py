@@ -13,7 +13,7 @@ import pytest
 
 import rove
 from rove._attrs import to_json
-from support import events, known_bug, outcome
+from support import events, outcome
 
 
 def pay(bank, *keys, **options):
@@ -201,7 +201,6 @@ def test_no_level_of_deep_flows_misses_an_event_unawares(bank, key):
     descend(0)
 
 
-@known_bug("'satisfied' == ")
 @pytest.mark.parametrize("nested", [False, True])
 def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested):
     async def pages():
@@ -222,6 +221,28 @@ def test_an_abandoned_generator_leaves_its_task_no_flow(bank, depot, key, nested
         token = bank.export()
     asyncio.run(consume())
     assert outcome(key) == "inconclusive"
+
+
+@pytest.mark.parametrize("nested", [False, True])
+def test_a_message_after_an_abandoned_generators_cleanup_does_not_follow_it(bank, depot, key, nested):
+    async def pages(closed):
+        try:
+            with depot.flow(token):
+                yield
+        finally:
+            closed.set()
+
+    async def consume():
+        closed = asyncio.Event()
+        async for _ in (page async for page in pages(closed)) if nested else pages(closed):
+            break
+        await closed.wait()
+        with depot.flow(""):
+            depot.emit("parcel", key, "released")
+
+    token = pay(bank, key)
+    asyncio.run(consume())
+    assert outcome(key) == "violated"
 
 
 def test_work_that_began_under_an_abandoned_generator_keeps_its_flow(bank, depot, key):

@@ -4,7 +4,6 @@ import pytest
 
 import test_signals
 from support import known_bug
-from test_pools import OWN_POOL
 from test_pools import run as run
 
 
@@ -21,12 +20,6 @@ def test_a_childs_key_leaves_its_parents_others_sure(run):
         child.start(), child.join(), release("mine")
     """
     run(program, mine="violated")
-
-
-@known_bug("'violated'")
-@pytest.mark.parametrize("run", ["spawn"], indirect=True)
-def test_any_task_is_unsure_in_a_pool_with_its_own_loop(run):
-    run(OWN_POOL.format(call='apply(release_anew, ["own"])'), own="inconclusive")
 
 
 @known_bug("it has outlived the signal")

@@ -134,7 +134,8 @@ def test_a_single_child_loses_no_edge_unmarked(run):
     run(program, out=out, back="inconclusive", sibling="inconclusive", unpaid="violated")
 
 
-@pytest.mark.parametrize(("tasks", "tie"), [(None, ""), (1, "rove.carry")])
+@pytest.mark.parametrize("tasks", [None, 1])
+@pytest.mark.parametrize("tie", ["", "rove.carry"])
 def test_the_end_of_a_pool_loses_no_event(any_ring, run, key, tasks, tie):
     run(f"""
     with context.Pool(2, stall, maxtasksperchild={tasks}) as pool:
@@ -361,6 +362,25 @@ OWN_POOL = """
 @pytest.mark.parametrize("run", ["forkserver", "spawn"], indirect=True)
 def test_a_mapped_task_is_unsure_in_a_pool_with_its_own_loop(run):
     run(OWN_POOL.format(call='map(release_anew, ["own"])'), own="inconclusive")
+
+
+def test_any_task_is_unsure_in_a_pool_with_its_own_loop(run):
+    run(OWN_POOL.format(call='apply(release_anew, ["own"])'), own="inconclusive")
+
+
+@pytest.mark.parametrize("run", ["fork"], indirect=True)
+@pytest.mark.parametrize("worker", ["child.daemon = True", "serve.__module__ = 'other.pool.process'"])
+def test_a_worker_of_another_librarys_pool_doubts_the_flow_that_made_it(run, worker):
+    program = f"""
+    tasks = context.SimpleQueue()
+    def serve(): release(tasks.get())
+    with client.flow(""):
+        child = context.Process(target=serve)
+        {worker}
+        child.start()
+    with client.flow(""): pay("own"), tasks.put("own"), child.join()
+    """
+    run(program, own="inconclusive")
 
 
 @pytest.mark.parametrize("run", ["fork"], indirect=True)

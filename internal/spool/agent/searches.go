@@ -12,7 +12,7 @@ const (
 	// searchPatience is how long a pump may take to search before the next is asked.
 	searchPatience = time.Second
 	// restForALine spaces searches by their size, so that they take the same share of a machine however many pumps it has.
-	restForALine = time.Millisecond
+	restForALine = 10 * time.Millisecond
 )
 
 // searches has pumps look for the rings of dead neighbours, one at a time, since a search probes every writer.

@@ -11,8 +11,9 @@ from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._carrier import Carrier, origin_of_message
 from ._family import FAMILY
-from ._flow import CURRENT, NO_ORIGIN, Flow, run_in
+from ._flow import NO_ORIGIN, Flow, run_in
 from ._process import LOCK, PROCESS
+from ._scope import current
 from ._token import EMPTY, FORGOTTEN, LOST, Entries, Token, join_all
 
 P = ParamSpec("P")
@@ -40,7 +41,7 @@ class _Carried(Generic[P, T]):
 
     def __init__(self, work: Callable[P, T]) -> None:
         functools.update_wrapper(self, work)
-        self._work, self._flow = work, CURRENT.get()
+        self._work, self._flow = work, current()
         self._on_main_thread = threading.current_thread() is threading.main_thread()
 
     def __call__(self, /, *args: P.args, **kwargs: P.kwargs) -> T:
@@ -56,7 +57,7 @@ class _Carried(Generic[P, T]):
 
         with LOCK:
             FAMILY.look_around()
-            is_whole = self._on_main_thread and not (FAMILY.in_pool or FAMILY.spawned)
+            is_whole = self._on_main_thread and not (FAMILY.in_pool or FAMILY.may_serve or FAMILY.spawned)
             is_whole &= not any(carrier.has_had_flows for carrier in _carriers())
             token = _past(self._flow or Flow(NO_ORIGIN, _spill, EMPTY if is_whole else LOST))
             if get_spawning_popen():

@@ -7,9 +7,9 @@ from . import _fields as fields
 from ._bytes import Malformed
 from ._client import Client
 from ._fields import CONTEXT, KEEPS, LIBRARY, NOTE, Fields
-from ._flow import CURRENT
 from ._process import LOCK
 from ._reading import Reading
+from ._scope import current
 from ._text import fit, is_plain, parse
 from ._token import EMPTY, LOST, Token, lost_at
 
@@ -18,7 +18,7 @@ class Exchange:
     def __init__(self, client: Client, url: str, request: Fields, streams: bool, hosts: set[str]) -> None:
         """`streams` says that the body is still in the making. `hosts` is shared by a request and its redirects."""
         self._carrier = carrier = client._carrier
-        self._flow = flow = CURRENT.get()
+        self._flow = flow = current()
         self._request = request
         settings, target = carrier.settings, urlsplit(url)
         hosts.add(host := target.netloc.rpartition("@")[2])

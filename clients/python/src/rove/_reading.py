@@ -6,8 +6,9 @@ from collections.abc import Callable
 
 from ._carrier import Carrier
 from ._fields import digest_of
-from ._flow import CURRENT, Body, Flow
+from ._flow import Body, Flow
 from ._process import LOCK
+from ._scope import current
 from ._token import Token, counted
 
 
@@ -31,7 +32,7 @@ class Reading:
         """Says that the current flow has seen a clean end."""
         self.close()
         if self._own:
-            flow = CURRENT.get()
+            flow = current()
             with LOCK:
                 self._carrier.holder(flow).release(self._body)
                 self._carrier.follow(flow, Token.refer(dict.fromkeys(self._own, counted(self.size))))

@@ -1,13 +1,19 @@
-"""Makes a flow the current one in a `with` block."""
+"""Makes a flow the current one in a `with` block, and says which that is."""
 
 from __future__ import annotations
 
 import contextlib
+import functools
+import inspect
+import itertools
 import sys
-from collections.abc import Iterator
+import weakref
+from collections.abc import Callable, Iterator
 from types import FrameType
+from typing import Any
 
 from ._flow import BLOCKS, CURRENT, Flow
+from ._threads import LOCK
 
 _ENTERING = {"__enter__", "__aenter__"}
 
@@ -21,14 +27,25 @@ class Scope:
     def __init__(self, flow: Flow | None) -> None:
         self._flow = flow
         self._owner: FrameType | None = None
+        self._generators: list[weakref.ref[Any]] = []
+        """The asynchronous one that has the block, if any, and then those that were reading that one."""
 
     def __enter__(self) -> None:
         self._owner = next(frame for frame in _callers() if not _enters_for_another(frame) or not frame.f_back)
+        if _is_async_generator(self._owner):
+            with contextlib.suppress(ImportError, AttributeError, KeyError, RuntimeError, TypeError):  # not asyncio's
+                self._task = weakref.ref(sys.modules["asyncio"].current_task())
+                frames = itertools.takewhile(_is_async_generator, _callers(self._owner))
+                self._generators = [weakref.ref(_generator_getter()(frame)) for frame in frames]
         BLOCKS.set((*(block for block in BLOCKS.get() if block[0]._owner), (self, CURRENT.get())))
         CURRENT.set(self._flow)
 
     def __exit__(self, *_: object) -> None:
-        self._owner, blocks = None, BLOCKS.get()
+        self._owner = None
+        self._leave()
+
+    def _leave(self) -> None:
+        blocks = BLOCKS.get()
         for at, (scope, outside) in enumerate(blocks):
             if scope is self:
                 kept = blocks[:at]
@@ -38,9 +55,46 @@ class Scope:
                 BLOCKS.set(kept)
                 CURRENT.set(outside)
 
+    def _flow_for_reader(self, outside: Flow | None) -> Flow | None:
+        """asyncio closes an abandoned generator later, and in another task. So its reader must notice by itself."""
+        generator, *readers = (ref() for ref in self._generators)
+        if (self._owner and ((generator and all(readers)) or self._owner in _callers())) or not self._is_in_its_task():
+            return self._flow
+        if not (self._owner and generator):
+            self._leave()
+            return current()
+        if not self._flow or any(it is generator for frame in _callers() for it in frame.f_locals.values()):
+            return self._flow
+        with LOCK:  # only a reader is gone, and nothing shows whether that had the last reference
+            return self._flow.stand_in(outside)
 
-def _callers() -> Iterator[FrameType]:
-    frame: FrameType | None = sys._getframe()
+    def _is_in_its_task(self) -> bool:
+        try:
+            return sys.modules["asyncio"].current_task() is self._task()
+        except RuntimeError:
+            return False
+
+
+def current() -> Flow | None:
+    if (blocks := BLOCKS.get()) and (scope := blocks[-1][0])._generators and scope._flow is CURRENT.get():
+        flow: Flow | None = scope._flow_for_reader(blocks[-1][1])
+        return flow
+    return CURRENT.get()
+
+
+@functools.cache
+def _generator_getter() -> Callable[[FrameType], Any]:
+    import ctypes
+
+    return ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.py_object)(("PyFrame_GetGenerator", ctypes.pythonapi))
+
+
+def _is_async_generator(frame: FrameType) -> bool:
+    return bool(frame.f_code.co_flags & inspect.CO_ASYNC_GENERATOR)
+
+
+def _callers(frame: FrameType | None = None) -> Iterator[FrameType]:
+    frame = frame or sys._getframe()
     while frame:
         if frame.f_globals is not globals():
             yield frame

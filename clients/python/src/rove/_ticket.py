@@ -13,9 +13,10 @@ from typing import Any, Literal, TypeVar
 
 from ._attrs import as_name, to_json
 from ._carrier import Carrier
-from ._flow import CURRENT, Body, Flow
+from ._flow import Body, Flow
 from ._notes import OpenNote
 from ._process import LOCK
+from ._scope import current
 from ._token import EMPTY, NOTHING, UNREAD, Name, Token, join_all, lost_at
 
 _ENDED, _COMMITTED = 2, 3
@@ -41,7 +42,7 @@ def follow_latest(carrier: Carrier, names: Iterable[Name]) -> Talk[None]:
     events = yield from _call("latest", [{"entity": entity, "key": key} for entity, key in names])
     token = Token.of({(event["entity"], event["key"]): ({event["source"]: event["seq"]}, 0) for event in events})
     with LOCK:
-        carrier.follow(CURRENT.get(), token)
+        carrier.follow(current(), token)
 
 
 def ask_name() -> Talk[str]:
@@ -78,12 +79,12 @@ class Transaction:
     def __init__(self, carrier: Carrier) -> None:
         self.carrier = carrier
         self.ended = False
-        self._flows = [CURRENT.get()]
+        self._flows = [current()]
         self._caller = self._new_caller()
         self._held: _Held | None = None  # the entry's probe, and then the seal's ticket
         self._attached = self._nested = self._sealed = False
         self._note: OpenNote | None = None
-        if flow := CURRENT.get():
+        if flow := current():
             with LOCK:
                 flow.arriving()  # an earlier block's transaction shows its end only until the next begins
 
@@ -127,7 +128,7 @@ class Transaction:
     def include(self) -> None:
         if self.ended:
             raise RuntimeError("rove: the transaction has ended")
-        flow = CURRENT.get()
+        flow = current()
         with LOCK:
             if flow not in self._flows:
                 self._flows.append(flow)
@@ -142,7 +143,7 @@ class Transaction:
     def write(self, names: Iterable[Name], type: str, attrs: Mapping[str, object]) -> Talk[None]:
         self.include()
         with LOCK:
-            past = self.carrier.past(CURRENT.get())
+            past = self.carrier.past(current())
         shared = {"type": as_name(type), "attrs": to_json(attrs)}
 
         def attempt() -> Talk[Any]:
@@ -159,7 +160,7 @@ class Transaction:
         probe = self._known()
         sealed = yield from _call("seal", {**self._new_caller(), "probe": probe, "before": "export"})
         with LOCK:
-            past = self.carrier.past(CURRENT.get())
+            past = self.carrier.past(current())
         if sealed["covered"]:  # the token's reader has seen the commit
             past = past.without(lambda source: source == probe)
         events = self._lost() if sealed.get("missed") else _refer(sealed["ticket"], _COMMITTED)

@@ -6,10 +6,9 @@ from typing import Any
 
 from ._client import Client
 from ._fields import OWN, Fields
-from ._flow import CURRENT
 from ._process import EXIT_SECONDS, PROCESS
 from ._reading import Reading
-from ._scope import Scope
+from ._scope import Scope, current
 from ._serving import MARKER, Serving
 
 __all__ = ["Middleware"]
@@ -32,7 +31,7 @@ class Middleware:
     async def __call__(self, scope: _Message, receive: _Receive, send: _Send) -> None:
         if scope["type"] == "lifespan":
             return await self._live(scope, receive, send)
-        if scope["type"] not in ("http", "websocket") or (MARKER in scope and CURRENT.get()):
+        if scope["type"] not in ("http", "websocket") or (MARKER in scope and current()):
             return await self.app(scope, receive, send)
         scope[MARKER], scope["headers"] = True, list(scope["headers"])
         address = (scope.get("client") or [""])[0]

@@ -3,7 +3,6 @@ package rove.client;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.AbstractExecutorService;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -21,22 +20,13 @@ final class FlowExecutor extends AbstractExecutorService {
   static Runnable inCurrentFlow(Runnable task) {
     Objects.requireNonNull(task);
     Flow flow = Flow.current();
-    boolean borrowed = flow != null && (flow.isBorrowed() || isHandedInByItsFuture(task));
+    boolean borrowed = flow != null && flow.isBorrowed();
     return () -> {
       Flow.Scope scope = Flow.switchTo(flow, borrowed);
       try (scope) {
         task.run();
       }
     };
-  }
-
-  /** Whether a task is a continuation that comes as its future completes, and not from the code that has added it. */
-  private static boolean isHandedInByItsFuture(Runnable task) {
-    String future = CompletableFuture.class.getName();
-    return task instanceof CompletableFuture.AsynchronousCompletionTask && StackWalker.getInstance().walk(frames -> frames
-        .dropWhile(frame -> !frame.getClassName().startsWith(future))
-        .takeWhile(frame -> frame.getClassName().startsWith(future))
-        .anyMatch(frame -> frame.getMethodName().equals("postComplete")));
   }
 
   @Override
