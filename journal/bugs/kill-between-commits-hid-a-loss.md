@@ -46,4 +46,6 @@ There the last row may as well have lost records that nobody read, so the doubt 
 
 Keeping the landmark with the events would be exact. But a note for each poll is 50 million notes in a retention, and a node's memory dies with a machine that also has the connector. Neither was built.
 
+No real broker was at hand, since neither Debian nor conda-forge has one. franz-go can't read the versions that librdkafka's imitation gives, in 2.0.2 or 2.13.2. So all this ran only against `kfake`.
+
 **Tests.** `TestALossIsFoundAfterAKillBetweenTwoCommits`, `TestOnlyARecordWhosePastTheClusterHasIsSure`, `TestAKillAndAnElectionAreABreakOnlyIfTheTopicCanLoseRecords` and `TestARecordBehindALaterOneIsUnsure`.
