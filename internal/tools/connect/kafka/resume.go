@@ -33,12 +33,13 @@ const (
 
 // resume finds where to go on with a topic of some shape under a mapping. Whatever differs from the cursor is a break.
 func (p *partition) resume(ctx context.Context, from origin, now shape, m *mapping.Mapping) error {
-	if from.own != nil && from.own.Topic == now.Topic {
+	switch {
+	case from.own != nil && from.own.Topic == now.Topic:
 		p.cursor, from.others = *from.own, []*cursor{from.own}
 		p.Landmarks, p.Ahead = slices.Clone(p.Landmarks), m.RenameEntities(p.Ahead)
-	} else if from.growth == grown {
+	case from.growth == grown:
 		p.grow("its keys show that it had fewer partitions")
-	} else if from.growth == maybeGrown {
+	case from.growth == maybeGrown:
 		p.GrewAt = p.now().Unix()
 	}
 	p.BrokeAt = max(p.BrokeAt, from.remadeAt)
