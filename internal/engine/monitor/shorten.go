@@ -14,10 +14,6 @@ const (
 // WriteAtMost limits the encoding. That holds until the next Load, which allows Pieces.
 func (m *Monitor) WriteAtMost(e Encoding) { m.encoding = e }
 
-// AllowForBothReleases says whether release 160ee38 may have added to a state that fd5eef8 began. If so, it is unknown
-// whether two lists or objects that they abridged differ. That holds until the next Load.
-func (m *Monitor) AllowForBothReleases(both bool) { m.mixed = both }
-
 // abridge returns what to keep of one of the current event's attributes, so that no rule can tell the difference.
 func (m *Monitor) abridge(slot int, raw []byte) []byte {
 	if m.flags&abridged == 0 && len(m.log) < largeState {

@@ -19,9 +19,8 @@ type input struct {
 	projection *Projection // if set, the condition sees only its result
 	// total, if set, stands in place of all the above.
 	total *Total
-	// equated says that the condition only asks whether it equals the input at partner.
+	// equated says that the condition only asks whether it equals another input.
 	equated bool
-	partner int
 }
 
 // Condition is a compiled CEL expression. Its arguments are the attributes that it reads.
@@ -71,8 +70,6 @@ type Evaluator struct {
 	Stopped func() bool
 	// Rounded says that abridged values may come from a release that rounded numbers.
 	Rounded bool
-	// Mixed says that they may also come from one that did not, and gave no sign of that.
-	Mixed bool
 
 	dated             bool // some argument of the running program holds a date
 	values, projected []Value
@@ -182,7 +179,7 @@ func (ev *Evaluator) operands(c *Condition) []*Value {
 // Test evaluates c on ev.Args.
 func (ev *Evaluator) Test(c *Condition) Truth {
 	if ev.Rounded {
-		return ev.testRounded(c, ev.operands(c))
+		return ev.test(c, ev.withoutRounded(c, ev.operands(c)))
 	}
 	return ev.test(c, ev.operands(c))
 }

@@ -45,15 +45,11 @@ func fingerprintOf(v ref.Val) fingerprint {
 	if sum, ok := v.(*fingerprint); ok {
 		return *sum
 	}
-	return sha256.Sum256(appendCanonical(nil, v, false))
+	return sha256.Sum256(appendCanonical(nil, v))
 }
 
 // appendCanonical appends the same bytes for equal JSON values, and no prefix of them for any other value.
-func appendCanonical(b []byte, v ref.Val, rounded bool) []byte {
-	if r, ok := v.(rational); ok && rounded {
-		f, _ := r.Float64()
-		v = types.Double(f)
-	}
+func appendCanonical(b []byte, v ref.Val) []byte {
 	if plain, ok := plainValue(v); ok {
 		return codec.Bytes(codec.Fixed64(append(b, byte(plain.kind)), plain.bits), plain.text)
 	}
@@ -61,7 +57,7 @@ func appendCanonical(b []byte, v ref.Val, rounded bool) []byte {
 	case rational:
 		return codec.Bytes(append(b, '/'), v.RatString())
 	case *vague:
-		return appendCanonical(b, v.start, rounded)
+		return appendCanonical(b, v.start)
 	case types.Null:
 		return append(b, 'n')
 	case types.Timestamp:
@@ -75,14 +71,14 @@ func appendCanonical(b []byte, v ref.Val, rounded bool) []byte {
 	case traits.Lister:
 		b = append(b, '[')
 		for items := v.Iterator(); items.HasNext() == types.True; {
-			b = appendCanonical(b, items.Next(), rounded)
+			b = appendCanonical(b, items.Next())
 		}
 		return append(b, ']')
 	case traits.Mapper:
 		var members [][]byte
 		for keys := v.Iterator(); keys.HasNext() == types.True; {
 			key := keys.Next()
-			sum := sha256.Sum256(appendCanonical(appendCanonical(nil, key, rounded), v.Get(key), rounded))
+			sum := sha256.Sum256(appendCanonical(appendCanonical(nil, key), v.Get(key)))
 			members = append(members, sum[:])
 		}
 		slices.SortFunc(members, bytes.Compare)

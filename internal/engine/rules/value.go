@@ -39,7 +39,6 @@ type extras struct {
 	dates       []ref.Val // see datesWithin
 	boxed       ref.Val
 	fingerprint *fingerprint
-	rounded     *fingerprint
 	projections []projected
 	members     members // of a long list
 	// projectedBytes is what the results of projections hold.
