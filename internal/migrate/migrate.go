@@ -103,7 +103,7 @@ func (m *Migration) prepare(ctx context.Context) error {
 	if err := m.stage(ctx, marked, oldest); err != nil {
 		return err
 	}
-	m.Log.Info("the migrated store is ready", "took", time.Since(began).Round(time.Millisecond))
+	m.Log.Info("the migrated store is ready", "took", time.Since(began).Round(time.Millisecond).String())
 	if marked < cluster.OldestFormat {
 		m.Dir = m.staged().path
 		return nil

@@ -31,7 +31,7 @@ type Settings struct {
 	ContextSecret string `proto:"30"`
 	// Seeds is a digest of the last list of seeds that were all members.
 	Seeds uint64 `proto:"40"`
-	// RanFormat2 says that Format has been 2.
+	// RanFormat2 says that Format has been 2. Only nodes of format 5 read it.
 	RanFormat2 bool `proto:"60"`
 	// RefoundedIn is the index at which the control group was last founded anew. Every shard is reset after that.
 	// In release bb9736ec its number is that of Amendments.

@@ -15,7 +15,7 @@ func (c *Control) FinalizeUpgrade(done func(error)) {
 
 // updateFormat gives a new cluster the newest format that its founders share. Any other keeps its own, unless that is too old to work in.
 func updateFormat(next *cluster.View) {
-	next.RanFormat2 = next.HasRunFormat2()
+	next.RanFormat2 = next.RanFormat2 || next.Format == 2
 	if next.Format == 0 {
 		next.Format = next.CommonFormat()
 	}
@@ -29,8 +29,8 @@ func (c *Control) missedUpgrade() bool {
 	})
 }
 
-// format is the one in which this node sends and saves.
-func (c *Control) format() byte { return byte(max(c.state.Format, cluster.OldestFormat)) }
+// Format is the one in which this node sends and saves.
+func (c *Control) Format() byte { return byte(max(c.state.Format, cluster.OldestFormat)) }
 
 // newerFormatError says that a cluster's format is beyond this program.
 type newerFormatError uint64

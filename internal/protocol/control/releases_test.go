@@ -13,7 +13,7 @@ func TestTheViewRemembersWhetherFormat2HasRun(t *testing.T) {
 	for format, want := range map[uint64]bool{0: false, 1: false, 2: true, cluster.Format: false} {
 		v := cluster.View{Settings: cluster.Settings{Format: format}}
 		for change := range 3 {
-			if got := v.HasRunFormat2(); got != want {
+			if got := v.RanFormat2 || v.Format == 2; got != want {
 				t.Errorf("from format %d, after %d changes: got %v", format, change, got)
 			}
 			updateSettings(&cluster.View{}, &v)

@@ -30,12 +30,16 @@ func (st *seat) suspects(name string) bool {
 	entity, key := cluster.SplitKey(name)
 	mark := dropfilter.MarkOfName(name)
 	return e.View.Suspects(entity, key) || slices.ContainsFunc(filters, func(f *replica.Filter) bool {
-		if !f.Covers(entity) {
-			return false
-		}
-		kept := e.KeptCopy(f.Name)
-		return f.All || f.Has(mark) || kept != nil && kept.Revision > 0 && kept.Whole.Has(entity, key)
+		return f.Covers(entity) && (f.All || f.Unsplit() || f.Has(mark))
 	})
+}
+
+// UnsplitFilter asks one of the replicas, since every shard names each such filter.
+func (s *Set) UnsplitFilter() string {
+	if i := slices.IndexFunc(s.seats, func(st *seat) bool { return st != nil && st.replica.Has != cluster.Nothing }); i >= 0 {
+		return s.seats[i].replica.UnsplitFilter()
+	}
+	return ""
 }
 
 // unmarkedSuspect reports whether a filter owes a monitor its mark.
@@ -43,24 +47,12 @@ func (st *seat) unmarkedSuspect(key string, header *replica.Header) bool {
 	return header.Flags&peerproto.Marked == 0 && st.suspects(key)
 }
 
-// lacksKeys reports whether a filter names a kept one that this node has yet to fetch.
-func (h *home) lacksKeys(f *replica.Filter) bool {
-	return f.Form != dropfilter.Split && !f.All && h.env.WantKept(f.Name, f.Revision).Revision < f.Revision
-}
+// knowsSuspects reports whether suspects has all keys whose drops were acknowledged.
+func (h *home) knowsSuspects() bool { return h.log.AppliedInherited() || !h.replica.InheritsFilter() }
 
-// knowsSuspects reports whether suspects has all keys of a monitor's entity whose drops were acknowledged.
-func (h *home) knowsSuspects(name string) bool {
-	if !h.log.AppliedInherited() && h.replica.InheritsFilter() {
-		return false
-	}
-	entity, _ := cluster.SplitKey(name)
-	return !slices.ContainsFunc(h.replica.Filters(), func(f *replica.Filter) bool { return f.Covers(entity) && h.lacksKeys(f) })
-}
-
-// takeDrops commits a report. One that names a kept filter first waits for this node's copy, and claims all keys if there is none to be had.
+// takeDrops commits a report. One that format 5 has taken from a client that is no longer served gets no answer.
 func (h *home) takeDrops(a asker, r dropfilter.Report) {
-	if len(r.Whole) > 0 {
-		h.keepWhole(a, r)
+	if r.Whole {
 		return
 	}
 	filters := h.replica.Filters()
@@ -72,12 +64,6 @@ func (h *home) takeDrops(a asker, r dropfilter.Report) {
 	}
 	if len(filters) >= maxFilters && r.Entity != "" && isNew() {
 		return
-	}
-	if r.Form != dropfilter.Split {
-		kept := h.env.WantKept(r.Name, r.Revision)
-		if r.All = kept.Revision < r.Revision; r.All && !kept.Lost {
-			return
-		}
 	}
 	h.changeFilter(replica.Drops, r.Append(nil))
 	h.finishErrand(a, nil)
@@ -94,7 +80,7 @@ func (h *home) filtersSettled() bool {
 	return h.log.AppliedInherited() && h.replica.Applied() >= h.suspicion.changedAt
 }
 
-// tendFilters raises each filter's Wait to that of the newest rules, which may have come after it. One whose keeper has lost it claims all keys.
+// tendFilters raises each filter's Wait to that of the newest rules, which may have come after it.
 func (h *home) tendFilters() {
 	s := &h.suspicion
 	if h.env.Now < s.tendAt || !h.filtersSettled() || h.full() {
@@ -102,7 +88,7 @@ func (h *home) tendFilters() {
 	}
 	s.tendAt = h.env.Now + tendEvery
 	for _, f := range h.replica.Filters() {
-		terms := dropfilter.Terms{Wait: h.env.DropWait(f.Entity), All: h.lacksKeys(f) && h.env.KeptCopy(f.Name).Lost}
+		terms := dropfilter.Terms{Wait: h.env.DropWait(f.Entity)}
 		if f.Max(terms) != f.Terms {
 			raised := dropfilter.Report{Name: f.Name, Terms: terms}
 			h.changeFilter(replica.Drops, raised.Append(nil))
@@ -127,7 +113,6 @@ func (h *home) surveyFilters(a asker, end string) {
 	for _, f := range h.replica.Filters() {
 		if end != "" && f.ID() == end {
 			h.changeFilter(replica.EndDrops, f.Name.Append(nil))
-			h.closeKept()
 		}
 	}
 	h.afterBarrier(a.node, func() {
@@ -144,10 +129,7 @@ func (h *home) shareOf(f *replica.Filter) dropfilter.Load {
 	shards := len(h.env.View.Shards)
 	load, groups := f.Load(), float64(dropfilter.Groups(shards))
 	load.Keys, load.Strangers = load.Keys*groups, load.Strangers*groups/dropfilter.Buckets
-	if kept := h.env.KeptCopy(f.Name); kept != nil {
-		load = kept.Load
-	}
-	if f.All {
+	if f.All || f.Unsplit() {
 		load.Strangers = 1
 	}
 	return dropfilter.Load{Keys: load.Keys / float64(shards), Strangers: load.Strangers / float64(shards)}

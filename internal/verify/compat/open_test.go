@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -38,7 +39,7 @@ func TestEveryFixtureOpens(t *testing.T) {
 			f.checkInFlight()
 			f.checkGoesOn(c, "old-", nil)
 			f.checkGoesOn(c, "new-", outcomes{"inspected": verdict.Violated})
-			f.checkLabels(c.Abridged)
+			f.checkLabels(c.Abridged, fixture.Name() == "fd5eef8")
 			f.checkLongNames(c.Pieced)
 			f.checkFilter()
 			if c.Format >= 2 {
@@ -47,6 +48,7 @@ func TestEveryFixtureOpens(t *testing.T) {
 			f.checkCursors(c)
 			f.checkNewest()
 			f.checkRestart(c)
+			f.checkFilterEnds()
 		})
 	}
 }
@@ -206,6 +208,20 @@ func (f fleet) checkFilter() {
 	})
 }
 
+// checkFilterEnds comes last.
+func (f fleet) checkFilterEnds() {
+	list, err := f.api().DropFilters(f.Context())
+	must(f.T, err)
+	if len(list.Filters) != 1 {
+		f.Fatalf("after a restart the filters are %+v", list)
+	}
+	_, err = f.api().Do(f.Context(), http.MethodPost, "/v1/drop-filters/end?id="+list.Filters[0].ID, nil)
+	must(f.T, err)
+	if list, err = f.api().DropFilters(f.Context()); err != nil || len(list.Filters) != 0 {
+		f.Errorf("%+v are left: %v", list, err)
+	}
+}
+
 func (f fleet) await(what string, holds func() bool) {
 	f.Helper()
 	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(100 * time.Millisecond) {
@@ -289,8 +305,11 @@ func (f fleet) checkLongNames(key string) {
 }
 
 // checkLabels compares new events with whole and with abridged values.
-func (f fleet) checkLabels(key string) {
+func (f fleet) checkLabels(key string, rounded bool) {
 	want := map[int]verdict.Outcome{1: verdict.Satisfied, labels - 1: verdict.Violated, labels: verdict.Satisfied, labels + 1: verdict.Violated}
+	if rounded {
+		want[labels] = verdict.Inconclusive
+	}
 	for n := range want {
 		f.send(1, line(key, "read", fmt.Sprint(n), 1, fmt.Sprintf(`"printer":%d`, labels), label(n)+`,"least":50000`))
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,10 +14,10 @@ import (
 )
 
 func TestSuspicionBlocksNoJudging(t *testing.T) {
-	for entity, filter := range map[string]dropfilter.Whole{Entity: dropfilter.Everything, "": bytes.Repeat([]byte{0xff}, dropfilter.FirstSize)} {
+	for _, entity := range []string{Entity, ""} {
 		s := newStage(t, 3, 2)
 		s.ack(s.home, ev("live", "x", "s", 1))
-		s.report(dropfilter.WholeReport(entity, filter))
+		s.report(dropfilter.ReportOfAll(entity))
 		s.Run(5 * time.Second)
 		for _, key := range []string{"live", "later"} {
 			s.ack(s.home, ev(key, "x", "t", 1))
