@@ -153,7 +153,7 @@ var bugs = []bug{
 	},
 	{
 		name: "undecided-entries-count-as-read", file: "protocol/shard/history.go",
-		old: "decided != nil &&", with: "!PLANTED && decided != nil &&",
+		old: "undecided != nil &&", with: "!PLANTED && undecided != nil &&",
 		tests: []string{"TestACursorFromTheOtherSideSkipsNothingThatTheRecoverCommitted"},
 	},
 	{
