@@ -181,8 +181,8 @@ func TestSmallBodiesKeepToAQuotaToo(t *testing.T) {
 	h.eventually("the quota is used", func() bool { return h.waiting() == room })
 	h.refused(h.post(line("B", "paid"), 429), schema.Busy, 0)
 	h.locked(func() {
-		if all := slices.DeleteFunc(slices.Clone(h.noted), func(key string) bool { return key != anyKey }); len(all) != 2 {
-			t.Errorf("deadlines were held for it %d times, and not while it waited and once it was refused", len(all))
+		if all := slices.DeleteFunc(slices.Clone(h.noted), func(key string) bool { return key != anyKey }); len(all) != 3 {
+			t.Errorf("deadlines were held for it %d times, and not twice while it waited and once it was refused", len(all))
 		}
 	})
 	h.release()

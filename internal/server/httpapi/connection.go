@@ -17,6 +17,8 @@ type connection struct {
 	socket net.Conn
 	// express is set in place of that for a post that has come by the express lane.
 	express *poll.Conn
+	// waited says that this post has had its wait for the quota there.
+	waited bool
 	// brief means that it came when no more could stay open.
 	brief bool
 	// smallPosts counts those in a row, which earn it the express lane.

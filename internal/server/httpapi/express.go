@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A connection joins the express lane at its expressAfter-th small post in a row.
+	// A connection joins the express lane at its expressAfter-th small post in a row, or at its first while posts wait.
 	expressAfter = 3
 	// A small post has at most these sizes. They bound what a connection holds outside the budget.
 	expressHeadBytes, expressBodyBytes = 4 << 10, 32 << 10
@@ -37,8 +37,9 @@ type expressLane struct {
 	joining sync.RWMutex
 
 	// These belong to the poller's goroutine.
-	head   bytes.Reader
-	reader *bufio.Reader
+	head    bytes.Reader
+	reader  *bufio.Reader
+	waiting waitingRoom
 }
 
 // Attach makes s the handler of a server that has an IdleTimeout, and does not serve yet.
@@ -86,7 +87,7 @@ func (x *expressLane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !x.suits(r) {
 		conn.smallPosts = 0
 	}
-	if conn.smallPosts >= expressAfter && x.adopt(w, r) {
+	if (conn.smallPosts >= expressAfter || conn.smallPosts > 0 && x.server.ingest.Crowded()) && x.adopt(w, r) {
 		return
 	}
 	x.server.ServeHTTP(w, r)

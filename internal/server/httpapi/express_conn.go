@@ -31,7 +31,7 @@ const (
 	idle      expressStage = iota
 	receiving              // its body is on the way
 	checking               // the core has its events
-	detoured               // postEvents has it
+	detoured               // it waits in line, or postEvents has it
 	over                   // the connection is closed or released
 )
 
@@ -156,29 +156,48 @@ func (c *expressConn) release(unused []byte) error {
 	return err
 }
 
-// post submits a body. One that is bad or overdue, or has to wait for anything, makes a detour through postEvents.
+// post submits a body, or puts it in line. One that is bad or overdue, or has to wait for anything else, makes a detour through postEvents.
 func (c *expressConn) post(body []byte) {
 	s := c.lane.server
-	p := s.ingest.NewBody()
+	p, standing, arrived := s.ingest.NewBody(), s.backend.Standing(), c.conn.Arrived()
+	var err error = errNotStored
 	p.Age = c.age
-	standing, arrived := s.backend.Standing(), c.conn.Arrived()
-	prompt := time.Since(arrived) < answerTimeout && (p.Age == 0 && c.tls == nil || s.stalls.before(arrived) == 0)
-	if standing.refusesEvents() == nil && prompt && s.prepareAtOnce(standing, p, body) {
+	if time.Since(arrived) < answerTimeout {
+		err = s.prepareAtOnce(standing, p, body)
+	}
+	if err == nil {
 		s.submit(standing, request.Batch{Events: p.Events, Sink: expressSink{p, c}, Arrived: arrived})
 		return
 	}
 	p.Recycle()
 
 	c.mu.Lock()
+	stays := c.stage == checking
+	if stays {
+		c.enter(detoured, bodyTimeout) // the wait and postEvents keep to shorter deadlines themselves
+	}
+	c.mu.Unlock()
+	switch {
+	case !stays:
+	case errors.Is(err, ingest.ErrBusy):
+		c.lane.wait(c, body, arrived)
+	default:
+		c.detour(body, false)
+	}
+}
+
+// detour has postEvents answer a post, which may have waited for the quota already.
+func (c *expressConn) detour(body []byte, waited bool) {
+	s := c.lane.server
+	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.stage != checking {
+	if c.request == nil { // it was answered at the shutdown
 		return
 	}
-	r := c.request.WithContext(context.WithValue(s.ctx, connectionKey{}, &connection{express: c.conn}))
+	r := c.request.WithContext(context.WithValue(s.ctx, connectionKey{}, &connection{express: c.conn, waited: waited}))
 	r.Body = io.NopCloser(bytes.NewReader(bytes.Clone(body)))
-	c.enter(detoured, bodyTimeout) // postEvents keeps to shorter deadlines itself
 	go func() {
-		defer s.survive(func() { c.conn.Close(http.ErrAbortHandler) })
+		defer s.survive(c.abort)
 		var answer recordedAnswer
 		s.ServeHTTP(&answer, r)
 		c.mu.Lock()
@@ -187,14 +206,20 @@ func (c *expressConn) post(body []byte) {
 	}()
 }
 
-// prepareAtOnce is prepare for a body that is all here. It reports whether the events may be submitted.
-func (s *Server) prepareAtOnce(standing *Standing, p *ingest.Body, body []byte) bool {
+func (c *expressConn) abort() { c.conn.Close(http.ErrAbortHandler) }
+
+// prepareAtOnce is prepare for a body that is all here. It returns ingest.ErrBusy if only the quota is lacking.
+func (s *Server) prepareAtOnce(standing *Standing, p *ingest.Body, body []byte) error {
 	text, ok := p.Grow(s.ctx, len(body), 0)
-	if !ok {
-		return false
+	if !ok || standing.refusesEvents() != nil {
+		return errNotStored
 	}
 	copy(text, body)
-	return p.TakeIn(s.ctx, 0) == nil && len(p.Events) > 0 && firstUnknown(standing, p.Events) < 0
+	err := p.TakeIn(s.ctx, 0)
+	if err == nil && (len(p.Events) == 0 || firstUnknown(standing, p.Events) >= 0) {
+		return errNotStored
+	}
+	return err
 }
 
 // expressSink is a post that nobody waits for.

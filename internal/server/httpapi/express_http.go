@@ -31,6 +31,9 @@ func (a *recordedAnswer) WriteHeader(status int) { a.status = status }
 // Write implements http.ResponseWriter.
 func (a *recordedAnswer) Write(p []byte) (int, error) { return a.body.Write(p) }
 
+// SetReadDeadline has nothing to do, since the body is all here. An http.ResponseController would otherwise make an error, which is dear.
+func (*recordedAnswer) SetReadDeadline(time.Time) error { return nil }
+
 // take returns the answer as HTTP/1.1, valid until the next is begun.
 func (a *recordedAnswer) take() (head, body []byte) {
 	status := cmp.Or(a.status, http.StatusOK)

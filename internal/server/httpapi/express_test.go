@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -317,6 +319,45 @@ func TestExpressLaneRefusesWhileTheCoreIsBehind(t *testing.T) {
 	c.contains(c.answer(), "429", "Retry-After")
 	queued.Recycle()
 	c.join()
+}
+
+// useUpQuota takes that of all bodies, until the result is called.
+func (c *caller) useUpQuota() (free func()) {
+	queued := c.server.ingest.NewBody()
+	text, _ := queued.Grow(c.Context(), request.FirstSharedQuota+request.FirstSmallQuota, 0)
+	copy(text, strings.Repeat("\n", len(text)))
+	c.must(queued.TakeIn(c.Context(), 0))
+	return queued.Recycle
+}
+
+func TestPostsWaitInTheLaneWithNoGoroutinesAndHoldTheDeadlines(t *testing.T) {
+	const posts = 100
+	c := startExpress(t, listens["plain"], time.Minute)
+	c.join()
+	free, post := c.useUpQuota(), rawPost(line("P", "paid")+line("Q", "paid"))
+	c.write(post)
+	c.eventually("it waits", c.server.ingest.Crowded)
+	callers := []*caller{c}
+	for range posts {
+		other := &caller{}
+		other.connect(c.harness)
+		other.write(post) // and joins the lane at once
+		callers = append(callers, other)
+	}
+	c.eventually("all are in the lane", func() bool { return c.adoptions.Load() == 1+posts })
+	c.eventually("the deadlines wait", func() (noted bool) {
+		c.locked(func() { noted = slices.Contains(c.noted, anyKey) })
+		return noted
+	})
+	stacks := make([]byte, 1<<20)
+	if bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*expressConn).detour")) {
+		t.Error("a post waits on a goroutine")
+	}
+	free()
+	for _, each := range callers {
+		c.contains(each.answer(), `{"acked":2}`)
+	}
+	c.eventually("the room is returned", func() bool { return c.server.ingest.Load().Bytes == 0 && !c.server.ingest.Crowded() })
 }
 
 func TestExpressLaneReturnsTheRoomOfASenderThatLeaves(t *testing.T) {

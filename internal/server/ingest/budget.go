@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
 	"slices"
 	"sync"
@@ -32,7 +34,8 @@ type budget struct {
 	used int
 	// usedLightly is the part that light claims took. They have the room past heavyLimit, whatever others were charged.
 	usedLightly  int
-	light, heavy []*claim
+	light, heavy line
+	asked        uint64 // claims that had to wait
 }
 
 // share is what one body or frame holds of the budget.
@@ -49,9 +52,38 @@ type claim struct {
 	heavy  bool
 	// granted is called, with the budget locked, if the claim is granted later.
 	granted func()
+
+	number   uint64 // among those that had to wait
+	position int    // in its line, or -1 once it has left that
 }
 
-func (b *budget) queueOf(c *claim) *[]*claim {
+// line is a heap of claims, with the next on top.
+type line []*claim
+
+func (l line) Len() int { return len(l) }
+
+func (l line) Less(i, j int) bool {
+	return cmp.Or(l[i].share.since.Compare(l[j].share.since), cmp.Compare(l[i].number, l[j].number)) < 0
+}
+
+func (l line) Swap(i, j int) {
+	l[i], l[j] = l[j], l[i]
+	l[i].position, l[j].position = i, j
+}
+
+func (l *line) Push(x any) {
+	c := x.(*claim)
+	c.position, *l = len(*l), append(*l, c)
+}
+
+func (l *line) Pop() any {
+	last := len(*l) - 1
+	(*l)[last].position = -1
+	*l = slices.Delete(*l, last, last+1)
+	return nil
+}
+
+func (b *budget) queueOf(c *claim) *line {
 	if c.heavy {
 		return &b.heavy
 	}
@@ -65,13 +97,10 @@ func (b *budget) ask(c claim) (queued *claim) {
 	if b.takeAtOnce(&c) {
 		return nil
 	}
+	b.asked++
+	c.number = b.asked
 	queued = new(c)
-	queue := b.queueOf(queued)
-	place := len(*queue)
-	for place > 0 && (*queue)[place-1].share.since.After(c.share.since) {
-		place--
-	}
-	*queue = slices.Insert(*queue, place, queued)
+	heap.Push(b.queueOf(queued), queued)
 	return queued
 }
 
@@ -81,12 +110,12 @@ func (b *budget) takeAtOnce(c *claim) bool { return len(*b.queueOf(c)) == 0 && b
 func (b *budget) withdraw(c *claim) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	queue := b.queueOf(c)
-	i := slices.Index(*queue, c)
-	if i >= 0 {
-		*queue = b.grant(slices.Delete(*queue, i, i+1))
+	waited := c.position >= 0
+	if waited {
+		heap.Remove(b.queueOf(c), c.position)
+		b.grant(b.queueOf(c))
 	}
-	return i >= 0
+	return waited
 }
 
 // acquire waits until the claim is granted, unless the timeout or ctx runs out first.
@@ -146,7 +175,8 @@ func (b *budget) release(s *share) {
 	defer b.mu.Unlock()
 	b.used, b.usedLightly = b.used-s.amount, b.usedLightly-s.light
 	*s = share{}
-	b.light, b.heavy = b.grant(b.light), b.grant(b.heavy)
+	b.grant(&b.light)
+	b.grant(&b.heavy)
 }
 
 // setLimits takes effect at the next release.
@@ -156,9 +186,10 @@ func (b *budget) setLimits(limit, heavyLimit int) {
 	b.limit, b.heavyLimit = limit, heavyLimit
 }
 
-func (b *budget) grant(queue []*claim) []*claim {
-	for ; len(queue) > 0 && b.take(queue[0]); queue = queue[1:] {
-		queue[0].granted()
+func (b *budget) grant(l *line) {
+	for len(*l) > 0 && b.take((*l)[0]) {
+		c := (*l)[0]
+		heap.Pop(l)
+		c.granted()
 	}
-	return queue
 }

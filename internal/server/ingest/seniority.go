@@ -23,10 +23,14 @@ type seniority struct {
 
 // Recognize gives a body the place in line that it had when it was last refused, by the bytes that it begins with.
 func (s *Server) Recognize(b *Body, beginning []byte) Place {
+	place := s.placeOf(beginning)
+	b.share.since, b.queued.since = place.since, place.since
+	return place
+}
+
+func (s *Server) placeOf(beginning []byte) Place {
 	hash := maphash.Bytes(s.seniority.seed, beginning)
-	since := s.seniority.find(hash, time.Now())
-	b.share.since, b.queued.since = since, since
-	return Place{hash, since}
+	return Place{hash, s.seniority.find(hash, time.Now())}
 }
 
 // Place is a body's place in line. The zero Place is none.

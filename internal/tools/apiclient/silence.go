@@ -43,22 +43,19 @@ func (c *Client) read(ctx context.Context, path string, body []byte, headers ...
 // A node that is only slow to store events still answers, and keeps them.
 func (c *Client) untilSilent(ctx context.Context, node int) (watched context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(probeGap):
-			}
-			if last := c.heard[node].Load(); last != nil && time.Since(*last) < probeGap {
-				continue // or thousands of calls that wait would add as many questions to an overload
-			}
-			if errors.Is(c.probe(ctx, node), context.DeadlineExceeded) && c.isAnotherReady(ctx, node) {
-				cancel(errors.New("it has fallen silent"))
-			}
+	var look func()
+	look = func() {
+		if ctx.Err() != nil {
+			return
 		}
-	}()
-	return ctx, func() { cancel(nil) }
+		last := c.heard[node].Load() // or thousands of calls that wait would add as many questions to an overload
+		if (last == nil || time.Since(*last) >= probeGap) && errors.Is(c.probe(ctx, node), context.DeadlineExceeded) && c.isAnotherReady(ctx, node) {
+			cancel(errors.New("it has fallen silent"))
+		}
+		time.AfterFunc(probeGap, look)
+	}
+	first := time.AfterFunc(probeGap, look)
+	return ctx, func() { first.Stop(); cancel(nil) }
 }
 
 func (c *Client) isAnotherReady(ctx context.Context, node int) bool {
