@@ -45,7 +45,7 @@ func addFlood(ctx context.Context, s *measure.Scenario) error {
 		return fmt.Errorf("%w: a flood needs %d cores", fault.ErrUnsupported, floodedCores+2)
 	}
 	s.Cluster.Prepare = func(n *local.Node) error {
-		n.Wrap = []string{"taskset", "-c", coreList(cores[:floodedCores])}
+		n.Wrap = []string{"taskset", "-c", measure.CoreList(cores[:floodedCores])}
 		return nil
 	}
 	last := len(cores) - 1
@@ -53,7 +53,7 @@ func addFlood(ctx context.Context, s *measure.Scenario) error {
 	trial := measure.Scenario{Name: s.Name, Cluster: s.Cluster, Load: s.Load}
 	trial.Load.FullSpeed, trial.Load.Split, trial.Load.Warmup, trial.Load.Duration = true, 0, time.Second, min(14*time.Second, s.Load.Duration/3)
 	trial.Load.Workload.Live, trial.Load.Workload.Rate, trial.Load.Workload.Processes = floodLive, peak, 1000
-	if err := moveTo(cores[floodedCores:]); err != nil {
+	if err := measure.MoveTo(cores[floodedCores:]); err != nil {
 		return err
 	}
 	trial.Fault = &measure.Fault{SendsEvents: true, Strike: f.measureCapacity}
@@ -61,7 +61,7 @@ func addFlood(ctx context.Context, s *measure.Scenario) error {
 		return err
 	}
 	s.Load.Via, s.Fault = load.Client, &measure.Fault{SendsEvents: true, Strike: f.strike}
-	return moveTo(f.bystandersCores)
+	return measure.MoveTo(f.bystandersCores)
 }
 
 // measureCapacity runs beside a load at full speed. It has the flood's three bystanders, since their streams of verdicts cost the nodes too.
@@ -74,18 +74,6 @@ func (f *flood) measureCapacity(ctx context.Context, s *measure.Stage) error {
 	f.capacity = throughput(ctx, s, s.Length*2/3)
 	for _, ended := range bystanders {
 		<-ended
-	}
-	return nil
-}
-
-func coreList(cores []uint64) string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
-}
-
-// moveTo confines all of this process's threads to some cores.
-func moveTo(cores []uint64) error {
-	if output, err := exec.Command("taskset", "-a", "-c", "-p", coreList(cores), fmt.Sprint(os.Getpid())).CombinedOutput(); err != nil {
-		return fmt.Errorf("taskset: %w: %s", err, output)
 	}
 	return nil
 }
@@ -130,7 +118,7 @@ func (f *flood) runBystander(ctx context.Context, s *measure.Stage, number int, 
 
 // run starts a load. Its report comes when it has ended, or nil if it gave none.
 func (f *flood) run(ctx context.Context, s *measure.Stage, cores []uint64, args ...string) <-chan *load.Report {
-	command := exec.CommandContext(ctx, "taskset", append([]string{"-c", coreList(cores), f.binary, "load",
+	command := exec.CommandContext(ctx, "taskset", append([]string{"-c", measure.CoreList(cores), f.binary, "load",
 		"--url=" + strings.Join(s.WellURLs(), ","), fmt.Sprint("--one-rule=", f.oneRule), "--warmup=0s", "--settle=1m"}, args...)...)
 	var complaints bytes.Buffer
 	command.Stderr = &complaints

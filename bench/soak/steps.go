@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"rove.example/rove/internal/tools/local"
@@ -16,6 +17,9 @@ import (
 
 func (b *bench) step(ctx context.Context, name string) (err error) {
 	d, more := b.drill, load.For(b.Duration)
+	if d.PostEvents = b.Post; name == "fill" || name == "due" {
+		d.PostEvents = 0
+	}
 	if name == "due" {
 		more = d.DueTogether(b.Due, b.Lead)
 		b.lap("set")
@@ -74,14 +78,18 @@ func (b *bench) withLaps(name string, more func() bool) func() bool {
 // change does to the nodes what a step calls for, and waits until all shards are fully copied again.
 func (b *bench) change(ctx context.Context, step string, more func() bool) (err error) {
 	running := slices.DeleteFunc(b.cluster.All(), func(n *local.Node) bool { return !n.Running() })
-	last := running[len(running)-1]
+	last, began := running[len(running)-1], time.Now()
 	switch step {
 	case "restart":
 		for i := 0; i < len(running) && err == nil; i++ {
 			err = errors.Join(running[i].StopForRestart(ctx), b.start(ctx, running[i]))
 		}
-	case "kill":
+	case "kill", "pause":
 		fault.Wait(ctx, time.Second) // so that deadlines are open
+		if step == "pause" {
+			last.Signal(syscall.SIGSTOP)
+			fault.Wait(ctx, 20*time.Second)
+		}
 		last.Kill()
 		fault.Wait(ctx, 3*time.Second) // and the others have noticed
 	case "add":
@@ -98,7 +106,27 @@ func (b *bench) change(ctx context.Context, step string, more func() bool) (err 
 	default:
 		return nil
 	}
-	return errors.Join(err, b.cluster.WaitHealthy(ctx))
+	if err != nil || step == "soak" {
+		return err
+	}
+	return b.awaitCopies(ctx, began)
+}
+
+// awaitCopies says when all shards had their copies again, or that they did not within the patience.
+func (b *bench) awaitCopies(ctx context.Context, began time.Time) error {
+	patient, cancel := context.WithDeadline(ctx, began.Add(b.Patience))
+	defer cancel()
+	err := b.cluster.WaitHealthy(patient)
+	for errors.Is(err, context.DeadlineExceeded) && patient.Err() == nil {
+		err = b.cluster.WaitHealthy(patient)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		fmt.Printf("  copies were still missing after %v\n", b.Patience)
+		return nil
+	} else if err == nil {
+		fmt.Printf("  all shards had their copies after %.0f s\n", time.Since(began).Seconds())
+	}
+	return err
 }
 
 // replace puts an empty node at the address of one that leaves or dies.
@@ -117,5 +145,5 @@ func (b *bench) start(ctx context.Context, n *local.Node) error {
 		return err
 	}
 	fmt.Printf("  %s was ready %.1f s after its start\n", n.Name, time.Since(began).Seconds())
-	return b.cluster.WaitHealthy(ctx)
+	return b.awaitCopies(ctx, began)
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -16,6 +17,9 @@ import (
 // Drill posts the sleeping and the endless workload. Each of their events knows its verdict beforehand,
 // so a drill checks verdicts as they come, and can run for any time in bounded memory.
 type Drill struct {
+	// PostEvents, if it is set, is the most events in a post.
+	PostEvents int
+
 	ctx    context.Context
 	fail   context.CancelCauseFunc
 	nodes  []*apiclient.Client
@@ -124,18 +128,22 @@ func (d *Drill) post(b *Body) {
 // Pace sends at a rate while more allows, and times each event from when it was due.
 // It also sets 100 deadlines a second, of 2 s each, to show how late they fire.
 func (d *Drill) Pace(w Workload, rate float64, more func() bool) {
-	const tick, ticksPerDeadline, mostPosts = 2 * time.Millisecond, 5, 2000
+	const tick, ticksPerDeadline, mostPosts = 2 * time.Millisecond, 5, 8000
 	var posts sync.WaitGroup
 	places, began, sent := make(chan struct{}, mostPosts), d.now(), 0
 	for n := 1; more() && wait(d.ctx, began+time.Duration(n)*tick-d.now()); n++ {
-		b := &Body{due: began + time.Duration(n)*tick}
-		w(b, int(rate*(b.due-began).Seconds())-sent)
-		if sent += b.events; n%ticksPerDeadline == 0 {
-			d.setDeadlines(b, 1, 2)
-		}
-		if b.events > 0 {
-			places <- struct{}{}
-			posts.Go(func() { d.post(b); <-places })
+		due := began + time.Duration(n)*tick
+		for left := 1; left > 0; {
+			b, owed := &Body{due: due}, int(rate*(due-began).Seconds())-sent
+			events := min(owed, cmp.Or(d.PostEvents, owed))
+			w(b, events)
+			if sent, left = sent+b.events, owed-events; left <= 0 && n%ticksPerDeadline == 0 {
+				d.setDeadlines(b, 1, 2)
+			}
+			if b.events > 0 {
+				places <- struct{}{}
+				posts.Go(func() { d.post(b); <-places })
+			}
 		}
 	}
 	posts.Wait()
@@ -143,9 +151,10 @@ func (d *Drill) Pace(w Workload, rate float64, more func() bool) {
 
 // Rush sends as fast as events are acknowledged, while more allows and the workload has any.
 func (d *Drill) Rush(w Workload, more func() bool) {
-	const sendersPerNode, events = 4, 500
+	const inFlightPerNode = 2000
+	events := cmp.Or(d.PostEvents, inFlightPerNode/4)
 	var senders sync.WaitGroup
-	for range sendersPerNode * len(d.nodes) {
+	for range max(1, inFlightPerNode/events) * len(d.nodes) {
 		senders.Go(func() {
 			for more() && d.ctx.Err() == nil {
 				b := &Body{due: d.now()}
