@@ -87,7 +87,7 @@ func (b *bench) change(ctx context.Context, step string, more func() bool) (err 
 	case "kill", "pause":
 		fault.Wait(ctx, time.Second) // so that deadlines are open
 		if step == "pause" {
-			last.Signal(syscall.SIGSTOP)
+			err = last.Signal(syscall.SIGSTOP)
 			fault.Wait(ctx, 20*time.Second)
 		}
 		last.Kill()

@@ -160,7 +160,7 @@ func (c *expressConn) release(unused []byte) error {
 func (c *expressConn) post(body []byte) {
 	s := c.lane.server
 	p, standing, arrived := s.ingest.NewBody(), s.backend.Standing(), c.conn.Arrived()
-	var err error = errNotStored
+	err := errNotStored
 	p.Age = c.age
 	if time.Since(arrived) < answerTimeout {
 		err = s.prepareAtOnce(standing, p, body)
