@@ -28,7 +28,7 @@ func (r *Replica) withLogged(keys []string) ([]string, bool) {
 		return nil, false
 	}
 	keys = slices.AppendSeq(keys, maps.Keys(chains))
-	for _, encoded := range r.Log.Unapplied() {
+	for _, encoded := range r.Log.Entries(r.Applied(), r.End()) {
 		if e := Decode(encoded); e.Op == Write {
 			keys = append(keys, own(e.Key))
 		}

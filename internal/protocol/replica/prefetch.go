@@ -32,12 +32,12 @@ func (r *Replica) ExpectApply() {
 		return
 	}
 	d, applied := r.disk, r.Applied()
-	for i, encoded := range r.Log.Unapplied()[:min(r.Log.Committed()-applied, maxExpected)] {
+	for index, encoded := range r.Log.Entries(applied, min(r.Log.Committed(), applied+maxExpected)) {
 		var e Entry
 		e.decode(encoded)
 		r.ExpectRead(e.Key)
 		if len(e.Verdicts) > 0 {
-			d.names = binary.BigEndian.AppendUint64(d.names, applied+uint64(i)+1)
+			d.names = binary.BigEndian.AppendUint64(d.names, index)
 			d.keys = append(d.keys, disk.Key{Space: r.batches, Name: codec.View(d.names[len(d.names)-8:])})
 		}
 	}
@@ -59,7 +59,7 @@ func (r *Replica) Ready() bool {
 	}
 	r.readyThrough = applied
 	waits := false
-	for _, encoded := range r.Log.Unapplied()[:min(r.Log.Committed()-applied, maxFetched)] {
+	for _, encoded := range r.Log.Entries(applied, min(r.Log.Committed(), applied+maxFetched)) {
 		e := Decode(encoded)
 		reads := e.Op == Write && e.Keep > 0 || r.Has < cluster.Keys && e.changesMonitor()
 		if waits = reads && r.Fetch(e.Key) != 0 || waits; !waits {

@@ -54,7 +54,7 @@ func (r *Replica) rebuild(key string, version uint64) (state []byte) {
 			}
 		}
 	}
-	for _, encoded := range r.Log.Unapplied() {
+	for _, encoded := range r.Log.Entries(r.Applied(), r.End()) {
 		if keyOf(encoded) != key {
 			continue
 		}

@@ -21,7 +21,8 @@ type Disk struct {
 	disk.Disk
 	spare        [][]byte
 	scratch      []byte
-	row          []byte // of an index
+	proposal     [4 << 10]byte // holds an entry while it is encoded
+	row          []byte        // of an index
 	batchKey     [8]byte
 	fingerprint  Fingerprint
 	places       map[int]places // by shard; nil until it is read
@@ -88,10 +89,8 @@ func (t *tail) pop(d *Disk) {
 // unapplied returns a description of each entry that is not applied.
 func (r *Replica) unapplied() []tailEntry {
 	t := &r.tail
-	for _, encoded := range r.Log.Unapplied()[len(t.entries)-t.first:] {
-		var e Entry
-		e.decode(encoded)
-		t.push(&e, len(encoded))
+	for position := len(t.entries) - t.first; position < r.TailLen(); position++ {
+		t.push(new(r.Entry(position)), len(r.encoded(position)))
 	}
 	return t.entries[t.first:]
 }
@@ -103,7 +102,7 @@ func (r *Replica) Truncated() { r.tail = tail{} }
 func (r *Replica) Propose(e *Entry, deferrable bool) {
 	r.unapplied()
 	r.describeChange(e)
-	encoded := e.Append(r.Log.Buffer())
+	encoded := e.Append(r.disk.proposal[:0])
 	r.tail.push(e, len(encoded))
 	r.Log.Propose(encoded, deferrable)
 	if e.Op == Write {
@@ -119,8 +118,12 @@ func (r *Replica) TailBytes() int { return r.tail.bytes }
 
 // Entry returns the tail's entry at a position. It is valid until the replica changes.
 func (r *Replica) Entry(position int) (e Entry) {
-	e.decode(r.Log.Unapplied()[position])
+	e.decode(r.encoded(position))
 	return e
+}
+
+func (r *Replica) encoded(position int) []byte {
+	return r.Log.Entry(r.Applied() + uint64(position) + 1)
 }
 
 // InTail reports whether an entry of the tail has a key with this hash.
@@ -173,7 +176,7 @@ func (r *Replica) valueBefore(key string, position int) []byte {
 	if position > 0 {
 		hash, entries := HashKey(key), r.unapplied()
 		for i := position - 1; i >= 0; i-- {
-			if entries[i].key == hash && keyOf(r.Log.Unapplied()[i]) == key {
+			if entries[i].key == hash && keyOf(r.encoded(i)) == key {
 				return r.valueAfter(i)
 			}
 		}

@@ -133,7 +133,7 @@ func (g *Group) handlePrepare(from cluster.NodeID, ballot Ballot, m *prepareMess
 	case answer.Compare(m.Position) <= 0:
 	case m.fetch:
 		b, _ = l.encode(b, answer.prev, l.end(), fetchBytes, nil)
-	case !repeated && answer.prev >= l.paged && l.appliedBytes+l.unappliedBytes <= offerBytes+pageBytes:
+	case !repeated && answer.prev >= l.paged && len(l.framed(l.paged, l.end())) <= offerBytes+pageBytes:
 		b, _ = l.encode(b, answer.prev, l.end(), offerBytes, nil)
 	}
 	g.node.send(from, b)

@@ -70,7 +70,7 @@ func (g *Group) take(b *batch, commit, trimTo uint64) {
 	news := commit > g.commit || trimTo > g.trimTo
 	g.accept(b)
 	g.commit, g.trimTo = max(g.commit, commit), max(g.trimTo, trimTo)
-	if g.commit-g.log.applied >= applyAfterEntries || g.log.unappliedBytes >= applyAfterBytes {
+	if g.commit-g.log.applied >= applyAfterEntries || g.log.unappliedBytes() >= applyAfterBytes {
 		g.enqueue()
 	}
 	if news || len(b.entries) > 0 {

@@ -95,6 +95,8 @@ func (n *Node) NewGroup(shard int, m Machine) *Group {
 	if shard >= len(n.groups) {
 		n.groups = append(n.groups, make([]*Group, shard+1-len(n.groups))...)
 	}
+	n.logs++
+	n.store.room = n.Share(spareBytes) / n.logs
 	n.groups[shard] = &Group{node: n, machine: m, log: log{shard: shard, store: &n.store}}
 	return n.groups[shard]
 }
@@ -200,8 +202,8 @@ func (g *Group) Base() uint64 { return g.log.base }
 // End is the index of the last entry.
 func (g *Group) End() uint64 { return g.log.end() }
 
-// Unapplied returns the entries after Applied, which are valid until the group changes. A leader's first is empty.
-func (g *Group) Unapplied() [][]byte { return g.log.entries[g.log.applied-g.log.paged:] }
+// Entry returns one after Applied, which is valid until the group changes. A leader's first is empty.
+func (g *Group) Entry(index uint64) []byte { return g.log.entry(index) }
 
 // Entries yields the entries after one index and through another, which lie between Base and End.
 // Each is valid in the loop's body, which must not use the disk.
@@ -224,9 +226,8 @@ func (g *Group) Entries(after, through uint64) iter.Seq2[uint64, []byte] {
 
 // Rewrite replaces an entry that is not applied yet with another form of it. The caller logs what it needs to do that again.
 func (g *Group) Rewrite(index uint64, entry []byte) {
-	l := &g.log
-	l.unappliedBytes += len(entry) - len(l.entry(index))
-	l.entries[index-l.paged-1], g.unsaved = entry, true
+	g.log.entries.replace(int(index-g.log.paged-1), entry)
+	g.unsaved = true
 }
 
 func (g *Group) receive(from cluster.NodeID, h Head, r *codec.Reader) error {
@@ -294,7 +295,7 @@ func (g *Group) accept(b *batch) {
 			l.truncate(r.index - 1)
 			g.machine.Truncated()
 		}
-		l.push(r.ballot, append(l.store.buffer(), r.entry...))
+		l.push(r.ballot, r.entry)
 		g.machine.Appended(r.entry)
 	}
 }
@@ -331,8 +332,8 @@ func (g *Group) apply() {
 }
 
 func (g *Group) applyNext() {
-	entry := g.log.applyNext()
-	g.machine.Apply(g.log.applied, entry)
+	g.log.applied++
+	g.machine.Apply(g.log.applied, g.log.entry(g.log.applied))
 	g.unsaved = true
 }
 
@@ -393,7 +394,7 @@ func (g *Group) Drop() {
 	if g.unsaved { // also if a replay has done the above
 		g.save()
 	}
-	n.groups[g.log.shard] = nil
+	n.groups[g.log.shard], n.logs = nil, n.logs-1
 	n.appeals = slices.DeleteFunc(n.appeals, func(other *Group) bool { return other == g })
 }
 

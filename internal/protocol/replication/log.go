@@ -20,11 +20,9 @@ const maxLately = 8
 //	paged    the entries after base and through here are in pages, for a keeper that is behind
 //	applied  the tables hold the entries through here
 type log struct {
-	entries              [][]byte // those after paged
+	entries              entries // those after paged
 	base, paged, applied uint64
 	newest               term
-	appliedBytes         int // of entries
-	unappliedBytes       int
 
 	older  []term   // from the one that base is in
 	lately []term   // the last few that began here, also if they are trimmed
@@ -39,10 +37,17 @@ type term struct {
 	ballot Ballot
 }
 
-func (l *log) end() uint64 { return l.paged + uint64(len(l.entries)) }
+func (l *log) end() uint64 { return l.paged + uint64(l.entries.len()) }
 
 // entry returns one that is in memory.
-func (l *log) entry(index uint64) []byte { return l.entries[index-l.paged-1] }
+func (l *log) entry(index uint64) []byte { return l.entries.at(int(index - l.paged - 1)) }
+
+// framed returns those after one index and through another, which are in memory, each behind its length.
+func (l *log) framed(after, through uint64) []byte {
+	return l.entries.framed(int(after-l.paged), int(through-l.paged))
+}
+
+func (l *log) unappliedBytes() int { return len(l.framed(l.applied, l.end())) }
 
 // ballotAt takes an index from base through end.
 func (l *log) ballotAt(index uint64) Ballot {
@@ -62,40 +67,24 @@ func (l *log) has(index uint64, ballot Ballot) bool {
 	return index >= l.base && index <= l.end() && l.ballotAt(index) == ballot
 }
 
-// push adds an entry, whose buffer the log keeps.
+// push adds a copy of an entry.
 func (l *log) push(ballot Ballot, entry []byte) {
 	if ballot != l.newest.ballot {
 		invariant.Check(ballot.After(l.newest.ballot), "ballots rise along a log")
 		l.older, l.newest = append(l.older, l.newest), term{l.end() + 1, ballot}
 		l.lately = append(l.lately[max(0, len(l.lately)-maxLately+1):], l.newest)
 	}
-	l.entries = append(l.entries, entry)
-	l.unappliedBytes += len(entry)
+	l.entries.push(entry)
 }
 
 // truncate drops the entries after an index.
 func (l *log) truncate(index uint64) {
 	invariant.Check(index >= l.applied, "an applied entry is never dropped")
-	keep := index - l.paged
-	for _, entry := range l.entries[keep:] {
-		l.unappliedBytes -= len(entry)
-		l.store.recycle(entry)
-	}
-	clear(l.entries[keep:])
-	l.entries = l.entries[:keep]
+	l.entries.truncate(int(index - l.paged))
 	for l.newest.first > index {
 		last := len(l.older) - 1
 		l.newest, l.older = l.older[last], l.older[:last]
 	}
-}
-
-// applyNext moves past the next entry, and returns it.
-func (l *log) applyNext() []byte {
-	l.applied++
-	entry := l.entry(l.applied)
-	l.appliedBytes += len(entry)
-	l.unappliedBytes -= len(entry)
-	return entry
 }
 
 // trim drops applied entries up to an index, and moves those that remain to a page once they are many.
@@ -117,7 +106,7 @@ func (l *log) trim(index uint64) {
 	for len(l.older) > 0 && l.termAfter(0).first <= l.base {
 		l.older = l.older[1:]
 	}
-	for l.appliedBytes >= pageBytes {
+	for len(l.framed(l.paged, l.applied)) >= pageBytes {
 		l.addPage()
 	}
 }
@@ -131,15 +120,8 @@ func (l *log) termAfter(i int) term {
 
 // release frees the memory of the applied entries through an index.
 func (l *log) release(index uint64) {
-	n := int(index - l.paged)
-	for _, entry := range l.entries[:n] {
-		l.appliedBytes -= len(entry)
-		l.store.recycle(entry)
-	}
-	l.entries, l.paged = slices.Delete(l.entries, 0, n), index
-	if len(l.entries) == 0 && cap(l.entries) > 32 {
-		l.entries = nil
-	}
+	l.entries.drop(int(index-l.paged), l.store.room)
+	l.paged = index
 }
 
 func (l *log) addPage() {

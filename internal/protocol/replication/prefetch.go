@@ -5,14 +5,16 @@ import "rove.example/rove/internal/base/prefetch"
 // A node has hundreds of groups, and seldom uses one twice while it is in the processor's cache.
 // So each loop here follows one pointer for many groups, which lets the misses overlap.
 
+// usualEntry is about the size of most.
+const usualEntry = 160
+
 // PrefetchGroups is a hint that these groups are about to be given messages or entries.
 func PrefetchGroups(groups []*Group) {
 	for _, g := range groups {
 		prefetch.Value(g)
 	}
 	for _, g := range groups {
-		prefetch.Slice(g.log.entries)
-		prefetch.Next(g.log.entries)
+		g.log.entries.prefetchEnd(usualEntry)
 		if g.leader != nil {
 			prefetch.Value(g.leader)
 		}
@@ -21,11 +23,9 @@ func PrefetchGroups(groups []*Group) {
 
 // prefetchCommitted fetches the first entries that are about to be applied.
 func prefetchCommitted(groups []*Group) {
-	const most = 8
 	for _, g := range groups {
-		for _, entry := range g.Unapplied()[:min(g.commit-g.log.applied, most)] {
-			prefetch.Slice(entry)
-		}
+		prefetch.Slice(g.log.entries.ends)
+		prefetch.Slice(g.log.entries.bytes)
 	}
 }
 

@@ -9,15 +9,12 @@ import (
 
 	"rove.example/rove/internal/base/codec"
 	"rove.example/rove/internal/base/disk"
-	"rove.example/rove/internal/base/prefetch"
 	"rove.example/rove/internal/model/cluster"
 )
 
-// Spare buffers are at least minBuffer and at most maxBuffer large.
 const (
-	minBuffer, maxBuffer = 128, 1 << 10
-	// maxSpareBytes bounds them all. A count would not do, since each grows in time to the largest entry that it has held.
-	maxSpareBytes = 2 << 20
+	// spareBytes bounds the room that all logs together keep for their next entries.
+	spareBytes = 4 << 20
 	// maxScratch is the largest buffer for messages and records that is used again.
 	maxScratch = 256 << 10
 )
@@ -28,28 +25,8 @@ type store struct {
 	saved, pages             disk.Space
 	pagesOf                  func(shard int) disk.Space
 	apart                    bool
-	spare                    [][]byte // the last one freed is the first used, since the processor still has it
-	spareBytes               int
+	room                     int // each log's part of spareBytes
 	scratch, rewritten, page []byte
-}
-
-func (s *store) buffer() []byte {
-	last := len(s.spare) - 1
-	if last < 0 {
-		return make([]byte, 0, minBuffer)
-	}
-	b := s.spare[last]
-	s.spare, s.spareBytes = s.spare[:last], s.spareBytes-cap(b)
-	if last > 0 {
-		prefetch.Slice(s.spare[last-1][:minBuffer])
-	}
-	return b
-}
-
-func (s *store) recycle(b []byte) {
-	if cap(b) >= minBuffer && cap(b) <= maxBuffer && s.spareBytes+cap(b) <= maxSpareBytes {
-		s.spare, s.spareBytes = append(s.spare, b[:0]), s.spareBytes+cap(b)
-	}
 }
 
 // reuse makes b the scratch buffer, unless it has grown large.
@@ -206,9 +183,7 @@ func (g *Group) load(saved []byte) error {
 		return codec.ErrMalformed
 	}
 	g.accept(&b)
-	for l.applied < g.commit { // the tables have them already
-		l.applyNext()
-	}
+	l.applied = max(l.applied, g.commit) // the tables have them already
 	g.joined = true
 	return nil
 }

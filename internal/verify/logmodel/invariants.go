@@ -147,7 +147,7 @@ func (w *World) checkElected(p *process) {
 		return
 	}
 	e := election{node: p.id, ballot: g.Ballot(), applied: int(g.Applied()), watermark: p.node.Watermark()}
-	for _, entry := range g.Unapplied() {
+	for _, entry := range g.Entries(g.Applied(), g.End()) {
 		e.unapplied = append(e.unapplied, entryName(entry))
 	}
 	for i, c := range w.commits {

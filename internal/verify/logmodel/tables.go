@@ -84,7 +84,7 @@ func (p *process) Join(role cluster.Level, origin uint64, fromStart bool) {
 func (p *process) SetAside() { p.isAside = true }
 
 func (p *process) AppendWhole(b []byte, index uint64) []byte {
-	entry := p.group.Unapplied()[index-p.group.Applied()-1]
+	entry := p.group.Entry(index)
 	return append(append(b, wholeMark...), bytes.TrimPrefix(entry, wholeMark)...)
 }
 

@@ -107,7 +107,7 @@ func (w *World) write(p *process, padding int, deferrable bool) {
 	w.writes++
 	name := "w" + strconv.Itoa(w.writes)
 	w.watermarks[name], p.unsynced = p.node.Watermark(), append(p.unsynced, held{name, true})
-	p.group.Propose(append(append(p.group.Buffer(), name...), bytes.Repeat([]byte{'.'}, padding)...), deferrable)
+	p.group.Propose(append([]byte(name), bytes.Repeat([]byte{'.'}, padding)...), deferrable)
 	w.proposals[slot{p.group.Ballot(), int(p.group.End())}] = name
 	p.deferred = p.deferred || deferrable
 	p.iterate()
